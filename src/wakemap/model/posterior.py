@@ -9,11 +9,11 @@ from numpy.typing import ArrayLike
 
 from wakemap.area import Floats
 from wakemap.model import _field
-from wakemap.model.body import Cells
+from wakemap.model.body import Cells, Summary
 from wakemap.model.candidates import NULL, Candidates, rank
 from wakemap.model.moments import Ints
 
-__all__ = ["NULL", "Candidates", "Posterior"]
+__all__ = ["NULL", "Candidates", "Observer", "Posterior"]
 
 MAX_NOVELTY = 0.06
 _OBSERVATIONS: WeakKeyDictionary[Cells, bytes] = WeakKeyDictionary()
@@ -79,3 +79,24 @@ def _observations(cells: Cells) -> bytes:
         )
         _OBSERVATIONS[cells] = records
     return records
+
+
+class Observer:
+    """Makes posteriors, and remembers what it has decoded of the last one's bodies."""
+
+    def __init__(self) -> None:
+        self._known: dict[bytes, Cells] = {}
+
+    def posterior(
+        self, cell_bytes: Sequence[bytes], starts: Ints, ids: Ints, labels: Ints, ages_s: ArrayLike
+    ) -> Posterior:
+        """`ids` and `labels` are of all components end to end; `starts` is each body's first."""
+        self._known = {
+            rows: self._known.get(rows) or Summary(np.empty(0), rows).cells for rows in cell_bytes
+        }
+        cells, ends = [self._known[rows] for rows in cell_bytes], [*starts[1:], len(ids)]
+        pattern_of = [
+            labels[start:end][np.searchsorted(ids[start:end], own.component)]
+            for own, start, end in zip(cells, starts, ends, strict=False)
+        ]
+        return Posterior(cells, pattern_of, ages_s)
