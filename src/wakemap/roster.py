@@ -15,6 +15,8 @@ class Roster(msgspec.Struct, frozen=True):
     retired: frozenset[int] = frozenset()
     sensor_key_hashes: tuple[str, ...] = ()
     operator_key_hashes: tuple[str, ...] = ()
+    founders: int | msgspec.UnsetType = msgspec.UNSET
+    """How many craft every bundle lists. Unset until one is added."""
 
     def name(self, craft: int) -> str:
         return self.names[craft] if craft < len(self.names) else default_name(craft)

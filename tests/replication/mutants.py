@@ -11,6 +11,7 @@ from collections.abc import Callable
 from functools import partial
 from typing import NamedTuple
 
+from replication import test_admission as admission
 from replication import test_claims as claims
 from replication import test_reads as reads
 from replication import test_saves as saves
@@ -18,6 +19,7 @@ from replication import test_saves as saves
 from wakemap.replication.claims import Claims
 from wakemap.replication.keeper import Keeper
 from wakemap.replication.ledger import Ledger
+from wakemap.replication.members import Members
 from wakemap.replication.origin import Origin
 from wakemap.replication.recovery import Recovery
 from wakemap.replication.registers import Summary
@@ -237,6 +239,36 @@ MUTANTS = {
         " and answer[0] == self._ledger.state.card_epoch",
         "",
         reads.test_answers_to_an_earlier_roll_call_do_not_count,
+    ),
+    "a keeper is known to three older craft": Mutant(
+        Members._first_unadmitted,
+        "roster.founders or len(roster.names)",
+        "len(roster.names)",
+        partial(admission.test_no_batch_is_kept_by_craft_that_a_roll_call_would_miss, 0),
+    ),
+    "two witnesses are too few": Mutant(
+        Members._first_unadmitted,
+        "[-_WITNESSES]",
+        "[-2]",
+        partial(admission.test_no_batch_is_kept_by_craft_that_a_roll_call_would_miss, 1),
+    ),
+    "witnesses are admitted themselves": Mutant(
+        Members._first_unadmitted,
+        "c < known and ",
+        "",
+        partial(admission.test_no_batch_is_kept_by_craft_that_a_roll_call_would_miss, 0),
+    ),
+    "a witness has the roster on disk": Mutant(
+        Members.on_roster,
+        'self._io.when_durable(partial(setattr, self, "_listed", len(self.roster.names)))',
+        "self._listed = len(self.roster.names)",
+        admission.test_a_roster_that_is_not_on_disk_admits_nobody,
+    ),
+    "a roll call awaits the roster that an answer tells of": Mutant(
+        Recovery._hear_roll,
+        " or card.presence.listed > len(self._members.roster.names)",
+        "",
+        admission.test_a_roll_call_awaits_the_roster_that_an_answer_tells_of,
     ),
     "doubt is on disk": Mutant(
         Ledger.put_state,

@@ -53,6 +53,7 @@ class _Secrets(msgspec.Struct):
     retired: list[int] = []
     revoked: list[str] = []
     """The operator keys dropped last. A craft that has not heard of that still asks for one."""
+    founders: int | msgspec.UnsetType = msgspec.UNSET
 
 
 @contextmanager
@@ -173,7 +174,8 @@ class Authority:
     def signed_roster(self) -> bytes:
         held = self._held
         sensor, operator = (tuple(map(credentials.key_hash, held.keys[k])) for k in KEY_KINDS)
-        roster = Roster(held.version, tuple(held.names), frozenset(held.retired), sensor, operator)
+        names, retired = tuple(held.names), frozenset(held.retired)
+        roster = Roster(held.version, names, retired, sensor, operator, held.founders)
         return credentials.sign_roster(held.signing_key, roster)
 
     def _enrol(self, name: str | None, host: str | None) -> int:
@@ -195,6 +197,7 @@ class Authority:
 
     def add(self, name: str | None, host: str | None) -> int:
         self._held.version += 1
+        self._held.founders = self._held.founders or len(self._held.names)
         return self._enrol(name, host)
 
     def retire(self, craft: int) -> None:

@@ -1,6 +1,12 @@
-"""Who is in the fleet, who has been heard from, and this craft's own card."""
+"""Who is in the fleet, who has been heard from, and this craft's own card.
 
-from collections.abc import Callable
+A craft that lost its disk can call the roll only of craft that it hears of. So an added craft is
+*admitted* as a keeper only once three admitted craft have a roster on disk that lists it: with two
+bad disks, one of them still tells the caller.
+"""
+
+from collections.abc import Callable, Iterable
+from functools import partial
 
 from msgspec.structs import replace
 
@@ -12,6 +18,7 @@ from wakemap.replication.replica import Replica
 HEARTBEAT_S = 3.0
 SILENT_AFTER_S = 8.0
 _ANSWER_EVERY_S = 0.5
+_WITNESSES = 3
 
 
 class Members:
@@ -25,13 +32,17 @@ class Members:
         self._card: Card | None = None
         self._card_changed_at = io.now
         self._callers: dict[int, int] = {}
+        self._listed = 0
+        self._admitted: frozenset[int] | None = None
         self.cards: dict[int, Card] = {}
         self.others: frozenset[int] = frozenset()
         """Every other craft that is not retired. A new object after each change."""
         self.on_roster(roster)
 
     def on_roster(self, signed: SignedRoster) -> None:
-        self.roster = signed.roster
+        """Called after the ledger has been told of it."""
+        self.roster, self._admitted = signed.roster, None
+        self._io.when_durable(partial(setattr, self, "_listed", len(self.roster.names)))
         self._list_others()
         for craft in self.roster.retired:
             self._peers.forget(craft)
@@ -41,6 +52,8 @@ class Members:
         craft = card.key
         before, self.cards[craft] = self.cards.get(craft), card
         self._replica.heard_at[craft] = self._io.now
+        if before is None or before.presence.listed != card.presence.listed:
+            self._admitted = None
         if craft == self.me or craft in self.roster.retired:
             return
         if craft not in self.others:  # Added by a roster that has not come yet.
@@ -56,7 +69,26 @@ class Members:
         listed = frozenset(range(len(self.roster.names))).union(self.cards)
         self.others = listed - self.roster.retired - {self.me}
 
-    def serving(self, crafts: tuple[int, ...]) -> list[int]:
+    @property
+    def admitted(self) -> frozenset[int]:
+        """The other craft that may become keepers."""
+        if self._admitted is None:
+            self._admitted = self.others.intersection(range(self._first_unadmitted()))
+        return self._admitted
+
+    def _first_unadmitted(self) -> int:
+        roster, cards = self.roster, self.cards
+        serving = self.serving(range(len(roster.names)))
+        # A roster that lacks one of the three oldest relies on a craft that has since been retired.
+        known = max([roster.founders or len(roster.names), *(c + 1 for c in serving[:_WITNESSES])])
+        while True:
+            listed = [cards[c].presence.listed for c in serving if c < known and c in cards]
+            vouched = sorted([0] * _WITNESSES + listed)[-_WITNESSES]
+            if vouched <= known:
+                return known
+            known = vouched
+
+    def serving(self, crafts: Iterable[int]) -> list[int]:
         return [craft for craft in crafts if craft not in self.roster.retired]
 
     def machine(self, craft: int) -> int | None:
@@ -72,7 +104,7 @@ class Members:
         """Publishes this craft's card, unless another copy of the craft has gone past it."""
         if self._replica.version(self.me)[0] > epoch:
             return None
-        own = self._card
+        own, presence = self._card, replace(presence, listed=self._listed)
         self._card = Card(self.me, epoch, own.n + 1 if own and own.epoch == epoch else 0, presence)
         self._card_changed_at = self._io.now
         self._replica.offer(self._card)
@@ -97,6 +129,8 @@ class Members:
             answers = {craft: answer for craft, answer in answers.items() if craft in self._callers}
             answers |= {craft: (epoch, holdings(craft)) for craft, epoch in unanswered.items()}
             self.show(card.epoch, replace(card.presence, answers=answers))
+        elif card.presence.listed != self._listed:
+            self.show(card.epoch, card.presence)
         elif now - self._replica.heard_at[self.me] > HEARTBEAT_S:
             self._card = replace(card, n=card.n + 1)
             self._replica.offer(self._card, USUAL_STEP)

@@ -197,7 +197,7 @@ class Origin(Part):
         if serving == QUORUM and made_at and self._io.now - made_at[-1] < _THIRD_KEEPER_AFTER_S:
             return False  # Two will do while craft come and go.
         self._peers.watch_a_few()
-        members = self._members.others.intersection(self._peers.up)
+        members = self._members.admitted.intersection(self._peers.up)
         return serving < QUORUM or sum(map(self._peers.can_keep, members)) >= KEEPERS
 
     def _usable(self, writer: Writer) -> bool:

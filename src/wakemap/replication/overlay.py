@@ -175,7 +175,8 @@ class Overlay(Part):
 
         Those `in_use` for other streams come last, so that a few absent craft cannot stop them all.
         """
-        peers, ring = self._peers, sorted(self._ring(RINGS), key=in_use.__contains__)
+        peers, admitted = self._peers, self._members.admitted
+        ring = sorted((c for c in self._ring(RINGS) if c in admitted), key=in_use.__contains__)
         wanted = self._spread([c for c in ring if peers.address(c)])
         for craft in (*wanted, *self._spread([c for c in ring if not peers.is_down(c)])):
             peers.watch(craft)

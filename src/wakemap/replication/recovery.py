@@ -192,7 +192,9 @@ class Recovery(Part):
             return
         for craft in self._members.others - self._roll_heard:
             card = self._members.cards.get(craft)
-            answer = card.presence.answers.get(self._members.me) if card else None
+            if card is None or card.presence.listed > len(self._members.roster.names):
+                continue  # It knows of craft that are not on this roll yet.
+            answer = card.presence.answers.get(self._members.me)
             if answer and answer[0] == self._ledger.state.card_epoch:
                 self._roll_heard.add(craft)
                 self._need(answer[1])

@@ -136,6 +136,8 @@ class Presence(Struct, frozen=True, array_like=True):
     """It doubts its disk, and asks every craft what it keeps for it."""
     answers: dict[CraftId, tuple[Epoch, tuple[Holding, ...]]] = {}
     """For each caller: the epoch of the card that called, and what this craft keeps for it."""
+    listed: Serial = 0
+    """How many craft the roster on its disk lists."""
 
 
 class Card(_Register, frozen=True):

@@ -4,6 +4,8 @@ from collections.abc import Collection, Iterable
 from dataclasses import replace
 from itertools import count, permutations
 
+from msgspec import structs
+
 from wakemap.lab.dst import toy
 from wakemap.lab.dst.checker import Checker, Violation
 from wakemap.lab.dst.clients import Sensor
@@ -96,7 +98,7 @@ class Fleet:
     def add(self) -> Host:
         craft = len(self.roster.names)
         names = (*self.roster.names, default_name(craft))
-        self.roster = Roster(self.roster.version + 1, names, self.roster.retired)
+        self._change_roster(names=names, founders=self.roster.founders or craft)
         host = self._provision(craft)
         self.boot(host)
         return host
@@ -104,9 +106,11 @@ class Fleet:
     def retire(self, craft: int, told: Host) -> None:
         self.clock.log(f"craft {craft} is retired, through {told}")
         self.checker.retired.add(craft)
-        retired = self.roster.retired | {craft}
-        self.roster = Roster(self.roster.version + 1, self.roster.names, retired)
+        self._change_roster(retired=self.roster.retired | {craft})
         self.announce_roster(told)
+
+    def _change_roster(self, **changes: object) -> None:
+        self.roster = structs.replace(self.roster, version=self.roster.version + 1, **changes)
 
     def announce_roster(self, told: Host) -> None:
         signed = toy.sign_roster(self.roster)

@@ -1,0 +1,109 @@
+"""When a craft that was added to a running fleet may keep batches."""
+
+import pytest
+from replication.script import Script
+
+from wakemap.replication.registers import ROSTER_KEY
+from wakemap.replication.replica import Replica
+
+
+def add_on_an_island(s, island, count=2):
+    """The new craft meet only the island, which is cut off from the rest."""
+    added = [s.add() for _ in range(count)]
+    s.partition([*island, *added])
+    s.wait(8)
+    return added
+
+
+def offer_a_batch(s):
+    """Whether the origin saves it within a few seconds."""
+    sensor = s.sensors[s.origin.me]
+    batch = sensor.submit()
+    return s.clock.run_until(lambda: batch in sensor.saved_at, 8)
+
+
+@pytest.mark.parametrize("witnesses", [0, 1])
+def test_no_batch_is_kept_by_craft_that_a_roll_call_would_miss(witnesses):
+    s = Script(6)
+    island = [s.origin, *s.others[:witnesses]]
+    added = add_on_an_island(s, island, 3)
+    offer_a_batch(s)
+    for host in island:
+        s.wipe(host)
+    s.partition(added)
+    for host in island:
+        s.boot(host)
+    assert s.ready(s.origin, 15)
+    s.end(batches=2)
+
+
+def test_admitted_craft_keep_for_an_island_and_are_awaited_after_a_lost_disk():
+    s = Script(6)
+    added = [s.add(), s.add()]
+    s.settle()
+    s.wait(2)
+    s.partition([s.origin, *added])
+    s.wait(4)
+    assert offer_a_batch(s)
+    s.wipe(s.origin)
+    s.partition(added)
+    s.boot(s.origin)
+    assert not s.ready(s.origin, 10)
+    assert s.origin.craft.waiting_for() == ["craft-006", "craft-007"]
+    s.end(batches=2)
+
+
+def test_a_roll_call_awaits_the_roster_that_an_answer_tells_of():
+    s = Script(6)
+    added = [s.add(), s.add()]
+    s.settle()
+    s.wait(2)
+    s.partition([s.origin, *added])
+    s.wait(4)
+    assert offer_a_batch(s)
+    s.wipe(s.origin)
+    s.partition(added)
+    late, offer = {ROSTER_KEY, *(host.me for host in added)}, Replica.offer_whole
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setattr(Replica, "offer_whole", lambda r, whole: whole.key in late or offer(r, whole))
+        s.boot(s.origin)
+        assert not s.ready(s.origin, 10)
+    s.end(batches=2)
+
+
+def test_a_roster_that_is_not_on_disk_admits_nobody():
+    s = Script()
+    for host in s.keepers:
+        host.disk_full = True
+    added = s.add()
+    s.wait(5)
+    assert len(s.origin.craft.members.roster.names) == 5
+    assert added.me not in s.origin.craft.members.admitted
+    for host in s.keepers:
+        host.disk_full = False
+    s.wait(3)
+    assert added.me in s.origin.craft.members.admitted
+
+
+def test_a_fleet_of_three_replaces_a_sunk_craft():
+    s = Script(3)
+    s.destroy(sunk := s.keepers[0])
+    s.add()
+    s.retire(sunk.me, told=s.origin)
+    s.save(*s.serving, within_s=8)
+    s.end(batches=4)
+
+
+def test_a_fleet_outlives_all_its_founders():
+    s = Script(3)
+    for founder in list(s.hosts):
+        added = s.add()
+        s.settle()
+        s.retire(founder.me, told=added)
+        s.settle()
+        s.destroy(founder)
+    last = s.add()
+    s.wait(4)
+    s.partition(s.hosts[:1])
+    s.save(last, s.hosts[1], within_s=8)
+    s.end(batches=3)
