@@ -9,8 +9,8 @@ it knows of, and its bundle may be older than the fleet. So this run gave a wron
 2. X loses its disk, and returns among the old craft. All of them answer its roll call.
 3. X answers a read without its own saved batch.
 
-It was found by reading the roll call against `add`. Over 20,000 random simulations never made it: they
-seldom add two craft inside one partition. `tests/replication/test_admission.py` now scripts it, and
+It was found by reading the roll call against `add`. Over 20,000 random simulations never made it: it takes
+two adds, a save and a lost disk inside one partition. `tests/replication/test_admission.py` now scripts it, and
 the old rule fails there.
 
 In step 3 nothing that X can see differs from a run without any `add`, where it must answer. So the
