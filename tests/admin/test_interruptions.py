@@ -20,6 +20,7 @@ from wakemap.area import Area
 from wakemap.credentials import Bundle
 from wakemap.errors import WakemapError
 from wakemap.fleet import Running
+from wakemap.lab import forks
 from wakemap.lab.launcher import LocalFleet
 
 
@@ -115,24 +116,25 @@ def test_a_trial_on_this_machine_leaves_the_hosts_listed(tmp_path):
 
 
 def test_an_interrupt_while_craft_start_leaves_none_behind(tmp_path, monkeypatch):
-    started, popen = [], subprocess.Popen
+    started, forked = [], forks.Forked
 
-    def start_and_interrupt(*arguments, **options):
-        started.append(popen(*arguments, **options))
+    def start_and_interrupt(pid):
+        started.append(forked(pid))
         if len(started) == 2:
             signal.pthread_kill(threading.main_thread().ident, signal.SIGUSR1)
         return started[-1]
 
-    monkeypatch.setattr(subprocess, "Popen", start_and_interrupt)
+    monkeypatch.setattr(forks, "Forked", start_and_interrupt)
     before = signal.signal(signal.SIGUSR1, interrupt)
     try:
         with pytest.raises(KeyboardInterrupt), LocalFleet(tmp_path, 3):
             pass
+        assert len(started) == 3
         assert None not in [process.poll() for process in started]
     finally:
         signal.signal(signal.SIGUSR1, before)
         for process in started:
-            process.kill()
+            process.send_signal(signal.SIGKILL)
 
 
 def test_craft_outlive_a_hang_up_and_a_killed_up(tmp_path):

@@ -21,6 +21,7 @@ from wakemap.area import Area
 from wakemap.credentials import API_PORT, PEER_PORT, write_json
 from wakemap.errors import WakemapError
 from wakemap.fleet import Running, RunningCraft
+from wakemap.lab.forks import Forked, fork
 
 _HOSTS_PER_OCTET = 250
 _STOP_S = 20.0
@@ -107,7 +108,7 @@ class LocalFleet:
             raise WakemapError(f"the fleet in {folder} has another area, which cannot be changed")
         self._cuttable = cuttable
         self._coastline = coastline
-        self._processes: dict[int, subprocess.Popen[bytes]] = {}
+        self._processes: dict[int, Forked | subprocess.Popen[bytes]] = {}
         self._cleanup = ExitStack()
 
     def __enter__(self) -> Self:
@@ -125,9 +126,9 @@ class LocalFleet:
             if self._cuttable:
                 self.heal()
             self.running = self._authority.running([self._describe(block, c) for c in serving])
-            # An interrupt inside `Popen` would lose track of a craft. Other threads get none.
+            # An interrupt meanwhile would lose track of some craft. Other threads get none.
             with ThreadPoolExecutor(1) as starter:
-                list(starter.map(self.start, range(len(serving))))
+                starter.submit(self._start_all).result()
             self.wait_ready()
             self._wait(self._knows_all, None, 10 + len(serving) / 5, "hear from all the others")
             self._wait(self._can_save, None, 30, "save")
@@ -163,12 +164,22 @@ class LocalFleet:
     def _log(self, index: int) -> Path:
         return self.folder / "logs" / f"{self.running.craft[index].name}.log"
 
+    def _start_all(self) -> None:
+        commands = [craft.command for craft in self.running.craft]
+        logs = list(map(self._log, range(len(commands))))
+        for index, process in enumerate(fork(commands, logs)):
+            self._started(index, process)
+
     def start(self, index: int) -> None:
-        craft = self.running.craft[index]
+        """Starts one craft again, by its command alone."""
+        command = self.running.craft[index].command
         with open(self._log(index), "ab") as log:
-            process = self._processes[index] = subprocess.Popen(
-                craft.command, stdin=subprocess.DEVNULL, stdout=log, stderr=log
-            )
+            process = subprocess.Popen(command, stdin=subprocess.DEVNULL, stdout=log, stderr=log)
+        self._started(index, process)
+
+    def _started(self, index: int, process: "Forked | subprocess.Popen[bytes]") -> None:
+        self._processes[index] = process
+        craft = self.running.craft[index]
         self.running.craft[index] = msgspec.structs.replace(craft, pid=process.pid)
 
     def pid(self, index: int) -> int:
@@ -187,14 +198,14 @@ class LocalFleet:
 
     def _stop(self) -> None:
         for process in self._processes.values():
-            process.terminate()
+            process.send_signal(signal.SIGTERM)
             process.send_signal(signal.SIGCONT)
         deadline = time.monotonic() + _STOP_S
         for process in self._processes.values():
             with suppress(subprocess.TimeoutExpired):
                 process.wait(max(deadline - time.monotonic(), 0))
-            process.kill()
-            process.wait()
+            process.send_signal(signal.SIGKILL)
+            process.wait(_STOP_S)
 
     @property
     def _cuts(self) -> Path:
