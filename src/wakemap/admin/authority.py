@@ -16,6 +16,7 @@ import shutil
 from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
 from pathlib import Path
+from urllib.parse import urlsplit
 
 import msgspec
 
@@ -281,10 +282,13 @@ class Authority:
     def list_craft(self, local: Sequence[RunningCraft]) -> None:
         """Writes `running.json` for these and the craft that have hosts, or removes it for none."""
         known = {craft.name: craft for craft in local}
+        before = {craft.name: craft for craft in self.listed_craft() if not craft.pid}
         for index, name in self.serving().items():
             if (host := self._held.hosts[index]) and name not in known:
                 api, peer = f"https://{join(host, API_PORT)}", join(host, PEER_PORT)
                 known[name] = RunningCraft(name, 0, api, peer, "", [])
+                if name in before and urlsplit(before[name].api).hostname == host.lower():
+                    known[name] = before[name]  # Its ports may have been edited.
         if listed := [known[name] for name in self.serving().values() if name in known]:
             self.running(listed).save(self.folder)
         else:
