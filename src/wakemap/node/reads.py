@@ -18,6 +18,7 @@ from wakemap.node.driver import Driver
 from wakemap.node.http import Refusal, read_body, reply
 from wakemap.node.tokens import Tokens
 from wakemap.node.views import Snapshot, Views, Watcher
+from wakemap.node.watch import Watch
 from wakemap.replication.registers import owner
 
 _TOKEN_WAIT_S = 2.0
@@ -25,16 +26,9 @@ _MAX_WAITING = 512
 _MAX_ANSWERING = 64
 _POINTS_IN_PART = 500
 _LONGEST_REPLY_S = 600.0
-_KEEP_ALIVE_S = 10.0
 _NAMED_IN_ERROR = 8
 
 Answer = Callable[[Snapshot, "model.FleetMap"], dict[str, Any]]
-
-
-async def _wake_regularly(watcher: Watcher) -> None:
-    while True:
-        await asyncio.sleep(_KEEP_ALIVE_S)
-        watcher.woken.set()
 
 
 class Reads:
@@ -59,12 +53,12 @@ class Reads:
             raise Refusal(503, why, waiting_for=waiting_for)
 
     @contextmanager
-    def _watching(self, streams: frozenset[str] | None) -> Iterator[Watcher]:
+    def _watching(self, watcher: Watcher) -> Iterator[None]:
         if len(self._views.watchers) >= _MAX_WAITING:
             raise Refusal(429, "too many readers are waiting; retry later, or ask another craft")
-        self._views.watchers.add(watcher := Watcher(streams))
+        self._views.watchers.add(watcher)
         try:
-            yield watcher
+            yield
         finally:
             self._views.watchers.remove(watcher)
 
@@ -74,20 +68,24 @@ class Reads:
 
     async def _admit(self, request: web.Request) -> None:
         """Returns once the replica may be read and covers the token. Nothing may yield after."""
+        tokens = ",".join(request.headers.getall("Wakemap-Token", ()))
+        if not tokens or self._views.surely_covers(tokens):
+            return self._require_ready()
         try:
-            lacking = self._tokens.version(",".join(request.headers.getall("Wakemap-Token", ())))
+            lacking = self._tokens.version(tokens)
         except ValueError:
             raise Refusal(400, "Wakemap-Token is not a token of this fleet; drop it") from None
         lacking = self._lacks(lacking)
         self._require_ready()
         if not lacking:
             return
+        woken = asyncio.Event()
         try:
-            with self._watching(None) as watcher:
+            with self._watching(lambda _: woken.set()):
                 async with asyncio.timeout(_TOKEN_WAIT_S):
                     while lacking := self._lacks(lacking):
-                        await watcher.woken.wait()
-                        watcher.woken.clear()
+                        await woken.wait()
+                        woken.clear()
         except TimeoutError:
             names = sorted({self._craft.members.roster.name(owner(stream)) for stream in lacking})
             why = "this craft is behind the token; retry, or ask another"
@@ -232,31 +230,6 @@ class Reads:
 
     async def watch(self, request: web.Request) -> web.StreamResponse:
         await self._admit(request)
-        asked = ",".join(request.query.getall("stream", ()))
-        headers = {"Content-Type": "text/event-stream", "Cache-Control": "no-store"}
-        response = web.StreamResponse(headers=headers)
-        with self._watching(frozenset(asked.split(",")) if asked else None) as watcher:
-            keep_alive = asyncio.create_task(_wake_regularly(watcher))
-            try:
-                watcher.note(self._views.snapshot().fields["version"])
-                await response.prepare(request)
-                await self._send_events(request, response, watcher)
-            finally:
-                keep_alive.cancel()
-        return response
-
-    async def _send_events(
-        self, request: web.Request, response: web.StreamResponse, watcher: Watcher
-    ) -> None:
-        """Until this craft stops answering reads, or the caller's key is revoked."""
-        members, checked = self._craft.members, None
-        while self._craft.ready:
-            if members.roster is not checked:
-                checked = members.roster
-                if http.key_kind(request, checked) is None:
-                    return
-            version, watcher.pending = watcher.pending, {}
-            watcher.woken.clear()
-            event = b"data: %s" % msgspec.json.encode({"version": version}) if version else b":"
-            await response.write(event + b"\n\n")
-            await watcher.woken.wait()
+        watch = Watch(request, self._craft)
+        with self._watching(watch.note):
+            return await watch.serve()

@@ -9,8 +9,9 @@ import logging
 import os
 import sqlite3
 import zlib
-from collections.abc import Iterator, Mapping
+from collections.abc import Iterator, Mapping, Sequence
 from contextlib import contextmanager
+from itertools import chain
 from pathlib import Path
 from typing import Self
 
@@ -22,6 +23,7 @@ from wakemap.replication.registers import Whole
 
 FORMAT = 1
 _SEAL = "seal"
+_VALUES_IN_STATEMENT = 32
 # "Read-only" for a file that can be written means a damaged header.
 _DAMAGE = (
     sqlite3.SQLITE_CORRUPT,
@@ -95,7 +97,9 @@ class Store:
 
     def _open(self) -> dict[str, bytes]:
         os.close(os.open(self._path, os.O_RDWR | os.O_CREAT, 0o600))
-        self._db = sqlite3.connect(self._path, timeout=1.0, check_same_thread=False)
+        self._db = sqlite3.connect(
+            self._path, timeout=1.0, isolation_level=None, check_same_thread=False
+        )
         self._db.text_factory = bytes
         try:
             with _noticing_damage():
@@ -132,12 +136,24 @@ class Store:
         """Writes all or nothing, and returns after the fsync. Repeat it after an I/O error."""
         self._checksums |= {key: _checksum(key, value) for key, value in records.items()}
         seal = _checked((FORMAT, self._holder, sum(self._checksums.values())))
-        with _noticing_damage(), self._db:
-            self._db.executemany(
-                "INSERT INTO records VALUES (?, ?)"
-                " ON CONFLICT (key) DO UPDATE SET value = excluded.value",
-                [*records.items(), (_SEAL, seal)],
-            )
+        values = [*chain.from_iterable(records.items()), _SEAL, seal]
+        with _noticing_damage():
+            # Each call into SQLite gives up the interpreter, and may wait for a fuse to hand it
+            # back. So the usual commit is one statement, which is its own transaction.
+            if len(values) <= _VALUES_IN_STATEMENT:
+                return self._put(values)
+            with self._db:
+                self._db.execute("BEGIN")
+                for first in range(0, len(values), _VALUES_IN_STATEMENT):
+                    self._put(values[first : first + _VALUES_IN_STATEMENT])
+
+    def _put(self, keys_and_values: Sequence[object]) -> None:
+        rows = ", ".join(["(?, ?)"] * (len(keys_and_values) // 2))
+        self._db.execute(
+            f"INSERT INTO records VALUES {rows}"
+            " ON CONFLICT (key) DO UPDATE SET value = excluded.value",
+            keys_and_values,
+        )
 
     def read_checkpoint(self) -> list[Whole]:
         try:

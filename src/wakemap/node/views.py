@@ -3,18 +3,30 @@
 import asyncio
 import time
 import zlib
-from collections.abc import Callable
+from collections import deque
+from collections.abc import Callable, Set
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
+from functools import cache
 from hashlib import blake2b
 from typing import Any, TypeVar
 
 from wakemap import model
+from wakemap.node import memory
 from wakemap.node.tokens import Tokens
 from wakemap.replication.craft import Craft
 from wakemap.replication.registers import stream_name
 
+_FORGET_AFTER_S = 60.0
+"""By then nearly every body has changed, so what the fuser remembers saves little."""
+_TOKENS_REMEMBERED = 4
+
+Watcher = Callable[[Set[int]], None]
+"""It is told the streams whose summaries have been replaced."""
 _T = TypeVar("_T")
+
+name_of = cache(stream_name)
+"""For the replica's streams only, which bounds it."""
 
 
 @dataclass(frozen=True, slots=True)
@@ -28,33 +40,19 @@ class Snapshot:
         return sum(map(model.measurements, self.bodies.values()))
 
 
-class Watcher:
-    """Holds only the newest count of each stream, however slowly its reader reads."""
-
-    def __init__(self, streams: frozenset[str] | None) -> None:
-        self.streams = streams
-        self.pending: dict[str, int] = {}
-        self.woken = asyncio.Event()
-
-    def note(self, version: dict[str, int]) -> None:
-        if self.streams is not None:
-            version = {name: version[name] for name in self.streams.intersection(version)}
-        if version:
-            self.pending |= version
-            self.woken.set()
-
-
 class Views:
     def __init__(self, craft: Craft, tokens: Tokens) -> None:
         self._craft = craft
         self._tokens = tokens
-        self._names: dict[int, str] = {}
+        self._unread: set[int] = set()
         self._counts: dict[int, int] = {}
         self._version: dict[str, int] = {}
         self._bodies: dict[str, bytes] = {}
         self._hashes: dict[int, int] = {}
         self._unhashed: set[int] = set()
         self._snapshot: Snapshot | None = None
+        self._own_tokens: deque[str] = deque(maxlen=_TOKENS_REMEMBERED)
+        self._forgetting: asyncio.TimerHandle | None = None
         self._fuser = model.Fuser()
         self._fused: tuple[Snapshot, model.FleetMap] | None = None
         self._worker = ThreadPoolExecutor(1, "fuse")
@@ -63,27 +61,33 @@ class Views:
 
     def after_step(self) -> None:
         if self.watchers:
-            self._absorb()
+            self._announce()
+
+    def _announce(self) -> None:
+        if advanced := self._craft.replica.advanced:
+            for watcher in self.watchers:
+                watcher(advanced)
+            self._unread |= advanced
+            advanced.clear()
 
     def _absorb(self) -> None:
-        replica = self._craft.replica
-        if not replica.advanced:
-            return
-        risen = {}
-        for stream in replica.advanced:
-            summary = replica.summaries[stream]
+        self._announce()
+        summaries = self._craft.replica.summaries
+        for stream in self._unread:
+            summary = summaries[stream]
+            if summary.n < self._counts.get(stream, 0):  # Only past the promised number of faults.
+                self._own_tokens.clear()
             if summary.n:
-                name = self._names.get(stream) or self._names.setdefault(
-                    stream, stream_name(stream)
-                )
+                name = name_of(stream)
                 self._bodies[name] = summary.body
-                if self._counts.get(stream) != summary.n:
-                    self._counts[stream] = risen[name] = summary.n
-        self._version |= risen
-        self._unhashed |= replica.advanced
-        replica.advanced.clear()
-        for watcher in self.watchers:
-            watcher.note(risen)
+                self._counts[stream] = self._version[name] = summary.n
+        self._unhashed |= self._unread
+        self._unread.clear()
+
+    def surely_covers(self, token: str) -> bool:
+        """True for a token of the last few snapshots, which then need not be decoded."""
+        self._absorb()
+        return token in self._own_tokens
 
     def bodies(self) -> dict[str, bytes]:
         """A live view."""
@@ -98,9 +102,10 @@ class Views:
                 identity = b"%x %x %x %x" % (stream, s.epoch, s.n, zlib.crc32(s.body))
                 self._hashes[stream] = int.from_bytes(blake2b(identity, digest_size=16).digest())
             self._unhashed.clear()
+            self._own_tokens.append(token := self._tokens.token(self._counts))
             fields = {
                 "version": self._version.copy(),
-                "token": self._tokens.token(self._counts),
+                "token": token,
                 "digest": f"{sum(self._hashes.values()) % (1 << 128):032x}",
             }
             serial = self._snapshot.serial + 1 if self._snapshot else 0
@@ -119,7 +124,16 @@ class Views:
                 self.fuse_s += time.perf_counter() - began
             return answer(*self._fused)
 
+        if self._forgetting:
+            self._forgetting.cancel()
+        self._forgetting = asyncio.get_running_loop().call_later(
+            _FORGET_AFTER_S, self.in_worker, self._forget
+        )
         return await self.in_worker(work)
+
+    def _forget(self) -> None:
+        self._fuser, self._fused = model.Fuser(), None
+        memory.give_back()
 
     def in_worker(self, work: Callable[[], _T]) -> "asyncio.Future[_T]":
         """A map may be used only in the thread that fuses."""

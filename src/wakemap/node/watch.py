@@ -1,0 +1,86 @@
+"""One caller's stream of server-sent events."""
+
+import asyncio
+from collections.abc import Iterator, Set
+from contextlib import suppress
+
+import msgspec
+from aiohttp import HttpVersion11, web
+
+from wakemap.node import http
+from wakemap.node.views import name_of
+from wakemap.replication.craft import Craft
+from wakemap.replication.registers import stream_name
+
+_KEEP_ALIVE_S = 10.0
+
+
+def _streams(names: str) -> Iterator[int]:
+    """The inverse of `stream_name`. A name that no stream can have is never announced."""
+    for name in names.split(","):
+        craft, _, serial = name.partition("-")
+        with suppress(ValueError):
+            if stream_name(stream := int(serial, 16) << 16 | int(craft)) == name:
+                yield stream
+
+
+class Watch:
+    """Writes an event in the very step that causes it: waking a task would double its cost.
+
+    While the caller does not read, it holds only which streams have advanced.
+    """
+
+    def __init__(self, request: web.Request, craft: Craft) -> None:
+        self._request, self._craft = request, craft
+        self._protocol, self._chunked = request.protocol, request.version >= HttpVersion11
+        names = ",".join(request.query.getall("stream", ()))
+        self._streams = frozenset(_streams(names)) if names else None
+        self._pending: set[int] = set()
+        self._announced: dict[int, int] = {}
+        self._checked: object = None
+        """The roster that last accepted the caller's key."""
+        self._begun = False
+        self._woken = asyncio.Event()
+        self.note(craft.replica.summaries.keys())
+
+    def note(self, advanced: Set[int]) -> None:
+        self._pending.update(advanced if self._streams is None else advanced & self._streams)
+        if self._pending:
+            if not self._begun or self._protocol.writing_paused or not self._is_allowed():
+                self._woken.set()
+            elif event := self._take_event():
+                self._write(event)
+
+    async def serve(self) -> web.StreamResponse:
+        """Until this craft stops answering reads, or the caller's key is revoked."""
+        headers = {"Content-Type": "text/event-stream", "Cache-Control": "no-store"}
+        response = web.StreamResponse(headers=headers)
+        await response.prepare(self._request)
+        self._begun = True
+        while self._is_allowed():
+            self._write(self._take_event() or b":\n\n")
+            self._woken.clear()
+            with suppress(TimeoutError):
+                async with asyncio.timeout(_KEEP_ALIVE_S):
+                    await self._woken.wait()
+            await self._request.writer.drain()
+        return response
+
+    def _is_allowed(self) -> bool:
+        roster = self._craft.members.roster
+        if roster is not self._checked and http.key_kind(self._request, roster):
+            self._checked = roster
+        return roster is self._checked and self._craft.ready
+
+    def _take_event(self) -> bytes | None:
+        summaries, announced, version = self._craft.replica.summaries, self._announced, {}
+        for stream in self._pending:
+            if (n := summaries[stream].n) and n != announced.get(stream):
+                announced[stream] = version[name_of(stream)] = n
+        self._pending.clear()
+        return b'data: {"version":%b}\n\n' % msgspec.json.encode(version) if version else None
+
+    def _write(self, event: bytes) -> None:
+        transport = self._protocol.transport
+        if transport is not None and not transport.is_closing():
+            transport.write(b"%x\r\n%b\r\n" % (len(event), event) if self._chunked else event)
