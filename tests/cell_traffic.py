@@ -3,8 +3,8 @@
 import numpy as np
 
 from wakemap.batch import Batch
+from wakemap.model import _field, moments
 from wakemap.model import body as bodies
-from wakemap.model import moments
 from wakemap.model._runs import Runs
 from wakemap.model.posterior import Posterior
 from wakemap.model.statistics import Component, Statistics
@@ -64,6 +64,8 @@ class Stream:
 
 def posterior(cells, age_s):
     """Component FIRST + k is pattern k, and the stray component is in none."""
-    pattern_of = [np.maximum(own.component - FIRST, -1) for own in cells]
-    patterns = max((int(own.max(initial=0)) for own in pattern_of), default=0) + 1
-    return Posterior(cells, pattern_of, np.full(patterns, age_s))
+    each = [np.unique(own.component) for own in cells]
+    ids, starts = np.concatenate([[], *each]), np.cumsum([0, *map(len, each)])[:-1]
+    labels = np.maximum(ids - FIRST, -1)
+    observed = [_field.observations(own, [len(own)])[0] for own in cells]
+    return Posterior(observed, starts, ids, labels, np.full(int(labels.max(initial=0)) + 1, age_s))

@@ -29,11 +29,14 @@ class ExactMap:
         _, cells, size_m = self.fields[index]
         return cells.real, cells.imag, np.full(len(cells), size_m), np.ones(len(cells))
 
-    def velocity(self, x, y):
+    def solve(self, x, y):
         self.points_asked += len(x)
+        return SimpleNamespace(candidates=lambda a, b: self.velocity(x[a:b], y[a:b], a))
+
+    def velocity(self, x, y, first):
         mean = np.column_stack([field(x + 1j * y) for field, _, _ in self.fields]).ravel()
         return SimpleNamespace(
-            point=np.repeat(np.arange(len(x)), len(self.fields)),
+            point=first + np.repeat(np.arange(len(x)), len(self.fields)),
             pattern=np.tile(np.arange(len(self.fields)), len(x)),
             mean=np.column_stack([mean.real, mean.imag]),
         )
@@ -56,13 +59,13 @@ EVERYWHERE = cells(np.arange(250, 40_000, 500), np.arange(250, 40_000, 500))
 
 
 def test_a_map_without_patterns_has_no_features():
-    assert flow_features(ExactMap(), AREA) == {"type": "FeatureCollection", "features": []}
+    assert list(flow_features(ExactMap(), AREA)) == []
 
 
 def test_opposed_flows_in_a_narrow_channel_stay_in_it_and_run_their_own_way():
     channel = cells(np.arange(5_000, 15_000, 100), [9_950, 10_050])
     fleet_map = ExactMap((uniform(4), channel, 100), (uniform(-6), channel, 100))
-    east, west = flow_features(fleet_map, AREA)["features"]
+    east, west = flow_features(fleet_map, AREA)
     for feature, sign in (east, 1), (west, -1):
         lines = lines_m(feature)
         assert lines
@@ -77,12 +80,12 @@ def test_a_few_heavy_cells_do_not_hide_the_rest_of_a_lane():
     x, y, size_m, weight = fleet_map.support(0)
     weight[:3] = 200
     fleet_map.support = lambda _: (x, y, size_m, weight)
-    (line,) = lines_m(flow_features(fleet_map, AREA)["features"][0])
+    (line,) = lines_m(next(flow_features(fleet_map, AREA)))
     assert (line[-1] - line[0]).real > 19_000
 
 
 def test_lines_are_evenly_spaced():
-    (feature,) = flow_features(ExactMap((uniform(4j), EVERYWHERE, 500)), AREA)["features"]
+    (feature,) = flow_features(ExactMap((uniform(4j), EVERYWHERE, 500)), AREA)
     gaps = np.diff(np.sort([line[0].real for line in lines_m(feature)]))
     assert len(gaps) > 15
     assert gaps.max() < 2.01 * gaps.min()
@@ -91,7 +94,7 @@ def test_lines_are_evenly_spaced():
 def test_an_eddy_gives_circles_that_go_round_once():
     ring = EVERYWHERE[np.abs(np.abs(EVERYWHERE - CENTRE) - 8_000) < 2_000]
     fleet_map = ExactMap((lambda z: 1j * (z - CENTRE) / 2_000, ring, 500))
-    lines = lines_m(flow_features(fleet_map, AREA)["features"][0])
+    lines = lines_m(next(flow_features(fleet_map, AREA)))
     turns = [np.ptp(np.unwrap(np.angle(line - CENTRE))) / (2 * np.pi) for line in lines]
     assert max(turns) == pytest.approx(1, abs=0.02)
     assert all(np.ptp(np.abs(line - CENTRE)) < 100 for line in lines)
@@ -100,7 +103,7 @@ def test_an_eddy_gives_circles_that_go_round_once():
 def test_work_and_size_are_bounded_and_no_pattern_is_starved():
     fields = [(uniform(4 * np.exp(0.2j * k)), EVERYWHERE, 500) for k in range(30)]
     fleet_map = ExactMap(*fields, (uniform(3), cells(np.arange(0, 4_000, 100), [500]), 100))
-    lines = [lines_m(feature) for feature in flow_features(fleet_map, AREA)["features"]]
+    lines = [lines_m(feature) for feature in flow_features(fleet_map, AREA)]
     assert fleet_map.points_asked <= MAX_NODES
     assert sum(len(line) for pattern in lines for line in pattern) <= MAX_VERTICES
     assert all(lines)
@@ -108,4 +111,4 @@ def test_work_and_size_are_bounded_and_no_pattern_is_starved():
 
 def test_still_water_and_a_pattern_without_cells_give_no_lines():
     fleet_map = ExactMap((uniform(0), EVERYWHERE, 500), (uniform(1), cells([], []), 500))
-    assert [lines_m(feature) for feature in flow_features(fleet_map, AREA)["features"]] == [[], []]
+    assert [lines_m(feature) for feature in flow_features(fleet_map, AREA)] == [[], []]

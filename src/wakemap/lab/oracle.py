@@ -154,18 +154,29 @@ async def _compare_maps(operators: Mapping[str, AsyncOperator], verdict: Verdict
             return {"error": f"its patterns and `other` do not sum to {total} measurements"}
         return {"patterns": reply["patterns"], "other": reply["other"]}
 
-    listings = await _ask(operators, listing)
-    if problems := _errors(listings) or _unlike(listings, first, "patterns"):
+    async def whole_map(operator: AsyncOperator) -> Reply:
+        if "error" in (listed := await listing(operator)):
+            return listed
+        x, y = _probe_points(listed["patterns"])
+        return {"patterns": listed, "posteriors": (await operator.velocity(x=x, y=y))["points"]}
+
+    async def difference(operator: AsyncOperator) -> Reply:
+        """Only this is kept: a thousand maps would take gigabytes."""
+        if "error" in (found := await whole_map(operator)):
+            return found
+        return {"unlike": next((k for k in found if not alike(found[k], reference[k])), None)}
+
+    reference = (await _ask({first: operators[first]}, whole_map))[first]
+    if problems := _errors({first: reference}):
         return problems
-    x, y = _probe_points(listings[first]["patterns"])
-
-    async def posterior(operator: AsyncOperator) -> Reply:
-        return {"points": (await operator.velocity(x=x, y=y))["points"]}
-
-    posteriors = await _ask(operators, posterior)
-    verdict.patterns = len(listings[first]["patterns"])
-    verdict.candidates = sum(map(len, posteriors[first].get("points", ())))
-    return _errors(posteriors) or _unlike(posteriors, first, "posteriors")
+    verdict.patterns = len(reference["patterns"]["patterns"])
+    verdict.candidates = sum(map(len, reference["posteriors"]))
+    differences = await _ask({n: o for n, o in operators.items() if n != first}, difference)
+    return _errors(differences) or [
+        f"{name} and {first} report different {reply['unlike']}"
+        for name, reply in differences.items()
+        if reply["unlike"]
+    ]
 
 
 def _probe_points(patterns: Sequence[Reply]) -> tuple[list[float], list[float]]:
@@ -194,14 +205,6 @@ async def _ask(
 
 def _errors(replies: Mapping[str, Reply]) -> list[str]:
     return [f"{name}: {reply['error']}" for name, reply in replies.items() if "error" in reply]
-
-
-def _unlike(replies: Mapping[str, Reply], first: str, what: str) -> list[str]:
-    return [
-        f"{name} and {first} report different {what}"
-        for name, reply in replies.items()
-        if not alike(reply, replies[first])
-    ]
 
 
 def alike(a: Any, b: Any) -> bool:

@@ -9,6 +9,7 @@ import contextlib
 import ctypes
 import itertools
 import math
+import pickle
 import threading
 import time
 from collections import Counter
@@ -47,6 +48,8 @@ class Pace:
     """How long the sensors go on retrying after the last batch."""
     first_second: int = 0
     """Of the world. To go on from an earlier simulation, give `start` its `start_t` too."""
+    prepared_seconds: int = 0
+    """How many of the world's seconds are made before the start, at 10 kB a batch."""
 
     def load_at(self, second: int) -> int:
         return self.load if self.load_from_s <= second < self.load_until_s else 1
@@ -182,9 +185,15 @@ def _phase(craft: int) -> float:
 def _vessels(share: _Share, sensors: Connection) -> None:
     with contextlib.suppress(BrokenPipeError, KeyboardInterrupt):
         traffic = share.world.traffic(share.craft, 0.0)
-        for second in itertools.islice(traffic, share.pace.first_second, None):
-            batches = [(int(sector), batch) for sector, batch, _ in second]
-            sensors.send(sorted(batches, key=lambda item: _phase(item[0])))
+        seconds = map(_pickled, itertools.islice(traffic, share.pace.first_second, None))
+        prepared = list(itertools.islice(seconds, share.pace.prepared_seconds))
+        for second in itertools.chain(prepared, seconds):
+            sensors.send_bytes(second)
+
+
+def _pickled(second: list[tuple[int, Batch, Any]]) -> bytes:
+    batches = [(int(sector), batch) for sector, batch, _ in second]
+    return pickle.dumps(sorted(batches, key=lambda item: _phase(item[0])))
 
 
 async def _sensors(link: Link, share: _Share) -> None:

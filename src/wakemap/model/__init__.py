@@ -7,7 +7,7 @@ A *body* is one stream's statistics as bytes. A `Learner` folds batches into it 
 from wakemap.model.body import Sector, diff, measurements, patch, sector
 from wakemap.model.fusion import FleetMap, Fuser, Pattern
 from wakemap.model.learner import Learner
-from wakemap.model.posterior import Candidates
+from wakemap.model.posterior import Candidates, Solved
 
 __all__ = [
     "Candidates",
@@ -16,6 +16,7 @@ __all__ = [
     "Learner",
     "Pattern",
     "Sector",
+    "Solved",
     "diff",
     "measurements",
     "patch",

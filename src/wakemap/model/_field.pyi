@@ -1,15 +1,19 @@
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 
 from wakemap.area import Floats
+from wakemap.model.body import Cells
 from wakemap.model.moments import Ints
 
-COLUMNS: int
-TILE_M: float
+def observations(cells: Cells, lengths: Sequence[int]) -> list[bytes]: ...
 
-def observations(
-    size_m: Floats, seconds: Floats, mean: Floats, root: Floats, runs: Floats
-) -> bytes: ...
+class Solution:
+    def columns(
+        self, first: int, last: int
+    ) -> tuple[Ints, Ints, Floats, Floats, Floats, Floats]: ...
 
-class Query:
-    def __init__(self, bodies: Iterable[bytes], x: Floats, y: Floats) -> None: ...
-    def evaluate(self, members: Ints, age_s: float, is_pattern: bool) -> tuple[Ints, Floats]: ...
+class Field:
+    def __init__(
+        self, bodies: Iterable[bytes], starts: Ints, ids: Ints, labels: Ints, ages_s: Floats
+    ) -> None: ...
+    def support(self, pattern: int) -> Floats: ...
+    def solve(self, x: Floats, y: Floats) -> Solution: ...

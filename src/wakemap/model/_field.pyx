@@ -1,134 +1,146 @@
 # cython: infer_types=True, boundscheck=False, wraparound=False, cdivision=True, cpow=True
-# distutils: extra_compile_args = -ftree-vectorize
-"""One pattern's traffic density and velocity posterior at many points.
+# distutils: extra_compile_args = -fpeel-loops --param=max-completely-peeled-insns=1000 -fno-math-errno -Wno-psabi
+"""Each pattern's traffic density and velocity posterior at many points.
 
 Speed has a trend over the whole pattern. Heading, and what the trend misses of speed, are fitted at
-nodes from coarse to fine. A point's answer does not depend on which other points were asked for.
-docs/posterior.md has the equations.
+nodes from coarse to fine. A point's answer does not depend on which other points were asked for,
+nor on the machine. docs/posterior.md has the equations.
 """
 
 import numpy as np
 
 from cpython.bytes cimport PyBytes_FromStringAndSize
-from libc.math cimport INFINITY, M_PI, atan2, cos, exp, floor, isfinite, sin, sqrt
+from libc.math cimport INFINITY, M_PI, copysign, floor, sqrt
+from libc.stdint cimport int64_t
+from libc.stdlib cimport free, realloc
 from libc.string cimport memset
 
+include "gp/lanes.pxi"
 include "gp/observation.pxi"
+include "gp/piece.pxi"
 include "gp/ridge.pxi"
 include "gp/node.pxi"
-include "gp/band.pxi"
+include "gp/fit.pxi"
 include "gp/spline.pxi"
+include "gp/band.pxi"
 include "gp/trend.pxi"
 include "gp/answer.pxi"
+include "gp/ranking.pxi"
 include "gp/walk.pxi"
+include "gp/solution.pxi"
 
-cdef enum:
-    FEW_POINTS = 16
-
-TILE_M = COARSEST_M
-COLUMNS = sizeof(Answer) // sizeof(double)
+cdef double MAX_NOVELTY = 0.06
 
 
-def observations(
-    const double[::1] size_m,
-    const double[::1] seconds,
-    const double[:, ::1] mean,
-    const double[:, :, ::1] root,
-    const double[:, ::1] runs,
-):
-    """One body's cells as `Cell` records, in bytes."""
-    if not len(size_m) == len(seconds) == len(mean) == len(root) == len(runs):
+def observations(cells, lengths):
+    """Some bodies in the form that `Field` reads, from their `Cells` end to end."""
+    cdef const int64_t[::1] component = cells.component
+    cdef const double[::1] size_m = cells.size_m, seconds = cells.seconds
+    cdef const double[:, ::1] mean = cells.mean, runs = cells.runs
+    cdef const double[:, :, ::1] root = cells.root
+    cdef Py_ssize_t first = 0, length, pieces, i
+    cdef bytes body
+    cdef Piece* piece
+    cdef Cell* cell
+    if not sum(lengths) == len(component) == len(size_m) == len(seconds) == len(mean) == len(root):
         raise ValueError("the columns differ in length")
-    cdef bytes records = PyBytes_FromStringAndSize(NULL, len(size_m) * sizeof(Cell))
-    cdef Cell* cells = <Cell*><char*>records
-    for i in range(len(size_m)):
-        describe(cells + i, size_m[i], seconds[i], &mean[i, 0], &root[i, 0, 0], &runs[i, 0])
-    return records
+    bodies = []
+    for length in lengths:
+        pieces = 1
+        for i in range(first, first + length):
+            pieces += i == first or component[i] != component[i - 1]
+        body = PyBytes_FromStringAndSize(NULL, pieces * sizeof(Piece) + length * sizeof(Cell))
+        piece = <Piece*>memset(<char*>body, 0, pieces * sizeof(Piece))
+        cell = <Cell*>(piece + pieces)
+        for i in range(first, first + length):
+            piece += i > first and component[i] != component[i - 1]
+            if not piece.count:
+                piece.component, piece.offset = component[i], <char*>cell - <char*>piece
+            describe(cell, size_m[i], seconds[i], &mean[i, 0], &root[i, 0, 0], &runs[i, 0])
+            add_cell(piece, cell, seconds[i])
+            cell += 1
+        bodies.append(body)
+        first += length
+    return bodies
 
 
-cdef class Query:
-    """Some points, and room to work on one pattern at a time.
-
-    It is fastest when the points in each square of TILE_M come together.
-    """
+cdef class Field:
+    """The pieces of all bodies, by pattern. Group 0 is the traffic in no pattern."""
 
     cdef tuple bodies
-    cdef Py_ssize_t[::1] addresses
-    cdef const double[::1] x, y
-    cdef double x0, y0, side_m  # A square around all of the points' coarsest tiles.
-    cdef double[::1] scratch
-    cdef unsigned char[::1] cache
+    cdef const double[::1] ages_s
+    cdef Py_ssize_t groups
+    cdef Py_ssize_t[::1] bounds
+    cdef const Piece** pieces
+    cdef Piece* wholes
 
-    def __init__(self, bodies, const double[::1] x, const double[::1] y):
-        """`bodies` has each body's `observations`. Cells are numbered through them all."""
-        cdef Py_ssize_t at = 0
-        cdef bytes body
-        if len(x) != len(y):
-            raise ValueError("x and y differ in length")
-        self.bodies, self.x, self.y = tuple(bodies), x, y
-        corners = np.floor(np.nan_to_num([x, y]).clip(-FARTHEST_M, FARTHEST_M) / TILE_M) * TILE_M
-        if len(x):
-            self.x0, self.y0 = corners.min(axis=1)
-            self.side_m = np.ptp(corners, axis=1).max() + TILE_M
-        self.scratch = np.empty(TREND_DOUBLES)
-        self.cache = np.empty(CACHED * sizeof(Node), np.uint8)
-        self.addresses = np.empty(sum(map(len, self.bodies)) // sizeof(Cell), np.intp)
-        for body in self.bodies:
-            for i in range(len(body) // sizeof(Cell)):
-                self.addresses[at] = <Py_ssize_t>(<Cell*><char*>body + i)
+    def __cinit__(
+        self, bodies, const int64_t[::1] starts, const int64_t[::1] ids,
+        const int64_t[::1] labels, const double[::1] ages_s,
+    ):
+        """`bodies` are `observations`. Each one's components begin at its place in `starts`."""
+        cdef Py_ssize_t count = len(ids), at, end, group, found = 0
+        cdef Py_ssize_t[:, ::1] seen = np.empty((count, 2), np.intp)
+        cdef const Piece* piece
+        self.bodies, self.ages_s, self.groups = tuple(bodies), ages_s, len(ages_s) + 1
+        if len(starts) < len(self.bodies) or len(labels) != count:
+            raise ValueError("the columns differ in length")
+        self.bounds = np.zeros(self.groups + 2, np.intp)
+        self.pieces = <const Piece**>resized(NULL, count * sizeof(Piece*))
+        self.wholes = <Piece*>resized(NULL, self.groups * sizeof(Piece))
+        memset(self.wholes, 0, self.groups * sizeof(Piece))
+        for i in range(len(self.bodies)):
+            piece = <const Piece*><char*><bytes>self.bodies[i]
+            at, end = max(starts[i], found), min(starts[i + 1] if i + 1 < len(starts) else count, count)
+            while piece.count:
+                while at < end and ids[at] != piece.component:
+                    at += 1
+                if at >= end or not NO_PATTERN <= labels[at] < self.groups - 1:
+                    raise ValueError(f"component {piece.component} of body {i} has no label")
+                group = labels[at] + 1
+                seen[found, 0], seen[found, 1] = <Py_ssize_t>piece, group
+                add_piece(self.wholes + group, piece)
+                self.bounds[group + 2] += 1
+                piece, at, found = piece + 1, at + 1, found + 1
+        for group in range(self.groups):
+            self.bounds[group + 2] += self.bounds[group + 1]
+        for at in range(found):
+            self.pieces[self.bounds[seen[at, 1] + 1]] = <const Piece*>seen[at, 0]
+            self.bounds[seen[at, 1] + 1] += 1
+
+    def __dealloc__(self):
+        free(self.pieces)
+        free(self.wholes)
+
+    def support(self, Py_ssize_t pattern):
+        """The centroid, size and passes of each of a pattern's cells, as four rows."""
+        cdef Py_ssize_t group = pattern + 1, at = 0
+        cdef const Cell* cell
+        if not 0 <= group < self.groups:
+            return np.empty((4, 0))
+        cdef double[:, ::1] table = np.empty((4, self.wholes[group].count))
+        for i in range(self.bounds[group], self.bounds[group + 1]):
+            for j in range(self.pieces[i].count):
+                cell = cells_of(self.pieces[i]) + j
+                table[0, at], table[1, at], table[2, at] = cell.x, cell.y, cell.size_m
+                table[3, at] = cell.metres / cell.size_m
                 at += 1
+        return table.base
 
-    def evaluate(self, members, double age_s, bint is_pattern):
-        """The points at which these cells have traffic, and an `Answer` for each as a row."""
-        cdef int count = len(members), size = len(self.x)
-        cdef Py_ssize_t[::1] chosen = np.asarray(self.addresses).take(members)
-        if not (count and size and self.reaches(<Cell**>&chosen[0], count)):
-            return np.empty(0, np.intp), np.empty((0, COLUMNS))
-        cdef Py_ssize_t[::1] answered = np.empty(size, np.intp)
-        cdef Py_ssize_t[::1] stack = np.empty(count * (LEVELS + 1), np.intp)
-        cdef double[:, ::1] answers = np.empty((size, COLUMNS))
-        cdef int[::1] points = np.arange(size, dtype=np.intc)
-        cdef unsigned char[::1] copies = np.empty(count * sizeof(Cell), np.uint8)
-        cdef unsigned char[::1] footprints = np.empty(count * sizeof(Footprint), np.uint8)
-        cdef const Cell** cells = <const Cell**>&stack[0]
-        cdef Cell* own = <Cell*>&copies[0]
-        cdef Trend trend
-        cdef Walk walk
-        walk.x, walk.y, walk.trend = &self.x[0], &self.y[0], &trend if is_pattern else NULL
-        walk.answers, walk.answered, walk.count = <Answer*>&answers[0, 0], &answered[0], 0
-        walk.footprints, walk.cache = <Footprint*>&footprints[0], <Node*>&self.cache[0]
-        with nogil:
-            for i in range(count):
-                own[i] = (<Cell*>chosen[i])[0]
-                cells[i] = own + i
-            if is_pattern:
-                count = self.detrend(&walk, own, cells, count, age_s)
-            visit(&walk, cells, count, &points[0], size)
-        return answered.base[: walk.count].copy(), answers.base[: walk.count].copy()
-
-    cdef bint reaches(self, Cell** cells, int count) noexcept:
-        """False if the points are few and have no traffic, which saves fitting the trend."""
-        for j in range(min(len(self.x), FEW_POINTS)):
-            for i in range(count):
-                if gap2(cells[i], self.x[j], self.y[j], 0) < <double>cells[i].reach_m ** 2:
-                    return True
-        return len(self.x) > FEW_POINTS
-
-    cdef int detrend(
-        self, Walk* walk, Cell* own, const Cell** near, int count, double age_s
-    ) noexcept nogil:
-        """Fits the trend. Lists the cells that a node may need, without it, and counts them."""
-        cdef Trend* trend = walk.trend
-        cdef int kept = 0
-        lay_out(trend, own, count)
-        walk.pattern.track_m = 256 + 2 / 3.0 * trend.level * max(age_s, 0)
-        fit_trend(trend, own, count, walk.pattern.track_m, self.y0, &self.scratch[0])
-        # Slopes that the trend cannot explain show that speed has finer detail.
-        cdef double doubt = min(trend.doubt, 100)
-        walk.pattern.least_amplitude = 1e-3 * (doubt * sqrt(doubt) + 0.1)
-        for i in range(count):
-            if matters(own + i, gap2(own + i, self.x0, self.y0, self.side_m), COARSEST_M):
-                subtract_trend(trend, own + i)
-                near[kept] = own + i
-                kept += 1
-        return kept
+    def solve(self, const double[::1] x, const double[::1] y):
+        cdef double seconds = 0
+        for group in range(self.groups):
+            seconds += self.wholes[group].seconds
+        # The chance that a vessel is of a kind not yet seen where it is: the strays' share.
+        cdef Solution solution = Solution(x, y, min(self.wholes.seconds / (seconds or 1), MAX_NOVELTY))
+        cdef Walk* walk = <Walk*>resized(NULL, sizeof(Walk))
+        cdef Py_ssize_t first, count
+        try:
+            with nogil:
+                for group in range(self.groups):
+                    first, count = self.bounds[group], self.bounds[group + 1] - self.bounds[group]
+                    walk.label, age_s = group - 1, self.ages_s[group - 1] if group else 0
+                    solution.add(walk, self.wholes + group, self.pieces + first, count, age_s)
+        finally:
+            free(walk)
+        return solution

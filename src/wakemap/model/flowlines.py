@@ -9,12 +9,14 @@ The lattice and the spacing grow with the map, which bounds both time and size.
 from __future__ import annotations
 
 import math
+from collections.abc import Iterator
 from typing import TYPE_CHECKING, Any
 
 import numpy as np
 from numpy.typing import NDArray
 
 from wakemap.area import Area, Floats
+from wakemap.model.moments import Ints
 
 if TYPE_CHECKING:
     from wakemap.model import FleetMap
@@ -24,6 +26,7 @@ MAX_NODES = 10_000
 MAX_VERTICES = 10_000
 """Vertices of all lines together."""
 
+_NODES_AT_ONCE = 1000
 _FINEST_STEP_M = 50.0
 _MIN_SPACING_STEPS = 2
 _MIN_LINE_VERTICES = 4
@@ -43,22 +46,21 @@ Nodes = NDArray[np.complex128]
 _Support = tuple[Floats, Floats, Floats, Floats]
 
 
-def flow_features(fleet_map: FleetMap, area: Area) -> dict[str, Any]:
+def flow_features(fleet_map: FleetMap, area: Area) -> Iterator[dict[str, Any]]:
     """One MultiLineString feature for each pattern. Its lines run the way the traffic does."""
     supports = [
         _without_faint(*fleet_map.support(index)) for index in range(len(fleet_map.patterns))
     ]
     if not supports:
-        return {"type": "FeatureCollection", "features": []}
+        return
     step_m, covers, nodes = _lattice(supports)
-    found = fleet_map.velocity(nodes.real * step_m, nodes.imag * step_m)
+    sampled, patterns, velocities = _sample(fleet_map, nodes * step_m)
     covered = max(1, sum(map(len, covers)))
     spacing = max(_MIN_SPACING_STEPS, math.ceil(1.5 * covered / MAX_VERTICES))
 
-    features = []
     for index, pattern in enumerate(fleet_map.patterns):
-        own = found.pattern == index
-        at, velocity = nodes[found.point[own]], found.mean[own] @ np.array([1, 1j])
+        own = np.flatnonzero(patterns == index)
+        at, velocity = nodes[sampled[own]], velocities[own]
         near = np.isin(_keys(at), _keys(covers[index]))
         tracer = _Tracer(
             dict(zip(at[near].tolist(), velocity[near].tolist(), strict=True)),
@@ -68,26 +70,34 @@ def flow_features(fleet_map: FleetMap, area: Area) -> dict[str, Any]:
         # A tenth of the vertices is shared out equally, so that small patterns get a line too.
         share = 0.1 / len(covers) + 0.9 * len(covers[index]) / covered
         lines = tracer.lines(_seeds(supports[index], step_m), int(MAX_VERTICES * share))
-        features.append(
-            {
-                "type": "Feature",
-                "id": pattern.id,
-                "geometry": {
-                    "type": "MultiLineString",
-                    "coordinates": [_degrees(np.array(line) * step_m, area) for line in lines],
-                },
-                "properties": {
-                    "pattern": pattern.id,
-                    "measurements": pattern.measurements,
-                    "speed_m_s": pattern.speed_m_s,
-                    "course_deg": pattern.course_deg,
-                    "first_seen": pattern.first_seen,
-                    "last_seen": pattern.last_seen,
-                    "line_speeds_m_s": [round(tracer.mean_speed_m_s(line), 2) for line in lines],
-                },
-            }
-        )
-    return {"type": "FeatureCollection", "features": features}
+        yield {
+            "type": "Feature",
+            "id": pattern.id,
+            "geometry": {
+                "type": "MultiLineString",
+                "coordinates": [_degrees(np.array(line) * step_m, area) for line in lines],
+            },
+            "properties": {
+                "pattern": pattern.id,
+                "measurements": pattern.measurements,
+                "speed_m_s": pattern.speed_m_s,
+                "course_deg": pattern.course_deg,
+                "first_seen": pattern.first_seen,
+                "last_seen": pattern.last_seen,
+                "line_speeds_m_s": [round(tracer.mean_speed_m_s(line), 2) for line in lines],
+            },
+        }
+
+
+def _sample(fleet_map: FleetMap, nodes_m: Nodes) -> tuple[Ints, Ints, Nodes]:
+    """The node, pattern and velocity of each candidate. Their other columns are twice as large."""
+    solved, parts = fleet_map.solve(nodes_m.real, nodes_m.imag), []
+    for first in range(0, len(nodes_m) or 1, _NODES_AT_ONCE):
+        found = solved.candidates(first, first + _NODES_AT_ONCE)
+        parts.append((found.point, found.pattern, found.mean.view(complex)[:, 0]))
+    del solved
+    node, pattern, velocity = map(np.concatenate, zip(*parts, strict=True))
+    return node, pattern, velocity
 
 
 def _without_faint(x: Floats, y: Floats, size_m: Floats, weight: Floats) -> _Support:

@@ -14,7 +14,7 @@ from wakemap.model import body as bodies
 from wakemap.model import join, listing, names, pieces
 from wakemap.model.moments import Ints
 from wakemap.model.pieces import Parts
-from wakemap.model.posterior import Candidates, Posterior
+from wakemap.model.posterior import Candidates, Observer, Posterior, Solved
 
 MAX_ALIASES = 8
 
@@ -75,13 +75,14 @@ class Fuser:
     def __init__(self) -> None:
         self._streams: dict[str, _Stream] = {}
         self._joined: tuple[tuple[np.ndarray, ...], Ints] | None = None
+        self._observer = Observer()
 
     def fuse(self, bodies: Mapping[str, bytes]) -> "FleetMap":
         self._streams = {
             key: _Stream.of(bodies[key], self._streams.get(key)) for key in sorted(bodies)
         }
         parts = _gather(list(self._streams.values()))
-        return FleetMap(self._streams, parts, self._groups(parts))
+        return FleetMap(self._streams, parts, self._groups(parts), self._observer)
 
     def _groups(self, parts: Parts) -> Ints:
         """The listed group that each component belongs to, or -1."""
@@ -97,7 +98,10 @@ class Fuser:
 class FleetMap:
     """The patterns, oldest first. Their measurements and `other` add up to all measurements."""
 
-    def __init__(self, streams: dict[str, _Stream], parts: Parts, groups: Ints) -> None:
+    def __init__(
+        self, streams: dict[str, _Stream], parts: Parts, groups: Ints, observer: Observer
+    ) -> None:
+        self._observer = observer
         self._streams, self._parts, self._keys = streams, parts, list(streams)
         records = parts.records
         stamped = np.flatnonzero((groups >= 0) & (records["tag_bytes"] >= names.STAMP_BYTES))
@@ -117,6 +121,9 @@ class FleetMap:
     def support(self, pattern_index: int) -> tuple[Floats, Floats, Floats, Floats]:
         """Where a pattern has data: x, y, size in metres and weight."""
         return self._posterior.support(pattern_index)
+
+    def solve(self, x: ArrayLike, y: ArrayLike) -> Solved:
+        return self._posterior.solve(x, y)
 
     def velocity(self, x: ArrayLike, y: ArrayLike) -> Candidates:
         return self._posterior.velocity(np.asarray(x, float), np.asarray(y, float))
@@ -176,8 +183,8 @@ class FleetMap:
 
     @cached_property
     def _posterior(self) -> Posterior:
-        streams = self._streams.values()
-        starts = np.searchsorted(self._parts.stream, np.arange(len(streams))).tolist()
-        pattern_of = [self._labels[at:][s.owners] for at, s in zip(starts, streams, strict=True)]
+        starts = np.searchsorted(self._parts.stream, np.arange(len(self._streams)))
         ages_s = np.array([pattern.last_seen - pattern.first_seen for pattern in self.patterns])
-        return Posterior([stream.cells for stream in streams], pattern_of, ages_s)
+        cell_bytes = [stream.outline[1] for stream in self._streams.values()]
+        ids = self._parts.records["id"]
+        return self._observer.posterior(cell_bytes, starts, ids, self._labels, ages_s)

@@ -1,102 +1,88 @@
 """Each pattern's share of the traffic at a point, and the posterior of its velocity there."""
 
 from collections.abc import Sequence
-from functools import cached_property
-from weakref import WeakKeyDictionary
+from dataclasses import dataclass
 
 import numpy as np
 from numpy.typing import ArrayLike
 
 from wakemap.area import Floats
-from wakemap.model import _field
-from wakemap.model.body import Cells, Summary
-from wakemap.model.candidates import NULL, Candidates, rank
+from wakemap.model import _field, rounding
+from wakemap.model.body import Cells
 from wakemap.model.moments import Ints
 
-__all__ = ["NULL", "Candidates", "Observer", "Posterior"]
+NULL = -1
+_BODIES_AT_ONCE = 32
 
-MAX_NOVELTY = 0.06
-_OBSERVATIONS: WeakKeyDictionary[Cells, bytes] = WeakKeyDictionary()
+
+@dataclass(frozen=True)
+class Candidates:
+    """Columns, sorted by point and then heaviest first."""
+
+    point: Ints  # (k,)
+    pattern: Ints  # (k,), NULL for moving traffic that fits no pattern
+    weight: Floats  # (k,)
+    mean: Floats  # (k, 2)
+    cov: Floats  # (k, 2, 2), of one vessel's measured velocity
+    mean_cov: Floats  # (k, 2, 2), of the mean
+
+
+class Solved:
+    """The answers at some points, in under half the memory of their `Candidates`."""
+
+    def __init__(self, solution: _field.Solution) -> None:
+        self._solution = solution
+
+    def candidates(self, first: int, last: int) -> Candidates:
+        """Of the points from `first` up to `last`."""
+        return Candidates(*self._solution.columns(first, last))
 
 
 class Posterior:
     """Nothing is solved until it is asked for, and then only around the points asked about.
 
-    `pattern_of` gives each cell's pattern, body by body, and `ages_s` how long each was watched.
+    `ids` and `labels` give the id and the pattern of all bodies' components end to end, `starts`
+    each body's first, and `ages_s` how long each pattern was watched.
     """
 
     def __init__(
-        self, cells: Sequence[Cells], pattern_of: Sequence[Ints], ages_s: ArrayLike
+        self, observed: Sequence[bytes], starts: Ints, ids: Ints, labels: Ints, ages_s: ArrayLike
     ) -> None:
-        self._cells, self._pattern_of = cells, pattern_of
-        self._ages_s = np.append(np.asarray(ages_s, float), 0.0)  # The last is NULL's.
+        starts, ids, labels = (np.ascontiguousarray(a, np.int64) for a in (starts, ids, labels))
+        self._field = _field.Field(observed, starts, ids, labels, _column(ages_s))
 
     def support(self, pattern: int) -> tuple[Floats, Floats, Floats, Floats]:
         """The centroid, size and passes of each of a pattern's cells."""
-        x, y, size_m, passes = self._places[self._members.get(pattern, slice(0))].T
+        x, y, size_m, passes = self._field.support(pattern)
         return x, y, size_m, passes
 
+    def solve(self, x: ArrayLike, y: ArrayLike) -> Solved:
+        return Solved(self._field.solve(_column(x), _column(y)))
+
     def velocity(self, x: ArrayLike, y: ArrayLike) -> Candidates:
-        x, y = np.asarray(x, float).ravel(), np.asarray(y, float).ravel()
-        by_tile = np.lexsort((np.floor(x / _field.TILE_M), np.floor(y / _field.TILE_M)))
-        query = _field.Query(map(_observations, self._cells), x[by_tile], y[by_tile])
-        found = [(by_tile[:0], by_tile[:0], np.empty((0, _field.COLUMNS)))]
-        for pattern, members in self._members.items():
-            at, answers = query.evaluate(members, self._ages_s[pattern], pattern != NULL)
-            found.append((by_tile[at], np.full(len(at), pattern), answers))
-        point, patterns, answers = map(np.concatenate, zip(*found, strict=True))
-        return rank(point, patterns, answers, self._novelty)
-
-    @cached_property
-    def _novelty(self) -> float:
-        """The chance that a vessel is of a kind not yet seen where it is: the strays' share."""
-        if NULL not in self._members:
-            return 0.0
-        seconds = np.concatenate([cells.seconds for cells in self._cells])
-        return min(seconds[self._members[NULL]].sum() / seconds.sum(), MAX_NOVELTY)
-
-    @cached_property
-    def _members(self) -> dict[int, Ints]:
-        """Each pattern's cells, as indices into all bodies' cells end to end."""
-        pattern = np.concatenate([np.empty(0, np.int64), *self._pattern_of]) - NULL
-        counts = np.bincount(pattern)
-        order = np.argsort(pattern.astype(np.min_scalar_type(len(counts))), kind="stable")
-        runs = np.split(order, np.cumsum(counts))
-        return {index + NULL: run for index, run in enumerate(runs) if len(run)}
-
-    @cached_property
-    def _places(self) -> Floats:
-        tables = (np.column_stack([c.mean[:, :2], c.size_m, c.passes]) for c in self._cells)
-        return np.concatenate([np.empty((0, 4)), *tables])
-
-
-def _observations(cells: Cells) -> bytes:
-    """Most updates leave a body's cells as they were, so this outlives one Posterior."""
-    records = _OBSERVATIONS.get(cells)
-    if records is None:
-        records = _field.observations(
-            cells.size_m, cells.seconds, cells.mean, cells.root, cells.runs
-        )
-        _OBSERVATIONS[cells] = records
-    return records
+        return self.solve(x, y).candidates(0, np.size(x))
 
 
 class Observer:
     """Makes posteriors, and remembers what it has decoded of the last one's bodies."""
 
     def __init__(self) -> None:
-        self._known: dict[bytes, Cells] = {}
+        self._known: dict[bytes, bytes] = {}
 
     def posterior(
         self, cell_bytes: Sequence[bytes], starts: Ints, ids: Ints, labels: Ints, ages_s: ArrayLike
     ) -> Posterior:
-        """`ids` and `labels` are of all components end to end; `starts` is each body's first."""
-        self._known = {
-            rows: self._known.get(rows) or Summary(np.empty(0), rows).cells for rows in cell_bytes
-        }
-        cells, ends = [self._known[rows] for rows in cell_bytes], [*starts[1:], len(ids)]
-        pattern_of = [
-            labels[start:end][np.searchsorted(ids[start:end], own.component)]
-            for own, start, end in zip(cells, starts, ends, strict=False)
-        ]
-        return Posterior(cells, pattern_of, ages_s)
+        known, wanted = self._known, set(cell_bytes)
+        for gone in known.keys() - wanted:
+            del known[gone]
+        new = list(wanted.difference(known))
+        for first in range(0, len(new), _BODIES_AT_ONCE):
+            some = new[first : first + _BODIES_AT_ONCE]
+            rows = np.frombuffer(b"".join(some), "<i2").reshape(-1, rounding.COLUMNS)
+            lengths = [len(own) // (2 * rounding.COLUMNS) for own in some]
+            known.update(zip(some, _field.observations(Cells.of(rows), lengths), strict=True))
+        return Posterior([known[own] for own in cell_bytes], starts, ids, labels, ages_s)
+
+
+def _column(values: ArrayLike) -> Floats:
+    return np.asarray(values, float).ravel()

@@ -1,33 +1,15 @@
 """The model's results in the shapes that the API promises."""
 
-from collections.abc import Iterator
-from itertools import pairwise
 from typing import Any
 
 import msgspec
-import numpy as np
-from numpy.typing import NDArray
 
 from wakemap import model
-from wakemap.area import Area, Floats
+from wakemap.area import Area
+from wakemap.node import _lists
 
-_POINTS_IN_STRIP = 2048
-
-
-class _Pair(msgspec.Struct, array_like=True, gc=False):
-    """Unlike a tuple, it never wakes the garbage collector, and a reply may hold 700,000."""
-
-    first: Any
-    second: Any
-
-
-class Candidate(msgspec.Struct, gc=False):
-    pattern: str | None
-    weight: float
-    vx: float
-    vy: float
-    cov: _Pair
-    mean_cov: _Pair
+_BLANK = 0.123456789
+"""Stands for each number in the sample candidate that the others are written after."""
 
 
 def box(area: Area, x0: float, y0: float, x1: float, y1: float) -> dict[str, float]:
@@ -50,45 +32,19 @@ def pattern(area: Area, found: "model.Pattern") -> dict[str, Any]:
     }
 
 
-def _matrices(symmetric: Floats) -> Iterator[_Pair]:
-    xx, xy, yy = (symmetric[:, i, j].tolist() for i, j in ((0, 0), (0, 1), (1, 1)))
-    return map(_Pair, map(_Pair, xx, xy), map(_Pair, xy, yy))
+class CandidateLists:
+    """Encodes candidates with no object for each: a reply may hold over a million numbers."""
 
+    def __init__(self, patterns: "list[model.Pattern]", msgpack: bool) -> None:
+        encode = (msgspec.msgpack if msgpack else msgspec.json).encode
+        numbers = dict.fromkeys(("weight", "vx", "vy"), _BLANK)
+        matrices = dict.fromkeys(("cov", "mean_cov"), [[_BLANK] * 2] * 2)
+        head, *self._texts = encode({"pattern": None} | numbers | matrices).split(encode(_BLANK))
+        ids = [*(pattern.id for pattern in patterns), None]
+        self._heads = [head.replace(encode(None), encode(name)) for name in ids]
+        self._msgpack = msgpack
 
-def _listed(
-    fleet_map: model.FleetMap, found: model.Candidates, first: int, last: int
-) -> list[list[Candidate]]:
-    """The candidates of each of `found`'s points from `first` up to `last`."""
-    bounds = found.point.searchsorted(np.arange(first, last + 1))
-    some = slice(bounds[0], bounds[-1])
-    ids = np.array([*(p.id for p in fleet_map.patterns), None], object)[found.pattern[some]]
-    columns = (column.tolist() for column in (ids, found.weight[some], *found.mean[some].T))
-    matrices = _matrices(found.cov[some]), _matrices(found.mean_cov[some])
-    rows = list(map(Candidate, *columns, *matrices))
-    return [rows[start:end] for start, end in pairwise((bounds - bounds[0]).tolist())]
-
-
-def candidates(fleet_map: model.FleetMap, x: Floats, y: Floats) -> list[list[Candidate]]:
-    return _listed(fleet_map, fleet_map.velocity(x, y), 0, len(x))
-
-
-class ManyPoints:
-    """Solved strip by strip, since near points share most work, and listed in the order asked."""
-
-    def __init__(self, fleet_map: model.FleetMap, x: Floats, y: Floats) -> None:
-        self._map, self._x, self._y = fleet_map, x, y
-        self._solved: list[tuple[NDArray[np.intp], model.Candidates]] = []
-        strips = np.array_split(np.argsort(y), len(y) // _POINTS_IN_STRIP + 1)
-        self.strips = list(map(np.sort, strips))
-
-    def solve(self, strip: NDArray[np.intp]) -> None:
-        self._solved.append((strip, self._map.velocity(self._x[strip], self._y[strip])))
-
-    def candidates(self, start: int, stop: int) -> list[list[Candidate]]:
-        """Once every strip is solved."""
-        by_point: dict[int, list[Candidate]] = {}
-        for strip, found in self._solved:
-            first, last = strip.searchsorted((start, stop))
-            listed = _listed(self._map, found, first, last)
-            by_point.update(zip(strip[first:last].tolist(), listed, strict=True))
-        return [by_point[point] for point in sorted(by_point)]
+    def encode(self, solved: "model.Solved", first: int, last: int) -> bytes:
+        """A list for each point from `first` up to `last`, as a run of an array's items."""
+        found = solved.candidates(first, last)
+        return _lists.write(found, first, last, self._heads, self._texts, self._msgpack)

@@ -55,13 +55,6 @@ def reply(request: web.Request, content: object, status: int = 200) -> web.Respo
     return web.Response(body=body, status=status, headers=headers)
 
 
-def encode_items(request: web.Request, items: list[Any]) -> bytes:
-    """A run of a list's items, for `reply_in_parts`."""
-    if wants_msgpack(request):
-        return b"".join(map(msgspec.msgpack.encode, items))
-    return msgspec.json.encode(items)[1:-1]
-
-
 async def reply_in_parts(
     request: web.Request,
     fields: dict[str, Any],

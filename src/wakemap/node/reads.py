@@ -12,7 +12,7 @@ import msgspec
 from aiohttp import web
 
 from wakemap import model
-from wakemap.area import Area
+from wakemap.area import Area, Floats
 from wakemap.node import answers, http, inputs
 from wakemap.node.driver import Driver
 from wakemap.node.http import Refusal, read_body, reply
@@ -24,7 +24,8 @@ from wakemap.replication.registers import owner
 _TOKEN_WAIT_S = 2.0
 _MAX_WAITING = 512
 _MAX_ANSWERING = 64
-_POINTS_IN_PART = 500
+_POINTS_IN_PART = 125
+_POINTS_WHEN_BUSY = 1000
 _LONGEST_REPLY_S = 600.0
 _NAMED_IN_ERROR = 8
 
@@ -39,7 +40,8 @@ class Reads:
         self._tokens = tokens
         self._views = views
         self._answering: Counter[web.AbstractRoute] = Counter()
-        self._flows: tuple[str, object] = "", None
+        self._flows: tuple[int, object] = -1, None
+        self._drawing = asyncio.Lock()
 
     def _require_ready(self) -> None:
         if self._craft.retired:
@@ -185,27 +187,21 @@ class Reads:
             snapshot, fleet_map = await self._views.with_map(lambda *both: both)
             # Solving all points together is the fastest, but takes memory: one caller may.
             alone = self._answering[request.match_info.route] == 1
-            size = inputs.MAX_POINTS if alone else 2 * _POINTS_IN_PART
-            groups = (
-                answers.ManyPoints(fleet_map, x[first : first + size], y[first : first + size])
-                for first in range(0, len(x) or 1, size)
-            )
-            async with aclosing(self._parts(request, groups)) as parts:
+            size = inputs.MAX_POINTS if alone else _POINTS_WHEN_BUSY
+            async with aclosing(self._parts(request, fleet_map, x, y, size)) as parts:
                 return await http.reply_in_parts(request, snapshot.fields, "points", len(x), parts)
 
     async def _parts(
-        self, request: web.Request, groups: Iterator[answers.ManyPoints]
+        self, request: web.Request, fleet_map: model.FleetMap, x: Floats, y: Floats, size: int
     ) -> AsyncGenerator[bytes, None]:
-        """Each step is a job of its own, so other reads get their turn in between."""
-
-        def encode(group: answers.ManyPoints, first: int) -> bytes:
-            return http.encode_items(request, group.candidates(first, first + _POINTS_IN_PART))
-
-        for group in groups:
-            for strip in group.strips:
-                await self._views.in_worker(partial(group.solve, strip))
-            for first in range(0, sum(map(len, group.strips)) or 1, _POINTS_IN_PART):
-                yield await self._views.in_worker(partial(encode, group, first))
+        """Solves `size` points at a time. A part is too little work to hand to another thread."""
+        lists = answers.CandidateLists(fleet_map.patterns, http.wants_msgpack(request))
+        for start in range(0, len(x) or 1, size):
+            some = x[start : start + size], y[start : start + size]
+            solved = await self._views.in_worker(partial(fleet_map.solve, *some))
+            for first in range(0, len(some[0]) or 1, _POINTS_IN_PART):
+                yield lists.encode(solved, first, min(first + _POINTS_IN_PART, len(some[0])))
+                await asyncio.sleep(0)
 
     async def velocity(self, request: web.Request) -> web.Response:
         given = {name: request.query.get(name) for name in inputs.Positions.__struct_fields__}
@@ -214,19 +210,30 @@ class Reads:
         except ValueError as error:
             raise Refusal(422, f"a coordinate is not a number: {error}") from None
         x, y = inputs.points(point, self._area)
-        return await self._from_map(
-            request, lambda _, fleet_map: {"candidates": answers.candidates(fleet_map, x, y)[0]}
-        )
 
-    async def flows(self, request: web.Request) -> web.Response:
-        def answer(snapshot: Snapshot, fleet_map: model.FleetMap) -> dict[str, Any]:
-            from wakemap.model.flowlines import flow_features  # Only a map in use pays for it.
-
-            if self._flows[0] != snapshot.fields["digest"]:  # Other reads wait while it is drawn.
-                self._flows = snapshot.fields["digest"], flow_features(fleet_map, self._area)
-            return {"flows": self._flows[1]}
+        def answer(_: Snapshot, fleet_map: model.FleetMap) -> dict[str, Any]:
+            lists = answers.CandidateLists(fleet_map.patterns, http.wants_msgpack(request))
+            return {"candidates": msgspec.Raw(lists.encode(fleet_map.solve(x, y), 0, 1))}
 
         return await self._from_map(request, answer)
+
+    async def flows(self, request: web.Request) -> web.Response:
+        async with self._turn(request):
+            needed = self._views.snapshot().serial
+            async with self._drawing:  # Callers that wait behind one drawing share the next.
+                if self._flows[0] < needed:
+                    snapshot, fleet_map = await self._views.with_map(lambda *both: both)
+                    flows = await self._draw(fleet_map)
+                    self._flows = snapshot.serial, snapshot.fields | {"flows": flows}
+                return reply(request, self._flows[1])
+
+    async def _draw(self, fleet_map: model.FleetMap) -> dict[str, Any]:
+        """Each pattern is a job of its own, so other reads get their turn in between."""
+        from wakemap.model.flowlines import flow_features  # Only a map in use pays for it.
+
+        drawn = flow_features(fleet_map, self._area)
+        features = [await self._views.in_worker(partial(next, drawn)) for _ in fleet_map.patterns]
+        return {"type": "FeatureCollection", "features": features}
 
     async def watch(self, request: web.Request) -> web.StreamResponse:
         await self._admit(request)

@@ -110,8 +110,10 @@ class Run(Struct, kw_only=True):
     verdict: Verdict
     largest_resident_mb: float
     """At any time, up to the end of the check, for which every craft has built its map."""
+    proportional_after_load_mb: float
+    """All craft once the traffic has ended, with shared pages counted once."""
     proportional_mb: float
-    """All craft after the check, with shared pages counted once."""
+    """The same after the check."""
     accuracy: Score | None = None
     """None for a rival, and for a fleet that held other traffic already."""
 

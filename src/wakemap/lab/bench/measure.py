@@ -3,10 +3,12 @@
 import asyncio
 import contextlib
 import math
+import os
 from collections.abc import Callable, Mapping
 from dataclasses import dataclass
 
 import numpy as np
+import psutil
 
 from wakemap.fleet import Running
 from wakemap.lab.bench import operators, text
@@ -21,6 +23,7 @@ from wakemap.lab.worker import Worker, sleep_until
 from wakemap.lab.worlds import World
 
 _CONNECT_S_PER_CRAFT = 0.003
+_CRAFT_NICENESS = 15
 _SLOW_CHECK_CRAFT = 500
 """From here on, building every craft's map takes minutes, so the figures are shown first."""
 
@@ -37,6 +40,17 @@ class Subject:
     rival: bool = False
     """It has no map to ask for, and no `/metrics`."""
 
+    def yield_to_harness(self) -> None:
+        """On a full machine each process gets an equal share, and one drives 75 craft's sensors.
+
+        It would fall behind, and so spare the craft their load.
+        """
+        niceness = os.nice(0) + _CRAFT_NICENESS
+        for pid in self.pids().values():
+            with contextlib.suppress(psutil.Error, ProcessLookupError):
+                for thread in psutil.Process(pid).threads():  # On Linux each has its own.
+                    os.setpriority(os.PRIO_PROCESS, thread.id, niceness)
+
 
 class Measurement:
     def __init__(self, subject: Subject, plan: Plan, world: World) -> None:
@@ -47,6 +61,7 @@ class Measurement:
 
     async def run(self, say: Callable[[str], None]) -> Run:
         subject, plan, running = self._subject, self._plan, self._subject.running
+        subject.yield_to_harness()
         self.oracle = oracle = await Oracle.of_fleet(running)
         with contextlib.ExitStack() as stack:
             self._freshness = Freshness(
@@ -81,9 +96,10 @@ class Measurement:
                 asker.join()
 
         phases = {name: self._phase(*span) for name, span in plan.phases.items()}
+        loaded_mb = self._meters.memory_now()[1] / MB
         if not (subject.rival or verdict.problems):
             if plan.craft >= _SLOW_CHECK_CRAFT:
-                say(text.before_maps(phases, verdict, self._meters.memory_now()[1] / MB))
+                say(text.before_maps(phases, verdict, loaded_mb))
             verdict = await oracle.check(running, alive)
         if rejected := [o for o in self._outcomes if o.receipt.state in ("invalid", "denied")]:
             verdict.problems.append(f"{len(rejected)} batches failed: {rejected[0].receipt.error}")
@@ -101,6 +117,7 @@ class Measurement:
             failed_scrapes=self._meters.failed_scrapes,
             verdict=verdict,
             largest_resident_mb=float(np.fmax.reduce([*peaks_mb, resident_bytes / MB])),
+            proportional_after_load_mb=loaded_mb,
             proportional_mb=proportional_bytes / MB,
         )
 
@@ -145,6 +162,7 @@ class Measurement:
             return
         await asyncio.sleep(plan.restart_after_s)
         await asyncio.gather(*(asyncio.to_thread(restart, i) for i in plan.victims))
+        await asyncio.to_thread(self._subject.yield_to_harness)
         say("Restarted them.")
 
     def _phase(self, from_s: float, until_s: float) -> Phase:

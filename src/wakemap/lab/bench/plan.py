@@ -12,6 +12,7 @@ OVERLOAD = 10
 RECOVERY_S = 15
 AFTER_KILL_S = 10
 _WATCHED_UPDATES_PER_S = 30_000
+_PREPARED_BATCHES = 120_000
 
 
 class Plan(msgspec.Struct, frozen=True, kw_only=True):
@@ -55,6 +56,7 @@ class Plan(msgspec.Struct, frozen=True, kw_only=True):
             load=OVERLOAD,
             load_from_s=self.seconds,
             load_until_s=self.seconds + self.overload_s,
+            prepared_seconds=min(self.total_s, _PREPARED_BATCHES // self.craft),
         )
 
     @property

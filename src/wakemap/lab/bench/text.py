@@ -51,7 +51,8 @@ def headline(report: Report) -> str:
         _line(
             "memory",
             f"largest {_number(run.largest_resident_mb)} MB ever,"
-            f" all {_number(run.proportional_mb)} MB (PSS)",
+            f" all {_number(run.proportional_after_load_mb)} MB (PSS) after the load,"
+            f" {_number(run.proportional_mb)} with every map",
         )
     )
     lines += [_line(title, _brief(p)) for title, p in run.phases.items() if title != "warm"]

@@ -2,6 +2,7 @@
 
 cdef double LEAST_PASSES = 0.003
 cdef double UNSENT_S_PER_M = 0.01  # A young cell holds more than its last publication says.
+cdef double LEAST_SLOPE_VARIANCE = 2.5e-5 * 2.5e-5
 cdef double TAIL = 0.3  # Of the footprint, a Student's t.
 cdef double FAMILIAR = 40  # The footprint's quadratic form at the edge of known water.
 
@@ -14,7 +15,7 @@ cdef struct Cell:
     float slope[2][2]  # Their change along each axis.
     float scatter[3]  # What the slopes leave, in (m/s)**2: along, along x across, across.
     float speed, east, north  # Its velocity, which stays when `value` becomes a residual.
-    float run_slope, run_variance  # The change of speed a metre within tracks; both 0 if unknown.
+    float run_slope, run_weight  # The change of speed a metre within tracks; both 0 if unknown.
 
 cdef struct Footprint:
     const Cell* cell
@@ -47,12 +48,12 @@ cdef void describe(
     cell.seconds, cell.metres = seconds + UNSENT_S_PER_M * size_m, (passes + LEAST_PASSES) * size_m
     # A turning flow's mean velocity is shorter than its speed.
     cell.speed = max(speed, 0.1) * (1 + min(turn, 0.25) / 2)
-    cell.value[0], cell.value[1] = cell.speed, atan2(north, east)
+    cell.value[0], cell.value[1] = cell.speed, angle_of(east, north)
     cell.scatter[0] = along[2] * along[2] + along[3] * along[3]
     cell.scatter[1] = along[2] * across[2] + along[3] * across[3]
     cell.scatter[2] = across[2] * across[2] + across[3] * across[3]
-    cell.run_variance = 1 / runs[0] if runs[0] else 0
-    cell.run_slope = runs[1] * cell.run_variance
+    cell.run_weight = runs[0] / (1 + runs[0] * LEAST_SLOPE_VARIANCE)
+    cell.run_slope = runs[1] / runs[0] if runs[0] else 0
     set_extent(cell, root, passes, turn)
 
 
@@ -63,7 +64,8 @@ cdef void set_extent(Cell* cell, const double* root, double passes, double turn)
     cdef double onward = 0.75 * cell.size_m * cell.size_m / (1 + 240 * turn)
     cell.extent[0] = 1.6 * root[0] * root[0] + onward * cell.east * cell.east + blur
     cell.extent[1] = 1.6 * root[0] * root[4] + onward * cell.east * cell.north
-    cell.extent[2] = 1.6 * (root[4] ** 2 + root[5] ** 2) + onward * cell.north * cell.north + blur
+    cdef double yy = root[4] * root[4] + root[5] * root[5]
+    cell.extent[2] = 1.6 * yy + onward * cell.north * cell.north + blur
     cell.reach_m = 900 + cell.size_m * (1 + 1 / (1 + passes))
 
 
@@ -78,11 +80,10 @@ cdef inline Footprint footprint(const Cell* cell, double blur) noexcept nogil:
     )
 
 
-cdef inline double density(const Footprint* f, double x, double y, bint* familiar) noexcept nogil:
-    """Vessel seconds a square metre, up to a constant. Sets `familiar` if the point is close."""
-    cdef double dx = x - f.x, dy = y - f.y, distance2 = dx * dx + dy * dy
-    cdef double q = 1 + f.xx * dx * dx + f.xy * dx * dy + f.yy * dy * dy
-    cdef double fade = 1 - distance2 * f.per_reach2
-    familiar[0] |= (q < FAMILIAR) & (distance2 < f.familiar2)
+cdef inline Lanes density(const Footprint* f, Lanes x, Lanes y, Lanes* familiar) noexcept nogil:
+    """Vessel seconds a square metre, up to a constant. Sets `familiar` where the point is close."""
+    cdef Lanes dx = x - f.x, dy = y - f.y, distance2 = dx * dx + dy * dy
+    cdef Lanes q = 1 + f.xx * dx * dx + f.xy * dx * dy + f.yy * dy * dy
+    familiar[0] += if_less(distance2, f.familiar2, if_less(q, FAMILIAR, 1, 0), 0)
     q *= q
-    return f.peak * (fade + abs(fade)) / (q * q)
+    return f.peak * at_least(1 - distance2 * f.per_reach2, 0) / (q * q)

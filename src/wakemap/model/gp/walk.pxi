@@ -1,156 +1,198 @@
 # The descent through a quadtree of tiles, only into those that hold both points and cells.
-# A tile's corners are nodes, fitted with the coarser tile's as their prior.
+# From COARSEST_M down, a tile's corners are nodes, fitted with the coarser tile's as their prior.
 
 cdef enum:
     LEVELS = 7
     CACHE_SIDE = 16
     CACHED = LEVELS * CACHE_SIDE * CACHE_SIDE
 
-cdef double COARSEST_M = 4096, FARTHEST_M = 1e8
+cdef double COARSEST_M = 4096
 cdef double NEWS = 1.5  # A tile near the size of its cells is split only if it changed this much.
+# Lifts a covariance's diagonal by more than single precision can take from its definiteness.
+cdef double[VALUES] MARGIN = [1, 1, 1, 1 + 2e-7, 1, 1 + 2e-7, 1 + 2e-7, 1, 1 + 2e-7]
 
 cdef struct Walk:
     const double* x
     const double* y
-    Answer* answers
-    Py_ssize_t* answered  # The point of each answer.
-    Py_ssize_t count
-    Trend* trend  # NULL for the traffic in no pattern.
+    Point* points
+    Kept* kept
+    int count  # Of `kept`.
+    int label  # NO_PATTERN has no trend and no nodes.
     Pattern pattern
     Footprint* footprints
-    Node* cache
     char cached[CACHED]
+    Trend trend
+    Node cache[CACHED]
+
+cdef struct Tile:
+    double x0, y0, side_m
+    int level  # 0 at COARSEST_M, and negative above.
+    int* points
+    int point_count
+    Node* corners[4]
 
 
-cdef Node* node_at(
-    Walk* walk, int level, double x, double y, Node* above, const Cell** cells, int count
-) noexcept nogil:
-    """Neighbouring tiles share corners, so the latest nodes of each level are remembered."""
-    cdef double spacing_m = COARSEST_M / (1 << level)
-    cdef size_t column = <long>floor(x / spacing_m), row = <long>floor(y / spacing_m)
-    cdef int slot = (level * CACHE_SIDE + row % CACHE_SIDE) * CACHE_SIDE + column % CACHE_SIDE
-    cdef Node* node = walk.cache + slot
-    cdef Node* parents[4]
-    cdef int parent_count = 0
-    if walk.cached[slot] and node.x == x and node.y == y:
-        return node
-    for i in range(4 if above else 0):
-        if abs(above[i].x - x) <= spacing_m and abs(above[i].y - y) <= spacing_m:
-            parents[parent_count] = above + i
-            parent_count += 1
-    walk.cached[slot] = True
-    memset(node, 0, sizeof(Node))
-    node.x, node.y, node.spacing_m = x, y, spacing_m
-    fit(node, parents, parent_count, cells, count, &walk.pattern)
-    return node
-
-
-cdef int partition(int* points, int count, const double* position, double limit) noexcept nogil:
+cdef inline int partition(int* points, int count, const double* at, double limit) noexcept nogil:
     """Moves the points below a limit to the front, and returns how many they are."""
-    cdef int below = 0
+    cdef int below = 0, point
     for i in range(count):
-        if position[points[i]] < limit:
-            points[i], points[below] = points[below], points[i]
-            below += 1
+        point = points[i]
+        points[i], points[below] = points[below], point
+        below += at[point] < limit
     return below
 
 
-cdef inline double gap2(const Cell* cell, double x0, double y0, double side_m) noexcept nogil:
-    """The square of the distance from a cell's centroid to a tile."""
-    cdef double dx = max(x0 - cell.x, cell.x - x0 - side_m, 0)
-    cdef double dy = max(y0 - cell.y, cell.y - y0 - side_m, 0)
+cdef inline Lanes gap2(const Cell* cell, Lanes x0, Lanes y0, double side_m) noexcept nogil:
+    """The square of the distance from a cell's centroid to four tiles."""
+    cdef Lanes dx = at_least(greater(x0 - <double>cell.x, <double>cell.x - side_m - x0), 0)
+    cdef Lanes dy = at_least(greater(y0 - <double>cell.y, <double>cell.y - side_m - y0), 0)
     return dx * dx + dy * dy
 
 
-cdef inline bint matters(const Cell* cell, double gap2, double side_m) noexcept nogil:
-    """Whether a cell so far from a tile is in a corner's window, or reaches into the tile."""
-    return gap2 < max(WINDOW * side_m, cell.reach_m) ** 2
-
-
-cdef void answer_all(
-    Walk* walk, double x0, double y0, double side_m, Node* corners,
-    const Cell** cells, int count, int* points, int point_count,
+cdef wide survey(
+    Tile* tiles, const Cell** cells, int* count, double* smallest_m, double* reaching
 ) noexcept nogil:
-    cdef double blur = 0, total, x, y
-    cdef int reaching = 0
-    cdef bint familiar
-    cdef Answer* answer
-    for i in range(4 if walk.trend else 0):
-        blur += corners[i].blur / 4
+    """Stacks on top of `cells`, and counts, those that reach one of four tiles with points, or
+    lie in a corner's window. For each tile: its smallest cell's size, and the cells that reach."""
+    cdef double side_m = tiles.side_m, window_m = WINDOW * min(side_m, COARSEST_M), reach_m
+    cdef Lanes x0 = tiles.x0 + four(0, side_m, 0, side_m), y0 = tiles.y0 + four(0, 0, side_m, side_m)
+    cdef Lanes gap, size_m, smallest = lanes(INFINITY), reach = lanes(0), matters
+    cdef int outer = count[0], kept = outer
+    x0 = if_less(
+        0,
+        four(tiles[0].point_count, tiles[1].point_count, tiles[2].point_count, tiles[3].point_count),
+        x0,
+        INFINITY,
+    )
+    for i in range(outer):
+        gap = gap2(cells[i], x0, y0, side_m)
+        reach_m = cells[i].reach_m
+        size_m = lanes(cells[i].size_m)
+        reach += if_less(gap, reach_m * reach_m, 1, 0)
+        size_m = if_less(4 * gap, size_m * size_m, size_m, INFINITY)
+        smallest = if_less(size_m, smallest, size_m, smallest)
+        reach_m = max(reach_m, window_m)
+        cells[kept] = cells[i]
+        kept += min(lane(gap, 0), lane(gap, 1), lane(gap, 2), lane(gap, 3)) < reach_m * reach_m
+    count[0] = kept - outer
+    lanes_at(smallest_m)[0] = smallest
+    lanes_at(reaching)[0] = reach
+
+
+cdef void fit_corners(
+    Walk* walk, Tile* tiles, Node** above, const Cell** cells, int count
+) noexcept nogil:
+    """For those of four tiles that have points. Neighbours share corners, so the latest nodes of
+    each level are remembered."""
+    cdef Node* wanted[9 + LANES]
+    cdef int missing = 0, slot, first
+    cdef size_t column, row
+    cdef double side_m = tiles.side_m, x, y
+    cdef Node* node
+    for i in range(4):
+        for j in range(4 if tiles[i].point_count else 0):
+            x, y = tiles[i].x0 + (j & 1) * side_m, tiles[i].y0 + (j >> 1) * side_m
+            column, row = <long>(x / side_m), <long>(y / side_m)
+            slot = (tiles.level * CACHE_SIDE + row % CACHE_SIDE) * CACHE_SIDE + column % CACHE_SIDE
+            tiles[i].corners[j] = node = walk.cache + slot
+            if not (walk.cached[slot] and node.x == x and node.y == y):
+                walk.cached[slot], node.x, node.y, wanted[missing] = True, x, y, node
+                missing += 1
+    for run in range(runs_of(LANES, missing)):
+        first = run * LANES
+        for i in range(missing, first + LANES):
+            wanted[i] = wanted[missing - 1]
+        fit(wanted + first, side_m, above, cells, count, &walk.pattern)
+
+
+cdef inline void keep(
+    Walk* walk, Answers* answers, Lanes familiar, const int* points, int count
+) noexcept nogil:
+    cdef Lanes* values = <Lanes*>answers
+    cdef Lanes size = lanes(0), square
+    cdef Point* point
+    cdef Kept* kept
+    for k in range(VALUES):
+        values[k] *= MARGIN[k]
+    for k in range(MEAN, VALUES):
+        square = values[k] * values[k]
+        size += square * square if k < COV else square
     for i in range(count):
-        if gap2(cells[i], x0, y0, side_m) < <double>cells[i].reach_m ** 2:
-            walk.footprints[reaching] = footprint(cells[i], blur)
-            reaching += 1
-    for j in range(point_count):
-        x, y, total, familiar = walk.x[points[j]], walk.y[points[j]], 0, False
-        for i in range(reaching):
-            total += density(walk.footprints + i, x, y, &familiar)
-        if not total > 0:
-            continue
-        answer = walk.answers + walk.count
-        memset(answer, 0, sizeof(Answer))
-        answer.density, answer.familiar = total, familiar
-        if not walk.trend:
-            pool(walk.footprints, reaching, x, y, answer)
-        elif not blend(walk.trend, corners, x, y, answer):
-            continue
         # A peer's cells may be anything that the format allows.
-        if isfinite(inner(&answer.density, &answer.density, sizeof(Answer) // sizeof(double))):
-            walk.answered[walk.count] = points[j]
+        if 1e-37 < lane(answers.density, i) < 1e37 and lane(size, i) < 1e18:
+            point, kept = walk.points + points[i], walk.kept + walk.count
+            for k in range(VALUES):
+                kept.values[k] = lane(values[k], i)
+            kept.pattern, kept.earlier, point.last = walk.label, point.last, walk.count
+            point.familiar |= lane(familiar, i) > 0
+            point.count += 1
             walk.count += 1
 
 
-cdef void descend(
-    Walk* walk, int level, double x0, double y0, Node* above,
-    const Cell** outer, int outer_count, int* points, int point_count,
-) noexcept nogil:
-    """Answers the points in one tile. Its own list of cells is stacked on top of `outer`."""
-    cdef double side_m = COARSEST_M / (1 << level), half_m = side_m / 2, x, y, gap
-    cdef double smallest_m = INFINITY, news = 0
+cdef wide answer_all(Walk* walk, Tile* tile, const Cell** cells, int count) noexcept nogil:
+    cdef double blur = 0, gap, reach_m
+    cdef int reaching = 0, first, left
+    cdef int[LANES] at
+    cdef Lanes x, y, total, familiar
+    cdef Nodes[4] corners
+    cdef Answers answers
+    for i in range(4 if walk.label != NO_PATTERN else 0):
+        in_every_lane(tile.corners[i], corners + i)
+        blur += tile.corners[i].blur / 4
+    for i in range(count):
+        gap = lane(gap2(cells[i], lanes(tile.x0), lanes(tile.y0), tile.side_m), 0)
+        walk.footprints[reaching].cell, reach_m = cells[i], cells[i].reach_m
+        reaching += gap < reach_m * reach_m
+    for i in range(reaching):
+        walk.footprints[i] = footprint(walk.footprints[i].cell, blur)
+    for run in range(runs_of(LANES, tile.point_count)):
+        first = run * LANES
+        left = min(tile.point_count - first, LANES)
+        for i in range(LANES):
+            at[i] = tile.points[first + min(i, left - 1)]
+        x = picked(walk.x, at, 1)
+        y = picked(walk.y, at, 1)
+        total = lanes(0)
+        familiar = lanes(0)
+        for i in range(reaching):
+            total += density(walk.footprints + i, x, y, &familiar)
+        answers.density = total
+        if walk.label == NO_PATTERN:
+            pool(walk.footprints, reaching, x, y, &answers)
+        else:
+            blend(&walk.trend, corners, tile.side_m, x, y, &answers)
+        keep(walk, &answers, familiar, at, left)
+
+
+cdef void descend(Walk* walk, Tile* whole, const Cell** outer, int outer_count) noexcept nogil:
+    """Answers the points in the four quarters of a tile."""
+    cdef double side_m = whole.side_m / 2, middle_x = whole.x0 + side_m, news
     cdef const Cell** cells = outer + outer_count
-    cdef int count = 0, reaching = 0
+    cdef int count = outer_count, level = whole.level + 1, all = whole.point_count
+    cdef bint has_nodes = level >= 0 and walk.label != NO_PATTERN
+    cdef double[4] smallest_m, reaching
     cdef int[5] cuts
-    cdef Node[4] corners
-    if point_count == 0:
-        return
-    for i in range(outer_count):
-        gap = gap2(outer[i], x0, y0, side_m)
-        cells[count] = outer[i]
-        count += matters(outer[i], gap, side_m)
-        reaching += gap < <double>outer[i].reach_m ** 2
-        if 4 * gap < outer[i].size_m ** 2:
-            smallest_m = min(smallest_m, outer[i].size_m)
-    if reaching == 0:
-        return
-    for i in range(4 if walk.trend else 0):
-        x, y = x0 + (i & 1) * side_m, y0 + (i >> 1) * side_m
-        corners[i] = node_at(walk, level, x, y, above, cells, count)[0]
-        news = max(news, corners[i].news)
-    if level + 1 == LEVELS or side_m <= smallest_m * (0.5 if news > NEWS else 2):
-        answer_all(walk, x0, y0, side_m, corners, cells, count, points, point_count)
-        return
-    cuts[0], cuts[4] = 0, point_count
-    cuts[2] = partition(points, point_count, walk.y, y0 + half_m)
-    cuts[1] = partition(points, cuts[2], walk.x, x0 + half_m)
-    cuts[3] = cuts[2] + partition(points + cuts[2], point_count - cuts[2], walk.x, x0 + half_m)
+    cdef Tile[4] tiles
+    cuts[0], cuts[4] = 0, all
+    cuts[2] = partition(whole.points, all, walk.y, whole.y0 + side_m)
+    cuts[1] = partition(whole.points, cuts[2], walk.x, middle_x)
+    cuts[3] = cuts[2] + partition(whole.points + cuts[2], all - cuts[2], walk.x, middle_x)
     for i in range(4):
-        x, y, size = x0 + (i & 1) * half_m, y0 + (i >> 1) * half_m, cuts[i + 1] - cuts[i]
-        descend(walk, level + 1, x, y, corners, cells, count, points + cuts[i], size)
-
-
-cdef inline double corner(double position_m) noexcept nogil:
-    return floor(position_m / COARSEST_M) * COARSEST_M
-
-
-cdef void visit(Walk* walk, const Cell** cells, int count, int* points, int size) noexcept nogil:
-    """Descends from each coarsest tile that holds a run of the points."""
-    cdef int first = 0, last
-    cdef double x0, y0
-    memset(walk.cached, 0, sizeof(walk.cached))
-    while first < size:
-        x0, y0, last = corner(walk.x[first]), corner(walk.y[first]), first + 1
-        while last < size and corner(walk.x[last]) == x0 and corner(walk.y[last]) == y0:
-            last += 1
-        if abs(x0) < FARTHEST_M and abs(y0) < FARTHEST_M:
-            descend(walk, 0, x0, y0, NULL, cells, count, points + first, last - first)
-        first = last
+        tiles[i].x0, tiles[i].y0 = whole.x0 + (i & 1) * side_m, whole.y0 + (i >> 1) * side_m
+        tiles[i].side_m, tiles[i].level = side_m, level
+        tiles[i].points, tiles[i].point_count = whole.points + cuts[i], cuts[i + 1] - cuts[i]
+    survey(tiles, outer, &count, smallest_m, reaching)
+    for i in range(4):
+        tiles[i].point_count *= reaching[i] > 0
+    if has_nodes:
+        fit_corners(walk, tiles, <Node**>whole.corners if level else NULL, cells, count)
+    for i in range(4):
+        if not tiles[i].point_count:
+            continue
+        news = 0
+        for j in range(4 if has_nodes else 0):
+            news = max(news, tiles[i].corners[j].news)
+        if level + 1 == LEVELS or level >= 0 and side_m <= smallest_m[i] * (0.5 if news > NEWS else 2):
+            answer_all(walk, tiles + i, cells, count)
+        else:
+            descend(walk, tiles + i, cells, count)

@@ -1,0 +1,43 @@
+# A body as the posterior keeps it, in one `bytes`: a `Piece` for each component that has cells,
+# one more of no cells to end them, and then all the `Cell` records.
+
+cdef struct Box:
+    float x0, y0, x1, y1
+
+cdef struct Piece:  # Some cells: those of one component or, without `offset`, of one pattern.
+    Box box  # Around their centroids.
+    float reach_m  # The greatest.
+    int component, count
+    int offset  # From here to the first cell, in bytes.
+    double seconds, metres
+    double speed  # Summed over the metres.
+
+
+cdef inline const Cell* cells_of(const Piece* piece) noexcept nogil:
+    return <const Cell*>(<const char*>piece + piece.offset)
+
+
+cdef inline void prefetch_cells(const Piece* piece) noexcept nogil:
+    cdef int at
+    for at in range(0, min(piece.count, 10) * <int>sizeof(Cell), 64):
+        prefetch(<const char*>cells_of(piece) + at)
+
+
+cdef inline Box around(Box a, Box b) noexcept nogil:
+    return Box(min(a.x0, b.x0), min(a.y0, b.y0), max(a.x1, b.x1), max(a.y1, b.y1))
+
+
+cdef inline void add_piece(Piece* whole, const Piece* part) noexcept nogil:
+    whole.box = around(whole.box, part.box) if whole.count else part.box
+    whole.reach_m = max(whole.reach_m, part.reach_m)
+    whole.count += part.count
+    whole.seconds += part.seconds
+    whole.metres += part.metres
+    whole.speed += part.speed
+
+
+cdef inline void add_cell(Piece* whole, const Cell* cell, double seconds) noexcept nogil:
+    cdef Box box = Box(cell.x, cell.y, cell.x, cell.y)
+    cdef double speed = <double>cell.metres * cell.speed
+    cdef Piece alone = Piece(box, cell.reach_m, 0, 1, 0, seconds, cell.metres, speed)
+    add_piece(whole, &alone)
