@@ -1,5 +1,6 @@
 import os
 import shutil
+import sqlite3
 from random import Random
 
 import pytest
@@ -69,3 +70,18 @@ def test_what_a_boot_reads_is_on_disk_before_it_is_used(tmp_path, monkeypatch):
     with Store(folder, "me"):
         needed = folder / "ledger.db-wal", folder, folder.parent, tmp_path
         assert synced >= {path.stat().st_ino for path in needed}
+
+
+@pytest.mark.parametrize("count", [3, 100])
+def test_a_commit_that_fails_writes_nothing_and_can_be_repeated(folder, count):
+    more = {f"own/{i}": bytes([i]) * 9000 for i in range(count)}
+    with Store(folder, "me") as store:
+        (pages,) = store._db.execute("PRAGMA page_count").fetchone()
+        store._db.execute(f"PRAGMA max_page_count = {pages + count}")
+        with pytest.raises(sqlite3.OperationalError, match="full"):
+            store.commit(more)
+        assert store._read() == RECORDS
+        store._db.execute("PRAGMA max_page_count = 100000")
+        store.commit(more)
+    with Store(folder, "me") as store:
+        assert store.records == RECORDS | more

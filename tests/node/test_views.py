@@ -1,0 +1,143 @@
+"""Snapshots, watches and the map's lifetime, on a stand-in for the replica."""
+
+import asyncio
+import json
+import socket
+import weakref
+from contextlib import asynccontextmanager
+from types import SimpleNamespace
+
+import pytest
+import uvloop
+from aiohttp import web
+
+from wakemap import model
+from wakemap.credentials import key_hash
+from wakemap.node import server, views
+from wakemap.node.tokens import Tokens
+from wakemap.node.watch import Watch
+from wakemap.replication.registers import stream_name
+
+A, B = 5 << 16 | 1, 9 << 16 | 1002
+
+
+class Replica:
+    def __init__(self):
+        self.summaries, self.advanced = {}, set()
+        roster = SimpleNamespace(sensor_key_hashes=(), operator_key_hashes=(key_hash("key"),))
+        members = SimpleNamespace(roster=roster)
+        self.craft = SimpleNamespace(replica=self, members=members, ready=True)
+        self.views = views.Views(self.craft, Tokens(b"secret"))
+
+    def publish(self, counts, epoch=1):
+        for stream, n in counts.items():
+            self.summaries[stream] = SimpleNamespace(epoch=epoch, n=n, body=b"")
+        self.advanced |= counts.keys()
+        self.views.after_step()
+
+
+@asynccontextmanager
+async def watching(replica, query="", http="1.1"):
+    """Gives the reader of the reply's body, and the craft's end of the connection."""
+    transports = []
+
+    async def handler(request):
+        transports.append(request.transport)
+        replica.views.watchers.add((watch := Watch(request, replica.craft)).note)
+        return await watch.serve()
+
+    app, listener = web.Application(), server.listen("127.0.0.1", 0)
+    listener.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, 4096)
+    app.router.add_get("/", handler)
+    async with server.serving(app, listener, None), asyncio.timeout(30):
+        reader, writer = await asyncio.open_connection(*listener.getsockname())
+        head = f"GET /{query} HTTP/{http}\r\nHost: craft\r\nAuthorization: Bearer key\r\n\r\n"
+        writer.write(head.encode())
+        await reader.readuntil(b"\r\n\r\n")
+        yield reader, transports[0]
+        writer.close()
+
+
+async def next_event(reader):
+    await reader.readuntil(b"data: ")
+    return json.loads(await reader.readline())["version"]
+
+
+def test_a_watch_names_only_its_streams_and_only_when_their_counts_change():
+    async def scenario():
+        replica = Replica()
+        replica.publish({A: 1, B: 4})
+        async with watching(replica, f"?stream=junk,-,{stream_name(B)}") as (reader, _):
+            assert await next_event(reader) == {stream_name(B): 4}
+            replica.publish({A: 2, B: 4}, epoch=2)
+            replica.publish({B: 5}, epoch=2)
+            assert await next_event(reader) == {stream_name(B): 5}
+
+    uvloop.run(scenario())
+
+
+@pytest.mark.parametrize(
+    ("http", "body"),
+    [
+        ("1.0", b':\n\ndata: {"version":{"001-0000000005":1}}\n\n'),
+        ("1.1", b'3\r\n:\n\n\r\n28\r\ndata: {"version":{"001-0000000005":1}}\n\n\r\n0\r\n\r\n'),
+    ],
+)
+def test_a_watch_ends_without_an_event_once_the_craft_stops_answering(http, body):
+    async def scenario():
+        replica = Replica()
+        async with watching(replica, http=http) as (reader, _):
+            replica.publish({A: 1})
+            replica.craft.ready = False
+            replica.publish({A: 2})
+            assert await reader.readexactly(len(body)) == body
+
+    uvloop.run(scenario())
+
+
+def test_a_caller_that_stops_reading_holds_little_and_then_gets_the_newest_counts():
+    async def scenario():
+        replica = Replica()
+        async with watching(replica) as (reader, transport):
+            for n in range(1, 50_001):
+                replica.publish({A: n})
+                if n % 100 == 0:
+                    await asyncio.sleep(0)
+            assert 0 < transport.get_write_buffer_size() < 100_000
+            counts = [0]
+            while counts[-1] < 50_000:
+                counts.append((await next_event(reader))[stream_name(A)])
+            assert counts == sorted(set(counts)) and len(counts) < 25_000
+
+    uvloop.run(scenario())
+
+
+def test_an_own_token_goes_undecoded_only_while_no_count_has_fallen():
+    replica = Replica()
+    replica.publish({A: 3})
+    token = replica.views.snapshot().fields["token"]
+    replica.publish({A: 4, B: 1})
+    assert replica.views.surely_covers(token)
+    assert not replica.views.surely_covers(Tokens(b"secret").token({A: 5}))
+    replica.publish({A: 2}, epoch=2)
+    assert not replica.views.surely_covers(token)
+
+
+def test_a_map_that_nobody_reads_is_dropped_and_built_again(monkeypatch):
+    monkeypatch.setattr(views, "_FORGET_AFTER_S", 0.01)
+
+    class Fuser:
+        def fuse(self, bodies):
+            return self
+
+    monkeypatch.setattr(model, "Fuser", Fuser)
+
+    async def scenario():
+        replica = Replica()
+        first = await replica.views.with_map(lambda _, fleet_map: weakref.ref(fleet_map))
+        async with asyncio.timeout(30):
+            while first():
+                await asyncio.sleep(0.01)
+        assert isinstance(await replica.views.with_map(lambda _, fleet_map: fleet_map), Fuser)
+
+    uvloop.run(scenario())
