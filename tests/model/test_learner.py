@@ -51,7 +51,7 @@ def test_state_stays_bounded_while_ever_new_vessels_arrive():
         body = learner.fold(Batch(START_T + 100 * step + second, *z.T, vessel + 40 * step))
         assert len(learner._atoms.table) <= atoms.MAX_CONFIRMED + atoms.MAX_LONE
     assert model.measurements(body) == 60 * 200
-    assert len(fuse({"a": body}).component_patterns("a")) <= mixture.MAX_TABLES + 2
+    assert len(model.body.components(body)) <= mixture.MAX_TABLES + 2
 
 
 def test_the_same_batches_give_the_same_body():

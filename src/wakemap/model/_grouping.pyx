@@ -1,141 +1,222 @@
 # cython: boundscheck=False, wraparound=False, cdivision=True
-"""Groups pieces by the integer scores of their links: average linkage, then single moves."""
+"""Groups pieces by the integer scores of their links: average linkage, then single moves.
+
+Whenever a group's edges are summed by neighbouring group, the sums take their place. So the graph
+shrinks as the groups grow. Ties go to the group with the lower name, which is one of its places.
+"""
 
 import numpy as np
 
+from wakemap.model._links cimport ONE, Link, Links, List
+
 cdef enum:
-    ONE = 256               # The weight of a full link, and a mean score of one nat.
     DOUBT = 48              # Weight added to every mean, so that faint links come last.
+    HUGE = 1 << 30
+
+cdef struct Edge:
+    int other, score, weight
+
+cdef struct Sum:
+    long long score, weight
+
+cdef struct Run:            # The room for one piece's edges. A group's edges fill a chain of runs.
+    int start, size, room, after
+
+cdef struct Group:          # Its chain begins with the run of the piece that it is named after.
+    int size, last_run
+    int ceiling             # Its best mean score when last looked at.
+
+
+cdef inline int mean(long long score, long long weight) noexcept:
+    return 1 + score * ONE // (weight + DOUBT)
 
 
 cdef class Graph:
-    cdef int[::1] start         # Piece a's edges begin at start[a].
-    cdef int[:, ::1] edges      # Neighbour, score, weight.
-    cdef int[::1] group         # A group is named after one of its pieces.
-    cdef int[::1] first, after, size    # Each group's pieces, as a linked list.
-    cdef long long[::1] ceiling         # Its best mean score when last looked at.
-    cdef long long[:, ::1] sums         # Scratch: score and weight towards each group in `seen`.
-    cdef int[::1] seen
-    cdef int count, found
+    cdef Links links
+    cdef int count, found, alive
+    cdef int[::1] group, after  # By piece: its group, and the next piece in that group's ring.
+    cdef int[::1] names         # The groups that are `alive`.
+    cdef int[::1] seen, order, tally    # Scratch.
+    cdef object memory
+    cdef Edge* edges
+    cdef Sum* sums              # Scratch: towards each group in `seen`.
+    cdef Run* runs
+    cdef Group* state
 
-    def __init__(self, const int[:, ::1] links, int count):
-        cdef int[::1] cursor = np.zeros(count + 1, np.int32)
-        cdef int e, side, at
-        for e in range(links.shape[0]):
-            cursor[links[e, 0] + 1] += 1
-            cursor[links[e, 1] + 1] += 1
-        self.start = np.cumsum(cursor.base, dtype=np.int32)
-        cursor[:] = self.start
-        self.edges = np.empty((2 * links.shape[0], 3), np.int32)
-        for e in range(links.shape[0]):
-            for side in range(2):
-                at = cursor[links[e, side]]
-                cursor[links[e, side]] += 1
-                self.edges[at, 0] = links[e, 1 - side]
-                self.edges[at, 1], self.edges[at, 2] = links[e, 2], links[e, 3]
-        self.count, self.found = count, 0
+    def __init__(self, Links links):
+        cdef int count = links.slot.shape[0], a
+        cdef size_t total = 1
+        for a in range(links.capacity):
+            total += links.lists[a].size
+        self.links, self.count = links, count
         self.group = np.arange(count, dtype=np.int32)
-        self.first, self.after, self.size, self.seen = np.empty((4, count), np.int32)
-        self.ceiling = np.empty(count, np.int64)
-        self.sums = np.zeros((count, 2), np.int64)
-        self.relist()
+        self.after, self.names = np.empty((2, count), np.int32)
+        self.seen, self.order, self.tally = np.empty((3, count + 2), np.int32)
+        self.memory = []
+        self.edges = <Edge*>self.keep(np.empty(total * sizeof(Edge), np.uint8))
+        self.sums = <Sum*>self.keep(np.zeros((count + 1) * sizeof(Sum), np.uint8))
+        self.runs = <Run*>self.keep(np.empty((count + 1) * sizeof(Run), np.uint8))
+        self.state = <Group*>self.keep(np.empty((count + 1) * sizeof(Group), np.uint8))
+        self.load()
+
+    cdef void* keep(self, unsigned char[::1] block) except NULL:
+        self.memory.append(block)
+        return &block[0]
+
+    cdef void load(self) noexcept:
+        """Makes each piece a group."""
+        cdef const int* place = &self.links.place[0]
+        cdef const List* own
+        cdef Edge* edges = self.edges
+        cdef Link link
+        cdef int a, e, start, at = 0, score, weight
+        cdef bint better
+        for a in range(self.count):
+            own, start, score, weight = &self.links.lists[self.links.slot[a]], at, 0, 0
+            for e in range(own.size):
+                link = own.links[e]
+                edges[at] = Edge(place[link.other], link.score, link.weight)
+                at += link.weight > 0
+                better = link.score * (weight + DOUBT) > score * (link.weight + DOUBT)
+                score += (link.score - score) & -better
+                weight += (link.weight - weight) & -better
+            self.runs[a] = Run(start, at - start, at - start, -1)
+            self.state[a] = Group(1, a, mean(score, weight))
+            self.after[a] = self.names[a] = a
+        self.alive = self.count
 
     @property
     def groups(self):
         return np.array(self.group, np.int64)
 
-    cdef void relist(self) noexcept:
-        cdef int a
-        for a in range(self.count):
-            self.first[a], self.size[a], self.ceiling[a] = -1, 0, 1 << 30
-        for a in range(self.count):
-            self.enrol(a, self.group[a])
-
-    cdef inline void enrol(self, int a, int group) noexcept:
-        self.group[a], self.after[a] = group, self.first[group]
-        self.first[group] = a
-        self.size[group] += 1
-
-    cdef inline void gather(self, int a) noexcept:
-        """Adds a piece's links to the sums by neighbouring group."""
-        cdef const int* edge = &self.edges[0, 0] + 3 * self.start[a]
-        cdef const int* end = &self.edges[0, 0] + 3 * self.start[a + 1]
+    cdef inline void gather(self, int own) noexcept:
+        """Sums a group's edges by neighbouring group."""
         cdef const int* group = &self.group[0]
-        cdef long long* sums = &self.sums[0, 0]
+        cdef const Edge* edge
+        cdef Sum* sums = self.sums
         cdef int* seen = &self.seen[0]
-        cdef int other, found = self.found
-        while edge < end:
-            other = group[edge[0]]
-            if sums[2 * other + 1] == 0:
+        cdef int run = own, other, e, found = 0
+        sums[own].weight = 1    # So it is never listed.
+        while run >= 0:
+            edge = self.edges + self.runs[run].start
+            for e in range(self.runs[run].size):
+                other = group[edge[e].other]
                 seen[found] = other
-                found += 1
-            sums[2 * other] += edge[1]
-            sums[2 * other + 1] += edge[2]
-            edge += 3
+                found += sums[other].weight == 0
+                sums[other].score += edge[e].score
+                sums[other].weight += edge[e].weight
+            run = self.runs[run].after
+        sums[own] = Sum(0, 0)
         self.found = found
 
-    cdef inline (int, long long) choose(self, int skip, bint mean) noexcept:
-        """The gathered group with the best positive score, or -1. Clears the sums."""
-        cdef int i, other, choice = -1
-        cdef long long score, best = 0
-        for i in range(self.found):
-            other = self.seen[i]
-            score = self.sums[other, 0]
-            if mean and score > 0:
-                score = 1 + score * ONE // (self.sums[other, 1] + DOUBT)
-            if other != skip and score > best:
-                best, choice = score, other
-            self.sums[other, 0] = self.sums[other, 1] = 0
-        self.found = 0
-        return choice, best
+    cdef inline (int, int) contract(self, int own) noexcept:
+        """Stores and clears the sums. Returns the best neighbour and its mean, if positive."""
+        cdef const int* seen = &self.seen[0]
+        cdef Sum* sums = self.sums
+        cdef int* friends = &self.tally[0]
+        cdef Edge* edge
+        cdef int run = own, left = self.found, size, e, other, positive = 0
+        cdef Sum total
+        while True:
+            size = self.runs[run].size = min(left, self.runs[run].room)
+            edge = self.edges + self.runs[run].start
+            for e in range(size):
+                other = seen[e]
+                total, sums[other] = sums[other], Sum(0, 0)
+                edge[e] = Edge(other, max(-HUGE, min(total.score, HUGE)), min(total.weight, HUGE))
+                friends[positive] = self.runs[run].start + e
+                positive += total.score > 0
+            seen, left = seen + size, left - size
+            if not left:
+                break
+            run = self.runs[run].after
+        self.runs[run].after, self.state[own].last_run = -1, run
+        cdef long long best = 0
+        for e in range(positive):
+            edge = self.edges + friends[e]
+            best = max(best, <long long>mean(edge.score, edge.weight) << 32 | HUGE - edge.other)
+        return HUGE - <int>(best & 0xFFFFFFFFLL), <int>(best >> 32)
+
+    cdef inline void absorb(self, int own, int other) noexcept:
+        """Makes `own` part of `other`."""
+        cdef int a = own, _
+        for _ in range(self.state[own].size):
+            self.group[a], a = other, self.after[a]
+        self.after[own], self.after[other] = self.after[other], self.after[own]
+        self.runs[self.state[other].last_run].after = own
+        self.state[other] = Group(self.state[other].size + self.state[own].size,
+                                  self.state[own].last_run, HUGE)
+        self.state[own].size = 0
+
+    cdef int line_up(self, int floor) noexcept:
+        """Puts into `order` the groups that might merge, by size and then name."""
+        cdef int i, own, alive = 0, size = 0, largest = 0
+        cdef const Group* state = self.state
+        for i in range(self.alive):
+            own = self.names[alive] = self.seen[size] = self.names[i]
+            alive += state[own].size > 0
+            size += (state[own].size > 0) & (state[own].ceiling > floor)
+            largest = max(largest, state[own].size)
+        self.alive = alive
+        for i in range(largest + 2):
+            self.tally[i] = 0
+        for i in range(size):
+            self.tally[state[self.seen[i]].size + 1] += 1
+        for i in range(largest):
+            self.tally[i + 1] += self.tally[i]
+        for i in range(size):
+            own = self.seen[i]
+            self.order[self.tally[state[own].size]] = own
+            self.tally[state[own].size] += 1
+            self.state[own].ceiling = HUGE - 1
+        return size
 
     def merge(self, double above):
-        cdef long long[::1] order = np.argsort(self.size, kind="stable")
-        cdef long long floor = <long long>(above * ONE), score
-        cdef int i, own, other, a, following, merged = 0
-        cdef int[::1] was = self.size.copy()
-        for i in range(self.count):
-            own = order[i]
-            if not self.size[own] or self.ceiling[own] <= floor:
-                continue
-            if self.size[own] != was[own]:
+        cdef int floor = <int>(above * ONE), i, own, other, score, merged = 0
+        for i in range(self.line_up(floor)):
+            own = self.order[i]
+            if self.state[own].ceiling == HUGE:
                 continue    # It has grown in this sweep, and waits for the next.
-            a = self.first[own]
-            while a >= 0:
-                self.gather(a)
-                a = self.after[a]
-            other, score = self.choose(own, True)
-            self.ceiling[own] = score
+            self.gather(own)
+            other, score = self.contract(own)
+            self.state[own].ceiling = score
             if score > floor:
-                a, self.size[own] = self.first[own], 0
-                while a >= 0:
-                    following = self.after[a]
-                    self.enrol(a, other)
-                    a = following
-                self.ceiling[other] = 1 << 30
+                self.absorb(own, other)
                 merged += 1
         return merged
 
-    def backing(self):
-        cdef double[::1] out = np.zeros(self.count)
-        cdef int a, e, other
-        for a in range(self.count):
-            for e in range(self.start[a], self.start[a + 1]):
-                other = self.edges[e, 0]
-                if self.group[other] == self.group[a]:
-                    out[a] += self.edges[e, 1] / <double>ONE
-        return out.base
-
     def move(self):
-        cdef int a, own, other, moved = 0
-        cdef long long staying, score
+        cdef int[::1] by_slot = np.empty(self.links.capacity, np.int32)
+        cdef double[::1] backing = np.empty(self.count)
+        cdef const List* own
+        cdef const Link* link
+        cdef int a, e, group, staying, tempting
         for a in range(self.count):
-            own = self.group[a]
-            self.gather(a)
-            staying = self.sums[own, 0]
-            other, score = self.choose(own, False)
-            if other >= 0 and score > staying:
-                self.group[a] = other
-                moved += 1
-        self.relist()
-        return moved
+            by_slot[self.links.slot[a]] = self.group[a]
+        for a in range(self.count):
+            own, group = &self.links.lists[self.links.slot[a]], self.group[a]
+            staying = tempting = 0
+            for e in range(own.size):
+                link = &own.links[e]
+                staying += link.score & -(by_slot[link.other] == group)
+                tempting += link.score & -((by_slot[link.other] != group) & (link.score > 0))
+            if tempting > max(staying, 0):
+                group, staying = self.best_home(own, &by_slot[0], group, staying)
+                self.group[a] = by_slot[self.links.slot[a]] = group
+            backing[a] = staying / <double>ONE
+        return backing.base
+
+    cdef (int, int) best_home(self, const List* own, const int* by_slot, int group,
+                              int staying) noexcept:
+        """The group that a piece has the highest positive score with, or else its own."""
+        cdef int e, other, score, home = group
+        cdef bint wins_tie
+        for e in range(own.size):
+            self.sums[by_slot[own.links[e].other]].score += own.links[e].score
+        for e in range(own.size):
+            other = by_slot[own.links[e].other]
+            score, self.sums[other].score = self.sums[other].score, 0
+            wins_tie = home != group and other < home
+            if score > 0 and (score > staying or score == staying and wins_tie):
+                home, staying = other, score
+        return home, staying

@@ -1,9 +1,11 @@
-import numpy as np
-from numpy.typing import NDArray
-
 from wakemap.area import Floats
+from wakemap.model._links import Links
+from wakemap.model.moments import Ints
 
-class Linker:
-    def __init__(self, moments: Floats, rules: Floats) -> None: ...
-    def run(self) -> NDArray[np.int32]:
-        """(links, 4): two pieces, their weighted log odds of being one flow, and the weight."""
+class Linker(Links):
+    def __init__(self, rules: Floats) -> None: ...
+    def update(self, moments: Floats, starts: Ints) -> None:
+        """Makes the links those of these (n, 15) pieces. `starts` bounds each stream's pieces.
+
+        It keeps `moments`, which must not change afterwards. After an error it is of no more use.
+        """

@@ -1,283 +1,277 @@
 # cython: boundscheck=False, wraparound=False, cdivision=True
-"""Scores the evidence that two pieces are one flow. `join.Rules` explains each constant.
+"""Keeps the links between pieces up to date, at a cost that follows the number of changed pieces.
 
-Every processor makes the same choices here: the arithmetic is + - * / and sqrt, in a fixed order,
-and the results are integers.
+The links are a function of the set of pieces, in three steps:
+
+1. Each piece is compared with its close neighbours.
+2. A piece that its close friends do not surround, as in a lane, is *lonely*. It is compared with
+   all that lies within a longer reach, and paired with those that run abreast of it.
+3. A pair abreast counts against, unless a friend of either lies between them.
+
+A step is redone for the pieces whose inputs to it have changed.
 """
 
 import numpy as np
 
-from libc.math cimport fabs, sqrt
+from libc.math cimport INFINITY, fabs, sqrt
 
-from wakemap.model._piece cimport Normal, Piece, Prior, fit, predict, separation
+from wakemap.model._links cimport ABREAST, ANY, CLOSE, FAR, FRIEND, ONE, Link, Links, List
+from wakemap.model._pair cimport Node, Rules, compare, distance2, measure, side_by_side
 
 cdef enum:
-    ONE = 256               # The weight of a full link.
-    MAX_LINKS = 96          # From each piece, in each of the three passes.
-    MAX_FRIENDS = 16
-
-cdef struct Rules:
-    double spread_along, spread_across, bend_along, bend_across
-    double ahead_m, aside_m, close, far, opposed, alike
-    double vessel, curvature, best, worst, corner, corner_speed, corner_clearance
-    double friend_range, foe_range, friend_vessels, foe_vessels
-    double abreast, gap, gap_range, gap_vessels, gap_odds, cover
-    double density, width, emptiness, overlap
-
-cdef struct Node:
-    Piece piece
-    double xx, xy, yy       # Its reach: the covariance of its positions, padded.
-    double length2, width2  # The same along and across its flow.
-    double length           # Its own standard deviation along the flow.
-    double density          # The square root of its vessels for each square metre of its reach.
-    int friends
-    int friend[MAX_FRIENDS] # Neighbours that it agrees with.
-
-
-cdef void measure(Node* node, const Rules* r) noexcept nogil:
-    cdef Piece* p = &node.piece
-    cdef double ex = p.ex, ey = p.ey
-    cdef double length2 = max(ex * ex * p.xx + 2 * ex * ey * p.xy + ey * ey * p.yy, 0.0) / p.n
-    cdef double ahead = r.ahead_m * r.ahead_m / sqrt(p.n) + 0.1 * length2
-    cdef double aside = r.aside_m * r.aside_m / (p.n * p.n) + 625
-    node.xx = p.xx / p.n + ahead * ex * ex + aside * ey * ey
-    node.xy = p.xy / p.n + (ahead - aside) * ex * ey
-    node.yy = p.yy / p.n + ahead * ey * ey + aside * ex * ex
-    node.length, node.length2, node.friends = sqrt(length2), length2 + ahead, 0
-    node.width2 = (node.xx + node.yy - node.length2) * (1 + r.gap_vessels / p.n)
-    node.density = sqrt(p.n / sqrt(node.xx * node.yy - node.xy * node.xy))
-
-
-cdef inline double distance2(double xx, double xy, double yy, double x, double y) noexcept nogil:
-    return (yy * x * x - 2 * xy * x * y + xx * y * y) / (xx * yy - xy * xy)
-
-
-cdef inline double extent(const Node* s, double dx, double dy) noexcept nogil:
-    return sqrt(s.xx * dx * dx + 2 * s.xy * dx * dy + s.yy * dy * dy) + 1
-
-
-cdef inline Normal at_border(const Piece* p, double x, double y, double overlap,
-                             const Rules* r) noexcept nogil:
-    """The piece's process at a point, with slack for the curvature that a plane leaves out."""
-    cdef Normal g = predict(p, x, y, r.vessel)
-    cdef double du = g.u - p.u, dv = g.v - p.v
-    cdef double slack = r.curvature * r.curvature * (du * du + dv * dv) + 1e-4 * p.speed * p.speed
-    cdef double ahead = overlap * p.ahead.variance
-    g.uu += slack + ahead * p.ex * p.ex
-    g.uv += ahead * p.ex * p.ey
-    g.vv += slack + ahead * p.ey * p.ey
-    return g
-
-
-cdef inline bint leads(const Node* first, const Node* second, const Rules* r) noexcept nogil:
-    """Whether the first piece ends where the second begins, as when a lane turns a corner."""
-    cdef const Piece* a = &first.piece
-    cdef const Piece* b = &second.piece
-    cdef double dx = b.x - a.x, dy = b.y - a.y, cosine = a.ex * b.ex + a.ey * b.ey
-    cdef double ahead_a = a.ex * dx + a.ey * dy, ahead_b = b.ex * dx + b.ey * dy
-    return (ahead_a > max(r.corner_clearance * (first.length + cosine * second.length), 0.0)
-            and ahead_b > max(r.corner_clearance * (second.length + cosine * first.length), 0.0)
-            and 7 * ahead_a * ahead_b > dx * dx + dy * dy)
-
-
-cdef inline double mismatch(double a, double b) noexcept nogil:
-    """Zero for equal values, rising to one as their ratio grows."""
-    return (a - b) * (a - b) / (a * a + b * b)
-
-
-cdef double log_odds(const Node* first, const Node* second, double apart,
-                     const Rules* r) noexcept nogil:
-    """That two pieces are one flow, from the distance of their processes where they meet."""
-    cdef const Piece* a = &first.piece
-    cdef const Piece* b = &second.piece
-    cdef double dx = b.x - a.x, dy = b.y - a.y, near = extent(first, dx, dy)
-    cdef double share = near / (near + extent(second, dx, dy))
-    cdef double overlap = r.overlap * (0.07 + mismatch(a.n, b.n)) / (1 + apart * apart / 4)
-    cdef Normal ga = at_border(a, a.x + share * dx, a.y + share * dy, overlap, r)
-    cdef Normal gb = at_border(b, a.x + share * dx, a.y + share * dy, overlap, r)
-    cdef double det = (ga.uu + gb.uu) * (ga.vv + gb.vv) - (ga.uv + gb.uv) * (ga.uv + gb.uv)
-    # How much rarer such a match is between strangers; 8 (q - 1) / (q + 1) is about log q^4.
-    cdef double q = sqrt(sqrt((a.speed * b.speed + 1) / sqrt(det)))
-    cdef double odds = min(8 * (q - 1) / (q + 1) - separation(ga, gb) / 2, r.best)
-    odds -= r.density * mismatch(first.density, second.density)
-    odds = max(odds - r.width * mismatch(first.width2, second.width2), -r.worst)
-    if odds < r.corner and fabs(a.speed - b.speed) < r.corner_speed * (a.speed + b.speed):
-        if leads(first, second, r) or leads(second, first, r):
-            odds = max(odds, r.corner * (a.ex * b.ex + a.ey * b.ey) if apart < 2 * r.close else 0)
-    return odds
-
-
-cdef bint side_by_side(const Node* first, const Node* second, const Rules* r) noexcept nogil:
-    """Whether two pieces run abreast and alike, without touching."""
-    cdef const Piece* a = &first.piece
-    cdef const Piece* b = &second.piece
-    cdef double ex = a.ex * first.length2 + b.ex * second.length2
-    cdef double ey = a.ey * first.length2 + b.ey * second.length2, norm2 = ex * ex + ey * ey
-    cdef double along = ex * (b.x - a.x) + ey * (b.y - a.y)
-    cdef double across = ex * (b.y - a.y) - ey * (b.x - a.x)
-    cdef double length2 = (first.length2 + second.length2) * norm2
-    return (a.ex * b.ex + a.ey * b.ey > 0.25 and fabs(a.speed - b.speed) < 0.2 * (a.speed + b.speed)
-            and along * along < r.abreast * length2 and across * across < r.gap_range * length2
-            and across * across > r.gap * (first.width2 + second.width2) * norm2)
-
-
-cdef bint covers(const Node* nodes, int own, int other, const Rules* r) noexcept nogil:
-    """Whether one of a piece's friends lies between it and another."""
-    cdef double x = (nodes[own].piece.x + nodes[other].piece.x) / 2
-    cdef double y = (nodes[own].piece.y + nodes[other].piece.y) / 2
-    cdef const Node* c
-    cdef int i
-    for i in range(nodes[own].friends):
-        c = &nodes[nodes[own].friend[i]]
-        if c != &nodes[other]:
-            if distance2(c.xx, c.xy, c.yy, x - c.piece.x, y - c.piece.y) < r.cover:
-                return True
-    return False
-
-
-cdef bint is_surrounded(const Node* nodes, int own) noexcept nogil:
-    """Whether a piece lies in a broad field: its friends spread out in two dimensions."""
-    cdef const Node* node = &nodes[own]
-    cdef double xx = 0, xy = 0, yy = 0, dx, dy
-    cdef int i
-    for i in range(node.friends):
-        dx = nodes[node.friend[i]].piece.x - node.piece.x
-        dy = nodes[node.friend[i]].piece.y - node.piece.y
-        xx, xy, yy = xx + dx * dx, xy + dx * dy, yy + dy * dy
-    return node.friends >= 3 and xx * yy - xy * xy > 0.12 * (xx + yy) * (xx + yy)
-
-
-cdef inline void befriend(Node* node, int other) noexcept nogil:
-    if node.friends < MAX_FRIENDS:
-        node.friend[node.friends] = other
-        node.friends += 1
-
+    FULL = 256              # Two pieces that both have this many links are not linked.
 
 cdef struct Key:            # What the search for neighbours needs of a piece.
-    double west, x, y, radius, u, v, tolerance
+    double x, y, radius, u, v, tolerance
+    bint lonely
+    unsigned char due       # This step has yet to link it.
+    unsigned char stirred   # Its friends have changed.
+
+cdef struct Block:          # One stream's pieces: the box of their centres, and the largest radius.
+    double west, south, east, north, radius
+    int start, stop
 
 
 cdef inline bint is_close(const Key* p, const Key* q) noexcept nogil:
     """Near and alike, or on the same spot. Without branches: most pairs fail, unpredictably."""
     cdef double radius = p.radius + q.radius, du = p.u - q.u, dv = p.v - q.v
-    cdef double dx = fabs(p.x - q.x), dy = fabs(p.y - q.y), apart = dx if dx > dy else dy
+    cdef double apart = max(fabs(p.x - q.x), fabs(p.y - q.y))
     cdef bint alike = du * du + dv * dv < p.tolerance + q.tolerance
     return (alike & (apart < radius)) | (4 * apart < radius)
 
 
-cdef class Linker:
-    """Compares each piece with its close neighbours. A piece that they do not surround, as in a
-    lane, is then compared with all that lies within a longer reach, and searched for gaps."""
+cdef inline bint within(const Key* p, const Key* q, double stretch) noexcept nogil:
+    return max(fabs(p.x - q.x), fabs(p.y - q.y)) < stretch * (p.radius + q.radius)
 
+
+cdef inline long long metres(double offset) noexcept nogil:
+    return <long long>max(-1e6, min(offset, 1e6))
+
+
+cdef class Linker(Links):
     cdef Rules rules
-    cdef unsigned char[::1] store
-    cdef Node* nodes
-    cdef long long[::1] order   # The pieces from west to east,
-    cdef double[:, ::1] keys    # and their keys in that order.
-    cdef int[::1] found
-    cdef int[:, ::1] links
-    cdef int count, total
+    cdef bytearray node_bytes, key_bytes, block_bytes
+    cdef Node* nodes        # By slot.
+    cdef Key* keys          # By slot.
+    cdef Block* blocks
+    cdef int block_count
+    cdef int[::1] near, found   # Scratch: blocks, and slots.
+    cdef bint crowded       # Some list has been FULL, so the order of linking may have mattered.
 
-    def __init__(self, const double[:, ::1] moments, const double[::1] rules):
-        self.rules, self.count, self.total = (<const Rules*>&rules[0])[0], moments.shape[0], 0
-        self.store = np.empty(self.count * sizeof(Node), np.uint8)
-        self.nodes = <Node*>&self.store[0]
-        self.found = np.empty(self.count + 1, np.int32)
-        self.links = np.empty((self.count * 3 * min(self.count, MAX_LINKS), 4), np.int32)
-        cdef double[:, ::1] keys = np.empty((self.count, sizeof(Key) // sizeof(double)))
-        cdef const Rules* r = &self.rules
-        cdef Prior prior = Prior(r.spread_along, r.spread_across, r.bend_along, r.bend_across,
-                                 0, 0, 0, 0, 0)
-        cdef Piece* p
-        cdef double radius
-        cdef int a
-        for a in range(self.count):
-            p = &self.nodes[a].piece
-            fit(p, &moments[a, 0], &prior)
-            measure(&self.nodes[a], r)
-            radius = sqrt(r.close / 2 * max(self.nodes[a].xx, self.nodes[a].yy))
-            (<Key*>&keys[a, 0])[0] = Key(p.x - radius, p.x, p.y, radius, p.u, p.v,
-                                         r.alike * p.speed * p.speed)
-        self.order = np.argsort(keys.base[:, 0], kind="stable")
-        self.keys = keys.base[self.order.base]
+    def __init__(self, const double[::1] rules):
+        self.rules = (<const Rules*>&rules[0])[0]
+        self.node_bytes, self.key_bytes = bytearray(), bytearray()
 
-    def run(self):
-        cdef unsigned char[::1] lonely = np.empty(self.count, np.uint8)
+    def update(self, const double[:, ::1] moments, const long long[::1] starts):
+        cdef const long long[::1] new
+        cdef int a, i
+        vacated, new = self.reseat(moments)
+        self.make_room()
+        for a in vacated.tolist():
+            self.unlink(a, ANY)
+        for i in range(new.shape[0]):
+            self.admit(self.slot[new[i]], &moments[new[i], 0])
+        self.index(starts)
+        if not self.crowded:
+            with nogil:
+                self.relink(new)
+        if self.crowded:
+            new, self.crowded = np.arange(moments.shape[0]), False
+            for a in range(self.capacity):
+                self.lists[a].size = 0
+            with nogil:
+                self.relink(new)
+
+    cdef void make_room(self) except *:
+        self.node_bytes.extend(bytes(self.capacity * sizeof(Node) - len(self.node_bytes)))
+        self.key_bytes.extend(bytes(self.capacity * sizeof(Key) - len(self.key_bytes)))
+        self.nodes, self.keys = <Node*><char*>self.node_bytes, <Key*><char*>self.key_bytes
+        self.found = np.empty(self.capacity + 1, np.int32)
+
+    cdef void admit(self, int a, const double* moments) noexcept nogil:
+        cdef Node* node = &self.nodes[a]
+        measure(node, moments, &self.rules)
+        self.keys[a] = Key(
+            node.piece.x, node.piece.y, sqrt(self.rules.close / 2 * max(node.xx, node.yy)),
+            node.piece.u, node.piece.v, self.rules.alike * node.piece.speed * node.piece.speed,
+            False, False, True,
+        )
+
+    cdef void index(self, const long long[::1] starts) except *:
+        cdef Block* block
+        cdef const Key* key
+        cdef int s, i
+        self.block_count = starts.shape[0] - 1
+        self.block_bytes = bytearray(self.block_count * sizeof(Block))
+        self.blocks = <Block*><char*>self.block_bytes
+        self.near = np.empty(self.block_count + 1, np.int32)
+        for s in range(self.block_count):
+            block = &self.blocks[s]
+            block[0] = Block(INFINITY, INFINITY, -INFINITY, -INFINITY, 0, starts[s], starts[s + 1])
+            for i in range(block.start, block.stop):
+                key = &self.keys[self.slot[i]]
+                block.west, block.east = min(block.west, key.x), max(block.east, key.x)
+                block.south, block.north = min(block.south, key.y), max(block.north, key.y)
+                block.radius = max(block.radius, key.radius)
+
+    cdef int relink(self, const long long[::1] places) except -1 nogil:
+        """The three steps, for pieces that have no links yet and for those that they affect."""
+        cdef Key* key
         cdef int i
-        with nogil:
-            self.link_close()
-            for i in range(self.count):
-                lonely[i] = not is_surrounded(self.nodes, self.order[i])
-            self.link_far(&lonely[0], False)
-            self.link_far(&lonely[0], True)
-        return self.links.base[:self.total]
+        cdef bint lonely
+        for i in range(places.shape[0]):
+            key = &self.keys[self.slot[places[i]]]
+            key.due = key.stirred = True
+        self.link_due(False)
+        for i in range(places.shape[0]):
+            self.keys[self.slot[places[i]]].due = True
+        for i in range(self.slot.shape[0]):
+            key = &self.keys[self.slot[i]]
+            if key.stirred:
+                lonely = not self.is_surrounded(self.slot[i])
+                if lonely != key.lonely:
+                    key.lonely, key.due = lonely, True
+                    self.unlink(self.slot[i], FAR | ABREAST)
+        self.link_due(True)
+        for i in range(self.slot.shape[0]):
+            if self.keys[self.slot[i]].stirred:
+                self.weigh_gaps(self.slot[i])
 
-    cdef void link_close(self) noexcept nogil:
-        cdef const Key* keys = <const Key*>&self.keys[0, 0]
-        cdef int* found = &self.found[0]
-        cdef int i, j, size, limit
-        cdef double east
-        for i in range(self.count):
-            east, size, limit = keys[i].x + keys[i].radius, 0, self.total + MAX_LINKS
-            for j in range(i + 1, self.count):
-                if keys[j].west > east:
-                    break
-                found[size] = j
-                size += fabs(keys[i].y - keys[j].y) < keys[i].radius + keys[j].radius
-            for j in range(size):
-                if is_close(&keys[i], &keys[found[j]]) and self.total < limit:
-                    self.compare(self.order[i], self.order[found[j]])
-
-    cdef void link_far(self, const unsigned char* lonely, bint gaps) noexcept nogil:
-        cdef const Key* keys = <const Key*>&self.keys[0, 0]
-        cdef const Rules* r = &self.rules
-        cdef int* found = &self.found[0]
-        cdef int i, j, k, a, b, size, limit
-        cdef double reach, stretch = sqrt(1.2 * r.far / r.close)
-        for i in range(self.count):
-            size, limit = 0, self.total + MAX_LINKS
-            for j in range(self.count if lonely[i] else 0):
-                reach = stretch * (keys[i].radius + keys[j].radius)
-                found[size] = j
-                size += max(fabs(keys[i].x - keys[j].x), fabs(keys[i].y - keys[j].y)) < reach
-            for k in range(size):
-                j = found[k]
-                a, b = self.order[i], self.order[j]
-                if lonely[j] and j <= i or self.total == limit:
+    cdef int link_due(self, bint far) except -1 nogil:
+        """Links each piece that is due with those that are not, or no longer."""
+        cdef double stretch = sqrt(1.2 * self.rules.far / self.rules.close) if far else 1
+        cdef int s, i, k, a, b, near
+        for s in range(self.block_count):
+            near = -1
+            for i in range(self.blocks[s].start, self.blocks[s].stop):
+                a = self.slot[i]
+                if not self.keys[a].due:
                     continue
-                if not gaps:
-                    if not is_close(&keys[i], &keys[j]):
-                        self.compare(a, b)
-                elif side_by_side(&self.nodes[a], &self.nodes[b], r):
-                    if not covers(self.nodes, a, b, r) and not covers(self.nodes, b, a, r):
-                        self.add(a, b, -r.gap_odds, 1)
+                if near < 0:
+                    near = self.near_blocks(&self.blocks[s], stretch)
+                for k in range(self.search(&self.keys[a], near, stretch, far)):
+                    b = self.found[k]
+                    if not far:
+                        self.link(a, b, CLOSE)
+                        continue
+                    if not is_close(&self.keys[a], &self.keys[b]):
+                        self.link(a, b, FAR)
+                    if side_by_side(&self.nodes[a], &self.nodes[b], &self.rules):
+                        self.add(a, Link(b, 0, 0, ABREAST))
+                self.keys[a].due = False
 
-    cdef void compare(self, int a, int b) noexcept nogil:
-        cdef Node* p = &self.nodes[a]
-        cdef Node* q = &self.nodes[b]
-        cdef const Rules* r = &self.rules
-        cdef bint opposed = p.piece.ex * q.piece.ex + p.piece.ey * q.piece.ey < -0.3
-        cdef double apart = distance2(p.xx + q.xx, p.xy + q.xy, p.yy + q.yy,
-                                      q.piece.x - p.piece.x, q.piece.y - p.piece.y)
-        if not apart < (r.opposed if opposed else r.far):
-            return
-        cdef double odds = -r.worst if opposed else log_odds(p, q, apart, r)
-        if odds > 0:
-            odds -= r.emptiness * max(apart - r.close, 0.0) * min(p.piece.n, q.piece.n, 16.0)
-            odds = max(odds, 0.0)
-        if not fabs(odds) > 0:
-            return
-        apart /= r.friend_range if odds > 0 else r.foe_range
-        self.add(a, b, odds, 1 / (1 + apart * apart))
-        if odds > 0:
-            befriend(p, b)
-            befriend(q, a)
+    cdef int near_blocks(self, const Block* own, double stretch) noexcept nogil:
+        cdef const Block* other
+        cdef int s, size = 0
+        cdef double apart
+        for s in range(self.block_count):
+            other = &self.blocks[s]
+            apart = max(other.west - own.east, own.west - other.east,
+                        other.south - own.north, own.south - other.north)
+            self.near[size] = s
+            size += apart < stretch * (own.radius + other.radius)
+        return size
 
-    cdef inline void add(self, int a, int b, double odds, double closeness) noexcept nogil:
+    cdef int search(self, const Key* key, int near, double stretch, bint far) noexcept nogil:
+        """Fills `found` from the near blocks, in the order of places."""
+        cdef const int* slot = &self.slot[0]
+        cdef int* found = &self.found[0]
+        cdef const Block* block
+        cdef const Key* other
+        cdef int s, i, size = 0
+        cdef double apart
+        for s in range(near):
+            block = &self.blocks[self.near[s]]
+            apart = max(block.west - key.x, key.x - block.east,
+                        block.south - key.y, key.y - block.north)
+            if not apart < stretch * (key.radius + block.radius):
+                continue
+            for i in range(block.start, block.stop):
+                other, found[size] = &self.keys[slot[i]], slot[i]
+                if other.due:
+                    continue
+                if not far:
+                    size += is_close(key, other)
+                elif key.lonely | other.lonely:
+                    size += within(key, other, stretch)
+        return size
+
+    cdef inline int link(self, int a, int b, int kind) except -1 nogil:
+        cdef double odds, closeness
+        odds, closeness = compare(&self.nodes[a], &self.nodes[b], &self.rules)
+        if fabs(odds) > 0:
+            self.add(a, self.weighed(a, b, odds, closeness, kind | FRIEND if odds > 0 else kind))
+
+    cdef inline Link weighed(self, int a, int b, double odds, double closeness,
+                             int kind) noexcept nogil:
         cdef double m = self.nodes[a].piece.n, n = self.nodes[b].piece.n
         cdef double few = self.rules.friend_vessels if odds > 0 else self.rules.foe_vessels
-        cdef int* link = &self.links[self.total, 0]
-        link[0], link[1] = a, b
-        link[3] = 1 + <int>(ONE * closeness * m * n / ((m + few) * (n + few)))
-        link[2] = <int>(odds * link[3])
-        self.total += 1
+        cdef int weight = 1 + <int>(ONE * closeness * (m * n) / ((m + few) * (n + few)))
+        weight = min(weight, ONE - 1)
+        return Link(b, <short>(odds * weight), weight, kind)
+
+    cdef inline int add(self, int a, Link link) except -1 nogil:
+        cdef int b = link.other
+        if min(self.lists[a].size, self.lists[b].size) >= FULL:
+            return 0
+        self.append(a, link)
+        link.other = a
+        self.append(b, link)
+        self.crowded |= max(self.lists[a].size, self.lists[b].size) >= FULL
+        if link.kind & (FRIEND | ABREAST):
+            self.keys[a].stirred = self.keys[b].stirred = True
+
+    cdef void unlink(self, int a, int kinds) noexcept nogil:
+        cdef Link* link
+        cdef int e
+        for e in reversed(range(self.lists[a].size)):
+            link = &self.lists[a].links[e]
+            if link.kind & kinds:
+                if link.kind & FRIEND:
+                    self.keys[link.other].stirred = True
+                self.remove(a, link)
+
+    cdef bint is_surrounded(self, int a) noexcept nogil:
+        """Whether a piece lies in a broad field: its close friends spread out in two dimensions.
+        The sums are of integers, so their order does not matter."""
+        cdef const List* own = &self.lists[a]
+        cdef long long xx = 0, xy = 0, yy = 0, dx, dy
+        cdef int e, friends = 0
+        for e in range(own.size):
+            if own.links[e].kind == CLOSE | FRIEND:
+                dx = metres(self.keys[own.links[e].other].x - self.keys[a].x)
+                dy = metres(self.keys[own.links[e].other].y - self.keys[a].y)
+                xx, xy, yy, friends = xx + dx * dx, xy + dx * dy, yy + dy * dy, friends + 1
+        cdef double trace = xx + yy
+        return friends >= 3 and <double>xx * yy - <double>xy * xy > 0.12 * trace * trace
+
+    cdef void weigh_gaps(self, int a) noexcept nogil:
+        cdef Link* link
+        cdef Link* twin
+        cdef int e, b
+        self.keys[a].stirred = False
+        for e in range(self.lists[a].size):
+            link = &self.lists[a].links[e]
+            b = link.other
+            if link.kind != ABREAST or self.keys[b].stirred:
+                continue    # If the other is stirred, its turn is yet to come.
+            if self.covers(a, b) or self.covers(b, a):
+                link[0] = Link(b, 0, 0, ABREAST)
+            else:
+                link[0] = self.weighed(a, b, -self.rules.gap_odds, 1, ABREAST)
+            twin = self.twin(a, link)
+            twin.score, twin.weight = link.score, link.weight
+
+    cdef bint covers(self, int a, int b) noexcept nogil:
+        """Whether one of a's friends lies between it and b."""
+        cdef double x = (self.keys[a].x + self.keys[b].x) / 2
+        cdef double y = (self.keys[a].y + self.keys[b].y) / 2
+        cdef const List* own = &self.lists[a]
+        cdef const Node* c
+        cdef int e
+        for e in range(own.size):
+            if own.links[e].kind & FRIEND and own.links[e].other != b:
+                c = &self.nodes[own.links[e].other]
+                if distance2(c.xx, c.xy, c.yy, x - c.piece.x, y - c.piece.y) < self.rules.cover:
+                    return True
+        return False

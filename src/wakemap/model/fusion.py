@@ -1,22 +1,24 @@
 """The reader's side of the model: from the newest body of each stream to one map."""
 
 import math
+import sys
 from collections.abc import Mapping
 from functools import cached_property
-from typing import NamedTuple
+from itertools import islice
 
 import msgspec
 import numpy as np
 from numpy.typing import ArrayLike
 
 from wakemap.area import Floats
-from wakemap.model import body as bodies
-from wakemap.model import join, listing, names, pieces
+from wakemap.model import listing, moments, names
+from wakemap.model.join import Joiner
 from wakemap.model.moments import Ints
-from wakemap.model.pieces import Parts
+from wakemap.model.parts import Decoder, Parts
 from wakemap.model.posterior import Candidates, Observer, Posterior, Solved
 
 MAX_ALIASES = 8
+_LOW = (1 << 32) - 1
 
 
 class Pattern(msgspec.Struct, frozen=True):
@@ -32,86 +34,41 @@ class Pattern(msgspec.Struct, frozen=True):
     last_seen: float
 
 
-class _Stream(NamedTuple):
-    """A decoded body. `shapes` and `boxes` have a row for each component in `records`."""
-
-    body: bytes
-    records: bytes
-    outline: tuple[bytes, bytes]
-    """Equal for two bodies that have the same components and cells."""
-    cells: bodies.Cells
-    owners: Ints
-    """Each cell's place in `records`."""
-    shapes: Floats
-    boxes: Floats
-
-    @classmethod
-    def of(cls, body: bytes, earlier: "_Stream | None") -> "_Stream":
-        if earlier is not None and earlier.body == body:
-            return earlier
-        summary = bodies.read(body)
-        records, ids = summary.components.tobytes(), summary.components["id"]
-        outline = ids.tobytes(), summary.cell_bytes
-        if earlier is not None and earlier.outline == outline:
-            return earlier._replace(body=body, records=records)
-        cells = summary.cells
-        owners = np.searchsorted(ids, cells.component)
-        return cls(body, records, outline, cells, owners, *pieces.shapes(cells, owners, len(ids)))
-
-
-def _gather(streams: list[_Stream]) -> Parts:
-    streams = streams or [_Stream.of(b"", None)]
-    return Parts(
-        np.repeat(np.arange(len(streams)), [len(stream.shapes) for stream in streams]),
-        np.frombuffer(b"".join([stream.records for stream in streams]), bodies.COMPONENT),
-        np.concatenate([stream.shapes for stream in streams]),
-        np.concatenate([stream.boxes for stream in streams]),
-    )
-
-
 class Fuser:
     """`fuse` is a pure function of the bodies. This class only remembers work that it has done."""
 
     def __init__(self) -> None:
-        self._streams: dict[str, _Stream] = {}
-        self._joined: tuple[tuple[np.ndarray, ...], Ints] | None = None
-        self._observer = Observer()
+        self._decoder, self._joiner, self._observer = Decoder(), Joiner(), Observer()
 
     def fuse(self, bodies: Mapping[str, bytes]) -> "FleetMap":
-        self._streams = {
-            key: _Stream.of(bodies[key], self._streams.get(key)) for key in sorted(bodies)
-        }
-        parts = _gather(list(self._streams.values()))
-        return FleetMap(self._streams, parts, self._groups(parts), self._observer)
-
-    def _groups(self, parts: Parts) -> Ints:
-        """The listed group that each component belongs to, or -1."""
-        at = np.flatnonzero((parts.records["id"] >= pieces.FIRST_PIECE) & (parts.shapes[:, 0] > 0))
-        inputs = parts.shapes[at], parts.records["vessels"][at].astype(np.int64)
-        if not self._joined or not all(map(np.array_equal, inputs, self._joined[0])):
-            self._joined = inputs, join.join(*inputs)
-        groups, found = np.full(len(parts.records), -1), self._joined[1]
-        groups[at] = np.where(listing.is_pattern(parts, at, found), found, -1)
-        return groups
+        parts = self._decoder.parts(bodies)
+        groups = self._joiner.join(parts.moments, parts.at.searchsorted(parts.starts))
+        first = parts.starts[parts.stream]
+        listed = listing.is_pattern(parts.traits, parts.records, parts.at, first, groups)
+        return FleetMap(parts, np.where(listed, groups, -1), self._observer)
 
 
 class FleetMap:
     """The patterns, oldest first. Their measurements and `other` add up to all measurements."""
 
-    def __init__(
-        self, streams: dict[str, _Stream], parts: Parts, groups: Ints, observer: Observer
-    ) -> None:
-        self._observer = observer
-        self._streams, self._parts, self._keys = streams, parts, list(streams)
-        records = parts.records
-        stamped = np.flatnonzero((groups >= 0) & (records["tag_bytes"] >= names.STAMP_BYTES))
-        self._by_age = stamped[names.order(records["tag"][stamped])]
-        _, oldest = np.unique(groups[self._by_age], return_index=True)
-        index = np.full(2 * len(records) + 1, -1)
-        index[groups[self._by_age[np.sort(oldest)]]] = np.arange(len(oldest))
-        self._labels = index[groups]
-        self.other = sum(records["count"][self._labels < 0].tolist())
-        self.patterns = self._describe(len(oldest)) if len(oldest) else []
+    def __init__(self, parts: Parts, groups: Ints, observer: Observer) -> None:
+        """`groups` is the listed group of each piece, or -1."""
+        self._keys, self._cell_bytes, self._observer = parts.keys, parts.cell_bytes, observer
+        self._records, self._starts = parts.records, parts.starts
+        group_of = np.full(len(parts.records), -1)
+        group_of[parts.at] = groups
+        by_age = names.order(parts.records, parts.at[groups >= 0])
+        # A group that has no stamp has no name, and is not listed.
+        oldest = np.full(2 * len(groups) + 1, len(by_age))
+        np.minimum.at(oldest, group_of[by_age], np.arange(len(by_age)))
+        named = group_of[by_age[np.sort(oldest[oldest < len(by_age)])]]
+        index = np.full(len(oldest), -1)
+        index[named] = np.arange(len(named))
+        self._labels = index[group_of]
+        order, self._stamped_starts = _by_label(self._labels[by_age], len(named))
+        self._stamped = by_age[order]
+        self.other = sum(parts.records["count"][self._labels < 0].tolist())
+        self.patterns = self._describe(parts, len(named)) if len(named) else []
 
     def resolve(self, pattern_id: str) -> Pattern | None:
         """The pattern with this id, or the one that it has been merged into."""
@@ -122,40 +79,37 @@ class FleetMap:
         """Where a pattern has data: x, y, size in metres and weight."""
         return self._posterior.support(pattern_index)
 
-    def solve(self, x: ArrayLike, y: ArrayLike) -> Solved:
-        return self._posterior.solve(x, y)
-
     def velocity(self, x: ArrayLike, y: ArrayLike) -> Candidates:
         return self._posterior.velocity(np.asarray(x, float), np.asarray(y, float))
 
-    def component_patterns(self, stream: str) -> dict[int, int]:
-        """The pattern index of each of a stream's components, or -1."""
-        own = self._parts.stream == self._keys.index(stream)
-        ids = self._parts.records["id"][own]
-        return dict(zip(ids.tolist(), self._labels[own].tolist(), strict=True))
+    def solve(self, x: ArrayLike, y: ArrayLike) -> Solved:
+        return self._posterior.solve(x, y)
 
-    def _describe(self, count: int) -> list[Pattern]:
-        records, labels = self._parts.records, self._labels
-        at = np.argsort(labels, kind="stable")[np.count_nonzero(labels < 0) :]
-        starts = np.searchsorted(labels[at], np.arange(count))
-        counts, boxes = records["count"][at], self._parts.boxes[at].round()
-        east, north = self._parts.shapes[at, 3:5].T
+    def _describe(self, parts: Parts, count: int) -> list[Pattern]:
+        own, bounds = _by_label(self._labels[parts.at], count)
+        at, starts, records = parts.at[own], bounds[:-1], parts.records
+        counts, boxes = records["count"][at], parts.boxes.take(own, axis=0)
+        n, _, _, east, north = parts.moments[:, :5].T
+        east, north, labels = (east / n)[own], (north / n)[own], self._labels[at]
         total, east, north, speed = (
-            np.bincount(labels[at], (counts + 1.0) * column).tolist()
+            np.bincount(labels, (counts + 1.0) * column).tolist()
             for column in (1, east, north, np.sqrt(east * east + north * north))
         )
-        rows = np.split(counts, starts[1:])
+        # In two halves, which cannot overflow.
+        high, low = (
+            np.add.reduceat(half, starts).tolist() for half in (counts >> 32, counts & _LOW)
+        )
         extents = np.hstack(
             [np.minimum.reduceat(boxes[:, :2], starts), np.maximum.reduceat(boxes[:, 2:], starts)]
         ).tolist()
         first_t = np.minimum.reduceat(records["first_t"][at], starts).tolist()
         last_t = np.maximum.reduceat(records["last_t"][at], starts).tolist()
-        ids = [self._names(index, MAX_ALIASES + 1) for index in range(count)]
+        ids = self._names(MAX_ALIASES + 1)
         return [
             Pattern(
                 id=ids[index][0],
-                measurements=sum(rows[index].tolist()),
-                aliases=tuple(ids[index][1:]),
+                measurements=(high[index] << 32) + low[index],
+                aliases=ids[index][1:],
                 extent=tuple(extents[index]),
                 speed_m_s=round(speed[index] / total[index], 2),
                 course_deg=round(math.degrees(math.atan2(east[index], north[index])) % 360, 1)
@@ -166,25 +120,31 @@ class FleetMap:
             for index in range(count)
         ]
 
-    def _names(self, index: int, limit: int | None = None) -> list[str]:
-        """The ids that a pattern's components carry, oldest first."""
-        at = self._by_age[self._labels[self._by_age] == index][:limit]
-        tags = self._parts.records[["tag", "tag_bytes"]][at].tolist()
-        dated = sorted(
-            (stamp, stream)
-            for (tag, size), stream in zip(tags, self._parts.stream[at].tolist(), strict=True)
-            for stamp in names.stamps(tag[:size])
+    def _names(self, limit: int) -> list[tuple[str, ...]]:
+        """For each pattern, the oldest ids that its components carry."""
+        sizes = np.minimum(np.diff(self._stamped_starts), limit)
+        at = self._stamped[moments.runs(self._stamped_starts[:-1], sizes)]
+        keys = map(self._keys.__getitem__, (self._starts.searchsorted(at, "right") - 1).tolist())
+        tags = zip(
+            keys, *(self._records[f][at].tolist() for f in ("tag", "tag_bytes")), strict=True
         )
-        return [names.name(self._keys[stream], stamp) for stamp, stream in dated[:limit]]
+        return [names.oldest(tuple(islice(tags, size)), limit) for size in sizes.tolist()]
 
     @cached_property
     def _by_name(self) -> dict[str, Pattern]:
-        return {name: p for index, p in enumerate(self.patterns) for name in self._names(index)}
+        every = zip(self.patterns, self._names(sys.maxsize), strict=True)
+        return {name: pattern for pattern, ids in every for name in ids}
 
     @cached_property
     def _posterior(self) -> Posterior:
-        starts = np.searchsorted(self._parts.stream, np.arange(len(self._streams)))
         ages_s = np.array([pattern.last_seen - pattern.first_seen for pattern in self.patterns])
-        cell_bytes = [stream.outline[1] for stream in self._streams.values()]
-        ids = self._parts.records["id"]
-        return self._observer.posterior(cell_bytes, starts, ids, self._labels, ages_s)
+        starts, ids = self._starts[:-1], self._records["id"]
+        return self._observer.posterior(self._cell_bytes, starts, ids, self._labels, ages_s)
+
+
+def _by_label(labels: Ints, count: int) -> tuple[Ints, Ints]:
+    """The indices in a stable order by label, without label -1, and the bounds of the runs."""
+    # Short integers get a radix sort.
+    order = (labels + 1).astype(np.min_scalar_type(count)).argsort(kind="stable")
+    bounds = np.bincount(labels + 1, minlength=count + 1).cumsum()
+    return order[bounds[0] :], bounds - bounds[0]

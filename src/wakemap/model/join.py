@@ -10,7 +10,7 @@ from wakemap.model.moments import Ints
 
 
 class Rules(NamedTuple):
-    """The join's constants, in the order of the struct in _linkage.pyx.
+    """The join's constants, in the order of the struct in _pair.pxd.
 
     Distances between pieces are squared, and in units of the pieces' own sizes: two squares that
     abut are 6 apart. So the rules hold for sectors and lanes of any size. Odds are in nats.
@@ -68,24 +68,38 @@ LEVELS = (4.0, 3.5, 3.0, 2.5, 2.0, 1.5, 1.0, 0.5)
 SWEEPS = 2
 FAINT = 0.5
 """Nats that keep a piece of one or two vessels in its group."""
+MAX_VESSELS = 256
+"""A piece's moments are weighted by its vessels, up to this many."""
 _MAX_FINAL_SWEEPS = 12
-_MAX_VESSELS = 256
 
 
-def join(shapes: Floats, vessels: Ints) -> Ints:
-    """Each piece's group (below 2n), from its (n, 15) moments at weight one and its vessels."""
-    if not len(shapes):
-        return np.zeros(0, np.int64)
-    weighted = shapes * np.clip(vessels, 1, _MAX_VESSELS)[:, None]
-    graph = _grouping.Graph(_linkage.Linker(weighted, np.array(RULES)).run(), len(shapes))
+class Joiner:
+    """`join` is a pure function of its arguments. This class only remembers earlier work."""
+
+    def __init__(self) -> None:
+        self._last: tuple[_linkage.Linker, Floats, Ints] | None = None
+
+    def join(self, moments: Floats, starts: Ints) -> Ints:
+        """Each piece's group, below 2n, from its (n, 15) moments. `starts` bounds each stream's."""
+        if not len(moments):
+            return np.zeros(0, np.int64)
+        if self._last and np.array_equal(moments, self._last[1]):
+            return self._last[2]
+        linker = self._last[0] if self._last else _linkage.Linker(np.array(RULES))
+        self._last = None  # An update that fails half way must leave nothing behind.
+        linker.update(moments, starts)
+        groups = _group(linker, moments[:, 0])
+        self._last = linker, moments, groups
+        return groups
+
+
+def _group(linker: _linkage.Linker, vessels: Floats) -> Ints:
+    graph = _grouping.Graph(linker)
     for level in LEVELS:
         for _ in range(SWEEPS):
             graph.merge(level)
-    for _ in range(2):
-        for _ in range(_MAX_FINAL_SWEEPS):
-            if not graph.merge(0):
-                break
-        if not graph.move():
+    for _ in range(_MAX_FINAL_SWEEPS):
+        if not graph.merge(0):
             break
-    faint = (vessels <= 2) & (graph.backing() < FAINT)
-    return np.where(faint, len(shapes) + np.arange(len(shapes)), graph.groups)
+    faint = (vessels <= 2) & (graph.move() < FAINT)
+    return np.where(faint, len(vessels) + np.arange(len(vessels)), graph.groups)

@@ -11,9 +11,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from wakemap.area import Floats
-from wakemap.model.body import STRAY
 from wakemap.model.moments import Ints
-from wakemap.model.pieces import Parts
 
 
 class Rules(NamedTuple):
@@ -41,10 +39,14 @@ _MAX_SIDEWAYS = 0.25
 """A piece whose variance across its course is more of its squared speed than this has no course."""
 
 
-def is_pattern(parts: Parts, at: Ints, groups: Ints) -> NDArray[np.bool_]:
-    """For each of the pieces `at`, whether its group is listed."""
-    shapes, streams = parts.shapes[at], parts.stream[at]
-    n = np.clip(parts.records["vessels"][at], 1, _MAX_VESSELS).astype(float)
+TRAITS = 7
+
+
+def traits(shapes: Floats, vessels: Ints, streams: Ints, strays: Floats) -> Floats:
+    """(n, TRAITS): what `is_pattern` needs of each piece, as far as its own stream's cells decide
+    it. `shapes` are the pieces' moments at weight one, and `strays` those of their streams' strays.
+    """
+    n = np.clip(vessels, 1, _MAX_VESSELS).astype(float)
     _, x, y, u, v, xx, xy, yy, xu, yu, uu, xv, yv, uv, vv = shapes.T
     speed2 = u * u + v * v
     has_course = v * v * uu - 2 * u * v * uv + u * u * vv < _MAX_SIDEWAYS * speed2 * speed2
@@ -54,47 +56,51 @@ def is_pattern(parts: Parts, at: Ints, groups: Ints) -> NDArray[np.bool_]:
     with_u, with_v = (xu - x * u, yu - y * u), (xv - x * v, yv - y * v)
     floor = (RULES.spread * RULES.spread * speed2 + 0.01) * 6 / (n + 5)
     uu, uv, vv = _covariance([u, v, uu, uv, vv], floor)
-    velocities = _area(
+    area = _area(*place)
+    volume = area * _area(
         uu - _explained(place, with_u, with_u),
         uv - _explained(place, with_u, with_v),
         vv - _explained(place, with_v, with_v),
     )
 
     # The crowd's volume: the stream's water, times a disc of velocities.
-    water = _covariance(_means(streams, n, x, y, xx, xy, yy), RULES.place_m * RULES.place_m)
-    (usual2,) = _means(streams, n, speed2)
-    share = _area(*place) * velocities / (_area(*water) * np.pi * (usual2 + speed2 + 0.01))
+    *sums, usual2 = _means(streams, n, x, y, xx, xy, yy, speed2)
+    water = _covariance(sums, RULES.place_m * RULES.place_m)
+    share = volume / (_area(*water) * np.pi * (usual2 + speed2 + 0.01))
 
-    wide, _, tall = _covariance(_means(groups, n, x, y, xx, xy, yy), 0)
-    counted = (n - RULES.founder) * has_course * (12 * (wide + tall) > SHORTEST_M * SHORTEST_M)
+    # The same for the stream's stray rows.
+    exist, sx, sy, _, _, sxx, sxy, syy, _, _, suu, _, _, _, svv = strays.T
+    patch = np.maximum(_area(*_covariance([sx, sy, sxx, sxy, syy], 2500)), area)
+    stray_share = exist * volume / (patch * np.pi * (suu + svv + 0.01))
+    counted = (n - RULES.founder) * has_course
+    return np.column_stack([n, counted, share, stray_share, n * x, n * y, n * (xx + yy)])
 
-    strays = n * _stray_ratio(parts, at, _area(*place), velocities)
-    listed = np.zeros(len(n), bool)
+
+def is_pattern(
+    traits: Floats, records: NDArray[np.void], at: Ints, first: Ints, groups: Ints
+) -> NDArray[np.bool_]:
+    """For each piece, whether its group is listed. `at` is its component among the `records`, and
+    `first` its stream's first component, which is the stray one if there is any."""
+    n, counted, share, stray_share, *sums = np.ascontiguousarray(traits.T)
+    total, x, y, squares = (np.bincount(groups, column) for column in (n, *sums))
+    is_long = 12 * (total * squares - x * x - y * y) > SHORTEST_M * SHORTEST_M * total * total
+
+    rows = records["count"] + 1.0
+    rate = rows / (np.abs(records["last_t"] - records["first_t"]) + 10)
+    # False returns cannot pass for a piece whose vessels were each seen many times.
+    doubt = np.minimum(4.0 * records["vessels"] / rows, 1)
+    strays = n * stray_share * rate[first] * (doubt / rate)[at]
+
+    listed = np.zeros(len(total), bool)
     for _ in range(_ROUNDS):
-        others = n * np.where(listed, RULES.explained, 1.0)
-        expected = (np.bincount(streams, others)[streams] - others + 0.01) * share + strays
-        excess = np.sqrt(np.sqrt(np.clip(n / (RULES.chance * expected), 0.01, RULES.surest)))
+        others = n * np.where(listed, RULES.explained, 1.0)[groups]
+        expected = (np.bincount(first, others)[first] - others + 0.01) * share + strays
+        excess = np.sqrt(np.sqrt((n / (RULES.chance * expected)).clip(0.01, RULES.surest)))
         evidence = counted * 8 * (excess - 1) / (excess + 1)  # About the logarithm.
-        before, listed = listed, np.bincount(groups, evidence)[groups] > RULES.evidence
+        before, listed = listed, is_long & (np.bincount(groups, evidence) > RULES.evidence)
         if np.array_equal(before, listed):
             break
-    return listed
-
-
-def _stray_ratio(parts: Parts, at: Ints, water: Floats, velocities: Floats) -> Floats:
-    """How many of its stream's stray rows would fall in each piece, for each of its own rows."""
-    records = parts.records
-    stray = np.flatnonzero((records["id"] == STRAY) & (parts.shapes[:, 0] > 0))
-    _, x, y, _, _, xx, xy, yy, _, _, uu, _, _, _, vv = parts.shapes[stray].T
-    rate = (records["count"] + 1.0) / (np.abs(records["last_t"] - records["first_t"]) + 10)
-    streams, count = parts.stream[at], parts.stream.max(initial=0) + 1
-    per_velocity = np.bincount(parts.stream[stray], rate[stray] / (np.pi * (uu + vv + 0.01)), count)
-    patch = np.bincount(parts.stream[stray], _area(*_covariance([x, y, xx, xy, yy], 2500)), count)
-    ratio = (
-        per_velocity[streams] * velocities * water / np.maximum(patch[streams], water) / rate[at]
-    )
-    # False returns cannot pass for a piece whose vessels were each seen many times.
-    return ratio * np.clip(4.0 * records["vessels"][at] / (records["count"][at] + 1.0), 0, 1)
+    return listed[groups]
 
 
 def _means(owners: Ints, weight: Floats, *columns: Floats) -> list[Floats]:

@@ -16,9 +16,13 @@ from numpy.typing import NDArray
 
 from wakemap.model import _codec
 from wakemap.model import body as bodies
+from wakemap.model.moments import Ints
 
 STAMP_BYTES = 10
 _HALF_BITS = 40
+_FIRST_STAMP = np.dtype(
+    [("high", ">u8"), ("low", ">u2"), ("rest", f"V{_codec.MAX_TAG_BYTES - STAMP_BYTES}")]
+)
 
 
 def fleet_stamp(replica: Iterable[bytes], t: float) -> int:
@@ -35,15 +39,23 @@ def stamps(tag: bytes) -> list[bytes]:
     return [tag[at : at + STAMP_BYTES] for at in range(0, len(tag), STAMP_BYTES)]
 
 
-def order(tags: NDArray[np.void]) -> NDArray[np.intp]:
-    """Sorts padded tags by their first stamps."""
-    return np.argsort(tags.view(f"S{tags.itemsize}").astype(f"S{STAMP_BYTES}"), kind="stable")
+def order(records: NDArray[np.void], at: Ints) -> Ints:
+    """Those of the components `at` that have a stamp, oldest first."""
+    at = at[records["tag_bytes"][at] >= STAMP_BYTES]
+    stamps = records["tag"].view(_FIRST_STAMP)
+    return at[np.lexsort((stamps["low"][at], stamps["high"][at]))]
 
 
 def inherit(*tags: bytes) -> bytes:
     """One tag with the oldest stamps of them all."""
     oldest = sorted({stamp for tag in tags for stamp in stamps(tag)})
     return b"".join(oldest[: _codec.MAX_TAG_BYTES // STAMP_BYTES])
+
+
+def oldest(tags: Iterable[tuple[str, bytes, int]], limit: int) -> tuple[str, ...]:
+    """The oldest ids in some components, each given as its stream, padded tag and tag's length."""
+    dated = sorted((stamp, stream) for stream, tag, size in tags for stamp in stamps(tag[:size]))
+    return tuple(name(stream, stamp) for stamp, stream in dated[:limit])
 
 
 @lru_cache(maxsize=4096)

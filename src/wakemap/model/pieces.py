@@ -1,9 +1,6 @@
 """A body's components as the join sees them: one Gaussian over place and velocity each."""
 
-from typing import NamedTuple
-
 import numpy as np
-from numpy.typing import NDArray
 
 from wakemap.area import Floats
 from wakemap.model import moments
@@ -12,15 +9,6 @@ from wakemap.model.moments import Ints
 
 FIRST_PIECE = 2
 """Components below this id are STRAY and REST."""
-
-
-class Parts(NamedTuple):
-    """The components of all streams, end to end, with the results of `shapes`."""
-
-    stream: Ints
-    records: NDArray[np.void]
-    shapes: Floats
-    boxes: Floats
 
 
 def shapes(cells: Cells, owners: Ints, count: int) -> tuple[Floats, Floats]:

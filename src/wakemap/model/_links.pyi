@@ -1,0 +1,2 @@
+class Links:
+    """Only the other kernels can read it: see _links.pxd."""

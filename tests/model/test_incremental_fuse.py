@@ -1,0 +1,76 @@
+"""A `Fuser` that has seen any history of replicas answers exactly as a new one does."""
+
+import numpy as np
+import pytest
+from scenes import Fleet, clutter, field, fuse, lane, wanderers
+
+from wakemap import model
+from wakemap.model.join import Joiner
+from wakemap.model.parts import Decoder
+
+FORK = [lane((1, 9), (9, 9), (18, 3)), lane((1, 9), (9, 9), (18, 15))]
+PARALLEL = [lane((1, y), (19, y), vessels=30) for y in (2, 4, 17, 19)]
+SCENES = {
+    "fields": [*(field(course, vessels=120) for course in range(0, 360, 60)), clutter()],
+    "lanes": [*FORK, *PARALLEL, wanderers()],
+    "both": [*FORK, field(80, vessels=150), field(200, vessels=40)],
+}
+
+
+def groups(decoder, joiner, replica):
+    parts = decoder.parts(replica)
+    return joiner.join(parts.moments, parts.at.searchsorted(parts.starts)).tolist()
+
+
+def check(replicas):
+    """Every piece's group is compared too, since a wrong link seldom changes a pattern."""
+    fuser, decoder, joiner, listed = model.Fuser(), Decoder(), Joiner(), set()
+    for replica in replicas:
+        assert groups(decoder, joiner, replica) == groups(Decoder(), Joiner(), replica)
+        warm, cold = fuser.fuse(replica), fuse(replica)
+        assert (warm.patterns, warm.other) == (cold.patterns, cold.other)
+        listed.add(len(cold.patterns))
+    return listed
+
+
+def wander(history, rng, steps):
+    """Streams appear, leap ahead or back, are copied under another key, empty, and vanish."""
+    replica = {}
+    for _ in range(steps):
+        source = history[rng.integers(len(history))]
+        for stream in rng.permutation(list(source))[: rng.choice([1, 3, 12])].tolist():
+            replica[stream] = source[stream]
+            match rng.integers(20):
+                case 0:
+                    del replica[stream]
+                case 1:
+                    replica[stream] = b""
+                case 2:
+                    replica[f"copy-{rng.integers(3)}"] = source[stream]
+        yield dict(replica)
+
+
+@pytest.mark.parametrize("scene", SCENES)
+def test_the_history_of_calls_changes_nothing(scene):
+    fleet = Fleet(5)
+    history = [dict(fleet.watch(SCENES[scene], [t]).bodies) for t in range(0, 120, 6)]
+    listed = check([*history, {}, *wander(history, np.random.default_rng(0), 150)])
+    assert len(listed) > 3
+
+
+def test_a_crowd_of_streams_over_the_same_water_may_come_and_go():
+    """With 400 of them, a piece has more neighbours than it may have links."""
+    flows = [lane((1, 8), (6, 8)), lane((6, 8), (1, 8))]
+    seen = [Fleet(1, seed=seed).watch(flows, range(5)).bodies["craft-0"] for seed in range(7)]
+    counts = (3, 100, 125, 130, 400, 399, 130, 125, 4)
+    assert check({f"s{i}": seen[i % 7] for i in range(count)} for count in counts) == {2}
+
+
+def test_an_older_map_is_unchanged_by_later_fuses():
+    fleet, fuser = Fleet(3).watch(FORK, range(10)), model.Fuser()
+    older, expected = fuser.fuse(fleet.bodies), fuse(fleet.bodies)
+    fuser.fuse(fleet.watch(SCENES["both"], range(10, 20)).bodies).velocity([5000.0], [9000.0])
+    alias = expected.patterns[0].aliases[0]
+    assert older.resolve(alias) == expected.resolve(alias) == expected.patterns[0]
+    got, wanted = (m.velocity([5000.0], [9000.0]) for m in (older, expected))
+    np.testing.assert_array_equal(got.mean, wanted.mean)
