@@ -18,7 +18,7 @@ from setproctitle import setproctitle, setthreadtitle
 
 from wakemap import cli
 
-_SHARED_MODULES = ("wakemap.cli.node", "pyproj")
+_LOADED_ON_FIRST_USE = ("pyproj", "numpy.ma", "cryptography.hazmat.backends.openssl")
 # Sent to the whole process group, these are for the craft. This process ends when they all have.
 _HELD_SIGNALS = {signal.SIGINT, signal.SIGTERM, signal.SIGHUP}
 
@@ -26,7 +26,7 @@ _HELD_SIGNALS = {signal.SIGINT, signal.SIGTERM, signal.SIGHUP}
 def main() -> None:
     gc.disable()  # A collection leaves holes, which each craft would fill in a copy of the page.
     cli.use_one_blas_thread()
-    for name in _SHARED_MODULES:
+    for name in ("wakemap.cli.node", *_LOADED_ON_FIRST_USE):
         importlib.import_module(name)
     orders = sys.stdin.buffer.readlines()
     gc.freeze()

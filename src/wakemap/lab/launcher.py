@@ -25,6 +25,7 @@ from wakemap.lab.forks import Forked, fork
 
 _HOSTS_PER_OCTET = 250
 _STOP_S = 20.0
+_CALLS_AT_ONCE = 16
 
 
 def host(block: int, craft: int) -> str:
@@ -244,9 +245,15 @@ class LocalFleet:
         what: str,
     ) -> None:
         deadline = time.monotonic() + timeout_s
-        for index in self._processes if indices is None else indices:
-            while not done(index):
-                if self._processes[index].poll() is not None or time.monotonic() > deadline:
-                    said = self._log(index).read_text(errors="replace").strip().rpartition("\n")[2]
-                    raise WakemapError(f"{self.running.craft[index].name} does not {what}: {said}")
-                time.sleep(0.05)
+        waiting = list(self._processes if indices is None else indices)
+        with ThreadPoolExecutor(_CALLS_AT_ONCE) as callers:
+            while asked := waiting[:_CALLS_AT_ONCE]:
+                late = [i for i, ok in zip(asked, callers.map(done, asked), strict=True) if not ok]
+                waiting[: len(asked)] = late
+                for index in late:
+                    if self._processes[index].poll() is not None or time.monotonic() > deadline:
+                        said = self._log(index).read_text(errors="replace").strip()
+                        name, last_line = self.running.craft[index].name, said.rpartition("\n")[2]
+                        raise WakemapError(f"{name} does not {what}: {last_line}")
+                if late:
+                    time.sleep(0.05)
