@@ -47,7 +47,7 @@ class Node:
         settings = Settings(me, address(me), me, bundle.roster, seeds)
         self.craft = Craft(settings, self.io, codec, ledger.provisioned())
         self.sessions = Sessions(bundle, partial(air.send, self))
-        self.backlog, self.sending = [], False
+        self.backlog, self.sending, self.tick_at = [], False, 0.0
 
     def step(self, call):
         if not self.alive:
@@ -56,20 +56,22 @@ class Node:
         call()
         for to, message in self.io.take_datagrams():
             self.air.kinds[wire.decode(message).__class__.__name__] += len(message) + 47
+            self.air.kinds["datagrams a second"] += 1
             self.sessions.send(to, message, now)
         if self.io.take_commit() is not None:
             self.air.clock.after(FSYNC_S, partial(self.step, self.io.committed))
         replica = self.craft.replica
         for stream in replica.advanced:
-            self.air.seen[stream, self.me].append((replica.summaries[stream].n, now))
+            self.air.seen[stream, self.me].append((replica.entries[stream].n, now))
         replica.advanced.clear()
+        if (at := self.craft.tick_at) < self.tick_at:
+            self.tick_at = at
+            self.air.clock.after(max(at - now, 0) + 1e-6, self.tick)
 
     def tick(self):
-        self.step(self.craft.tick)
-        self.air.clock.after(
-            (self.air.options["tick"] or self.craft.tick_s) * self.io.random.uniform(0.8, 1.2),
-            self.tick,
-        )
+        if self.air.clock.now >= self.tick_at:
+            self.tick_at = np.inf
+            self.step(self.craft.tick)
 
     def receive(self, source, packet):
         if opened := self.sessions.receive(source, packet, self.io.now):
@@ -173,6 +175,7 @@ class Air:
         self.clock.run(span_s)
         out, into = np.array([(n.out.bytes, n.into.bytes) for n in nodes]).T * 8e-3 / span_s
         self.kinds = Counter()
+        datagrams = kinds.pop("datagrams a second") / span_s / len(nodes)
         linked, streams = self.linked, len(nodes[0].craft.replica.summaries)
         fleet = [n.me for n in nodes]
 
@@ -196,7 +199,8 @@ class Air:
             print(
                 f"{name:7} kbit/s out {out.max():.1f} (median {np.median(out):.1f})"
                 f" in {into.max():.1f}; fresh p50 {p50:.2f} p99 {p99:.2f} s; save p99 {save:.2f} s;"
-                f" saved {len(saved) / len(nodes) / span_s:.1%}; {streams} streams\n"
+                f" saved {len(saved) / len(nodes) / span_s:.1%}; {streams} streams;"
+                f" {datagrams:.1f} datagrams a second\n"
                 f"        { {k: v for k, v in shares.items() if v} }"
             )
 
@@ -211,7 +215,6 @@ class Air:
 @click.option("--loss", default=0.0)
 @click.option("--delta", default=12, help="Mean bytes of a batch's difference.")
 @click.option("--whole", default=1200, help="Bytes of a whole summary.")
-@click.option("--tick", type=float, help="Seconds between pulls, if not the core's choice.")
 @click.option("--fault", type=click.Choice(["none", "kill", "split", "range"]), default="none")
 @click.option("--seconds", default=15)
 @click.option("--warm-up", default=8)

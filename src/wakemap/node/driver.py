@@ -6,6 +6,7 @@ import sqlite3
 import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
+from math import inf
 from queue import SimpleQueue
 from random import Random
 from threading import Event, Thread
@@ -16,11 +17,14 @@ from wakemap.node.radio import Radio
 from wakemap.node.store import Store
 from wakemap.replication.craft import Craft, Settings
 from wakemap.replication.effects import Effects
+from wakemap.replication.pace import TICK_S
 from wakemap.replication.registers import Codec, Register
 
 _CHECKPOINT_EVERY_S = 15.0
 _RETRY_COMMIT_S = 0.25
 _OVERLOADED_LAG_S = 0.15
+_NOTABLE_LAG_S = 0.01
+_TIMER_SLACK_S = 0.001  # The loop rounds to milliseconds, and an early tick does nothing.
 
 log = logging.getLogger(__name__)
 
@@ -36,7 +40,9 @@ class Driver:
         self._commits: SimpleQueue[dict[str, bytes] | None] = SimpleQueue()
         self._checkpointer = ThreadPoolExecutor(1, "checkpoint")
         self._stopping = Event()
-        self._next_tick: asyncio.TimerHandle
+        self._timer: asyncio.Handle | None = None
+        self._timer_at = inf
+        self._running = False
         self._failure: asyncio.Future[None] = self._loop.create_future()
         self.after_step: Callable[[], None] = lambda: None
         self.disk_errors = 0
@@ -53,23 +59,41 @@ class Driver:
         return self.craft
 
     def __exit__(self, *_: object) -> None:
-        io = self._io
-        for address, message in io.take_datagrams():
-            self.radio.sessions.send(address, message, io.now)
-        if (records := io.take_commit()) is not None:
+        self._send()
+        if (records := self._io.take_commit()) is not None:
             self._commits.put(records)
         self.after_step()
+        self._set_timer()
+
+    def _send(self) -> None:
+        for address, message in self._io.take_datagrams():
+            self.radio.sessions.send(address, message, self._io.now)
+
+    def _set_timer(self) -> None:
+        at = max(self.craft.tick_at, min(self._io.now, self._timer_at))
+        if self.lag_s > _NOTABLE_LAG_S:  # Only ticks measure it, so it must not be left stale.
+            at = min(at, self._timer_at, self._io.now + TICK_S)
+        if at != self._timer_at and self._running:
+            self._cancel_timer()
+            self._timer_at = at
+            self._timer = self._loop.call_later(at - time.monotonic() + _TIMER_SLACK_S, self._tick)
+
+    def _cancel_timer(self) -> None:
+        if self._timer:
+            self._timer.cancel()
 
     async def run(self) -> None:
         """Until cancelled. A fault in the core ends it, since a restart is always safe."""
         disk = Thread(target=self._commit_forever, name="ledger")
         disk.start()
         self._loop.add_reader(self.radio.socket, self._on_readable)
-        self._tick(time.monotonic())
+        self._running = True
+        self._advance(self.craft.tick)
         try:
             await self._failure
         finally:
-            self._next_tick.cancel()
+            self._running = False
+            self._cancel_timer()
             self._loop.remove_reader(self.radio.socket)
             self._stopping.set()
             self._commits.put(None)
@@ -87,22 +111,25 @@ class Driver:
             self._fail(error)
 
     def _on_readable(self) -> None:
-        with self as craft:
-            now = self._io.now
-            for sender, address, message in self.radio.receive(now):
-                try:
-                    craft.receive(sender, address, message)
-                except Exception as error:
-                    self.radio.reject(address, error, now)
+        craft, now = self.craft, time.monotonic()
+        self._io.now = now
+        for sender, address, message in self.radio.receive(now):
+            try:
+                craft.receive(sender, address, message)
+            except Exception as error:
+                self.radio.reject(address, error, now)
+        self._send()  # Before the chores: a wave is waiting.
+        if craft.tick_at <= now:
+            self._tick()
+        else:
+            self.__exit__()
 
-    def _tick(self, due: float) -> None:
-        self._advance(self.craft.tick)
-        now = self._io.now
+    def _tick(self) -> None:
         # One long pause is no overload, so a single tick counts only so much.
-        self.lag_s += (min(now - due, 0.4) - self.lag_s) * 0.3
-        # Without jitter, the same craft would always be early, and do most of the relaying.
-        due = now + self.craft.tick_s * self._io.random.uniform(0.8, 1.2)
-        self._next_tick = self._loop.call_later(due - time.monotonic(), self._tick, due)
+        late_s = max(time.monotonic() - self._timer_at, 0.0)
+        self.lag_s += (min(late_s, 0.4) - self.lag_s) * 0.3
+        self._timer_at = inf
+        self._advance(self.craft.tick)
 
     def _commit_forever(self) -> None:
         try:

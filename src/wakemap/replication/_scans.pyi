@@ -17,13 +17,3 @@ def rise(
     leaps: list[int],
 ) -> None:
     """Applies what `rises` found, in place."""
-
-def behind(
-    ranked: array[int],
-    epochs: array[int],
-    counts: array[int],
-    own_slots: array[int],
-    own_epochs: array[int],
-    own_counts: array[int],
-) -> list[tuple[int, int, int, int]]:
-    """Where the own version is greater: the rank, the own slot, and the other's epoch and count."""

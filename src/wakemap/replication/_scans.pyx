@@ -65,23 +65,3 @@ def rise(
             until_leap = leap_gaps[leap] if leap < len(leap_gaps) else -1
         else:
             until_leap -= 1
-
-
-def behind(
-    const int[::1] ranked,
-    const long long[::1] epochs,
-    const long long[::1] counts,
-    const int[::1] own_slots,
-    const long long[::1] own_epochs,
-    const long long[::1] own_counts,
-):
-    cdef list found = []
-    cdef int at, slot, own
-    for at in range(len(ranked)):
-        slot = ranked[at]
-        own = own_slots[slot]
-        if own_epochs[own] > epochs[slot] or (
-            own_epochs[own] == epochs[slot] and own_counts[own] > counts[slot]
-        ):
-            found.append((at, own, epochs[slot], counts[slot]))
-    return found

@@ -35,6 +35,9 @@ class Claims(Part):
     def __contains__(self, stream: int) -> bool:
         return stream in self._claims
 
+    def __len__(self) -> int:
+        return len(self._claims)
+
     def attempt(self, stream: int, above_epoch: int = 0) -> None:
         """Begins a claim if all keepers are there: half a claim would only block the tail."""
         own = self._ledger.own[stream]

@@ -1,12 +1,11 @@
 """One craft's replication, as its driver sees it.
 
 The driver sets `io.now`, calls a method, and then drains `io` (see `effects`). It calls `tick`
-every `tick_s`. The node and the deterministic simulation are two such drivers.
+at `tick_at`. The node and the deterministic simulation are two such drivers.
 """
 
 from collections.abc import Callable, Iterable, Mapping, Sequence
 from dataclasses import dataclass
-from math import log
 
 from wakemap.replication import wire
 from wakemap.replication.effects import Effects
@@ -16,6 +15,7 @@ from wakemap.replication.ledger import Ledger
 from wakemap.replication.members import Members
 from wakemap.replication.origin import FeedId, Origin
 from wakemap.replication.overlay import Overlay
+from wakemap.replication.pace import TICK_S
 from wakemap.replication.part import Shared
 from wakemap.replication.peers import Peers
 from wakemap.replication.recovery import Recovery
@@ -32,19 +32,6 @@ from wakemap.replication.registers import (
 from wakemap.replication.replica import Replica
 from wakemap.replication.saves import Saves
 from wakemap.replication.writer import Outcome, Submission
-
-TICK_S = 0.1
-_FRESH_WITHIN_S = 0.9
-_LARGE_FLEET = 400
-
-
-def _calm_tick_s(craft: int) -> float:
-    """Nearly every step reaches all within ln(craft) + 2.3 ticks.
-
-    A large fleet gives up freshness for CPU, up to 1.6 s.
-    """
-    fresh_s = _FRESH_WITHIN_S * min(max(craft / _LARGE_FLEET, 1), 1.8)
-    return min(fresh_s / (max(log(craft), 4) + 2.3), 0.18)
 
 
 @dataclass(frozen=True, slots=True)
@@ -86,7 +73,8 @@ class Craft:
         replica.on_change = self._on_change
         for whole in checkpoint:
             replica.offer_whole(whole)
-        replica.heard_at.clear()
+        replica.forget_hearing()
+        self._chores_at = io.now
 
     @property
     def retired(self) -> bool:
@@ -98,11 +86,24 @@ class Craft:
         return self._recovery.ready and not self.retired
 
     @property
-    def tick_s(self) -> float:
-        """As seldom as freshness allows, unless a reply is overdue or the links are slow."""
-        if self.peers.worried or not self.ready or self.peers.rtt_s > TICK_S / 2:
-            return TICK_S
-        return _calm_tick_s(len(self.members.others) + 1)
+    def tick_at(self) -> float:
+        """When `tick` is next needed. Any call may move it, and a tick before then does no harm."""
+        return min(self._chores_due_at(), self._gossip.replies.due_at)
+
+    def _chores_due_at(self) -> float:
+        """A craft that awaits nothing but a held pull does its chores when that is answered."""
+        rests_until = self._gossip.rests_until
+        if rests_until is None:
+            return self._chores_at
+        return rests_until if self._idle() else min(rests_until, self._chores_at)
+
+    def _idle(self) -> bool:
+        return self.peers.idle and self._origin.idle and self._recovery.ready
+
+    def _wake(self) -> None:
+        """Work begins. It mostly ends within a tick, which is then never needed."""
+        if self._gossip.rests_until is not None and self._idle():
+            self._chores_at = self.io.now + TICK_S
 
     def waiting_for(self) -> list[str]:
         return self._recovery.waiting_for()
@@ -115,6 +116,7 @@ class Craft:
         if self.retired:
             done(None)
         else:
+            self._wake()
             self._origin.open_feed(done)
 
     def submit(
@@ -125,6 +127,7 @@ class Craft:
         done: Callable[[Outcome], None],
     ) -> None:
         """`feed` is one that this craft handed out, in any boot. `done` is called once."""
+        self._wake()
         self._recovery.on_feed(feed, number)
         self._origin.submit(feed, Submission(feed.serial, number, fold, done, self.io.now))
 
@@ -141,7 +144,15 @@ class Craft:
         self.replica.offer(self._codec.read_roster(signed))
 
     def tick(self) -> None:
+        if self.io.now >= self._gossip.replies.due_at:
+            self._gossip.replies.start_wave()
+        if self.io.now >= self._chores_due_at():
+            self._do_chores()
+            self._chores_at = self.io.now + self._gossip.pace.tick_s(self.ready)
+
+    def _do_chores(self) -> None:
         if self.retired:
+            self._gossip.rests_until = None
             self._origin.tick()
             return
         self.peers.tick()
@@ -152,7 +163,7 @@ class Craft:
             self.members.tick(self._keeper.holdings)
         self._saves.tick()
         self._origin.tick()
-        self._gossip.tick()
+        self._gossip.tick(self._recovery.ready)
 
     def receive(self, craft: int, address: str, datagram: bytes) -> None:
         """Takes a datagram from an authenticated craft. Raises ValueError if it is malformed."""
@@ -177,7 +188,7 @@ class Craft:
         reply = self.peers.parcels.send
         match message:
             case wire.Pull():
-                self._gossip.on_pull(address, message, self._recovery.caught_up)
+                self._gossip.replies.on_pull(craft, address, message, self._recovery.caught_up)
             case wire.News():
                 self._gossip.on_news(craft, message)
             case wire.Append() | wire.Keep() | wire.Claim() if not able:

@@ -98,7 +98,8 @@ class Members:
     def silent(self) -> list[int]:
         """Craft of which nothing new has come lately, directly or by relay."""
         since, heard_at = self._io.now - SILENT_AFTER_S, self._replica.heard_at
-        return [craft for craft in self.others if heard_at.get(craft, since) <= since]
+        known = len(heard_at)
+        return [craft for craft in self.others if craft >= known or heard_at[craft] <= since]
 
     def show(self, epoch: int, presence: Presence) -> Card | None:
         """Publishes this craft's card, unless another copy of the craft has gone past it."""

@@ -37,6 +37,9 @@ class Saves(Part):
     def __contains__(self, stream: int) -> bool:
         return stream in self._saves
 
+    def __len__(self) -> int:
+        return len(self._saves)
+
     def start(
         self, summary: Summary, step: bytes | None = None, done: Callable[[], None] = lambda: None
     ) -> None:

@@ -59,7 +59,7 @@ class Host:
         self._network = network
         self._observer = observer
         self._rate = clock.random.uniform(0.95, 1.05)
-        self._zero = 0.0
+        self._zero = self._tick_at = 0.0
         self._commit: tuple[dict[str, bytes], float] | None = None
         self._held = 0
 
@@ -78,7 +78,8 @@ class Host:
         io = Effects(self._local_time(), Random(random.getrandbits(64)))
         self.craft = Craft(self.settings, io, CODEC, self.disk.records, self.disk.checkpoint)
         self._network.receivers[self.address] = self._receive
-        self._later(0.0, self._tick)
+        self._tick_at = inf
+        self._set_timer(self.craft)
         self._later(self.checkpoint_every_s * random.uniform(0.5, 1.5), self._checkpoint_often)
 
     def crash(self) -> None:
@@ -117,6 +118,7 @@ class Host:
         if (records := craft.io.take_commit()) is not None:
             self._commit = records, clock.now
             self._later(self.fsync_s * clock.random.uniform(0.2, 1.8), self._finish_commit)
+        self._set_timer(craft)
         if self.steps_to_live <= 0:
             self.crash()
 
@@ -142,8 +144,14 @@ class Host:
         self.step(lambda craft: craft.receive(sender, address, datagram))
 
     def _tick(self, craft: Craft) -> None:
-        craft.tick()
-        self._later(craft.tick_s / self._rate * self._clock.random.uniform(0.8, 1.2), self._tick)
+        if craft.io.now >= self._tick_at:
+            self._tick_at = inf
+            craft.tick()
+
+    def _set_timer(self, craft: Craft) -> None:
+        if (at := craft.tick_at) < self._tick_at:
+            self._tick_at = at
+            self._later(max(at - craft.io.now, 0.0) / self._rate + 1e-6, self._tick)
 
     def _checkpoint_often(self, _: Craft) -> None:
         self._later(self.checkpoint_every_s, self._checkpoint_often)

@@ -1,0 +1,69 @@
+from array import array
+from collections.abc import Callable
+from typing import Any, Generic, TypeVar
+
+from wakemap.replication.effects import Effects
+from wakemap.replication.registers import Codec, Register, Whole
+
+LOGGED_STEPS: int
+
+_R = TypeVar("_R", bound=Register)
+_Run = tuple[int, list[bytes]]
+"""A rank in a vector, and consecutive steps from that vector's version."""
+
+class Entry(Generic[_R]):
+    key: int
+    epoch: int
+    n: int
+    slot: int
+    is_stream: bool
+    register: _R
+    advanced_at: float | None
+    """When its count last rose here. None if it has not since it first came."""
+
+    def whole(self, codec: Codec) -> Whole: ...
+    def steps_from(self, epoch: int, n: int) -> list[bytes] | None:
+        """None if the log does not reach back to that version."""
+
+class Table:
+    entries: dict[int, Entry[Any]]
+    advanced: set[int]
+    """Streams that changed since the driver last emptied this."""
+    keys: array[int]
+    """This and the next two are by slot, from 1 on. Slot 0 stands for "not held"."""
+    epochs: array[int]
+    counts: array[int]
+    heard_at: array[float]
+    """By craft, up to the last that has a register: when its card or streams last changed here."""
+
+    def __init__(self, me: int, io: Effects, patch: Callable[[bytes, bytes], bytes]) -> None: ...
+    def _add(self, register: Register) -> Entry[Any]: ...
+    def _put(self, entry: Entry[Any], register: Register, step: bytes | None) -> None:
+        """`step` raises either the count by one or the epoch. None empties the log."""
+
+    def _apply(self, entry: Entry[Any], step: bytes) -> None:
+        """For a subclass to define: takes any step but the usual one."""
+
+    def take(
+        self, runs: list[_Run], ranked: array[int], epochs: array[int], counts: array[int]
+    ) -> ValueError | None:
+        """Applies the reply to an own vector, but for steps that are here already.
+
+        A malformed step ends its run and no other. Its error is returned.
+        """
+
+    def ahead_of(
+        self,
+        ranked: array[int],
+        epochs: array[int],
+        counts: array[int],
+        own_slots: array[int],
+        lanes: int,
+        short_gap: int,
+    ) -> tuple[list[_Run], int, list[tuple[int, Entry[Any], list[bytes] | None]]]:
+        """What another's vector lacks: the short runs, their bytes, and the other entries."""
+
+def pack(runs: list[_Run]) -> tuple[bytes, bytes]:
+    """The index and the bytes. A size's low bit says that the step has an unusual first byte."""
+
+def unpack(index: bytes, data: bytes) -> list[_Run]: ...
