@@ -5,7 +5,7 @@ import numpy as np
 from wakemap.batch import Batch
 from wakemap.model import _field, moments
 from wakemap.model import body as bodies
-from wakemap.model._runs import Runs
+from wakemap.model.paths import Paths
 from wakemap.model.posterior import Posterior
 from wakemap.model.statistics import Component, Statistics
 
@@ -36,9 +36,13 @@ def sail(seed, vessels, seconds, box=(0, 0, 6000, 3000), step_s=2.0, spread=0.07
         ids, factor[gone] = ids + gone * vessels, rng.normal(1, spread, gone.sum())
 
 
+def row_sums(x, y, vx, vy, seconds):
+    return moments.gaussian_sums(seconds, np.column_stack([x, y, vx, vy]), np.zeros((len(x), 4, 4)))
+
+
 class Stream:
     def __init__(self, body=b""):
-        self.statistics, self.runs, self.body = Statistics(body), Runs(), body
+        self.statistics, self.paths, self.body = Statistics(body), Paths(), body
 
     def fold(self, rows, component=FIRST, seconds=2.0):
         t, x, y, vx, vy, vessel = rows.T
@@ -46,10 +50,9 @@ class Stream:
         for key, count in zip(*np.unique(ids, return_counts=True), strict=True):
             part = self.statistics.components.setdefault(int(key), Component(0, int(t.min())))
             part.count, part.last_t = part.count + int(count), int(t.max())
-        leaves = moments.leaf_keys(x, y)
-        sums = moments.row_sums(x, y, vx, vy, np.full(len(rows), seconds))
-        runs = self.runs.follow(vessel.astype(np.int64), leaves, sums)
-        self.statistics.add(ids, leaves, np.hstack([sums, runs]))
+        owners = np.column_stack([ids, vessel]).astype(np.int64)
+        self.paths.add(owners, np.column_stack([np.full(len(rows), seconds), x, y, vx, vy]))
+        self.statistics.add(*self.paths.seal())
         self.statistics.cover(Batch(t, x, y, vx, vy))
         self.body = self.statistics.publish()
         return self.body

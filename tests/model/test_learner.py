@@ -3,7 +3,7 @@
 import numpy as np
 from hypothesis import given, settings
 from hypothesis import strategies as st
-from scenes import START_T, Fleet, clutter, fuse, lane
+from scenes import START_T, Fleet, clutter, field, fuse, lane
 
 from wakemap import model
 from wakemap.batch import Batch
@@ -67,3 +67,18 @@ def test_the_spread_of_speeds_is_learned():
         assert len(fuse(fleet.bodies).patterns) == 4
         learned.append(fleet.learners["craft-0"]._mixture.prior.values[0])
     assert learned[0] < 0.05 < 0.13 < learned[1]
+
+
+def test_a_difference_is_no_longer_when_a_scan_ends_just_after_a_whole_second():
+    sizes = []
+    for phase_s in (0.0, 0.03):
+        learner, body, size = model.Learner(), b"", 0
+        for second in range(40):
+            rng = np.random.default_rng
+            z = np.vstack([field(60 * k, vessels=8)(rng(k), second) for k in range(6)])
+            order = rng(second).permutation(len(z))
+            t = START_T + second + phase_s + np.arange(len(z)) / len(z)
+            old, body = body, learner.fold(Batch(t, *z[order].T, order))
+            size += len(model.diff(old, body)) * (second >= 10)
+        sizes.append(size)
+    assert sizes[1] <= 1.1 * sizes[0]

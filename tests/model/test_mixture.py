@@ -3,11 +3,12 @@
 import numpy as np
 import ot
 import pytest
+from cell_traffic import row_sums
 from scipy.linalg import sqrtm
 from scipy.special import gammaln
 from scipy.stats import multivariate_t
 
-from wakemap.model import _mixture, moments
+from wakemap.model import _mixture
 from wakemap.model.prior import Prior
 
 
@@ -24,7 +25,7 @@ def test_the_wasserstein_distance_agrees_with_pot(seed):
 
 
 def table(x, y, vx, vy):
-    return np.append(moments.row_sums(x, y, vx, vy, np.ones(len(x))).sum(axis=0), 0.0)
+    return np.append(row_sums(x, y, vx, vy, np.ones(len(x))).sum(axis=0), 0.0)
 
 
 @pytest.mark.parametrize("vessels", [3, 10, 40])
@@ -71,6 +72,7 @@ def test_the_wasserstein_weight_turns_an_atom_away_from_a_popular_table():
     for weight in (0, 2):
         prior.values[-1], seats = weight, np.array([-1])
         alone, founder = np.array([-np.inf]), np.zeros(1, np.uint8)
-        _mixture.seat(atom, alone, founder, seats, np.array(tables), np.array([0]), prior.values, 0)
+        order, stay = np.array([0]), np.zeros(1)
+        _mixture.seat(atom, alone, founder, seats, np.array(tables), order, prior.values, stay)
         chosen.append(seats[0])
     assert chosen == [0, 1]

@@ -12,7 +12,7 @@ CHI2_95 = 5.991
 
 
 def block_of(xy):
-    return moments.leaf_keys(*xy.T) >> 6
+    return moments.interleave(*moments.leaf_index(xy.T)) >> 6
 
 
 def unrounded(stream):

@@ -1,10 +1,11 @@
 import numpy as np
 import pytest
-from cell_traffic import FIRST, Stream, bend, posterior, sail
+from cell_traffic import FIRST, Stream, bend, posterior, row_sums, sail
 
 from wakemap import model
 from wakemap.model import _codec, moments, statistics
 from wakemap.model import body as bodies
+from wakemap.model.paths import Paths
 
 
 def one_row(x, y, vx, vy):
@@ -20,11 +21,26 @@ def speed_error(body, age_s):
 def test_sums_give_the_weighted_mean_and_covariance():
     rng = np.random.default_rng(0)
     z, seconds = rng.normal((9e4, -3e4, 5, 1), (300, 40, 1, 1), (50, 4)), rng.random(50)
-    total = moments.row_sums(*z.T, seconds).sum(axis=0, keepdims=True)
+    total = row_sums(*z.T, seconds).sum(axis=0, keepdims=True)
     weight, mean, cov = moments.gaussians(total)
     np.testing.assert_allclose(mean[0], np.average(z, axis=0, weights=seconds))
     np.testing.assert_allclose(cov[0], np.cov(z.T, aweights=seconds, ddof=0), rtol=1e-6)
     np.testing.assert_allclose(moments.gaussian_sums(weight, mean, cov), total)
+
+
+def test_paths_hold_the_rows_sums_by_owner_and_leaf():
+    rng, paths = np.random.default_rng(0), Paths()
+    z = np.cumsum(rng.normal(0, (30, 30, 1, 1), (3000, 4)), axis=0) + np.array([-7e4, 9e4, 0, 0])
+    seconds, owner = rng.random(3000), rng.integers(0, 3, 3000)
+    for at in np.split(np.arange(3000), 30):
+        paths.add(np.column_stack([owner, owner])[at], np.column_stack([seconds, z])[at])
+        paths.seal()
+    _, leaves, sums = paths.of(np.arange(3) == 1)
+    keys = moments.interleave(*moments.leaf_index(z[:, :2].T))
+    expected = moments.sum_by(keys[owner == 1], row_sums(*z.T, seconds)[owner == 1])
+    leaves, sums = moments.sum_by(leaves, sums)
+    assert leaves.tolist() == expected[0].tolist()
+    np.testing.assert_allclose(sums[:, : moments.SUMS], expected[1])
 
 
 def test_a_pass_weighs_the_same_however_often_it_is_measured():
@@ -120,9 +136,9 @@ def test_resuming_changes_no_cell_and_keeps_the_moments():
 
 def test_a_stream_resumed_from_its_body_goes_on_as_accurately():
     steady, resumed = [], []
-    for seed in range(4):
+    for seed in range(16):
         batches, stream = list(sail(seed, 60, 600)), Stream()
         steady.append(speed_error(stream.fold_all(batches)[-1], 600))
         body = Stream().fold_all(batches[:150])[-1]
         resumed.append(speed_error(Stream(body).fold_all(batches[150:])[-1], 600))
-    assert np.mean(resumed) < 1.1 * np.mean(steady)
+    assert np.mean(resumed) < 1.05 * np.mean(steady)

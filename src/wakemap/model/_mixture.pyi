@@ -15,12 +15,12 @@ def seat(
     tables: Floats,
     order: Ints,
     parameters: Floats,
-    stay: float,
+    stay: Floats,
 ) -> int:
     """Reseats the atoms of `order`, updating `seats` and `tables`. Returns how many moved.
 
     An atom whose `loose` score beats every table opens an empty one if it is a `founder`, and is
-    otherwise left at seat -1. Its present table gets a bonus of `stay`.
+    otherwise left at seat -1. Its present table gets the atom's bonus in `stay`.
     """
 
 def wasserstein(

@@ -69,7 +69,7 @@ cdef inline void shift(double* out, const double* m, const double* atom, int sig
 
 def seat(const double[:, ::1] atoms, const double[::1] loose, const unsigned char[::1] founder,
          long long[::1] seats, double[:, ::1] tables, const long long[::1] order,
-         const double[::1] parameters, double stay):
+         const double[::1] parameters, const double[::1] stay):
     cdef const Prior* prior = <const Prior*>&parameters[0]
     cdef double[::1] before = evidence(tables, parameters)
     cdef double joined[FADED + 1]
@@ -98,7 +98,7 @@ def seat(const double[:, ::1] atoms, const double[::1] loose, const unsigned cha
                 if distance < 40:
                     shift(joined, table, atom, 1)
                     score = log_evidence(joined, prior) - before[k] - prior.wasserstein * distance
-                    score += stay if k == was else 0
+                    score += stay[a] if k == was else 0
                     if score > best:
                         best, choice = score, k
         if loose[a] > best:

@@ -1,24 +1,38 @@
 # cython: boundscheck=False, wraparound=False, cdivision=True
-"""How speed changes along each vessel's own track.
+"""Sums rows by leaf, with how speed changes along each vessel's own track.
 
 One vessel is a few percent faster than the next, which hides the pattern's speed in any average.
 Within a track that offset cancels. So speed is regressed on distance over each *run*, one vessel's
 stay in one block of the quadtree, by Welford's recursion, whose increments add up over vessels.
 """
 
-import numpy as np
-
 from libc.math cimport sqrt
 from libc.stdint cimport int64_t
+from libc.string cimport memset
+
+from wakemap.model import moments
 
 cdef enum:
     SLOTS = 4096  # A vessel that loses its slot to a newer one merely starts another run.
     BLOCK_SHIFT = 6  # From a leaf's key to its 1,024 m block's.
 
+cdef double ORIGIN_M = moments.ORIGIN_M, LEAF_M = moments.LEAF_M
+cdef int DEPTH = moments.DEPTH, SUMS = moments.SUMS, CELL_SUMS = moments.CELL_SUMS
+
 cdef struct Run:
     int64_t vessel, block, rows
-    double x, y, speed, along_m  # Of the latest row.
+    int64_t at  # Where its latest row was summed.
+    double x, y, speed, along_m  # Of that row.
     double mean_along_m, mean_speed
+
+
+cdef inline int64_t leaf_bits(double position_m) noexcept:
+    """A leaf's column or row, with a zero before each bit."""
+    cdef int64_t bits = <int64_t>max(0.0, min((position_m - ORIGIN_M) / LEAF_M, (1 << DEPTH) - 1))
+    bits = (bits | bits << 8) & 0x00FF00FF
+    bits = (bits | bits << 4) & 0x0F0F0F0F
+    bits = (bits | bits << 2) & 0x33333333
+    return (bits | bits << 1) & 0x55555555
 
 
 cdef class Runs:
@@ -28,32 +42,49 @@ cdef class Runs:
     def __cinit__(self):
         self.noise = 0.1
 
-    def follow(self, const int64_t[:] vessel, const int64_t[:] leaf, const double[:, :] sums):
-        """For rows in order of time, (n, 2): information on the slope, and that times the slope."""
-        if not len(vessel) == len(leaf) == sums.shape[0] or sums.shape[1] < 5:
-            raise ValueError("each row needs a vessel, a leaf and its sums")
-        result = np.zeros((len(vessel), 2))
-        cdef double[:, ::1] out = result
-        cdef double x, y, vx, vy, speed, step, ahead_m
+    def add(self, const int64_t[:, ::1] owners, const double[:, ::1] rows, int64_t[::1] keys,
+            double[:, ::1] sums, Py_ssize_t sealed, Py_ssize_t used):
+        cdef Py_ssize_t size = rows.shape[0], row, i, j
+        if not (owners.shape[0] == size and owners.shape[1] == 2 and rows.shape[1] == 5
+                and 0 <= sealed <= used <= min(keys.shape[0], sums.shape[0]) - size
+                and sums.shape[1] == CELL_SUMS):
+            raise ValueError("each row needs an owner, a vessel and room for its sums")
+        cdef const double* z
+        cdef double* total
+        cdef int64_t leaf, key
         cdef Run* run
-        cdef Py_ssize_t i
-        for i in range(len(vessel)):
-            x, y = sums[i, 1] / sums[i, 0], sums[i, 2] / sums[i, 0]
-            vx, vy = sums[i, 3] / sums[i, 0], sums[i, 4] / sums[i, 0]
-            speed, run = sqrt(vx * vx + vy * vy), self.runs + (vessel[i] & SLOTS - 1)
-            if not speed > 0:
-                continue
-            if run.rows == 0 or run.vessel != vessel[i] or run.block != leaf[i] >> BLOCK_SHIFT:
-                run[0] = Run(vessel[i], leaf[i] >> BLOCK_SHIFT, 1, x, y, speed, 0, 0, speed)
-                continue
-            step = speed - run.speed
-            self.noise += 0.01 * (min(step * step / 2 + 1e-4, 9 * self.noise) - self.noise)
-            run.along_m += ((x - run.x) * vx + (y - run.y) * vy) / speed
-            run.x, run.y, run.speed = x, y, speed
-            run.rows += 1
-            ahead_m = run.along_m - run.mean_along_m
-            run.mean_along_m += ahead_m / run.rows
-            run.mean_speed += (speed - run.mean_speed) / run.rows
-            out[i, 0] = ahead_m * (run.along_m - run.mean_along_m) / self.noise
-            out[i, 1] = ahead_m * (speed - run.mean_speed) / self.noise
-        return result
+        for row in range(size):
+            z, run = &rows[row, 1], self.runs + (owners[row, 1] & SLOTS - 1)
+            leaf = leaf_bits(z[0]) | leaf_bits(z[1]) << 1
+            key = owners[row, 0] << 2 * DEPTH | leaf
+            if not sealed <= run.at < used or keys[run.at] != key:
+                run.at, keys[used] = used, key
+                memset(&sums[used, 0], 0, CELL_SUMS * sizeof(double))
+                used += 1
+            total = &sums[run.at, 0]
+            total[0] += rows[row, 0]
+            for i in range(4):
+                total[1 + i] += rows[row, 0] * z[i]
+                for j in range(i + 1):
+                    total[5 + i * (i + 1) // 2 + j] += rows[row, 0] * z[i] * z[j]
+            self.extend(run, owners[row, 1], leaf >> BLOCK_SHIFT, z, total + SUMS)
+        return used
+
+    cdef void extend(self, Run* run, int64_t vessel, int64_t block, const double* z,
+                     double* total) noexcept:
+        """Adds a row's information on the slope, and that times the slope, to `total`."""
+        cdef double speed = sqrt(z[2] * z[2] + z[3] * z[3]), step = speed - run.speed, ahead_m
+        if not speed > 0:
+            return
+        if run.rows == 0 or run.vessel != vessel or run.block != block:
+            run[0] = Run(vessel, block, 1, run.at, z[0], z[1], speed, 0, 0, speed)
+            return
+        self.noise += 0.01 * (min(step * step / 2 + 1e-4, 9 * self.noise) - self.noise)
+        run.along_m += ((z[0] - run.x) * z[2] + (z[1] - run.y) * z[3]) / speed
+        run.x, run.y, run.speed = z[0], z[1], speed
+        run.rows += 1
+        ahead_m = run.along_m - run.mean_along_m
+        run.mean_along_m += ahead_m / run.rows
+        run.mean_speed += (speed - run.mean_speed) / run.rows
+        total[0] += ahead_m * (run.along_m - run.mean_along_m) / self.noise
+        total[1] += ahead_m * (speed - run.mean_speed) / self.noise

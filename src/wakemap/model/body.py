@@ -6,7 +6,7 @@ little-endian records, so that patching is a copy and reading is a view. Only di
 """
 
 import struct
-from collections.abc import Mapping
+from collections.abc import Iterable, Mapping
 from dataclasses import dataclass
 from functools import cached_property
 from typing import NamedTuple
@@ -30,6 +30,7 @@ REST = 1
 # the codec's guess at the next count
 _HEADER = struct.Struct("<HHIqqq4h8x")
 _COUNT = struct.Struct("<8xq")
+_COMPONENT = struct.Struct(f"<qqqi8xhh{_codec.MAX_TAG_BYTES}s")
 COMPONENT = np.dtype(
     [
         *((name, "<i8") for name in ("count", "first_t", "last_t")),
@@ -126,6 +127,12 @@ def sector(body: bytes) -> Sector | None:
     return Sector._make([*edges, float(last_t)])
 
 
+def progress(held: Iterable[bytes]) -> tuple[int, int]:
+    """The latest time in some bodies, or zero if that is later, and all their measurements."""
+    headers = [_HEADER.unpack_from(body) for body in held if body]
+    return max([0, *(header[5] for header in headers)]), sum(header[3] for header in headers)
+
+
 def components(body: bytes) -> NDArray[np.void]:
     """A view of the body's COMPONENT records."""
     if not body:
@@ -146,16 +153,20 @@ def write(
     previous: bytes, covered: Sector, parts: Mapping[int, Component], rows: rounding.Rows
 ) -> bytes:
     """The body that follows `previous`. Raises ValueError if it would pass a limit."""
-    if any(len(part.tag) > _codec.MAX_TAG_BYTES for part in parts.values()):
-        raise ValueError(f"a component's tag is longer than {_codec.MAX_TAG_BYTES} bytes")
-    records = [
-        (p.count, _whole(p.first_t), _whole(p.last_t), p.vessels, 0, 0, key, len(p.tag), p.tag)
-        for key, p in sorted(parts.items())
-    ]
-    box = moments.leaf_index(np.array(covered[:4]) - [0, 0, 1, 1]).tolist()
-    header = _HEADER.pack(_codec.FORMAT, len(parts), len(rows), 0, 0, _whole(covered.last_t), *box)
-    draft = header + np.array(records, COMPONENT).tobytes() + rows.astype("<i2").tobytes()
-    return _codec.follow(previous, draft)
+    x0, y0, x1, y1, last_t = covered
+    box = _leaf(x0), _leaf(y0), _leaf(x1 - 1), _leaf(y1 - 1)
+    draft = [_HEADER.pack(_codec.FORMAT, len(parts), len(rows), 0, 0, _whole(last_t), *box)]
+    for key, p in sorted(parts.items()):
+        if len(p.tag) > _codec.MAX_TAG_BYTES:
+            raise ValueError(f"a component's tag is longer than {_codec.MAX_TAG_BYTES} bytes")
+        times = _whole(p.first_t), _whole(p.last_t)
+        draft.append(_COMPONENT.pack(p.count, *times, p.vessels, key, len(p.tag), p.tag))
+    draft.append(np.asarray(rows, "<i2").tobytes())
+    return _codec.follow(previous, b"".join(draft))
+
+
+def _leaf(position_m: float) -> int:
+    return int(max(0, min((position_m - moments.ORIGIN_M) / moments.LEAF_M, 2**moments.DEPTH - 1)))
 
 
 def _whole(t: float) -> int:

@@ -22,19 +22,18 @@ BIRTH_GAIN = 8.0
 _BIRTH_ATOMS = 8
 _MAX_TRIALS = 40
 _MAX_SETTLED = 400.0
-_REST_STEPS = 5
 _SPLIT_TABLES = 6
+_QUIET_SPLIT_TABLES = 2
 _MERGE_ROWS = 24
+_SCALE_STEPS = 30
 _COLUMNS = moments.SUMS + 1
 """A table's moments, then the number of its atoms that no longer count in its popularity."""
 
 
 class Mixture:
-    def __init__(self, settled: Floats) -> None:
+    def __init__(self) -> None:
         self._settled = np.zeros((MAX_TABLES, _COLUMNS))
         """The moments of each table's atoms that are no longer kept."""
-        self._settled[: len(settled)] = _widened(settled)
-        self._fade()
         self.prior = Prior()
         self.lone_may_found = True
         """Whether a crowd of rows that are in no track may open a table."""
@@ -42,32 +41,43 @@ class Mixture:
         self._news = 0.0
         self._atoms = self._tables = np.zeros((0, _COLUMNS))
         self._seats = np.zeros(0, np.int64)
-        self._loose = np.zeros(0)
+        self._loose = self._trust = np.zeros(0)
         self._founder = np.zeros(0, bool)
         self._merges: list[tuple[int, int]] = []
 
     def step(
-        self, atoms: Floats, seats: Ints, confirmed: NDArray[np.bool_], changed: NDArray[np.bool_]
+        self,
+        atoms: Floats,
+        seats: Ints,
+        confirmed: NDArray[np.bool_],
+        changed: NDArray[np.bool_],
+        trust: Floats,
+        sweep: bool,
     ) -> list[tuple[int, int]]:
-        """Improves `seats` in place. Returns the merges (source, target); -1 is no table."""
-        atoms = _widened(atoms)
+        """Improves `seats` in place. Returns the merges (source, target); -1 is no table.
+
+        Only the `changed` atoms are looked at, unless many are new or this is a `sweep`.
+        `trust` is evidence for each atom's seat that its moments no longer hold, in nats.
+        """
         self._atoms, self._seats, self._founder, self._merges = atoms, seats, confirmed, []
+        self._trust = trust
         self._tables = self._settled + totals(atoms, seats, MAX_TABLES)
         self.prior.cover(atoms)
         self._loose = self._alone()
         self._turn += 1
         self._news += np.count_nonzero((seats < 0) & changed) / len(atoms)
-        rounds = 3 if self._news > 0.9 else int(self._news > 0.1 or self._turn % _REST_STEPS == 0)
+        rounds = 3 if self._news > 0.9 else int(self._news > 0.1 or sweep)
         if not rounds:
             self._seat(np.flatnonzero(changed))
             return []
+        splits = _SPLIT_TABLES if self._news > 0.1 else _QUIET_SPLIT_TABLES
         self._news = 0.0
         everyone = np.arange(len(atoms))
         for _ in range(rounds):
             self._seat(everyone)
             if self.lone_may_found:
                 self._found_from_loose()
-            self._split_tables()
+            self._split_tables(splits)
             self._merge_tables()
             self.prior.learn(self._tables[self._occupied()])
         self._make_room()
@@ -78,8 +88,15 @@ class Mixture:
 
         A table's shape keeps all of its past. Its popularity fades, or no new table could compete.
         """
-        self._settled += totals(_widened(atoms), seats, MAX_TABLES)
+        self._settled += totals(atoms, seats, MAX_TABLES)
         self._fade()
+
+    def learn_scales(self, atoms: Floats, seats: Ints) -> None:
+        """Fits the prior to tables that were seated by an earlier learner, before any is judged."""
+        self._tables = self._settled + totals(atoms, seats, MAX_TABLES)
+        self.prior.cover(atoms)
+        for _ in range(_SCALE_STEPS):
+            self.prior.learn(self._tables[self._occupied()])
 
     def _fade(self) -> None:
         customers = self._settled[:, 0] - self._settled[:, -1]
@@ -105,8 +122,9 @@ class Mixture:
     def _seat(self, order: Ints) -> None:
         founder = self._founder.view(np.uint8)
         values = self.prior.values
+        stay = STAY + self._trust
         _mixture.seat(
-            self._atoms, self._loose, founder, self._seats, self._tables, order, values, STAY
+            self._atoms, self._loose, founder, self._seats, self._tables, order, values, stay
         )
 
     def _refine(
@@ -116,8 +134,9 @@ class Mixture:
         atoms = self._atoms[members]
         tables = base + totals(atoms, seats, len(base))
         order, founder = np.arange(len(members)), np.zeros(len(members), np.uint8)
+        values, stay = self.prior.values, np.zeros(len(members))
         for _ in range(4):
-            if not _mixture.seat(atoms, loose, founder, seats, tables, order, self.prior.values, 0):
+            if not _mixture.seat(atoms, loose, founder, seats, tables, order, values, stay):
                 break
         return self._evidence(tables).sum() + loose[seats < 0].sum(), tables
 
@@ -147,12 +166,12 @@ class Mixture:
             else:
                 failures += 1
 
-    def _split_tables(self) -> None:
+    def _split_tables(self, most: int) -> None:
         """Tries to halve tables in turn: in place or in velocity, along or across the flow."""
         sizes = np.bincount(self._seats + 1, minlength=1)[1:]
         able = np.flatnonzero(sizes >= 6)
-        chosen = np.roll(able, -self._split_turn)[:_SPLIT_TABLES]
-        self._split_turn += _SPLIT_TABLES
+        chosen = np.roll(able, -self._split_turn)[:most]
+        self._split_turn += most
         for table in chosen:
             members = np.flatnonzero(self._seats == table)
             atoms, whole = self._atoms[members], self._tables[table]
@@ -181,6 +200,8 @@ class Mixture:
         row, other = rows[row][rows[row] != other], other[rows[row] != other]
         apart = self._evidence(tables)
         gain = self._evidence(tables[row] + tables[other]) - apart[row] - apart[other]
+        trust = np.bincount(self._seats + 1, self._trust, MAX_TABLES + 1)[occupied + 1]
+        gain -= np.minimum(trust[row], trust[other])
         good = np.flatnonzero(gain > 0)
         used: set[int] = set()
         for pair in good[np.argsort(-gain[good])]:
@@ -205,10 +226,6 @@ class Mixture:
             sums[source] = 0
         self._seats[self._seats == source] = target
         self._merges.append((source, target))
-
-
-def _widened(sums: Floats) -> Floats:
-    return np.column_stack([sums, np.zeros(len(sums))])
 
 
 def _sides(atoms: Floats) -> NDArray[np.bool_]:

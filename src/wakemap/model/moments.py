@@ -44,17 +44,6 @@ def deinterleave(keys: Ints) -> tuple[Ints, Ints]:
     return (pairs & 1) @ (1 << _BITS), (pairs >> 1 & 1) @ (1 << _BITS)
 
 
-def leaf_keys(x: Floats, y: Floats) -> Ints:
-    return interleave(leaf_index(x), leaf_index(y))
-
-
-def row_sums(x: Floats, y: Floats, vx: Floats, vy: Floats, seconds: Floats) -> Floats:
-    """(n,) columns to (n, 15) sums."""
-    z = np.array([x, y, vx, vy])
-    weighted = z * seconds
-    return np.concatenate([seconds[None], weighted, weighted[LOWER[0]] * z[LOWER[1]]]).T
-
-
 def sum_by(keys: Ints, sums: Floats) -> tuple[Ints, Floats]:
     """The distinct keys in order, each with the total of its rows."""
     if not len(keys):

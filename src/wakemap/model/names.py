@@ -27,12 +27,9 @@ _FIRST_STAMP = np.dtype(
 
 def fleet_stamp(replica: Iterable[bytes], t: float) -> int:
     """A stamp that follows all those in the replica."""
-    count = 0
-    for body in replica:
-        if sector := bodies.sector(body):
-            t, count = max(t, sector.last_t), count + bodies.measurements(body)
+    latest, count = bodies.progress(replica)
     top = (1 << _HALF_BITS) - 2
-    return int(min(max(t, 0), top)) << _HALF_BITS | min(count, top)
+    return int(min(max(t, latest), top)) << _HALF_BITS | min(count, top)
 
 
 def stamps(tag: bytes) -> list[bytes]:

@@ -13,15 +13,18 @@ YOUNG_NATS = 1.5
 """What an empty cell's dead-band is wider by."""
 WEIGHT_NATS = 1.0
 RUN_NATS = 3.0
+EAGERNESS = 4.0
+"""How much sooner an eager stream re-sends a cell for its weight or its slope."""
 SPLIT_NATS = 1.0
 LEAST_GAIN = 0.15
 """Nats a pass that a split must gain, however many passes there are."""
 PLACE_WORTH = 0.2
 OWN_SPEED = 0.03
 _LEAST_PASSES = 0.25
+_SPLIT_PASSES = 0.5
 
 
-def is_stale(rows: rounding.Rows, sums: Floats) -> NDArray[np.bool_]:
+def is_stale(rows: rounding.Rows, sums: Floats, eager: bool) -> NDArray[np.bool_]:
     """Whether each published row misrepresents its cell's exact sums by more than chance.
 
     The measure is the Kullback-Leibler divergence between the two, as Poisson processes of passes,
@@ -48,7 +51,18 @@ def is_stale(rows: rounding.Rows, sums: Floats) -> NDArray[np.bool_]:
     precision, slope = rounding.runs(sums)
     gained = np.abs(precision - rows[:, rounding.PRECISION])
     moved = 4.0 ** (np.minimum(precision, 4) - 4) * (slope - rows[:, rounding.SLOPE]) ** 2
-    return shape + amount + np.where(gained, gained, moved) / RUN_NATS > 1
+    slopes = np.where(gained, gained, moved) / RUN_NATS
+    return shape + (amount + slopes) * (EAGERNESS if eager else 1) > 1
+
+
+def unsent_passes(passes: Floats) -> Floats:
+    """About the most that a cell which was published with so many passes gains unnoticed."""
+    return 0.9 * WEIGHT_NATS + np.sqrt(2 * WEIGHT_NATS * passes) + 0.2 * passes
+
+
+def may_split(size_m: Floats, sums: Floats) -> NDArray[np.bool_]:
+    """Whether each cell has been sailed through enough for a split to be worth the trial."""
+    return np.hypot(sums[:, 3], sums[:, 4]) >= _SPLIT_PASSES * size_m
 
 
 def is_worth_splitting(size_m: Floats, quarters: Floats) -> NDArray[np.bool_]:

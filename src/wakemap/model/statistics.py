@@ -8,6 +8,7 @@ names a cell by its first key and its level.
 """
 
 import numpy as np
+from numpy.typing import NDArray
 
 from wakemap.area import Floats
 from wakemap.batch import Batch
@@ -22,8 +23,11 @@ __all__ = ["REST", "STRAY", "Component", "Statistics"]
 FIRST_LEVEL = 3
 """Traffic in empty water starts a cell of this level."""
 MAX_LEAVES = 40_000
-_REVIEW_EVERY = 8
-_REVIEW_TRAVEL_M = 100.0
+EAGER_BATCHES = 120
+"""A resumed stream has lost evidence, so for this long it holds back less of what it learns."""
+_REVIEW_EVERY = 16
+_PATIENCE = 3
+_TRAVEL_M = 200.0
 _ROOMY_CELLS = _codec.MAX_CELLS * 3 // 4
 _ID_SHIFT = 2 * moments.DEPTH
 _LEVEL_BITS = 4
@@ -37,29 +41,29 @@ class Statistics:
     def __init__(self, body: bytes = b"") -> None:
         summary = bodies.read(body)
         self.components = {int(r["id"]): Component.of(r) for r in summary.components}
-        self._body = body
+        self._body, self._eager = body, EAGER_BATCHES if body else 0
         self._sector = bodies.sector(body)
         self._file(_nodes_of(summary.rows), summary.rows)
-        self._leaves = Leaves(*_quartered(self._rows))
+        ids, keys, sums = quartered(self._rows)
+        self._leaves = Leaves(ids << _ID_SHIFT | keys, sums)
         self._waiting: list[tuple[Ints, Floats]] = []
         self._touched: list[Ints] = []
-        self._urgent, self._unreviewed, self._travel_m = False, 0, 0.0
+        self._news: list[Ints] = []
+        self._stale = self._nodes[:0]
+        self._unreviewed, self._travel_m = 0, 0.0
 
     def add(self, ids: Ints, keys: Ints, sums: Floats) -> None:
-        """Absorbs sums at leaves, with or without RUN_SUMS. Their negatives take them out again."""
+        """Absorbs sums at leaves. Their negatives take them out again."""
         if not len(keys):
             return
-        wide = np.zeros((len(keys), moments.CELL_SUMS))
-        wide[:, : sums.shape[1]] = sums
-        keys = np.asarray(ids, np.int64) << _ID_SHIFT | keys
-        self._waiting.append((keys, wide))
+        keys = ids << _ID_SHIFT | keys
+        self._waiting.append((keys, sums))
         # Known flows that only sail on through their own cells are no news, and can wait a little.
         self._travel_m += np.abs(sums[:, 3:5]).max()
-        self._urgent = self._urgent or bool(
-            keys.min() >> _ID_SHIFT == STRAY
-            or sums[:, 0].min() < 0
-            or (self._starts[np.searchsorted(self._stops, keys, "right")] > keys).any()
-        )
+        news = self._starts[self._stops.searchsorted(keys, "right")] > keys
+        news |= (ids == STRAY) | (sums[:, 0] < 0)
+        if news.any():
+            self._news.append(keys[news])
 
     def cells(self, component: int) -> tuple[Ints, Floats]:
         """A component's leaf keys and exact sums."""
@@ -82,33 +86,53 @@ class Statistics:
         self.add(np.array(target), *self.cells(source))
         self.remove(source)
 
-    def cover(self, batch: Batch) -> None:
-        """Widens the sector to hold a batch."""
-        x, y = batch.x, batch.y
-        new = Sector(x.min(), y.min(), x.max() + 1, y.max() + 1, batch.t.max())
+    def cover(self, batch: Batch) -> float:
+        """Widens the sector to hold a batch. Returns the batch's latest time."""
+        columns = np.array([batch.x, batch.y, batch.t])
+        (x0, y0, _), (x1, y1, last_t) = columns.min(axis=1).tolist(), columns.max(axis=1).tolist()
+        new = Sector(x0, y0, x1 + 1, y1 + 1, last_t)
         old = self._sector or new
         self._sector = Sector._make([*map(min, old[:2], new[:2]), *map(max, old[2:], new[2:])])
+        return new.last_t
 
-    def publish(self) -> bytes:
-        """The next body: exact counts, new cells, and those cells that have changed enough."""
+    def publish(self, wait: bool = False) -> bytes:
+        """The next body: exact counts, new cells, and those cells that have changed enough.
+
+        With `wait`, the cells are left for the next call.
+        """
         if self._sector is None:
             raise ValueError("nothing to publish: no batch has been covered")
         self._unreviewed += 1
-        if self._urgent or self._unreviewed >= _REVIEW_EVERY or self._travel_m >= _REVIEW_TRAVEL_M:
+        self._eager -= 1
+        if not wait:
             self._review()
         if orphans := self._owners - self.components.keys():
             lost = np.isin(self._rows[:, rounding.COMPONENT], list(orphans))
+            self._stale = np.setdiff1d(self._stale, self._nodes[lost])
             self._replace(self._nodes[lost], self._nodes[:0])
         self._body = bodies.write(self._body, self._sector, self.components, self._sorted_rows)
         return self._body
 
     def _review(self) -> None:
-        """Holds every cell that has been added to against its published row."""
-        self._urgent, self._unreviewed, self._travel_m = False, 0, 0.0
-        self._absorb()
-        if self._touched:
-            self._refresh(np.unique(self._nodes_over(np.concatenate(self._touched))))
-            self._touched.clear()
+        """Holds cells against their published rows: those with news, and at times all that grew.
+
+        Without news, the stale cells are found in one batch and rounded afresh in the next.
+        """
+        keys, stale, news = self._news, self._stale, bool(self._news)
+        self._news, self._stale = [], stale[:0]
+        if self._unreviewed >= _REVIEW_EVERY + _PATIENCE * news or self._travel_m >= _TRAVEL_M:
+            self._absorb()
+            keys, self._touched = keys + self._touched, []
+            self._unreviewed, self._travel_m = 0, 0.0
+        if keys:
+            self._absorb()
+            found = self._due(np.unique(self._nodes_over(np.concatenate(keys))))
+            if news or len(stale):
+                stale = np.union1d(stale, found)
+            else:
+                self._stale = found
+        if len(stale):
+            self._refresh(stale)
         if len(self._nodes) > _codec.MAX_CELLS:
             self._coarsen()
         if len(self._leaves) > MAX_LEAVES:
@@ -135,22 +159,33 @@ class Statistics:
             nodes[free] = _node(keys[:, 0], fits.sum(axis=1))
         return nodes
 
-    def _refresh(self, nodes: Ints) -> None:
-        """Publishes whichever of these sorted nodes are new, stale or emptied."""
+    def _due(self, nodes: Ints) -> Ints:
+        """Whichever of these nodes are new, stale or emptied."""
         sums = self._leaves.totals(*_ranges(nodes))
-        at = np.searchsorted(self._nodes, nodes)
-        published = np.append(self._nodes, -1)[at] == nodes
+        at, published = self._find(nodes)
         held = sums[:, 0] >= EMPTY_SECONDS
         due = held != published
         both = held & published
-        due[both] = significance.is_stale(self._rows[at[both]], sums[both])
-        if due.any():
-            self._replace(nodes[due & published], self._split(nodes[due & held]))
+        if both.any():
+            due[both] = significance.is_stale(self._rows[at[both]], sums[both], self._eager > 0)
+        return nodes[due]
 
-    def _split(self, nodes: Ints) -> Ints:
+    def _find(self, nodes: Ints) -> tuple[Ints, NDArray[np.bool_]]:
+        """Each node's place among the published ones, and whether it is there."""
+        at = self._nodes.searchsorted(nodes)
+        return at, at < self._nodes.searchsorted(nodes, "right")
+
+    def _refresh(self, nodes: Ints) -> None:
+        self._absorb()
+        sums = self._leaves.totals(*_ranges(nodes))
+        held = sums[:, 0] >= EMPTY_SECONDS
+        self._replace(nodes[self._find(nodes)[1]], self._split(nodes[held], sums[held]))
+
+    def _split(self, nodes: Ints, sums: Floats) -> Ints:
         """These nodes, with their quarters in place of those that deserve a finer cut."""
         levels = _levels(nodes)
-        able = nodes[levels > 0][: max(0, _ROOMY_CELLS - len(self._nodes)) // 3]
+        able = nodes[(levels > 0) & significance.may_split(np.ldexp(moments.LEAF_M, levels), sums)]
+        able = able[: max(0, _ROOMY_CELLS - len(self._nodes)) // 3]
         if not len(able):
             return nodes
         below = _levels(able)[:, None] - 1
@@ -235,7 +270,7 @@ def _rows_at(nodes: Ints) -> rounding.Rows:
     return rows
 
 
-def _quartered(rows: rounding.Rows) -> tuple[Ints, Floats]:
+def quartered(rows: rounding.Rows) -> tuple[Ints, Ints, Floats]:
     """Leaves for published cells: four Gaussians each, which add up to the cell's own moments.
 
     They are placed as the quarters of an evenly filled cell would be, so it can still be split.
@@ -250,4 +285,4 @@ def _quartered(rows: rounding.Rows) -> tuple[Ints, Floats]:
     column, row = np.clip(moments.leaf_index(mean[:, :2].T), first, first + (1 << level) - 1)
     sums = moments.gaussian_sums(seconds / 4, mean, root @ root.transpose(0, 2, 1))
     sums = np.hstack([sums, rounding.restore_runs(rows) / 4])
-    return component << _ID_SHIFT | moments.interleave(column, row), sums
+    return component, moments.interleave(column, row), sums
