@@ -47,7 +47,7 @@ def run(options: Options) -> None:
     bundle = Bundle.load(options.bundle)
     name = bundle.open_roster(bundle.roster).name(bundle.craft)
     logging.basicConfig(level=logging.INFO, format=f"%(asctime)s {name} %(levelname)s %(message)s")
-    sys.setswitchinterval(0.0005)  # A save must not wait long for a thread that is fusing.
+    sys.setswitchinterval(0.0001)  # A save must not wait long for a thread that is fusing.
     with Store(options.data, f"{bundle.fleet}/{bundle.craft}") as store:
         uvloop.run(_serve(options, bundle, store))
 
