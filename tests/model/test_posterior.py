@@ -3,9 +3,10 @@ import numpy as np
 import pytest
 from cell_traffic import FIRST, Stream, bend, posterior, sail
 
+from wakemap.model import body as bodies
 from wakemap.model import moments, rounding
 from wakemap.model.body import STRAY, Cells
-from wakemap.model.posterior import NULL
+from wakemap.model.posterior import NULL, Observer
 
 BOX = (0, 0, 8192, 6144)
 CHI2_95 = 5.991
@@ -125,6 +126,46 @@ def test_weights_are_shares_of_the_traffic_at_the_point():
     assert list(zip(found.point, found.pattern, strict=True)) == [(0, 0), (0, 1), (1, 2)]
     np.testing.assert_allclose(found.weight, [0.75, 0.25, 1], atol=0.06)
     np.testing.assert_allclose(found.mean, [[5, 0], [-5, 0], [5, 0]], atol=0.1)
+
+
+def test_a_rare_pattern_is_offered_within_a_busy_lane():
+    stream = Stream()
+    stream.fold(lane(500, 5, 2000), FIRST, seconds=100)
+    stream.fold(lane(500, -5, 2), FIRST + 1, seconds=50)
+    found = posterior([stream.cells], 3600).velocity([2500], [500])
+    assert found.pattern.tolist() == [0, 1]
+    assert found.weight[1] < 1e-3
+
+
+def test_a_gap_between_a_broad_patterns_tracks_keeps_a_share_but_one_beside_a_lane_does_not():
+    def share(*tracks_y):
+        stream = Stream()
+        stream.fold(lane(8500, 5, 3), FIRST, seconds=50)
+        for y in tracks_y:
+            for x in range(-5000, 10_000, 5000):
+                stream.fold(lane(y, -5, 1) + np.array([0, x, 0, 0, 0, 0]), FIRST + 1, seconds=50)
+        found = posterior([stream.cells], 3600).velocity([2500], [8500])
+        return found.weight[found.pattern == 1].sum()
+
+    assert share(3500, 4500, 5500, 6500, 10_500, 11_500, 12_500, 13_500) > 0.01
+    assert share(6500) < 1e-3
+
+
+def test_answers_do_not_depend_on_the_maps_that_came_before():
+    streams = {name: Stream() for name in "abc"}
+    versions = {
+        name: [b"", *stream.fold_all(sail(seed, 60, 40, BOX))]
+        for seed, (name, stream) in enumerate(streams.items())
+    }
+    rng, observer, xy, asked = np.random.default_rng(0), Observer(), points(50), []
+    for _ in range(30):
+        chosen = [bodies.read(own[rng.integers(len(own))]) for own in versions.values()]
+        ids = np.concatenate([summary.components["id"] for summary in chosen])
+        starts = np.cumsum([0, *(len(summary.components) for summary in chosen[:-1])])
+        given = [s.cell_bytes for s in chosen], starts, ids, rng.integers(-1, 2, len(ids)), [40, 40]
+        asked.append((observer.posterior(*given), Observer().posterior(*given)))
+    for remembered, fresh in asked:
+        np.testing.assert_equal(vars(remembered.velocity(*xy.T)), vars(fresh.velocity(*xy.T)))
 
 
 def test_traffic_in_no_pattern_is_one_null_candidate():

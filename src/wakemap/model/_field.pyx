@@ -91,7 +91,8 @@ cdef class Field:
         memset(self.wholes, 0, self.groups * sizeof(Piece))
         for i in range(len(self.bodies)):
             piece = <const Piece*><char*><bytes>self.bodies[i]
-            at, end = max(starts[i], found), min(starts[i + 1] if i + 1 < len(starts) else count, count)
+            at = max(starts[i], found)
+            end = min(starts[i + 1], count) if i + 1 < len(starts) else count
             while piece.count:
                 while at < end and ids[at] != piece.component:
                     at += 1
@@ -132,7 +133,8 @@ cdef class Field:
         for group in range(self.groups):
             seconds += self.wholes[group].seconds
         # The chance that a vessel is of a kind not yet seen where it is: the strays' share.
-        cdef Solution solution = Solution(x, y, min(self.wholes.seconds / (seconds or 1), MAX_NOVELTY))
+        cdef double novelty = min(self.wholes.seconds / seconds, MAX_NOVELTY) if seconds else 0
+        cdef Solution solution = Solution(x, y, novelty)
         cdef Walk* walk = <Walk*>resized(NULL, sizeof(Walk))
         cdef Py_ssize_t first, count
         try:

@@ -1,10 +1,11 @@
 # cython: infer_types=True, boundscheck=False, wraparound=False, cdivision=True
+# distutils: extra_compile_args = -fpeel-loops
 """Writes lists of candidates as JSON or MessagePack, straight from their columns."""
 
 from cpython.bytes cimport PyBytes_FromStringAndSize
 from libc.math cimport copysign
 from libc.stdint cimport int64_t, uint64_t
-from libc.stdlib cimport free, malloc
+from libc.stdlib cimport free, llabs, malloc
 from libc.string cimport memcpy
 
 cdef enum:
@@ -33,8 +34,8 @@ cdef void tabulate() noexcept:
 tabulate()
 
 
-cdef inline char* as_json(char* out, int64_t units) noexcept:
-    cdef uint64_t size = abs(units), whole = size // UNITS, rest
+cdef inline char* as_json(char* out, int64_t units) noexcept nogil:
+    cdef uint64_t size = llabs(units), whole = size // UNITS, rest
     cdef unsigned int fraction = size - whole * UNITS
     cdef int length = 1
     out[0] = b"-"
@@ -51,7 +52,7 @@ cdef inline char* as_json(char* out, int64_t units) noexcept:
     return out + length + 8
 
 
-cdef inline char* as_msgpack(char* out, int64_t units) noexcept:
+cdef inline char* as_msgpack(char* out, int64_t units) noexcept nogil:
     cdef double value = units / <double>UNITS
     cdef uint64_t bits
     memcpy(&bits, &value, 8)
@@ -86,6 +87,7 @@ def write(found, Py_ssize_t first, Py_ssize_t last, list heads, list texts, bint
     cdef Py_ssize_t count = len(point), at = 0, end, i
     cdef int64_t[NUMBERS] units
     cdef int64_t heaviest
+    cdef double value
     cdef Text[NUMBERS] after
     cdef bytes head, text
     if len(texts) != NUMBERS or max(map(len, texts)) > TEXT_BYTES:
@@ -112,7 +114,8 @@ def write(found, Py_ssize_t first, Py_ssize_t last, list heads, list texts, bint
             for i in range(at, end):
                 units[0] = heaviest if i == at else <int64_t>(weight[i] * UNITS)
                 for k in range(2):
-                    units[1 + k] = <int64_t>(checked(mean[i, k]) * UNITS + copysign(0.5, mean[i, k]))
+                    value = checked(mean[i, k]) * UNITS
+                    units[1 + k] = <int64_t>(value + copysign(0.5, value))
                 round_matrix(&cov[i, 0, 0], units + 3)
                 round_matrix(&mean_cov[i, 0, 0], units + 7)
                 if not -1 <= pattern[i] < len(heads) - 1:
@@ -134,7 +137,7 @@ def write(found, Py_ssize_t first, Py_ssize_t last, list heads, list texts, bint
 
 
 cdef inline char* open_list(char* out, Py_ssize_t length, bint is_first, bint msgpack) noexcept:
-    """A point has at most 1,000 candidates, since each has a thousandth of its traffic."""
+    """A point has at most 10,000 candidates, since each has a ten-thousandth of its traffic."""
     if msgpack:
         out[0], out[1], out[2] = <char>0xDC, <char>(length >> 8), <char>length
         return out + 3

@@ -20,11 +20,11 @@ cdef inline void rotate(
 
 
 cdef inline void blend(
-    Trend* trend, Nodes* corners, double side_m, Lanes x, Lanes y, Answers* answer
+    Trend* trend, Nodes* corners, double side_m, Lanes x, Lanes y, Lanes reached, Answers* answer
 ) noexcept nogil:
     """Interpolates between a tile's corners. Not a number where none of them knows anything."""
     cdef Lanes u = (x - corners.x) * (1 / side_m), v = (y - corners.y) * (1 / side_m)
-    cdef Lanes zero = lanes(0), total = zero, course = zero, w, speed, c, s
+    cdef Lanes zero = lanes(0), total = zero, density = zero, course = zero, w, speed, c, s
     cdef Lanes[QUARTIC] phi
     cdef Lanes[2] value, mean = [zero, zero], variance = [zero, zero], square = [zero, zero]
     cdef Lanes[2] east = [1 - u, u], north = [1 - v, v]
@@ -38,6 +38,7 @@ cdef inline void blend(
         course = if_less(0, total, course, value[HEADING])
         value[HEADING] = wrap(value[HEADING] - course)
         total += w
+        density += w * ((1 - node.even_share) * answer.density + node.even_density * reached)
         for o in range(2):
             mean[o] += w * value[o]
             square[o] += w * value[o] * value[o]
@@ -45,6 +46,7 @@ cdef inline void blend(
         for k in range(3):
             spread[k] += w * node.spread[k]
     w = 1 / total
+    answer.density = density * w
     # Corners that disagree show detail which none of them has resolved.
     for o in range(2):
         mean[o] *= w
@@ -65,7 +67,8 @@ cdef inline void pool(
     Footprint* footprints, int count, Lanes x, Lanes y, Answers* answer
 ) noexcept nogil:
     """Traffic in no pattern has no field: its mean and spread are those of the cells around."""
-    cdef Lanes zero = lanes(0), passes = zero, vx = zero, vy = zero, unused = zero, w
+    cdef Lanes zero = lanes(0), passes = zero, vx = zero, vy = zero, w
+    cdef Nearness unused = Nearness(zero, zero)
     cdef Lanes[3] second = [zero, zero, zero], own
     cdef const Cell* cell
     cdef double speed

@@ -70,7 +70,7 @@ cdef inline void band_solve(Band band, Lanes* sides, double* x) noexcept nogil:
         far = lanes(0)
         for k in range(2, runs_of(LANES, band.width)):
             far += lanes_at(row)[k] * lanes_at(x + i)[k]
-        total = lane(sides[i], 0) - (lane(far, 0) + lane(far, 1) + (lane(far, 2) + lane(far, 3)))
+        total = lane(sides[i], 0) - sum_of(far)
         for k in range(2 * LANES - 1, 0, -1):
             total -= row[k] * x[i + k]
         x[i] = total * row[0]

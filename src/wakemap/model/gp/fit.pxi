@@ -64,8 +64,8 @@ cdef inline Lanes update(Nodes* node, Sums* s, int o, Lanes unit, double track_m
     return <double>N - trace * ridge
 
 
-cdef inline Lanes breadth_blur(Sums* s, double spacing_m) noexcept nogil:
-    """Much for a broad pattern with few tracks, and next to nothing for a lane."""
+cdef inline void measure_breadth(Nodes* node, Sums* s, double spacing_m) noexcept nogil:
+    """The gaps between a broad pattern's tracks are mostly chance. Those beside a lane are not."""
     cdef Lanes mass = s.gram[0][0], u = s.gram[0][1] / mass, v = s.gram[0][2] / mass
     cdef Lanes uu = s.gram[0][3] / mass - u * u, vv = s.gram[0][5] / mass - v * v
     cdef Lanes uv = s.gram[0][4] / mass - u * v
@@ -73,7 +73,12 @@ cdef inline Lanes breadth_blur(Sums* s, double spacing_m) noexcept nogil:
     cdef Lanes filled = (uu + vv) / 2 - square_root((uu - vv) * (uu - vv) / 4 + uv * uv)
     filled = 4 * at_least(filled, 0)
     filled *= filled * square_root(filled)
-    return 5 * spacing_m * spacing_m * filled / (3 + mass / lanes(spacing_m))
+    node.blur = 5 * spacing_m * spacing_m * filled / (3 + mass / lanes(spacing_m))
+    if spacing_m == COARSEST_M:
+        node.even_share = at_most(filled, EVEN_SHARE)
+        # A footprint's volume is pi / (3 TAIL) for each second, and a window's pi radius**2 / 3.
+        radius_m = WINDOW * spacing_m
+        node.even_density = node.even_share * mass * mass / (TAIL * radius_m * radius_m * s.speed)
 
 
 cdef inline void learn(Nodes* node, double spacing_m, Sums* s, Pattern* pattern) noexcept nogil:
@@ -87,7 +92,7 @@ cdef inline void learn(Nodes* node, double spacing_m, Sums* s, Pattern* pattern)
     node.spread[2] = if_less(0, node.known, node.spread[2], 0.0009 * speed * speed + 0.04)
     node.known += (1 - node.known) * mass / (mass + 100)
     if spacing_m >= BREADTH_SPACING_M:
-        node.blur = breadth_blur(s, spacing_m)
+        measure_breadth(node, s, spacing_m)
     node.amplitude[SPEED] = 1.2 * node.amplitude[SPEED] + pattern.least_amplitude
     node.amplitude[HEADING] = 1.2 * node.amplitude[HEADING] + LEAST_TURN
     unit[:] = [lanes(1), speed]

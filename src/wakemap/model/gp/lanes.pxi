@@ -48,6 +48,10 @@ cdef inline Lanes at_most(Lanes a, double limit) noexcept nogil:
     return if_less(limit, a, limit, a)
 
 
+cdef inline double sum_of(Lanes a) noexcept nogil:
+    return lane(a, 0) + lane(a, 1) + (lane(a, 2) + lane(a, 3))
+
+
 cdef inline Lanes square_root(Lanes a) noexcept nogil:
     return four(sqrt(lane(a, 0)), sqrt(lane(a, 1)), sqrt(lane(a, 2)), sqrt(lane(a, 3)))
 

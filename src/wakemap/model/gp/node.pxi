@@ -6,10 +6,12 @@ cdef enum:
     SPEED, HEADING
     AMPLITUDES = 3
     QUARTIC = 15  # The terms of a polynomial of degree four in u and v. The features come first.
-    NODE_VALUES = 10 + 2 * (N + QUARTIC)
+    NODE_VALUES = 12 + 2 * (N + QUARTIC)
 
+cdef double COARSEST_M = 4096
 cdef double WINDOW = 1.5  # Its radius in spacings: more than sqrt(2), so that it spans a tile.
 cdef double BREADTH_SPACING_M = 2048  # The finest nodes that measure a pattern's breadth.
+cdef double EVEN_SHARE = 0.7  # The most of a pattern's traffic that is spread over whole windows.
 cdef double AMPLITUDE_STEP = 2.4
 cdef double FIRST_TURN = 0.04  # The amplitude of heading above the coarsest nodes.
 cdef double LEAST_TURN = 0.003
@@ -28,6 +30,8 @@ cdef struct Nodes:
     Lanes x, y
     Lanes news  # The square of what this node changed, over the noise of a mean.
     Lanes blur  # A variance for the footprints around.
+    Lanes even_share  # Of a broad pattern's traffic, which is taken to be spread evenly...
+    Lanes even_density  # ...and the density that this share comes to.
     Lanes known  # 0 with no data here or above, else near 1.
     Lanes beta[2][N]
     Lanes variance[2][QUARTIC]  # Of the fit, with what the coarser nodes' errors add.
@@ -92,7 +96,12 @@ cdef inline Lanes weight_in_window(const Cell* cell, Lanes u, Lanes v) noexcept 
 cdef inline void gather(
     Nodes* node, double spacing_m, const Cell** cells, int count, Sums* out
 ) noexcept nogil:
-    """Adds up each cell in the window: its mean, and its two slopes unless it is tiny."""
+    """Adds up each cell in the window: its mean, and its two slopes unless it is tiny.
+
+    `cells` has room for as many again.
+    """
+    cdef const Cell** inside = cells + count
+    cdef int inside_count = 0
     cdef double scale = 1 / spacing_m, a, b
     cdef Lanes u, v, w, best = lanes(0), course = lanes(0), heading
     cdef Lanes[N] phi
@@ -107,13 +116,13 @@ cdef inline void gather(
         w = weight_in_window(cell, u, v)
         course = if_less(best, w, <double>cell.value[HEADING], course)
         best = greater(best, w)
-    for i in range(count):
-        cell = cells[i]
+        inside[inside_count] = cell
+        inside_count += sum_of(w) > 0
+    for i in range(inside_count):
+        cell = inside[i]
         u = (<double>cell.x - node.x) * scale
         v = (<double>cell.y - node.y) * scale
         w = weight_in_window(cell, u, v)
-        if lane(w, 0) + lane(w, 1) + (lane(w, 2) + lane(w, 3)) == 0:
-            continue
         phi[:] = [lanes(1), u, v, u * u, u * v, v * v]
         for k in range(2):
             a, b = cell.axis[k][0] * scale, cell.axis[k][1] * scale
@@ -176,6 +185,8 @@ cdef inline void inherit(Nodes* node, double spacing_m, Node** above, Sums* s) n
             for k in range(3, N):
                 node.beta[o][k] += share * b[k] / 4
             node.amplitude[o] += share * parent.amplitude[o]
+        node.even_share += share * parent.even_share
+        node.even_density += share * parent.even_density
         node.blur += share * parent.blur
         for k in range(3):
             node.spread[k] += share * parent.spread[k]

@@ -21,6 +21,10 @@ cdef struct Footprint:
     const Cell* cell
     double x, y, xx, xy, yy, peak, per_reach2, familiar2
 
+cdef struct Nearness:  # Of some cells to four points.
+    Lanes reached  # Each cell adds 1 at its centroid, fading to 0 at its reach.
+    Lanes familiar  # The cells that make the point known water.
+
 
 cdef void describe(
     Cell* cell, double size_m, double seconds, const double* mean, const double* root,
@@ -80,10 +84,12 @@ cdef inline Footprint footprint(const Cell* cell, double blur) noexcept nogil:
     )
 
 
-cdef inline Lanes density(const Footprint* f, Lanes x, Lanes y, Lanes* familiar) noexcept nogil:
-    """Vessel seconds a square metre, up to a constant. Sets `familiar` where the point is close."""
+cdef inline Lanes density(const Footprint* f, Lanes x, Lanes y, Nearness* near) noexcept nogil:
+    """Vessel seconds a square metre, up to a constant. Adds to `near`."""
     cdef Lanes dx = x - f.x, dy = y - f.y, distance2 = dx * dx + dy * dy
     cdef Lanes q = 1 + f.xx * dx * dx + f.xy * dx * dy + f.yy * dy * dy
-    familiar[0] += if_less(distance2, f.familiar2, if_less(q, FAMILIAR, 1, 0), 0)
+    cdef Lanes fade = at_least(1 - distance2 * f.per_reach2, 0)
+    near.reached += fade
+    near.familiar += if_less(distance2, f.familiar2, if_less(q, FAMILIAR, 1, 0), 0)
     q *= q
-    return f.peak * at_least(1 - distance2 * f.per_reach2, 0) / (q * q)
+    return f.peak * fade / (q * q)

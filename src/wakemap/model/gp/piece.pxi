@@ -37,7 +37,8 @@ cdef inline void add_piece(Piece* whole, const Piece* part) noexcept nogil:
 
 
 cdef inline void add_cell(Piece* whole, const Cell* cell, double seconds) noexcept nogil:
-    cdef Box box = Box(cell.x, cell.y, cell.x, cell.y)
-    cdef double speed = <double>cell.metres * cell.speed
-    cdef Piece alone = Piece(box, cell.reach_m, 0, 1, 0, seconds, cell.metres, speed)
+    cdef Piece alone
+    alone.box, alone.reach_m, alone.count = Box(cell.x, cell.y, cell.x, cell.y), cell.reach_m, 1
+    alone.seconds, alone.metres = seconds, cell.metres
+    alone.speed = <double>cell.metres * cell.speed
     add_piece(whole, &alone)

@@ -9,7 +9,8 @@ cdef enum:
     MEAN_COV = 6
     VALUES = 9
 
-cdef double LEAST_SHARE = 1e-3  # A pattern with less of a point's traffic is not offered there.
+cdef double LEAST_SHARE = 1e-4  # A pattern with less of a point's traffic is not offered there.
+cdef double LEAST_NOVELTY = 1e-3
 
 cdef struct Kept:  # In single precision, since a query of 10,000 points may keep 120,000.
     float values[VALUES]
@@ -74,7 +75,7 @@ cdef int rank(
         total += found[i].values[WEIGHT]
     for i in range(count):
         found[i].values[WEIGHT] /= total
-    if novelty >= LEAST_SHARE:
+    if novelty >= LEAST_NOVELTY:
         count = add_novelty(found, count, novelty)
     total = 0
     for i in range(count):

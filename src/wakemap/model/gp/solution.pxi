@@ -24,6 +24,7 @@ cdef class Solution:
     cdef double novelty
     cdef Point* points
     cdef Kept* kept
+    cdef Kept* fresh
     cdef int size, count
     cdef int* chosen  # The points within one pattern's reach.
 
@@ -32,12 +33,14 @@ cdef class Solution:
             raise ValueError("x and y differ in length")
         self.x, self.y, self.size, self.novelty = x, y, len(x), novelty
         self.chosen = <int*>resized(NULL, self.size * sizeof(int))
+        self.fresh = <Kept*>resized(NULL, self.size * sizeof(Kept))
         self.points = <Point*>resized(NULL, self.size * sizeof(Point))
         memset(self.points, 0, self.size * sizeof(Point))
 
     def __dealloc__(self):
         free(self.points)
         free(self.kept)
+        free(self.fresh)
         free(self.chosen)
 
     cdef int choose(self, const Piece* whole, Box* box) noexcept nogil:
@@ -79,8 +82,9 @@ cdef class Solution:
                 reaches |= overlap(pieces[i].box, asked, pieces[i].reach_m)
         if not reaches:  # Which saves fitting the trend.
             return 0
-        self.kept = <Kept*>resized(self.kept, (<size_t>self.count + root.point_count) * sizeof(Kept))
-        cdef size_t stacked = <size_t>count * (LEVELS + 1 - root.level)
+        cdef size_t most = <size_t>self.count + root.point_count
+        self.kept = <Kept*>resized(self.kept, most * sizeof(Kept))
+        cdef size_t stacked = <size_t>count * (LEVELS + 2 - root.level)
         cdef const Cell** stack = <const Cell**>resized(
             NULL, stacked * sizeof(Cell*) + count * (sizeof(Footprint) + sizeof(Cell))
         )
@@ -100,11 +104,15 @@ cdef class Solution:
             doubt = min(walk.trend.doubt, 100)
             walk.pattern.least_amplitude = 1e-3 * (doubt * sqrt(doubt) + 0.1)
         walk.x, walk.y, walk.points = &self.x[0], &self.y[0], self.points
-        walk.kept, walk.count = self.kept, self.count
+        walk.fresh = self.fresh
         memset(walk.cached, 0, sizeof(walk.cached))
         descend(walk, &root, stack, count)
-        self.count = walk.count
         free(stack)
+        # Kept in the points' order, which is how they will be read.
+        for i in range(self.size):
+            if self.points[i].last == FRESH:
+                self.kept[self.count], self.points[i].last = self.fresh[i], self.count
+                self.count += 1
         return 0
 
     def columns(self, Py_ssize_t first, Py_ssize_t last):

@@ -44,7 +44,8 @@ cdef inline int basis_at(
     cdef int row = splines((y - grid.y0) * scale, grid.rows, b, db)
     for j in range(3):
         for i in range(3):
-            terms[3 * j + i] = (level * a[i] + dx * scale * da[i]) * b[j] + dy * scale * db[j] * a[i]
+            terms[3 * j + i] = (level * a[i] + dx * scale * da[i]) * b[j]
+            terms[3 * j + i] += dy * scale * db[j] * a[i]
     return row * grid.columns + column
 
 

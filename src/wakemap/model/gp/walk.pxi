@@ -3,10 +3,10 @@
 
 cdef enum:
     LEVELS = 7
+    FRESH = -1  # As a point's last answer: it is still in `Walk.fresh`.
     CACHE_SIDE = 16
     CACHED = LEVELS * CACHE_SIDE * CACHE_SIDE
 
-cdef double COARSEST_M = 4096
 cdef double NEWS = 1.5  # A tile near the size of its cells is split only if it changed this much.
 # Lifts a covariance's diagonal by more than single precision can take from its definiteness.
 cdef double[VALUES] MARGIN = [1, 1, 1, 1 + 2e-7, 1, 1 + 2e-7, 1 + 2e-7, 1, 1 + 2e-7]
@@ -15,8 +15,7 @@ cdef struct Walk:
     const double* x
     const double* y
     Point* points
-    Kept* kept
-    int count  # Of `kept`.
+    Kept* fresh  # By point: this pattern's answers.
     int label  # NO_PATTERN has no trend and no nodes.
     Pattern pattern
     Footprint* footprints
@@ -55,15 +54,12 @@ cdef wide survey(
     """Stacks on top of `cells`, and counts, those that reach one of four tiles with points, or
     lie in a corner's window. For each tile: its smallest cell's size, and the cells that reach."""
     cdef double side_m = tiles.side_m, window_m = WINDOW * min(side_m, COARSEST_M), reach_m
-    cdef Lanes x0 = tiles.x0 + four(0, side_m, 0, side_m), y0 = tiles.y0 + four(0, 0, side_m, side_m)
-    cdef Lanes gap, size_m, smallest = lanes(INFINITY), reach = lanes(0), matters
+    cdef double[4] west, south
+    for i in range(4):
+        west[i], south[i] = tiles[i].x0 if tiles[i].point_count else INFINITY, tiles[i].y0
+    cdef Lanes x0 = lanes_at(west)[0], y0 = lanes_at(south)[0]
+    cdef Lanes gap, size_m, smallest = lanes(INFINITY), reach = lanes(0)
     cdef int outer = count[0], kept = outer
-    x0 = if_less(
-        0,
-        four(tiles[0].point_count, tiles[1].point_count, tiles[2].point_count, tiles[3].point_count),
-        x0,
-        INFINITY,
-    )
     for i in range(outer):
         gap = gap2(cells[i], x0, y0, side_m)
         reach_m = cells[i].reach_m
@@ -73,7 +69,7 @@ cdef wide survey(
         smallest = if_less(size_m, smallest, size_m, smallest)
         reach_m = max(reach_m, window_m)
         cells[kept] = cells[i]
-        kept += min(lane(gap, 0), lane(gap, 1), lane(gap, 2), lane(gap, 3)) < reach_m * reach_m
+        kept += sum_of(if_less(gap, reach_m * reach_m, 1, 0)) > 0
     count[0] = kept - outer
     lanes_at(smallest_m)[0] = smallest
     lanes_at(reaching)[0] = reach
@@ -120,20 +116,20 @@ cdef inline void keep(
     for i in range(count):
         # A peer's cells may be anything that the format allows.
         if 1e-37 < lane(answers.density, i) < 1e37 and lane(size, i) < 1e18:
-            point, kept = walk.points + points[i], walk.kept + walk.count
+            point, kept = walk.points + points[i], walk.fresh + points[i]
             for k in range(VALUES):
                 kept.values[k] = lane(values[k], i)
-            kept.pattern, kept.earlier, point.last = walk.label, point.last, walk.count
+            kept.pattern, kept.earlier, point.last = walk.label, point.last, FRESH
             point.familiar |= lane(familiar, i) > 0
             point.count += 1
-            walk.count += 1
 
 
 cdef wide answer_all(Walk* walk, Tile* tile, const Cell** cells, int count) noexcept nogil:
     cdef double blur = 0, gap, reach_m
     cdef int reaching = 0, first, left
     cdef int[LANES] at
-    cdef Lanes x, y, total, familiar
+    cdef Lanes x, y, total
+    cdef Nearness near
     cdef Nodes[4] corners
     cdef Answers answers
     for i in range(4 if walk.label != NO_PATTERN else 0):
@@ -153,15 +149,15 @@ cdef wide answer_all(Walk* walk, Tile* tile, const Cell** cells, int count) noex
         x = picked(walk.x, at, 1)
         y = picked(walk.y, at, 1)
         total = lanes(0)
-        familiar = lanes(0)
+        near = Nearness(total, total)
         for i in range(reaching):
-            total += density(walk.footprints + i, x, y, &familiar)
+            total += density(walk.footprints + i, x, y, &near)
         answers.density = total
         if walk.label == NO_PATTERN:
             pool(walk.footprints, reaching, x, y, &answers)
         else:
-            blend(&walk.trend, corners, tile.side_m, x, y, &answers)
-        keep(walk, &answers, familiar, at, left)
+            blend(&walk.trend, corners, tile.side_m, x, y, at_most(near.reached, 1), &answers)
+        keep(walk, &answers, near.familiar, at, left)
 
 
 cdef void descend(Walk* walk, Tile* whole, const Cell** outer, int outer_count) noexcept nogil:
@@ -169,7 +165,7 @@ cdef void descend(Walk* walk, Tile* whole, const Cell** outer, int outer_count) 
     cdef double side_m = whole.side_m / 2, middle_x = whole.x0 + side_m, news
     cdef const Cell** cells = outer + outer_count
     cdef int count = outer_count, level = whole.level + 1, all = whole.point_count
-    cdef bint has_nodes = level >= 0 and walk.label != NO_PATTERN
+    cdef bint has_nodes = level >= 0 and walk.label != NO_PATTERN, fine_enough
     cdef double[4] smallest_m, reaching
     cdef int[5] cuts
     cdef Tile[4] tiles
@@ -192,7 +188,8 @@ cdef void descend(Walk* walk, Tile* whole, const Cell** outer, int outer_count) 
         news = 0
         for j in range(4 if has_nodes else 0):
             news = max(news, tiles[i].corners[j].news)
-        if level + 1 == LEVELS or level >= 0 and side_m <= smallest_m[i] * (0.5 if news > NEWS else 2):
+        fine_enough = level >= 0 and side_m <= smallest_m[i] * (0.5 if news > NEWS else 2)
+        if fine_enough or level + 1 == LEVELS:
             answer_all(walk, tiles + i, cells, count)
         else:
             descend(walk, tiles + i, cells, count)
