@@ -17,3 +17,15 @@ def rise(
     leaps: list[int],
 ) -> None:
     """Applies what `rises` found, in place."""
+
+def unnamed(keys: array[int], epochs: array[int], named: array[int]) -> list[tuple[int, int, int]]:
+    """The slot, key and epoch wherever `named` lacks the slot, or has another epoch."""
+
+def name(
+    names: list[tuple[int, int, int]],
+    keys: array[int],
+    epochs: array[int],
+    counts: array[int],
+    quiet: bytearray,
+) -> None:
+    """Applies what `unnamed` found, in place. The four columns are of one length."""

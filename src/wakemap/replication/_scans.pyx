@@ -65,3 +65,27 @@ def rise(
             until_leap = leap_gaps[leap] if leap < len(leap_gaps) else -1
         else:
             until_leap -= 1
+
+
+def unnamed(const long long[::1] keys, const long long[::1] epochs, const long long[::1] named):
+    cdef list names = []
+    cdef Py_ssize_t slot
+    for slot in range(len(epochs)):
+        if slot >= len(named) or epochs[slot] != named[slot]:
+            names.append((slot, keys[slot], epochs[slot]))
+    return names
+
+
+def name(list names, array.array keys, array.array epochs, array.array counts, bytearray quiet):
+    cdef Py_ssize_t slot
+    cdef long long key, epoch, zero = 0
+    cdef array.array column
+    for slot, key, epoch in names:
+        if not 0 < slot <= len(quiet):
+            raise IndexError(slot)
+        if slot == len(quiet):
+            quiet.append(0)
+            for column in (keys, epochs, counts):
+                array.extend_buffer(column, <char*>&zero, 1)
+        keys.data.as_longlongs[slot], epochs.data.as_longlongs[slot] = key, epoch
+        counts.data.as_longlongs[slot] = quiet[slot] = 0

@@ -52,6 +52,9 @@ class Table:
         A malformed step ends its run and no other. Its error is returned.
         """
 
+    def match(self, keys: array[int], earlier: array[int]) -> tuple[array[int], list[Entry[Any]]]:
+        """The own slot of each key, and the entries of all other keys. `earlier` saves look-ups."""
+
     def ahead_of(
         self,
         ranked: array[int],

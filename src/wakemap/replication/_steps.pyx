@@ -187,6 +187,20 @@ cdef class Table:
                 misfit = error
         return misfit
 
+    def match(self, const long long[::1] keys, const int[::1] earlier):
+        cdef const long long[::1] own_keys = self.keys
+        cdef array.array result = array.clone(array.array("i"), len(keys), True)
+        cdef int[::1] slots = result
+        cdef bytearray named = bytearray(len(own_keys))
+        cdef Py_ssize_t at
+        for at in range(len(keys)):
+            if at < len(earlier) and own_keys[earlier[at]] == keys[at]:
+                slots[at] = earlier[at]
+            elif (entry := self.entries.get(keys[at])) is not None:
+                slots[at] = (<Entry?>entry).slot
+            named[slots[at]] = 1
+        return result, [self.by_slot[at] for at in range(1, len(named)) if not named[at]]
+
     def ahead_of(
         self,
         const int[::1] ranked,

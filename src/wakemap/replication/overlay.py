@@ -7,11 +7,12 @@ Rings may miss a lone link between two groups. The craft beyond it then fall sil
 are probed, and one that answers yet stays silent is pulled from as a guest.
 """
 
+from collections import Counter
 from collections.abc import Collection, Iterable, Sequence
 from dataclasses import dataclass
-from functools import cache
+from functools import partial
 from hashlib import blake2b
-from itertools import islice
+from itertools import filterfalse, islice
 from math import inf
 
 from wakemap.replication.part import Part, Shared
@@ -30,7 +31,6 @@ _SILENT_THOUGH_UP_S = 3.0
 _HUNT_BURST_TICKS = 14
 
 
-@cache
 def _place(ring: int, craft: int) -> bytes:
     return blake2b(b"%d/%d" % (ring, craft), digest_size=6).digest()
 
@@ -66,10 +66,9 @@ class Overlay(Part):
             self._sorted_for = others
             self._rings = []
             for r in range(RINGS + 1):
-                mine = _place(r, self._members.me)
-                self._rings.append(
-                    [c for *_, c in sorted((_place(r, c) < mine, _place(r, c), c) for c in others)]
-                )
+                order = sorted([*others, self._members.me], key=partial(_place, r))
+                mine = order.index(self._members.me)
+                self._rings.append(order[mine + 1 :] + order[:mine])
         return self._rings[ring]
 
     def tick(self) -> None:
@@ -177,11 +176,11 @@ class Overlay(Part):
         """
         peers, admitted = self._peers, self._members.admitted
         ring = sorted((c for c in self._ring(RINGS) if c in admitted), key=in_use.__contains__)
-        wanted = self._spread([c for c in ring if peers.address(c)])
-        for craft in (*wanted, *self._spread([c for c in ring if not peers.is_down(c)])):
+        wanted = self._spread(filter(peers.address, ring))
+        for craft in (*wanted, *self._spread(filterfalse(peers.is_down, ring))):
             peers.watch(craft)
         peers.watch_a_few()
-        keepers = self._spread([c for c in ring if peers.can_keep(c)])
+        keepers = self._spread(c for c in ring if c in peers.up and peers.can_keep(c))
         if len(keepers) < 2:
             return None
         if len(keepers) < min(KEEPERS, len(ring)):
@@ -190,12 +189,19 @@ class Overlay(Part):
             wait_s = 0.0 if keepers == wanted else 0.3 + 4 * peers.rtt_s
         return keepers if waited_s >= wait_s else None
 
-    def _spread(self, crafts: list[int]) -> tuple[int, ...]:
+    def _spread(self, crafts: Iterable[int]) -> tuple[int, ...]:
         """The first few, but off this craft's machine and off each other's where possible."""
         machine = self._members.machine
         mine, chosen = machine(self._members.me), list[int]()
-        for _ in range(min(KEEPERS, len(crafts))):
+        shortlist, listed_on = [], Counter[int | None]()
+        for craft in crafts:
+            if listed_on[on := machine(craft)] < KEEPERS:
+                listed_on[on] += 1
+                shortlist.append(craft)
+                if len(listed_on) > KEEPERS:
+                    break
+        for _ in range(min(KEEPERS, len(shortlist))):
             used = [machine(craft) for craft in chosen]
-            rest = (craft for craft in crafts if craft not in chosen)
+            rest = (craft for craft in shortlist if craft not in chosen)
             chosen.append(min(rest, key=lambda c: (machine(c) == mine, used.count(machine(c)))))
         return tuple(chosen)

@@ -95,8 +95,7 @@ class Replies(Part):
         if asker.matched and asker.matched[0] is keys and asker.matched[1] == len(entries):
             return
         asker.matched = keys, len(entries)
-        asker.own_slots = array("i", [entries[k].slot if k in entries else 0 for k in keys])
-        asker.lacking = [entries[key] for key in entries.keys() - set(keys)]
+        asker.own_slots, asker.lacking = self._replica.match(keys, asker.own_slots)
 
     def _news(self, asker: _Asker, vector: Vector, lanes: int, caught_up: bool) -> wire.News:
         self._match(asker, vector.keys)

@@ -5,9 +5,12 @@ For each list: its length in Elias gamma code, a width k in the same, and for ea
 part in unary and its k low bits. Gaps between random positions come close to their entropy.
 """
 
+cimport cython
+
 ctypedef unsigned long long Word
 
 
+@cython.final
 cdef class _Bits:
     cdef bytearray data
     cdef Py_ssize_t at

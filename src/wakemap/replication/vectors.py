@@ -46,14 +46,7 @@ class Vector:
         lanes: int = wire.ALL_LANES,
     ) -> tuple[wire.Pull, "Vector"]:
         """The pull that tells the other end of these versions, and the vector it will then have."""
-        names = []
-        if epochs != self.epochs:
-            known = len(self.epochs)
-            names = [
-                (slot, keys[slot], epoch)
-                for slot, epoch in enumerate(epochs)
-                if slot >= known or epoch != self.epochs[slot]
-            ]
+        names = _scans.unnamed(keys, epochs, self.epochs)
         vector = self._named(names)
         rises = _scans.rises(vector.ranked, vector.counts, counts)
         pull = wire.Pull(self.tag, names, rice.pack(*rises), lanes)
@@ -69,11 +62,7 @@ class Vector:
         keys, epochs, counts, quiet = self.keys, self.epochs, self.counts[:], self.quiet[:]
         if names:
             keys, epochs = keys[:], epochs[:]
-        for slot, key, epoch in names:
-            if slot == len(keys):
-                for column in (keys, epochs, counts, quiet):
-                    column.append(0)
-            keys[slot], epochs[slot], counts[slot], quiet[slot] = key, epoch, 0, 0
+            _scans.name(names, keys, epochs, counts, quiet)
         return Vector(0, keys, epochs, counts, quiet, _scans.rank(quiet))
 
     def _risen(self, pull: wire.Pull, rises: Sequence[list[int]]) -> "Vector":

@@ -1,0 +1,78 @@
+"""The flat log and the short cut for usual steps, held against the plain `Codec`."""
+
+from array import array
+from contextlib import suppress
+from random import Random
+
+import pytest
+
+from wakemap.lab.dst import toy
+from wakemap.lab.dst.toy import CODEC
+from wakemap.replication import _steps, rice
+from wakemap.replication.effects import Effects
+from wakemap.replication.registers import FIRST_STREAM_KEY, USUAL_STEP, Summary
+from wakemap.replication.replica import Replica
+
+FIRST = Summary(FIRST_STREAM_KEY + 9, 1, 0, (1, 2, 3))
+
+
+def history(random, length):
+    """Summaries with new feeds and epochs among them, and the steps between."""
+    summaries, steps, serial = [FIRST], [], 1
+    for call in range(length):
+        old = summaries[-1]
+        if random.random() < 0.05:
+            summaries.append(old.in_epoch(old.epoch + random.randint(1, 1 << 40)))
+            steps.append(CODEC.claim_step(old, summaries[-1]))
+        else:
+            serial = random.randint(1, 4) if random.random() < 0.1 else serial
+            summaries.append(old.advanced(serial, toy.fold(old.body, call)))
+            steps.append(CODEC.batch_step(old, summaries[-1]))
+    return summaries, steps
+
+
+def replica_with(summary):
+    replica = Replica(0, Effects(0.0, Random(0)), CODEC)
+    replica.offer(summary)
+    return replica
+
+
+def take(replica, start, steps):
+    vector = array("i", [0, 1]), array("q", [-1, start.epoch]), array("q", [0, start.n])
+    return replica.take(_steps.unpack(*_steps.pack([(1, steps)])), *vector)
+
+
+@pytest.mark.parametrize("seed", range(5))
+def test_steps_give_the_writers_summaries_and_the_last_64_can_be_passed_on(seed):
+    random = Random(seed)
+    (summaries, steps), replica, at = history(random, 400), replica_with(FIRST), 0
+    entry = replica.entries[FIRST.key]
+    while at < len(steps):
+        start = max(at - random.randint(0, 2), 0)  # Some of a reply may be here already.
+        at = min(at + random.randint(1, 4), len(steps))
+        assert take(replica, summaries[start], steps[start:at]) is None
+        assert replica.summaries[FIRST.key] == summaries[at]
+        assert entry.whole(CODEC) == CODEC.whole(summaries[at])
+        for back, earlier in enumerate(reversed(summaries[:at]), 1):
+            logged = steps[at - back : at] if back <= _steps.LOGGED_STEPS else None
+            assert entry.steps_from(*earlier.version) == logged
+
+
+def test_a_malformed_step_changes_nothing_and_is_not_logged():
+    summaries, steps = history(Random(1), 5)
+    replica = replica_with(summaries[3])
+    misfit = take(replica, summaries[3], [steps[3], USUAL_STEP + b"\xc1", steps[4]])
+    assert isinstance(misfit, ValueError)
+    assert replica.summaries[FIRST.key] == summaries[4]
+    assert replica.entries[FIRST.key].steps_from(*summaries[3].version) == [steps[3]]
+
+
+def test_a_damaged_index_gives_whole_steps_or_is_refused():
+    random, accepted = Random(0), 0
+    for _ in range(2000):
+        gaps, sizes = (random.choices((0, 1, 2, 5, 1 << 61), k=random.randint(1, 2)) for _ in "gs")
+        with suppress(ValueError):
+            runs = _steps.unpack(rice.pack(gaps, sizes), bytes(random.randint(0, 3)))
+            assert all(step for _, steps in runs for step in steps)
+            accepted += 1
+    assert accepted
