@@ -13,7 +13,7 @@ from cpython.bytes cimport PyBytes_FromStringAndSize
 from libc.math cimport INFINITY, M_PI, copysign, floor, sqrt
 from libc.stdint cimport int64_t
 from libc.stdlib cimport free, realloc
-from libc.string cimport memcmp, memcpy, memset
+from libc.string cimport memset
 
 include "gp/lanes.pxi"
 include "gp/observation.pxi"
@@ -22,7 +22,6 @@ include "gp/ridge.pxi"
 include "gp/node.pxi"
 include "gp/fit.pxi"
 include "gp/spline.pxi"
-include "gp/normals.pxi"
 include "gp/band.pxi"
 include "gp/trend.pxi"
 include "gp/answer.pxi"
@@ -30,7 +29,6 @@ include "gp/ranking.pxi"
 include "gp/walk.pxi"
 include "gp/solution.pxi"
 
-MEMORY={}
 cdef double MAX_NOVELTY = 0.06
 
 
@@ -73,7 +71,7 @@ cdef class Field:
     cdef const double[::1] ages_s
     cdef Py_ssize_t groups
     cdef Py_ssize_t[::1] bounds
-    cdef Member* pieces
+    cdef const Piece** pieces
     cdef Piece* wholes
 
     def __cinit__(
@@ -82,13 +80,13 @@ cdef class Field:
     ):
         """`bodies` are `observations`. Each one's components begin at its place in `starts`."""
         cdef Py_ssize_t count = len(ids), at, end, group, found = 0
-        cdef Py_ssize_t[:, ::1] seen = np.empty((count, 3), np.intp)
+        cdef Py_ssize_t[:, ::1] seen = np.empty((count, 2), np.intp)
         cdef const Piece* piece
         self.bodies, self.ages_s, self.groups = tuple(bodies), ages_s, len(ages_s) + 1
         if len(starts) < len(self.bodies) or len(labels) != count:
             raise ValueError("the columns differ in length")
         self.bounds = np.zeros(self.groups + 2, np.intp)
-        self.pieces = <Member*>resized(NULL, count * sizeof(Member))
+        self.pieces = <const Piece**>resized(NULL, count * sizeof(Piece*))
         self.wholes = <Piece*>resized(NULL, self.groups * sizeof(Piece))
         memset(self.wholes, 0, self.groups * sizeof(Piece))
         for i in range(len(self.bodies)):
@@ -102,14 +100,13 @@ cdef class Field:
                     raise ValueError(f"component {piece.component} of body {i} has no label")
                 group = labels[at] + 1
                 seen[found, 0], seen[found, 1] = <Py_ssize_t>piece, group
-                seen[found, 2] = i
                 add_piece(self.wholes + group, piece)
                 self.bounds[group + 2] += 1
                 piece, at, found = piece + 1, at + 1, found + 1
         for group in range(self.groups):
             self.bounds[group + 2] += self.bounds[group + 1]
         for at in range(found):
-            self.pieces[self.bounds[seen[at, 1] + 1]] = Member(<const Piece*>seen[at, 0], seen[at, 2])
+            self.pieces[self.bounds[seen[at, 1] + 1]] = <const Piece*>seen[at, 0]
             self.bounds[seen[at, 1] + 1] += 1
 
     def __dealloc__(self):
@@ -124,8 +121,8 @@ cdef class Field:
             return np.empty((4, 0))
         cdef double[:, ::1] table = np.empty((4, self.wholes[group].count))
         for i in range(self.bounds[group], self.bounds[group + 1]):
-            for j in range(self.pieces[i].piece.count):
-                cell = cells_of(self.pieces[i].piece) + j
+            for j in range(self.pieces[i].count):
+                cell = cells_of(self.pieces[i]) + j
                 table[0, at], table[1, at], table[2, at] = cell.x, cell.y, cell.size_m
                 table[3, at] = cell.metres / cell.size_m
                 at += 1
@@ -140,13 +137,12 @@ cdef class Field:
         cdef Solution solution = Solution(x, y, novelty)
         cdef Walk* walk = <Walk*>resized(NULL, sizeof(Walk))
         cdef Py_ssize_t first, count
-        cdef Normals normals
         try:
+            with nogil:
                 for group in range(self.groups):
-                    normals = MEMORY.get(group) or MEMORY.setdefault(group, Normals())
                     first, count = self.bounds[group], self.bounds[group + 1] - self.bounds[group]
                     walk.label, age_s = group - 1, self.ages_s[group - 1] if group else 0
-                    solution.add(walk, self.wholes + group, self.pieces + first, count, age_s, normals, self.bodies)
+                    solution.add(walk, self.wholes + group, self.pieces + first, count, age_s)
         finally:
             free(walk)
         return solution

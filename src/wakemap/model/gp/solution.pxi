@@ -1,5 +1,13 @@
 # Every pattern's answers at some points, kept small until their candidates are asked for.
 
+cdef void* resized(void* memory, size_t size) except NULL nogil:
+    memory = realloc(memory, size + 1)
+    if not memory:
+        with gil:
+            raise MemoryError
+    return memory
+
+
 cdef inline bint overlap(Box a, Box b, double margin_m) noexcept nogil:
     return (
         (a.x0 <= b.x1 + margin_m) & (b.x0 <= a.x1 + margin_m)
@@ -52,8 +60,7 @@ cdef class Solution:
         return count
 
     cdef int add(
-        self, Walk* walk, const Piece* whole, const Member* members, int piece_count, double age_s,
-        Normals normals, tuple bodies,
+        self, Walk* walk, const Piece* whole, const Piece** pieces, int piece_count, double age_s
     ) except -1 nogil:
         """Answers for one pattern: for `whole`, which is the sum of the `pieces`."""
         cdef Tile root
@@ -70,9 +77,9 @@ cdef class Solution:
             root.level, root.side_m = root.level - 1, 2 * root.side_m
         cdef double margin_m = max(WINDOW * COARSEST_M, whole.reach_m)
         for i in range(piece_count):
-            if overlap(members[i].piece.box, tiles, margin_m):
-                count += members[i].piece.count
-                reaches |= overlap(members[i].piece.box, asked, members[i].piece.reach_m)
+            if overlap(pieces[i].box, tiles, margin_m):
+                count += pieces[i].count
+                reaches |= overlap(pieces[i].box, asked, pieces[i].reach_m)
         if not reaches:  # Which saves fitting the trend.
             return 0
         cdef size_t most = <size_t>self.count + root.point_count
@@ -85,16 +92,13 @@ cdef class Solution:
         cdef Cell* cells = <Cell*>(walk.footprints + count)
         count = 0
         for i in range(piece_count):
-            for j in range(members[i].piece.count if overlap(members[i].piece.box, tiles, margin_m) else 0):
-                cells[count], stack[count] = cells_of(members[i].piece)[j], cells + count
+            for j in range(pieces[i].count if overlap(pieces[i].box, tiles, margin_m) else 0):
+                cells[count], stack[count] = cells_of(pieces[i])[j], cells + count
                 count += 1
         if walk.label != NO_PATTERN:
-            with gil:
-                normals.follow(bodies, whole.box, members, piece_count)
-            walk.trend.grid, walk.trend.level = normals.grid, whole.speed / whole.metres
-            walk.trend.equations = normals.equations
+            walk.trend.grid, walk.trend.level = lay_out(whole.box), whole.speed / whole.metres
             walk.pattern.track_m = 256 + 2 / 3.0 * walk.trend.level * max(age_s, 0)
-            fit_trend(&walk.trend, &normals.totals, whole, walk.pattern.track_m, asked.y0)
+            fit_trend(&walk.trend, pieces, piece_count, walk.pattern.track_m, asked.y0)
             subtract_trend(&walk.trend, cells, count)
             # Slopes that the trend cannot explain show that speed has finer detail.
             doubt = min(walk.trend.doubt, 100)

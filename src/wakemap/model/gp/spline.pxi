@@ -9,9 +9,8 @@ cdef enum:
     OVERLAPS = 13
 
 cdef enum:  # The lanes of the normal equations.
-    MEANS, SLOPES, PRIOR, LEVEL
+    MEANS, SLOPES, PRIOR
 
-cdef double FINEST_KNOTS_M = 2560
 cdef double KAPPA_PER_M = 1e-4
 cdef double[3][3] DIFFERENCES = [[1, 0, 0], [1, -1, 0], [1, -2, 1]]
 
@@ -55,6 +54,20 @@ cdef inline int place(int p, int columns) noexcept nogil:
     return p // 3 * columns + p % 3
 
 
+cdef inline void absorb(
+    Equation* first, int columns, const Lanes* terms, Lanes w, Lanes value
+) noexcept nogil:
+    cdef Equation* equation
+    cdef Lanes weighted
+    cdef int p, q
+    for p in range(9):
+        equation = first + place(p, columns)
+        weighted = w * terms[p]
+        equation.moment += weighted * value
+        for q in range(p, 9):
+            equation.gram[place(q, 5) - place(p, 5)] += weighted * terms[q]
+
+
 cdef inline void penalise(
     const Grid* grid, Equation* equations, int across, int up, double w
 ) noexcept nogil:
@@ -87,36 +100,14 @@ cdef inline void set_prior(const Grid* grid, Equation* equations) noexcept nogil
             penalise(grid, equations, across, up, by_order[up + across] * (1 + up * across))
 
 
-cdef inline Lanes moment_about(const Equation* equation, double level) noexcept nogil:
-    return equation.moment - four(level * lane(equation.moment, LEVEL), 0, 0, 0)
-
-
 cdef inline Lanes explained(
-    const Grid* grid, const Equation* equations, const double* weights, double level
+    const Grid* grid, const Equation* equations, const double* weights
 ) noexcept nogil:
     """What these weights take off the weighted sum of squares: 2 moment^T x - x^T gram x."""
     cdef Lanes total = lanes(0), image
     for i in range(grid.size):
-        image = moment_about(equations + i, level) - equations[i].gram[0] * (weights[i] / 2)
+        image = equations[i].moment - equations[i].gram[0] * (weights[i] / 2)
         for k in range(1, OVERLAPS):
             image -= equations[i].gram[k] * weights[i + grid.overlap[k]]
         total += image * weights[i]
     return 2 * total
-
-
-cdef Grid lay_out(Box box) noexcept nogil:
-    """Covers the cells with knots, which move only when the pattern outgrows them."""
-    cdef Grid grid
-    memset(&grid, 0, sizeof(Grid))
-    grid.spacing_m = FINEST_KNOTS_M
-    while max(<double>box.x1 - box.x0, <double>box.y1 - box.y0) > (MAX_KNOTS - 5) * grid.spacing_m:
-        grid.spacing_m *= 1.25
-    grid.x0 = floor(box.x0 / grid.spacing_m) * grid.spacing_m
-    grid.y0 = floor(box.y0 / grid.spacing_m) * grid.spacing_m
-    # With fewer than five columns, the runs of overlapping splines would meet.
-    grid.columns = max(<int>((box.x1 - grid.x0) / grid.spacing_m) + 3, 5)
-    grid.rows = <int>((box.y1 - grid.y0) / grid.spacing_m) + 3
-    grid.size = grid.columns * grid.rows
-    for k in range(OVERLAPS):
-        grid.overlap[k] = k + (k + 2) // 5 * (grid.columns - 5)
-    return grid

@@ -5,6 +5,8 @@ cdef enum:
     ROUNDS = 2  # Of MacKay's updates to the three variances.
     PADDED_SIZE = MAX_SIZE + MAX_STRIDE
 
+cdef double FINEST_KNOTS_M = 2560
+cdef double SHARED_M = 1800  # The length of track over which a vessel's own speed counts once.
 cdef double ROUGHENING = 2.5  # Vessels share their errors between cells, so evidence runs smooth.
 
 cdef struct Trend:
@@ -19,8 +21,59 @@ cdef struct Trend:
     double probe[PADDED_SIZE]
     double probe_image[PADDED_SIZE]  # Under the prior's precision.
     Lanes sides[MAX_SIZE]
-    const Equation* equations
+    Equation equations[MAX_SIZE]
     double band[(MAX_SIZE + 1) * MAX_STRIDE]
+
+cdef struct Totals:  # Of the cells' means and of their slopes.
+    Lanes square, mass
+    double scatter
+    int sloped
+
+
+cdef Grid lay_out(Box box) noexcept nogil:
+    """Covers the cells with knots, which move only when the pattern outgrows them."""
+    cdef Grid grid
+    grid.spacing_m = FINEST_KNOTS_M
+    while max(<double>box.x1 - box.x0, <double>box.y1 - box.y0) > (MAX_KNOTS - 5) * grid.spacing_m:
+        grid.spacing_m *= 1.25
+    grid.x0 = floor(box.x0 / grid.spacing_m) * grid.spacing_m
+    grid.y0 = floor(box.y0 / grid.spacing_m) * grid.spacing_m
+    # With fewer than five columns, the runs of overlapping splines would meet.
+    grid.columns = max(<int>((box.x1 - grid.x0) / grid.spacing_m) + 3, 5)
+    grid.rows = <int>((box.y1 - grid.y0) / grid.spacing_m) + 3
+    grid.size = grid.columns * grid.rows
+    for k in range(OVERLAPS):
+        grid.overlap[k] = k + (k + 2) // 5 * (grid.columns - 5)
+    return grid
+
+
+cdef inline void add_cells(
+    Trend* trend, const Piece** pieces, int count, double track_m, Totals* totals
+) noexcept nogil:
+    cdef Grid grid = trend.grid
+    cdef double per_m = 1 / min(SHARED_M, track_m), level = trend.level, passes, scatter = 0
+    cdef Lanes w, value, square = lanes(0), mass = lanes(0)
+    cdef Lanes[9] terms
+    cdef const Cell* cell
+    cdef int first, sloped = 0
+    for i in range(count):
+        prefetch(pieces[min(i + 6, count - 1)])
+        prefetch_cells(pieces[min(i + 3, count - 1)])
+        for j in range(pieces[i].count):
+            cell = cells_of(pieces[i]) + j
+            first = basis_at(
+                &grid, cell.x, cell.y, four(1, 0, 0, 0), four(0, cell.east, 0, 0),
+                four(0, cell.north, 0, 0), terms,
+            )
+            passes = cell.metres * per_m
+            w = four(passes, cell.run_weight, 0, 0)
+            value = four(cell.speed - level, cell.run_slope, 0, 0)
+            absorb(trend.equations + first, grid.columns, terms, w, value)
+            square += w * value * value
+            mass += w
+            scatter += passes * (cell.scatter[0] + cell.slope[1][SPEED] * cell.slope[1][SPEED])
+            sloped += cell.run_weight > 0
+    totals[0] = Totals(square, mass, scatter, sloped)
 
 
 cdef inline void set_probe(Trend* trend) noexcept nogil:
@@ -39,12 +92,12 @@ cdef inline void set_probe(Trend* trend) noexcept nogil:
                 trend.probe_image[other] += entry * trend.probe[i]
 
 
-cdef inline double condition(Trend* trend, Band band, double vessels) noexcept nogil:
+cdef inline double condition(Trend* trend, Band band) noexcept nogil:
     """Sets the weights for the present variances, and leaves their precision's factor in `band`.
 
     Returns the fit's degrees of freedom: its size, less the trace of posterior over prior variance.
     """
-    cdef Lanes scales = 1 / four(trend.spread / vessels, trend.doubt, trend.roughness, 1), scaled
+    cdef Lanes scales = 1 / four(trend.spread, trend.doubt, trend.roughness, 1), scaled
     cdef double unused = 0
     cdef double* row
     memset(band.entries, 0, (band.size + 1) * band.stride * sizeof(double))
@@ -53,7 +106,7 @@ cdef inline double condition(Trend* trend, Band band, double vessels) noexcept n
         for k in range(OVERLAPS):
             scaled = scales * trend.equations[i].gram[k]
             row[trend.grid.overlap[k]] = lane(scaled, 0) + lane(scaled, 1) + lane(scaled, 2)
-        scaled = scales * moment_about(trend.equations + i, trend.level)
+        scaled = scales * trend.equations[i].moment
         trend.sides[i] = four(
             lane(scaled, MEANS) + lane(scaled, SLOPES), trend.probe[i], trend.probe_image[i], 0
         )
@@ -65,7 +118,7 @@ cdef inline double condition(Trend* trend, Band band, double vessels) noexcept n
 
 
 cdef wide fit_trend(
-    Trend* trend, const Totals* totals, const Piece* whole, double track_m, double south_m
+    Trend* trend, const Piece** pieces, int count, double track_m, double south_m
 ) noexcept nogil:
     """Fits the trend and its variances, once its grid and level are set.
 
@@ -74,24 +127,25 @@ cdef wide fit_trend(
     cdef Grid* grid = &trend.grid
     cdef int width = 2 * grid.columns + 3
     cdef Band band = Band(&trend.band[0], grid.size, width, runs_of(LANES, width) * LANES + BLOCK)
-    cdef double vessels = SHARED_M / min(SHARED_M, track_m), mass = whole.metres / SHARED_M
-    cdef double sloped = lane(totals.others, SLOPES)
-    cdef Lanes square = totals.square - four(trend.level * trend.level * mass, 0, 0, 0)
+    cdef Totals totals
     cdef Lanes left
     cdef Lanes[9] terms
     cdef double freedom
+    memset(trend.equations, 0, grid.size * sizeof(Equation))
+    set_prior(grid, trend.equations)
     set_probe(trend)
+    add_cells(trend, pieces, count, track_m, &totals)
     trend.spread, trend.doubt = 0.0064 * trend.level * trend.level + 0.04, 1
     trend.roughness = 0.0009 * (trend.level + 1) * (trend.level + 1)
     for done in range(ROUNDS + 1):
-        freedom = condition(trend, band, vessels)
+        freedom = condition(trend, band)
         if done == ROUNDS:
             break
-        left = at_least(square - explained(grid, trend.equations, trend.weights, trend.level), 0)
+        left = at_least(totals.square - explained(grid, trend.equations, trend.weights), 0)
         trend.roughness = (ROUGHENING * lane(left, PRIOR) + trend.roughness) / (freedom + 1)
-        trend.spread += vessels * (lane(totals.others, MEANS) + lane(left, MEANS))
-        trend.spread /= vessels * mass + 1
-        freedom = max(sloped - freedom, sloped / 4.0)
+        trend.spread += totals.scatter + lane(left, MEANS)
+        trend.spread /= lane(totals.mass, MEANS) + 1
+        freedom = max(totals.sloped - freedom, totals.sloped / 4.0)
         trend.doubt = (lane(left, SLOPES) + 4 * trend.doubt) / (freedom + 4)
     first = basis_at(grid, grid.x0, south_m, lanes(0), lanes(0), lanes(0), terms)
     for i in range(grid.size - 1, first - 1, -1):
