@@ -3,10 +3,10 @@
 import numpy as np
 
 from wakemap.batch import Batch
-from wakemap.model import _field, moments
 from wakemap.model import body as bodies
+from wakemap.model import moments
 from wakemap.model.paths import Paths
-from wakemap.model.posterior import Posterior
+from wakemap.model.posterior import Posterior, observations
 from wakemap.model.statistics import Component, Statistics
 
 FIRST = 2
@@ -70,5 +70,5 @@ def posterior(cells, age_s):
     each = [np.unique(own.component) for own in cells]
     ids, starts = np.concatenate([[], *each]), np.cumsum([0, *map(len, each)])[:-1]
     labels = np.maximum(ids - FIRST, -1)
-    observed = [_field.observations(own, [len(own)])[0] for own in cells]
+    observed = [observations(own, [len(own)])[0] for own in cells]
     return Posterior(observed, starts, ids, labels, np.full(int(labels.max(initial=0)) + 1, age_s))

@@ -27,6 +27,11 @@ class Candidates:
     mean_cov: Floats  # (k, 2, 2), of the mean
 
 
+def observations(cells: Cells, lengths: Sequence[int]) -> list[bytes]:
+    """Each of some bodies as a `Posterior` reads it, from their cells end to end."""
+    return _field.observations(cells, lengths)
+
+
 class Solved:
     """The answers at some points, in under half the memory of their `Candidates`."""
 
@@ -80,7 +85,7 @@ class Observer:
             some = new[first : first + _BODIES_AT_ONCE]
             rows = np.frombuffer(b"".join(some), "<i2").reshape(-1, rounding.COLUMNS)
             lengths = [len(own) // (2 * rounding.COLUMNS) for own in some]
-            known.update(zip(some, _field.observations(Cells.of(rows), lengths), strict=True))
+            known.update(zip(some, observations(Cells.of(rows), lengths), strict=True))
         return Posterior([known[own] for own in cell_bytes], starts, ids, labels, ages_s)
 
 
