@@ -78,10 +78,11 @@ cdef class Field:
         self, bodies, const int64_t[::1] starts, const int64_t[::1] ids,
         const int64_t[::1] labels, const double[::1] ages_s,
     ):
-        """`bodies` are `observations`. Each one's components begin at its place in `starts`."""
+        """`bodies` are `observations`, or empty. `starts` has each one's first component."""
         cdef Py_ssize_t count = len(ids), at, end, group, found = 0
         cdef Py_ssize_t[:, ::1] seen = np.empty((count, 2), np.intp)
         cdef const Piece* piece
+        cdef bytes body
         self.bodies, self.ages_s, self.groups = tuple(bodies), ages_s, len(ages_s) + 1
         if len(starts) < len(self.bodies) or len(labels) != count:
             raise ValueError("the columns differ in length")
@@ -90,10 +91,11 @@ cdef class Field:
         self.wholes = <Piece*>resized(NULL, self.groups * sizeof(Piece))
         memset(self.wholes, 0, self.groups * sizeof(Piece))
         for i in range(len(self.bodies)):
-            piece = <const Piece*><char*><bytes>self.bodies[i]
+            body = self.bodies[i]
+            piece = <const Piece*><char*>body
             at = max(starts[i], found)
             end = min(starts[i + 1], count) if i + 1 < len(starts) else count
-            while piece.count:
+            while len(body) and piece.count:
                 while at < end and ids[at] != piece.component:
                     at += 1
                 if at >= end or not NO_PATTERN <= labels[at] < self.groups - 1:
