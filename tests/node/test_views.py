@@ -23,7 +23,8 @@ A, B = 5 << 16 | 1, 9 << 16 | 1002
 
 class Replica:
     def __init__(self):
-        self.summaries, self.advanced = {}, set()
+        self.summaries = self.entries = {}
+        self.advanced = set()
         roster = SimpleNamespace(sensor_key_hashes=(), operator_key_hashes=(key_hash("key"),))
         members = SimpleNamespace(roster=roster)
         self.craft = SimpleNamespace(replica=self, members=members, ready=True)

@@ -73,9 +73,9 @@ class Watch:
         return roster is self._checked and self._craft.ready
 
     def _take_event(self) -> bytes | None:
-        summaries, announced, version = self._craft.replica.summaries, self._announced, {}
+        entries, announced, version = self._craft.replica.entries, self._announced, {}
         for stream in self._pending:
-            if (n := summaries[stream].n) and n != announced.get(stream):
+            if (n := entries[stream].n) and n != announced.get(stream):
                 announced[stream] = version[name_of(stream)] = n
         self._pending.clear()
         return b'data: {"version":%b}\n\n' % msgspec.json.encode(version) if version else None
