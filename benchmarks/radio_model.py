@@ -66,10 +66,7 @@ class Node:
 
     def tick(self):
         self.step(self.craft.tick)
-        self.air.clock.after(
-            (self.air.options["tick"] or self.craft.tick_s) * self.io.random.uniform(0.8, 1.2),
-            self.tick,
-        )
+        self.air.clock.after(self.craft.tick_s, self.tick)
 
     def receive(self, source, packet):
         if opened := self.sessions.receive(source, packet, self.io.now):
@@ -211,7 +208,6 @@ class Air:
 @click.option("--loss", default=0.0)
 @click.option("--delta", default=12, help="Mean bytes of a batch's difference.")
 @click.option("--whole", default=1200, help="Bytes of a whole summary.")
-@click.option("--tick", type=float, help="Seconds between pulls, if not the core's choice.")
 @click.option("--fault", type=click.Choice(["none", "kill", "split", "range"]), default="none")
 @click.option("--seconds", default=15)
 @click.option("--warm-up", default=8)

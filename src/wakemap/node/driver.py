@@ -96,12 +96,12 @@ class Driver:
                     self.radio.reject(address, error, now)
 
     def _tick(self, due: float) -> None:
+        self._io.clock_s = time.time() - time.monotonic()
         self._advance(self.craft.tick)
         now = self._io.now
         # One long pause is no overload, so a single tick counts only so much.
         self.lag_s += (min(now - due, 0.4) - self.lag_s) * 0.3
-        # Without jitter, the same craft would always be early, and do most of the relaying.
-        due = now + self.craft.tick_s * self._io.random.uniform(0.8, 1.2)
+        due = now + self.craft.tick_s
         self._next_tick = self._loop.call_later(due - time.monotonic(), self._tick, due)
 
     def _commit_forever(self) -> None:

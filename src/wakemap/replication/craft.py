@@ -30,6 +30,7 @@ from wakemap.replication.registers import (
     owner,
 )
 from wakemap.replication.replica import Replica
+from wakemap.replication.rounds import Rounds
 from wakemap.replication.saves import Saves
 from wakemap.replication.writer import Outcome, Submission
 
@@ -82,6 +83,8 @@ class Craft:
         presence = Presence(settings.address, settings.machine)
         self._recovery = Recovery(shared, presence, overlay, origin)
         self._gossip = Gossip(shared, overlay, self._recovery.on_pulled)
+        self._rounds = Rounds(shared)
+        self._repairs = 0
         replica.offer(roster)
         replica.on_change = self._on_change
         for whole in checkpoint:
@@ -100,9 +103,16 @@ class Craft:
     @property
     def tick_s(self) -> float:
         """As seldom as freshness allows, unless a reply is overdue or the links are slow."""
-        if self.peers.worried or not self.ready or self.peers.rtt_s > TICK_S / 2:
-            return TICK_S
-        return _calm_tick_s(len(self.members.others) + 1)
+        if self.peers.worried or not self.ready:
+            tick_s = TICK_S
+        elif self._rounds.suffice:
+            tick_s = 1.0
+        elif self.peers.rtt_s > TICK_S / 2:
+            tick_s = TICK_S
+        else:
+            tick_s = _calm_tick_s(len(self.members.others) + 1)
+        # Without jitter, the same craft would always be early, and do most of the relaying.
+        return min(tick_s * self.io.random.uniform(0.8, 1.2), self._rounds.next_s)
 
     def waiting_for(self) -> list[str]:
         return self._recovery.waiting_for()
@@ -152,7 +162,15 @@ class Craft:
             self.members.tick(self._keeper.holdings)
         self._saves.tick()
         self._origin.tick()
-        self._gossip.tick()
+        if self.ready:
+            self._rounds.tick()
+        if not self._rounds.suffice:
+            self._gossip.tick()
+        elif self._rounds.ended and not self._rounds.running:
+            # Between rounds, all craft hold nearly the same, so this brings few duplicates.
+            self._rounds.ended, self._repairs = False, self._repairs + 1
+            if self._repairs % 2:
+                self._gossip.tick()
 
     def receive(self, craft: int, address: str, datagram: bytes) -> None:
         """Takes a datagram from an authenticated craft. Raises ValueError if it is malformed."""
@@ -176,6 +194,8 @@ class Craft:
         able = self._recovery.caught_up and not self.io.disk_is_slow and not self.retired
         reply = self.peers.parcels.send
         match message:
+            case wire.Push():
+                self._rounds.on_push(craft, message)
             case wire.Pull():
                 self._gossip.on_pull(address, message, self._recovery.caught_up)
             case wire.News():

@@ -22,6 +22,8 @@ class Effects:
     def __init__(self, now: float, random: Random) -> None:
         self.now = now
         """Seconds on a clock that never steps."""
+        self.clock_s = 0.0
+        """What to add to `now` for the time that the fleet shares."""
         self.random = random
         self.datagrams: list[tuple[str, bytes]] = []
         self._next: _Commit | None = None

@@ -148,10 +148,26 @@ class Fetch(_Message, tag=17):
     indices: Annotated[list[FragmentIndex], Meta(max_length=16)]
 
 
+class Frame(_Message):
+    """Steps that nobody asked for. See `frames`."""
+
+    first: Serial
+    check: Serial
+    index: bytes
+    steps: bytes
+
+
+class Push(_Message, tag=18):
+    round: Serial
+    level: Serial
+    frame: Frame | None
+    """None if the sender, or any craft before it, missed something in this round."""
+
+
 Message = (
     Ping | Pong | Pull | News | Forgotten | Notice
     | Append | Keep | Kept | NeedWhole | Published | Claim | Promise | Fenced
-    | Inquiry | Holdings | Fragment | Fetch
+    | Inquiry | Holdings | Fragment | Fetch | Push
 )  # fmt: skip
 
 encode = msgpack.Encoder().encode
