@@ -11,6 +11,7 @@ from math import log
 from wakemap.replication import wire
 from wakemap.replication.effects import Effects
 from wakemap.replication.gossip import Gossip
+from wakemap.replication.grid import PUSH_EVERY_S, Grid
 from wakemap.replication.keeper import Keeper
 from wakemap.replication.ledger import Ledger
 from wakemap.replication.members import Members
@@ -36,6 +37,7 @@ from wakemap.replication.writer import Outcome, Submission
 TICK_S = 0.1
 _FRESH_WITHIN_S = 0.9
 _LARGE_FLEET = 400
+_REPAIR_EVERY_S = 0.9
 
 
 def _calm_tick_s(craft: int) -> float:
@@ -82,6 +84,9 @@ class Craft:
         presence = Presence(settings.address, settings.machine)
         self._recovery = Recovery(shared, presence, overlay, origin)
         self._gossip = Gossip(shared, overlay, self._recovery.on_pulled)
+        self._grid = Grid(shared)
+        self._gossip.on_repair = self._grid.missed
+        self._repaired_at = io.now
         replica.offer(roster)
         replica.on_change = self._on_change
         for whole in checkpoint:
@@ -102,6 +107,8 @@ class Craft:
         """As seldom as freshness allows, unless a reply is overdue or the links are slow."""
         if self.peers.worried or not self.ready or self.peers.rtt_s > TICK_S / 2:
             return TICK_S
+        if self._grid.suffices:
+            return PUSH_EVERY_S
         return _calm_tick_s(len(self.members.others) + 1)
 
     def waiting_for(self) -> list[str]:
@@ -152,7 +159,12 @@ class Craft:
             self.members.tick(self._keeper.holdings)
         self._saves.tick()
         self._origin.tick()
-        self._gossip.tick()
+        if self.ready:
+            self._grid.tick()
+        pushed = self.ready and self._grid.suffices
+        if not pushed or self.io.now - self._repaired_at > _REPAIR_EVERY_S:
+            self._repaired_at = self.io.now
+            self._gossip.tick(overdue_only=pushed)
 
     def receive(self, craft: int, address: str, datagram: bytes) -> None:
         """Takes a datagram from an authenticated craft. Raises ValueError if it is malformed."""
@@ -176,6 +188,8 @@ class Craft:
         able = self._recovery.caught_up and not self.io.disk_is_slow and not self.retired
         reply = self.peers.parcels.send
         match message:
+            case wire.Push():
+                self._grid.on_push(message)
             case wire.Pull():
                 self._gossip.on_pull(address, message, self._recovery.caught_up)
             case wire.News():

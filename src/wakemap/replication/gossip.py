@@ -27,6 +27,7 @@ _SHORT_GAP = 4
 _SLOW_REPLY_S = 0.25
 _LONGEST_BACK_OFF_S = 2.0
 _STUCK_AFTER_PULLS = 4
+_OVERDUE_S = 0.85
 
 
 @dataclass(slots=True)
@@ -73,9 +74,11 @@ class Gossip(Part):
         self._reply_s = 0.0
         self._lane = 0
         self._round = _Round()
+        self._overdue_only = False
+        self.on_repair: Callable[[], None] = lambda: None
 
-    def tick(self) -> None:
-        self._due = True
+    def tick(self, overdue_only: bool) -> None:
+        self._due, self._overdue_only = True, overdue_only
         for craft, source in list(self._awaited.items()):
             if self._io.now - source.sent_at > self._peers.timeout_s and not self._peers.busy(
                 craft
@@ -111,7 +114,7 @@ class Gossip(Part):
     def _pull(self, craft: int, source: _Source, lanes: int) -> None:
         replica = self._replica
         versions = replica.keys, replica.epochs, replica.counts
-        pull, source.sent = source.agreed.pull_to(*versions, lanes)
+        pull, source.sent = source.agreed.pull_to(*versions, lanes, self._overdue_only)
         source.sent_at, source.lanes = self._io.now, lanes
         source.unanswered += 1
         self._awaited[craft], self._due = source, False
@@ -136,6 +139,8 @@ class Gossip(Part):
             self._overlay.backlog_at = self._io.now
         vector = source.agreed = source.sent
         source.sent, source.unanswered = None, 0
+        if news.wholes or (news.index and self._overdue_only):
+            self.on_repair()
         misfit = None
         for rank, steps in _unpack_steps(news):
             slot = vector.ranked[rank] if rank < len(vector.ranked) else 0
@@ -174,7 +179,7 @@ class Gossip(Part):
         _put_newest(asker.vectors, base.tag, base, _KEPT_VECTORS)
         vector = base.after(pull)
         _put_newest(asker.vectors, vector.tag, vector, _KEPT_VECTORS)
-        self._peers.parcels.send(address, self._news(asker, vector, pull.lanes, caught_up))
+        self._peers.parcels.send(address, self._news(asker, vector, pull, caught_up))
 
     def _match(self, asker: _Asker, keys: "array[int]") -> None:
         entries = self._replica.entries
@@ -184,7 +189,8 @@ class Gossip(Part):
         asker.own_slots = array("i", [entries[k].slot if k in entries else 0 for k in keys])
         asker.lacking = [entries[key] for key in entries.keys() - set(keys)]
 
-    def _news(self, asker: _Asker, vector: Vector, lanes: int, caught_up: bool) -> wire.News:
+    def _news(self, asker: _Asker, vector: Vector, pull: wire.Pull, caught_up: bool) -> wire.News:
+        lanes, recent = pull.lanes, self._io.now - _OVERDUE_S
         self._match(asker, vector.keys)
         replica = self._replica
         own = asker.own_slots, replica.epochs, replica.counts
@@ -197,6 +203,10 @@ class Gossip(Part):
             if not lanes >> entry.register.key % wire.LANES & 1:
                 continue
             steps = entry.steps_from(epoch, n)
+            if steps and pull.overdue_only and (entry.advanced_at or -inf) > recent:
+                steps.pop()
+                if not steps:
+                    continue
             if steps is None:
                 if caught_up and _others_have_steps(entry, n, vector.quiet[vector.ranked[rank]]):
                     extent = wire.Extent.NEARLY_ALL

@@ -48,6 +48,8 @@ class Replica:
         self._codec = codec
         self.entries: dict[int, Entry] = {}
         self.summaries: dict[int, Summary] = {}
+        self.latest: dict[int, int] = {}
+        """The stream of each craft that changed last."""
         self.advanced: set[int] = set()
         """Streams that changed since the driver last emptied this."""
         self.heard_at: dict[int, float] = {}
@@ -125,6 +127,7 @@ class Replica:
             self.summaries[key] = register
             self.advanced.add(key)
             self.heard_at[craft := owner(key)] = self._io.now
+            self.latest[craft] = key
             if craft != self._me:
                 return
         self.on_change(register)

@@ -44,6 +44,7 @@ class Vector:
         epochs: "array[int]",
         counts: "array[int]",
         lanes: int = wire.ALL_LANES,
+        overdue_only: bool = False,
     ) -> tuple[wire.Pull, "Vector"]:
         """The pull that tells the other end of these versions, and the vector it will then have."""
         names = []
@@ -56,7 +57,7 @@ class Vector:
             ]
         vector = self._named(names)
         rises = _scans.rises(vector.ranked, vector.counts, counts)
-        pull = wire.Pull(self.tag, names, rice.pack(*rises), lanes)
+        pull = wire.Pull(self.tag, names, rice.pack(*rises), lanes, overdue_only)
         return pull, vector._risen(pull, rises)
 
     def after(self, pull: wire.Pull) -> "Vector":

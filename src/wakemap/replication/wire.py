@@ -45,6 +45,8 @@ class Pull(_Message, tag=2, omit_defaults=True):
     counts: bytes
     lanes: Annotated[int, Meta(ge=1, le=ALL_LANES)] = ALL_LANES
     """A bit for each remainder of a key by `LANES`: the registers that it asks for."""
+    overdue_only: bool = False
+    """Leave out the steps that a push may yet bring."""
 
 
 class Extent(IntEnum):
@@ -148,10 +150,24 @@ class Fetch(_Message, tag=17):
     indices: Annotated[list[FragmentIndex], Meta(max_length=16)]
 
 
+class Frame(_Message):
+    """Steps that nobody asked for. See `frames`."""
+
+    first: Serial
+    check: Serial
+    index: bytes
+    steps: bytes
+
+
+class Push(_Message, tag=18):
+    frame: Frame | None
+    """None if what is new cannot go as steps."""
+
+
 Message = (
     Ping | Pong | Pull | News | Forgotten | Notice
     | Append | Keep | Kept | NeedWhole | Published | Claim | Promise | Fenced
-    | Inquiry | Holdings | Fragment | Fetch
+    | Inquiry | Holdings | Fragment | Fetch | Push
 )  # fmt: skip
 
 encode = msgpack.Encoder().encode
