@@ -36,6 +36,7 @@ from wakemap.replication.writer import Outcome, Submission
 TICK_S = 0.1
 _FRESH_WITHIN_S = 0.9
 _LARGE_FLEET = 400
+_PULLS_A_TICK = 1.6
 
 
 def _calm_tick_s(craft: int) -> float:
@@ -44,7 +45,7 @@ def _calm_tick_s(craft: int) -> float:
     A large fleet gives up freshness for CPU, up to 1.6 s.
     """
     fresh_s = _FRESH_WITHIN_S * min(max(craft / _LARGE_FLEET, 1), 1.8)
-    return min(fresh_s / (max(log(craft), 4) + 2.3), 0.18)
+    return _PULLS_A_TICK * min(fresh_s / (max(log(craft), 4) + 2.3), 0.18)
 
 
 @dataclass(frozen=True, slots=True)
@@ -177,7 +178,10 @@ class Craft:
         reply = self.peers.parcels.send
         match message:
             case wire.Pull():
-                self._gossip.on_pull(address, message, self._recovery.caught_up)
+                self._gossip.on_pull(address, message, self._recovery.caught_up, craft)
+            case wire.Swap():
+                self._gossip.on_pull(address, message.pull, self._recovery.caught_up)
+                self._gossip.on_news(craft, message.news)
             case wire.News():
                 self._gossip.on_news(craft, message)
             case wire.Append() | wire.Keep() | wire.Claim() if not able:

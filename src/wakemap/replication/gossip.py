@@ -4,6 +4,9 @@ Each tick a craft sends its version vector to its next neighbour, and gets back 
 pull is awaited at a time, so an update crosses a craft's radio once, and a slow radio pulls less
 often instead of queueing.
 
+A reply carries a pull in return, unless its sender awaits one already. So three datagrams serve
+both directions, and each craft ticks less often.
+
 When replies take long, waiting for each would leave the radio half idle. The registers are then
 split into lanes, and each lane is pulled from another neighbour at the same time.
 """
@@ -96,26 +99,31 @@ class Gossip(Part):
         for _ in links:
             self._turn += 1
             craft = links[self._turn % len(links)]
-            source = self._sources.pop(craft, None) or _Source(self._empty_vector())
-            _put_newest(self._sources, craft, source)
+            source = self._source(craft)
             back_off_s = timeout_s + min(timeout_s * source.unanswered, _LONGEST_BACK_OFF_S)
             if source.sent is None or (
                 self._io.now - source.sent_at > back_off_s and not self._peers.busy(craft)
             ):
-                self._pull(craft, source, lanes)
+                self._due = False
+                self._peers.ask(craft, self._pull(craft, source, lanes))
                 return
+
+    def _source(self, craft: int) -> _Source:
+        source = self._sources.pop(craft, None) or _Source(self._empty_vector())
+        _put_newest(self._sources, craft, source)
+        return source
 
     def _empty_vector(self) -> Vector:
         return Vector.empty(-1 - self._io.random.getrandbits(31))
 
-    def _pull(self, craft: int, source: _Source, lanes: int) -> None:
+    def _pull(self, craft: int, source: _Source, lanes: int) -> wire.Pull:
         replica = self._replica
         versions = replica.keys, replica.epochs, replica.counts
         pull, source.sent = source.agreed.pull_to(*versions, lanes)
         source.sent_at, source.lanes = self._io.now, lanes
         source.unanswered += 1
-        self._awaited[craft], self._due = source, False
-        self._peers.ask(craft, pull)
+        self._awaited[craft] = source
+        return pull
 
     def on_forgotten(self, craft: int, message: wire.Forgotten) -> None:
         self._peers.answered(craft)
@@ -164,7 +172,9 @@ class Gossip(Part):
             self._round = _Round()
             self._on_pulled(seen.extent, seen.began)
 
-    def on_pull(self, address: str, pull: wire.Pull, caught_up: bool) -> None:
+    def on_pull(
+        self, address: str, pull: wire.Pull, caught_up: bool, swap_with: int | None = None
+    ) -> None:
         asker = self._askers.pop(address, None) or _Asker()
         _put_newest(self._askers, address, asker)
         base = Vector.empty(pull.base) if pull.base < 0 else asker.vectors.pop(pull.base, None)
@@ -174,7 +184,13 @@ class Gossip(Part):
         _put_newest(asker.vectors, base.tag, base, _KEPT_VECTORS)
         vector = base.after(pull)
         _put_newest(asker.vectors, vector.tag, vector, _KEPT_VECTORS)
-        self._peers.parcels.send(address, self._news(asker, vector, pull.lanes, caught_up))
+        news = self._news(asker, vector, pull.lanes, caught_up)
+        calm = news.extent == wire.Extent.ALL and self._reply_s <= _SLOW_REPLY_S
+        if swap_with is not None and calm and not self._awaited:
+            back = self._pull(swap_with, self._source(swap_with), wire.ALL_LANES)
+            self._peers.parcels.send(address, wire.Swap(news, back))
+        else:
+            self._peers.parcels.send(address, news)
 
     def _match(self, asker: _Asker, keys: "array[int]") -> None:
         entries = self._replica.entries

@@ -148,10 +148,17 @@ class Fetch(_Message, tag=17):
     indices: Annotated[list[FragmentIndex], Meta(max_length=16)]
 
 
+class Swap(_Message, tag=18):
+    """The reply to a pull, and a pull in return."""
+
+    news: News
+    pull: Pull
+
+
 Message = (
     Ping | Pong | Pull | News | Forgotten | Notice
     | Append | Keep | Kept | NeedWhole | Published | Claim | Promise | Fenced
-    | Inquiry | Holdings | Fragment | Fetch
+    | Inquiry | Holdings | Fragment | Fetch | Swap
 )  # fmt: skip
 
 encode = msgpack.Encoder().encode
