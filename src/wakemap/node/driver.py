@@ -62,15 +62,16 @@ class Driver:
 
     async def run(self) -> None:
         """Until cancelled. A fault in the core ends it, since a restart is always safe."""
+        self.radio.on_packets = self._on_packets
+        server = await self.radio.listen()
         disk = Thread(target=self._commit_forever, name="ledger")
         disk.start()
-        self._loop.add_reader(self.radio.socket, self._on_readable)
         self._tick(time.monotonic())
         try:
             await self._failure
         finally:
             self._next_tick.cancel()
-            self._loop.remove_reader(self.radio.socket)
+            server.close()
             self._stopping.set()
             self._commits.put(None)
             disk.join()
@@ -86,12 +87,13 @@ class Driver:
         except Exception as error:
             self._fail(error)
 
-    def _on_readable(self) -> None:
+    def _on_packets(self, address: str, packets: list[bytes]) -> None:
         with self as craft:
             now = self._io.now
-            for sender, address, message in self.radio.receive(now):
+            for packet in packets:
                 try:
-                    craft.receive(sender, address, message)
+                    if opened := self.radio.sessions.receive(address, packet, now):
+                        craft.receive(opened[0], address, opened[1])
                 except Exception as error:
                     self.radio.reject(address, error, now)
 

@@ -96,7 +96,7 @@ async def _serve(options: Options, bundle: Bundle, store: Store) -> None:
     # The kernel also sends this to a paused craft when the shell that started it exits.
     loop.add_signal_handler(signal.SIGHUP, log.info, "ignoring SIGHUP; SIGTERM stops a craft")
     listener, url = listen(*api), f"{'https' if tls else 'http'}://{addresses.join(*api)}"
-    log.info("serving %s; other craft reach it at %s (UDP)", url, settings.address)
+    log.info("serving %s; other craft reach it at %s (TCP)", url, settings.address)
     gc.freeze()
     async with asyncio.TaskGroup() as group:
         chores = driver.run(), driver.checkpoint_regularly(), _report(driver.craft)

@@ -12,6 +12,7 @@ from scipy.spatial.distance import cdist
 
 from wakemap.area import Area
 from wakemap.client import Operator
+from wakemap.credentials import PEER_PORT
 from wakemap.errors import WakemapError
 from wakemap.fleet import Running
 from wakemap.lab import rivals
@@ -37,7 +38,7 @@ def bench_local(plan: Plan, area: Area, folder: Path, with_rivals: bool, say: Sa
             raise WakemapError("The rivals run only without --kill, --reach-km and --overload.")
     network = PrivateNetwork.enter()
     if network:
-        network.count()
+        network.count(tcp_port=PEER_PORT)
     elif with_rivals or plan.reach_km:
         raise WakemapError(
             "--rivals and --reach-km need a private network: Linux, the programs `ip` and `nft`,"
