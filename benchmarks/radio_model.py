@@ -12,6 +12,7 @@ from random import Random
 import click
 import numpy as np
 from msgspec import msgpack
+from scipy.sparse.csgraph import shortest_path
 
 from wakemap import credentials
 from wakemap.admin.authority import seeds_of
@@ -44,7 +45,9 @@ class Node:
         self.air, self.me, self.alive, self.feed = air, me, True, None
         self.out, self.into = Queue(air), Queue(air)
         self.io = Effects(0.0, Random(air.clock.random.random()))
-        settings = Settings(me, address(me), me, bundle.roster, seeds)
+        position_m = tuple(air.at_km[me] * 1000) if air.options["near"] else (0, 0)
+        position_m = float(position_m[0]), float(position_m[1])
+        settings = Settings(me, address(me), me, bundle.roster, seeds, position_m)
         self.craft = Craft(settings, self.io, codec, ledger.provisioned())
         self.sessions = Sessions(bundle, partial(air.send, self))
         self.backlog, self.sending = [], False
@@ -131,6 +134,10 @@ class Air:
         crafts, authority = list(range(options["craft"])), secrets.token_bytes(32)
         roster = Roster(1, tuple(map(str, crafts)))
         codec = Codec(self.diff, self.patch, lambda signed: roster)
+        self.at_km = np.random.default_rng(options["seed"]).uniform(0, 40, (len(crafts), 2))
+        self.apart_km = np.linalg.norm(self.at_km - self.at_km[:, None], axis=2)
+        hops = np.where(self.apart_km < options["hop_km"], 1000 + self.apart_km, 0)
+        self.next_hop = shortest_path(hops, return_predecessors=True)[1].tolist()
         self.nodes = {}
         for me in crafts:
             key = secrets.token_bytes(32)
@@ -151,8 +158,10 @@ class Air:
     def patch(old, delta):
         return fold(0, old) if old else delta[:4]
 
-    def send(self, node, to, packet):
-        other, size = self.nodes[to], len(packet) + HEADER_BYTES
+    def send(self, node, to, packet, source=None):
+        source, size = source or address(node.me), len(packet) + HEADER_BYTES
+        goal = self.nodes[to]
+        other = self.nodes[address(self.next_hop[goal.me][node.me])] if goal is not node else node
 
         def fly():
             lost = self.clock.random.random() < self.options["loss"]
@@ -160,7 +169,10 @@ class Air:
                 self.clock.after(self.options["rtt"] / 2, partial(other.into.carry, size, land))
 
         def land():
-            other.step(partial(other.receive, address(node.me), packet))
+            if other is goal:
+                other.step(partial(other.receive, source, packet))
+            else:
+                self.send(other, to, packet, source)
 
         node.out.carry(size, fly)
 
@@ -189,13 +201,15 @@ class Air:
             ]
             p50, p99 = np.quantile(fresh or [np.inf], [0.5, 0.99], method="lower")
             save = np.quantile([s[1] - s[0] for s in saved] or [np.inf], 0.99)
+            save_p50 = np.median([s[1] - s[0] for s in saved] or [np.inf])
             shares = {
                 k: v if " " in k else round(v * 8e-3 / span_s / len(nodes), 1)
                 for k, v in kinds.most_common()
             }
             print(
                 f"{name:7} kbit/s out {out.max():.1f} (median {np.median(out):.1f})"
-                f" in {into.max():.1f}; fresh p50 {p50:.2f} p99 {p99:.2f} s; save p99 {save:.2f} s;"
+                f" in {into.max():.1f}; fresh p50 {p50:.2f} p99 {p99:.2f} s;"
+                f" save p50 {save_p50:.3f} p99 {save:.3f} s;"
                 f" saved {len(saved) / len(nodes) / span_s:.1%}; {streams} streams\n"
                 f"        { {k: v for k, v in shares.items() if v} }"
             )
@@ -212,7 +226,11 @@ class Air:
 @click.option("--delta", default=12, help="Mean bytes of a batch's difference.")
 @click.option("--whole", default=1200, help="Bytes of a whole summary.")
 @click.option("--tick", type=float, help="Seconds between pulls, if not the core's choice.")
-@click.option("--fault", type=click.Choice(["none", "kill", "split", "range"]), default="none")
+@click.option("--near/--random", default=True, help="The choice of keepers.")
+@click.option("--hop-km", default=100.0, help="Craft relay datagrams that must go farther.")
+@click.option(
+    "--fault", type=click.Choice(["none", "kill", "region", "split", "range"]), default="none"
+)
 @click.option("--seconds", default=15)
 @click.option("--warm-up", default=8)
 @click.option("--seed", default=1)
@@ -225,9 +243,12 @@ def main(**options):
         for node in list(air.nodes.values())[::10]:
             node.alive = False
         reports.append(air.phase("killed", span_s))
+    elif options["fault"] == "region":
+        for craft in np.argsort(air.apart_km[0])[: options["craft"] // 10]:
+            air.nodes[address(craft)].alive = False
+        reports += [air.phase("region", span_s), air.phase("later", span_s)]
     elif options["fault"] == "range":
-        at = np.random.default_rng(options["seed"]).uniform(0, 40, (options["craft"], 2))
-        near = (np.linalg.norm(at - at[:, None], axis=2) < 8).tolist()
+        near = (air.apart_km < 8).tolist()
         air.linked = lambda a, b: near[a][b]
         reports += [air.phase("cut", span_s), air.phase("8 km", span_s)]
     elif options["fault"] == "split":

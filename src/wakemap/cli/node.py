@@ -18,6 +18,7 @@ _FOLDER = click.Path(file_okay=False, path_type=Path)
 @click.option("--advertise", metavar="HOST:PORT", help="Where others reach it, if not at --peer.")
 @click.option("--seed", "seeds", metavar="HOST:PORT", multiple=True, help="Any other craft.")
 @click.option("--machine", help="Craft on one machine share this name.  [default: the host name]")
+@click.option("--position-m", type=(float, float), default=(0, 0), help="Its sector's centre.")
 @click.option(
     "--tls",
     type=click.Path(exists=True, dir_okay=False, path_type=Path),

@@ -8,7 +8,7 @@ import socket
 import subprocess
 import sys
 import time
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, suppress
 from pathlib import Path
@@ -92,7 +92,9 @@ class LocalFleet:
         area: Area | None = None,
         cuttable: bool = False,
         coastline: Path | None = None,
+        positions_m: Sequence[Sequence[float]] = (),
     ) -> None:
+        self._positions_m = positions_m
         self.folder = Path(folder).resolve()
         if (self.folder / FLEET_FILE).exists():
             self._authority = Authority(self.folder)
@@ -156,6 +158,8 @@ class LocalFleet:
         if self._cuttable:
             at = described.command.index("wakemap")
             described.command[at : at + 1] = ["wakemap.cli._cuttable", str(self._cuts)]
+        if self._positions_m:
+            described.command.extend(["--position-m", *map(str, self._positions_m[craft])])
         if self._coastline:
             described.command.extend(["--coastline", str(self._coastline.resolve())])
         return described

@@ -38,6 +38,7 @@ class Options:
     advertise: str | None
     seeds: tuple[str, ...]
     machine: str | None
+    position_m: tuple[float, float]
     tls: Path | None
     coastline: Path | None
     max_rows: int
@@ -68,7 +69,8 @@ def _settings(options: Options, bundle: Bundle, peer: tuple[str, int]) -> Settin
         advertised = host, peer[1]
     machine = zlib.crc32((options.machine or socket.gethostname()).encode())
     listed = [addresses.join(*seed) for seed in seeds]
-    return Settings(bundle.craft, addresses.join(*advertised), machine, bundle.roster, listed)
+    address = addresses.join(*advertised)
+    return Settings(bundle.craft, address, machine, bundle.roster, listed, options.position_m)
 
 
 def _tls(options: Options, host: str) -> ssl.SSLContext | None:

@@ -54,6 +54,7 @@ class Settings:
     machine: int
     signed_roster: bytes
     seeds: Sequence[str] = ()
+    position_m: tuple[float, float] = (0.0, 0.0)
 
 
 class Craft:
@@ -75,11 +76,11 @@ class Craft:
         self.peers = peers = Peers(io)
         self.members = members = Members(me, roster, io, replica, peers)
         shared = Shared(io, codec, ledger, replica, members, peers)
-        self.overlay = overlay = Overlay(shared, settings.seeds)
+        self.overlay = overlay = Overlay(shared, settings.seeds, settings.position_m)
         self._saves = saves = Saves(shared)
         self._keeper = Keeper(shared, saves)
         self._origin = origin = Origin(shared, overlay, saves)
-        presence = Presence(settings.address, settings.machine)
+        presence = Presence(settings.address, settings.machine, position_m=settings.position_m)
         self._recovery = Recovery(shared, presence, overlay, origin)
         self._gossip = Gossip(shared, overlay, self._recovery.on_pulled)
         replica.offer(roster)

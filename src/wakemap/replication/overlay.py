@@ -12,7 +12,7 @@ from dataclasses import dataclass
 from functools import cache
 from hashlib import blake2b
 from itertools import islice
-from math import inf
+from math import dist, inf
 
 from wakemap.replication.part import Part, Shared
 
@@ -42,8 +42,9 @@ class _Guest:
 
 
 class Overlay(Part):
-    def __init__(self, shared: Shared, seeds: Sequence[str]) -> None:
+    def __init__(self, shared: Shared, seeds: Sequence[str], position_m: Sequence[float]) -> None:
         super().__init__(shared)
+        self._position_m = position_m
         self._seeds = seeds
         self._seeds_pinged_at = -_SWEEP_EVERY_S + shared.io.now
         self._sorted_for: frozenset[int] | None = None
@@ -173,9 +174,16 @@ class Overlay(Part):
     def choose_keepers(self, waited_s: float, in_use: Collection[int]) -> tuple[int, ...] | None:
         """Keepers for a new stream, or None for now. It settles for less as time passes.
 
-        Those `in_use` for other streams come last, so that a few absent craft cannot stop them all.
+        The nearest come first. Those `in_use` for other streams come last, so that a few absent
+        craft cannot stop them all.
         """
-        peers, ring = self._peers, sorted(self._ring(RINGS), key=in_use.__contains__)
+        peers, cards = self._peers, self._members.cards
+
+        def distance_m(craft: int) -> float:
+            card = cards.get(craft)
+            return dist(card.presence.position_m, self._position_m) if card else inf
+
+        ring = sorted(self._ring(RINGS), key=lambda craft: (craft in in_use, distance_m(craft)))
         wanted = self._spread([c for c in ring if peers.address(c)])
         for craft in (*wanted, *self._spread([c for c in ring if not peers.is_down(c)])):
             peers.watch(craft)

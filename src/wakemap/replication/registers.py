@@ -136,6 +136,8 @@ class Presence(Struct, frozen=True, array_like=True):
     """It doubts its disk, and asks every craft what it keeps for it."""
     answers: dict[CraftId, tuple[Epoch, tuple[Holding, ...]]] = {}
     """For each caller: the epoch of the card that called, and what this craft keeps for it."""
+    position_m: tuple[float, float] = (0.0, 0.0)
+    """The centre of its sector."""
 
 
 class Card(_Register, frozen=True):

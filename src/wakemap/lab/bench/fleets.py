@@ -46,7 +46,8 @@ def bench_local(plan: Plan, area: Area, folder: Path, with_rivals: bool, say: Sa
     world = make_world(plan.world, plan.seed, area, plan.craft)
 
     say(f"Starting {plan.craft} craft.")
-    with LocalFleet(folder / "fleet", craft=plan.craft, area=area) as fleet:
+    centres = world.sectors.centres.tolist()
+    with LocalFleet(folder / "fleet", craft=plan.craft, area=area, positions_m=centres) as fleet:
         running = fleet.running
         if network and plan.reach_km:
             network.cut(out_of_reach([host(c) for c in running.craft], world, plan.reach_km))
