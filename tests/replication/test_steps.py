@@ -1,14 +1,13 @@
 """The flat log and the short cut for usual steps, held against the plain `Codec`."""
 
 from array import array
-from contextlib import suppress
 from random import Random
 
 import pytest
 
 from wakemap.lab.dst import toy
 from wakemap.lab.dst.toy import CODEC
-from wakemap.replication import _steps, rice
+from wakemap.replication import _steps, rice, wire
 from wakemap.replication.effects import Effects
 from wakemap.replication.registers import FIRST_STREAM_KEY, USUAL_STEP, Summary
 from wakemap.replication.replica import Replica
@@ -39,7 +38,7 @@ def replica_with(summary):
 
 def take(replica, start, steps):
     vector = array("i", [0, 1]), array("q", [-1, start.epoch]), array("q", [0, start.n])
-    return replica.take(_steps.unpack(*_steps.pack([(1, steps)])), *vector)
+    return replica.take(*_steps.pack([(1, steps)]), *vector)
 
 
 @pytest.mark.parametrize("seed", range(5))
@@ -67,12 +66,34 @@ def test_a_malformed_step_changes_nothing_and_is_not_logged():
     assert replica.entries[FIRST.key].steps_from(*summaries[3].version) == [steps[3]]
 
 
-def test_a_damaged_index_gives_whole_steps_or_is_refused():
-    random, accepted = Random(0), 0
-    for _ in range(2000):
-        gaps, sizes = (random.choices((0, 1, 2, 5, 1 << 61), k=random.randint(1, 2)) for _ in "gs")
-        with suppress(ValueError):
-            runs = _steps.unpack(rice.pack(gaps, sizes), bytes(random.randint(0, 3)))
-            assert all(step for _, steps in runs for step in steps)
-            accepted += 1
-    assert accepted
+def test_what_one_replica_packs_another_takes():
+    summaries, steps = history(Random(2), 40)
+    ahead, behind = replica_with(FIRST), replica_with(FIRST)
+    for start in range(0, 40, 4):
+        take(ahead, summaries[start], steps[start : start + 4])
+        vector = array("i", [0, 1]), behind.epochs[:], behind.counts[:]
+        *packed, rest = ahead.ahead_of(*vector, array("i", [0, 1]), wire.ALL_LANES, 4)
+        assert (tuple(packed), rest) == (_steps.pack([(1, steps[start : start + 4])]), [])
+        assert behind.take(*packed, *vector) is None
+    assert behind.summaries == {FIRST.key: summaries[-1]}
+
+
+@pytest.mark.parametrize(
+    ("gaps", "sizes", "parts"),
+    [
+        ([0], [2], b"x"),
+        ([2], [2], b"x"),
+        ([1, 1 << 61], [2, 0], b"x"),
+        ([1], [1], b""),
+        ([1], [4], b"x"),
+        ([1], [1 << 61], b"x"),
+        ([1], [0], b"x"),
+        ([1, 0], [2], b"x"),
+    ],
+)
+def test_a_reply_that_does_not_fit_its_index_is_refused(gaps, sizes, parts):
+    replica = replica_with(FIRST)
+    with pytest.raises(ValueError, match=r"no register|wrong length|zip"):
+        replica.take(
+            rice.pack(gaps, sizes), parts, array("i", [0, 1]), replica.epochs, replica.counts
+        )

@@ -45,7 +45,7 @@ class Table:
         """For a subclass to define: takes any step but the usual one."""
 
     def take(
-        self, runs: list[_Run], ranked: array[int], epochs: array[int], counts: array[int]
+        self, index: bytes, parts: bytes, ranked: array[int], epochs: array[int], counts: array[int]
     ) -> ValueError | None:
         """Applies the reply to an own vector, but for steps that are here already.
 
@@ -63,10 +63,8 @@ class Table:
         own_slots: array[int],
         lanes: int,
         short_gap: int,
-    ) -> tuple[list[_Run], int, list[tuple[int, Entry[Any], list[bytes] | None]]]:
-        """What another's vector lacks: the short runs, their bytes, and the other entries."""
+    ) -> tuple[bytes, bytes, list[tuple[int, Entry[Any], list[bytes] | None]]]:
+        """What another's vector lacks: the short runs, packed, and the other entries by rank."""
 
 def pack(runs: list[_Run]) -> tuple[bytes, bytes]:
-    """The index and the bytes. A size's low bit says that the step has an unusual first byte."""
-
-def unpack(index: bytes, data: bytes) -> list[_Run]: ...
+    """The index and the parts, as `take` reads them."""

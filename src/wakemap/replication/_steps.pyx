@@ -2,33 +2,66 @@
 
 A craft meets each stream about once a second, on cold caches, so the cost is the number of objects
 touched. An entry is therefore flat, and a `Summary` is made only when somebody asks for it.
-Indexing is checked, but for the walk over an entry's own log.
+
+In a log and on the wire a step is a *part*, and a size whose low bit says that the part is the
+whole step. Otherwise the usual first byte is left out.
 """
 
 cimport cython
 from cpython cimport array
+from cpython.bytearray cimport PyByteArray_Resize
 from cpython.bytes cimport PyBytes_FromStringAndSize
-from libc.string cimport memcpy
+from libc.string cimport memcpy, memmove
 
 from wakemap.replication import registers, rice, wire
 
-LOGGED_STEPS = 64
-cdef int LOGGED_HEARTBEATS = 16, SPARE_STEPS = 16
+cdef enum:
+    STEPS = 64
+    LOGGED_HEARTBEATS = 16
+    SPARE_STEPS = 16
+
+LOGGED_STEPS = STEPS
 cdef int LANES = wire.LANES, MAX_REGISTERS = wire.MAX_REGISTERS
 cdef long long COUNTS = registers.COUNTS
 cdef bytes USUAL_STEP = registers.USUAL_STEP
 
 
+cdef struct Record:
+    char* part
+    unsigned int size
+    long long epoch, n  # The version that it starts from.
+
+
+cdef inline unsigned int size_of(bytes step) except? 0:
+    return 2 * len(step) + 1 if step[0] else 2 * len(step) - 2
+
+
+cdef inline bytes step_of(const char* part, Py_ssize_t size):
+    return part[: size >> 1] if size & 1 else USUAL_STEP + part[: size >> 1]
+
+
+cdef inline void step_back(Record* record) noexcept:
+    cdef unsigned int tail
+    memcpy(&tail, record.part - 4, 4)
+    record.part -= 4 + 8 * (tail & 1)
+    if tail & 1:
+        memcpy(&record.epoch, record.part, 8)
+    else:
+        record.n -= 1
+    record.size = tail >> 1
+    record.part -= record.size >> 1
+
+
 @cython.final
 @cython.no_gc
 cdef class Entry:
-    # A record of the log is the step; the epoch before it, if it changed that and not the count;
-    # and four bytes: twice the step's size, plus one if the epoch is there.
+    # A record of the log is the part; the epoch before it, if it changed that and not the count;
+    # and four bytes: twice the size, plus one if the epoch is there.
     cdef readonly long long epoch, n
     cdef readonly int slot
     cdef readonly bint is_stream
     cdef bint usual
-    cdef int craft, logged, most
+    cdef int craft, logged, most, used
     cdef double rose_at
     cdef readonly object key
     cdef bytes body
@@ -38,7 +71,7 @@ cdef class Entry:
     def __init__(self, int slot, register):
         self.slot, self.key, self.craft = slot, register.key, registers.owner(register.key)
         self.is_stream = isinstance(register, registers.Summary)
-        self.most = LOGGED_STEPS if self.is_stream else LOGGED_HEARTBEATS
+        self.most = STEPS if self.is_stream else LOGGED_HEARTBEATS
         self.log, self.rose_at = bytearray(), float("nan")
         self.epoch, self.n, self.made = register.epoch, register.n, register
 
@@ -62,40 +95,72 @@ cdef class Entry:
             self.packed = codec.whole(self.register)
         return self.packed
 
-    cdef int append(self, bytes step, bint new_epoch) except -1:
-        cdef unsigned int tail = len(step) << 1 | new_epoch
-        cdef Py_ssize_t at
-        self.log += step
+    cdef int append(self, const char* part, unsigned int size, bint new_epoch) except -1:
+        cdef unsigned int tail = size << 1 | new_epoch
+        cdef int needed = self.used + (size >> 1) + 8 * new_epoch + 4
+        if not needed <= len(self.log) <= 3 * needed + 64:
+            PyByteArray_Resize(self.log, needed * 3 // 2 + 32)
+        cdef char* start = self.log
+        memcpy(start + self.used, part, size >> 1)
         if new_epoch:
-            self.log += PyBytes_FromStringAndSize(<char*>&self.epoch, 8)
-        self.log += PyBytes_FromStringAndSize(<char*>&tail, 4)
-        self.logged += 1
+            memcpy(start + needed - 12, &self.epoch, 8)
+        memcpy(start + needed - 4, &tail, 4)
+        self.used, self.logged = needed, self.logged + 1
+        cdef Record oldest = self.end()
         if self.logged == self.most + SPARE_STEPS:
-            at = len(self.log)
             for _ in range(self.most):
-                memcpy(&tail, <char*>self.log + at - 4, 4)
-                at -= 4 + 8 * (tail & 1) + (tail >> 1)
-            self.log, self.logged = self.log[at:], self.most
+                step_back(&oldest)
+            self.used, self.logged = start + needed - oldest.part, self.most
+            memmove(start, oldest.part, self.used)
         return 0
 
-    cpdef list steps_from(self, long long epoch, long long n):
-        cdef list steps = []
-        cdef char* at = <char*>self.log + len(self.log)
-        cdef long long from_epoch = self.epoch, from_n = self.n
-        cdef unsigned int tail
-        for _ in range(min(self.logged, self.most)):
-            memcpy(&tail, at - 4, 4)
-            at -= 4 + 8 * (tail & 1)
-            if tail & 1:
-                memcpy(&from_epoch, at, 8)
-            else:
-                from_n -= 1
-            at -= tail >> 1
-            steps.append(PyBytes_FromStringAndSize(at, tail >> 1))
-            if from_n == n and from_epoch == epoch:
-                steps.reverse()
-                return steps
-        return None
+    cdef inline Record end(self) noexcept:
+        return Record(<char*>self.log + self.used, 0, self.epoch, self.n)
+
+    cdef int since(self, long long epoch, long long n, Record* found, int most) noexcept:
+        """Finds the records after a version, newest first. Returns their number, or 0."""
+        cdef Record record = self.end()
+        cdef int count
+        for count in range(min(self.logged, self.most, most)):
+            step_back(&record)
+            found[count] = record
+            if record.n == n and record.epoch == epoch:
+                return count + 1
+        return 0
+
+    def steps_from(self, long long epoch, long long n):
+        cdef Record found[STEPS]
+        cdef int at, count = self.since(epoch, n, found, STEPS)
+        return [step_of(found[at].part, found[at].size) for at in reversed(range(count))] or None
+
+
+@cython.final
+cdef class Packer:
+    cdef list gaps, sizes
+    cdef bytearray parts
+    cdef int rank
+
+    def __init__(self):
+        self.gaps, self.sizes, self.parts = [], [], bytearray()
+
+    cdef int add(self, int rank, const char* part, unsigned int size) except -1:
+        self.gaps.append(rank - self.rank)
+        self.sizes.append(size)
+        self.parts += part[: size >> 1]
+        self.rank = rank
+        return 0
+
+    cdef tuple packed(self):
+        return rice.pack(self.gaps, self.sizes) if self.gaps else b"", bytes(self.parts)
+
+
+def pack(runs):
+    cdef Packer packer = Packer()
+    cdef bytes step
+    for rank, steps in runs:
+        for step in steps:
+            packer.add(rank, <char*>step + (step[0] == 0), size_of(step))
+    return packer.packed()
 
 
 cdef class Table:
@@ -126,9 +191,10 @@ cdef class Table:
 
     def _put(self, Entry entry not None, register, bytes step):
         if step is None:
-            entry.log, entry.logged = bytearray(), 0
+            entry.log, entry.logged, entry.used = bytearray(), 0, 0
         else:
-            entry.append(step, register.epoch != entry.epoch)
+            new_epoch = register.epoch != entry.epoch
+            entry.append(<char*>step + (step[0] == 0), size_of(step), new_epoch)
         if register.n > entry.n:
             entry.rose_at = self.io.now
         entry.epoch, entry.n, entry.made, entry.packed = register.epoch, register.n, register, None
@@ -146,45 +212,53 @@ cdef class Table:
             self.advanced.add(entry.key)
         return 0
 
-    cdef int take_usual(self, Entry entry, bytes step, double now) except -1:
+    cdef int take_usual(self, Entry entry, const char* part, int size, double now) except -1:
         """`Codec.after` for one more batch of the feed that wrote last, in another's stream."""
-        entry.body = self.patch(entry.body, step[1:])
-        entry.append(step, False)
+        entry.body = self.patch(entry.body, part[: size >> 1])
+        entry.append(part, size, False)
         entry.n, entry.rose_at, entry.made, entry.packed = entry.n + 1, now, None, None
         return self.changed(entry, now)
 
     def take(
         self,
-        list runs,
+        bytes index not None,
+        bytes parts not None,
         const int[::1] ranked,
         const long long[::1] epochs,
         const long long[::1] counts,
     ):
-        cdef Entry entry
-        cdef list steps
-        cdef bytes step
-        cdef Py_ssize_t rank
-        cdef int slot
+        cdef list gaps, sizes, known = None
+        cdef Entry entry = None
+        cdef char* part = parts
+        cdef Py_ssize_t at, gap, size = 0, rank = 0
         cdef double now = self.io.now
+        cdef int slot
+        cdef bint fits = False
+        gaps, sizes = rice.unpack(index, 2) if index else ([], [])
+        check_index(gaps, sizes, len(parts), ranked)
         misfit = None
-        for rank, steps in runs:
-            slot = ranked[rank] if rank < len(ranked) else 0
-            if not slot:
-                raise ValueError("a step for no register")
-            entry = self.by_slot[slot]
-            if entry.n != counts[slot] or entry.epoch != epochs[slot]:
-                taken = entry.steps_from(epochs[slot], counts[slot])
-                if taken is None or taken != steps[: len(taken)]:
-                    continue
-                steps = steps[len(taken) :]
+        for at in range(len(gaps)):
+            part += size >> 1
+            gap, size = gaps[at], sizes[at]
+            if gap or not at:
+                rank += gap
+                slot = ranked[rank]
+                entry, known = self.by_slot[slot], None
+                fits = entry.n == counts[slot] and entry.epoch == epochs[slot]
+                if not fits:
+                    known = entry.steps_from(epochs[slot], counts[slot])
+                    fits = known is not None
             try:
-                for step in steps:
-                    if step[0] == 0 and entry.usual and entry.n + 1 < COUNTS:
-                        self.take_usual(entry, step, now)
-                    else:
-                        self._apply(entry, step)
+                if not fits:
+                    pass
+                elif known:
+                    fits = known.pop(0) == step_of(part, size)
+                elif entry.usual and not size & 1 and entry.n + 1 < COUNTS:
+                    self.take_usual(entry, part, size, now)
+                else:
+                    self._apply(entry, step_of(part, size))
             except ValueError as error:  # It may come in every reply, and must not block the rest.
-                misfit = error
+                misfit, fits = error, False
         return misfit
 
     def match(self, const long long[::1] keys, const int[::1] earlier):
@@ -212,10 +286,11 @@ cdef class Table:
     ):
         cdef const long long[::1] own_keys = self.keys
         cdef const long long[::1] own_epochs = self.epochs, own_counts = self.counts
-        cdef list runs = [], rest = [], steps
+        cdef Packer packer = Packer()
+        cdef Record found[STEPS]
+        cdef list rest = []
         cdef Entry entry
-        cdef Py_ssize_t size = 0
-        cdef int rank, slot, own
+        cdef int rank, slot, own, count, at
         for rank in range(len(ranked)):
             slot = ranked[rank]
             own = own_slots[slot]
@@ -223,49 +298,24 @@ cdef class Table:
                 own_epochs[own] == epochs[slot] and own_counts[own] <= counts[slot]
             ):
                 continue
-            if not lanes >> own_keys[own] % LANES & 1:
-                continue
-            entry = self.by_slot[own]
-            steps = entry.steps_from(epochs[slot], counts[slot])
-            if steps is None or len(steps) > short_gap:
-                rest.append((rank, entry, steps))
-                continue
-            runs.append((rank, steps))
-            for step in steps:
-                size += len(<bytes>step)
-        return runs, size, rest
+            if lanes >> own_keys[own] % LANES & 1:
+                entry = self.by_slot[own]
+                count = entry.since(epochs[slot], counts[slot], found, short_gap)
+                for at in reversed(range(count)):
+                    packer.add(rank, found[at].part, found[at].size)
+                if not count:
+                    rest.append((rank, entry, entry.steps_from(epochs[slot], counts[slot])))
+        return *packer.packed(), rest
 
 
-def pack(list runs):
-    cdef list gaps = [], sizes = [], parts = [], steps
-    cdef bytes step, part
-    cdef Py_ssize_t rank, previous = 0
-    if not runs:
-        return b"", b""
-    for rank, steps in runs:
-        for step in steps:
-            part = step if step[0] else step[1:]
-            gaps.append(rank - previous)
-            sizes.append(len(part) << 1 | (step[0] > 0))
-            parts.append(part)
-            previous = rank
-    return rice.pack(gaps, sizes), b"".join(parts)
-
-
-def unpack(bytes index, bytes data):
-    cdef list runs = [], steps = None
-    cdef bytes step
-    cdef Py_ssize_t gap, size, rank = 0, at = 0
-    gaps, sizes = rice.unpack(index, 2) if index else ([], [])
+cdef int check_index(list gaps, list sizes, Py_ssize_t left, const int[::1] ranked) except -1:
+    cdef Py_ssize_t gap, size, rank = 0
     for gap, size in zip(gaps, sizes, strict=True):
-        if gap >= MAX_REGISTERS or size == 1 or size >> 1 > len(data) - at:
-            raise ValueError("a step that is empty, or out of range")
-        step = data[at : at + (size >> 1)]
-        at, rank = at + (size >> 1), rank + gap
-        if gap or steps is None:
-            steps = []
-            runs.append((rank, steps))
-        steps.append(step if size & 1 else USUAL_STEP + step)
-    if at != len(data):
+        rank, left = rank + gap, left - (size >> 1)
+        if rank >= len(ranked) or not ranked[rank]:
+            raise ValueError("a step for no register")
+        if left < 0 or size == 1:
+            raise ValueError("steps of the wrong length")
+    if left:
         raise ValueError("steps of the wrong length")
-    return runs
+    return 0

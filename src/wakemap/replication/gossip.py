@@ -12,7 +12,7 @@ from collections.abc import Callable
 from dataclasses import dataclass
 from math import inf
 
-from wakemap.replication import _steps, wire
+from wakemap.replication import wire
 from wakemap.replication.overlay import RINGS, Overlay
 from wakemap.replication.pace import Pace
 from wakemap.replication.part import Part, Shared
@@ -104,6 +104,7 @@ class Gossip(Part):
     def _pull(self, craft: int, source: _Source, lanes: int, hold_s: float) -> None:
         replica, now = self._replica, self._io.now
         versions = replica.keys, replica.epochs, replica.counts
+        self.pace.on_pull(source.sent is not None and source.unanswered == 1)
         pull, source.sent = source.agreed.pull_to(*versions, lanes)
         source.sent_at, source.hold_s, source.lanes = now, hold_s, lanes
         source.unanswered += 1
@@ -133,7 +134,7 @@ class Gossip(Part):
         vector = source.agreed = source.sent
         source.sent, source.unanswered = None, 0
         theirs = vector.ranked, vector.epochs, vector.counts
-        misfit = self._replica.take(_steps.unpack(news.index, news.steps), *theirs)
+        misfit = self._replica.take(news.index, news.steps, *theirs)
         for whole in news.wholes:
             self._replica.offer_whole(whole)
         self._count_reply(source, news.extent)

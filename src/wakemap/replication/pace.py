@@ -18,7 +18,8 @@ TICK_S = 0.1
 _FRESH_WITHIN_S = 0.9
 _LARGE_FLEET = 400
 _FAST_HOP_S = 0.012
-_WARY_S = 5.0
+_WARY_S = 3.0
+_MOST_LOSS = 0.004
 _LONGEST_HOLD_PERIODS = 3.5
 _RIPE_PERIODS = 0.55
 
@@ -27,7 +28,7 @@ class Pace(Part):
     def __init__(self, shared: Shared) -> None:
         super().__init__(shared)
         self._hop_s = 2 * _FAST_HOP_S
-        self._surplus_bytes = self._reply_bytes = 0.0
+        self._loss = self._surplus_bytes = self._reply_bytes = 0.0
         self._trouble_at = -inf
 
     def tick_s(self, ready: bool) -> float:
@@ -37,7 +38,7 @@ class Pace(Part):
 
     def hold_s(self, ready: bool) -> float:
         """For how long the next pull may be held."""
-        wary = self._io.now - self._trouble_at < _WARY_S
+        wary = self._io.now - self._trouble_at < _WARY_S or self._loss > _MOST_LOSS
         if wary or self._hop_s > _FAST_HOP_S or not self._calm(ready):
             return 0.0
         period_s = self._period_s()
@@ -60,8 +61,12 @@ class Pace(Part):
         self._surplus_bytes = 0.98 * self._surplus_bytes - size
         self._reply_bytes += (size - self._reply_bytes) * 0.05
 
+    def on_pull(self, lost_the_last: bool) -> None:
+        """A loss costs a whole hold, and the craft that waits longest decides freshness."""
+        self._loss = min(self._loss + (lost_the_last - self._loss) * 0.005, 5 * _MOST_LOSS)
+
     def on_trouble(self) -> None:
-        """A reply was lost, cut short, or not held. A loss would cost a whole hold."""
+        """A reply was late, cut short, or not held."""
         self._trouble_at = self._io.now
 
     def _calm(self, ready: bool) -> bool:

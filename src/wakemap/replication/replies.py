@@ -99,22 +99,22 @@ class Replies(Part):
 
     def _news(self, asker: _Asker, vector: Vector, lanes: int, caught_up: bool) -> wire.News:
         self._match(asker, vector.keys)
-        theirs = vector.ranked, vector.epochs, vector.counts, asker.own_slots
-        runs, size, rest = self._replica.ahead_of(*theirs, lanes, _SHORT_GAP)
-        room = _REPLY_BYTES - size
+        theirs = vector.ranked, vector.epochs, vector.counts, asker.own_slots, lanes
+        index, parts, rest = self._replica.ahead_of(*theirs, _SHORT_GAP)
         extent = wire.Extent.ALL if caught_up else wire.Extent.ALL_OF_A_NEWCOMER
-        if not rest and not asker.lacking and room >= 0:
-            return wire.News(vector.tag, extent, *_steps.pack(runs), [])
+        if not rest and not asker.lacking and len(parts) <= _REPLY_BYTES:
+            return wire.News(vector.tag, extent, index, parts, [])
 
+        runs, room = [], _REPLY_BYTES
         far = [entry for entry in asker.lacking if lanes >> entry.key % wire.LANES & 1]
-        for rank, entry, steps in rest:
+        for rank, entry, steps in self._replica.ahead_of(*theirs, 0)[2]:
             slot = vector.ranked[rank]
             if steps is None:
                 if caught_up and _others_have_steps(entry, vector.counts[slot], vector.quiet[slot]):
                     extent = wire.Extent.NEARLY_ALL
                 else:
                     far.append(entry)
-            elif _size(steps) > len(entry.whole(self._codec).data):
+            elif len(steps) > _SHORT_GAP and _size(steps) > len(entry.whole(self._codec).data):
                 far.append(entry)
             else:
                 runs.append((rank, steps))
