@@ -4,13 +4,16 @@ from array import array
 from random import Random
 
 import pytest
+from msgspec.structs import replace
 
 from wakemap.lab.dst import toy
+from wakemap.lab.dst.fleet import Fleet
 from wakemap.lab.dst.toy import CODEC
 from wakemap.replication import _steps, rice, wire
 from wakemap.replication.effects import Effects
-from wakemap.replication.registers import FIRST_STREAM_KEY, USUAL_STEP, Summary
+from wakemap.replication.registers import FIRST_STREAM_KEY, USUAL_STEP, Codec, Summary
 from wakemap.replication.replica import Replica
+from wakemap.replication.vectors import Vector
 
 FIRST = Summary(FIRST_STREAM_KEY + 9, 1, 0, (1, 2, 3))
 
@@ -72,7 +75,8 @@ def test_what_one_replica_packs_another_takes():
     for start in range(0, 40, 4):
         take(ahead, summaries[start], steps[start : start + 4])
         vector = array("i", [0, 1]), behind.epochs[:], behind.counts[:]
-        *packed, rest = ahead.ahead_of(*vector, array("i", [0, 1]), wire.ALL_LANES, 4)
+        _, pulled = Vector.empty(-1).pull_to(behind.keys, behind.epochs, behind.counts)
+        *packed, rest = ahead.ahead_of(pulled, array("i", [0, 1]), wire.ALL_LANES, 4, 1000)
         assert (tuple(packed), rest) == (_steps.pack([(1, steps[start : start + 4])]), [])
         assert behind.take(*packed, *vector) is None
     assert behind.summaries == {FIRST.key: summaries[-1]}
@@ -97,3 +101,22 @@ def test_a_reply_that_does_not_fit_its_index_is_refused(gaps, sizes, parts):
         replica.take(
             rice.pack(gaps, sizes), parts, array("i", [0, 1]), replica.epochs, replica.counts
         )
+
+
+def test_a_reply_to_a_long_backlog_encodes_only_what_it_sends(monkeypatch):
+    """Or a fleet that has fallen behind spends its time on replies that it cannot send."""
+    fleet = Fleet(3)
+    fleet.settle()
+    source, asker = (host.craft for host in fleet.hosts[:2])
+    summaries, steps = history(Random(3), 40)
+    for stream in range(2, 502):
+        first = replace(FIRST, key=stream << 16 | 9)
+        asker.replica.offer(first)
+        for summary, step in zip(summaries, [None, *steps], strict=True):
+            source.replica.offer(replace(summary, key=first.key), step)
+    encoded, whole = [], Codec.whole
+    monkeypatch.setattr(Codec, "whole", lambda *both: encoded.append(1) or whole(*both))
+    replica = asker.replica
+    pull, _ = Vector.empty(-1).pull_to(replica.keys, replica.epochs, replica.counts)
+    source.receive(asker.me, fleet.hosts[1].address, wire.encode(pull))
+    assert 0 < len(encoded) < 100

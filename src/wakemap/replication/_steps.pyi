@@ -4,6 +4,7 @@ from typing import Any, Generic, TypeVar
 
 from wakemap.replication.effects import Effects
 from wakemap.replication.registers import Codec, Register, Whole
+from wakemap.replication.vectors import Vector
 
 LOGGED_STEPS: int
 
@@ -18,6 +19,8 @@ class Entry(Generic[_R]):
     slot: int
     is_stream: bool
     register: _R
+    whole_bytes: int
+    """The size of the last version that came or went whole."""
     advanced_at: float | None
     """When its count last rose here. None if it has not since it first came."""
 
@@ -56,15 +59,12 @@ class Table:
         """The own slot of each key, and the entries of all other keys. `earlier` saves look-ups."""
 
     def ahead_of(
-        self,
-        ranked: array[int],
-        epochs: array[int],
-        counts: array[int],
-        own_slots: array[int],
-        lanes: int,
-        short_gap: int,
-    ) -> tuple[bytes, bytes, list[tuple[int, Entry[Any], list[bytes] | None]]]:
-        """What another's vector lacks: the short runs, packed, and the other entries by rank."""
+        self, vector: Vector, own_slots: array[int], lanes: int, short_gap: int, room: int
+    ) -> tuple[bytes, bytes, list[tuple[int, Entry[Any], int]]]:
+        """What another's vector lacks: short runs, packed until the room is used, and the rest.
+
+        Each of those is a rank, its entry, and how many logged steps close the gap: 0 if none do.
+        """
 
 def pack(runs: list[_Run]) -> tuple[bytes, bytes]:
     """The index and the parts, as `take` reads them."""

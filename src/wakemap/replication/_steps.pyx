@@ -59,6 +59,7 @@ cdef class Entry:
     # and four bytes: twice the size, plus one if the epoch is there.
     cdef readonly long long epoch, n
     cdef readonly int slot
+    cdef public int whole_bytes
     cdef readonly bint is_stream
     cdef bint usual
     cdef int craft, logged, most, used
@@ -93,6 +94,7 @@ cdef class Entry:
     def whole(self, codec):
         if self.packed is None:
             self.packed = codec.whole(self.register)
+            self.whole_bytes = len(self.packed.data)
         return self.packed
 
     cdef int append(self, const char* part, unsigned int size, bint new_epoch) except -1:
@@ -275,16 +277,9 @@ cdef class Table:
             named[slots[at]] = 1
         return result, [self.by_slot[at] for at in range(1, len(named)) if not named[at]]
 
-    def ahead_of(
-        self,
-        const int[::1] ranked,
-        const long long[::1] epochs,
-        const long long[::1] counts,
-        const int[::1] own_slots,
-        int lanes,
-        int short_gap,
-    ):
-        cdef const long long[::1] own_keys = self.keys
+    def ahead_of(self, vector, const int[::1] own_slots, int lanes, int short_gap, int room):
+        cdef const int[::1] ranked = vector.ranked
+        cdef const long long[::1] epochs = vector.epochs, counts = vector.counts, keys = self.keys
         cdef const long long[::1] own_epochs = self.epochs, own_counts = self.counts
         cdef Packer packer = Packer()
         cdef Record found[STEPS]
@@ -298,13 +293,15 @@ cdef class Table:
                 own_epochs[own] == epochs[slot] and own_counts[own] <= counts[slot]
             ):
                 continue
-            if lanes >> own_keys[own] % LANES & 1:
-                entry = self.by_slot[own]
-                count = entry.since(epochs[slot], counts[slot], found, short_gap)
+            if not lanes >> keys[own] % LANES & 1:
+                continue
+            entry = self.by_slot[own]
+            count = entry.since(epochs[slot], counts[slot], found, STEPS)
+            if 0 < count <= short_gap and len(packer.parts) < room:
                 for at in reversed(range(count)):
                     packer.add(rank, found[at].part, found[at].size)
-                if not count:
-                    rest.append((rank, entry, entry.steps_from(epochs[slot], counts[slot])))
+            else:
+                rest.append((rank, entry, count))
         return *packer.packed(), rest
 
 

@@ -67,6 +67,8 @@ class Replica(Table):
     def offer_whole(self, whole: Whole) -> None:
         if (whole.epoch, whole.n) > self.version(whole.key):
             self.offer(self._codec.read(whole))
+            if entry := self.entries.get(whole.key):
+                entry.whole_bytes = len(whole.data)
 
     def _apply(self, entry: Entry, step: bytes) -> None:
         self._set(entry, self._codec.after(entry.register, step), step)

@@ -3,6 +3,8 @@
 from array import array
 from dataclasses import dataclass, field
 from math import inf
+from operator import attrgetter
+from typing import TypeVar
 
 from wakemap.replication import _steps, wire
 from wakemap.replication._steps import LOGGED_STEPS, Entry
@@ -16,6 +18,8 @@ _REPLY_BYTES = 16_000
 _KEPT_VECTORS = 3
 _SHORT_GAP = 4
 _STUCK_AFTER_PULLS = 4
+_WHOLE_HEAD_BYTES = 24
+_T = TypeVar("_T")
 
 
 @dataclass(slots=True)
@@ -99,55 +103,70 @@ class Replies(Part):
 
     def _news(self, asker: _Asker, vector: Vector, lanes: int, caught_up: bool) -> wire.News:
         self._match(asker, vector.keys)
-        theirs = vector.ranked, vector.epochs, vector.counts, asker.own_slots, lanes
-        index, parts, rest = self._replica.ahead_of(*theirs, _SHORT_GAP)
+        theirs = vector, asker.own_slots, lanes
+        index, parts, rest = self._replica.ahead_of(*theirs, _SHORT_GAP, _REPLY_BYTES)
         extent = wire.Extent.ALL if caught_up else wire.Extent.ALL_OF_A_NEWCOMER
-        if not rest and not asker.lacking and len(parts) <= _REPLY_BYTES:
+        if not rest and not asker.lacking:
             return wire.News(vector.tag, extent, index, parts, [])
 
-        runs, room = [], _REPLY_BYTES
         far = [entry for entry in asker.lacking if lanes >> entry.key % wire.LANES & 1]
-        for rank, entry, steps in self._replica.ahead_of(*theirs, 0)[2]:
-            slot = vector.ranked[rank]
-            if steps is None:
-                if caught_up and _others_have_steps(entry, vector.counts[slot], vector.quiet[slot]):
-                    extent = wire.Extent.NEARLY_ALL
-                else:
-                    far.append(entry)
-            elif len(steps) > _SHORT_GAP and _size(steps) > len(entry.whole(self._codec).data):
-                far.append(entry)
+        short: list[tuple[int, Entry]] = []
+        long: list[tuple[int, Entry]] = []
+        for rank, entry, steps in self._replica.ahead_of(*theirs, 0, 0)[2]:
+            if steps:
+                (short if steps <= _SHORT_GAP else long).append((rank, entry))
+            elif caught_up and _others_have_steps(entry, vector, vector.ranked[rank]):
+                extent = wire.Extent.NEARLY_ALL
             else:
-                runs.append((rank, steps))
-                room -= _size(steps)
-
-        # Steps go first, so that a bulk catch-up does not starve fresh batches; but one whole
-        # always goes. What does not fit is left out at random, so that nothing starves for long.
-        if room < 0:
+                far.append(entry)
+        far = sorted(self._turned(far), key=attrgetter("is_stream"))
+        runs, wholes = self._fill(vector, self._turned(short) + self._turned(long), far)
+        if len(runs) + len(wholes) < len(short) + len(long) + len(far):
             extent = wire.Extent.PART
-            self._io.random.shuffle(runs)
-            while room < 0 and len(runs) > 1:
-                room += _size(runs.pop()[1])
-        wholes: list[Whole] = []
-        self._io.random.shuffle(far)
-        for entry in sorted(far, key=lambda entry: entry.is_stream):
-            if wholes and room <= 0:
-                extent = wire.Extent.PART
-                break
-            wholes.append(entry.whole(self._codec))
-            room -= len(wholes[-1].data) + 24
         return wire.News(vector.tag, extent, *_steps.pack(sorted(runs)), wholes)
 
+    def _turned(self, things: list[_T]) -> list[_T]:
+        """From a random one on, so that what does not fit a reply does not starve for long."""
+        first = int(self._io.random.random() * len(things))
+        return things[first:] + things[:first]
 
-def _others_have_steps(entry: Entry, n: int, quiet_pulls: int) -> bool:
+    def _fill(
+        self, vector: Vector, logged: list[tuple[int, Entry]], far: list[Entry]
+    ) -> tuple[list[tuple[int, list[bytes]]], list[Whole]]:
+        """One reply's worth. It touches nothing else, or a backlog would slow its own cure.
+
+        Steps go first, so that a bulk catch-up does not starve fresh batches; but one whole
+        always goes.
+        """
+        runs, wholes, room = [], [], _REPLY_BYTES
+        for rank, entry in logged:
+            if room <= 0:
+                break
+            slot = vector.ranked[rank]
+            steps = entry.steps_from(vector.epochs[slot], vector.counts[slot]) or []
+            size = sum(map(len, steps))
+            may_be_larger = len(steps) > _SHORT_GAP and size > entry.whole_bytes
+            if may_be_larger and size > len((whole := entry.whole(self._codec)).data):
+                wholes.append(whole)
+                room -= len(whole.data) + _WHOLE_HEAD_BYTES
+            else:
+                runs.append((rank, steps))
+                room -= size
+        for entry in far:
+            wholes.append(entry.whole(self._codec))
+            room -= len(wholes[-1].data) + _WHOLE_HEAD_BYTES
+            if room <= 0:
+                break
+        return runs, wholes
+
+
+def _others_have_steps(entry: Entry, vector: Vector, slot: int) -> bool:
     """An asker that is close behind and still advancing gets the steps from another neighbour.
 
     Sent whole, the summary would leave it without steps to pass on, and so on through the fleet.
     """
-    return entry.is_stream and entry.n - n <= LOGGED_STEPS and quiet_pulls < _STUCK_AFTER_PULLS
-
-
-def _size(steps: list[bytes]) -> int:
-    return sum(map(len, steps))
+    close_behind = entry.n - vector.counts[slot] <= LOGGED_STEPS
+    return entry.is_stream and close_behind and vector.quiet[slot] < _STUCK_AFTER_PULLS
 
 
 def put_newest(table: dict, key: object, value: object, most: int = MAX_LINKS) -> None:
