@@ -17,7 +17,7 @@ from wakemap.model.statistics import REST, STRAY, Component, Statistics
 
 NAMED_VESSELS = 2
 SWEEP_EVERY = 8
-_PATIENCE = 2
+_PATIENCE = 4
 _VESSEL_STEPS = np.array([0, 1, 2, 3, 4, 6, 8, 10, 12, 16, 24, *2 ** np.arange(5, 31)])
 """A component's vessels are published in these steps, so that few updates change them."""
 
@@ -55,7 +55,7 @@ class Learner:
             self._describe(t)
         else:
             self._count(t)
-        return self._statistics.publish(wait=sweep and not news)
+        return self._statistics.publish(busy=news, wait=sweep and not news)
 
     def _resume(self, body: bytes, t: float) -> None:
         """Takes up the body's pieces, now that a batch has shown which vessels are in sight."""
@@ -137,6 +137,7 @@ class Learner:
                 if heir >= FIRST_PIECE and heir in components:
                     components[heir].tag = names.inherit(components[heir].tag, components[key].tag)
                 self._statistics.remove(key)
+                self._settled_vessels[key] = 0
 
     def _count(self, t: float) -> None:
         """Adds the rows that no component has counted to those of their atoms."""

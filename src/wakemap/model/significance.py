@@ -13,8 +13,8 @@ YOUNG_NATS = 1.5
 """What an empty cell's dead-band is wider by."""
 WEIGHT_NATS = 1.0
 RUN_NATS = 3.0
-EAGERNESS = 4.0
-"""How much sooner an eager stream re-sends a cell for its weight or its slope."""
+EAGER_BAND = 0.25
+"""The share of the dead-band that an eager stream keeps."""
 SPLIT_NATS = 1.0
 LEAST_GAIN = 0.15
 """Nats a pass that a split must gain, however many passes there are."""
@@ -51,8 +51,8 @@ def is_stale(rows: rounding.Rows, sums: Floats, eager: bool) -> NDArray[np.bool_
     precision, slope = rounding.runs(sums)
     gained = np.abs(precision - rows[:, rounding.PRECISION])
     moved = 4.0 ** (np.minimum(precision, 4) - 4) * (slope - rows[:, rounding.SLOPE]) ** 2
-    slopes = np.where(gained, gained, moved) / RUN_NATS
-    return shape + (amount + slopes) * (EAGERNESS if eager else 1) > 1
+    total = shape + amount + np.where(gained, gained, moved) / RUN_NATS
+    return total > (EAGER_BAND if eager else 1)
 
 
 def unsent_passes(passes: Floats) -> Floats:

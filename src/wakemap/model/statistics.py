@@ -26,8 +26,9 @@ MAX_LEAVES = 40_000
 EAGER_BATCHES = 120
 """A resumed stream has lost evidence, so for this long it holds back less of what it learns."""
 _REVIEW_EVERY = 16
-_PATIENCE = 3
-_TRAVEL_M = 200.0
+_REVIEW_TRAVEL_M = 200.0
+_PATIENCE = 0.4
+"""The share of the time between reviews for which they give way to other work."""
 _ROOMY_CELLS = _codec.MAX_CELLS * 3 // 4
 _ID_SHIFT = 2 * moments.DEPTH
 _LEVEL_BITS = 4
@@ -88,46 +89,47 @@ class Statistics:
 
     def cover(self, batch: Batch) -> float:
         """Widens the sector to hold a batch. Returns the batch's latest time."""
-        columns = np.array([batch.x, batch.y, batch.t])
-        (x0, y0, _), (x1, y1, last_t) = columns.min(axis=1).tolist(), columns.max(axis=1).tolist()
-        new = Sector(x0, y0, x1 + 1, y1 + 1, last_t)
+        x, y = batch.x.tolist(), batch.y.tolist()
+        new = Sector(min(x), min(y), max(x) + 1, max(y) + 1, max(batch.t.tolist()))
         old = self._sector or new
         self._sector = Sector._make([*map(min, old[:2], new[:2]), *map(max, old[2:], new[2:])])
         return new.last_t
 
-    def publish(self, wait: bool = False) -> bytes:
+    def publish(self, busy: bool = False, wait: bool = False) -> bytes:
         """The next body: exact counts, new cells, and those cells that have changed enough.
 
-        With `wait`, the cells are left for the next call.
+        If this batch has been `busy`, only news is urgent. With `wait`, not even that.
         """
         if self._sector is None:
             raise ValueError("nothing to publish: no batch has been covered")
         self._unreviewed += 1
         self._eager -= 1
         if not wait:
-            self._review()
+            self._review(busy)
         if orphans := self._owners - self.components.keys():
             lost = np.isin(self._rows[:, rounding.COMPONENT], list(orphans))
-            self._stale = np.setdiff1d(self._stale, self._nodes[lost])
             self._replace(self._nodes[lost], self._nodes[:0])
         self._body = bodies.write(self._body, self._sector, self.components, self._sorted_rows)
         return self._body
 
-    def _review(self) -> None:
+    def _review(self, busy: bool) -> None:
         """Holds cells against their published rows: those with news, and at times all that grew.
 
-        Without news, the stale cells are found in one batch and rounded afresh in the next.
+        Without news, the stale cells are found in one batch and rounded afresh in a later one.
         """
-        keys, stale, news = self._news, self._stale, bool(self._news)
-        self._news, self._stale = [], stale[:0]
-        if self._unreviewed >= _REVIEW_EVERY + _PATIENCE * news or self._travel_m >= _TRAVEL_M:
+        keys, news, stale, self._news = self._news, bool(self._news), self._nodes[:0], []
+        lag = max(self._unreviewed / _REVIEW_EVERY, self._travel_m / _REVIEW_TRAVEL_M)
+        lag -= _PATIENCE * (busy or news)
+        if lag > 0 and len(self._stale):
+            stale, self._stale = self._stale, stale
+        if lag >= 1:
             self._absorb()
             keys, self._touched = keys + self._touched, []
             self._unreviewed, self._travel_m = 0, 0.0
         if keys:
             self._absorb()
             found = self._due(np.unique(self._nodes_over(np.concatenate(keys))))
-            if news or len(stale):
+            if news or len(stale) or lag >= 2:
                 stale = np.union1d(stale, found)
             else:
                 self._stale = found
@@ -199,6 +201,8 @@ class Statistics:
 
     def _replace(self, old: Ints, new: Ints) -> None:
         """Withdraws some published nodes, and rounds others afresh."""
+        if len(self._stale):
+            self._stale = np.setdiff1d(self._stale, old)
         kept = np.ones(len(self._nodes), bool)
         kept[np.searchsorted(self._nodes, old)] = False
         sums = self._leaves.totals(*_ranges(new))
