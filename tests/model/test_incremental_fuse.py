@@ -19,7 +19,7 @@ SCENES = {
 
 def groups(decoder, joiner, replica):
     parts = decoder.parts(replica)
-    return joiner.join(parts.moments, parts.at.searchsorted(parts.starts)).tolist()
+    return joiner.join(parts.moments, parts.stream).tolist()
 
 
 def check(replicas):

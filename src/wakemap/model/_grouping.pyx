@@ -1,4 +1,4 @@
-# cython: boundscheck=False, wraparound=False, cdivision=True
+# cython: boundscheck=False, wraparound=False, cdivision=True, initializedcheck=False
 """Groups pieces by the integer scores of their links: average linkage, then single moves.
 
 Whenever a group's edges are summed by neighbouring group, the sums take their place. So the graph
@@ -7,10 +7,12 @@ shrinks as the groups grow. Ties go to the group with the lower name, which is o
 
 import numpy as np
 
-from wakemap.model._links cimport ONE, Link, Links, List
+from wakemap.model._links cimport ONE, Link, Links, List, visit
 
 cdef enum:
     DOUBT = 48              # Weight added to every mean, so that faint links come last.
+    BREADTH = 32            # And for each further piece: large groups that touch at a few links,
+                            # as two fields do where they coincide, wait for those that abut.
     HUGE = 1 << 30
 
 cdef struct Edge:
@@ -27,8 +29,9 @@ cdef struct Group:          # Its chain begins with the run of the piece that it
     int ceiling             # Its best mean score when last looked at.
 
 
-cdef inline int mean(long long score, long long weight) noexcept:
-    return 1 + score * ONE // (weight + DOUBT)
+cdef inline int mean(const Edge* edge, int pieces) noexcept:
+    """Between two groups, the smaller of which has so many pieces."""
+    return 1 + <long long>edge.score * ONE // (edge.weight + DOUBT + BREADTH * (pieces - 1LL))
 
 
 cdef class Graph:
@@ -69,19 +72,19 @@ cdef class Graph:
         cdef const List* own
         cdef Edge* edges = self.edges
         cdef Link link
-        cdef int a, e, start, at = 0, score, weight
-        cdef bint better
+        cdef int a, e, start, at = 0, best
+        cdef int inverse[ONE]
+        for e in range(ONE):
+            inverse[e] = (ONE << 12) // (e + DOUBT) + 1
         for a in range(self.count):
-            own, start, score, weight = &self.links.lists[self.links.slot[a]], at, 0, 0
+            own, start, best = visit(self.links.lists, &self.links.slot[0], a, self.count), at, 0
             for e in range(own.size):
                 link = own.links[e]
                 edges[at] = Edge(place[link.other], link.score, link.weight)
                 at += link.weight > 0
-                better = link.score * (weight + DOUBT) > score * (link.weight + DOUBT)
-                score += (link.score - score) & -better
-                weight += (link.weight - weight) & -better
+                best = max(best, link.score * inverse[link.weight])
             self.runs[a] = Run(start, at - start, at - start, -1)
-            self.state[a] = Group(1, a, mean(score, weight))
+            self.state[a] = Group(1, a, 1 + (best >> 12))
             self.after[a] = self.names[a] = a
         self.alive = self.count
 
@@ -134,7 +137,8 @@ cdef class Graph:
         cdef long long best = 0
         for e in range(positive):
             edge = self.edges + friends[e]
-            best = max(best, <long long>mean(edge.score, edge.weight) << 32 | HUGE - edge.other)
+            size = min(self.state[own].size, self.state[edge.other].size)
+            best = max(best, <long long>mean(edge, size) << 32 | HUGE - edge.other)
         return HUGE - <int>(best & 0xFFFFFFFFLL), <int>(best >> 32)
 
     cdef inline void absorb(self, int own, int other) noexcept:
@@ -185,38 +189,71 @@ cdef class Graph:
                 merged += 1
         return merged
 
-    def move(self):
-        cdef int[::1] by_slot = np.empty(self.links.capacity, np.int32)
-        cdef double[::1] backing = np.empty(self.count)
-        cdef const List* own
-        cdef const Link* link
-        cdef int a, e, group, staying, tempting
-        for a in range(self.count):
-            by_slot[self.links.slot[a]] = self.group[a]
-        for a in range(self.count):
-            own, group = &self.links.lists[self.links.slot[a]], self.group[a]
-            staying = tempting = 0
-            for e in range(own.size):
-                link = &own.links[e]
-                staying += link.score & -(by_slot[link.other] == group)
-                tempting += link.score & -((by_slot[link.other] != group) & (link.score > 0))
-            if tempting > max(staying, 0):
-                group, staying = self.best_home(own, &by_slot[0], group, staying)
-                self.group[a] = by_slot[self.links.slot[a]] = group
-            backing[a] = staying / <double>ONE
-        return backing.base
+    def unite(self, const long long[::1] labels):
+        cdef int* stack = &self.seen[0]
+        cdef const Edge* edge
+        cdef int name, a, e, size
+        for name in range(self.count):
+            stack[0], size = name, self.group[name] == name
+            while size:
+                size -= 1
+                a = stack[size]
+                for e in range(self.runs[a].size):
+                    edge = self.edges + self.runs[a].start + e
+                    if ((edge.score > 0) & (labels[edge.other] == labels[name])
+                            & (self.group[edge.other] != name)):
+                        self.absorb(edge.other, name)
+                        stack[size], size = edge.other, size + 1
 
-    cdef (int, int) best_home(self, const List* own, const int* by_slot, int group,
-                              int staying) noexcept:
-        """The group that a piece has the highest positive score with, or else its own."""
-        cdef int e, other, score, home = group
-        cdef bint wins_tie
+    cdef int[::1] by_slot(self):
+        cdef int[::1] groups = np.empty(self.links.capacity, np.int32)
+        cdef int a
+        for a in range(self.count):
+            groups[self.links.slot[a]] = self.group[a]
+        return groups
+
+    def scores(self, const long long[::1] groups):
+        cdef int[::1] by_slot = self.by_slot()
+        cdef long long[::1] totals = np.zeros(self.count, np.int64)
+        cdef const List* own
+        cdef int a, e, total
+        for a in range(self.count):
+            if groups[a] >= 0:
+                own, total = visit(self.links.lists, &self.links.slot[0], a, self.count), 0
+                for e in range(own.size):
+                    total += own.links[e].score & -(by_slot[own.links[e].other] == groups[a])
+                totals[a] = total
+        return totals.base / ONE
+
+    def move(self):
+        cdef int[::1] by_slot = self.by_slot()
+        cdef long long[:, ::1] found = np.empty((3, self.count), np.int64)
+        cdef const int* slot = &self.links.slot[0]
+        cdef const List* own
+        cdef int a, e, group, staying, rival, pull, score, same
+        for a in range(self.count):
+            own, group, rival = visit(self.links.lists, slot, a, self.count), self.group[a], -1
+            staying = pull = 0
+            for e in range(own.size):
+                score, same = own.links[e].score, -(by_slot[own.links[e].other] == group)
+                staying += score & same
+                pull += score & ~(same | score >> 31)
+            if pull > max(min(staying, ONE), 0):
+                rival, pull = self.best_rival(own, &by_slot[0], group)
+                if pull > max(staying, 0):
+                    group, rival, staying, pull = rival, group, pull, staying
+                    self.group[a] = by_slot[slot[a]] = group
+            found[0, a], found[1, a], found[2, a] = staying, rival if pull > ONE else -1, pull
+        return found.base[0] / ONE, found.base[1], found.base[2] / ONE
+
+    cdef (int, int) best_rival(self, const List* own, const int* by_slot, int group) noexcept:
+        """The other group that a piece has the highest positive score with, or -1, and that."""
+        cdef int e, other, score, rival = -1, best = 0
         for e in range(own.size):
             self.sums[by_slot[own.links[e].other]].score += own.links[e].score
         for e in range(own.size):
             other = by_slot[own.links[e].other]
             score, self.sums[other].score = self.sums[other].score, 0
-            wins_tie = home != group and other < home
-            if score > 0 and (score > staying or score == staying and wins_tie):
-                home, staying = other, score
-        return home, staying
+            if other != group and (score > best or score == best and other < rival):
+                rival, best = other, score
+        return rival, best

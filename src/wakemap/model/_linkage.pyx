@@ -1,4 +1,4 @@
-# cython: boundscheck=False, wraparound=False, cdivision=True
+# cython: boundscheck=False, wraparound=False, cdivision=True, initializedcheck=False
 """Keeps the links between pieces up to date, at a cost that follows the number of changed pieces.
 
 The links are a function of the set of pieces, in three steps:
@@ -6,7 +6,8 @@ The links are a function of the set of pieces, in three steps:
 1. Each piece is compared with its close neighbours.
 2. A piece that its close friends do not surround, as in a lane, is *lonely*. It is compared with
    all that lies within a longer reach, and paired with those that run abreast of it.
-3. A pair abreast counts against, unless a friend of either lies between them.
+3. A pair abreast counts against, unless a friend of either lies between them. A corner counts for,
+   unless a friend of either carries its flow straight on.
 
 A step is redone for the pieces whose inputs to it have changed.
 """
@@ -15,8 +16,8 @@ import numpy as np
 
 from libc.math cimport INFINITY, fabs, sqrt
 
-from wakemap.model._links cimport ABREAST, ANY, CLOSE, FAR, FRIEND, ONE, Link, Links, List
-from wakemap.model._pair cimport Node, Rules, compare, distance2, measure, side_by_side
+from wakemap.model._links cimport ABREAST, ANY, CLOSE, CORNER, FAR, FRIEND, ONE, Link, Links, List
+from wakemap.model._pair cimport Node, Rules, Verdict, compare, distance2, measure, side_by_side
 
 cdef enum:
     FULL = 256              # Two pieces that both have this many links are not linked.
@@ -44,6 +45,10 @@ cdef inline bint within(const Key* p, const Key* q, double stretch) noexcept nog
     return max(fabs(p.x - q.x), fabs(p.y - q.y)) < stretch * (p.radius + q.radius)
 
 
+cdef inline double ahead(const Node* node, const Key* other) noexcept nogil:
+    return node.piece.ex * (other.x - node.piece.x) + node.piece.ey * (other.y - node.piece.y)
+
+
 cdef inline long long metres(double offset) noexcept nogil:
     return <long long>max(-1e6, min(offset, 1e6))
 
@@ -56,7 +61,7 @@ cdef class Linker(Links):
     cdef Block* blocks
     cdef int block_count
     cdef int[::1] near, found   # Scratch: blocks, and slots.
-    cdef bint crowded       # Some list has been FULL, so the order of linking may have mattered.
+    cdef bint crowded       # Two FULL pieces have met, so the order of linking may have mattered.
 
     def __init__(self, const double[::1] rules):
         self.rules = (<const Rules*>&rules[0])[0]
@@ -135,7 +140,16 @@ cdef class Linker(Links):
         self.link_due(True)
         for i in range(self.slot.shape[0]):
             if self.keys[self.slot[i]].stirred:
-                self.weigh_gaps(self.slot[i])
+                self.reweigh(self.slot[i])
+            self.crowded |= self.meets_full(self.slot[i])
+
+    cdef bint meets_full(self, int a) noexcept nogil:
+        """Whether a piece is FULL, and linked with another that is."""
+        cdef int e
+        for e in range(self.lists[a].size if self.lists[a].size >= FULL else 0):
+            if self.lists[self.lists[a].links[e].other].size >= FULL:
+                return True
+        return False
 
     cdef int link_due(self, bint far) except -1 nogil:
         """Links each piece that is due with those that are not, or no longer."""
@@ -197,10 +211,11 @@ cdef class Linker(Links):
         return size
 
     cdef inline int link(self, int a, int b, int kind) except -1 nogil:
-        cdef double odds, closeness
-        odds, closeness = compare(&self.nodes[a], &self.nodes[b], &self.rules)
-        if fabs(odds) > 0:
-            self.add(a, self.weighed(a, b, odds, closeness, kind | FRIEND if odds > 0 else kind))
+        cdef Verdict verdict = compare(&self.nodes[a], &self.nodes[b], &self.rules)
+        if verdict.odds > 0:
+            kind |= FRIEND | CORNER if verdict.corner else FRIEND
+        if fabs(verdict.odds) > 0:
+            self.add(a, self.weighed(a, b, verdict.odds, verdict.closeness, kind))
 
     cdef inline Link weighed(self, int a, int b, double odds, double closeness,
                              int kind) noexcept nogil:
@@ -213,11 +228,11 @@ cdef class Linker(Links):
     cdef inline int add(self, int a, Link link) except -1 nogil:
         cdef int b = link.other
         if min(self.lists[a].size, self.lists[b].size) >= FULL:
+            self.crowded = True
             return 0
         self.append(a, link)
         link.other = a
         self.append(b, link)
-        self.crowded |= max(self.lists[a].size, self.lists[b].size) >= FULL
         if link.kind & (FRIEND | ABREAST):
             self.keys[a].stirred = self.keys[b].stirred = True
 
@@ -238,29 +253,47 @@ cdef class Linker(Links):
         cdef long long xx = 0, xy = 0, yy = 0, dx, dy
         cdef int e, friends = 0
         for e in range(own.size):
-            if own.links[e].kind == CLOSE | FRIEND:
+            if own.links[e].kind & ~CORNER == CLOSE | FRIEND:
                 dx = metres(self.keys[own.links[e].other].x - self.keys[a].x)
                 dy = metres(self.keys[own.links[e].other].y - self.keys[a].y)
                 xx, xy, yy, friends = xx + dx * dx, xy + dx * dy, yy + dy * dy, friends + 1
         cdef double trace = xx + yy
         return friends >= 3 and <double>xx * yy - <double>xy * xy > 0.12 * trace * trace
 
-    cdef void weigh_gaps(self, int a) noexcept nogil:
+    cdef void reweigh(self, int a) noexcept nogil:
+        """The third step, for the links of one piece."""
         cdef Link* link
         cdef Link* twin
+        cdef Verdict verdict
         cdef int e, b
         self.keys[a].stirred = False
         for e in range(self.lists[a].size):
             link = &self.lists[a].links[e]
             b = link.other
-            if link.kind != ABREAST or self.keys[b].stirred:
+            if not link.kind & (ABREAST | CORNER) or self.keys[b].stirred:
                 continue    # If the other is stirred, its turn is yet to come.
-            if self.covers(a, b) or self.covers(b, a):
-                link[0] = Link(b, 0, 0, ABREAST)
-            else:
-                link[0] = self.weighed(a, b, -self.rules.gap_odds, 1, ABREAST)
+            link.score = link.weight = 0
+            if link.kind == ABREAST:
+                if not self.covers(a, b) and not self.covers(b, a):
+                    link[0] = self.weighed(a, b, -self.rules.gap_odds, 1, ABREAST)
+            elif not self.goes_on(a, b) and not self.goes_on(b, a):
+                verdict = compare(&self.nodes[a], &self.nodes[b], &self.rules)
+                link[0] = self.weighed(a, b, verdict.odds, verdict.closeness, link.kind)
             twin = self.twin(a, link)
             twin.score, twin.weight = link.score, link.weight
+
+    cdef bint goes_on(self, int a, int b) noexcept nogil:
+        """Whether a friend carries a's flow on with no corner, at the end where b lies."""
+        cdef const Node* node = &self.nodes[a]
+        cdef const List* own = &self.lists[a]
+        cdef double side = 1 if ahead(node, &self.keys[b]) > 0 else -1
+        cdef double beyond = self.rules.onward * node.length
+        cdef int e
+        for e in range(own.size):
+            if own.links[e].kind & (FRIEND | CORNER) == FRIEND:
+                if side * ahead(node, &self.keys[own.links[e].other]) > beyond:
+                    return True
+        return False
 
     cdef bint covers(self, int a, int b) noexcept nogil:
         """Whether one of a's friends lies between it and b."""

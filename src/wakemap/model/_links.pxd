@@ -10,7 +10,8 @@ cdef enum:                  # The bits of a link's kind.
     FAR = 2
     ABREAST = 4             # Has no weight while a third piece fills the gap.
     FRIEND = 8              # Besides CLOSE or FAR: the odds are positive.
-    ANY = 15
+    CORNER = 16             # Besides FRIEND: only as a corner. No weight if the lane goes on.
+    ANY = 31
 
 cdef struct Link:
     int other               # A slot.
@@ -20,6 +21,20 @@ cdef struct Link:
 cdef struct List:
     Link* links
     int size, room
+
+
+cdef extern from *:
+    void __builtin_prefetch(const void*) noexcept nogil
+
+
+cdef inline const List* visit(const List* lists, const int* slot, int a, int count) noexcept nogil:
+    """The list of the piece at a place, for a loop over all places. The lists lie scattered in
+    memory, so it asks the processor for one that the loop will soon need."""
+    cdef const char* ahead = <const char*>lists[slot[min(a + 8, count - 1)]].links
+    cdef int line
+    for line in range(4):
+        __builtin_prefetch(ahead + 64 * line)
+    return &lists[slot[a]]
 
 
 cdef class Links:

@@ -9,10 +9,15 @@ from wakemap.model._piece cimport Normal, Piece, Prior, fit, predict, separation
 cdef struct Rules:
     double spread_along, spread_across, bend_along, bend_across
     double ahead_m, aside_m, close, far, opposed, alike
-    double vessel, curvature, best, worst, corner, corner_speed, corner_clearance
+    double vessel, curvature, best, worst, corner, corner_speed, corner_clearance, onward
     double friend_range, foe_range, friend_vessels, foe_vessels
     double abreast, gap, gap_range, gap_vessels, gap_odds, cover
     double density, width, emptiness, overlap
+
+cdef struct Verdict:
+    double odds             # That two pieces are one flow, in nats. Zero is no opinion.
+    double closeness
+    bint corner             # They agree only in that one ends where the other begins.
 
 cdef struct Node:
     Piece piece
@@ -66,7 +71,8 @@ cdef inline bint leads(const Node* first, const Node* second, const Rules* r) no
     cdef const Piece* b = &second.piece
     cdef double dx = b.x - a.x, dy = b.y - a.y, cosine = a.ex * b.ex + a.ey * b.ey
     cdef double ahead_a = a.ex * dx + a.ey * dy, ahead_b = b.ex * dx + b.ey * dy
-    return (ahead_a > max(r.corner_clearance * (first.length + cosine * second.length), 0.0)
+    return (fabs(a.speed - b.speed) < r.corner_speed * (a.speed + b.speed)
+            and ahead_a > max(r.corner_clearance * (first.length + cosine * second.length), 0.0)
             and ahead_b > max(r.corner_clearance * (second.length + cosine * first.length), 0.0)
             and 7 * ahead_a * ahead_b > dx * dx + dy * dy)
 
@@ -91,11 +97,7 @@ cdef inline double log_odds(const Node* first, const Node* second, double apart,
     cdef double q = sqrt(sqrt((a.speed * b.speed + 1) / sqrt(det)))
     cdef double odds = min(8 * (q - 1) / (q + 1) - separation(ga, gb) / 2, r.best)
     odds -= r.density * mismatch(first.density, second.density)
-    odds = max(odds - r.width * mismatch(first.width2, second.width2), -r.worst)
-    if odds < r.corner and fabs(a.speed - b.speed) < r.corner_speed * (a.speed + b.speed):
-        if leads(first, second, r) or leads(second, first, r):
-            odds = max(odds, r.corner * (a.ex * b.ex + a.ey * b.ey) if apart < 2 * r.close else 0)
-    return odds
+    return max(odds - r.width * mismatch(first.width2, second.width2), -r.worst)
 
 
 cdef inline bint side_by_side(const Node* first, const Node* second, const Rules* r) noexcept nogil:
@@ -123,18 +125,21 @@ cdef inline bint precedes(const Node* first, const Node* second) noexcept nogil:
     return True
 
 
-cdef inline (double, double) compare(const Node* p, const Node* q, const Rules* r) noexcept nogil:
-    """The log odds that two pieces are one flow, or zero for no opinion, and their closeness."""
-    cdef bint opposed = p.piece.ex * q.piece.ex + p.piece.ey * q.piece.ey < -0.3
+cdef inline Verdict compare(const Node* p, const Node* q, const Rules* r) noexcept nogil:
+    cdef double cosine = p.piece.ex * q.piece.ex + p.piece.ey * q.piece.ey
     cdef double apart = distance2(p.xx + q.xx, p.xy + q.xy, p.yy + q.yy,
                                   q.piece.x - p.piece.x, q.piece.y - p.piece.y)
+    cdef bint opposed = cosine < -0.3, corner = False
     if not apart < (r.opposed if opposed else r.far):
-        return 0, 0
+        return Verdict(0, 0, False)
     if not precedes(p, q):
         p, q = q, p
     cdef double odds = -r.worst if opposed else log_odds(p, q, apart, r)
+    if not opposed and odds < r.corner and (leads(p, q, r) or leads(q, p, r)):
+        corner = odds <= 0
+        odds = max(odds, r.corner * cosine if apart < 2 * r.close else 0)
     if odds > 0:
         odds -= r.emptiness * max(apart - r.close, 0.0) * min(p.piece.n, q.piece.n, 16.0)
         odds = max(odds, 0.0)
     apart /= r.friend_range if odds > 0 else r.foe_range
-    return odds, 1 / (1 + apart * apart)
+    return Verdict(odds, 1 / (1 + apart * apart), corner)

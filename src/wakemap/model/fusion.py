@@ -15,7 +15,7 @@ from wakemap.model import listing, moments, names
 from wakemap.model.join import Joiner
 from wakemap.model.moments import Ints
 from wakemap.model.parts import Decoder, Parts
-from wakemap.model.posterior import Candidates, Observer, Posterior, Solved
+from wakemap.model.posterior import Candidates, Posterior, Solved
 
 MAX_ALIASES = 8
 _LOW = (1 << 32) - 1
@@ -38,22 +38,22 @@ class Fuser:
     """`fuse` is a pure function of the bodies. This class only remembers work that it has done."""
 
     def __init__(self) -> None:
-        self._decoder, self._joiner, self._observer = Decoder(), Joiner(), Observer()
+        self._decoder, self._joiner = Decoder(), Joiner()
 
     def fuse(self, bodies: Mapping[str, bytes]) -> "FleetMap":
         parts = self._decoder.parts(bodies)
-        groups = self._joiner.join(parts.moments, parts.at.searchsorted(parts.starts))
+        groups = self._joiner.join(parts.moments, parts.stream)
         first = parts.starts[parts.stream]
         listed = listing.is_pattern(parts.traits, parts.records, parts.at, first, groups)
-        return FleetMap(parts, np.where(listed, groups, -1), self._observer)
+        return FleetMap(parts, np.where(listed, groups, -1))
 
 
 class FleetMap:
     """The patterns, oldest first. Their measurements and `other` add up to all measurements."""
 
-    def __init__(self, parts: Parts, groups: Ints, observer: Observer) -> None:
+    def __init__(self, parts: Parts, groups: Ints) -> None:
         """`groups` is the listed group of each piece, or -1."""
-        self._keys, self._cell_bytes, self._observer = parts.keys, parts.cell_bytes, observer
+        self._keys, self._observed = parts.keys, parts.observed
         self._records, self._starts = parts.records, parts.starts
         group_of = np.full(len(parts.records), -1)
         group_of[parts.at] = groups
@@ -139,7 +139,7 @@ class FleetMap:
     def _posterior(self) -> Posterior:
         ages_s = np.array([pattern.last_seen - pattern.first_seen for pattern in self.patterns])
         starts, ids = self._starts[:-1], self._records["id"]
-        return self._observer.posterior(self._cell_bytes, starts, ids, self._labels, ages_s)
+        return Posterior(self._observed, starts, ids, self._labels, ages_s)
 
 
 def _by_label(labels: Ints, count: int) -> tuple[Ints, Ints]:

@@ -5,7 +5,7 @@ from typing import NamedTuple
 import numpy as np
 
 from wakemap.area import Floats
-from wakemap.model import _grouping, _linkage
+from wakemap.model import _linkage, grouping
 from wakemap.model.moments import Ints
 
 
@@ -38,6 +38,7 @@ class Rules(NamedTuple):
     corner: float = 0.51  # The least odds of a piece that begins where the other ends,
     corner_speed: float = 0.33  # if their speeds differ by less than this share of their sum,
     corner_clearance: float = 0.76  # and it lies this many standard deviations ahead.
+    onward: float = 1  # It is no corner if either has a friend this many deviations that way.
 
     # The weight of a link for (friend) or against (foe) halves at this distance, or this size.
     friend_range: float = 16
@@ -63,43 +64,25 @@ class Rules(NamedTuple):
 
 
 RULES = Rules()
-LEVELS = (4.0, 3.5, 3.0, 2.5, 2.0, 1.5, 1.0, 0.5)
-"""Mean odds above which groups merge, in turn: the surest joins are made first."""
-SWEEPS = 2
-FAINT = 0.5
-"""Nats that keep a piece of one or two vessels in its group."""
 MAX_VESSELS = 256
 """A piece's moments are weighted by its vessels, up to this many."""
-_MAX_FINAL_SWEEPS = 12
 
 
 class Joiner:
     """`join` is a pure function of its arguments. This class only remembers earlier work."""
 
     def __init__(self) -> None:
-        self._last: tuple[_linkage.Linker, Floats, Ints] | None = None
+        self._last: tuple[_linkage.Linker, tuple[Floats, Ints], Ints] | None = None
 
-    def join(self, moments: Floats, starts: Ints) -> Ints:
-        """Each piece's group, below 2n, from its (n, 15) moments. `starts` bounds each stream's."""
+    def join(self, moments: Floats, streams: Ints) -> Ints:
+        """Each piece's group, below 2n, from its (n, 15) moments. `streams` is in rising order."""
         if not len(moments):
             return np.zeros(0, np.int64)
-        if self._last and np.array_equal(moments, self._last[1]):
+        if self._last and all(map(np.array_equal, (moments, streams), self._last[1])):
             return self._last[2]
         linker = self._last[0] if self._last else _linkage.Linker(np.array(RULES))
         self._last = None  # An update that fails half way must leave nothing behind.
-        linker.update(moments, starts)
-        groups = _group(linker, moments[:, 0])
-        self._last = linker, moments, groups
+        linker.update(moments, streams.searchsorted(np.arange(streams[-1] + 2)))
+        groups = grouping.group(linker, moments[:, 0], streams)
+        self._last = linker, (moments, streams), groups
         return groups
-
-
-def _group(linker: _linkage.Linker, vessels: Floats) -> Ints:
-    graph = _grouping.Graph(linker)
-    for level in LEVELS:
-        for _ in range(SWEEPS):
-            graph.merge(level)
-    for _ in range(_MAX_FINAL_SWEEPS):
-        if not graph.merge(0):
-            break
-    faint = (vessels <= 2) & (graph.move() < FAINT)
-    return np.where(faint, len(vessels) + np.arange(len(vessels)), graph.groups)

@@ -8,7 +8,7 @@ from numpy.typing import NDArray
 
 from wakemap.area import Floats
 from wakemap.model import body as bodies
-from wakemap.model import join, listing, moments, pieces
+from wakemap.model import join, listing, moments, pieces, posterior
 from wakemap.model.moments import Ints
 
 _BATCH_BYTES = 200_000
@@ -19,7 +19,8 @@ class Parts(NamedTuple):
     """Streams are in the order of their keys. A *piece* is a flow's component that has cells."""
 
     keys: Sequence[str]
-    cell_bytes: Sequence[bytes]
+    observed: Sequence[bytes]
+    """Each stream's cells, as the posterior wants them."""
     records: NDArray[np.void]
     """Every component."""
     starts: Ints
@@ -38,6 +39,7 @@ class _Decoded(NamedTuple):
 
     outline: bytes = b""
     cell_bytes: bytes = b""
+    observed: bytes = b""
     is_piece: bytes = b""
     moments: bytes = b""
     boxes: bytes = b""
@@ -79,12 +81,12 @@ class Decoder:
 
     def _gather(self) -> Parts:
         _, records, decoded = zip(*self._streams.values(), (b"", b"", _Decoded()), strict=True)
-        _, cell_bytes, is_piece, *tables = zip(*decoded, strict=True)
+        _, _, observed, is_piece, *tables = zip(*decoded, strict=True)
         sizes = np.fromiter(map(len, is_piece), np.int64, len(is_piece))
         at = np.frombuffer(b"".join(is_piece), bool).nonzero()[0]
         return Parts(
             list(self._streams),
-            cell_bytes[:-1],
+            observed[:-1],
             np.frombuffer(b"".join(records), bodies.COMPONENT),
             sizes.cumsum() - sizes,
             at,
@@ -106,7 +108,9 @@ def _decode(summaries: list[bodies.Summary]) -> Iterator[_Decoded]:
     cells = bodies.Summary(records, b"".join([s.cell_bytes for s in summaries])).cells
     sizes, streams = [len(s.components) for s in summaries], np.arange(len(summaries))
     stream, ids, vessels = streams.repeat(sizes), records["id"], records["vessels"]
-    wanted = streams.repeat([len(s.rows) for s in summaries]) << 16 | cells.component
+    cell_counts = [len(s.rows) for s in summaries]
+    observed = posterior.observations(cells, cell_counts)
+    wanted = streams.repeat(cell_counts) << 16 | cells.component
     shapes, boxes = pieces.shapes(cells, (stream << 16 | ids).searchsorted(wanted), len(ids))
 
     has_cells = shapes[:, 0] > 0
@@ -123,5 +127,6 @@ def _decode(summaries: list[bodies.Summary]) -> Iterator[_Decoded]:
     for index, summary in enumerate(summaries):
         own, last = slice(bounds[index], bounds[index + 1]), first + sizes[index]
         arrays = is_piece[first:last], *(table[own] for table in tables)
-        yield _Decoded(_outline(summary), summary.cell_bytes, *map(np.ndarray.tobytes, arrays))
+        known = _outline(summary), summary.cell_bytes, observed[index]
+        yield _Decoded(*known, *map(np.ndarray.tobytes, arrays))
         first = last

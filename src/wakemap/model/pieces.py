@@ -1,5 +1,8 @@
 """A body's components as the join sees them: one Gaussian over place and velocity each."""
 
+from functools import reduce
+from operator import add
+
 import numpy as np
 
 from wakemap.area import Floats
@@ -9,22 +12,27 @@ from wakemap.model.moments import Ints
 
 FIRST_PIECE = 2
 """Components below this id are STRAY and REST."""
+_LOWER = np.transpose(moments.LOWER).tolist()
 
 
 def shapes(cells: Cells, owners: Ints, count: int) -> tuple[Floats, Floats]:
     """For `count` components, the moments at weight one (zero without cells), and the box around
     the traffic. `owners` is each cell's component, in rising order. The same on every machine."""
-    sums, boxes = np.zeros((count, moments.SUMS)), np.zeros((count, 4))
+    sums, boxes = np.zeros((moments.SUMS, count)), np.zeros((4, count))
     if len(cells):
-        cov = cells.cov
+        # By columns: this runs on every changed body at every reader.
+        mean, root = np.ascontiguousarray(cells.mean.T), np.ascontiguousarray(cells.root.T)
+        cov = [reduce(add, root[: j + 1, i] * root[: j + 1, j]) for i, j in _LOWER]
+        second = (c + mean[i] * mean[j] for c, (i, j) in zip(cov, _LOWER, strict=True))
+        for total, column in zip(sums, (1.0, *mean, *second), strict=True):
+            total[:] = np.bincount(owners, cells.seconds * column, count)
         starts = np.flatnonzero(np.diff(owners, prepend=-1))
         at = owners[starts]
-        sums = totals(moments.gaussian_sums(cells.seconds, cells.mean, cov), owners, count)
-        sums[at] /= sums[at, :1]
-        half = np.sqrt(3 * cov[:, [0, 1], [0, 1]])
-        boxes[at, :2] = np.minimum.reduceat(cells.mean[:, :2] - half, starts)
-        boxes[at, 2:] = np.maximum.reduceat(cells.mean[:, :2] + half, starts)
-    return sums, boxes
+        sums[:, at] /= sums[0, at]
+        half = np.sqrt(3 * np.array([cov[0], cov[2]]))
+        boxes[:2, at] = np.minimum.reduceat(mean[:2] - half, starts, axis=1)
+        boxes[2:, at] = np.maximum.reduceat(mean[:2] + half, starts, axis=1)
+    return sums.T, boxes.T
 
 
 def totals(rows: Floats, owners: Ints, count: int) -> Floats:
