@@ -57,25 +57,24 @@ class Decoder:
             blank = b"", b"", _Decoded()
             self._streams = {key: self._streams.get(key, blank) for key in sorted(replica)}
         for batch in self._changed(replica):
-            summaries = [bodies.read(replica[key]) for key in batch]
-            for key, summary, decoded in zip(batch, summaries, _decode(summaries), strict=True):
-                self._streams[key] = replica[key], summary.components.tobytes(), decoded
+            decoded = _decode(list(batch.values()))
+            for (key, summary), fresh in zip(batch.items(), decoded, strict=True):
+                self._streams[key] = replica[key], summary.components.tobytes(), fresh
         return self._gather()
 
-    def _changed(self, replica: Mapping[str, bytes]) -> Iterator[list[str]]:
+    def _changed(self, replica: Mapping[str, bytes]) -> Iterator[dict[str, bodies.Summary]]:
         """Takes in the bodies of which only counts, times or tags changed. Yields the others."""
-        batch, size = list[str](), 0
+        batch, size = dict[str, bodies.Summary](), 0
         for key in [key for key, was in self._streams.items() if was[0] is not replica[key]]:
             body, decoded = replica[key], self._streams[key][2]
             summary = bodies.read(body)
             if summary.cell_bytes == decoded.cell_bytes and _outline(summary) == decoded.outline:
                 self._streams[key] = body, summary.components.tobytes(), decoded
                 continue
-            batch.append(key)
-            size += len(body)
+            batch[key], size = summary, size + len(body)
             if size >= _BATCH_BYTES:
                 yield batch
-                batch, size = [], 0
+                batch, size = {}, 0
         if batch:
             yield batch
 
