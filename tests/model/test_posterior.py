@@ -3,8 +3,8 @@ import numpy as np
 import pytest
 from cell_traffic import FIRST, Stream, bend, posterior, sail
 
+from wakemap.model import _field, moments, rounding
 from wakemap.model import body as bodies
-from wakemap.model import moments, rounding
 from wakemap.model.body import STRAY, Cells
 from wakemap.model.posterior import NULL, Observer
 
@@ -116,6 +116,16 @@ def test_an_answer_does_not_depend_on_the_other_points(sailed):
         alone = fitted.velocity(*xy[index : index + 1].T)
         for name in ("weight", "mean", "cov", "mean_cov"):
             assert (getattr(alone, name) == getattr(together, name)[index]).all()
+
+
+@pytest.mark.skipif(not _field.CAN_RUN_AVX2, reason="needs a processor with AVX2")
+def test_both_instruction_sets_give_the_same_bits(sailed, monkeypatch):
+    strays, xy = Stream(), points(500)
+    strays.fold(lane(3000, 5, 5), STRAY, seconds=50)
+    wide = posterior([sailed.cells, strays.cells], 300).velocity(*xy.T)
+    monkeypatch.setattr("wakemap.model.posterior._field", _field)
+    plain = posterior([sailed.cells, strays.cells], 300).velocity(*xy.T)
+    np.testing.assert_equal(vars(wide), vars(plain))
 
 
 def test_weights_are_shares_of_the_traffic_at_the_point():

@@ -4,6 +4,8 @@ from wakemap.area import Floats
 from wakemap.model.body import Cells
 from wakemap.model.moments import Ints
 
+CAN_RUN_AVX2: bool
+
 def observations(cells: Cells, lengths: Sequence[int]) -> list[bytes]: ...
 
 class Solution:

@@ -1,5 +1,6 @@
 # cython: infer_types=True, boundscheck=False, wraparound=False, cdivision=True, cpow=True
-# distutils: extra_compile_args = -fpeel-loops --param=max-completely-peeled-insns=1000 -fno-math-errno -Wno-psabi
+# distutils: language = c++
+# distutils: extra_compile_args = -fpeel-loops --param=max-completely-peeled-insns=4000 -fno-math-errno -Wno-psabi
 """Each pattern's traffic density and velocity posterior at many points.
 
 Speed has a trend over the whole pattern. Heading, and what the trend misses of speed, are fitted at
@@ -15,6 +16,7 @@ from libc.stdint cimport int64_t
 from libc.stdlib cimport free, realloc
 from libc.string cimport memset
 
+include "gp/vectors.pxi"
 include "gp/lanes.pxi"
 include "gp/observation.pxi"
 include "gp/piece.pxi"
@@ -30,6 +32,8 @@ include "gp/walk.pxi"
 include "gp/solution.pxi"
 
 cdef double MAX_NOVELTY = 0.06
+
+CAN_RUN_AVX2 = HAS_AVX2
 
 
 def observations(cells, lengths):

@@ -2,6 +2,7 @@
 
 from collections.abc import Sequence
 from dataclasses import dataclass
+from typing import TYPE_CHECKING
 
 import numpy as np
 from numpy.typing import ArrayLike
@@ -10,6 +11,9 @@ from wakemap.area import Floats
 from wakemap.model import _field, rounding
 from wakemap.model.body import Cells
 from wakemap.model.moments import Ints
+
+if _field.CAN_RUN_AVX2 and not TYPE_CHECKING:
+    from wakemap.model import _field_avx2 as _field
 
 NULL = -1
 _BODIES_AT_ONCE = 32

@@ -112,7 +112,7 @@ cdef inline void learn(Nodes* node, double spacing_m, Sums* s, Pattern* pattern)
         node.spread[2 * o] = at_least(node.spread[2 * o], 1e-3)
 
 
-cdef wide fit(
+cdef flat fit(
     Node** wanted, double spacing_m, Node** above, const Cell** cells, int count, Pattern* pattern
 ) noexcept nogil:
     """Fits four nodes, whose places are set, on the tile whose corners are `above`, if any."""

@@ -1,31 +1,6 @@
-# Four doubles that are worked on at once. Cython takes a `Lanes` for one double, and C does not.
-#
-# Each lane gets the same exactly rounded operations whatever the processor and the other lanes
-# hold. The C library promises no such thing of its functions, so they are series here.
-
-cdef extern from *:
-    """
-    typedef double Lanes __attribute__((vector_size(32), aligned(8)));
-    typedef long long LaneMask __attribute__((vector_size(32)));
-    #define lanes(x) ((x) - (Lanes){0})
-    #define four(a, b, c, d) ((Lanes){a, b, c, d})
-    #define lane(x, i) ((x)[i])
-    #define if_less(a, b, yes, no) ({ LaneMask less = lanes(a) < lanes(b); \
-        (Lanes)((less & (LaneMask)lanes(yes)) | (~less & (LaneMask)lanes(no))); })
-    #if defined(__x86_64__) && defined(__GLIBC__) && !defined(__clang__)
-    #define wide __attribute__((flatten, target_clones("avx2", "default"))) void
-    #else
-    #define wide __attribute__((flatten)) void
-    #endif
-    """
-    ctypedef double Lanes
-    # `void`, for a function that is also compiled for AVX2, together with all that it calls.
-    ctypedef void wide
-    Lanes lanes(double) nogil
-    Lanes four(double, double, double, double) nogil
-    double lane(Lanes, int) nogil
-    Lanes if_less(Lanes a, Lanes b, Lanes yes, Lanes no) nogil  # Any of them may be a double.
-    void prefetch "__builtin_prefetch"(const void*) nogil
+# Arithmetic on `Lanes`. Each lane gets the same exactly rounded operations, whatever the processor
+# and the other lanes hold. The C library promises that of no function but the square root, so the
+# others are series here.
 
 cdef enum:
     LANES = 4

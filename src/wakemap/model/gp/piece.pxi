@@ -17,12 +17,6 @@ cdef inline const Cell* cells_of(const Piece* piece) noexcept nogil:
     return <const Cell*>(<const char*>piece + piece.offset)
 
 
-cdef inline void prefetch_cells(const Piece* piece) noexcept nogil:
-    cdef int at
-    for at in range(0, min(piece.count, 10) * <int>sizeof(Cell), 64):
-        prefetch(<const char*>cells_of(piece) + at)
-
-
 cdef inline Box around(Box a, Box b) noexcept nogil:
     return Box(min(a.x0, b.x0), min(a.y0, b.y0), max(a.x1, b.x1), max(a.y1, b.y1))
 

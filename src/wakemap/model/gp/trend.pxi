@@ -55,10 +55,14 @@ cdef inline void add_cells(
     cdef Lanes w, value, square = lanes(0), mass = lanes(0)
     cdef Lanes[9] terms
     cdef const Cell* cell
+    cdef const Piece* ahead
     cdef int first, sloped = 0
     for i in range(count):
+        # Each piece lies in another body, where the processor would not look ahead by itself.
         prefetch(pieces[min(i + 6, count - 1)])
-        prefetch_cells(pieces[min(i + 3, count - 1)])
+        ahead = pieces[min(i + 3, count - 1)]
+        for line in range(runs_of(64, min(ahead.count, 12) * sizeof(Cell)) + 1):
+            prefetch(<const char*>cells_of(ahead) + 64 * line)
         for j in range(pieces[i].count):
             cell = cells_of(pieces[i]) + j
             first = basis_at(
@@ -117,7 +121,7 @@ cdef inline double condition(Trend* trend, Band band) noexcept nogil:
     return min(max(band.size - unused / trend.roughness, 0), band.size)
 
 
-cdef wide fit_trend(
+cdef flat fit_trend(
     Trend* trend, const Piece** pieces, int count, double track_m, double south_m
 ) noexcept nogil:
     """Fits the trend and its variances, once its grid and level are set.
@@ -154,7 +158,7 @@ cdef wide fit_trend(
             trend.cov[i][k] = band.entries[i * band.stride + grid.overlap[k]] * (2 if k else 1)
 
 
-cdef wide subtract_trend(const Trend* trend, Cell* cells, int count) noexcept nogil:
+cdef flat subtract_trend(const Trend* trend, Cell* cells, int count) noexcept nogil:
     """Leaves in the cells only the speed that the trend misses."""
     cdef Lanes[9] terms
     cdef Lanes total

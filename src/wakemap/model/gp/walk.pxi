@@ -48,7 +48,7 @@ cdef inline Lanes gap2(const Cell* cell, Lanes x0, Lanes y0, double side_m) noex
     return dx * dx + dy * dy
 
 
-cdef wide survey(
+cdef flat survey(
     Tile* tiles, const Cell** cells, int* count, double* smallest_m, double* reaching
 ) noexcept nogil:
     """Stacks on top of `cells`, and counts, those that reach one of four tiles with points, or
@@ -124,7 +124,7 @@ cdef inline void keep(
             point.count += 1
 
 
-cdef wide answer_all(Walk* walk, Tile* tile, const Cell** cells, int count) noexcept nogil:
+cdef flat answer_all(Walk* walk, Tile* tile, const Cell** cells, int count) noexcept nogil:
     cdef double blur = 0, gap, reach_m
     cdef int reaching = 0, first, left
     cdef int[LANES] at
