@@ -4,9 +4,8 @@ import pytest
 from cell_traffic import FIRST, Stream, bend, posterior, sail
 
 from wakemap.model import _field, moments, rounding
-from wakemap.model import body as bodies
 from wakemap.model.body import STRAY, Cells
-from wakemap.model.posterior import NULL, Observer
+from wakemap.model.posterior import NULL
 
 BOX = (0, 0, 8192, 6144)
 CHI2_95 = 5.991
@@ -159,23 +158,6 @@ def test_a_gap_between_a_broad_patterns_tracks_keeps_a_share_but_one_beside_a_la
 
     assert share(3500, 4500, 5500, 6500, 10_500, 11_500, 12_500, 13_500) > 0.01
     assert share(6500) < 1e-3
-
-
-def test_answers_do_not_depend_on_the_maps_that_came_before():
-    streams = {name: Stream() for name in "abc"}
-    versions = {
-        name: [b"", *stream.fold_all(sail(seed, 60, 40, BOX))]
-        for seed, (name, stream) in enumerate(streams.items())
-    }
-    rng, observer, xy, asked = np.random.default_rng(0), Observer(), points(50), []
-    for _ in range(30):
-        chosen = [bodies.read(own[rng.integers(len(own))]) for own in versions.values()]
-        ids = np.concatenate([summary.components["id"] for summary in chosen])
-        starts = np.cumsum([0, *(len(summary.components) for summary in chosen[:-1])])
-        given = [s.cell_bytes for s in chosen], starts, ids, rng.integers(-1, 2, len(ids)), [40, 40]
-        asked.append((observer.posterior(*given), Observer().posterior(*given)))
-    for remembered, fresh in asked:
-        np.testing.assert_equal(vars(remembered.velocity(*xy.T)), vars(fresh.velocity(*xy.T)))
 
 
 def test_traffic_in_no_pattern_is_one_null_candidate():

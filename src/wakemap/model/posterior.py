@@ -8,7 +8,7 @@ import numpy as np
 from numpy.typing import ArrayLike
 
 from wakemap.area import Floats
-from wakemap.model import _field, rounding
+from wakemap.model import _field
 from wakemap.model.body import Cells
 from wakemap.model.moments import Ints
 
@@ -16,7 +16,6 @@ if _field.CAN_RUN_AVX2 and not TYPE_CHECKING:
     from wakemap.model import _field_avx2 as _field
 
 NULL = -1
-_BODIES_AT_ONCE = 32
 
 
 @dataclass(frozen=True)
@@ -50,8 +49,9 @@ class Solved:
 class Posterior:
     """Nothing is solved until it is asked for, and then only around the points asked about.
 
-    `ids` and `labels` give the id and the pattern of all bodies' components end to end, `starts`
-    each body's first, and `ages_s` how long each pattern was watched.
+    `observed` has each body's `observations`, or is empty for one without cells. `ids` and `labels`
+    give the id and the pattern of all bodies' components end to end, `starts` each body's first,
+    and `ages_s` how long each pattern was watched.
     """
 
     def __init__(
@@ -70,27 +70,6 @@ class Posterior:
 
     def velocity(self, x: ArrayLike, y: ArrayLike) -> Candidates:
         return self.solve(x, y).candidates(0, np.size(x))
-
-
-class Observer:
-    """Makes posteriors, and remembers what it has decoded of the last one's bodies."""
-
-    def __init__(self) -> None:
-        self._known: dict[bytes, bytes] = {}
-
-    def posterior(
-        self, cell_bytes: Sequence[bytes], starts: Ints, ids: Ints, labels: Ints, ages_s: ArrayLike
-    ) -> Posterior:
-        known, wanted = self._known, set(cell_bytes)
-        for gone in known.keys() - wanted:
-            del known[gone]
-        new = list(wanted.difference(known))
-        for first in range(0, len(new), _BODIES_AT_ONCE):
-            some = new[first : first + _BODIES_AT_ONCE]
-            rows = np.frombuffer(b"".join(some), "<i2").reshape(-1, rounding.COLUMNS)
-            lengths = [len(own) // (2 * rounding.COLUMNS) for own in some]
-            known.update(zip(some, observations(Cells.of(rows), lengths), strict=True))
-        return Posterior([known[own] for own in cell_bytes], starts, ids, labels, ages_s)
 
 
 def _column(values: ArrayLike) -> Floats:
