@@ -46,13 +46,22 @@ that to none.
 lane's cells then weighed either about 0.01 or about 1, up to four fifths were left out, and the
 lanes' median line fell to 8 km. A tenth of the median does not depend on the heaviest cells: 22 km.
 
-## What is left
+## Other reads, while it is drawn
 
-About 45% of the time is the posterior and 30 to 40% is the tracer, in Python. A kernel for the
-tracer would save at most that, and a page rests 30 times as long as a tracing took, so none was
-written.
-The tracing runs on the fusing thread and is not cached, so it delays that craft's other reads of the
-model. Sharing one result among a craft's maps is the next step if many operators use one craft.
+A drawing ran as one job on the fusing thread, so that craft's other reads of the model waited for all
+of it. The posterior has since become [four times cheaper](query-cost.md), which leaves over half of the
+time to the tracer, in Python. A kernel for the tracer would be the only way to make a drawing short,
+and a page rests 30 times as long as one took, so none was written. Instead each pattern is a job of its
+own, and callers that wait behind one drawing share the next.
 
-Measured apart from the table, that delay was about 0.03 s for the demo's lanes, 0.35 s for New York,
-and 0.25 s for twelve fields over 300 sectors, on one core of a shared 32-core x86-64 machine.
+One run each, with server and client on one core of a heavily loaded machine:
+
+| Map | Commit | Drawing, ms | Slowest point query meanwhile, ms | Peak extra memory, MB |
+|---|---|---|---|---|
+| 12 fields, 300 craft | 411d302 | 399 | 416 | 44 |
+| | d669148 | 370 | 98 | 23 |
+| New York, 30 craft | 411d302 | 264 | 270 | 47 |
+| | d669148 | 255 | 92 | 22 |
+
+The later drawings' times include the queries that got in between. The longest job is the first: the
+lattice, its solve and one pattern.

@@ -40,8 +40,8 @@ Remembering trends between queries was not built: with twelve fields, most patte
 cell after a fifth of a second.
 
 **Why Cython.** Ten thousand points on twelve fields are 120,000 candidates and about 12,000 node fits,
-each a dozen 6 x 6 factorisations on a list of cells of its own. No numpy version was built. In the
-kernel the time is spread out: sums 16%, footprints 13%, the descent 11%, blending 11%.
+each a dozen 6 x 6 factorisations on a list of cells of its own. [The cost of a query](query-cost.md)
+has the times, and those of the trend in numpy.
 
 **Constants** came from CMA-ES on seeds 1 and 2 of eight kinds of world, together with New York splits
 0 to 4, and were then rounded. So the New York figures are not held out from that search. The loss was
