@@ -17,8 +17,8 @@ from wakemap.node.tokens import Tokens
 from wakemap.replication.craft import Craft
 from wakemap.replication.registers import stream_name
 
-_FORGET_AFTER_S = 60.0
-"""By then nearly every body has changed, so what the fuser remembers saves little."""
+_FORGET_AFTER_S = 20.0
+"""Under load so much has changed by then that fusing from nothing is no slower."""
 _TOKENS_REMEMBERED = 4
 
 Watcher = Callable[[Set[int]], None]

@@ -113,7 +113,7 @@ class Run(Struct, kw_only=True):
     proportional_after_load_mb: float
     """All craft once the traffic has ended, with shared pages counted once."""
     proportional_mb: float
-    """The same after the check."""
+    """The same after the check. Craft that it asked over 20 s before have dropped their maps."""
     accuracy: Score | None = None
     """None for a rival, and for a fleet that held other traffic already."""
 

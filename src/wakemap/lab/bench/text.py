@@ -52,7 +52,7 @@ def headline(report: Report) -> str:
             "memory",
             f"largest {_number(run.largest_resident_mb)} MB ever,"
             f" all {_number(run.proportional_after_load_mb)} MB (PSS) after the load,"
-            f" {_number(run.proportional_mb)} with every map",
+            f" {_number(run.proportional_mb)} after the check",
         )
     )
     lines += [_line(title, _brief(p)) for title, p in run.phases.items() if title != "warm"]
