@@ -13,8 +13,6 @@ YOUNG_NATS = 1.5
 """What an empty cell's dead-band is wider by."""
 WEIGHT_NATS = 1.0
 RUN_NATS = 3.0
-EAGER_BAND = 0.25
-"""The share of the dead-band that an eager stream keeps."""
 SPLIT_NATS = 1.0
 LEAST_GAIN = 0.15
 """Nats a pass that a split must gain, however many passes there are."""
@@ -24,11 +22,12 @@ _LEAST_PASSES = 0.25
 _SPLIT_PASSES = 0.5
 
 
-def is_stale(rows: rounding.Rows, sums: Floats, eager: bool) -> NDArray[np.bool_]:
+def is_stale(rows: rounding.Rows, sums: Floats, band: float) -> NDArray[np.bool_]:
     """Whether each published row misrepresents its cell's exact sums by more than chance.
 
     The measure is the Kullback-Leibler divergence between the two, as Poisson processes of passes,
     to second order. Its bound is fixed, so a cell is re-sent ever more rarely as it fills.
+    `band` scales that bound.
     """
     size_m = rounding.size_m(rows)
     old_seconds, old_mean, root = rounding.restore(rows)
@@ -51,8 +50,7 @@ def is_stale(rows: rounding.Rows, sums: Floats, eager: bool) -> NDArray[np.bool_
     precision, slope = rounding.runs(sums)
     gained = np.abs(precision - rows[:, rounding.PRECISION])
     moved = 4.0 ** (np.minimum(precision, 4) - 4) * (slope - rows[:, rounding.SLOPE]) ** 2
-    total = shape + amount + np.where(gained, gained, moved) / RUN_NATS
-    return total > (EAGER_BAND if eager else 1)
+    return shape + amount + np.where(gained, gained, moved) / RUN_NATS > band
 
 
 def unsent_passes(passes: Floats) -> Floats:

@@ -29,6 +29,8 @@ _REVIEW_EVERY = 16
 _REVIEW_TRAVEL_M = 200.0
 _PATIENCE = 0.4
 """The share of the time between reviews for which they give way to other work."""
+_FULL_BAND_CELLS = 48
+_LEAST_BAND = 0.25
 _ROOMY_CELLS = _codec.MAX_CELLS * 3 // 4
 _ID_SHIFT = 2 * moments.DEPTH
 _LEVEL_BITS = 4
@@ -169,8 +171,13 @@ class Statistics:
         due = held != published
         both = held & published
         if both.any():
-            due[both] = significance.is_stale(self._rows[at[both]], sums[both], self._eager > 0)
+            due[both] = significance.is_stale(self._rows[at[both]], sums[both], self._band())
         return nodes[due]
+
+    def _band(self) -> float:
+        """The share of the dead-band to keep. Few cells cost few bytes, and each matters more."""
+        share = 0 if self._eager > 0 else len(self._nodes) / _FULL_BAND_CELLS
+        return min(max(share, _LEAST_BAND), 1)
 
     def _find(self, nodes: Ints) -> tuple[Ints, NDArray[np.bool_]]:
         """Each node's place among the published ones, and whether it is there."""
