@@ -21,9 +21,10 @@ alternating runs, on a 32-core AMD EPYC whose host was busy.
 | 10,000 scattered, 300 craft | 216 (202 to 273) | 54 (53 to 56) |
 | 10,000 on a grid, 1,000 craft | 493 (468 to 678) | 194 (137 to 197) |
 
-The fuser and the posterior still each decoded the changed cells then. They now share that, which takes
-another 0.6 and 1.5 ms from a point. **The aim for a point, 2.5 and 5 ms, is missed.** Three quarters
-of what is left is the trends.
+Two later pairs, on a loaded machine, at 25114b6, where the fuser decodes changed cells for both: a point
+went from 13.4 and 13.9 ms to 4.5 at 300 craft, and from 33 and 32 to 9.8 and 9.4 at 1,000. So the gain
+is three to four times. **The aim for a point, 2.5 and 5 ms, is missed.** Three quarters of what is
+left is the trends.
 
 Through HTTP, to the last byte: the real handlers on stored bodies, with the client on the same core of
 a heavily loaded machine. Medians of five, in ms.
@@ -37,6 +38,7 @@ a heavily loaded machine. Medians of five, in ms.
 | New York at 30 craft, grid | 230 | 69 |
 | Peak extra memory on `fields12`, MB | 24 | 7.8 |
 
+At 25114b6 the grid took 101 ms, 135 with the stale fuse, and 6.0 MB.
 Points that all lie on New York's traffic are the dearest: the model takes 65 to 100 ms.
 
 ## What was done
