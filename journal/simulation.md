@@ -14,7 +14,7 @@ A storm is one or two rounds on 3 to 12 craft: 8 to 25 s of faults under load, t
 save a fresh batch within 5 s. Each seed draws its own few kinds of fault and its own few victims, so
 that rare pairs of faults meet often.
 
-- **Ticks are the node's:** `Craft.tick_s`, times 0.8 to 1.2. The change from a fixed tick failed the test
+- **Ticks are the node's:** `Craft.tick_at`, with its jitter. The change from a fixed tick failed the test
   of a thousand restarts, with 10.5% more memory where 10% is allowed. Logs of 64 heartbeats were still
   filling, which takes over three minutes. Cards now log 16.
 - **Bodies list calls.** The model is replaced by a list of the calls that were folded. A total could

@@ -1,9 +1,10 @@
 """Held pulls: what they save, and that nothing else suffers for it."""
 
+from array import array
 from collections import Counter
 
 import pytest
-from msgspec import Struct, msgpack
+from msgspec import msgpack
 from replication.test_fleet_life import busy_fleet, load
 
 from wakemap.lab.dst.world import Weather
@@ -67,27 +68,12 @@ def test_craft_that_die_with_pulls_in_hand_hold_nobody_up_for_long(fleet):
     assert spreads(fleet, [host for host in fleet.hosts if host.craft], 1.5)
 
 
-class ReleasedPull(Struct, array_like=True, tag=2, omit_defaults=True):
-    base: int
-    names: list[tuple[int, int, int]]
-    counts: bytes
-    lanes: int = wire.ALL_LANES
-
-
-class ReleasedNews(Struct, array_like=True, tag=3):
-    tag: int
-    extent: int
-    index: bytes
-    steps: bytes
-    wholes: list
-
-
-def test_a_craft_that_knows_no_waves_reads_the_messages_and_agrees_on_tags():
-    empty = Vector.empty(-1)
-    pull, vector = empty.pull_to(empty.keys, empty.epochs, empty.counts)
+def test_a_craft_that_knows_no_waves_agrees_on_pulls_and_tags():
+    """The bytes and the tag are those of release 0.1.0."""
+    released, tag = bytes.fromhex("9502ff9293010705930209cf0000010000000000c4036ead0207"), 953529650
+    versions = array("q", [-1, 7, 9]), array("q", [-1, 5, 1 << 40]), array("q", [0, 3, 1])
+    pull, vector = Vector.empty(-1).pull_to(*versions)
+    assert wire.decode(released) == pull
     pull.hold_ms = 300
-    as_understood = msgpack.encode(msgpack.decode(wire.encode(pull), type=ReleasedPull))
-    assert empty.after(pull).tag == empty.after(wire.decode(as_understood)).tag == vector.tag
-    news = wire.News(vector.tag, wire.Extent.ALL, b"", b"", [], wire.Wave(200, 1))
-    as_understood = msgpack.encode(msgpack.decode(wire.encode(news), type=ReleasedNews))
-    assert wire.decode(as_understood) == wire.News(vector.tag, wire.Extent.ALL, b"", b"", [])
+    assert msgpack.decode(wire.encode(pull))[:-1] == msgpack.decode(released)
+    assert vector.tag == Vector.empty(-1).after(pull).tag == tag

@@ -67,7 +67,5 @@ class Vector:
 
     def _risen(self, pull: wire.Pull, rises: Sequence[list[int]]) -> "Vector":
         _scans.rise(self.ranked, self.counts, self.quiet, *rises)
-        self.tag = zlib.crc32(
-            wire.encode(wire.Pull(pull.base, pull.names, pull.counts, pull.lanes))
-        )
+        self.tag = zlib.crc32(wire.tagged_part(pull))
         return self

@@ -40,7 +40,7 @@ class Pong(_Message, tag=1):
     """Whether it can act as a keeper now."""
 
 
-class Pull(_Message, tag=2, omit_defaults=True):
+class Pull(_Message, tag=2):
     """The asker's version vector, as a change to an earlier one. See `vectors`."""
 
     base: Tag
@@ -68,7 +68,7 @@ class Wave(Struct, array_like=True, gc=False):
     """Along which the sender last pulled."""
 
 
-class News(_Message, tag=3, omit_defaults=True):
+class News(_Message, tag=3):
     tag: Tag
     extent: Extent
     index: bytes
@@ -168,3 +168,8 @@ Message = (
 
 encode = msgpack.Encoder().encode
 decode = msgpack.Decoder(Message).decode
+
+
+def tagged_part(pull: Pull) -> bytes:
+    """What a vector's tag is taken over: the pull without the fields that a peer may not know."""
+    return encode((Pull.__struct_config__.tag, pull.base, pull.names, pull.counts, pull.lanes))
