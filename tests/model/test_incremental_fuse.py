@@ -59,10 +59,10 @@ def test_the_history_of_calls_changes_nothing(scene):
 
 
 def test_a_crowd_of_streams_over_the_same_water_may_come_and_go():
-    """With 400 of them, a piece has more neighbours than it may have links."""
+    """From about 215 of them, there are more neighbours than there may be links."""
     flows = [lane((1, 8), (6, 8)), lane((6, 8), (1, 8))]
     seen = [Fleet(1, seed=seed).watch(flows, range(5)).bodies["craft-0"] for seed in range(7)]
-    counts = (3, 100, 125, 130, 400, 399, 130, 125, 4)
+    counts = (3, 100, 210, 220, 400, 399, 220, 210, 4)
     assert check({f"s{i}": seen[i % 7] for i in range(count)} for count in counts) == {2}
 
 

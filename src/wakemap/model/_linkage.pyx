@@ -20,7 +20,9 @@ from wakemap.model._links cimport ABREAST, ANY, CLOSE, CORNER, FAR, FRIEND, ONE,
 from wakemap.model._pair cimport Node, Rules, Verdict, compare, distance2, measure, side_by_side
 
 cdef enum:
-    FULL = 256              # Two pieces that both have this many links are not linked.
+    MEAN_LINKS = 64         # With more than this many links for each piece,
+    SPARE_LINKS = 65536     # and these, the water is *crowded*. All is then linked afresh,
+    FULL = 256              # and no link is made between two pieces that both have this many.
 
 cdef struct Key:            # What the search for neighbours needs of a piece.
     double x, y, radius, u, v, tolerance
@@ -61,7 +63,8 @@ cdef class Linker(Links):
     cdef Block* blocks
     cdef int block_count
     cdef int[::1] near, found   # Scratch: blocks, and slots.
-    cdef bint crowded       # Two FULL pieces have met, so the order of linking may have mattered.
+    cdef long long total, budget    # Links.
+    cdef bint crowded
 
     def __init__(self, const double[::1] rules):
         self.rules = (<const Rules*>&rules[0])[0]
@@ -70,6 +73,7 @@ cdef class Linker(Links):
     def update(self, const double[:, ::1] moments, const long long[::1] starts):
         cdef const long long[::1] new
         cdef int a, i
+        cdef bint done = False
         vacated, new = self.reseat(moments)
         self.make_room()
         for a in vacated.tolist():
@@ -77,15 +81,25 @@ cdef class Linker(Links):
         for i in range(new.shape[0]):
             self.admit(self.slot[new[i]], &moments[new[i], 0])
         self.index(starts)
+        self.budget = MEAN_LINKS * moments.shape[0] + SPARE_LINKS
         if not self.crowded:
             with nogil:
-                self.relink(new)
-        if self.crowded:
-            new, self.crowded = np.arange(moments.shape[0]), False
-            for a in range(self.capacity):
-                self.lists[a].size = 0
-            with nogil:
-                self.relink(new)
+                done = self.relink(new)
+        # Only linking from nothing shows whether these pieces are crowded, whatever came before.
+        if not done and not self.link_afresh(False):
+            self.link_afresh(True)
+
+    cdef bint link_afresh(self, bint crowded) except -1:
+        cdef const long long[::1] every = np.arange(self.slot.shape[0])
+        cdef int a
+        for a in range(self.capacity):
+            self.lists[a].size = 0
+        self.total, self.crowded = 0, crowded
+        with nogil:
+            return self.relink(every)
+
+    cdef inline bint is_over(self) noexcept nogil:
+        return self.total > self.budget and not self.crowded
 
     cdef void make_room(self) except *:
         self.node_bytes.extend(bytes(self.capacity * sizeof(Node) - len(self.node_bytes)))
@@ -119,8 +133,9 @@ cdef class Linker(Links):
                 block.south, block.north = min(block.south, key.y), max(block.north, key.y)
                 block.radius = max(block.radius, key.radius)
 
-    cdef int relink(self, const long long[::1] places) except -1 nogil:
-        """The three steps, for pieces that have no links yet and for those that they affect."""
+    cdef bint relink(self, const long long[::1] places) except -1 nogil:
+        """The three steps, for pieces that have no links yet and for those that they affect.
+        False if it gave up, for passing the budget."""
         cdef Key* key
         cdef int i
         cdef bint lonely
@@ -128,6 +143,8 @@ cdef class Linker(Links):
             key = &self.keys[self.slot[places[i]]]
             key.due = key.stirred = True
         self.link_due(False)
+        if self.is_over():
+            return False
         for i in range(places.shape[0]):
             self.keys[self.slot[places[i]]].due = True
         for i in range(self.slot.shape[0]):
@@ -138,18 +155,12 @@ cdef class Linker(Links):
                     key.lonely, key.due = lonely, True
                     self.unlink(self.slot[i], FAR | ABREAST)
         self.link_due(True)
+        if self.is_over():
+            return False
         for i in range(self.slot.shape[0]):
             if self.keys[self.slot[i]].stirred:
                 self.reweigh(self.slot[i])
-            self.crowded |= self.meets_full(self.slot[i])
-
-    cdef bint meets_full(self, int a) noexcept nogil:
-        """Whether a piece is FULL, and linked with another that is."""
-        cdef int e
-        for e in range(self.lists[a].size if self.lists[a].size >= FULL else 0):
-            if self.lists[self.lists[a].links[e].other].size >= FULL:
-                return True
-        return False
+        return True
 
     cdef int link_due(self, bint far) except -1 nogil:
         """Links each piece that is due with those that are not, or no longer."""
@@ -161,6 +172,8 @@ cdef class Linker(Links):
                 a = self.slot[i]
                 if not self.keys[a].due:
                     continue
+                if self.is_over():
+                    return 0
                 if near < 0:
                     near = self.near_blocks(&self.blocks[s], stretch)
                 for k in range(self.search(&self.keys[a], near, stretch, far)):
@@ -227,9 +240,9 @@ cdef class Linker(Links):
 
     cdef inline int add(self, int a, Link link) except -1 nogil:
         cdef int b = link.other
-        if min(self.lists[a].size, self.lists[b].size) >= FULL:
-            self.crowded = True
+        if self.crowded and min(self.lists[a].size, self.lists[b].size) >= FULL:
             return 0
+        self.total += 1
         self.append(a, link)
         link.other = a
         self.append(b, link)
@@ -245,6 +258,7 @@ cdef class Linker(Links):
                 if link.kind & FRIEND:
                     self.keys[link.other].stirred = True
                 self.remove(a, link)
+                self.total -= 1
 
     cdef bint is_surrounded(self, int a) noexcept nogil:
         """Whether a piece lies in a broad field: its close friends spread out in two dimensions.
