@@ -4,7 +4,7 @@ cdef double LEAST_PASSES = 0.003
 cdef double UNSENT_S_PER_M = 0.01  # A young cell holds more than its last publication says.
 cdef double LEAST_SLOPE_VARIANCE = 2.5e-5 * 2.5e-5
 cdef double TAIL = 0.3  # Of the footprint, a Student's t.
-cdef double FAMILIAR = 5  # The footprint's quadratic form at the edge of known water.
+cdef double FAMILIAR = 10  # The footprint's quadratic form at the edge of known water.
 
 cdef struct Cell:
     float x, y, size_m, reach_m
@@ -76,7 +76,7 @@ cdef void set_extent(Cell* cell, const double* root, double passes, double turn)
 cdef inline Footprint footprint(const Cell* cell, double blur) noexcept nogil:
     """`blur` is a further variance, for a broad pattern."""
     cdef double xx = cell.extent[0] + blur, xy = cell.extent[1], yy = cell.extent[2] + blur
-    cdef double inverse = 1 / (xx * yy - xy * xy), familiar_m = 200 + cell.size_m
+    cdef double inverse = 1 / (xx * yy - xy * xy), familiar_m = 300 + 1.25 * cell.size_m
     return Footprint(
         cell, cell.x, cell.y, TAIL * inverse * yy, -2 * TAIL * inverse * xy, TAIL * inverse * xx,
         cell.seconds * sqrt(inverse), 1 / (<double>cell.reach_m * cell.reach_m),
