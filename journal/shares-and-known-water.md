@@ -38,23 +38,23 @@ and 0.062 with 70%, over 17 worlds. 85% gained no more.
 
 ## Result
 
-The released learner and join, with the released posterior and then that of 00f457e. Seeds 301 and 303
+The released learner and join, with the released posterior and then that of 5bb7cbb. Seeds 301 and 303
 took no part in the choice.
 
 | RMSE, m/s | Before | After |
 |---|---|---|
 | `uneven`, 301 and 303 | 0.422, 0.386 | 0.058, 0.082 |
-| `rare`, 301 and 303 | 0.123, 0.161 | 0.066, 0.142 |
+| `rare`, 301 and 303 | 0.123, 0.161 | 0.066, 0.161 |
 | `harbour`, 301 | 0.265 | 0.123 |
 | `fields`, `fields12`, `clutter`, 301 | 0.194, 0.154, 0.106 | 0.157, 0.145, 0.083 |
 | `lanes`, `mixed`, `narrow`, 301 | 0.066, 0.097, 0.096 | The same |
 
 | Mean | 11 worlds above | 24 worlds on seeds 1 to 6 |
 |---|---|---|
-| Nats | -1.649 to -1.626 | -1.715 to -1.703 |
+| Nats | -1.649 to -1.625 | -1.715 to -1.701 |
 | Shares' total variation | 0.081 to 0.060 | 0.080 to 0.065 |
 | Coverage of `cov`, of `mean_cov` | 0.959, 0.992: unchanged | 0.961, 0.993: unchanged |
-| New York's nats, over 2 and 5 runs | -4.336 to -4.335 | -4.508 to -4.498 |
+| New York's nats, over 2 and 5 runs | -4.336 to -4.335 | -4.508 to -4.505 |
 
 Two of the 35 worlds got worse: `forks` on seed 1, from 0.070 to 0.079, and `uneven` on seed 6, from
 0.321 to 0.346. Probably a pattern is now offered at the edge of its data, where a neighbour that
@@ -77,10 +77,14 @@ within 300 m of some report of the week:
 | Edge | Form | Answered, km² | Of that, over 1 km from any report | Test rows with no answer | Nats |
 |---|---|---|---|---|---|
 | 300 m + 1.25 cells, as released | 40 | 849 | 118 | 0.6% | -4.608 |
+| **The same** | **10** | 796 | 88 | 0.8% | -4.605 |
 | The same | 5 | 731 | 58 | 1.4% | -4.595 |
-| **200 m + 1 cell** | 5 | 648 | 15 | 1.8% | -4.591 |
+| 200 m + 1 cell | 5 | 648 | 15 | 1.8% | -4.591 |
 | 150 m + 0.75 cell | 5 | 555 | 0 | 2.5% | -4.585 |
 
 The log density rises as the edge comes in, so the answers out there were worse than the score's
-background. The chosen edge leaves at most 0.12% of a simulated world's rows unanswered, and New York
-under the target of 2%. Land within about a kilometre of traffic still gets answers.
+background. So 200 m + 1 cell was tried (00f457e): at 300 craft it left at most 0.12% of a world's rows
+unanswered. That was the wrong test. With 20 craft over 40 km, tracks are sparse, and it left 3.5 to 5%
+of `lanes` and `fields12` unanswered, against 0.6 to 1.6% before and a target of 2%. A lone track beside
+a shore looks just like one in open water. Only the form's limit of 10 was kept, which costs those
+worlds 0.1% at most. Land near traffic still gets answers.
