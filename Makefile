@@ -26,7 +26,7 @@ install: .venv/install.stamp
 
 clean:
 	rm -rf .venv build dist src/*.egg-info
-	find src \( -name '*.so' -o -name '*.c' \) -delete
+	find src \( -name '*.so' -o -name '*.c' -o -name '*.cpp' \) -delete
 
 .venv/install.stamp: pyproject.toml setup.py $(KERNELS) | $(BIN)/pip
 	@echo "Installing wakemap into .venv. The first time takes a minute or two."

@@ -3,6 +3,8 @@
 import { arrow, byId, el } from "./dom.js";
 import { course, courseOf, knots, margins, near, percent, position } from "./units.js";
 
+const RARE = 0.01;
+
 export class Probe {
   #session;
   #legend;
@@ -48,7 +50,9 @@ export class Probe {
 
   #table(candidates) {
     const head = el("thead", "", row("th", "", "Pattern", "Share", "Speed", "Course"));
-    const bodies = candidates.map(({ pattern, weight, vx, vy, cov, mean_cov: meanCov }) => {
+    const common = candidates.filter(({ weight }, rank) => !rank || weight >= RARE);
+    const rare = candidates.length - common.length;
+    const bodies = common.map(({ pattern, weight, vx, vy, cov, mean_cov: meanCov }) => {
       const deg = courseOf(vx, vy);
       const colour = this.#legend.look(pattern)?.colour ?? "--quiet";
       const who = el("span", "who", arrow(colour, deg), el("span", "name", pattern ?? "No pattern"));
@@ -61,7 +65,11 @@ export class Probe {
         row("td", "quiet", "The average", "", mean.speed, mean.course),
       );
     });
-    return [el("table", "", head, ...bodies), note("Margins are 95%: how far one vessel strays, and how well the average is known.")];
+    return [
+      el("table", "", head, ...bodies),
+      ...(rare ? [note(`And ${rare} more, each under ${percent(RARE)} of the traffic.`)] : []),
+      note("Margins are 95%: how far one vessel strays, and how well the average is known."),
+    ];
   }
 }
 
