@@ -34,9 +34,8 @@ the median.
 We had guessed that more neighbours would spread faster. They do not; five is for the sake of
 failures, since a craft with three loses them all far more often.
 
-Not built: a three-message exchange that serves both directions. By count it saves 5 of 29 packets a
-second, about 3 kbit/s, but it gives up "one reply awaited at a time", and with it the guarantee of
-no duplicates.
+Trees, a grid and push-pull were later [built into real craft](push-or-pull.md), and the tick's length
+was measured there too.
 
 ## What failed
 

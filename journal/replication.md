@@ -35,9 +35,9 @@ figures were not measured again.
   reads, so a typo must not pass for one.
 - **A stream that lacks a keeper for good is left** once a full set is in reach. Otherwise a sensor
   that began on an island of three would stay one failure from a stall for ever.
-- **Keepers are random, not near.** Nearest keepers left two to four times as many streams after a
-  modelled year of outages. The price shows when links are cut to 8 km after the fleet has formed:
-  289 of 300 craft started a new stream, once (`benchmarks/radio_model.py --fault range`).
+- **Keepers are random, not near.** [Both were built](near-keepers.md). The price shows when links
+  are cut to 8 km after the fleet has formed: 289 of 300 craft started a new stream, once
+  (`benchmarks/radio_model.py --fault range`).
 
 ## Why a craft that lost its disk waits for everybody
 
