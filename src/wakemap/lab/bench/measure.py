@@ -3,15 +3,14 @@
 import asyncio
 import contextlib
 import math
-import os
 from collections.abc import Callable, Mapping
 from dataclasses import dataclass
 
 import numpy as np
-import psutil
 
 from wakemap.fleet import Running
 from wakemap.lab.bench import operators, text
+from wakemap.lab.bench.cores import Cores
 from wakemap.lab.bench.figures import MB, Latency, Phase, Radio, Run, Usage
 from wakemap.lab.bench.freshness import Freshness
 from wakemap.lab.bench.meters import Meters
@@ -23,7 +22,6 @@ from wakemap.lab.worker import Worker, sleep_until
 from wakemap.lab.worlds import World
 
 _CONNECT_S_PER_CRAFT = 0.003
-_CRAFT_NICENESS = 15
 _SLOW_CHECK_CRAFT = 500
 """From here on, building every craft's map takes minutes, so the figures are shown first."""
 
@@ -40,17 +38,6 @@ class Subject:
     rival: bool = False
     """It has no map to ask for, and no `/metrics`."""
 
-    def yield_to_harness(self) -> None:
-        """On a full machine each process gets an equal share, and one drives 75 craft's sensors.
-
-        It would fall behind, and so spare the craft their load.
-        """
-        niceness = os.nice(0) + _CRAFT_NICENESS
-        for pid in self.pids().values():
-            with contextlib.suppress(psutil.Error, ProcessLookupError):
-                for thread in psutil.Process(pid).threads():  # On Linux each has its own.
-                    os.setpriority(os.PRIO_PROCESS, thread.id, niceness)
-
 
 class Measurement:
     def __init__(self, subject: Subject, plan: Plan, world: World) -> None:
@@ -58,10 +45,12 @@ class Measurement:
         self._subject, self._plan, self._world = subject, plan, world
         self._outcomes: list[Outcome] = []
         self._queries: list[operators.Query] = []
+        self._cores = Cores(len(subject.pids()))
+        self._asked: list[int] = np.resize(plan.survivors[::-1], plan.operators + 1).tolist()
+        """Each operator has a craft of its own while they last; then the next takes the survey."""
 
     async def run(self, say: Callable[[str], None]) -> Run:
         subject, plan, running = self._subject, self._plan, self._subject.running
-        subject.yield_to_harness()
         self.oracle = oracle = await Oracle.of_fleet(running)
         with contextlib.ExitStack() as stack:
             self._freshness = Freshness(
@@ -75,6 +64,8 @@ class Measurement:
                 asker.wait_ready()
             self._freshness.start()
             self._meters = Meters(running, subject.network, subject.pids)
+            stack.callback(self._cores.release)
+            self._share_cores()
 
             lead_s = 0.5 + _CONNECT_S_PER_CRAFT * plan.craft  # For watches and first readings.
             self._started_s = sim.start(after_s=lead_s).started_s
@@ -121,12 +112,15 @@ class Measurement:
             proportional_mb=proportional_bytes / MB,
         )
 
+    def _share_cores(self) -> None:
+        names = {self._subject.running.craft[index].name for index in self._asked}
+        self._cores.share_out(self._subject.pids(), names)
+
     def _askers(self, stack: contextlib.ExitStack) -> list[Worker]:
-        """Each operator has a craft of its own while they last; then the next takes the survey."""
         if self._subject.rival:
             return []
         plan, running, record = self._plan, self._subject.running, self._queries.append
-        *craft, spare = np.resize(plan.survivors[::-1], plan.operators + 1).tolist()
+        *craft, spare = self._asked
         survey = running, spare, plan.warm_up_s, plan.seconds
         workers = [
             Worker(operators.operate, running, craft, plan.total_s, on_message=record),
@@ -162,7 +156,7 @@ class Measurement:
             return
         await asyncio.sleep(plan.restart_after_s)
         await asyncio.gather(*(asyncio.to_thread(restart, i) for i in plan.victims))
-        await asyncio.to_thread(self._subject.yield_to_harness)
+        await asyncio.to_thread(self._share_cores)
         say("Restarted them.")
 
     def _phase(self, from_s: float, until_s: float) -> Phase:
