@@ -49,8 +49,10 @@ harness 2.3, and memory was 31 GB with 155 MB in the largest; three point querie
 
 Unpinned craft were runnable for eight seconds in ten and ran for 0.15, while a few cores stood at
 100% and the rest at 75%. We blamed the niceness, but it happened without it too. Sleeping and
-spinning processes at 80% load did not reproduce it, and there pinning made waits longer. So a fleet
-of up to 20 craft a core is left to the kernel, as it was for the tag `baseline`.
+spinning processes at 80% load did not reproduce it, and there pinning made waits longer. Nor does
+sharing out suit a machine with room: 330 craft half filled 16 cores, yet with one core for the
+harness its sensors were 19 ms late, and saves took 62 ms at p99. So a fleet of up to 28 craft a core
+is left to the kernel, as it was for the tag `baseline`. That limit was not tuned.
 
 Vessels are now moved before the timed part. Of the harness's 1.15 cores at 240 craft, the sensors
 took 0.39, the watches 0.39, the meters 0.21 and the operators 0.16. A lighter HTTP client was not

@@ -17,7 +17,7 @@ def confined(monkeypatch):
 
 
 def test_a_fleet_with_room_is_left_to_the_kernel(confined):
-    cores = Cores(240)
+    cores = Cores(336)
     cores.share_out({"a": os.getpid()}, ())
     cores.release()
     assert not confined
@@ -29,7 +29,7 @@ def test_a_crowded_fleet_leaves_the_harness_a_core_until_it_is_released(confined
             name: stack.enter_context(subprocess.Popen(["cat"], stdin=subprocess.PIPE)).pid
             for name in "abc"
         }
-        pids, cores = [*craft.values(), os.getpid()], Cores(241)
+        pids, cores = [*craft.values(), os.getpid()], Cores(337)
         cores.share_out(craft, {"b"})
         assert [confined[pid] for pid in pids] == [[0], [*range(11)], [2], [11]]
         cores.release()

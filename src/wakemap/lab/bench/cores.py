@@ -10,17 +10,17 @@ from contextlib import suppress
 
 import psutil
 
-_CROWDED_CRAFT_PER_CORE = 20
+_CROWDED_CRAFT_PER_CORE = 28
 _CORES_PER_HARNESS_CORE = 10
 
 
 class Cores:
-    """Does nothing on a machine with room, with under ten cores, or without Linux's affinities."""
+    """Does nothing on a machine with room, with under six cores, or without Linux's affinities."""
 
     def __init__(self, local_craft: int) -> None:
         self._all = sorted(os.sched_getaffinity(0)) if hasattr(os, "sched_getaffinity") else []
         crowded = local_craft > _CROWDED_CRAFT_PER_CORE * len(self._all)
-        split = len(self._all) - crowded * (len(self._all) // _CORES_PER_HARNESS_CORE)
+        split = len(self._all) - crowded * round(len(self._all) / _CORES_PER_HARNESS_CORE)
         self._for_craft, self._for_harness = self._all[:split], self._all[split:]
 
     def share_out(self, craft: Mapping[str, int], asked: Collection[str]) -> None:
