@@ -32,7 +32,7 @@ they are promised exact.
   error on `lanes` after an hour rose from 0.029 to 0.047 m/s.
 - *The body is plain records.* Keeping it compressed would make every patch decode all of it.
 - *One routine writes and reads.* The two cannot drift apart, and apply the same limits.
-- *The codec was written in Cython from the start,* so there is no numpy figure to compare. A patch
+- *The codec was written in Cython from the start,* and [timed beside numpy](#the-kernel-beside-plain-numpy) only later. A patch
   must take 3 µs, the cost of a few numpy calls, and makes a hundred or more dependent decisions. It
   takes 0.9 to 1.8 µs.
 - *Publication stayed in numpy.* Checking every touched cell in every fold took 1.1 to 1.4 ms.
@@ -69,8 +69,35 @@ With true labels at 300 craft and 300 s. Rounding is the RMSE over that of the s
 
 In the `spread` world, 95% regions covered 98.7% of fresh vessels.
 
+## Rounding with the real learner
+
+The figures above used true labels. With the real learner, each published cell was replaced by its
+exact sums, and both maps were fused and scored: 23 kinds, seed 5, 48 craft, 300 s. The limit is 1.10.
+
+| RMSE, published over unrounded | Geometric mean | Over the limit |
+|---|---|---|
+| One dead-band for all streams (a68eba8) | 1.05 | `lanes` 1.20, `narrow` 1.15, `birth` 1.12, `slow` 1.11, `hub` 1.104 |
+| Narrower under 48 cells (2fb18c4) | 1.05 | `narrow` 1.14, `hub` 1.11, `lanes` 1.103, `fields4` 1.103 |
+
+So the limit holds on average and in 19 kinds, but not in every world. `fields12` has 1.05.
+
+On `lanes` and `narrow`, rounding alone cost 3% of 14, and the dead-band the rest: a sparse lane has
+few vessels, and much of each is held back. Such streams also have few cells, so a narrow band is
+cheap for them. Over eight sparse worlds it took the ratio from 1.10 to 1.055, for 0.34 B a step.
+Narrowing only under 32 cells gave 1.10, with one wrong join. With the rarer reviews of
+[fold-cost.md](fold-cost.md), steps at 300 craft went from 9.42 to 9.14 B on `fields12`, from 1.50 to
+1.65 on `lanes`, and from 2.25 to 2.56 on `mixed`.
+
+## The kernel beside plain numpy
+
+The plain version subtracts the two bodies as 16-bit integers and deflates the result. Both ran in a
+warm loop on 5,975 steps of `fields12`, from 60 to 300 s. No Python range coder was written.
+
+| | Bytes a step | `diff` | `patch` |
+|---|---|---|---|
+| The kernel | 9.1 | 3.6 µs | 1.8 µs |
+| numpy and zlib | 232 | 153 µs | 15 µs |
+
 ## What restarts cost
 
-A learner resumes from its published body, so it loses what the dead-band had held back. Restarting
-every learner each 90 s for 300 s (`wakemap score --restart 90`, 75 craft) raised the RMSE by 10 to
-16% on `fields4` and `lanes`, and by 35% on `fields12`, where it also left a thirteenth pattern.
+See [resuming.md](resuming.md).
