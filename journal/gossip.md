@@ -7,6 +7,7 @@ once, and spread the load evenly, on links that lose packets and are not all-to-
 **Choice.** Each craft pulls from one neighbour at a time, about nine times a second. The number of craft that
 have a step grows about e-fold each period, and the last few get it almost at once, so 300 craft take
 about eight periods. There is no tree to keep, no clock to agree on, and no separate repair.
+On fast links the pulls now run in [waves](waves.md), which halves their number.
 
 ## Options
 
@@ -69,5 +70,35 @@ a warm benchmark says. So the number of wake-ups and of distinct calls matters, 
 | Vectors and Rice codes in numpy (`baseline`) | 42, of which about 10 in those |
 | Two Cython kernels, `rice` and `_scans`; a plain thread for commits. The model also got faster in between | 28 |
 
-What is left is flat: 29 datagrams each way (10 ms), ten ticks (5 ms), the batch's HTTP call and fold
+What was left was flat: 29 datagrams each way (10 ms), ten ticks (5 ms), the batch's HTTP call and fold
 (5 ms), the benchmark's own watcher (3 ms) and four fsyncs (2 ms).
+
+### Each step
+
+In a fleet of 300, a relayed step cost 8 µs to take and 3.6 µs to serve, against 4.7 µs in a warm loop:
+a new `Summary`, a tuple in a log, three dictionaries, all cold. At 1,000 craft that alone would be
+12 ms a second. `_steps.pyx` keeps an entry flat, and makes a `Summary` only for a reader.
+
+| | Before | After |
+|---|---|---|
+| Finding and packing a step | 3.6 µs | 1.2 µs |
+| Taking a step | 8 µs | about 6 µs, much of it `patch` |
+| A stream beside its body, with a full log of 13-byte steps | 10.9 KB | 2.2 KB |
+
+The times are from 180a06c, which still made a list for each run. 3a30f17 removed those, and its gain
+was lost in the noise of a busy machine. Heartbeats take the same short cut: they were a quarter of the
+CPU of an idle fleet of 1,000. Bodies are still patched at once. Patching them when read would save most of the rest, but
+only `patch` can tell that a step is well formed, and a malformed one must not be passed on.
+
+### A backlog that slowed its own cure
+
+With 1,000 craft on one machine, freshness went to 80 s and stayed there, while the median craft moved
+only 90 kbit/s. For an asker over four steps behind, a reply listed every missing step and encoded every
+lagging summary, to see which was smaller, and then sent 16 KB of it. Now it stops when the reply is full.
+With 450 craft on 16 cores, one run each, the last refusal of the cold start came at 8.5 s, not 19.3 s,
+and median freshness in the first 20 s was 0.9 s, not 6.8 s. Naming new slots, matching an asker's keys
+and choosing keepers also walked the whole fleet in Python, on each pull or tick of a start.
+
+The cold start at 300 craft is little better: p99 freshness was 1.1 to 2.8 s in three runs, against
+2.1 and 3.2 s before. The 12.8 s save after a tenth of the fleet was killed ended only after the restart. That
+is what the stall rule does to a batch whose stream loses two keepers, so it was left alone.

@@ -11,7 +11,14 @@ from wakemap.lab.dst.fleet import Fleet
 from wakemap.lab.dst.toy import CODEC
 from wakemap.replication import _steps, rice, wire
 from wakemap.replication.effects import Effects
-from wakemap.replication.registers import FIRST_STREAM_KEY, USUAL_STEP, Codec, Summary
+from wakemap.replication.registers import (
+    FIRST_STREAM_KEY,
+    USUAL_STEP,
+    Card,
+    Codec,
+    Presence,
+    Summary,
+)
 from wakemap.replication.replica import Replica
 from wakemap.replication.vectors import Vector
 
@@ -58,6 +65,15 @@ def test_steps_give_the_writers_summaries_and_the_last_64_can_be_passed_on(seed)
         for back, earlier in enumerate(reversed(summaries[:at]), 1):
             logged = steps[at - back : at] if back <= _steps.LOGGED_STEPS else None
             assert entry.steps_from(*earlier.version) == logged
+
+
+def test_a_heartbeat_advances_a_card_and_no_other_step_does():
+    card = Card(9, 1, 5, Presence("10.0.0.1:1", 1))
+    replica = replica_with(card)
+    assert isinstance(take(replica, card, [USUAL_STEP, USUAL_STEP + b"x"]), ValueError)
+    assert replica.entries[9].register == CODEC.after(card, USUAL_STEP)
+    assert replica.entries[9].steps_from(*card.version) == [USUAL_STEP]
+    assert replica.heard_at[9] == 0.0
 
 
 def test_a_malformed_step_changes_nothing_and_is_not_logged():

@@ -67,7 +67,7 @@ cdef class Entry:
     cdef readonly object key
     cdef bytes body
     cdef bytearray log
-    cdef object made, keepers, feeds, packed
+    cdef object made, keepers, feeds, presence, packed
 
     def __init__(self, int slot, register):
         self.slot, self.key, self.craft = slot, register.key, registers.owner(register.key)
@@ -81,10 +81,12 @@ cdef class Entry:
 
     @property
     def register(self):
-        if self.made is None:
+        if self.made is None and self.is_stream:
             self.made = registers.Summary(
                 self.key, self.epoch, self.n, self.keepers, self.feeds, self.body
             )
+        elif self.made is None:
+            self.made = registers.Card(self.key, self.epoch, self.n, self.presence)
         return self.made
 
     @property
@@ -204,6 +206,8 @@ cdef class Table:
             entry.keepers, entry.feeds, entry.body = register.keepers, register.feeds, register.body
             live_feed = bool(entry.feeds) and entry.feeds[-1].epoch == entry.epoch
             entry.usual = live_feed and entry.craft != self.me
+        elif isinstance(register, registers.Card):
+            entry.presence, entry.usual = register.presence, entry.craft != self.me
         self.changed(entry, self.io.now)
 
     cdef int changed(self, Entry entry, double now) except -1:
@@ -215,8 +219,13 @@ cdef class Table:
         return 0
 
     cdef int take_usual(self, Entry entry, const char* part, int size, double now) except -1:
-        """`Codec.after` for one more batch of the feed that wrote last, in another's stream."""
-        entry.body = self.patch(entry.body, part[: size >> 1])
+        """`Codec.after` for another craft's heartbeat, or a batch of its feed that wrote last."""
+        if entry.is_stream:
+            entry.body = self.patch(entry.body, part[: size >> 1])
+        elif size:
+            raise ValueError("a step that fits no register")
+        else:
+            self.heard_at.data.as_doubles[entry.craft] = now
         entry.append(part, size, False)
         entry.n, entry.rose_at, entry.made, entry.packed = entry.n + 1, now, None, None
         return self.changed(entry, now)

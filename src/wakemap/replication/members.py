@@ -35,6 +35,7 @@ class Members:
         self._listed = 0
         self._admitted: frozenset[int] | None = None
         self.cards: dict[int, Card] = {}
+        """As of each one's last change other than a heartbeat, but for this craft's own."""
         self.others: frozenset[int] = frozenset()
         """Every other craft that is not retired. A new object after each change."""
         self.on_roster(roster)

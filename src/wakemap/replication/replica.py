@@ -34,7 +34,7 @@ class Replica(Table):
         self.summaries = _Summaries()
         """Each is made when it is asked for. For a count alone, `entries[stream].n` is cheaper."""
         self.on_change: Callable[[Register], None] = lambda register: None
-        """Told of each change but other craft's summaries."""
+        """Told of each change but other craft's summaries and heartbeats."""
 
     def version(self, key: int) -> Version:
         entry = self.entries.get(key)
