@@ -39,8 +39,8 @@ of them by a factor of two with little change.
 | Same-spot conflicts added; a search without branches; two sweeps a level (8f04d17) | 39,000 | 14 |
 
 Mutual-best merging was the trap: a large group eats one small one a round. Six sweeps a level in
-place of two counted one more world of 1,236 right. The join is remembered only as a whole, so at
-full load it runs in nearly every fuse. Remembering single links is the next saving.
+place of two counted one more world of 1,236 right. [incremental-fuse.md](incremental-fuse.md) goes
+on from here, and [split-fields.md](split-fields.md) has the later changes to the rules.
 
 ## Ids
 
