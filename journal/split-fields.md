@@ -53,6 +53,7 @@ heaviest connected stretch.
 | Gaps cost 12 times as much | 0.111 | 72 | -4.593 |
 | No corners | 0.098 | 83 | -4.597 |
 | No corner if both flows go straight on | 0.133 | 72 | -4.584 |
+| The next, unless the piece that goes on is a friend of both | 0.105 | 79 | -4.605 |
 | **No corner if either flow goes straight on**, with the trials | **0.098** | 81 | -4.593 |
 
 We had blamed the long reach, and it was the corners: in a harbour, some piece always begins where
@@ -74,6 +75,9 @@ trials have to mend. And New York now lists 81 patterns for 59, with 2% more of 
 | Their mean index, and RMSE | 0.980, 0.121 | 0.980, 0.112 |
 
 So fields and New York gain, and the other kinds lose a little in exact sets and gain in RMSE.
+On seed 305 the corner rule is the cause of the extra patterns in `untracked`, `spread` and `harbour`,
+and not in `narrow`. Sparing corners whose onward piece is a friend of both won back no exact set.
+
 Single worlds move both ways. The RMSE of `uneven` seed 3 fell from 0.23 to 0.07, and that of `forks`
 seed 2 rose from 0.1 to 0.7 at two of three times. On `fields12` with 1,000 craft and seed 11, at 19 to
 24 s, half of the maps list 13 to 15 where half listed 10 or 11 before: that is no gain.
