@@ -18,6 +18,8 @@ from wakemap.lab.network import PrivateNetwork
 
 WORST_SPAN_S = 10
 _SCRAPE_GAP_S = 5.0
+_CONNECTING_AT_ONCE = 32
+"""A thousand TLS handshakes at once all time out, and then are all tried again at once."""
 _SCRAPED = ("wakemap_radio_bytes_total", "process_cpu_seconds_total", "process_resident_memory")
 
 
@@ -100,7 +102,8 @@ class Meters:
         """Every five seconds, the craft spread evenly over them."""
 
         async def scrape_one(craft: RunningCraft, phase: float) -> None:
-            await self._scrape(http, craft)
+            async with connecting:
+                await self._scrape(http, craft)
             for due_s in [*np.arange(began_s + phase * _SCRAPE_GAP_S, until_s, _SCRAPE_GAP_S)]:
                 if due_s > time.monotonic():
                     await asyncio.sleep(due_s - time.monotonic())
@@ -109,6 +112,7 @@ class Meters:
             await self._scrape(http, craft)
 
         began_s, craft = time.monotonic(), self._running.craft
+        connecting = asyncio.Semaphore(_CONNECTING_AT_ONCE)
         async with session(self._running.ca) as http:
             await asyncio.gather(*(scrape_one(c, i / len(craft)) for i, c in enumerate(craft)))
 
