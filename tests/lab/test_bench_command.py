@@ -42,6 +42,13 @@ def test_counts_stay_exact_through_a_kill_and_a_restart():
     assert (run["watched_craft"], run["verdict"]["craft"]) == (4, 5)
 
 
+def test_a_ramp_spares_the_warm_phase_nothing():
+    ramp = ("--seconds", 5, "--warm-up", 3, "--ramp", 3)
+    phases = report_of(*SHORT, "--craft", 4, *ramp)[0]["wakemap"]["phases"]
+    assert 0 < phases["cold"]["save"]["count"] < 12
+    assert phases["warm"]["save"]["count"] == 8
+
+
 def test_sim_then_bench_on_a_running_fleet(make_fleet):
     folder = make_fleet(3).folder
     sent = wakemap("sim", "--fleet", folder, "--seconds", 5, "--fast", "--check")

@@ -51,6 +51,7 @@ def test_only_survivors_are_sampled():
     "options",
     [
         {"warm_up_s": 60},
+        {"ramp_s": 21},
         {"kill": 0.01},
         {"kill": 0.8},
         {"reach_km": math.nan},

@@ -30,6 +30,14 @@ _option = functools.partial(click.option, show_default=True)
     type=click.IntRange(min=0),
     help="Seconds reported as the cold start. [default: a third, at most 60]",
 )
+@_option(
+    "--ramp",
+    "ramp_s",
+    type=click.IntRange(min=0),
+    default=0,
+    metavar="SECONDS",
+    help="Switch the sensors on one by one over this part of the warm-up.",
+)
 @_world.options("fields12")
 @_option("--size-km", metavar="W[xH]", help="The area's size. [default: 40]")
 @_option(

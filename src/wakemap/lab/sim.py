@@ -44,6 +44,8 @@ class Pace:
     load_from_s: float = 0
     load_until_s: float = math.inf
     """...within this span. Outside it, one."""
+    ramp_s: float = 0
+    """In real time, the sensors are switched on one by one over this span."""
     drain_s: float = 30.0
     """How long the sensors go on retrying after the last batch."""
     first_second: int = 0
@@ -224,6 +226,8 @@ class _Sensors:
                     AsyncSensor(http, api, key, max_queue=_QUEUE_BATCHES, on_attempt=self._attempt)
                 )
             started_s, self._start_t = await self._link.ready()
+            gap_s = pace.ramp_s / len(running.craft)
+            self._on_at = {i: started_s + i * gap_s if gap_s else 0 for i in self._share.craft}
             sending = asyncio.create_task(self._send(started_s))
             stopped = asyncio.create_task(self._obey())
             await asyncio.wait([sending, stopped], return_when=asyncio.FIRST_COMPLETED)
@@ -256,7 +260,7 @@ class _Sensors:
         self._upcoming = self._fetch()
         for craft, batch in batches:
             due_s = await sleep_until(from_s + length_s * _phase(craft))
-            if craft in self._sensors:
+            if craft in self._sensors and due_s >= self._on_at[craft]:
                 self._submit(craft, batch, due_s)
         self._share.progress[self._share.index] += 1
 

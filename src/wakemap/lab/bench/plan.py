@@ -21,6 +21,7 @@ class Plan(msgspec.Struct, frozen=True, kw_only=True):
     craft: int
     seconds: int
     warm_up_s: int
+    ramp_s: int = 0
     world: str = "fields12"
     seed: int = 1
     operators: int = 20
@@ -39,6 +40,8 @@ class Plan(msgspec.Struct, frozen=True, kw_only=True):
             raise WakemapError(
                 f"A warm-up of {self.warm_up_s} s leaves nothing of {self.seconds} s to measure."
             )
+        if self.ramp_s > self.warm_up_s:
+            raise WakemapError("The ramp would end after the warm-up: add --warm-up.")
         if self.kill and not 0 < len(self.victims) <= self.craft - 3:
             raise WakemapError(
                 f"Killing {self.kill:.0%} of {self.craft} craft must kill one and leave three."
@@ -53,6 +56,7 @@ class Plan(msgspec.Struct, frozen=True, kw_only=True):
     def pace(self) -> Pace:
         return Pace(
             seconds=self.total_s,
+            ramp_s=self.ramp_s,
             load=OVERLOAD,
             load_from_s=self.seconds,
             load_until_s=self.seconds + self.overload_s,

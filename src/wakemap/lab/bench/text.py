@@ -41,6 +41,7 @@ def headline(report: Report) -> str:
     plan, run = report.plan, report.wakemap
     conditions = [
         f"{plan.craft} craft, world {plan.world} seed {plan.seed}, {plan.operators} operators",
+        *([f"ramp {plan.ramp_s} s"] if plan.ramp_s else []),
         *([f"reach {plan.reach_km:g} km"] if plan.reach_km else []),
         *([f"{len(plan.victims)} killed"] if plan.kill else []),
         *(["restarted"] if plan.restart_after_s is not None else []),
