@@ -22,6 +22,18 @@ def offer_a_batch(s):
     return s.clock.run_until(lambda: batch in sensor.saved_at, 8)
 
 
+def saved_with_admitted_craft_and_wiped(s):
+    added = [s.add(), s.add()]
+    s.settle()
+    s.wait(2)
+    s.partition([s.origin, *added])
+    s.wait(4)
+    assert offer_a_batch(s)
+    s.wipe(s.origin)
+    s.partition(added)
+    return added
+
+
 @pytest.mark.parametrize("witnesses", [0, 1])
 def test_no_batch_is_kept_by_craft_that_a_roll_call_would_miss(witnesses):
     s = Script(6)
@@ -39,14 +51,7 @@ def test_no_batch_is_kept_by_craft_that_a_roll_call_would_miss(witnesses):
 
 def test_admitted_craft_keep_for_an_island_and_are_awaited_after_a_lost_disk():
     s = Script(6)
-    added = [s.add(), s.add()]
-    s.settle()
-    s.wait(2)
-    s.partition([s.origin, *added])
-    s.wait(4)
-    assert offer_a_batch(s)
-    s.wipe(s.origin)
-    s.partition(added)
+    saved_with_admitted_craft_and_wiped(s)
     s.boot(s.origin)
     assert not s.ready(s.origin, 10)
     assert s.origin.craft.waiting_for() == ["craft-006", "craft-007"]
@@ -55,14 +60,7 @@ def test_admitted_craft_keep_for_an_island_and_are_awaited_after_a_lost_disk():
 
 def test_a_roll_call_awaits_the_roster_that_an_answer_tells_of():
     s = Script(6)
-    added = [s.add(), s.add()]
-    s.settle()
-    s.wait(2)
-    s.partition([s.origin, *added])
-    s.wait(4)
-    assert offer_a_batch(s)
-    s.wipe(s.origin)
-    s.partition(added)
+    added = saved_with_admitted_craft_and_wiped(s)
     late, offer = {ROSTER_KEY, *(host.me for host in added)}, Replica.offer_whole
     with pytest.MonkeyPatch.context() as patch:
         patch.setattr(Replica, "offer_whole", lambda r, whole: whole.key in late or offer(r, whole))
