@@ -57,6 +57,16 @@ def test_pulls_are_not_held_on_slow_or_lossy_links(fleet, weather):
     assert counted["prompt"] > 5
 
 
+def test_craft_short_of_processor_time_pull_less_often_and_still_agree(fleet):
+    fleet.network.set_weather(Weather(delay_s=0.06))
+    for host in fleet.hosts:
+        host.craft.io.strain_s = 0.06
+    load(fleet, 4)
+    assert 1.5 < pulls(fleet, 5).total() < 2.5
+    fleet.save(*fleet.hosts)
+    fleet.settle()
+
+
 def test_craft_that_die_with_pulls_in_hand_hold_nobody_up_for_long(fleet):
     origin = fleet.hosts[0]
     (stream,) = fleet.sensors[0].token

@@ -128,6 +128,7 @@ class Driver:
         # One long pause is no overload, so a single tick counts only so much.
         late_s = max(time.monotonic() - self._timer_at, 0.0)
         self.lag_s += (min(late_s, 0.4) - self.lag_s) * 0.3
+        self._io.strain_s += (min(late_s, _OVERLOADED_LAG_S) - self._io.strain_s) * 0.1
         self._timer_at = inf
         self._advance(self.craft.tick)
 

@@ -22,6 +22,8 @@ class Effects:
     def __init__(self, now: float, random: Random) -> None:
         self.now = now
         """Seconds on a clock that never steps."""
+        self.strain_s = 0.0
+        """How late the driver has been for some seconds: the craft is short of processor time."""
         self.random = random
         self.datagrams: list[tuple[str, bytes]] = []
         self._next: _Commit | None = None

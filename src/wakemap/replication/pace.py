@@ -8,6 +8,9 @@ when its hold ends, which starts one.
 The faster replies travel, the fewer rounds a step needs, and the longer the asker allows. The
 holder uses a random share of it, mostly near all, so that few waves start and each runs far. The
 craft that starts one has little to send, so those that have sent more than they got start most.
+
+A craft that is short of processor time sees slow replies too. Pulling more often would then feed the
+shortage, so it pulls less often instead.
 """
 
 from math import inf, log, sqrt
@@ -22,6 +25,8 @@ _WARY_S = 3.0
 _MOST_LOSS = 0.004
 _LONGEST_HOLD_PERIODS = 3.5
 _RIPE_PERIODS = 0.55
+_TICK_PER_STRAIN = 10
+_LONGEST_TICK_S = 0.5
 
 
 class Pace(Part):
@@ -34,7 +39,9 @@ class Pace(Part):
     def tick_s(self, ready: bool) -> float:
         """Without jitter, the same craft would always be early, and do most of the relaying."""
         calm = self._calm(ready) and self._peers.rtt_s <= TICK_S / 2
-        return (self._period_s() if calm else TICK_S) * self._io.random.uniform(0.8, 1.2)
+        strained_s = min(_TICK_PER_STRAIN * self._io.strain_s, _LONGEST_TICK_S)
+        tick_s = max(self._period_s() if calm else TICK_S, strained_s)
+        return tick_s * self._io.random.uniform(0.8, 1.2)
 
     def hold_s(self, ready: bool) -> float:
         """For how long the next pull may be held."""
