@@ -4,19 +4,127 @@
 the bad ones too. Earlier runs of the tag are in `baseline.md`, and runs on several machines in
 `separate-machines.md`.
 
-Each run had a fresh virtual machine's 32 AMD EPYC cores and 135 GB to itself (Linux 6.18, Python
+Each run had a virtual machine's 32 AMD EPYC cores and 135 GB to itself (Linux 6.18, Python
 3.11.7, numpy 2.4.6). The machines' hosts were shared. *Waited* is how long the cores waited for the
 host, as a share of their CPU time. No seed from 201 up was used in tuning. The world is `fields12`
 with 20 operators unless stated, times are p50 / p99 / max in ms, and radio is out / in, in kbit/s.
 ARI is the adjusted Rand index.
 
-## Against the baseline
+## `b48edfe` against the baseline
+
+`wakemap bench --craft 300 --seconds 100 --warm-up 40`, in the order of the columns, each commit with
+its own harness. None refused a batch or missed a query, and all six passed their check, on 30,000
+batches, within 0.9 to 1.0 s. Times here are p50 / p99.
+
+| | `baseline`, 601 | `b48edfe`, 601 | `baseline`, 602 | `b48edfe`, 602 | `baseline`, 603 | `b48edfe`, 603 |
+|---|---|---|---|---|---|---|
+| Waited, s, of CPU time, s | 166 of 3,067 | 3.2 of 900 | 5.9 of 2,715 | 0.8 of 885 | 29 of 2,719 | 0.6 of 892 |
+| **Warm:** radio, busiest | 81.2 / 67.1 | 44.4 / 43.6 | 69.8 / 59.7 | 43.6 / 42.9 | 68.9 / 56.5 | 42.2 / 41.2 |
+| Radio, worst 10 s | 95.7 / 69.9 | 54.4 / 51.5 | 82.2 / 62.5 | 52.2 / 48.8 | 80.1 / 58.7 | 52.8 / 48.1 |
+| Radio, median | 65.5 / 65.4 | 43.5 / 43.4 | 57.8 / 58 | 42.6 / 42.6 | 54.8 / 54.9 | 41 / 41 |
+| Freshness | 697 / 831 | 636 / 890 | 697 / 830 | 639 / 894 | 698 / 832 | 637 / 899 |
+| Save | 16.9 / 41.2 | 9.04 / 17.4 | 14.9 / 27.1 | 8.89 / 17.9 | 15.3 / 29.7 | 8.73 / 16.4 |
+| Point | 91.2 / 174 | 22.5 / 40.4 | 83.8 / 113 | 21.3 / 37.4 | 82.1 / 111 | 20 / 34 |
+| List | 65.3 / 136 | 17.2 / 33.9 | 60.5 / 83.5 | 16 / 31.9 | 58.4 / 82.4 | 15.2 / 26.9 |
+| 10,000 points, six a run | 1,243 / 1,837 | 182 / 354 | 907 / 1,091 | 172 / 368 | 896 / 950 | 165 / 192 |
+| Cores | 20 | 5.82 | 18.5 | 5.67 | 18.5 | 5.57 |
+| Busiest craft, cores | 0.39 | 0.090 | 0.36 | 0.086 | 0.35 | 0.081 |
+| Harness, cores | 1.31 | 0.90 | 1.18 | 0.89 | 1.23 | 0.90 |
+| Largest craft, MB | 239 | 113 | 196 | 112 | 241 | 113 |
+| The same, after the check | 239 | 116 | 197 | 112 | 252 | 117 |
+| All craft after the load, GB | | 7.7 | | 7.7 | | 7.6 |
+| All craft after the check, GB | 23.4 | 11.6 | 23.4 | 11.6 | 23.2 | 11.4 |
+| **Cold:** radio, busiest | 124 / 111 | 76.1 / 65.6 | 119 / 101 | 71.4 / 65.5 | 114 / 94.6 | 73.4 / 64.2 |
+| Radio, worst 10 s | 290 / 246 | 192 / 151 | 272 / 233 | 178 / 152 | 277 / 219 | 189 / 152 |
+| Freshness | 702 / 3,989 | 651 / 1,079 | 700 / 2,100 | 648 / 1,025 | 704 / 2,348 | 650 / 1,083 |
+| Save | 17.8 / 367 | 8.85 / 33.8 | 15.9 / 220 | 8.84 / 33.1 | 16.6 / 223 | 9.46 / 31.6 |
+| Point | 86.8 / 2,144 | 19.7 / 41.9 | 80.7 / 959 | 18.3 / 41.6 | 78.2 / 1,070 | 19.9 / 39.1 |
+| Cores | 20.3 | 5.9 | 18.7 | 5.86 | 18.7 | 6.12 |
+| **Map:** listed, right | 12, 12 | 12, 12 | 13, 12 | 12, 12 | 13, 10 | 12, 12 |
+| ARI | 0.898 | 0.945 | 0.943 | 0.984 | 0.852 | 0.917 |
+| RMSE, m/s | 0.460 | 0.434 | 0.459 | 0.251 | 0.390 | 0.301 |
+| 95% regions cover | 0.990 | 0.965 | 0.992 | 0.977 | 0.989 | 0.968 |
+
+The host was quiet but for the first run. Warm freshness is better than the baseline's at p50 and
+worse at p99. Three things favour `b48edfe`:
+
+- Its harness makes the traffic beforehand.
+- Its craft are [forked](many-craft-on-one-machine.md#forking), which hides about 10 MB of each resident
+  set and shares 24 MB more. So the target of 120 MB is probably missed by a craft on its own, and
+  much of the fall in the sum is sharing. Its maps are also dropped 20 s after the last read.
+- The older steps grow [at some phases of the clock](push-or-pull.md#a-false-result). That was measured
+  on `411d302`, and the phase of these runs was not recorded. The baseline's 81.2 kbit/s may be such a
+  run. Its best, 68.9, is the fair comparison: 42.2 is 39% less.
+
+## `b48edfe` with other traffic, faults and small fleets
+
+One run each, with the commands in `docs/benchmarks.md`. Each refused no batch and passed its check.
+Times here are p50 / p99.
+
+| | Kill and restart | Reach 8 km | `uneven` | `fields4` | 30 craft | 100 craft |
+|---|---|---|---|---|---|---|
+| Seed, warm span in s | 605, 20 to 60 | 606, 40 to 75 | 607, 20 to 60 | 610, 20 to 60 | 608, 15 to 45 | 609, 15 to 45 |
+| Waited, s, of CPU time, s | 1.4 of 660 | 1.4 of 805 | 1.5 of 480 | 7.8 of 557 | 0.1 of 70 | 0.3 of 162 |
+| **Warm:** measurements a second | 60,000 | 60,000 | 21,435 | 60,000 | 6,000 | 20,000 |
+| Radio, busiest | 64.2 / 78.5 | 84.3 / 49.5 | 24.9 / 24.4 | 30.7 / 30 | 13.3 / 12.5 | 18.9 / 18.6 |
+| Radio, worst 10 s | 132 / 230 | 104 / 55.9 | 30.2 / 28.1 | 45.2 / 40.9 | 14.9 / 13.2 | 22.3 / 21 |
+| Freshness | 647 / 1,148 | 1,024 / 1,545 | 608 / 857 | 630 / 874 | 434 / 762 | 542 / 773 |
+| Save | 8.84 / 18.9 | 8.87 / 17.6 | 7.66 / 13.8 | 9.29 / 17 | 8.23 / 14.2 | 7.48 / 15.4 |
+| Point | 20.2 / 46.6 | 20.9 / 35.7 | 9.68 / 15.8 | 12.3 / 19.9 | 6.35 / 10.7 | 8.93 / 14.9 |
+| List | 15.4 / 42 | 15.6 / 30 | 9.02 / 15.2 | 10 / 17.4 | 6.07 / 10.9 | 7.73 / 13.7 |
+| 10,000 points | 164 / 177 | 160 / 340 | 63.1 / 107 | 80.7 / 87.6 | 91 / 94.2 | 96.2 / 112 |
+| Cores | 6.32 | 5.78 | 4.29 | 5.1 | 0.83 | 1.84 |
+| Largest craft, MB | 110 | 111 | 98 | 100 | 94 | 98 |
+| All craft after the load / the check, GB | 8.0 / 11.8 | 7.5 / 11.2 | 6.3 / 8.0 | 6.5 / 8.7 | 0.78 / 0.85 | 2.2 / 2.9 |
+| **Cold:** radio, busiest | 110 / 92 | 141 / 81.9 | 65.2 / 54.1 | 82.8 / 68.1 | 22.7 / 19.6 | 55.7 / 43.7 |
+| Radio, worst 10 s | 187 / 152 | 370 / 184 | 105 / 81.8 | 139 / 110 | 28.6 / 23.6 | 75.5 / 57.3 |
+| Freshness | 686 / 1,122 | 1,135 / 1,587 | 689 / 1,093 | 676 / 1,094 | 414 / 779 | 609 / 968 |
+| Save | 9.69 / 38.5 | 9.28 / 36.6 | 8.22 / 35.9 | 9.83 / 41.8 | 7.3 / 25.6 | 7.78 / 35.1 |
+| **Map:** listed, right, true | 12, 12, 12 | 12, 12, 12 | 9, 9, 9 | 4, 4, 4 | 12, 11, 12 | 12, 12, 12 |
+| ARI | 0.954 | 0.959 | 0.993 | 1.000 | 0.951 | 0.912 |
+| RMSE, m/s | 0.386 | 0.281 | 0.292 | 0.114 | 0.464 | 0.645 |
+| 95% regions cover | 0.982 | 0.972 | 0.960 | 0.975 | 0.977 | 0.985 |
+| Agreed within, s | 1.1 | 1.4 | 0.9 | 0.9 | 0.5 | 0.7 |
+
+In the 20 s after the kill, the busiest radio was 91.3 / 121. The survivors' freshness was 667 / 1,169 /
+11,409, their saves took 8.95 / 21.4 / 12,752, points 21 / 57.8 / 107 and lists 16.1 / 50.4 / 73.5, with
+7.31 cores. A batch whose stream loses two keepers after the fold stays `pending` until they return.
+That fits the slowest save, which was not traced in this run.
+
+`wakemap feed` saved the New York week at three new fleets of 12 craft in 3.77, 3.67 and 3.76 s, the
+command's start included. The cores waited 0.1 s in all.
+
+## `b48edfe` against the rivals
+
+`wakemap bench --craft 300 --seconds 30 --warm-up 20 --rivals --seed 604`, with NATS 2.9.10. The cores
+waited 79 s of 2,340, over all three fleets. None refused a batch.
+
+| | wakemap | NATS | Gossip |
+|---|---|---|---|
+| **20 to 30 s:** radio, busiest | 35.3 / 33.2 | 113 / 6,147 | 24,753 / 24,696 |
+| Radio, median | 32.6 / 32.5 | 109 / 6,142 | 24,627 / 24,621 |
+| Freshness | 643 / 897 / 930 | 37.2 / 50 / 59.9 | 182 / 258 / 330 |
+| Save | 9.32 / 17 / 22 | 3.29 / 7.63 / 12.6 | 10.8 / 43.6 / 71.6 |
+| Cores | 5.49 | 20.8 | 21.5 |
+| Largest craft, MB | 108 | 63.1 | 60.1 |
+| **0 to 20 s:** radio, busiest | 109 / 97.5 | 120 / 6,083 | 24,331 / 24,341 |
+| Freshness | 683 / 1,486 / 1,698 | 35 / 671 / 766 | 169 / 723 / 840 |
+| Save | 10.4 / 114 / 427 | 3.08 / 8.36 / 52.1 | 8 / 38.6 / 73 |
+
+wakemap's point query took 20.3 / 31.6 / 34.9, and 20.9 / 270 / 451 when cold. That was the worst cold
+start of these runs, and we do not know how much of the wait for the host fell in it. After 30 s it had
+12 of 12 fields, an ARI of 0.995 and an RMSE of 0.695 m/s. Its 35.3 kbit/s is a fifth below what the
+longer runs took from 40 to 100 s, so these ratios flatter it.
+
+The sections below are of earlier commits, unless they say otherwise.
+
+## `bd86d1f` against the baseline
 
 `wakemap bench --craft 300 --seconds 100 --warm-up 40` on `baseline` and `bd86d1f`, in the order of
 the columns. All six passed their check, on 30,000 batches, within 0.9 to 1.3 s. Times here are p50 /
 p99.
 
-| | `baseline`, 201 | Now, 201 | `baseline`, 202 | Now, 202 | `baseline`, 203 | Now, 203 |
+| | `baseline`, 201 | `bd86d1f`, 201 | `baseline`, 202 | `bd86d1f`, 202 | `baseline`, 203 | `bd86d1f`, 203 |
 |---|---|---|---|---|---|---|
 | Waited | 40% | 48% | 26% | 3% | 7% | 5% |
 | **Warm:** refused | 1 | 0 | 0 | 0 | 0 | 0 |
@@ -53,7 +161,7 @@ baseline's.
 
 ## Other traffic, faults and small fleets
 
-On `8847416`, with the commands in `docs/benchmarks.md`. Each waited 1.4% or less, refused no batch
+On `8847416`, with the same options as above, but 60 s for the small fleets. Each waited 1.4% or less, refused no batch
 and passed its check. Times here are p50 / p99.
 
 | | Kill and restart | Reach 8 km | `uneven` | `fields4` | 30 craft | 100 craft |
@@ -151,6 +259,5 @@ against 5,481 s of CPU time. No batch was refused, and all craft agreed within 0
 
 It listed 13 patterns with all 12 fields right, at an ARI of 0.996 and an RMSE of 0.170 m/s.
 
-The next bottleneck is the join. Nearly every read repeats it over all the fleet's pieces, because some
-piece has always changed: it is 84% of a fuse at 1,000 craft. Keeping the scores of unchanged pairs,
-or joining only near a change, has not been tried.
+The bottleneck then was the join. Nearly every read repeated it over all the fleet's pieces, because some
+piece had always changed: it was 84% of a fuse at 1,000 craft.
