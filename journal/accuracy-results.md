@@ -1,6 +1,6 @@
 # Accuracy on unseen seeds: every run
 
-All runs are of commit 9f5691b, after the model's tuning ended, on a shared 32-core AMD EPYC. No run was
+The current figures are [at the end](#after-the-work-on-speed-commit-b48edfe). The runs before them are of commit 9f5691b, after the model's tuning ended, on a shared 32-core AMD EPYC. No run was
 dropped or repeated for a better score. [docs/accuracy.md](../docs/accuracy.md) has the method and the
 summary. Bold is a miss, with the adjusted Rand index held to a flat 0.95. *Right* counts the true
 patterns that have a partner at 80% recall and precision.
@@ -231,3 +231,111 @@ grid could make the margins smaller still. Figures are nats.
 | | 3 craft | | 49 | 0.003 | -4.451 | -4.463 | -4.441 |
 | | 30 craft | | 60 | 0.003 | -4.503 | -4.525 | -4.503 |
 | | 300 craft | | 64 | 0.002 | -4.735 | -4.756 | -4.732 |
+
+# After the work on speed: commit b48edfe
+
+The fuse, the posterior and the learner were all rewritten for speed, so the suite ran again on new seeds,
+beside 0.1.0 (411d302) on the same worlds. No run was dropped or repeated.
+
+**On the simulated worlds it is a draw.** Both find the exact set in 40 of 46. The new model gains `clutter`
+and `harbour` on seed 601, and loses `rare` 601 and `spread` 602. Its RMSE is 5% lower in the geometric
+mean, with `rare` 601 and `forks` 601 much worse. Steps are 4% smaller in `fields12`, and about a tenth
+larger in sparse worlds. `clutter` 601 listed up to three patterns too many along the way, where 0.1.0
+listed one too few.
+
+**On New York it is worse with few craft:** by 0.05 nats at 3, and 0.02 at 30, and better by 0.01 at 300.
+With the rule that doubts corners turned off, 3 craft score -4.427 against -4.455, so that rule is about
+half of the loss. It was kept, since it [parts unrelated flows](split-fields.md#corners). The splits and the
+yardstick are those above.
+
+| Craft | Nats with a floor of 0.01, seeds 301 to 305 | Patterns |
+|---|---|---|
+| 3 | -4.343, -4.468, -4.596, -4.307, -4.559 | 63, 71, 62, 69, 67 |
+| 30 | -4.269, -4.429, -4.557, -4.265, -4.533 | 87, 89, 96, 98, 92 |
+| 300 | -4.432, -4.662, -4.816, -4.511, -4.711 | 77, 92, 85, 94, 88 |
+
+**Not run:** an hour at 300 craft; any kind but `fields12`, `fields4` and `uneven` through real craft; the
+time to list a new lane through real craft.
+
+## 300 craft, 5 minutes, beside 0.1.0
+
+`wakemap score --seed 601 --seed 602`. The last four columns are 0.1.0's.
+
+| Kind | Seed | Listed, right, true | ARI (ideal) | RMSE, m/s | x central | cov | mean | Step, B | Listed, right | ARI | RMSE | Step, B |
+|---|---|---|---|---|---|---|---|---|---|---|---|---|
+| `lanes` | 601 | 8, 8, 8 | 1.000 (1.000) | 0.062 | 1.07 | 0.969 | 1.00 | 1.6 | 8, 8 | 1.000 | 0.064 | 1.5 |
+| `lanes` | 602 | **10, 9, 10** | **0.912** (0.996) | 0.134 | 1.00 | 0.955 | 1.00 | 1.7 | **10, 9** | 0.912 | 0.134 | 1.5 |
+| `fields` | 601 | 10, 10, 10 | 1.000 (1.000) | 0.136 | 1.06 | 0.971 | 0.99 | 7.4 | 10, 10 | 1.000 | 0.166 | 7.7 |
+| `fields` | 602 | 7, 7, 7 | 1.000 (1.000) | 0.144 | 1.45 | 0.956 | 0.95 | 5.8 | 7, 7 | 1.000 | 0.141 | 6.0 |
+| `fields4` | 601 | 4, 4, 4 | 1.000 (1.000) | 0.046 | 1.08 | 0.953 | 1.00 | 3.8 | 4, 4 | 1.000 | 0.045 | 3.8 |
+| `fields4` | 602 | 4, 4, 4 | 1.000 (1.000) | 0.091 | 1.12 | 0.967 | 0.99 | 3.8 | 4, 4 | 1.000 | 0.092 | 3.8 |
+| `fields12` | 601 | 12, 12, 12 | 0.983 (0.993) | 0.161 | 0.97 | 0.959 | 0.97 | 9.1 | 12, 12 | 0.984 | 0.148 | 9.5 |
+| `fields12` | 602 | 12, 12, 12 | 1.000 (0.999) | 0.148 | 1.25 | 0.972 | 0.99 | 8.9 | 12, 12 | 1.000 | 0.147 | 9.3 |
+| `narrow` | 601 | 11, 11, 11 | 1.000 (1.000) | 0.081 | 1.07 | 0.972 | 1.00 | 2.0 | 11, 11 | 1.000 | 0.082 | 1.8 |
+| `narrow` | 602 | 12, 12, 12 | 1.000 (1.000) | 0.090 | 0.88 | 0.955 | 1.00 | 1.9 | 12, 12 | 1.000 | 0.091 | 1.7 |
+| `hub` | 601 | 12, 12, 12 | 1.000 (0.999) | 0.097 | 1.01 | 0.956 | 1.00 | 2.8 | 12, 12 | 1.000 | 0.098 | 2.5 |
+| `hub` | 602 | 12, 12, 12 | 0.998 (0.999) | 0.097 | 0.88 | 0.955 | 1.00 | 2.6 | 12, 12 | 0.999 | 0.093 | 2.3 |
+| `forks` | 601 | 7, 7, 7 | **0.743** (0.766) | 0.142 | **2.23** | 0.967 | 1.00 | 2.2 | 7, 7 | 0.743 | 0.087 | 2.0 |
+| `forks` | 602 | 8, 8, 8 | **0.782** (0.799) | 0.077 | 1.13 | 0.964 | 1.00 | 2.6 | 8, 8 | 0.781 | 0.061 | 2.3 |
+| `opposed` | 601 | 10, 10, 10 | 1.000 (1.000) | 0.074 | 0.94 | 0.953 | 1.00 | 3.0 | 10, 10 | 1.000 | 0.071 | 2.7 |
+| `opposed` | 602 | 8, 8, 8 | 1.000 (1.000) | 0.044 | 1.03 | 0.948 | 1.00 | 3.0 | 8, 8 | 1.000 | 0.045 | 2.9 |
+| `overtaking` | 601 | 12, 12, 12 | 1.000 (0.999) | 0.063 | 0.99 | 0.967 | 1.00 | 3.3 | 12, 12 | 1.000 | 0.064 | 3.1 |
+| `overtaking` | 602 | 8, 8, 8 | 0.999 (0.999) | 0.066 | 0.99 | 0.954 | 1.00 | 3.2 | 8, 8 | 0.999 | 0.065 | 2.8 |
+| `mixed` | 601 | 7, 7, 7 | 0.997 (0.998) | 0.065 | 1.01 | 0.954 | 1.00 | 3.0 | 7, 7 | 0.997 | 0.068 | 2.7 |
+| `mixed` | 602 | **10, 9, 11** | **0.905** (0.996) | 0.151 | **1.95** | 0.958 | 0.97 | 3.5 | **10, 7** | 0.845 | 0.478 | 3.2 |
+| `rare` | 601 | **10, 5, 9** | 0.988 (1.000) | 0.526 | **5.43** | 0.940 | 0.97 | 2.4 | 9, 9 | 0.998 | 0.201 | 2.1 |
+| `rare` | 602 | 9, 9, 9 | 1.000 (1.000) | 0.073 | 1.00 | 0.951 | 1.00 | 2.1 | 9, 9 | 1.000 | 0.081 | 1.9 |
+| `uneven` | 601 | 5, 5, 5 | 1.000 (1.000) | 0.050 | 0.89 | 0.959 | 1.00 | 2.6 | 5, 5 | 1.000 | 0.050 | 2.2 |
+| `uneven` | 602 | 10, 10, 10 | 0.999 (1.000) | 0.394 | **4.59** | 0.969 | 1.00 | 3.4 | 10, 10 | 0.999 | 0.420 | 3.1 |
+| `spread` | 601 | 6, 6, 6 | 1.000 (1.000) | 0.099 | 0.66 | 0.975 | 0.99 | 2.6 | 6, 6 | 1.000 | 0.113 | 2.3 |
+| `spread` | 602 | **10, 9, 9** | 0.998 (1.000) | 0.107 | 0.74 | 0.954 | 1.00 | 2.7 | 9, 9 | 0.996 | 0.108 | 2.5 |
+| `many` | 601 | **24, 21, 23** | 0.954 (0.997) | 0.126 | 1.01 | 0.971 | 0.99 | 2.9 | **23, 22** | 0.973 | 0.121 | 2.7 |
+| `many` | 602 | 17, 17, 17 | 0.990 (1.000) | 0.083 | 0.78 | 0.954 | 1.00 | 2.9 | 17, 17 | 0.990 | 0.085 | 2.6 |
+| `birth` | 601 | 8, 8, 8 | 0.998 (0.999) | 0.073 | 0.74 | 0.953 | 1.00 | 3.3 | 8, 8 | 0.998 | 0.075 | 3.0 |
+| `birth` | 602 | 6, 6, 6 | 1.000 (1.000) | 0.099 | 0.98 | 0.953 | 1.00 | 3.4 | 6, 6 | 1.000 | 0.100 | 3.1 |
+| `gradual` | 601 | 6, 6, 6 | 0.955 (0.996) | 0.064 | 1.27 | 0.953 | 0.99 | 2.5 | 6, 6 | 0.955 | 0.065 | 2.2 |
+| `gradual` | 602 | 10, 10, 10 | 0.985 (0.997) | 0.057 | 0.94 | 0.967 | 1.00 | 2.8 | 10, 10 | 0.985 | 0.057 | 2.5 |
+| `partition` | 601 | 10, 10, 10 | 0.997 (0.998) | 0.068 | 1.16 | 0.953 | 1.00 | 3.0 | 10, 10 | 0.997 | 0.071 | 2.7 |
+| `partition` | 602 | 11, 11, 11 | 1.000 (1.000) | 0.083 | 0.91 | 0.954 | 1.00 | 4.1 | 11, 11 | 1.000 | 0.083 | 4.0 |
+| `noisy` | 601 | 6, 6, 6 | 1.000 (1.000) | 0.136 | 1.42 | 0.956 | 0.92 | 3.0 | 6, 6 | 1.000 | 0.135 | 3.0 |
+| `noisy` | 602 | 8, 8, 8 | 0.997 (0.997) | 0.127 | 1.37 | 0.946 | 0.94 | 3.4 | 8, 8 | 0.996 | 0.125 | 3.7 |
+| `slow` | 601 | 4, 4, 4 | 1.000 (1.000) | 0.059 | 1.47 | 0.963 | 1.00 | 3.4 | 4, 4 | 0.999 | 0.061 | 2.6 |
+| `slow` | 602 | 4, 4, 4 | 1.000 (1.000) | 0.074 | 1.04 | 0.955 | 1.00 | 3.8 | 4, 4 | 1.000 | 0.077 | 2.8 |
+| `untracked` | 601 | 7, 7, 7 | 0.962 (1.000) | 0.142 | 1.29 | 0.960 | 0.99 | 4.3 | 7, 7 | 0.961 | 0.137 | 4.3 |
+| `untracked` | 602 | 9, 9, 9 | 1.000 (1.000) | 0.090 | 1.15 | 0.959 | 0.99 | 3.9 | 9, 9 | 1.000 | 0.092 | 3.8 |
+| `clutter` | 601 | 9, 9, 9 | 0.970 (0.998) | 0.096 | 1.24 | 0.971 | 1.00 | 5.8 | **8, 7** | 0.908 | 0.230 | 5.7 |
+| `clutter` | 602 | 8, 8, 8 | 1.000 (1.000) | 0.059 | 0.82 | 0.970 | 1.00 | 3.6 | 8, 8 | 1.000 | 0.063 | 3.3 |
+| `ragged` | 601 | **12, 8, 11** | **0.915** (0.997) | 0.129 | 1.17 | 0.957 | 0.98 | 3.8 | **12, 8** | 0.915 | 0.127 | 3.8 |
+| `ragged` | 602 | 6, 6, 6 | 0.999 (0.999) | 0.060 | 1.06 | 0.956 | 0.99 | 2.9 | 6, 6 | 0.999 | 0.062 | 2.6 |
+| `harbour` | 601 | 8, 8, 8 | 0.997 (1.000) | 0.119 | 0.73 | 0.946 | 1.00 | 3.6 | **9, 8** | 0.997 | 0.272 | 4.4 |
+| `harbour` | 602 | 13, 13, 13 | 1.000 (1.000) | 0.302 | **1.72** | 0.969 | 0.98 | 4.1 | 13, 13 | 0.999 | 0.496 | 4.7 |
+
+## 30 craft, an hour
+
+`wakemap score --craft 30 --seconds 3600 --seed 603`.
+
+| Kind | Seed | Listed, right, true | ARI (ideal) | RMSE, m/s | x central | cov | mean | Step, B |
+|---|---|---|---|---|---|---|---|---|
+| `lanes` | 603 | 11, 11, 11 | 0.996 (0.994) | 0.075 | 1.23 | 0.956 | 0.99 | 2.2 |
+| `fields` | 603 | 6, 6, 6 | 1.000 (1.000) | 0.082 | 1.09 | 0.973 | 1.00 | 3.0 |
+| `fields4` | 603 | 4, 4, 4 | 1.000 (1.000) | 0.069 | **1.51** | 0.953 | 0.99 | 2.8 |
+| `fields12` | 603 | 12, 12, 12 | 0.990 (0.991) | 0.104 | 1.23 | 0.952 | 0.98 | 4.5 |
+| `narrow` | 603 | 12, 12, 12 | 1.000 (1.000) | 0.140 | 1.24 | 0.946 | 0.99 | 2.1 |
+| `hub` | 603 | 12, 12, 12 | 0.995 (0.993) | 0.099 | 1.09 | 0.966 | 0.98 | 2.7 |
+| `forks` | 603 | 8, 8, 8 | **0.733** (0.834) | 0.493 | **6.24** | 0.953 | 0.96 | 3.1 |
+| `opposed` | 603 | 7, 7, 7 | 1.000 (1.000) | 0.054 | 1.12 | 0.950 | 1.00 | 3.1 |
+| `overtaking` | 603 | **11, 9, 11** | **0.814** (0.905) | 0.456 | **1.64** | 0.944 | 0.97 | 2.9 |
+| `mixed` | 603 | 5, 5, 5 | 0.999 (0.999) | 0.053 | 1.27 | 0.952 | 1.00 | 2.6 |
+| `rare` | 603 | 10, 10, 10 | 1.000 (1.000) | 0.087 | 1.26 | 0.949 | 0.97 | 2.4 |
+| `uneven` | 603 | 6, 6, 6 | 1.000 (1.000) | 0.055 | 1.18 | 0.966 | 0.99 | 2.8 |
+| `spread` | 603 | **9, 7, 9** | **0.896** (0.989) | 0.351 | **1.91** | 0.923 | 0.91 | 3.5 |
+| `many` | 603 | 21, 21, 21 | 0.968 (0.993) | 0.093 | 1.13 | 0.966 | 0.99 | 3.1 |
+| `birth` | 603 | 10, 10, 10 | 1.000 (1.000) | 0.086 | 1.07 | 0.955 | 0.99 | 2.9 |
+| `gradual` | 603 | 7, 7, 7 | 1.000 (1.000) | 0.047 | 1.17 | 0.955 | 1.00 | 2.8 |
+| `partition` | 603 | 6, 6, 6 | 0.997 (0.999) | 0.046 | 0.86 | 0.953 | 1.00 | 3.1 |
+| `noisy` | 603 | 9, 9, 9 | **0.949** (0.970) | 0.183 | 1.39 | 0.947 | 0.90 | 4.1 |
+| `slow` | 603 | 5, 5, 5 | 1.000 (1.000) | 0.058 | 1.35 | 0.952 | 1.00 | 5.2 |
+| `untracked` | 603 | 6, 6, 6 | 1.000 (1.000) | 0.075 | 1.32 | 0.966 | 0.99 | 3.1 |
+| `clutter` | 603 | 8, 8, 8 | 0.988 (0.990) | 0.081 | 1.25 | 0.977 | 0.99 | 4.4 |
+| `ragged` | 603 | 6, 6, 6 | 0.956 (0.997) | 0.077 | 1.35 | 0.953 | 0.99 | 3.2 |
+| `harbour` | 603 | 9, 9, 9 | 0.998 (1.000) | 0.193 | 0.93 | 0.948 | 0.87 | 3.1 |
