@@ -150,8 +150,8 @@ definite. It caught all of 14 doctored records, each by the right rule.
   the bytes and the tag of 0.1.0.
 - **Two releases give different posteriors for one digest,** since the model changed. The promise now
   says "between craft of one release". Within one, every answer compared was equal to the last digit.
-- **Saving after a cut took up to 5.4 s** in the mixes at 300 craft, against a target of 3 s. They had 16 shared
-  cores, at load averages of up to 400.
+- **Saving after a cut took 3.5, 4.3 and 5.4 s** in runs 600 and 601, against a target of 3 s. They had
+  16 shared cores, and ended at load averages of 66 and 94. No cut in run 614 took over 3 s.
 - **The first test of stalled watchers proved little.** At one batch a second, 45 s of events fit in
   the buffers. Run 8 shows by its merged events that writing did pause.
 - **Odd but valid batches** (times of 1e300 or running backwards, one spot, tracks that come and go)
