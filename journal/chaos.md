@@ -135,7 +135,7 @@ definite. It caught all of 14 doctored records, each by the right rule.
 | | Mix, 1; stalled watchers, 5 | 12 | Kept |
 | | Two adds inside a partition, then a lost disk, 2 | 6 | Kept |
 | | All three craft sunk and replaced in turn, 3 and 6 | 3 | 3 stopped at the last `add`, which needed `--api`; 6, with it, kept |
-| 19405b0 | Mix, 7 | 30 | Kept |
+| 2fb18c4 | Mix, 7 | 30 | Kept |
 | 1c9e40e | Rolling upgrade, 4 | 9 | Kept, but for answers between releases |
 | | Stalled watchers at 50 batches a second, 8 | 6 | Kept. Events were merged over up to 2,536 batches |
 | b451478 | Rolling upgrade, 9; adds, 10; sunk craft, 11 | 9; 6; 3 | Kept, but for answers between releases |
@@ -155,7 +155,7 @@ definite. It caught all of 14 doctored records, each by the right rule.
 - **The first test of stalled watchers proved little.** At one batch a second, 45 s of events fit in
   the buffers. Run 8 shows by its merged events that writing did pause.
 - **Odd but valid batches** (times of 1e300 or running backwards, one spot, tracks that come and go)
-  broke nothing in 132,000 folds with frequent resumes, on 19405b0. A fuser with a past always matched
+  broke nothing in 132,000 folds with frequent resumes, on 2fb18c4. A fuser with a past always matched
   a fresh one.
 - **No test of 0.1.0 was removed or loosened,** and `wakemap chaos` is unchanged. The benchmark is
   easier in two ways: it makes its traffic before the start, and above 28 craft a core it pins
