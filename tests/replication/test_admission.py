@@ -3,6 +3,7 @@
 import pytest
 from replication.script import Script
 
+from wakemap.replication import wire
 from wakemap.replication.registers import ROSTER_KEY
 from wakemap.replication.replica import Replica
 
@@ -81,6 +82,15 @@ def test_a_roster_that_is_not_on_disk_admits_nobody():
         host.disk_full = False
     s.wait(3)
     assert added.me in s.origin.craft.members.admitted
+
+
+def test_an_added_craft_whose_first_notices_are_lost_is_still_found():
+    s = Script(6)
+    s.lose([wire.Notice])
+    added = s.add()
+    s.wait(5)
+    s.mend()
+    assert s.clock.run_until(lambda: added.me in s.origin.craft.members.admitted, 8)
 
 
 def test_a_fleet_of_three_replaces_a_sunk_craft():

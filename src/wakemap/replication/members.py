@@ -92,6 +92,10 @@ class Members:
     def serving(self, crafts: Iterable[int]) -> list[int]:
         return [craft for craft in crafts if craft not in self.roster.retired]
 
+    def may_not_know_me(self, craft: int) -> bool:
+        card = self.cards.get(craft)
+        return card is not None and card.presence.listed <= self.me
+
     def machine(self, craft: int) -> int | None:
         card = self.cards.get(craft)
         return card.presence.machine if card else None

@@ -62,6 +62,7 @@ class Recovery(Part):
         }
         self._card_due = True
         self._card_at = -inf
+        self._introduced_at = io.now
         self._roll_heard: set[int] = set()
         self._roll_called = False
 
@@ -148,6 +149,8 @@ class Recovery(Part):
         overtaken = self._replica.version(self._members.me)[0] > self._ledger.state.card_epoch
         if (self._card_due or overtaken) and self._io.now - self._card_at > _NEW_CARD_EVERY_S:
             self._new_card()
+        if self._io.now - self._introduced_at > _NEW_CARD_EVERY_S:
+            self._introduce(filter(self._members.may_not_know_me, self._overlay.links))
         if self.ready:
             return
         if self._ledger.state.in_doubt:
@@ -181,9 +184,14 @@ class Recovery(Part):
 
     def _show_card(self, epoch: int) -> None:
         presence = replace(self._presence, calling=self._ledger.state.in_doubt)
-        if card := self._members.show(epoch, presence):
-            # Nobody pulls from a craft before they know where it is.
-            for craft in self._overlay.links:
+        if self._members.show(epoch, presence):
+            self._introduce(self._overlay.links)
+
+    def _introduce(self, crafts: Iterable[int]) -> None:
+        """Nobody pulls from a craft before they know of it, and where it is."""
+        self._introduced_at = self._io.now
+        if card := self._members.cards.get(self._members.me):
+            for craft in crafts:
                 self._peers.tell(craft, wire.Notice(self._codec.whole(card)))
 
     def _hear_roll(self) -> None:
