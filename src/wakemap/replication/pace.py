@@ -9,8 +9,8 @@ The faster replies travel, the fewer rounds a step needs, and the longer the ask
 holder uses a random share of it, mostly near all, so that few waves start and each runs far. The
 craft that starts one has little to send, so those that have sent more than they got start most.
 
-A craft that is short of processor time sees slow replies too. Pulling more often would then feed the
-shortage, so it pulls less often instead.
+A craft that is short of processor time sees slow replies too. Pulling more often would then feed
+the shortage, so it pulls less often instead.
 """
 
 from math import inf, log, sqrt
