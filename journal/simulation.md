@@ -201,3 +201,15 @@ knows of it, which would stop such an island from saving.
 - Lies. The fuzzing shows that damaged messages neither crash a craft nor leave anything that cannot
   be decoded. But a member's well-formed lie is believed: it can spoil a stream, or invent a craft that
   roll calls then wait for.
+
+## Two failures in 5,500 seeds, at 531ca84
+
+**Seed 31346 was a fault of the craft.** An added craft sent its card to its neighbours once. That was lost,
+and no other craft had its roster, so it pulled from all while nobody pulled from it. A retirement that only
+it knew of never spread, and a roll call waited for ever. It now repeats its card every 2 s to each neighbour
+whose own card shows a roster without it. `test_admission.py` scripts the loss, and fails without the rule.
+
+**Seed 35953 was a fault of the simulator.** The healing ended a pause, but the steps that the pause had held
+back stayed on the clock for its planned end, 6.6 s later. The craft answered datagrams with no timer running,
+and missed the 5 s for a fresh save. A real process runs its overdue timers when it is resumed, and now the
+simulated one does too. No limit or workload changed.

@@ -62,6 +62,7 @@ class Host:
         self._zero = self._tick_at = 0.0
         self._commit: tuple[dict[str, bytes], float] | None = None
         self._held = 0
+        self._on_hold: dict[object, Callable[[Craft], object]] = {}
 
     @property
     def address(self) -> str:
@@ -90,6 +91,7 @@ class Host:
         if self._commit and not self.disk_full and self._clock.random.random() < 0.5:
             self._land(*self._commit)
         self.craft = self._commit = None
+        self._on_hold.clear()
         del self._network.receivers[self.address]
 
     def step(self, call: Callable[[Craft], object]) -> None:
@@ -100,7 +102,7 @@ class Host:
         if clock.now < self.paused_until:
             if self._held < _MAX_HELD_EVENTS:
                 self._held += 1
-                self._later(self.paused_until - clock.now, call)
+                self._hold(self.paused_until - clock.now, call)
             return
         self._held = 0
         craft.io.now = self._local_time()
@@ -133,10 +135,24 @@ class Host:
         """A step of this boot, which no pause may lose."""
         self._clock.after(delay_s, partial(self._resume, self.craft, call))
 
+    def _hold(self, delay_s: float, call: Callable[[Craft], object]) -> None:
+        self._on_hold[ticket := object()] = call
+        self._clock.after(delay_s, partial(self._release, ticket))
+
+    def _release(self, ticket: object) -> None:
+        if call := self._on_hold.pop(ticket, None):
+            self._resume(self.craft, call)
+
+    def end_pause(self) -> None:
+        """As with a real process, all that fell due meanwhile happens now."""
+        self.paused_until = min(self.paused_until, self._clock.now)
+        for ticket in self._on_hold:
+            self._clock.after(0.0, partial(self._release, ticket))
+
     def _resume(self, craft: Craft | None, call: Callable[[Craft], object]) -> None:
         if craft is self.craft:
             if self._clock.now < self.paused_until:
-                self._later(self.paused_until - self._clock.now + 1e-6, call)
+                self._hold(self.paused_until - self._clock.now + 1e-6, call)
             else:
                 self.step(call)
 

@@ -290,7 +290,8 @@ class Storm:
                 fleet.destroy(self._random.choice(copies))
         for host in fleet.hosts:
             self._mend_disk(host)
-            host.steps_to_live, host.paused_until = inf, min(host.paused_until, self._clock.now)
+            host.steps_to_live = inf
+            host.end_pause()
             if fleet.is_lost(host):
                 host.crash()
             fleet.boot(host)
