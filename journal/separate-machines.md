@@ -4,6 +4,7 @@ One machine cannot show three things: that the deployment guide works, that `fsy
 be (`kill -9` keeps the page cache), and how gossip behaves on slow, lossy links. These runs used
 Linux virtual machines (AMD EPYC, Debian 12, MTU 1500). Their network is a tunnel that runs on their
 own cores, and their processors may differ by a factor of two, so timings are rough.
+[The second round](#the-second-round-waves-on-stricter-links) has the newest figures, and corrects the first on slow links.
 
 ## The deployment guide
 
@@ -75,6 +76,7 @@ No batch was refused, and every count was right at every craft.
 | `26243e3` | 500 | 15% | 3.34, 4.64 | 93, 698 | 107, 83 | 7.1 (the same) |
 
 Once warm, delay and loss set the freshness, and the rate does not: 100 kbit/s is as good as 500.
+(The second round shows that this came from the set-up.)
 The start is the weak part, when 300 sensors begin in the same second.
 
 **A partition of ten minutes** (`da30bf7`, 500 kbit/s, 2%). For 602 s, 167 craft lost the other 133,
@@ -125,3 +127,92 @@ An operator asks every 200 ms, and an answer takes longer than that, so the queu
 benchmark gives up, and that craft uses a whole core. The 20 operators' craft thus explain about a
 third of the CPU. Under `py-spy`, `join` was 84% of `fuse`: scoring the links between pieces 44%, and
 merging 28%. That is the next bottleneck.
+
+## The second round: waves, on stricter links
+
+Seven machines of eight cores held the craft, each started by its own `wakemap node`, with TLS. An
+eighth ran the benchmark. `531ca84` differs from `b48edfe` in one thing: a craft whose ticks run late
+pulls less often. Seeds from 600 up were not used in tuning. Every run passed the check of every count.
+
+### The links
+
+Each machine's craft ran in a network namespace whose only way out was a small relay. It gave each
+craft a rate each way, with a queue of half a second and **no burst**, then 40 ms and the loss. Craft
+of one machine went through it too; sensors and watches passed it unshaped. A probe with small
+datagrams measured 83 ms on one machine and 85 ms between two, and 641 ms under a flood. In the
+first trial, one relay's log showed 2% lost, and no datagram over 5 ms late once warm.
+
+300 craft, `--operators 0`, a new fleet for each run. Radio is the busiest craft and direction.
+
+| Commit, seed | Link, kbit/s | Loss | Warm, s | Freshness p50, p99, s | p99 before warm, s | Save p50, p99, ms | Radio, kbit/s | Cores |
+|---|---|---|---|---|---|---|---|---|
+| `b48edfe`, 600 | 500 | 2% | 40 to 160 | 1.44, **2.001** | 8.3 | 101, 120 | 52.1 | 8.2 |
+| `b48edfe`, 601 | 100 | 2% | 90 to 150 | 5.07, 7.27 | 41 | 187, 458 | 63.1 | 7.7 |
+| `b48edfe`, 602 | 500 | 15% | 40 to 100 | 3.67, 4.94 | 15 | 105, 823 | 70.0 | 7.4 |
+| Trial: `1c9e40e`, 11 | 500 | 2% | 40 to 100 | 1.49, 1.97 | 7.3 | 100, 123 | 56.3 | 7.7 |
+| Control: `411d302`, 11 | 500 | 2% | 40 to 100 | 1.53, 2.11 | 7.8 | 105, 133 | 59.7 | 10.4 |
+| Trial: `1c9e40e`, 13 | 100 | 2% | 60 to 90 | 5.12, 6.67 | 40 | 191, 448 | 56.9 | 8.0 |
+| Control: `411d302`, 13 | 100 | 2% | 60 to 90 | 5.25, 11.5 | 46 | 221, 559 | 71.2 | 10.2 |
+| Trial: `1c9e40e`, 13, that fleet again | 500 | 15% | 20 to 50 | 3.31, 4.55 | 8.2 | 103, 815 | 63.7 | 7.7 |
+
+One batch was refused at first, in the trial at 100 kbit/s; all were saved.
+
+The first trial looked like a fault of the new gossip: 1.97 s, where the first round had 1.61. It was
+not. The controls, with gossip from before the waves, are slower still, so the set-up changed the
+figure. The likely cause is that `htb` lets a short burst through at once, while the relay charges
+every datagram its time on the air: 22 ms at each end for 1,400 bytes at 500 kbit/s, and 112 ms at
+100. The first round's saves fit that, at 90 ms on both links, but its set-up was not run again to
+prove it. A radio has no burst, so **the first round's "100 kbit/s is as good as 500" was wrong**, and
+its 1.61 s too kind. At 500 kbit/s the target of 2 s has no margin: one run met it, and one missed by 1 ms.
+
+**A partition of ten minutes** (`531ca84`, seed 606, 500 kbit/s, 2%). For 601 s, 172 craft lost the other
+128, under `wakemap sim --check`, whose load went on through the heal. Saves were at the full rate again
+3 s after the cut, on 199 new streams. Polled once a second, every craft held all from before the heal
+11 s after it, and after 13 s the lag was as before the cut. All 300 counted the same 199,500 batches.
+
+### 1,000 craft on 56 cores
+
+No shaping, 20 operators, 18 craft to a core where the first round had 7.6. Once warm the machines
+were 33 to 82% busy, with the network's tunnel, which is not counted as the craft's.
+Times are p50 and p99, in ms. The ramp is
+`--ramp 60 --warm-up 90 --seconds 150`, and the others `--seconds 180 --warm-up 60`.
+
+| Once warm | `b48edfe`, 603 | `b48edfe`, 604 | `531ca84`, 605, ramp | `531ca84`, 608 |
+|---|---|---|---|---|
+| Radio, busiest craft, kbit/s | 105 | 101 | 107 | 105 |
+| Freshness | 1,404, 1,839 | 1,405, 1,836 | 1,412, 1,854 | 1,465, 1,886 |
+| Save | 15.8, 50.2 | 16.9, 68.2 | 16.5, 58.7 | 17.7, 74.7 |
+| Point query | 61, 217 | 64, 512 | 69, 363 | 71, 490 |
+| Pattern list | 53, 203 | 57, 492 | 62, 337 | 62, 488 |
+| Both, unqueued | 56, 195 | 59, 265 | 64, 247 | 65, 273 |
+| 10,000 points | 997, 1,250 | 837, 1,282 | 1,014, 1,078 | 1,109, 1,382 |
+| Cores | 26.4 | 27.3 | 27.4 | 29.3 |
+| Largest craft, MB | 161 | 160 | 157 | 159 |
+| RMSE, m/s | 0.121 | 0.088 | 0.207 | 0.111 |
+| Before warm: batches refused at first | 1,170, until 18 s | 1,167, until 21 s | 0 | 803, until 19 s |
+| Before warm: p99 of freshness, and of saves | Miss, 4,951 | Miss, 4,400 | 3,207, 176 | Miss, 3,200 |
+| Before warm: radio, worst 10 s, kbit/s | 627 | 700 | 179 | 498 |
+
+Every warm query was answered, where the first round lost a tenth, and the CPU is about half. The
+tails seem to follow the machines: in run 604 the host took up to a tenth of two machines' time (`steal`), and
+the queries' p99 more than doubled. When all sensors start in one second, most machines are full for
+about 20 s. Part of that is the benchmark's: it opens its 1,000 watches anew, with TLS, as sampled
+streams appear. That share was not measured. With the slower pulls of `531ca84` a third fewer batches were
+refused, in one run; with a ramp, none.
+
+**The benchmark was wrong at this size.** The first trial (`1c9e40e`, seed 12, 50 to 90 s) printed 12.9
+cores and a median radio load of 0, while `vmstat` showed the machines half to four fifths busy. It
+opened 1,000 TLS connections for `/metrics` at once; they passed their timeout together and were tried
+again together, 3,620 times. `b48edfe` opens 32 at a time. With that, a second trial (45 to 75 s) read
+30.3 cores. The two trials were worse than the runs above, perhaps as they were less warm: p99 of saves
+104 and 99 ms, of point queries 672 and 844 ms, and 1,746 and 2,293 batches refused at first.
+
+### Power loss
+
+The ledger's commit path had changed, so the test was made again: `531ca84`, 56 craft, eight on each
+machine, `wakemap chaos --fleet DIR --world fields12 --seed 607 --seconds 95`. Four power losses of a
+random machine were followed by four of all, one of them 2 s after a restart. Every craft had begun to
+serve before each cut. No promise was broken in 5,814 saved batches and 9,487 reads.
+
+Not run in this round: the control without `fsync`, destroyed machines, a heal at 100 kbit/s, the
+deployment guide, and the three slow-link benchmarks on `531ca84`.
