@@ -202,7 +202,7 @@ knows of it, which would stop such an island from saving.
   be decoded. But a member's well-formed lie is believed: it can spoil a stream, or invent a craft that
   roll calls then wait for.
 
-## Two failures in 5,500 seeds, at 531ca84
+## Three failures in 7,500 seeds, at 531ca84 and 7f7b461
 
 **Seed 31346 was a fault of the craft.** An added craft sent its card to its neighbours once. That was lost,
 and no other craft had its roster, so it pulled from all while nobody pulled from it. A retirement that only
@@ -213,3 +213,8 @@ whose own card shows a roster without it. `test_admission.py` scripts the loss, 
 back stayed on the clock for its planned end, 6.6 s later. The craft answered datagrams with no timer running,
 and missed the 5 s for a fresh save. A real process runs its overdue timers when it is resumed, and now the
 simulated one does too. No limit or workload changed.
+
+**Seed 32927 asked for the impossible.** Of a new craft's three seeds, two had moved. The third was a copy of a
+craft, since retired, that knew no address. Nobody knew the new craft's address either. The healing already
+restarts such a craft with new seeds, as `--seed` would, but it asked for a craft with no card at all, and this
+one had made its own. Its own card no longer counts.

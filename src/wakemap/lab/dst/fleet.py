@@ -57,9 +57,9 @@ class Fleet:
             host.boot()
 
     def is_lost(self, host: Host) -> bool:
-        """All its seeds left before it met anyone. Only a start with other seeds helps."""
+        """All its seeds left before it learned any address. Only a start with other seeds helps."""
         seeded = any(other.address in host.settings.seeds for other in self.serving)
-        return host.craft is not None and not seeded and not host.craft.members.cards
+        return host.craft is not None and not seeded and set(host.craft.members.cards) <= {host.me}
 
     def restart(self, host: Host) -> None:
         host.crash()
