@@ -214,7 +214,9 @@ back stayed on the clock for its planned end, 6.6 s later. The craft answered da
 and missed the 5 s for a fresh save. A real process runs its overdue timers when it is resumed, and now the
 simulated one does too. No limit or workload changed.
 
-**Seed 32927 asked for the impossible.** Of a new craft's three seeds, two had moved. The third was a copy of a
-craft, since retired, that knew no address. Nobody knew the new craft's address either. The healing already
-restarts such a craft with new seeds, as `--seed` would, but it asked for a craft with no card at all, and this
-one had made its own. Its own card no longer counts.
+**Seed 32927 asked for more than is promised.** Of a new craft's three seeds, two had moved, and the third was a
+copy of a craft since retired. No serving craft held the new one's address, nor it theirs. The retired copy held
+both, but retired craft are ignored on purpose. The healing already restarts such a craft with new seeds, as
+`--seed` would, but it asked for a craft with no card at all, and this one had made its own. Our first mend only
+left that card out, which an independent review found to excuse too much. A craft is now restarted only if,
+besides, neither side holds a working address of the other.

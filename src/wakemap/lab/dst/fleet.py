@@ -57,9 +57,20 @@ class Fleet:
             host.boot()
 
     def is_lost(self, host: Host) -> bool:
-        """All its seeds left before it learned any address. Only a start with other seeds helps."""
-        seeded = any(other.address in host.settings.seeds for other in self.serving)
-        return host.craft is not None and not seeded and set(host.craft.members.cards) <= {host.me}
+        """It and the rest hold no address of each other. Only a start with other seeds helps."""
+
+        def knows(a: Host, b: Host) -> bool:
+            return a.craft is not None and (
+                b.address in a.settings.seeds or a.craft.peers.address(b.me) == b.address
+            )
+
+        others = (other for other in self.serving if other.me != host.me)
+        return (
+            host.craft is not None
+            and not any(other.address in host.settings.seeds for other in self.serving)
+            and set(host.craft.members.cards) <= {host.me}
+            and not any(knows(host, other) or knows(other, host) for other in others)
+        )
 
     def restart(self, host: Host) -> None:
         host.crash()
