@@ -222,3 +222,8 @@ isolated.
 **Not run:** kill, geographic and old-disk on their own at 300 craft (tour holds all three); the
 scenarios of runs 605 and 607 to 613, adds, sunk craft and the upgrade on 531ca84; the 600 s partition; 1,002
 restarts; 1,000 craft; TLS; separate machines; dropped unsynced writes.
+
+**On 1515538**, the second recorder found every promise kept in mix at 300 craft (seed 650: 39,216
+batches, 16 shared cores), in adds inside a partition (651, 6 craft) and in replacing sunk craft (652,
+3 craft). Each ran once. In mix, saving after a cut took 2.0 to 5.4 s, twice of four over the 3 s target.
+The rolling upgrade (653, 9 craft) failed `equal digests` between releases, as before, and nothing else.
