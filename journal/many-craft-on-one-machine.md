@@ -4,8 +4,9 @@ At 411d302, 1,000 craft on 32 cores took 177 s to start and 73 to 110 GB, and th
 fell a minute behind. Figures are single runs on `fields12`, seed 5. The model and gossip changed
 between the runs of 1,000 craft, so only large differences there mean anything.
 
-**They still do not fit.** Every batch is saved, the harness is small and memory is within its
-target, but the craft use every core that they get, and the times are missed.
+**They now fit only if their sensors start one by one,** and even then saves and queries miss their
+targets. From a simultaneous start the craft use every core that they get, and saves wait tens of
+seconds. [The final runs](#the-final-runs) have their own commits and seeds.
 
 ## Forking
 
@@ -77,3 +78,58 @@ every one of them. **If all 1,000 are read at once, they need over 60 GB.**
 | Huge pages for the heap, since wake-ups miss the TLB | Two fleets in turn showed 20% less CPU. With both kinds of craft in one fleet it was 12.73 against 12.74 ms/s, for 13 MB more each. The first was the machine's noise |
 | Hiding the system's certificates from aiohttp's client | 1.8 MB, for a trick with the environment. Not done |
 | A projection of our own in place of pyproj | It would save 12 MB in a craft that is asked for patterns. Not built |
+
+## The final runs
+
+Each had a virtual machine to itself: 32 AMD EPYC cores and 135 GB. The world is `fields12`, with 20
+operators. The 531ca84 runs are in the order in which they ran, and all passed the check. *vCPU wait* is
+how long the machine's cores waited for their host, summed over the whole run.
+
+```sh
+wakemap bench --craft 1000 --ramp 70 --warm-up 95 --seconds 130 --seed 611   # and 612, 613
+wakemap bench --craft 1000 --warm-up 70 --seconds 110 --seed 12
+wakemap bench --craft 600 --warm-up 45 --seconds 80 --seed 614
+```
+
+| 531ca84 | Ramp, 611 | No ramp, 12 | Ramp, 612 | 600 craft, 614 | Ramp, 613 |
+|---|---|---|---|---|---|
+| vCPU wait, s | 18.2 | 73.7 | 6.2 | 3.4 | 27.1 |
+| Until the traffic; in all, s | 46; 256 | 46; 259 | 47; 256 | 28; 147 | 51; 259 |
+| **Warm**, s | 95 to 130 | 70 to 110 | 95 to 130 | 45 to 80 | 95 to 130 |
+| Batches refused | 0 | 1 | 0 | 0 | 0 |
+| Radio, busiest out, in, kbit/s | 113, 104 | 122, 117 | 113, 104 | 72.9, 70.1 | 115, 101 |
+| Freshness p50, p99, ms | 1,472, 1,967 | 22,296, 47,509 | 1,406, 1,839 | 1,065, 1,300 | 1,473, 1,889 |
+| Save p50, p99, ms | 28.8, 96.4 | 24,462, 47,413 | 25.9, 80.4 | 10.5, 20.7 | 35.4, 107 |
+| Point p50, p99, ms | 136, 571 | 1,687 of 2,000 missed | 103, 295 | 31.3, 55.4 | 184, 747 |
+| List p50, p99, ms | 124, 560 | 1,725 of 2,000 missed | 89.9, 282 | 26, 48.2 | 172, 740 |
+| Unqueued p50, p99, ms | 114, 343 | 1,236, 3,165 | 91, 235 | 27.6, 53.1 | 135, 371 |
+| 10,000 points p50, ms | 822 | 3,649 | 641 | 210 | 895 |
+| Cores: craft, harness | 23.4, 2.73 | 28.5, 2.54 | 22.4, 2.75 | 11.1, 1.49 | 24.3, 2.82 |
+| Sensors late p99, ms | 31.7 | 59 | 26 | 3.65 | 37.9 |
+| **Before warm:** batches refused | 3 | 1,359 | 5 | 0 | 0 |
+| Radio, busiest, kbit/s | 108 | 179 | 109 | 124 | 107 |
+| Freshness p99, ms | 3,676 | 49 of 2,100 missed | 4,220 | 4,031 | 3,518 |
+| Save p50, p99, ms | 33.4, 279 | 20,731, 45,999 | 31.9, 379 | 11.5, 456 | 29.7, 271 |
+| Point p99, ms | 10,213 | 2,896 of 3,500 missed | 10,238 | 1,672 | 7,072 |
+| **Whole run:** largest craft, MB | 163 | 208 | 155 | 127 | 157 |
+| GB (PSS) after the load, after the check | 33.1, 49.7 | 38.2, 61.7 | 33.1, 48.8 | 17.1, 27.8 | 32.8, 48.0 |
+| Agreement, s | 3.0 | 2.1 | 2.9 | 1.9 | 2.3 |
+| Patterns listed; all found the 12 fields | 13 | 12 | 12 | 12 | 12 |
+| ARI; RMSE, m/s | 0.984; 0.182 | 0.991; 0.106 | 0.989; 0.123 | 0.996; 0.154 | 0.987; 0.122 |
+
+- **The ramp decides it.** Full load needs 22 to 24 of the craft's 29 cores, yet a fleet that has
+  fallen behind uses 28.5 and stays behind. Whether it would catch up after 110 s was not run. Nor
+  was a ramped fleet run for longer than 60 s at full load.
+- **Pulling less often helped, but did not cure it.** The same command without a ramp on 2acd36d, before
+  [that change](short-of-processor-time.md), refused 10,690 batches before warm and 19,276 after. Once
+  warm it saved 127,450 of 200,000 measurements a second, with a save p50 of 47 s, 26.7 cores, 198 MB
+  in the largest craft and 46.5 GB. Its counts agreed within 5.3 s in the end. On 531ca84 every batch
+  was saved, though late. That is one run each.
+- The three ramped runs rank by vCPU wait in CPU, saves and queries: the query p99 is 2.5 times as long
+  in the worst as in the best. Their seeds differ too, so the host is only a likely cause.
+- An operator's read takes 91 to 135 ms at p50, against 28 ms at 600 craft. That is far more than the
+  growth of the fleet, so we suspect the wait for a core. It was not profiled.
+- **The tag `baseline` gave no figures,** in one run before the others (`--craft 1000 --seconds 30
+  --warm-up 15 --seed 611`, vCPU wait 111 s). Its traffic began after 204 s and its check after 243 s,
+  and it was stopped at 330 s. The cores were 89% busy over the run, and 72 GB were still free at the
+  lowest. It prints nothing until its check ends, so more time might have given figures.
