@@ -35,7 +35,9 @@ when cold, but a p99 freshness of 2.6 against 1.5 s once warm, in a spell when t
 CPU. The factor of ten and the limit were not tuned.
 
 The price is that failures are counted in ticks, so a starved craft takes up to 3.5 s to give up on a
-dead neighbour, where it took 0.7 s. No rule of safety depends on that.
+dead neighbour, where it took 0.7 s. No rule of safety depends on that. We also feared a slower start after a
+power cut, but in one pair of `wakemap chaos power-cut --craft 300` on 16 busy cores the last craft answered after
+17.4 s, against 21.7 s before.
 
 A second idea was to spare the benchmark its cold start: `--ramp` switches the sensors on one by one, as
 a harbour would. It changes no craft. [The runs of 1,000](many-craft-on-one-machine.md) use both.
