@@ -261,3 +261,21 @@ It listed 13 patterns with all 12 fields right, at an ARI of 0.996 and an RMSE o
 
 The bottleneck then was the join. Nearly every read repeated it over all the fleet's pieces, because some
 piece had always changed: it was 84% of a fuse at 1,000 craft.
+
+## 0.2.0 against 0.1.0
+
+Commits 411d302 and 7e02994 in turn, each with its own harness, on a machine of their own:
+`wakemap bench --craft 300 --seconds 55 --warm-up 30 --seed N`. Times are p99 in ms, but p50 for 10,000
+points. Every run passed the check and refused nothing. The old runs waited 6 to 33 s in all for the
+host's processors, and the new ones under 2 s.
+
+| Seed | Release | Radio, kbit/s | Freshness | Cold freshness | Save | Point | 10,000 points | Cores | MB | ARI | RMSE, m/s |
+|---|---|---|---|---|---|---|---|---|---|---|---|
+| 621 | 0.1.0 | 50.5 | 906 | 2,637 | 26.3 | 90.1 | 828 | 13.0 | 143 | 0.997 | 0.27 |
+| 621 | 0.2.0 | 42.9 | 896 | 1,011 | 17.5 | 34.4 | 159 | 5.70 | 110 | 0.999 | 0.24 |
+| 622 | 0.1.0 | 53.0 | 909 | 1,677 | 24.7 | 89.2 | 804 | 12.9 | 142 | 0.935 | 0.56 |
+| 622 | 0.2.0 | 44.5 | 884 | 1,093 | 17.0 | 30.6 | 165 | 5.36 | 110 | 0.965 | 0.45 |
+| 623 | 0.1.0 | 50.6 | 911 | 1,973 | 25.1 | 89.9 | 782 | 12.8 | 144 | 0.979 | 0.36 |
+| 623 | 0.2.0 | 43.6 | 900 | 1,105 | 18.7 | 35.9 | 164 | 5.93 | 111 | 0.961 | 0.56 |
+
+About 10 MB of the gain in memory comes from forking. One query of 10,000 points took 324 ms.
