@@ -1,7 +1,7 @@
 """One caller's stream of server-sent events."""
 
 import asyncio
-from collections.abc import Iterator, Set
+from collections.abc import Set
 from contextlib import suppress
 
 import msgspec
@@ -10,18 +10,9 @@ from aiohttp import HttpVersion11, web
 from wakemap.node import http
 from wakemap.node.views import name_of
 from wakemap.replication.craft import Craft
-from wakemap.replication.registers import stream_name
+from wakemap.replication.registers import stream_named
 
 _KEEP_ALIVE_S = 10.0
-
-
-def _streams(names: str) -> Iterator[int]:
-    """The inverse of `stream_name`. A name that no stream can have is never announced."""
-    for name in names.split(","):
-        craft, _, serial = name.partition("-")
-        with suppress(ValueError):
-            if stream_name(stream := int(serial, 16) << 16 | int(craft)) == name:
-                yield stream
 
 
 class Watch:
@@ -34,7 +25,7 @@ class Watch:
         self._request, self._craft = request, craft
         self._protocol, self._chunked = request.protocol, request.version >= HttpVersion11
         names = ",".join(request.query.getall("stream", ()))
-        self._streams = frozenset(_streams(names)) if names else None
+        self._streams = frozenset(map(stream_named, names.split(","))) if names else None
         self._pending: set[int] = set()
         self._announced: dict[int, int] = {}
         self._checked: object = None

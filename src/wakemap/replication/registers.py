@@ -50,6 +50,16 @@ def stream_name(stream: int) -> str:
     return f"{owner(stream):03d}-{stream >> 16:010x}"
 
 
+def stream_named(name: str) -> int | None:
+    """The inverse of `stream_name`, or None for a name that no stream can have."""
+    craft, _, serial = name.partition("-")
+    try:
+        stream = int(serial, 16) << 16 | int(craft)
+    except ValueError:
+        return None
+    return stream if stream_name(stream) == name else None
+
+
 def epoch_after(epoch: int, random: Random) -> int | None:
     """None past the last epoch, which only a faulty peer's message leads to."""
     after = ((epoch >> 32) + 1) << 32 | random.getrandbits(32)
