@@ -18,10 +18,11 @@ from wakemap.admin.authority import seeds_of
 from wakemap.area import Area
 from wakemap.lab.dst.world import Clock
 from wakemap.node.sessions import Sessions
-from wakemap.replication import ledger, wire
+from wakemap.replication import wire
 from wakemap.replication.craft import Craft, Settings
 from wakemap.replication.effects import Effects
-from wakemap.replication.registers import Codec
+from wakemap.replication.saving import ledger
+from wakemap.replication.state.registers import Codec
 from wakemap.roster import Roster
 
 BOOT_S, FSYNC_S, HEADER_BYTES = 20, 0.003, 28

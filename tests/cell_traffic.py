@@ -3,11 +3,11 @@
 import numpy as np
 
 from wakemap.batch import Batch
-from wakemap.model import body as bodies
-from wakemap.model import moments
-from wakemap.model.paths import Paths
-from wakemap.model.posterior import Posterior, observations
-from wakemap.model.statistics import Component, Statistics
+from wakemap.model.fuse.posterior import Posterior, observations
+from wakemap.model.learn import moments
+from wakemap.model.learn.paths import Paths
+from wakemap.model.publish import body as bodies
+from wakemap.model.publish.statistics import Component, Statistics
 
 FIRST = 2
 """The component that stands for pattern 0."""

@@ -7,9 +7,10 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from wakemap import model
-from wakemap.model import _codec, rounding
-from wakemap.model import body as bodies
-from wakemap.model.body import Component, Sector
+from wakemap.model import _codec
+from wakemap.model.publish import body as bodies
+from wakemap.model.publish import rounding
+from wakemap.model.publish.body import Component, Sector
 
 SECTOR = (0, 0, 2300, 2300)
 FUZZ = settings(max_examples=400, deadline=None, derandomize=True)

@@ -6,7 +6,7 @@ import numpy as np
 import pytest
 
 from wakemap.area import Area
-from wakemap.model.flowlines import MAX_NODES, MAX_VERTICES, flow_features
+from wakemap.model.fuse.flowlines import MAX_NODES, MAX_VERTICES, flow_features
 
 AREA = Area()
 CENTRE = 20_000 + 20_000j

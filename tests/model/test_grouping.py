@@ -4,8 +4,9 @@ import numpy as np
 import pytest
 
 from wakemap.lab.worlds import make_world
-from wakemap.model import grouping, moments, pieces
-from wakemap.model.join import Joiner
+from wakemap.model.fuse import grouping, pieces
+from wakemap.model.fuse.join import Joiner
+from wakemap.model.learn import moments
 
 FIELDS, ACROSS = 12, 17
 SEEDS = (13, 14, 47)

@@ -5,8 +5,8 @@ import pytest
 from scenes import Fleet, clutter, field, fuse, lane, wanderers
 
 from wakemap import model
-from wakemap.model.join import Joiner
-from wakemap.model.parts import Decoder
+from wakemap.model.fuse.join import Joiner
+from wakemap.model.fuse.parts import Decoder
 
 FORK = [lane((1, 9), (9, 9), (18, 3)), lane((1, 9), (9, 9), (18, 15))]
 PARALLEL = [lane((1, y), (19, y), vessels=30) for y in (2, 4, 17, 19)]

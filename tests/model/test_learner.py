@@ -7,7 +7,7 @@ from scenes import START_T, Fleet, clutter, field, fuse, lane
 
 from wakemap import model
 from wakemap.batch import Batch
-from wakemap.model import atoms, mixture
+from wakemap.model.learn import atoms, mixture
 
 
 def near(usual, limit):

@@ -9,7 +9,7 @@ from scipy.special import gammaln
 from scipy.stats import multivariate_t
 
 from wakemap.model import _mixture
-from wakemap.model.prior import Prior
+from wakemap.model.learn.prior import Prior
 
 
 @pytest.mark.parametrize("seed", range(20))

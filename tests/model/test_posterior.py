@@ -3,9 +3,11 @@ import numpy as np
 import pytest
 from cell_traffic import FIRST, Stream, bend, posterior, sail
 
-from wakemap.model import _field, moments, rounding
-from wakemap.model.body import STRAY, Cells
-from wakemap.model.posterior import NULL
+from wakemap.model import _field
+from wakemap.model.fuse.posterior import NULL
+from wakemap.model.learn import moments
+from wakemap.model.publish import rounding
+from wakemap.model.publish.body import STRAY, Cells
 
 BOX = (0, 0, 8192, 6144)
 CHI2_95 = 5.991
@@ -122,7 +124,7 @@ def test_both_instruction_sets_give_the_same_bits(sailed, monkeypatch):
     strays, xy = Stream(), points(500)
     strays.fold(lane(3000, 5, 5), STRAY, seconds=50)
     wide = posterior([sailed.cells, strays.cells], 300).velocity(*xy.T)
-    monkeypatch.setattr("wakemap.model.posterior._field", _field)
+    monkeypatch.setattr("wakemap.model.fuse.posterior._field", _field)
     plain = posterior([sailed.cells, strays.cells], 300).velocity(*xy.T)
     np.testing.assert_equal(vars(wide), vars(plain))
 

@@ -5,7 +5,7 @@ import pytest
 from scenes import Fleet, field, fuse, lane, wanderers
 
 from wakemap import model
-from wakemap.model import body as bodies
+from wakemap.model.publish import body as bodies
 
 
 def restarted(flows, seconds, every_s, across=2):

@@ -3,9 +3,11 @@ import pytest
 from cell_traffic import FIRST, Stream, bend, posterior, row_sums, sail
 
 from wakemap import model
-from wakemap.model import _codec, moments, statistics
-from wakemap.model import body as bodies
-from wakemap.model.paths import Paths
+from wakemap.model import _codec
+from wakemap.model.learn import moments
+from wakemap.model.learn.paths import Paths
+from wakemap.model.publish import body as bodies
+from wakemap.model.publish import statistics
 
 
 def one_row(x, y, vx, vy):

@@ -8,7 +8,7 @@ import pytest
 from wakemap.errors import WakemapError
 from wakemap.node import store as module
 from wakemap.node.store import Store
-from wakemap.replication.registers import Whole
+from wakemap.replication.state.registers import Whole
 
 RECORDS = {f"kept/{i}": bytes([i]) * 3000 for i in range(6)}
 

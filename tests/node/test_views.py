@@ -16,7 +16,7 @@ from wakemap.credentials import key_hash
 from wakemap.node import server, views
 from wakemap.node.tokens import Tokens
 from wakemap.node.watch import Watch
-from wakemap.replication.registers import stream_name
+from wakemap.replication.state.registers import stream_name
 
 A, B = 5 << 16 | 1, 9 << 16 | 1002
 

@@ -16,15 +16,15 @@ from replication import test_claims as claims
 from replication import test_reads as reads
 from replication import test_saves as saves
 
-from wakemap.replication.claims import Claims
-from wakemap.replication.keeper import Keeper
-from wakemap.replication.ledger import Ledger
-from wakemap.replication.members import Members
-from wakemap.replication.origin import Origin
-from wakemap.replication.recovery import Recovery
-from wakemap.replication.registers import Summary
-from wakemap.replication.saves import Saves
-from wakemap.replication.writer import Writer
+from wakemap.replication.members.members import Members
+from wakemap.replication.saving.claims import Claims
+from wakemap.replication.saving.keeper import Keeper
+from wakemap.replication.saving.ledger import Ledger
+from wakemap.replication.saving.origin import Origin
+from wakemap.replication.saving.recovery import Recovery
+from wakemap.replication.saving.saves import Saves
+from wakemap.replication.saving.writer import Writer
+from wakemap.replication.state.registers import Summary
 
 
 class Mutant(NamedTuple):

@@ -4,8 +4,8 @@ import pytest
 from replication.script import Script
 
 from wakemap.replication import wire
-from wakemap.replication.registers import ROSTER_KEY
-from wakemap.replication.replica import Replica
+from wakemap.replication.state.registers import ROSTER_KEY
+from wakemap.replication.state.replica import Replica
 
 
 def add_on_an_island(s, island, count=2):

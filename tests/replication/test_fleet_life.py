@@ -12,8 +12,8 @@ from wakemap.lab.dst.footprint import footprint_bytes
 from wakemap.lab.dst.world import Weather
 from wakemap.replication import wire
 from wakemap.replication.effects import Effects
-from wakemap.replication.peers import Peers
-from wakemap.replication.registers import FIRST_STREAM_KEY, Summary
+from wakemap.replication.members.peers import Peers
+from wakemap.replication.state.registers import FIRST_STREAM_KEY, Summary
 
 
 def busy_fleet(size, seed=0):

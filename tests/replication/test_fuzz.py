@@ -16,7 +16,8 @@ from wakemap.lab.dst.footprint import footprint_bytes
 from wakemap.lab.dst.hosts import read_ledger
 from wakemap.lab.dst.toy import CODEC
 from wakemap.replication import rice, wire
-from wakemap.replication.registers import (
+from wakemap.replication.spread.vectors import Vector
+from wakemap.replication.state.registers import (
     COUNTS,
     FIRST_STREAM_KEY,
     ROSTER_KEY,
@@ -26,7 +27,6 @@ from wakemap.replication.registers import (
     Summary,
     Whole,
 )
-from wakemap.replication.vectors import Vector
 
 LAST_EPOCH = (1 << 62) - 1
 EDGES = [-1, 0, 1, 2, 3, 64, 65535, ROSTER_KEY, FIRST_STREAM_KEY, (1 << 17) - 1, (1 << 32) - 1]

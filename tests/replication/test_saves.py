@@ -6,7 +6,7 @@ from replication.script import GOSSIP, Script
 
 from wakemap.replication import wire
 from wakemap.replication.effects import Effects
-from wakemap.replication.registers import FEED_TABLE_SIZE
+from wakemap.replication.state.registers import FEED_TABLE_SIZE
 
 
 def test_a_save_waits_for_every_disk_that_it_counts():

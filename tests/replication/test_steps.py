@@ -11,7 +11,8 @@ from wakemap.lab.dst.fleet import Fleet
 from wakemap.lab.dst.toy import CODEC
 from wakemap.replication import _steps, rice, wire
 from wakemap.replication.effects import Effects
-from wakemap.replication.registers import (
+from wakemap.replication.spread.vectors import Vector
+from wakemap.replication.state.registers import (
     FIRST_STREAM_KEY,
     USUAL_STEP,
     Card,
@@ -19,8 +20,7 @@ from wakemap.replication.registers import (
     Presence,
     Summary,
 )
-from wakemap.replication.replica import Replica
-from wakemap.replication.vectors import Vector
+from wakemap.replication.state.replica import Replica
 
 FIRST = Summary(FIRST_STREAM_KEY + 9, 1, 0, (1, 2, 3))
 

@@ -9,7 +9,7 @@ from replication.test_fleet_life import busy_fleet, load
 
 from wakemap.lab.dst.world import Weather
 from wakemap.replication import wire
-from wakemap.replication.vectors import Vector
+from wakemap.replication.spread.vectors import Vector
 
 
 def pulls(fleet, seconds):

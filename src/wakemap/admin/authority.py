@@ -28,7 +28,7 @@ from wakemap.errors import WakemapError
 from wakemap.fleet import RUNNING_FILE, Running, RunningCraft
 from wakemap.node.addresses import join
 from wakemap.node.store import Store
-from wakemap.replication import ledger
+from wakemap.replication.saving import ledger
 from wakemap.roster import Roster, default_name
 
 FLEET_FILE = "fleet.json"

@@ -4,10 +4,10 @@ A *body* is one stream's statistics as bytes. A `Learner` folds batches into it 
 `diff` and `patch` carry it to the other craft; a `Fuser` turns all the bodies into a `FleetMap`.
 """
 
-from wakemap.model.body import Sector, diff, measurements, patch, sector
-from wakemap.model.fusion import FleetMap, Fuser, Pattern
+from wakemap.model.fuse.fusion import FleetMap, Fuser, Pattern
+from wakemap.model.fuse.posterior import Candidates, Solved
 from wakemap.model.learner import Learner
-from wakemap.model.posterior import Candidates, Solved
+from wakemap.model.publish.body import Sector, diff, measurements, patch, sector
 
 __all__ = [
     "Candidates",

@@ -1,8 +1,8 @@
 from collections.abc import Iterable, Sequence
 
 from wakemap.area import Floats
-from wakemap.model.body import Cells
-from wakemap.model.moments import Ints
+from wakemap.model.learn.moments import Ints
+from wakemap.model.publish.body import Cells
 
 CAN_RUN_AVX2: bool
 

@@ -1,6 +1,6 @@
 from wakemap.area import Floats
 from wakemap.model._links import Links
-from wakemap.model.moments import Ints
+from wakemap.model.learn.moments import Ints
 
 class Graph:
     def __init__(self, links: Links) -> None: ...

@@ -2,7 +2,7 @@ import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
 from wakemap.area import Floats
-from wakemap.model.moments import Ints
+from wakemap.model.learn.moments import Ints
 
 def evidence(moments: Floats, prior: Floats) -> Floats:
     """The log evidence of each (n, 15) table: (n - 1)! times its marginal likelihood."""

@@ -1,5 +1,5 @@
 from wakemap.area import Floats
-from wakemap.model.moments import Ints
+from wakemap.model.learn.moments import Ints
 
 class Runs:
     def add(

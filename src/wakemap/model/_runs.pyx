@@ -10,7 +10,7 @@ from libc.math cimport sqrt
 from libc.stdint cimport int64_t
 from libc.string cimport memset
 
-from wakemap.model import moments
+from wakemap.model.learn import moments
 
 cdef enum:
     SLOTS = 4096  # A vessel that loses its slot to a newer one merely starts another run.

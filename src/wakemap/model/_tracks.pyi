@@ -2,7 +2,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from wakemap.area import Floats
-from wakemap.model.moments import Ints
+from wakemap.model.learn.moments import Ints
 
 CONFIRMED_HITS: int
 """Rows in a track that show it to be a vessel, and no false return."""

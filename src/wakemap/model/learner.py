@@ -6,14 +6,15 @@ import numpy as np
 
 from wakemap.area import Floats
 from wakemap.batch import Batch
-from wakemap.model import body as bodies
-from wakemap.model import names, resume
+from wakemap.model import resume
 from wakemap.model._tracks import CONFIRMED_HITS
-from wakemap.model.atoms import NO_VESSEL, Atoms
-from wakemap.model.mixture import MAX_TABLES, Mixture
-from wakemap.model.moments import Ints
-from wakemap.model.pieces import FIRST_PIECE
-from wakemap.model.statistics import REST, STRAY, Component, Statistics
+from wakemap.model.fuse import names
+from wakemap.model.fuse.pieces import FIRST_PIECE
+from wakemap.model.learn.atoms import NO_VESSEL, Atoms
+from wakemap.model.learn.mixture import MAX_TABLES, Mixture
+from wakemap.model.learn.moments import Ints
+from wakemap.model.publish import body as bodies
+from wakemap.model.publish.statistics import REST, STRAY, Component, Statistics
 
 NAMED_VESSELS = 2
 SWEEP_EVERY = 8

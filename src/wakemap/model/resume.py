@@ -11,14 +11,15 @@ import numpy as np
 from numpy.typing import NDArray
 
 from wakemap.area import Floats
-from wakemap.model import moments, significance
 from wakemap.model._tracks import CONFIRMED_HITS
-from wakemap.model.atoms import ATOM, NO_VESSEL
-from wakemap.model.body import Cells, Summary
-from wakemap.model.moments import Ints
-from wakemap.model.paths import Entries
-from wakemap.model.pieces import FIRST_PIECE
-from wakemap.model.statistics import quartered
+from wakemap.model.fuse.pieces import FIRST_PIECE
+from wakemap.model.learn import moments
+from wakemap.model.learn.atoms import ATOM, NO_VESSEL
+from wakemap.model.learn.moments import Ints
+from wakemap.model.learn.paths import Entries
+from wakemap.model.publish import significance
+from wakemap.model.publish.body import Cells, Summary
+from wakemap.model.publish.statistics import quartered
 
 YOUNG_PASSES = 4.0
 MAX_RECALLED = 200

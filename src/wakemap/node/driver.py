@@ -17,8 +17,8 @@ from wakemap.node.radio import Radio
 from wakemap.node.store import Store
 from wakemap.replication.craft import Craft, Settings
 from wakemap.replication.effects import Effects
-from wakemap.replication.pace import TICK_S
-from wakemap.replication.registers import Codec, Register
+from wakemap.replication.spread.pace import TICK_S
+from wakemap.replication.state.registers import Codec, Register
 
 _CHECKPOINT_EVERY_S = 15.0
 _RETRY_COMMIT_S = 0.25

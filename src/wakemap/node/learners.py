@@ -5,7 +5,7 @@ from collections.abc import Callable
 
 from wakemap import model
 from wakemap.batch import Batch
-from wakemap.replication.registers import stream_name
+from wakemap.replication.state.registers import stream_name
 
 _MAX_LEARNERS = 3
 

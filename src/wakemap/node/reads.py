@@ -19,7 +19,7 @@ from wakemap.node.http import Refusal, read_body, reply
 from wakemap.node.tokens import Tokens
 from wakemap.node.views import Snapshot, Views, Watcher
 from wakemap.node.watch import Watch
-from wakemap.replication.registers import owner
+from wakemap.replication.state.registers import owner
 
 _TOKEN_WAIT_S = 2.0
 _MAX_WAITING = 512
@@ -229,7 +229,7 @@ class Reads:
 
     async def _draw(self, fleet_map: model.FleetMap) -> dict[str, Any]:
         """Each pattern is a job of its own, so other reads get their turn in between."""
-        from wakemap.model.flowlines import flow_features  # Only a map in use pays for it.
+        from wakemap.model.fuse.flowlines import flow_features  # Only a map in use pays for it.
 
         drawn = flow_features(fleet_map, self._area)
         features = [await self._views.in_worker(partial(next, drawn)) for _ in fleet_map.patterns]

@@ -19,7 +19,7 @@ from msgspec import DecodeError, msgpack
 
 from wakemap.credentials import make_private_folder, sync, write_private
 from wakemap.errors import WakemapError
-from wakemap.replication.registers import Whole
+from wakemap.replication.state.registers import Whole
 
 FORMAT = 1
 _SEAL = "seal"

@@ -12,8 +12,8 @@ from itertools import accumulate
 from msgspec import msgpack
 
 from wakemap.replication import rice
-from wakemap.replication.origin import FeedId
-from wakemap.replication.vectors import gaps
+from wakemap.replication.saving.origin import FeedId
+from wakemap.replication.spread.vectors import gaps
 
 _FORMAT = b"\1"
 _CHECK_BYTES = 8

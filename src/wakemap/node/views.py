@@ -15,7 +15,7 @@ from wakemap import model
 from wakemap.node import memory
 from wakemap.node.tokens import Tokens
 from wakemap.replication.craft import Craft
-from wakemap.replication.registers import stream_name
+from wakemap.replication.state.registers import stream_name
 
 _FORGET_AFTER_S = 20.0
 """Under load so much has changed by then that fusing from nothing is no slower."""

@@ -15,9 +15,9 @@ from wakemap.node.http import Refusal, read_body, reply
 from wakemap.node.learners import Learners
 from wakemap.node.tokens import Tokens
 from wakemap.replication.craft import Craft
-from wakemap.replication.origin import FeedId
-from wakemap.replication.registers import ROSTER_KEY, SignedRoster, owner, stream_name
-from wakemap.replication.writer import OVERLOADED, Outcome, State
+from wakemap.replication.saving.origin import FeedId
+from wakemap.replication.saving.writer import OVERLOADED, Outcome, State
+from wakemap.replication.state.registers import ROSTER_KEY, SignedRoster, owner, stream_name
 
 _STATUS = {
     State.PENDING: 503,

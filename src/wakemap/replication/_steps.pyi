@@ -3,8 +3,8 @@ from collections.abc import Callable
 from typing import Any, Generic, TypeVar
 
 from wakemap.replication.effects import Effects
-from wakemap.replication.registers import Codec, Register, Whole
-from wakemap.replication.vectors import Vector
+from wakemap.replication.spread.vectors import Vector
+from wakemap.replication.state.registers import Codec, Register, Whole
 
 LOGGED_STEPS: int
 

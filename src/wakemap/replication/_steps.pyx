@@ -13,7 +13,9 @@ from cpython.bytearray cimport PyByteArray_Resize
 from cpython.bytes cimport PyBytes_FromStringAndSize
 from libc.string cimport memcpy, memmove
 
-from wakemap.replication import registers, rice, wire
+from wakemap.replication.state import registers
+from wakemap.replication import rice
+from wakemap.replication import wire
 
 cdef enum:
     STEPS = 64

@@ -9,17 +9,19 @@ from dataclasses import dataclass
 
 from wakemap.replication import wire
 from wakemap.replication.effects import Effects
-from wakemap.replication.gossip import Gossip
-from wakemap.replication.keeper import Keeper
-from wakemap.replication.ledger import Ledger
-from wakemap.replication.members import Members
-from wakemap.replication.origin import FeedId, Origin
-from wakemap.replication.overlay import Overlay
-from wakemap.replication.pace import TICK_S
+from wakemap.replication.members.members import Members
+from wakemap.replication.members.overlay import Overlay
+from wakemap.replication.members.peers import Peers
 from wakemap.replication.part import Shared
-from wakemap.replication.peers import Peers
-from wakemap.replication.recovery import Recovery
-from wakemap.replication.registers import (
+from wakemap.replication.saving.keeper import Keeper
+from wakemap.replication.saving.ledger import Ledger
+from wakemap.replication.saving.origin import FeedId, Origin
+from wakemap.replication.saving.recovery import Recovery
+from wakemap.replication.saving.saves import Saves
+from wakemap.replication.saving.writer import Outcome, Submission
+from wakemap.replication.spread.gossip import Gossip
+from wakemap.replication.spread.pace import TICK_S
+from wakemap.replication.state.registers import (
     ROSTER_KEY,
     Card,
     Codec,
@@ -29,9 +31,7 @@ from wakemap.replication.registers import (
     Whole,
     owner,
 )
-from wakemap.replication.replica import Replica
-from wakemap.replication.saves import Saves
-from wakemap.replication.writer import Outcome, Submission
+from wakemap.replication.state.replica import Replica
 
 
 @dataclass(frozen=True, slots=True)

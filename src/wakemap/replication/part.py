@@ -3,11 +3,11 @@
 from dataclasses import dataclass
 
 from wakemap.replication.effects import Effects
-from wakemap.replication.ledger import Ledger
-from wakemap.replication.members import Members
-from wakemap.replication.peers import Peers
-from wakemap.replication.registers import Codec
-from wakemap.replication.replica import Replica
+from wakemap.replication.members.members import Members
+from wakemap.replication.members.peers import Peers
+from wakemap.replication.saving.ledger import Ledger
+from wakemap.replication.state.registers import Codec
+from wakemap.replication.state.replica import Replica
 
 
 @dataclass(frozen=True, slots=True)

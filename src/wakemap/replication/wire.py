@@ -9,7 +9,7 @@ from typing import Annotated
 
 from msgspec import Meta, Struct, msgpack
 
-from wakemap.replication.registers import Count, Epoch, Holding, Key, Serial, Stream, Whole
+from wakemap.replication.state.registers import Count, Epoch, Holding, Key, Serial, Stream, Whole
 
 VERSION = 1
 MAX_REGISTERS = 1 << 17

@@ -11,10 +11,16 @@ from wakemap.lab.dst import toy
 from wakemap.lab.dst.hosts import Disk, Host
 from wakemap.lab.dst.world import Clock, Network
 from wakemap.replication.craft import Craft
-from wakemap.replication.ledger import Ledger
-from wakemap.replication.origin import FeedId
-from wakemap.replication.registers import FEED_TABLE_SIZE, Summary, Version, owner, stream_name
-from wakemap.replication.writer import Outcome, State
+from wakemap.replication.saving.ledger import Ledger
+from wakemap.replication.saving.origin import FeedId
+from wakemap.replication.saving.writer import Outcome, State
+from wakemap.replication.state.registers import (
+    FEED_TABLE_SIZE,
+    Summary,
+    Version,
+    owner,
+    stream_name,
+)
 
 Place = tuple[FeedId, int]
 _IN_REACH_BEFORE_BOOT_S = 2.0

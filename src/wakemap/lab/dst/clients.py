@@ -10,9 +10,9 @@ from wakemap.lab.dst.checker import Call, Checker, Place, Violation
 from wakemap.lab.dst.hosts import Host
 from wakemap.lab.dst.world import Clock
 from wakemap.replication.craft import Craft
-from wakemap.replication.origin import FeedId
-from wakemap.replication.registers import FEED_TABLE_SIZE
-from wakemap.replication.writer import Outcome, State
+from wakemap.replication.saving.origin import FeedId
+from wakemap.replication.saving.writer import Outcome, State
+from wakemap.replication.state.registers import FEED_TABLE_SIZE
 
 _TIMEOUT_S = 2.5
 _RETRY_S = 0.25

@@ -12,7 +12,7 @@ from wakemap.lab.dst.clients import Sensor
 from wakemap.lab.dst.hosts import Disk, Host
 from wakemap.lab.dst.world import CALM, Clock, Network, Trace
 from wakemap.replication.craft import Craft, Settings
-from wakemap.replication.ledger import provisioned
+from wakemap.replication.saving.ledger import provisioned
 from wakemap.roster import Roster, default_name
 
 CONVERGE_S = 30.0

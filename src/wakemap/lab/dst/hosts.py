@@ -11,8 +11,8 @@ from wakemap.lab.dst.toy import CODEC
 from wakemap.lab.dst.world import Clock, Network
 from wakemap.replication.craft import Craft, Settings
 from wakemap.replication.effects import Effects
-from wakemap.replication.ledger import Ledger
-from wakemap.replication.registers import Whole
+from wakemap.replication.saving.ledger import Ledger
+from wakemap.replication.state.registers import Whole
 
 _MAX_HELD_EVENTS = 256
 _RETRY_COMMIT_S = 0.25

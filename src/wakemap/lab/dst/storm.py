@@ -18,7 +18,7 @@ from wakemap.lab.dst.footprint import footprint_bytes
 from wakemap.lab.dst.hosts import Disk, Host
 from wakemap.lab.dst.world import CALM, Trace, Weather
 from wakemap.replication import wire
-from wakemap.replication.registers import owner
+from wakemap.replication.state.registers import owner
 
 BAD_DISKS = 2
 _MAX_CRAFT = 9

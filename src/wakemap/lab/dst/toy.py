@@ -4,7 +4,7 @@ from array import array
 
 from msgspec import msgpack
 
-from wakemap.replication.registers import Codec
+from wakemap.replication.state.registers import Codec
 from wakemap.roster import Roster
 
 _MAX_BODY_BYTES = 1 << 20

@@ -1,0 +1,1 @@
+"""From the bodies to the map: joining, listing, naming and the posterior."""

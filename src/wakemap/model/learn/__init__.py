@@ -1,0 +1,1 @@
+"""Tracks, the Dirichlet-process prior, the Wasserstein distance and sufficient statistics."""

@@ -1,0 +1,1 @@
+"""What is worth radio bytes: rounding, and the body."""

@@ -1,0 +1,1 @@
+"""The roster, cards, and who is in reach."""

@@ -1,0 +1,228 @@
+"""Sends to other craft, and judges which of them answer.
+
+Only a reply counts as a sign of life, so a link that works one way is down. No rule of safety
+depends on these judgements: a wrong one costs time.
+"""
+
+from dataclasses import dataclass, field
+from itertools import islice
+from math import inf
+from statistics import median_low
+
+from wakemap.replication import wire
+from wakemap.replication.effects import Effects
+from wakemap.replication.members.parcels import Parcels
+
+_UP_FOR_S = 6.0
+_CHECK_EVERY_S = 3.0
+_DOWN_AFTER_S = 0.7
+_DOWN_AFTER_MISSES = 6
+_ALARM_AT_MISSES = 3
+
+
+@dataclass(slots=True)
+class _Peer:
+    address: str
+    answered_at: float = -inf
+    pinged_at: float = -inf
+    ponged_at: float = -inf
+    wanted_at: float = -inf
+    asked_at: float = 0.0
+    misses: int = 0
+    down: bool = False
+    heard_elsewhere: bool = False
+    """Its last message came from another address, and so says nothing about this one."""
+    able: bool | None = None
+    rtt_s: float = 0.0
+    samples_s: list[float] = field(default_factory=list)
+
+
+class Peers:
+    def __init__(self, io: Effects) -> None:
+        self._io = io
+        self._peers: dict[int, _Peer] = {}
+        self._awaited: dict[int, _Peer] = {}
+        self._listed: dict[int, str] = {}
+        self._alarmed_at = -inf
+        self.up: dict[int, _Peer] = {}
+        """Those that answered lately."""
+        self.changes = 0
+        """Rises whenever a craft comes up or goes down."""
+        self.rtt_s = 0.0
+        """The typical round trip, which one slow craft does not move."""
+        self._long_rtt_s = 0.0
+        self._sampled = False
+        self.parcels = Parcels(io, lambda: self.timeout_s)
+
+    @property
+    def timeout_s(self) -> float:
+        return 0.06 + self.rtt_s / 2 + self._long_rtt_s
+
+    @property
+    def worried(self) -> bool:
+        awaited = self._awaited
+        return len(self.up) < 3 or (bool(awaited) and any(p.misses for p in awaited.values()))
+
+    @property
+    def idle(self) -> bool:
+        """No reply is awaited."""
+        return not self._awaited and self.parcels.idle
+
+    def address(self, craft: int) -> str | None:
+        peer = self._peers.get(craft)
+        return peer.address if peer else None
+
+    def locate(self, craft: int, address: str) -> None:
+        """The address on the craft's card, which is gone back to when any other fails."""
+        self._listed[craft] = address
+        self._use(craft, address)
+
+    def _use(self, craft: int, address: str) -> None:
+        peer = self._peers.get(craft)
+        if peer is None or peer.address != address:
+            self.forget(craft)
+            self._peers[craft] = _Peer(address)
+
+    def forget(self, craft: int) -> None:
+        for table in (self._peers, self._awaited, self.up):
+            table.pop(craft, None)
+        self.changes += 1
+
+    def tell(self, craft: int, message: wire.Message) -> None:
+        if peer := self._peers.get(craft):
+            self.parcels.send(peer.address, message)
+
+    def ask(self, craft: int, message: wire.Message) -> None:
+        """Sends a message that calls for a reply. If none comes, pings decide."""
+        if peer := self._peers.get(craft):
+            peer.wanted_at = self._io.now
+            self._ask(craft, peer, message)
+
+    def leave(self, craft: int, message: wire.Message) -> None:
+        """Sends a message whose reply may be held back. The sender sees to its timeout."""
+        if peer := self._peers.get(craft):
+            peer.wanted_at = self._io.now
+            self.parcels.send(peer.address, message)
+
+    def _ask(self, craft: int, peer: _Peer, message: wire.Message) -> None:
+        self.parcels.send(peer.address, message)
+        if not peer.down and craft not in self._awaited:
+            peer.asked_at, peer.misses = self._io.now, 0
+            self._awaited[craft] = peer
+
+    def busy(self, craft: int) -> bool:
+        return self.parcels.busy(self.address(craft))
+
+    def ping(self) -> wire.Ping:
+        return wire.Ping(int(self._io.now * 1000) & 0xFFFF)
+
+    def probe(self, craft: int, every_s: float) -> bool:
+        """Pings once, unless it did so lately."""
+        peer = self._peers.get(craft)
+        if peer is None or self._io.now - peer.pinged_at < every_s:
+            return False
+        peer.pinged_at = self._io.now
+        self.parcels.send(peer.address, self.ping())
+        return True
+
+    def watch(self, craft: int) -> None:
+        """Keeps the judgement of a craft current, for as long as this is called."""
+        peer = self._peers.get(craft)
+        if peer is None or craft in self._awaited:
+            return
+        peer.wanted_at = self._io.now
+        if peer.down:
+            self.probe(craft, 1 + 4 * self.rtt_s)
+        elif self._io.now - peer.answered_at > _CHECK_EVERY_S or (
+            not peer.able and self._io.now - peer.ponged_at > 0.15 + 4 * self.rtt_s
+        ):
+            self.ask(craft, self.ping())
+
+    def heard(self, craft: int, address: str) -> None:
+        """Any message. Its address is used if it is the card's, or the known one does not work."""
+        peer = self._peers.get(craft)
+        if peer is None or (
+            peer.address != address and (craft not in self.up or address == self._listed.get(craft))
+        ):
+            self._use(craft, address)
+            return
+        peer.heard_elsewhere = peer.address != address
+        if peer.down:
+            self.probe(craft, 0.3 + 2 * self.rtt_s)
+
+    def answered(self, craft: int, rtt_s: float | None = None) -> None:
+        peer = self._peers[craft]
+        if peer.heard_elsewhere:
+            return
+        peer.answered_at, peer.down, peer.misses = self._io.now, False, 0
+        self._awaited.pop(craft, None)
+        if rtt_s is not None:
+            # A low quantile: a standing queue raises it, and a straggler does not.
+            self._sampled = True
+            peer.samples_s = [*peer.samples_s[-4:], min(rtt_s, 4.0)]
+            peer.rtt_s = sorted(peer.samples_s)[(len(peer.samples_s) - 1) // 3]
+        if craft not in self.up:
+            self.up[craft] = peer
+            self.changes += 1
+
+    def on_pong(self, craft: int, pong: wire.Pong) -> None:
+        sent_ms = pong.stamp_ms
+        rtt_s = None if sent_ms is None else ((self.ping().stamp_ms - sent_ms) & 0xFFFF) / 1000
+        self.answered(craft, rtt_s)
+        self._peers[craft].able, self._peers[craft].ponged_at = pong.able, self._io.now
+
+    def watch_a_few(self) -> None:
+        """Enough of those that are up to choose keepers from."""
+        for craft in list(islice(self.up, 6)):
+            self.watch(craft)
+
+    def is_down(self, craft: int) -> bool:
+        peer = self._peers.get(craft)
+        return peer is None or peer.down
+
+    def cannot_keep(self, craft: int) -> bool:
+        return self.is_down(craft) or self._peers[craft].able is False
+
+    def can_keep(self, craft: int) -> bool:
+        """Stricter than not `cannot_keep`: it said so, and no reply is long overdue."""
+        peer = self.up.get(craft)
+        return peer is not None and peer.able is True and peer.misses < _ALARM_AT_MISSES
+
+    def tick(self) -> None:
+        now = self._io.now
+        self.parcels.tick()
+        for craft in [
+            c for c, peer in self.up.items() if now - peer.answered_at > _UP_FOR_S + 8 * self.rtt_s
+        ]:
+            del self.up[craft]
+            self.changes += 1
+        if self._sampled and (timed := [peer for peer in self.up.values() if peer.samples_s]):
+            self._sampled = False
+            self.rtt_s = median_low([peer.rtt_s for peer in timed])
+            self._long_rtt_s = min(median_low([max(peer.samples_s) for peer in timed]), 2.0)
+        for craft, peer in list(self._awaited.items()):
+            if now - peer.asked_at > self.timeout_s + peer.misses * max(
+                self._long_rtt_s, peer.rtt_s
+            ):
+                self._miss(craft, peer)
+
+    def _miss(self, craft: int, peer: _Peer) -> None:
+        # Misses count ticks, so a pause of this craft condemns nobody.
+        now = self._io.now
+        peer.misses += 1
+        if peer.misses > _DOWN_AFTER_MISSES and now - peer.asked_at > _DOWN_AFTER_S:
+            peer.down = True
+            del self._awaited[craft]
+            self.up.pop(craft, None)
+            self.changes += 1
+            self._use(craft, self._listed.get(craft, peer.address))
+            return
+        self.probe(craft, 0.0)
+        if (listed := self._listed.get(craft, peer.address)) != peer.address:
+            self.parcels.send(listed, self.ping())
+        calm = now - self._alarmed_at > 1 + 8 * self.rtt_s
+        if peer.misses == _ALARM_AT_MISSES and craft in self.up and calm:
+            self._alarmed_at = now  # This may be a partition: find out about the others at once.
+            for other, its in self.up.items():
+                if other not in self._awaited and now - its.wanted_at < 2:
+                    self._ask(other, its, self.ping())

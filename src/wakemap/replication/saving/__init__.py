@@ -1,0 +1,1 @@
+"""Writers, keepers, claims and recovery."""

@@ -1,0 +1,119 @@
+"""Gets summaries onto two keepers' disks, and only then publishes them.
+
+It serves a fresh batch, a claim and a tail alike. A tail is a summary that somebody holds but that
+nobody is known to have published; it is sent again unchanged, never refolded.
+
+When retirements leave a stream fewer than two keepers, all that remain must still acknowledge, and
+any other craft stand in for the rest: what is published is always on three disks.
+"""
+
+from collections.abc import Callable
+from dataclasses import dataclass, field
+
+from wakemap.replication import wire
+from wakemap.replication.part import Part, Shared
+from wakemap.replication.state.registers import Summary, owner
+
+QUORUM = 2
+LONGEST_RETRY_S = 2.0
+
+
+@dataclass(slots=True)
+class _Save:
+    summary: Summary
+    step: bytes | None
+    done: Callable[[], None]
+    kept_by: set[int]
+    need_whole: set[int] = field(default_factory=set)
+    sent_at: float = 0.0
+    tries: int = 0
+
+
+class Saves(Part):
+    def __init__(self, shared: Shared) -> None:
+        super().__init__(shared)
+        self._saves: dict[int, _Save] = {}
+
+    def __contains__(self, stream: int) -> bool:
+        return stream in self._saves
+
+    def __len__(self) -> int:
+        return len(self._saves)
+
+    def start(
+        self, summary: Summary, step: bytes | None = None, done: Callable[[], None] = lambda: None
+    ) -> None:
+        """`summary` is on this craft's disk. `done` follows once it is published or superseded.
+
+        It takes the place of an earlier save of the same stream.
+        """
+        save = _Save(summary, step, done, {self._members.me} - {owner(summary.key)})
+        self._saves[summary.key] = save
+        if not self._finish(save):
+            self._send(save)
+
+    def on_kept(self, craft: int, kept: wire.Kept) -> None:
+        if save := self._current(kept):
+            save.kept_by.add(craft)
+            self._finish(save)
+
+    def on_need_whole(self, craft: int, need: wire.NeedWhole) -> None:
+        save = self._current(need)
+        if save and craft not in save.need_whole and craft in save.summary.keepers:
+            save.need_whole.add(craft)
+            self._peers.ask(craft, self._message(save, craft))
+
+    def tick(self) -> None:
+        for save in list(self._saves.values()):
+            if self._finish(save):
+                continue
+            for keeper in self._asked(save.summary):
+                self._peers.watch(keeper)
+            retry_s = min(self._peers.timeout_s * (1 + save.tries / 4), LONGEST_RETRY_S)
+            if self._io.now - save.sent_at > retry_s:
+                self._send(save)
+
+    def _asked(self, summary: Summary) -> list[int]:
+        keepers = self._members.serving(summary.keepers)
+        if len(keepers) >= QUORUM:
+            return keepers
+        unfit = {owner(summary.key), *summary.keepers}
+        return keepers + [craft for craft in self._peers.up if craft not in unfit]
+
+    def _current(self, reply: wire.Kept | wire.NeedWhole) -> _Save | None:
+        save = self._saves.get(reply.stream)
+        return save if save and save.summary.version == (reply.epoch, reply.n) else None
+
+    def _message(self, save: _Save, keeper: int) -> wire.Message:
+        summary = save.summary
+        if save.step is None or keeper in save.need_whole or keeper not in summary.keepers:
+            return wire.Keep(self._codec.whole(summary))
+        return wire.Append(summary.key, summary.epoch, summary.n, save.step)
+
+    def _send(self, save: _Save) -> None:
+        peers = self._peers
+        for keeper in self._asked(save.summary):
+            if keeper in save.kept_by or peers.cannot_keep(keeper):
+                continue
+            # A whole may be the very transfer that keeps the link busy. A step never is.
+            message = self._message(save, keeper)
+            if not save.tries or isinstance(message, wire.Append) or not peers.busy(keeper):
+                peers.ask(keeper, message)
+        save.sent_at = self._io.now
+        save.tries += 1
+
+    def _finish(self, save: _Save) -> bool:
+        summary = save.summary
+        if self._replica.version(summary.key) < summary.version:
+            keepers = self._members.serving(summary.keepers)
+            kept_by = save.kept_by - self._members.roster.retired
+            if len(kept_by) < QUORUM or len(kept_by & {*keepers}) < min(QUORUM, len(keepers)):
+                return False
+            self._replica.offer(summary, save.step)
+            for keeper in keepers:
+                if not self._peers.is_down(keeper):
+                    self._peers.tell(keeper, wire.Published(summary.key, *summary.version))
+        if self._saves.get(summary.key) is save:
+            del self._saves[summary.key]
+            save.done()
+        return True

@@ -1,0 +1,179 @@
+"""One stream in the epoch that this boot owns: its feeds, and one batch at a time through a save.
+
+    fold -> this disk -> two keepers' disks -> publish -> "saved"
+
+A batch is folded at most once, and only as the next number of a live feed. Once folded it is never
+withdrawn. A feed that has been told `absent` never folds again.
+"""
+
+from collections import deque
+from collections.abc import Callable
+from dataclasses import dataclass
+from enum import StrEnum
+from functools import partial
+
+from wakemap.replication.part import Part, Shared
+from wakemap.replication.saving.saves import Saves
+from wakemap.replication.state.registers import Summary
+
+MAX_QUEUED = 32
+_MAX_FEEDS = 4096
+_MAX_QUEUE_S = 1.0
+_MAX_WAIT_S = 2.0
+_FLOOR_AFTER_S = 0.5
+
+
+class State(StrEnum):
+    SAVED = "saved"
+    PENDING = "pending"
+    REFUSED = "refused"
+    ABSENT = "absent"
+    UNKNOWN = "unknown"
+    INVALID = "invalid"
+
+
+@dataclass(frozen=True, slots=True)
+class Outcome:
+    state: State
+    why: str = ""
+    n: int = 0
+    """When saved: a count of the stream's batches that includes this one."""
+
+
+PENDING = Outcome(State.PENDING, "the batch is not saved yet; retry this call")
+ABSENT = Outcome(State.ABSENT, "this feed has ended without the batch; send it on a new feed")
+UNKNOWN = Outcome(State.UNKNOWN, "this feed is too old to tell; do not send the batch again")
+OVERLOADED = Outcome(State.REFUSED, "the craft is overloaded; retry this call later")
+_SLOW_DISK = Outcome(State.REFUSED, "the craft's disk is slow or full; retry this call later")
+_EARLY = Outcome(State.REFUSED, "the batch before this one is still pending; retry later")
+_NOT_FOLDED = Outcome(State.REFUSED, "the model failed on this batch; see the craft's log")
+
+
+@dataclass(slots=True)
+class Submission:
+    serial: int
+    number: int
+    fold: Callable[[int, bytes], bytes | None]
+    """From the stream and its statistics to the statistics with the batch; None if that failed."""
+    done: Callable[[Outcome], None]
+    since: float
+
+
+@dataclass(slots=True)
+class _Feed:
+    batches: int = 0
+    n: int = 0
+    ended: bool = False
+
+
+class Writer(Part):
+    def __init__(
+        self, shared: Shared, summary: Summary, saves: Saves, usable: Callable[["Writer"], bool]
+    ) -> None:
+        super().__init__(shared)
+        self.saved = summary
+        self._saves = saves
+        self._usable = usable
+        self._feeds: dict[int, _Feed] = {}
+        self._serials = 0
+        self._queue: deque[Submission] = deque()
+        self._flight: Submission | None = None
+        self._awaiting_flight: list[Submission] = []
+        self._closed = False
+
+    @property
+    def flight_s(self) -> float:
+        return self._io.now - self._flight.since if self._flight else 0.0
+
+    def open_feed(self) -> int:
+        self._serials += 1
+        self._feeds[self._serials] = _Feed()
+        self._feeds.pop(self._serials - _MAX_FEEDS, None)
+        return self._serials
+
+    def submit(self, batch: Submission) -> None:
+        flight = self._flight
+        if flight and (flight.serial, flight.number) == (batch.serial, batch.number):
+            if self._usable(self) and len(self._awaiting_flight) < MAX_QUEUED:
+                self._awaiting_flight.append(batch)
+            else:
+                batch.done(PENDING)
+        elif flight and (flight.serial, flight.number + 1) == (batch.serial, batch.number):
+            batch.done(_EARLY)  # Not invalid: another copy of this craft may have said saved.
+        elif outcome := self._outcome_without_folding(batch):
+            batch.done(outcome)
+        elif self._io.disk_is_slow:
+            batch.done(_SLOW_DISK)
+        elif flight is None:
+            self._fold(batch)
+        elif len(self._queue) >= MAX_QUEUED:
+            batch.done(OVERLOADED)
+        else:
+            self._queue.append(batch)
+
+    def _outcome_without_folding(self, batch: Submission) -> Outcome | None:
+        listed = self.saved.feed(self.saved.epoch, batch.serial)
+        feed = self._feeds.get(batch.serial)
+        if feed is None:
+            if listed is None:
+                return UNKNOWN
+            feed = _Feed(listed.batches, listed.n, ended=True)
+        if batch.number <= feed.batches:
+            return Outcome(State.SAVED, n=feed.n)
+        if batch.number > feed.batches + 1 and not feed.ended:
+            why = f"batch {feed.batches + 1} of this feed is not saved yet; send it first"
+            return Outcome(State.INVALID, why)
+        if listed is None or not self._usable(self):
+            feed.ended = True
+        return ABSENT if feed.ended else None
+
+    def _fold(self, batch: Submission) -> None:
+        body = batch.fold(self.saved.key, self.saved.body)
+        if body is None:
+            batch.done(_NOT_FOLDED)
+            return
+        summary = self.saved.advanced(batch.serial, body)
+        step = self._codec.batch_step(self.saved, summary)
+        self._flight, self._awaiting_flight = batch, [batch]
+        self._ledger.put_own(summary)
+        self._ledger.put_last(summary.key)
+        done = partial(self._on_saved, batch, summary)
+        self._io.when_durable(partial(self._saves.start, summary, step, done))
+
+    def _on_saved(self, batch: Submission, summary: Summary) -> None:
+        if self._closed or self._replica.version(summary.key) != summary.version:
+            return
+        if not self._ledger.may_say_saved(summary.key, summary.n):
+            self._io.when_durable(partial(self._on_saved, batch, summary))
+            return
+        self.saved, self._flight = summary, None
+        if feed := self._feeds.get(batch.serial):
+            feed.batches, feed.n = batch.number, summary.n
+        for waiting in self._awaiting_flight:
+            waiting.done(Outcome(State.SAVED, n=summary.n))
+        self._awaiting_flight = []
+        self._resubmit()
+
+    def _resubmit(self) -> None:
+        queue, self._queue = self._queue, deque()
+        for batch in queue:
+            self.submit(batch)
+
+    def tick(self, rtt_s: float) -> None:
+        now = self._io.now
+        while self._queue and now - self._queue[0].since > _MAX_QUEUE_S:
+            self._queue.popleft().done(OVERLOADED)
+        usable, awaiting = self._usable(self), self._awaiting_flight
+        while awaiting and (not usable or now - awaiting[0].since > _MAX_WAIT_S):
+            awaiting.pop(0).done(PENDING)
+        if not usable:
+            self._resubmit()
+        stalled = self.flight_s > _FLOOR_AFTER_S + 4 * rtt_s
+        if stalled and self._replica.version(self.saved.key) <= self.saved.version:
+            self._ledger.put_floor(self.saved)
+
+    def close(self) -> None:
+        """A later epoch has taken the stream. A retry finds out what became of each batch."""
+        self._closed = True
+        for batch in (*self._awaiting_flight, *self._queue):
+            batch.done(PENDING)

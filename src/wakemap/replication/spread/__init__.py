@@ -1,0 +1,1 @@
+"""How published steps reach every craft."""

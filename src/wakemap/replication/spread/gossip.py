@@ -1,0 +1,189 @@
+"""Pull gossip: the one way by which updates spread, gaps are repaired and newcomers catch up.
+
+A craft sends its version vector to its next neighbour, and gets back what it lacks. One pull is
+awaited at a time, so an update crosses a craft's radio once, and a slow radio pulls less often
+instead of queueing. `pace` says when, and `replies` is the other end.
+
+When replies take long, waiting for each would leave the radio half idle. The registers are then
+split into lanes, and each lane is pulled from another neighbour at the same time.
+"""
+
+from collections.abc import Callable
+from dataclasses import dataclass
+from math import inf
+
+from wakemap.replication import wire
+from wakemap.replication.members.overlay import RINGS, Overlay
+from wakemap.replication.part import Part, Shared
+from wakemap.replication.spread.pace import Pace
+from wakemap.replication.spread.replies import Replies, put_newest
+from wakemap.replication.spread.vectors import Vector
+
+_SLOW_REPLY_S = 0.25
+_LONGEST_BACK_OFF_S = 2.0
+_LONGEST_SKIP_S = 4.0
+
+
+@dataclass(slots=True)
+class _Source:
+    """A craft that this one pulls from."""
+
+    agreed: Vector
+    sent: Vector | None = None
+    sent_at: float = -inf
+    hold_s: float = 0.0
+    lanes: int = 0
+    unanswered: int = 0
+
+
+@dataclass(slots=True)
+class _Round:
+    lanes: int = 0
+    extent: wire.Extent = wire.Extent.ALL
+    began: float = inf
+
+
+class Gossip(Part):
+    def __init__(
+        self, shared: Shared, overlay: Overlay, on_pulled: Callable[[wire.Extent, float], None]
+    ) -> None:
+        super().__init__(shared)
+        self._overlay = overlay
+        self._on_pulled = on_pulled
+        self.pace = Pace(shared)
+        self.replies = Replies(shared, self.pace)
+        self.rests_until: float | None = None
+        """While its pull is held, gossip needs no tick before this. The reply calls for one."""
+        self._sources: dict[int, _Source] = {}
+        self._turn = 0
+        self._awaited: dict[int, _Source] = {}
+        self._due = False
+        self._reply_s = 0.0
+        self._lane = 0
+        self._round = _Round()
+
+    def tick(self, ready: bool) -> None:
+        now, peers = self._io.now, self._peers
+        self._due = True
+        for craft, source in list(self._awaited.items()):
+            if now - source.sent_at > source.hold_s + peers.timeout_s and not peers.busy(craft):
+                del self._awaited[craft]
+                self.pace.on_trouble()
+                if source.hold_s:
+                    peers.ask(craft, peers.ping())
+        if not self._awaited or (self.rests_until or 0.0) <= now:
+            self.rests_until = None
+        self._pull_next(0.0 if self._awaited else self.pace.hold_s(ready))
+
+    def _pull_next(self, hold_s: float = 0.0) -> None:
+        lanes, slow = wire.ALL_LANES, self._reply_s > _SLOW_REPLY_S
+        for awaited in self._awaited.values():
+            lanes -= awaited.lanes
+        if not lanes or (self._awaited and not slow):
+            return
+        if slow:
+            while not lanes >> (lane := self._lane % wire.LANES) & 1:
+                self._lane += 1
+            lanes, self._lane, hold_s = 1 << lane, lane + 1, 0.0
+        links, timeout_s = self._overlay.links, self._peers.timeout_s
+        for _ in links:
+            self._turn += 1
+            craft = links[self._turn % len(links)]
+            source = self._sources.pop(craft, None) or _Source(self._empty_vector())
+            put_newest(self._sources, craft, source)
+            back_off_s = timeout_s + min(timeout_s * source.unanswered, _LONGEST_BACK_OFF_S)
+            if source.sent is None or (
+                self._io.now - source.sent_at > back_off_s and not self._peers.busy(craft)
+            ):
+                self._pull(craft, source, lanes, hold_s)
+                return
+
+    def _empty_vector(self) -> Vector:
+        return Vector.empty(-1 - self._io.random.getrandbits(31))
+
+    def _pull(self, craft: int, source: _Source, lanes: int, hold_s: float) -> None:
+        replica, now = self._replica, self._io.now
+        versions = replica.keys, replica.epochs, replica.counts
+        self.pace.on_pull(source.sent is not None and source.unanswered == 1)
+        pull, source.sent = source.agreed.pull_to(*versions, lanes)
+        source.sent_at, source.hold_s, source.lanes = now, hold_s, lanes
+        source.unanswered += 1
+        self._awaited[craft], self._due = source, False
+        if hold_s:
+            pull.hold_ms = int(hold_s * 1000)
+            self.rests_until = now + hold_s + 1.1 * self._peers.timeout_s
+            self._peers.leave(craft, pull)
+        else:
+            self._peers.ask(craft, pull)
+
+    def on_forgotten(self, craft: int, message: wire.Forgotten) -> None:
+        self._peers.answered(craft)
+        source = self._sources.get(craft)
+        if source is not None and source.agreed.tag == message.base:
+            del self._sources[craft]
+            if source.hold_s and craft in self._awaited:
+                del self._awaited[craft]
+                self.rests_until = None
+
+    def on_news(self, craft: int, news: wire.News) -> None:
+        source = self._sources.get(craft)
+        if source is None or source.sent is None or source.sent.tag != news.tag:
+            self._peers.answered(craft)
+            return
+        self._time_reply(craft, source, news)
+        vector = source.agreed = source.sent
+        source.sent, source.unanswered = None, 0
+        theirs = vector.ranked, vector.epochs, vector.counts
+        misfit = self._replica.take(news.index, news.steps, *theirs)
+        for whole in news.wholes:
+            self._replica.offer_whole(whole)
+        self._count_reply(source, news.extent)
+        if self._awaited.pop(craft, None):
+            self._pass_on(news.wave)
+            if source.hold_s:
+                self.rests_until = self._io.now if news.wave else None
+            elif self._due or news.extent == wire.Extent.PART:
+                self._pull_next()
+        if misfit:
+            raise misfit
+
+    def _time_reply(self, craft: int, source: _Source, news: wire.News) -> None:
+        held_s = news.wave.held_ms / 1000 if news.wave else 0.0
+        took_s = max(self._io.now - source.sent_at - held_s, 0.0)
+        one_datagram = not news.wholes and len(news.steps) < wire.FRAGMENT_BYTES - 100
+        self._peers.answered(craft, took_s if one_datagram and source.agreed.tag >= 0 else None)
+        self.pace.on_received(len(news.steps), took_s)
+        self._reply_s += (min(took_s, 1.0) - self._reply_s) * 0.15
+        if news.extent == wire.Extent.PART or (took_s > 1 and not one_datagram):
+            self._overlay.backlog_at = self._io.now
+            self.pace.on_trouble()
+        elif source.hold_s and not news.wave:
+            self.pace.on_trouble()
+
+    def _pass_on(self, wave: wire.Wave | None) -> None:
+        if wave is None or len(self._overlay.links) != RINGS:
+            self.replies.pass_wave(None)
+            return
+        if wave.ring is not None:
+            self._join(wave.ring)
+        self.replies.pass_wave(self._turn % RINGS)
+
+    def _join(self, ring: int) -> None:
+        """Waves run longest when all craft pull along one ring. But no link is skipped for long."""
+        while (ring - self._turn) % RINGS:
+            source = self._sources.get(self._overlay.links[(self._turn + 1) % RINGS])
+            if source is None or self._io.now - source.sent_at > _LONGEST_SKIP_S:
+                return
+            self._turn += 1
+
+    def _count_reply(self, source: _Source, extent: wire.Extent) -> None:
+        """Reports once every lane has had a reply: the worst extent, and the earliest pull."""
+        seen = self._round
+        if source.lanes == wire.ALL_LANES:
+            seen.lanes, seen.extent, seen.began = source.lanes, extent, source.sent_at
+        else:
+            seen.lanes |= source.lanes
+            seen.extent, seen.began = max(seen.extent, extent), min(seen.began, source.sent_at)
+        if seen.lanes == wire.ALL_LANES:
+            self._round = _Round()
+            self._on_pulled(seen.extent, seen.began)

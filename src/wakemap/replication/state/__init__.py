@@ -1,0 +1,1 @@
+"""The registers, and the one merge rule."""
