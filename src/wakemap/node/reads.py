@@ -1,7 +1,6 @@
 """The operators' calls. Each passes `_admit`, which holds the promises about reads."""
 
 import asyncio
-import time
 from collections import Counter
 from collections.abc import AsyncGenerator, AsyncIterator, Callable, Iterator
 from contextlib import aclosing, asynccontextmanager, contextmanager
@@ -13,7 +12,7 @@ from aiohttp import web
 
 from wakemap import model
 from wakemap.area import Area, Floats
-from wakemap.node import answers, http, inputs
+from wakemap.node import answers, http, inputs, overview
 from wakemap.node.driver import Driver
 from wakemap.node.http import Refusal, read_body, reply
 from wakemap.node.tokens import Tokens
@@ -138,31 +137,8 @@ class Reads:
 
     async def fleet(self, request: web.Request) -> web.Response:
         await self._admit(request)
-        area, members, replica = self._area, self._craft.members, self._craft.replica
-        newest: dict[int, tuple[float, model.Sector]] = {}
-        for stream, summary in replica.summaries.items():
-            if sector := model.sector(summary.body):
-                advanced_at = replica.entries[stream].advanced_at
-                if advanced_at is None:
-                    age_s = max(time.time() - sector.last_t, 0.0)
-                else:
-                    age_s = time.monotonic() - advanced_at
-                if owner(stream) not in newest or age_s < newest[owner(stream)][0]:
-                    newest[owner(stream)] = age_s, sector
-        silent, retired, listed = set(members.silent()), members.roster.retired, []
-        for craft in sorted({members.me, *members.others, *retired}):
-            age, seen = newest.get(craft, (None, None))
-            listed.append(
-                {
-                    "name": members.roster.name(craft),
-                    "reachable": craft not in silent and craft not in retired,
-                    "retired": craft in retired,
-                    "data_age_s": age,
-                    "sector": seen and answers.box(area, seen.x0, seen.y0, seen.x1, seen.y1),
-                }
-            )
-        whole = msgspec.structs.asdict(area) | answers.box(area, 0, 0, area.width_m, area.height_m)
-        return reply(request, self._views.snapshot().fields | {"craft": listed, "area": whole})
+        fields = self._views.snapshot().fields
+        return reply(request, fields | overview.describe(self._area, self._craft))
 
     async def patterns(self, request: web.Request) -> web.Response:
         def answer(snapshot: Snapshot, fleet_map: model.FleetMap) -> dict[str, Any]:
