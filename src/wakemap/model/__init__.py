@@ -5,6 +5,7 @@ A *body* is one stream's statistics as bytes. A `Learner` folds batches into it 
 """
 
 from wakemap.model.fuse.fusion import FleetMap, Fuser, Pattern
+from wakemap.model.fuse.pieces import Period
 from wakemap.model.fuse.posterior import Candidates, Solved
 from wakemap.model.learner import Learner
 from wakemap.model.publish.body import Sector, diff, measurements, patch, sector
@@ -15,6 +16,7 @@ __all__ = [
     "Fuser",
     "Learner",
     "Pattern",
+    "Period",
     "Sector",
     "Solved",
     "diff",

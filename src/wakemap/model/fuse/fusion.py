@@ -1,10 +1,12 @@
 """The reader's side of the model: from the newest body of each stream to one map."""
 
+import copy
 import math
 import sys
 from collections.abc import Mapping
 from functools import cached_property
-from itertools import islice
+from itertools import islice, pairwise
+from typing import Any, Literal
 
 import msgspec
 import numpy as np
@@ -14,7 +16,9 @@ from wakemap.area import Floats
 from wakemap.model.fuse import listing, names
 from wakemap.model.fuse.join import Joiner
 from wakemap.model.fuse.parts import Decoder, Parts
+from wakemap.model.fuse.pieces import Labelled, Period
 from wakemap.model.fuse.posterior import Candidates, Posterior, Solved
+from wakemap.model.fuse.solver import Solver
 from wakemap.model.learn import moments
 from wakemap.model.learn.moments import Ints
 
@@ -33,28 +37,38 @@ class Pattern(msgspec.Struct, frozen=True):
     course_deg: float
     first_seen: float
     last_seen: float
+    state: Literal["active", "dormant"]
+    streams: tuple[str, ...]
+    """Those that saw it, in the order of their names."""
 
 
 class Fuser:
     """`fuse` is a pure function of the bodies. This class only remembers work that it has done."""
 
-    def __init__(self) -> None:
-        self._decoder, self._joiner = Decoder(), Joiner()
+    def __init__(self, land: Any = None) -> None:
+        self._decoder, self._joiner, self._solver = Decoder(), Joiner(), Solver(land)
 
-    def fuse(self, bodies: Mapping[str, bytes]) -> "FleetMap":
+    def fuse(
+        self, bodies: Mapping[str, bytes], generations: Mapping[str, int] | None = None
+    ) -> "FleetMap":
+        """The map of the present. `generations` has the streams whose craft were discarded."""
         parts = self._decoder.parts(bodies)
         groups = self._joiner.join(parts.moments, parts.stream)
         first = parts.starts[parts.stream]
         listed = listing.is_pattern(parts.traits, parts.records, parts.at, first, groups)
-        return FleetMap(parts, np.where(listed, groups, -1))
+        return FleetMap(dict(bodies), parts, np.where(listed, groups, -1), self._solver)
 
 
 class FleetMap:
     """The patterns, oldest first. Their measurements and `other` add up to all measurements."""
 
-    def __init__(self, parts: Parts, groups: Ints) -> None:
+    def __init__(
+        self, bodies: dict[str, bytes], parts: Parts, groups: Ints, solver: Solver
+    ) -> None:
         """`groups` is the listed group of each piece, or -1."""
-        self._keys, self._observed = parts.keys, parts.observed
+        self.period: Period = "present"
+        self._keys, self._bodies, self._solver = parts.keys, bodies, solver
+        self._periods: dict[Period, FleetMap] = {}
         self._records, self._starts = parts.records, parts.starts
         group_of = np.full(len(parts.records), -1)
         group_of[parts.at] = groups
@@ -71,6 +85,14 @@ class FleetMap:
         self.other = sum(parts.records["count"][self._labels < 0].tolist())
         self.patterns = self._describe(parts, len(named)) if len(named) else []
 
+    def during(self, period: Period) -> "FleetMap":
+        """The map of the same bodies for another period."""
+        if period != self.period and period not in self._periods:
+            other = self._periods[period] = copy.copy(self)
+            other.period, other._periods = period, {}
+            vars(other).pop("posterior", None)
+        return self._periods.get(period, self)
+
     def resolve(self, pattern_id: str) -> Pattern | None:
         """The pattern with this id, or the one that it has been merged into."""
         listed = next((pattern for pattern in self.patterns if pattern.id == pattern_id), None)
@@ -78,13 +100,13 @@ class FleetMap:
 
     def support(self, pattern_index: int) -> tuple[Floats, Floats, Floats, Floats]:
         """Where a pattern has data: x, y, size in metres and weight."""
-        return self._posterior.support(pattern_index)
+        return self.posterior.support(pattern_index)
 
     def velocity(self, x: ArrayLike, y: ArrayLike) -> Candidates:
-        return self._posterior.velocity(np.asarray(x, float), np.asarray(y, float))
+        return self.posterior.velocity(np.asarray(x, float), np.asarray(y, float))
 
     def solve(self, x: ArrayLike, y: ArrayLike) -> Solved:
-        return self._posterior.solve(x, y)
+        return self.posterior.solve(x, y)
 
     def _describe(self, parts: Parts, count: int) -> list[Pattern]:
         own, bounds = _by_label(self._labels[parts.at], count)
@@ -105,6 +127,7 @@ class FleetMap:
         ).tolist()
         first_t = np.minimum.reduceat(records["first_t"][at], starts).tolist()
         last_t = np.maximum.reduceat(records["last_t"][at], starts).tolist()
+        streams = np.split(parts.stream[own], bounds[1:-1])
         ids = self._names(MAX_ALIASES + 1)
         return [
             Pattern(
@@ -117,6 +140,8 @@ class FleetMap:
                 % 360,
                 first_seen=float(first_t[index]),
                 last_seen=float(last_t[index]),
+                state="active",
+                streams=tuple(self._keys[s] for s in np.unique(streams[index]).tolist()),
             )
             for index in range(count)
         ]
@@ -137,10 +162,13 @@ class FleetMap:
         return {name: pattern for pattern, ids in every for name in ids}
 
     @cached_property
-    def _posterior(self) -> Posterior:
+    def posterior(self) -> Posterior:
         ages_s = np.array([pattern.last_seen - pattern.first_seen for pattern in self.patterns])
-        starts, ids = self._starts[:-1], self._records["id"]
-        return Posterior(self._observed, starts, ids, self._labels, ages_s)
+        spans = zip(self._keys, pairwise(self._starts.tolist()), strict=True)
+        labels = {key: self._labels[start:stop] for key, (start, stop) in spans}
+        bodies = {key: self._bodies[key] for key in self._keys}
+        ids = [pattern.id for pattern in self.patterns]
+        return self._solver.posterior(Labelled(self.period, bodies, labels, ids, ages_s))
 
 
 def _by_label(labels: Ints, count: int) -> tuple[Ints, Ints]:

@@ -7,7 +7,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from wakemap.area import Floats
-from wakemap.model.fuse import join, listing, pieces, posterior
+from wakemap.model.fuse import join, listing, pieces
 from wakemap.model.learn import moments
 from wakemap.model.learn.moments import Ints
 from wakemap.model.publish import body as bodies
@@ -20,8 +20,6 @@ class Parts(NamedTuple):
     """Streams are in the order of their keys. A *piece* is a flow's component that has cells."""
 
     keys: Sequence[str]
-    observed: Sequence[bytes]
-    """Each stream's cells, as the posterior wants them."""
     records: NDArray[np.void]
     """Every component."""
     starts: Ints
@@ -40,7 +38,6 @@ class _Decoded(NamedTuple):
 
     outline: bytes = b""
     cell_bytes: bytes = b""
-    observed: bytes = b""
     is_piece: bytes = b""
     moments: bytes = b""
     boxes: bytes = b""
@@ -81,12 +78,11 @@ class Decoder:
 
     def _gather(self) -> Parts:
         _, records, decoded = zip(*self._streams.values(), (b"", b"", _Decoded()), strict=True)
-        _, _, observed, is_piece, *tables = zip(*decoded, strict=True)
+        _, _, is_piece, *tables = zip(*decoded, strict=True)
         sizes = np.fromiter(map(len, is_piece), np.int64, len(is_piece))
         at = np.frombuffer(b"".join(is_piece), bool).nonzero()[0]
         return Parts(
             list(self._streams),
-            observed[:-1],
             np.frombuffer(b"".join(records), bodies.COMPONENT),
             sizes.cumsum() - sizes,
             at,
@@ -109,7 +105,6 @@ def _decode(summaries: list[bodies.Summary]) -> Iterator[_Decoded]:
     sizes, streams = [len(s.components) for s in summaries], np.arange(len(summaries))
     stream, ids, vessels = streams.repeat(sizes), records["id"], records["vessels"]
     cell_counts = [len(s.rows) for s in summaries]
-    observed = posterior.observations(cells, cell_counts)
     wanted = streams.repeat(cell_counts) << 16 | cells.component
     shapes, boxes = pieces.shapes(cells, (stream << 16 | ids).searchsorted(wanted), len(ids))
 
@@ -127,6 +122,6 @@ def _decode(summaries: list[bodies.Summary]) -> Iterator[_Decoded]:
     for index, summary in enumerate(summaries):
         own, last = slice(bounds[index], bounds[index + 1]), first + sizes[index]
         arrays = is_piece[first:last], *(table[own] for table in tables)
-        known = _outline(summary), summary.cell_bytes, observed[index]
+        known = _outline(summary), summary.cell_bytes
         yield _Decoded(*known, *map(np.ndarray.tobytes, arrays))
         first = last

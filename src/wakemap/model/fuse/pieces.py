@@ -1,7 +1,9 @@
 """A body's components as the join sees them: one Gaussian over place and velocity each."""
 
+from collections.abc import Mapping, Sequence
 from functools import reduce
 from operator import add
+from typing import Literal, NamedTuple
 
 import numpy as np
 
@@ -13,6 +15,22 @@ from wakemap.model.publish.body import Cells
 FIRST_PIECE = 2
 """Components below this id are STRAY and REST."""
 _LOWER = np.transpose(moments.LOWER).tolist()
+
+Period = Literal["present", "all"]
+NO_PATTERN, LEFT_OUT = -1, -2
+
+
+class Labelled(NamedTuple):
+    """What the join concluded about one period, as the posterior needs it."""
+
+    period: Period
+    bodies: Mapping[str, bytes]
+    """In the order of their streams' names, without those that were discarded."""
+    labels: Mapping[str, Ints]
+    """For each component of each body: an index into `ids`, NO_PATTERN, or LEFT_OUT if dormant."""
+    ids: Sequence[str]
+    ages_s: Floats
+    """How long each pattern was watched."""
 
 
 def shapes(cells: Cells, owners: Ints, count: int) -> tuple[Floats, Floats]:
