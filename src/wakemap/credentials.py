@@ -39,6 +39,12 @@ class Bundle(msgspec.Struct, frozen=True):
     roster: bytes
     host: str | None = None
     seeds: tuple[str, ...] = ()
+    packed_coastline: bytes = b""
+
+    @property
+    def coastline(self) -> bytes | None:
+        """The fleet's land, as GeoJSON in degrees: polygons are land, and lines only drawn."""
+        return zlib.decompress(self.packed_coastline) if self.packed_coastline else None
 
     @staticmethod
     def load(folder: Path) -> "Bundle":

@@ -1,4 +1,4 @@
-"""Who belongs to the fleet, and which API keys work. The fleet's authority signs it."""
+"""The fleet's craft, its API keys and its patterns' names. The fleet's authority signs it."""
 
 from typing import Annotated
 
@@ -17,6 +17,18 @@ class Roster(msgspec.Struct, frozen=True):
     operator_key_hashes: tuple[str, ...] = ()
     founders: int | msgspec.UnsetType = msgspec.UNSET
     """How many craft every bundle lists. Unset until one is added."""
+    discards: dict[str, int] | msgspec.UnsetType = msgspec.UNSET
+    """Generations above 0, by the craft's name."""
+    labels: dict[str, str] | msgspec.UnsetType = msgspec.UNSET
+
+    def generation(self, craft: int) -> int:
+        """How often its measurements were discarded. Only the last generation is in the map."""
+        return (self.discards or {}).get(self.name(craft), 0)
+
+    @property
+    def pattern_names(self) -> dict[str, str]:
+        """By pattern id. They are users' text."""
+        return self.labels or {}
 
     def name(self, craft: int) -> str:
         return self.names[craft] if craft < len(self.names) else default_name(craft)

@@ -1,3 +1,4 @@
+import itertools
 import json
 import shlex
 import signal
@@ -11,7 +12,10 @@ import pytest
 from calls import Caller, call, eventually, rows
 from click.testing import CliRunner
 
+from wakemap.admin.authority import Authority
 from wakemap.cli import _wakemap
+from wakemap.credentials import Bundle
+from wakemap.errors import WakemapError
 from wakemap.fleet import Running
 
 WAKEMAP = [sys.executable, "-m", "wakemap"]
@@ -76,6 +80,49 @@ def test_add_retire_and_new_keys_on_a_running_fleet(make_fleet, spawn):
     assert added.get("/v1/status")[0] == 200
     assert run("keys", fleet.folder, "--drop-old", "operator").exit_code == 0
     eventually(lambda: added.get("/v1/status")[0] == 401)
+
+
+def roster_of(folder):
+    bundle = Bundle.load(folder / "bundles/craft-001")
+    return bundle.open_roster(bundle.roster)
+
+
+def test_discard_raises_generations_also_of_retired_craft(tmp_path):
+    for command in (["init", "--craft", 4], ["retire", "craft-003"], ["discard", "craft-000"]):
+        assert run(command[0], tmp_path, *command[1:]).exit_code == 0
+    assert run("discard", tmp_path, "craft-000", "craft-003", "craft-003").exit_code == 0
+    assert "no craft named" in run("discard", tmp_path, "craft-001", "nobody").output
+    assert list(map(roster_of(tmp_path).generation, range(5))) == [2, 0, 0, 1, 0]
+
+
+def test_patterns_are_named_within_bounds(tmp_path):
+    run("init", tmp_path)
+    assert "abcd2345  Færge <b>" in run("name", tmp_path, "abcd2345", " Færge\n<b> ").output
+    for bad in (["abcd2345", "x" * 61], ["abcd2345", "\x1b[2J"], ["Ferry", "x"], ["abcd2345"]):
+        assert run("name", tmp_path, *bad).exit_code != 0
+    assert roster_of(tmp_path).pattern_names == {"abcd2345": "Færge <b>"}
+    assert run("name", tmp_path, "abcd2345", "--remove").exit_code == 0
+    assert roster_of(tmp_path).pattern_names == {}
+    authority = Authority(tmp_path)
+    with pytest.raises(WakemapError, match="100 patterns have names"):
+        for letters in itertools.product("ab", repeat=8):
+            authority.name_pattern("".join(letters), "lane")
+
+
+def test_a_coastline_is_checked_and_goes_into_every_bundle(tmp_path):
+    def init(ring, encoding="utf-8"):
+        shape = {"type": "Polygon", "coordinates": [ring]}
+        (tmp_path / "land.json").write_text(json.dumps(shape), encoding)
+        return shape, run("init", folder, "--centre=-74,40", "--coastline", tmp_path / "land.json")
+
+    folder, ring = tmp_path / "fleet", [[-74, 40], [-74.1, 40], [-74, 40.1], [-74, 40]]
+    assert "longitude comes before" in init([point[::-1] for point in ring])[1].output
+    assert "EPSG:4326" in init([[5e5, 4e6]] * 4)[1].output
+    assert "not GeoJSON" in init([1, 2])[1].output
+    shape, _ = init(ring, "utf-8-sig")
+    run("add", folder)
+    lands = [json.loads(Bundle.load(bundle).coastline) for bundle in folder.glob("bundles/*")]
+    assert lands == [shape] * 4
 
 
 def test_an_api_beyond_loopback_uses_tls_that_the_fleets_ca_vouches_for(tmp_path, spawn):

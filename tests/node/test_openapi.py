@@ -203,8 +203,8 @@ async def a_lost_disk_and_no_coastline(call):
     craft = call.fleet.running.craft[0]
     call.fleet.kill(0)
     shutil.rmtree(craft.data)
-    at = craft.command.index("--coastline")
-    del craft.command[at : at + 2]
+    bundle = call.fleet.folder / "bundles" / craft.name / "craft.json"
+    bundle.write_text(json.dumps(json.loads(bundle.read_text()) | {"packed_coastline": ""}))
     call.fleet.start(0)
     async with asyncio.timeout(60):
         while True:

@@ -13,7 +13,9 @@ import os
 import re
 import secrets
 import shutil
-from collections.abc import Iterator, Sequence
+import unicodedata
+import zlib
+from collections.abc import Iterator, Sequence, Set
 from contextlib import contextmanager
 from pathlib import Path
 from urllib.parse import urlsplit
@@ -34,8 +36,11 @@ from wakemap.roster import Roster, default_name
 FLEET_FILE = "fleet.json"
 FEWEST_CRAFT = 3
 MOST_CRAFT = 10_000
+MOST_PATTERN_NAMES = 100
+LONGEST_PATTERN_NAME = 60
 KEY_KINDS = ("sensor", "operator")
 _NAME = re.compile(r"[A-Za-z0-9][A-Za-z0-9.-]{0,62}")
+_PATTERN_ID = re.compile(r"[a-z2-7]{8}")
 _HOST = re.compile(r"[A-Za-z0-9][A-Za-z0-9.-]{0,252}|[0-9a-fA-F]*:[0-9a-fA-F]*:[0-9a-fA-F:.]*")
 
 
@@ -55,6 +60,9 @@ class _Secrets(msgspec.Struct):
     revoked: list[str] = []
     """The operator keys dropped last. A craft that has not heard of that still asks for one."""
     founders: int | msgspec.UnsetType = msgspec.UNSET
+    discards: dict[str, int] = {}
+    pattern_names: dict[str, str] = {}
+    packed_coastline: bytes = b""
 
 
 @contextmanager
@@ -85,7 +93,13 @@ class Authority:
         self._held = held or credentials.read_json(self.folder / FLEET_FILE, _Secrets, what)
 
     @staticmethod
-    def create(folder: Path, craft: int, area: Area, hosts: Sequence[str] = ()) -> "Authority":
+    def create(
+        folder: Path,
+        craft: int,
+        area: Area,
+        hosts: Sequence[str] = (),
+        coastline: bytes | None = None,
+    ) -> "Authority":
         if (folder / FLEET_FILE).exists():
             raise WakemapError(f"{folder} already holds a fleet; choose another folder")
         if not FEWEST_CRAFT <= craft <= MOST_CRAFT:
@@ -105,6 +119,8 @@ class Authority:
             {kind: [_new_key(kind)] for kind in KEY_KINDS},
         )
         authority = Authority(folder, held)
+        if coastline:
+            authority.set_coastline(coastline)
         for index in range(craft):
             authority._enrol(None, hosts[index] if hosts else None)
         with _writing(folder):
@@ -172,12 +188,15 @@ class Authority:
     def data_folder(self, craft: int) -> Path:
         return self.folder / "data" / self._held.names[craft]
 
-    def signed_roster(self) -> bytes:
+    def roster(self) -> Roster:
         held = self._held
         sensor, operator = (tuple(map(credentials.key_hash, held.keys[k])) for k in KEY_KINDS)
         names, retired = tuple(held.names), frozenset(held.retired)
-        roster = Roster(held.version, names, retired, sensor, operator, held.founders)
-        return credentials.sign_roster(held.signing_key, roster)
+        later = held.discards or msgspec.UNSET, held.pattern_names or msgspec.UNSET
+        return Roster(held.version, names, retired, sensor, operator, held.founders, *later)
+
+    def signed_roster(self) -> bytes:
+        return credentials.sign_roster(self._held.signing_key, self.roster())
 
     def _enrol(self, name: str | None, host: str | None) -> int:
         held = self._held
@@ -208,6 +227,34 @@ class Authority:
             raise WakemapError(f"a fleet needs {FEWEST_CRAFT} craft to save; add another first")
         self._held.retired.append(craft)
         self._held.version += 1
+
+    def discard(self, crafts: Set[int]) -> None:
+        roster = self.roster()
+        self._held.discards |= {roster.name(c): roster.generation(c) + 1 for c in crafts}
+        self._held.version += 1
+
+    def name_pattern(self, pattern: str, name: str | None) -> None:
+        """None takes its name away."""
+        names = self._held.pattern_names
+        if not _PATTERN_ID.fullmatch(pattern):
+            raise WakemapError(f"{pattern!r} is no pattern's id; `wakemap patterns` lists them")
+        if name is None:
+            if names.pop(pattern, None) is None:
+                raise WakemapError(f"{pattern} has no name; `wakemap name DIR` lists the names")
+        elif not 0 < len(name := " ".join(name.split())) <= LONGEST_PATTERN_NAME or any(
+            unicodedata.category(letter) in ("Cc", "Cs") for letter in name
+        ):
+            raise WakemapError(f"a name is 1 to {LONGEST_PATTERN_NAME} characters of plain text")
+        elif len(names.keys() | {pattern}) > MOST_PATTERN_NAMES:
+            raise WakemapError(f"{MOST_PATTERN_NAMES} patterns have names; --remove one first")
+        else:
+            names[pattern] = name
+        self._held.version += 1
+
+    def set_coastline(self, geojson: bytes) -> bool:
+        """Whether that changes it."""
+        before, self._held.packed_coastline = self._held.packed_coastline, zlib.compress(geojson)
+        return before != self._held.packed_coastline
 
     def add_key(self, kind: str) -> None:
         self._held.keys[kind].append(_new_key(kind))
@@ -240,6 +287,7 @@ class Authority:
             self.signed_roster(),
             held.hosts[craft],
             tuple(join(host, PEER_PORT) for host in hosts if host),
+            held.packed_coastline,
         )
         credentials.make_private_folder(folder)
         write_json(folder / BUNDLE_FILE, bundle)
@@ -262,15 +310,16 @@ class Authority:
         self.list_craft(self.local_craft())
 
     def _refresh_bundles(self) -> None:
-        """Puts the present roster into the bundles here, for craft that start from them later."""
-        roster = self.signed_roster()
+        """Brings the bundles here up to date, for craft that start from them later."""
+        roster, land = self.signed_roster(), self._held.packed_coastline
         for folder in filter(Path.exists, map(self.bundle_folder, self.serving())):
             bundle = Bundle.load(folder)
-            if bundle.roster == roster:
+            if (bundle.roster, bundle.packed_coastline) == (roster, land):
                 continue
             if bundle.open_roster(bundle.roster).version > self._held.version:
                 raise WakemapError(f"{FLEET_FILE} is older than {folder}; restore the newest one")
-            write_json(folder / BUNDLE_FILE, msgspec.structs.replace(bundle, roster=roster))
+            bundle = msgspec.structs.replace(bundle, roster=roster, packed_coastline=land)
+            write_json(folder / BUNDLE_FILE, bundle)
 
     def listed_craft(self) -> list[RunningCraft]:
         return Running.load(self.folder).craft if (self.folder / RUNNING_FILE).exists() else []

@@ -1,6 +1,5 @@
 """Options that describe a fleet."""
 
-import json
 from collections.abc import Callable
 from pathlib import Path
 from typing import Any
@@ -47,20 +46,10 @@ def area_options(command: Callable[..., Any]) -> Callable[..., Any]:
     return size(centre(command))
 
 
-def _check_coastline(_: click.Context, __: click.Parameter, path: Path | None) -> Path | None:
-    try:
-        if path is not None and "type" not in json.loads(path.read_bytes()):
-            raise ValueError("it has no `type`")
-    except (ValueError, TypeError) as error:
-        raise click.BadParameter(f"{path} is not GeoJSON: {error}") from None
-    return path
-
-
 coastline = click.option(
     "--coastline",
     type=click.Path(exists=True, dir_okay=False, path_type=Path),
-    callback=_check_coastline,
-    help="GeoJSON for the map to draw.",
+    help="The fleet's land, as GeoJSON. It is drawn, and answers only where traffic was seen.",
 )
 
 apis = click.option(

@@ -3,6 +3,7 @@ from pathlib import Path
 import click
 
 from wakemap.admin.authority import Authority
+from wakemap.admin.coastline import read as read_coastline
 from wakemap.area import Area
 from wakemap.cli import _fleet
 
@@ -12,13 +13,20 @@ from wakemap.cli import _fleet
 @click.option("--craft", type=int, help="How many craft.  [default: one for each host, or 3]")
 @click.option("--hosts", metavar="A,B,...", help="Each craft's host name or IP address.")
 @_fleet.area_options
+@_fleet.coastline
 def command(
-    folder: Path, craft: int | None, hosts: str | None, size_km: str | None, centre: str | None
+    folder: Path,
+    craft: int | None,
+    hosts: str | None,
+    size_km: str | None,
+    centre: str | None,
+    coastline: Path | None,
 ) -> None:
     """Make a fleet: its area, its credentials, and one bundle for each craft."""
     listed = hosts.replace(",", " ").split() if hosts else []
     craft = (len(listed) or 3) if craft is None else craft
-    Authority.create(folder, craft, _fleet.area(size_km, centre) or Area(), listed)
+    area = _fleet.area(size_km, centre) or Area()
+    Authority.create(folder, craft, area, listed, read_coastline(coastline, area))
     click.echo(
         f"Made a fleet of {craft} craft in {folder}.\n"
         f"On this machine: wakemap up {folder}\n"

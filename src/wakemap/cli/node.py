@@ -3,8 +3,9 @@ from typing import Any
 
 import click
 
+from wakemap.admin.coastline import read as read_coastline
 from wakemap.batch import MAX_ROWS
-from wakemap.cli import _fleet
+from wakemap.credentials import Bundle
 from wakemap.node.run import Options, run
 
 _FOLDER = click.Path(file_okay=False, path_type=Path)
@@ -23,7 +24,11 @@ _FOLDER = click.Path(file_okay=False, path_type=Path)
     type=click.Path(exists=True, dir_okay=False, path_type=Path),
     help="A PEM file with the API's key and certificate.  [default: the bundle's]",
 )
-@_fleet.coastline
+@click.option(
+    "--coastline",
+    type=click.Path(exists=True, dir_okay=False, path_type=Path),
+    help="GeoJSON that this craft's map draws. No answer changes.  [default: the fleet's]",
+)
 @click.option(
     "--max-rows",
     type=click.IntRange(1, 2000),
@@ -37,4 +42,5 @@ def command(**options: Any) -> None:
     It listens on all interfaces if the bundle names a host, and on loopback if not. Beyond loopback
     the API uses TLS.
     """
+    read_coastline(options["coastline"], Bundle.load(options["bundle"]).area)
     run(Options(**options))

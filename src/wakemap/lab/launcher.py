@@ -17,6 +17,7 @@ from typing import Any, Self
 import msgspec
 
 from wakemap.admin.authority import FLEET_FILE, Authority, seeds_of
+from wakemap.admin.coastline import read as read_coastline
 from wakemap.area import Area
 from wakemap.credentials import API_PORT, PEER_PORT, write_json
 from wakemap.errors import WakemapError
@@ -101,7 +102,8 @@ class LocalFleet:
         elif craft is None:
             raise WakemapError(f"{folder} holds no fleet yet; say with --craft how many to make")
         else:
-            self._authority = Authority.create(self.folder, craft, area or Area())
+            land = read_coastline(coastline, area or Area())
+            self._authority = Authority.create(self.folder, craft, area or Area(), (), land)
         size = len(self._authority.serving())
         if craft not in (None, size):
             raise WakemapError(f"the fleet in {folder} has {size} craft, not {craft}; see `add`")
@@ -148,6 +150,9 @@ class LocalFleet:
                 if _ask(craft, authority.key("sensor"), "GET", "/v1/area"):
                     raise WakemapError(f"{craft.name} still runs at {craft.api}; stop it first")
             authority.list_craft([])
+            land = read_coastline(self._coastline, authority.area)
+            if land and authority.set_coastline(land):
+                authority.save()
 
     def _unlist(self) -> None:
         if (self.folder / FLEET_FILE).exists():
@@ -158,8 +163,6 @@ class LocalFleet:
         if self._cuttable:
             at = described.command.index("wakemap")
             described.command[at : at + 1] = ["wakemap.cli._cuttable", str(self._cuts)]
-        if self._coastline:
-            described.command.extend(["--coastline", str(self._coastline.resolve())])
         return described
 
     def _log(self, index: int) -> Path:

@@ -16,15 +16,23 @@ from wakemap.node.views import Views
 from wakemap.node.writes import Writes
 
 _HERE = Path(__file__).parent
+_GEOJSON = "application/geo+json"
 
 
-def _file(path: Path | None, content_type: str) -> Handler:
+def _file(path: Path, content_type: str) -> Handler:
     async def serve(request: web.Request) -> web.StreamResponse:
-        if path is None:
-            raise http.Refusal(404, "this craft was started without --coastline")
         return web.FileResponse(path, headers={"Content-Type": content_type})
 
     return serve
+
+
+def _coastline(bundle: Bundle, drawn_here: Path | None) -> Handler:
+    async def serve(request: web.Request) -> web.StreamResponse:
+        if (land := bundle.coastline) is None:
+            raise http.Refusal(404, "this fleet has no coastline; see `wakemap init --coastline`")
+        return web.Response(body=land, content_type=_GEOJSON)
+
+    return _file(drawn_here, _GEOJSON) if drawn_here else serve
 
 
 async def _revalidate(request: web.Request, response: web.StreamResponse) -> None:
@@ -53,7 +61,7 @@ def application(
         ("POST", "/v1/velocity", (OPERATOR,), reads.velocities),
         ("GET", "/v1/flows", (OPERATOR,), reads.flows),
         ("GET", "/v1/watch", (OPERATOR,), reads.watch),
-        ("GET", "/v1/coastline", (OPERATOR,), _file(coastline, "application/geo+json")),
+        ("GET", "/v1/coastline", (OPERATOR,), _coastline(bundle, coastline)),
         ("GET", "/metrics", (OPERATOR,), metrics.serve),
         (
             "GET",
