@@ -90,7 +90,7 @@ class Node:
             if self.feed is None:
                 self.craft.open_feed(self.opened)
             else:
-                self.craft.submit(*self.feed, fold, self.answered)
+                self.craft.submit(*self.feed, fold_both, self.answered)
 
     def opened(self, feed):
         self.feed = feed and (feed, 1)
@@ -119,6 +119,10 @@ def address(craft):
 
 def fold(stream, body):
     return (int.from_bytes(body) + 1).to_bytes(4)
+
+
+def fold_both(stream, body, fine):
+    return fold(stream, body), fold(stream, fine)
 
 
 class Seen(dict):

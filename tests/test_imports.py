@@ -12,7 +12,7 @@ LAYERS = [
     {"client"},
     {"node"},
     {"replication", "model"},
-    {"fleet"},
+    {"fleet", "kernels"},
     {"credentials"},
     {"batch", "roster"},
     {"area", "errors"},

@@ -32,7 +32,7 @@ class Replica:
 
     def publish(self, counts, epoch=1):
         for stream, n in counts.items():
-            self.summaries[stream] = SimpleNamespace(epoch=epoch, n=n, body=b"")
+            self.summaries[stream] = SimpleNamespace(epoch=epoch, n=n, mark=2 * n, body=b"")
         self.advanced |= counts.keys()
         self.views.after_step()
 

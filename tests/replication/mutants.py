@@ -56,8 +56,8 @@ def stalled_tail(restarted):
 MUTANTS = {
     "the origin fsyncs before it sends": Mutant(
         Writer._fold,
-        "self._io.when_durable(partial(self._saves.start, summary, step, done))",
-        "self._saves.start(summary, step, done)",
+        "self._io.when_durable(partial(self._saves.start, summary, [*self._advances], done))",
+        "self._saves.start(summary, [*self._advances], done)",
         saves.test_a_save_waits_for_every_disk_that_it_counts,
     ),
     "a keeper fsyncs before it answers": Mutant(
@@ -134,7 +134,7 @@ MUTANTS = {
     ),
     "a claim adopts the greatest summary": Mutant(
         Claims._adopt,
-        "max(claim.best, own, key=lambda s: s.version)",
+        "max(claim.best, own, key=lambda s: s.worth)",
         "own",
         claims.test_a_claim_awaits_the_one_keeper_that_still_has_the_batch,
     ),

@@ -100,7 +100,7 @@ def test_one_link_between_two_groups_is_found():
 
 @pytest.mark.usefixtures("unchecked")
 def test_the_bytes_that_heal_a_partition_do_not_grow_with_its_length(monkeypatch):
-    monkeypatch.setattr(toy, "fold", lambda body, call: call.to_bytes(4) * 50)
+    monkeypatch.setattr(toy, "fold", lambda body, call: call.to_bytes(4, "little") * 50)
 
     def bytes_to_heal(seconds):
         fleet = busy_fleet(6)
@@ -124,7 +124,7 @@ def test_the_bytes_that_heal_a_partition_do_not_grow_with_its_length(monkeypatch
 
 @pytest.mark.usefixtures("unchecked")
 def test_a_thousand_restarts_level_off(monkeypatch):
-    monkeypatch.setattr(toy, "fold", lambda body, call: call.to_bytes(4))
+    monkeypatch.setattr(toy, "fold", lambda body, call: call.to_bytes(4, "little"))
     fleet = busy_fleet(4)
     host, sizes = fleet.hosts[0], []
     for restart in range(1000):

@@ -12,10 +12,11 @@ from hypothesis import strategies as st
 from msgspec import msgpack
 from replication.script import Script
 
+from wakemap.kernels import rice
 from wakemap.lab.dst.footprint import footprint_bytes
 from wakemap.lab.dst.hosts import read_ledger
 from wakemap.lab.dst.toy import CODEC
-from wakemap.replication import rice, wire
+from wakemap.replication import wire
 from wakemap.replication.spread.vectors import Vector
 from wakemap.replication.state.registers import (
     COUNTS,
@@ -193,12 +194,12 @@ def test_a_craft_cannot_claim_or_write_anothers_stream():
     s = Script(5)
     keeper, intruder = s.keepers[0], s.others[0]
     published = keeper.craft.replica.summaries[s.feed.stream]
-    forged = published.advanced(9, published.body + bytes(4))
+    forged = published.settle().advanced(9, published.body + bytes(4), bytes(8))
     posing = Summary(
         forged.key, *forged.version, (keeper.me, intruder.me), forged.feeds, forged.body
     )
     claim = wire.Claim(forged.key, *published.version, 1 << 40)
-    append = wire.Append(forged.key, *forged.version, CODEC.batch_step(published, forged))
+    append = wire.Append(forged.key, *forged.version, [CODEC.advance(published.settle(), forged)])
     records = dict(keeper.disk.records)
     for sender, message in [
         (intruder, claim),

@@ -1,4 +1,4 @@
-"""The flat log and the short cut for usual steps, held against the plain `Codec`."""
+"""The log of steps, and their packing."""
 
 from array import array
 from random import Random
@@ -6,11 +6,13 @@ from random import Random
 import pytest
 from msgspec.structs import replace
 
+from wakemap.kernels import rice
 from wakemap.lab.dst import toy
 from wakemap.lab.dst.fleet import Fleet
 from wakemap.lab.dst.toy import CODEC
-from wakemap.replication import _steps, rice, wire
+from wakemap.replication import wire
 from wakemap.replication.effects import Effects
+from wakemap.replication.spread import runs
 from wakemap.replication.spread.vectors import Vector
 from wakemap.replication.state.registers import (
     FIRST_STREAM_KEY,
@@ -20,19 +22,22 @@ from wakemap.replication.state.registers import (
     Presence,
     Summary,
 )
-from wakemap.replication.state.replica import Replica
+from wakemap.replication.state.replica import LOGGED_STEPS, Replica
 
 FIRST = Summary(FIRST_STREAM_KEY + 9, 1, 0, (1, 2, 3))
 
 
 def history(random, length):
-    """Summaries with new feeds and epochs among them, and the steps between."""
+    """Summaries with new feeds, epochs and settlings among them, and the steps between."""
     summaries, steps, serial = [FIRST], [], 1
     for call in range(length):
         old = summaries[-1]
         if random.random() < 0.05:
             summaries.append(old.in_epoch(old.epoch + random.randint(1, 1 << 40)))
-            steps.append(CODEC.claim_step(old, summaries[-1]))
+            steps.append(CODEC.step_between(old, summaries[-1]))
+        elif old.n and not old.settled and random.random() < 0.1:
+            summaries.append(replace(old, body=old.body + bytes(4), settled=True))
+            steps.append(CODEC.step_between(old, summaries[-1]))
         else:
             serial = random.randint(1, 4) if random.random() < 0.1 else serial
             summaries.append(old.advanced(serial, toy.fold(old.body, call)))
@@ -47,8 +52,11 @@ def replica_with(summary):
 
 
 def take(replica, start, steps):
-    vector = array("i", [0, 1]), array("q", [-1, start.epoch]), array("q", [0, start.n])
-    return replica.take(*_steps.pack([(1, steps)]), *vector)
+    ((_, unpacked),) = runs.unpack(*runs.pack([(1, steps)]))
+    try:
+        replica.offer_steps(replica.entries[start.key], start.epoch, start.mark, unpacked)
+    except ValueError as error:
+        return error
 
 
 @pytest.mark.parametrize("seed", range(5))
@@ -63,8 +71,8 @@ def test_steps_give_the_writers_summaries_and_the_last_64_can_be_passed_on(seed)
         assert replica.summaries[FIRST.key] == summaries[at]
         assert entry.whole(CODEC) == CODEC.whole(summaries[at])
         for back, earlier in enumerate(reversed(summaries[:at]), 1):
-            logged = steps[at - back : at] if back <= _steps.LOGGED_STEPS else None
-            assert entry.steps_from(*earlier.version) == logged
+            logged = steps[at - back : at] if back <= LOGGED_STEPS else None
+            assert entry.steps_from(earlier.epoch, earlier.mark) == logged
 
 
 def test_a_heartbeat_advances_a_card_and_no_other_step_does():
@@ -72,7 +80,7 @@ def test_a_heartbeat_advances_a_card_and_no_other_step_does():
     replica = replica_with(card)
     assert isinstance(take(replica, card, [USUAL_STEP, USUAL_STEP + b"x"]), ValueError)
     assert replica.entries[9].register == CODEC.after(card, USUAL_STEP)
-    assert replica.entries[9].steps_from(*card.version) == [USUAL_STEP]
+    assert replica.entries[9].steps_from(card.epoch, card.mark) == [USUAL_STEP]
     assert replica.heard_at[9] == 0.0
 
 
@@ -82,20 +90,21 @@ def test_a_malformed_step_changes_nothing_and_is_not_logged():
     misfit = take(replica, summaries[3], [steps[3], USUAL_STEP + b"\xc1", steps[4]])
     assert isinstance(misfit, ValueError)
     assert replica.summaries[FIRST.key] == summaries[4]
-    assert replica.entries[FIRST.key].steps_from(*summaries[3].version) == [steps[3]]
+    assert replica.entries[FIRST.key].steps_from(summaries[3].epoch, summaries[3].mark) == [
+        steps[3]
+    ]
 
 
-def test_what_one_replica_packs_another_takes():
-    summaries, steps = history(Random(2), 40)
-    ahead, behind = replica_with(FIRST), replica_with(FIRST)
-    for start in range(0, 40, 4):
-        take(ahead, summaries[start], steps[start : start + 4])
-        vector = array("i", [0, 1]), behind.epochs[:], behind.counts[:]
-        _, pulled = Vector.empty(-1).pull_to(behind.keys, behind.epochs, behind.counts)
-        *packed, rest = ahead.ahead_of(pulled, array("i", [0, 1]), wire.ALL_LANES, 4, 1000)
-        assert (tuple(packed), rest) == (_steps.pack([(1, steps[start : start + 4])]), [])
-        assert behind.take(*packed, *vector) is None
-    assert behind.summaries == {FIRST.key: summaries[-1]}
+def test_a_vector_follows_counts_and_settlings():
+    random, keys, epochs = Random(2), array("q", range(-1, 40)), array("q", [-1] + [7] * 40)
+    marks, ours = array("q", [0] * 41), Vector.empty(-1)
+    theirs = Vector.empty(-1)
+    for _ in range(60):
+        for slot in random.sample(range(1, 41), 12):
+            marks[slot] += random.choice([1, 2, 2, 2, 3, 4, 1000])
+        pull, ours = ours.pull_to(keys, epochs, marks)
+        theirs = theirs.after(wire.decode(wire.encode(pull)))
+        assert (theirs.marks, theirs.tag) == (marks, ours.tag)
 
 
 @pytest.mark.parametrize(
@@ -112,11 +121,12 @@ def test_what_one_replica_packs_another_takes():
     ],
 )
 def test_a_reply_that_does_not_fit_its_index_is_refused(gaps, sizes, parts):
-    replica = replica_with(FIRST)
+    fleet = Fleet(3)
+    fleet.settle()
+    gossip = fleet.hosts[0].craft._gossip
+    vector = Vector.empty(-1).pull_to(*[array("q", [-1, 1])] * 2, array("q", [0, 2]))[1]
     with pytest.raises(ValueError, match=r"no register|wrong length|zip"):
-        replica.take(
-            rice.pack(gaps, sizes), parts, array("i", [0, 1]), replica.epochs, replica.counts
-        )
+        raise gossip._take(vector, runs.unpack(rice.pack(gaps, sizes), parts))
 
 
 def test_a_reply_to_a_long_backlog_encodes_only_what_it_sends(monkeypatch):
@@ -124,15 +134,15 @@ def test_a_reply_to_a_long_backlog_encodes_only_what_it_sends(monkeypatch):
     fleet = Fleet(3)
     fleet.settle()
     source, asker = (host.craft for host in fleet.hosts[:2])
-    summaries, steps = history(Random(3), 40)
+    summaries, _ = history(Random(3), 40)
     for stream in range(2, 502):
         first = replace(FIRST, key=stream << 16 | 9)
         asker.replica.offer(first)
-        for summary, step in zip(summaries, [None, *steps], strict=True):
-            source.replica.offer(replace(summary, key=first.key), step)
+        for summary in summaries:
+            source.replica.offer(replace(summary, key=first.key))
     encoded, whole = [], Codec.whole
     monkeypatch.setattr(Codec, "whole", lambda *both: encoded.append(1) or whole(*both))
     replica = asker.replica
-    pull, _ = Vector.empty(-1).pull_to(replica.keys, replica.epochs, replica.counts)
+    pull, _ = Vector.empty(-1).pull_to(replica.keys, replica.epochs, replica.marks)
     source.receive(asker.me, fleet.hosts[1].address, wire.encode(pull))
     assert 0 < len(encoded) < 100

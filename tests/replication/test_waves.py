@@ -1,15 +1,12 @@
 """Held pulls: what they save, and that nothing else suffers for it."""
 
-from array import array
 from collections import Counter
 
 import pytest
-from msgspec import msgpack
 from replication.test_fleet_life import busy_fleet, load
 
 from wakemap.lab.dst.world import Weather
 from wakemap.replication import wire
-from wakemap.replication.spread.vectors import Vector
 
 
 def pulls(fleet, seconds):
@@ -76,14 +73,3 @@ def test_craft_that_die_with_pulls_in_hand_hold_nobody_up_for_long(fleet):
         host.crash()
     fleet.save(origin)
     assert spreads(fleet, [host for host in fleet.hosts if host.craft], 1.5)
-
-
-def test_a_craft_that_knows_no_waves_agrees_on_pulls_and_tags():
-    """The bytes and the tag are those of release 0.1.0."""
-    released, tag = bytes.fromhex("9502ff9293010705930209cf0000010000000000c4036ead0207"), 953529650
-    versions = array("q", [-1, 7, 9]), array("q", [-1, 5, 1 << 40]), array("q", [0, 3, 1])
-    pull, vector = Vector.empty(-1).pull_to(*versions)
-    assert wire.decode(released) == pull
-    pull.hold_ms = 300
-    assert msgpack.decode(wire.encode(pull))[:-1] == msgpack.decode(released)
-    assert vector.tag == Vector.empty(-1).after(pull).tag == tag

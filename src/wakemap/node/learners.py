@@ -5,6 +5,7 @@ from collections.abc import Callable
 
 from wakemap import model
 from wakemap.batch import Batch
+from wakemap.replication.saving.writer import Folded
 from wakemap.replication.state.registers import stream_name
 
 _MAX_LEARNERS = 3
@@ -17,7 +18,7 @@ class Learners:
         self._bodies = bodies
         self._learners: dict[int, tuple[model.Learner, bytes]] = {}
 
-    def fold(self, batch: Batch, stream: int, body: bytes) -> bytes | None:
+    def fold(self, batch: Batch, stream: int, body: bytes, fine: bytes) -> Folded | None:
         """The statistics `body` with the batch added, or None if the model failed."""
         learner, its_body = self._learners.pop(stream, (None, None))
         try:
@@ -35,4 +36,4 @@ class Learners:
         self._learners[stream] = learner, folded
         if len(self._learners) > _MAX_LEARNERS:
             del self._learners[next(iter(self._learners))]
-        return folded
+        return Folded(folded, folded)

@@ -17,11 +17,13 @@ from typing import Self
 
 from msgspec import DecodeError, msgpack
 
+from wakemap import model
 from wakemap.credentials import make_private_folder, sync, write_private
 from wakemap.errors import WakemapError
+from wakemap.replication.saving import upgrade
 from wakemap.replication.state.registers import Whole
 
-FORMAT = 1
+FORMAT = 2
 _SEAL = "seal"
 _VALUES_IN_STATEMENT = 32
 # "Read-only" for a file that can be written means a damaged header.
@@ -66,12 +68,17 @@ def _checksum(key: str, value: bytes) -> int:
     return zlib.crc32(value, zlib.crc32(key.encode()))
 
 
+def _upgraded(stored: bytes) -> bytes:
+    return model.diff(b"", model.patch(b"", stored))
+
+
 class Store:
     """Holds a lock on the folder until it is closed. `commit` is for one thread at a time."""
 
     def __init__(self, folder: Path, holder: str) -> None:
         self._folder = folder
         self._holder = holder
+        self._format = FORMAT
         self._path, wal = folder / "ledger.db", folder / "ledger.db-wal"
         try:
             make_private_folder(folder)
@@ -87,13 +94,16 @@ class Store:
             # page cache, and would acknowledge it as kept.
             sync(wal)
             sync(folder)
+            self._checksums = {key: _checksum(key, value) for key, value in self.records.items()}
+            if self._format == 1:
+                self.records = upgrade.records(self.records, _upgraded)
+                self.commit(self.records)
         except (OSError, sqlite3.Error) as error:
             if getattr(error, "sqlite_errorcode", None) == sqlite3.SQLITE_BUSY:
                 raise WakemapError(
                     f"another craft is running on {folder}; stop it first"
                 ) from error
             raise WakemapError(f"cannot use the data folder {folder}: {error}") from error
-        self._checksums = {key: _checksum(key, value) for key, value in self.records.items()}
 
     def _open(self) -> dict[str, bytes]:
         os.close(os.open(self._path, os.O_RDWR | os.O_CREAT, 0o600))
@@ -125,12 +135,13 @@ class Store:
 
     def _check_seal(self, seal: bytes, records: Mapping[str, bytes]) -> None:
         version, holder, checksum = msgpack.decode(_unchecked(seal))[:3]
-        if version != FORMAT:
+        if version > FORMAT:
             raise WakemapError(f"{self._folder} was written by a newer wakemap; upgrade this one")
         if holder != self._holder:
             raise WakemapError(f"{self._folder} is another craft's data; use this craft's folder")
         if checksum != sum(_checksum(key, value) for key, value in records.items()):
             raise _Damaged("a record does not match the seal")
+        self._format = version
 
     def commit(self, records: Mapping[str, bytes]) -> None:
         """Writes all or nothing, and returns after the fsync. Repeat it after an I/O error."""
@@ -164,7 +175,9 @@ class Store:
         except (OSError, _Damaged, DecodeError) as error:
             log.warning("ignoring the checkpoint (%s); the fleet has the same", error)
             return []
-        return wholes if (version, holder) == (FORMAT, self._holder) else []
+        if version > FORMAT or holder != self._holder:
+            return []
+        return wholes if version == FORMAT else [upgrade.whole(old, _upgraded) for old in wholes]
 
     def write_checkpoint(self, wholes: list[Whole]) -> None:
         write_private(self._folder / "checkpoint", _checked((FORMAT, self._holder, wholes)))

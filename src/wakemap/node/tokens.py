@@ -7,13 +7,12 @@ answering, so a mistyped one, or one from another fleet, must not pass.
 import base64
 import hmac
 from collections.abc import Mapping
-from itertools import accumulate
+from itertools import accumulate, pairwise
 
 from msgspec import msgpack
 
-from wakemap.replication import rice
+from wakemap.kernels import rice
 from wakemap.replication.saving.origin import FeedId
-from wakemap.replication.spread.vectors import gaps
 
 _FORMAT = b"\1"
 _CHECK_BYTES = 8
@@ -41,7 +40,8 @@ class Tokens:
 
     def token(self, version: Mapping[int, int]) -> str:
         streams = sorted(version)
-        return self._seal(b"token", rice.pack(gaps(streams), [version[s] for s in streams]))
+        gaps = [b - a for a, b in pairwise((0, *streams))]
+        return self._seal(b"token", rice.pack(gaps, [version[s] for s in streams]))
 
     def version(self, tokens: str) -> dict[int, int]:
         """What all of the comma-separated tokens cover."""

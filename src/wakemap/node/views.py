@@ -99,7 +99,7 @@ class Views:
         if self._snapshot is None or self._unhashed:
             for stream in self._unhashed:
                 s = self._craft.replica.summaries[stream]
-                identity = b"%x %x %x %x" % (stream, s.epoch, s.n, zlib.crc32(s.body))
+                identity = b"%x %x %x %x" % (stream, s.epoch, s.mark, zlib.crc32(s.body))
                 self._hashes[stream] = int.from_bytes(blake2b(identity, digest_size=16).digest())
             self._unhashed.clear()
             self._own_tokens.append(token := self._tokens.token(self._counts))

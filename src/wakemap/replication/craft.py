@@ -18,7 +18,8 @@ from wakemap.replication.saving.ledger import Ledger
 from wakemap.replication.saving.origin import FeedId, Origin
 from wakemap.replication.saving.recovery import Recovery
 from wakemap.replication.saving.saves import Saves
-from wakemap.replication.saving.writer import Outcome, Submission
+from wakemap.replication.saving.settling import Settling
+from wakemap.replication.saving.writer import Fold, Outcome, Submission
 from wakemap.replication.spread.gossip import Gossip
 from wakemap.replication.spread.pace import TICK_S
 from wakemap.replication.state.registers import (
@@ -65,6 +66,7 @@ class Craft:
         self.overlay = overlay = Overlay(shared, settings.seeds)
         self._saves = saves = Saves(shared)
         self._keeper = Keeper(shared, saves)
+        self._settling = Settling(shared)
         self._origin = origin = Origin(shared, overlay, saves)
         presence = Presence(settings.address, settings.machine)
         self._recovery = Recovery(shared, presence, overlay, origin)
@@ -123,7 +125,7 @@ class Craft:
         self,
         feed: FeedId,
         number: int,
-        fold: Callable[[int, bytes], bytes | None],
+        fold: Fold,
         done: Callable[[Outcome], None],
     ) -> None:
         """`feed` is one that this craft handed out, in any boot. `done` is called once."""
@@ -160,6 +162,7 @@ class Craft:
         self._recovery.tick()
         if self._recovery.caught_up:
             self._keeper.tick()
+            self._settling.tick()
             self.members.tick(self._keeper.holdings)
         self._saves.tick()
         self._origin.tick()

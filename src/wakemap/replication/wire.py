@@ -9,15 +9,26 @@ from typing import Annotated
 
 from msgspec import Meta, Struct, msgpack
 
-from wakemap.replication.state.registers import Count, Epoch, Holding, Key, Serial, Stream, Whole
+from wakemap.replication.state.registers import (
+    Advance,
+    Count,
+    Epoch,
+    Holding,
+    Key,
+    Serial,
+    Stream,
+    Whole,
+)
 
-VERSION = 1
+VERSION = 2
 MAX_REGISTERS = 1 << 17
-FRAGMENT_BYTES = 1380
+FRAGMENT_BYTES = 1196
+"""With its headers, a fragment fits the 1,280 bytes that every IPv6 path carries."""
 MAX_FRAGMENTS = 2048
 LANES = 3
 ALL_LANES = (1 << LANES) - 1
 MAX_HOLD_MS = 2000
+MAX_ADVANCES = 16
 
 Stamp = Annotated[int, Meta(ge=0, lt=1 << 16)]
 Slot = Annotated[int, Meta(ge=1, lt=MAX_REGISTERS)]
@@ -96,9 +107,9 @@ class _AboutVersion(_Message):
 
 
 class Append(_AboutVersion, tag=6):
-    """Keep this version, given as a step from the one before."""
+    """Keep this version, given as the last few batches that led to it."""
 
-    step: bytes
+    advances: Annotated[list[Advance], Meta(min_length=1, max_length=MAX_ADVANCES)]
 
 
 class Keep(_Message, tag=7):
@@ -121,6 +132,8 @@ class Claim(_AboutVersion, tag=11):
     """Refuse epochs below `claimed`. The version is the one that the claimant has."""
 
     claimed: Epoch
+    exact: bool = True
+    """Whether the claimant has that version's fine body."""
 
 
 class Promise(_Message, tag=12):
@@ -168,8 +181,3 @@ Message = (
 
 encode = msgpack.Encoder().encode
 decode = msgpack.Decoder(Message).decode
-
-
-def tagged_part(pull: Pull) -> bytes:
-    """What a vector's tag is taken over: the pull without the fields that a peer may not know."""
-    return encode((Pull.__struct_config__.tag, pull.base, pull.names, pull.counts, pull.lanes))

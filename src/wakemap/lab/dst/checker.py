@@ -17,7 +17,6 @@ from wakemap.replication.saving.writer import Outcome, State
 from wakemap.replication.state.registers import (
     FEED_TABLE_SIZE,
     Summary,
-    Version,
     owner,
     stream_name,
 )
@@ -57,7 +56,7 @@ class _Saved:
 @dataclass(slots=True)
 class _Stream:
     keepers: tuple[int, ...]
-    contents: dict[Version, Summary] = field(default_factory=dict)
+    contents: dict[tuple[int, int], Summary] = field(default_factory=dict)
     published: dict[int, tuple[int, int]] = field(default_factory=dict)
     """The least and the greatest count published in each epoch."""
     history: bytes = b""
@@ -93,13 +92,16 @@ class Checker:
             self._clock.log(f"stream {stream_name(summary.key)} has keepers {summary.keepers}")
             self.streams[summary.key] = _Stream(summary.keepers)
         stream = self.streams[summary.key]
-        if stream.contents.setdefault(summary.version, summary) != summary:
+        public = summary.public()
+        if stream.contents.setdefault((summary.epoch, summary.mark), public) != public:
             raise Violation(f"two contents: {_name(summary)}")
+        if summary.exact not in (None, toy.smoothed(summary.body)):
+            raise Violation(f"lost: the fine body of {_name(summary)} is not whole")
         return stream
 
     def on_durable(self, host: Host, ledger: Ledger) -> None:
         for summary in (*ledger.own.values(), *(held for _, held in ledger.kept.values() if held)):
-            self._stream(summary).held_by[host.me].update(toy.calls(summary.body))
+            self._stream(summary).held_by[host.me].update(toy.calls(summary.exact or b""))
 
     def on_step(self, host: Host, craft: Craft) -> None:
         self._read_replica(host, craft)
@@ -125,14 +127,15 @@ class Checker:
         for other, (least, most) in stream.published.items():
             if (other < epoch and most > n) or (other > epoch and least < n):
                 raise Violation(f"backwards: {_name(summary)} against epoch {other >> 32}")
-        if stream.history.startswith(summary.body):
+        body = toy.smoothed(summary.body)
+        if stream.history.startswith(body):
             return
-        if not summary.body.startswith(stream.history):
+        if not body.startswith(stream.history):
             raise Violation(f"lost: {_name(summary)} lacks a batch that was published")
         ids, known = toy.calls(summary.body), len(toy.calls(stream.history))
         if len(ids) != n:
             raise Violation(f"miscounted: {_name(summary)} holds {len(ids)} batches")
-        stream.history = summary.body
+        stream.history = body
         for position, call in enumerate((self.calls[i] for i in ids[known:]), known + 1):
             if call.batch in self.counted:
                 raise Violation(f"doubled: {call} and {self.counted[call.batch][0]}")
@@ -229,13 +232,13 @@ class Checker:
                 return False
         return True
 
-    def missing(self, craft: Craft) -> list[str]:
+    def missing(self, craft: Craft, finely: bool = False) -> list[str]:
         """The streams of which this craft lacks a batch that was ever published."""
-        summaries = craft.replica.summaries
+        summaries, seen = craft.replica.summaries, bytes if finely else toy.smoothed
         return [
             stream_name(key)
             for key, stream in self.streams.items()
-            if stream.history != (summaries[key].body if key in summaries else b"")
+            if stream.history != (seen(summaries[key].body) if key in summaries else b"")
         ]
 
 

@@ -145,7 +145,7 @@ class Fleet:
         self.network.set_weather(CALM)
         self.network.drops = None
 
-    def unsettled(self) -> list[str]:
+    def unsettled(self, finely: bool = False) -> list[str]:
         """What keeps the craft that are not retired from being ready, idle and identical."""
         running: list[tuple[Host, Craft]] = [(h, h.craft) for h in self.serving if h.craft]
         faults = [
@@ -156,15 +156,16 @@ class Fleet:
         for host, craft in running:
             if not craft.ready:
                 faults.append(f"{host} waits for {craft.waiting_for()}")
-            elif missing := self.checker.missing(craft):
+            elif missing := self.checker.missing(craft, finely):
                 faults.append(f"{host} lacks published batches of {missing}")
             elif craft.replica.summaries != running[0][1].replica.summaries:
                 faults.append(f"{host} differs from {running[0][0]}")
         return faults
 
-    def settle(self, within_s: float = CONVERGE_S) -> None:
-        if not self.clock.run_until(lambda: not self.unsettled(), within_s):
-            raise Violation(f"no progress in {within_s:g} s: " + "; ".join(self.unsettled()))
+    def settle(self, within_s: float = CONVERGE_S, finely: bool = False) -> None:
+        """`finely` also awaits all that the streams held back."""
+        if not self.clock.run_until(lambda: not self.unsettled(finely), within_s):
+            raise Violation(f"no progress in {within_s:g} s: " + "; ".join(self.unsettled(finely)))
 
     def save(self, *hosts: Host, within_s: float = 3.0) -> None:
         """Has one fresh batch saved at each."""

@@ -300,7 +300,7 @@ class Storm:
         for sensor in fleet.sensors:
             sensor.drop_feeds_that_may_be_unknown()
         fleet.save(*fleet.serving, within_s=_FRESH_SAVE_S)
-        fleet.settle()
+        fleet.settle(finely=True)
         for host in list(fleet.hosts):
             if host not in fleet.serving:
                 fleet.destroy(host)

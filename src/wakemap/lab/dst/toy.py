@@ -1,21 +1,35 @@
-"""A stand-in for the model: a body lists the calls that were folded into it."""
+"""A stand-in for the model: a body lists the calls that were folded into it.
+
+In a coarse body, the calls since it was last settled are marked as rough.
+"""
 
 from array import array
 
 from msgspec import msgpack
 
+from wakemap.replication.saving.writer import Folded
 from wakemap.replication.state.registers import Codec
 from wakemap.roster import Roster
 
 _MAX_BODY_BYTES = 1 << 20
+_ROUGH = 1 << 31
 
 
 def fold(body: bytes, call: int) -> bytes:
     return body + array("I", [call]).tobytes()
 
 
+def fold_both(body: bytes, fine: bytes, call: int) -> Folded:
+    return Folded(fold(body, call | _ROUGH), fold(fine, call))
+
+
 def calls(body: bytes) -> list[int]:
-    return array("I", body).tolist()
+    return [call & ~_ROUGH for call in array("I", body)]
+
+
+def smoothed(body: bytes) -> bytes:
+    """The fine body with the same calls."""
+    return array("I", calls(body)).tobytes()
 
 
 def _diff(old: bytes, new: bytes) -> bytes:

@@ -12,7 +12,7 @@ from msgspec.structs import replace
 
 from wakemap.replication.effects import Effects
 from wakemap.replication.members.peers import Peers
-from wakemap.replication.state.registers import USUAL_STEP, Card, Holding, Presence, SignedRoster
+from wakemap.replication.state.registers import Card, Holding, Presence, SignedRoster
 from wakemap.replication.state.replica import Replica
 
 HEARTBEAT_S = 3.0
@@ -139,4 +139,4 @@ class Members:
             self.show(card.epoch, card.presence)
         elif now - self._replica.heard_at[self.me] > HEARTBEAT_S:
             self._card = replace(card, n=card.n + 1)
-            self._replica.offer(self._card, USUAL_STEP)
+            self._replica.offer(self._card)

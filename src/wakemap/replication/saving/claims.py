@@ -65,7 +65,7 @@ class Claims(Part):
             newer = self._codec.read_summary(promise.newer)
             if (newer.key, newer.keepers) != (best.key, best.keepers) or newer.epoch >= claim.epoch:
                 raise ValueError("a promise with the wrong summary")
-            claim.best = max(best, newer, key=lambda summary: summary.version)
+            claim.best = max(best, newer, key=lambda summary: summary.worth)
         claim.promised_by.add(craft)
         self._advance(claim)
 
@@ -91,7 +91,8 @@ class Claims(Part):
             due = waited_s > peers.timeout_s and not peers.busy(keeper)
             if (due or waited_s > LONGEST_RETRY_S) and not peers.cannot_keep(keeper):
                 claim.asked_at[keeper] = self._io.now
-                peers.ask(keeper, wire.Claim(best.key, *best.version, claim.epoch))
+                exact = best.exact is not None
+                peers.ask(keeper, wire.Claim(best.key, *best.version, claim.epoch, exact))
 
     def _adopt(self, claim: _Claim) -> None:
         own = self._ledger.own[claim.best.key]
@@ -99,10 +100,14 @@ class Claims(Part):
             self._begin(own, own.epoch)
             return
         claim.adopted = True
-        summary = max(claim.best, own, key=lambda s: s.version).in_epoch(claim.epoch)
+        summary = max(claim.best, own, key=lambda s: s.worth)
+        published = self._replica.summaries.get(summary.key)
+        if published and published.settled and published.version == summary.version:
+            summary = published
+        summary = (summary.settle() if summary.exact is None else summary).in_epoch(claim.epoch)
         self._ledger.put_own(summary)
         done = partial(self._saved, claim, summary)
-        self._io.when_durable(partial(self._saves.start, summary, None, done))
+        self._io.when_durable(partial(self._saves.start, summary, (), done))
 
     def _saved(self, claim: _Claim, summary: Summary) -> None:
         if self._claims.get(summary.key) is claim:

@@ -22,8 +22,8 @@ class Keeper(Part):
     def __init__(self, shared: Shared, saves: Saves) -> None:
         super().__init__(shared)
         self._saves = saves
-        self._unpublished: dict[int, tuple[Summary, bytes | None, float]] = {
-            stream: (held, None, shared.io.now)
+        self._unpublished: dict[int, tuple[Summary, float]] = {
+            stream: (held, shared.io.now)
             for stream, (_, held) in shared.ledger.kept.items()
             if held
         }
@@ -35,7 +35,7 @@ class Keeper(Part):
         return [s for s in (self._held(stream), self._replica.summaries.get(stream)) if s]
 
     def _newest(self, stream: int) -> Summary | None:
-        return max(self._copies(stream), key=lambda summary: summary.version, default=None)
+        return max(self._copies(stream), key=lambda summary: summary.worth, default=None)
 
     def _lowest_epoch(self, stream: int) -> int:
         promised = self._ledger.kept.get(stream, (0, None))[0]
@@ -58,18 +58,19 @@ class Keeper(Part):
         if not self._is_new(address, stream, epoch, n):
             return
         for base in self._copies(stream):
-            if base.version == (epoch, n - 1):
-                summary = self._codec.after(base, append.step)
-                if summary.version != (epoch, n):
-                    raise ValueError("a step that is no batch")
-                self._keep(craft, address, summary, append.step)
-                return
+            if base.epoch == epoch and 0 < n - base.n <= len(append.advances):
+                summary: Summary | None = base
+                for advance in append.advances[base.n - n :]:
+                    summary = summary and self._codec.advanced(summary, advance)
+                if summary:
+                    self._keep(craft, address, summary)
+                    return
         self._reply(address, wire.NeedWhole(stream, epoch, n))
 
     def on_keep(self, craft: int, address: str, keep: wire.Keep) -> None:
         summary = self._codec.read_summary(keep.whole)
         if self._is_new(address, summary.key, *summary.version):
-            self._keep(craft, address, summary, None)
+            self._keep(craft, address, summary)
 
     def _is_new(self, address: str, stream: int, epoch: int, n: int) -> bool:
         """Whether to take this version. If not, the sender has been told what it needs to know."""
@@ -82,7 +83,7 @@ class Keeper(Part):
             return False
         return newest is None or (epoch, n) >= newest.version
 
-    def _keep(self, craft: int, address: str, summary: Summary, step: bytes | None) -> None:
+    def _keep(self, craft: int, address: str, summary: Summary) -> None:
         stream = summary.key
         if any(copy.keepers != summary.keepers for copy in self._copies(stream)):
             raise ValueError("a summary that changes its stream's keepers")
@@ -94,17 +95,17 @@ class Keeper(Part):
         if not (entitled or stands_in) or self._members.me == owner(stream):
             return  # No error: the sender may know of a retirement that this craft does not.
         self._write(stream, summary.epoch, summary)
-        self._unpublished[stream] = summary, step, self._io.now
+        self._unpublished[stream] = summary, self._io.now
         self._reply(address, wire.Kept(stream, *summary.version))
 
     def on_published(self, craft: int, published: wire.Published) -> None:
         if published.stream not in self._unpublished:
             return
-        summary, step, _ = self._unpublished[published.stream]
+        summary, _ = self._unpublished[published.stream]
         if summary.version == (published.epoch, published.n) and (
             craft == owner(summary.key) or craft in summary.keepers
         ):
-            self._replica.offer(summary, step)
+            self._replica.offer(summary)
 
     def on_claim(self, craft: int, address: str, claim: wire.Claim) -> None:
         stream = claim.stream
@@ -116,7 +117,7 @@ class Keeper(Part):
         self._write(stream, claim.claimed, self._held(stream))
         newest = self._newest(stream)
         newer = None
-        if newest and newest.version > (claim.epoch, claim.n):
+        if newest and newest.worth > (claim.epoch, claim.n, claim.exact):
             newer = self._codec.whole(newest)
         self._reply(address, wire.Promise(stream, claim.claimed, newer))
 
@@ -132,9 +133,9 @@ class Keeper(Part):
 
     def tick(self) -> None:
         patience_s = _TAIL_AFTER_S + 4 * self._peers.rtt_s
-        for stream, (summary, _, since) in list(self._unpublished.items()):
+        for stream, (summary, since) in list(self._unpublished.items()):
             if self._replica.version(stream) >= summary.version:
                 del self._unpublished[stream]
             elif self._io.now - since > patience_s:
-                self._unpublished[stream] = summary, None, float("inf")
+                self._unpublished[stream] = summary, float("inf")
                 self._io.when_durable(partial(self._saves.start, summary))

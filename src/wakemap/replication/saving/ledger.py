@@ -7,6 +7,7 @@
     floor/S     while a save of S is stalled: the published summary before it. It holds every
                 batch of S that this craft has called saved, so a reboot need not await the tail
     kept/S      as a keeper of S: its promise, and the summary that it holds
+    model/...   the learners' logs and checkpoints, which are opaque here
 
 A ledger without `state` is a lost disk. Other craft's summaries are in the checkpoint instead.
 """
@@ -60,6 +61,8 @@ class Ledger:
                 case ["kept", stream]:
                     promised, whole = msgpack.decode(value, type=tuple[int, Whole | None])
                     self.kept[int(stream)] = promised, codec.read_summary(whole) if whole else None
+                case ["model", *_]:
+                    pass
                 case _:
                     raise ValueError(f"an unknown record {key!r}")
 

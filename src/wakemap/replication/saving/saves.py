@@ -7,12 +7,12 @@ When retirements leave a stream fewer than two keepers, all that remain must sti
 any other craft stand in for the rest: what is published is always on three disks.
 """
 
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field
 
 from wakemap.replication import wire
 from wakemap.replication.part import Part, Shared
-from wakemap.replication.state.registers import Summary, owner
+from wakemap.replication.state.registers import Advance, Summary, Version, owner
 
 QUORUM = 2
 LONGEST_RETRY_S = 2.0
@@ -21,7 +21,8 @@ LONGEST_RETRY_S = 2.0
 @dataclass(slots=True)
 class _Save:
     summary: Summary
-    step: bytes | None
+    advances: Sequence[Advance]
+    """The last few batches that led to it, where they are known."""
     done: Callable[[], None]
     kept_by: set[int]
     need_whole: set[int] = field(default_factory=set)
@@ -33,6 +34,8 @@ class Saves(Part):
     def __init__(self, shared: Shared) -> None:
         super().__init__(shared)
         self._saves: dict[int, _Save] = {}
+        self._acknowledged: dict[tuple[int, int], Version] = {}
+        """By own stream and keeper. One that missed a few batches is sent those, not the whole."""
 
     def __contains__(self, stream: int) -> bool:
         return stream in self._saves
@@ -41,18 +44,23 @@ class Saves(Part):
         return len(self._saves)
 
     def start(
-        self, summary: Summary, step: bytes | None = None, done: Callable[[], None] = lambda: None
+        self,
+        summary: Summary,
+        advances: Sequence[Advance] = (),
+        done: Callable[[], None] = lambda: None,
     ) -> None:
         """`summary` is on this craft's disk. `done` follows once it is published or superseded.
 
         It takes the place of an earlier save of the same stream.
         """
-        save = _Save(summary, step, done, {self._members.me} - {owner(summary.key)})
+        save = _Save(summary, advances, done, {self._members.me} - {owner(summary.key)})
         self._saves[summary.key] = save
         if not self._finish(save):
             self._send(save)
 
     def on_kept(self, craft: int, kept: wire.Kept) -> None:
+        if kept.stream in self._ledger.own:
+            self._acknowledged[kept.stream, craft] = kept.epoch, kept.n
         if save := self._current(kept):
             save.kept_by.add(craft)
             self._finish(save)
@@ -86,9 +94,11 @@ class Saves(Part):
 
     def _message(self, save: _Save, keeper: int) -> wire.Message:
         summary = save.summary
-        if save.step is None or keeper in save.need_whole or keeper not in summary.keepers:
+        epoch, n = self._acknowledged.get((summary.key, keeper), (summary.epoch, summary.n - 1))
+        missed = max(summary.n - n, 1) if epoch == summary.epoch else len(save.advances)
+        if not save.advances or keeper in save.need_whole or keeper not in summary.keepers:
             return wire.Keep(self._codec.whole(summary))
-        return wire.Append(summary.key, summary.epoch, summary.n, save.step)
+        return wire.Append(summary.key, *summary.version, list(save.advances[-missed:]))
 
     def _send(self, save: _Save) -> None:
         peers = self._peers
@@ -109,7 +119,7 @@ class Saves(Part):
             kept_by = save.kept_by - self._members.roster.retired
             if len(kept_by) < QUORUM or len(kept_by & {*keepers}) < min(QUORUM, len(keepers)):
                 return False
-            self._replica.offer(summary, save.step)
+            self._replica.offer(summary)
             for keeper in keepers:
                 if not self._peers.is_down(keeper):
                     self._peers.tell(keeper, wire.Published(summary.key, *summary.version))

@@ -11,10 +11,12 @@ from collections.abc import Callable
 from dataclasses import dataclass
 from enum import StrEnum
 from functools import partial
+from typing import NamedTuple
 
+from wakemap.replication import wire
 from wakemap.replication.part import Part, Shared
 from wakemap.replication.saving.saves import Saves
-from wakemap.replication.state.registers import Summary
+from wakemap.replication.state.registers import Advance, Summary
 
 MAX_QUEUED = 32
 _MAX_FEEDS = 4096
@@ -49,12 +51,21 @@ _EARLY = Outcome(State.REFUSED, "the batch before this one is still pending; ret
 _NOT_FOLDED = Outcome(State.REFUSED, "the model failed on this batch; see the craft's log")
 
 
+class Folded(NamedTuple):
+    body: bytes
+    fine: bytes
+
+
+Fold = Callable[[int, bytes, bytes], Folded | None]
+"""From a stream, its body and its fine body, to both with the batch; None if that failed. What it
+writes to `Effects` reaches the disk together with the summary."""
+
+
 @dataclass(slots=True)
 class Submission:
     serial: int
     number: int
-    fold: Callable[[int, bytes], bytes | None]
-    """From the stream and its statistics to the statistics with the batch; None if that failed."""
+    fold: Fold
     done: Callable[[Outcome], None]
     since: float
 
@@ -80,6 +91,7 @@ class Writer(Part):
         self._flight: Submission | None = None
         self._awaiting_flight: list[Submission] = []
         self._closed = False
+        self._advances: deque[Advance] = deque(maxlen=wire.MAX_ADVANCES)
 
     @property
     def flight_s(self) -> float:
@@ -128,17 +140,20 @@ class Writer(Part):
         return ABSENT if feed.ended else None
 
     def _fold(self, batch: Submission) -> None:
-        body = batch.fold(self.saved.key, self.saved.body)
-        if body is None:
+        base, published = self.saved, self._replica.summaries.get(self.saved.key)
+        if published and published.settled and published.version == base.version:
+            base = base.settle()
+        folded = batch.fold(base.key, base.body, base.exact or b"")
+        if folded is None:
             batch.done(_NOT_FOLDED)
             return
-        summary = self.saved.advanced(batch.serial, body)
-        step = self._codec.batch_step(self.saved, summary)
+        summary = base.advanced(batch.serial, *folded)
+        self._advances.append(self._codec.advance(base, summary))
         self._flight, self._awaiting_flight = batch, [batch]
         self._ledger.put_own(summary)
         self._ledger.put_last(summary.key)
         done = partial(self._on_saved, batch, summary)
-        self._io.when_durable(partial(self._saves.start, summary, step, done))
+        self._io.when_durable(partial(self._saves.start, summary, [*self._advances], done))
 
     def _on_saved(self, batch: Submission, summary: Summary) -> None:
         if self._closed or self._replica.version(summary.key) != summary.version:

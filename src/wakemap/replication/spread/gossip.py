@@ -15,6 +15,7 @@ from math import inf
 from wakemap.replication import wire
 from wakemap.replication.members.overlay import RINGS, Overlay
 from wakemap.replication.part import Part, Shared
+from wakemap.replication.spread import runs
 from wakemap.replication.spread.pace import Pace
 from wakemap.replication.spread.replies import Replies, put_newest
 from wakemap.replication.spread.vectors import Vector
@@ -103,14 +104,13 @@ class Gossip(Part):
 
     def _pull(self, craft: int, source: _Source, lanes: int, hold_s: float) -> None:
         replica, now = self._replica, self._io.now
-        versions = replica.keys, replica.epochs, replica.counts
+        versions = replica.keys, replica.epochs, replica.marks
         self.pace.on_pull(source.sent is not None and source.unanswered == 1)
-        pull, source.sent = source.agreed.pull_to(*versions, lanes)
+        pull, source.sent = source.agreed.pull_to(*versions, lanes, int(hold_s * 1000))
         source.sent_at, source.hold_s, source.lanes = now, hold_s, lanes
         source.unanswered += 1
         self._awaited[craft], self._due = source, False
         if hold_s:
-            pull.hold_ms = int(hold_s * 1000)
             self.rests_until = now + hold_s + 1.1 * self._peers.timeout_s
             self._peers.leave(craft, pull)
         else:
@@ -133,8 +133,7 @@ class Gossip(Part):
         self._time_reply(craft, source, news)
         vector = source.agreed = source.sent
         source.sent, source.unanswered = None, 0
-        theirs = vector.ranked, vector.epochs, vector.counts
-        misfit = self._replica.take(news.index, news.steps, *theirs)
+        misfit = self._take(vector, runs.unpack(news.index, news.steps))
         for whole in news.wholes:
             self._replica.offer_whole(whole)
         self._count_reply(source, news.extent)
@@ -146,6 +145,22 @@ class Gossip(Part):
                 self._pull_next()
         if misfit:
             raise misfit
+
+    def _take(self, vector: Vector, taken: list[runs.Run]) -> ValueError | None:
+        """A malformed step ends its run and no other: it may come in every reply."""
+        ranked, replica, misfit = vector.ranked, self._replica, None
+        if taken and taken[-1][0] >= len(ranked):
+            raise ValueError("a step for no register")
+        for rank, steps in taken:
+            slot = ranked[rank]
+            try:
+                if not slot:
+                    raise ValueError("a step for no register")
+                entry = replica.slots[slot - 1]
+                replica.offer_steps(entry, vector.epochs[slot], vector.marks[slot], steps)
+            except ValueError as error:
+                misfit = error
+        return misfit
 
     def _time_reply(self, craft: int, source: _Source, news: wire.News) -> None:
         held_s = news.wave.held_ms / 1000 if news.wave else 0.0

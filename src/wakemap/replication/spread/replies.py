@@ -6,12 +6,14 @@ from math import inf
 from operator import attrgetter
 from typing import TypeVar
 
-from wakemap.replication import _steps, wire
-from wakemap.replication._steps import LOGGED_STEPS, Entry
+from wakemap.kernels import scans
+from wakemap.replication import wire
 from wakemap.replication.part import Part, Shared
+from wakemap.replication.spread import runs
 from wakemap.replication.spread.pace import Pace
 from wakemap.replication.spread.vectors import Vector
 from wakemap.replication.state.registers import Whole
+from wakemap.replication.state.replica import LOGGED_STEPS, Entry
 
 MAX_LINKS = 24
 _REPLY_BYTES = 16_000
@@ -99,31 +101,44 @@ class Replies(Part):
         if asker.matched and asker.matched[0] is keys and asker.matched[1] == len(entries):
             return
         asker.matched = keys, len(entries)
-        asker.own_slots, asker.lacking = self._replica.match(keys, asker.own_slots)
+        asker.own_slots = array("i", [e.slot if e else 0 for e in map(entries.get, keys)])
+        asker.lacking = [entries[key] for key in sorted(entries.keys() - keys)]
 
     def _news(self, asker: _Asker, vector: Vector, lanes: int, caught_up: bool) -> wire.News:
         self._match(asker, vector.keys)
-        theirs = vector, asker.own_slots, lanes
-        index, parts, rest = self._replica.ahead_of(*theirs, _SHORT_GAP, _REPLY_BYTES)
-        extent = wire.Extent.ALL if caught_up else wire.Extent.ALL_OF_A_NEWCOMER
-        if not rest and not asker.lacking:
-            return wire.News(vector.tag, extent, index, parts, [])
-
+        replica, extent = self._replica, wire.Extent.ALL
+        if not caught_up:
+            extent = wire.Extent.ALL_OF_A_NEWCOMER
         far = [entry for entry in asker.lacking if lanes >> entry.key % wire.LANES & 1]
-        short: list[tuple[int, Entry]] = []
+        short: list[runs.Run] = []
         long: list[tuple[int, Entry]] = []
-        for rank, entry, steps in self._replica.ahead_of(*theirs, 0, 0)[2]:
-            if steps:
-                (short if steps <= _SHORT_GAP else long).append((rank, entry))
-            elif caught_up and _others_have_steps(entry, vector, vector.ranked[rank]):
+        theirs = vector.ranked, vector.epochs, vector.marks
+        for rank, own in scans.behind(*theirs, asker.own_slots, replica.epochs, replica.marks):
+            entry, slot = replica.slots[own - 1], vector.ranked[rank]
+            if not lanes >> entry.key % wire.LANES & 1:
+                continue
+            epoch, mark = vector.epochs[slot], vector.marks[slot]
+            if entry.mark - mark <= 2 * _SHORT_GAP and (steps := entry.steps_from(epoch, mark)):
+                short.append((rank, steps))
+            elif entry.log and entry.log[0][:2] <= (epoch, mark):
+                long.append((rank, entry))
+            elif caught_up and _others_have_steps(entry, vector, slot):
                 extent = wire.Extent.NEARLY_ALL
             else:
                 far.append(entry)
+        if not long and not far:
+            index, parts = runs.pack(short)
+            if len(parts) < _REPLY_BYTES:
+                return wire.News(vector.tag, extent, index, parts, [])
+        near = [
+            (rank, replica.slots[asker.own_slots[vector.ranked[rank]] - 1]) for rank, _ in short
+        ]
+        long = self._turned(near) + self._turned(long)
         far = sorted(self._turned(far), key=attrgetter("is_stream"))
-        runs, wholes = self._fill(vector, self._turned(short) + self._turned(long), far)
-        if len(runs) + len(wholes) < len(short) + len(long) + len(far):
+        taken, wholes = self._fill(vector, long, far)
+        if len(taken) + len(wholes) < len(long) + len(far):
             extent = wire.Extent.PART
-        return wire.News(vector.tag, extent, *_steps.pack(sorted(runs)), wholes)
+        return wire.News(vector.tag, extent, *runs.pack(sorted(taken)), wholes)
 
     def _turned(self, things: list[_T]) -> list[_T]:
         """From a random one on, so that what does not fit a reply does not starve for long."""
@@ -138,26 +153,26 @@ class Replies(Part):
         Steps go first, so that a bulk catch-up does not starve fresh batches; but one whole
         always goes.
         """
-        runs, wholes, room = [], [], _REPLY_BYTES
+        taken, wholes, room = [], [], _REPLY_BYTES
         for rank, entry in logged:
             if room <= 0:
                 break
             slot = vector.ranked[rank]
-            steps = entry.steps_from(vector.epochs[slot], vector.counts[slot]) or []
+            steps = entry.steps_from(vector.epochs[slot], vector.marks[slot]) or []
             size = sum(map(len, steps))
             may_be_larger = len(steps) > _SHORT_GAP and size > entry.whole_bytes
-            if may_be_larger and size > len((whole := entry.whole(self._codec)).data):
-                wholes.append(whole)
-                room -= len(whole.data) + _WHOLE_HEAD_BYTES
+            if not steps or (may_be_larger and size > len(entry.whole(self._codec).data)):
+                wholes.append(entry.whole(self._codec))
+                room -= len(wholes[-1].data) + _WHOLE_HEAD_BYTES
             else:
-                runs.append((rank, steps))
+                taken.append((rank, steps))
                 room -= size
         for entry in far:
             wholes.append(entry.whole(self._codec))
             room -= len(wholes[-1].data) + _WHOLE_HEAD_BYTES
             if room <= 0:
                 break
-        return runs, wholes
+        return taken, wholes
 
 
 def _others_have_steps(entry: Entry, vector: Vector, slot: int) -> bool:
@@ -165,7 +180,7 @@ def _others_have_steps(entry: Entry, vector: Vector, slot: int) -> bool:
 
     Sent whole, the summary would leave it without steps to pass on, and so on through the fleet.
     """
-    close_behind = entry.n - vector.counts[slot] <= LOGGED_STEPS
+    close_behind = entry.mark - vector.marks[slot] <= 2 * LOGGED_STEPS
     return entry.is_stream and close_behind and vector.quiet[slot] < _STUCK_AFTER_PULLS
 
 

@@ -8,15 +8,13 @@ equal vectors, whatever was lost or repeated on the way.
 
 import zlib
 from array import array
-from collections.abc import Iterable, Sequence
+from collections.abc import Sequence
 from dataclasses import dataclass
-from itertools import pairwise
 
-from wakemap.replication import _scans, rice, wire
+from wakemap.kernels import rice, scans
+from wakemap.replication import wire
 
-
-def gaps(ascending: Iterable[int]) -> list[int]:
-    return [b - a for a, b in pairwise((0, *ascending))]
+_DORMANT_AFTER_PULLS = 16
 
 
 @dataclass(slots=True)
@@ -26,7 +24,7 @@ class Vector:
     tag: int
     keys: "array[int]"
     epochs: "array[int]"
-    counts: "array[int]"
+    marks: "array[int]"
     quiet: bytearray
     """Pulls since each count last rose."""
     ranked: "array[int]"
@@ -42,30 +40,31 @@ class Vector:
         self,
         keys: "array[int]",
         epochs: "array[int]",
-        counts: "array[int]",
+        marks: "array[int]",
         lanes: int = wire.ALL_LANES,
+        hold_ms: int = 0,
     ) -> tuple[wire.Pull, "Vector"]:
         """The pull that tells the other end of these versions, and the vector it will then have."""
-        names = _scans.unnamed(keys, epochs, self.epochs)
+        names = scans.unnamed(keys, epochs, self.epochs)
         vector = self._named(names)
-        rises = _scans.rises(vector.ranked, vector.counts, counts)
-        pull = wire.Pull(self.tag, names, rice.pack(*rises), lanes)
+        rises = scans.rises(vector.ranked, vector.marks, marks)
+        pull = wire.Pull(self.tag, names, rice.pack(*rises), lanes, hold_ms)
         return pull, vector._risen(pull, rises)
 
     def after(self, pull: wire.Pull) -> "Vector":
         try:
-            return self._named(pull.names)._risen(pull, rice.unpack(pull.counts, 3))
+            return self._named(pull.names)._risen(pull, rice.unpack(pull.counts, 4))
         except IndexError:
             raise ValueError("a pull refers to slots that it never named") from None
 
     def _named(self, names: list[tuple[int, int, int]]) -> "Vector":
-        keys, epochs, counts, quiet = self.keys, self.epochs, self.counts[:], self.quiet[:]
+        keys, epochs, marks, quiet = self.keys, self.epochs, self.marks[:], self.quiet[:]
         if names:
             keys, epochs = keys[:], epochs[:]
-            _scans.name(names, keys, epochs, counts, quiet)
-        return Vector(0, keys, epochs, counts, quiet, _scans.rank(quiet))
+            scans.name(names, keys, epochs, marks, quiet)
+        return Vector(0, keys, epochs, marks, quiet, scans.rank(quiet, _DORMANT_AFTER_PULLS))
 
     def _risen(self, pull: wire.Pull, rises: Sequence[list[int]]) -> "Vector":
-        _scans.rise(self.ranked, self.counts, self.quiet, *rises)
-        self.tag = zlib.crc32(wire.tagged_part(pull))
+        scans.rise(self.ranked, self.marks, self.quiet, _DORMANT_AFTER_PULLS, *rises)
+        self.tag = zlib.crc32(wire.encode(pull))
         return self

@@ -1,14 +1,17 @@
 """What is replicated: summaries, member cards and the roster.
 
 Each is a register with one writer, a key and a version `(epoch, n)`; the greater version wins, and
-one version never has two contents. It travels whole, or as steps from an earlier version.
+one version never has two contents, but that a summary may be *settled* (see `settling`). It travels
+whole, or as steps from an earlier version.
 
     key    nonce << 16 | craft. Nonce 0 is the craft's card, 1 the roster, any other a stream
     epoch  counter << 32 | random bits, so that two boots never pick the same one
+    mark   2 n, and one more once settled
 """
 
 import struct
 from collections.abc import Callable
+from contextlib import suppress
 from dataclasses import dataclass
 from random import Random
 from typing import Annotated, Any, TypeVar
@@ -36,6 +39,7 @@ FEED_TABLE_SIZE = 64
 USUAL_STEP = b"\0"
 _NEW_FEED = 65
 _NEW_EPOCH = 66
+_SETTLE = 67
 
 
 def owner(key: int) -> int:
@@ -84,6 +88,10 @@ class _Register(Struct, frozen=True, gc=False):
     def version(self) -> Version:
         return self.epoch, self.n
 
+    @property
+    def mark(self) -> int:
+        return 2 * self.n
+
 
 class Summary(_Register, frozen=True, gc=False):
     """The statistics of a stream's first `n` batches."""
@@ -92,6 +100,33 @@ class Summary(_Register, frozen=True, gc=False):
     feeds: tuple[Feed, ...] = ()
     """The last entry is the feed that wrote last, as of when it took over. See `table`."""
     body: bytes = b""
+    """What gossip carries."""
+    fine: bytes | None = None
+    """What has every batch in it. Only the origin and the keepers hold it."""
+    settled: bool = False
+    """`body` is the fine one, and `fine` is None."""
+
+    @property
+    def mark(self) -> int:
+        return 2 * self.n + self.settled
+
+    @property
+    def exact(self) -> bytes | None:
+        """The fine body, if this copy has it."""
+        return self.body if self.settled or not self.n else self.fine
+
+    @property
+    def worth(self) -> tuple[int, int, bool]:
+        """Orders copies of one stream: of one version, that with the fine body is better."""
+        return self.epoch, self.n, self.exact is not None
+
+    def public(self) -> "Summary":
+        return self if self.fine is None else msgspec.structs.replace(self, fine=None)
+
+    def settle(self) -> "Summary":
+        """Without the fine body, which only too many lost disks lead to, the coarse one stays."""
+        body = self.body if self.exact is None else self.exact
+        return msgspec.structs.replace(self, body=body, fine=None, settled=True)
 
     def table(self) -> list[Feed]:
         if not self.feeds:
@@ -109,7 +144,7 @@ class Summary(_Register, frozen=True, gc=False):
             return None
         return Feed(epoch, serial, 0, 0)
 
-    def advanced(self, serial: int, body: bytes) -> "Summary":
+    def advanced(self, serial: int, body: bytes, fine: bytes | None = None) -> "Summary":
         """The summary after one more batch, from a feed of this epoch."""
         feeds = self.feeds
         if not feeds or _rank(feeds[-1]) != (self.epoch, serial):
@@ -120,7 +155,7 @@ class Summary(_Register, frozen=True, gc=False):
             if len(table) == FEED_TABLE_SIZE:
                 table.remove(min(table, key=_rank))
             feeds = (*table, Feed(self.epoch, serial, before.batches + 1, self.n + 1))
-        return Summary(self.key, self.epoch, self.n + 1, self.keepers, feeds, body)
+        return Summary(self.key, self.epoch, self.n + 1, self.keepers, feeds, body, fine)
 
     def in_epoch(self, epoch: int) -> "Summary":
         return msgspec.structs.replace(self, epoch=epoch)
@@ -170,10 +205,26 @@ class Whole(Struct, frozen=True, array_like=True):
     epoch: Epoch
     n: Count
     data: bytes
+    settled: bool = False
+
+    @property
+    def mark(self) -> int:
+        return 2 * self.n + self.settled
+
+
+class Advance(Struct, frozen=True, array_like=True):
+    """One batch, as a keeper needs it: the steps of both bodies."""
+
+    step: bytes
+    fine: bytes
+    settled: bool
+    """Whether `step` starts from the settled summary."""
 
 
 _summary_decoder = msgpack.Decoder(
-    tuple[Keepers, Annotated[tuple[Feed, ...], Meta(max_length=FEED_TABLE_SIZE)], bytes]
+    tuple[
+        Keepers, Annotated[tuple[Feed, ...], Meta(max_length=FEED_TABLE_SIZE)], bytes, bytes | None
+    ]
 )
 
 
@@ -187,11 +238,11 @@ class Codec:
 
     def whole(self, register: Register) -> Whole:
         if isinstance(register, Summary):
-            data = msgpack.encode((register.keepers, register.feeds, self.diff(b"", register.body)))
-        elif isinstance(register, Card):
-            data = msgpack.encode(register.presence)
-        else:
-            data = register.signed
+            body = self.diff(b"", register.body)
+            fine = None if register.fine is None else self.diff(register.body, register.fine)
+            data = msgpack.encode((register.keepers, register.feeds, body, fine))
+            return Whole(register.key, register.epoch, register.n, data, register.settled)
+        data = msgpack.encode(register.presence) if isinstance(register, Card) else register.signed
         return Whole(register.key, register.epoch, register.n, data)
 
     def read(self, whole: Whole) -> Register:
@@ -206,15 +257,18 @@ class Codec:
         return SignedRoster(ROSTER_KEY, roster.version, 0, roster, signed)
 
     def read_summary(self, whole: Whole) -> Summary:
-        keepers, feeds, delta = _summary_decoder.decode(whole.data)
+        keepers, feeds, delta, fine = _summary_decoder.decode(whole.data)
         if (
             whole.key < FIRST_STREAM_KEY
             or len({owner(whole.key), *keepers}) != len(keepers) + 1
+            or (whole.settled and fine is not None)
             or len(set(map(_rank, feeds))) != len(feeds)
             or not all(f.epoch <= whole.epoch and f.batches <= f.n <= whole.n for f in feeds)
         ):
             raise ValueError("an inconsistent summary")
-        return Summary(whole.key, whole.epoch, whole.n, keepers, feeds, self.patch(b"", delta))
+        body = self.patch(b"", delta)
+        fine = None if fine is None else self.patch(body, fine)
+        return Summary(whole.key, whole.epoch, whole.n, keepers, feeds, body, fine, whole.settled)
 
     def batch_step(self, old: Summary, new: Summary) -> bytes:
         ranks, rank = [_rank(feed) for feed in old.feeds], _rank(new.feeds[-1])
@@ -224,11 +278,35 @@ class Codec:
             head = USUAL_STEP if rank == ranks[-1] else bytes([ranks.index(rank) + 1])
         return head + self.diff(old.body, new.body)
 
-    @staticmethod
-    def claim_step(old: Register, new: Register) -> bytes | None:
-        """The step between two versions that differ in their epoch alone."""
-        if isinstance(old, Summary) and old.n == new.n and old.in_epoch(new.epoch) == new:
-            return struct.pack("<BQ", _NEW_EPOCH, new.epoch)
+    def advance(self, old: Summary, new: Summary) -> Advance:
+        if old.exact is None or new.fine is None:
+            raise ValueError("a batch without its fine body")
+        return Advance(self.batch_step(old, new), self.diff(old.exact, new.fine), old.settled)
+
+    def advanced(self, old: Summary, advance: Advance) -> Summary | None:
+        """None if `old` is not the copy that the batch was folded into, nor leads to it."""
+        if old.exact is None or old.settled > advance.settled:
+            return None
+        new = self.after(old.settle() if advance.settled else old, advance.step)
+        if new.version != (old.epoch, old.n + 1):
+            raise ValueError("a step that is no batch")
+        return msgspec.structs.replace(new, fine=self.patch(old.exact, advance.fine))
+
+    def step_between(self, old: Register, new: Register) -> bytes | None:
+        """The one step that leads from `old` to `new`, if there is one."""
+        step = USUAL_STEP
+        with suppress(ValueError):
+            if isinstance(old, Summary) and isinstance(new, Summary):
+                if new.epoch != old.epoch:
+                    step = struct.pack("<BQ", _NEW_EPOCH, new.epoch)
+                elif new.mark == old.mark + 1 and new.settled:
+                    step = bytes([_SETTLE]) + self.diff(old.body, new.body)
+                elif new.mark == 2 * old.n + 2 and new.feeds:
+                    step = self.batch_step(old, new)
+                else:
+                    return None
+            if self.after(old, step) == new:
+                return step
         return None
 
     def after(self, old: _R, step: bytes) -> _R:
@@ -245,7 +323,13 @@ class Codec:
 
     def _summary_after(self, old: Summary, step: bytes) -> Summary:
         head = step[0]
-        if head <= len(old.feeds) and old.feeds and old.feeds[head - 1].epoch == old.epoch:
+        if not head and old.feeds and old.feeds[-1].epoch == old.epoch:
+            body = self.patch(old.body, step[1:])
+            return Summary(old.key, old.epoch, old.n + 1, old.keepers, old.feeds, body)
+        if head == _SETTLE and not old.settled:
+            body = self.patch(old.body, step[1:])
+            return msgspec.structs.replace(old, body=body, fine=None, settled=True)
+        if 0 < head <= len(old.feeds) and old.feeds[head - 1].epoch == old.epoch:
             return old.advanced(old.feeds[head - 1].serial, self.patch(old.body, step[1:]))
         if head == _NEW_FEED and len(step) >= 5:
             return old.advanced(int.from_bytes(step[1:5], "little"), self.patch(old.body, step[5:]))

@@ -1,79 +1,151 @@
-"""The newest published version of every register, and the last few steps that led to each."""
+"""The newest published version of every register, and the last few steps that led to each.
+
+The one merge rule: a register replaces the one that is held if its `(epoch, mark)` is greater.
+"""
 
 from array import array
-from collections.abc import Callable, Iterator, Mapping
-from contextlib import suppress
+from collections import deque
+from collections.abc import Callable, Sequence
 from math import inf
+from typing import Any, Generic, TypeVar
 
-from wakemap.replication._steps import Entry, Table
+from wakemap.replication import wire
 from wakemap.replication.effects import Effects
-from wakemap.replication.state.registers import Codec, Register, Summary, Version, Whole, owner
+from wakemap.replication.state.registers import (
+    USUAL_STEP,
+    Codec,
+    Register,
+    Summary,
+    Version,
+    Whole,
+    owner,
+)
 
+LOGGED_STEPS = 64
+_LOGGED_HEARTBEATS = 16
 _NO_VERSION = (-1, 0)
+_R = TypeVar("_R", bound=Register)
 
 
-class _Summaries(Mapping[int, Summary]):
-    def __init__(self) -> None:
-        self.entries: dict[int, Entry[Summary]] = {}
+class Entry(Generic[_R]):
+    __slots__ = (
+        "advanced_at", "craft", "epoch", "is_stream", "key", "log", "mark", "packed", "register",
+        "slot", "whole_bytes",
+    )  # fmt: skip
 
-    def __getitem__(self, stream: int) -> Summary:
-        return self.entries[stream].register
+    def __init__(self, slot: int, register: _R) -> None:
+        self.slot, self.key, self.craft = slot, register.key, owner(register.key)
+        self.register, self.epoch, self.mark = register, register.epoch, register.mark
+        self.is_stream = isinstance(register, Summary)
+        self.log: deque[tuple[int, int, bytes]] = deque(
+            maxlen=LOGGED_STEPS if self.is_stream else _LOGGED_HEARTBEATS
+        )
+        """Consecutive steps up to the register, each after the epoch and mark that it leaves."""
+        self.advanced_at: float | None = None
+        """When its count last rose here. None if it has not since it first came."""
+        self.packed: Whole | None = None
+        self.whole_bytes = 0
+        """The size of the last version that came or went whole."""
 
-    def __iter__(self) -> Iterator[int]:
-        return iter(self.entries)
+    @property
+    def n(self) -> int:
+        return self.mark >> 1
 
-    def __len__(self) -> int:
-        return len(self.entries)
+    def whole(self, codec: Codec) -> Whole:
+        if self.packed is None:
+            self.packed = codec.whole(self.register)
+            self.whole_bytes = len(self.packed.data)
+        return self.packed
+
+    def steps_from(self, epoch: int, mark: int) -> list[bytes] | None:
+        """None if the log does not reach back to there."""
+        steps = []
+        for its_epoch, its_mark, step in reversed(self.log):
+            steps.append(step)
+            if its_mark == mark and its_epoch == epoch:
+                return steps[::-1]
+        return None
 
 
-class Replica(Table):
+class Replica:
     def __init__(self, me: int, io: Effects, codec: Codec) -> None:
-        super().__init__(me, io, codec.patch)
         self._me = me
+        self._io = io
         self._codec = codec
-        self.summaries = _Summaries()
-        """Each is made when it is asked for. For a count alone, `entries[stream].n` is cheaper."""
+        self.entries: dict[int, Entry[Any]] = {}
+        self.summaries: dict[int, Summary] = {}
+        self.slots: list[Entry[Any]] = []
+        """Entries in the order of their coming. Slot 0 stands for "not held", so this lacks it."""
+        self.keys, self.epochs, self.marks = (array("q", [x]) for x in (-1, -1, 0))
+        """By slot."""
+        self.heard_at = array("d")
+        """By craft, up to the last that has a register: when its card or count last changed."""
+        self.advanced: set[int] = set()
+        """Streams that changed since the driver last emptied this."""
         self.on_change: Callable[[Register], None] = lambda register: None
         """Told of each change but other craft's summaries and heartbeats."""
 
     def version(self, key: int) -> Version:
         entry = self.entries.get(key)
-        return (entry.epoch, entry.n) if entry else _NO_VERSION
+        return (entry.epoch, entry.mark >> 1) if entry else _NO_VERSION
 
     def forget_hearing(self) -> None:
         self.heard_at[:] = array("d", [-inf]) * len(self.heard_at)
 
-    def offer(self, register: Register, step: bytes | None = None) -> None:
-        """Takes a published register if it is newer. `step` leads to it from version n - 1."""
-        held = self.version(register.key)
-        if register.version <= held:
-            return
-        entry = self.entries.get(register.key) or self._add(register)
-        if entry.is_stream:
-            self.summaries.entries[entry.key] = entry
-        if step is None or held != (register.epoch, register.n - 1):
-            step = self._step_between(entry.register, register)
-        self._set(entry, register, step)
+    def lacks(self, key: int, epoch: int, mark: int) -> bool:
+        entry = self.entries.get(key)
+        return entry is None or (epoch, mark) > (entry.epoch, entry.mark)
 
-    def _step_between(self, old: Register, new: Register) -> bytes | None:
-        if not (isinstance(old, Summary) and isinstance(new, Summary)) or old is new:
-            return None
-        if new.version == (old.epoch, old.n + 1) and new.feeds:
-            with suppress(ValueError):
-                step = self._codec.batch_step(old, new)
-                return step if self._codec.after(old, step) == new else None
-        return Codec.claim_step(old, new)
+    def offer(self, register: Register) -> None:
+        """Takes a published register if it is newer."""
+        if self.lacks(register.key, register.epoch, register.mark):
+            if isinstance(register, Summary):
+                register = register.public()
+            entry = self.entries.get(register.key) or self._add(register)
+            self._set(entry, register, self._codec.step_between(entry.register, register))
 
     def offer_whole(self, whole: Whole) -> None:
-        if (whole.epoch, whole.n) > self.version(whole.key):
+        if self.lacks(whole.key, whole.epoch, whole.mark):
             self.offer(self._codec.read(whole))
             if entry := self.entries.get(whole.key):
                 entry.whole_bytes = len(whole.data)
 
-    def _apply(self, entry: Entry, step: bytes) -> None:
-        self._set(entry, self._codec.after(entry.register, step), step)
+    def offer_steps(self, entry: Entry[Any], epoch: int, mark: int, steps: Sequence[bytes]) -> None:
+        """Takes those of the steps from `(epoch, mark)` that go on from what is held."""
+        if mark != entry.mark or epoch != entry.epoch:
+            known = entry.steps_from(epoch, mark)
+            if known is None or known != steps[: len(known)]:
+                return
+            steps = steps[len(known) :]
+        for step in steps:
+            self._set(entry, self._codec.after(entry.register, step), step)
 
-    def _set(self, entry: Entry, register: Register, step: bytes | None) -> None:
-        self._put(entry, register, step)
-        if not entry.is_stream or owner(register.key) == self._me:
+    def _add(self, register: Register) -> Entry[Any]:
+        entry = Entry(len(self.keys), register)
+        if entry.slot >= wire.MAX_REGISTERS:
+            raise ValueError("too many streams")
+        self.entries[entry.key] = entry
+        self.slots.append(entry)
+        self.keys.append(entry.key)
+        self.epochs.append(entry.epoch)
+        self.marks.append(entry.mark)
+        self.heard_at.extend([-inf] * (entry.craft + 1 - len(self.heard_at)))
+        if entry.is_stream:
+            self.heard_at[entry.craft] = self._io.now
+        return entry
+
+    def _set(self, entry: Entry[Any], register: Any, step: bytes | None) -> None:
+        if step is None:
+            entry.log.clear()
+        else:
+            entry.log.append((entry.epoch, entry.mark, step))
+        if register.n > entry.mark >> 1:  # Settling is no sign of life: a keeper may have done it.
+            entry.advanced_at = self.heard_at[entry.craft] = self._io.now
+        entry.register, entry.packed = register, None
+        entry.epoch = self.epochs[entry.slot] = register.epoch
+        entry.mark = self.marks[entry.slot] = register.mark
+        if entry.is_stream:
+            self.summaries[entry.key] = register
+            self.advanced.add(entry.key)
+        if entry.craft == self._me or not (entry.is_stream or step == USUAL_STEP):
             self.on_change(register)

@@ -1,22 +1,35 @@
 from array import array
 
-def rank(quiet: bytearray) -> array[int]:
+def rank(quiet: bytearray, dormant_after: int) -> array[int]:
     """The slots, with those that changed lately first."""
 
 def rises(
     ranked: array[int], old: array[int], new: array[int]
-) -> tuple[list[int], list[int], list[int]]:
-    """Gaps between ranks that rose; gaps between those that rose by two or more; their excess."""
+) -> tuple[list[int], list[int], list[int], list[int]]:
+    """From two columns of marks: gaps between the ranks whose count rose; gaps between those that
+    rose by two or more; their excess; and the ranks whose low bit changed."""
 
 def rise(
     ranked: array[int],
-    counts: array[int],
+    marks: array[int],
     quiet: bytearray,
+    dormant_after: int,
     gaps: list[int],
     leap_gaps: list[int],
     leaps: list[int],
+    flips: list[int],
 ) -> None:
     """Applies what `rises` found, in place."""
+
+def behind(
+    ranked: array[int],
+    epochs: array[int],
+    marks: array[int],
+    own_slots: array[int],
+    own_epochs: array[int],
+    own_marks: array[int],
+) -> list[tuple[int, int]]:
+    """The rank and the own slot wherever another craft's vector is behind this one's."""
 
 def unnamed(keys: array[int], epochs: array[int], named: array[int]) -> list[tuple[int, int, int]]:
     """The slot, key and epoch wherever `named` lacks the slot, or has another epoch."""
@@ -25,7 +38,7 @@ def name(
     names: list[tuple[int, int, int]],
     keys: array[int],
     epochs: array[int],
-    counts: array[int],
+    marks: array[int],
     quiet: bytearray,
 ) -> None:
     """Applies what `unnamed` found, in place. The four columns are of one length."""

@@ -5,28 +5,29 @@ Indexing is checked, so a malformed pull raises IndexError at worst.
 
 from cpython cimport array
 
-cdef unsigned char DORMANT_AFTER_PULLS = 16
 cdef array.array SLOTS = array.array("i")
 
 
-def rank(const unsigned char[::1] quiet):
+def rank(const unsigned char[::1] quiet, int dormant_after):
     cdef array.array result = array.clone(SLOTS, len(quiet), False)
     cdef int[::1] ranked = result
     cdef int slot, at = 0, dormant
     for dormant in range(2):
         for slot in range(len(quiet)):
-            if (quiet[slot] >= DORMANT_AFTER_PULLS) == dormant:
+            if (quiet[slot] >= dormant_after) == dormant:
                 ranked[at] = slot
                 at += 1
     return result
 
 
 def rises(const int[::1] ranked, const long long[::1] old, const long long[::1] new):
-    cdef list gaps = [], leap_gaps = [], leaps = []
+    cdef list gaps = [], leap_gaps = [], leaps = [], flips = []
     cdef Py_ssize_t at, gap = 0, leap_gap = 0
     cdef long long rise
     for at in range(len(ranked)):
-        rise = new[ranked[at]] - old[ranked[at]]
+        if (new[ranked[at]] ^ old[ranked[at]]) & 1:
+            flips.append(at)
+        rise = (new[ranked[at]] >> 1) - (old[ranked[at]] >> 1)
         if rise == 0:
             gap += 1
             continue
@@ -38,33 +39,58 @@ def rises(const int[::1] ranked, const long long[::1] old, const long long[::1] 
             leap_gaps.append(leap_gap)
             leaps.append(rise - 2)
             leap_gap = 0
-    return gaps, leap_gaps, leaps
+    return gaps, leap_gaps, leaps, flips
 
 
 def rise(
     const int[::1] ranked,
-    long long[::1] counts,
+    long long[::1] marks,
     unsigned char[::1] quiet,
+    int dormant_after,
     list gaps,
     list leap_gaps,
     list leaps,
+    list flips,
 ):
     cdef Py_ssize_t at, gap, leap = 0, until_leap = leap_gaps[0] if leap_gaps else -1
     for at in range(len(quiet)):
-        quiet[at] += quiet[at] < DORMANT_AFTER_PULLS
+        quiet[at] += quiet[at] < dormant_after
+    for at in flips:
+        marks[ranked[at]] ^= 1
     at = -1
     for gap in gaps:
         at += gap + 1
         quiet[ranked[at]] = 0
-        counts[ranked[at]] += 1
+        marks[ranked[at]] += 2
         if until_leap == 0:
-            counts[ranked[at]] += <long long>leaps[leap] + 1
-            if counts[ranked[at]] >> 48:
+            marks[ranked[at]] += 2 * min(<long long>leaps[leap], 1LL << 49) + 2
+            if marks[ranked[at]] >> 49:
                 raise ValueError("a count is out of range")
             leap += 1
             until_leap = leap_gaps[leap] if leap < len(leap_gaps) else -1
         else:
             until_leap -= 1
+
+
+def behind(
+    const int[::1] ranked,
+    const long long[::1] epochs,
+    const long long[::1] marks,
+    const int[::1] own_slots,
+    const long long[::1] own_epochs,
+    const long long[::1] own_marks,
+):
+    cdef list found = []
+    cdef int rank, slot, own
+    for rank in range(len(ranked)):
+        slot = ranked[rank]
+        own = own_slots[slot]
+        if own_epochs[own] > epochs[slot] or (
+            own_epochs[own] == epochs[slot] and own_marks[own] > marks[slot]
+        ):
+            if own:
+                found.append((rank, own))
+    return found
 
 
 def unnamed(const long long[::1] keys, const long long[::1] epochs, const long long[::1] named):
@@ -76,7 +102,7 @@ def unnamed(const long long[::1] keys, const long long[::1] epochs, const long l
     return names
 
 
-def name(list names, array.array keys, array.array epochs, array.array counts, bytearray quiet):
+def name(list names, array.array keys, array.array epochs, array.array marks, bytearray quiet):
     cdef Py_ssize_t slot
     cdef long long key, epoch, zero = 0
     cdef array.array column
@@ -85,7 +111,7 @@ def name(list names, array.array keys, array.array epochs, array.array counts, b
             raise IndexError(slot)
         if slot == len(quiet):
             quiet.append(0)
-            for column in (keys, epochs, counts):
+            for column in (keys, epochs, marks):
                 array.extend_buffer(column, <char*>&zero, 1)
         keys.data.as_longlongs[slot], epochs.data.as_longlongs[slot] = key, epoch
-        counts.data.as_longlongs[slot] = quiet[slot] = 0
+        marks.data.as_longlongs[slot] = quiet[slot] = 0

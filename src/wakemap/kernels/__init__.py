@@ -1,0 +1,1 @@
+"""The few native loops. They take their thresholds as arguments, and decide nothing."""

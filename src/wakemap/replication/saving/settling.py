@@ -1,0 +1,35 @@
+"""Publishes what a stream held back, once it has fallen quiet.
+
+Gossip carries a coarse body, which lags behind the fine one that the origin and the keepers hold.
+*Settling* replaces the coarse body by the fine one. It needs no agreement: the summary is already
+published, and whoever holds its fine body gets the same bytes. The origin does it first, and the
+keepers a little later, in case that it is gone.
+"""
+
+from wakemap.replication.part import Part, Shared
+from wakemap.replication.state.registers import Summary
+
+QUIET_S = 6.0
+"""Longer than a radar's scan, so that a working sensor never causes it."""
+_KEEPERS_WAIT_S = 1.5
+
+
+class Settling(Part):
+    def __init__(self, shared: Shared) -> None:
+        super().__init__(shared)
+        self._booted_at = shared.io.now
+
+    def tick(self) -> None:
+        for summary in (*self._ledger.own.values(), *self._ledger.floors.values()):
+            self._settle(summary, QUIET_S)
+        for _, held in self._ledger.kept.values():
+            if held:
+                self._settle(held, QUIET_S + _KEEPERS_WAIT_S)
+
+    def _settle(self, summary: Summary, quiet_s: float) -> None:
+        entry = self._replica.entries.get(summary.key)
+        if entry is None or entry.register.settled or entry.register.version != summary.version:
+            return
+        quiet_since = self._booted_at if entry.advanced_at is None else entry.advanced_at
+        if summary.n and summary.exact is not None and self._io.now - quiet_since > quiet_s:
+            self._replica.offer(summary.settle())
