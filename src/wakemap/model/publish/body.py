@@ -11,6 +11,7 @@ from dataclasses import dataclass
 from functools import cached_property
 from typing import NamedTuple
 
+import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
@@ -119,6 +120,26 @@ class Summary:
 def measurements(body: bytes) -> int:
     """The exact number of rows that the stream has counted."""
     return _COUNT.unpack_from(body)[0] if body else 0
+
+
+class Totals(msgspec.Struct, frozen=True):
+    """The vessel time in some bodies' cells, and that times vx and vy. Totals add up.
+
+    `untracked` is the same three for the rows without a track id, summed as they were weighed.
+    """
+
+    cells: tuple[float, float, float] = (0, 0, 0)
+    untracked: tuple[float, float, float] = (0, 0, 0)
+
+    def __add__(self, other: "Totals") -> "Totals":
+        both = np.add((self.cells, self.untracked), (other.cells, other.untracked))
+        return Totals(*map(tuple, both.tolist()))
+
+
+def totals(body: bytes) -> Totals:
+    cells = read(body).cells
+    east, north = (cells.seconds @ cells.mean[:, 2:]).tolist()
+    return Totals((float(cells.seconds.sum()), east, north))
 
 
 def sector(body: bytes) -> Sector | None:
