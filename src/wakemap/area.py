@@ -31,6 +31,12 @@ class Area(msgspec.Struct, frozen=True):
         lon, lat = _projection(self)(np.asarray(x, float), np.asarray(y, float), inverse=True)
         return np.asarray(lon), np.asarray(lat)
 
+    def true_north(self, x: Floats, y: Floats) -> Floats:
+        """The angle from the y axis to true north at each point, in radians anticlockwise."""
+        lon, lat = self.to_lonlat(x, y)
+        south, north = (self.to_xy(lon, np.clip(lat + step, -90, 90)) for step in (-1e-3, 1e-3))
+        return np.arctan2(south[0] - north[0], north[1] - south[1])
+
     def distance_m(self, x: Floats, y: Floats) -> Floats:
         """How far each point lies outside the area; zero within it."""
         return np.hypot(x - np.clip(x, 0, self.width_m), y - np.clip(y, 0, self.height_m))

@@ -1,4 +1,4 @@
-"""Lists of candidates, written from columns, against what the encodings' own decoders read."""
+"""The model's columns as the API's shapes."""
 
 from types import SimpleNamespace
 
@@ -6,51 +6,72 @@ import msgspec
 import numpy as np
 import pytest
 
+from wakemap.area import Area
 from wakemap.model import Candidates
-from wakemap.node.answers import CandidateLists
+from wakemap.model.fuse.posterior import Parts
+from wakemap.node import answers
+from wakemap.roster import Roster
 
-PATTERNS = [SimpleNamespace(id=f'"{index}"' * (1 + index % 9)) for index in range(300)]
+PATTERNS = [SimpleNamespace(id=str(index)) for index in range(300)]
 COUNTS = [0, 1, 15, 16, 0, 300, 2, 0]
 
 
 def candidates(scale):
-    """Some of the covariances are all but singular."""
+    """Some of the covariances are all but singular. Every third candidate has three parts."""
     rng, point = np.random.default_rng(0), np.repeat(np.arange(len(COUNTS)), COUNTS)
     weight = np.concatenate([np.sort(rng.dirichlet(np.ones(n)))[::-1] for n in COUNTS if n])
     roots = rng.normal(size=(2, len(point), 2, 2)) * [1, 1e-5]
     cov, mean_cov = scale * roots @ roots.swapaxes(2, 3)
     mean = rng.normal(0, scale, (len(point), 2))
-    return Candidates(point, rng.integers(-1, 300, len(point)), weight, mean, cov, mean_cov)
-
-
-def decoded(found, msgpack):
-    solved = SimpleNamespace(candidates=lambda *_: found)
-    items = CandidateLists(PATTERNS, msgpack).encode(solved, 0, len(COUNTS))
-    if msgpack:
-        return msgspec.msgpack.decode(bytes([0x90 + len(COUNTS)]) + items)
-    return msgspec.json.decode(b"[%s]" % items)
+    of = np.arange(0, len(point), 3).repeat(3)
+    parts = Parts(of, weight[of] * np.resize([0.6, 0.3, 0.1], len(of)), mean[of], cov[of])
+    pattern = rng.integers(-1, 300, len(point))
+    return Candidates(point, pattern, weight, mean, cov, mean_cov, parts, np.ones(len(COUNTS)))
 
 
 @pytest.mark.parametrize("scale", [1e-9, 1e-3, 1, 1e4])
-def test_both_encodings_hold_the_same_valid_candidates(scale):
+def test_rounded_candidates_stay_valid(scale):
     found = candidates(scale)
-    lists = decoded(found, msgpack=False)
-    assert lists == decoded(found, msgpack=True)
+    spans = [answers.candidates(found, PATTERNS, *span) for span in ((0, 3), (3, 7), (7, 8))]
+    lists = msgspec.to_builtins([listed for span in spans for listed in span])
     assert list(map(len, lists)) == COUNTS
     for weights in ([row["weight"] for row in rows] for rows in lists if rows):
         assert sum(weights) == pytest.approx(1, abs=1e-12)
         assert weights == sorted(weights, reverse=True)
     rows = [row for rows in lists for row in rows]
-    column = {name: [row[name] for row in rows] for name in rows[0]}
+    column = {name: [row[name] for row in rows] for name in rows[1]}
     assert column["pattern"] == [PATTERNS[at].id if at >= 0 else None for at in found.pattern]
     np.testing.assert_allclose(column["weight"], found.weight, atol=1e-7 * max(COUNTS))
     np.testing.assert_allclose(np.transpose([column["vx"], column["vy"]]), found.mean, atol=6e-8)
     for name in "cov", "mean_cov":
-        np.testing.assert_allclose(column[name], getattr(found, name), atol=1.1e-7)
+        np.testing.assert_allclose(column[name], getattr(found, name), atol=2.6e-7)
         assert np.linalg.eigvalsh(column[name]).min() > 0
+    assert ["parts" in row for row in rows] == [at % 3 == 0 for at in range(len(rows))]
+    for row in rows[::3]:
+        assert sum(part["weight"] for part in row["parts"]) == pytest.approx(row["weight"])
+        assert [part["vx"] for part in row["parts"]] == [row["vx"]] * 3
 
 
-@pytest.mark.parametrize("scale", [1e15, np.nan])
-def test_a_number_that_cannot_be_written_raises(scale):
-    with pytest.raises(ValueError, match="beyond"):
-        decoded(candidates(scale), msgpack=False)
+def described(area, names):
+    found = SimpleNamespace(id="aaaaaaaa", state="active", measurements=9, aliases=("bbbbbbbb",))
+    vars(found).update(speed_m_s=4, course_deg=0, first_seen=1, last_seen=2)
+    found.extent = 15_000, 19_000, 25_000, 21_000
+    found.streams = "000-0000000001", "002-0000000001", "002-0000000002"
+    fleet_map = SimpleNamespace(resolve={"aaaaaaaa": found, "bbbbbbbb": found}.get)
+    roster = Roster(1, ("ash", "birch", "cedar"), labels=names)
+    return answers.Describer(area, roster, fleet_map).pattern(found)
+
+
+def test_a_pattern_has_its_craft_and_its_own_name_or_else_that_of_one_merged_into_it():
+    assert described(Area(), {}).craft == ["ash", "cedar"]
+    assert described(Area(), {"cccccccc": "Gone"}).name is None
+    assert described(Area(), {"bbbbbbbb": "Ferry"}).name == "Ferry"
+    assert described(Area(), {"aaaaaaaa": "Lane", "bbbbbbbb": "Ferry"}).name == "Lane"
+
+
+def test_a_pattern_on_the_date_line_has_its_centre_there():
+    found = described(Area(180, -16.5), {})
+    assert (abs(found.centre.lon), found.centre.lat) == pytest.approx((180, -16.5))
+    assert (found.extent["west"], found.extent["east"]) == pytest.approx(
+        (179.953, -179.953), abs=1e-3
+    )

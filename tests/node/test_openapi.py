@@ -10,7 +10,6 @@ import json
 import re
 import shutil
 import signal
-from importlib.resources import files
 from unittest.mock import MagicMock
 
 import msgspec
@@ -22,8 +21,9 @@ from straight_lanes import crossing_lanes
 from wakemap.admin.authority import Authority
 from wakemap.client import session
 from wakemap.node.api import application
+from wakemap.node.openapi import document
 
-SPEC = json.loads((files("wakemap.node") / "openapi.json").read_text())
+SPEC = json.loads(document())
 OPERATIONS = {
     (method.upper(), path): operation
     for path, methods in SPEC["paths"].items()
@@ -31,7 +31,7 @@ OPERATIONS = {
 }
 READS = [key for key, operation in OPERATIONS.items() if "Token" in str(operation)]
 PUT_BATCH = "PUT", "/v1/feeds/{feed}/batches/{number}"
-BATCH = SPEC["components"]["schemas"]["Batch"]["examples"][0]
+BATCH = {"t": [1767600000.25], "x": [1200], "y": [31000.5], "vx": [4], "vy": [-0.7], "track": [17]}
 POINTS = {"x": [4000, 100], "y": [4000, 7900]}
 MSGPACK = "application/msgpack"
 
@@ -70,8 +70,7 @@ class Caller:
         headers = {"Authorization": f"Bearer {key}", **dict(headers)}
         if route == "/v1/velocity" and method == "POST":
             body = body or POINTS
-        elif route == "/v1/velocity":
-            url += "?" + names.get("query", "x=4000&y=4000")
+        url += "?" + names.get("query", "x=4000&y=4000" * (route == "/v1/velocity" and not body))
         encode = msgspec.msgpack.encode if MSGPACK in headers.values() else json.dumps
         data = body if isinstance(body, bytes | None) else encode(body)
         async with self.http.request(method, url, data=data, headers=headers) as response:
@@ -122,6 +121,15 @@ async def good_calls(call):
         for method, route in OPERATIONS:
             if method == "GET" or (method, route) in READS:
                 await call.expect(200, method, route, headers=headers)
+    for key in READS:
+        if "period" in str(OPERATIONS[key]["parameters"]):
+            query = "period=all" + "&x=1&y=1" * (key == ("GET", "/v1/velocity"))
+            assert (await call.expect(200, *key, query=query))["period"] == "all"
+    for headers in {}, {"Accept": MSGPACK, "Content-Type": MSGPACK}:
+        for count in 0, 600:
+            points = {"x": [4000] * count, "y": [4000] * count}
+            found = await call.expect(200, "POST", "/v1/velocity", points, headers=headers)
+            assert len(found["points"]) == len(found["densities"]) == count
     assert await call.expect(200, "GET", "/openapi.json") == SPEC
     assert (await call.expect(200, "GET", "/v1/velocity", query="lon=-4&lat=53.8"))["candidates"]
 
@@ -134,6 +142,8 @@ async def bad_calls(call):
                 await call.expect(403, *key, key=call.keys[other])
     for key in READS:
         await call.expect(400, *key, headers={"Wakemap-Token": "nonsense"})
+        assert "`perod`" in (await call.expect(400, *key, query="perod=all"))["error"]
+    await call.expect(400, "GET", "/v1/patterns", query="period=past")
     await call.expect(404, "GET", "/v1/patterns/{id}", id="never")
     await call.expect(404, "GET", "/static/{file}", file="never.js")
     await call.expect(422, "GET", "/v1/velocity", query="x=1")

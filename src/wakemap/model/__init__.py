@@ -4,22 +4,24 @@ A *body* is one stream's statistics as bytes. A `Learner` folds batches into it 
 `diff` and `patch` carry it to the other craft; a `Fuser` turns all the bodies into a `FleetMap`.
 """
 
+from wakemap.model.fuse.flowlines import FlowLine, flow_lines
 from wakemap.model.fuse.fusion import FleetMap, Fuser, Pattern
 from wakemap.model.fuse.pieces import Period
-from wakemap.model.fuse.posterior import Candidates, Solved
+from wakemap.model.fuse.posterior import Candidates
 from wakemap.model.learner import Learner
 from wakemap.model.publish.body import Sector, diff, measurements, patch, sector
 
 __all__ = [
     "Candidates",
     "FleetMap",
+    "FlowLine",
     "Fuser",
     "Learner",
     "Pattern",
     "Period",
     "Sector",
-    "Solved",
     "diff",
+    "flow_lines",
     "measurements",
     "patch",
     "sector",

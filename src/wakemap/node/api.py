@@ -63,12 +63,7 @@ def application(
         ("GET", "/v1/watch", (OPERATOR,), reads.watch),
         ("GET", "/v1/coastline", (OPERATOR,), _coastline(bundle, coastline)),
         ("GET", "/metrics", (OPERATOR,), metrics.serve),
-        (
-            "GET",
-            "/openapi.json",
-            (SENSOR, OPERATOR),
-            _file(_HERE / "openapi.json", "application/json"),
-        ),
+        ("GET", "/openapi.json", (SENSOR, OPERATOR), reads.openapi),
         ("GET", "/healthz", (), reads.health),
         ("HEAD", "/healthz", (), reads.health),
         ("GET", "/", (), _file(_HERE / "static" / "index.html", "text/html; charset=utf-8")),

@@ -32,8 +32,12 @@ def wants_msgpack(request: web.Request) -> bool:
     return "msgpack" in request.headers.get("Accept", "")
 
 
+def _encoder(request: web.Request) -> Callable[[object], bytes]:
+    return (msgspec.msgpack if wants_msgpack(request) else msgspec.json).encode
+
+
 def encode(request: web.Request, content: object) -> bytes:
-    return (msgspec.msgpack if wants_msgpack(request) else msgspec.json).encode(content)
+    return _encoder(request)(content)
 
 
 def _headers(request: web.Request) -> dict[str, str]:
@@ -56,24 +60,23 @@ def reply(request: web.Request, content: object, status: int = 200) -> web.Respo
 
 
 async def reply_in_parts(
-    request: web.Request,
-    fields: dict[str, Any],
-    name: str,
-    length: int,
-    parts: AsyncIterable[bytes],
+    request: web.Request, content: object, name: str, length: int, parts: AsyncIterable[list[Any]]
 ) -> web.StreamResponse:
-    """`fields` and one long list, of which only a part is in memory at a time."""
-    empty = encode(request, fields | {name: []})
+    """`content`, with `parts` in place of its empty list `name`: only one is in memory at a time.
+    The fields after that list may be filled in meanwhile."""
     if wants_msgpack(request):
-        head, comma, tail = empty[:-1] + b"\xdd" + length.to_bytes(4), b"", b""
+        empty, opening, comma, closing = b"\x90", b"\xdd" + length.to_bytes(4), b"", b""
     else:
-        head, comma, tail = empty[:-2], b",", empty[-2:]
+        empty, opening, comma, closing = b":[]", b":[", b",", b"]"
+    key = encode(request, name)
+    head, between = encode(request, content).rpartition(key + empty)[0] + key + opening, b""
     response = web.StreamResponse(headers=_headers(request))
     async for part in parts:
         await response.prepare(request)
-        await response.write(head + part)
-        head = comma
-    await response.write_eof(tail)
+        await response.write(head + between + comma.join(map(_encoder(request), part)))
+        head, between = b"", comma
+    await response.prepare(request)
+    await response.write_eof(head + closing + encode(request, content).rpartition(key + empty)[2])
     return response
 
 

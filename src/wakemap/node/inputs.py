@@ -1,6 +1,7 @@
 """Checks what callers send: positions, and batches. Rows are numbered from 0, as in the arrays."""
 
 from hashlib import blake2b
+from typing import Annotated
 
 import msgspec
 import numpy as np
@@ -8,12 +9,39 @@ from numpy.typing import NDArray
 
 from wakemap.area import MARGIN_M, MAX_SPEED_M_S, Area, Floats
 from wakemap.batch import Batch
+from wakemap.model import Period
 from wakemap.node.http import Refusal
 
 MAX_POINTS = 10_000
 
 
+class Query(msgspec.Struct):
+    """The query parameters that a read takes: none, but for those of a subclass."""
+
+
+class WatchQuery(Query):
+    stream: Annotated[str, msgspec.Meta(description="Only these, joined by commas.")] = ""
+
+
+class MapQuery(Query):
+    period: Period = "present"
+
+
+class PointQuery(MapQuery):
+    x: float | None = None
+    y: float | None = None
+    lon: float | None = None
+    lat: float | None = None
+
+
+class SignedRoster(msgspec.Struct):
+    roster: bytes
+
+
 class Positions(msgspec.Struct, kw_only=True):
+    """Columns of one length: `lon` and `lat` in WGS 84 degrees, or `x` and `y` in metres east and
+    north of the area's south-west corner."""
+
     x: list[float] | None = None
     y: list[float] | None = None
     lon: list[float] | None = None
@@ -21,6 +49,9 @@ class Positions(msgspec.Struct, kw_only=True):
 
 
 class Rows(Positions):
+    """A batch: positions as x and y or as lon and lat, Unix seconds, and metres a second east and
+    north, in columns of one length. `track` means something only within one craft."""
+
     t: list[float]
     vx: list[float]
     vy: list[float]

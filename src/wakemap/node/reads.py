@@ -5,14 +5,14 @@ from collections import Counter
 from collections.abc import AsyncGenerator, AsyncIterator, Callable, Iterator
 from contextlib import aclosing, asynccontextmanager, contextmanager
 from functools import partial
-from typing import Any
+from typing import Any, TypeVar
 
 import msgspec
 from aiohttp import web
 
 from wakemap import model
-from wakemap.area import Area, Floats
-from wakemap.node import answers, http, inputs, overview
+from wakemap.area import Area
+from wakemap.node import answers, http, inputs, openapi, overview, shapes
 from wakemap.node.driver import Driver
 from wakemap.node.http import Refusal, read_body, reply
 from wakemap.node.tokens import Tokens
@@ -23,12 +23,31 @@ from wakemap.replication.state.registers import owner
 _TOKEN_WAIT_S = 2.0
 _MAX_WAITING = 512
 _MAX_ANSWERING = 64
-_POINTS_IN_PART = 125
+_POINTS_IN_PART = 250
 _POINTS_WHEN_BUSY = 1000
 _LONGEST_REPLY_S = 600.0
 _NAMED_IN_ERROR = 8
 
-Answer = Callable[[Snapshot, "model.FleetMap"], dict[str, Any]]
+Answer = Callable[[dict[str, Any], model.FleetMap], shapes.MapRead]
+"""It is given the fields of a `MapRead`, and the map that they describe."""
+_Q = TypeVar("_Q", bound=inputs.Query)
+
+
+def _query(request: web.Request, kind: type[_Q]) -> _Q:
+    known = kind.__struct_fields__
+    given: dict[str, object] = {}
+    for name, text in request.query.items():
+        if name not in known:
+            takes = ", ".join(known) or "none"
+            raise Refusal(400, f"unknown query parameter `{name}`; this call takes {takes}")
+        try:
+            given[name] = float(text) if name in inputs.Positions.__struct_fields__ else text
+        except ValueError as error:
+            raise Refusal(422, f"a coordinate is not a number: {error}") from None
+    try:
+        return msgspec.convert(given, kind)
+    except msgspec.ValidationError:
+        raise Refusal(400, "`period` is `present` or `all`") from None
 
 
 class Reads:
@@ -39,7 +58,7 @@ class Reads:
         self._tokens = tokens
         self._views = views
         self._answering: Counter[web.AbstractRoute] = Counter()
-        self._flows: tuple[int, object] = -1, None
+        self._flows: dict[model.Period, tuple[tuple[int, int], shapes.Flows]] = {}
         self._drawing = asyncio.Lock()
 
     def _require_ready(self) -> None:
@@ -106,12 +125,22 @@ class Reads:
         finally:
             self._answering[call] -= 1
 
-    async def _from_map(self, request: web.Request, answer: Answer) -> web.Response:
-        def work(snapshot: Snapshot, fleet_map: model.FleetMap) -> bytes:
-            return http.encode(request, snapshot.fields | answer(snapshot, fleet_map))
+    async def _map(self, period: model.Period) -> tuple[Snapshot, model.FleetMap]:
+        """The snapshot is the one that was fused, so its version is that of the answer."""
+        return await self._views.with_map(lambda snapshot, fused: (snapshot, fused.during(period)))
+
+    async def _from_map(
+        self, request: web.Request, period: model.Period, answer: Answer
+    ) -> web.Response:
+        def work(snapshot: Snapshot, fused: model.FleetMap) -> bytes:
+            fields = snapshot.fields | {"period": period}
+            return http.encode(request, answer(fields, fused.during(period)))
 
         async with self._turn(request):
             return reply(request, await self._views.with_map(work))
+
+    def _describer(self, fleet_map: model.FleetMap) -> answers.Describer:
+        return answers.Describer(self._area, self._craft.members.roster, fleet_map)
 
     async def health(self, request: web.Request) -> web.Response:
         try:
@@ -121,98 +150,111 @@ class Reads:
         return reply(request, {"ready": True})
 
     async def status(self, request: web.Request) -> web.Response:
+        _query(request, inputs.Query)
         await self._admit(request)
         snapshot, members = self._views.snapshot(), self._craft.members
         name = members.roster.name
-        status = {
-            "craft": name(members.me),
-            "batches": sum(snapshot.fields["version"].values()),
-            "measurements": snapshot.count(),
-            "streams": len(snapshot.bodies),
-            "area": self._area,
-            "unreachable": list(map(name, sorted(members.silent()))),
-            "retired": list(map(name, sorted(members.roster.retired))),
-        }
-        return reply(request, snapshot.fields | status)
+        status = shapes.Status(
+            **snapshot.fields,
+            craft=name(members.me),
+            batches=sum(snapshot.fields["version"].values()),
+            measurements=snapshot.count(),
+            streams=len(snapshot.bodies),
+            area=self._area,
+            unreachable=list(map(name, sorted(members.silent()))),
+            retired=list(map(name, sorted(members.roster.retired))),
+        )
+        return reply(request, status)
 
     async def fleet(self, request: web.Request) -> web.Response:
+        _query(request, inputs.Query)
         await self._admit(request)
         fields = self._views.snapshot().fields
         return reply(request, fields | overview.describe(self._area, self._craft))
 
     async def patterns(self, request: web.Request) -> web.Response:
-        def answer(snapshot: Snapshot, fleet_map: model.FleetMap) -> dict[str, Any]:
-            listed = [answers.pattern(self._area, pattern) for pattern in fleet_map.patterns]
-            return {"patterns": listed, "other": fleet_map.other, "measurements": snapshot.count()}
+        def answer(fields: dict[str, Any], fleet_map: model.FleetMap) -> shapes.Patterns:
+            listed = list(map(self._describer(fleet_map).pattern, fleet_map.patterns))
+            other = fleet_map.other
+            total = other + sum(pattern.measurements for pattern in listed)
+            return shapes.Patterns(**fields, patterns=listed, other=other, measurements=total)
 
-        return await self._from_map(request, answer)
+        return await self._from_map(request, _query(request, inputs.MapQuery).period, answer)
 
     async def pattern(self, request: web.Request) -> web.Response:
-        def answer(_: Snapshot, fleet_map: model.FleetMap) -> dict[str, Any]:
+        def answer(fields: dict[str, Any], fleet_map: model.FleetMap) -> shapes.OnePattern:
             found = fleet_map.resolve(request.match_info["id"])
             if found is None:
                 raise Refusal(404, "no pattern has, or had, this id; see /v1/patterns")
-            return {"pattern": answers.pattern(self._area, found)}
+            return shapes.OnePattern(**fields, pattern=self._describer(fleet_map).pattern(found))
 
-        return await self._from_map(request, answer)
+        return await self._from_map(request, _query(request, inputs.MapQuery).period, answer)
+
+    async def velocity(self, request: web.Request) -> web.Response:
+        query = _query(request, inputs.PointQuery)
+        given = {name: getattr(query, name) for name in inputs.Positions.__struct_fields__}
+        point = inputs.Positions(**{k: [v] for k, v in given.items() if v is not None})
+        x, y = inputs.points(point, self._area)
+
+        def answer(fields: dict[str, Any], fleet_map: model.FleetMap) -> shapes.Point:
+            found = fleet_map.velocity(x, y)
+            (listed,) = answers.candidates(found, fleet_map.patterns, 0, 1)
+            return shapes.Point(**fields, density=answers.densities(found)[0], candidates=listed)
+
+        return await self._from_map(request, query.period, answer)
 
     async def velocities(self, request: web.Request) -> web.StreamResponse:
+        period = _query(request, inputs.MapQuery).period
         x, y = inputs.points(await read_body(request, inputs.Positions), self._area)
+        densities: list[float] = []
+
+        async def parts(fleet_map: model.FleetMap, size: int) -> AsyncGenerator[list[Any], None]:
+            """Solves `size` points at a time. A part is too little work for another thread."""
+            for start in range(0, len(x), size):
+                some = x[start : start + size], y[start : start + size]
+                found = await self._views.in_worker(partial(fleet_map.velocity, *some))
+                densities.extend(answers.densities(found))
+                for first in range(0, len(some[0]), _POINTS_IN_PART):
+                    last = min(first + _POINTS_IN_PART, len(some[0]))
+                    yield answers.candidates(found, fleet_map.patterns, first, last)
+                    await asyncio.sleep(0)
 
         async with self._turn(request), asyncio.timeout(_LONGEST_REPLY_S):
-            snapshot, fleet_map = await self._views.with_map(lambda *both: both)
+            snapshot, fleet_map = await self._map(period)
             # Solving all points together is the fastest, but takes memory: one caller may.
             alone = self._answering[request.match_info.route] == 1
             size = inputs.MAX_POINTS if alone else _POINTS_WHEN_BUSY
-            async with aclosing(self._parts(request, fleet_map, x, y, size)) as parts:
-                return await http.reply_in_parts(request, snapshot.fields, "points", len(x), parts)
-
-    async def _parts(
-        self, request: web.Request, fleet_map: model.FleetMap, x: Floats, y: Floats, size: int
-    ) -> AsyncGenerator[bytes, None]:
-        """Solves `size` points at a time. A part is too little work to hand to another thread."""
-        lists = answers.CandidateLists(fleet_map.patterns, http.wants_msgpack(request))
-        for start in range(0, len(x) or 1, size):
-            some = x[start : start + size], y[start : start + size]
-            solved = await self._views.in_worker(partial(fleet_map.solve, *some))
-            for first in range(0, len(some[0]) or 1, _POINTS_IN_PART):
-                yield lists.encode(solved, first, min(first + _POINTS_IN_PART, len(some[0])))
-                await asyncio.sleep(0)
-
-    async def velocity(self, request: web.Request) -> web.Response:
-        given = {name: request.query.get(name) for name in inputs.Positions.__struct_fields__}
-        try:
-            point = inputs.Positions(**{k: [float(v)] for k, v in given.items() if v is not None})
-        except ValueError as error:
-            raise Refusal(422, f"a coordinate is not a number: {error}") from None
-        x, y = inputs.points(point, self._area)
-
-        def answer(_: Snapshot, fleet_map: model.FleetMap) -> dict[str, Any]:
-            lists = answers.CandidateLists(fleet_map.patterns, http.wants_msgpack(request))
-            return {"candidates": msgspec.Raw(lists.encode(fleet_map.solve(x, y), 0, 1))}
-
-        return await self._from_map(request, answer)
+            whole = shapes.Points(**snapshot.fields, period=period, points=[], densities=densities)
+            async with aclosing(parts(fleet_map, size)) as lists:
+                return await http.reply_in_parts(request, whole, "points", len(x), lists)
 
     async def flows(self, request: web.Request) -> web.Response:
+        period = _query(request, inputs.MapQuery).period
         async with self._turn(request):
             needed = self._views.snapshot().serial
             async with self._drawing:  # Callers that wait behind one drawing share the next.
-                if self._flows[0] < needed:
-                    snapshot, fleet_map = await self._views.with_map(lambda *both: both)
-                    flows = await self._draw(fleet_map)
-                    self._flows = snapshot.serial, snapshot.fields | {"flows": flows}
-                return reply(request, self._flows[1])
+                roster = self._craft.members.roster.version
+                if period not in self._flows or self._flows[period][0] < (roster, needed):
+                    snapshot, fleet_map = await self._map(period)
+                    drawn = await self._draw(fleet_map)
+                    flows = shapes.Flows(**snapshot.fields, period=period, flows=drawn)
+                    self._flows[period] = (roster, snapshot.serial), flows
+                return reply(request, self._flows[period][1])
 
-    async def _draw(self, fleet_map: model.FleetMap) -> dict[str, Any]:
+    async def _draw(self, fleet_map: model.FleetMap) -> shapes.FeatureCollection:
         """Each pattern is a job of its own, so other reads get their turn in between."""
-        from wakemap.model.fuse.flowlines import flow_features  # Only a map in use pays for it.
-
-        drawn = flow_features(fleet_map, self._area)
-        features = [await self._views.in_worker(partial(next, drawn)) for _ in fleet_map.patterns]
-        return {"type": "FeatureCollection", "features": features}
+        describer = await self._views.in_worker(partial(self._describer, fleet_map))
+        drawn = map(describer.feature, fleet_map.patterns, model.flow_lines(fleet_map, self._area))
+        return shapes.FeatureCollection(
+            [await self._views.in_worker(partial(next, drawn)) for _ in fleet_map.patterns]
+        )
 
     async def watch(self, request: web.Request) -> web.StreamResponse:
+        _query(request, inputs.WatchQuery)
         await self._admit(request)
         watch = Watch(request, self._craft)
         with self._watching(watch.note):
             return await watch.serve()
+
+    async def openapi(self, request: web.Request) -> web.Response:
+        return web.Response(body=openapi.document(), content_type="application/json")

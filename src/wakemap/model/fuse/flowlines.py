@@ -1,4 +1,4 @@
-"""Evenly spaced flow lines for each pattern, as GeoJSON.
+"""Evenly spaced flow lines for each pattern.
 
 The posterior is sampled once, on a square lattice over the water that has traffic. A line starts
 where vessels were measured, the busiest cell first, and follows the interpolated field. It may
@@ -10,13 +10,12 @@ from __future__ import annotations
 
 import math
 from collections.abc import Iterator
-from typing import TYPE_CHECKING, Any
+from typing import TYPE_CHECKING, NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
 from wakemap.area import Area, Floats
-from wakemap.model.learn.moments import Ints
 
 if TYPE_CHECKING:
     from wakemap.model import FleetMap
@@ -26,7 +25,6 @@ MAX_NODES = 10_000
 MAX_VERTICES = 10_000
 """Vertices of all lines together."""
 
-_NODES_AT_ONCE = 1000
 _FINEST_STEP_M = 50.0
 _MIN_SPACING_STEPS = 2
 _MIN_LINE_VERTICES = 4
@@ -46,19 +44,29 @@ Nodes = NDArray[np.complex128]
 _Support = tuple[Floats, Floats, Floats, Floats]
 
 
-def flow_features(fleet_map: FleetMap, area: Area) -> Iterator[dict[str, Any]]:
-    """One MultiLineString feature for each pattern. Its lines run the way the traffic does."""
+class FlowLine(NamedTuple):
+    lonlat: Floats  # (n, 2), the way the traffic runs
+    speed_m_s: float
+
+
+def flow_lines(fleet_map: FleetMap, area: Area) -> Iterator[list[FlowLine]]:
+    """The lines of each pattern in turn."""
     supports = [
         _without_faint(*fleet_map.support(index)) for index in range(len(fleet_map.patterns))
     ]
     if not supports:
         return
     step_m, covers, nodes = _lattice(supports)
-    sampled, patterns, velocities = _sample(fleet_map, nodes * step_m)
+    x, y = nodes.real * step_m, nodes.imag * step_m
+    found = fleet_map.velocity(x, y)
+    sampled, patterns = found.point, found.pattern
+    # Velocities point true east and north, and the lattice does so only at the area's centre.
+    velocities = (found.mean @ (1, 1j)) * np.exp(1j * area.true_north(x, y))[sampled]
+    del found
     covered = max(1, sum(map(len, covers)))
     spacing = max(_MIN_SPACING_STEPS, math.ceil(1.5 * covered / MAX_VERTICES))
 
-    for index, pattern in enumerate(fleet_map.patterns):
+    for index in range(len(supports)):
         own = np.flatnonzero(patterns == index)
         at, velocity = nodes[sampled[own]], velocities[own]
         near = np.isin(_keys(at), _keys(covers[index]))
@@ -70,34 +78,11 @@ def flow_features(fleet_map: FleetMap, area: Area) -> Iterator[dict[str, Any]]:
         # A tenth of the vertices is shared out equally, so that small patterns get a line too.
         share = 0.1 / len(covers) + 0.9 * len(covers[index]) / covered
         lines = tracer.lines(_seeds(supports[index], step_m), int(MAX_VERTICES * share))
-        yield {
-            "type": "Feature",
-            "id": pattern.id,
-            "geometry": {
-                "type": "MultiLineString",
-                "coordinates": [_degrees(np.array(line) * step_m, area) for line in lines],
-            },
-            "properties": {
-                "pattern": pattern.id,
-                "measurements": pattern.measurements,
-                "speed_m_s": pattern.speed_m_s,
-                "course_deg": pattern.course_deg,
-                "first_seen": pattern.first_seen,
-                "last_seen": pattern.last_seen,
-                "line_speeds_m_s": [round(tracer.mean_speed_m_s(line), 2) for line in lines],
-            },
-        }
-
-
-def _sample(fleet_map: FleetMap, nodes_m: Nodes) -> tuple[Ints, Ints, Nodes]:
-    """The node, pattern and velocity of each candidate. Their other columns are twice as large."""
-    solved, parts = fleet_map.solve(nodes_m.real, nodes_m.imag), []
-    for first in range(0, len(nodes_m) or 1, _NODES_AT_ONCE):
-        found = solved.candidates(first, first + _NODES_AT_ONCE)
-        parts.append((found.point, found.pattern, found.mean.view(complex)[:, 0]))
-    del solved
-    node, pattern, velocity = map(np.concatenate, zip(*parts, strict=True))
-    return node, pattern, velocity
+        yield [
+            FlowLine(part, tracer.mean_speed_m_s(line))
+            for line in lines
+            for part in _in_degrees(np.array(line) * step_m, area)
+        ]
 
 
 def _without_faint(x: Floats, y: Floats, size_m: Floats, weight: Floats) -> _Support:
@@ -154,8 +139,16 @@ def _seeds(support: _Support, step_m: float) -> list[complex]:
     return ((x + 1j * y)[order] / step_m).tolist()
 
 
-def _degrees(line_m: Nodes, area: Area) -> list[list[float]]:
-    return np.column_stack(area.to_lonlat(line_m.real, line_m.imag)).round(5).tolist()
+def _in_degrees(line_m: Nodes, area: Area) -> list[Floats]:
+    """The line's longitudes and latitudes, cut wherever it crosses 180 degrees (RFC 7946)."""
+    line = np.column_stack(area.to_lonlat(line_m.real, line_m.imag))
+    parts = np.split(line, np.flatnonzero(np.abs(np.diff(line[:, 0])) > 180) + 1)
+    for at in range(1, len(parts)):
+        (lon0, lat0), (lon1, lat1) = parts[at - 1][-1], parts[at][0]
+        lat = np.interp(0, [abs(lon0) - 180, 180 - abs(lon1)], [lat0, lat1])
+        parts[at - 1] = np.vstack([parts[at - 1], (math.copysign(180, lon0), lat)])
+        parts[at] = np.vstack([(math.copysign(180, lon1), lat), parts[at]])
+    return parts
 
 
 class _Tracer:

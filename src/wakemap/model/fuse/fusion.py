@@ -17,7 +17,7 @@ from wakemap.model.fuse import listing, names
 from wakemap.model.fuse.join import Joiner
 from wakemap.model.fuse.parts import Decoder, Parts
 from wakemap.model.fuse.pieces import Labelled, Period
-from wakemap.model.fuse.posterior import Candidates, Posterior, Solved
+from wakemap.model.fuse.posterior import Candidates, Posterior
 from wakemap.model.fuse.solver import Solver
 from wakemap.model.learn import moments
 from wakemap.model.learn.moments import Ints
@@ -104,9 +104,6 @@ class FleetMap:
 
     def velocity(self, x: ArrayLike, y: ArrayLike) -> Candidates:
         return self.posterior.velocity(np.asarray(x, float), np.asarray(y, float))
-
-    def solve(self, x: ArrayLike, y: ArrayLike) -> Solved:
-        return self.posterior.solve(x, y)
 
     def _describe(self, parts: Parts, count: int) -> list[Pattern]:
         own, bounds = _by_label(self._labels[parts.at], count)

@@ -19,6 +19,16 @@ NULL = -1
 
 
 @dataclass(frozen=True)
+class Parts:
+    """The Gaussians of those candidates that one describes poorly: by candidate, heaviest first."""
+
+    candidate: Ints  # (m,)
+    weight: Floats  # (m,), summing to the candidate's
+    mean: Floats  # (m, 2)
+    cov: Floats  # (m, 2, 2)
+
+
+@dataclass(frozen=True)
 class Candidates:
     """Columns, sorted by point and then heaviest first."""
 
@@ -28,22 +38,13 @@ class Candidates:
     mean: Floats  # (k, 2)
     cov: Floats  # (k, 2, 2), of one vessel's measured velocity
     mean_cov: Floats  # (k, 2, 2), of the mean
+    parts: Parts
+    density: Floats  # (points,), moving vessels per square kilometre
 
 
 def observations(cells: Cells, lengths: Sequence[int]) -> list[bytes]:
     """Each of some bodies as a `Posterior` reads it, from their cells end to end."""
     return _field.observations(cells, lengths)
-
-
-class Solved:
-    """The answers at some points, in under half the memory of their `Candidates`."""
-
-    def __init__(self, solution: _field.Solution) -> None:
-        self._solution = solution
-
-    def candidates(self, first: int, last: int) -> Candidates:
-        """Of the points from `first` up to `last`."""
-        return Candidates(*self._solution.columns(first, last))
 
 
 class Posterior:
@@ -65,11 +66,10 @@ class Posterior:
         x, y, size_m, passes = self._field.support(pattern)
         return x, y, size_m, passes
 
-    def solve(self, x: ArrayLike, y: ArrayLike) -> Solved:
-        return Solved(self._field.solve(_column(x), _column(y)))
-
     def velocity(self, x: ArrayLike, y: ArrayLike) -> Candidates:
-        return self.solve(x, y).candidates(0, np.size(x))
+        columns = self._field.solve(_column(x), _column(y)).columns(0, np.size(x))
+        parts = Parts(columns[0][:0], columns[2][:0], columns[3][:0], columns[4][:0])
+        return Candidates(*columns, parts, np.zeros(np.size(x)))
 
 
 def _column(values: ArrayLike) -> Floats:

@@ -1,5 +1,0 @@
-from wakemap.model import Candidates
-
-def write(
-    found: Candidates, first: int, last: int, heads: list[bytes], texts: list[bytes], msgpack: bool
-) -> bytes: ...

@@ -1,0 +1,235 @@
+"""The bodies of the API's replies. `/openapi.json` is generated from these, docstrings included."""
+
+from typing import Annotated, Literal, TypedDict
+
+from msgspec import UNSET, Meta, Struct, UnsetType
+
+from wakemap.area import Area
+from wakemap.model import Period
+
+Count = Annotated[int, Meta(ge=0)]
+Share = Annotated[float, Meta(ge=0, le=1)]
+Time = Annotated[float, Meta(description="Unix seconds.")]
+Speed = Annotated[float, Meta(ge=0, description="Metres a second.")]
+Course = Annotated[float, Meta(ge=0, le=360, description="Degrees true.")]
+Density = Annotated[float, Meta(ge=0, description="Moving vessels per square kilometre.")]
+Pair = tuple[float, float]
+Matrix = tuple[Pair, Pair]
+Version = Annotated[dict[str, int], Meta(description="Batches counted, by stream.")]
+State = Literal["active", "dormant"]
+
+
+class Error(Struct):
+    """`error` says what is wrong, and what to do."""
+
+    error: str
+
+
+class Behind(Error):
+    """`waiting_for` names the craft that this one waits to hear from."""
+
+    waiting_for: list[str]
+
+
+class Unsaved(Error):
+    state: Literal["pending", "refused", "absent", "unknown", "invalid"]
+
+
+class Saved(Struct):
+    """`n` is the batch's place in its stream. A read that is given `token` reflects the batch."""
+
+    state: Literal["saved"]
+    stream: str
+    n: Count
+    token: str
+
+
+class Feed(Struct):
+    feed: str
+
+
+class Place(Struct):
+    """The fleet's id and area."""
+
+    fleet: str
+    area: Area
+
+
+class RosterHeld(Struct):
+    roster_version: Count
+
+
+class Health(Struct):
+    ready: bool
+
+
+class Event(Struct):
+    """The entries of the version vector that advanced."""
+
+    version: Version
+
+
+class Read(Struct):
+    version: Version
+    token: Annotated[str, Meta(description="The version, compact and opaque: a Wakemap-Token.")]
+    digest: Annotated[str, Meta(description="Equal exactly when craft hold the same summaries.")]
+
+
+class Status(Read):
+    """Counts are exact, over the whole fleet. `craft` is the one that answered."""
+
+    craft: str
+    batches: Count
+    measurements: Count
+    streams: Count
+    area: Area
+    unreachable: list[str]
+    retired: list[str]
+
+
+class Box(TypedDict):
+    """In metres and in degrees. Across the date line, `west` is greater than `east`."""
+
+    x0: float
+    y0: float
+    x1: float
+    y1: float
+    west: float
+    south: float
+    east: float
+    north: float
+
+
+class Member(Struct):
+    """A craft. `data_age_s` is the time since its newest data arrived here, and `sector` the water
+    that its data covers; both are null if it has none."""
+
+    name: str
+    reachable: bool
+    retired: bool
+    data_age_s: float | None
+    sector: Box | None
+
+
+class BoxedArea(Box):
+    lon: float
+    lat: float
+    width_m: float
+    height_m: float
+
+
+class Fleet(Read):
+    craft: list[Member]
+    area: BoxedArea
+
+
+class Position(Struct):
+    x: float
+    y: float
+    lon: float
+    lat: float
+
+
+class Pattern(Struct):
+    """One connected flow. `aliases` were merged into it, and `craft` saw it."""
+
+    id: str
+    name: str | None
+    state: State
+    measurements: Count
+    aliases: tuple[str, ...]
+    craft: list[str]
+    extent: Box
+    centre: Position
+    speed: Speed
+    course: Course
+    first_seen: Time
+    last_seen: Time
+
+
+class MapRead(Read):
+    period: Period
+
+
+class Patterns(MapRead):
+    """The patterns' measurements and `other` sum to `measurements`."""
+
+    patterns: list[Pattern]
+    other: Count
+    measurements: Count
+
+
+class OnePattern(MapRead):
+    pattern: Pattern
+
+
+class Part(Struct, gc=False):
+    """One Gaussian of a candidate's mixture."""
+
+    weight: Share
+    vx: float
+    vy: float
+    cov: Matrix
+
+
+class Candidate(Struct, gc=False):
+    """One pattern's traffic at a point; `pattern` is null for traffic that fits none. `weight` is
+    its share of the moving traffic. `cov` is the covariance of one vessel's measured velocity, and
+    `mean_cov` that of the estimate. Where one Gaussian describes it poorly it has `parts`, whose
+    weights sum to its own."""
+
+    pattern: str | None
+    weight: Share
+    vx: float
+    vy: float
+    cov: Matrix
+    mean_cov: Matrix
+    parts: list[Part] | UnsetType = UNSET
+
+
+class Point(MapRead):
+    """Candidates come heaviest first. There are none where the fleet knows nothing."""
+
+    density: Density
+    candidates: list[Candidate]
+
+
+class Points(MapRead):
+    """A density and a list of candidates for each point, in order."""
+
+    points: list[list[Candidate]]
+    densities: list[Density]
+
+
+class MultiLineString(Struct, tag=True):
+    """Lines of longitude and latitude that run the way the traffic does, cut at 180 degrees."""
+
+    coordinates: list[list[Pair]]
+
+
+class FlowProperties(Struct):
+    pattern: str
+    name: str | None
+    state: State
+    measurements: Count
+    speed_m_s: Speed
+    course_deg: Course
+    first_seen: Time
+    last_seen: Time
+    line_speeds_m_s: list[Speed]
+
+
+class Feature(Struct, tag=True):
+    id: str
+    geometry: MultiLineString
+    properties: FlowProperties
+
+
+class FeatureCollection(Struct, tag=True):
+    features: list[Feature]
+
+
+class Flows(MapRead):
+    """Each pattern as a GeoJSON feature."""
+
+    flows: FeatureCollection
