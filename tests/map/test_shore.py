@@ -16,7 +16,7 @@ from wakemap.area import Area
     ],
 )
 def test_land_is_found_around_a_real_harbour(centre, dry, wet):
-    feature = json.loads(json.dumps(find(Area(*centre))))
+    feature = json.loads(find(Area(*centre)))
     land = shapely.geometry.shape(feature["geometry"])
     assert shapely.contains_xy(land, *dry)
     assert not shapely.contains_xy(land, *wet)

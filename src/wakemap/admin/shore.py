@@ -5,8 +5,8 @@ vessels ashore, so it is marked `rough` and takes no answer away.
 """
 
 from importlib.resources import files
-from typing import Any
 
+import msgspec
 import numpy as np
 import shapely
 
@@ -19,7 +19,7 @@ _DETAIL = 1 / 4000
 """The smallest bend that is kept, as a share of the land's height. It bounds a bundle's size."""
 
 
-def find(area: Area) -> dict[str, Any] | None:
+def find(area: Area) -> bytes | None:
     """A GeoJSON feature, or None if the area is all open sea."""
     west, south, east, north = window = _bounds(area, _BEYOND)
     detail_deg = (north - south) * _DETAIL
@@ -41,7 +41,8 @@ def find(area: Area) -> dict[str, Any] | None:
     if not dry.intersects(shapely.box(*_bounds(area, 0))):
         return None
     properties = {"credit": _CREDIT, "rough": True}
-    return {"type": "Feature", "properties": properties, "geometry": dry.__geo_interface__}
+    feature = {"type": "Feature", "properties": properties, "geometry": dry.__geo_interface__}
+    return msgspec.json.encode(feature)
 
 
 def _bounds(area: Area, beyond: float) -> tuple[float, float, float, float]:

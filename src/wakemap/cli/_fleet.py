@@ -49,7 +49,8 @@ def area_options(command: Callable[..., Any]) -> Callable[..., Any]:
 coastline = click.option(
     "--coastline",
     type=click.Path(exists=True, dir_okay=False, path_type=Path),
-    help="The fleet's land, as GeoJSON. It is drawn, and answers only where traffic was seen.",
+    help="The fleet's land, as GeoJSON. It is drawn, and answers only where traffic was seen."
+    "  [default: a rough shoreline, only drawn]",
 )
 
 apis = click.option(

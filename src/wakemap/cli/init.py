@@ -2,6 +2,7 @@ from pathlib import Path
 
 import click
 
+from wakemap.admin import shore
 from wakemap.admin.authority import Authority
 from wakemap.admin.coastline import read as read_coastline
 from wakemap.area import Area
@@ -26,7 +27,9 @@ def command(
     listed = hosts.replace(",", " ").split() if hosts else []
     craft = (len(listed) or 3) if craft is None else craft
     area = _fleet.area(size_km, centre) or Area()
-    Authority.create(folder, craft, area, listed, read_coastline(coastline, area))
+    Authority.create(
+        folder, craft, area, listed, read_coastline(coastline, area) or shore.find(area)
+    )
     click.echo(
         f"Made a fleet of {craft} craft in {folder}.\n"
         f"On this machine: wakemap up {folder}\n"

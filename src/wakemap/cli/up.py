@@ -4,6 +4,8 @@ from pathlib import Path
 
 import click
 
+from wakemap.admin import shore
+from wakemap.admin.authority import FLEET_FILE, Authority
 from wakemap.cli import _fleet
 from wakemap.lab.launcher import LocalFleet
 
@@ -20,8 +22,11 @@ def command(
     for number in (signal.SIGTERM, signal.SIGHUP, signal.SIGINT):
         if number != signal.SIGHUP or signal.getsignal(number) != signal.SIG_IGN:  # As by nohup.
             signal.signal(number, _stop)
+    area = _fleet.area(size_km, centre)
     try:
-        with LocalFleet(folder, craft, _fleet.area(size_km, centre), coastline=coastline) as fleet:
+        if area and craft and not coastline and not (folder / FLEET_FILE).exists():
+            Authority.create(folder, craft, area, (), shore.find(area))
+        with LocalFleet(folder, craft, area, coastline=coastline) as fleet:
             click.echo(
                 f"{len(fleet.running.craft)} craft are running; see {folder / 'running.json'}.\n"
                 f"The map is at {fleet.running.craft[0].api}/ and its key in {folder}/operator.key."

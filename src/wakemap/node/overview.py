@@ -1,40 +1,44 @@
-"""What one craft can say about the whole fleet: the body of `GET /v1/fleet`."""
+"""What one craft can say about the whole fleet: the body of `GET /v1/fleet`.
+
+A sector and its age come from the replicated bodies, never from when they arrived. So they are the
+same at every craft, and right after a restart.
+"""
 
 import time
+from collections import defaultdict
 from typing import Any
 
 import msgspec
 
 from wakemap import model
 from wakemap.area import Area
-from wakemap.node import answers
+from wakemap.node import addresses, answers, shapes
 from wakemap.replication.craft import Craft
 from wakemap.replication.state.registers import owner
 
 
 def describe(area: Area, craft: Craft) -> dict[str, Any]:
-    members, replica = craft.members, craft.replica
-    newest: dict[int, tuple[float, model.Sector]] = {}
-    for stream, summary in replica.summaries.items():
+    members, sectors = craft.members, defaultdict(list)
+    for stream, summary in craft.replica.summaries.items():
         if sector := model.sector(summary.body):
-            advanced_at = replica.entries[stream].advanced_at
-            if advanced_at is None:
-                age_s = max(time.time() - sector.last_t, 0.0)
-            else:
-                age_s = time.monotonic() - advanced_at
-            if owner(stream) not in newest or age_s < newest[owner(stream)][0]:
-                newest[owner(stream)] = age_s, sector
+            sectors[owner(stream)].append(
+                (sector.x0, sector.y0, sector.x1, sector.y1, sector.last_t)
+            )
     silent, retired, listed = set(members.silent()), members.roster.retired, []
     for one in sorted({members.me, *members.others, *retired}):
-        age, seen = newest.get(one, (None, None))
-        listed.append(
-            {
-                "name": members.roster.name(one),
-                "reachable": one not in silent and one not in retired,
-                "retired": one in retired,
-                "data_age_s": age,
-                "sector": seen and answers.box(area, seen.x0, seen.y0, seen.x1, seen.y1),
-            }
+        reachable, card = one not in silent and one not in retired, members.cards.get(one)
+        member = shapes.Member(
+            name=members.roster.name(one),
+            host=addresses.split(card.presence.address)[0] if card else None,
+            reachable=reachable,
+            confirmed=reachable and (one == members.me or members.surely_alive(one)),
+            retired=one in retired,
         )
-    whole = msgspec.structs.asdict(area) | answers.box(area, 0, 0, area.width_m, area.height_m)
-    return {"craft": listed, "area": whole}
+        if one in sectors:
+            x0, y0, x1, y1, last_t = zip(*sectors[one], strict=True)
+            member.sector = answers.box(area, min(x0), min(y0), max(x1), max(y1))
+            member.last_t, member.data_age_s = max(last_t), time.time() - max(last_t)
+        listed.append(member)
+    box = answers.box(area, 0, 0, area.width_m, area.height_m)
+    whole = msgspec.structs.asdict(area) | msgspec.structs.asdict(box)
+    return {"craft": listed, "area": whole, "served_by": members.roster.name(members.me)}

@@ -101,14 +101,18 @@ class Box(TypedDict):
 
 
 class Member(Struct):
-    """A craft. `data_age_s` is the time since its newest data arrived here, and `sector` the water
-    that its data covers; both are null if it has none."""
+    """A craft. It is `reachable` if news of it came within 8 s, and `confirmed` once that is more
+    than a backlog. `last_t` is its newest measurement, `data_age_s` this craft's clock minus that,
+    and `sector` the box around all its measurements; they are null if it has none."""
 
     name: str
+    host: str | None
     reachable: bool
+    confirmed: bool
     retired: bool
-    data_age_s: float | None
-    sector: Box | None
+    last_t: float | None = None
+    data_age_s: float | None = None
+    sector: Box | None = None
 
 
 class BoxedArea(Box):
@@ -121,6 +125,7 @@ class BoxedArea(Box):
 class Fleet(Read):
     craft: list[Member]
     area: BoxedArea
+    served_by: str
 
 
 class Position(Struct):

@@ -19,6 +19,7 @@ HEARTBEAT_S = 3.0
 SILENT_AFTER_S = 8.0
 _ANSWER_EVERY_S = 0.5
 _WITNESSES = 3
+_BACKLOG_S = 1.5
 
 
 class Members:
@@ -33,6 +34,9 @@ class Members:
         self._card_changed_at = io.now
         self._callers: dict[int, int] = {}
         self._listed = 0
+        self._back_at: dict[int, float] = {}
+        """For each craft that is not silent, when its silence was seen to end."""
+        self._looked_at = io.now
         self._admitted: frozenset[int] | None = None
         self.cards: dict[int, Card] = {}
         """As of each one's last change other than a heartbeat, but for this craft's own."""
@@ -106,6 +110,17 @@ class Members:
         known = len(heard_at)
         return [craft for craft in self.others if craft >= known or heard_at[craft] <= since]
 
+    def surely_alive(self, craft: int) -> bool:
+        """News that ends a silence may be a dead craft's last. Only later news shows life."""
+        back_at = self._back_at.get(craft)
+        return back_at is not None and self._replica.heard_at[craft] > back_at + _BACKLOG_S
+
+    def _note_returns(self, now: float) -> None:
+        # After a pause of this craft, what it hears of any other may be old.
+        before = self._back_at if now - self._looked_at < SILENT_AFTER_S else {}
+        self._back_at = {c: before.get(c, now) for c in self.others.difference(self.silent())}
+        self._looked_at = now
+
     def show(self, epoch: int, presence: Presence) -> Card | None:
         """Publishes this craft's card, unless another copy of the craft has gone past it."""
         if self._replica.version(self.me)[0] > epoch:
@@ -123,6 +138,8 @@ class Members:
     def tick(self, holdings: Callable[[int], tuple[Holding, ...]]) -> None:
         """Answers roll calls, and beats when no batch has shown that this craft lives."""
         card, now = self._card, self._io.now
+        if now - self._looked_at >= 1:
+            self._note_returns(now)
         if card is None or card is not self.cards.get(self.me):
             return
         answers = card.presence.answers
