@@ -40,5 +40,5 @@ def describe(area: Area, craft: Craft) -> dict[str, Any]:
             member.last_t, member.data_age_s = max(last_t), time.time() - max(last_t)
         listed.append(member)
     box = answers.box(area, 0, 0, area.width_m, area.height_m)
-    whole = msgspec.structs.asdict(area) | msgspec.structs.asdict(box)
+    whole = msgspec.structs.asdict(area) | msgspec.to_builtins(box)
     return {"craft": listed, "area": whole, "served_by": members.roster.name(members.me)}
