@@ -123,7 +123,7 @@ def test_a_vector_follows_counts_and_settlings():
 def test_a_reply_that_does_not_fit_its_index_is_refused(gaps, sizes, parts):
     fleet = Fleet(3)
     fleet.settle()
-    gossip = fleet.hosts[0].craft._gossip
+    gossip = fleet.hosts[0].craft._spreads[0]
     vector = Vector.empty(-1).pull_to(*[array("q", [-1, 1])] * 2, array("q", [0, 2]))[1]
     with pytest.raises(ValueError, match=r"no register|wrong length|zip"):
         raise gossip._take(vector, runs.unpack(rice.pack(gaps, sizes), parts))

@@ -1,4 +1,30 @@
-"""Streams, keepers, gossip and membership, as a state machine without I/O.
+"""Saves each batch on three disks, and spreads its stream's statistics to every craft.
 
-`craft.Craft` is the face. A summary's statistics are opaque bytes here.
+It does no I/O, and statistics are opaque bytes here. A driver runs one `Craft`, and does what its
+`Effects` ask for. These names are all that a driver needs.
 """
+
+from wakemap.replication.craft import Craft, Settings
+from wakemap.replication.effects import Effects
+from wakemap.replication.saving import upgrade
+from wakemap.replication.saving.ledger import provisioned
+from wakemap.replication.saving.origin import FeedId
+from wakemap.replication.saving.writer import OVERLOADED, Folded, Outcome, State
+from wakemap.replication.spread.pace import TICK_S
+from wakemap.replication.state.registers import (
+    ROSTER_KEY,
+    Codec,
+    Register,
+    SignedRoster,
+    Whole,
+    owner,
+    stream_name,
+    stream_named,
+)
+from wakemap.replication.wire import VERSION
+
+__all__ = [
+    "OVERLOADED", "ROSTER_KEY", "TICK_S", "VERSION", "Codec", "Craft", "Effects", "FeedId",
+    "Folded", "Outcome", "Register", "Settings", "SignedRoster", "State", "Whole", "owner",
+    "provisioned", "stream_name", "stream_named", "upgrade",
+]  # fmt: skip

@@ -20,8 +20,9 @@ from wakemap.replication.saving.recovery import Recovery
 from wakemap.replication.saving.saves import Saves
 from wakemap.replication.saving.settling import Settling
 from wakemap.replication.saving.writer import Fold, Outcome, Submission
-from wakemap.replication.spread.gossip import Gossip
+from wakemap.replication.spread import Spread
 from wakemap.replication.spread.pace import TICK_S
+from wakemap.replication.spread.pull import Pulling
 from wakemap.replication.state.registers import (
     ROSTER_KEY,
     Card,
@@ -33,6 +34,9 @@ from wakemap.replication.state.registers import (
     owner,
 )
 from wakemap.replication.state.replica import Replica
+
+_CHORES_APART_S = 0.75 * TICK_S
+"""Chores ride on the ticks that spreading needs, which come at least every few tenths."""
 
 
 @dataclass(frozen=True, slots=True)
@@ -70,7 +74,7 @@ class Craft:
         self._origin = origin = Origin(shared, overlay, saves)
         presence = Presence(settings.address, settings.machine)
         self._recovery = Recovery(shared, presence, overlay, origin)
-        self._gossip = Gossip(shared, overlay, self._recovery.on_pulled)
+        self._spreads: list[Spread] = [Pulling(shared, overlay, self._recovery.on_pulled)]
         replica.offer(roster)
         replica.on_change = self._on_change
         for whole in checkpoint:
@@ -90,22 +94,9 @@ class Craft:
     @property
     def tick_at(self) -> float:
         """When `tick` is next needed. Any call may move it, and a tick before then does no harm."""
-        return min(self._chores_due_at(), self._gossip.replies.due_at)
-
-    def _chores_due_at(self) -> float:
-        """A craft that awaits nothing but a held pull does its chores when that is answered."""
-        rests_until = self._gossip.rests_until
-        if rests_until is None:
+        if self.retired:
             return self._chores_at
-        return rests_until if self._idle() else min(rests_until, self._chores_at)
-
-    def _idle(self) -> bool:
-        return self.peers.idle and self._origin.idle and self._recovery.ready
-
-    def _wake(self) -> None:
-        """Work begins. It mostly ends within a tick, which is then never needed."""
-        if self._gossip.rests_until is not None and self._idle():
-            self._chores_at = self.io.now + TICK_S
+        return min(spread.due_at for spread in self._spreads)
 
     def waiting_for(self) -> list[str]:
         return self._recovery.waiting_for()
@@ -118,7 +109,6 @@ class Craft:
         if self.retired:
             done(None)
         else:
-            self._wake()
             self._origin.open_feed(done)
 
     def submit(
@@ -129,7 +119,6 @@ class Craft:
         done: Callable[[Outcome], None],
     ) -> None:
         """`feed` is one that this craft handed out, in any boot. `done` is called once."""
-        self._wake()
         self._recovery.on_feed(feed, number)
         self._origin.submit(feed, Submission(feed.serial, number, fold, done, self.io.now))
 
@@ -146,15 +135,16 @@ class Craft:
         self.replica.offer(self._codec.read_roster(signed))
 
     def tick(self) -> None:
-        if self.io.now >= self._gossip.replies.due_at:
-            self._gossip.replies.start_wave()
-        if self.io.now >= self._chores_due_at():
+        now, recovery = self.io.now, self._recovery
+        if now >= self._chores_at:
+            self._chores_at = now + _CHORES_APART_S
             self._do_chores()
-            self._chores_at = self.io.now + self._gossip.pace.tick_s(self.ready)
+        for spread in () if self.retired else self._spreads:
+            if now >= spread.due_at:
+                spread.tick(recovery.caught_up, recovery.ready)
 
     def _do_chores(self) -> None:
         if self.retired:
-            self._gossip.rests_until = None
             self._origin.tick()
             return
         self.peers.tick()
@@ -166,7 +156,6 @@ class Craft:
             self.members.tick(self._keeper.holdings)
         self._saves.tick()
         self._origin.tick()
-        self._gossip.tick(self._recovery.ready)
 
     def receive(self, craft: int, address: str, datagram: bytes) -> None:
         """Takes a datagram from an authenticated craft. Raises ValueError if it is malformed."""
@@ -187,13 +176,12 @@ class Craft:
         self._dispatch(craft, address, message)
 
     def _dispatch(self, craft: int, address: str, message: wire.Message) -> None:
+        for spread in self._spreads:
+            if spread.receive(craft, address, message, self._recovery.caught_up):
+                return
         able = self._recovery.caught_up and not self.io.disk_is_slow and not self.retired
         reply = self.peers.parcels.send
         match message:
-            case wire.Pull():
-                self._gossip.replies.on_pull(craft, address, message, self._recovery.caught_up)
-            case wire.News():
-                self._gossip.on_news(craft, message)
             case wire.Append() | wire.Keep() | wire.Claim() if not able:
                 reply(address, wire.Pong(None, able))
             case wire.Append():
@@ -210,8 +198,6 @@ class Craft:
                 self.peers.on_pong(craft, message)
             case wire.Fetch():
                 self.peers.parcels.on_fetch(address, message)
-            case wire.Forgotten():
-                self._gossip.on_forgotten(craft, message)
             case wire.Notice():
                 if message.whole.key not in (craft, ROSTER_KEY):
                     raise ValueError("a notice of another craft's register")

@@ -27,13 +27,11 @@ FRAGMENT_BYTES = 1196
 MAX_FRAGMENTS = 2048
 LANES = 3
 ALL_LANES = (1 << LANES) - 1
-MAX_HOLD_MS = 2000
 MAX_ADVANCES = 16
 
 Stamp = Annotated[int, Meta(ge=0, lt=1 << 16)]
 Slot = Annotated[int, Meta(ge=1, lt=MAX_REGISTERS)]
 Tag = Annotated[int, Meta(ge=-(1 << 31), lt=1 << 32)]
-HoldMs = Annotated[int, Meta(ge=0, le=MAX_HOLD_MS)]
 FragmentIndex = Annotated[int, Meta(ge=0, lt=MAX_FRAGMENTS)]
 
 
@@ -59,8 +57,6 @@ class Pull(_Message, tag=2):
     counts: bytes
     lanes: Annotated[int, Meta(ge=1, le=ALL_LANES)] = ALL_LANES
     """A bit for each remainder of a key by `LANES`: the registers that it asks for."""
-    hold_ms: HoldMs = 0
-    """The reply may wait this long for a wave. See `pace`."""
 
 
 class Extent(IntEnum):
@@ -73,19 +69,12 @@ class Extent(IntEnum):
     PART = 3
 
 
-class Wave(Struct, array_like=True, gc=False):
-    held_ms: HoldMs
-    ring: Annotated[int, Meta(ge=0, lt=1 << 7)] | None
-    """Along which the sender last pulled."""
-
-
 class News(_Message, tag=3):
     tag: Tag
     extent: Extent
     index: bytes
     steps: bytes
     wholes: list[Whole]
-    wave: Wave | None = None
 
 
 class Forgotten(_Message, tag=4):

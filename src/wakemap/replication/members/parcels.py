@@ -42,10 +42,6 @@ class Parcels:
         self._incoming: dict[tuple[str, int], _Incoming] = {}
         self._boot = io.random.getrandbits(16) << 16
 
-    @property
-    def idle(self) -> bool:
-        return not self._incoming
-
     def send(self, address: str, message: wire.Message) -> None:
         data = wire.encode(message)
         if len(data) <= wire.FRAGMENT_BYTES:

@@ -63,11 +63,6 @@ class Peers:
         awaited = self._awaited
         return len(self.up) < 3 or (bool(awaited) and any(p.misses for p in awaited.values()))
 
-    @property
-    def idle(self) -> bool:
-        """No reply is awaited."""
-        return not self._awaited and self.parcels.idle
-
     def address(self, craft: int) -> str | None:
         peer = self._peers.get(craft)
         return peer.address if peer else None
@@ -97,12 +92,6 @@ class Peers:
         if peer := self._peers.get(craft):
             peer.wanted_at = self._io.now
             self._ask(craft, peer, message)
-
-    def leave(self, craft: int, message: wire.Message) -> None:
-        """Sends a message whose reply may be held back. The sender sees to its timeout."""
-        if peer := self._peers.get(craft):
-            peer.wanted_at = self._io.now
-            self.parcels.send(peer.address, message)
 
     def _ask(self, craft: int, peer: _Peer, message: wire.Message) -> None:
         self.parcels.send(peer.address, message)

@@ -66,13 +66,6 @@ class Origin(Part):
         self._to_claim: dict[int, int] = {}
         """Streams whose state only a claim can settle, each with an epoch to exceed."""
 
-    @property
-    def idle(self) -> bool:
-        """Nothing waits for a tick."""
-        return not (
-            self._opening or self._undecided or self._to_claim or self.claims or self._saves
-        )
-
     def start(self) -> None:
         """Called once this craft has caught up. Whatever it left unpublished is sent again."""
         self._started = True

@@ -1,8 +1,7 @@
-"""Answers other craft's pulls, at once or when a wave passes (see `pace`)."""
+"""Answers other craft's pulls."""
 
 from array import array
 from dataclasses import dataclass, field
-from math import inf
 from operator import attrgetter
 from typing import TypeVar
 
@@ -10,7 +9,6 @@ from wakemap.kernels import scans
 from wakemap.replication import wire
 from wakemap.replication.part import Part, Shared
 from wakemap.replication.spread import runs
-from wakemap.replication.spread.pace import Pace
 from wakemap.replication.spread.vectors import Vector
 from wakemap.replication.state.registers import Whole
 from wakemap.replication.state.replica import LOGGED_STEPS, Entry
@@ -35,29 +33,14 @@ class _Asker:
     lacking: list[Entry] = field(default_factory=list)
 
 
-@dataclass(slots=True)
-class _Held:
-    craft: int
-    asker: _Asker
-    vector: Vector
-    lanes: int
-    since: float
-    until: float
-
-
 class Replies(Part):
-    def __init__(self, shared: Shared, pace: Pace) -> None:
+    def __init__(self, shared: Shared) -> None:
         super().__init__(shared)
-        self._pace = pace
         self._askers: dict[str, _Asker] = {}
-        self._held: dict[str, _Held] = {}
-        self.due_at = inf
-        """When the first hold ends."""
 
-    def on_pull(self, craft: int, address: str, pull: wire.Pull, caught_up: bool) -> None:
+    def on_pull(self, address: str, pull: wire.Pull, caught_up: bool) -> None:
         asker = self._askers.pop(address, None) or _Asker()
         put_newest(self._askers, address, asker)
-        self._held.pop(address, None)
         base = Vector.empty(pull.base) if pull.base < 0 else asker.vectors.pop(pull.base, None)
         if base is None:
             self._peers.parcels.send(address, wire.Forgotten(pull.base))
@@ -65,36 +48,7 @@ class Replies(Part):
         put_newest(asker.vectors, base.tag, base, _KEPT_VECTORS)
         vector = base.after(pull)
         put_newest(asker.vectors, vector.tag, vector, _KEPT_VECTORS)
-        if pull.hold_ms and caught_up and len(self._held) < MAX_LINKS:
-            until = self._io.now + pull.hold_ms / 1000 * self._pace.share_of_hold()
-            self._held[address] = _Held(craft, asker, vector, pull.lanes, self._io.now, until)
-            self.due_at = min(self.due_at, until)
-        else:
-            self._send(address, self._news(asker, vector, pull.lanes, caught_up))
-
-    def start_wave(self) -> None:
-        self._release(inf, None)
-
-    def pass_wave(self, ring: int | None) -> None:
-        if self._held:
-            self._release(self._pace.ripe_s(), ring)
-
-    def _release(self, ripe_s: float, ring: int | None) -> None:
-        now, self.due_at = self._io.now, inf
-        for address, held in list(self._held.items()):
-            if now < held.until and now - held.since < ripe_s:
-                self.due_at = min(self.due_at, held.until)
-                continue
-            del self._held[address]
-            if not self._members.roster.retired & {held.craft, self._members.me}:
-                news = self._news(held.asker, held.vector, held.lanes, caught_up=True)
-                held_ms = min(round((now - held.since) * 1000), wire.MAX_HOLD_MS)
-                news.wave = wire.Wave(held_ms, ring)
-                self._send(address, news)
-
-    def _send(self, address: str, news: wire.News) -> None:
-        self._pace.on_sent(len(news.steps))
-        self._peers.parcels.send(address, news)
+        self._peers.parcels.send(address, self._news(asker, vector, pull.lanes, caught_up))
 
     def _match(self, asker: _Asker, keys: "array[int]") -> None:
         entries = self._replica.entries

@@ -42,13 +42,12 @@ class Vector:
         epochs: "array[int]",
         marks: "array[int]",
         lanes: int = wire.ALL_LANES,
-        hold_ms: int = 0,
     ) -> tuple[wire.Pull, "Vector"]:
         """The pull that tells the other end of these versions, and the vector it will then have."""
         names = scans.unnamed(keys, epochs, self.epochs)
         vector = self._named(names)
         rises = scans.rises(vector.ranked, vector.marks, marks)
-        pull = wire.Pull(self.tag, names, rice.pack(*rises), lanes, hold_ms)
+        pull = wire.Pull(self.tag, names, rice.pack(*rises), lanes)
         return pull, vector._risen(pull, rises)
 
     def after(self, pull: wire.Pull) -> "Vector":

@@ -1,4 +1,4 @@
-"""Pull gossip: the one way by which updates spread, gaps are repaired and newcomers catch up.
+"""Spreading on direct links: one exchange carries updates, repairs gaps and fills newcomers.
 
 A craft sends its version vector to its next neighbour, and gets back what it lacks. One pull is
 awaited at a time, so an update crosses a craft's radio once, and a slow radio pulls less often
@@ -8,21 +8,18 @@ When replies take long, waiting for each would leave the radio half idle. The re
 split into lanes, and each lane is pulled from another neighbour at the same time.
 """
 
-from collections.abc import Callable
 from dataclasses import dataclass
 from math import inf
 
 from wakemap.replication import wire
-from wakemap.replication.members.overlay import RINGS, Overlay
+from wakemap.replication.members.overlay import Overlay
 from wakemap.replication.part import Part, Shared
-from wakemap.replication.spread import runs
-from wakemap.replication.spread.pace import Pace
+from wakemap.replication.spread import OnExchanged, pace, runs
 from wakemap.replication.spread.replies import Replies, put_newest
 from wakemap.replication.spread.vectors import Vector
 
 _SLOW_REPLY_S = 0.25
 _LONGEST_BACK_OFF_S = 2.0
-_LONGEST_SKIP_S = 4.0
 
 
 @dataclass(slots=True)
@@ -32,7 +29,6 @@ class _Source:
     agreed: Vector
     sent: Vector | None = None
     sent_at: float = -inf
-    hold_s: float = 0.0
     lanes: int = 0
     unanswered: int = 0
 
@@ -44,17 +40,13 @@ class _Round:
     began: float = inf
 
 
-class Gossip(Part):
-    def __init__(
-        self, shared: Shared, overlay: Overlay, on_pulled: Callable[[wire.Extent, float], None]
-    ) -> None:
+class Pulling(Part):
+    def __init__(self, shared: Shared, overlay: Overlay, on_exchanged: OnExchanged) -> None:
         super().__init__(shared)
         self._overlay = overlay
-        self._on_pulled = on_pulled
-        self.pace = Pace(shared)
-        self.replies = Replies(shared, self.pace)
-        self.rests_until: float | None = None
-        """While its pull is held, gossip needs no tick before this. The reply calls for one."""
+        self._on_exchanged = on_exchanged
+        self._replies = Replies(shared)
+        self.due_at = shared.io.now
         self._sources: dict[int, _Source] = {}
         self._turn = 0
         self._awaited: dict[int, _Source] = {}
@@ -63,20 +55,30 @@ class Gossip(Part):
         self._lane = 0
         self._round = _Round()
 
-    def tick(self, ready: bool) -> None:
-        now, peers = self._io.now, self._peers
+    def tick(self, caught_up: bool, ready: bool) -> None:
+        io, peers = self._io, self._peers
         self._due = True
         for craft, source in list(self._awaited.items()):
-            if now - source.sent_at > source.hold_s + peers.timeout_s and not peers.busy(craft):
+            if io.now - source.sent_at > peers.timeout_s and not peers.busy(craft):
                 del self._awaited[craft]
-                self.pace.on_trouble()
-                if source.hold_s:
-                    peers.ask(craft, peers.ping())
-        if not self._awaited or (self.rests_until or 0.0) <= now:
-            self.rests_until = None
-        self._pull_next(0.0 if self._awaited else self.pace.hold_s(ready))
+        self._pull_next()
+        calm = ready and not peers.worried and peers.rtt_s <= pace.TICK_S / 2
+        size = len(self._members.others) + 1
+        self.due_at = io.now + pace.pause_s(size, calm, io.strain_s, io.random)
 
-    def _pull_next(self, hold_s: float = 0.0) -> None:
+    def receive(self, craft: int, address: str, message: wire.Message, caught_up: bool) -> bool:
+        match message:
+            case wire.Pull():
+                self._replies.on_pull(address, message, caught_up)
+            case wire.News():
+                self._on_news(craft, message)
+            case wire.Forgotten():
+                self._on_forgotten(craft, message)
+            case _:
+                return False
+        return True
+
+    def _pull_next(self) -> None:
         lanes, slow = wire.ALL_LANES, self._reply_s > _SLOW_REPLY_S
         for awaited in self._awaited.values():
             lanes -= awaited.lanes
@@ -85,7 +87,7 @@ class Gossip(Part):
         if slow:
             while not lanes >> (lane := self._lane % wire.LANES) & 1:
                 self._lane += 1
-            lanes, self._lane, hold_s = 1 << lane, lane + 1, 0.0
+            lanes, self._lane = 1 << lane, lane + 1
         links, timeout_s = self._overlay.links, self._peers.timeout_s
         for _ in links:
             self._turn += 1
@@ -96,36 +98,28 @@ class Gossip(Part):
             if source.sent is None or (
                 self._io.now - source.sent_at > back_off_s and not self._peers.busy(craft)
             ):
-                self._pull(craft, source, lanes, hold_s)
+                self._pull(craft, source, lanes)
                 return
 
     def _empty_vector(self) -> Vector:
         return Vector.empty(-1 - self._io.random.getrandbits(31))
 
-    def _pull(self, craft: int, source: _Source, lanes: int, hold_s: float) -> None:
+    def _pull(self, craft: int, source: _Source, lanes: int) -> None:
         replica, now = self._replica, self._io.now
         versions = replica.keys, replica.epochs, replica.marks
-        self.pace.on_pull(source.sent is not None and source.unanswered == 1)
-        pull, source.sent = source.agreed.pull_to(*versions, lanes, int(hold_s * 1000))
-        source.sent_at, source.hold_s, source.lanes = now, hold_s, lanes
+        pull, source.sent = source.agreed.pull_to(*versions, lanes)
+        source.sent_at, source.lanes = now, lanes
         source.unanswered += 1
         self._awaited[craft], self._due = source, False
-        if hold_s:
-            self.rests_until = now + hold_s + 1.1 * self._peers.timeout_s
-            self._peers.leave(craft, pull)
-        else:
-            self._peers.ask(craft, pull)
+        self._peers.ask(craft, pull)
 
-    def on_forgotten(self, craft: int, message: wire.Forgotten) -> None:
+    def _on_forgotten(self, craft: int, message: wire.Forgotten) -> None:
         self._peers.answered(craft)
         source = self._sources.get(craft)
         if source is not None and source.agreed.tag == message.base:
             del self._sources[craft]
-            if source.hold_s and craft in self._awaited:
-                del self._awaited[craft]
-                self.rests_until = None
 
-    def on_news(self, craft: int, news: wire.News) -> None:
+    def _on_news(self, craft: int, news: wire.News) -> None:
         source = self._sources.get(craft)
         if source is None or source.sent is None or source.sent.tag != news.tag:
             self._peers.answered(craft)
@@ -137,12 +131,8 @@ class Gossip(Part):
         for whole in news.wholes:
             self._replica.offer_whole(whole)
         self._count_reply(source, news.extent)
-        if self._awaited.pop(craft, None):
-            self._pass_on(news.wave)
-            if source.hold_s:
-                self.rests_until = self._io.now if news.wave else None
-            elif self._due or news.extent == wire.Extent.PART:
-                self._pull_next()
+        if self._awaited.pop(craft, None) and (self._due or news.extent == wire.Extent.PART):
+            self._pull_next()
         if misfit:
             raise misfit
 
@@ -163,33 +153,12 @@ class Gossip(Part):
         return misfit
 
     def _time_reply(self, craft: int, source: _Source, news: wire.News) -> None:
-        held_s = news.wave.held_ms / 1000 if news.wave else 0.0
-        took_s = max(self._io.now - source.sent_at - held_s, 0.0)
+        took_s = self._io.now - source.sent_at
         one_datagram = not news.wholes and len(news.steps) < wire.FRAGMENT_BYTES - 100
         self._peers.answered(craft, took_s if one_datagram and source.agreed.tag >= 0 else None)
-        self.pace.on_received(len(news.steps), took_s)
         self._reply_s += (min(took_s, 1.0) - self._reply_s) * 0.15
         if news.extent == wire.Extent.PART or (took_s > 1 and not one_datagram):
             self._overlay.backlog_at = self._io.now
-            self.pace.on_trouble()
-        elif source.hold_s and not news.wave:
-            self.pace.on_trouble()
-
-    def _pass_on(self, wave: wire.Wave | None) -> None:
-        if wave is None or len(self._overlay.links) != RINGS:
-            self.replies.pass_wave(None)
-            return
-        if wave.ring is not None:
-            self._join(wave.ring)
-        self.replies.pass_wave(self._turn % RINGS)
-
-    def _join(self, ring: int) -> None:
-        """Waves run longest when all craft pull along one ring. But no link is skipped for long."""
-        while (ring - self._turn) % RINGS:
-            source = self._sources.get(self._overlay.links[(self._turn + 1) % RINGS])
-            if source is None or self._io.now - source.sent_at > _LONGEST_SKIP_S:
-                return
-            self._turn += 1
 
     def _count_reply(self, source: _Source, extent: wire.Extent) -> None:
         """Reports once every lane has had a reply: the worst extent, and the earliest pull."""
@@ -201,4 +170,4 @@ class Gossip(Part):
             seen.extent, seen.began = max(seen.extent, extent), min(seen.began, source.sent_at)
         if seen.lanes == wire.ALL_LANES:
             self._round = _Round()
-            self._on_pulled(seen.extent, seen.began)
+            self._on_exchanged(seen.extent, seen.began)

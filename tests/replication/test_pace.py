@@ -1,6 +1,4 @@
-"""Held pulls: what they save, and that nothing else suffers for it."""
-
-from collections import Counter
+"""How often craft pull."""
 
 import pytest
 from replication.test_fleet_life import busy_fleet, load
@@ -10,17 +8,16 @@ from wakemap.replication import wire
 
 
 def pulls(fleet, seconds):
-    """How many each craft makes a second, by whether they may be held."""
-    counted = Counter()
+    """How many each craft makes a second."""
+    counted = []
 
     def count(source, target, message):
-        if isinstance(message, wire.Pull):
-            counted["held" if message.hold_ms else "prompt"] += 1 / seconds / len(fleet.hosts)
+        counted.append(isinstance(message, wire.Pull))
         return False
 
     fleet.network.drops = count
     load(fleet, seconds)
-    return counted
+    return sum(counted) / seconds / len(fleet.hosts)
 
 
 def spreads(fleet, hosts, within_s):
@@ -36,22 +33,11 @@ def fleet():
     return fleet
 
 
-def test_fast_links_need_fewer_pulls(fleet):
-    counted = pulls(fleet, 5)
-    assert counted["prompt"] < 0.2
-    assert 3 < counted["held"] < 5.5
+def test_a_batch_reaches_all_within_a_second_on_few_pulls(fleet):
+    assert 5 < pulls(fleet, 5) < 8
     for _ in range(10):
         fleet.save(fleet.hosts[0])
         assert spreads(fleet, fleet.hosts, 1.0)
-
-
-@pytest.mark.parametrize("weather", [Weather(delay_s=0.04), Weather(loss=0.15)])
-def test_pulls_are_not_held_on_slow_or_lossy_links(fleet, weather):
-    fleet.network.set_weather(weather)
-    load(fleet, 4)
-    counted = pulls(fleet, 5)
-    assert counted["held"] < 0.2
-    assert counted["prompt"] > 5
 
 
 def test_craft_short_of_processor_time_pull_less_often_and_still_agree(fleet):
@@ -59,12 +45,12 @@ def test_craft_short_of_processor_time_pull_less_often_and_still_agree(fleet):
     for host in fleet.hosts:
         host.craft.io.strain_s = 0.06
     load(fleet, 4)
-    assert 1.5 < pulls(fleet, 5).total() < 2.5
+    assert 1.5 < pulls(fleet, 5) < 2.5
     fleet.save(*fleet.hosts)
     fleet.settle()
 
 
-def test_craft_that_die_with_pulls_in_hand_hold_nobody_up_for_long(fleet):
+def test_craft_that_die_hold_nobody_up_for_long(fleet):
     origin = fleet.hosts[0]
     (stream,) = fleet.sensors[0].token
     keepers = origin.craft.replica.summaries[stream].keepers
