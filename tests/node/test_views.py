@@ -16,7 +16,8 @@ from wakemap.credentials import key_hash
 from wakemap.node import server, views
 from wakemap.node.tokens import Tokens
 from wakemap.node.watch import Watch
-from wakemap.replication.state.registers import stream_name
+from wakemap.replication import stream_name
+from wakemap.roster import Roster
 
 A, B = 5 << 16 | 1, 9 << 16 | 1002
 
@@ -25,14 +26,16 @@ class Replica:
     def __init__(self):
         self.summaries = self.entries = {}
         self.advanced = set()
-        roster = SimpleNamespace(sensor_key_hashes=(), operator_key_hashes=(key_hash("key"),))
+        roster = Roster(1, (), operator_key_hashes=(key_hash("key"),))
         members = SimpleNamespace(roster=roster)
         self.craft = SimpleNamespace(replica=self, members=members, ready=True)
         self.views = views.Views(self.craft, Tokens(b"secret"))
 
     def publish(self, counts, epoch=1):
         for stream, n in counts.items():
-            self.summaries[stream] = SimpleNamespace(epoch=epoch, n=n, mark=2 * n, body=b"")
+            self.summaries[stream] = SimpleNamespace(
+                epoch=epoch, n=n, mark=2 * n, body=b"", settled=False
+            )
         self.advanced |= counts.keys()
         self.views.after_step()
 
@@ -128,7 +131,10 @@ def test_a_map_that_nobody_reads_is_dropped_and_built_again(monkeypatch):
     monkeypatch.setattr(views, "_FORGET_AFTER_S", 0.01)
 
     class Fuser:
-        def fuse(self, bodies):
+        def __init__(self, land):
+            pass
+
+        def fuse(self, bodies, generations):
             return self
 
     monkeypatch.setattr(model, "Fuser", Fuser)

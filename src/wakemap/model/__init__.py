@@ -9,7 +9,9 @@ from wakemap.model.fuse.fusion import FleetMap, Fuser, Pattern
 from wakemap.model.fuse.pieces import Period
 from wakemap.model.fuse.posterior import Candidates
 from wakemap.model.learner import Learner
-from wakemap.model.publish.body import Sector, diff, measurements, patch, sector
+from wakemap.model.publish.body import Sector, Totals, diff, measurements, patch, sector, totals
+from wakemap.model.publish.format1 import upgrade
+from wakemap.model.publish.gossip import publish
 
 __all__ = [
     "Candidates",
@@ -20,9 +22,13 @@ __all__ = [
     "Pattern",
     "Period",
     "Sector",
+    "Totals",
     "diff",
     "flow_lines",
     "measurements",
     "patch",
+    "publish",
     "sector",
+    "totals",
+    "upgrade",
 ]

@@ -18,7 +18,7 @@ from wakemap.node.http import Refusal, read_body, reply
 from wakemap.node.tokens import Tokens
 from wakemap.node.views import Snapshot, Views, Watcher
 from wakemap.node.watch import Watch
-from wakemap.replication.state.registers import owner
+from wakemap.replication import owner
 
 _TOKEN_WAIT_S = 2.0
 _MAX_WAITING = 512
@@ -163,6 +163,8 @@ class Reads:
             area=self._area,
             unreachable=list(map(name, sorted(members.silent()))),
             retired=list(map(name, sorted(members.roster.retired))),
+            holding_back=snapshot.holding_back,
+            totals=snapshot.totals,
         )
         return reply(request, status)
 

@@ -4,6 +4,7 @@ from typing import Annotated, Literal, TypedDict
 
 from msgspec import UNSET, Meta, Struct, UnsetType
 
+from wakemap import model
 from wakemap.area import Area
 from wakemap.model import Period
 
@@ -85,6 +86,10 @@ class Status(Read):
     area: Area
     unreachable: list[str]
     retired: list[str]
+    holding_back: Count
+    """Streams whose newest batches are not yet published in full."""
+    totals: model.Totals | None
+    """The sums of all published statistics, once no stream holds any back."""
 
 
 class Box(TypedDict):

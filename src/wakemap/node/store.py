@@ -20,8 +20,7 @@ from msgspec import DecodeError, msgpack
 from wakemap import model
 from wakemap.credentials import make_private_folder, sync, write_private
 from wakemap.errors import WakemapError
-from wakemap.replication.saving import upgrade
-from wakemap.replication.state.registers import Whole
+from wakemap.replication import Whole, upgrade
 
 FORMAT = 2
 _SEAL = "seal"
@@ -69,7 +68,7 @@ def _checksum(key: str, value: bytes) -> int:
 
 
 def _upgraded(stored: bytes) -> bytes:
-    return model.diff(b"", model.patch(b"", stored))
+    return model.diff(b"", model.upgrade(stored))
 
 
 class Store:

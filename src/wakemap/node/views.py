@@ -7,15 +7,17 @@ from collections import deque
 from collections.abc import Callable, Set
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
-from functools import cache
+from functools import cache, cached_property
 from hashlib import blake2b
 from typing import Any, TypeVar
+
+from msgspec import msgpack
 
 from wakemap import model
 from wakemap.node import memory
 from wakemap.node.tokens import Tokens
-from wakemap.replication.craft import Craft
-from wakemap.replication.state.registers import stream_name
+from wakemap.replication import Craft, owner, stream_name
+from wakemap.roster import Roster
 
 _FORGET_AFTER_S = 20.0
 """Under load so much has changed by then that fusing from nothing is no slower."""
@@ -29,21 +31,39 @@ name_of = cache(stream_name)
 """For the replica's streams only, which bounds it."""
 
 
-@dataclass(frozen=True, slots=True)
+@dataclass(frozen=True)
 class Snapshot:
     serial: int
     fields: dict[str, Any]
     """`version`, `token` and `digest`, which every read returns."""
     bodies: dict[str, bytes]
+    roster: Roster
+    generations: dict[str, int]
+    """Of the streams whose craft were discarded."""
+    holding_back: int
+    """How many streams are not settled."""
+
+    @cached_property
+    def totals(self) -> model.Totals | None:
+        """Only of settled bodies, since the others lag."""
+        if self.holding_back:
+            return None
+        return sum(map(model.totals, self.bodies.values()), model.Totals())
 
     def count(self) -> int:
         return sum(map(model.measurements, self.bodies.values()))
 
 
+def _hash(data: bytes) -> int:
+    return int.from_bytes(blake2b(data, digest_size=16).digest())
+
+
 class Views:
-    def __init__(self, craft: Craft, tokens: Tokens) -> None:
+    def __init__(self, craft: Craft, tokens: Tokens, land: Any = None) -> None:
         self._craft = craft
         self._tokens = tokens
+        self._land = land
+        self._holding_back: set[int] = set()
         self._unread: set[int] = set()
         self._counts: dict[int, int] = {}
         self._version: dict[str, int] = {}
@@ -53,7 +73,7 @@ class Views:
         self._snapshot: Snapshot | None = None
         self._own_tokens: deque[str] = deque(maxlen=_TOKENS_REMEMBERED)
         self._forgetting: asyncio.TimerHandle | None = None
-        self._fuser = model.Fuser()
+        self._fuser = model.Fuser(self._land)
         self._fused: tuple[Snapshot, model.FleetMap] | None = None
         self._worker = ThreadPoolExecutor(1, "fuse")
         self.watchers: set[Watcher] = set()
@@ -81,6 +101,7 @@ class Views:
                 name = name_of(stream)
                 self._bodies[name] = summary.body
                 self._counts[stream] = self._version[name] = summary.n
+                (self._holding_back.discard if summary.settled else self._holding_back.add)(stream)
         self._unhashed |= self._unread
         self._unread.clear()
 
@@ -96,20 +117,31 @@ class Views:
 
     def snapshot(self) -> Snapshot:
         self._absorb()
-        if self._snapshot is None or self._unhashed:
+        roster = self._craft.members.roster
+        if self._snapshot is None or self._unhashed or self._snapshot.roster is not roster:
             for stream in self._unhashed:
                 s = self._craft.replica.summaries[stream]
                 identity = b"%x %x %x %x" % (stream, s.epoch, s.mark, zlib.crc32(s.body))
-                self._hashes[stream] = int.from_bytes(blake2b(identity, digest_size=16).digest())
+                self._hashes[stream] = _hash(identity)
             self._unhashed.clear()
             self._own_tokens.append(token := self._tokens.token(self._counts))
+            said = roster.discards or roster.labels  # All else in a roster leaves answers alone.
+            decreed = (
+                _hash(msgpack.encode((roster.discards or {}, roster.pattern_names), order="sorted"))
+                if said
+                else 0
+            )
             fields = {
                 "version": self._version.copy(),
                 "token": token,
-                "digest": f"{sum(self._hashes.values()) % (1 << 128):032x}",
+                "digest": f"{sum(self._hashes.values(), decreed) % (1 << 128):032x}",
             }
             serial = self._snapshot.serial + 1 if self._snapshot else 0
-            self._snapshot = Snapshot(serial, fields, self._bodies.copy())
+            discarded = self._counts if roster.discards else ()
+            generations = {name_of(s): g for s in discarded if (g := roster.generation(owner(s)))}
+            self._snapshot = Snapshot(
+                serial, fields, self._bodies.copy(), roster, generations, len(self._holding_back)
+            )
         return self._snapshot
 
     async def with_map(self, answer: Callable[[Snapshot, "model.FleetMap"], _T]) -> _T:
@@ -120,7 +152,7 @@ class Views:
             if self._fused is None or self._fused[0].serial < needed.serial:
                 # Readers that wait behind a slow fuse share the next one.
                 newest, began = self._snapshot or needed, time.perf_counter()
-                self._fused = newest, self._fuser.fuse(newest.bodies)
+                self._fused = newest, self._fuser.fuse(newest.bodies, newest.generations)
                 self.fuse_s += time.perf_counter() - began
             return answer(*self._fused)
 
@@ -132,7 +164,7 @@ class Views:
         return await self.in_worker(work)
 
     def _forget(self) -> None:
-        self._fuser, self._fused = model.Fuser(), None
+        self._fuser, self._fused = model.Fuser(self._land), None
         memory.give_back()
 
     def in_worker(self, work: Callable[[], _T]) -> "asyncio.Future[_T]":
