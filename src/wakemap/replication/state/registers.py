@@ -40,6 +40,7 @@ USUAL_STEP = b"\0"
 _NEW_FEED = 65
 _NEW_EPOCH = 66
 _SETTLE = 67
+_VESSELS = 68
 
 
 def owner(key: int) -> int:
@@ -183,6 +184,8 @@ class Presence(Struct, frozen=True, array_like=True):
     """For each caller: the epoch of the card that called, and what this craft keeps for it."""
     listed: Serial = 0
     """How many craft the roster on its disk lists."""
+    vessels: frozenset[Serial] | None = None
+    """The MMSIs whose AIS reports it counts for the fleet; None if it has no receiver."""
 
 
 class Card(_Register, frozen=True):
@@ -305,6 +308,10 @@ class Codec:
                     step = self.batch_step(old, new)
                 else:
                     return None
+            elif isinstance(old, Card) and isinstance(new, Card):
+                before = frozenset(old.presence.vessels or ())
+                if changed := sorted(before.symmetric_difference(new.presence.vessels or ())):
+                    step = struct.pack(f"<B{len(changed)}I", _VESSELS, *changed)
             if self.after(old, step) == new:
                 return step
         return None
@@ -317,6 +324,11 @@ class Codec:
             new = self._summary_after(old, step)
         elif isinstance(old, Card) and step == USUAL_STEP:
             new = Card(old.key, old.epoch, old.n + 1, old.presence)
+        elif isinstance(old, Card) and len(step) % 4 == 1 and step[0] == _VESSELS:
+            changed = frozenset(struct.unpack_from(f"<{len(step) // 4}I", step, 1))
+            vessels = changed.symmetric_difference(old.presence.vessels or ())
+            presence = msgspec.structs.replace(old.presence, vessels=vessels)
+            new = Card(old.key, old.epoch, old.n + 1, presence)
         else:
             raise ValueError("a step that fits no register")
         return new
