@@ -1,6 +1,7 @@
 """`wakemap export` against a running fleet, read back by other libraries."""
 
 import json
+import shutil
 import subprocess
 import sys
 from pathlib import Path
@@ -9,6 +10,7 @@ import netCDF4
 import numpy as np
 import pandas as pd
 import pytest
+import xarray
 from click.testing import CliRunner
 from matplotlib.image import imread
 from straight_lanes import AREA, OPEN_WATER, crossing_lanes
@@ -16,6 +18,7 @@ from straight_lanes import AREA, OPEN_WATER, crossing_lanes
 import wakemap
 from wakemap.area import KNOT_M_S
 from wakemap.cli import _wakemap
+from wakemap.client._arrays import to_columns
 from wakemap.lab.launcher import LocalFleet
 
 
@@ -87,6 +90,52 @@ def test_netcdf_is_a_cf_grid_with_a_layer_for_each_pattern(folder, eastbound, tm
         layer = list(file["pattern_id"][:]).index(eastbound)
         assert file["pattern_u"][layer][at(4000, 4000)] == pytest.approx(10 * KNOT_M_S, abs=0.3)
         assert file["pattern_share"][:].sum(axis=0)[at(4000, 4000)] == pytest.approx(1)
+
+
+def test_xarray_selects_a_pattern_by_id_and_reads_times_as_times(
+    folder, operator, eastbound, tmp_path
+):
+    export(folder, tmp_path / "grid.nc", "--step-m", 200, "--period", "all")
+    with xarray.open_dataset(tmp_path / "grid.nc") as grid:
+        lane = grid.sel(pattern=eastbound)
+        assert float(lane.pattern_u.median()) == pytest.approx(10 * KNOT_M_S, abs=0.3)
+        assert (grid.period, lane.pattern_state.item()) == ("all", "active")
+        last_seen = round(operator.pattern(eastbound)["pattern"]["last_seen"])
+        assert lane.pattern_last_seen.values == np.datetime64(last_seen, "s")
+        assert grid.density.notnull().equals(grid.u.notnull())
+
+
+@pytest.mark.skipif(not shutil.which("ogr2ogr"), reason="GDAL is not installed")
+def test_gdal_reads_the_times_and_makes_a_shapefile(folder, tmp_path):
+    export(folder, tmp_path / "p.geojson")
+    subprocess.run(["ogr2ogr", "p.shp", "p.geojson"], cwd=tmp_path, check=True)
+
+    def described(name):
+        return subprocess.check_output(["ogrinfo", "-so", "-al", tmp_path / name], text=True)
+
+    assert "last_seen: DateTime" in described("p.geojson")
+    assert "Feature Count: 2" in described("p.shp")
+
+
+def test_the_client_takes_speed_and_course_and_gives_a_frame(operator, eastbound):
+    rows = {"t": [0], "x": [0], "y": [0]}
+    for motion in (
+        {"speed_kn": [10], "course_deg": [90]},
+        {"speed": [10 * KNOT_M_S], "course": [90]},
+    ):
+        columns = to_columns(pd.DataFrame(rows | motion))
+        assert [*columns["vx"], *columns["vy"]] == pytest.approx([10 * KNOT_M_S, 0])
+    with pytest.raises(wakemap.WakemapError, match="sog is negative or not available"):
+        to_columns(rows | {"sog": [102.3], "cog": [90]})
+
+    found = operator.velocity(x=[OPEN_WATER[0], 2500], y=[OPEN_WATER[1], 4000], period="all")
+    top = found.to_frame().iloc[0]
+    assert (top.point, top.pattern, round(top.speed_kn), round(top.course_deg, -1)) == (
+        (1, eastbound, 10, 90)
+    )
+    assert found.heaviest().to_frame().density.isna().tolist() == [True, False]
+    with pytest.raises(wakemap.WakemapError, match="period"):
+        operator.patterns(period="yesterday")
 
 
 def test_png_shows_both_patterns_and_the_land(folder, tmp_path):

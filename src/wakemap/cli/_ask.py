@@ -25,6 +25,10 @@ class Target(client.Target):
         return Operator(self.apis, self.key, ca=self.ca, patience_s=patience_s)
 
 
+def _read_key(path: Path) -> str:
+    return path.read_text(encoding="utf-8-sig", errors="replace").strip()
+
+
 def options(role: Role, required: bool = True) -> Callable[[Command], Command]:
     """Adds the options, and passes the command one `target`; None if optional and not given."""
     variable = f"WAKEMAP_{role.upper()}_KEY"
@@ -72,22 +76,22 @@ def options(role: Role, required: bool = True) -> Callable[[Command], Command]:
                 api = os.environ.get("WAKEMAP_API", "").split()
                 if not api and (folder := os.environ.get("WAKEMAP_FLEET")):
                     fleet = Path(folder)
-            if key_file:
-                key = key_file.read_text(encoding="utf-8-sig", errors="replace").strip()
+            reread = functools.partial(_read_key, key_file) if key_file else None
+            key = reread() if reread else key
             if api and (fleet or craft):
                 raise click.UsageError("give either --api, or --fleet with or without --craft")
             if fleet:
                 found = Target.of_fleet(fleet, role, craft)
-                return command(
-                    target=replace(found, key=key or found.key, ca=ca or found.ca), **rest
-                )
+                found = replace(found, key=key, reread_key=reread) if key else found
+                return command(target=replace(found, ca=ca or found.ca), **rest)
             if not api:
                 if required:
                     raise click.UsageError("say where the fleet is: --fleet DIR or --api URL")
                 return command(target=None, **rest)
             if not (key := key or os.environ.get(variable)):
                 raise click.UsageError(f"--api needs the {role} key: --key-file or {variable}")
-            return command(target=Target({url: url for url in api}, key, ca), **rest)
+            found = Target({url: url for url in api}, key, ca, reread_key=reread)
+            return command(target=found, **rest)
 
         for option in reversed(declared):
             resolved = option(resolved)
@@ -97,6 +101,12 @@ def options(role: Role, required: bool = True) -> Callable[[Command], Command]:
 
 
 json_option = click.option("--json", "as_json", is_flag=True, help="Print JSON, in SI units.")
+period_option = click.option(
+    "--period",
+    type=click.Choice(["present", "all"]),
+    default="present",
+    help="The traffic that runs now (the default), or all that was ever counted.",
+)
 
 
 def to_json(reply: Any) -> str:

@@ -24,6 +24,7 @@ from wakemap.export import FORMATS, export
     help="Metres between grid points. By default 250 for an area of 40 km, and in proportion.",
 )
 @click.option("--pattern", multiple=True, metavar="ID", help="Only this pattern. May be repeated.")
+@_ask.period_option
 @_ask.options("operator")
 @click.option("--json", "as_json", is_flag=True, help="Say what was written as JSON.")
 def command(
@@ -31,6 +32,7 @@ def command(
     file_format: str | None,
     step_m: float | None,
     pattern: tuple[str, ...],
+    period: str,
     target: _ask.Target,
     as_json: bool,
 ) -> None:
@@ -48,10 +50,10 @@ def command(
         if str(file) == "-":
             with tempfile.TemporaryDirectory() as folder:
                 file = Path(folder, "export")
-                export(operator, file, file_format or "geojson", step_m, pattern)
+                export(operator, file, file_format or "geojson", step_m, pattern, period)
                 click.echo(file.read_bytes(), nl=False)
             return
-        source = export(operator, file, file_format, step_m, pattern)
+        source = export(operator, file, file_format, step_m, pattern, period)
     if as_json:
         facts = ("craft", "measurements", "version", "token", "digest")
         _ask.print_json({"file": str(file)} | {fact: source.status[fact] for fact in facts})

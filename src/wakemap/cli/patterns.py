@@ -17,34 +17,40 @@ _HEADER = (
     "Extent",
     "First seen (UTC)",
     "Last seen (UTC)",
+    "State",
+    "Name",
 )
 
 
 @click.command()
 @click.argument("pattern_id", metavar="[ID]", required=False)
+@_ask.period_option
 @_ask.options("operator")
 @_ask.json_option
-def command(pattern_id: str | None, target: _ask.Target, as_json: bool) -> None:
+def command(pattern_id: str | None, period: str, target: _ask.Target, as_json: bool) -> None:
     """List the traffic patterns, or the one that ID names or was merged into."""
     with target.operator() as operator:
-        reply = operator.pattern(pattern_id) if pattern_id else operator.patterns()
+        reply = operator.pattern(pattern_id, period) if pattern_id else operator.patterns(period)
     if as_json:
         _ask.print_json(reply)
         return
     patterns = [reply["pattern"]] if pattern_id else reply["patterns"]
     if patterns:
         by_size = sorted(patterns, key=lambda pattern: -pattern["measurements"])
-        _ask.print_table(_HEADER, map(_row, by_size), "<>>><<<<")
+        _ask.print_table(_HEADER, map(_row, by_size), "<>>><<<<<<")
     else:
         click.echo("No patterns yet.")
     if not pattern_id:
-        click.echo(f"{reply['other']:,} other measurements: moored, clutter, or not yet a pattern.")
-    elif aliases := patterns[0]["aliases"]:
+        kinds = "moored, clutter" if period == "all" else "moored, clutter, dormant (--period all)"
+        click.echo(f"{reply['other']:,} other measurements: {kinds}, or not yet a pattern.")
+        return
+    click.echo(f"Seen by {', '.join(patterns[0]['craft'])}.")
+    if aliases := patterns[0]["aliases"]:
         click.echo(f"Also known as {', '.join(aliases)}.")
 
 
 def _row(pattern: dict[str, Any]) -> list[str]:
-    box = pattern["extent"]
+    box, centre = pattern["extent"], pattern["centre"]
     width_nm = (box["x1"] - box["x0"]) / _NAUTICAL_MILE_M
     height_nm = (box["y1"] - box["y0"]) / _NAUTICAL_MILE_M
     return [
@@ -52,8 +58,10 @@ def _row(pattern: dict[str, Any]) -> list[str]:
         f"{pattern['measurements']:,}",
         f"{pattern['speed'] / KNOT_M_S:.1f} kn",
         _ask.course(pattern["course"]),
-        f"{(box['west'] + box['east']) / 2:.4f},{(box['south'] + box['north']) / 2:.4f}",
+        f"{centre['lon']:.4f},{centre['lat']:.4f}",
         f"{width_nm:.1f} x {height_nm:.1f} NM",
         _ask.utc(pattern["first_seen"]),
         _ask.utc(pattern["last_seen"]),
+        pattern["state"],
+        pattern["name"] or "",
     ]

@@ -18,7 +18,7 @@ from numpy.typing import ArrayLike, NDArray
 from wakemap.batch import MAX_ROWS
 from wakemap.client._arrays import Columns, Velocities, split, to_columns
 from wakemap.client._http import ClientError, session
-from wakemap.client._operator import MAX_POINTS, AsyncOperator, Reply
+from wakemap.client._operator import MAX_POINTS, AsyncOperator, Period, Reply
 from wakemap.client._sensor import AsyncSensor, Receipt
 from wakemap.client._target import Target
 
@@ -97,7 +97,7 @@ def _stop(
 
 class Sensor(_Threaded):
     """Writes to one craft. Rows are a data frame or a mapping of columns, of any length:
-    `t`; `x`, `y` or `lon`, `lat`; `vx`, `vy`; and optionally `track`.
+    `t`; `x`, `y` or `lon`, `lat`; `vx`, `vy` or a speed and a course; and optionally `track`.
 
     It gives up when no batch has settled for `patience_s`.
     """
@@ -223,23 +223,30 @@ class Operator(_Threaded):
     def status(self) -> Reply:
         return self._run(self._operator.status())
 
-    def patterns(self) -> Reply:
-        return self._run(self._operator.patterns())
+    def patterns(self, period: Period = "present") -> Reply:
+        """Those that still run; with `period="all"`, the dormant ones too."""
+        return self._run(self._operator.patterns(period))
 
-    def pattern(self, pattern_id: str) -> Reply:
-        return self._run(self._operator.pattern(pattern_id))
+    def pattern(self, pattern_id: str, period: Period = "present") -> Reply:
+        return self._run(self._operator.pattern(pattern_id, period))
 
-    def velocity(self, **points: ArrayLike) -> Velocities:
+    def flows(self, period: Period = "present") -> Reply:
+        return self._run(self._operator.flows(period))
+
+    def velocity(self, period: Period = "present", **points: ArrayLike) -> Velocities:
         """At `x=, y=` or `lon=, lat=`, which broadcast to any shape and any number of points."""
         if set(points) not in ({"x", "y"}, {"lon", "lat"}):
             raise ClientError("give the points as x= and y=, or as lon= and lat=")
         arrays = np.broadcast_arrays(*(np.asarray(values, float) for values in points.values()))
         flat = {name: array.ravel() for name, array in zip(points, arrays, strict=True)}
         found: list[Any] = []
+        densities: list[float] = []
         for start in range(0, arrays[0].size, MAX_POINTS):
             part = {name: column[start : start + MAX_POINTS] for name, column in flat.items()}
-            found += self._run(self._operator.velocity(**part))["points"]
-        return Velocities.of(arrays[0].shape, found)
+            reply = self._run(self._operator.velocity(period, **part))
+            found += reply["points"]
+            densities += reply["densities"]
+        return Velocities.of(arrays[0].shape, found, densities)
 
     def watch(self, streams: Iterable[str] = ()) -> Iterator[dict[str, int]]:
         """Yields `{stream: batches}` for the streams that advanced. Later reads reflect each."""

@@ -3,7 +3,8 @@
 import random
 import ssl
 import time
-from collections.abc import Iterator, Mapping
+from collections.abc import Callable, Iterator, Mapping
+from contextlib import suppress
 from dataclasses import dataclass
 from os import PathLike
 from typing import Any
@@ -83,20 +84,31 @@ def pauses_s(longest_s: float = 0.5) -> Iterator[float]:
 
 
 class Endpoint:
-    """One craft's API, with the key to it."""
+    """One craft's API, with the key to it.
 
-    def __init__(self, http: aiohttp.ClientSession, api: str, key: str) -> None:
+    With `reread_key`, a key that the craft turns down is no final answer: it may have been
+    rotated, so it is read again for the next call.
+    """
+
+    def __init__(
+        self,
+        http: aiohttp.ClientSession,
+        api: str,
+        key: str,
+        reread_key: Callable[[], str] | None = None,
+    ) -> None:
         try:
             url = URL(api)
         except ValueError:
             url = URL()
         if url.scheme not in ("http", "https") or not url.host:
             raise ClientError(f"{api!r} is not an API address: write it as https://HOST:PORT")
-        if not (key and key.isascii() and key.isprintable()):
+        if not _is_key(key):
             raise ClientError("the key is empty, or is more than one line of plain text")
         self.http = http
         self.api = api.rstrip("/")
         self.headers = {"Authorization": f"Bearer {key}", "Accept": MSGPACK}
+        self._reread_key = reread_key
 
     async def call(
         self,
@@ -140,10 +152,19 @@ class Endpoint:
             reply = {"error": f"no reply within {timeout_s:g} s"}
         except (aiohttp.ClientError, OSError, msgspec.DecodeError) as error:
             reply = {"error": f"no usable reply ({error})"}
+        if status == 401 and self._reread_key:
+            denied, reply = False, reply | {"state": "refused"}
+            with suppress(OSError, WakemapError):  # The file may be half replaced.
+                if _is_key(key := self._reread_key()):
+                    self.headers["Authorization"] = f"Bearer {key}"
         ended_s = time.monotonic()
         return Attempt(
             self.api, method, path, started_s, ended_s, status, reply, connected, denied, tag
         )
+
+
+def _is_key(key: str) -> bool:
+    return bool(key) and key.isascii() and key.isprintable()
 
 
 async def _send_once(

@@ -17,6 +17,13 @@ _TOKENS_PER_READ = 32
 _MAX_EVENT_BYTES = 1 << 22
 
 Reply = dict[str, Any]
+Period = str | None
+"""`present`, or `all` for all traffic ever counted."""
+
+
+def with_period(path: str, period: Period, query: Mapping[str, Any] | None = None) -> str:
+    query = {**(query or {}), **({} if period in (None, "present") else {"period": period})}
+    return f"{path}?{urlencode(query)}" if query else path
 
 
 class _Event(msgspec.Struct):
@@ -68,19 +75,23 @@ class AsyncOperator:
     async def status(self) -> Reply:
         return await self.read("/v1/status")
 
-    async def patterns(self) -> Reply:
-        return await self.read("/v1/patterns")
+    async def patterns(self, period: Period = "present") -> Reply:
+        return await self.read(with_period("/v1/patterns", period))
 
-    async def pattern(self, pattern_id: str) -> Reply:
-        return await self.read(f"/v1/patterns/{quote(pattern_id, safe='')}")
+    async def pattern(self, pattern_id: str, period: Period = "present") -> Reply:
+        return await self.read(with_period(f"/v1/patterns/{quote(pattern_id, safe='')}", period))
 
-    async def velocity(self, **points: Any) -> Reply:
+    async def flows(self, period: Period = "present") -> Reply:
+        return await self.read(with_period("/v1/flows", period))
+
+    async def velocity(self, period: Period = "present", **points: Any) -> Reply:
         """At `x=, y=` or `lon=, lat=`: two columns of up to 10,000 points."""
-        return await self.read("/v1/velocity", points)
+        return await self.read(with_period("/v1/velocity", period), points)
 
-    async def velocity_at(self, **point: float) -> Reply:
+    async def velocity_at(self, period: Period = "present", **point: float) -> Reply:
         """At one point: `x=, y=` or `lon=, lat=`."""
-        return await self.read("/v1/velocity?" + urlencode({k: float(v) for k, v in point.items()}))
+        place = {name: float(value) for name, value in point.items()}
+        return await self.read(with_period("/v1/velocity", period, place))
 
     async def include(self, *tokens: str) -> None:
         """Makes later reads reflect these tokens too: of saves, or of another session."""

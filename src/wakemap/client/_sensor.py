@@ -60,7 +60,8 @@ class AsyncSensor:
 
     It holds at most `max_queue` unsettled batches. `on_attempt` sees every request and reply.
     `before_send(tag, feed, number)` is awaited before a batch first goes out on a feed, so that a
-    caller can record the call durably and `resume` it after a crash.
+    caller can record the call durably and `resume` it after a crash. With `reread_key`, batches
+    wait for a key that the craft takes, and are not `denied`.
     """
 
     def __init__(
@@ -72,6 +73,7 @@ class AsyncSensor:
         max_queue: int = 1024,
         on_attempt: Callable[[Attempt], None] | None = None,
         before_send: Callable[[Any, str, int], Awaitable[None]] | None = None,
+        reread_key: Callable[[], str] | None = None,
     ) -> None:
         if max_queue < 1:
             raise ValueError("max_queue must be at least 1")
@@ -81,7 +83,7 @@ class AsyncSensor:
         """Attempts to send a batch, by the state replied, or `no reply` or `unreachable`."""
         self.trouble = ""
         """Why the last call failed; empty if it did not."""
-        self._endpoint = Endpoint(http, api, key)
+        self._endpoint = Endpoint(http, api, key, reread_key)
         self._max_queue = max_queue
         self._on_attempt = on_attempt
         self._before_send = before_send

@@ -2,7 +2,10 @@
 
 import asyncio
 import time
-from dataclasses import dataclass, field
+from collections.abc import Callable
+from contextlib import suppress
+from dataclasses import dataclass, field, replace
+from operator import attrgetter
 from pathlib import Path
 from typing import Literal, Self
 
@@ -11,6 +14,7 @@ import msgspec
 
 from wakemap.area import Area
 from wakemap.client._http import Attempt, ClientError, Endpoint, Unavailable
+from wakemap.errors import WakemapError
 
 Role = Literal["sensor", "operator"]
 
@@ -28,6 +32,8 @@ class Target:
     ca: Path | None = None
     fleet: Path | None = None
     area: Area | None = None
+    reread_key: Callable[[], str] | None = None
+    """Gives the key as its file has it now, if it came from one."""
 
     @property
     def apis(self) -> list[str]:
@@ -46,8 +52,19 @@ class Target:
                     f"{folder} has no {craft}, or has retired it; its running.json lists the craft"
                 )
             apis = {craft: apis[craft]}
-        key = running.sensor_key if role == "sensor" else running.operator_key
-        return cls(apis, key, Path(running.ca) if running.ca else None, folder, running.area)
+        key_of, ca = attrgetter(f"{role}_key"), Path(running.ca) if running.ca else None
+        return cls(
+            apis, key_of(running), ca, folder, running.area, lambda: key_of(Running.load(folder))
+        )
+
+    def endpoint(self, http: aiohttp.ClientSession, craft: str) -> Endpoint:
+        return Endpoint(http, self.craft[craft], self.key, self.reread_key)
+
+    def renewed(self) -> Self:
+        """With the key that its file has now."""
+        with suppress(OSError, WakemapError):
+            return replace(self, key=(self.reread_key and self.reread_key()) or self.key)
+        return self
 
     async def poll(
         self, http: aiohttp.ClientSession, path: str, timeout_s: float, method: str = "GET"

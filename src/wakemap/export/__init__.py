@@ -27,6 +27,7 @@ def export(
     file_format: str | None = None,
     step_m: float | None = None,
     pattern_ids: tuple[str, ...] = (),
+    period: str = "present",
 ) -> Source:
     """Writes `path` whole, or leaves it as it was. Returns what the file was made from."""
     file_format = file_format or SUFFIXES.get(path.suffix.lower())
@@ -40,7 +41,7 @@ def export(
     write = importlib.import_module(f"{__name__}.{file_format}").write
     try:
         with tempfile.TemporaryDirectory(dir=path.resolve().parent, prefix=".wakemap-") as folder:
-            source, draft = Source(operator, step_m, pattern_ids), Path(folder, "draft")
+            source, draft = Source(operator, step_m, pattern_ids, period), Path(folder, "draft")
             write(source, draft)
             draft.replace(path.resolve())
     except OSError as error:

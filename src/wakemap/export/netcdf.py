@@ -44,6 +44,7 @@ def write(source: Source, path: Path) -> None:
                 "Conventions": "CF-1.8",
                 "title": "Expected velocity of vessel traffic",
                 "source": source.credit,
+                "period": source.period,
                 "history": f"{datetime.now(UTC):%Y-%m-%dT%H:%M:%SZ} wakemap {version('wakemap')}",
             }
         )
@@ -57,19 +58,33 @@ def write(source: Source, path: Path) -> None:
             variable.setncatts({"standard_name": standard_name, "units": units, "axis": axis})
             variable[:] = values
         file.createDimension("pattern", len(ids))
-        names = file.createVariable("pattern_id", str, ("pattern",))
-        names.long_name = "pattern id"
-        names[:] = np.array([name or NO_PATTERN for name in ids], object)
+        _describe_patterns(file, [name or NO_PATTERN for name in ids], source)
 
         heaviest = grid.found.heaviest()
+        _field(file, "density", "moving vessels per unit area", "km-2", ())[:] = heaviest.density
         for name, (title, units, values_of) in _QUANTITIES.items():
             _field(file, name, title, units, ())[:] = values_of(heaviest)
             layers = _field(file, f"pattern_{name}", f"{title} by pattern", units, ("pattern",))
-            layers.coordinates = "pattern_id"
+            layers.coordinates = "pattern_id pattern_name pattern_state"
         for index, pattern_id in enumerate(ids):
             layer = grid.found.of_pattern(pattern_id)
             for name, (_, _, values_of) in _QUANTITIES.items():
                 file[f"pattern_{name}"][index] = values_of(layer)
+
+
+def _describe_patterns(file: netCDF4.Dataset, ids: list[str], source: Source) -> None:
+    """`pattern` is the dimension's coordinate, by which xarray selects a layer."""
+    known = source.patterns()
+    for name, fact in ("pattern", "id"), *((f"pattern_{f}", f) for f in ("id", "name", "state")):
+        texts = ids if fact == "id" else [known.get(one, {}).get(fact) or "" for one in ids]
+        variable = file.createVariable(name, str, ("pattern",))
+        variable.long_name = f"pattern {fact}"
+        variable[:] = np.array(texts, object)
+    for fact in "first_seen", "last_seen":
+        variable = file.createVariable(f"pattern_{fact}", "f8", ("pattern",), fill_value=np.nan)
+        variable.long_name = f"time when the pattern was {fact.replace('_', ' ')}"
+        variable.setncatts({"units": "seconds since 1970-01-01 00:00:00", "calendar": "standard"})
+        variable[:] = np.round([known.get(one, {}).get(fact, np.nan) for one in ids])
 
 
 def _field(

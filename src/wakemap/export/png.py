@@ -52,7 +52,9 @@ def write(source: Source, path: Path) -> None:
     if entries:
         title = f"The busiest {_LEGEND_ROWS} of {len(entries)}" * (len(entries) > _LEGEND_ROWS)
         style: dict[str, Any] = {"frameon": False, "fontsize": "small", "title": title}
-        figure.legend(handles=entries[:_LEGEND_ROWS], loc="outside right center", **style)
+        legend = figure.legend(handles=entries[:_LEGEND_ROWS], loc="outside right center", **style)
+        for text in legend.get_texts():
+            text.set_parse_math(False)
     else:
         axes.text(0.5, 0.5, "No patterns yet", ha="center", transform=axes.transAxes)
     figure.savefig(path, format="png", dpi=150, bbox_inches="tight")
@@ -60,7 +62,15 @@ def write(source: Source, path: Path) -> None:
 
 def _label(pattern: dict[str, Any]) -> str:
     speed_kn, course_deg = pattern["speed_m_s"] / KNOT_M_S, round(pattern["course_deg"]) % 360
-    return f"{pattern['pattern']}  {speed_kn:.1f} kn  {course_deg:03d}°T"
+    dormant = "(dormant)" if pattern["state"] == "dormant" else ""
+    facts = (
+        pattern["pattern"],
+        pattern["name"],
+        f"{speed_kn:.1f} kn",
+        f"{course_deg:03d}°T",
+        dormant,
+    )
+    return "  ".join(filter(None, facts))
 
 
 def _draw_flow(axes: Axes, lines: list[Floats], colour: Any) -> None:

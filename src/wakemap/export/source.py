@@ -29,17 +29,18 @@ class Source:
     """A craft's map, or the part of it that the patterns of `pattern_ids` make."""
 
     def __init__(
-        self, operator: Operator, step_m: float | None, pattern_ids: tuple[str, ...]
+        self, operator: Operator, step_m: float | None, pattern_ids: tuple[str, ...], period: str
     ) -> None:
         self._operator = operator
         self._step_m = step_m
+        self.period = period
         self.status = operator.status()
         self.area = msgspec.convert(self.status["area"], Area)
         self._chosen = set(map(self._resolve, pattern_ids))
 
     def _resolve(self, name: str) -> str:
         try:
-            return self._operator.pattern(name)["pattern"]["id"]
+            return self._operator.pattern(name, self.period)["pattern"]["id"]
         except ClientError as error:
             if error.status == 404:
                 raise WakemapError(
@@ -49,10 +50,15 @@ class Source:
 
     @property
     def credit(self) -> str:
-        return f"{self.status['measurements']:,} measurements, as seen by {self.status['craft']}"
+        seen = f"{self.status['measurements']:,} measurements, as seen by {self.status['craft']}"
+        return f"{seen} ({'all traffic so far' if self.period == 'all' else 'the present'})"
+
+    def patterns(self) -> dict[str, dict[str, Any]]:
+        """By id, dormant ones too."""
+        return {pattern["id"]: pattern for pattern in self._operator.patterns("all")["patterns"]}
 
     def flows(self) -> dict[str, Any]:
-        flows = self._operator.read("/v1/flows")["flows"]
+        flows = self._operator.flows(self.period)["flows"]
         if self._chosen:
             flows["features"] = [f for f in flows["features"] if f["id"] in self._chosen]
         return flows
@@ -87,7 +93,7 @@ class Source:
         west, south, east, north = self.bounds()
         columns, rows = ((np.arange(count) + 0.5) / count for count in shape)
         lon, lat = west + (east - west) * columns, south + (north - south) * rows
-        found = self._operator.velocity(lon=unwrap(lon, 0), lat=lat[:, None])
+        found = self._operator.velocity(self.period, lon=unwrap(lon, 0), lat=lat[:, None])
         if self._chosen:
             keep = np.array([name in self._chosen for name in found.pattern], bool)
             kept = (getattr(found, field.name)[keep] for field in fields(found)[1:])
