@@ -88,9 +88,9 @@ class Fleet:
 
     def fold(self, stream, batch):
         if stream not in self.learners:
-            body = self.bodies.get(stream, b"")
-            self.learners[stream] = model.Learner(body, self.bodies.values)
-        self.bodies[stream] = self.learners[stream].fold(batch)
+            self.learners[stream] = model.Learner.resume(self.bodies.get(stream, b""))
+        hint = model.Hint(model.fleet_stamp(self.bodies.values()))
+        self.bodies[stream] = self.learners[stream].fold(batch, hint)
         self.rows += len(batch)
 
 

@@ -59,15 +59,14 @@ def test_restarts_change_the_bodies_and_keep_the_counts():
 
 
 def test_a_partition_hides_the_other_side_until_it_heals(monkeypatch):
-    class Spy(model.Learner):
-        def fold(self, batch):
-            counts = sorted(map(model.measurements, self._replica()))
-            second = max(counts, default=0) // 200 + 1
-            if second > 2 and (counts[0] == 200) != (second <= 8):
-                raise ValueError(f"{counts} in second {second}")
-            return super().fold(batch)
+    def spy(replica):
+        counts = sorted(map(model.measurements, replica))
+        second = max(counts, default=0) // 200 + 1
+        if second > 2 and (counts[0] == 200) != (second <= 8):
+            raise ValueError(f"{counts} in second {second}")
+        return b""
 
-    monkeypatch.setattr(model, "Learner", Spy)
+    monkeypatch.setattr(model, "fleet_stamp", spy)
     final_bodies(make_world("fields4", 0, AREA, 4, partition_s=(2, 8)), 12)
     with pytest.raises(WakemapError, match="in second 3"):
         final_bodies(make_world("fields4", 0, AREA, 4), 12)

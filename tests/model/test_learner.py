@@ -7,7 +7,8 @@ from scenes import START_T, Fleet, clutter, field, fuse, lane
 
 from wakemap import model
 from wakemap.batch import Batch
-from wakemap.model.learn import atoms, mixture
+from wakemap.model.learn import mixture, tracks
+from wakemap.model.publish import body as bodies
 
 
 def near(usual, limit):
@@ -32,7 +33,7 @@ def test_any_valid_batch_is_counted_exactly(steps):
     for (rows, copies, named), restart in steps:
         columns = np.array(rows * copies).T
         track = np.arange(len(rows) * copies) % 5 - (1 << 62) if named else None
-        learner = model.Learner(body) if restart else learner
+        learner = model.Learner.resume(body) if restart else learner
         old, body = body, learner.fold(Batch(*columns, track))
         count += len(rows) * copies
         assert model.patch(old, model.diff(old, body)) == body
@@ -49,9 +50,9 @@ def test_state_stays_bounded_while_ever_new_vessels_arrive():
         z = start[vessel]
         z[:, :2] += z[:, 2:] * second[:, None]
         body = learner.fold(Batch(START_T + 100 * step + second, *z.T, vessel + 40 * step))
-        assert len(learner._atoms.table) <= atoms.MAX_CONFIRMED + atoms.MAX_LONE
+        assert len(learner._memory.tracks.atoms) <= 2 * tracks.MAX_ATOMS
     assert model.measurements(body) == 60 * 200
-    assert len(model.body.components(body)) <= mixture.MAX_TABLES + 2
+    assert len(bodies.components(body)) <= mixture.MAX_TABLES + 2
 
 
 def test_the_same_batches_give_the_same_body():
@@ -65,7 +66,7 @@ def test_the_spread_of_speeds_is_learned():
         flows = [lane((1, y), (19, y), spread=spread, vessels=50) for y in (2, 7, 12, 17)]
         fleet = Fleet(1).watch(flows, range(150))
         assert len(fuse(fleet.bodies).patterns) == 4
-        learned.append(fleet.learners["craft-0"]._mixture.prior.values[0])
+        learned.append(fleet.learners["craft-0"]._memory.mixture.prior.scales[0, 0])
     assert learned[0] < 0.05 < 0.13 < learned[1]
 
 

@@ -1,33 +1,50 @@
-"""A learner that has only its published body goes on much as the lost one would have."""
+"""A learner's state is exact, and a body alone is enough to go on from."""
 
+import msgspec
 import numpy as np
 import pytest
-from scenes import Fleet, field, fuse, lane, wanderers
+from scenes import START_T, Fleet, clutter, field, fuse, lane, wanderers
 
 from wakemap import model
+from wakemap.batch import Batch
+from wakemap.model.learn import tracks
 from wakemap.model.publish import body as bodies
 
 
-def restarted(flows, seconds, every_s, across=2):
-    fleet = Fleet(across)
-    for start in range(0, seconds, every_s):
-        fleet.learners.clear()
-        fleet.watch(flows, range(start, min(start + every_s, seconds)))
-    return fleet
+def story(named):
+    """Batches and hints in which pieces are born, atoms are let go of, and all is discarded."""
+    flows = [lane((1, 8), (9, 9), (19, 3), vessels=25), field(60, vessels=20), wanderers(5)]
+    for step in range(60):
+        z = np.vstack(
+            [
+                flow(np.random.default_rng([k, step // 20]), 3 * step)
+                for k, flow in enumerate([*flows, wanderers(5, 0), clutter(20)])
+            ]
+        )
+        z += np.random.default_rng(step).normal(0, (5, 5, 0.15, 0.15), z.shape)
+        ids = np.arange(len(z)) + 100 * np.where(np.arange(len(z)) < 55, step // 20, step)
+        batch = Batch(np.full(len(z), START_T + 3 * step), *z.T, ids if named else None)
+        yield batch, model.Hint(bytes([step]) * 10, step // 50, ((2, step // 15),))
 
 
-def total(fleet, value):
-    return sum(value(bodies.read(body)).sum() for body in fleet.bodies.values())
+@pytest.mark.parametrize("named", [True, False])
+def test_a_learner_restored_at_any_cut_gives_the_same_bytes(named, monkeypatch):
+    monkeypatch.setattr(tracks, "MAX_ATOMS", 100)
+    steady, state = model.Learner(), model.Learner().state()
+    for batch, hint in story(named):
+        restored = model.Learner.restore(state)
+        logged = msgspec.msgpack.decode(msgspec.msgpack.encode(hint), type=model.Hint)
+        assert restored.fold(batch, logged) == steady.fold(batch, hint)
+        state = restored.state()
+        assert state == steady.state()
 
 
-@pytest.mark.parametrize("every_s", [3, 20])
-def test_restarts_do_not_make_a_pattern_of_a_few_vessels(every_s):
-    fleet = restarted([lane((2, 5), (8, 5), vessels=3), wanderers(12)], 120, every_s, across=1)
-    assert fuse(fleet.bodies).patterns == []
-    assert total(fleet, lambda summary: summary.components["vessels"]) <= 18
+def test_a_state_of_another_format_is_refused():
+    with pytest.raises(ValueError, match="format"):
+        model.Learner.restore(b"\xff" + model.Learner().state()[1:])
 
 
-def test_restarts_keep_the_patterns_their_ids_and_the_counts():
+def test_resuming_keeps_the_patterns_their_ids_and_the_counts():
     flows = [field(course, vessels=160) for course in (0, 60, 200)]
     fleet = Fleet().watch(flows, range(60))
     ids = {pattern.id for pattern in fuse(fleet.bodies).patterns}
@@ -39,19 +56,15 @@ def test_restarts_keep_the_patterns_their_ids_and_the_counts():
     assert sum(map(model.measurements, fleet.bodies.values())) == fleet.rows
 
 
-def test_the_time_that_the_dead_band_held_back_is_not_lost():
-    flows = [lane((1, 8), (19, 9))]
-    steady, resumed = (
-        total(restarted(flows, 200, every_s), lambda summary: summary.cells.seconds)
-        for every_s in (200, 10)
-    )
-    assert resumed == pytest.approx(steady, rel=0.25)
-
-
-def test_a_vessel_in_sight_takes_up_the_cells_in_its_wake():
-    flows = [field(90, vessels=30)]
-    fleet = Fleet(1).watch(flows, range(60))
-    fleet.learners.clear()
-    table = fleet.watch(flows, [60]).learners["craft-0"]._atoms.table
-    assert np.count_nonzero(table["rows"][table["live"] == 1] > 1) >= 24
-    assert table["rows"].sum() == fleet.rows
+def test_a_discard_counts_all_earlier_rows_as_other_and_learning_starts_afresh():
+    fleet = Fleet(1).watch([lane((1, 8), (19, 9))], range(40))
+    (old,), rows, learner = fuse(fleet.bodies).patterns, fleet.rows, fleet.learners["craft-0"]
+    for second in range(40, 80):
+        z = lane((5, 1), (6, 19))(np.random.default_rng(0), second)
+        batch = Batch(np.full(len(z), START_T + second), *z.T, np.arange(len(z)))
+        body = learner.fold(batch, model.Hint(generation=1))
+    fleet_map = fuse({"craft-0": body})
+    (new,) = fleet_map.patterns
+    assert fleet_map.resolve(old.id) is None
+    assert rows <= fleet_map.other == model.measurements(body) - new.measurements < rows + 200
+    assert bodies.read(body).cells.mean[:, 3].min() > 4

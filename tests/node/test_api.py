@@ -40,6 +40,8 @@ def test_a_repeated_batch_is_saved_again_and_counted_once(fleet, craft):
         (rows(vy=[1]), 422, "one length"),
         (rows(track=[1]), 422, "one length"),
         (rows(t=None), 422, "`t`"),
+        (rows(t=[1, -1, 1]), 422, "row 1 has a `t` below 0"),
+        (rows(t=[1, 1, 1.7676e12]), 422, "Unix seconds, not milliseconds"),
         (rows(x=[1, "2", 3]), 422, "x[1]"),
         (rows(x=[1, 10**400, 3]), 422, "x[1]"),
         (rows(0), 422, "at least one row"),
@@ -74,7 +76,7 @@ def test_a_batch_out_of_turn_or_on_a_strange_feed_is_invalid(fleet, craft):
 def test_degrees_text_tracks_and_far_rows_are_counted(craft):
     before = craft.status()["measurements"]
     craft.save(rows(x=None, y=None, lon=[-4] * 3, lat=[53.8] * 3, track=["é", 2**70, -1]))
-    craft.save(rows(x=[-99_000] * 3, t=[0, -5, 4e9]))
+    craft.save(rows(x=[-99_000] * 3, t=[0, 5, 4e9]))
     assert craft.status()["measurements"] == before + 6
 
 

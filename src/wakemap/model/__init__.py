@@ -8,7 +8,8 @@ from wakemap.model.fuse.flowlines import FlowLine, flow_lines
 from wakemap.model.fuse.fusion import FleetMap, Fuser, Pattern
 from wakemap.model.fuse.pieces import Period
 from wakemap.model.fuse.posterior import Candidates
-from wakemap.model.learner import Learner
+from wakemap.model.learn.stamps import fleet_stamp
+from wakemap.model.learner import Hint, Learner
 from wakemap.model.publish.body import Sector, Totals, diff, measurements, patch, sector, totals
 from wakemap.model.publish.format1 import upgrade
 from wakemap.model.publish.gossip import publish
@@ -18,12 +19,14 @@ __all__ = [
     "FleetMap",
     "FlowLine",
     "Fuser",
+    "Hint",
     "Learner",
     "Pattern",
     "Period",
     "Sector",
     "Totals",
     "diff",
+    "fleet_stamp",
     "flow_lines",
     "measurements",
     "patch",

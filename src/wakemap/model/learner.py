@@ -1,192 +1,241 @@
-"""The origin's side of the model: folds batches into one stream's body."""
+"""The origin's side of the model: folds batches into one stream's fine body.
 
-from collections.abc import Callable, Iterable
+    rows --Tracks--> atoms --Mixture--> a component for each atom --Statistics--> body
 
+An atom's rows are counted and summed in exactly one component. When it changes component, they all
+move with it.
+"""
+
+from typing import Any, Self
+
+import msgspec
 import numpy as np
+from numpy.typing import NDArray
 
-from wakemap.area import Floats
 from wakemap.batch import Batch
-from wakemap.model import resume
-from wakemap.model._tracks import CONFIRMED_HITS
-from wakemap.model.fuse import names
-from wakemap.model.fuse.pieces import FIRST_PIECE
-from wakemap.model.learn.atoms import NO_VESSEL, Atoms
+from wakemap.model.learn import paths, stamps
+from wakemap.model.learn._stopgap import Component, Statistics
 from wakemap.model.learn.mixture import MAX_TABLES, Mixture
-from wakemap.model.learn.moments import Ints
-from wakemap.model.publish import body as bodies
-from wakemap.model.publish.statistics import REST, STRAY, Component, Statistics
+from wakemap.model.learn.moments import SUMS, Ints
+from wakemap.model.learn.tracks import ATOM, Tracks
+from wakemap.model.publish.body import REST, STRAY
+from wakemap.model.settings import learn as settings
 
+FIRST_PIECE = 2
+"""The component of table 0. Those below it are STRAY and REST."""
+STATE_FORMAT = 1
 NAMED_VESSELS = 2
-SWEEP_EVERY = 8
-_PATIENCE = 4
+_COMPONENTS = FIRST_PIECE + MAX_TABLES
 _VESSEL_STEPS = np.array([0, 1, 2, 3, 4, 6, 8, 10, 12, 16, 24, *2 ** np.arange(5, 31)])
 """A component's vessels are published in these steps, so that few updates change them."""
+_DTYPES: dict[str, np.dtype[Any]] = {"f": np.dtype("<f8"), "i": np.dtype("<i8"), "V": ATOM}
+
+
+class Hint(msgspec.Struct, frozen=True, array_like=True):
+    """All that a fold takes from outside its batch."""
+
+    stamp: bytes = b""
+    """`fleet_stamp` of the craft's replica, so that a new piece is younger than all in it."""
+    generation: int = 0
+    """How often the craft's measurements have been discarded."""
+    adopted: tuple[tuple[int, int], ...] = ()
+    """Components, each with the id that the fleet's map gives it."""
+
+
+class _Memory(msgspec.Struct):
+    """What a learner knows besides its statistics."""
+
+    tracks: Tracks = msgspec.field(default_factory=Tracks)
+    trails: paths.Paths = msgspec.field(default_factory=paths.Paths)
+    mixture: Mixture = msgspec.field(default_factory=Mixture)
+    settled_vessels: Ints = msgspec.field(default_factory=lambda: np.zeros(_COMPONENTS, np.int64))
+    stamp: bytes = b""
+    unswept: int = 0
+    """Batches since the last sweep."""
+    news: int = 0
+    """Atoms first seated since then, and tables that it changed."""
 
 
 class Learner:
-    """Resumes from the published body alone.
+    def __init__(self) -> None:
+        self._statistics, self._memory = Statistics(), _Memory()
 
-    `replica` gives the bodies that the craft holds. It is called only to date a new component.
-    """
+    def state(self) -> bytes:
+        """Exact: after `restore`, the same batches and hints give the same bodies."""
+        parts = self._memory, self._statistics.state()
+        return bytes([STATE_FORMAT]) + msgspec.msgpack.encode(parts, enc_hook=_pack_array)
 
-    def __init__(self, body: bytes = b"", replica: Callable[[], Iterable[bytes]] = tuple) -> None:
-        self._statistics = Statistics(body)
-        self._atoms = Atoms()
-        self._replica = replica
-        self._stamp = self._unswept = 0
-        self._settled_vessels = np.zeros(FIRST_PIECE + MAX_TABLES, np.int64)
-        self._mixture = Mixture()
-        self._resumed = body
-        """Until the first batch, the body to go on from."""
+    @classmethod
+    def restore(cls, state: bytes) -> Self:
+        """Raises ValueError for the state of another format. `resume` then serves."""
+        if state[:1] != bytes([STATE_FORMAT]):
+            raise ValueError(f"a learner's state is not of format {STATE_FORMAT}")
+        learner = cls()
+        learner._memory, statistics = msgspec.msgpack.decode(
+            state[1:], type=tuple[_Memory, bytes], dec_hook=_unpack_array
+        )
+        learner._statistics = Statistics.restore(statistics)
+        return learner
 
-    def fold(self, batch: Batch) -> bytes:
-        """Counts a batch, and returns the new body.
+    @classmethod
+    def resume(cls, fine: bytes) -> Self:
+        """Goes on from a body alone. Its pieces are settled as they stand; no track is known."""
+        learner = cls()
+        learner._statistics = statistics = Statistics(fine)
+        tables = np.zeros((MAX_TABLES, SUMS))
+        for key, component in statistics.components.items():
+            sums = statistics.cells(key)[1][:, :SUMS].sum(axis=0)
+            if key >= FIRST_PIECE and sums[0] > 0:
+                tables[key - FIRST_PIECE] = sums * max(component.vessels, 1) / sums[0]
+            learner._memory.settled_vessels[key] = component.vessels
+        learner._memory.mixture.resume(tables)
+        return learner
 
-        Most batches hold only known vessels that sail on. Those are counted and summed, and the
-        rest of the work is left to a sweep every few batches.
+    def fold(self, batch: Batch, hint: Hint = Hint()) -> bytes:  # noqa: B008
+        """Counts a batch, and returns the new fine body."""
+        self._heed(hint)
+        statistics, memory = self._statistics, self._memory
+        rows, seconds = memory.tracks.follow(batch), statistics.weigh(batch)
+        seconds = rows.seconds if seconds is None else seconds
+        t = statistics.cover(batch, seconds)
+
+        filed = memory.tracks.atoms["component"]
+        earlier = memory.tracks.atoms["rows"] - np.bincount(rows.atom, minlength=len(filed))
+        home, splits = self._assign()
+        self._count(home[rows.atom])
+        changed = self._refile(home, earlier, splits)
+        atom, leaves, sums = paths.entries(rows.atom, rows.z, seconds, rows.runs)
+        statistics.observe(home[atom], leaves, sums)
+        memory.trails.add(atom, leaves, sums)
+        self._settle()
+        if changed or not memory.unswept:
+            self._describe(max(hint.stamp, stamps.at(t)))
+        return statistics.publish()
+
+    def _heed(self, hint: Hint) -> None:
+        if hint.generation > self._statistics.generation:
+            self._statistics.discard(hint.generation)
+            self._memory = _Memory(stamp=self._memory.stamp)
+        for key, adopted in hint.adopted:
+            if key >= FIRST_PIECE and key in self._statistics.components:
+                self._statistics.components[key].adopted = adopted
+
+    def _assign(self) -> tuple[Ints, list[tuple[int, int]]]:
+        """Every atom's component, and the pairs of components that were one until now.
+
+        Most batches hold only known vessels that sail on. Only new atoms are seated at once, and
+        the rest of the work is left to a sweep every few batches.
         """
-        news, t = self._atoms.follow(batch), self._statistics.cover(batch)
-        self._unswept += 1
-        # News is work enough for one batch, so a sweep gives way to it for a while.
-        sweep = self._unswept >= SWEEP_EVERY + _PATIENCE * news
-        if self._resumed:
-            self._resume(self._resumed, t)
-        elif news or sweep:
-            news |= self._regroup(sweep, t)
-            self._describe(t)
-        else:
-            self._count(t)
-        return self._statistics.publish(busy=news, wait=sweep and not news)
-
-    def _resume(self, body: bytes, t: float) -> None:
-        """Takes up the body's pieces, now that a batch has shown which vessels are in sight."""
-        atoms, summary, self._resumed = self._atoms, bodies.read(body), b""
-        past = resume.recall(summary, atoms.table, atoms.tracker.interval_s)
-        atoms.hold(past.table)
-        atoms.paths.restore(*past.paths)
-        self._statistics.add(*past.credit)
-        self._mixture.settle(past.settled, past.seats)
-        self._mixture.learn_scales(atoms.tracker.segments(), past.table["seat"])
-        self._settled_vessels[summary.components["id"]] = summary.components["vessels"]
-        self._regroup(False, t)
-        if resume.is_recent(summary, t):  # Then the vessels in sight have been counted already.
-            self._settled_vessels -= np.minimum(self._vessels(atoms.table), self._settled_vessels)
-        self._describe(t)
-
-    def _regroup(self, sweep: bool, t: float) -> bool:
-        """Gives every atom its component. Returns whether a component began or ended."""
-        atoms, before = self._atoms, set(self._statistics.components)
-        self._unswept = 0 if sweep else self._unswept
-        segments = atoms.tracker.segments()
-        self._refile(self._assign(segments, sweep), t)
-        atom, leaves, sums = atoms.paths.seal()
-        self._add(atoms.table["filed"][atom], leaves, sums)
-        self._settle(segments)
-        return before != self._statistics.components.keys()
-
-    def _assign(self, segments: Floats, sweep: bool) -> Ints:
-        """Seats the moving atoms. Returns the component of every atom."""
-        table = self._atoms.table
-        home = np.full(len(table), REST)
-        moving = self._atoms.moving(segments).nonzero()[0]
-        seats = table["seat"][moving]
-        if len(moving):
-            changed = table["touched"][moving] == self._atoms.tracker.folds
-            confirmed = self._atoms.confirmed[moving]
-            trust = (table["trust"] / table["rows"])[moving]
-            self._mixture.lone_may_found = not self._atoms.tracking
-            merges = self._mixture.step(segments[moving], seats, confirmed, changed, trust, sweep)
-            for source, target in merges:
-                self._merge(source + FIRST_PIECE, target + FIRST_PIECE if target >= 0 else STRAY)
-        table["seat"] = -1
-        table["seat"][moving] = seats
-        home[moving] = np.where(seats >= 0, seats + FIRST_PIECE, STRAY)
-        return home
+        memory, tracks, mixture = self._memory, self._memory.tracks, self._memory.mixture
+        filed, vessels = tracks.atoms["component"], tracks.are_vessels()
+        traffic = tracks.are_moving() & (vessels | (not tracks.exposes_false))
+        home, which = np.where(traffic, filed, REST), np.flatnonzero(traffic)
+        confirmed_now = (filed == STRAY) & vessels & (tracks.atoms["touched"] == tracks.batches)
+        fresh = np.flatnonzero(((filed < 0) | (filed == REST) | confirmed_now)[which])
+        memory.unswept += 1
+        memory.news += len(fresh)
+        sweep = memory.unswept >= settings.SWEEP_EVERY or memory.news > max(3, len(which) / 10)
+        if not len(which) or not (sweep or len(fresh)):
+            return home, []
+        seats = np.maximum(filed[which] - FIRST_PIECE, -1)
+        seating = mixture.seating(tracks.segments(which), vessels[which], seats)
+        mixture.seat(seating, fresh)
+        splits = []
+        if sweep:
+            rounds = 3 if memory.news > 0.9 * len(which) else 1
+            for _ in range(rounds):
+                halves, merges = mixture.sweep(seating, crowds=not tracks.tracking)
+                splits += [(old + FIRST_PIECE, new + FIRST_PIECE) for old, new in halves]
+                for source, target in merges:
+                    self._merge(source + FIRST_PIECE, target + FIRST_PIECE)
+                memory.unswept, memory.news = 0, 2 * (len(halves) + len(merges))
+            for table in mixture.make_room(seating):
+                self._merge(table + FIRST_PIECE, REST)
+        home[which] = np.where(seats >= 0, seats + FIRST_PIECE, STRAY)
+        return home, splits
 
     def _merge(self, source: int, target: int) -> None:
-        components = self._statistics.components
+        components, vessels = self._statistics.components, self._memory.settled_vessels
         if source in components:
-            moved = components[source]
-            kept = components.setdefault(target, Component(0, moved.first_t, moved.last_t))
-            if target != STRAY:
-                kept.tag = names.inherit(kept.tag, moved.tag)
+            if target >= FIRST_PIECE:
+                _inherit(components.setdefault(target, Component()), components[source])
             self._statistics.merge(source, target)
-            filed = self._atoms.table["filed"]
+            filed = self._memory.tracks.atoms["component"]
             filed[filed == source] = target
-        self._settled_vessels[target] += self._settled_vessels[source]
-        self._settled_vessels[source] = 0
+        vessels[target] += vessels[source]
+        vessels[source] = 0
 
-    def _refile(self, home: Ints, t: float) -> None:
-        """Moves the statistics and the counts of atoms that changed component, and counts."""
-        table, components = self._atoms.table, self._statistics.components
-        filed = table["filed"].copy()
-        table["filed"] = home
-        moved = (filed != home) & (filed >= 0)
-        if not moved.any():
-            self._count(t)
-            return
-        atom, leaves, sums = self._atoms.paths.of(moved)
-        self._add(filed[atom], leaves, -sums)
-        self._add(home[atom], leaves, sums)
-        lost = np.bincount(filed[moved], table["counted"][moved])
-        table["counted"][moved] = 0
-        self._count(t)
-        for key in np.flatnonzero(lost).tolist():
-            components[key].count -= int(lost[key])
-            if components[key].count == 0:
+    def _count(self, keys: Ints, rows: Ints | None = None) -> None:
+        """Adds so many rows, or else one, to each of these components."""
+        components, counts = self._statistics.components, np.bincount(keys, rows)
+        for key in np.flatnonzero(counts).tolist():
+            components.setdefault(key, Component()).count += int(counts[key])
+
+    def _refile(self, home: Ints, earlier: Ints, splits: list[tuple[int, int]]) -> bool:
+        """Moves the `earlier` rows of atoms that changed component. Returns whether any is new."""
+        statistics, components = self._statistics, self._statistics.components
+        atoms = self._memory.tracks.atoms
+        filed, atoms["component"] = atoms["component"].copy(), home
+        if (moved := (filed != home) & (filed >= 0)).any():
+            self._count(np.r_[filed[moved], home[moved]], np.r_[-earlier[moved], earlier[moved]])
+            atom, leaves, sums = self._memory.trails.of(moved)
+            statistics.add(filed[atom], leaves, -sums)
+            statistics.add(home[atom], leaves, sums)
+            for old, new in splits:
+                if old in components and new in components:
+                    components[new].adopted = components[old].adopted
+            for key in [key for key, component in components.items() if not component.count]:
                 heir = int(np.bincount(home[moved & (filed == key)]).argmax())
                 if heir >= FIRST_PIECE and heir in components:
-                    components[heir].tag = names.inherit(components[heir].tag, components[key].tag)
-                self._statistics.remove(key)
-                self._settled_vessels[key] = 0
+                    _inherit(components[heir], components[key])
+                statistics.remove(key)
+                self._memory.settled_vessels[key] = 0
+        return bool(((filed != home) & (np.maximum(filed, home) >= FIRST_PIECE)).any())
 
-    def _count(self, t: float) -> None:
-        """Adds the rows that no component has counted to those of their atoms."""
-        components = self._statistics.components
-        for key, (rows, first_t, last_t) in self._atoms.tracker.tally().items():
-            # One scan is one time. A component whose last second is not its stream's costs bytes.
-            last = int(t if t - last_t < 1 else last_t)
-            component = components.get(key)
-            if component is None:
-                component = components[key] = Component(0, int(first_t), last)
-            component.count += rows
-            component.first_t = min(component.first_t, int(first_t))
-            component.last_t = max(component.last_t, last)
-
-    def _add(self, ids: Ints, leaves: Ints, sums: Floats) -> None:
-        moving = ids != REST
-        self._statistics.add(ids[moving], leaves[moving], sums[moving])
-
-    def _vessels(self, table: np.ndarray) -> Ints:
-        """How many distinct vessels each component has among these atoms."""
-        size = len(self._settled_vessels)
-        pairs = table["vessel"] * size + table["filed"]
-        least_hits = CONFIRMED_HITS if self._atoms.tracking else 0
-        pairs = pairs[(table["hits"] >= least_hits) & (table["vessel"] != NO_VESSEL)]
-        return np.bincount(np.fromiter(set(pairs.tolist()), np.int64) % size, minlength=size)
-
-    def _describe(self, t: float) -> None:
-        """Updates each piece's vessels, and stamps those that have come to hold enough."""
-        vessels = self._settled_vessels + self._vessels(self._atoms.table)
-        steps = _VESSEL_STEPS[np.searchsorted(_VESSEL_STEPS, vessels, "right") - 1].tolist()
-        dated = False
-        for key, component in self._statistics.components.items():
-            if key < FIRST_PIECE:
-                component.vessels = 0
-                continue
-            component.vessels = steps[key]
-            if not component.tag and component.vessels >= NAMED_VESSELS:
-                if not dated:
-                    self._stamp = max(self._stamp, names.fleet_stamp(self._replica(), t))
-                    dated = True
-                self._stamp += 1
-                component.tag = self._stamp.to_bytes(names.STAMP_BYTES)
-
-    def _settle(self, segments: Floats) -> None:
+    def _settle(self) -> None:
         """Lets go of the oldest atoms. Their rows stay where they are for good."""
-        old = self._atoms.overdue()
-        if old is not None:
-            table = self._atoms.table
-            self._mixture.settle(segments[old], table["seat"][old])
-            self._settled_vessels += self._vessels(table) - self._vessels(table[~old])
-            self._atoms.drop(old)
+        memory, tracks = self._memory, self._memory.tracks
+        old = tracks.overdue()
+        if memory.trails.is_full:
+            old[memory.trails.oldest(tracks.by_age())] = True
+        if old.any():
+            seated = np.flatnonzero(old & (tracks.atoms["component"] >= FIRST_PIECE))
+            seats = tracks.atoms["component"][seated] - FIRST_PIECE
+            memory.mixture.settle(tracks.segments(seated), seats)
+            memory.settled_vessels += self._vessels()
+            tracks.atoms = tracks.atoms[~old]
+            memory.trails.keep(~old)
+            memory.settled_vessels -= self._vessels()
+
+    def _vessels(self) -> Ints:
+        """How many distinct vessels each component has among the atoms that are kept."""
+        tracks = self._memory.tracks
+        pairs = tracks.atoms["vessel"] * _COMPONENTS + tracks.atoms["component"]
+        pairs = pairs[tracks.are_vessels()] if tracks.tracking else pairs
+        distinct = np.fromiter(set(pairs.tolist()), np.int64)
+        return np.bincount(distinct % _COMPONENTS, minlength=_COMPONENTS)
+
+    def _describe(self, stamp: bytes) -> None:
+        """Updates each piece's vessels, and stamps those that have come to hold enough."""
+        memory = self._memory
+        vessels = memory.settled_vessels + self._vessels()
+        steps = _VESSEL_STEPS[np.searchsorted(_VESSEL_STEPS, vessels, "right") - 1].tolist()
+        for key, component in sorted(self._statistics.components.items()):
+            component.vessels = steps[key] if key >= FIRST_PIECE else 0
+            if not component.tag and component.vessels >= NAMED_VESSELS:
+                component.tag = memory.stamp = stamps.after(memory.stamp, stamp)
+
+
+def _inherit(heir: Component, gone: Component) -> None:
+    heir.tag = stamps.inherit(heir.tag, gone.tag)
+    if gone.adopted and (not heir.adopted or gone.count > heir.count):
+        heir.adopted = gone.adopted
+
+
+def _pack_array(array: NDArray[Any]) -> tuple[str, tuple[int, ...], bytes]:
+    return array.dtype.kind, array.shape, array.astype(_DTYPES[array.dtype.kind]).tobytes()
+
+
+def _unpack_array(_: type, packed: tuple[str, list[int], bytes]) -> NDArray[Any]:
+    kind, shape, data = packed
+    return np.frombuffer(bytearray(data), _DTYPES[kind]).reshape(shape)

@@ -13,6 +13,8 @@ from wakemap.model import Period
 from wakemap.node.http import Refusal
 
 MAX_POINTS = 10_000
+LATEST_T = 4_133_980_800
+"""The end of the year 2100."""
 
 
 class Query(msgspec.Struct):
@@ -93,10 +95,18 @@ def points(body: Positions, area: Area) -> tuple[Floats, Floats]:
     return x.clip(-far_m, area.width_m + far_m), y.clip(-far_m, area.height_m + far_m)
 
 
+def _check_times(t: Floats) -> None:
+    _require(t >= 0, "has a `t` below 0; give Unix seconds, not a time relative to now")
+    unit = float(t[(t > LATEST_T).argmax()]) / LATEST_T
+    likely = "milliseconds" if unit <= 1e3 else "microseconds" if unit <= 1e6 else "nanoseconds"
+    _require(t <= LATEST_T, f"has a `t` past the year 2100; give Unix seconds, not {likely}")
+
+
 def batch(body: Rows, area: Area, max_rows: int) -> Batch:
     columns = _columns(body, max_rows)
     if not body.t:
         raise Refusal(422, "a batch needs at least one row")
+    _check_times(columns["t"])
     x, y = _metres(columns, area)
     vx, vy = columns["vx"], columns["vy"]
     with np.errstate(over="ignore"):

@@ -23,8 +23,8 @@ class Learners:
         learner, its_body = self._learners.pop(stream, (None, None))
         try:
             if learner is None or its_body != body:
-                learner = model.Learner(body, lambda: self._bodies().values())
-            folded = learner.fold(batch)
+                learner = model.Learner.resume(body)
+            folded = learner.fold(batch, model.Hint(model.fleet_stamp(self._bodies().values())))
             if model.measurements(folded) != model.measurements(body) + len(batch):
                 raise ValueError("the count was not conserved")
             # What peers would reject must never be saved: it would stop the stream for good.

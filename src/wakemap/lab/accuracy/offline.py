@@ -76,12 +76,9 @@ class _Shard:
     def __init__(self, craft: range, traffic: Traffic, restart_s: int) -> None:
         self._restart_s = restart_s
         self._traffic = enumerate(traffic(craft))
-        self._learners = {index: self._resume(b"") for index in craft}
+        self._learners = {index: model.Learner() for index in craft}
         self._replicas: tuple[dict[str, bytes], dict[str, bytes]] = ({}, {})
         self._replica = self._replicas[0]  # That of the craft which is folding.
-
-    def _resume(self, body: bytes) -> model.Learner:
-        return model.Learner(body, lambda: self._replica.values())
 
     def step(
         self, bodies: dict[str, bytes], island: frozenset[str]
@@ -96,7 +93,7 @@ class _Shard:
             return None
         for index in self._learners:
             if self._restart_s and step and (step + 37 * index) % self._restart_s == 0:
-                self._learners[index] = self._resume(bodies.get(stream_id(index), b""))
+                self._learners[index] = model.Learner.resume(bodies.get(stream_id(index), b""))
         changed: dict[str, bytes] = {}
         costs: Costs = defaultdict(list)
         for index, batch in batches:
@@ -108,8 +105,9 @@ class _Shard:
     def _fold(self, index: int, batch: Batch, costs: Costs) -> bytes:
         learner, stream = self._learners[index], stream_id(index)
         old = self._replica.get(stream, b"")
+        hint = model.Hint(model.fleet_stamp(self._replica.values()))
         started_s = time.process_time()
-        new = learner.fold(batch)
+        new = learner.fold(batch, hint)
         costs["fold_ms"].append(1e3 * (time.process_time() - started_s))
         delta = model.diff(old, new)
         costs["delta_bytes"].append(len(delta))

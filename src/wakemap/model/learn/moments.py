@@ -14,7 +14,7 @@ Ints = NDArray[np.int64]
 
 SUMS = 15
 RUN_SUMS = slice(SUMS, SUMS + 2)
-"""Two more columns that leaves and cells have: see `_runs`."""
+"""Two more columns that leaves and cells have: see `tracks`."""
 CELL_SUMS = RUN_SUMS.stop
 LEAF_M = 128.0
 DEPTH = 15
@@ -52,6 +52,19 @@ def sum_by(keys: Ints, sums: Floats) -> tuple[Ints, Floats]:
     keys = keys[order]
     starts = np.flatnonzero(np.concatenate([[True], keys[1:] != keys[:-1]]))
     return keys[starts], np.add.reduceat(sums[order], starts)
+
+
+def totals(rows: Floats, owners: Ints, count: int) -> Floats:
+    """The sum of each owner's rows, added in their order. Owner -1 is left out."""
+    width = rows.shape[1]
+    places = (owners[:, None] + 1) * width + np.arange(width)
+    sums = np.bincount(places.ravel(), rows.ravel(), (count + 1) * width)
+    return sums.astype(float, copy=False).reshape(-1, width)[1:]
+
+
+def outer_sums(z: Floats) -> Floats:
+    """(n, 10) the lower triangle of z z^T for each of (n, 4) rows."""
+    return z[:, LOWER[0]] * z[:, LOWER[1]]
 
 
 def gaussians(sums: Floats) -> tuple[Floats, Floats, Floats]:

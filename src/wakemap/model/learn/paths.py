@@ -1,67 +1,61 @@
 """Where each atom has been: its sums by leaf, kept so that it can be moved to another component."""
 
+import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
 from wakemap.area import Floats
-from wakemap.model._runs import Runs
 from wakemap.model.learn import moments
 from wakemap.model.learn.moments import Ints
 
-MAX_ENTRIES = 12_000
+MAX_ENTRIES = 6000
 _ATOM_SHIFT = 2 * moments.DEPTH
-_SPARE = 512
-
-Entries = tuple[Ints, Ints, Floats]
-"""Atoms, leaves and sums."""
 
 
-class Paths:
-    """New rows are summed into open entries. Sealing hands those over, to be filed."""
+class Paths(msgspec.Struct):
+    """Entries under the sorted keys atom << _ATOM_SHIFT | leaf."""
 
-    def __init__(self) -> None:
-        self._runs = Runs()
-        self._keys, self._sums = np.zeros(0, np.int64), np.zeros((0, moments.CELL_SUMS))
-        self._sealed = self._used = 0
+    keys: Ints = msgspec.field(default_factory=lambda: np.zeros(0, np.int64))
+    sums: Floats = msgspec.field(default_factory=lambda: np.zeros((0, moments.CELL_SUMS)))
 
-    def __len__(self) -> int:
-        return self._sealed
+    def add(self, atom: Ints, leaves: Ints, sums: Floats) -> None:
+        """Adds what `entries` gave."""
+        keys = atom << _ATOM_SHIFT | leaves
+        at = self.keys.searchsorted(keys)
+        fresh = at == self.keys.searchsorted(keys, "right")
+        self.sums[at[~fresh]] += sums[~fresh]
+        if fresh.any():
+            self.keys = np.insert(self.keys, at[fresh], keys[fresh])
+            self.sums = np.insert(self.sums, at[fresh], sums[fresh], axis=0)
 
-    def add(self, owners: Ints, rows: Floats) -> None:
-        """Adds rows (seconds, x, y, vx, vy) in order of time, each with its atom and vessel."""
-        if self._used + len(rows) > len(self._keys):
-            self._pack(self._keys[: self._sealed], self._sums[: self._sealed], len(rows))
-        self._used = self._runs.add(owners, rows, self._keys, self._sums, self._sealed, self._used)
+    def of(self, chosen: NDArray[np.bool_]) -> tuple[Ints, Ints, Floats]:
+        """The atoms, leaves and sums of the chosen atoms' entries."""
+        at = np.flatnonzero(chosen[self.keys >> _ATOM_SHIFT])
+        return *_split(self.keys[at]), self.sums[at]
 
-    def restore(self, atom: Ints, leaves: Ints, sums: Floats) -> None:
-        """Makes these the sealed entries."""
-        self._pack(atom << _ATOM_SHIFT | leaves, sums, 0)
+    @property
+    def is_full(self) -> bool:
+        return len(self.keys) > MAX_ENTRIES
 
-    def seal(self) -> Entries:
-        fresh = slice(self._sealed, self._used)
-        self._sealed = self._used
-        return self._entries(fresh)
-
-    def of(self, chosen: NDArray[np.bool_]) -> Entries:
-        """The sealed entries of the chosen atoms."""
-        return self._entries(np.flatnonzero(chosen[self._keys[: self._sealed] >> _ATOM_SHIFT]))
-
-    def sizes(self, atoms: int) -> Ints:
-        return np.bincount(self._keys[: self._sealed] >> _ATOM_SHIFT, minlength=atoms)
+    def oldest(self, by_age: Ints) -> Ints:
+        """The first of these atoms, without which an eighth of the room would be free."""
+        held = np.bincount(self.keys >> _ATOM_SHIFT, minlength=len(by_age))[by_age]
+        return by_age[np.cumsum(held) - held < len(self.keys) - MAX_ENTRIES * 7 // 8]
 
     def keep(self, kept: NDArray[np.bool_]) -> None:
-        """Forgets the other atoms, and numbers these afresh. All must be sealed."""
-        atom, leaves, sums = self.of(kept)
-        self.restore((np.cumsum(kept) - 1)[atom], leaves, sums)
+        """Forgets the other atoms, and numbers these afresh."""
+        atom, leaves, self.sums = self.of(kept)
+        self.keys = (np.cumsum(kept) - 1)[atom] << _ATOM_SHIFT | leaves
 
-    def _entries(self, at: Ints | slice) -> Entries:
-        keys = self._keys[at]
-        return keys >> _ATOM_SHIFT, keys & (1 << _ATOM_SHIFT) - 1, self._sums[at]
 
-    def _pack(self, keys: Ints, sums: Floats, room: int) -> None:
-        """Makes these the sealed entries, each key once."""
-        keys, sums = moments.sum_by(keys, sums)
-        fresh, room = slice(self._sealed, self._used), room + _SPARE + len(keys) // 4
-        self._keys = np.concatenate([keys, self._keys[fresh], np.zeros(room, np.int64)])
-        self._sums = np.concatenate([sums, self._sums[fresh], np.zeros((room, moments.CELL_SUMS))])
-        self._sealed, self._used = len(keys), len(self._keys) - room
+def _split(keys: Ints) -> tuple[Ints, Ints]:
+    return keys >> _ATOM_SHIFT, keys & (1 << _ATOM_SHIFT) - 1
+
+
+def entries(atom: Ints, z: Floats, seconds: Floats, runs: Floats) -> tuple[Ints, Ints, Floats]:
+    """The sums of (n, 4) rows by atom and leaf: w (1, z, z z') for a weight w, and their runs."""
+    leaves = moments.interleave(*moments.leaf_index(z[:, :2].T))
+    weight = seconds[:, None]
+    sums = np.hstack([weight, weight * z, weight * moments.outer_sums(z), runs])
+    keys, sums = moments.sum_by(atom << _ATOM_SHIFT | leaves, sums)
+    return *_split(keys), sums

@@ -1,59 +1,85 @@
-"""The base measure of a craft's mixture, and how its scales are learned from the traffic."""
+"""The Dirichlet-process prior, its Wasserstein weight, and the learning of its base measure.
 
+A *table* is a piece's fifteen moments, and then its popularity n_k. Atoms are tables of one.
+"""
+
+import msgspec
 import numpy as np
+from scipy.special import gammaln
 
 from wakemap.area import Floats
-from wakemap.model import _mixture
+from wakemap.model.learn import process
+from wakemap.model.learn.moments import SUMS
+from wakemap.model.learn.process import Pieces
+from wakemap.model.settings import learn as settings
 
-# Spread along and across the flow (shares of the speed), change of velocity along and across
-# (shares of the speed per metre), and a piece's size in metres: the order of `Prior` in _piece.pxd.
-TYPICAL = np.array([0.08, 0.04, 1 / 5000, 1 / 6000, 1000.0, 250.0])
-LOG_CONCENTRATION = 3.0
-WASSERSTEIN_WEIGHT = 0.1
-_DOUBT = np.array([0.5, 0.5, 0.8, 0.6, 0.7, 0.5])
-"""The standard deviation of each scale's logarithm about TYPICAL."""
-_LEAST = np.array([0.02, 0.015, 1 / 30_000, 1 / 30_000, 100.0, 40.0])
-_MOST = np.array([0.2, 0.08, 1 / 1000, 1 / 2000, 6000.0, 2000.0])
+POPULARITY = SUMS
+COLUMNS = SUMS + 1
 _STEP = 1.25
-_ROOM = 2.0
 _SMALLEST_SECTOR_M = 100.0
 
 
-class Prior:
-    def __init__(self) -> None:
-        self.values = np.array([*TYPICAL, 1.0, LOG_CONCENTRATION, WASSERSTEIN_WEIGHT])
-        self._turn = 0
+def log_partition(popularity: Floats) -> Floats:
+    """A table's factor in the Dirichlet process's prior over partitions: alpha (n_k - 1)!
 
-    @property
-    def area_m2(self) -> float:
-        return float(self.values[6])
+    So an atom joins table k with odds n_k, and opens a new one with odds alpha.
+    """
+    return settings.LOG_CONCENTRATION + gammaln(np.maximum(popularity, 1))
+
+
+def log_weight(distance2: Floats) -> Floats:
+    """The Wasserstein weight: w(W) = e^TAIL_NATS (1 + W^2 / TAIL_DOF)^-(TAIL_DOF / 2 + 1)."""
+    dof = settings.TAIL_DOF
+    return settings.TAIL_NATS - (dof / 2 + 1) * np.log1p(np.maximum(distance2, 0) / dof)
+
+
+class Prior(msgspec.Struct):
+    scales: Floats = msgspec.field(default_factory=lambda: np.array(settings.TYPICAL)[:, None])
+    area_m2: float = 1.0
+    turn: int = 0
+
+    def fit(self, tables: Floats) -> Pieces:
+        return process.fit(tables, self.scales)
+
+    def score(self, tables: Floats, pieces: Pieces | None = None) -> Floats:
+        """(n,) each table's term in the log posterior of a seating: log alpha (n_k - 1)! L(k)."""
+        evidence = process.log_evidence(pieces or self.fit(tables), self.scales, self.area_m2)
+        return log_partition(tables[:, POPULARITY]) + evidence
+
+    def claim(self, hosts: Pieces, guests: Pieces, odds: Floats) -> Floats:
+        """(n,) log [n_k w(W) f_k(p_b) / n_b f_b(p_b)], where `odds` is n_k / n_b.
+
+        W is the distance between host k's and guest b's processes at the guest's centre p_b, and f
+        a piece's density of positions. Above zero, the host's heavy tail alone would bring that
+        much traffic there. The guest is then no flow of its own, whatever the evidence says: that
+        takes tails to be Gaussian, and would in time cut any real lane into slices.
+        """
+        tidal = hosts.variance + np.outer([settings.TIDE**2, 0], hosts.pace2)
+        host = process.predict(hosts._replace(variance=tidal), guests.place)
+        guest = process.predict(guests, guests.place, 1 - 1 / guests.n)
+        there, own = (process.log_presence(p, guests.place, self.scales) for p in (hosts, guests))
+        weight = log_weight(process.wasserstein2(host, guest))
+        return np.log(odds) + weight + np.minimum(there - own, 0)
 
     def cover(self, atoms: Floats) -> None:
-        """Takes the sector to be _ROOM times the rectangle with the atoms' covariance.
+        """Takes the sector to be twice the rectangle with the atoms' covariance.
 
         With no room to spare, two lanes side by side would pass for one field that fills it.
         """
         _, x, y, _, _, xx, xy, yy = atoms[:, :8].mean(axis=0).tolist()
         floor = _SMALLEST_SECTOR_M**2
         det = (xx - x * x + floor) * (yy - y * y + floor) - (xy - x * y) ** 2
-        self.values[6] = _ROOM * 12 * np.sqrt(max(det, floor * floor))
+        self.area_m2 = 2 * 12 * max(det, floor * floor) ** 0.5
 
     def learn(self, tables: Floats) -> None:
         """Empirical Bayes: steps one scale, in turn, towards a higher posterior."""
-        self._turn += 1
-        which = self._turn % len(TYPICAL)
-        options = self.values[which] * np.array([1, _STEP, 1 / _STEP])
-        options = np.clip(options, _LEAST[which], _MOST[which])
-        scores = -0.5 * (np.log(options / TYPICAL[which]) / _DOUBT[which]) ** 2
-        for index, option in enumerate(options):
-            self.values[which] = option
-            scores[index] += _mixture.evidence(tables, self.values).sum()
-        self.values[which] = options[scores.argmax()]
-
-    def distances(self, seeds: Floats, atoms: Floats) -> Floats:
-        """(seeds, atoms) rough squared distances in position and velocity, for proposing births."""
-        delta = seeds[:, None, 1:5] - atoms[:, 1:5]
-        delta *= delta
-        pace2 = seeds[:, 3:4] ** 2 + seeds[:, 4:5] ** 2 + 1
-        place = (delta[..., 0] + delta[..., 1]) * self.values[2] ** 2
-        return place + (delta[..., 2] + delta[..., 3]) / pace2
+        self.turn += 1
+        which, size = self.turn % len(self.scales), len(tables)
+        options = self.scales[which] * [1, _STEP, 1 / _STEP]
+        options = np.clip(options, settings.LEAST[which], settings.MOST[which])
+        scales = self.scales.repeat(3 * size, axis=1)
+        scales[which] = options.repeat(size)
+        pieces = process.fit(np.concatenate([tables] * 3), scales)
+        scores = process.log_evidence(pieces, scales, self.area_m2).reshape(3, size).sum(axis=1)
+        scores -= (np.log(options / settings.TYPICAL[which]) / settings.DOUBT[which]) ** 2 / 2
+        self.scales[which] = options[scores.argmax()]

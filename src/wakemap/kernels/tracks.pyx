@@ -1,0 +1,182 @@
+# cython: boundscheck=False, wraparound=False, cdivision=True
+"""The loop over rows of `model/learn/tracks.py`, which has the equations and sets every threshold.
+
+Each row sees what the one before did to its track, so numpy cannot take a batch at once.
+"""
+
+from libc.math cimport M_PI, fabs, floor, hypot, log
+from libc.stdint cimport int64_t
+from libc.string cimport memcpy, memset
+
+cdef packed struct Atom:  # The layout of tracks.ATOM.
+    int64_t track, vessel, hits, live, block, run_rows
+    double last_t, interval_s, score
+    double last[4]
+    double state[4]
+    double pp, pv, vv
+    double along_m, mean_along_m, mean_speed
+    int64_t rows, touched, component  # From here on it is the atom's own; the rest is its track's.
+    double first_t, t, tt
+    double z[4]
+    double tz[4]
+
+cdef struct Gates:  # The layout of tracks.Gates.
+    double position_variance, velocity_variance, interval_s, manoeuvre, steady_s
+    double gap_s, patience, least_gain, sure, jump_m, jump_share, jump_m_s
+    double turn_share, turn_noise, block_m
+
+cdef struct Forecast:  # Of a track's next row.
+    double error[4]
+    double pp, pv, vv
+
+
+cdef inline void forecast(Forecast* f, const Atom* a, const double* row,
+                          const Gates* g) noexcept nogil:
+    cdef double dt = row[0] - a.last_t, wait = fabs(dt)
+    cdef double q = (g.manoeuvre * g.manoeuvre * (a.state[2] ** 2 + a.state[3] ** 2 + 1)
+                     * wait * (1 + wait / g.steady_s))
+    cdef int i
+    for i in range(2):
+        f.error[i] = row[1 + i] - a.state[i] - a.state[2 + i] * dt
+        f.error[2 + i] = row[3 + i] - a.state[2 + i]
+    f.pp = a.pp + (2 * a.pv + (a.vv + q / 3) * dt) * dt
+    f.pv, f.vv = a.pv + (a.vv + q / 2) * dt, a.vv + q
+
+
+cdef inline double gain(const Atom* a, const double* row, const Gates* g) noexcept nogil:
+    """The log odds that a row continues this track, against its being a false return."""
+    cdef double interval_s = max(a.interval_s, g.interval_s), dt = row[0] - a.last_t
+    if not 0 < dt < min(g.patience * interval_s, g.gap_s):
+        return g.least_gain
+    cdef Forecast f
+    forecast(&f, a, row, g)
+    cdef double* e = f.error
+    cdef double pp = f.pp + g.position_variance, vv = f.vv + g.velocity_variance
+    cdef double det = pp * vv - f.pv * f.pv
+    cdef double misfit = (vv * (e[0] * e[0] + e[1] * e[1]) + pp * (e[2] * e[2] + e[3] * e[3])
+                          - 2 * f.pv * (e[0] * e[2] + e[1] * e[3]))
+    if misfit > 100 * det:  # No odds make up for that, so spare the logarithm.
+        return g.least_gain
+    return -misfit / det / 2 - log(4 * M_PI * M_PI * det * interval_s) - dt / interval_s - row[5]
+
+
+cdef Atom* likeliest(Atom* atoms, Py_ssize_t used, const double* row,
+                     const Gates* g) noexcept nogil:
+    cdef Atom* found = NULL
+    cdef double odds, best = 0
+    cdef Py_ssize_t i
+    for i in range(used):
+        if atoms[i].live:
+            odds = gain(atoms + i, row, g)
+            if odds > g.least_gain:
+                odds += min(atoms[i].score, g.sure)
+                if found == NULL or odds > best:
+                    best, found = odds, atoms + i
+    return found
+
+
+cdef Atom* named(Atom* atoms, Py_ssize_t used, const double* row, int64_t track,
+                 const Gates* g) noexcept nogil:
+    """The live atom of this id that lies nearest, within what a vessel could sail."""
+    cdef Atom* found = NULL
+    cdef Atom* a
+    cdef double dt, u, v, off, best = 1
+    cdef Py_ssize_t i
+    for i in range(used):
+        a = atoms + i
+        if a.track == track and a.live and fabs(row[0] - a.last_t) <= g.gap_s:
+            dt, u, v = row[0] - a.last_t, (row[3] + a.last[2]) / 2, (row[4] + a.last[3]) / 2
+            off = (hypot(row[1] - a.last[0] - u * dt, row[2] - a.last[1] - v * dt)
+                   / (g.jump_m + (g.jump_share * hypot(u, v) + g.jump_m_s) * fabs(dt)))
+            if off < best:
+                best, found = off, a
+    return found
+
+
+cdef void update(Atom* a, const double* row, const Gates* g) noexcept nogil:
+    """Kalman's update, with one covariance for both axes."""
+    cdef Forecast f
+    forecast(&f, a, row, g)
+    cdef double rp = g.position_variance, rv = g.velocity_variance
+    cdef double det = (f.pp + rp) * (f.vv + rv) - f.pv * f.pv
+    cdef double pp = (f.vv + rv) / det, pv = -f.pv / det, vv = (f.pp + rp) / det
+    cdef int i
+    for i in range(2):
+        a.state[i] = row[1 + i] - rp * (pp * f.error[i] + pv * f.error[2 + i])
+        a.state[2 + i] = row[3 + i] - rv * (pv * f.error[i] + vv * f.error[2 + i])
+    a.pp, a.pv, a.vv = rp - rp * pp * rp, -rp * pv * rv, rv - rv * vv * rv
+
+
+cdef inline bint has_turned(const Atom* a, const double* velocity, double variance,
+                            const Gates* g) noexcept nogil:
+    cdef double u = a.z[2] / a.rows, v = a.z[3] / a.rows
+    return ((velocity[0] - u) ** 2 + (velocity[1] - v) ** 2 > g.turn_share ** 2 * (u * u + v * v)
+            + g.turn_noise * (variance + g.velocity_variance / a.rows))
+
+
+cdef void extend_run(Atom* a, const double* row, double* out, const Gates* g) noexcept nogil:
+    """Welford's recursion for speed against distance. Its two increments go to `out`."""
+    cdef double speed = hypot(row[3], row[4]), ahead_m
+    cdef int64_t block = (<int64_t>floor(row[1] / g.block_m) * 65536
+                          + <int64_t>floor(row[2] / g.block_m))
+    if a.block != block or not a.run_rows or not speed > 0:
+        a.block, a.run_rows, a.along_m, a.mean_along_m, a.mean_speed = block, 1, 0, 0, speed
+        return
+    a.along_m += ((row[1] - a.last[0]) * row[3] + (row[2] - a.last[1]) * row[4]) / speed
+    a.run_rows += 1
+    ahead_m = a.along_m - a.mean_along_m
+    a.mean_along_m += ahead_m / a.run_rows
+    a.mean_speed += (speed - a.mean_speed) / a.run_rows
+    out[0], out[1] = ahead_m * (a.along_m - a.mean_along_m), ahead_m * (speed - a.mean_speed)
+
+
+def follow(Atom[::1] table, Py_ssize_t used, const double[:, ::1] rows, const int64_t[::1] ids,
+           const double[::1] gates, int64_t vessels, int64_t[::1] owners, double[:, ::1] steps):
+    cdef Py_ssize_t size = rows.shape[0], r, i
+    if not (0 <= used <= table.shape[0] - size and owners.shape[0] == steps.shape[0] == size > 0
+            and (ids is None or ids.shape[0] == size) and rows.shape[1] == 6
+            and steps.shape[1] == 7 and gates.nbytes == sizeof(Gates)):
+        raise ValueError("each row needs its columns, its results, and room for an atom")
+    cdef const Gates* g = <const Gates*>&gates[0]
+    cdef Atom* atoms = &table[0]
+    cdef Atom* a
+    cdef Atom* fresh
+    cdef const double* row
+    cdef double since
+    for r in range(size):
+        row, fresh = &rows[r, 0], atoms + used
+        a = likeliest(atoms, used, row, g) if ids is None else named(atoms, used, row, ids[r], g)
+        if a == NULL:
+            # A sensor that loses a vessel finds it again under a new id.
+            a = NULL if ids is None else likeliest(atoms, used, row, g)
+            memset(fresh, 0, sizeof(Atom))
+            if a == NULL or a.score < g.sure:
+                vessels += 1
+                fresh.vessel = vessels
+            else:
+                fresh.vessel = a.vessel
+            a, fresh.live, fresh.track = fresh, 1, -1 if ids is None else ids[r]
+            memcpy(a.state, row + 1, sizeof(a.state))
+            a.pp, a.vv = g.position_variance, g.velocity_variance
+        else:
+            a.score += gain(a, row, g) if ids is None else g.sure
+            update(a, row, g)
+            steps[r, 0], a.interval_s = row[0] - a.last_t, fabs(row[0] - a.last_t)
+            memcpy(&steps[r, 1], a.last, sizeof(a.last))
+            if has_turned(a, row + 3, g.velocity_variance, g) or has_turned(a, a.state + 2, a.vv, g):
+                memset(fresh, 0, sizeof(Atom))
+                memcpy(fresh, a, <char*>&a.rows - <char*>a)
+                a.live, a = 0, fresh
+        if a == fresh:
+            a.first_t, a.component = row[0], -1
+            used += 1
+        extend_run(a, row, &steps[r, 5], g)
+        since = row[0] - a.first_t
+        a.rows, a.hits, a.last_t = a.rows + 1, a.hits + 1, row[0]
+        a.t, a.tt = a.t + since, a.tt + since * since
+        for i in range(4):
+            a.last[i] = row[1 + i]
+            a.z[i] += row[1 + i]
+            a.tz[i] += since * row[1 + i]
+        owners[r] = a - atoms
+    return used, vessels

@@ -1,0 +1,209 @@
+"""Follows vessels, and cuts their tracks into nearly straight stretches: *atoms*.
+
+A track is a Kalman filter of constant velocity. In dt seconds its velocity v gains the variance
+
+    q = MANOEUVRE^2 (|v|^2 + 1) dt (1 + dt / STEADY_S)
+
+A row with an id continues that id's track, unless it has jumped. Without ids, a row z gains
+
+    log N(z; forecast, P + R) - log T - dt / T - log clutter(z)
+
+for a track whose rows come every T seconds: the log odds against a false return. It goes to the
+track of the greatest gain and score, where a track's *score* is the sum of its gains (Sittler's).
+The noise R and the interval T are learned from successive rows. The loop is `kernels/tracks.pyx`.
+
+One vessel is a few percent faster than the next, which hides the pattern's speed in any average.
+Within a track that offset cancels. So speed is also regressed on distance over each *run*, one
+vessel's stay in one block of the quadtree. A row's two RUN_SUMS are what it adds to
+sum (s - mean s)^2 / noise and sum (s - mean s)(speed - mean speed) / noise, at distance s.
+"""
+
+from typing import NamedTuple
+
+import msgspec
+import numpy as np
+from numpy.typing import NDArray
+
+from wakemap.area import Floats
+from wakemap.batch import Batch
+from wakemap.kernels.tracks import follow
+from wakemap.model.learn import clutter, moments
+from wakemap.model.learn.moments import Ints
+from wakemap.model.settings import learn as settings
+
+ATOM = np.dtype(
+    [
+        # Its track, which the next atom takes over.
+        *((name, "<i8") for name in ("track", "vessel", "hits", "live", "block", "run_rows")),
+        *((name, "<f8") for name in ("last_t", "interval_s", "score")),
+        ("last", "<f8", 4),  # The newest row's z = (x, y, vx, vy).
+        ("state", "<f8", 4),  # The filter's mean, and then its covariance on each axis.
+        *((name, "<f8") for name in ("pp", "pv", "vv", "along_m", "mean_along_m", "mean_speed")),
+        # Its own rows.
+        ("rows", "<i8"),
+        ("touched", "<i8"),  # The number of the last batch with one of them.
+        ("component", "<i8"),  # Which holds their count and their sums; -1 before the first fold.
+        *((name, "<f8") for name in ("first_t", "t", "tt")),  # Sums, with time from first_t.
+        ("z", "<f8", 4),
+        ("tz", "<f8", 4),
+    ]
+)
+MAX_ATOMS = 400
+"""Of vessels, and as many again of others."""
+_NO_ID = -1
+_SLACK = 50
+_RUN_BLOCK_M = 8 * moments.LEAF_M
+_LATEST_T = 1e12
+_SENSOR_ROWS = 100
+"""How many rows the estimates of the sensor remember."""
+_CLUTTER_S = 60.0
+_SECTOR_M2 = 5e6
+
+
+class Gates(NamedTuple):
+    """What the kernel is told."""
+
+    position_variance: float
+    velocity_variance: float
+    interval_s: float
+    manoeuvre: float = settings.MANOEUVRE
+    steady_s: float = settings.STEADY_S
+    gap_s: float = settings.GAP_S
+    patience: float = settings.PATIENCE
+    least_gain: float = settings.LEAST_GAIN
+    sure: float = settings.SURE
+    jump_m: float = settings.JUMP_M
+    jump_share: float = settings.JUMP_SHARE
+    jump_m_s: float = settings.JUMP_M_S
+    turn_share: float = settings.TURN_SHARE
+    turn_noise: float = settings.TURN_NOISE
+    block_m: float = _RUN_BLOCK_M
+
+
+class Followed(NamedTuple):
+    """For each row, in its batch's order."""
+
+    atom: Ints
+    z: Floats  # (n, 4)
+    seconds: Floats
+    """Since its vessel's last row, or else the usual interval."""
+    runs: Floats  # (n, 2)
+
+
+class Tracks(msgspec.Struct):
+    atoms: NDArray[np.void] = msgspec.field(default_factory=lambda: np.zeros(0, ATOM))
+    sensor: Floats = msgspec.field(default_factory=lambda: np.array([900.0, 0.25, 20.0, 0.1]))
+    """The variances of position and velocity, the interval, and the variance of a step in speed."""
+    sensor_rows: int = 0
+    tracked_share: float = 0.0
+    """The recent share of rows that were in confirmed tracks."""
+    batches: int = 0
+    vessels: int = 0
+
+    def follow(self, batch: Batch) -> Followed:
+        size, order = len(batch), batch.t.argsort(kind="stable")
+        rows = np.array([batch.t, batch.x, batch.y, batch.vx, batch.vy, np.zeros(size)]).T[order]
+        rows[:, 0] = rows[:, 0].clip(-_LATEST_T, _LATEST_T)
+        if batch.track is None:
+            ids, rows[:, 5] = None, self._log_clutter(rows)
+        else:
+            ids = batch.track[order].astype(np.int64)
+        room = np.frombuffer(bytearray(self.atoms.data) + bytes(size * ATOM.itemsize), ATOM)
+        atom, steps = np.zeros(size, np.int64), np.zeros((size, 7))
+        gates, rows = np.array(Gates(*self.sensor[:3].tolist())), np.ascontiguousarray(rows)
+        used, self.vessels = follow(
+            room, len(self.atoms), rows, ids, gates, self.vessels, atom, steps
+        )
+        self.atoms, self.batches = room[:used], self.batches + 1
+        room["touched"][atom] = self.batches
+        self._learn(rows[:, 1:5], steps, room["score"][atom] > settings.SURE / 3)
+        self.tracked_share += 0.1 * (int(self._confirmed()[atom].sum()) / size - self.tracked_share)
+        seconds = np.where(steps[:, 0] != 0, np.abs(steps[:, 0]), self.interval_s).clip(0.02, 120)
+        back = order.argsort()
+        return Followed(
+            atom[back], rows[back, 1:5], seconds[back], steps[back, 5:] / self.sensor[3]
+        )
+
+    @property
+    def interval_s(self) -> float:
+        return float(self.sensor[2]) if self.sensor_rows else 1.0
+
+    @property
+    def tracking(self) -> bool:
+        """Whether rows tend to form tracks."""
+        return self.tracked_share > 0.3 or self.exposes_false
+
+    @property
+    def exposes_false(self) -> bool:
+        """Whether every vessel is soon confirmed, so that the other rows are false returns."""
+        return self.tracked_share > 0.1 and self.interval_s < settings.SLOW_S
+
+    def are_vessels(self) -> NDArray[np.bool_]:
+        """The confirmed atoms, and those whose id comes too seldom to wait for that."""
+        named = self.atoms["track"] != _NO_ID
+        interval_s = np.maximum(self.atoms["interval_s"], self.interval_s)
+        return self._confirmed() | named & (interval_s >= settings.SLOW_S)
+
+    def are_moving(self) -> NDArray[np.bool_]:
+        """The atoms that make a knot or more, by a margin that noise is unlikely to give."""
+        rows, (vx, vy) = self.atoms["rows"], self.atoms["z"][:, 2:].T
+        return vx * vx + vy * vy >= rows * (rows * settings.MOVING_M_S**2 + 8 * self.sensor[1])
+
+    def segments(self, which: Ints) -> Floats:
+        """(n, 16) each atom as a table of one vessel, however often it was measured.
+
+        It is a straight line in time through z, with mean m and slope b for each standard deviation
+        of time. So its moments are (1, m, m m' + b b').
+        """
+        rows, t, tt, z, tz = (self.atoms[name][which] for name in ("rows", "t", "tt", "z", "tz"))
+        rows, one = rows[:, None], np.ones((len(which), 1))
+        mean_t, mean = t[:, None] / rows, z / rows
+        deviation_s = np.sqrt(np.maximum(tt[:, None] / rows - mean_t * mean_t, 1e-6))
+        slope = (tz / rows - mean_t * mean) / deviation_s
+        return np.hstack([one, mean, moments.outer_sums(mean) + moments.outer_sums(slope), one])
+
+    def overdue(self) -> NDArray[np.bool_]:
+        """The atoms to let go of, longest unseen first, once there are too many."""
+        old = np.zeros(len(self.atoms), bool)
+        if len(old) > MAX_ATOMS:
+            by_age = self.by_age()
+            vessel = self.are_vessels()[by_age]
+            for kind in (by_age[vessel], by_age[~vessel]):
+                if len(kind) > MAX_ATOMS:
+                    old[kind[: _SLACK - MAX_ATOMS]] = True
+        return old
+
+    def by_age(self) -> Ints:
+        return np.argsort(self.atoms["touched"], kind="stable")
+
+    def _confirmed(self) -> NDArray[np.bool_]:
+        atoms = self.atoms
+        return (atoms["hits"] >= settings.CONFIRMED_HITS) & (atoms["score"] >= settings.SURE)
+
+    def _log_clutter(self, rows: Floats) -> Floats:
+        """False returns a second at each row, going by the last minute's unconfirmed atoms."""
+        ago_s = rows[-1, 0] - self.atoms["last_t"]
+        false = ~self._confirmed() & (ago_s > 0) & (ago_s < _CLUTTER_S)
+        intensity = clutter.log_intensity(rows[:, 1:5], self.atoms["last"][false], _SECTOR_M2)
+        return intensity - np.log(ago_s[false].max(initial=1))
+
+    def _learn(self, z: Floats, steps: Floats, trusted: NDArray[np.bool_]) -> None:
+        """Moves `sensor` towards what successive rows of one vessel show."""
+        trusted &= steps[:, 0] != 0
+        if not (count := np.count_nonzero(trusted)):
+            return
+        dt, now, then = steps[trusted, 0], z[trusted].view(complex).T, steps[trusted, 1:5]
+        place, velocity = now - np.ascontiguousarray(then).view(complex).T
+        # Rows that are a minute apart differ by manoeuvres more than by noise.
+        share = 1 / (4 + dt * dt / 150)
+        samples = np.array(
+            [
+                np.abs(place - (now[1] - velocity / 2) * dt) ** 2 * share + 4,
+                np.abs(velocity) ** 2 * share + 1e-4,
+                np.abs(dt) + 0.01,
+                (np.abs(now[1]) - np.abs(now[1] - velocity)) ** 2 / 2 + 1e-4,
+            ]
+        )
+        mean = np.minimum(samples, self.sensor[:, None] * [[4], [4], [4], [9]]).sum(axis=1) / count
+        self.sensor = self.sensor + (mean - self.sensor) * count / (count + self.sensor_rows)
+        self.sensor_rows = min(self.sensor_rows + int(count), _SENSOR_ROWS)

@@ -1,0 +1,1 @@
+"""Every tuned constant of the model, with its unit and its reason."""

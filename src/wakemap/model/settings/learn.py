@@ -1,0 +1,55 @@
+"""The origin's tuned constants. `journal/learning.md` has what each group gains."""
+
+# Tracks.
+MANOEUVRE = 0.005
+"""How far a vessel's velocity wanders in a second, as a share of its speed."""
+STEADY_S = 10.0
+"""Beyond this the wandering grows with the wait, not with its root: vessels hold a turn."""
+GAP_S = 600.0
+"""A longer silence ends a track. A moored vessel's AIS reports every three minutes."""
+PATIENCE = 8.0
+"""Without ids, a track ends after this many of its usual intervals."""
+LEAST_GAIN = -2.0
+"""Nats. Without ids, a row that fits every track worse than this starts its own."""
+SURE = 10.0
+"""Nats of track score that show a vessel, and no chain of false returns."""
+CONFIRMED_HITS = 4
+"""Rows that it takes besides."""
+SLOW_S = 10.0
+"""A sensor that reports less often may see a vessel too few times to confirm it."""
+JUMP_M, JUMP_SHARE, JUMP_M_S = 400.0, 0.7, 3.0
+"""An id is another vessel's if it is off by JUMP_M + (JUMP_SHARE speed + JUMP_M_S) wait."""
+TURN_SHARE, TURN_NOISE = 0.2, 30.0
+"""An atom ends when its velocity changes by this share, and this many variances of noise."""
+MOVING_M_S = 0.5
+"""A knot. Slower atoms are only counted."""
+
+# The restaurant.
+LOG_CONCENTRATION = 3.0
+"""log alpha, of the Dirichlet process."""
+WINDOW = 400.0
+"""Atoms. A piece's popularity is its share of the traffic times this, and so is at most this."""
+TAIL_DOF = 2.0
+"""Of the Wasserstein weight. Heavier than the tails of any lane that it has to explain."""
+TAIL_NATS = 1.0
+"""The weight at no distance, so that a piece takes in an equally popular twin."""
+TIDE = 0.15
+"""Pieces on the same water are told apart only by more than this share of their speed."""
+STAY = 1.5
+"""Nats that an atom must gain by moving, since each move costs radio bytes."""
+SPLIT_GAIN = 2.0
+"""The same for a split."""
+BIRTH_GAIN = 8.0
+"""Nats over false returns that a crowd of untracked rows needs to open a piece."""
+SWEEP_EVERY = 8
+"""Batches between reseating all atoms, while few are new."""
+
+# The base measure. Each scale is learned, under a log-normal prior and between bounds:
+# the spread of vessels along and across the flow (shares of the speed), the change of velocity
+# along and across it (shares of the speed a metre), and a piece's length and width (metres).
+TYPICAL = (0.08, 0.04, 1 / 5000, 1 / 6000, 1000.0, 250.0)
+DOUBT = (0.5, 0.5, 0.8, 0.6, 0.7, 0.5)
+LEAST = (0.02, 0.015, 1 / 30_000, 1 / 30_000, 100.0, 40.0)
+MOST = (0.2, 0.08, 1 / 1000, 1 / 2000, 6000.0, 2000.0)
+SPREAD_DOF, SIZE_DOF = 6.0, 3.0
+"""How many vessels the priors on a piece's spread and on its size are worth."""
