@@ -19,7 +19,7 @@ BUNDLE_FILE = "craft.json"
 API_CERTIFICATE_FILE = "api.pem"
 API_PORT = 7400
 PEER_PORT = 7401
-_SIGNATURE_BYTES = 64
+SIGNATURE_BYTES = 64
 
 _T = TypeVar("_T")
 
@@ -66,7 +66,7 @@ def sign(private_key: bytes, purpose: bytes, content: bytes) -> bytes:
 
 
 def verify(public_key: bytes, purpose: bytes, signed: bytes) -> bytes:
-    signature, content = signed[:_SIGNATURE_BYTES], signed[_SIGNATURE_BYTES:]
+    signature, content = signed[:SIGNATURE_BYTES], signed[SIGNATURE_BYTES:]
     try:
         key = Ed25519PublicKey.from_public_bytes(public_key)
         key.verify(signature, b"wakemap %s\0%s" % (purpose, content))

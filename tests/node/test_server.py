@@ -5,7 +5,7 @@ import pytest
 import uvloop
 from aiohttp import web
 
-from wakemap.node import addresses, server
+from wakemap.node import server
 
 REQUEST = b"GET / HTTP/1.1\r\nHost: craft\r\n\r\n"
 
@@ -89,20 +89,3 @@ def test_a_call_ends_with_its_caller(monkeypatch, caller):
         writer.close()
 
     against(endless, scenario)
-
-
-def test_a_craft_whose_name_resolves_to_loopback_does_not_advertise_that(monkeypatch):
-    class Routed(socket.socket):
-        def connect(self, address):
-            if address[0] != "192.0.2.2":
-                raise OSError("no route")
-
-        def getsockname(self):
-            return "192.0.2.1", 50_000
-
-    monkeypatch.setattr(socket, "socket", Routed)
-    unrouted, routed = ("198.51.100.1", 7401), ("192.0.2.2", 7401)
-    assert addresses.own_host("127.0.1.1", [unrouted, routed]) == "192.0.2.1"
-    assert addresses.own_host("127.0.1.1", [unrouted]) is None
-    assert addresses.own_host("127.0.1.1", [("127.0.0.2", 7401)]) == "127.0.1.1"
-    assert addresses.own_host("192.0.2.9", [routed]) == "192.0.2.9"

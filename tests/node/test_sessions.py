@@ -4,17 +4,19 @@ from random import Random
 
 import msgspec
 import pytest
+from cryptography.hazmat.primitives.ciphers.aead import AESCCM
 
 from wakemap.admin.authority import Authority
 from wakemap.area import Area
 from wakemap.credentials import Bundle
-from wakemap.node.sessions import Sessions
+from wakemap.node import ciphers
+from wakemap.node.sessions import Sessions, is_broadcast
 
 
 @pytest.fixture(scope="module")
 def bundles(tmp_path_factory):
     fleets = [Authority.create(tmp_path_factory.mktemp("f"), 3, Area()) for _ in range(2)]
-    return [Bundle.load(fleet.bundle_folder(craft)) for fleet in fleets for craft in (0, 1)]
+    return [Bundle.load(fleet.bundle_folder(craft)) for fleet in fleets for craft in range(3)]
 
 
 class Air:
@@ -33,14 +35,35 @@ class Air:
         self.ends[source].send(to, message, self.now)
         return self.settle(lose)
 
+    def shout(self, source, frame, audience=(), lose=lambda: False):
+        self.now += 0.35
+        packet = self.ends[source].seal_broadcast(frame, audience, self.now)
+        self.flying.extend((source, to, packet) for to in self.ends if to != source)
+        return self.settle(lose)
+
+    def meet(self):
+        for source in [*self.ends] * 4:
+            self.shout(source, b"here")
+        self.seen.clear()
+        return self
+
+    def replay(self, packets):
+        self.flying.extend(packets)
+        return self.settle()
+
+    def hellos(self):
+        return sum(data[:1] == bytes([10]) for *_, data in self.seen)
+
     def settle(self, lose=lambda: False):
         heard = []
         while self.flying:
             self.seen.append(packet := self.flying.popleft())
             source, to, data = packet
-            with suppress(ValueError):
-                if not lose() and (opened := self.ends[to].receive(source, data, self.now)):
-                    heard.append(opened)
+            if to in self.ends and not lose():
+                take = Sessions.open_broadcast if is_broadcast(data) else Sessions.receive
+                with suppress(ValueError):
+                    if opened := take(self.ends[to], source, data, self.now):
+                        heard.append(opened)
         return heard
 
 
@@ -52,10 +75,10 @@ def test_both_sides_learn_who_speaks_and_nobody_else_can_read(bundles):
 
 
 def test_a_craft_of_another_fleet_or_with_a_stolen_certificate_gets_nothing_through(bundles):
-    foreign = msgspec.structs.replace(bundles[2], token_secret=bundles[0].token_secret)
+    foreign = msgspec.structs.replace(bundles[3], token_secret=bundles[0].token_secret)
     trusting = msgspec.structs.replace(foreign, authority=bundles[0].authority)
-    thief = msgspec.structs.replace(bundles[0], private_key=bundles[2].private_key)
-    for stranger in (bundles[2], foreign, trusting, thief):
+    thief = msgspec.structs.replace(bundles[0], private_key=bundles[3].private_key)
+    for stranger in (bundles[3], foreign, trusting, thief):
         air = Air(a=stranger, b=bundles[1])
         for _ in range(3):
             assert air.say("a", "b", b"let me in") == air.say("b", "a", b"the map") == []
@@ -97,8 +120,153 @@ def test_the_counter_outlives_its_sixteen_bits(bundles):
     assert len(air.settle()) == 70_000
 
 
-def test_handshakes_go_on_when_more_are_asked_for_than_the_budget_allows(bundles):
-    air = Air(b=bundles[1])
-    for count in range(3000):
-        air.ends["b"].receive(f"peer-{count}", b"\x80" * 19, air.now + count / 1000)
-    assert 700 < len(air.flying) <= 800  # A burst of 200, and 200 a second.
+def test_overheads_and_one_small_handshake_for_a_pair_that_starts_at_once(bundles):
+    air = Air(a=bundles[0], b=bundles[1])
+    air.ends["b"].send("a", b"first", air.now)
+    assert sorted(air.say("a", "b", b"first")) == [(0, b"first"), (1, b"first")]
+    assert sum(data[0] == 11 for *_, data in air.seen) == 1
+    assert sum(len(data) for *_, data in air.seen) < 1700
+    air.say("a", "b", b"12345")
+    assert len(air.seen[-1][2]) == 5 + 19
+    assert len(air.ends["a"].seal_broadcast(b"12345", [1, 2], air.now)) == 5 + 11 + 2 * 6
+
+
+def test_a_replayed_handshake_starts_no_tls_now_later_or_from_elsewhere(bundles):
+    air = Air(a=bundles[0], b=bundles[1])
+    air.say("a", "b", b"one")
+    recorded = air.seen.copy()
+    for wait_s, restart in ((0, False), (1, False), (327.68 - 1, False), (0, True)):
+        air.now += wait_s
+        if restart:
+            air.boot("b", bundles[1])
+        hello = next(data for *_, data in recorded if data[0] == 10)
+        air.seen.clear()
+        assert air.replay([("a", "b", hello), ("elsewhere", "b", hello)]) == []
+        assert len(air.seen) == 2
+
+
+def test_a_delayed_hello_expires(bundles):
+    air = Air(a=bundles[0], b=bundles[1])
+    air.say("a", "b", b"one", lambda: air.seen[-1][2][0] == 10)
+    air.now += 5.1
+    assert air.replay(air.seen[-1:]) == []
+    assert air.seen[-1][2][0] == 10
+
+
+def test_unauthenticated_bytes_cost_no_handshake_and_are_not_amplified(bundles):
+    air, random = Air(a=bundles[0], b=bundles[1], c=bundles[2]), Random(3)
+    air.say("a", "b", b"one")
+    air.seen.clear()
+    for count in range(5000):
+        junk = random.randbytes(random.randrange(1, 300))
+        air.replay([packet := (random.choice(["a", f"stranger:{count}"]), "b", junk)])
+        air.seen.remove(packet)
+    assert air.hellos() == 0
+    assert all(len(data) <= 16 for source, to, data in air.seen if to.startswith("stranger"))
+    assert air.say("c", "b", b"still welcome") == [(2, b"still welcome")]
+
+
+def test_one_host_cannot_spend_the_whole_budget(bundles):
+    air = Air(b=bundles[1], c=bundles[2])
+    for port in range(250):
+        air.boot(f"greedy:{port}", bundles[0])
+        air.ends[f"greedy:{port}"].send("b", b"me", air.now)
+    assert len(air.settle()) == 40
+    assert air.say("c", "b", b"me too") == [(2, b"me too")]
+
+
+def test_keys_are_renewed_without_loss_and_old_ones_refused(bundles):
+    air = Air(a=bundles[0], b=bundles[1])
+    air.say("a", "b", b"one")
+    air.say("a", "b", b"held back", lambda: True)
+    held_back = air.seen[-1:]
+    for _ in range(3500):
+        air.now += 0.9
+        assert air.say("a", "b", b"more") == [(0, b"more")]
+    assert air.hellos() == 2
+    air.say("a", "b", b"late", lambda: True)
+    air.now += 3600  # Renewal was blocked.
+    assert air.replay([*held_back, air.seen[-1]]) == []
+    assert air.say("a", "b", b"anew") == [(0, b"anew")]
+
+
+def test_a_retired_craft_gets_only_its_farewell_at_any_address(bundles):
+    air = Air(a=bundles[0], b=bundles[1])
+    air.ends["a"].retire({1})
+    assert air.say("a", "b", b"the map") == air.say("a", "b", b"the map") == []
+    air.ends["a"].send("b", b"the roster", air.now, farewell=True)
+    assert air.settle() == [(0, b"the roster")]
+    air.boot("b", bundles[2])
+    air.now += 2
+    air.say("a", "b", b"lost")
+    assert air.say("a", "b", b"the map") == [(0, b"the map")]
+
+
+def test_a_craft_says_why_it_refuses_a_knock(bundles, monkeypatch):
+    air = Air(a=bundles[3], b=bundles[1], c=bundles[2])
+    air.ends["a"].send("b", b"", air.now)
+    with monkeypatch.context() as patch:
+        patch.setattr("wakemap.node.handshakes.VERSION", 99)
+        air.ends["c"].send("b", b"", air.now)
+    knocks = [data for *_, data in air.flying] + [b"\x01abcdef"]
+    for knock, cause in zip(knocks, ("another fleet", "another release", "0.2.0"), strict=True):
+        with pytest.raises(ValueError, match=cause):
+            air.ends["b"].receive("a", knock, air.now)
+
+
+def test_neighbours_meet_by_frames_alone_and_only_the_audience_is_vouched_to(bundles):
+    air = Air(a=bundles[0], b=bundles[1], c=bundles[2], stranger=bundles[3]).meet()
+    assert air.shout("a", b"secret", [2]) == [(0, b"secret", False), (0, b"secret", True)]
+    assert not any(b"secret" in data for *_, data in air.seen)
+    assert air.replay(air.seen.copy()) == []
+
+
+def test_a_neighbour_cannot_forge_or_move_a_pairwise_tag(bundles):
+    air = Air(a=bundles[0], b=bundles[1], c=bundles[2]).meet()
+    genuine = air.ends["a"].seal_broadcast(b"kept 7", [1], air.now)
+    held = air.ends["c"]._links["a"].sessions[0].held
+    forger = ciphers.Sealer(AESCCM(held.key, 8), 100)
+    for frame in (b"kept 7", b"kept 8"):
+        sealed = forger.seal(ciphers.FRAME + 2, frame)
+        forged = sealed + genuine[-6:] + ciphers.tag(held._pair_key, sealed)
+        assert air.replay([("a", "b", forged)]) == [(0, frame, False)]
+    assert air.replay([("a", "b", genuine)]) == [(0, b"kept 7", True)]
+
+
+def test_frames_from_before_a_restart_are_refused_after_it(bundles):
+    air = Air(a=bundles[0], b=bundles[1]).meet()
+    air.shout("a", b"claim", [1])
+    recorded = air.seen.copy()
+    for side in "ba":
+        air.boot(side, bundles["ab".index(side)])
+        assert air.meet().replay(recorded) == []
+        assert air.shout("a", b"new", [1]) == [(0, b"new", True)]
+
+
+def test_a_retired_craft_can_neither_read_nor_write_frames(bundles):
+    air = Air(a=bundles[0], b=bundles[1], c=bundles[2]).meet()
+    for side in "ab":
+        air.ends[side].retire({2})
+    air.shout("a", b"its new key is lost", lose=lambda: air.seen[-1][2][0] == 63)
+    for restart in (False, True):
+        if restart:
+            air.boot("c", bundles[2])
+        air.meet()
+        assert air.shout("a", b"news", [1, 2]) == [(0, b"news", True)]
+        assert air.shout("c", b"lies", [0, 1]) == []
+
+
+def test_a_crowd_that_starts_at_once_on_a_lossy_channel_meets_at_a_bounded_rate(tmp_path):
+    fleet, random = Authority.create(tmp_path, 26, Area()), Random(4)
+    air = Air(**{f"{i}:1": Bundle.load(fleet.bundle_folder(i)) for i in range(26)})
+    kbit_s = []
+    for _ in range(5):
+        for source in [*air.ends] * 28:  # Ten seconds.
+            air.now += 0.35 / 26 - 0.35
+            air.shout(source, b"here", lose=lambda: random.random() < 0.15)
+        sizes = [len(data) + 28 for *_, data in air.seen if not is_broadcast(data)]
+        kbit_s.append(sum(sizes) * 8 / 10 / 1000)
+        air.seen.clear()
+    assert max(kbit_s) < 260, kbit_s
+    assert sum(len(air.shout(source, b"all")) for source in air.ends) == 26 * 25
+    print(kbit_s)

@@ -28,7 +28,7 @@ from wakemap.area import Area
 from wakemap.credentials import API_PORT, BUNDLE_FILE, PEER_PORT, Bundle, write_json, write_private
 from wakemap.errors import WakemapError
 from wakemap.fleet import RUNNING_FILE, Running, RunningCraft
-from wakemap.node.addresses import join
+from wakemap.node.addresses import join, refuse_link_local
 from wakemap.node.store import Store
 from wakemap.replication.saving import ledger
 from wakemap.roster import Roster, default_name
@@ -211,6 +211,7 @@ class Authority:
         return len(held.names) - 1
 
     def move(self, craft: int, host: str | None) -> None:
+        refuse_link_local(host or "")
         if host is not None and not _HOST.fullmatch(host):
             raise WakemapError(f"{host!r} is not a host name or an IP address; leave out any port")
         self._held.hosts[craft] = host

@@ -1,11 +1,16 @@
-"""Addresses as text: `host:port`, with an IPv6 host in brackets."""
+"""Addresses as text: `host:port`, with an IPv6 host in brackets. And what names resolve to."""
 
+import asyncio
 import ipaddress
 import socket
+from collections.abc import Callable, Sequence
 from contextlib import suppress
 from functools import lru_cache
 
 from wakemap.errors import WakemapError
+
+_LOOK_UP_EVERY_S = 2
+_LOOK_UP_IN_CONTACT_S = 20
 
 
 def join(host: str, port: int) -> str:
@@ -20,7 +25,16 @@ def split(address: str) -> tuple[str, int]:
     host, _, port = address.rpartition(":")
     if not host or not port.isdecimal() or not 0 < int(port) < 1 << 16:
         raise WakemapError(f"{address!r} is not an address; write it as HOST:PORT")
-    return host.strip("[]"), int(port)
+    refuse_link_local(host := host.strip("[]"))
+    return host, int(port)
+
+
+def refuse_link_local(host: str) -> None:
+    if "%" in host or host.lower().startswith("fe80:"):
+        raise WakemapError(
+            f"{host} is link-local: its `%{host.partition('%')[2] or 'INTERFACE'}` part means"
+            " nothing on another machine. Give a routable address, such as fd07::1, or a name"
+        )
 
 
 @lru_cache(4096)
@@ -33,26 +47,102 @@ def numeric(address: str) -> tuple[str, int] | None:
         return None
 
 
-def resolve(address: str) -> tuple[str, int]:
-    host, port = split(address)
-    try:
-        found = socket.getaddrinfo(host, port, type=socket.SOCK_DGRAM)
-    except OSError as error:
-        raise WakemapError(f"cannot resolve {host}: {error.strerror}") from error
-    return str(min(found)[4][0]), port  # IPv4 first.
+def is_any(host: str) -> bool:
+    return ipaddress.ip_address(host).is_unspecified
 
 
-def own_host(name: str, seeds: list[tuple[str, int]]) -> str | None:
-    """The IP address at which other craft find the machine of this name, which is this one.
+def is_loopback(host: str) -> bool:
+    return ipaddress.ip_address(host).is_loopback
 
-    Debian resolves a machine's own name to loopback. The route to a seed then tells the address.
-    """
-    host = resolve(join(name, 1))[0]
-    remote = [seed for seed in seeds if not ipaddress.ip_address(seed[0]).is_loopback]
-    if not remote or not ipaddress.ip_address(host).is_loopback:
-        return host
-    for seed in remote:
-        with suppress(OSError), socket.socket(family(seed[0]), socket.SOCK_DGRAM) as probe:
-            probe.connect(seed)  # Sends nothing.
-            return str(probe.getsockname()[0])
+
+def route_source(host: str) -> str | None:
+    """The address from which this machine would send there. None without a route."""
+    with suppress(OSError), socket.socket(family(host), socket.SOCK_DGRAM) as probe:
+        probe.connect((host, 1))  # Sends nothing.
+        return str(probe.getsockname()[0])
     return None
+
+
+def is_on_route(own: str, host: str) -> bool:
+    """Whether `own` is another address of the interface that leads to `host`."""
+    if family(own) != family(host) or (source := route_source(host)) in (own, None):
+        return False
+    import psutil  # Only a machine with several addresses pays for it.
+
+    interfaces = psutil.net_if_addrs().values()
+    return any({own, source} <= {entry.address for entry in each} for each in interfaces)
+
+
+async def look_up(address: str) -> list[str]:
+    """Its hosts: those that have a route first, then IPv4 first."""
+    if known := numeric(address):
+        return [known[0]]
+    name = split(address)[0]
+    try:
+        found = await asyncio.get_running_loop().getaddrinfo(name, None, type=socket.SOCK_DGRAM)
+    except (OSError, UnicodeError) as error:
+        raise WakemapError(f"cannot resolve {name}: {error}") from error
+    hosts = {str(entry[4][0]) for entry in found}
+    if not (usable := [host for host in hosts if numeric(join(host, 1))]):
+        refuse_link_local(hosts.pop())
+    return sorted(usable, key=lambda host: (route_source(host) is None, ":" in host, host))
+
+
+class Names:
+    """Where this craft and its seeds are. Names may resolve late, or to new addresses."""
+
+    def __init__(self, own: str, seeds: Sequence[str], may_route: bool) -> None:
+        self._own, self._seeds, self._may_route = own, seeds, may_route
+        self._ports = {name: split(name)[1] for name in (own, *seeds)}
+        self._hosts: dict[str, list[str]] = {}
+        self._errors: dict[str, str] = {}
+        self.seeds: list[str] = []
+        """Their addresses. It is changed in place."""
+
+    def _address(self, name: str) -> str | None:
+        return join(self._hosts[name][0], self._ports[name]) if name in self._hosts else None
+
+    async def _look_up(self, name: str) -> None:
+        """A name that stops resolving keeps its last address."""
+        try:
+            self._hosts[name] = await look_up(name)
+        except WakemapError as error:
+            self._errors[name] = str(error)
+        self.seeds[:] = filter(None, map(self._address, self._seeds))
+
+    async def look_up_all(self) -> None:
+        await asyncio.gather(*map(self._look_up, self._ports))
+
+    async def follow(self, in_contact: Callable[[], bool]) -> None:
+        async def follow_one(name: str) -> None:
+            while True:
+                for _ in range(_LOOK_UP_IN_CONTACT_S // _LOOK_UP_EVERY_S):
+                    await asyncio.sleep(_LOOK_UP_EVERY_S)
+                    if name not in self._hosts or not in_contact():
+                        break
+                await self._look_up(name)
+
+        await asyncio.gather(*(follow_one(name) for name in self._ports if not numeric(name)))
+
+    def own_hosts(self) -> list[str]:
+        """Where other craft find this one, the best first.
+
+        Debian resolves a machine's own name to loopback. The route to a seed then tells.
+        """
+        named = self._hosts.get(self._own, [])
+        seeds = [self._hosts[seed][0] for seed in self._seeds if seed in self._hosts]
+        remote = [seed for seed in seeds if not is_loopback(seed)]
+        if not (self._may_route and remote):
+            return named
+        outward = [host for host in named if not is_loopback(host)]
+        return outward or list(filter(None, map(route_source, remote)))
+
+    def troubles(self, of_address: Callable[[str], str | None]) -> list[str]:
+        """Why each seed gives no contact."""
+        found = []
+        for seed in dict.fromkeys(self._seeds):
+            if (address := self._address(seed)) is None:
+                found.append(self._errors[seed])
+            elif why := of_address(address):
+                found.append(f"{seed}{'' if seed == address else f' at {address}'}: {why}")
+        return found if self._seeds else ["it knows no other craft's address; give --seed"]

@@ -46,6 +46,8 @@ class Driver:
         self._failure: asyncio.Future[None] = self._loop.create_future()
         self.after_step: Callable[[], None] = lambda: None
         self.disk_errors = 0
+        self.why_alone = ""
+        """Sentences to end a refusal with, while this craft reaches fewer than two others."""
         self.lag_s = 0.0
         """How late ticks have been of late."""
 
@@ -65,9 +67,10 @@ class Driver:
         self.after_step()
         self._set_timer()
 
-    def _send(self) -> None:
+    def _send(self, farewell: bool = False) -> None:
+        self.radio.sessions.retire(self.craft.members.roster.retired)
         for address, message in self._io.take_datagrams():
-            self.radio.sessions.send(address, message, self._io.now)
+            self.radio.sessions.send(address, message, self._io.now, farewell)
 
     def _set_timer(self) -> None:
         at = max(self.craft.tick_at, min(self._io.now, self._timer_at))
@@ -114,10 +117,14 @@ class Driver:
         craft, now = self.craft, time.monotonic()
         self._io.now = now
         for sender, address, message in self.radio.receive(now):
+            if retired := sender in craft.members.roster.retired:
+                self._send()  # Only what answers this message may go to a retired craft.
             try:
                 craft.receive(sender, address, message)
             except Exception as error:
                 self.radio.reject(address, error, now)
+            if retired:
+                self._send(farewell=True)
         self._send()  # Before the chores: a wave is waiting.
         if craft.tick_at <= now:
             self._tick()
@@ -160,7 +167,7 @@ class Driver:
         while True:
             every_s = max(_CHECKPOINT_EVERY_S, len(self.craft.replica.summaries) / 10)
             await asyncio.sleep(every_s * self._io.random.uniform(0.5, 1.5))
-            self.radio.sessions.sweep(time.monotonic())
+            self.radio.sweep(time.monotonic())
             await self.write_checkpoint()
 
     async def write_checkpoint(self) -> None:

@@ -1,50 +1,95 @@
-"""The craft's one UDP socket, and the count of what crosses it."""
+"""The craft's one UDP socket, and the count of what crosses it.
+
+Links are known by their addresses. So a socket on all interfaces answers from the address at which
+it was reached, and otherwise sends from the advertised one wherever that is on the route.
+"""
 
 import logging
 import socket
+import time
 from collections.abc import Iterator
-from contextlib import suppress
 from math import inf
 
 from wakemap.credentials import Bundle
 from wakemap.errors import WakemapError
 from wakemap.node import addresses
-from wakemap.node.sessions import Sessions
+from wakemap.node.sessions import Sessions, is_broadcast
 
 _DATAGRAMS_PER_WAKE = 64
 _COMPLAIN_EVERY_S = 10.0
+_MOST_REMEMBERED = 4096
+_MAPPED = "::ffff:"  # How an IPv6 socket writes an IPv4 address.
+_IP_PKTINFO = getattr(socket, "IP_PKTINFO", 8)  # Linux's; Python names it from 3.12 on.
+
+_Source = list[tuple[int, int, bytes]]
 
 log = logging.getLogger(__name__)
 
 
 class Radio:
-    def __init__(self, bundle: Bundle, host: str, port: int) -> None:
+    def __init__(self, bundle: Bundle, host: str, port: int, advertised: str) -> None:
         self.socket = socket.socket(addresses.family(host), socket.SOCK_DGRAM)
         self.socket.setblocking(False)
+        self._is_ipv6 = self.socket.family == socket.AF_INET6
+        self._advertised = advertised if addresses.is_any(host) else None
         try:
+            if self._advertised and self._is_ipv6:
+                self.socket.setsockopt(socket.IPPROTO_IPV6, socket.IPV6_V6ONLY, 0)
+                self.socket.setsockopt(socket.IPPROTO_IPV6, socket.IPV6_RECVPKTINFO, 1)
+            elif self._advertised:
+                self.socket.setsockopt(socket.IPPROTO_IP, _IP_PKTINFO, 1)
             self.socket.bind((host, port))
         except OSError as error:
             where = addresses.join(host, port)
             raise WakemapError(f"cannot listen for craft on {where}: {error.strerror}") from error
-        self._header_bytes = 48 if self.socket.family == socket.AF_INET6 else 28
         self.sessions = Sessions(bundle, self._emit)
         self.sent_bytes = self.received_bytes = self.rejected = 0
+        self._sources: dict[str, _Source] = {}
+        self._heard: set[str] = set()
+        self._troubles: dict[str, str] = {}
         self._complained_at = -inf
 
     def _emit(self, address: str, packet: bytes) -> None:
-        if target := addresses.numeric(address):
-            with suppress(OSError):  # No route, a firewall or a full queue: a lost datagram.
-                self.sent_bytes += self.socket.sendto(packet, target) + self._header_bytes
+        if (target := addresses.numeric(address)) is None:
+            return
+        host, port = target
+        if (source := self._sources.get(address)) is None:
+            source = self._sources[address] = self._source_towards(host)
+        try:
+            sent = self.socket.sendmsg([packet], source, 0, (self._spelled(host), port))
+            self.sent_bytes += sent + _header_bytes(host)
+        except OSError as error:  # No route, a firewall or a full queue: a lost datagram.
+            self._troubles[address] = f"cannot send there: {error.strerror}"
+            del self._sources[address]
+
+    def _spelled(self, host: str) -> str:
+        return _MAPPED + host if self._is_ipv6 and ":" not in host else host
+
+    def _source_towards(self, host: str) -> _Source:
+        if not (self._advertised and addresses.is_on_route(self._advertised, host)):
+            return []
+        packed = socket.inet_pton(self.socket.family, self._spelled(self._advertised))
+        if self._is_ipv6:
+            return [(socket.IPPROTO_IPV6, socket.IPV6_PKTINFO, packed + bytes(4))]
+        return [(socket.IPPROTO_IP, _IP_PKTINFO, bytes(4) + packed + bytes(4))]
 
     def receive(self, now: float) -> Iterator[tuple[int, str, bytes]]:
         """The messages that have arrived, each with its craft and address."""
+        if len(self._sources) + len(self._troubles) > _MOST_REMEMBERED:
+            self._sources, self._troubles, self._heard = {}, {}, set()
         for _ in range(_DATAGRAMS_PER_WAKE):
             try:
-                packet, source = self.socket.recvfrom(2048)
+                packet, reached, _, origin = self.socket.recvmsg(2048, 64)
             except OSError:
                 return
-            self.received_bytes += len(packet) + self._header_bytes
-            address = addresses.join(source[0], source[1])
+            host = origin[0].removeprefix(_MAPPED)
+            self.received_bytes += len(packet) + _header_bytes(host)
+            address = addresses.join(host, origin[1])
+            if reached and not is_broadcast(packet):
+                level, kind, info = reached[0]  # Without its interface, which routing is to choose.
+                info = info[:16] + bytes(4) if self._is_ipv6 else bytes(4) + info[4:]
+                self._sources[address] = [(level, kind, info)]
+                self._heard.add(address)
             try:
                 if opened := self.sessions.receive(address, packet, now):
                     yield opened[0], address, opened[1]
@@ -53,7 +98,23 @@ class Radio:
 
     def reject(self, address: str, error: Exception, now: float) -> None:
         self.rejected += 1
+        self._troubles[address] = str(error)
         if now - self._complained_at > _COMPLAIN_EVERY_S:
             self._complained_at = now
             unexpected = not isinstance(error, ValueError)
             log.warning("dropped a message from %s: %s", address, error, exc_info=unexpected)
+
+    def sweep(self, now: float) -> None:
+        """Forgets idle links, and the way to silent addresses, since routes change."""
+        self.sessions.sweep(now)
+        self._sources = {a: source for a, source in self._sources.items() if a in self._heard}
+        self._heard, self._troubles = set(), {}
+
+    def trouble(self, address: str) -> str | None:
+        """Why nothing has come from this address lately, if so."""
+        guess = self.sessions.trouble(address, time.monotonic())
+        return guess and self._troubles.get(address, guess)
+
+
+def _header_bytes(host: str) -> int:
+    return 48 if ":" in host else 28

@@ -70,7 +70,7 @@ class Reads:
             if len(waiting_for) > _NAMED_IN_ERROR:
                 named += f" and {len(waiting_for) - _NAMED_IN_ERROR} more"
             why = f"this craft is catching up, and waits for {named}; retry, or ask another"
-            raise Refusal(503, why, waiting_for=waiting_for)
+            raise Refusal(503, why + self._driver.why_alone, waiting_for=waiting_for)
 
     @contextmanager
     def _watching(self, watcher: Watcher) -> Iterator[None]:

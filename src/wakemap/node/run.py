@@ -2,8 +2,8 @@
 
 import asyncio
 import gc
-import ipaddress
 import logging
+import os
 import signal
 import socket
 import ssl
@@ -49,30 +49,37 @@ def run(options: Options) -> None:
     logging.basicConfig(level=logging.INFO, format=f"%(asctime)s {name} %(levelname)s %(message)s")
     sys.setswitchinterval(0.0001)  # A save must not wait long for a thread that is fusing.
     with Store(options.data, f"{bundle.fleet}/{bundle.craft}") as store:
-        uvloop.run(_serve(options, bundle, store))
+        moved = uvloop.run(_serve(options, bundle, store))
+    if moved:  # A craft gives its address once in each boot, and a restart is always safe.
+        os.execv(sys.executable, [sys.executable, *sys.orig_argv[1:]])
 
 
-def _settings(options: Options, bundle: Bundle, peer: tuple[str, int]) -> Settings:
-    seeds = []
-    for seed in (*options.seeds, *bundle.seeds):
-        addresses.split(seed)
-        try:
-            seeds.append(addresses.resolve(seed))
-        except WakemapError as error:
-            log.warning("leaving out a seed: %s", error)
-    advertised = addresses.resolve(options.advertise) if options.advertise else peer
-    if ipaddress.ip_address(advertised[0]).is_unspecified:
-        host = bundle.host and addresses.own_host(bundle.host, seeds)
-        if not host:
-            raise WakemapError("say with --advertise HOST:PORT where other craft reach this one")
-        advertised = host, peer[1]
-    machine = zlib.crc32((options.machine or socket.gethostname()).encode())
-    listed = [addresses.join(*seed) for seed in seeds]
-    return Settings(bundle.craft, addresses.join(*advertised), machine, bundle.roster, listed)
+async def _listening(given: str | None, default: str, port: int) -> tuple[str, int]:
+    address = given or addresses.join(default, port)
+    return (await addresses.look_up(address))[0], addresses.split(address)[1]
+
+
+def _default_hosts(bundle: Bundle) -> tuple[str, str]:
+    """For the API, and for other craft, whose addresses may be of either family."""
+    if bundle.host is None:
+        return "127.0.0.1", "127.0.0.1"
+    everywhere = "::" if socket.has_dualstack_ipv6() else "0.0.0.0"
+    is_ipv4 = addresses.numeric(f"{bundle.host}:1") and ":" not in bundle.host
+    return "0.0.0.0" if is_ipv4 else everywhere, everywhere
+
+
+def _own_name(options: Options, bundle: Bundle, peer: tuple[str, int]) -> str:
+    if options.advertise and addresses.split(options.advertise)[0] not in ("0.0.0.0", "::"):
+        return options.advertise
+    if not addresses.is_any(peer[0]):
+        return options.peer or addresses.join(*peer)
+    if bundle.host is None:
+        raise WakemapError("say with --advertise HOST:PORT where other craft reach this one")
+    return addresses.join(bundle.host, peer[1])
 
 
 def _tls(options: Options, host: str) -> ssl.SSLContext | None:
-    if options.tls is None and ipaddress.ip_address(host).is_loopback:
+    if options.tls is None and addresses.is_loopback(host):
         return None
     pem = options.tls or options.bundle / API_CERTIFICATE_FILE
     context = ssl.create_default_context(ssl.Purpose.CLIENT_AUTH)
@@ -83,12 +90,23 @@ def _tls(options: Options, host: str) -> ssl.SSLContext | None:
     return context
 
 
-async def _serve(options: Options, bundle: Bundle, store: Store) -> None:
-    default_host = "127.0.0.1" if bundle.host is None else "::" if ":" in bundle.host else "0.0.0.0"
-    api = addresses.resolve(options.api or addresses.join(default_host, API_PORT))
-    peer = addresses.resolve(options.peer or addresses.join(default_host, PEER_PORT))
-    settings, tls = _settings(options, bundle, peer), _tls(options, api[0])
-    driver = Driver(bundle, settings, Radio(bundle, *peer), store)
+async def _serve(options: Options, bundle: Bundle, store: Store) -> bool:
+    """Whether it ended because the craft's address has changed."""
+    api_host, peer_host = _default_hosts(bundle)
+    api = await _listening(options.api, api_host, API_PORT)
+    peer = await _listening(options.peer, peer_host, PEER_PORT)
+    own, by_host = (
+        _own_name(options, bundle, peer),
+        addresses.is_any(peer[0]) and not options.advertise,
+    )
+    names = addresses.Names(own, (*options.seeds, *bundle.seeds), by_host)
+    await names.look_up_all()
+    host = next(iter(names.own_hosts()), "127.0.0.1")
+    address = addresses.join(host, addresses.split(own)[1])
+    machine = zlib.crc32((options.machine or socket.gethostname()).encode())
+    settings = Settings(bundle.craft, address, machine, bundle.roster, names.seeds)
+    tls = _tls(options, api[0])
+    driver = Driver(bundle, settings, Radio(bundle, *peer, host), store)
     app = application(bundle, driver, options.max_rows, options.coastline)
     stop, loop = asyncio.Event(), asyncio.get_running_loop()
     for number in (signal.SIGTERM, signal.SIGINT):
@@ -96,36 +114,46 @@ async def _serve(options: Options, bundle: Bundle, store: Store) -> None:
     # The kernel also sends this to a paused craft when the shell that started it exits.
     loop.add_signal_handler(signal.SIGHUP, log.info, "ignoring SIGHUP; SIGTERM stops a craft")
     listener, url = listen(*api), f"{'https' if tls else 'http'}://{addresses.join(*api)}"
-    log.info("serving %s; other craft reach it at %s (UDP)", url, settings.address)
+    log.info("serving %s; other craft reach it at %s (UDP)", url, address)
     gc.freeze()
     async with asyncio.TaskGroup() as group:
-        chores = driver.run(), driver.checkpoint_regularly(), _report(driver.craft)
-        tasks = list(map(group.create_task, chores))
+        chores = (
+            driver.run(),
+            driver.checkpoint_regularly(),
+            names.follow(lambda: not driver.why_alone),
+        )
+        ends = [group.create_task(stop.wait()), group.create_task(_report(driver, names, host))]
+        tasks = [*ends, *map(group.create_task, chores)]
         async with serving(app, listener, tls):
-            await stop.wait()
+            await asyncio.wait(ends, return_when=asyncio.FIRST_COMPLETED)
         await driver.write_checkpoint()
         for task in tasks:
             task.cancel()
     log.info("stopped")
+    return not stop.is_set()
 
 
-async def _report(craft: Craft) -> None:
-    """Logs the craft's state when it changes."""
+async def _report(driver: Driver, names: addresses.Names, host: str) -> None:
+    """Logs the craft's state when it changes, for as long as `host` is its address."""
     said = ""
-    while True:
+    while host in (hosts := names.own_hosts() or [host]):
         await asyncio.sleep(_REPORT_EVERY_S)
-        members = craft.members
-        if craft.retired:
-            state = "retired"
-        elif craft.ready:
-            silent = [members.roster.name(craft) for craft in sorted(members.silent())]
-            state = f"answering reads; unreachable: {_some(silent)}"
-        elif waiting_for := craft.waiting_for():
-            state = f"catching up; waiting for: {_some(waiting_for)}"
-        else:
-            continue  # It is ready at its next tick.
-        if state != said:
-            log.info("%s", said := state)
+        alone = len(driver.craft.peers.up) < 2 and not driver.craft.retired
+        causes = [". It reaches fewer than two craft", *names.troubles(driver.radio.trouble)]
+        driver.why_alone = " | ".join(causes) if alone else ""
+        if (state := _state(driver.craft)) and state + driver.why_alone != said:
+            log.info("%s", said := state + driver.why_alone)
+    log.info("its address is now %s; starting again", hosts[0])
+
+
+def _state(craft: Craft) -> str | None:
+    if craft.retired:
+        return "retired"
+    if craft.ready:
+        silent = [craft.members.roster.name(other) for other in sorted(craft.members.silent())]
+        return f"answering reads; unreachable: {_some(silent)}"
+    waiting_for = craft.waiting_for()  # With none, it is ready at its next tick.
+    return f"catching up; waiting for: {_some(waiting_for)}" if waiting_for else None
 
 
 def _some(names: list[str]) -> str:

@@ -18,6 +18,7 @@ _MAX_CONNECTIONS = 2000
 _MAX_HEADER_BYTES = 2 << 20  # A token of the most streams that a fleet can have takes 1.5 MB.
 _MAX_UNANSWERED_BYTES = 32 << 20
 _BACKLOG = 512
+_SEGMENT_BYTES = 1220  # Both ends then keep to IP packets of 1,280 bytes, which any path carries.
 # Connections inherit these. Without them a caller that went out of range is held for two hours,
 # and one that has stopped reading for ever. Not every system has them all.
 _TCP_OPTIONS = {"TCP_KEEPIDLE": 30, "TCP_KEEPINTVL": 10, "TCP_USER_TIMEOUT": 60_000}
@@ -34,10 +35,14 @@ def _connections_allowed() -> int:
 
 def listen(host: str, port: int) -> socket.socket:
     try:
-        listener = socket.create_server((host, port), family=addresses.family(host))
+        listener = socket.create_server(
+            (host, port), family=addresses.family(host), dualstack_ipv6=host == "::"
+        )
     except OSError as error:
         where = addresses.join(host, port)
         raise WakemapError(f"cannot serve on {where}: {error.strerror}") from error
+    if not addresses.is_loopback(host):
+        listener.setsockopt(socket.IPPROTO_TCP, socket.TCP_MAXSEG, _SEGMENT_BYTES)
     for name, value in _TCP_OPTIONS.items():
         if hasattr(socket, name):
             listener.setsockopt(socket.IPPROTO_TCP, getattr(socket, name), value)

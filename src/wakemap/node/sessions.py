@@ -1,214 +1,177 @@
-"""Encrypted, mutually authenticated datagrams between craft. No I/O.
+"""Encrypted, mutually authenticated datagrams between craft: pairwise, or broadcast. No I/O.
 
-    knock     1, fleet mark                      "I have something for you, and no session"
-    hello     2, certificate, signed(version, ephemeral key)
-    welcome   3, certificate, signed(version, ephemeral key, the hello's ephemeral key)
-    data      128 + session hint, 16 low bits of a counter, AES-256-GCM text and tag
-
-Both sides sign an X25519 key that is used once, with the Ed25519 key that the fleet's authority
-certified. HKDF over the shared secret and both messages gives one key for each direction. A craft
-says hello to whoever knocks or sends what it cannot open, so a link mends itself after a restart.
+A craft knocks at whoever sends what it cannot open, so a link mends itself after a restart. A
+craft that broadcasts hands its sender key over each new session, and again to whoever asks.
 """
 
-import hashlib
-from collections.abc import Callable
+from collections.abc import Callable, Collection, Set
 from dataclasses import dataclass, field
 from math import inf
 
-from cryptography.exceptions import InvalidTag
-from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey, X25519PublicKey
-from cryptography.hazmat.primitives.ciphers.aead import AESGCM
-from cryptography.hazmat.primitives.hashes import SHA256
-from cryptography.hazmat.primitives.kdf.hkdf import HKDF
+from wakemap.credentials import Bundle
+from wakemap.node.ciphers import DATA, DATA_BYTES, FRAME, KEY_LIFE_S, HeldKey, SenderKey, Session
+from wakemap.node.handshakes import Handshakes
 
-from wakemap import credentials
-from wakemap.replication.wire import VERSION
-
-_KNOCK, _HELLO, _WELCOME, _DATA = 1, 2, 3, 128
-_CERTIFICATE_BYTES = 98
+_KEY = FRAME - 1
+_WANTED = b"?"
 _MAX_LINKS = 1024
-_MAX_SESSIONS = 3
 _MAX_WAITING = 6
 _WAIT_S = 1.5
 _KNOCK_EVERY_S = 0.09
-_HELLO_LIFE_S = 5.0
-_SESSION_LIFE_S = 3600.0
-_IDLE_S = 120.0
-_HANDSHAKES_PER_S = 200.0
-_REPLAY_WINDOW = 128
+_ASK_ON_AIR_EVERY_S = 0.5
+_SUPERSEDED_S = 10.0
+_IDLE_S = 600.0
 
 
-class _Session:
-    __slots__ = ("_newest", "_opener", "_sealer", "_seen", "_sent", "craft", "hint", "made_at")
-
-    def __init__(
-        self, craft: int, secret: bytes, talk: bytes, said_hello: bool, now: float
-    ) -> None:
-        keys = HKDF(SHA256(), 65, hashlib.sha256(talk).digest(), b"wakemap link").derive(secret)
-        first, second = AESGCM(keys[:32]), AESGCM(keys[32:64])
-        self._sealer, self._opener = (first, second) if said_hello else (second, first)
-        self.hint = _DATA | keys[64]
-        self.craft = craft
-        self.made_at = now
-        self._sent = self._newest = 0
-        self._seen = 1
-
-    def seal(self, message: bytes) -> bytes:
-        self._sent += 1
-        nonce = self._sent.to_bytes(12)
-        return b"%c%s%s" % (self.hint, nonce[10:], self._sealer.encrypt(nonce, message, None))
-
-    def open(self, packet: bytes) -> bytes | None:
-        """None for a forgery, and nothing for a replay."""
-        ahead = (int.from_bytes(packet[1:3]) - self._newest + 0x8000 & 0xFFFF) - 0x8000
-        try:
-            message = self._opener.decrypt((self._newest + ahead).to_bytes(12), packet[3:], None)
-        except (InvalidTag, OverflowError):
-            return None
-        if ahead > 0:
-            self._newest += ahead
-            self._seen = (self._seen << ahead | 1) & (1 << _REPLAY_WINDOW) - 1
-        elif -ahead >= _REPLAY_WINDOW or self._seen >> -ahead & 1:
-            return b""
-        else:
-            self._seen |= 1 << -ahead
-        return message
+def is_broadcast(packet: bytes) -> bool:
+    return bool(packet) and FRAME <= packet[0] < DATA
 
 
 @dataclass(slots=True)
 class _Link:
-    used_at: float
-    sessions: list[_Session] = field(default_factory=list)
-    """Those that the other side has proved to hold. The first is used for sending."""
-    offered: tuple[bytes, bytes, _Session] | None = None
-    """A hello, which may be a replay; the welcome that answered it; and their session."""
-    hello: tuple[X25519PrivateKey, bytes, float] | None = None
+    heard_at: float
+    sessions: list[Session] = field(default_factory=list)
+    """The one for sending, then the one before it."""
     waiting: list[tuple[float, bytes]] = field(default_factory=list)
-    knocked_at: float = -inf
-    greeted_at: float = -inf
+    asked_at: float = -inf
+
+    def expire(self, now: float) -> "_Link":
+        self.sessions = [session for session in self.sessions if now < session.ends_at]
+        return self
+
+    def may_ask(self, now: float, every_s: float) -> bool:
+        if due := now - self.asked_at > every_s:
+            self.asked_at = now
+        return due
 
 
 class Sessions:
-    def __init__(self, bundle: credentials.Bundle, emit: Callable[[str, bytes], None]) -> None:
-        self._bundle = bundle
+    def __init__(self, bundle: Bundle, emit: Callable[[str, bytes], None]) -> None:
         self._emit = emit
-        self._knock = bytes([_KNOCK]) + hashlib.sha256(b"knock" + bundle.token_secret).digest()[:6]
+        self._handshakes = Handshakes(bundle, emit, self._session_with)
         self._links: dict[str, _Link] = {}
-        self._budget = _HANDSHAKES_PER_S, 0.0
+        self._sender_key: SenderKey | None = None
+        self._sender_key_ends_at = -inf
+        self._retired: Set[int] = frozenset()
 
-    def _link(self, address: str, now: float) -> _Link:
+    def retire(self, retired: Set[int]) -> None:
+        """Takes the roster's retired craft. The next frame is under a key that they lack."""
+        if retired is not self._retired:
+            if retired != self._retired:
+                self._sender_key_ends_at = -inf
+            self._retired = retired
+
+    def send(self, address: str, message: bytes, now: float, farewell: bool = False) -> None:
+        """A retired craft gets only a `farewell`, whoever's address it has taken."""
         link = self._links.get(address)
-        if link is None:
-            if len(self._links) >= _MAX_LINKS:
-                links = self._links
-                del links[min(links, key=lambda a: (bool(links[a].sessions), links[a].used_at))]
-            link = self._links[address] = _Link(now)
-        return link
-
-    def send(self, address: str, message: bytes, now: float) -> None:
-        link = self._link(address, now)
-        link.used_at = now
-        if link.sessions:
-            self._emit(address, link.sessions[0].seal(message))
-            if now - link.sessions[0].made_at < _SESSION_LIFE_S:
+        if link is None or not link.sessions or now > link.sessions[0].renew_at:
+            link = self._link(address, now)
+            if link.may_ask(now, _WAIT_S if link.sessions else _KNOCK_EVERY_S):
+                self._handshakes.seek(address, now)
+            if not link.sessions:
+                link.waiting = [*link.waiting[1 - _MAX_WAITING :], (now, message)]
                 return
-        else:
-            link.waiting = [*link.waiting[1 - _MAX_WAITING :], (now, message)]
-        if now - link.knocked_at > (_WAIT_S if link.sessions else _KNOCK_EVERY_S):
-            link.knocked_at = now
-            self._emit(address, self._knock)
+        session = link.sessions[0]
+        if farewell or session.craft not in self._retired:
+            self._emit(address, session.seal(session.hint, message))
+        elif link.may_ask(now, _WAIT_S):  # The address may since have gone to a member.
+            self._handshakes.knock(address, now)
 
     def receive(self, address: str, packet: bytes, now: float) -> tuple[int, bytes] | None:
         """The craft and its message, if this is one. Raises ValueError for bad credentials."""
-        if len(packet) >= 19 and packet[0] >= _DATA:
-            return self._on_data(address, packet, now)
-        if packet == self._knock:
-            self._say_hello(address, now)
-        elif packet[:1] == bytes([_HELLO]) and self._may_shake_hands(now):
-            self._on_hello(address, packet, now)
-        elif packet[:1] == bytes([_WELCOME]):
-            self._on_welcome(address, packet, now)
+        if len(packet) >= DATA_BYTES and (packet[0] >= DATA or packet[0] == _KEY):
+            return self._on_sealed(address, packet, now)
+        if session := self._handshakes.receive(address, packet, now):
+            self._adopt(address, session, now)
+        return None
+
+    def seal_broadcast(self, frame: bytes, audience: Collection[int], now: float) -> bytes:
+        """One datagram for all neighbours. Each craft of the `audience` can tell who made it."""
+        if self._sender_key is None or now > self._sender_key_ends_at:
+            self._sender_key = SenderKey(self._sender_key)
+            self._sender_key_ends_at = now + KEY_LIFE_S
+            for address, link in self._links.items():
+                if link.expire(now).sessions and link.sessions[0].held:
+                    self._hand_key(address, link.sessions[0])
+        return self._sender_key.seal(frame, audience)
+
+    def open_broadcast(
+        self, address: str, packet: bytes, now: float
+    ) -> tuple[int, bytes, bool] | None:
+        """The sender, its frame, and whether the frame's pairwise tag for this craft held."""
+        link = self._links.get(address)
+        if link is None or not link.sessions or now > link.sessions[0].renew_at:
+            self._handshakes.seek(address, now, on_air=True)
+        if link is None:
+            return None
+        for session in link.sessions:
+            if session.craft in self._retired:
+                return None
+            if session.held and now < session.ends_at and (opened := session.held.open(packet)):
+                link.heard_at = now if opened[0] else link.heard_at
+                return (session.craft, *opened) if opened[0] else None
+        if link.expire(now).sessions and link.may_ask(now, _ASK_ON_AIR_EVERY_S):
+            self._emit(address, link.sessions[0].seal(_KEY, _WANTED))
         return None
 
     def sweep(self, now: float) -> None:
-        self._links = {a: link for a, link in self._links.items() if now - link.used_at < _IDLE_S}
+        links = self._links.items()
+        self._links = {a: link.expire(now) for a, link in links if now - link.heard_at < _IDLE_S}
+        self._handshakes.sweep(now)
 
-    def _on_data(self, address: str, packet: bytes, now: float) -> tuple[int, bytes] | None:
+    def trouble(self, address: str, now: float) -> str | None:
+        """Why nothing has come from this address lately, if so."""
+        link = self._links.get(address)
+        if link and link.sessions and now - link.heard_at < _SUPERSEDED_S:
+            return None
+        if self._handshakes.under_way(address):
+            return "it answers, but the handshake does not end; are packets of 750 bytes lost?"
+        return "no answer; does a craft of this fleet run there, with UDP open both ways?"
+
+    def _session_with(self, address: str) -> Session | None:
+        link = self._links.get(address)
+        return link.sessions[0] if link and link.sessions else None
+
+    def _link(self, address: str, now: float) -> _Link:
+        links = self._links
+        if address not in links:
+            if len(links) >= _MAX_LINKS:
+                del links[min(links, key=lambda a: (bool(links[a].sessions), links[a].heard_at))]
+            links[address] = _Link(now)
+        return links[address].expire(now)
+
+    def _adopt(self, address: str, session: Session, now: float) -> None:
+        link = self._link(address, now)
+        for before in link.sessions:
+            before.ends_at = min(before.ends_at, now + _SUPERSEDED_S)
+        link.sessions, link.heard_at = [session, *link.sessions[:1]], now
+        self._hand_key(address, session)
+        waiting, link.waiting = link.waiting, []
+        for since, message in waiting:
+            if now - since < _WAIT_S:
+                self.send(address, message, now)
+
+    def _on_sealed(self, address: str, packet: bytes, now: float) -> tuple[int, bytes] | None:
         if link := self._links.get(address):
-            for session in [*link.sessions, link.offered[2]] if link.offered else link.sessions:
-                if session.hint == packet[0] and (message := session.open(packet)) is not None:
-                    link.used_at = now
-                    if link.offered and session is link.offered[2]:
-                        link.offered = None
-                        self._adopt(address, link, session, now)
-                    return (session.craft, message) if message else None
-        self._say_hello(address, now)
+            for session in link.sessions:
+                fits = packet[0] in (session.hint, _KEY) and now < session.ends_at
+                if fits and (message := session.open(packet)) is not None:
+                    if message:
+                        link.heard_at = now
+                        if packet[0] != _KEY:
+                            return session.craft, message
+                        self._on_key(address, session, message)
+                    return None
+        self._handshakes.knock(address, now)
         return None
 
-    def _adopt(self, address: str, link: _Link, session: _Session, now: float) -> None:
-        link.sessions = [session, *link.sessions[: _MAX_SESSIONS - 1]]
-        self._flush(address, link, session, now)
+    def _hand_key(self, address: str, session: Session) -> None:
+        if self._sender_key and session.craft not in self._retired:
+            self._emit(address, session.seal(_KEY, self._sender_key.handed_to(session.craft)))
 
-    def _flush(self, address: str, link: _Link, session: _Session, now: float) -> None:
-        for since, message in link.waiting:
-            if now - since < _WAIT_S:
-                self._emit(address, session.seal(message))
-        link.waiting = []
-
-    def _may_shake_hands(self, now: float) -> bool:
-        left, at = self._budget
-        left = min(left + (now - at) * _HANDSHAKES_PER_S, _HANDSHAKES_PER_S)
-        self._budget = left - 1 if left >= 1 else left, now
-        return left >= 1
-
-    def _introduce(self, kind: int, ephemeral: X25519PrivateKey, answering: bytes) -> bytes:
-        content = bytes([VERSION]) + ephemeral.public_key().public_bytes_raw() + answering
-        signed = credentials.sign(self._bundle.private_key, b"greeting %d" % kind, content)
-        return bytes([kind]) + self._bundle.certificate + signed
-
-    def _identify(self, packet: bytes) -> tuple[int, bytes]:
-        """The sender and its ephemeral key."""
-        craft, key = self._bundle.open_certificate(packet[1 : 1 + _CERTIFICATE_BYTES])
-        content = credentials.verify(
-            key, b"greeting %d" % packet[0], packet[1 + _CERTIFICATE_BYTES :]
-        )
-        if content[:1] != bytes([VERSION]):
-            raise ValueError(f"craft {craft} speaks another version of the protocol")
-        return craft, content[1:33]
-
-    def _say_hello(self, address: str, now: float) -> None:
-        link = self._links.get(address)
-        if (link and now - link.greeted_at < _KNOCK_EVERY_S) or not self._may_shake_hands(now):
-            return
-        link = self._link(address, now)
-        link.greeted_at = now
-        if link.hello is None or now - link.hello[2] > _HELLO_LIFE_S:
-            ephemeral = X25519PrivateKey.generate()
-            link.hello = ephemeral, self._introduce(_HELLO, ephemeral, b""), now
-        self._emit(address, link.hello[1])
-
-    def _on_hello(self, address: str, hello: bytes, now: float) -> None:
-        link = self._links.get(address)
-        if link is None or link.offered is None or link.offered[0] != hello:
-            craft, theirs = self._identify(hello)
-            ephemeral = X25519PrivateKey.generate()
-            welcome = self._introduce(_WELCOME, ephemeral, theirs)
-            secret = ephemeral.exchange(X25519PublicKey.from_public_bytes(theirs))
-            link = self._link(address, now)
-            link.offered = hello, welcome, _Session(craft, secret, hello + welcome, False, now)
-        self._emit(address, link.offered[1])
-        self._flush(address, link, link.offered[2], now)
-
-    def _on_welcome(self, address: str, welcome: bytes, now: float) -> None:
-        link = self._links.get(address)
-        if link is None or link.hello is None:
-            return
-        ephemeral, hello, _ = link.hello
-        if welcome[-32:] != hello[-32:]:
-            return
-        craft, theirs = self._identify(welcome)
-        link.hello = None
-        secret = ephemeral.exchange(X25519PublicKey.from_public_bytes(theirs))
-        session = _Session(craft, secret, hello + welcome, True, now)
-        self._emit(address, session.seal(b""))
-        self._adopt(address, link, session, now)
+    def _on_key(self, address: str, session: Session, message: bytes) -> None:
+        if message == _WANTED:
+            return self._hand_key(address, session)
+        held, handed = session.held, HeldKey(message)
+        if held is None or (handed.key != held.key and handed.since >= held.since):
+            session.held = handed

@@ -63,6 +63,7 @@ class Writes:
             why = "this craft's disk is slow or full; retry later"
         else:
             why = "this craft cannot reach two others that can keep a batch; retry later"
+            why += self._driver.why_alone
         raise Refusal(503, why, state=State.REFUSED)
 
     async def put_batch(self, request: web.Request) -> web.Response:

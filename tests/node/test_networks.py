@@ -1,0 +1,140 @@
+"""Fleets form by themselves on awkward networks, and a craft that cannot join says why."""
+
+import random
+import shutil
+
+import pytest
+from calls import eventually
+from machines import Machines
+
+NAMES = "boat-a", "boat-b", "boat-c"
+V4 = "10.7.0.1", "10.7.0.2", "10.7.0.3"
+V6 = "fd07::1", "fd07::2", "fd07::3"
+
+
+@pytest.fixture
+def lan(tmp_path):
+    with Machines(tmp_path) as machines:
+        yield machines
+
+
+def publish(lan, hosts, to=("hub", 0, 1, 2)):
+    for machine in to:
+        lan.names(machine, "\n".join(map(" ".join, zip(hosts, NAMES, strict=True))))
+
+
+def assign(lan, *families):
+    for machine, hosts in enumerate(zip(*families, strict=True)):
+        lan.address(machine, *hosts)
+
+
+def test_names_that_resolve_late(lan):
+    assign(lan, V4)
+    lan.names(0, "10.7.0.1 boat-a")
+    lan.names(1, "127.0.1.1 boat-b")  # As Debian does. The third does not even know itself.
+    lan.init(",".join(NAMES))
+    lan.start(0, 1, 2)
+    for machine, other in enumerate(("boat-b", "boat-c", "boat-a")):
+        lan.says(machine, f"cannot resolve {other}")
+    assert (
+        "cannot resolve boat-b"
+        in lan.at_hub(lambda: lan.caller(V4[0]).get("/v1/status"))[1]["error"]
+    )
+    publish(lan, V4, to=(0, 2))
+    publish(lan, (V4[0], "127.0.1.1", V4[2]), to=(1,))
+    lan.says(1, "other craft reach it at 10.7.0.2:7401")
+    lan.says(2, "other craft reach it at 10.7.0.3:7401")
+    assert lan.joins(*V4) == 15
+
+
+def test_names_that_all_change_while_the_fleet_runs(lan):
+    assign(lan, V4)
+    publish(lan, V4)
+    lan.init(",".join(NAMES))
+    lan.start(0, 1, 2)
+    assert lan.joins(*V4) == 15
+    moved = "10.7.0.11", "10.7.0.12", "10.7.0.13"
+    for machine in range(3):
+        lan.sh(machine, "ip -4 address flush dev lan")
+    assign(lan, moved)
+    publish(lan, moved)
+    for machine, host in enumerate(moved):
+        lan.says(machine, f"other craft reach it at {host}:7401")
+    assert lan.joins(*moved) == 30
+
+
+def test_names_with_only_ipv6_addresses(lan):
+    assign(lan, V6)
+    publish(lan, V6)
+    lan.init(",".join(NAMES))
+    lan.start(0, 1, 2)
+    assert lan.joins(*V6) == 15
+    assert lan.wakemap("status", "--fleet", lan.fleet).returncode == 0
+
+
+def test_both_families(lan):
+    assign(lan, V4, V6)
+    hosts = *V4[:2], V6[2]
+    lan.init(",".join(hosts))
+    lan.start(0, 1, 2)
+    assert lan.joins(*hosts) == 15
+
+
+@pytest.mark.parametrize("hosts", [V4, V6], ids=["IPv4", "IPv6"])
+def test_machines_that_send_from_another_of_their_addresses(lan, hosts):
+    others = [f"{host[:-1]}10{host[-1]}" for host in hosts]
+    assign(lan, *((others, hosts) if hosts is V4 else (hosts, others)))  # Linux prefers those.
+    publish(lan, hosts)
+    lan.init(",".join(NAMES))
+    lan.start(0, 1, 2)
+    assert lan.joins(*hosts) == 15
+
+
+def test_a_link_local_address_is_refused_with_its_cause(lan):
+    refused = lan.wakemap("init", lan.fleet, "--hosts", "fe80::1%radio,fe80::2%radio,fe80::3%radio")
+    assert refused.returncode == 1
+    assert "`%radio`" in refused.stderr and "fd07::1" in refused.stderr
+
+
+@pytest.mark.parametrize("hosts", [V4, V6], ids=["IPv4", "IPv6"])
+def test_a_path_that_silently_drops_packets_over_1280_bytes(lan, hosts):
+    assign(lan, hosts)
+    for machine in ("hub", 0, 1, 2):
+        lan.sh(
+            machine,
+            "ip link set lan gso_max_segs 1; nft 'add table inet path;"
+            " add chain inet path in { type filter hook input priority 0; };"
+            " add rule inet path in meta length > 1280 drop'",
+        )
+    lan.init(",".join(hosts))
+    lan.start(0, 1, 2)
+    draw = random.Random(1).uniform
+
+    def save_large_steps():
+        caller = lan.caller(hosts[0])
+        for second in range(20):
+            ranges = {"x": 4e4, "y": 4e4, "vx": 9, "vy": 9}
+            batch = {name: [draw(0, top) for _ in range(200)] for name, top in ranges.items()}
+            caller.save(batch | {"t": [1.7e9 + second] * 200})
+
+    lan.at_hub(save_large_steps)
+    lan.craft[2].kill()
+    lan.craft.pop(2).wait()
+    shutil.rmtree(lan.fleet / "data/craft-002")  # It must fetch every summary whole.
+    lan.start(2)
+    assert lan.joins(*hosts) == 4015
+
+
+def test_a_craft_that_cannot_join_says_why(lan):
+    assign(lan, V4)
+    lan.init(",".join((*V4[:2], V6[2])))
+    lan.start(0)
+    lan.says(0, "10.7.0.2:7401: no answer")
+    lan.says(0, "[fd07::3]:7401: cannot send there: Network is unreachable")
+
+    lan.fleet = lan.folder / "another"
+    lan.init(",".join(V4))
+    lan.start(1)
+    lan.says(1, "10.7.0.1:7401: it belongs to another fleet")
+    refusal = eventually(lambda: lan.at_hub(lambda: lan.caller(V4[1]).write("POST", "/v1/feeds")))
+    assert "10.7.0.3:7401: no answer" in refusal[1]["error"]
