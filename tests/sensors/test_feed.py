@@ -7,11 +7,11 @@ import signal
 import socket
 import subprocess
 import sys
-import time
 
 import pytest
 from click.testing import CliRunner
 from client.scripted import ScriptedCraft, serving
+from sensors.eight_rows import until
 from sensors.sentences import T, tagged, vdm
 
 from wakemap import Operator
@@ -26,13 +26,6 @@ def write_table(path, rows):
     ]
     path.write_text("\n".join(["t,x,y,vx,vy,track", *lines]))
     return path
-
-
-def until(ready):
-    deadline_s = time.monotonic() + 60
-    while not ready():
-        assert time.monotonic() < deadline_s
-        time.sleep(0.01)
 
 
 @pytest.fixture

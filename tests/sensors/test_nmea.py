@@ -22,7 +22,7 @@ HERE = Area(-4, 53.8, 0, 0)
 
 def decode(*lines, radar_at=None):
     skipped = Skipped()
-    decoder = nmea.Decoder(skipped, Clock(), Radar(at=radar_at), nmea.Repeats())
+    decoder = nmea.Decoder(skipped, Clock(), Radar(at=radar_at), nmea.Heard())
     rows = [row for line in lines for row in decoder.decode(line)]
     decoder.finish()
     return rows, skipped.counts

@@ -5,7 +5,12 @@ import pytest
 
 from wakemap.area import Area
 from wakemap.sensors import Reports, Sectors, share_out
-from wakemap.sensors.tracks import Tracker, break_tracks
+from wakemap.sensors.tracks import Tracker
+
+
+def break_tracks(reports):
+    tracker = Tracker()
+    return tracker.follow(reports), tracker.breaks
 
 
 def eastbound(t, y, track):
@@ -28,11 +33,13 @@ def test_a_track_goes_on_after_a_bad_fix():
 
 def test_a_whole_file_gets_the_tracks_that_it_would_get_live():
     rng = np.random.default_rng(1)
-    y = np.where(rng.random(40_000) < 0.001, 50_000, 0)
-    reports = eastbound(np.arange(40_000) / 10, y, rng.integers(0, 200, 40_000))
+    y = np.where(rng.random(4000) < 0.005, 50_000, 0)
+    reports = eastbound(np.arange(4000) / 10, y, rng.integers(0, 200, 4000))
     followed, breaks = break_tracks(reports)
     assert breaks > 10
-    np.testing.assert_array_equal(followed.track, Tracker().follow(reports).track)
+    live = Tracker()
+    one_by_one = [live.follow(reports[row : row + 1]).track[0] for row in range(len(reports))]
+    np.testing.assert_array_equal(followed.track, one_by_one)
 
 
 @pytest.mark.parametrize("craft", [1, 3, 14])

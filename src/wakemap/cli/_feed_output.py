@@ -70,10 +70,12 @@ class Summary:
             "measurements": self.measurements,
             "skipped": dict(self.skipped.counts),
             "track_breaks": self.track_breaks,
+            "warnings": list(self.skipped.notes.values()),
         }
         if tally := self.tally:
             fields |= {state: tally.outcomes[state] for state in ("saved", "invalid", "unknown")}
             fields |= {"saved_earlier": tally.earlier, "waiting": tally.waiting}
+            fields |= {"left_to_other_craft": tally.outcomes["left"]} if self.live else {}
         return fields
 
     def _lines(self) -> list[str]:
@@ -85,6 +87,7 @@ class Summary:
             lines += [f"Skipped {self.skipped.counts.total():,}:", *self.skipped.lines()]
         if self.track_breaks:
             lines.append(f"Broke {self.track_breaks:,} tracks where the position jumps.")
+        lines += self.skipped.notes.values()
         if self.absent:
             lines.append(f"{', '.join(self.absent)} could not save, so the others stood in.")
         if tally := self.tally:
@@ -94,6 +97,8 @@ class Summary:
                 lines.append(f"{tally.earlier:,} were saved by an earlier run, and not sent again.")
             if tally.craft:
                 lines.append(f"Saved {tally.outcomes['saved']:,} at {len(tally.craft)} craft.")
+            if left := tally.outcomes["left"]:
+                lines.append(f"Left {left:,} to other craft that hear the same vessels.")
             if tally.waiting:
                 kept = " They are on disk, and go out at the next start." if self.live else ""
                 lines.append(f"{tally.waiting:,} are not saved yet.{kept}")
@@ -119,7 +124,7 @@ class Display:
         self._logged_s = time.monotonic()
         self._well_s = time.monotonic()
         self._troubled = False
-        self._told_of_clock = False
+        self._warned: set[str] = set()
 
     def __enter__(self) -> Self:
         self._bar.start()
@@ -149,11 +154,17 @@ class Display:
         tally = self.summary.tally
         if tally:
             figures = f"{tally.outcomes['saved']:,} saved, {tally.waiting:,} waiting"
+            if left := tally.outcomes["left"]:
+                figures += f", {left:,} left to other craft"
             self._show("Live", f"{figures}, {source.skipped.counts.total():,} skipped", None)
         self._watch(source.trouble or (tally.trouble if tally else ""))
-        if source.used_wall_clock and not self._told_of_clock:
-            self._told_of_clock = True
-            self.say("The sentences carry no times, so they get this machine's.")
+        self.warn()
+
+    def warn(self) -> None:
+        for subject, note in self.summary.skipped.notes.items():
+            if subject not in self._warned:
+                self._warned.add(subject)
+                self.say(note)
 
     def _show(self, step: str, figures: str, share: float | None) -> None:
         # A full bar would stop the clock, and reading is followed by saving.

@@ -12,10 +12,13 @@ import click
 from wakemap import client
 from wakemap.cli import _ask
 from wakemap.cli._feed_output import Display, Summary, print_header, print_reports
-from wakemap.sensors import FileOptions, Reading, TableOptions, ais, read_file, table
+from wakemap.sensors import FileOptions, Reading, TableOptions, ais, nmea, read_file, table
 from wakemap.sensors.delivery import FileDelivery, Fleet, Tally
 from wakemap.sensors.ledger import default_folder
-from wakemap.sensors.live import LiveDelivery, LiveSource, is_live, stopped_within
+from wakemap.sensors.live import LiveSource, Senders, is_live
+from wakemap.sensors.motion import SPEED_UNITS_M_S
+from wakemap.sensors.relay import Relay, stopped_within
+from wakemap.sensors.tracks import Tracker
 
 _FIND_PATIENCE_S = 5.0
 
@@ -67,7 +70,8 @@ def _place(_ctx: Any, _param: Any, place: tuple[float, float] | None) -> Any:
     callback=_time_format,
     help=f"{', '.join(table.TIME_FORMATS)}, or a strptime pattern.",
 )
-@click.option("--speed-unit", type=click.Choice(table.SPEED_UNITS), help="Of a table's speeds.")
+@click.option("--speed-unit", type=click.Choice(list(SPEED_UNITS_M_S)), help="Of a table's speeds.")
+@click.option("--raw-ais", is_flag=True, help="The table is in 1/600,000 degree, and in tenths.")
 @click.option(
     "--negative-course",
     type=click.Choice(table.NEGATIVE_COURSES),
@@ -83,6 +87,19 @@ def _place(_ctx: Any, _param: Any, place: tuple[float, float] | None) -> Any:
     callback=_place,
     help="Where a radar stands that does not move.",
 )
+@click.option(
+    "--radar-reference",
+    type=click.Choice(["true", "relative"]),
+    help="Of a radar's bearings and courses, where it does not say.",
+)
+@click.option(
+    "--sender",
+    "senders",
+    multiple=True,
+    metavar="HOST",
+    help="A host or network that may send by UDP, besides this machine. May be repeated.",
+)
+@click.option("--join-senders", is_flag=True, help="All UDP senders are on one craft.")
 @click.option("--again", is_flag=True, help="Count rows once more that were saved before.")
 @click.option(
     "--patience",
@@ -106,6 +123,9 @@ def command(
     dry_run: bool,
     start_time: float | None,
     radar_at: tuple[float, float] | None,
+    radar_reference: str | None,
+    senders: Sequence[str],
+    join_senders: bool,
     again: bool,
     patience_s: float,
     state_dir: Path,
@@ -114,7 +134,7 @@ def command(
 ) -> None:
     """Send a file, or live NMEA, to a running fleet.
 
-    SOURCE is a table (Marine Cadastre, Danish, or any other) or an NMEA log, plain, .gz or .zip.
+    SOURCE is a table (Marine Cadastre, Danish, or any other) or an NMEA log, plain or packed.
     Or it is udp://[HOST]:PORT to listen on, or tcp://HOST:PORT to connect to.
 
     Rows are shared out among the craft by position. For a file, it exits 0 once all are saved.
@@ -122,12 +142,13 @@ def command(
     """
     if target is None and not dry_run:
         raise click.UsageError("say where the fleet is (--fleet DIR or --api URL), or --dry-run")
-    options = FileOptions(TableOptions(**table_options), start_time, radar_at)
+    options = FileOptions(TableOptions(**table_options), start_time, radar_at, radar_reference)
     summary = Summary(source, None if dry_run else Tally())
     try:
         with Display(summary) as display:
             if is_live(source):
-                asyncio.run(_live(LiveSource(source, radar_at), target, state_dir, display))
+                live = LiveSource(source, options, Senders(senders, join_senders))
+                asyncio.run(_live(live, target, state_dir, display))
             else:
                 delivery = FileDelivery(state_dir, source, again, patience_s)
                 signal.signal(signal.SIGTERM, signal.default_int_handler)
@@ -162,12 +183,16 @@ def _file(
     fleet = asyncio.run(find(target)) if target else None
     reading = read_file(path, fleet.area if fleet else None, options, display.reading)
     summary.format, summary.skipped = reading.format, reading.skipped
-    summary.note(reading.reports, reading.track_breaks)
     if fleet is None or summary.tally is None:
         display.stop()
-        print_header(reading.reports.in_degrees)
-        print_reports(reading.reports)
+        for part in reading.parts():
+            if not summary.measurements:
+                print_header(part.in_degrees)
+            print_reports(part)
+            summary.note(part, reading.track_breaks)
         return
+    summary.note(reading.reports, reading.track_breaks)
+    display.warn()
     summary.absent = sorted(fleet.target.craft.keys() - fleet.reached)
     try:
         asyncio.run(send(fleet, reading, summary.tally))
@@ -184,17 +209,18 @@ async def _live(
     summary.format, summary.skipped, summary.live = "live NMEA", source.skipped, True
     async with source.receiving():
         display.say(f"Reading {source.url}. Stop with Ctrl-C.")
+        tracker = Tracker()
         if target and summary.tally is not None:
             async with client.session(target.ca) as http:
-                await LiveDelivery(state_dir).run(
-                    http, target, source, summary.tally, stop, lambda: display.listening(source)
-                )
-            summary.measurements, summary.track_breaks = summary.tally.total, source.tracker.breaks
+                relay = Relay(http, target, source, tracker, summary.tally)
+                await relay.run(state_dir, stop, lambda: display.listening(source))
+            summary.measurements, summary.track_breaks = summary.tally.total, tracker.breaks
         else:
             display.stop()
             print_header(in_degrees=True)
             while not stop.is_set():
                 await stopped_within(stop, 0.5)
-                print_reports(reports := source.take(None))
-                summary.note(reports, source.tracker.breaks)
+                heard = nmea.to_reports(source.take()).acceptable(None, source.skipped)
+                print_reports(reports := tracker.follow(heard))
+                summary.note(reports, tracker.breaks)
                 display.listening(source)

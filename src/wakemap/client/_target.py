@@ -2,18 +2,18 @@
 
 import asyncio
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Mapping
 from contextlib import suppress
 from dataclasses import dataclass, field, replace
 from operator import attrgetter
 from pathlib import Path
-from typing import Literal, Self
+from typing import Any, Literal, Self
 
 import aiohttp
 import msgspec
 
 from wakemap.area import Area
-from wakemap.client._http import Attempt, ClientError, Endpoint, Unavailable
+from wakemap.client._http import Attempt, ClientError, Endpoint, Unavailable, encode
 from wakemap.errors import WakemapError
 
 Role = Literal["sensor", "operator"]
@@ -67,10 +67,16 @@ class Target:
         return self
 
     async def poll(
-        self, http: aiohttp.ClientSession, path: str, timeout_s: float, method: str = "GET"
+        self,
+        http: aiohttp.ClientSession,
+        path: str,
+        timeout_s: float,
+        method: str = "GET",
+        body: Mapping[str, Any] | None = None,
     ) -> dict[str, Attempt]:
         """One call at every craft at once."""
-        calls = [Endpoint(http, api, self.key).call(method, path, timeout_s) for api in self.apis]
+        data = None if body is None else encode(body)
+        calls = [Endpoint(http, a, self.key).call(method, path, timeout_s, data) for a in self.apis]
         return dict(zip(self.craft, await asyncio.gather(*calls), strict=True))
 
     async def greet(

@@ -97,7 +97,7 @@ def _angle(text: str, hemispheres: str) -> float:
 def tracks(cells: Sequence[str], numeric: bool) -> Ids:
     """Whole numbers stand for themselves and names are hashed; `NO_TRACK` where there is neither.
 
-    In a `numeric` column, such as an MMSI, digits may be grouped.
+    Digits may be grouped in a `numeric` column, such as an MMSI, and in any number of millions.
     """
 
     def parse(cell: str) -> int:
@@ -106,7 +106,7 @@ def tracks(cells: Sequence[str], numeric: bool) -> Ids:
             return NO_TRACK
         if whole := re.fullmatch(r"(-?\d{1,18})([.,]0)?", text):
             return int(whole[1])
-        if numeric:
+        if numeric or (len(text) > 8 and _GROUPED.fullmatch(text)):
             value = _number(text, "." if text.count(".") > 1 else ",", "")
             if abs(value) < 1e15 and value.is_integer():
                 return int(value)

@@ -5,7 +5,6 @@ import re
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
 
-from wakemap.area import KNOT_M_S
 from wakemap.sensors._cells import plain, word
 from wakemap.sensors.reports import SourceError
 
@@ -20,12 +19,11 @@ NAMES = {
     "course": "cog courseoverground course",
     "vx": "vx",
     "vy": "vy",
-    "track": "mmsi track trackid vesselid shipid targetid vessel",
+    "track": "mmsi track trackid vesselid shipid targetid craftid userid vessel",
     "kind": "typeofmobile",
 }
 """The column names that each field is known by, best first. A heading is not a course."""
 
-SPEED_UNITS_M_S = {"kn": KNOT_M_S, "m/s": 1.0, "km/h": 1 / 3.6, "mph": 0.44704}
 _SPEED_WORDS = {
     **dict.fromkeys(("kn", "kt", "kts", "knot", "knots"), "kn"),
     **dict.fromkeys(("ms", "mps", "ms1"), "m/s"),
@@ -65,6 +63,7 @@ class Header:
     """How many cells a row has: more than the header, if the rows end with a separator."""
     index: dict[str, int]
     """The column of each field that is used."""
+    first_row: list[str]
     units: list[str]
     """The row of units under the header, if there is one."""
 
@@ -104,7 +103,7 @@ def find(lines: Sequence[str], mapping: Mapping[str, str]) -> Header:
     rows = [_split(line, delimiter) for line in lines[start:]]
     usual = max(rows, key=lambda row: sum(len(r) == len(row) > 1 for r in rows), default=cells)
     width = len(cells) if "".join(usual[len(cells) :]).strip() else max(len(cells), len(usual))
-    header = Header(start, delimiter, cells, width, index, below if is_units else [])
+    header = Header(start, delimiter, cells, width, index, usual, below if is_units else [])
     for field in index.keys() & _WANTED.keys() - {"t"}:
         unit = "".join(header.units[index[field] :][:1])
         if word(unit) not in ("", "unit", "units", *_UNITS[field]):
@@ -139,6 +138,8 @@ def _match(cells: Sequence[str], mapping: Mapping[str, str]) -> dict[str, list[i
             if columns:
                 found[field] = columns
                 break
+    if "track" not in found and (ids := [i for i, w in enumerate(words) if "mmsi" in w]):
+        found["track"] = ids
     return found
 
 

@@ -1,17 +1,20 @@
-"""Splits a table's lines into the cells of the fields in use."""
+"""A file's lines in blocks of bounded size, and a table's lines as the cells in use."""
 
 import csv
-from collections.abc import Callable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass
-from itertools import islice
-from operator import methodcaller
 from typing import TextIO
 
 from wakemap.sensors._header import Header
-from wakemap.sensors.reports import Skipped
+from wakemap.sensors.reports import Skipped, SourceError
 
-_CHUNK_LINES = 8192
+_BLOCK_CHARACTERS = 1 << 20
 _MAX_LINES_IN_ROW = 32
+
+Block = tuple[int, list[str]]
+"""The number of its first line, and the lines."""
+Blocks = Callable[[], Iterator[Block]]
+"""Reads the file from its start."""
 
 
 @dataclass(frozen=True, slots=True)
@@ -24,61 +27,45 @@ class Chunk:
         return lambda row: f"line {self.lines[row]}, {self.cells[name][row][:40]!r}"
 
 
+def blocks(text: TextIO) -> Iterator[Block]:
+    first = 1
+    while block := text.read(_BLOCK_CHARACTERS):
+        for _ in range(_MAX_LINES_IN_ROW):  # To the end of a line, and of a quoted cell.
+            block += (rest := text.readline(_BLOCK_CHARACTERS))
+            if len(rest) == _BLOCK_CHARACTERS:
+                line = first + block.count("\n")
+                raise SourceError(f"line {line} is over 1 MB long: this is no table or NMEA log")
+            if block.count('"') % 2 == 0:
+                break
+        yield first, (lines := block.removesuffix("\n").split("\n"))
+        first += len(lines)
+
+
 def chunks(
-    text: TextIO, header: Header, index: Mapping[str, int], skipped: Skipped
+    text: Iterable[Block], header: Header, index: Mapping[str, int], skipped: Skipped
 ) -> Iterator[Chunk]:
-    lines, first = islice(text, header.line, None), header.line + 1
-    while block := list(islice(lines, _CHUNK_LINES)):
-        quotes = "".join(block).count('"')
-        for _ in range(_MAX_LINES_IN_ROW):
-            if quotes % 2:  # The block would end within a cell.
-                block.append(next(lines, ""))
-                quotes += block[-1].count('"')
-        chunk = None if quotes else _split_regular(block, first, header, index)
-        chunk = chunk or _split_any(block, first, header, index, skipped)
-        if chunk.lines:
-            yield chunk
-        first += len(block)
-
-
-def _split_regular(
-    block: list[str], first: int, header: Header, index: Mapping[str, int]
-) -> Chunk | None:
-    """Three times as fast, for lines without quotes that all have the header's width."""
-    delimiter, width = header.delimiter, header.width
-    if delimiter == " " or set(map(methodcaller("count", delimiter), block)) != {width - 1}:
-        return None
-    flat = "".join(block).removesuffix("\n").replace("\n", delimiter).split(delimiter)
-    cells: dict[str, Sequence[str]] = {name: flat[at::width] for name, at in index.items()}
-    return (
-        Chunk(range(first, first + len(block)), cells) if all(map(str.strip, cells["t"])) else None
-    )
-
-
-def _split_any(
-    block: list[str], first: int, header: Header, index: Mapping[str, int], skipped: Skipped
-) -> Chunk:
     # With a cell too many, the others may have shifted. With too few, the last may be cut short.
     named = max(at for at, name in enumerate(header.cells) if name.strip()) + 1
     least = min(max(index.values()) + 2, named)
-    lines, rows = [], []
-    for at, row in _rows(block, header.delimiter, least):
-        if not any(map(str.strip, row)):
-            continue
-        if least <= len(row) <= header.width:
-            lines.append(first + at)
-            rows.append(row)
-        else:
-            skipped.add("wrong number of cells", f"line {first + at} has {len(row)}, not {named}")
-    return Chunk(lines, {name: [row[at] for row in rows] for name, at in index.items()})
+    for first, block in text:
+        lines, rows = [], []
+        for at, row in _rows(block, header.line * (first == 1), header.delimiter, least):
+            if not any(map(str.strip, row)):
+                continue
+            if least <= len(row) <= header.width:
+                lines.append(first + at)
+                rows.append(row)
+            else:
+                skipped.add("wrong number of cells", f"line {first + at}: {len(row)}, not {named}")
+        if rows:
+            yield Chunk(lines, {name: [row[at] for row in rows] for name, at in index.items()})
 
 
-def _rows(block: list[str], delimiter: str, least: int) -> Iterator[tuple[int, list[str]]]:
+def _rows(block: list[str], at: int, delimiter: str, least: int) -> Iterator[tuple[int, list[str]]]:
     """A quoted cell may span lines, but a stray quote may not swallow the rows after it."""
-    at = 0
-    while at < len(block):
-        start = at
-        reader = csv.reader(islice(block, start, None), delimiter=delimiter, skipinitialspace=True)
+    while (start := at) < len(block):
+        lines = map(block.__getitem__, range(start, len(block)))
+        reader = csv.reader(lines, delimiter=delimiter, skipinitialspace=True)
         try:
             for row in reader:
                 end = start + reader.line_num

@@ -1,12 +1,10 @@
-"""Times as tables spell them. One without a zone is UTC; nothing is taken from this machine."""
+"""Times as tables and loggers spell them. One without a zone is UTC, whatever this machine's is."""
 
 import math
 import re
-from collections.abc import Callable, Iterable, Sequence
-from contextlib import suppress
+from collections.abc import Iterable, Sequence
 from datetime import UTC, datetime
 from functools import lru_cache
-from typing import Any
 
 import numpy as np
 from dateutil import parser as dateutil
@@ -15,53 +13,31 @@ from wakemap.area import Floats
 from wakemap.sensors import _cells
 from wakemap.sensors.reports import SourceError
 
-_DAY_S = 86_400
-_SPREADSHEET_DAY_OF_1970 = 25_569
-_LAST_S = 253_402_300_799
-_TIME_OF_DAY = re.compile(
-    r"(?:^|[\s,t_]+)(\d\d?)[:.](\d\d)(?:[:.](\d\d(?:[.,]\d+)?))?\s*(?:([ap])\.?m\.?)?"
-    r"\s*(?:z|utc|gmt)?\s*(?:([+-])(\d\d?):?(\d\d)?)?$"
+SET_AFTER_T = 631_152_000
+"""1990. A clock that was never set counts from 1970 or 1980."""
+_LAST_T = 253_402_300_799
+_YEAR_LAST = re.compile(r"(?<![\d./-])(\d\d?)([./-])(\d\d?)\2(?:\d{4}|\d\d)(?![\d./-])")
+_OF_DAY = re.compile(
+    r"(?<![\d:])\d\d?:\d\d:\d\d(\.\d+)?( ?[AP]M)?( ?(Z|UTC|GMT|[A-Z]{1,2}[ESD]T)\b)?"
+    r"( ?[+-]\d\d?(:?\d\d)?\b(?!\.))?"
 )
-_YEAR_LAST = re.compile(r"\s*(\d\d?)([./-])(\d\d?)\2(\d\d|\d{4})(?!\d)")
-_DANISH = re.compile(r"\s*\d\d/\d\d/\d{4} ")
+_DATE = re.compile(
+    r"\d{1,4}([-/.])(\d\d?|[A-Za-z]{3,9})\1\d{1,4}"
+    r"|(\d\d? [A-Za-z]{3,9}|[A-Za-z]{3,9} +\d\d?),? +\d{4}"
+)
+_DIGITS = re.compile(r"(?<![\w.])(?:(20\d{6}[T _]?\d{6})|\d{13}|\d{10}(?:\.\d+)?)Z?(?![\w.])")
 
 
-def choose_format(
-    name: str, sample: Sequence[str], column: Callable[[], Iterable[str]], danish: bool
-) -> str:
-    """The one format that the column can be in. `column()` goes through all of it, if need be."""
+def numeric_format(name: str, sample: Sequence[str]) -> str | None:
+    """The unit of a column of plain numbers."""
     values = _cells.numbers(sample, ",")
-    known = values[~np.isnan(values)]
-    if 2 * len(known) > sum(not _cells.is_empty(cell) for cell in sample):
-        return _numeric_format(name, float(np.median(known)))
-    dates = [match for cell in sample if (match := _YEAR_LAST.match(cell))]
-    if not dates:
-        return "day-first"
-    if danish and all(_DANISH.match(match.string) and int(match[3]) <= 12 for match in dates):
-        return "day-first"
-    doubtful = ""
-    for cell in column():
-        if match := _YEAR_LAST.match(cell):
-            first, second = int(match[1]), int(match[3])
-            if min(first, second) <= 12 < max(first, second) <= 31:
-                return "day-first" if first > 12 else "month-first"
-            if first != second and match[2] != ".":  # Nobody writes the month first with dots.
-                doubtful = doubtful or cell
-    if doubtful:
-        raise SourceError(
-            f"the date {doubtful!r} in column {name!r} may be day first or month first, and no row "
-            "settles it: give --time-format day-first or --time-format month-first"
-        )
-    return "day-first"
-
-
-def _numeric_format(name: str, typical: float) -> str:
-    if 1e11 <= typical < 1e13:
-        return "unix-ms"
-    if 1.9e13 <= typical < 2.2e13:
-        return "%Y%m%d%H%M%S"
-    maybe_days = 30_000 <= typical < 80_000 and _cells.word(name) != "t"
-    if maybe_days and re.search("date|stamp", _cells.word(name)):
+    if 2 * np.isfinite(values).sum() <= sum(not _cells.is_empty(cell) for cell in sample):
+        return None
+    typical, word = np.nanmedian(values), _cells.word(name)
+    if 1e11 <= typical < 2.2e13:
+        return "unix-ms" if typical < 1.9e13 else "day-first"
+    maybe_days = 30_000 <= typical < 80_000 and word != "t"
+    if maybe_days and re.search("date|stamp", word):
         return "spreadsheet"
     if maybe_days or typical >= 1e11:
         raise SourceError(
@@ -71,61 +47,83 @@ def _numeric_format(name: str, typical: float) -> str:
     return "unix"
 
 
+def day_order(texts: Iterable[str]) -> str:
+    """The first date that can be read only one way settles it for all."""
+    doubtful = ""
+    for text in texts:
+        if date := _YEAR_LAST.search(text):
+            first, second = int(date[1]), int(date[3])
+            if min(first, second) <= 12 < max(first, second) <= 31:
+                return "day-first" if first > 12 else "month-first"
+            if first != second and date[2] != ".":  # Nobody writes the month first with dots.
+                doubtful = doubtful or text
+    if doubtful:
+        raise SourceError(
+            f"the date {doubtful!r} may be day first or month first, and no row settles it: "
+            "give --time-format day-first or --time-format month-first"
+        )
+    return "day-first"
+
+
+def has_year_last(texts: Iterable[str]) -> bool:
+    return any(map(_YEAR_LAST.search, texts))
+
+
 def parse(cells: Sequence[str], form: str, thousands: str = ",") -> Floats:
     """Unix seconds; NaN where a cell is no time."""
-    if form == "unix":
-        seconds = _cells.numbers(cells, thousands)
-    elif form == "unix-ms":
-        seconds = _cells.numbers(cells, thousands) / 1000
-    elif form == "spreadsheet":
-        seconds = np.rint((_cells.numbers(cells, thousands) - _SPREADSHEET_DAY_OF_1970) * _DAY_S)
-    elif "%" in form or (seconds := _iso_seconds(cells)) is None:
-        seconds = _cells.each(cells, lambda cell: parse_one(cell, form))
-    return np.where(np.abs(seconds) <= _LAST_S, seconds, np.nan)
-
-
-def _iso_seconds(cells: Sequence[str]) -> Any:
-    """Ten times as fast, if every cell is like 2024-01-31T12:00:00. Otherwise None."""
-    if set(map(len, cells)) == {19} and "".join(cells)[16::19] == ":" * len(cells):
-        with suppress(ValueError):
-            return np.array(cells, "datetime64[s]").astype(float)
-    return None
-
-
-def parse_one(cell: str, form: str = "day-first") -> float:
-    try:
-        moment = (
-            datetime.strptime(cell.strip(), form) if "%" in form else datetime.fromisoformat(cell)
-        )
-        return (moment if moment.tzinfo else moment.replace(tzinfo=UTC)).timestamp()
-    except ValueError:
-        if "%" in form:
-            return math.nan
-    text = _cells.plain(cell)
-    clock = _TIME_OF_DAY.search(text)
-    if not clock or (clock.start() == 0 and ":" not in text):
-        return math.nan if ":" in text else _midnight(text, form)
-    hour, minute, second = int(clock[1]), int(clock[2]), float((clock[3] or "0").replace(",", "."))
-    if hour > (12 if clock[4] else 23) or minute > 59 or second >= 61:
-        return math.nan
-    if clock[4]:
-        hour = hour % 12 + 12 * (clock[4] == "p")
-    zone_s = (int(clock[6] or 0) * 3600 + int(clock[7] or 0) * 60) * (-1 if clock[5] == "-" else 1)
-    return _midnight(text[: clock.start()], form) + hour * 3600 + minute * 60 + second - zone_s
+    if form in ("unix", "unix-ms"):
+        seconds = _cells.numbers(cells, thousands) / (1 if form == "unix" else 1000)
+    elif form == "spreadsheet":  # Days, of which 25,569 had passed in 1970.
+        seconds = np.rint((_cells.numbers(cells, thousands) - 25_569) * 86_400)
+    else:
+        seconds = _cells.each(cells, lambda cell: _parse_one(cell.strip(), form))
+    return np.where(np.abs(seconds) <= _LAST_T, seconds, np.nan)
 
 
 @lru_cache(maxsize=4096)
-def _midnight(date: str, form: str) -> float:
+def _parse_one(text: str, form: str) -> float:
     try:
-        if match := _YEAR_LAST.fullmatch(date):
-            day, month = (match[1], match[3]) if form == "day-first" else (match[3], match[1])
-            year = int(match[4]) + 2000 * (len(match[4]) == 2)
-            return datetime(year, int(month), int(day), tzinfo=UTC).timestamp()
-        # dateutil fills what is missing from a default: two defaults agree only on a whole date.
-        one, other = (
-            dateutil.parse(date[:64], default=datetime(year, month, month), ignoretz=True)
-            for year, month in ((2000, 1), (2004, 3))
-        )
-    except (ValueError, OverflowError):
+        moment = datetime.strptime(text, form) if "%" in form else _written(text, form)
+        return moment.replace(tzinfo=moment.tzinfo or UTC).timestamp()
+    except (ValueError, ArithmeticError):
         return math.nan
-    return one.replace(tzinfo=UTC).timestamp() if one == other else math.nan
+
+
+def _written(text: str, form: str) -> datetime:
+    if re.fullmatch(r"\d{4}-\d\d-\d\d[T ]\d\d:\d\d:\d\d(\.\d+)?Z?", text):
+        return datetime.fromisoformat(text)  # Thirty times as fast.
+    text = re.sub(r"(?<=\d[ T])(\d\d?)\.(\d\d)\.(\d\d)", r"\1:\2:\3", _cells.plain(text).upper())
+    text = re.sub(r"(UTC|GMT) ?(?=[+-])", "", text)  # dateutil gives UTC+2 the sign of POSIX.
+    date = _YEAR_LAST.search(text)
+    day_first = bool(date) and form == "day-first"
+    moment = dateutil.parse(text[:64], default=datetime.min, dayfirst=day_first, tzinfos=_zone)
+    if moment.year == 1 or (date and moment.day != int(date[1 if day_first else 3])):
+        raise ValueError("no date, or one in the other order")
+    return moment
+
+
+def _zone(name: str | None, offset_s: int | None) -> int | None:
+    if name and offset_s is None:
+        raise ValueError("a zone's letters do not settle its offset")
+    return offset_s
+
+
+def find(text: str) -> str:
+    """The date and time among other text, such as a logger writes around a sentence."""
+    if (of_day := _OF_DAY.search(text)) and (date := _DATE.search(text.replace(of_day[0], " "))):
+        return f"{date[0]} {of_day[0]}"
+    digits = _DIGITS.search(text)
+    return (digits[1] or digits[0].rstrip("Z")) if digits else ""
+
+
+def parse_within(text: str, form: str | None) -> float:
+    """What `find` finds, or all of the text in a `form` of its own. NaN if it is in doubt."""
+    if form and form not in ("day-first", "month-first"):
+        return float(parse([text.strip(' \t\r\n,;"')], form)[0])
+    found = find(text)
+    if re.fullmatch(r"\d{10}(\.\d+)?|\d{13}", found):
+        return float(found) / (1000 if float(found) > 1e11 else 1)
+    try:
+        return _parse_one(found.replace("_", "T"), form or day_order([found]))
+    except SourceError:
+        return math.nan

@@ -4,7 +4,7 @@ import asyncio
 import time
 from collections import Counter
 from collections.abc import Callable, Sequence
-from dataclasses import dataclass, field, replace
+from dataclasses import asdict, dataclass, field, replace
 from functools import partial
 from pathlib import Path
 from typing import Any, Self
@@ -16,7 +16,8 @@ from wakemap.area import Area
 from wakemap.batch import Batch
 from wakemap.client import AsyncSensor, ClientError, Receipt, Target
 from wakemap.sensors.files import Reading
-from wakemap.sensors.ledger import Fingerprints, Ledger, Parcel
+from wakemap.sensors.ledger import Fingerprints, Ledger, LedgerError, Parcel
+from wakemap.sensors.reports import Mask
 from wakemap.sensors.sectors import Rows, Sectors, batches
 
 _FILE_QUEUE = 32
@@ -78,7 +79,7 @@ class Tally:
     outside: int = 0
     """Beyond the area's edge, though near enough to count."""
     outcomes: Counter[str] = field(default_factory=Counter)
-    """By the state of their receipt."""
+    """By the state of their receipt, or `left` to another craft that hears the same vessels."""
     errors: dict[str, str] = field(default_factory=dict)
     """The first explanation of each state."""
     craft: set[str] = field(default_factory=set)
@@ -96,9 +97,7 @@ class Courier:
     def __init__(
         self, http: aiohttp.ClientSession, target: Target, ledger: Ledger, tally: Tally, queue: int
     ) -> None:
-        self._open = partial(
-            AsyncSensor, http, key=target.key, max_queue=queue, before_send=ledger.sending
-        )
+        self._open = partial(AsyncSensor, http, max_queue=queue, before_send=ledger.sending)
         self._target = target
         self._ledger = ledger
         self._tally = tally
@@ -134,7 +133,8 @@ class Courier:
     async def _send_to_one(self, parcels: Sequence[Parcel]) -> None:
         craft = parcels[0].craft
         if craft not in self._sensors:
-            self._sensors[craft] = self._open(self._target.craft.get(craft, parcels[0].api))
+            api, target = self._target.craft.get(craft, parcels[0].api), self._target
+            self._sensors[craft] = self._open(api, target.key, reread_key=target.reread_key)
         sensor = self._sensors[craft]
         for parcel in parcels:
             if parcel.feed is None:
@@ -160,6 +160,48 @@ class Courier:
 
 
 @dataclass(frozen=True, slots=True)
+class Mark:
+    """A file as the craft remember it, for senders that do not share a ledger."""
+
+    digest: int
+    """The sum of its rows' fingerprints."""
+    first_t: float
+    last_t: float
+    rows: int
+    sender: str
+    saved: bool = False
+
+    @classmethod
+    def of(cls, reading: Reading, sender: str) -> Self:
+        t = reading.reports.t
+        return cls(int(reading.fingerprints.sum()) >> 11, t[0], t[-1], len(t), sender)
+
+    async def exchange(self, http: aiohttp.ClientSession, fleet: Fleet) -> list["Mark"]:
+        """Leaves this at each craft, and gives the marks that they hold of the same hours."""
+        craft = {name: fleet.target.craft[name] for name in fleet.reached}
+        target = replace(fleet.target.renewed(), craft=craft)
+        replies = await target.poll(http, "/v1/files", 5, "POST", asdict(self))
+        held = [Mark(**m) for one in replies.values() for m in one.reply.get("files", ())]
+        return list({m.digest: m for m in sorted(held[::-1], key=lambda m: m.saved)}.values())
+
+    def saved_rows(self, reading: Reading, marks: list["Mark"]) -> Mask:
+        """The rows of every marked file that this one holds whole."""
+        saved = np.zeros(self.rows, bool)
+        for mark in sorted(marks, key=lambda mark: not mark.saved):
+            start = int(np.searchsorted(reading.reports.t, mark.first_t))
+            its = slice(start, start + mark.rows)
+            if int(reading.fingerprints[its].sum()) >> 11 != mark.digest or saved[its].all():
+                continue
+            if not mark.saved and mark.sender != self.sender:
+                raise LedgerError(
+                    f"another `wakemap feed` has begun to send these rows, with the ledger "
+                    f"{mark.sender}: finish it there, or give --again to count them all once more"
+                )
+            saved[its] = saved[its] | mark.saved
+        return saved
+
+
+@dataclass(frozen=True, slots=True)
 class FileDelivery:
     state_dir: Path
     source: str
@@ -177,7 +219,10 @@ class FileDelivery:
     ) -> None:
         """Returns when nothing is waiting, or nothing has settled for `patience_s`."""
         with Ledger(self.state_dir, fleet.id, self.source) as ledger:
-            parcels = self._plan(ledger, fleet, reading, tally)
+            mark = Mark.of(reading, ledger.identity)
+            marks = await mark.exchange(http, fleet)
+            marked = mark.saved_rows(reading, [] if self.again else marks)
+            parcels = self._plan(ledger, fleet, reading, marked, tally)
             async with Courier(http, fleet.target, ledger, tally, _FILE_QUEUE) as courier:
                 sending = asyncio.create_task(courier.send(parcels))
                 try:
@@ -192,14 +237,19 @@ class FileDelivery:
                             waiting, moved_s = tally.waiting, time.monotonic()
                 finally:
                     sending.cancel()
+            if not (tally.waiting or tally.outcomes["invalid"] or tally.outcomes["unknown"]):
+                await replace(mark, saved=True).exchange(http, fleet)
 
-    def _plan(self, ledger: Ledger, fleet: Fleet, reading: Reading, tally: Tally) -> list[Parcel]:
+    def _plan(
+        self, ledger: Ledger, fleet: Fleet, reading: Reading, marked: Mask, tally: Tally
+    ) -> list[Parcel]:
         rows = reading.reports.in_area(fleet.area)
         tally.outside = int(np.count_nonzero(fleet.area.distance_m(rows.x, rows.y)))
         # Cut on all the rows, so that a second run gives each craft the same water.
         sectors = Sectors.balanced(rows, len(fleet.target.craft))
         with ledger.transaction():
             past = ledger.history(reading.fingerprints, rows.t[0], rows.t[-1])
+            past.saved |= marked & ~past.in_doubt
             if self.again:
                 past.saved[:] = past.unknown[:] = False
             fresh = np.flatnonzero(~(past.saved | past.unknown | past.in_doubt))

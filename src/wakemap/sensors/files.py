@@ -1,32 +1,46 @@
-"""Reads a whole file of reports: a table or an NMEA log, plain, gzipped or zipped."""
+"""Reads a whole file of reports: a table or an NMEA log, plain or packed."""
 
+import bz2
 import gzip
 import io
+import lzma
+import sys
 import zipfile
 import zlib
 from collections.abc import Callable, Iterator
-from contextlib import ExitStack, contextmanager
 from dataclasses import dataclass, field
-from functools import partial
-from itertools import islice
+from functools import cached_property
 from os import PathLike
 from pathlib import Path
-from typing import IO, Any, TextIO
+from typing import IO, Any
 
 import numpy as np
 from numpy.typing import NDArray
 
 from wakemap.area import Area, Floats
-from wakemap.sensors import nmea
-from wakemap.sensors._clock import Clock
+from wakemap.sensors import _rows, _times, nmea
+from wakemap.sensors._clock import Clock, Findings
+from wakemap.sensors._sorted import SortedReports, scratch_file
+from wakemap.sensors.motion import Motion
 from wakemap.sensors.radar import Radar
 from wakemap.sensors.reports import REPEATED, TOO_FAR, Reports, Skipped, SourceError
 from wakemap.sensors.table import Table, TableOptions
-from wakemap.sensors.tracks import break_tracks
+from wakemap.sensors.tracks import Tracker
+
+if sys.version_info >= (3, 14):
+    from compression import zstd
+else:
+    from backports import zstd
 
 _HEAD_LINES = 100
-_HEAD_CHARACTERS = 1 << 16
-_CHUNK_LINES = 16_384
+_DAMAGE = (
+    EOFError,
+    zlib.error,
+    zipfile.BadZipFile,
+    gzip.BadGzipFile,
+    lzma.LZMAError,
+    zstd.ZstdError,
+)
 
 
 @dataclass(frozen=True, slots=True)
@@ -36,16 +50,37 @@ class FileOptions:
     """When an NMEA log without times began."""
     radar_at: tuple[float, float] | None = None
     """The longitude and latitude of a radar that does not move."""
+    radar_reference: str | None = None
+    """`true` or `relative`, for a radar that does not say which its bearings and courses are."""
 
 
-@dataclass(frozen=True, slots=True)
 class Reading:
-    format: str
-    reports: Reports
-    """In time order, without repeats, and with tracks broken at jumps."""
-    fingerprints: NDArray[np.uint64]
-    skipped: Skipped
-    track_breaks: int
+    """A file that has passed every check. Its reports wait on disk, in time order."""
+
+    def __init__(self, form: str, skipped: Skipped, reports: SortedReports) -> None:
+        self.format, self.skipped = form, skipped
+        self._parts, self._prints, tracker = SortedReports(), scratch_file(self), Tracker()
+        for part in reports:
+            fingerprints = part.fingerprints()
+            first = np.sort(np.unique(fingerprints, return_index=True)[1])
+            if repeats := len(part) - len(first):
+                skipped.add(REPEATED, count=repeats)
+            self._parts.add(tracker.follow(part[first]))
+            self._prints.write(fingerprints[first].tobytes())
+        self.track_breaks = tracker.breaks
+
+    def parts(self) -> Iterator[Reports]:
+        """Without repeats, and with tracks broken at jumps."""
+        return iter(self._parts)
+
+    @cached_property
+    def reports(self) -> Reports:
+        return Reports.join(list(self._parts))
+
+    @cached_property
+    def fingerprints(self) -> NDArray[np.uint64]:
+        self._prints.seek(0)
+        return np.frombuffer(self._prints.read(), np.uint64)
 
 
 def read_file(
@@ -56,91 +91,88 @@ def read_file(
 ) -> Reading:
     """All that a fleet over `area` would take. Raises `SourceError` if that is nothing."""
     try:
-        return _read(_File(Path(path)), area, options or FileOptions(), on_progress)
+        return _read(lambda: _blocks(Path(path), on_progress), area, options or FileOptions())
     except SourceError as error:
         raise SourceError(f"{path}: {error}") from None
-    except (EOFError, zlib.error, zipfile.BadZipFile, gzip.BadGzipFile) as error:
+    except _DAMAGE as error:
         raise SourceError(f"{path}: the archive is damaged or cut short ({error})") from error
     except OSError as error:
         raise SourceError(f"{path}: {error.strerror or error}") from error
 
 
-class _File:
-    def __init__(self, path: Path) -> None:
-        self._path = path
-        self._size = path.stat().st_size
-        self._raw: IO[bytes] | None = None
-        if not path.is_file():
-            raise SourceError("not a regular file. A live source is udp://... or tcp://...")
-
-    @contextmanager
-    def open(self) -> Iterator[TextIO]:
-        with ExitStack() as stack:
-            self._raw = stack.enter_context(self._path.open("rb"))
-            data: Any = self._raw
-            if self._path.suffix.lower() == ".gz":
-                data = gzip.GzipFile(fileobj=data)
-            elif self._path.suffix.lower() == ".zip":
-                archive = stack.enter_context(zipfile.ZipFile(data))
-                data = archive.open(_only_member(archive))
-            # Only vessels' names stray beyond ASCII, and they are not used.
-            yield stack.enter_context(io.TextIOWrapper(data, "utf-8-sig", errors="replace"))
-
-    def share_read(self) -> float:
-        return 1.0 if self._raw is None or self._raw.closed else self._raw.tell() / self._size
-
-
-def _only_member(archive: zipfile.ZipFile) -> str:
+def _unzip(data: IO[bytes]) -> IO[bytes]:
+    archive = zipfile.ZipFile(data)
     names = [n for n in archive.namelist() if not n.endswith("/") and "__MACOSX" not in n]
     if len(names) != 1:
         raise SourceError(f"the archive holds {len(names)} files: unpack it, and feed each")
-    return names[0]
+    return archive.open(names[0])
 
 
-def _read(
-    file: _File, area: Area | None, options: FileOptions, on_progress: Callable[[float], None]
-) -> Reading:
-    with file.open() as text:
-        start = text.read(_HEAD_CHARACTERS)
-    head = start.split("\n")[:_HEAD_LINES]
-    if not start.strip():
+_UNPACK: dict[str, Any] = {".gz": gzip.open, ".bz2": bz2.open, ".xz": lzma.open, ".zip": _unzip}
+_UNPACK[".zst"] = zstd.open
+
+
+def _blocks(path: Path, on_progress: Callable[[float], None]) -> Iterator[_rows.Block]:
+    size, suffix = path.stat().st_size, path.suffix.lower()
+    if not path.is_file():
+        raise SourceError("not a regular file. A live source is udp://... or tcp://...")
+    if suffix == ".parquet":
+        raise SourceError("Parquet is not read. Convert it: pandas.read_parquet(IN).to_csv(OUT)")
+    with path.open("rb") as raw:
+        data = _UNPACK[suffix](raw) if suffix in _UNPACK else raw
+        # Only vessels' names stray beyond ASCII, and they are not used.
+        for block in _rows.blocks(io.TextIOWrapper(data, "utf-8-sig", errors="replace")):
+            yield block
+            on_progress(1.0 if raw.closed else raw.tell() / size)
+
+
+def _read(blocks: _rows.Blocks, area: Area | None, options: FileOptions) -> Reading:
+    head = next(blocks(), (1, [""]))[1]
+    if not (start := "\n".join(head)[: 1 << 16]).strip():
         raise SourceError("the file is empty")
-    skipped = Skipped()
-    if nmea.SENTENCE.search(start) and not options.table.columns:
-        form, chunks = "NMEA log", _read_log(file, options, skipped)
-    elif start.count("\0") + start.count("\ufffd") > len(start) / 10:
-        raise SourceError("this is not UTF-8 text: save it as CSV in UTF-8, plain, .gz or .zip")
-    else:
-        table = Table(file.open, head, options.table)
-        form, chunks = str(table), table.read(skipped)
+    if not nmea.SENTENCE.search(start) or options.table.columns:
+        if start.count("\0") + start.count("\ufffd") > len(start) / 10:
+            packings = ", ".join(_UNPACK)
+            raise SourceError(
+                f"this is not UTF-8 text: save it as CSV in UTF-8, plain or {packings}"
+            )
+        table = Table(blocks, start.split("\n")[:_HEAD_LINES], options.table)
+        return _gather(str(table), table.read, area, Motion(table.speed_unit))
 
-    parts, places = [], []
-    for chunk in chunks:
-        parts.append(chunk.acceptable(area, skipped))
-        places.append(chunk[np.arange(0, len(chunk), len(chunk) // 256 + 1)])
-        on_progress(file.share_read())
-    if not sum(map(len, parts)):
+    form, found = options.table.time_format, Findings()
+    if not form and _times.has_year_last(map(nmea.logged_time, head[:_HEAD_LINES])):
+        form = _times.day_order(nmea.logged_time(line) for _, lines in blocks() for line in lines)
+
+    def read_log(skipped: Skipped) -> Iterator[Reports]:
+        radar = Radar(at=options.radar_at, reference=options.radar_reference)
+        clock = Clock(start_t=options.start_t, found=found)
+        decoder = nmea.Decoder(skipped, clock, radar, nmea.Heard(), form)
+        for _, lines in blocks():
+            yield nmea.to_reports([row for line in lines for row in decoder.decode(line)])
+        decoder.finish()
+
+    try:
+        reading = _gather("NMEA log", read_log, area, Motion())
+        if not found.notes:
+            return reading
+    except SourceError:
+        if not found.notes:
+            raise
+    return _gather("NMEA log", read_log, area, Motion())  # Knowing which clock to trust.
+
+
+def _gather(
+    form: str, read: Callable[[Skipped], Iterator[Reports]], area: Area | None, motion: Motion
+) -> Reading:
+    skipped, reports, places = Skipped(), SortedReports(), []
+    for chunk in read(skipped):
+        motion.add(chunk)
+        reports.add(chunk.acceptable(area, skipped))
+        places.append(chunk[np.arange(0, len(chunk), len(chunk) // 64 + 1)])
+    motion.check(skipped)
+    if not reports:
         raise SourceError(_why_nothing(skipped, places, area))
-
-    reports = Reports.join(parts)
-    parts.clear()
-    fingerprints = reports.fingerprints()
-    first = np.sort(np.unique(fingerprints, return_index=True)[1])
-    if repeats := len(reports) - len(first):
-        skipped.add(REPEATED, count=repeats)
-    order = first[np.argsort(reports.t[first], kind="stable")]
-    reports, breaks = break_tracks(reports[order])
-    return Reading(form, reports, fingerprints[order], skipped, breaks)
-
-
-def _read_log(file: _File, options: FileOptions, skipped: Skipped) -> Iterator[Reports]:
-    clock, radar = Clock(start_t=options.start_t), Radar(at=options.radar_at)
-    decoder = nmea.Decoder(skipped, clock, radar, nmea.Repeats())
-    with file.open() as text:
-        lines = iter(partial(text.readline, _HEAD_CHARACTERS), "")
-        while chunk := list(islice(lines, _CHUNK_LINES)):
-            yield nmea.to_reports([row for line in chunk for row in decoder.decode(line)])
-    decoder.finish()
+    return Reading(form, skipped, reports)
 
 
 def _why_nothing(skipped: Skipped, places: list[Reports], area: Area | None) -> str:
@@ -156,8 +188,9 @@ def _why_nothing(skipped: Skipped, places: list[Reports], area: Area | None) -> 
         )
     if skipped.counts[nmea.NO_TIME]:
         return (
-            "the log has no times (no tag block with c:, $PGHP, RMC or ZDA), and it will not be "
-            "given today's. Say when it began: --start-time 2024-01-31T12:00:00Z"
+            "the log has no times (no tag block, $PGHP, RMC, ZDA or base station), and it will not "
+            "be given today's. Say when it began, as --start-time 2024-01-31T12:00:00Z, or how its "
+            "logger writes them, with --time-format"
         )
     return "\n".join(["no row gives a measurement. Skipped:", *skipped.lines()])
 
@@ -166,7 +199,8 @@ def _busiest(lon: Floats, lat: Floats) -> tuple[float, float]:
     """The middle of the traffic in and around the busiest half-degree square."""
     cells, counts = np.unique(np.round(2 * np.stack([lon, lat])), axis=1, return_counts=True)
     top_lon, top_lat = cells[:, counts.argmax()] / 2
+    lon = top_lon + (lon - top_lon + 180) % 360 - 180
     near = (np.abs(lon - top_lon) < 0.6) & (np.abs(lat - top_lat) < 0.6)
     west, east = np.quantile(lon[near], [0.02, 0.98])
     south, north = np.quantile(lat[near], [0.02, 0.98])
-    return (west + east) / 2, (south + north) / 2
+    return ((west + east) / 2 + 180) % 360 - 180, (south + north) / 2

@@ -12,6 +12,7 @@ import asyncio
 import fcntl
 import os
 import secrets
+import socket
 import sqlite3
 from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
@@ -86,6 +87,7 @@ class Ledger:
         if not fleet_id.replace("-", "").replace("_", "").isalnum():
             raise LedgerError(f"{fleet_id!r} is not the id of a fleet")
         self.path = folder / f"feed-{fleet_id}.sqlite"
+        self.identity = f"{socket.gethostname()}:{folder.resolve()}"[-300:]
         self._source = source
         self._run = secrets.token_hex(8)
         self._writes: list[tuple[str, tuple[Any, ...]]] = []
@@ -154,7 +156,7 @@ class Ledger:
         in_doubt &= ~saved
         return History(saved, unknown & ~saved & ~in_doubt, in_doubt, self._adopt(adopted))
 
-    def backlog(self) -> list[Parcel]:
+    def unsettled(self) -> list[Parcel]:
         """Takes over what earlier runs of this live source left unsettled, oldest first."""
         self._bury_dead_runs()
         left = self._db.execute(

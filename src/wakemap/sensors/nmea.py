@@ -4,6 +4,7 @@ import math
 import re
 from collections import OrderedDict
 from collections.abc import Hashable, Sequence
+from contextlib import suppress
 from datetime import UTC, date, datetime
 from datetime import time as TimeOfDay
 from typing import Any
@@ -15,9 +16,10 @@ from pyais.messages import AISSentence, GatehouseSentence
 from pyais.util import checksum
 
 from wakemap.area import KNOT_M_S
-from wakemap.sensors import ais
-from wakemap.sensors._clock import Clock, stamp
-from wakemap.sensors.radar import Radar, Row, Skip
+from wakemap.sensors import _times, ais
+from wakemap.sensors._clock import Clock, Rank
+from wakemap.sensors.echoes import Echoes
+from wakemap.sensors.radar import NO_OWN, OWN_SENTENCES, Radar, Row, Skip, has_fix
 from wakemap.sensors.reports import NOT_A_VESSEL, REPEATED, Reports, Skipped, velocity
 
 MAX_LINE = 1024
@@ -30,19 +32,25 @@ _INCOMPLETE = "part of a message"
 _NO_REPORT = "not a position report"
 _POSITION_BITS = {1: 168, 2: 168, 3: 168, 18: 168, 19: 312, 27: 96}
 _OTHER_STATIONS = (4, 9, 21, 28)
-_OWN_SENTENCES = ("RMC", "GGA", "GLL", "VTG", "HDT", "HDG", "OSD", "ZDA")
+_SPARE_BITS = 24
+_TAG_TIME = re.compile(r"[\\,]c:(\d{9,10}(?:\.\d+)?|\d{13})[,*\\]")
 _CUT_SHORT = re.compile(r"[!$][A-Z]{2}")
 _ARMOURED = re.compile(rb"[0-W`-w]+")
 _MAX_UNFINISHED = 64
 _PARTS_WITHIN_S = 10.0
 
 
-class Repeats:
-    """The reports of the last while, by which a second copy is known."""
+def logged_time(line: str) -> str:
+    return _times.find(SENTENCE.sub(" ", line[:MAX_LINE]))
+
+
+class Heard:
+    """The reports of the last while, by which a second copy is known, and a vessel's echo."""
 
     LIMIT = 100_000
 
     def __init__(self) -> None:
+        self.echoes = Echoes()
         self._seen: OrderedDict[int, float] = OrderedDict()
 
     def check(self, report: Hashable, t: float, dated: bool) -> None:
@@ -57,13 +65,17 @@ class Repeats:
 
 
 class Decoder:
-    """Decodes one sender's lines. Senders that hear the same vessels share their `repeats`."""
+    """Decodes one sender's lines. Senders that hear the same vessels share what they `heard`."""
 
-    def __init__(self, skipped: Skipped, clock: Clock, radar: Radar, repeats: Repeats) -> None:
+    def __init__(
+        self, skipped: Skipped, clock: Clock, radar: Radar, heard: Heard, form: str | None = None
+    ) -> None:
+        self.radar = radar
+        self.lacks_position = False
         self._skipped = skipped
         self._clock = clock
-        self._radar = radar
-        self._repeats = repeats
+        self._heard = heard
+        self._time_format = form
         self._line = 0
         self._unfinished: dict[Hashable, tuple[float, list[AISSentence]]] = {}
 
@@ -80,13 +92,14 @@ class Decoder:
                 if checksum(body.encode()) != int(check, 16):
                     raise Skip(_DAMAGED)
                 if before or after.strip():
-                    self._clock.set(stamp(before, after if len(pieces) == 4 else ""))
+                    self._stamp(before, after if len(pieces) == 4 else "")
                 if row := self._sentence(body, check):
                     rows.append(row)
             except Skip as skip:
                 self._skip(str(skip), line)
             except (AISBaseException, ValueError, TypeError, ArithmeticError):
                 self._skip(_DAMAGED, line)
+        self._skipped.notes |= self._clock.found.notes | self.radar.notes
         return rows
 
     def finish(self) -> None:
@@ -94,6 +107,7 @@ class Decoder:
             self._abandon(key)
 
     def _skip(self, reason: str, line: str = "") -> None:
+        self.lacks_position |= reason == NO_OWN + "position"
         known = reason in self._skipped.examples or reason == _NO_REPORT
         shown = f", {line.strip()[:40]!r}" if reason == _DAMAGED else ""
         self._skipped.add(reason, "" if known else f"line {self._line}{shown}")
@@ -106,11 +120,13 @@ class Decoder:
             return None if message is None else self._ais(message, own=kind == "VDO")
         if body.startswith("PGHP,1,"):
             written = GatehouseSentence(f"${body}*{check}".encode()).timestamp
-            self._clock.set(written.replace(tzinfo=UTC).timestamp())
+            self._clock.read("PGHP", Rank.TAG, written.replace(tzinfo=UTC).timestamp())
         elif address[0] != "P" and kind == "TTM":
             return self._target(pynmea2.parse(f"${body}"), body)
-        elif address[0] != "P" and kind in _OWN_SENTENCES:
-            self._own(pynmea2.parse(f"${body}"))
+        elif address[0] != "P" and kind in OWN_SENTENCES:
+            self._own(pynmea2.parse(f"${body}"), address)
+        elif kind == "TLL":
+            raise Skip("TLL has no speed or course (switch on the radar's TTM)")
         else:
             raise Skip(_NO_REPORT)
         return None
@@ -140,21 +156,26 @@ class Decoder:
             self._skipped.add(_INCOMPLETE)
 
     def _ais(self, message: AISSentence, own: bool) -> Row:
+        if message.ais_id == 4 and len(message.bv) >= 168:
+            self._base_station(message.decode())
         if message.ais_id not in _POSITION_BITS:
             raise Skip(NOT_A_VESSEL if message.ais_id in _OTHER_STATIONS else _NO_REPORT)
-        # pyais decodes what there is of a short payload. Some senders miscount the fill bits.
-        if len(message.bv) < _POSITION_BITS[message.ais_id] - 5:
+        # pyais decodes a payload of any length. Senders miscount the fill bits, and pad to a slot.
+        bits = _POSITION_BITS[message.ais_id]
+        if len(message.bv) < bits - 5:
             raise Skip(_DAMAGED)
+        if len(message.bv) > max(bits, 168) + _SPARE_BITS:
+            raise Skip("wrong length for its type")
         report: Any = message.decode()
         second = getattr(report, "second", 60)
         # The long-range report has whole knots, of which 63 is "not available".
         speed_kn = math.nan if message.ais_id == 27 and report.speed == 63 else report.speed
-        self._clock.pass_second(second)
+        self._clock.pass_second(report.mmsi, second)
         if own:
             now = self._clock.now()
-            self._radar.locate(now, report.lon, report.lat)
-            self._radar.move(now, speed_kn, report.course if ais.is_course(report.course) else -1)
-            self._radar.head(now, getattr(report, "heading", 511))
+            self.radar.locate(now, report.lon, report.lat, "AIVDO")
+            self.radar.move(now, speed_kn, report.course if ais.is_course(report.course) else -1)
+            self.radar.head(now, getattr(report, "heading", 511))
             raise Skip("the craft's own report")
         if ais.is_other_station(report.mmsi):
             raise Skip(NOT_A_VESSEL)
@@ -167,29 +188,48 @@ class Decoder:
         t = self._now()
         # Not by its payload: a repeater changes some other bits.
         content = (report.mmsi, report.lon, report.lat, speed_kn, report.course, second)
-        self._repeats.check(content, t, dated=second < 60)
+        self._heard.check(content, t, dated=second < 60)
         vx, vy = velocity(speed_kn * KNOT_M_S, report.course)
-        return t, report.lon, report.lat, vx, vy, report.mmsi
+        return self._heard.echoes.report((t, report.lon, report.lat, vx, vy, report.mmsi))
+
+    def _base_station(self, its: Any) -> None:
+        with suppress(ValueError):  # Each field has a value for "not available".
+            moment = datetime(
+                its.year, its.month, its.day, its.hour, its.minute, its.second, 0, UTC
+            )
+            self._clock.read(f"base station {its.mmsi:09d}", Rank.BASE_STATION, moment.timestamp())
 
     def _target(self, ttm: Any, body: str) -> Row:
         t = self._now()
         if dated := isinstance(ttm.timestamp, TimeOfDay):
-            self._clock.pass_time_of_day(ttm.timestamp, trusted=False)
-            t, own_t = self._now(), self._clock.nearest(ttm.timestamp)
-            t = own_t if abs(own_t - t) <= 5 else t  # A radar's clock may never have been set.
-        row = self._radar.target(t, ttm)
-        self._repeats.check((body, row[5]), t, dated)
-        return row
+            self._clock.read(body[:5], Rank.RADAR, own_t := self._clock.nearest(ttm.timestamp))
+            t = own_t if abs(own_t - self._now()) <= 5 else self._now()
+        row = self.radar.target(t, ttm)
+        self._heard.check((body, row[5]), t, dated)
+        return self._heard.echoes.target(row)
 
-    def _own(self, sentence: Any) -> None:
+    def _own(self, sentence: Any, name: str) -> None:
         kind, of_day = sentence.sentence_type, getattr(sentence, "timestamp", None)
-        if isinstance(of_day, TimeOfDay) and (kind == "ZDA" or sentence.is_valid):
+        # A receiver that loses its fix keeps time. One that never had a fix may have any time.
+        if isinstance(of_day, TimeOfDay) and (
+            kind == "ZDA" or has_fix(sentence) or self._clock.knows(name)
+        ):
             day = sentence.datestamp if kind in ("RMC", "ZDA") else None
             if isinstance(day, date):
-                self._clock.set(datetime.combine(day, of_day, UTC).timestamp())
+                rank = Rank.ZDA if kind == "ZDA" else Rank.GNSS if name[0] == "G" else Rank.RELAYED
+                self._clock.read(name, rank, datetime.combine(day, of_day, UTC).timestamp())
             else:
-                self._clock.pass_time_of_day(of_day)
-        self._radar.observe(self._clock.now(), sentence)
+                self._clock.read(name, Rank.OF_DAY, self._clock.nearest(of_day))
+        self.radar.observe(self._clock.now(), sentence)
+
+    def _stamp(self, before: str, after: str) -> None:
+        """The time in a tag block's `c:`, or that a logger wrote around the sentence."""
+        if tagged := _TAG_TIME.search(before):
+            t = float(tagged[1])
+            self._clock.read("the tag blocks", Rank.TAG, t / 1000 if t > 1e11 else t)
+        elif (around := re.sub(r"\\.*\\", "", before) + " " + after).strip():
+            t = _times.parse_within(around, self._time_format)
+            self._clock.read("the logger", Rank.LOGGER, t)
 
     def _now(self) -> float:
         if math.isnan(t := self._clock.now()):

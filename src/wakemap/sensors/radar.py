@@ -1,8 +1,6 @@
 """Radar targets (`TTM`). They are given from the radar, so they need the craft's own motion."""
 
 import math
-from dataclasses import dataclass
-from decimal import Decimal
 from typing import Any
 
 import pynmea2
@@ -16,7 +14,12 @@ _GEOD = pyproj.Geod(ellps="WGS84")
 _UNITS_M = {"N": 1852.0, "K": 1000.0, "S": 1609.344}
 _FRESH_S = 10.0
 """The craft's own position, motion and heading are used for this long."""
+_GONE_S = 60.0
+_AGREE_M = 200.0
+_FASTEST_M_S = 30.0
 _MAX_TARGETS = 4096
+OWN_SENTENCES = ("RMC", "GGA", "GNS", "GLL", "VTG", "HDT", "THS", "HDG", "HDM", "VHW", "OSD", "ZDA")
+NO_OWN = "radar target without the craft's own "
 _QUADRANTS = ("NE", "NW", "SE", "SW")
 
 Row = tuple[float, float, float, float, float, int]
@@ -27,57 +30,109 @@ class Skip(Exception):
     """This sentence gives no measurement, for the reason that it carries."""
 
 
-@dataclass(frozen=True, slots=True)
-class _Reading:
-    t: float
-    value: Any
+class THS(pynmea2.TalkerSentence):
+    """True heading and status. pynmea2 knows a sentence by its class."""
+
+    fields = (("Heading", "heading", float), ("Mode", "mode"))
 
 
-def _number(value: Any) -> float:
+def _number(value: Any, side: str = "") -> float:
     """NaN for an empty field, and for a malformed one, which pynmea2 leaves as a string."""
-    return float(value) if isinstance(value, float | int | Decimal) else math.nan
+    try:
+        return float(value) * (-1 if side == "W" else 1)
+    except (TypeError, ValueError):
+        return math.nan
+
+
+def has_fix(own: Any) -> bool:
+    """Not pynmea2's `is_valid`, which takes a receiver without an integrity check for void."""
+    match own.sentence_type:
+        case "RMC":
+            return own.status == "A" and own.mode_indicator != "N"
+        case "GNS":
+            return bool(own.mode_indicator.strip("N"))
+    return own.sentence_type in ("GGA", "GLL") and own.is_valid
 
 
 class Radar:
     """Follows the craft from its own sentences, or stands `at` a fixed longitude and latitude."""
 
-    def __init__(self, name: str = "", at: tuple[float, float] | None = None) -> None:
+    def __init__(
+        self, name: str = "", at: tuple[float, float] | None = None, reference: str | None = None
+    ) -> None:
+        self.notes: dict[str, str] = {}
         self._name = name
         self._at = at
-        self._own: dict[str, _Reading] = {}
+        self._reference = (reference or " ")[0].upper()
+        self._own: dict[str, tuple[float, Any]] = {}
+        self._fixed_by = ""
+        self._doubted: set[str] = set()
+        self._variation_deg = math.nan
         self._lives: dict[tuple[str, int], int] = {}
 
-    def locate(self, t: float, lon: float, lat: float) -> None:
-        if ais.is_position(lon, lat):
-            self._own["position"] = _Reading(t, (lon, lat))
+    @property
+    def located(self) -> bool:
+        return "position" in self._own
+
+    def locate(self, t: float, lon: float, lat: float, source: str) -> None:
+        """A GNSS receiver is believed over any other source, and else the first."""
+        if not ais.is_position(lon, lat):
+            return
+        if self.located and source != self._fixed_by:
+            last_t, last = self._own["position"]
+            apart_m, best = _GEOD.inv(lon, lat, *last)[2], self._fixed_by
+            if source[0] == "G" != best[0] or abs(t - last_t) > _GONE_S:
+                self._fixed_by = source
+            if apart_m > _AGREE_M + _FASTEST_M_S * abs(t - last_t):
+                self.notes["position"] = (
+                    f"The craft's own positions disagree: {source} is {apart_m:,.0f} m from "
+                    f"{best}. Radar targets are placed by {self._fixed_by}."
+                )
+                self._doubted.add(best if self._fixed_by == source else source)
+            if source != self._fixed_by and source in self._doubted:
+                return
+        self._fixed_by = self._fixed_by or source
+        self._own["position"] = t, (lon, lat)
 
     def move(self, t: float, speed_kn: float, course_deg: float) -> None:
         if 0 <= speed_kn < 0.05:
-            self._own["motion"] = _Reading(t, (0.0, 0.0))
+            self._own["motion"] = t, (0.0, 0.0)
         elif ais.is_speed(speed_kn) and 0 <= course_deg <= 360:
-            self._own["motion"] = _Reading(t, velocity(speed_kn * KNOT_M_S, course_deg))
+            self._own["motion"] = t, velocity(speed_kn * KNOT_M_S, course_deg)
 
     def head(self, t: float, heading_deg: float) -> None:
         if 0 <= heading_deg <= 360:
-            self._own["heading"] = _Reading(t, heading_deg)
+            self._own["heading"] = t, heading_deg
 
     def observe(self, t: float, own: Any) -> None:
-        """Takes what it can from an `RMC`, `GGA`, `GLL`, `VTG`, `HDT`, `HDG` or `OSD`."""
+        """Takes what it can from one of `OWN_SENTENCES`."""
         kind = own.sentence_type
-        if kind in ("RMC", "GGA", "GLL"):
-            # pynmea2 gives 0 degrees for an empty field.
-            if own.is_valid and own.lat and own.lon and own.lat_dir + own.lon_dir in _QUADRANTS:
-                self.locate(t, own.longitude, own.latitude)
-                if kind == "RMC":
-                    self.move(t, _number(own.spd_over_grnd), _number(own.true_course))
+        # pynmea2 gives 0 degrees for an empty field.
+        if has_fix(own) and own.lat and own.lon and own.lat_dir + own.lon_dir in _QUADRANTS:
+            self.locate(t, own.longitude, own.latitude, own.talker + kind)
+            if kind == "RMC":
+                self.move(t, _number(own.spd_over_grnd), _number(own.true_course))
+                self._vary(_number(own.mag_variation, own.mag_var_dir))
         elif kind == "VTG" and own.faa_mode != "N":
             self.move(t, _number(own.spd_over_grnd_kts), _number(own.true_track))
-        elif kind == "HDT" or (kind == "OSD" and own.status == "A"):
+        elif kind == "HDT" or (kind == "THS" and own.mode in ("A", "E", "M")):
             self.head(t, _number(own.heading))
-        elif kind == "HDG":
-            deviation = _number(own.deviation or 0) * (-1 if own.dev_dir == "W" else 1)
-            variation = _number(own.variation) * (-1 if own.var_dir == "W" else 1)
-            self.head(t, (_number(own.heading) + deviation + variation) % 360)
+        elif kind == "OSD":
+            self.head(t, _number(own.heading) if own.status == "A" else math.nan)
+            if {own.course_true, own.speed_ref} <= set("BPR"):  # Over the ground, not the water.
+                speed_kn = _number(own.speed) * _UNITS_M.get(own.speed_unit, math.nan) / 1852
+                self.move(t, speed_kn, _number(own.course))
+        elif kind in ("HDG", "HDM", "VHW"):
+            magnetic_deg = _number(own.heading_magnetic if kind == "VHW" else own.heading)
+            if kind == "HDG":
+                self._vary(_number(own.variation, own.var_dir))
+                magnetic_deg += _number(own.deviation or 0, own.dev_dir)
+            self.head(t, (magnetic_deg + self._variation_deg) % 360)
+            self.head(t, _number(own.heading_true) if kind == "VHW" else math.nan)
+
+    def _vary(self, variation_deg: float) -> None:
+        if abs(variation_deg) <= 180:
+            self._variation_deg = variation_deg
 
     def target(self, t: float, ttm: pynmea2.TTM) -> Row:
         if not isinstance(ttm.target_number, int):
@@ -95,20 +150,25 @@ class Radar:
             raise Skip("radar target without units")
         distance, bearing = _number(ttm.distance), _number(ttm.bearing)
         speed, course = _number(ttm.speed), _number(ttm.cog)
-        if not (0 <= distance < 1000 and 0 <= bearing <= 360 and ttm.brg_ref in ("T", "R")):
+        bearing_from, course_from = (
+            r.strip() or self._reference for r in (ttm.brg_ref, ttm.cog_unit)
+        )
+        if not (0 <= distance < 1000 and 0 <= bearing <= 360):
             raise Skip(ais.NO_POSITION)
         if not 0 <= speed < math.inf:
             raise Skip(ais.NO_SPEED)
-        if not (ais.is_course(course) and ttm.cog_unit in ("T", "R")):
+        if not 0 <= course <= 360:
             raise Skip(ais.NO_COURSE)
-        if ttm.brg_ref == ttm.cog_unit == "R":
+        if not {bearing_from, course_from} <= {"T", "R"}:
+            raise Skip("radar target without a reference, T or R (give --radar-reference true)")
+        if bearing_from == course_from == "R":
             raise Skip("radar course may be from north or from the bow (set true vectors)")
 
-        if ttm.brg_ref == "R":
-            bearing += self._fresh(t, "heading").value
+        if bearing_from == "R":
+            bearing += self._fresh(t, "heading")[1]
         vx, vy = velocity(speed * unit_m / 3600, course)
-        if ttm.cog_unit == "R" and self._at is None:
-            own_vx, own_vy = self._fresh(t, "motion").value
+        if course_from == "R" and self._at is None:
+            own_vx, own_vy = self._fresh(t, "motion")[1]
             vx, vy = vx + own_vx, vy + own_vy
         lon, lat, _ = _GEOD.fwd(*self._position(t), bearing, distance * unit_m)
         return t, lon, lat, vx, vy, track_number(f"{self._name} {key} {self._lives.get(key, 0)}")
@@ -116,16 +176,12 @@ class Radar:
     def _position(self, t: float) -> tuple[float, float]:
         if self._at is not None:
             return self._at
-        fix, motion = self._fresh(t, "position"), self._own.get("motion")
-        if motion is None or not abs(t - motion.t) <= _FRESH_S:
-            return fix.value
-        vx, vy = motion.value
-        run_m = math.hypot(vx, vy) * (t - fix.t)
-        lon, lat = fix.value
+        fixed_t, (lon, lat) = self._fresh(t, "position")
+        moved_t, (vx, vy) = self._own.get("motion", (t, (0, 0)))
+        run_m = math.hypot(vx, vy) * (t - fixed_t) if abs(t - moved_t) <= _FRESH_S else 0
         return _GEOD.fwd(lon, lat, math.degrees(math.atan2(vx, vy)), run_m)[:2]
 
-    def _fresh(self, t: float, what: str) -> _Reading:
-        reading = self._own.get(what)
-        if reading is None or not abs(t - reading.t) <= _FRESH_S:
-            raise Skip(f"radar target without the craft's own {what}")
-        return reading
+    def _fresh(self, t: float, what: str) -> tuple[float, Any]:
+        if what not in self._own or not abs(t - self._own[what][0]) <= _FRESH_S:
+            raise Skip(NO_OWN + what)
+        return self._own[what]

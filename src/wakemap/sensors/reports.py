@@ -19,6 +19,7 @@ Ids = NDArray[np.int64]
 TOO_FAR = f"over {MARGIN_M / 1000:g} km from the area"
 REPEATED = "repeated report"
 NOT_A_VESSEL = "not a vessel"
+_YEAR_2100_T = 4_102_444_800
 
 
 class SourceError(WakemapError):
@@ -31,6 +32,8 @@ class Skipped:
 
     counts: Counter[str] = field(default_factory=Counter)
     examples: dict[str, str] = field(default_factory=dict)
+    notes: dict[str, str] = field(default_factory=dict)
+    """Warnings about the rows that were read, by their subject."""
 
     def add(self, reason: str, example: str = "", count: int = 1) -> None:
         self.counts[reason] += count
@@ -98,6 +101,7 @@ class Reports:
             placed = self[far].in_area(area)
             far[far] = ~(area.distance_m(placed.x, placed.y) <= MARGIN_M)
             skipped.sift(keep, far, TOO_FAR)
+        skipped.sift(keep, ~((self.t >= 0) & (self.t < _YEAR_2100_T)), "before 1970 or past 2099")
         too_fast = np.hypot(self.vx, self.vy) > MAX_SPEED_M_S
         skipped.sift(keep, too_fast, f"faster than {MAX_SPEED_M_S:g} m/s")
         return self[keep]

@@ -1,27 +1,27 @@
 """Tables of reports: Marine Cadastre and Danish CSV, and any other by its column names."""
 
 import re
-from collections.abc import Callable, Iterator, Mapping, Sequence
-from contextlib import AbstractContextManager
+from collections.abc import Iterator, Mapping, Sequence
 from dataclasses import dataclass, field
-from typing import TextIO
 
 import numpy as np
 
 from wakemap.area import KNOT_M_S, Floats
 from wakemap.sensors import _cells, _header, _times, ais
-from wakemap.sensors._rows import Chunk, chunks
+from wakemap.sensors._rows import Blocks, Chunk, chunks
+from wakemap.sensors.motion import SPEED_UNITS_M_S
 from wakemap.sensors.reports import NOT_A_VESSEL, Mask, Reports, Skipped, SourceError, velocity
 
 FIELDS = tuple(_header.NAMES)
-SPEED_UNITS = tuple(_header.SPEED_UNITS_M_S)
 TIME_FORMATS = ("day-first", "month-first", "unix", "unix-ms", "spreadsheet")
 """Besides any `strptime` pattern."""
 NEGATIVE_COURSES = ("ais", "signed", "skip")
 _LABELS = {"t": "time", "lon": "position", "lat": "position", "x": "position", "y": "position"}
 _LABELS |= {"speed": "speed", "course": "course", "vx": "velocity", "vy": "velocity"}
 
-Opener = Callable[[], AbstractContextManager[TextIO]]
+_WITH_DATE = re.compile(r"\d{8}|\d[/.-]\w+[/.-]\d+[ T]| \d{4}")
+_DANISH = re.compile(r"\s*(\d\d/(0\d|1[012])/\d{4} |$)")
+_RAW_DEGREE = 600_000
 
 
 @dataclass(frozen=True, slots=True)
@@ -32,66 +32,85 @@ class TableOptions:
     time_format: str | None = None
     speed_unit: str | None = None
     negative_course: str | None = None
+    raw_ais: bool = False
 
 
 class Table:
     """Settles how the table is written from its first rows, and then reads all of it that way."""
 
-    def __init__(self, opener: Opener, head: Sequence[str], options: TableOptions) -> None:
-        self._opener = opener
+    def __init__(self, blocks: Blocks, head: Sequence[str], options: TableOptions) -> None:
+        self._blocks = blocks
         self._options = options
         self._header = header = _header.find(head, options.columns)
         self._index = dict(header.index)
-        first = next(self._chunks(Skipped()), None)
-        sample = first.cells if first else dict.fromkeys(self._index, ())
-        if "date" in sample and any(
-            re.search(r"\d{8}|\d[/.-]\w+[/.-]\d+[ T]| \d{4}", t) for t in sample["t"][:20]
-        ):
+        first = next(self._chunks(Skipped()), Chunk((), dict.fromkeys(self._index, ())))
+        sample = first.cells
+        if "date" in sample and any(map(_WITH_DATE.search, sample["t"][:20])):
             del self._index["date"]  # The time column has the date too.
         if "track" in sample and all(map(_cells.is_empty, sample["track"])):
             del self._index["track"]
-
         if {"x", "course"} <= sample.keys() and "x" not in options.columns:
             _refuse_if_degrees(sample["x"], sample["y"], header.name("x"), header.name("y"))
 
         names = {name: _cells.word(header.name(name)) for name in ("track", "speed", "course")}
         self._has_mmsi = "mmsi" in names["track"]
         self._is_ais = self._has_mmsi or names["speed"][:3] == "sog" or names["course"][:3] == "cog"
-        speeds = self._index.keys() & {"speed", "vx", "vy"}
-        self._unit_m_s = {name: self._speed_unit(name) for name in speeds}
-        small = (sample[name] for name in sample.keys() - {"t", "date", "x", "y", "track", "kind"})
-        commas = points = 0
-        for cells in small:
-            text = "".join(cells)
-            commas, points = commas + text.count(","), points + text.count(".")
-        self._thousands = "." if commas > points else ","
-        self._time_format = options.time_format or _times.choose_format(
-            header.name("t"),
-            self._times(first) if first else (),
-            lambda: (cell for chunk in self._chunks(Skipped()) for cell in self._times(chunk)),
-            danish="kind" in self._index,
-        )
+        speeds = sorted(self._index.keys() & {"speed", "vx", "vy"})
+        self._units = {name: self._speed_unit(name) for name in speeds}
+        self.speed_unit = self._units[speeds[0]]
+        small = sample.keys() - {"t", "date", "x", "y", "track", "kind"}
+        text = "".join("".join(sample[name]) for name in small)
+        self._thousands = "." if text.count(",") > text.count(".") else ","
+        self._time_format = options.time_format or self._find_time_format(self._times(first))
+        lat = np.abs(_cells.numbers(sample.get("lat", ())))
+        if not options.raw_ais and 2 * np.sum((lat > 1e5) & (lat <= 91 * _RAW_DEGREE)) > len(lat):
+            raise SourceError(
+                f"latitudes like {sample['lat'][0]} are not degrees. For AIS's raw units "
+                "(1/600,000 degree, and tenths of a knot and of a degree) give --raw-ais"
+            )
+
+    def _find_time_format(self, sample: Sequence[str]) -> str:
+        name = self._header.name("t")
+        form = _times.numeric_format(name, sample)
+        if form == "unix" and "t" not in self._options.columns:
+            latest = np.nanmax(_cells.numbers(sample, ","))
+            cells = zip(self._header.cells, self._header.first_row, strict=False)
+            real = [n for n, c in cells if re.search("time|date|utc", n.lower()) and _times.find(c)]
+            if latest < _times.SET_AFTER_T and (real or (latest < 64 and "stamp" in name.lower())):
+                raise SourceError(
+                    f"column {name!r} holds no dates, only numbers up to {latest:g}: give --column "
+                    f"t={(real or ['NAME'])[0]}, or --time-format unix if they are the times"
+                )
+        danish = "kind" in self._index and all(map(_DANISH.match, sample))
+        if form or danish or not _times.has_year_last(sample):
+            return form or "day-first"
+        return _times.day_order(t for chunk in self._chunks(Skipped()) for t in self._times(chunk))
 
     def __str__(self) -> str:
         used = ", ".join(f"{name}={self._header.name(name)!r}" for name in self._index)
         return f"table ({used})"
 
     def read(self, skipped: Skipped) -> Iterator[Reports]:
+        if "track" not in self._index:
+            skipped.notes["track"] = (
+                "No column names the vessel, so the rows form no tracks, and their speeds are not "
+                "checked against their positions. Name one with --column track=NAME."
+            )
         for chunk in self._chunks(skipped):
             yield self._reports(chunk, skipped)
 
-    def _speed_unit(self, name: str) -> float:
-        unit = self._options.speed_unit or self._header.speed_unit(name)
+    def _speed_unit(self, name: str) -> str:
+        unit = "kn/10" if self._options.raw_ais else self._options.speed_unit
+        unit = unit or self._header.speed_unit(name)
         if unit is None and name == "speed" and not self._is_ais:
             raise SourceError(
                 f"column {self._header.name(name)!r} does not say its unit: "
-                f"give --speed-unit {' or '.join(SPEED_UNITS)}"
+                f"give --speed-unit {' or '.join(SPEED_UNITS_M_S)}"
             )
-        return _header.SPEED_UNITS_M_S[unit or ("kn" if name == "speed" else "m/s")]
+        return unit or ("kn" if name == "speed" else "m/s")
 
     def _chunks(self, skipped: Skipped) -> Iterator[Chunk]:
-        with self._opener() as text:
-            yield from chunks(text, self._header, self._index, skipped)
+        return chunks(self._blocks(), self._header, self._index, skipped)
 
     def _times(self, chunk: Chunk) -> Sequence[str]:
         if "date" not in self._index:
@@ -128,6 +147,8 @@ class Table:
 
         if "lon" in cells:
             east, north = number("lon", hemispheres="ew"), number("lat", hemispheres="ns")
+            if self._options.raw_ais:
+                east, north = east / _RAW_DEGREE, north / _RAW_DEGREE
             east = np.where((east > 181) & (east <= 360), east - 360, east)
             skipped.sift(keep, ~ais.is_position(0, north), ais.NO_POSITION, chunk.example("lat"))
             skipped.sift(keep, ~ais.is_position(east, 0), ais.NO_POSITION, chunk.example("lon"))
@@ -135,14 +156,14 @@ class Table:
             east, north = number("x", self._thousands), number("y", self._thousands)
 
         if "speed" in cells:
-            speed, unit_m_s = number("speed"), self._unit_m_s["speed"]
-            bad = ~ais.is_speed(speed) if unit_m_s == KNOT_M_S else speed < 0
+            speed_m_s = number("speed") * SPEED_UNITS_M_S[self.speed_unit]
+            bad = ~ais.is_speed(speed_m_s / KNOT_M_S) if "kn" in self.speed_unit else speed_m_s < 0
             skipped.sift(keep, bad, ais.NO_SPEED, chunk.example("speed"))
-            course = self._courses(number("course"), keep, chunk)
+            course = self._courses(number("course") / 10**self._options.raw_ais, keep, chunk)
             skipped.sift(keep, ~ais.is_course(course), ais.NO_COURSE, chunk.example("course"))
-            vx, vy = velocity(speed * unit_m_s, course)
+            vx, vy = velocity(speed_m_s, course)
         else:
-            vx, vy = (number(name) * self._unit_m_s[name] for name in ("vx", "vy"))
+            vx, vy = (number(name) * SPEED_UNITS_M_S[self._units[name]] for name in ("vx", "vy"))
         return Reports(t, east, north, vx, vy, track, "lon" in cells)[keep]
 
     def _courses(self, course: Floats, keep: Mask, chunk: Chunk) -> Floats:
