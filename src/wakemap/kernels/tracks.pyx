@@ -45,7 +45,7 @@ cdef inline void forecast(Forecast* f, const Atom* a, const double* row,
 
 cdef inline double gain(const Atom* a, const double* row, const Gates* g) noexcept nogil:
     """The log odds that a row continues this track, against its being a false return."""
-    cdef double interval_s = max(a.interval_s, g.interval_s), dt = row[0] - a.last_t
+    cdef double interval_s = g.interval_s, dt = row[0] - a.last_t
     if not 0 < dt < min(g.patience * interval_s, g.gap_s):
         return g.least_gain
     cdef Forecast f

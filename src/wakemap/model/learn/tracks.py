@@ -23,6 +23,7 @@ from typing import NamedTuple
 import msgspec
 import numpy as np
 from numpy.typing import NDArray
+from scipy.spatial import KDTree
 
 from wakemap.area import Floats
 from wakemap.batch import Batch
@@ -56,6 +57,12 @@ _RUN_BLOCK_M = 8 * moments.LEAF_M
 _LATEST_T = 1e12
 _SENSOR_ROWS = 100
 """How many rows the estimates of the sensor remember."""
+_PRIOR_ROWS = np.array([10, 10, 0, 10])
+_CLIP = np.array([1, 1, 4, 9])
+"""Samples count for at most so many times their estimate. Rows of two vessels that were taken for
+one would widen the gates, which would then take more for one."""
+_UNCLIP = np.array([1.58, 1.58, 1, 1])
+"""1 / E min(x, 1), for the exponential x that a squared error in the plane is."""
 _CLUTTER_S = 60.0
 _SECTOR_M2 = 5e6
 
@@ -92,7 +99,7 @@ class Followed(NamedTuple):
 
 class Tracks(msgspec.Struct):
     atoms: NDArray[np.void] = msgspec.field(default_factory=lambda: np.zeros(0, ATOM))
-    sensor: Floats = msgspec.field(default_factory=lambda: np.array([900.0, 0.25, 20.0, 0.1]))
+    sensor: Floats = msgspec.field(default_factory=lambda: np.array([400.0, 0.16, 20.0, 0.1]))
     """The variances of position and velocity, the interval, and the variance of a step in speed."""
     sensor_rows: int = 0
     tracked_share: float = 0.0
@@ -116,6 +123,8 @@ class Tracks(msgspec.Struct):
         )
         self.atoms, self.batches = room[:used], self.batches + 1
         room["touched"][atom] = self.batches
+        if ids is None:
+            self._end_twins(rows[-1, 0])
         self._learn(rows[:, 1:5], steps, room["score"][atom] > settings.SURE / 3)
         self.tracked_share += 0.1 * (int(self._confirmed()[atom].sum()) / size - self.tracked_share)
         seconds = np.where(steps[:, 0] != 0, np.abs(steps[:, 0]), self.interval_s).clip(0.02, 120)
@@ -187,6 +196,20 @@ class Tracks(msgspec.Struct):
         intensity = clutter.log_intensity(rows[:, 1:5], self.atoms["last"][false], _SECTOR_M2)
         return intensity - np.log(ago_s[false].max(initial=1))
 
+    def _end_twins(self, t: float) -> None:
+        """Of two tracks that share out one moving vessel's rows, ends the shorter."""
+        atoms = self.atoms
+        at = np.flatnonzero(self._confirmed() & (atoms["live"] == 1) & self.are_moving())
+        ago_s = t - atoms["last_t"][at]
+        at, ago_s = (a[np.abs(ago_s) < settings.PATIENCE * self.sensor[2]] for a in (at, ago_s))
+        state = atoms["state"][at]
+        state[:, :2] += state[:, 2:] * ago_s[:, None]
+        tree = KDTree(state / np.sqrt(self.sensor[[0, 0, 1, 1]]))
+        for pair in sorted(tree.query_pairs(settings.TWIN**0.5)):
+            short, long = sorted(at[list(pair)], key=atoms["hits"].item)
+            if atoms["live"][long] and atoms["track"][short] == _NO_ID:
+                atoms["live"][short], atoms["vessel"][short] = 0, atoms["vessel"][long]
+
     def _learn(self, z: Floats, steps: Floats, trusted: NDArray[np.bool_]) -> None:
         """Moves `sensor` towards what successive rows of one vessel show."""
         trusted &= steps[:, 0] != 0
@@ -204,6 +227,6 @@ class Tracks(msgspec.Struct):
                 (np.abs(now[1]) - np.abs(now[1] - velocity)) ** 2 / 2 + 1e-4,
             ]
         )
-        mean = np.minimum(samples, self.sensor[:, None] * [[4], [4], [4], [9]]).sum(axis=1) / count
-        self.sensor = self.sensor + (mean - self.sensor) * count / (count + self.sensor_rows)
+        mean = np.minimum(samples, (self.sensor * _CLIP)[:, None]).sum(axis=1) / count * _UNCLIP
+        self.sensor += (mean - self.sensor) * count / (count + self.sensor_rows + _PRIOR_ROWS)
         self.sensor_rows = min(self.sensor_rows + int(count), _SENSOR_ROWS)

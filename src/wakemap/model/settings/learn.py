@@ -7,12 +7,14 @@ STEADY_S = 10.0
 """Beyond this the wandering grows with the wait, not with its root: vessels hold a turn."""
 GAP_S = 600.0
 """A longer silence ends a track. A moored vessel's AIS reports every three minutes."""
-PATIENCE = 8.0
+PATIENCE = 20.0
 """Without ids, a track ends after this many of its usual intervals."""
 LEAST_GAIN = -2.0
 """Nats. Without ids, a row that fits every track worse than this starts its own."""
 SURE = 10.0
 """Nats of track score that show a vessel, and no chain of false returns."""
+TWIN = 6.0
+"""Tracks without ids follow one vessel if they lie within this many variances of the noise."""
 CONFIRMED_HITS = 4
 """Rows that it takes besides."""
 SLOW_S = 10.0
