@@ -13,8 +13,8 @@ LAYERS = [
     {"node"},
     {"replication", "model"},
     {"fleet", "kernels"},
-    {"credentials"},
-    {"batch", "roster"},
+    {"credentials", "grid"},
+    {"batch", "roster", "velocities"},
     {"area", "errors"},
 ]
 DEPTH = {name: depth for depth, names in enumerate(LAYERS) for name in names}

@@ -2,11 +2,24 @@
 
 import os
 import shutil
+import time
 
 import pytest
 from playwright.sync_api import expect, sync_playwright
+from straight_lanes import crossing_lanes
+
+from wakemap import Operator
 
 expect.set_options(timeout=30_000)
+
+
+@pytest.fixture(scope="package")
+def fleet(tmp_path_factory):
+    with crossing_lanes(tmp_path_factory.mktemp("map")) as fleet:
+        with Operator(fleet.running.craft[0].api, fleet.running.operator_key) as operator:
+            while operator.status()["holding_back"]:  # Tests compare figures from two reads.
+                time.sleep(0.2)
+        yield fleet
 
 
 # Playwright keeps an event loop running in this thread, which must end before other tests run.

@@ -1,60 +1,33 @@
-"""The map in a browser, against a running fleet."""
+"""Reading and sharing the map in a browser, against a running fleet."""
 
 import io
 import json
-import os
 import re
-import signal
 
 import numpy as np
+import pandas
 import pytest
+from map_screen import (
+    EAST,
+    NORTH,
+    PHONE,
+    alter,
+    colour_of,
+    is_land,
+    legend_row,
+    on_screen,
+    open_map,
+    pixels,
+    shows,
+    wakemap,
+)
 from matplotlib.image import imread
 from playwright.sync_api import expect
-from straight_lanes import ISLAND, OPEN_WATER, crossing_lanes, island, send_lane
+from straight_lanes import ISLAND, OPEN_WATER, island
+
+from wakemap.cli import velocity
 
 MARKUP = "<img src=x onerror=alert(1)>"
-
-
-@pytest.fixture(scope="module")
-def fleet(tmp_path_factory):
-    with crossing_lanes(tmp_path_factory.mktemp("map")) as fleet:
-        yield fleet
-
-
-def open_map(page, fleet, craft=0):
-    page.goto(f"{fleet.running.craft[craft].api}/#key={fleet.running.operator_key}")
-    expect(page.locator("#link")).to_have_text("Live")
-
-
-def on_screen(page, x, y):
-    """Where a point of the 8 km square is, while the map shows the whole area."""
-    box = page.locator("#map").bounding_box()
-    scale = (box["height"] - 48) / 8000
-    centre_x, centre_y = box["x"] + box["width"] / 2, box["y"] + box["height"] / 2
-    return centre_x + (x - 4000) * scale, centre_y - (y - 4000) * scale
-
-
-def pixels(page, x, y, size=60):
-    left, top = np.subtract(on_screen(page, x, y), size / 2)
-    png = page.screenshot(clip={"x": left, "y": top, "width": size, "height": size})
-    return imread(io.BytesIO(png))[..., :3].reshape(-1, 3) * 255
-
-
-def shows(page, at, colour):
-    return bool((np.abs(pixels(page, *at) - colour).max(axis=1) < 25).any())
-
-
-def is_land(page, at):
-    return np.median(pixels(page, *at), axis=0).round().tolist() == [0xEC, 0xE3, 0xC8]
-
-
-def legend_row(page, course):
-    return page.locator("#legend button", has_text=re.compile(course))
-
-
-def colour_of(row):
-    css = row.locator(".arrow").evaluate("arrow => getComputedStyle(arrow).color")
-    return np.array(re.findall(r"\d+", css), float)
 
 
 def test_each_pattern_is_drawn_where_it_runs_in_its_legend_colour_and_moves(page, fleet):
@@ -62,7 +35,7 @@ def test_each_pattern_is_drawn_where_it_runs_in_its_legend_colour_and_moves(page
     page.on("request", lambda request: asked.append(request.url))
     open_map(page, fleet)
     expect(page.locator("#legend li")).to_have_count(2)
-    east, north = legend_row(page, "0(89|90|91)°T"), legend_row(page, "(359|000|001)°T")
+    east, north = legend_row(page, EAST), legend_row(page, NORTH)
     expect(east).to_contain_text(re.compile(r"(9\.[7-9]|10\.[0-3]) kn"))
     west_arm, south_arm = (2500, 4000), (4000, 2500)
     for row, own, other in (east, west_arm, south_arm), (north, south_arm, west_arm):
@@ -75,6 +48,7 @@ def test_each_pattern_is_drawn_where_it_runs_in_its_legend_colour_and_moves(page
 
     east.click()
     expect(east).to_have_attribute("aria-pressed", "true")
+    page.get_by_role("button", name="Whole area").click()
     page.wait_for_timeout(200)
     assert not shows(page, south_arm, colour_of(north))
     assert all(url.startswith(fleet.running.craft[0].api) for url in asked)
@@ -170,9 +144,10 @@ def test_names_and_messages_stay_text(page, fleet):
     def with_markup(route):
         reply = route.fetch().json()
         if "fleet" in route.request.url:
-            reply["craft"][0] |= {"name": MARKUP, "reachable": False}
+            lost = {"name": MARKUP, "reachable": False, "confirmed": False}
+            reply["craft"].append(reply["craft"][0] | lost)
         else:
-            reply["patterns"][0]["id"] = MARKUP
+            reply["patterns"][0]["name"] = MARKUP
         route.fulfill(json=reply)
 
     page.route(re.compile("/v1/(fleet|patterns)"), with_markup)
@@ -180,73 +155,193 @@ def test_names_and_messages_stay_text(page, fleet):
     open_map(page, fleet)
     page.mouse.click(*on_screen(page, 4000, 4000))
     page.locator("#coast-file").set_input_files({"name": MARKUP, "mimeType": "", "buffer": b""})
-    for part in "#legend", "#split", "#probe", "#events":
+    for part in "#legend", "#split", "#absent", "#probe", "#events":
         expect(page.locator(part)).to_contain_text(MARKUP)
     expect(page.locator("img")).to_have_count(1)  # The logo.
 
 
-def test_a_craft_that_stops_answering_makes_the_picture_stale(page, fleet):
-    open_map(page, fleet, craft=2)
-    os.kill(fleet.pid(2), signal.SIGSTOP)
-    try:
-        expect(page.locator("#link")).to_contain_text("Stale for")
-        expect(page.locator("#stale")).to_contain_text("not live")
-        expect(page.locator("#legend li")).to_have_count(2)
-        assert np.ptp(pixels(page, 4000, 4000), axis=1).max() < 12  # Grey.
-    finally:
-        os.kill(fleet.pid(2), signal.SIGCONT)
-    expect(page.locator("#link")).to_have_text("Live")
-    expect(page.locator("#stale")).to_be_hidden()
-
-
-def test_a_partition_a_new_lane_and_a_screen_that_never_goes_backwards(page, tmp_path):
-    with crossing_lanes(tmp_path, craft=6, cuttable=True) as fleet:
-        open_map(page, fleet)
-        expect(page.locator("#reachable")).to_have_text("6 of 6 within reach")
-        fleet.partition([[0, 2, 3], [1, 4, 5]])
-        expect(page.locator("#split")).to_contain_text("3 of 6 craft out of reach")
-        expect(page.locator("#roster .lost").first).to_have_attribute(
-            "title", re.compile(r"craft-001: out of reach, data \d+ s old")
-        )
-
-        send_lane(fleet, 0, (4000, 6500), 14, 270)
-        expect(page.locator("#events")).to_contain_text(re.compile(r"New pattern .*2(69|70|71)°T"))
-        expect(page.locator("#legend .new")).to_have_count(1)
-
-        # The same address now leads to a craft on the other side, which lacks the new lane.
-        near, far = (fleet.running.craft[i].api for i in (0, 1))
-        page.route(
-            re.compile("/v1/"),
-            lambda route: route.fulfill(
-                response=route.fetch(url=route.request.url.replace(near, far))
-            ),
-        )
-        expect(page.locator("#stale")).to_contain_text("lacks data that this screen has already")
-        expect(page.locator("#legend li")).to_have_count(3)
-        page.reload()
-        expect(page.locator("#stale")).to_contain_text("lacks data that this screen has already")
-        expect(page.locator("#legend li")).to_have_count(0)
-
-        fleet.heal()
-        expect(page.locator("#legend li")).to_have_count(3)
-        expect(page.locator("#reachable")).to_have_text("6 of 6 within reach")
-        expect(page.locator("#split")).to_be_hidden()
-        page.unroute_all(behavior="ignoreErrors")
-
-
-def test_a_merged_pattern_keeps_its_colour_and_is_not_announced_as_new(page, fleet):
+def test_a_merged_pattern_stays_picked_and_is_not_announced_as_new(page, fleet):
     open_map(page, fleet)
-    east = legend_row(page, "0(89|90|91)°T")
-    name, colour = east.locator(".name").inner_text(), colour_of(east)
+    east = legend_row(page, EAST)
+    east.click()
+    before = east.locator(".name").inner_text()
 
-    def merged(route):
-        reply = route.fetch().json()
+    def merged(reply):
         for pattern in reply["patterns"]:
-            if pattern["id"] == name:
-                pattern |= {"id": "elder", "aliases": [name]}
-        route.fulfill(json=reply)
+            if pattern["id"] == before:
+                pattern |= {"id": "elder", "aliases": [before]}
 
-    page.route("**/v1/patterns", merged)
-    expect(page.locator("#events")).to_contain_text(f"{name} merged into elder")
+    alter(page, "patterns", merged)
+    expect(page.locator("#events")).to_contain_text(f"{before} merged into elder")
     expect(page.locator("#events")).not_to_contain_text("New pattern")
-    assert (colour_of(east) == colour).all()
+    expect(page.locator("#picked")).to_contain_text("Only elder")
+
+
+def test_the_command_takes_the_printed_position_and_prints_the_same_figures(page, fleet):
+    open_map(page, fleet)
+    page.mouse.click(*on_screen(page, 4030, 3980))
+    expect(page.locator("#probe tbody").nth(1)).to_be_visible()
+    figures = re.compile(r"±?[\d.]+(?:%| kn|°T?)|unknown")
+    position = page.locator("#probe-at").inner_text()
+    for words in [position], position.split(), [position.replace("\u2032", "'")]:
+        table = wakemap("velocity", *words, "--fleet", fleet.folder, "--craft", "craft-000")
+        printed = figures.findall(table.partition("\n")[2].partition("more)")[0])
+        assert printed == figures.findall(page.locator("#probe table").inner_text())
+
+
+def test_a_course_that_is_not_known_is_not_given(page, fleet):
+    vague = {"pattern": None, "weight": 1, "vx": 0.2, "vy": 0.1, "cov": [[4, 0], [0, 4]]}
+    vague["mean_cov"] = vague["cov"]
+    alter(page, "velocity", lambda reply: reply.update(candidates=[vague]))
+    open_map(page, fleet)
+    page.mouse.click(*on_screen(page, 4000, 4000))
+    expect(page.locator("#probe table")).to_contain_text("unknown")
+    expect(page.locator("#probe table")).not_to_contain_text("°")
+    (row,) = velocity._rows("", [vague], {})
+    assert row[4:] == ["unknown", "±7.6 kn", "±7.6 kn"]
+
+
+def test_an_address_gives_a_colleague_the_same_picture_and_never_the_key(page, fleet, browser):
+    open_map(page, fleet)
+    page.mouse.click(*on_screen(page, 4000, 4000))
+    page.get_by_role("button", name="All time").click()
+    legend_row(page, NORTH).click()
+    page.get_by_role("button", name="Zoom in").click()
+    assert fleet.running.operator_key not in page.url
+
+    with browser.new_page(viewport=page.viewport_size) as other:
+        asked = []
+        other.on("request", lambda request: asked.append(request.url))
+        other.goto(page.url.replace(*(craft.api for craft in fleet.running.craft[:2])))
+        other.get_by_label("Operator key").fill(fleet.running.operator_key)
+        other.keyboard.press("Enter")
+        expect(legend_row(other, NORTH)).to_have_attribute("aria-pressed", "true")
+        expect(other.locator("#probe table")).to_be_visible()
+        expect(other.locator("#probe-at")).to_have_text(page.locator("#probe-at").inner_text())
+        for part in ".pin", ".scale":
+            box = page.locator(part).bounding_box()
+            assert other.locator(part).bounding_box() == pytest.approx(box, abs=2)
+        for course in EAST, NORTH:
+            assert (
+                colour_of(legend_row(page, course)) == colour_of(legend_row(other, course))
+            ).all()
+        reads = [url for url in asked if re.search("/v1/(patterns|flows|velocity)", url)]
+        assert len(reads) >= 3
+        assert all("period=all" in url for url in reads)
+
+    for fragment in "top", "key=wrong", "view=nonsense&at=1&pattern=gone":
+        page.goto("about:blank")
+        page.goto(f"{fleet.running.craft[0].api}/#{fragment}")
+        expect(page.locator("#link")).to_have_text("Live")
+    expect(page.locator("#picked")).to_contain_text("gone is not a pattern")
+
+
+@pytest.mark.parametrize("ending", ["geojson", "csv"])
+def test_a_download_is_what_export_writes(page, fleet, tmp_path, ending):
+    open_map(page, fleet)
+    page.get_by_role("button", name="Files").click()
+    with page.expect_download() as download:
+        page.get_by_role("button", name=f"as {ending}").click()
+    assert download.value.suggested_filename == f"wakemap-present.{ending}"
+    exported = tmp_path / f"map.{ending}"
+    wakemap("export", exported, "--fleet", fleet.folder, "--craft", "craft-000")
+    if ending == "geojson":
+        assert json.loads(download.value.path().read_bytes()) == json.loads(exported.read_bytes())
+    else:
+        frame = pandas.read_csv(download.value.path())
+        assert len(frame) > 1000
+        pandas.testing.assert_frame_equal(frame, pandas.read_csv(exported), atol=1e-4)
+
+
+def a_hundred(reply):
+    """Fifty opposed pairs, of which every tenth is dormant."""
+    model, pairs = reply["patterns"][0], range(100)
+    made = [
+        model
+        | {"id": f"p{n:03d}", "course": (n // 2 * 7.3 + n % 2 * 175) % 360, "name": None}
+        | {"state": "active" if n % 10 else "dormant"}
+        for n in pairs
+    ]
+    reply["patterns"] = [p for p in made if reply["period"] == "all" or p["state"] == "active"]
+
+
+def test_opposed_flows_differ_and_dormant_ones_show_for_all_time(page, fleet):
+    alter(page, "patterns", a_hundred)
+    open_map(page, fleet)
+    expect(page.locator("#legend li")).to_have_count(90)
+    before = colour_of(legend_row(page, "p001"))
+    page.get_by_role("button", name="All time").click()
+    expect(page.locator("#legend .dormant")).to_have_count(10)
+    expect(page.locator("#events")).not_to_contain_text("new pattern", ignore_case=True)
+    colours = np.array([colour_of(row) for row in page.locator("#legend button").all()])
+    assert (colours[1] == before).all()
+    assert np.linalg.norm(colours[::2] - colours[1::2], axis=1).min() > 75
+
+
+def test_a_named_pattern_is_found_picked_and_left(page, fleet):
+    open_map(page, fleet)
+    pattern = legend_row(page, NORTH).get_attribute("value")
+    wakemap("name", fleet.folder, pattern, "Ferry north")
+    try:
+        expect(legend_row(page, NORTH)).to_contain_text("Ferry north")
+        page.get_by_label("Search the patterns").fill("ferry")
+        expect(page.locator("#legend li")).to_have_count(1)
+        page.mouse.click(*on_screen(page, 4000, 4000))
+        page.locator("#probe").get_by_role("button", name="Ferry north").click()
+        expect(page.locator("#picked")).to_contain_text("Only Ferry north")
+        page.get_by_role("button", name="Show all").click()
+        assert "Ferry north" in wakemap(
+            "velocity", "--x", 4000, "--y", 4000, "--fleet", fleet.folder, "--craft", "craft-000"
+        )
+    finally:
+        wakemap("name", fleet.folder, pattern, "--remove")
+
+    # From a view of empty water that lies within the pattern's box.
+    page.goto("about:blank")
+    page.goto(f"{fleet.running.craft[0].api}/#view=53.8100,-3.9962,53.8102,-3.9958")
+    scale = page.locator(".scale").inner_text()
+    legend_row(page, NORTH).click()
+    assert any(
+        shows(page, (4000, 4000), colour_of(legend_row(page, NORTH)), 300) for _ in range(20)
+    )
+    page.keyboard.press("Escape")
+    expect(page.locator("#picked")).to_be_hidden()
+    expect(page.locator(".scale")).to_have_text(scale)
+
+
+@pytest.mark.parametrize("size", [{"width": 1200, "height": 760}, PHONE], ids=["desktop", "phone"])
+def test_the_panel_keeps_clear_of_its_point_and_keeps_a_selection(page, fleet, size):
+    def changing(reply):
+        unit = [[1, 0], [0, 1]]
+        one = {"pattern": None, "weight": 0.05, "vx": len(replies), "vy": 5}
+        reply["candidates"] = [one | {"cov": unit, "mean_cov": unit}] * 20
+
+    replies = alter(page, "velocity", changing)
+    page.set_viewport_size(size)
+    open_map(page, fleet)
+    water = page.locator("#map").bounding_box()
+    for across, down in (0.9, 0.1), (0.1, 0.7), (0.5, 0.8), (0.6, 0.3):
+        x, y = water["x"] + across * water["width"], water["y"] + down * water["height"]
+        page.keyboard.press("Escape")
+        page.mouse.click(x, y)
+        expect(page.locator("#probe-more")).to_be_visible()
+        assert page.evaluate("at => document.elementFromPoint(...at).closest('#map')", [x, y])
+
+    page.locator("#probe tbody").first.select_text()
+    selected = page.evaluate("String(getSelection())")
+    expect(page.locator("#probe-held")).to_be_visible()
+    assert "kn" in selected
+    assert page.evaluate("String(getSelection())") == selected
+
+
+def test_a_phone_has_large_rows_and_the_fleet_one_tap_away(page, fleet):
+    alter(page, "patterns", a_hundred)
+    page.set_viewport_size(PHONE)
+    open_map(page, fleet)
+    assert legend_row(page, "p001").bounding_box()["height"] >= 44
+    assert page.evaluate("document.documentElement.scrollWidth") == PHONE["width"]
+    legend_row(page, "p099").scroll_into_view_if_needed()
+    for tab, part in ("Fleet", "#roster"), ("Events", "#log"):
+        expect(page.get_by_role("button", name=tab)).to_be_in_viewport()
+        page.get_by_role("button", name=tab).click()
+        expect(page.locator(part)).to_be_in_viewport()

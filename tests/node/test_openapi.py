@@ -122,7 +122,7 @@ async def good_calls(call):
             if method == "GET" or (method, route) in READS:
                 await call.expect(200, method, route, headers=headers)
     for key in READS:
-        if "period" in str(OPERATIONS[key]["parameters"]):
+        if "period" in str(OPERATIONS[key]["parameters"]) and "csv" not in key[1]:
             query = "period=all" + "&x=1&y=1" * (key == ("GET", "/v1/velocity"))
             assert (await call.expect(200, *key, query=query))["period"] == "all"
     for headers in {}, {"Accept": MSGPACK, "Content-Type": MSGPACK}:

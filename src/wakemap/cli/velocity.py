@@ -1,55 +1,69 @@
 """`wakemap velocity`: the traffic to expect at some points."""
 
+import math
+import re
 from collections.abc import Iterator, Sequence
+from typing import Any
 
 import click
 import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
-from wakemap.area import KNOT_M_S, MARGIN_M, Area, Floats
+from wakemap.area import KNOT_M_S, MARGIN_M, Area
 from wakemap.cli import _ask
-from wakemap.client import Velocities
+from wakemap.client._operator import Period, with_period
 
-_HEADER = ("Point", "Pattern", "Share", "Speed", "Course", "Vessels vary by", "Mean known to")
+_HEADER = ("Point", "Pattern", "Share", "Speed", "Course", "One vessel (95%)", "The average (95%)")
 _RARE = 0.01
+_UNKNOWN_PAST_DEG = 60
+_ANGLE = r"(\d{1,3})°\s*([0-5]?\d(?:\.\d+)?)['\u2032]?\s*"
+_AS_PRINTED = re.compile(rf"(?<![\d.-]){_ANGLE}([NS])[\s,]*{_ANGLE}([EW])")
 Point = tuple[float, float]
 
 
 # A western longitude starts with a minus, and must not be taken for an option.
 @click.command(context_settings={"ignore_unknown_options": True})
-@click.argument("degrees", metavar="[LON,LAT]...", nargs=-1, type=_ask.Pair())
+@click.argument("words", metavar="[LON,LAT]...", nargs=-1)
 @click.option("--lon", type=float, help="Degrees east, with --lat.")
 @click.option("--lat", type=float, help="Degrees north.")
 @click.option("--x", type=float, help="Metres east of the area's south-west corner, with --y.")
 @click.option("--y", type=float, help="Metres north of it.")
 @_ask.options("operator")
+@_ask.period_option
 @_ask.json_option
 def command(
-    degrees: Sequence[Point], target: _ask.Target, as_json: bool, **named: float | None
+    words: Sequence[str], target: _ask.Target, period: Period, as_json: bool, **named: float | None
 ) -> None:
     """Show each pattern's speed, course and share of the traffic at some points.
 
     \b
     wakemap velocity -73.9675,40.7350 --fleet DIR
+    wakemap velocity 40°44.10N 073°58.05W --fleet DIR
     wakemap velocity --x 12000 --y 30500 --fleet DIR
+
+    Margins are 95%: how far one vessel strays, and how well the average is known. A course is
+    unknown where one vessel's strays by over 60°.
     """
+    degrees = _degrees(words, click.get_current_context())
     points = {name: [value] for name, value in named.items() if value is not None}
     if degrees and not points:
         points = {"lon": [lon for lon, _ in degrees], "lat": [lat for _, lat in degrees]}
     elif degrees or set(points) not in ({"x", "y"}, {"lon", "lat"}):
         raise click.UsageError("give points as LON,LAT, or one as --lon and --lat, or --x and --y")
     with target.operator() as operator:
-        reply = operator.read("/v1/velocity", points)
+        reply = operator.read(with_period("/v1/velocity", period), points)
+        listed = [] if as_json else operator.patterns(period)["patterns"]
         if "lon" in points and not all(reply["points"]):
             _warn_if_swapped(msgspec.convert(operator.status()["area"], Area), **points)
     if as_json:
         _ask.print_json(reply)
         return
     axes = ("x", "y") if "x" in points else ("lon", "lat")
-    labels = [f"{a:.10g},{b:.10g}" for a, b in zip(*(points[n] for n in axes), strict=True)]
-    found = Velocities.of((len(labels),), reply["points"])
-    _ask.print_table(_HEADER, _rows(labels, found), "<<>>>>>")
+    labels = [f"{a:.8g},{b:.8g}" for a, b in zip(*(points[n] for n in axes), strict=True)]
+    names = {pattern["id"]: pattern["name"] for pattern in listed}
+    rows = (row for at in zip(labels, reply["points"], strict=True) for row in _rows(*at, names))
+    _ask.print_table(_HEADER, rows, "<<>>>>>")
 
 
 def _warn_if_swapped(area: Area, lon: Sequence[float], lat: Sequence[float]) -> None:
@@ -61,28 +75,46 @@ def _warn_if_swapped(area: Area, lon: Sequence[float], lat: Sequence[float]) -> 
         click.echo(f"The longitude comes first: this area's centre is {centre}.", err=True)
 
 
-def _rows(labels: Sequence[str], found: Velocities) -> Iterator[list[str]]:
-    speed_kn, course_deg = found.speed_kn, found.course_deg
-    spread_kn, doubt_kn = _rms_kn(found.cov), _rms_kn(found.mean_cov)
-    for index, label in enumerate(labels):
-        candidates = np.flatnonzero(found.point == index)
-        if not len(candidates):
-            yield [label, "(no moving traffic known)", "", "", "", "", ""]
-        rare = candidates[1:][found.weight[candidates[1:]] < _RARE]
-        for k in candidates[: len(candidates) - len(rare)]:
-            yield [
-                label,
-                found.pattern[k] or "(no pattern)",
-                f"{found.weight[k]:.0%}",
-                f"{speed_kn[k]:.1f} kn",
-                _ask.course(course_deg[k]),
-                f"±{spread_kn[k]:.1f} kn",
-                f"±{doubt_kn[k]:.1f} kn",
-            ]
-        if len(rare):
-            yield [label, f"({len(rare)} more)", f"<{_RARE:.0%} each", "", "", "", ""]
+def _degrees(words: Sequence[str], context: click.Context) -> list[Point]:
+    """A shell may have split a position of the map's in two."""
+
+    def decimal(match: re.Match[str]) -> str:
+        lat, lon = (
+            (int(whole) + float(minutes) / 60) * (-1 if side in "SW" else 1)
+            for whole, minutes, side in (match.group(1, 2, 3), match.group(4, 5, 6))
+        )
+        return f" {lon},{lat} "
+
+    pairs = re.sub(r"\s*,\s*", ",", _AS_PRINTED.sub(decimal, " ".join(words))).split()
+    return [_ask.Pair().convert(pair, None, context) for pair in pairs]
 
 
-def _rms_kn(cov: Floats) -> Floats:
-    """The root-mean-square length of the velocity's error."""
-    return np.sqrt(np.trace(cov, axis1=1, axis2=2)) / KNOT_M_S
+def _rows(
+    label: str, candidates: list[dict[str, Any]], names: dict[str, str]
+) -> Iterator[list[str]]:
+    if not candidates:
+        yield [label, "(no moving traffic known)", "", "", "", "", ""]
+    common = candidates[:1] + [one for one in candidates[1:] if one["weight"] >= _RARE]
+    for one in common:
+        vx, vy, pattern = one["vx"], one["vy"], one["pattern"]
+        vessel, mean = (_margins(vx, vy, one[name]) for name in ("cov", "mean_cov"))
+        known = vessel[1] <= _UNKNOWN_PAST_DEG
+        yield [
+            label,
+            f"{pattern} {names.get(pattern) or ''}".strip() if pattern else "(no pattern)",
+            f"{one['weight']:.0%}",
+            f"{math.hypot(vx, vy) / KNOT_M_S:.1f} kn",
+            _ask.course(math.degrees(math.atan2(vx, vy))) if known else "unknown",
+            *(f"±{knots:.1f} kn" + f" ±{turn}°" * known for knots, turn in (vessel, mean)),
+        ]
+    if rare := len(candidates) - len(common):
+        yield [label, f"({rare} more)", f"<{_RARE:.0%} each", "", "", "", ""]
+
+
+def _margins(vx: float, vy: float, cov: list[list[float]]) -> tuple[float, int]:
+    """The 95% half-widths of speed, in knots, and of course. The map does the same."""
+    heading = math.atan2(vy, vx)
+    ahead = np.array([math.cos(heading), math.sin(heading)])
+    along = ahead @ cov @ ahead
+    speed, sideways = 1.96 * np.sqrt(np.maximum([along, np.trace(cov) - along], 0))
+    return speed / KNOT_M_S, math.ceil(math.degrees(math.atan2(sideways, math.hypot(vx, vy))))

@@ -1,11 +1,11 @@
 """The Python client: sensors that write, and operators that read."""
 
-from wakemap.client._arrays import Velocities
 from wakemap.client._blocking import NotSaved, Operator, Saved, Sensor
 from wakemap.client._http import Attempt, ClientError, Unavailable, session
 from wakemap.client._operator import AsyncOperator
 from wakemap.client._sensor import AsyncSensor, Receipt
 from wakemap.client._target import Role, Target
+from wakemap.velocities import Velocities
 
 __all__ = [
     "AsyncOperator",

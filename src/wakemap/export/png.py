@@ -13,7 +13,8 @@ from matplotlib.figure import Figure
 from matplotlib.lines import Line2D
 
 from wakemap.area import KNOT_M_S, Floats
-from wakemap.export.source import Source, unwrap
+from wakemap.export.source import Source
+from wakemap.grid import bounds, unwrap
 
 _WATER, _LAND, _SHORE = "#f1f7fb", "#ece3c8", "#a39568"
 _STRONG_FIRST = [*range(0, 20, 2), *range(1, 20, 2)]
@@ -22,7 +23,7 @@ _VERTICES_PER_ARROW = 24
 
 
 def write(source: Source, path: Path) -> None:
-    west, south, east, north = source.bounds()
+    west, south, east, north = bounds(source.area)
     figure = Figure(figsize=(11.5, 8.5), layout="compressed")
     axes = figure.add_subplot(
         xlim=(west, east),

@@ -1,28 +1,15 @@
 """What an export asks of a craft."""
 
-import math
-from dataclasses import dataclass, fields
+from dataclasses import fields
 from typing import Any
 
 import msgspec
 import numpy as np
 
-from wakemap.area import Area, Floats
+from wakemap.area import Area
 from wakemap.client import ClientError, Operator, Velocities
 from wakemap.errors import WakemapError
-
-MAX_GRID_POINTS = 250_000
-_DEFAULT_GRID_POINTS = 160**2
-
-
-@dataclass(frozen=True)
-class Grid:
-    """Candidates on a grid that is regular in degrees, so that any GIS can place it."""
-
-    lon: Floats
-    lat: Floats
-    found: Velocities
-    """Of shape (lat, lon)."""
+from wakemap.grid import Grid, axes, unwrap
 
 
 class Source:
@@ -71,36 +58,11 @@ class Source:
                 return None
             raise
 
-    def bounds(self) -> tuple[float, float, float, float]:
-        """West, south, east and north of the area. Across the date line, east exceeds 180."""
-        half_x, half_y = self.area.width_m / 2, self.area.height_m / 2
-        lon, lat = self.area.to_lonlat(
-            [0, half_x, 2 * half_x, half_x], [half_y, 0, half_y, 2 * half_y]
-        )
-        lon = unwrap(lon, self.area.lon)
-        return lon[0], lat[1], lon[2], lat[3]
-
     def grid(self) -> Grid:
-        width_m, height_m = self.area.width_m, self.area.height_m
-        step_m = self._step_m or math.sqrt(width_m * height_m / _DEFAULT_GRID_POINTS)
-        shape = np.maximum(np.round([width_m / step_m, height_m / step_m]), 2)
-        if not shape.prod() <= MAX_GRID_POINTS:
-            finest_m = math.ceil(1.01 * math.sqrt(width_m * height_m / MAX_GRID_POINTS))
-            raise WakemapError(
-                f"a step of {step_m:g} m gives more than {MAX_GRID_POINTS:,} grid points; "
-                f"use {finest_m} m or more"
-            )
-        west, south, east, north = self.bounds()
-        columns, rows = ((np.arange(count) + 0.5) / count for count in shape)
-        lon, lat = west + (east - west) * columns, south + (north - south) * rows
+        lon, lat = axes(self.area, self._step_m)
         found = self._operator.velocity(self.period, lon=unwrap(lon, 0), lat=lat[:, None])
         if self._chosen:
             keep = np.array([name in self._chosen for name in found.pattern], bool)
             kept = (getattr(found, field.name)[keep] for field in fields(found)[1:])
             found = Velocities(found.shape, *kept)
         return Grid(lon, lat, found)
-
-
-def unwrap(lon: Floats, centre: float) -> Floats:
-    """The same meridians, within 180 degrees of `centre`."""
-    return lon - 360 * np.round((lon - centre) / 360)

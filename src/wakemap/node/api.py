@@ -60,6 +60,7 @@ def application(
         ("GET", "/v1/velocity", (OPERATOR,), reads.velocity),
         ("POST", "/v1/velocity", (OPERATOR,), reads.velocities),
         ("GET", "/v1/flows", (OPERATOR,), reads.flows),
+        ("GET", "/v1/grid.csv", (OPERATOR,), reads.grid),
         ("GET", "/v1/watch", (OPERATOR,), reads.watch),
         ("GET", "/v1/coastline", (OPERATOR,), _coastline(bundle, coastline)),
         ("GET", "/metrics", (OPERATOR,), metrics.serve),

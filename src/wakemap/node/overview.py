@@ -39,6 +39,5 @@ def describe(area: Area, craft: Craft) -> dict[str, Any]:
             member.sector = answers.box(area, min(x0), min(y0), max(x1), max(y1))
             member.last_t, member.data_age_s = max(last_t), time.time() - max(last_t)
         listed.append(member)
-    box = answers.box(area, 0, 0, area.width_m, area.height_m)
-    whole = msgspec.structs.asdict(area) | msgspec.to_builtins(box)
+    whole = msgspec.structs.asdict(area) | answers.box(area, 0, 0, area.width_m, area.height_m)
     return {"craft": listed, "area": whole, "served_by": members.roster.name(members.me)}

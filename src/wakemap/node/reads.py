@@ -8,10 +8,11 @@ from functools import partial
 from typing import Any, TypeVar
 
 import msgspec
+import numpy as np
 from aiohttp import web
 
-from wakemap import model
-from wakemap.area import Area
+from wakemap import grid, model
+from wakemap.area import Area, Floats
 from wakemap.node import answers, http, inputs, openapi, overview, shapes
 from wakemap.node.driver import Driver
 from wakemap.node.http import Refusal, read_body, reply
@@ -19,6 +20,7 @@ from wakemap.node.tokens import Tokens
 from wakemap.node.views import Snapshot, Views, Watcher
 from wakemap.node.watch import Watch
 from wakemap.replication import owner
+from wakemap.velocities import Velocities
 
 _TOKEN_WAIT_S = 2.0
 _MAX_WAITING = 512
@@ -229,6 +231,27 @@ class Reads:
             whole = shapes.Points(**snapshot.fields, period=period, points=[], densities=densities)
             async with aclosing(parts(fleet_map, size)) as lists:
                 return await http.reply_in_parts(request, whole, "points", len(x), lists)
+
+    async def grid(self, request: web.Request) -> web.StreamResponse:
+        """`wakemap export`'s CSV, a few parallels at a time."""
+        period, (lon, lat) = _query(request, inputs.MapQuery).period, grid.axes(self._area)
+
+        def part(fleet_map: model.FleetMap, some: Floats, header: bool) -> bytes:
+            x, y = self._area.to_xy(*np.meshgrid(grid.unwrap(lon, 0), some))
+            found = fleet_map.velocity(x.ravel(), y.ravel())
+            lists = msgspec.to_builtins(answers.candidates(found, fleet_map.patterns, 0, x.size))
+            arrays = Velocities.of((len(some), len(lon)), lists, answers.densities(found))
+            return grid.Grid(lon, some, arrays).csv(self._area, header)
+
+        async with self._turn(request), asyncio.timeout(_LONGEST_REPLY_S):
+            _, fleet_map = await self._map(period)
+            response = web.StreamResponse(headers={"Content-Type": "text/csv"})
+            await response.prepare(request)
+            step = max(_POINTS_WHEN_BUSY // len(lon), 1)
+            for row in range(0, len(lat), step):
+                work = partial(part, fleet_map, lat[row : row + step], header=not row)
+                await response.write(await self._views.in_worker(work))
+            return response
 
     async def flows(self, request: web.Request) -> web.Response:
         period = _query(request, inputs.MapQuery).period

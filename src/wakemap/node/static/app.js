@@ -1,8 +1,10 @@
 // The map's main loop: ask the craft once a second, and hand each answer to the part that shows it.
 
+import { address, period } from "./address.js";
 import { makeChart } from "./chart.js";
 import { Coastline } from "./coastline.js";
-import { byId } from "./dom.js";
+import { byId, el, patch } from "./dom.js";
+import { announce } from "./events.js";
 import { Fleet } from "./fleet.js";
 import { Flows } from "./flows.js";
 import { Legend } from "./legend.js";
@@ -17,6 +19,7 @@ const FLOWS_REST_MS = { least: 2500, most: 15_000, perMsTraced: 30 };
 const session = new Session();
 const link = new Link(session);
 let view = null;
+let hurry = () => {};
 
 class View {
   #hasCoastline = false;
@@ -24,7 +27,7 @@ class View {
 
   constructor(area) {
     this.map = makeChart(area);
-    this.coastline = new Coastline(this.map);
+    this.coastline = new Coastline(this.map, area);
     this.legend = new Legend(this.map);
     this.flows = new Flows(this.map, this.legend);
     this.fleet = new Fleet(this.map);
@@ -34,20 +37,20 @@ class View {
 
   async update(fleet) {
     this.fleet.show(fleet);
-    const reply = await session.read("v1/patterns");
-    const ids = String(reply.patterns.map(({ id }) => id).sort());
+    const reply = await session.read(`v1/patterns?period=${period()}`);
+    const ids = String([reply.period, reply.patterns.map(({ id }) => id).sort()]);
     const due = reply.digest !== this.#traced.digest && performance.now() > this.#traced.nextMs;
-    const flows = due || ids !== this.#traced.ids ? await this.#trace(ids) : null;
+    const flows = due || ids !== this.#traced.ids ? await this.#trace(reply.period, ids) : null;
     this.legend.show(reply);
     if (flows) this.flows.show(flows);
-    link.answered();
+    link.answered(this.fleet);
     this.#hasCoastline ||= await this.coastline.load(session);
     await this.probe.refresh();
   }
 
-  async #trace(ids) {
+  async #trace(period, ids) {
     const beganMs = performance.now();
-    const { flows, digest } = await session.read("v1/flows");
+    const { flows, digest } = await session.read(`v1/flows?period=${period}`);
     const { least, most, perMsTraced } = FLOWS_REST_MS;
     const restMs = Math.min(most, Math.max(least, (performance.now() - beganMs) * perMsTraced));
     this.#traced = { ids, digest, nextMs: performance.now() + restMs };
@@ -55,27 +58,32 @@ class View {
   }
 }
 
+/** A row of buttons of which one is pressed. */
+function choice(id, value, changed) {
+  const press = (chosen) => {
+    for (const button of byId(id).children) button.ariaPressed = button.value === chosen;
+    changed(chosen);
+  };
+  byId(id).onclick = ({ target }) => target.value && press(target.value);
+  press(value);
+}
+
 function setNight(night) {
   document.documentElement.classList.toggle("night", night);
-  byId("night").setAttribute("aria-pressed", night);
+  byId("night").ariaPressed = night;
   view?.map.fire("repaint");
 }
 
-async function poll() {
+async function download(path, ending, content) {
+  const name = `wakemap-${period()}.${ending}`;
+  announce(`Preparing ${name}`);
   try {
-    if (!view) {
-      const { craft } = await session.read("v1/status");
-      byId("source").textContent = `as seen by ${craft}`;
-      document.title = `wakemap · ${craft}`;
-    }
-    const fleet = await session.read("v1/fleet");
-    view ??= new View(fleet.area);
-    await view.update(fleet);
+    const href = URL.createObjectURL(await content(await session.download(`${path}?period=${period()}`)));
+    Object.assign(el("a"), { href, download: name }).click();
+    URL.revokeObjectURL(href);
   } catch (error) {
-    console.warn(error);
-    await link.failed(error);
+    announce(`${name} cannot be made. ${error.message}`, "var(--alarm)");
   }
-  setTimeout(poll, POLL_MS);
 }
 
 const darkScreen = matchMedia("(prefers-color-scheme: dark)").matches;
@@ -85,6 +93,14 @@ byId("night").onclick = () => {
   localStorage.palette = night ? "night" : "day";
   setNight(night);
 };
+choice("tabs", "patterns", (tab) => (document.body.dataset.tab = tab));
+choice("period", period(), (chosen) => {
+  address.set("period", chosen === "all" ? chosen : null);
+  hurry();
+});
+byId("geojson").onclick = () => download("v1/flows", "geojson", async (reply) => new Blob([JSON.stringify((await reply.json()).flows)]));
+byId("csv").onclick = () => download("v1/grid.csv", "csv", (reply) => reply.blob());
+byId("files").onclick = () => byId("files").hidePopover();
 
 setInterval(() => {
   link.refresh();
@@ -92,4 +108,19 @@ setInterval(() => {
   view.flows.moving = !link.stale;
   if (link.stale) view.fleet.refresh();
 }, 500);
+
+async function poll() {
+  try {
+    const fleet = await session.read("v1/fleet");
+    patch(byId("source"), `as seen by ${fleet.served_by}`);
+    document.title = `wakemap · ${fleet.served_by}`;
+    view ??= new View(fleet.area);
+    await view.update(fleet);
+  } catch (error) {
+    console.warn(error);
+    await link.failed(error);
+  }
+  await new Promise((resolve) => setTimeout((hurry = resolve), POLL_MS));
+  setTimeout(poll);
+}
 poll();

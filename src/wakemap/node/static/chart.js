@@ -1,5 +1,6 @@
 // The empty chart: the fleet's area, meridians and parallels, the scale and the cursor's position.
 
+import { address } from "./address.js";
 import { byId, el, paint } from "./dom.js";
 import { Sheet, label } from "./sheet.js";
 import { NAUTICAL_MILE_M, latitude, longitude, near, position } from "./units.js";
@@ -27,6 +28,13 @@ export function makeChart(area) {
   fit();
   map.setMinZoom(map.getZoom() - 3);
   byId("fit").onclick = fit;
+  const [south, west, north, east] = address.numbers("view", 4) ?? [];
+  if (south < north) map.fitBounds(boundsOf({ west, south, east, north }, area.lon), { animate: false });
+  map.on("moveend", () => {
+    const view = map.getBounds();
+    address.set("view", [view.getSouth(), view.getWest(), view.getNorth(), view.getEast()]);
+  });
+  new ResizeObserver(() => map.invalidateSize()).observe(byId("map"));
 
   new Sheet(map, "water", 100, (context, sheet) => {
     context.fillStyle = paint("--water");
@@ -47,17 +55,16 @@ function drawGrid(context, sheet) {
     context.fillStyle = grid;
     context.fillRect(Math.round(x), Math.round(y), wide, high);
   };
-  context.textAlign = "center";
   for (const [lon, decimals] of ticks(view.getWest(), view.getEast(), width)) {
     const { x } = sheet.point(lon, view.getSouth());
     rule(x, 0, 1, height);
-    if (x > 40 && x < width - 40) label(context, longitude(lon, decimals), x, height - 6, text, halo);
+    if (x > 40 && x < width - 40) label(context, longitude(lon, decimals), x, height - 10, text, halo);
   }
   context.textAlign = "left";
   for (const [lat, decimals] of ticks(view.getSouth(), view.getNorth(), height)) {
     const { y } = sheet.point(view.getWest(), lat);
     rule(0, y, width, 1);
-    if (y > 20 && y < height - 50) label(context, latitude(lat, decimals), 6, y - 4, text, halo);
+    if (y > 20 && y < height - 50) label(context, latitude(lat, decimals), 6, y - 8, text, halo);
   }
 }
 

@@ -1,16 +1,19 @@
 // Land and shore from GeoJSON: the craft's own, or a file that the operator chooses.
 
-import { byId, paint } from "./dom.js";
+import { boundsOf } from "./chart.js";
+import { byId, paint, patch } from "./dom.js";
 import { announce } from "./events.js";
 import { near } from "./units.js";
 
 export class Coastline {
   #map;
+  #area;
   #renderer;
   #layer = L.geoJSON();
 
-  constructor(map) {
+  constructor(map, area) {
     this.#map = map;
+    this.#area = boundsOf(area, area.lon);
     map.createPane("coastline").style.zIndex = 200;
     this.#renderer = L.canvas({ pane: "coastline", padding: 0.5 });
     map.on("repaint", () => this.#layer.setStyle(style));
@@ -23,7 +26,7 @@ export class Coastline {
         this.#show(JSON.parse(await file.text()));
         announce(`Coastline from ${file.name}`);
       } catch (error) {
-        announce(`${file.name} cannot be drawn as GeoJSON. ${error.message}`, "--alarm");
+        announce(`${file.name} cannot be drawn as GeoJSON. ${error.message}`, "var(--alarm)");
       }
       input.value = "";
     };
@@ -40,13 +43,13 @@ export class Coastline {
     try {
       this.#show(geojson);
     } catch (error) {
-      announce(`The craft's coastline cannot be drawn. ${error.message}`, "--alarm");
+      announce(`The craft's coastline cannot be drawn. ${error.message}`, "var(--alarm)");
     }
     return true;
   }
 
   #show(geojson) {
-    const centreLon = this.#map.getCenter().lng;
+    const centreLon = this.#area.getCenter().lng;
     const layer = L.geoJSON(geojson, {
       style,
       renderer: this.#renderer,
@@ -60,11 +63,12 @@ export class Coastline {
       },
     });
     if (!layer.getBounds().isValid()) throw new Error("It has no lines or polygons.");
-    if (!layer.getBounds().intersects(this.#map.getBounds().pad(10))) {
+    if (!layer.getBounds().intersects(this.#area.pad(10))) {
       throw new Error("It lies far from this area; longitude must come before latitude.");
     }
     this.#layer.remove();
     this.#layer = layer.addTo(this.#map);
+    patch(byId("credit"), String(geojson.properties?.credit ?? ""));
   }
 }
 

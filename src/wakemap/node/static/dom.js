@@ -9,18 +9,33 @@ export function el(tag, className, ...children) {
   return element;
 }
 
-/** Leaves unchanged text alone, so that a screen reader does not repeat it. */
-export function setText(element, text) {
-  if (element.textContent !== text) element.textContent = text;
+/** A list hears its buttons' clicks, and tells them apart by `value`. */
+export const button = (value, ...children) => Object.assign(el("button", "", ...children), { value });
+
+/** Sets an element's children, changing only what differs: focus, scrolling and clicks survive. */
+export function patch(parent, ...children) {
+  children.forEach((child, n) => {
+    const [old, fresh] = [parent.childNodes[n], typeof child === "string" ? new Text(child) : child];
+    if (!old) parent.append(fresh);
+    else if (old.isEqualNode(fresh)) return;
+    else if (!old.tagName || old.tagName !== fresh.tagName) old.replaceWith(fresh);
+    else {
+      for (const name of old.getAttributeNames()) if (!fresh.hasAttribute(name)) old.removeAttribute(name);
+      for (const { name, value } of fresh.attributes) if (name !== "style") old.setAttribute(name, value);
+      if (fresh.style.length) old.style.cssText = fresh.style.cssText;
+      patch(old, ...fresh.childNodes);
+    }
+  });
+  while (parent.childNodes.length > children.length) parent.lastChild.remove();
 }
 
-/** An arrowhead in a palette colour, pointing along a course. */
+/** An arrowhead that points along a course, or a dot if that is null. */
 export function arrow(colour, courseDeg) {
-  const element = el("span", "arrow");
-  element.style.color = `var(${colour})`;
-  element.style.rotate = `${courseDeg}deg`;
+  const element = el("span", courseDeg === null ? "arrow dot" : "arrow");
+  Object.assign(element.style, { color: colour, rotate: `${Math.round(courseDeg)}deg` });
   return element;
 }
 
-/** The current value of a palette colour, for a canvas. */
-export const paint = (colour) => getComputedStyle(document.documentElement).getPropertyValue(colour);
+/** The current value of a palette entry, or of a colour that refers to some, for a canvas. */
+export const paint = (colour) =>
+  colour.replace(/(?:var\()?(--[a-z-]+)\)?/g, (_, name) => getComputedStyle(document.body).getPropertyValue(name));

@@ -3,7 +3,7 @@
 import { byId, el } from "./dom.js";
 import { clock } from "./units.js";
 
-const LOGGED = 100;
+const LOGGED = 200;
 const SHOWN = 3;
 const SHOWN_FOR_MS = 12_000;
 
@@ -13,10 +13,10 @@ export function record(text) {
   log.children[LOGGED]?.remove();
 }
 
-export function announce(text, colour = "--quiet") {
+export function announce(text, colour = "var(--quiet)") {
   record(text);
   const toast = el("div", "notice", text);
-  toast.style.setProperty("--accent", `var(${colour})`);
+  toast.style.setProperty("--accent", colour);
   byId("toasts").prepend(toast);
   byId("toasts").children[SHOWN]?.remove();
   setTimeout(() => toast.remove(), SHOWN_FOR_MS);

@@ -1,63 +1,91 @@
 // Who is within reach, and how old each sector's data is: on the map, and in the side panel.
 
 import { boundsOf } from "./chart.js";
-import { byId, el, paint, setText } from "./dom.js";
-import { announce, record } from "./events.js";
+import { button, byId, el, paint, patch } from "./dom.js";
+import { record } from "./events.js";
 import { Sheet, label } from "./sheet.js";
-import { age } from "./units.js";
+import { age, moment } from "./units.js";
 
-const FRESH_S = 10;
-const COLOUR = { fresh: "--good", old: "--old", lost: "--alarm" };
+const FRESH_S = 60;
+const DISKS_TO_SAVE = 3;
+const NAMED = 8;
+const COLOUR = { fresh: "--good", old: "--old", checking: "--quiet", retired: "--quiet", lost: "--alarm" };
+const REACH = { in: "within reach", checking: "being checked", lost: "out of reach", retired: "retired" };
 
 export class Fleet {
+  canSave = true;
+  /** The craft at which the map could be opened instead, those within reach first. */
+  others = [];
   #craft = [];
+  /** By name, each craft's last reach other than `checking`. */
+  #known = new Map();
   #heardMs = 0;
-  #sheets;
+  #sheet;
 
   constructor(map) {
-    this.#sheets = [
-      new Sheet(map, "sectors", 350, (context, sheet) => this.#drawSectors(context, sheet)),
-      new Sheet(map, "sector-labels", 360, (context, sheet) => this.#drawLabels(context, sheet)),
-    ];
+    this.#sheet = new Sheet(map, "sectors", 350, (context, sheet) => this.#draw(context, sheet));
     map.on("mousemove", ({ latlng }) => {
-      const here = this.#craft.filter(({ sector }) => sector && boundsOf(sector, latlng.lng).contains(latlng));
-      if (here.length) byId("cursor").value += ` · ${this.#describe(here[0])}`;
+      const here = this.#craft.find(({ sector }) => sector && boundsOf(sector, latlng.lng).contains(latlng));
+      if (here) byId("cursor").value += ` · ${this.#describe(here)}`;
     });
+    byId("absent").onclick = ({ target }) => {
+      const { sector } = this.#craft.find(({ name }) => name === target.value) ?? {};
+      if (sector) map.fitBounds(boundsOf(sector, map.getCenter().lng).pad(0.5), { maxZoom: 14 });
+    };
   }
 
-  show({ craft }) {
-    const lostBefore = this.#lost().length;
-    this.#craft = craft.filter(({ retired }) => !retired);
+  show({ craft, served_by: me }) {
+    const listed = new Set(this.#craft.map(({ name }) => name));
+    this.#craft = craft.map((one) => ({ ...one, reach: this.#reach(one) }));
     this.#heardMs = performance.now();
-    const [lost, all] = [this.#lost(), this.#craft.length];
-    if (lost.length && !lostBefore) record("Part of the fleet is out of reach");
-    if (!lost.length && lostBefore) announce(`All ${all} craft are within reach again`, "--good");
+    const [near, checking, lost] = ["in", "checking", "lost"].map((reach) => this.#having(reach));
+    const all = near.length + checking.length + lost.length;
+    this.canSave = craft.filter(({ reachable }) => reachable).length >= DISKS_TO_SAVE;
+    const ownHost = craft.find(({ name }) => name === me).host;
+    this.others = [...near, ...checking, ...lost].filter(({ host }) => host && host !== ownHost);
 
-    setText(byId("reachable"), `${all - lost.length} of ${all} within reach`);
-    const banner = byId("split");
-    const headline = `${lost.length} of ${all} craft out of reach.`;
-    const names = lost.length > 3 ? "" : ` ${lost.map(({ name }) => name).join(", ")}.`;
-    const detail = `${names} Hatched sectors show what was last heard.`;
-    banner.hidden = !lost.length;
-    if (banner.textContent !== headline + detail) banner.replaceChildren(el("strong", "", headline), detail);
+    const joined = this.#craft.filter(({ name }) => listed.size && !listed.has(name));
+    if (joined.length) record(`${names(joined)} joined the fleet`);
+    for (const reach of ["in", "lost", "retired"]) {
+      const before = ({ name }) => this.#known.get(name) ?? (reach === "lost" ? "in" : reach);
+      const changed = this.#having(reach).filter((one) => before(one) !== reach);
+      if (changed.length) record(`${names(changed)}: ${REACH[reach]}${reach === "in" ? " again" : ""}`);
+    }
+    for (const { name, reach } of this.#craft) if (reach !== "checking") this.#known.set(name, reach);
+
+    const unsure = checking.length ? `, checking ${checking.length}` : "";
+    patch(byId("reachable"), `${near.length} of ${all} within reach${unsure}`);
+    byId("split").hidden = !lost.length && this.canSave;
+    patch(
+      byId("split"),
+      el("strong", "", `${lost.length} of ${all} craft out of reach.`),
+      this.canSave ? "" : el("strong", "", ` Nothing can be saved here: that takes ${DISKS_TO_SAVE} craft.`),
+      `${lost.length && lost.length <= 3 ? ` ${names(lost)}.` : ""} Hatched sectors show what was last heard.`,
+    );
+    const newest = Math.max(...craft.map(({ last_t: t }) => t ?? -Infinity));
+    patch(byId("newest"), Number.isFinite(newest) ? `The newest is of ${moment(newest)}.` : "");
     this.refresh();
   }
 
   /** Redraws with today's ages, which go on growing while the craft does not answer. */
   refresh() {
-    const roster = byId("roster");
-    if (roster.children.length !== this.#craft.length) {
-      roster.replaceChildren(...this.#craft.map(() => el("i")));
-      roster.classList.toggle("few", this.#craft.length <= 60);
-    }
-    this.#craft.forEach((craft, n) => {
-      Object.assign(roster.children[n], { className: this.#state(craft), title: this.#describe(craft) });
-    });
-    for (const sheet of this.#sheets) sheet.redraw();
+    const serving = this.#craft.filter(({ retired }) => !retired);
+    const square = (craft) => Object.assign(el("i", this.#state(craft)), { title: this.#describe(craft) });
+    patch(byId("roster"), ...serving.map(square));
+    byId("roster").classList.toggle("few", serving.length <= 60);
+    const absent = [...this.#having("lost"), ...this.#having("retired").filter(({ sector }) => sector)];
+    patch(byId("absent"), ...absent.map((craft) => el("li", "", button(craft.name, this.#describe(craft)))));
+    this.#sheet.redraw();
   }
 
-  #lost() {
-    return this.#craft.filter(({ reachable }) => !reachable);
+  /** A lost craft stays lost until it has shown that it lives. */
+  #reach({ name, retired, reachable, confirmed }) {
+    if (retired || confirmed) return retired ? "retired" : "in";
+    return reachable && this.#known.get(name) !== "lost" ? "checking" : "lost";
+  }
+
+  #having(reach) {
+    return this.#craft.filter((craft) => craft.reach === reach);
   }
 
   #ageS({ data_age_s: ageS }) {
@@ -65,60 +93,61 @@ export class Fleet {
   }
 
   #state(craft) {
-    if (!craft.reachable) return "lost";
-    return this.#ageS(craft) < FRESH_S ? "fresh" : "old";
+    if (craft.reach !== "in") return craft.reach;
+    return Math.abs(this.#ageS(craft)) < FRESH_S ? "fresh" : "old";
+  }
+
+  #age(craft) {
+    const ageS = this.#ageS(craft);
+    return ageS > -FRESH_S ? `${age(Math.max(ageS, 0))} old` : `dated ${age(-ageS)} ahead`;
   }
 
   #describe(craft) {
-    const data = craft.data_age_s === null ? "no data yet" : `data ${age(this.#ageS(craft))} old`;
-    return `${craft.name}: ${craft.reachable ? "" : "out of reach, "}${data}`;
+    const data = craft.data_age_s === null ? "no data yet" : `data ${this.#age(craft)}`;
+    return `${craft.name}: ${craft.reach === "in" ? "" : `${REACH[craft.reach]}, `}${data}`;
   }
 
-  *#placed(sheet) {
-    for (const craft of this.#craft) {
-      if (craft.sector) yield [craft, this.#state(craft), sheet.rectangle(craft.sector)];
-    }
-  }
-
-  #drawSectors(context, sheet) {
-    const outlines = { fresh: new Path2D(), old: new Path2D(), lost: new Path2D() };
-    for (const [, state, rectangle] of this.#placed(sheet)) outlines[state].rect(...rectangle);
-    context.lineWidth = 1;
-    for (const [state, alpha] of [["fresh", 0.16], ["old", 0.3], ["lost", 0.6]]) {
-      Object.assign(context, { strokeStyle: paint(COLOUR[state]), globalAlpha: alpha });
-      context.stroke(outlines[state]);
-    }
-    context.clip(outlines.lost);
-    context.beginPath();
-    for (let x = 0; x < sheet.size.x + sheet.size.y; x += 9) {
-      context.moveTo(x, 0);
-      context.lineTo(x - sheet.size.y, sheet.size.y);
-    }
-    context.globalAlpha = 0.3;
-    context.stroke();
-  }
-
-  /** A dot for a fresh sector, the age for any other, and the craft's name where there is room. */
-  #drawLabels(context, sheet) {
-    const [halo, quiet] = [paint("--water"), paint("--quiet")];
+  #draw(context, sheet) {
     const colours = Object.fromEntries(Object.entries(COLOUR).map(([state, name]) => [state, paint(name)]));
-    const taken = [];
-    Object.assign(context, { textAlign: "center", textBaseline: "middle" });
-    for (const [craft, state, [left, top, width, height]] of this.#placed(sheet)) {
+    const placed = this.#craft.filter(({ sector }) => sector).map((c) => [c, this.#state(c), sheet.rectangle(c.sector)]);
+    const outline = (wanted) => {
+      const path = new Path2D();
+      for (const [, state, rectangle] of placed) if (state === wanted) path.rect(...rectangle);
+      return path;
+    };
+    hatch(context, sheet.size, outline("retired"), colours.retired);
+    for (const [craft, , rectangle] of placed) if (!craft.retired) context.clearRect(...rectangle); // Taken over.
+    hatch(context, sheet.size, outline("lost"), colours.lost);
+    for (const [state, strokeStyle] of Object.entries(colours)) {
+      Object.assign(context, { strokeStyle, globalAlpha: state === "lost" ? 0.6 : 0.18 }).stroke(outline(state));
+    }
+
+    // When no sector is fresh, as after a file, the age of each would only bury the lines.
+    const [halo, anyFresh] = [paint("--water"), placed.some(([, state]) => state === "fresh")];
+    for (const [craft, state, [left, top, width, height]] of placed) {
       const [x, y] = [left + width / 2, top + height / 2];
-      const named = width > 130 && height > 60;
-      const room = L.bounds([x - 34, y - 28], [x + 34, y + 28]);
-      const crowded = taken.some((other) => other.overlaps(room));
-      if (!crowded) taken.push(room);
-      if (named && !crowded) label(context, craft.name, x, y - 13, quiet, halo);
-      if (state === "fresh" || crowded || craft.data_age_s === null) {
-        Object.assign(context, { fillStyle: colours[state], globalAlpha: named ? 0.9 : 0.45 });
-        context.beginPath();
-        context.arc(x, y, named ? 3 : 1.8, 0, 2 * Math.PI);
-        context.fill();
-      } else {
-        label(context, age(this.#ageS(craft)), x, y, colours[state], halo);
+      const news = state === "lost" || state === "retired" || (state === "old" && anyFresh);
+      if (news && sheet.reserve(x, y, 76, 56)) {
+        if (width > 130) label(context, craft.name + (craft.retired ? ", retired" : ""), x, y - 13, colours.retired, halo);
+        label(context, this.#age(craft), x, y, colours[state], halo);
+      } else if (anyFresh || news) {
+        Object.assign(context, { fillStyle: colours[state], globalAlpha: 0.5 }).fillRect(x - 2, y - 2, 4, 4);
       }
     }
   }
 }
+
+function hatch(context, { x: width, y: height }, region, strokeStyle) {
+  const lines = new Path2D();
+  for (let x = 0; x < width + height; x += 9) {
+    lines.moveTo(x, 0);
+    lines.lineTo(x - height, height);
+  }
+  context.save();
+  context.clip(region);
+  Object.assign(context, { strokeStyle, globalAlpha: 0.3 }).stroke(lines);
+  context.restore();
+}
+
+const names = (craft) =>
+  craft.slice(0, NAMED).map(({ name }) => name).join(", ") + (craft.length > NAMED ? ` and ${craft.length - NAMED} more` : "");

@@ -1,12 +1,14 @@
 // Flow lines: still lines with arrowheads, and dashes that travel along them at the traffic's speed.
 
+import { boundsOf } from "./chart.js";
 import { paint } from "./dom.js";
-import { Sheet } from "./sheet.js";
+import { Sheet, label } from "./sheet.js";
 
 const FRAME_MS = 40;
 const PX_PER_M = 5; // A dash moves this many pixels for each metre that a vessel does.
 const DASH_PERIOD_PX = 90;
 const ARROW_GAP_PX = 150;
+const LABEL_ROOM_PX = 46;
 const KEEP_RIGHT_PX = 1.5; // Parts opposed flows on the same water.
 
 export class Flows {
@@ -14,12 +16,20 @@ export class Flows {
   moving = true;
   #features = [];
   #strokes = [];
-  #lines;
+  #sheets;
   #legend;
 
   constructor(map, legend) {
     this.#legend = legend;
-    this.#lines = new Sheet(map, "flow-lines", 410, (context, sheet) => this.#drawLines(context, sheet));
+    this.#sheets = [
+      new Sheet(map, "flow-lines", 410, (context, sheet) => this.#drawLines(context, sheet)),
+      new Sheet(map, "flow-water", 210, (context) => this.#drawWater(context)),
+      new Sheet(map, "flow-labels", 430, (context, sheet) => this.#drawLabels(context, sheet)),
+    ];
+    map.on("pick", () => {
+      const bounds = legend.picked && boundsOf(legend.picked.extent, map.getCenter().lng);
+      if (bounds) map.fitBounds(bounds, { padding: [40, 40], maxZoom: 15, animate: false });
+    });
     let timeS = 0;
     const dashes = new Sheet(map, "flow-dashes", 420, (context) => this.#drawDashes(context, timeS));
     const calm = matchMedia("(prefers-reduced-motion: reduce)");
@@ -33,7 +43,7 @@ export class Flows {
 
   show(collection) {
     this.#features = collection.features;
-    this.#lines.redraw();
+    for (const sheet of this.#sheets) sheet.redraw();
   }
 
   #drawLines(context, sheet) {
@@ -46,22 +56,53 @@ export class Flows {
         ...look,
         ...shape(smooth(line.map(([lon, lat]) => sheet.point(lon, lat))), sheet.size, (index * 0.618) % 1),
         colour,
-        bold: look.glowing ? 1.5 : Math.min(1.7, Math.max(0.7, 1.15 * Math.cbrt(properties.measurements / mean))),
+        id: properties.pattern,
+        measurements: properties.measurements,
+        bold: look.glowing || (this.#legend.picked && !look.faded) ? 1.7 : Math.min(1.7, Math.max(0.7, 1.15 * Math.cbrt(properties.measurements / mean))),
         speedPxS: Math.round(properties.line_speeds_m_s[index] * PX_PER_M),
       }));
     });
-    for (const { path, arrows, colour, bold, faded, glowing } of this.#strokes) {
+    for (const { path, arrows, colour, bold, faded, glowing, dormant } of this.#strokes) {
       context.strokeStyle = context.fillStyle = colour;
       if (glowing && !faded) stroke(context, path, 9, 0.14);
-      stroke(context, path, 1.3 * bold, faded ? 0.12 : 0.6);
+      context.setLineDash(dormant ? [1, 5] : []);
+      stroke(context, path, 1.3 * bold, faded ? 0.12 : dormant ? 1 : 0.6);
       context.globalAlpha = faded ? 0.12 : 1;
       context.fill(arrows);
     }
   }
 
+  /** Where vessels were measured there is water, whatever the coastline says. */
+  #drawWater(context) {
+    context.strokeStyle = paint("--water");
+    for (const { path } of this.#strokes) stroke(context, path, 9, 1);
+  }
+
+  /** One label for each pattern, as far as there is room: named ones first, then the busiest. */
+  #drawLabels(context, sheet) {
+    const [halo, done] = [paint("--water"), new Set()];
+    const order = (a, b) => b.named - a.named || b.measurements - a.measurements || b.shown.length - a.shown.length;
+    for (const { id, title, named, colour, shown, faded } of this.#strokes.toSorted(order)) {
+      if (faded || done.has(id) || !shown.length) continue;
+      context.font = `${named ? "700 13px" : "600 11px"} system-ui, sans-serif`;
+      const [width, room] = [context.measureText(title).width, named ? 16 : LABEL_ROOM_PX];
+      const spots = [0.5, 0.25, 0.75].map((share) => shown[Math.floor(share * shown.length)]);
+      const at = spots.find(({ x, y }) => sheet.reserve(x, y, width + room, room));
+      if (!at) continue;
+      done.add(id);
+      label(context, title, Math.max(width / 2, Math.min(at.x, sheet.size.x - width / 2)), at.y - 9, colour, halo);
+    }
+    // Its lines may be short or missing, so a picked pattern also gets a frame.
+    const { picked } = this.#legend;
+    if (!picked) return;
+    context.setLineDash([6, 6]);
+    Object.assign(context, { strokeStyle: paint(this.#legend.look(picked.id).colour), lineWidth: 1 });
+    context.strokeRect(...sheet.rectangle(picked.extent));
+  }
+
   #drawDashes(context, timeS) {
-    for (const { path, colour, bold, faded, speedPxS, phase } of this.#strokes) {
-      if (faded) continue;
+    for (const { path, colour, bold, faded, dormant, speedPxS, phase } of this.#strokes) {
+      if (faded || dormant) continue;
       context.strokeStyle = colour;
       const head = (timeS * speedPxS + phase * DASH_PERIOD_PX) % DASH_PERIOD_PX;
       for (const [length, width, alpha] of [[26, 2, 0.4], [9, 2.6, 0.9]]) {
@@ -117,5 +158,5 @@ function shape(points, size, phase) {
     }
     untilArrow -= length;
   }
-  return { path, arrows, phase };
+  return { path, arrows, phase, shown: points.filter((point) => window.contains(point)) };
 }

@@ -1,148 +1,142 @@
-// The list of patterns. It gives each its colour, and tells of births and merges.
+// The list of patterns. It gives each its colour and title, tells of births and merges, and picks one.
 
-import { boundsOf } from "./chart.js";
-import { arrow, byId, el, setText } from "./dom.js";
+import { address } from "./address.js";
+import { arrow, button, byId, el, patch } from "./dom.js";
 import { announce } from "./events.js";
 import { count, course, knots, moment, percent } from "./units.js";
 
-const COLOURS = Array.from({ length: 16 }, (_, n) => `--pattern-${n}`);
 const NEW_FOR_MS = 30_000;
 const SETTLING_MS = 5000;
 const REMEMBERED = 2000;
 
 export class Legend {
   #map;
-  /** By id, also for patterns that have gone: `{ colour, bornMs, row }`. */
-  #known = new Map();
-  #listed = null;
-  #chosen = null;
+  #period = null;
+  /** By id, in the order of the list. */
+  #listed = new Map();
+  /** By id, also for patterns that have gone. */
+  #bornMs = new Map();
+  #viewBefore = null;
   #looks = "";
 
   constructor(map) {
     this.#map = map;
+    byId("legend").onclick = ({ target: { value: id } }) => id && this.pick(id === this.picked?.id ? null : id);
+    byId("search").oninput = () => this.#render();
+    byId("unpick").onclick = () => this.pick(null);
+    addEventListener("keydown", ({ key }) => key === "Escape" && this.pick(null));
+  }
+
+  /** The picked pattern, or the one that it has merged into; undefined if none is listed. */
+  get picked() {
+    const id = address.get("pattern");
+    return id ? (this.#listed.get(id) ?? [...this.#listed.values()].find(({ aliases }) => aliases.includes(id))) : undefined;
+  }
+
+  /** Shows one pattern alone. Null goes back to all of them, and to the view before. */
+  pick(id) {
+    address.set("pattern", id);
+    if (id) this.#viewBefore ??= [this.#map.getCenter(), this.#map.getZoom()];
+    if (id) this.#map.fire("pick");
+    else if (this.#viewBefore) this.#map.setView(...this.#viewBefore, { animate: false });
+    if (!id) this.#viewBefore = null;
+    this.#render();
   }
 
   /** How a listed pattern is drawn, or undefined. */
   look(id) {
-    if (!this.#listed?.has(id)) return undefined;
-    const { colour, bornMs } = this.#known.get(id);
+    const pattern = this.#listed.get(id);
+    if (!pattern) return undefined;
     return {
-      colour,
-      faded: this.#chosen !== null && this.#chosen !== id,
-      glowing: performance.now() - bornMs < NEW_FOR_MS,
+      title: titleOf(pattern),
+      named: Boolean(pattern.name),
+      colour: colourOf(pattern),
+      dormant: pattern.state === "dormant",
+      faded: (this.picked ?? pattern) !== pattern,
+      glowing: performance.now() - this.#bornMs.get(id) < NEW_FOR_MS,
     };
   }
 
-  show({ patterns, other }) {
-    const rows = patterns.toSorted(patterns.length > COLOURS.length ? busiestFirst : oldestFirst);
+  show({ patterns, other, period }) {
     const before = this.#listed;
-    this.#listed = new Map(rows.map((pattern) => [pattern.id, pattern]));
-    const born = rows.filter((pattern) => this.#enrol(pattern, before));
-    this.#shareOutColours();
-    this.#forgetTheOldest();
-    if (before) this.#announceBirths(born);
-    if (!this.#listed.has(this.#chosen)) {
-      this.#chosen = patterns.find(({ aliases }) => aliases.includes(this.#chosen))?.id ?? null;
+    const namedThenBusiest = (a, b) => !a.name - !b.name || b.measurements - a.measurements;
+    this.#listed = new Map(patterns.toSorted(namedThenBusiest).map((pattern) => [pattern.id, pattern]));
+    const born = patterns.filter((pattern) => this.#enrol(pattern, period === this.#period && before));
+    this.#period = period;
+    if (born.length > 3) announce(`${born.length} new patterns`);
+    else for (const one of born) announce(`New pattern ${titleOf(one)}: ${knots(one.speed)}, ${course(one.course)}`, colourOf(one));
+    for (const id of this.#bornMs.keys()) {
+      if (this.#bornMs.size > REMEMBERED && !this.#listed.has(id)) this.#bornMs.delete(id);
     }
 
-    const moving = patterns.reduce((sum, pattern) => sum + pattern.measurements, 0);
-    const items = rows.map((pattern) => this.#row(pattern, moving));
-    const list = byId("legend");
-    if (items.length !== list.children.length || items.some((item, n) => item !== list.children[n])) {
-      list.replaceChildren(...items);
-    }
-    setText(byId("pattern-count"), String(patterns.length));
-    setText(byId("other"), remainder(moving, other));
-    this.#repaint();
+    const all = total(patterns) + other;
+    patch(byId("pattern-count"), String(patterns.length));
+    patch(byId("other"), all ? `${count(all)} measurements, ${percent(other / all)} in none of these.` : "");
+    byId("empty").hidden = all > 0;
+    this.#render();
   }
 
-  /** Remembers a pattern, as the heir of any that merged into it. True if it is new. */
-  #enrol({ id, aliases }, before) {
-    const merged = aliases.filter((alias) => before?.has(alias) && !this.#listed.has(alias));
-    const isNew = !this.#known.has(id) && !merged.length;
-    if (!this.#known.has(id)) {
-      const { colour, bornMs = before ? performance.now() : -Infinity } = this.#known.get(merged[0]) ?? {};
-      this.#known.set(id, { colour, bornMs, row: this.#makeRow(id) });
-    }
+  /** Remembers a pattern, as the heir of any that merged into it. True if it is news. */
+  #enrol(pattern, before) {
+    const merged = pattern.aliases.filter((alias) => before && before.has(alias) && !this.#listed.has(alias));
+    const isNew = before && !this.#bornMs.has(pattern.id) && !merged.length;
+    const bornMs = this.#bornMs.get(pattern.id) ?? this.#bornMs.get(merged[0]) ?? -Infinity;
+    this.#bornMs.set(pattern.id, isNew ? performance.now() : bornMs);
     // The pieces of a newborn pattern find each other within seconds, which is no news.
-    const settled = merged.filter((alias) => performance.now() - this.#known.get(alias).bornMs > SETTLING_MS);
-    if (settled.length) announce(`${settled.join(", ")} merged into ${id}`, this.#known.get(id).colour);
+    const settled = merged.filter((alias) => performance.now() - this.#bornMs.get(alias) > SETTLING_MS);
+    if (settled.length) announce(`${settled.join(", ")} merged into ${titleOf(pattern)}`, colourOf(pattern));
     return isNew;
   }
 
-  /** A pattern keeps its colour, unless it shares it with one listed above while another is free. */
-  #shareOutColours() {
-    const entries = [...this.#listed.keys()].map((id) => this.#known.get(id));
-    for (const [n, entry] of entries.entries()) {
-      const uses = COLOURS.map((colour) => entries.filter((other) => other.colour === colour).length);
-      const fewest = Math.min(...uses);
-      const clashes = !fewest && entries.slice(0, n).some((above) => above.colour === entry.colour);
-      if (!entry.colour || clashes) entry.colour = COLOURS[uses.indexOf(fewest)];
-    }
+  #render() {
+    const [all, picked, list] = [[...this.#listed.values()], this.picked, byId("legend")];
+    const [wanted, moving] = [byId("search").value.trim().toLowerCase(), total(all)];
+    const found = all.filter(({ id, name, aliases, craft }) => String([id, name, aliases, craft]).toLowerCase().includes(wanted));
+    const focused = list.contains(document.activeElement) && document.activeElement.value;
+    patch(list, ...found.map((pattern) => this.#row(pattern, moving, pattern === picked)));
+    if (focused) [...list.querySelectorAll("button")].find(({ value }) => value === focused)?.focus({ preventScroll: true });
+    byId("unfound").hidden = !wanted || found.length > 0;
+
+    const id = address.get("pattern");
+    byId("picked").hidden = !id;
+    patch(byId("picked-what"), picked ? `Only ${titleOf(picked)}.` : `${id} is not a pattern of this period.`);
+    const looks = JSON.stringify([picked?.id, all.map((pattern) => this.look(pattern.id))]);
+    if (looks !== this.#looks) this.#map.fire("repaint");
+    this.#looks = looks;
   }
 
-  #forgetTheOldest() {
-    for (const id of this.#known.keys()) {
-      if (this.#known.size <= REMEMBERED) break;
-      if (!this.#listed.has(id)) this.#known.delete(id);
-    }
-  }
-
-  #announceBirths(born) {
-    if (born.length > 3) return announce(`${born.length} new patterns`);
-    for (const { id, speed, course: deg } of born) {
-      announce(`New pattern ${id}: ${knots(speed)}, ${course(deg)}`, this.#known.get(id).colour);
-    }
-  }
-
-  /** A row outlives each update, and its contents take no clicks, so none is lost to a refresh. */
-  #makeRow(id) {
-    const button = el("button");
-    button.onclick = () => {
-      this.#chosen = this.#chosen === id ? null : id;
-      const extent = boundsOf(this.#listed.get(id).extent, this.#map.getCenter().lng);
-      if (this.#chosen && !this.#map.getBounds().intersects(extent)) this.#map.fitBounds(extent);
-      this.#repaint();
-    };
-    return el("li", "", button);
-  }
-
-  #row(pattern, moving) {
-    const { colour, row } = this.#known.get(pattern.id);
-    row.firstChild.replaceChildren(
+  #row(pattern, moving, picked) {
+    const { title, colour, dormant, glowing } = this.look(pattern.id);
+    const row = button(
+      pattern.id,
       arrow(colour, pattern.course),
-      el("span", "name", pattern.id),
+      el("span", "name", title),
       el("span", "", knots(pattern.speed)),
       el("span", "", course(pattern.course)),
       el("span", "quiet", percent(pattern.measurements / moving)),
     );
+    row.className = dormant ? "dormant" : glowing ? "new" : "";
+    row.ariaPressed = picked;
     row.title = [
-      `${pattern.id}: ${count(pattern.measurements)} measurements`,
+      `${pattern.name ? `${pattern.name}, id ` : ""}${pattern.id}: ${count(pattern.measurements)} measurements`,
       `First seen ${moment(pattern.first_seen)}`,
       `Last seen ${moment(pattern.last_seen)}`,
-      "Click to show it alone",
     ].join("\n");
-    return row;
-  }
-
-  #repaint() {
-    const looks = [...this.#listed.keys()].map((id) => [id, this.look(id)]);
-    for (const [id, { glowing }] of looks) {
-      const button = this.#known.get(id).row.firstChild;
-      button.classList.toggle("new", glowing);
-      button.setAttribute("aria-pressed", id === this.#chosen);
-    }
-    const described = JSON.stringify([this.#chosen, looks]);
-    if (described !== this.#looks) this.#map.fire("repaint");
-    this.#looks = described;
+    return el("li", "", row);
   }
 }
 
-const oldestFirst = (a, b) => a.first_seen - b.first_seen || (a.id < b.id ? -1 : 1);
-const busiestFirst = (a, b) => b.measurements - a.measurements;
+const titleOf = ({ name, id }) => name ?? id;
 
-function remainder(moving, other) {
-  if (!moving && !other) return "No measurements yet.";
-  if (!moving) return `${count(other)} measurements, and no pattern yet.`;
-  return `${count(moving + other)} measurements; ${other ? `${percent(other / (moving + other))} in no pattern` : "all in patterns"}.`;
+const total = (patterns) => patterns.reduce((sum, { measurements }) => sum + measurements, 0);
+
+/**
+ * A function of the pattern alone, so that all screens agree. The quarter of the compass gives a
+ * family of hues, which keeps opposed flows 120° of hue apart or more. The id gives the shade.
+ * Quarters change at 38°, 128° and so on, where no round course can flicker between two.
+ */
+function colourOf({ id, course: deg }) {
+  const hash = [...id].reduce((sum, letter) => Math.imul(sum ^ letter.charCodeAt(0), 16777619) >>> 0, 7) >>> 8;
+  const hue = (225 + 90 * Math.floor((deg + 52) / 90) + (hash % 5) * 15) % 360;
+  return `oklch(calc(var(--tone) + ${((hash % 3) - 1) * 0.08}) var(--chroma) ${hue})`;
 }

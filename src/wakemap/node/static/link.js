@@ -1,26 +1,33 @@
 // Whether the picture is live. Without an answer for a few seconds it turns grey and says why.
 
-import { byId, setText } from "./dom.js";
+import { button, byId, patch } from "./dom.js";
 import { record } from "./events.js";
 import { age } from "./units.js";
 
-const STALE_AFTER_MS = 4000;
+const STALE_AFTER_MS = 5000;
+const OFFERED = 3;
 
 export class Link {
   stale = false;
   #session;
+  #fleet = null;
   #answeredMs = null;
   #why = "";
+  #logged = false;
 
   constructor(session) {
     this.#session = session;
     byId("rewind").onclick = () => session.forgetToken();
+    byId("elsewhere").onclick = ({ target }) => target.value && session.moveTo(target.value);
   }
 
-  answered() {
-    if (this.stale) record("The craft answers again");
+  /** A whole round of reads has succeeded. */
+  answered(fleet) {
+    if (this.#logged) record("The picture is live again");
     this.#answeredMs = performance.now();
+    this.#fleet = fleet;
     this.#why = "";
+    this.#logged = false;
     byId("rewind").hidden = true;
     this.refresh();
   }
@@ -35,16 +42,26 @@ export class Link {
 
   refresh() {
     const never = this.#answeredMs === null;
-    const silentMs = performance.now() - this.#answeredMs;
-    const stale = never ? Boolean(this.#why) : silentMs > STALE_AFTER_MS;
-    if (stale && !this.stale) record("The craft stopped answering");
-    this.stale = stale;
-    document.body.classList.toggle("stale", stale);
-    document.body.classList.toggle("live", !stale && !never);
-    byId("stale").hidden = !stale;
-    if (never) setText(byId("link"), stale ? "No picture" : "Connecting");
-    else setText(byId("link"), stale ? `Stale for ${age(silentMs / 1000)}` : "Live");
-    setText(byId("stale-title"), never ? "No picture yet." : "This picture is not live.");
-    setText(byId("stale-why"), this.#why || "The craft is slow to answer.");
+    const keyless = !never && this.#session.heardMs === null && !this.#why;
+    const sinceMs = (ms) => performance.now() - ms;
+    const quietMs = sinceMs(this.#why ? this.#answeredMs : this.#session.heardMs);
+    const down = never ? Boolean(this.#why) : !keyless && quietMs > STALE_AFTER_MS;
+    const why = this.#why || "The craft is slow to answer.";
+    if (down && !this.#logged) record(`The picture is not live. ${why}`);
+    this.#logged ||= down;
+    this.stale = down || keyless;
+
+    let state = this.#fleet?.canSave ? "Live" : "Cannot save";
+    if (never) state = down ? "No picture" : "Connecting";
+    else if (keyless) state = "Key needed";
+    else if (down) state = `Stale for ${age(sinceMs(this.#answeredMs) / 1000)}`;
+    patch(byId("link"), state);
+    byId("link").className = `pill ${state === "Live" ? "good" : state === "Connecting" ? "" : "alarm"}`;
+    document.body.classList.toggle("stale", this.stale);
+    byId("stale").hidden = !down;
+    patch(byId("stale-title"), never ? "No picture yet." : "This picture is not live.");
+    patch(byId("stale-why"), why);
+    const others = this.#fleet?.others.slice(0, OFFERED) ?? [];
+    patch(byId("elsewhere"), ...others.map(({ name, host }) => button(host, `Open at ${name}`)));
   }
 }

@@ -1,9 +1,11 @@
 // The traffic at one clicked point: each pattern's share, speed, course and their margins.
 
-import { arrow, byId, el } from "./dom.js";
+import { address, period } from "./address.js";
+import { arrow, button, byId, el, patch } from "./dom.js";
 import { course, courseOf, knots, margins, near, percent, position } from "./units.js";
 
 const RARE = 0.01;
+const UNKNOWN_PAST_DEG = 60;
 
 export class Probe {
   #session;
@@ -14,63 +16,84 @@ export class Probe {
   constructor(map, session, legend) {
     this.#session = session;
     this.#legend = legend;
-    const open = (at) => {
-      this.#at = at;
-      this.#pin.setLatLng(at).addTo(map);
-      byId("probe-at").textContent = position(at);
+    const dodge = () => this.#at && document.body.classList.toggle("east", map.latLngToContainerPoint(this.#at).x > map.getSize().x - 400);
+    const open = (clicked) => {
+      // The point is the one that is printed, so `wakemap velocity` gives the same answer for that text.
+      const [lat, lng] = [clicked.lat, clicked.lng].map((deg) => Math.round(deg * 6000) / 6000);
+      this.#at = L.latLng(lat, lng);
+      address.set("at", [lat, lng]);
+      this.#pin.setLatLng(this.#at).addTo(map);
+      patch(byId("probe-at"), position(this.#at));
       byId("probe-body").replaceChildren(note("Asking the craft…"));
       byId("probe").hidden = false;
+      dodge();
       this.refresh();
     };
     const close = () => {
-      this.#at = null;
+      address.set("at", (this.#at = null));
       this.#pin.remove();
       byId("probe").hidden = true;
     };
+    map.on("move resize", dodge);
     map.on("click", ({ latlng }) => open(latlng));
     map.on("keydown", ({ originalEvent }) => originalEvent.key === "Enter" && open(map.getCenter()));
     addEventListener("keydown", ({ key }) => key === "Escape" && close());
     byId("probe-close").onclick = close;
+    byId("probe-body").onclick = ({ target }) => target.value && legend.pick(target.value);
+    byId("probe-body").onscroll = hintAtMore;
+    if (address.numbers("at", 2)) open(L.latLng(address.numbers("at", 2)));
   }
 
   async refresh() {
-    const at = this.#at;
+    const [at, body] = [this.#at, byId("probe-body")];
     if (!at) return;
     let content;
     try {
-      const query = new URLSearchParams({ lon: near(at.lng, 0), lat: at.lat });
+      const query = new URLSearchParams({ lon: near(at.lng, 0), lat: at.lat, period: period() });
       const reply = await this.#session.read(`v1/velocity?${query}`, () => at === this.#at);
-      const candidates = reply?.candidates ?? [];
-      content = candidates.length ? this.#table(candidates) : [note("The fleet has seen no moving traffic here.")];
+      const none = period() === "all" ? "The fleet has seen no moving traffic here." : "The fleet expects no moving traffic here now.";
+      content = reply?.candidates.length ? this.#table(reply) : [note(none)];
     } catch (error) {
       content = [note(error.status ? error.message : "The craft does not answer.")];
     }
-    if (at === this.#at) byId("probe-body").replaceChildren(...content);
+    if (at !== this.#at) return;
+    const selected = !getSelection().isCollapsed && body.querySelector("table") && getSelection().containsNode(body, true);
+    byId("probe-held").hidden = !selected;
+    if (!selected) patch(body, ...content);
+    hintAtMore();
   }
 
-  #table(candidates) {
+  #table({ candidates, density }) {
     const head = el("thead", "", row("th", "", "Pattern", "Share", "Speed", "Course"));
     const common = candidates.filter(({ weight }, rank) => !rank || weight >= RARE);
     const rare = candidates.length - common.length;
     const bodies = common.map(({ pattern, weight, vx, vy, cov, mean_cov: meanCov }) => {
-      const deg = courseOf(vx, vy);
-      const colour = this.#legend.look(pattern)?.colour ?? "--quiet";
-      const who = el("span", "who", arrow(colour, deg), el("span", "name", pattern ?? "No pattern"));
       const [vessel, mean] = [margins(vx, vy, cov), margins(vx, vy, meanCov)];
+      const deg = vessel.turnDeg > UNKNOWN_PAST_DEG ? null : courseOf(vx, vy);
+      const { title = pattern, colour = "var(--quiet)" } = this.#legend.look(pattern) ?? {};
+      const who = el("span", "who", arrow(colour, deg), pattern ? button(pattern, title) : "No pattern");
+      const within = (what, { speed, turnDeg }) => row("td", "quiet", what, "", `±${knots(speed)}`, deg === null ? "" : `±${turnDeg}°`);
       return el(
         "tbody",
         "",
-        row("td", "", who, percent(weight), knots(Math.hypot(vx, vy)), course(deg)),
-        row("td", "quiet", "One vessel", "", vessel.speed, vessel.course),
-        row("td", "quiet", "The average", "", mean.speed, mean.course),
+        row("td", "", who, percent(weight), knots(Math.hypot(vx, vy)), deg === null ? "unknown" : course(deg)),
+        within("One vessel", vessel),
+        within("The average", mean),
       );
     });
     return [
       el("table", "", head, ...bodies),
       ...(rare ? [note(`And ${rare} more, each under ${percent(RARE)} of the traffic.`)] : []),
+      note(`${density < 0.01 ? "Under 0.01" : Number(density.toPrecision(2))} moving vessels per km².`),
       note("Margins are 95%: how far one vessel strays, and how well the average is known."),
     ];
   }
+}
+
+/** Phones draw no scroll bar. */
+function hintAtMore() {
+  const { scrollTop, clientHeight, scrollHeight } = byId("probe-body");
+  byId("probe-more").hidden = scrollTop + clientHeight > scrollHeight - 4;
 }
 
 const row = (tag, className, ...cells) => el("tr", className, ...cells.map((cell) => el(tag, "", cell)));

@@ -3,24 +3,24 @@
 // Reads go one at a time and each carries the token of the one before, so the screen never goes
 // backwards. The key and the token last as long as the browser tab, reloads included.
 
+import { address } from "./address.js";
 import { byId } from "./dom.js";
+import { record } from "./events.js";
 
-const TIMEOUT_MS = 6000;
-
-/** A reply other than 200. The message is the craft's own. */
-export class Refusal extends Error {
-  constructor(status, body) {
-    super(body.error ?? `The craft answered ${status}.`);
-    this.status = status;
-  }
-}
+const TIMEOUT_MS = 20_000;
+const DOWNLOAD_TIMEOUT_MS = 300_000;
 
 export class Session {
+  /** When any part of a good reply last came. A slow link is not a dead one. */
+  heardMs = null;
   #last = Promise.resolve();
+  /** A fragment may be anything, so the key that it displaces is kept until it has been tried. */
+  #formerKey = sessionStorage.operatorKey;
 
   constructor() {
-    this.#takeFragment();
-    addEventListener("hashchange", () => this.#takeFragment() && location.reload());
+    const [key, token] = [address.take("key"), address.take("token")];
+    if (key) sessionStorage.operatorKey = encodeURI(key);
+    if (token) sessionStorage.token = encodeURI(token);
     byId("unlock").addEventListener("cancel", (event) => event.preventDefault());
   }
 
@@ -29,6 +29,11 @@ export class Session {
     const reply = this.#last.then(() => (wanted() ? this.#read(path) : null));
     this.#last = reply.catch(() => {});
     return reply;
+  }
+
+  /** A long reply. It waits in no queue, so the screen stays live meanwhile. */
+  download(path) {
+    return this.#fetch(path, DOWNLOAD_TIMEOUT_MS);
   }
 
   /** Whether the craft answers reads, yet lacks what this screen has already shown. */
@@ -42,24 +47,50 @@ export class Session {
     location.reload();
   }
 
+  /** Opens the same picture at another craft, which is taken to use the same port. */
+  moveTo(host) {
+    const there = new URL(location);
+    there.hostname = host.includes(":") ? `[${host}]` : host;
+    const { operatorKey: key, token = "" } = sessionStorage;
+    there.hash += `&${new URLSearchParams({ key, token })}`;
+    location.assign(there);
+  }
+
+  async #fetch(path, timeoutMs) {
+    const headers = { Authorization: `Bearer ${sessionStorage.operatorKey}` };
+    if (sessionStorage.token) headers["Wakemap-Token"] = sessionStorage.token;
+    const response = await fetch(path, { headers, signal: AbortSignal.timeout(timeoutMs), cache: "no-store" });
+    const { ok, status, body } = response;
+    if (!ok) {
+      const { error = `The craft answered ${status}.` } = await response.json().catch(() => ({}));
+      throw Object.assign(new Error(error), { status });
+    }
+    const transform = (chunk, out) => {
+      this.heardMs = performance.now();
+      out.enqueue(chunk);
+    };
+    return new Response(body.pipeThrough(new TransformStream({ transform })));
+  }
+
   async #read(path) {
-    let why = "The operator key is in the fleet's folder; ask whoever runs the fleet.";
+    let why = "It is in operator.key, in the fleet's folder. Ask whoever runs the fleet.";
     for (;;) {
       if (!sessionStorage.operatorKey) await this.#askForKey(why);
-      const headers = { Authorization: `Bearer ${sessionStorage.operatorKey}` };
-      if (sessionStorage.token) headers["Wakemap-Token"] = sessionStorage.token;
-      const signal = AbortSignal.timeout(TIMEOUT_MS);
-      const response = await fetch(path, { headers, signal, cache: "no-store" });
-      const body = await response.json();
-      if (response.ok) {
+      try {
+        const body = await (await this.#fetch(path, TIMEOUT_MS)).json();
         if (typeof body.token === "string" && body.digest) sessionStorage.token = body.token;
+        this.#formerKey = null;
         return body;
+      } catch (error) {
+        // The token is of another fleet, which used to answer at this address.
+        if (error.status === 400 && sessionStorage.token) this.forgetToken();
+        if (error.status === 403) why = "That is a sensor key. The map needs an operator key.";
+        else if (error.status !== 401) throw error;
+        else if (!this.heardMs) why = "The craft does not accept that key.";
+        else record((why = "The fleet's key has changed. Ask whoever runs the fleet for the new one."));
+        sessionStorage.operatorKey = this.#formerKey ?? "";
+        this.heardMs = this.#formerKey = null;
       }
-      // The token is of another fleet, which used to answer at this address.
-      if (response.status === 400 && sessionStorage.token) this.forgetToken();
-      if (response.status !== 401 && response.status !== 403) throw new Refusal(response.status, body);
-      why = response.status === 401 ? "The craft does not accept that key." : "That is a sensor key. The map needs an operator key.";
-      sessionStorage.removeItem("operatorKey");
     }
   }
 
@@ -77,14 +108,5 @@ export class Session {
       };
       dialog.showModal();
     });
-  }
-
-  /** Takes `#KEY` or `#key=KEY`, and clears it from the address bar. */
-  #takeFragment() {
-    const key = location.hash.replace(/^#(key=)?/, "");
-    if (!key) return false;
-    sessionStorage.operatorKey = key;
-    history.replaceState(null, "", location.pathname + location.search);
-    return true;
   }
 }

@@ -4,6 +4,7 @@ import { near } from "./units.js";
 
 export class Sheet {
   #draw;
+  #labels = [];
 
   /** `draw(context, sheet)` runs whenever the view moves, and on `redraw`. */
   constructor(map, id, zIndex, draw) {
@@ -31,8 +32,15 @@ export class Sheet {
     context.reset();
     context.scale(devicePixelRatio, devicePixelRatio);
     context.font = "11.5px system-ui, sans-serif";
-    context.lineCap = context.lineJoin = "round";
+    Object.assign(context, { lineCap: "round", lineJoin: "round", textAlign: "center", textBaseline: "middle" });
+    this.#labels = [];
     this.#draw(context, this);
+  }
+
+  /** Takes the room for a label around a point. False if another has some of it. */
+  reserve(x, y, width, height) {
+    const room = L.bounds([x - width / 2, y - height / 2], [x + width / 2, y + height / 2]);
+    return !this.#labels.some((other) => other.overlaps(room)) && this.#labels.push(room) > 0;
   }
 
   /** Unrounded pixels from the window's top left. */

@@ -12,7 +12,7 @@ export const course = (deg) => `${pad((Math.round(deg) + 360) % 360, 3)}°T`;
 
 export const count = (n) => n.toLocaleString("en-GB");
 
-export const percent = (share) => (share < 0.005 ? "<1%" : `${Math.round(share * 100)}%`);
+export const percent = (share) => (share && share < 0.005 ? "<1%" : `${Math.round(share * 100)}%`);
 
 export const clock = (date) => date.toISOString().slice(11, 19);
 
@@ -45,12 +45,12 @@ export const position = ({ lat, lng }) => `${latitude(lat)} ${longitude(lng)}`;
 /** The same meridian, written within 180° of `centre`, so an area may span the date line. */
 export const near = (lon, centre) => lon - 360 * Math.round((lon - centre) / 360);
 
-/** The 95% half-widths of speed and course, from a covariance around the velocity (vx, vy). */
+/** The 95% half-widths of speed and course, from a covariance. `wakemap velocity` does the same. */
 export function margins(vx, vy, [[xx, xy], [, yy]]) {
   const heading = Math.atan2(vy, vx);
   const [cos, sin] = [Math.cos(heading), Math.sin(heading)];
   const along = xx * cos * cos + 2 * xy * cos * sin + yy * sin * sin;
   const half = (variance) => 1.96 * Math.sqrt(Math.max(0, variance));
-  const turnDeg = (Math.atan2(half(xx + yy - along), Math.hypot(vx, vy)) * 180) / Math.PI;
-  return { speed: `±${knots(half(along))}`, course: `±${Math.ceil(turnDeg)}°` };
+  const turn = Math.atan2(half(xx + yy - along), Math.hypot(vx, vy));
+  return { speed: half(along), turnDeg: Math.ceil((turn * 180) / Math.PI) };
 }

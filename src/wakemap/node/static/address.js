@@ -1,0 +1,32 @@
+// What the address's fragment holds: `view`, `pattern`, `at` and `period`. A key is taken out at once.
+
+const fragment = location.hash.slice(1);
+const held = new URLSearchParams(fragment.includes("=") ? fragment : { key: fragment });
+
+export const address = {
+  get: (name) => held.get(name) || null,
+
+  /** A list of `length` numbers, or null. */
+  numbers(name, length) {
+    const values = (held.get(name) ?? "").split(",").map(parseFloat);
+    return values.length === length && values.every((value) => Math.abs(value) <= 720) ? values : null;
+  },
+
+  /** Null removes the entry. Numbers are degrees. */
+  set(name, value) {
+    if (value === null) held.delete(name);
+    else held.set(name, Array.isArray(value) ? value.map((deg) => deg.toFixed(6)) : value);
+    const hash = String(held).replaceAll("%2C", ",");
+    history.replaceState(null, "", location.pathname + location.search + (hash && `#${hash}`));
+  },
+
+  take(name) {
+    const value = this.get(name);
+    this.set(name, null);
+    return value;
+  },
+};
+
+export const period = () => (address.get("period") === "all" ? "all" : "present");
+
+addEventListener("hashchange", () => location.reload());

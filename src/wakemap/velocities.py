@@ -1,0 +1,105 @@
+"""The API's candidates as arrays."""
+
+from collections.abc import Sequence
+from dataclasses import dataclass, fields
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+from wakemap.area import KNOT_M_S, Floats
+from wakemap.errors import WakemapError
+
+
+@dataclass(frozen=True, slots=True)
+class Velocities:
+    """The K candidates at all the points asked, by point and then heaviest first."""
+
+    shape: tuple[int, ...]
+    """Of the points, as they were given."""
+    point: NDArray[np.intp]
+    """(K,) index into the flattened points."""
+    pattern: NDArray[np.object_]
+    """(K,) pattern ids; None for moving traffic that fits no pattern."""
+    weight: Floats
+    vx: Floats
+    vy: Floats
+    cov: Floats
+    """(K, 2, 2) of one vessel's measured velocity."""
+    mean_cov: Floats
+    """(K, 2, 2) of the estimate itself."""
+    density: Floats
+    """(K,) moving vessels per square kilometre at the candidate's point, of all patterns."""
+    parts: NDArray[np.object_]
+    """(K,) lists of `{"weight", "vx", "vy", "cov"}`; None where one Gaussian describes it."""
+
+    @classmethod
+    def of(
+        cls,
+        shape: tuple[int, ...],
+        points: Sequence[Sequence[Any]],
+        densities: Sequence[float] = (),
+    ) -> "Velocities":
+        flat = [candidate for candidates in points for candidate in candidates]
+        point = np.repeat(np.arange(len(points)), [len(candidates) for candidates in points])
+
+        def column(name: str) -> Floats:
+            return np.array([candidate[name] for candidate in flat], float)
+
+        return cls(
+            shape,
+            point,
+            np.array([candidate["pattern"] for candidate in flat], object),
+            column("weight"),
+            column("vx"),
+            column("vy"),
+            column("cov").reshape(-1, 2, 2),
+            column("mean_cov").reshape(-1, 2, 2),
+            np.array(densities, float)[point] if densities else np.full(len(point), np.nan),
+            np.fromiter((candidate.get("parts") for candidate in flat), object, len(flat)),
+        )
+
+    @property
+    def speed_kn(self) -> Floats:
+        return np.hypot(self.vx, self.vy) / KNOT_M_S
+
+    @property
+    def course_deg(self) -> Floats:
+        return np.degrees(np.arctan2(self.vx, self.vy)) % 360
+
+    def columns(self) -> dict[str, NDArray[Any]]:
+        """Every field as a flat column, and each covariance as three."""
+        names = ("point", "pattern", "weight", "vx", "vy", "speed_kn", "course_deg")
+        columns = {name: getattr(self, name).ravel() for name in names}
+        for name in "cov", "mean_cov":
+            for pair, i, j in ("xx", 0, 0), ("xy", 0, 1), ("yy", 1, 1):
+                columns[f"{name}_{pair}"] = getattr(self, name)[..., i, j].ravel()
+        return columns | {"density": self.density.ravel(), "parts": self.parts.ravel()}
+
+    def to_frame(self) -> Any:
+        """A pandas data frame with a row for each candidate."""
+        try:
+            import pandas
+        except ImportError:
+            raise WakemapError("a data frame needs pandas: pip install pandas") from None
+        return pandas.DataFrame(self.columns())
+
+    def heaviest(self) -> "Velocities":
+        """One candidate a point, in the points' shape; NaN where the fleet knows nothing."""
+        return self._on_points(np.flatnonzero(np.diff(self.point, prepend=-1)))
+
+    def of_pattern(self, pattern_id: str) -> "Velocities":
+        """One pattern's field, in the points' shape; NaN where it does not reach."""
+        return self._on_points(np.flatnonzero(self.pattern == pattern_id))
+
+    def _on_points(self, chosen: NDArray[np.intp]) -> "Velocities":
+        size = int(np.prod(self.shape))
+
+        def spread(values: NDArray[Any]) -> NDArray[Any]:
+            fill = None if values.dtype == object else np.nan
+            dense = np.full((size, *values.shape[1:]), fill, values.dtype)
+            dense[self.point[chosen]] = values[chosen]
+            return dense.reshape(self.shape + values.shape[1:])
+
+        spread_out = (spread(getattr(self, field.name)) for field in fields(self)[2:])
+        return Velocities(self.shape, np.arange(size).reshape(self.shape), *spread_out)

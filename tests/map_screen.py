@@ -1,0 +1,73 @@
+"""Looking at the map of `straight_lanes` in a browser."""
+
+import io
+import re
+import subprocess
+import sys
+
+import numpy as np
+from matplotlib.image import imread
+from playwright.sync_api import expect
+
+EAST, NORTH = "0(89|90|91)°T", "(359|000|001)°T"
+PHONE = {"width": 390, "height": 800}
+
+
+def open_map(page, fleet, craft=0):
+    page.goto(f"{fleet.running.craft[craft].api}/#key={fleet.running.operator_key}")
+    expect(page.locator("#link")).to_have_text("Live")
+
+
+def on_screen(page, x, y):
+    """Where a point of the 8 km square is, while the map shows the whole area."""
+    box = page.locator("#map").bounding_box()
+    scale = (box["height"] - 48) / 8000
+    centre_x, centre_y = box["x"] + box["width"] / 2, box["y"] + box["height"] / 2
+    return centre_x + (x - 4000) * scale, centre_y - (y - 4000) * scale
+
+
+def pixels(page, x, y, size=60):
+    left, top = np.subtract(on_screen(page, x, y), size / 2)
+    png = page.screenshot(clip={"x": left, "y": top, "width": size, "height": size})
+    return imread(io.BytesIO(png))[..., :3].reshape(-1, 3) * 255
+
+
+def shows(page, at, colour, size=60):
+    return bool((np.abs(pixels(page, *at, size) - colour).max(axis=1) < 25).any())
+
+
+def is_land(page, at):
+    return np.median(pixels(page, *at), axis=0).round().tolist() == [0xEC, 0xE3, 0xC8]
+
+
+def legend_row(page, course):
+    return page.locator("#legend button", has_text=re.compile(course))
+
+
+def colour_of(row):
+    to_rgb = """arrow => {
+        const context = new OffscreenCanvas(1, 1).getContext("2d");
+        context.fillStyle = getComputedStyle(arrow).color;
+        context.fillRect(0, 0, 1, 1);
+        return [...context.getImageData(0, 0, 1, 1).data.slice(0, 3)];
+    }"""
+    return np.array(row.locator(".arrow").evaluate(to_rgb), float)
+
+
+def alter(page, call, change):
+    """Lets `change` edit each real reply to a call. Returns the list of those replies."""
+    replies = []
+
+    def handle(route):
+        reply = route.fetch().json()
+        change(reply)
+        replies.append(reply)
+        route.fulfill(json=reply)
+
+    page.route(re.compile(f"/v1/{call}"), handle)
+    return replies
+
+
+def wakemap(*words):
+    command = [sys.executable, "-m", "wakemap", *map(str, words)]
+    return subprocess.run(command, check=True, stdout=subprocess.PIPE, text=True).stdout
