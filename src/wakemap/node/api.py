@@ -45,7 +45,7 @@ def application(
     tokens = Tokens(bundle.token_secret)
     views = Views(driver.craft, tokens)
     driver.after_step = views.after_step
-    writes = Writes(bundle, driver, tokens, Learners(views.bodies), max_rows)
+    writes = Writes(bundle, driver, tokens, Learners(driver.craft, driver.take_records()), max_rows)
     reads = Reads(bundle.area, driver, tokens, views)
     metrics = Metrics(driver, views)
     routes: list[tuple[str, str, tuple[str, ...], Handler]] = [

@@ -51,6 +51,11 @@ class Driver:
         self.lag_s = 0.0
         """How late ticks have been of late."""
 
+    def take_records(self) -> dict[str, bytes]:
+        """The ledger as this boot found it. Only once, so that its memory is freed."""
+        records, self._store.records = self._store.records, {}
+        return records
+
     @property
     def overloaded(self) -> bool:
         return self.lag_s > _OVERLOADED_LAG_S

@@ -1,39 +1,86 @@
-"""The model's learner for each stream that this craft writes."""
+"""The model's learner for each stream that this craft writes, and its way through a restart."""
 
 import logging
-from collections.abc import Callable
+from collections.abc import Mapping
+from dataclasses import dataclass
 
 from wakemap import model
 from wakemap.batch import Batch
-from wakemap.replication.saving.writer import Folded
-from wakemap.replication.state.registers import stream_name
+from wakemap.node.batch_log import MOST_BATCHES, BatchLog
+from wakemap.replication import Craft, Folded, stream_name
 
-_MAX_LEARNERS = 3
+_MAX_STREAMS = 3
 
 log = logging.getLogger(__name__)
 
 
-class Learners:
-    def __init__(self, bodies: Callable[[], dict[str, bytes]]) -> None:
-        self._bodies = bodies
-        self._learners: dict[int, tuple[model.Learner, bytes]] = {}
+@dataclass(slots=True)
+class _Stream:
+    log: BatchLog
+    learner: model.Learner | None = None
+    fine: bytes = b""
+    """What the learner last made."""
 
-    def fold(self, batch: Batch, stream: int, body: bytes, fine: bytes) -> Folded | None:
-        """The statistics `body` with the batch added, or None if the model failed."""
-        learner, its_body = self._learners.pop(stream, (None, None))
+
+class Learners:
+    def __init__(self, craft: Craft, records: Mapping[str, bytes]) -> None:
+        """`records` are the ledger's, as this boot found them."""
+        self._craft = craft
+        logs = BatchLog.found(records, craft.io.write)
+        self._streams = {stream: _Stream(its) for stream, its in logs.items()}
+
+    def _hint(self) -> model.Hint:
+        craft = self._craft
+        stamp = model.fleet_stamp(summary.body for summary in craft.replica.summaries.values())
+        return model.Hint(stamp, craft.members.roster.generation(craft.me))
+
+    def fold(self, batch: Batch, key: int, body: bytes, fine: bytes) -> Folded | None:
+        """Both bodies with the batch added, or None if the model failed."""
+        stream = self._stream(key)
+        learner, stream.learner, hint = stream.learner, None, self._hint()
         try:
-            if learner is None or its_body != body:
-                learner = model.Learner.resume(body)
-            folded = learner.fold(batch, model.Hint(model.fleet_stamp(self._bodies().values())))
-            if model.measurements(folded) != model.measurements(body) + len(batch):
-                raise ValueError("the count was not conserved")
-            # What peers would reject must never be saved: it would stop the stream for good.
-            if model.patch(body, model.diff(body, folded)) != folded:
-                raise ValueError("the difference does not reproduce the statistics")
+            if learner is None or stream.fine != fine:
+                learner = stream.log.replay(fine) or self._resume(key, fine)
+            if stream.log.length == MOST_BATCHES:
+                stream.log.checkpoint(learner, fine)
+            finer = learner.fold(batch, hint)
+            folded = Folded(model.publish(body, finer), finer)
+            for old, new in zip((body, fine), folded, strict=True):
+                if model.measurements(new) != model.measurements(old) + len(batch):
+                    raise ValueError("the count was not conserved")
+                # What peers would reject must never be saved: it would stop the stream for good.
+                if model.patch(old, model.diff(old, new)) != new:
+                    raise ValueError("the difference does not reproduce the statistics")
         except Exception:
-            log.exception("could not fold a batch into stream %s", stream_name(stream))
+            log.exception("could not fold a batch into stream %s", stream_name(key))
             return None
-        self._learners[stream] = learner, folded
-        if len(self._learners) > _MAX_LEARNERS:
-            del self._learners[next(iter(self._learners))]
-        return Folded(folded, folded)
+        stream.log.append(fine, batch, hint)
+        stream.learner, stream.fine = learner, finer
+        return folded
+
+    def _stream(self, key: int) -> _Stream:
+        """Only the few that were used last keep a learner."""
+        streams = self._streams
+        known = streams.pop(key, None)
+        streams[key] = known or _Stream(BatchLog(key, {}, self._craft.io.write))
+        while len(streams) > _MAX_STREAMS:
+            streams.pop(next(iter(streams))).log.clear()
+        return streams[key]
+
+    def _resume(self, key: int, fine: bytes) -> model.Learner:
+        if fine:
+            log.info(
+                "this disk lacks the learner of stream %s; going on from its statistics",
+                stream_name(key),
+            )
+        learner = model.Learner.resume(fine) if fine else model.Learner()
+        self._streams[key].log.checkpoint(learner, fine)
+        return learner
+
+    def checkpoint_if_due(self, key: int) -> None:
+        """Called after a save, so that the next one need not wait for it."""
+        stream, saved = self._streams.get(key), self._craft.replica.summaries.get(key)
+        if not (stream and stream.learner and saved) or stream.log.length < MOST_BATCHES * 3 // 4:
+            return
+        if model.measurements(stream.fine) == model.measurements(saved.body):  # None is in flight.
+            stream.log.checkpoint(stream.learner, stream.fine)

@@ -110,11 +110,6 @@ class Views:
         self._absorb()
         return token in self._own_tokens
 
-    def bodies(self) -> dict[str, bytes]:
-        """A live view."""
-        self._absorb()
-        return self._bodies
-
     def snapshot(self) -> Snapshot:
         self._absorb()
         roster = self._craft.members.roster

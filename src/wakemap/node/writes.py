@@ -82,8 +82,13 @@ class Writes:
         )
         if outcome.state != State.SAVED:
             raise Refusal(_STATUS[outcome.state], outcome.why, state=outcome.state)
+        asyncio.get_running_loop().call_soon(self._checkpoint, feed.stream)
         saved = {"state": outcome.state, "stream": stream_name(feed.stream), "n": outcome.n}
         return reply(request, saved | {"token": self._tokens.token({feed.stream: outcome.n})})
+
+    def _checkpoint(self, stream: int) -> None:
+        with self._driver:
+            self._learners.checkpoint_if_due(stream)
 
     def _place(self, name: str, number: str) -> tuple[FeedId, int]:
         try:

@@ -1,0 +1,90 @@
+"""What the origin's disk holds of a learner: a checkpoint, and the batches since.
+
+    model/S/state   the learner's exact state, and the mark of the fine body that it had reached
+    model/S/I       the I-th batch after that, its hint, and the mark of the fine body before it
+
+Records reach the disk in order, each together with the summary that it led to. A new checkpoint
+starts I again from 0. The marks tell what is left over from before, and what belongs to a history
+that the stream has since left.
+"""
+
+from collections.abc import Callable, Iterator, Mapping
+from hashlib import blake2b
+
+import numpy as np
+from msgspec import msgpack
+
+from wakemap import model
+from wakemap.batch import Batch
+
+MOST_BATCHES = 64
+
+Write = Callable[[str, bytes], None]
+
+
+def mark(fine: bytes) -> bytes:
+    return blake2b(fine, digest_size=12).digest()
+
+
+class BatchLog:
+    def __init__(self, stream: int, records: dict[str, bytes], write: Write) -> None:
+        self._prefix = f"model/{stream}/"
+        self._records = records
+        self._write = write
+        self.length = 0
+
+    @classmethod
+    def found(cls, records: Mapping[str, bytes], write: Write) -> dict[int, "BatchLog"]:
+        """The logs among a ledger's records, by stream."""
+        by_stream: dict[int, dict[str, bytes]] = {}
+        for key, value in records.items():
+            if key.startswith("model/") and value:
+                by_stream.setdefault(int(key.split("/")[1]), {})[key] = value
+        return {stream: cls(stream, its, write) for stream, its in by_stream.items()}
+
+    def _put(self, name: str | int, value: bytes) -> None:
+        self._records[key := f"{self._prefix}{name}"] = value
+        self._write(key, value)
+
+    def checkpoint(self, learner: model.Learner, fine: bytes) -> None:
+        self._put("state", msgpack.encode((mark(fine), learner.state())))
+        self.length = 0
+
+    def append(self, fine: bytes, batch: Batch, hint: model.Hint) -> None:
+        """`fine` is the body before the batch."""
+        columns = np.array([batch.t, batch.x, batch.y, batch.vx, batch.vy], "<f8").tobytes()
+        track = None if batch.track is None else batch.track.astype("<i8").tobytes()
+        self._put(self.length, msgpack.encode((mark(fine), columns, track, hint)))
+        self.length += 1
+
+    def replay(self, fine: bytes) -> model.Learner | None:
+        """The learner as it was when it made `fine`. None if this disk never had it."""
+        if not (record := self._records.get(f"{self._prefix}state")):
+            return None
+        reached, state = msgpack.decode(record, type=tuple[bytes, bytes])
+        try:
+            learner = model.Learner.restore(state)
+        except ValueError:  # Of another release.
+            return None
+        wanted, self.length = mark(fine), 0
+        for before, batch, hint in self._batches():
+            if reached == wanted or before != reached:
+                break
+            reached = mark(learner.fold(batch, hint))
+            self.length += 1
+        return learner if reached == wanted else None
+
+    def _batches(self) -> Iterator[tuple[bytes, Batch, model.Hint]]:
+        for index in range(MOST_BATCHES):
+            if not (record := self._records.get(f"{self._prefix}{index}")):
+                return
+            before, columns, track, hint = msgpack.decode(
+                record, type=tuple[bytes, bytes, bytes | None, model.Hint]
+            )
+            t, x, y, vx, vy = np.frombuffer(columns, "<f8").reshape(5, -1).astype(float)
+            ids = None if track is None else np.frombuffer(track, "<i8").astype(np.int64)
+            yield before, Batch(t, x, y, vx, vy, ids), hint
+
+    def clear(self) -> None:
+        for key in self._records:
+            self._write(key, b"")

@@ -1,0 +1,157 @@
+"""Whatever happens to a craft, the model gets each of its saved batches exactly once."""
+
+import random
+import shutil
+import subprocess
+import sys
+import threading
+from pathlib import Path
+from types import SimpleNamespace
+
+import numpy as np
+import pytest
+from calls import Caller, eventually
+
+from wakemap import model
+from wakemap.area import Area
+from wakemap.credentials import Bundle
+from wakemap.lab.worlds import make_world
+from wakemap.node.batch_log import MOST_BATCHES, BatchLog
+from wakemap.node.learners import Learners
+from wakemap.node.store import Store
+from wakemap.replication import stream_named
+from wakemap.roster import Roster
+
+AREA = Area(width_m=4000, height_m=4000)
+STREAM = 5 << 16
+
+
+def batches(count):
+    traffic = make_world("fields4", 3, AREA, 3).traffic([0], 1.7e9)
+    return [next(traffic)[0][1] for _ in range(count)]
+
+
+class Origin:
+    """`Learners` on a disk that is a dict."""
+
+    def __init__(self):
+        self.disk, self.bodies, self.summaries = {}, (b"", b""), {}
+        self.boot()
+
+    def boot(self):
+        craft = SimpleNamespace(
+            me=0,
+            io=SimpleNamespace(write=self.disk.__setitem__),
+            replica=SimpleNamespace(summaries=self.summaries),
+            members=SimpleNamespace(roster=Roster(1, ("a",))),
+        )
+        self.learners = Learners(craft, dict(self.disk))
+
+    def save(self, batch, replies=True):
+        self.bodies = self.learners.fold(batch, STREAM, *self.bodies)
+        self.summaries[STREAM] = SimpleNamespace(body=self.bodies[0])
+        if replies:
+            self.learners.checkpoint_if_due(STREAM)
+
+
+def state(records, stream, fine):
+    return BatchLog.found(records, print)[stream].replay(fine).state()
+
+
+@pytest.mark.parametrize("replies", [True, False])
+def test_restarts_change_nothing_and_the_log_stays_short(replies):
+    steady, crashing, chance = Origin(), Origin(), random.Random(1)
+    for batch in batches(2 * MOST_BATCHES + 10):
+        steady.save(batch)
+        crashing.save(batch, replies)
+        if chance.random() < 0.08:
+            crashing.boot()
+        assert crashing.bodies == steady.bodies
+    fine = steady.bodies[1]
+    assert state(crashing.disk, STREAM, fine) == state(steady.disk, STREAM, fine)
+    assert len(crashing.disk) <= MOST_BATCHES + 1
+
+
+def test_a_log_of_another_history_is_not_replayed():
+    mine, theirs, (first, second, third, fourth) = Origin(), Origin(), batches(4)
+    for origin, its in ((mine, (first, second)), (theirs, (first, third))):
+        for batch in its:
+            origin.save(batch)
+    mine.bodies = theirs.bodies
+    mine.save(fourth)
+    assert model.measurements(mine.bodies[1]) == len(first) + len(third) + len(fourth)
+
+
+def columns(batch):
+    return {name: getattr(batch, name).tolist() for name in ("t", "x", "y", "vx", "vy", "track")}
+
+
+def deliver(craft, rows, place):
+    """Saves the batch once, on a new feed if need be. Returns the receipt and the next place."""
+    while True:
+        feed, number = place or (craft.feed(), 1)
+        status, reply = craft.put(feed, number, rows)
+        if status == 200:
+            return reply, (feed, number + 1)
+        assert reply["state"] == "absent"
+        place = None
+
+
+def test_kill_9_at_any_moment_leaves_the_state_of_no_crash(make_fleet):
+    fleet, steady, chance = make_fleet(4, AREA), Origin(), random.Random(2)
+    craft, place, streams = Caller(fleet.running), None, set()
+
+    def crash():
+        fleet.kill(0)
+        fleet.start(0)
+
+    for number, batch in enumerate(batches(MOST_BATCHES + 6)):
+        steady.save(batch)
+        crashing = threading.Timer(chance.uniform(0, 0.01), crash if number % 16 == 15 else int)
+        crashing.start()
+        receipt, place = deliver(craft, columns(batch), place)
+        crashing.join()
+        streams.add(receipt["stream"])
+    fleet.kill(0)
+    bundle = Bundle.load(fleet.folder / "bundles" / "craft-000")
+    with Store(Path(fleet.running.craft[0].data), f"{bundle.fleet}/0") as store:
+        (stream,), fine = streams, steady.bodies[1]
+        assert state(store.records, stream_named(stream), fine) == state(steady.disk, STREAM, fine)
+
+
+def lane(number, speed):
+    """Forty more vessels, each measured five times as it sails east."""
+    rng = np.random.default_rng(number)
+    second, track = np.mgrid[0:50:10, 0:40].reshape(2, -1)
+    vx = speed * np.tile([0.97, 1.03], 20)[track]
+    x, y = rng.uniform(1000, 2750, 40)[track] + vx * second, rng.normal(2000, 60, 40)[track]
+    rows = {"t": 1.7e9 + 50 * number + second, "x": x, "y": y, "vx": vx, "vy": 0 * vx}
+    return {
+        name: column.tolist() for name, column in (rows | {"track": track + 40 * number}).items()
+    }
+
+
+@pytest.mark.parametrize("fate", ["quiet", "crash", "lost disk", "sunk"])
+def test_the_last_batches_move_every_map_by_their_share(make_fleet, fate):
+    fleet, place = make_fleet(5, AREA), None
+    speeds = [5.0] * 36 + [5.5] * 4
+    for number, speed in enumerate(speeds):
+        receipt, place = deliver(Caller(fleet.running), lane(number, speed), place)
+    if fate != "quiet":
+        fleet.kill(0)
+    if fate in ("lost disk", "sunk"):
+        shutil.rmtree(fleet.running.craft[0].data)
+    if fate == "sunk":
+        api = fleet.running.craft[1].api
+        retire = ["retire", fleet.folder, "craft-000", "--api", api]
+        subprocess.run([sys.executable, "-m", "wakemap", *retire], check=True)
+    elif fate != "quiet":
+        fleet.start(0)
+    for index in range(fate == "sunk", 5):
+        craft = Caller(fleet.running, index)
+        eventually(lambda craft=craft: craft.status(receipt["token"])["totals"])
+        replies = [
+            craft.get(f"/v1/velocity?x={x}&y=2000&period=all") for x in range(1400, 2601, 300)
+        ]
+        vx = np.mean([reply[1]["candidates"][0]["vx"] for reply in replies])
+        assert vx - 5.0 == pytest.approx(np.mean(speeds) - 5.0, rel=0.2)
