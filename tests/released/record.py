@@ -1,9 +1,11 @@
 """Records what the installed wakemap stores: `python tests/released/record.py VERSION`.
 
 The archive holds a throw-away fleet's whole folder, with its keys, and what its craft answered.
+From 0.2.0 on it had a fifth craft, which saved its share, sank and was retired.
 """
 
 import json
+import shutil
 import subprocess
 import sys
 import tarfile
@@ -11,7 +13,7 @@ import tempfile
 from pathlib import Path
 
 sys.path.append(str(Path(__file__).parent.parent))
-from calls import Caller, rows
+from calls import Caller, eventually, rows
 
 from wakemap.area import Area
 from wakemap.lab.launcher import LocalFleet
@@ -21,12 +23,16 @@ POINT = "/v1/velocity?x=3000&y=3000"
 
 def record(folder):
     area = Area(width_m=6000, height_m=6000)
-    with LocalFleet(folder, 4, area) as fleet:
+    with LocalFleet(folder, 5, area) as fleet:
         traffic = ["--fleet", folder, "--world", "fields4", "--seconds", "120", "--fast"]
         subprocess.run([sys.executable, "-m", "wakemap", "sim", *traffic], check=True)
+        fleet.kill(4)
+        shutil.rmtree(fleet.running.craft[4].data)
+        subprocess.run([sys.executable, "-m", "wakemap", "retire", folder, "craft-004"], check=True)
         craft = Caller(fleet.running)
         feed = craft.feed()
         saved = craft.put(feed, 1, rows())[1]
+        eventually(lambda: not craft.status(saved["token"]).get("holding_back"))
         said = {"feed": feed, "saved": saved, "status": craft.status(saved["token"])}
         said |= {"patterns": craft.get("/v1/patterns")[1]["patterns"]}
         said |= {"candidates": craft.get(POINT)[1]["candidates"]}

@@ -45,5 +45,6 @@ def test_its_craft_give_the_same_answers_and_go_on(folder, checkpoints):
 
 def test_its_authority_still_adds_a_craft(folder):
     with LocalFleet(folder) as fleet:
+        before = len(Caller(fleet.running).get("/v1/fleet")[1]["craft"])
         subprocess.run([sys.executable, "-m", "wakemap", "add", folder], check=True)
-        assert len(Caller(fleet.running).get("/v1/fleet")[1]["craft"]) == 5
+        assert len(Caller(fleet.running).get("/v1/fleet")[1]["craft"]) == before + 1
