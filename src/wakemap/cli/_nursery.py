@@ -1,6 +1,7 @@
 """Does a craft's imports once, then forks one process for each craft, and reports on them.
 
-Each line of standard input is JSON: `[command, log]`, the command being `python -m MODULE ...`.
+Each line of standard input is JSON: `[command, log, namespace]`. The command is `python -m MODULE
+...`, and the last the path of a network namespace, or null.
 Standard output is a line with each craft's pid, in order, then `PID STATUS` as each one ends.
 """
 
@@ -17,6 +18,7 @@ from pathlib import Path
 from setproctitle import setproctitle, setthreadtitle
 
 from wakemap import cli
+from wakemap.lab.network import CLONE_NEWNET, call_kernel
 
 _LOADED_ON_FIRST_USE = ("pyproj", "numpy.ma", "cryptography.hazmat.backends.openssl")
 # Sent to the whole process group, these are for the craft. This process ends when they all have.
@@ -46,7 +48,10 @@ def _report(*numbers: int) -> None:
         os.write(sys.stdout.fileno(), f"{' '.join(map(str, numbers))}\n".encode())
 
 
-def _become(command: list[str], log: str) -> None:
+def _become(command: list[str], log: str, namespace: str | None) -> None:
+    if namespace:
+        with open(namespace) as handle:
+            call_kernel("setns", handle.fileno(), CLONE_NEWNET)
     with open(os.devnull, "rb") as nothing, open(log, "ab") as output:
         for file, stream in ((nothing, sys.stdin), (output, sys.stdout), (output, sys.stderr)):
             os.dup2(file.fileno(), stream.fileno())

@@ -7,6 +7,7 @@ import subprocess
 import sys
 import threading
 from collections.abc import Iterable, Mapping, Sequence
+from itertools import zip_longest
 from pathlib import Path
 
 import psutil
@@ -45,8 +46,13 @@ class Forked:
                 self.process.send_signal(number)
 
 
-def fork(commands: Sequence[list[str]], logs: Sequence[Path]) -> list[Forked]:
-    """Each command is `python ... -m MODULE ARGUMENTS`, and appends its output to its log."""
+def fork(
+    commands: Sequence[list[str]], logs: Sequence[Path], namespaces: Sequence[str] = ()
+) -> list[Forked]:
+    """Each command is `python ... -m MODULE ARGUMENTS`, and appends its output to its log.
+
+    `namespaces` are the paths of their network namespaces, if they have their own.
+    """
     nursery = subprocess.Popen(
         [sys.executable, "-P", "-m", "wakemap.cli._nursery"],
         stdin=subprocess.PIPE,
@@ -54,8 +60,8 @@ def fork(commands: Sequence[list[str]], logs: Sequence[Path]) -> list[Forked]:
         text=True,
     )
     with contextlib.suppress(BrokenPipeError), nursery.stdin as orders:  # type: ignore[union-attr]
-        for command, log in zip(commands, logs, strict=True):
-            print(json.dumps([command, str(log)]), file=orders)
+        for command, log, namespace in zip_longest(commands, logs, namespaces):
+            print(json.dumps([command, str(log), namespace]), file=orders)
     reports = iter(nursery.stdout or ())
     forked = [Forked(int(line)) for _, line in zip(commands, reports, strict=False)]
     arguments = nursery, reports, {craft.pid: craft for craft in forked}

@@ -18,8 +18,8 @@ from wakemap.errors import WakemapError
 
 MTU_BYTES = 1500
 _CLONE_NEWUSER = 0x10000000
-_CLONE_NEWNET = 0x40000000
-_NAMESPACE = Path("/proc/thread-self/ns/net")
+CLONE_NEWNET = 0x40000000
+NAMESPACE = Path("/proc/thread-self/ns/net")
 _TOOL_PATH = os.pathsep.join([os.environ.get("PATH", os.defpath), "/usr/sbin", "/sbin"])
 
 # Prerouting sees each fragment with its own header, and a drop there is silent to the sender.
@@ -51,9 +51,9 @@ class PrivateNetwork:
         tools = (shutil.which(tool, path=_TOOL_PATH) for tool in ("ip", "nft"))
         if sys.platform != "linux" or not all(tools) or not _unshare():
             return None
-        network = cls(os.readlink(_NAMESPACE))
-        network._run("ip", "link", "set", "lo", "up", "mtu", str(MTU_BYTES))
-        network._run("nft", "-f", "-", script=_RULES)
+        network = cls(os.readlink(NAMESPACE))
+        network.run("ip", "link", "set", "lo", "up", "mtu", str(MTU_BYTES))
+        network.run("nft", "-f", "-", script=_RULES)
         return network
 
     def cut(self, pairs: Iterable[tuple[str, str]]) -> None:
@@ -61,7 +61,7 @@ class PrivateNetwork:
         script = "flush set ip wakemap cut\n"
         if elements := ",".join(f"{source} . {destination}" for source, destination in pairs):
             script += f"add element ip wakemap cut {{ {elements} }}\n"
-        self._run("nft", "-f", "-", script=script)
+        self.run("nft", "-f", "-", script=script)
 
     def count(self, tcp_port: int | None = None) -> None:
         """Count each address's IP bytes from zero: all UDP, or else TCP to and from one port."""
@@ -69,7 +69,7 @@ class PrivateNetwork:
         if tcp_port is not None:
             matches = [f"tcp dport {tcp_port}", f"tcp sport {tcp_port}"]
             # Or loopback would carry 64 KB behind one header.
-            self._run("ip", "link", "set", "lo", "gso_max_segs", "1")
+            self.run("ip", "link", "set", "lo", "gso_max_segs", "1")
         script = []
         for name, address in (("sent", "ip saddr"), ("received", "ip daddr")):
             place = f"ip wakemap {name}"
@@ -79,32 +79,43 @@ class PrivateNetwork:
                 f"flush set {place}",
                 *(f"add rule {place} {m} add @{name} {{ {address} counter }}" for m in matches),
             ]
-        self._run("nft", "-f", "-", script="\n".join(script))
+        self.run("nft", "-f", "-", script="\n".join(script))
 
     def counters(self) -> tuple[dict[str, int], dict[str, int]]:
         """The bytes that each address has sent, and has received, since `count`."""
         return self._counters("sent"), self._counters("received")
 
     def _counters(self, name: str) -> dict[str, int]:
-        listing = json.loads(self._run("nft", "--json", "list", "set", "ip", "wakemap", name))
+        listing = json.loads(self.run("nft", "--json", "list", "set", "ip", "wakemap", name))
         elements = (item["elem"] for item in listing["nftables"][-1]["set"].get("elem", ()))
         return {element["val"]: element["counter"]["bytes"] for element in elements}
 
-    def _run(self, *command: str, script: str = "") -> str:
-        if os.readlink(_NAMESPACE) != self._namespace:
+    def run(self, *command: str, script: str = "") -> str:
+        if os.readlink(NAMESPACE) != self._namespace:
             raise RuntimeError("This thread is outside the private network.")
-        done = subprocess.run(
-            command, input=script, capture_output=True, text=True, env={"PATH": _TOOL_PATH}
-        )
-        if done.returncode:
-            raise WakemapError(f"`{command[0]}` failed in the private network: {done.stderr[:300]}")
-        return done.stdout
+        return run_tool(*command, script=script)
+
+
+def run_tool(*command: str, script: str = "") -> str:
+    """In this thread's namespace, which the caller must have made."""
+    done = subprocess.run(
+        command, input=script, capture_output=True, text=True, env={"PATH": _TOOL_PATH}
+    )
+    if done.returncode:
+        raise WakemapError(f"`{command[0]}` failed in the private network: {done.stderr[:300]}")
+    return done.stdout
+
+
+def call_kernel(name: str, *arguments: int) -> None:
+    """For `unshare` and `setns`, which Python has only from 3.12 on."""
+    if getattr(ctypes.CDLL(None, use_errno=True), name)(*arguments):
+        raise OSError(ctypes.get_errno(), f"{name} failed")
 
 
 def _unshare() -> bool:
     """Root gets a network namespace alone; anyone else gets it inside a user namespace."""
     uid, gid = os.geteuid(), os.getegid()
-    if ctypes.CDLL(None).unshare(_CLONE_NEWNET | (_CLONE_NEWUSER if uid else 0)):
+    if ctypes.CDLL(None).unshare(CLONE_NEWNET | (_CLONE_NEWUSER if uid else 0)):
         return False
     if uid:
         Path("/proc/self/setgroups").write_text("deny")

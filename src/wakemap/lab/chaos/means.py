@@ -42,10 +42,10 @@ class Network(PrivateNetwork):
         self._replace_table("noise", rules)
 
     def _replace_table(self, name: str, rules: str) -> None:
-        self._run("nft", "-f", "-", script=f"table ip {name}\ndelete table ip {name}\n{rules}")
+        self.run("nft", "-f", "-", script=f"table ip {name}\ndelete table ip {name}\n{rules}")
 
     def crossed_bytes(self) -> int:
-        listing = self._run("nft", "--json", "list", "counter", "ip", "crossing", "crossed")
+        listing = self.run("nft", "--json", "list", "counter", "ip", "crossing", "crossed")
         return json.loads(listing)["nftables"][-1]["counter"]["bytes"]
 
 

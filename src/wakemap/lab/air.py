@@ -1,0 +1,187 @@
+"""Radios of short range for real craft on one machine: a network namespace for each.
+
+A craft's interface `radio` ends in the hub's namespace, where the kernel copies each frame to the
+craft in range, and loses each copy by itself. There is no delay, collision or shared rate. A second
+interface carries the craft's API on its usual 127.x address, to the hub alone.
+"""
+
+import json
+import os
+import threading
+from collections import Counter
+from collections.abc import Iterable, Iterator
+from contextlib import contextmanager
+from dataclasses import dataclass
+from pathlib import Path
+
+import numpy as np
+
+from wakemap.area import Floats
+from wakemap.lab.network import CLONE_NEWNET, NAMESPACE, PrivateNetwork, call_kernel, run_tool
+
+INTERFACE = "radio"
+_ETHERNET_HEADER_BYTES = 14
+_MAC = "02:00:00:00:00:01"
+_QUIET = {"ipv6/conf/default/disable_ipv6": 1, "ipv4/conf/default/route_localnet": 1}
+
+
+@dataclass(slots=True)
+class _Station:
+    number: int
+    namespace: int
+    host: str = ""
+    """The peer address of the craft that last started here, by which faults name it."""
+    rules: str = ""
+    sent_bytes: int = 0
+
+
+class Air:
+    """`places` is by station, in the order in which craft first start."""
+
+    def __init__(
+        self, network: PrivateNetwork, places: Floats, range_m: float, loss: float
+    ) -> None:
+        self.places = places
+        self._run = network.run
+        self._range_m = range_m
+        self._usual_loss = self._loss = loss
+        self._hub = os.open(NAMESPACE, os.O_RDONLY)
+        self._stations: dict[str, _Station] = {}
+        self._cut: set[tuple[str, str]] = set()
+        self._load_bytes: Counter[str] = Counter()
+        self._side: set[str] = set()
+        self._crossed_bytes = 0
+        self._turn = threading.RLock()
+        _set_kernel(_QUIET)
+        self._run("nft", "add table netdev air")
+
+    def seat(self, craft: Iterable[tuple[str, str]]) -> list[str]:
+        """Takes each craft's API host and peer host. Returns the paths of their namespaces."""
+        with self._turn:
+            hub, stations = [], []
+            for api, host in craft:
+                if api not in self._stations:
+                    number = self._add_station(api).number
+                    hub += [f"link set r{number} up", f"link set a{number} up arp off"]
+                    hub += [f"route add {api} dev a{number} src 127.0.0.1 table local"]
+                stations.append(station := self._stations[api])
+                if station.host != host:
+                    station.host, address = host, ".".join(["10.1", *host.split(".")[2:]])
+                    with self.inside(api):
+                        _ip([f"addr flush {INTERFACE}", f"addr add {address}/16 dev {INTERFACE}"])
+            self._run("ip", "-batch", "-", script="\n".join(hub))
+            self._connect()
+            return [f"/proc/{os.getpid()}/fd/{station.namespace}" for station in stations]
+
+    def _add_station(self, api: str) -> _Station:
+        number, hub = len(self._stations), f"/proc/{os.getpid()}/fd/{self._hub}"
+        if number == len(self.places):  # A craft that was added, or a copy of one.
+            self.places = np.vstack([self.places, self.places.mean(axis=0)])
+        call_kernel("unshare", CLONE_NEWNET)
+        try:
+            station = self._stations[api] = _Station(number, os.open(NAMESPACE, os.O_RDONLY))
+            _set_kernel(_QUIET)
+            peer = f"type veth peer name a{number} address {_MAC} netns {hub}"
+            _ip(
+                [
+                    f"link add {INTERFACE} up type veth peer name r{number} netns {hub}",
+                    f"link add api address {_MAC} up arp off {peer}",
+                    f"addr add {api} dev api scope global",
+                    "route add 127.0.0.1 dev api",
+                ]
+            )
+        finally:
+            call_kernel("setns", self._hub, CLONE_NEWNET)
+        return station
+
+    @contextmanager
+    def inside(self, api: str) -> Iterator[None]:
+        """What this thread starts meanwhile runs in that craft's namespace."""
+        call_kernel("setns", self._stations[api].namespace, CLONE_NEWNET)
+        try:
+            yield
+        finally:
+            call_kernel("setns", self._hub, CLONE_NEWNET)
+
+    def reach(self) -> dict[str, list[str]]:
+        """By peer host: those that hear it."""
+        hosts = [station.host for station in self._stations.values()]
+        return {
+            host: [hosts[i] for i in near] for host, near in zip(hosts, self._near, strict=True)
+        }
+
+    def _connect(self) -> None:
+        stations = list(self._stations.values())
+        at = self.places[: len(stations)]
+        self._near = [
+            [
+                other
+                for other in np.flatnonzero(row <= self._range_m).tolist()
+                if other != own.number and (own.host, stations[other].host) not in self._cut
+            ]
+            for own, row in zip(stations, np.linalg.norm(at[:, None] - at, axis=2), strict=True)
+        ]
+        kept = f"numgen random mod 10000 >= {round(self._loss * 1e4)}" if self._loss else ""
+        script = []
+        for station, near in zip(stations, self._near, strict=True):
+            chain = f"netdev air c{station.number}"
+            rules = "\n".join(f'add rule {chain} {kept} dup to "r{other}"' for other in near)
+            hook = f'type filter hook ingress device "r{station.number}" priority 0; policy drop;'
+            rules = f"add chain {chain} {{ {hook} }}\nflush chain {chain}\n{rules}"
+            if rules != station.rules:
+                script.append(rules)
+                station.rules = rules
+        if script:
+            self._run("nft", "-f", "-", script="\n".join(script))
+
+    def _change(self, **changes: object) -> None:
+        with self._turn:
+            self.counters()  # What was sent so far was heard under the old conditions.
+            vars(self).update(changes)
+            self._connect()
+
+    def move(self, places: Floats) -> None:
+        self._change(places=places)
+
+    def cut(self, pairs: Iterable[tuple[str, str]]) -> None:
+        """Each pair's second no longer hears its first, in place of the last cut."""
+        self._change(_cut=set(pairs))
+
+    def lose(self, percent: int) -> None:
+        """With 0, the radios' own loss remains."""
+        self._change(_loss=max(percent / 100, self._usual_loss))
+
+    def count_between(self, hosts: Iterable[str]) -> None:
+        """Counts, from zero, what these craft send within range of the others, and the reverse."""
+        self._change(_side=set(hosts), _crossed_bytes=0)
+
+    def crossed_bytes(self) -> int:
+        self.counters()
+        return self._crossed_bytes
+
+    def counters(self) -> tuple[dict[str, int], dict[str, int]]:
+        """The bytes that each craft has sent, and all that was sent in its range, its own too."""
+        with self._turn:
+            listing = json.loads(self._run("ip", "-json", "-stats", "link", "show", "type", "veth"))
+            links = {link["ifname"]: link["stats64"]["rx"] for link in listing}
+            for station, heard_by in zip(
+                self._stations.values(), self.reach().values(), strict=False
+            ):
+                link = links[f"r{station.number}"]
+                total = link["bytes"] - _ETHERNET_HEADER_BYTES * link["packets"]
+                new, station.sent_bytes = total - station.sent_bytes, total
+                self._load_bytes.update(dict.fromkeys([station.host, *heard_by], new))
+                if len({host in self._side for host in (station.host, *heard_by)}) > 1:
+                    self._crossed_bytes += new
+            return {s.host: s.sent_bytes for s in self._stations.values()}, dict(self._load_bytes)
+
+
+def _ip(lines: list[str]) -> None:
+    run_tool("ip", "-batch", "-", script="\n".join(lines))
+
+
+def _set_kernel(settings: dict[str, int]) -> None:
+    """Of this thread's namespace alone."""
+    for name, value in settings.items():
+        if (path := Path("/proc/sys/net", name)).exists():
+            path.write_text(str(value))
