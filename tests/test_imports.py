@@ -13,7 +13,7 @@ LAYERS = [
     {"node"},
     {"replication", "model"},
     {"fleet", "kernels"},
-    {"credentials", "grid"},
+    {"credentials", "gis"},
     {"batch", "roster", "velocities"},
     {"area", "errors"},
 ]

@@ -246,7 +246,7 @@ def test_a_download_is_what_export_writes(page, fleet, tmp_path, ending):
     exported = tmp_path / f"map.{ending}"
     wakemap("export", exported, "--fleet", fleet.folder, "--craft", "craft-000")
     if ending == "geojson":
-        assert json.loads(download.value.path().read_bytes()) == json.loads(exported.read_bytes())
+        assert download.value.path().read_bytes() == exported.read_bytes()
     else:
         frame = pandas.read_csv(download.value.path())
         assert len(frame) > 1000

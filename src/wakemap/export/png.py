@@ -14,7 +14,7 @@ from matplotlib.lines import Line2D
 
 from wakemap.area import KNOT_M_S, Floats
 from wakemap.export.source import Source
-from wakemap.grid import bounds, unwrap
+from wakemap.gis import bounds, unwrap
 
 _WATER, _LAND, _SHORE = "#f1f7fb", "#ece3c8", "#a39568"
 _STRONG_FIRST = [*range(0, 20, 2), *range(1, 20, 2)]

@@ -9,7 +9,7 @@ import numpy as np
 from wakemap.area import Area
 from wakemap.client import ClientError, Operator, Velocities
 from wakemap.errors import WakemapError
-from wakemap.grid import Grid, axes, unwrap
+from wakemap.gis import Grid, axes, unwrap
 
 
 class Source:

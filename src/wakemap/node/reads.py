@@ -11,7 +11,7 @@ import msgspec
 import numpy as np
 from aiohttp import web
 
-from wakemap import grid, model
+from wakemap import gis, model
 from wakemap.area import Area, Floats
 from wakemap.node import answers, http, inputs, openapi, overview, shapes
 from wakemap.node.driver import Driver
@@ -29,6 +29,7 @@ _POINTS_IN_PART = 250
 _POINTS_WHEN_BUSY = 1000
 _LONGEST_REPLY_S = 600.0
 _NAMED_IN_ERROR = 8
+_GEOJSON = "application/geo+json"
 
 Answer = Callable[[dict[str, Any], model.FleetMap], shapes.MapRead]
 """It is given the fields of a `MapRead`, and the map that they describe."""
@@ -234,14 +235,14 @@ class Reads:
 
     async def grid(self, request: web.Request) -> web.StreamResponse:
         """`wakemap export`'s CSV, a few parallels at a time."""
-        period, (lon, lat) = _query(request, inputs.MapQuery).period, grid.axes(self._area)
+        period, (lon, lat) = _query(request, inputs.MapQuery).period, gis.axes(self._area)
 
         def part(fleet_map: model.FleetMap, some: Floats, header: bool) -> bytes:
-            x, y = self._area.to_xy(*np.meshgrid(grid.unwrap(lon, 0), some))
+            x, y = self._area.to_xy(*np.meshgrid(gis.unwrap(lon, 0), some))
             found = fleet_map.velocity(x.ravel(), y.ravel())
             lists = msgspec.to_builtins(answers.candidates(found, fleet_map.patterns, 0, x.size))
             arrays = Velocities.of((len(some), len(lon)), lists, answers.densities(found))
-            return grid.Grid(lon, some, arrays).csv(self._area, header)
+            return gis.Grid(lon, some, arrays).csv(self._area, header)
 
         async with self._turn(request), asyncio.timeout(_LONGEST_REPLY_S):
             _, fleet_map = await self._map(period)
@@ -264,7 +265,11 @@ class Reads:
                     drawn = await self._draw(fleet_map)
                     flows = shapes.Flows(**snapshot.fields, period=period, flows=drawn)
                     self._flows[period] = (roster, snapshot.serial), flows
-                return reply(request, self._flows[period][1])
+                flows = self._flows[period][1]
+            if _GEOJSON in request.headers.get("Accept", ""):
+                file = gis.geojson(msgspec.to_builtins(flows.flows))
+                return web.Response(body=file, content_type=_GEOJSON)
+            return reply(request, flows)
 
     async def _draw(self, fleet_map: model.FleetMap) -> shapes.FeatureCollection:
         """Each pattern is a job of its own, so other reads get their turn in between."""

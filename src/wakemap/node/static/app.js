@@ -74,11 +74,11 @@ function setNight(night) {
   view?.map.fire("repaint");
 }
 
-async function download(path, ending, content) {
+async function download(path, ending, type) {
   const name = `wakemap-${period()}.${ending}`;
   announce(`Preparing ${name}`);
   try {
-    const href = URL.createObjectURL(await content(await session.download(`${path}?period=${period()}`)));
+    const href = URL.createObjectURL(await session.download(`${path}?period=${period()}`, type));
     Object.assign(el("a"), { href, download: name }).click();
     URL.revokeObjectURL(href);
   } catch (error) {
@@ -98,8 +98,8 @@ choice("period", period(), (chosen) => {
   address.set("period", chosen === "all" ? chosen : null);
   hurry();
 });
-byId("geojson").onclick = () => download("v1/flows", "geojson", async (reply) => new Blob([JSON.stringify((await reply.json()).flows)]));
-byId("csv").onclick = () => download("v1/grid.csv", "csv", (reply) => reply.blob());
+byId("geojson").onclick = () => download("v1/flows", "geojson", "application/geo+json");
+byId("csv").onclick = () => download("v1/grid.csv", "csv", "text/csv");
 byId("files").onclick = () => byId("files").hidePopover();
 
 setInterval(() => {

@@ -1,7 +1,7 @@
 // Flow lines: still lines with arrowheads, and dashes that travel along them at the traffic's speed.
 
 import { boundsOf } from "./chart.js";
-import { paint } from "./dom.js";
+import { byId, paint } from "./dom.js";
 import { Sheet, label } from "./sheet.js";
 
 const FRAME_MS = 40;
@@ -28,7 +28,8 @@ export class Flows {
     ];
     map.on("pick", () => {
       const bounds = legend.picked && boundsOf(legend.picked.extent, map.getCenter().lng);
-      if (bounds) map.fitBounds(bounds, { padding: [40, 40], maxZoom: 15, animate: false });
+      const paddingBottomRight = [!byId("probe").hidden && map.getSize().x > 800 ? 410 : 30, 50];
+      if (bounds) map.fitBounds(bounds, { paddingTopLeft: [30, 70], paddingBottomRight, maxZoom: 15, animate: false });
     });
     let timeS = 0;
     const dashes = new Sheet(map, "flow-dashes", 420, (context) => this.#drawDashes(context, timeS));
@@ -90,7 +91,7 @@ export class Flows {
       const at = spots.find(({ x, y }) => sheet.reserve(x, y, width + room, room));
       if (!at) continue;
       done.add(id);
-      label(context, title, Math.max(width / 2, Math.min(at.x, sheet.size.x - width / 2)), at.y - 9, colour, halo);
+      label(context, title, Math.max(width / 2, Math.min(at.x, sheet.size.x - width / 2)), Math.max(at.y - 9, 8), colour, halo);
     }
     // Its lines may be short or missing, so a picked pattern also gets a frame.
     const { picked } = this.#legend;

@@ -32,8 +32,8 @@ export class Session {
   }
 
   /** A long reply. It waits in no queue, so the screen stays live meanwhile. */
-  download(path) {
-    return this.#fetch(path, DOWNLOAD_TIMEOUT_MS);
+  async download(path, type) {
+    return (await this.#fetch(path, type, DOWNLOAD_TIMEOUT_MS)).blob();
   }
 
   /** Whether the craft answers reads, yet lacks what this screen has already shown. */
@@ -56,8 +56,8 @@ export class Session {
     location.assign(there);
   }
 
-  async #fetch(path, timeoutMs) {
-    const headers = { Authorization: `Bearer ${sessionStorage.operatorKey}` };
+  async #fetch(path, type, timeoutMs) {
+    const headers = { Accept: type, Authorization: `Bearer ${sessionStorage.operatorKey}` };
     if (sessionStorage.token) headers["Wakemap-Token"] = sessionStorage.token;
     const response = await fetch(path, { headers, signal: AbortSignal.timeout(timeoutMs), cache: "no-store" });
     const { ok, status, body } = response;
@@ -77,7 +77,7 @@ export class Session {
     for (;;) {
       if (!sessionStorage.operatorKey) await this.#askForKey(why);
       try {
-        const body = await (await this.#fetch(path, TIMEOUT_MS)).json();
+        const body = await (await this.#fetch(path, "application/json", TIMEOUT_MS)).json();
         if (typeof body.token === "string" && body.digest) sessionStorage.token = body.token;
         this.#formerKey = null;
         return body;

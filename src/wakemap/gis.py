@@ -1,10 +1,13 @@
-"""The grid of points that exports and the map's download share, and its CSV."""
+"""What `wakemap export` and the map's downloads share: the grid, its CSV, and the GeoJSON."""
 
 import csv
 import io
 import math
 from dataclasses import dataclass
+from datetime import UTC, datetime
+from typing import Any
 
+import msgspec
 import numpy as np
 
 from wakemap.area import Area, Floats
@@ -67,3 +70,19 @@ def axes(area: Area, step_m: float | None = None) -> tuple[Floats, Floats]:
 def unwrap(lon: Floats, centre: float) -> Floats:
     """The same meridians, within 180 degrees of `centre`."""
     return lon - 360 * np.round((lon - centre) / 360)
+
+
+def geojson(flows: dict[str, Any]) -> bytes:
+    features = [
+        feature | {"properties": {k: _for_gis(k, v) for k, v in feature["properties"].items()}}
+        for feature in flows["features"]
+    ]
+    return msgspec.json.encode(flows | {"features": features}) + b"\n"
+
+
+def _for_gis(name: str, value: Any) -> Any:
+    """A GIS knows a time by its ISO form, and a shapefile has no lists."""
+    if name in ("first_seen", "last_seen"):
+        seconds = min(max(round(value), 0), 2**32)  # 0.2.0 stored any time that it was given.
+        return datetime.fromtimestamp(seconds, UTC)
+    return " ".join(map(str, value)) if isinstance(value, list) else value
