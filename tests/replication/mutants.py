@@ -15,14 +15,17 @@ from replication import test_admission as admission
 from replication import test_claims as claims
 from replication import test_reads as reads
 from replication import test_saves as saves
+from replication import test_terms as terms
 
 from wakemap.replication.members.members import Members
 from wakemap.replication.saving.claims import Claims
 from wakemap.replication.saving.keeper import Keeper
 from wakemap.replication.saving.ledger import Ledger
 from wakemap.replication.saving.origin import Origin
+from wakemap.replication.saving.placement import Placement
 from wakemap.replication.saving.recovery import Recovery
 from wakemap.replication.saving.saves import Saves
+from wakemap.replication.saving.settling import Settling
 from wakemap.replication.saving.writer import Writer
 from wakemap.replication.state.registers import Summary
 
@@ -49,16 +52,12 @@ def old_disk(sign):
     return partial(test, sign)
 
 
-def stalled_tail(restarted):
-    return partial(reads.test_a_stalled_tail_is_awaited_again_once_it_is_called_saved, restarted)
-
-
 MUTANTS = {
     "the origin fsyncs before it sends": Mutant(
-        Writer._fold,
+        Writer._save,
         "self._io.when_durable(partial(self._saves.start, summary, [*self._advances], done))",
         "self._saves.start(summary, [*self._advances], done)",
-        saves.test_a_save_waits_for_every_disk_that_it_counts,
+        saves.test_a_batch_lost_with_its_fsync_was_not_marked_as_seen,
     ),
     "a keeper fsyncs before it answers": Mutant(
         Keeper._reply,
@@ -67,16 +66,7 @@ MUTANTS = {
         saves.test_a_save_waits_for_every_disk_that_it_counts,
     ),
     "a save needs two keepers": Mutant(
-        Saves._finish,
-        "len(kept_by) < QUORUM or len(kept_by & {*keepers}) < min(QUORUM, len(keepers))",
-        "not kept_by",
-        saves.test_one_keeper_is_not_enough,
-    ),
-    "others stand in for retired keepers": Mutant(
-        Saves._finish,
-        "len(kept_by) < QUORUM or ",
-        "",
-        saves.test_others_stand_in_for_keepers_that_are_retired_under_a_pending_batch,
+        Saves._finish, "< QUORUM", "< 1", saves.test_one_keeper_is_not_enough
     ),
     "a saved number is not folded again": Mutant(
         Writer._outcome_without_folding,
@@ -86,14 +76,14 @@ MUTANTS = {
     ),
     "a keeper finishes an unpublished save": Mutant(
         Keeper.tick,
-        "self._io.now - since > patience_s",
+        "waited_s > _TAIL_AFTER_S",
         "False",
         saves.test_a_saved_batch_outlives_its_origin_and_a_keeper,
     ),
     "a tail needs two keepers too": Mutant(
         Keeper.tick,
-        "partial(self._saves.start, summary)",
-        "partial(self._replica.offer, summary)",
+        "self._saves.start, held",
+        "self._replica.offer, held",
         saves.test_a_keeper_does_not_publish_on_its_own_word,
     ),
     "a feed that was told absent has ended": Mutant(
@@ -104,7 +94,7 @@ MUTANTS = {
     ),
     "an old feed is absent only after a later claim": Mutant(
         Origin._verdict,
-        "ABSENT if published.epoch > feed.epoch else None",
+        "ABSENT if published.since > feed.epoch else None",
         "ABSENT",
         saves.test_a_tail_that_only_the_origin_holds_is_not_called_absent,
     ),
@@ -122,42 +112,42 @@ MUTANTS = {
     ),
     "a boot claims a stream before it writes": Mutant(
         Origin._find_writer,
-        "self.claims.attempt(summary.key)",
+        "self._claims.begin(summary.key)",
         "return self._writers.setdefault(summary.key, self._new_writer(summary))",
         claims.test_a_restored_disk_does_not_reuse_numbers,
     ),
     "a claim needs every keeper": Mutant(
         Claims._advance,
-        "if not missing:",
-        "if len(missing) <= 1:",
+        "self._unresigned(claim)",
+        "u if len(u := self._unresigned(claim)) > 1 else {}",
         claims.test_a_claim_awaits_the_one_keeper_that_still_has_the_batch,
     ),
     "a claim adopts the greatest summary": Mutant(
-        Claims._adopt,
-        "max(claim.best, own, key=lambda s: s.worth)",
-        "own",
+        Claims._take,
+        "if reply.has <= self._has(claim):",
+        "claim.best = self._replica.summaries.get(claim.stream)\n        if True:",
         claims.test_a_claim_awaits_the_one_keeper_that_still_has_the_batch,
     ),
-    "a promise counts only for its own claim": Mutant(
-        Claims.on_promise,
-        " or claim.epoch != promise.claimed",
-        "",
-        claims.test_a_late_promise_does_not_count_for_a_later_claim,
+    "a resignation counts only for its own terms": Mutant(
+        Claims._unresigned,
+        "claim.resigned.get(keeper, -1) < term.epoch",
+        "keeper not in claim.resigned",
+        claims.test_a_late_resignation_does_not_count_for_a_later_term,
     ),
-    "a keeper refuses epochs below its promise": Mutant(
+    "a keeper that has resigned takes nothing": Mutant(
         Keeper._is_new,
-        "if epoch < self._lowest_epoch(stream):",
+        "if epoch < (lowest := self._lowest_epoch(stream)):",
         "if False:",
         claims.test_a_promise_shuts_out_the_old_copy_even_after_the_keepers_restart,
     ),
-    "a promise is on disk": Mutant(
+    "a resignation is on disk": Mutant(
         Ledger.put_kept,
-        "encode((promised,",
+        "encode((lowest,",
         "encode((0,",
         claims.test_a_promise_shuts_out_the_old_copy_even_after_the_keepers_restart,
     ),
     "epochs carry random bits": Mutant(
-        Claims._begin,
+        Claims._bid,
         "self._io.random",
         "type(self._io.random)(0)",
         claims.test_two_copies_that_claim_at_once_get_different_epochs,
@@ -170,21 +160,15 @@ MUTANTS = {
     ),
     "a keeper always acknowledges what it holds": Mutant(
         Keeper._is_new,
-        "held.version == (epoch, n):",
-        "held.version == (epoch, n) and epoch >= self._lowest_epoch(stream):",
-        claims.test_an_abandoned_claim_does_not_block_a_tail_that_two_keepers_hold,
+        "self._reply(address, wire.Kept(stream, epoch, n))",
+        "pass",
+        saves.test_lost_acknowledgements_are_repeated,
     ),
-    "a retired craft's claim lapses": Mutant(
-        Keeper._lowest_epoch,
-        "owner(stream) in self._members.roster.retired",
+    "a keeper claims a retired craft's stream": Mutant(
+        Keeper.tick,
+        "waited_s > _INHERIT_AFTER_S",
         "False",
-        claims.test_a_retired_crafts_claim_does_not_block_a_tail_that_one_keeper_holds,
-    ),
-    "a refused claim starts again": Mutant(
-        Origin.on_fenced,
-        "fenced.stream in self.claims:",
-        "fenced.stream in self.claims and fenced.epoch > own.epoch:",
-        claims.test_a_claim_that_gossip_overtakes_starts_again,
+        claims.test_a_keeper_claims_a_retired_crafts_stream_for_a_tail_that_it_alone_holds,
     ),
     "two copies share streams before they make many": Mutant(
         Origin._find_writer,
@@ -192,39 +176,33 @@ MUTANTS = {
         "False",
         claims.test_a_sensor_that_talks_to_two_copies_does_not_make_streams_without_end,
     ),
-    "reads await own tails": Mutant(
-        Recovery.waiting_for,
-        "for stream in self._needed",
-        "for stream in ()",
-        reads.test_reads_await_a_tail_that_may_have_been_called_saved,
+    "reads await an older release's tails": Mutant(
+        Recovery._take_stock,
+        "ledger.floors.get(own.key, own) is None",
+        "False",
+        reads.test_reads_await_a_tail_that_an_older_release_may_have_called_saved,
     ),
     "reads await the last stream's keepers": Mutant(
         Recovery._unheard_keepers,
-        "heard >= 2",
+        "len(self._keepers_heard) >= QUORUM",
         "True",
         reads.test_an_old_disk_learns_from_its_keepers_what_nobody_has_published,
     ),
-    "a floor is lifted before a writer says saved": Mutant(
-        Writer._on_saved,
-        "not self._ledger.may_say_saved(summary.key, summary.n)",
-        "False",
-        stalled_tail(restarted=False),
+    "the floor is on disk before a writer says saved": Mutant(
+        Writer._on_published,
+        "self._io.when_durable(partial(self._on_saved, summary))",
+        "self._on_saved(summary)",
+        partial(reads.test_a_batch_is_called_saved_only_once_a_boot_would_count_it, 0.3),
     ),
-    "a floor is lifted before a later boot says saved": Mutant(
-        Origin._verdict,
-        "self._ledger.may_say_saved(feed.stream, counted.n)",
-        "True",
-        stalled_tail(restarted=True),
-    ),
-    "a roll call lifts all floors": Mutant(
-        Recovery.tick,
-        "self._ledger.lift_floor(stream)",
+    "a boot publishes its floors": Mutant(
+        Origin.start,
+        "self._replica.offer(floor)",
         "pass",
-        reads.test_a_restored_floor_does_not_outlast_the_roll_call,
+        terms.test_a_batch_that_was_saved_just_before_a_power_cut_is_counted_without_two_keepers,
     ),
     "an old disk holds a batch before it says saved": Mutant(
         Ledger.may_say_saved,
-        "not self._unsynced_foreign",
+        "self._synced.get(stream, 0) >= n",
         "True",
         reads.test_an_old_disk_calls_a_batch_saved_only_once_it_holds_it,
     ),
@@ -235,9 +213,9 @@ MUTANTS = {
         reads.test_a_lost_disk_awaits_every_craft_although_none_in_reach_has_heard_of_it,
     ),
     "only answers to this roll call count": Mutant(
-        Recovery._hear_roll,
-        " and answer[0] == self._ledger.state.card_epoch",
-        "",
+        Recovery._answer,
+        "(a.caller, a.nonce) == call",
+        "a.caller == call[0]",
         reads.test_answers_to_an_earlier_roll_call_do_not_count,
     ),
     "a keeper is known to three older craft": Mutant(
@@ -265,8 +243,8 @@ MUTANTS = {
         admission.test_a_roster_that_is_not_on_disk_admits_nobody,
     ),
     "a roll call awaits the roster that an answer tells of": Mutant(
-        Recovery._hear_roll,
-        " or card.presence.listed > len(self._members.roster.names)",
+        Recovery._answer,
+        " or card.presence.listed > len(members.roster.names)",
         "",
         admission.test_a_roll_call_awaits_the_roster_that_an_answer_tells_of,
     ),
@@ -277,15 +255,123 @@ MUTANTS = {
         old_disk("token"),
     ),
     "a token shows an old disk": Mutant(
-        Recovery.on_token, "self._doubt_once()", "pass", old_disk("token")
+        Recovery.on_token, "self._doubt_once(stream)", "pass", old_disk("token")
     ),
     "a feed shows an old disk": Mutant(
         Recovery.on_feed, "own = self._ledger.own.get(feed.stream)", "return", old_disk("feed")
     ),
     "a card shows an old disk": Mutant(
-        Recovery.on_own_card, "self._doubt()", "pass", old_disk("card")
+        Recovery.on_own_card, "self._call_roll()", "pass", old_disk("card")
     ),
     "a summary shows an old disk": Mutant(
-        Recovery.on_own_summary, "self._doubt()", "pass", old_disk("summary")
+        Recovery.on_own_summary, "self._doubt(summary.key)", "pass", old_disk("summary")
+    ),
+    "a roll call outlasts a boot": Mutant(
+        Recovery.__init__,
+        " and ledger.state.call is None",
+        "",
+        terms.test_a_roll_call_ends_once_each_craft_has_been_up_once,
+    ),
+    "keepers out of reach are not awaited": Mutant(
+        Recovery._unheard_keepers,
+        "waited and ",
+        "False and ",
+        terms.test_a_craft_answers_within_3_s_with_all_its_keepers_off,
+    ),
+    "keepers resign when their craft is off": Mutant(
+        Keeper._is_left,
+        "self._members.silent_s(craft) > RESIGN_AFTER_S",
+        "False",
+        terms.test_a_craft_that_was_off_goes_on_with_its_stream_although_its_keepers_are_off,
+    ),
+    "keepers resign from a spare stream": Mutant(
+        Keeper._is_left,
+        "entry.key != stream",
+        "False",
+        terms.test_a_spare_stream_is_ready_for_a_power_cut,
+    ),
+    "a resignation acknowledges what it held": Mutant(
+        Saves.on_resignation,
+        "resignation.has[:2] == save.summary.version",
+        "False",
+        terms.test_keepers_out_of_each_others_reach_finish_a_tail,
+    ),
+    "a resignation outlasts its craft's retirement": Mutant(
+        Keeper._lowest_epoch,
+        "max([lowest, ",
+        "max([lowest * (owner(stream) not in self._members.roster.retired), ",
+        terms.test_a_retired_craft_and_a_keeper_that_forgot_its_resignation_lose_nothing,
+    ),
+    "only a term's own writer may vouch for it": Mutant(
+        Claims._unresigned,
+        "term.epoch != self._written.get(claim.stream)",
+        "False",
+        claims.test_a_restored_disk_does_not_reuse_numbers,
+    ),
+    "a writer needs no keeper to move on": Mutant(
+        Claims._unresigned,
+        "term.epoch != self._written.get(claim.stream)",
+        "True",
+        terms.test_a_batch_in_flight_is_saved_with_new_keepers,
+    ),
+    "feeds go on in a writer's next term": Mutant(
+        Writer.move,
+        "same_writer=True",
+        "same_writer=False",
+        terms.test_a_feed_goes_on_while_its_keepers_go_off_one_by_one,
+    ),
+    "a claim gets past the terms that voters tell of": Mutant(
+        Claims._take,
+        "if t.fits(claim.stream)",
+        "if False",
+        terms.test_an_old_disk_hears_of_a_later_term_from_the_voters,
+    ),
+    "bids are on disk": Mutant(
+        Ledger.put_bids,
+        "msgpack.encode(terms)",
+        "msgpack.encode(())",
+        terms.test_a_voter_remembers_bids_through_a_restart,
+    ),
+    "two quorums share two voters": Mutant(
+        Claims._carries,
+        "votes_needed(len(term.voters))",
+        "len(term.voters) // 2 + 1",
+        terms.test_a_bare_majority_of_voters_is_too_few,
+    ),
+    "a claim yields to a later bid": Mutant(
+        Claims._advance,
+        "claim.bid and last >= claim.bid.term.epoch",
+        "False",
+        terms.test_a_claim_yields_to_a_later_bid,
+    ),
+    "questions go on cards": Mutant(
+        Claims.tick,
+        "self._members.pin(self, notes)",
+        "pass",
+        terms.test_keepers_that_are_out_of_reach_resign_and_vote_on_their_cards,
+    ),
+    "voters widen": Mutant(
+        Placement.voters,
+        "self._io.now - self._unsure_at > SILENT_AFTER_S + 1",
+        "False",
+        terms.test_a_stream_that_began_on_an_island_gets_the_fleet_as_voters,
+    ),
+    "another machine is awaited": Mutant(
+        Placement.keepers,
+        "self._crowded(chosen) and ",
+        "False and ",
+        partial(terms.test_no_quorum_lies_on_one_machine_while_another_is_in_reach, 0, 1.5),
+    ),
+    "a keeper settles": Mutant(
+        Settling.tick,
+        "if held:",
+        "if False:",
+        terms.test_a_keeper_settles_for_an_origin_that_is_gone,
+    ),
+    "a claim fetches the fine body": Mutant(
+        Claims._has,
+        "claim.best.worth",
+        "(*claim.best.version, True)",
+        terms.test_a_claim_fetches_the_fine_body,
     ),
 }

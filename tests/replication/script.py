@@ -2,6 +2,7 @@
 
 from wakemap.lab.dst.clients import put
 from wakemap.lab.dst.fleet import Fleet
+from wakemap.lab.dst.world import is_kind
 from wakemap.replication import wire
 
 GOSSIP = (wire.News, wire.Notice, wire.Published, wire.Fragment)
@@ -11,12 +12,13 @@ GOSSIP = (wire.News, wire.Notice, wire.Published, wire.Fragment)
 class Script(Fleet):
     """A settled fleet, in which `origin` has saved batch 1 of `feed` with its three `keepers`."""
 
-    def __init__(self, size=4):
-        super().__init__(size)
+    def __init__(self, size=4, in_range=None):
+        super().__init__(size, in_range=in_range)
         self.settle()
+        self.wait(1)  # For all cards.
         self.origin = self.hosts[0]
         self.feed = self.open(self.origin)
-        self.keepers = [self.hosts[keeper] for keeper in self.feed.keepers]
+        self.keepers = [self.hosts[keeper] for keeper in self.feed.term.keepers]
         self.others = [host for host in self.hosts[1:] if host not in self.keepers]
         self._batch_at = {}
         assert self.put(self.feed, 1) == "saved"
@@ -67,7 +69,7 @@ class Script(Fleet):
 
         def drops(source, target, message):
             return any(
-                isinstance(message, kinds) and among(source, senders) and among(target, receivers)
+                is_kind(message, kinds) and among(source, senders) and among(target, receivers)
                 for kinds, senders, receivers in ((*rule, None, None)[:3] for rule in rules)
             )
 

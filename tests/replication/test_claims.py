@@ -2,7 +2,10 @@
 
 from replication.script import GOSSIP, Script
 
+from wakemap.lab.dst.world import is_kind
 from wakemap.replication import wire
+from wakemap.replication.saving.keeper import RESIGN_AFTER_S
+from wakemap.replication.state.registers import Answer, Dismissal, Resignation
 
 
 def saved_on_two_keepers_only(s):
@@ -24,12 +27,12 @@ def test_a_claim_awaits_the_one_keeper_that_still_has_the_batch():
     s = Script()
     first, second, _ = s.keepers
     saved_on_two_keepers_only(s)
-    s.lose([(wire.Keep, wire.Promise), [second]])
+    s.lose([(wire.Keep, Resignation, *GOSSIP), [second]])
     for host in (s.origin, first):
         s.wipe(host)
         s.boot(host)
     assert [s.put(s.feed, 2) for _ in range(4)] == ["pending"] * 4
-    s.lose([wire.Keep, [second]])
+    s.lose([(wire.Keep, wire.News), [second]])
     assert s.decide(s.feed, 2) == "saved"
     s.end(batches=2)
 
@@ -40,7 +43,7 @@ def test_a_restored_disk_does_not_reuse_numbers():
     backup = s.backup(s.origin)
     saved_on_two_keepers_only(s)
     s.restore(s.origin, backup)
-    s.lose([wire.Keep, s.keepers], [wire.Holdings])
+    s.lose([wire.Keep, s.keepers], [Answer])
     s.boot(s.origin)
     assert s.put(s.open(s.origin), 1) == "saved"
     s.end(batches=3)
@@ -52,7 +55,7 @@ def test_a_promise_shuts_out_the_old_copy_even_after_the_keepers_restart():
     promised_but_not_saved(s, copy)
     for keeper in s.keepers:
         s.restart(keeper)
-    s.lose([wire.Keep, [copy]], [wire.Fenced])
+    s.lose([wire.Keep, [copy]], [Resignation])
     s.wait(2.5)
     s.send(s.feed, 2)
     s.wait(0.5)
@@ -80,12 +83,12 @@ def test_two_copies_that_claim_at_once_get_different_epochs():
     s.end(batches=1)
 
 
-def test_a_late_promise_does_not_count_for_a_later_claim():
+def test_a_late_resignation_does_not_count_for_a_later_term():
     s = Script()
     late = []
 
     def record(source, target, message):
-        if isinstance(message, wire.Promise):
+        if is_kind(message, Resignation):
             late.append((source, target, wire.encode(message)))
 
     s.network.drops = record
@@ -95,7 +98,7 @@ def test_a_late_promise_does_not_count_for_a_later_claim():
     s.settle()
     saved_on_two_keepers_only(s)
     s.wipe(s.origin)
-    s.lose([wire.Claim], [wire.Keep, s.keepers])
+    s.lose([(Dismissal, wire.Keep)], [GOSSIP, None, s.keepers[:2]])
     s.boot(s.origin)
     assert s.put(s.feed, 2) == s.put(s.feed, 2) == "pending"
     craft_at = {host.address: host.me for host in s.hosts}
@@ -134,20 +137,22 @@ def test_an_abandoned_claim_does_not_block_a_tail_that_two_keepers_hold():
     s.end(batches=2)
 
 
-def test_a_retired_crafts_claim_does_not_block_a_tail_that_one_keeper_holds():
-    s = Script(5)
+def test_a_keeper_claims_a_retired_crafts_stream_for_a_tail_that_it_alone_holds():
+    s = Script(6)
     saved_on_two_keepers_only(s)
-    promised_but_not_saved(s, s.origin)
     s.destroy(s.origin)
     s.destroy(s.keepers[0])
-    s.retire(s.origin.me, told=s.others[0])
+    s.lose([wire.Keep])
+    s.wait(RESIGN_AFTER_S + 3)
+    for sunk in (s.origin, s.keepers[0]):
+        s.retire(sunk.me, told=s.others[0])
     s.end(batches=2)
 
 
 def test_a_claim_that_gossip_overtakes_starts_again():
     s = Script()
     s.restart(s.origin)
-    s.lose([wire.Claim, [s.origin]])
+    s.lose([Dismissal, [s.origin]])
     assert s.put(s.feed, 2) == "pending"
     copy = s.clone(s.origin, s.backup(s.origin))
     s.open(copy)

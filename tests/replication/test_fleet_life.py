@@ -36,7 +36,9 @@ def plant(host, streams, body_calls=0):
 
     def offer(craft):
         for i in range(streams):
-            craft.replica.offer(Summary(FIRST_STREAM_KEY * (i + 1) + 999, 1, 1, (0, 1), (), body))
+            craft.replica.offer(
+                Summary(FIRST_STREAM_KEY * (i + 1) + 999, 1, 1, (0, 1), (0, 1), 1, (), body)
+            )
 
     host.step(offer)
 
@@ -260,14 +262,6 @@ def test_late_replies_from_a_dead_copy_do_not_hide_the_live_keeper():
     assert call.outcome and call.outcome.state == "saved"
 
 
-def test_a_second_stream_shares_no_keeper_with_the_first():
-    s = Script(9)
-    for keeper in s.keepers[:2]:
-        keeper.crash()
-    s.wait(5)
-    assert not {*s.open(s.origin).keepers} & {*s.feed.keepers}
-
-
 def test_a_keeper_that_returns_just_after_it_was_given_up_costs_no_stream():
     s = Script(30)
     s.partition(s.keepers[:2])
@@ -285,4 +279,4 @@ def test_a_stream_with_two_keepers_is_replaced_but_not_at_once():
     s.wait(3)
     assert s.open(s.origin).stream == feed.stream
     s.wait(3)
-    assert len(s.open(s.origin).keepers) == 3
+    assert len(s.open(s.origin).term.keepers) == 3

@@ -10,6 +10,7 @@ import pytest
 from hypothesis import HealthCheck, given, settings
 from hypothesis import strategies as st
 from msgspec import msgpack
+from msgspec.structs import replace
 from replication.script import Script
 
 from wakemap.kernels import rice
@@ -22,9 +23,14 @@ from wakemap.replication.state.registers import (
     COUNTS,
     FIRST_STREAM_KEY,
     ROSTER_KEY,
+    Answer,
+    Asking,
+    Bid,
     Card,
+    Dismissal,
     Feed,
     Presence,
+    Resignation,
     Summary,
     Whole,
 )
@@ -33,9 +39,17 @@ LAST_EPOCH = (1 << 62) - 1
 EDGES = [-1, 0, 1, 2, 3, 64, 65535, ROSTER_KEY, FIRST_STREAM_KEY, (1 << 17) - 1, (1 << 32) - 1]
 EDGES += [COUNTS - 2, COUNTS - 1, (1 << 56) - 1, LAST_EPOCH, (1 << 64) - 1]
 SUMMARY = Summary(
-    FIRST_STREAM_KEY, 7, 5, (1, 2, 3), (Feed(6, 1, 2, 2), Feed(7, 1, 1, 3)), bytes(20)
+    FIRST_STREAM_KEY,
+    7,
+    5,
+    (1, 2, 3),
+    (1, 2, 3, 4),
+    7,
+    (Feed(6, 1, 2, 2), Feed(7, 1, 1, 3)),
+    bytes(20),
 )
-CARD = Card(1, 7, 5, Presence("10.0.0.1:1", 1, True, {0: (3, ())}))
+NOTES = Asking(Bid(FIRST_STREAM_KEY, 0, SUMMARY.term), (2,)), Answer(0, 3, ())
+CARD = Card(1, 7, 5, Presence("10.0.0.1:1", 1, 4, None, NOTES))
 
 
 def seeded(examples):
@@ -121,7 +135,7 @@ def garble(s, liar, random):
 def test_damaged_messages_neither_crash_a_craft_nor_spread(random, liar):
     s = Script()
     stop_checking(s)
-    long_summary = Summary(FIRST_STREAM_KEY + 99, 1, 1, (0, 1), (), bytes(9000))
+    long_summary = Summary(FIRST_STREAM_KEY + 99, 1, 1, (0, 1), (0, 1), 1, (), bytes(9000))
     s.hosts[liar].step(lambda craft: craft.replica.offer(long_summary))
     garble(s, liar, random)
     for _ in range(8):
@@ -195,24 +209,19 @@ def test_a_craft_cannot_claim_or_write_anothers_stream():
     keeper, intruder = s.keepers[0], s.others[0]
     published = keeper.craft.replica.summaries[s.feed.stream]
     forged = published.settle().advanced(9, published.body + bytes(4), bytes(8))
-    posing = Summary(
-        forged.key, *forged.version, (keeper.me, intruder.me), forged.feeds, forged.body
-    )
-    claim = wire.Claim(forged.key, *published.version, 1 << 40)
+    posing = replace(forged, keepers=(keeper.me, intruder.me))
     append = wire.Append(forged.key, *forged.version, [CODEC.advance(published.settle(), forged)])
     records = dict(keeper.disk.records)
-    for sender, message in [
-        (intruder, claim),
-        (intruder, append),
-        (s.keepers[1], claim),
-        (s.keepers[1], append),
-        (intruder, wire.Keep(CODEC.whole(posing))),
-        (intruder, wire.Notice(CODEC.whole(forged))),
-    ]:
-        with pytest.raises(ValueError, match=r"another craft's|changes its stream's keepers"):
-            deliver(sender, keeper, message)
+    for sender in (intruder, s.keepers[1]):
+        for message in (append, wire.Keep(CODEC.whole(posing)), wire.Notice(CODEC.whole(forged))):
+            with pytest.raises(ValueError, match=r"another craft's|changes its term"):
+                deliver(sender, keeper, message)
+        opening = replace(forged, epoch=1 << 40, keepers=(keeper.me, sender.me))
+        deliver(sender, keeper, wire.Keep(CODEC.whole(opening)))
+        deliver(sender, keeper, wire.Note(Dismissal(forged.key, 1 << 40, published.worth)))
+        deliver(sender, keeper, wire.Note(Bid(forged.key, 0, opening.term)))
     deliver(intruder, keeper, wire.Keep(CODEC.whole(forged)))
-    deliver(intruder, s.origin, wire.Fenced(forged.key, 1 << 40))
+    deliver(intruder, s.origin, wire.Note(Resignation(forged.key, 1 << 40, published.worth)))
     s.wait(1)
     assert keeper.disk.records == records
     assert s.put(s.feed, 2) == "saved"
@@ -230,7 +239,9 @@ def test_a_flood_of_unfinished_messages_takes_bounded_memory():
 
 def test_a_refusal_with_the_last_epoch_costs_one_stream_and_no_more():
     s = Script()
-    deliver(s.keepers[0], s.origin, wire.Fenced(s.feed.stream, LAST_EPOCH))
+    deliver(
+        s.keepers[0], s.origin, wire.Note(Resignation(s.feed.stream, LAST_EPOCH, (0, 0, False)))
+    )
     s.save(s.origin)
     s.end(batches=2)
     check_nothing_is_malformed(s)
@@ -243,7 +254,7 @@ def test_one_stream_whose_steps_do_not_fit_does_not_block_the_others():
     s.checker.on_step = s.checker.on_durable = lambda *_: None
     s.checker.on_outcome = lambda _, call, outcome: setattr(call, "outcome", outcome)
     garble(s, None, Random(0))
-    victim.step(lambda craft: craft.replica.offer(Summary(stream, 0, 2, published.keepers)))
+    victim.step(lambda craft: craft.replica.offer(replace(published, n=2, feeds=(), body=b"")))
     assert s.put(s.feed, 2) == s.put(s.feed, 3) == "saved"
     s.save(*s.hosts[1:])
     s.wait(3)

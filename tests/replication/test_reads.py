@@ -1,11 +1,12 @@
 """When a craft that has booted may answer reads."""
 
 import pytest
+from msgspec import msgpack
 from replication.script import GOSSIP, Script
 
 from wakemap.lab.dst.fleet import Fleet
-from wakemap.lab.dst.hosts import read_ledger
 from wakemap.replication import wire
+from wakemap.replication.state.registers import Answer, Dismissal
 
 
 def saved_on_an_island(s):
@@ -36,12 +37,29 @@ def test_a_restarted_craft_saves_and_answers_within_3_s():
     assert s.clock.now - began < 3
 
 
-def test_reads_await_a_tail_that_may_have_been_called_saved():
+@pytest.mark.parametrize("fsync_s", [0.002, 0.3])
+def test_a_batch_is_called_saved_only_once_a_boot_would_count_it(fsync_s):
+    s = Script()
+    s.lose([GOSSIP])
+    s.origin.fsync_s = fsync_s
+    assert s.put(s.feed, 2) == "saved"
+    s.origin.disk_full = True  # Or the crash might let a commit land.
+    s.restart(s.origin)
+    s.origin.disk_full = False
+    s.lose([wire.Keep])
+    assert s.ready(s.origin)
+    assert s.counted(s.origin) == 2
+    s.end(batches=2)
+
+
+def test_reads_await_a_tail_that_an_older_release_may_have_called_saved():
     s = Script()
     s.lose([GOSSIP])
     assert s.put(s.feed, 2) == "saved"
-    s.restart(s.origin)
-    s.lose([wire.Keep])
+    s.origin.crash()
+    s.origin.disk.records[f"floor/{s.feed.stream}"] = msgpack.encode(None)
+    s.boot(s.origin)
+    s.lose([(wire.Keep, Dismissal)])
     assert not s.ready(s.origin)
     assert "the keepers of stream" in s.origin.craft.waiting_for()[0]
     s.end(batches=2)
@@ -57,7 +75,7 @@ def test_a_restart_in_a_partition_does_not_await_a_tail_that_was_only_ever_pendi
 
 
 @pytest.mark.parametrize("restarted", [False, True])
-def test_a_stalled_tail_is_awaited_again_once_it_is_called_saved(restarted):
+def test_a_stalled_tail_is_counted_after_a_restart_once_it_is_called_saved(restarted):
     s = Script(6)
     stalled_in_a_partition(s)
     if restarted:
@@ -69,24 +87,9 @@ def test_a_stalled_tail_is_awaited_again_once_it_is_called_saved(restarted):
     s.restart(s.origin)
     s.partition([s.origin, *s.others[:2]])
     s.network.drops = None
-    assert not s.ready(s.origin)
+    assert s.ready(s.origin)
+    assert s.counted(s.origin) == 3
     s.end(batches=3)
-
-
-def test_a_restored_floor_does_not_outlast_the_roll_call():
-    s = Script(6)
-    stalled_in_a_partition(s)
-    backup = s.backup(s.origin)
-    s.mend()
-    assert s.decide(s.feed, 2) == "saved"
-    s.restart(s.origin)
-    s.open(s.origin)
-    s.settle()
-    s.restore(s.origin, backup)
-    s.boot(s.origin)
-    s.settle()
-    s.wait(0.1)
-    assert not read_ledger(s.origin.disk.records).floors
 
 
 def test_an_old_disk_learns_from_its_keepers_what_nobody_has_published():
@@ -150,7 +153,7 @@ def test_a_disk_that_is_shown_to_be_old_awaits_every_craft_even_after_a_restart(
             assert s.ready(s.origin)
     if sign == "summary":
         assert s.put(s.feed, 2) == "saved"
-        s.lose([wire.Holdings])
+        s.lose([Answer])
     feed = saved_on_an_island(s)
     s.restore(s.origin, backup)
     s.boot(s.origin)

@@ -29,6 +29,14 @@ def test_one_keeper_is_not_enough():
     s.end(batches=2)
 
 
+def test_lost_acknowledgements_are_repeated():
+    s = Script()
+    s.lose([wire.Kept])
+    assert s.put(s.feed, 2) == "pending"
+    s.mend()
+    assert s.put(s.feed, 2) == "saved"
+
+
 def test_one_keepers_death_stalls_no_save():
     s = Script()
     s.keepers[0].crash()
@@ -148,7 +156,7 @@ def test_what_waits_for_the_disk_runs_in_its_turn():
     assert order == ["first", "second"]
 
 
-def test_others_stand_in_for_keepers_that_are_retired_under_a_pending_batch():
+def test_a_pending_batch_outlasts_the_retirement_of_its_keepers():
     s = Script(6)
     s.partition([s.origin, s.keepers[0]])
     assert s.put(s.feed, 2) == "pending"

@@ -21,10 +21,11 @@ from wakemap.replication.state.registers import (
     Codec,
     Presence,
     Summary,
+    Term,
 )
 from wakemap.replication.state.replica import LOGGED_STEPS, Replica
 
-FIRST = Summary(FIRST_STREAM_KEY + 9, 1, 0, (1, 2, 3))
+FIRST = Summary(FIRST_STREAM_KEY + 9, 1, 0, (1, 2, 3), (1, 2, 3), 1)
 
 
 def history(random, length):
@@ -33,7 +34,8 @@ def history(random, length):
     for call in range(length):
         old = summaries[-1]
         if random.random() < 0.05:
-            summaries.append(old.in_epoch(old.epoch + random.randint(1, 1 << 40)))
+            term = Term(old.epoch + random.randint(1, 1 << 40), (4, 2), (1, random.randint(2, 3)))
+            summaries.append(old.in_term(term, random.random() < 0.5))
             steps.append(CODEC.step_between(old, summaries[-1]))
         elif old.n and not old.settled and random.random() < 0.1:
             summaries.append(replace(old, body=old.body + bytes(4), settled=True))

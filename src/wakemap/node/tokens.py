@@ -12,7 +12,7 @@ from itertools import accumulate, pairwise
 from msgspec import msgpack
 
 from wakemap.kernels import rice
-from wakemap.replication.saving.origin import FeedId
+from wakemap.replication import FeedId, Term
 
 _FORMAT = b"\1"
 _CHECK_BYTES = 8
@@ -54,9 +54,13 @@ class Tokens:
         return version
 
     def feed_name(self, feed: FeedId) -> str:
-        content = msgpack.encode((feed.stream, feed.keepers, feed.epoch, feed.serial))
+        term = feed.term
+        content = msgpack.encode(
+            (feed.stream, term.keepers, feed.epoch, feed.serial, term.epoch, term.voters)
+        )
         return self._seal(b"feed", content)
 
     def feed(self, name: str) -> FeedId:
-        stream, keepers, epoch, serial = msgpack.decode(self._open(b"feed", name))
-        return FeedId(stream, tuple(keepers), epoch, serial)
+        stream, keepers, epoch, serial, *rest = msgpack.decode(self._open(b"feed", name))
+        opened_in, voters = rest or (epoch, keepers)  # Releases 0.1.0 and 0.2.0 had no terms.
+        return FeedId(stream, epoch, serial, Term(opened_in, tuple(keepers), tuple(voters)))

@@ -16,6 +16,7 @@ from wakemap.replication.state.registers import (
     Codec,
     Register,
     SignedRoster,
+    Term,
     Whole,
     owner,
     stream_name,
@@ -25,6 +26,6 @@ from wakemap.replication.wire import VERSION
 
 __all__ = [
     "OVERLOADED", "ROSTER_KEY", "TICK_S", "VERSION", "Codec", "Craft", "Effects", "FeedId",
-    "Folded", "Outcome", "Register", "Settings", "SignedRoster", "State", "Whole", "owner",
-    "provisioned", "stream_name", "stream_named", "upgrade",
+    "Folded", "Outcome", "Register", "Settings", "SignedRoster", "State", "Term", "Whole",
+    "owner", "provisioned", "stream_name", "stream_named", "upgrade",
 ]  # fmt: skip

@@ -12,10 +12,13 @@ from wakemap.replication.effects import Effects
 from wakemap.replication.members.members import Members
 from wakemap.replication.members.overlay import Overlay
 from wakemap.replication.members.peers import Peers
+from wakemap.replication.members.post import Post
 from wakemap.replication.part import Shared
+from wakemap.replication.saving.claims import Claims
 from wakemap.replication.saving.keeper import Keeper
 from wakemap.replication.saving.ledger import Ledger
 from wakemap.replication.saving.origin import FeedId, Origin
+from wakemap.replication.saving.placement import Placement
 from wakemap.replication.saving.recovery import Recovery
 from wakemap.replication.saving.saves import Saves
 from wakemap.replication.saving.settling import Settling
@@ -25,11 +28,17 @@ from wakemap.replication.spread.pace import TICK_S
 from wakemap.replication.spread.pull import Pulling
 from wakemap.replication.state.registers import (
     ROSTER_KEY,
+    Answer,
     Card,
     Codec,
     Presence,
+    Question,
     Register,
+    Reply,
+    Resignation,
     SignedRoster,
+    Summary,
+    Term,
     Whole,
     owner,
 )
@@ -46,6 +55,8 @@ class Settings:
     machine: int
     signed_roster: bytes
     seeds: Sequence[str] = ()
+    short_range: bool = False
+    """Most craft are out of its reach, so only those that `peers` has up are tried."""
 
 
 class Craft:
@@ -65,13 +76,17 @@ class Craft:
         roster = ledger.roster = max(rosters, key=lambda roster: roster.version)
         self.replica = replica = Replica(me, io, codec)
         self.peers = peers = Peers(io)
-        self.members = members = Members(me, roster, io, replica, peers)
-        shared = Shared(io, codec, ledger, replica, members, peers)
+        self.members = members = Members(me, settings.machine, roster, io, replica, peers)
+        self._post = post = Post(io, members, peers, settings.short_range)
+        shared = Shared(io, codec, ledger, replica, members, peers, post)
         self.overlay = overlay = Overlay(shared, settings.seeds)
         self._saves = saves = Saves(shared)
-        self._keeper = Keeper(shared, saves)
+        placement = Placement(shared)
+        self._claims = claims = Claims(shared, placement, self._on_won)
+        self._keeper = Keeper(shared, saves, claims)
+        post.answer, post.on_reply = self._keeper.answer, self._on_reply
         self._settling = Settling(shared)
-        self._origin = origin = Origin(shared, overlay, saves)
+        self._origin = origin = Origin(shared, placement, saves, claims)
         presence = Presence(settings.address, settings.machine)
         self._recovery = Recovery(shared, presence, overlay, origin)
         self._spreads: list[Spread] = [Pulling(shared, overlay, self._recovery.on_pulled)]
@@ -149,11 +164,13 @@ class Craft:
             return
         self.peers.tick()
         self.overlay.tick()
-        self._recovery.tick()
         if self._recovery.caught_up:
+            self._post.tick()
             self._keeper.tick()
+            self._recovery.tick()
             self._settling.tick()
-            self.members.tick(self._keeper.holdings)
+            self._claims.tick()
+            self.members.tick()
         self._saves.tick()
         self._origin.tick()
 
@@ -182,7 +199,10 @@ class Craft:
         able = self._recovery.caught_up and not self.io.disk_is_slow and not self.retired
         reply = self.peers.parcels.send
         match message:
-            case wire.Append() | wire.Keep() | wire.Claim() if not able:
+            case wire.Note(note) if isinstance(note, Reply):
+                self.peers.answered(craft)
+                self._on_reply(craft, note)
+            case wire.Append() | wire.Keep() | wire.Note() if not able:
                 reply(address, wire.Pong(None, able))
             case wire.Append():
                 self._keeper.on_append(craft, address, message)
@@ -190,8 +210,8 @@ class Craft:
                 self._keeper.on_published(craft, message)
             case wire.Keep():
                 self._keeper.on_keep(craft, address, message)
-            case wire.Claim():
-                self._keeper.on_claim(craft, address, message)
+            case wire.Note(note) if isinstance(note, Question):
+                self._post.on_question(craft, address, note)
             case wire.Ping():
                 reply(address, wire.Pong(message.stamp_ms, able))
             case wire.Pong():
@@ -202,25 +222,26 @@ class Craft:
                 if message.whole.key not in (craft, ROSTER_KEY):
                     raise ValueError("a notice of another craft's register")
                 self.replica.offer_whole(message.whole)
-            case wire.Inquiry():
-                if self._recovery.caught_up:
-                    reply(address, wire.Holdings(message.nonce, self._keeper.holdings(craft)))
-            case _:
-                self.peers.answered(craft)
-                self._on_keepers_reply(craft, message)
-
-    def _on_keepers_reply(self, craft: int, message: wire.Message) -> None:
-        match message:
             case wire.Kept():
+                self.peers.answered(craft)
                 self._saves.on_kept(craft, message)
             case wire.NeedWhole():
+                self.peers.answered(craft)
                 self._saves.on_need_whole(craft, message)
-            case wire.Promise():
-                self._origin.claims.on_promise(craft, message)
-            case wire.Fenced():
-                self._origin.on_fenced(craft, message)
-            case wire.Holdings():
-                self._recovery.on_holdings(craft, message)
+
+    def _on_reply(self, craft: int, reply: Reply) -> None:
+        if isinstance(reply, Answer):
+            self._recovery.on_answer(craft, reply)
+            return
+        if isinstance(reply, Resignation):
+            self._saves.on_resignation(craft, reply)
+        self._claims.on_reply(craft, reply)
+
+    def _on_won(self, best: Summary, term: Term) -> None:
+        if owner(best.key) == self.me:
+            self._origin.on_won(best, term)
+        else:
+            self._keeper.inherit(best.in_term(term, same_writer=False))
 
     def _on_change(self, register: Register) -> None:
         if isinstance(register, SignedRoster):
@@ -228,6 +249,7 @@ class Craft:
             self.members.on_roster(register)
         elif isinstance(register, Card):
             self.members.on_card(register)
+            self._post.on_card(register)
             if register.key == self.me:
                 self._recovery.on_own_card(register)
         else:

@@ -13,8 +13,9 @@ from wakemap.replication.state.registers import (
     Advance,
     Count,
     Epoch,
-    Holding,
     Key,
+    Question,
+    Reply,
     Serial,
     Stream,
     Whole,
@@ -117,36 +118,8 @@ class Published(_AboutVersion, tag=10):
     pass
 
 
-class Claim(_AboutVersion, tag=11):
-    """Refuse epochs below `claimed`. The version is the one that the claimant has."""
-
-    claimed: Epoch
-    exact: bool = True
-    """Whether the claimant has that version's fine body."""
-
-
-class Promise(_Message, tag=12):
-    stream: Stream
-    claimed: Epoch
-    newer: Whole | None
-
-
-class Fenced(_Message, tag=13):
-    """Epochs below this one are refused."""
-
-    stream: Stream
-    epoch: Epoch
-
-
-class Inquiry(_Message, tag=14):
-    """What do you keep of my streams?"""
-
-    nonce: Serial
-
-
-class Holdings(_Message, tag=15):
-    nonce: Serial
-    holdings: tuple[Holding, ...]
+class Note(_Message, tag=11):
+    note: Question | Reply
 
 
 class Fragment(_Message, tag=16):
@@ -164,8 +137,7 @@ class Fetch(_Message, tag=17):
 
 Message = (
     Ping | Pong | Pull | News | Forgotten | Notice
-    | Append | Keep | Kept | NeedWhole | Published | Claim | Promise | Fenced
-    | Inquiry | Holdings | Fragment | Fetch
+    | Append | Keep | Kept | NeedWhole | Published | Note | Fragment | Fetch
 )  # fmt: skip
 
 encode = msgpack.Encoder().encode

@@ -6,4 +6,5 @@ clients   sensors and readers
 checker   the promises
 fleet     all of those together, and what can be done to them
 storm     one seed's faults, the healing, and the demand for progress
+flights   a fleet's working life, with a quarter always off
 """

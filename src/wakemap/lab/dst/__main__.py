@@ -7,6 +7,7 @@ from concurrent.futures import ProcessPoolExecutor
 
 import click
 
+from wakemap.lab.dst.flights import Flights
 from wakemap.lab.dst.storm import Storm, attempt
 
 
@@ -17,11 +18,33 @@ def _seeds(_: click.Context, __: click.Parameter, text: str) -> range:
     return range(int(first), int(last or first) + 1)
 
 
+def _fly(life: Flights, flights: int) -> None:
+    for tenth in range(1, 11):
+        while life.counts["flights"] < flights * tenth / 10:
+            life.fly_a_round()
+        streams = life.streams
+        done = ", ".join(f"{number} {name}" for name, number in sorted(life.counts.items()))
+        mean, most = streams.total() / len(streams), max(streams.values())
+        click.echo(f"{done}: {mean:.2f} streams a craft, and {most} at most")
+    life.end()
+    click.echo("Every promise held.")
+
+
 @click.command()
 @click.option("--seed", "seeds", required=True, callback=_seeds, help="N, or FIRST-LAST.")
 @click.option("--messages", is_flag=True, help="With one seed, trace every datagram too.")
-def main(seeds: range, messages: bool) -> None:
+@click.option("--flights", default=0, help="In place of storms, so many flights in each fleet.")
+@click.option("--craft", default=16, show_default=True, help="With --flights.")
+@click.option("--off-s", default=1200.0, show_default=True, help="Between a craft's flights.")
+@click.option("--neighbours", default=0, help="With --flights, radios reach about so many.")
+def main(
+    seeds: range, messages: bool, flights: int, craft: int, off_s: float, neighbours: int
+) -> None:
     """Run the replication core under simulated faults, and check every promise."""
+    if flights:
+        for seed in seeds:
+            _fly(Flights(craft, off_s, seed, neighbours), flights)
+        return
     if len(seeds) == 1:
         storm = Storm(seeds[0], click.echo)
         storm.fleet.network.log_messages = messages

@@ -17,6 +17,7 @@ from wakemap.replication.saving.writer import Outcome, State
 from wakemap.replication.state.registers import (
     FEED_TABLE_SIZE,
     Summary,
+    Term,
     owner,
     stream_name,
 )
@@ -55,7 +56,7 @@ class _Saved:
 
 @dataclass(slots=True)
 class _Stream:
-    keepers: tuple[int, ...]
+    terms: dict[int, Term] = field(default_factory=dict)
     contents: dict[tuple[int, int], Summary] = field(default_factory=dict)
     published: dict[int, tuple[int, int]] = field(default_factory=dict)
     """The least and the greatest count published in each epoch."""
@@ -88,10 +89,10 @@ class Checker:
         return self.calls[-1]
 
     def _stream(self, summary: Summary) -> _Stream:
-        if summary.key not in self.streams:
-            self._clock.log(f"stream {stream_name(summary.key)} has keepers {summary.keepers}")
-            self.streams[summary.key] = _Stream(summary.keepers)
-        stream = self.streams[summary.key]
+        stream = self.streams.get(summary.key) or self.streams.setdefault(summary.key, _Stream())
+        if summary.epoch not in stream.terms:
+            self._clock.log(f"{_name(summary)} has keepers {summary.keepers} of {summary.voters}")
+            stream.terms[summary.epoch] = summary.term
         public = summary.public()
         if stream.contents.setdefault((summary.epoch, summary.mark), public) != public:
             raise Violation(f"two contents: {_name(summary)}")

@@ -3,6 +3,7 @@
 from collections.abc import Collection, Iterable
 from dataclasses import replace
 from itertools import count, permutations
+from operator import ne
 
 from msgspec import structs
 
@@ -10,7 +11,7 @@ from wakemap.lab.dst import toy
 from wakemap.lab.dst.checker import Checker, Violation
 from wakemap.lab.dst.clients import Sensor
 from wakemap.lab.dst.hosts import Disk, Host
-from wakemap.lab.dst.world import CALM, Clock, Network, Trace
+from wakemap.lab.dst.world import CALM, Clock, InRange, Network, Trace
 from wakemap.replication.craft import Craft, Settings
 from wakemap.replication.saving.ledger import provisioned
 from wakemap.roster import Roster, default_name
@@ -20,9 +21,11 @@ _SEEDS = 3
 
 
 class Fleet:
-    def __init__(self, size: int, seed: int = 0, trace: Trace | None = None) -> None:
+    def __init__(
+        self, size: int, seed: int = 0, trace: Trace | None = None, in_range: InRange | None = None
+    ) -> None:
         self.clock = Clock(seed, trace)
-        self.network = Network(self.clock)
+        self.network = Network(self.clock, in_range)
         self.hosts: list[Host] = []
         """Every machine, second copies and retired craft included."""
         self.checker = Checker(self.clock, self.network, self.hosts)
@@ -46,13 +49,15 @@ class Fleet:
     def _provision(self, craft: int) -> Host:
         self.sensors.append(Sensor(craft, self.clock, self.checker, self.hosts, self.batches))
         settings = Settings(craft, next(self._addresses), craft, toy.sign_roster(self.roster))
+        settings = replace(settings, short_range=self.network.in_range is not None)
         return self._new_host(settings, Disk(provisioned()))
 
     def boot(self, host: Host) -> None:
-        """Starts it unless it runs, with the present addresses of the next few craft as seeds."""
+        """Starts it unless it runs, with the present addresses of a few craft in range as seeds."""
         if host.craft is None and host in self.hosts:
             others = sorted(self.serving, key=lambda other: (other.me <= host.me, other.me))
-            seeds = [other.address for other in others if other.me != host.me][:_SEEDS]
+            near = self.network.in_range or ne
+            seeds = [o.address for o in others if o.me != host.me and near(host.me, o.me)][:_SEEDS]
             host.settings = replace(host.settings, seeds=seeds)
             host.boot()
 

@@ -11,7 +11,7 @@ from wakemap.lab.dst.toy import CODEC
 from wakemap.lab.dst.world import Clock, Network
 from wakemap.replication.craft import Craft, Settings
 from wakemap.replication.effects import Effects
-from wakemap.replication.saving.ledger import Ledger
+from wakemap.replication.saving.ledger import Ledger, State
 from wakemap.replication.state.registers import Whole
 
 _MAX_HELD_EVENTS = 256
@@ -29,11 +29,14 @@ class Disk:
     records: dict[str, bytes] = field(default_factory=dict)
     checkpoint: list[Whole] = field(default_factory=list)
     doubted_at: float = -inf
-    """When it last came to say that it may be old."""
+    """When its last roll call began."""
+
+    @property
+    def state(self) -> State:
+        return read_ledger({k: v for k, v in self.records.items() if k == "state"}).state
 
     def copy(self, now: float) -> "Disk":
-        in_doubt = not self.records or read_ledger(self.records).state.in_doubt
-        return Disk(dict(self.records), self.checkpoint, now if in_doubt else -inf)
+        return Disk(dict(self.records), self.checkpoint, self.doubted_at if self.records else now)
 
 
 class Observer(Protocol):
@@ -79,6 +82,7 @@ class Host:
         io = Effects(self._local_time(), Random(random.getrandbits(64)))
         self.craft = Craft(self.settings, io, CODEC, self.disk.records, self.disk.checkpoint)
         self._network.receivers[self.address] = self._receive
+        self._network.craft_at[self.address] = self.me
         self._tick_at = inf
         self._set_timer(self.craft)
         self._later(self.checkpoint_every_s * random.uniform(0.5, 1.5), self._checkpoint_often)
@@ -183,8 +187,7 @@ class Host:
 
     def _land(self, records: dict[str, bytes], issued_at: float) -> None:
         ledger, disk = read_ledger(records), self.disk
-        doubts = "state" in records and ledger.state.in_doubt
-        if doubts and not read_ledger(disk.records).state.in_doubt:
+        if ledger.state.call is not None and ledger.state.call != disk.state.call:
             self._clock.log(f"{self} doubts its disk")
             disk.doubted_at = issued_at
         disk.records |= records

@@ -1,7 +1,8 @@
 """One seed: rounds of random faults under load, each followed by healing and a demand for progress.
 
 Crashes, pauses, slow disks and the network are unlimited. Bad disks (wiped, restored, retired, or
-copied to a second running craft) are limited to two among any stream's origin and keepers. That
+copied to a second running craft) are limited to two among a stream's origin and any term's keepers.
+With a bad origin, they are also fewer than the voters that any two quorums share. That
 budget is renewed when every craft has the stream in its checkpoint.
 """
 
@@ -16,9 +17,18 @@ from wakemap.lab.dst.clients import Reader, Sensor
 from wakemap.lab.dst.fleet import Fleet
 from wakemap.lab.dst.footprint import footprint_bytes
 from wakemap.lab.dst.hosts import Disk, Host
-from wakemap.lab.dst.world import CALM, Trace, Weather
+from wakemap.lab.dst.world import CALM, InRange, Trace, Weather, is_kind
 from wakemap.replication import wire
-from wakemap.replication.state.registers import owner
+from wakemap.replication.saving.placement import votes_needed
+from wakemap.replication.state.registers import (
+    Answer,
+    Bid,
+    Dismissal,
+    Resignation,
+    Term,
+    Vote,
+    owner,
+)
 
 BAD_DISKS = 2
 _MAX_CRAFT = 9
@@ -27,24 +37,37 @@ _ANSWER_S = 2.5
 _STREAMS_PER_ROUND = 10
 _BASE_BYTES = 400_000
 _BYTES_PER_REGISTER = 30_000
-_SIZES = (3, 4, 4, 5, 5, 6, 7, 4, 3, 4, 5, 6, 12)
+_FLEETS: list[tuple[int, InRange | None]] = [
+    *((size, None) for size in (3, 4, 4, 5, 5, 6, 7, 4, 3, 4, 5, 6, 12)),
+    (6, lambda a, b: True),
+    (12, lambda a, b: min((a - b) % 12, (b - a) % 12) <= 4),
+]
 _KINDS: list[tuple[type, ...]] = [
     (wire.News, wire.Published),
     (wire.News, wire.Published, wire.Keep),
     (wire.Keep,),
     (wire.Append,),
     (wire.Kept,),
-    (wire.Claim,),
-    (wire.Promise,),
-    (wire.Fenced,),
-    (wire.Holdings,),
+    (Dismissal,),
+    (Resignation,),
+    (Bid,),
+    (Vote,),
+    (Answer,),
     (wire.Fetch, wire.Notice),
 ]
 
 
+def _survives(stream: int, term: Term, bad: set[int]) -> bool:
+    shared_voters = 2 * votes_needed(len(term.voters)) - len(term.voters)
+    return len(bad & {owner(stream), *term.keepers}) <= BAD_DISKS and (
+        owner(stream) not in bad or len(bad.intersection(term.voters)) < shared_voters
+    )
+
+
 class Storm:
     def __init__(self, seed: int, trace: Trace | None = None) -> None:
-        self.fleet = fleet = Fleet(_SIZES[seed % len(_SIZES)], seed, trace)
+        size, in_range = _FLEETS[seed % len(_FLEETS)]
+        self.fleet = fleet = Fleet(size, seed, trace, in_range)
         self.faults: Counter[str] = Counter()
         self._clock, self._random = fleet.clock, fleet.clock.random
         self._readers = [Reader(), Reader()]
@@ -201,7 +224,7 @@ class Storm:
         at = random.choice((None, host.address))
 
         def drops(source: str, target: str, message: wire.Message) -> bool:
-            return isinstance(message, kinds) and at in (None, source, target)
+            return is_kind(message, kinds) and at in (None, source, target)
 
         def end() -> None:
             if network.drops is drops:
@@ -230,17 +253,15 @@ class Storm:
 
     def _spend(self, craft: int, lasting: bool = False) -> bool:
         """Takes a bad disk out of the budget, if it has room for one."""
-        streams = [
-            (self._bad[key], {owner(key), *stream.keepers})
-            for key, stream in self.fleet.checker.streams.items()
-            if craft == owner(key) or craft in stream.keepers
-        ]
-        if (lasting and len(self._lasting | {craft}) > BAD_DISKS) or any(
-            len((bad | self._lasting | {craft}) & group) > BAD_DISKS for bad, group in streams
+        streams = self.fleet.checker.streams
+        if (lasting and len(self._lasting | {craft}) > BAD_DISKS) or not all(
+            _survives(key, term, self._bad[key] | self._lasting | {craft})
+            for key, stream in streams.items()
+            for term in stream.terms.values()
         ):
             return False
-        for bad, _ in streams:
-            bad.add(craft)
+        for key in streams:
+            self._bad[key].add(craft)
         if lasting:
             self._lasting.add(craft)
         return True

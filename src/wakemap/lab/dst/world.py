@@ -11,7 +11,14 @@ from wakemap.replication import wire
 
 Trace = Callable[[str], None]
 Drops = Callable[[str, str, wire.Message], bool]
+InRange = Callable[[int, int], bool]
+"""Whether two craft hear each other, on radios of short range."""
 Receiver = Callable[[int, str, bytes], None]
+
+
+def is_kind(message: wire.Message, kinds: type | tuple[type, ...]) -> bool:
+    """A question or a reply that goes directly counts as its own kind."""
+    return isinstance(message.note if isinstance(message, wire.Note) else message, kinds)
 
 
 class Clock:
@@ -59,8 +66,10 @@ CALM = Weather()
 
 
 class Network:
-    def __init__(self, clock: Clock) -> None:
+    def __init__(self, clock: Clock, in_range: InRange | None) -> None:
         self._clock = clock
+        self.in_range = in_range
+        self.craft_at: dict[str, int] = {}
         self.receivers: dict[str, Receiver] = {}
         self.weather = CALM
         self._drops: Drops | None = None
@@ -89,15 +98,21 @@ class Network:
         self._mended_at |= dict.fromkeys(self._cut - cut, self._clock.now)
         self._cut = cut
 
+    def _parted(self, source: str, target: str) -> bool:
+        if (source, target) in self._cut:
+            return True
+        at = self.craft_at
+        return bool(self.in_range and target in at and not self.in_range(at[source], at[target]))
+
     def clear_since(self, a: str, b: str) -> float | None:
         """Since when the two have heard each other without fail, if they do."""
-        if self.weather != CALM or self.drops or self._cut & {(a, b), (b, a)}:
+        if self.weather != CALM or self.drops or self._parted(a, b) or self._parted(b, a):
             return None
         return max(self._calm_since, *(self._mended_at.get(way, 0.0) for way in ((a, b), (b, a))))
 
     def send(self, craft: int, source: str, target: str, datagram: bytes) -> None:
         random, weather = self._clock.random, self.weather
-        lost = (source, target) in self._cut or random.random() < weather.loss
+        lost = self._parted(source, target) or random.random() < weather.loss
         lost = lost or bool(self.drops and self.drops(source, target, wire.decode(datagram)))
         if self.log_messages:
             arrow = "-x" if lost else "->"

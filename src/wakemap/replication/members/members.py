@@ -5,34 +5,45 @@ A craft that lost its disk can call the roll only of craft that it hears of. So 
 bad disks, one of them still tells the caller.
 """
 
-from collections.abc import Callable, Iterable
+from collections.abc import Iterable
 from functools import partial
+from hashlib import blake2b
+from math import inf
 
 from msgspec.structs import replace
 
 from wakemap.replication.effects import Effects
 from wakemap.replication.members.peers import Peers
-from wakemap.replication.state.registers import Card, Holding, Presence, SignedRoster
+from wakemap.replication.state.registers import Card, Pinned, Presence, SignedRoster
 from wakemap.replication.state.replica import Replica
 
 HEARTBEAT_S = 3.0
 SILENT_AFTER_S = 8.0
-_ANSWER_EVERY_S = 0.5
+_NOTES_EVERY_S = 0.3
 _WITNESSES = 3
 _BACKLOG_S = 1.5
 
 
 class Members:
     def __init__(
-        self, me: int, roster: SignedRoster, io: Effects, replica: Replica, peers: Peers
+        self,
+        me: int,
+        machine: int,
+        roster: SignedRoster,
+        io: Effects,
+        replica: Replica,
+        peers: Peers,
     ) -> None:
         self.me = me
+        self.my_machine = machine
         self._io = io
         self._replica = replica
         self._peers = peers
         self._card: Card | None = None
         self._card_changed_at = io.now
-        self._callers: dict[int, int] = {}
+        self._pinned: dict[object, list[Pinned]] = {}
+        self._notes_changed = False
+        self._rings: dict[int, list[int]] = {}
         self._listed = 0
         self._back_at: dict[int, float] = {}
         """For each craft that is not silent, when its silence was seen to end."""
@@ -41,7 +52,7 @@ class Members:
         self.cards: dict[int, Card] = {}
         """As of each one's last change other than a heartbeat, but for this craft's own."""
         self.others: frozenset[int] = frozenset()
-        """Every other craft that is not retired. A new object after each change."""
+        """Every other craft that is not retired."""
         self.on_roster(roster)
 
     def on_roster(self, signed: SignedRoster) -> None:
@@ -51,7 +62,6 @@ class Members:
         self._list_others()
         for craft in self.roster.retired:
             self._peers.forget(craft)
-            self._callers.pop(craft, None)
 
     def on_card(self, card: Card) -> None:
         craft = card.key
@@ -65,14 +75,22 @@ class Members:
             self._list_others()
         if before is None or before.epoch != card.epoch:
             self._peers.locate(craft, card.presence.address)
-        if card.presence.calling:
-            self._callers[craft] = card.epoch
-        else:
-            self._callers.pop(craft, None)
 
     def _list_others(self) -> None:
         listed = frozenset(range(len(self.roster.names))).union(self.cards)
         self.others = listed - self.roster.retired - {self.me}
+        self._rings = {}
+
+    def ring(self, ring: int) -> list[int]:
+        """The other craft as they follow this one, in a pseudo-random order that all share."""
+        if ring not in self._rings:
+            order = sorted(
+                [*self.others, self.me],
+                key=lambda craft: blake2b(b"%d/%d" % (ring, craft), digest_size=6).digest(),
+            )
+            mine = order.index(self.me)
+            self._rings[ring] = order[mine + 1 :] + order[:mine]
+        return self._rings[ring]
 
     @property
     def admitted(self) -> frozenset[int]:
@@ -104,6 +122,11 @@ class Members:
         card = self.cards.get(craft)
         return card.presence.machine if card else None
 
+    def silent_s(self, craft: int) -> float:
+        """How long ago the last news of it came, directly or by relay."""
+        heard_at = self._replica.heard_at
+        return self._io.now - heard_at[craft] if craft < len(heard_at) else inf
+
     def silent(self) -> list[int]:
         """Craft of which nothing new has come lately, directly or by relay."""
         since, heard_at = self._io.now - SILENT_AFTER_S, self._replica.heard_at
@@ -125,34 +148,37 @@ class Members:
         """Publishes this craft's card, unless another copy of the craft has gone past it."""
         if self._replica.version(self.me)[0] > epoch:
             return None
-        own, presence = self._card, replace(presence, listed=self._listed)
+        wanted = dict.fromkeys(note for notes in self._pinned.values() for note in notes)
+        notes = dict.fromkeys([*filter(wanted.__contains__, presence.notes), *wanted])
+        own, presence = self._card, replace(presence, listed=self._listed, notes=tuple(notes))
         self._card = Card(self.me, epoch, own.n + 1 if own and own.epoch == epoch else 0, presence)
-        self._card_changed_at = self._io.now
+        self._card_changed_at, self._notes_changed = self._io.now, False
         self._replica.offer(self._card)
         return self._card
 
-    def end_call(self) -> None:
-        if self._card:
-            self.show(self._card.epoch, replace(self._card.presence, calling=False))
+    def show_vessels(self, vessels: frozenset[int] | None) -> None:
+        card = self._card
+        if card and card is self.cards.get(self.me) and card.presence.vessels != vessels:
+            self.show(card.epoch, replace(card.presence, vessels=vessels))
 
-    def tick(self, holdings: Callable[[int], tuple[Holding, ...]]) -> None:
-        """Answers roll calls, and beats when no batch has shown that this craft lives."""
+    def pin(self, part: object, notes: list[Pinned]) -> None:
+        """Replaces that part's notes on this craft's card."""
+        if notes != self._pinned.get(part, []):
+            self._pinned[part], self._notes_changed = notes, True
+
+    def notes(self, craft: int) -> tuple[Pinned, ...]:
+        card = self.cards.get(craft)
+        return card.presence.notes if card else ()
+
+    def tick(self) -> None:
+        """Keeps the card current, and beats when no batch has shown that this craft lives."""
         card, now = self._card, self._io.now
         if now - self._looked_at >= 1:
             self._note_returns(now)
         if card is None or card is not self.cards.get(self.me):
             return
-        answers = card.presence.answers
-        unanswered = {
-            craft: epoch
-            for craft, epoch in self._callers.items()
-            if craft not in answers or answers[craft][0] != epoch
-        }
-        if unanswered and now - self._card_changed_at > _ANSWER_EVERY_S:
-            answers = {craft: answer for craft, answer in answers.items() if craft in self._callers}
-            answers |= {craft: (epoch, holdings(craft)) for craft, epoch in unanswered.items()}
-            self.show(card.epoch, replace(card.presence, answers=answers))
-        elif card.presence.listed != self._listed:
+        notes_due = self._notes_changed and now - self._card_changed_at > _NOTES_EVERY_S
+        if notes_due or card.presence.listed != self._listed:
             self.show(card.epoch, card.presence)
         elif now - self._replica.heard_at[self.me] > HEARTBEAT_S:
             self._card = replace(card, n=card.n + 1)

@@ -1,4 +1,4 @@
-"""Chooses the few craft that this one pulls from, and the keepers of a new stream.
+"""Chooses the few craft that this one pulls from.
 
 Every craft sorts the fleet into the same few pseudo-random rings, and takes the next craft that
 answers in each. So each serves as many as it pulls from, and the graph is an expander.
@@ -7,18 +7,14 @@ Rings may miss a lone link between two groups. The craft beyond it then fall sil
 are probed, and one that answers yet stays silent is pulled from as a guest.
 """
 
-from collections import Counter
-from collections.abc import Collection, Iterable, Sequence
+from collections.abc import Iterable, Sequence
 from dataclasses import dataclass
-from functools import partial
-from hashlib import blake2b
-from itertools import filterfalse, islice
+from itertools import islice
 from math import inf
 
 from wakemap.replication.part import Part, Shared
 
 RINGS = 5
-KEEPERS = 3
 _FEWEST_LINKS = 3
 _SMALL_FLEET = 40
 _MAX_GUESTS = 8
@@ -29,10 +25,6 @@ _SWEEP_PER_REVIEW = 8
 _REVIEW_EVERY_S = 0.5
 _SILENT_THOUGH_UP_S = 3.0
 _HUNT_BURST_TICKS = 14
-
-
-def _place(ring: int, craft: int) -> bytes:
-    return blake2b(b"%d/%d" % (ring, craft), digest_size=6).digest()
 
 
 @dataclass(slots=True)
@@ -46,8 +38,6 @@ class Overlay(Part):
         super().__init__(shared)
         self._seeds = seeds
         self._seeds_pinged_at = -_SWEEP_EVERY_S + shared.io.now
-        self._sorted_for: frozenset[int] | None = None
-        self._rings: list[list[int]] = []
         self._ring_links: list[int | None] = [None] * RINGS
         self._guests: dict[int, _Guest] = {}
         self._silent: set[int] = set()
@@ -58,18 +48,6 @@ class Overlay(Part):
         self.links: list[int] = []
         self.backlog_at = -inf
         """When gossip last ran behind. Silence then means a full radio, not a missing link."""
-
-    def _ring(self, ring: int) -> list[int]:
-        """The other craft, in the order that follows this one."""
-        others = self._members.others
-        if others is not self._sorted_for:
-            self._sorted_for = others
-            self._rings = []
-            for r in range(RINGS + 1):
-                order = sorted([*others, self._members.me], key=partial(_place, r))
-                mine = order.index(self._members.me)
-                self._rings.append(order[mine + 1 :] + order[:mine])
-        return self._rings[ring]
 
     def tick(self) -> None:
         self._hunt()
@@ -99,7 +77,7 @@ class Overlay(Part):
 
     def _next_in_ring(self, ring: int, taken: list[int]) -> int | None:
         peers, probed = self._peers, False
-        for position, craft in enumerate(self._ring(ring)):
+        for position, craft in enumerate(self._members.ring(ring)):
             if craft in taken:
                 continue
             if craft in peers.up:
@@ -114,7 +92,7 @@ class Overlay(Part):
     def _hunt(self) -> None:
         """With too few craft in reach, pings the whole fleet in a burst, and then slowly."""
         peers = self._peers
-        if len(peers.up) >= min(KEEPERS, len(self._members.others)):
+        if len(peers.up) >= min(_FEWEST_LINKS, len(self._members.others)):
             self._hunt_ticks = 0
             return
         if self._io.now - self._hunted_at < peers.rtt_s:  # Replies to the last round may be near.
@@ -122,7 +100,7 @@ class Overlay(Part):
         self._hunted_at = self._io.now
         self._hunt_ticks += 1
         burst = self._hunt_ticks <= _HUNT_BURST_TICKS
-        ring = self._ring(RINGS)
+        ring = self._members.ring(RINGS)
         start = 0 if burst or not ring else self._io.random.randrange(len(ring))
         out_of_reach = (c for c in ring[start:] + ring[:start] if c not in peers.up)
         self._probe(
@@ -168,40 +146,3 @@ class Overlay(Part):
             if most := min(int(share + self._io.random.random()), _SWEEP_PER_REVIEW):
                 self._probe(silent, _SWEEP_EVERY_S / 1.2, most)
             self._ping_seeds(_SWEEP_EVERY_S, map(peers.address, self._members.others))
-
-    def choose_keepers(self, waited_s: float, in_use: Collection[int]) -> tuple[int, ...] | None:
-        """Keepers for a new stream, or None for now. It settles for less as time passes.
-
-        Those `in_use` for other streams come last, so that a few absent craft cannot stop them all.
-        """
-        peers, admitted = self._peers, self._members.admitted
-        ring = sorted((c for c in self._ring(RINGS) if c in admitted), key=in_use.__contains__)
-        wanted = self._spread(filter(peers.address, ring))
-        for craft in (*wanted, *self._spread(filterfalse(peers.is_down, ring))):
-            peers.watch(craft)
-        peers.watch_a_few()
-        keepers = self._spread(c for c in ring if c in peers.up and peers.can_keep(c))
-        if len(keepers) < 2:
-            return None
-        if len(keepers) < min(KEEPERS, len(ring)):
-            wait_s = max(1.0, 0.3 + 8 * peers.rtt_s)
-        else:
-            wait_s = 0.0 if keepers == wanted else 0.3 + 4 * peers.rtt_s
-        return keepers if waited_s >= wait_s else None
-
-    def _spread(self, crafts: Iterable[int]) -> tuple[int, ...]:
-        """The first few, but off this craft's machine and off each other's where possible."""
-        machine = self._members.machine
-        mine, chosen = machine(self._members.me), list[int]()
-        shortlist, listed_on = [], Counter[int | None]()
-        for craft in crafts:
-            if listed_on[on := machine(craft)] < KEEPERS:
-                listed_on[on] += 1
-                shortlist.append(craft)
-                if len(listed_on) > KEEPERS:
-                    break
-        for _ in range(min(KEEPERS, len(shortlist))):
-            used = [machine(craft) for craft in chosen]
-            rest = (craft for craft in shortlist if craft not in chosen)
-            chosen.append(min(rest, key=lambda c: (machine(c) == mine, used.count(machine(c)))))
-        return tuple(chosen)

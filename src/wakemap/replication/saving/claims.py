@@ -1,116 +1,238 @@
-"""Takes over a stream that an earlier boot, or another copy of this craft, wrote.
+"""Opens a stream's next term: to take it over from an earlier boot, or to change its keepers.
 
-Every keeper that is not retired promises to refuse older epochs, and returns what it holds. The
-greatest of those summaries is saved again under the new epoch. Only then may the stream go on, and
-only then is it certain which of the older feeds' batches count.
+A claim starts from the best copy of the stream that it has, and must get past that copy's term and
+every later one that it hears of. For each of them:
+
+1. The term has ended: this process wrote it, or all its keepers have resigned. The best copy that
+   any of them held becomes the claim's.
+2. A quorum of its voters have recorded the claim's bid, and told it of all other bids.
+
+Of two claims, one thus hears of the other. If that has a later epoch, it bids again; otherwise it
+must get past it too. The best copy is then saved again as the new term's opening. No step needs
+two craft to be up at once. This is Matchmaker Paxos (Whittaker and others, 2020), with quorums that
+outlast a bad disk; `tests/replication/models/terms.pml` checks it.
 """
 
-from collections.abc import Callable
+from collections import defaultdict
+from collections.abc import Callable, Iterable
 from dataclasses import dataclass, field
-from functools import partial
 from math import inf
 
-from wakemap.replication import wire
+from wakemap.replication.members.post import LONGEST_RETRY_S
 from wakemap.replication.part import Part, Shared
-from wakemap.replication.saving.saves import LONGEST_RETRY_S, Saves
-from wakemap.replication.state.registers import Summary, epoch_after
+from wakemap.replication.saving.placement import Placement, votes_needed
+from wakemap.replication.state.registers import (
+    Asking,
+    Bid,
+    Dismissal,
+    Pinned,
+    Question,
+    Resignation,
+    Summary,
+    Term,
+    Vote,
+    epoch_after,
+)
+
+NOTHING = 0, 0, False
+"""The worth of no copy at all."""
+_PATIENCE_S = 2.0
+_SHORT_RANGE_PATIENCE_S = 12.0
+_ON_CARD_AFTER_S = 0.5
+_PROBE_FOR_S = 2.0
+_PROBE_EVERY_S = 0.15
+_YIELD_S = 1.0
 
 
 @dataclass(slots=True)
 class _Claim:
-    best: Summary
-    epoch: int
-    promised_by: set[int] = field(default_factory=set)
-    asked_at: dict[int, float] = field(default_factory=dict)
-    adopted: bool = False
+    stream: int
+    began: float
+    hopeless_at: float
+    best: Summary | None = None
+    terms: dict[int, Term] = field(default_factory=dict)
+    resigned: dict[int, int] = field(default_factory=dict)
+    """By keeper, the last epoch that it has resigned from with nothing better than `best`."""
+    bid: Bid | None = None
+    bid_after: float = -inf
+    votes: set[int] = field(default_factory=set)
+    lost: set[int] = field(default_factory=set)
+    """The epochs of its earlier bids, in which nothing can ever be written."""
+    asked_at: dict[tuple[int, Question], float] = field(default_factory=dict)
+    on_card: dict[Question, tuple[int, ...]] = field(default_factory=dict)
 
 
 class Claims(Part):
-    def __init__(self, shared: Shared, saves: Saves, on_won: Callable[[Summary], None]) -> None:
+    def __init__(
+        self, shared: Shared, placement: Placement, on_won: Callable[[Summary, Term], None]
+    ) -> None:
         super().__init__(shared)
-        self._saves = saves
+        self._placement = placement
         self._on_won = on_won
         self._claims: dict[int, _Claim] = {}
+        self._written: dict[int, int] = {}
+        """By stream, the epoch of the last term that this process opened."""
 
-    def __contains__(self, stream: int) -> bool:
-        return stream in self._claims
+    def on_opened(self, stream: int, epoch: int) -> None:
+        self._written[stream] = epoch
 
-    def __len__(self) -> int:
-        return len(self._claims)
-
-    def attempt(self, stream: int, above_epoch: int = 0) -> None:
-        """Begins a claim if all keepers are there: half a claim would only block the tail."""
-        own = self._ledger.own[stream]
-        keepers = self._members.serving(own.keepers)
-        for keeper in keepers:
-            self._peers.watch(keeper)
-        if stream not in self._claims and all(map(self._peers.can_keep, keepers)):
-            self._begin(own, above_epoch)
-
-    def _begin(self, best: Summary, above_epoch: int) -> None:
-        self._claims.pop(best.key, None)
-        epoch = epoch_after(max(best.epoch, above_epoch), self._io.random)
-        if epoch is not None:
-            claim = self._claims[best.key] = _Claim(best, epoch)
+    def begin(self, stream: int, term: Term | None = None) -> None:
+        """It goes on until it wins. `term` is one that the stream is known to have had."""
+        known = stream in self._claims
+        claim = self._claims.setdefault(stream, _Claim(stream, self._io.now, self._io.now))
+        if term:
+            claim.terms.setdefault(term.epoch, term)
+            if not term.epoch:
+                self._consider(claim, Summary.empty(stream, term))
+        if not known:
             self._advance(claim)
 
-    def on_promise(self, craft: int, promise: wire.Promise) -> None:
-        claim = self._claims.get(promise.stream)
-        if claim is None or claim.adopted or claim.epoch != promise.claimed:
-            return
-        best = claim.best
-        if craft not in best.keepers:
-            raise ValueError("a promise from a craft that does not keep the stream")
-        if promise.newer is not None:
-            newer = self._codec.read_summary(promise.newer)
-            if (newer.key, newer.keepers) != (best.key, best.keepers) or newer.epoch >= claim.epoch:
-                raise ValueError("a promise with the wrong summary")
-            claim.best = max(best, newer, key=lambda summary: summary.worth)
-        claim.promised_by.add(craft)
-        self._advance(claim)
+    def drop(self, stream: int) -> None:
+        self._claims.pop(stream, None)
 
-    def on_fenced(self, fenced: wire.Fenced) -> None:
-        claim = self._claims.get(fenced.stream)
-        if claim is not None and fenced.epoch > claim.epoch:
-            self._begin(self._ledger.own[fenced.stream], fenced.epoch)
+    def may_win_soon(self, stream: int) -> bool:
+        claim = self._claims.get(stream)
+        patience_s = _SHORT_RANGE_PATIENCE_S if self._post.short_range else _PATIENCE_S
+        return (
+            claim is not None
+            and self._io.now - claim.hopeless_at < patience_s * (1 + 8 * self._peers.rtt_s)
+            and self._hopeful(claim)
+        )
+
+    def may_vote(self, term: Term, voted: Iterable[int] = ()) -> bool:
+        for voter in term.voters:
+            self._post.watch(voter)
+        return self._carries(term, {*voted, *filter(self._post.may_reply, term.voters)})
+
+    def on_reply(self, craft: int, reply: Resignation | Vote) -> None:
+        if claim := self._claims.get(reply.stream):
+            self._take(claim, craft, reply)
+            self._advance(claim)
 
     def tick(self) -> None:
         for claim in list(self._claims.values()):
             self._advance(claim)
+            if not self._hopeful(claim):
+                claim.hopeless_at = self._io.now
+        asking = (claim.on_card.items() for claim in self._claims.values())
+        notes: list[Pinned] = [Asking(*item) for items in asking for item in items]
+        self._members.pin(self, notes)
+
+    def _consider(self, claim: _Claim, copy: Summary | None) -> None:
+        if copy and (claim.best is None or copy.worth >= claim.best.worth):
+            claim.best, claim.terms[copy.epoch] = copy, copy.term
+
+    def _take(self, claim: _Claim, craft: int, reply: Resignation | Vote) -> None:
+        terms = claim.terms.values()
+        if isinstance(reply, Vote):
+            ours = claim.bid is not None and reply.epoch == claim.bid.term.epoch
+            if ours and any(craft in term.voters for term in terms):
+                claim.votes.add(craft)
+                claim.terms |= {t.epoch: t for t in reply.rivals if t.fits(claim.stream)}
+        elif any(craft in term.keepers for term in terms):
+            if reply.better and reply.better.key == claim.stream and reply.has > self._has(claim):
+                self._consider(claim, self._codec.read_summary(reply.better))
+            if reply.has <= self._has(claim):
+                claim.resigned[craft] = max(reply.epoch, claim.resigned.get(craft, 0))
+
+    def _has(self, claim: _Claim) -> tuple[int, int, bool]:
+        return claim.best.worth if claim.best else NOTHING
+
+    def _ahead(self, claim: _Claim) -> list[Term]:
+        """The terms that it must get past."""
+        first = self._has(claim)[0]
+        return [t for e, t in claim.terms.items() if e >= first and e not in claim.lost]
+
+    def _unresigned(self, claim: _Claim) -> dict[int, int]:
+        """By keeper, the last epoch that it has yet to resign from."""
+        return {
+            keeper: term.epoch
+            for term in sorted(self._ahead(claim), key=lambda term: term.epoch)
+            if term.epoch != self._written.get(claim.stream)
+            for keeper in self._members.serving(term.keepers)
+            if claim.resigned.get(keeper, -1) < term.epoch
+        }
+
+    def _carries(self, term: Term, votes: set[int]) -> bool:
+        serving = self._members.serving(term.voters)
+        needed = min(votes_needed(len(term.voters)), len(serving))
+        return len(votes.intersection(serving)) >= needed
+
+    def _hopeful(self, claim: _Claim) -> bool:
+        votes = [self.may_vote(term, claim.votes) for term in self._ahead(claim)]
+        return all(votes) and all(map(self._post.may_reply, self._unresigned(claim)))
+
+    def _gather(self, claim: _Claim) -> None:
+        stream = claim.stream
+        held = self._ledger.own.get(stream) or self._ledger.kept.get(stream, (0, None))[1]
+        for copy in (held, self._replica.summaries.get(stream)):
+            self._consider(claim, copy)
+        for keeper in self._unresigned(claim):
+            for resignation in self._post.replies(keeper, Resignation):
+                if resignation.stream == stream:
+                    self._take(claim, keeper, resignation)
+        for voter in claim.on_card.get(claim.bid, ()) if claim.bid else ():
+            for vote in self._post.replies(voter, Vote):
+                if vote.stream == stream:
+                    self._take(claim, voter, vote)
 
     def _advance(self, claim: _Claim) -> None:
-        if claim.adopted:
+        self._gather(claim)
+        ahead, unresigned = self._ahead(claim), self._unresigned(claim)
+        last = max([*claim.terms, *claim.resigned.values()], default=0)
+        if claim.bid and last >= claim.bid.term.epoch:
+            claim.lost.add(claim.bid.term.epoch)
+            claim.bid, claim.votes = None, set()
+            claim.bid_after = self._io.now + _YIELD_S * self._io.random.random()
+        # A bid that is left unfinished is one more term for the next claim, so it comes last.
+        if claim.best and not (claim.bid or unresigned) and self._io.now >= claim.bid_after:
+            claim.bid = self._bid(claim, claim.best, max([last, *claim.lost]))
+        if (
+            claim.best
+            and claim.bid
+            and not unresigned
+            and all(self._carries(term, claim.votes) for term in ahead)
+        ):
+            del self._claims[claim.stream]
+            self.on_opened(claim.stream, claim.bid.term.epoch)
+            best = claim.best if claim.best.exact is not None else claim.best.settle()
+            self._on_won(best, claim.bid.term)
             return
-        best, peers = claim.best, self._peers
-        missing = [k for k in self._members.serving(best.keepers) if k not in claim.promised_by]
-        if not missing:
-            self._adopt(claim)
-        for keeper in missing:
-            peers.watch(keeper)
-            waited_s = self._io.now - claim.asked_at.get(keeper, -inf)
-            due = waited_s > peers.timeout_s and not peers.busy(keeper)
-            if (due or waited_s > LONGEST_RETRY_S) and not peers.cannot_keep(keeper):
-                claim.asked_at[keeper] = self._io.now
-                exact = best.exact is not None
-                peers.ask(keeper, wire.Claim(best.key, *best.version, claim.epoch, exact))
+        questions = defaultdict[Question, list[int]](list)
+        for keeper, epoch in unresigned.items():
+            questions[Dismissal(claim.stream, epoch, self._has(claim))].append(keeper)
+        if claim.bid:
+            voters = {v for t in ahead if not self._carries(t, claim.votes) for v in t.voters}
+            questions[claim.bid] = self._members.serving(sorted(voters - claim.votes))
+        self._ask(claim, questions)
 
-    def _adopt(self, claim: _Claim) -> None:
-        own = self._ledger.own[claim.best.key]
-        if own.epoch >= claim.epoch:
-            self._begin(own, own.epoch)
-            return
-        claim.adopted = True
-        summary = max(claim.best, own, key=lambda s: s.worth)
-        published = self._replica.summaries.get(summary.key)
-        if published and published.settled and published.version == summary.version:
-            summary = published
-        summary = (summary.settle() if summary.exact is None else summary).in_epoch(claim.epoch)
-        self._ledger.put_own(summary)
-        done = partial(self._saved, claim, summary)
-        self._io.when_durable(partial(self._saves.start, summary, (), done))
+    def _bid(self, claim: _Claim, best: Summary, last: int) -> Bid | None:
+        keepers = self._placement.keepers(best.keepers, self._io.now - claim.began)
+        epoch = epoch_after(last, self._io.random)
+        if keepers is None or epoch is None:
+            return None
+        voters = self._placement.voters(best.term, keepers)
+        return Bid(claim.stream, best.epoch, Term(epoch, keepers, voters))
 
-    def _saved(self, claim: _Claim, summary: Summary) -> None:
-        if self._claims.get(summary.key) is claim:
-            del self._claims[summary.key]
-            if self._replica.version(summary.key) == summary.version:
-                self._on_won(summary)
+    def _ask(self, claim: _Claim, questions: dict[Question, list[int]]) -> None:
+        now, peers, post = self._io.now, self._peers, self._post
+        claim.asked_at = {key: at for key, at in claim.asked_at.items() if key[1] in questions}
+        claim.on_card = {q: whom for q, whom in claim.on_card.items() if q in questions}
+        for question, crafts in questions.items():
+            if post.short_range or now - claim.began > _ON_CARD_AFTER_S + 4 * peers.rtt_s:
+                # Each change of a card costs the whole fleet, so those that reply stay listed.
+                far = (c for c in crafts if not (post.short_range and post.reaches(c)))
+                if whom := {*claim.on_card.get(question, ()), *far}:
+                    claim.on_card[question] = tuple(sorted(whom))
+            for craft in crafts:
+                if (
+                    now - claim.began < _PROBE_FOR_S
+                    and peers.is_down(craft)
+                    and not post.short_range
+                ):
+                    peers.probe(craft, _PROBE_EVERY_S + peers.rtt_s)  # It may only be restarting.
+                waited_s = now - claim.asked_at.get((craft, question), -inf)
+                due = waited_s > peers.timeout_s and not peers.busy(craft)
+                if due or waited_s > LONGEST_RETRY_S:
+                    claim.asked_at[craft, question] = now
+                    post.ask(craft, question)

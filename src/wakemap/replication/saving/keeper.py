@@ -1,32 +1,53 @@
-"""A craft's duty as keeper of other craft's streams.
+"""A craft's duties for other craft's streams, as a keeper and as a voter.
 
 1. It says nothing before it has caught up, and nothing before its disk has what it says.
 2. It always acknowledges exactly the version that it holds.
-3. It takes a newer version, unless it has promised or seen a later epoch.
-4. It promises only to the stream's own craft, and returns the newest summary that it knows.
-5. If what it holds stays unpublished, it finishes the save itself.
+3. It takes a newer version, unless it has resigned from that term or seen a later one.
+4. It resigns when the stream's craft asks, or has left the stream. Its card then says so, with what
+   it held, so that the craft can come back while this keeper is off or out of reach.
+5. It records every bid, and tells each bidder of the others.
+6. If what it holds stays unpublished, it finishes the save itself. If that fails and the stream's
+   craft is retired, it claims the stream in its place.
 """
 
 from functools import partial
 
 from wakemap.replication import wire
 from wakemap.replication.part import Part, Shared
-from wakemap.replication.saving.saves import QUORUM, Saves
-from wakemap.replication.state.registers import Holding, Summary, owner
+from wakemap.replication.saving.claims import NOTHING, Claims
+from wakemap.replication.saving.saves import Saves
+from wakemap.replication.state.registers import (
+    Answer,
+    Bid,
+    Call,
+    Dismissal,
+    Holding,
+    Pinned,
+    Question,
+    Reply,
+    Resignation,
+    Summary,
+    Vote,
+    owner,
+)
 
+RESIGN_AFTER_S = 15.0
 _TAIL_AFTER_S = 1.0
+_INHERIT_AFTER_S = 3.0
+_REVIEW_EVERY_S = 1.0
 _MAX_STREAMS = 4096
+_MAX_BIDS = 256
 
 
 class Keeper(Part):
-    def __init__(self, shared: Shared, saves: Saves) -> None:
+    def __init__(self, shared: Shared, saves: Saves, claims: Claims) -> None:
         super().__init__(shared)
         self._saves = saves
-        self._unpublished: dict[int, tuple[Summary, float]] = {
-            stream: (held, shared.io.now)
-            for stream, (_, held) in shared.ledger.kept.items()
-            if held
-        }
+        self._claims = claims
+        self._review_at = shared.io.now
+        self._unpublished: dict[int, float] = dict.fromkeys(shared.ledger.kept, shared.io.now)
+        self._held_at = dict(self._unpublished)
+        self._finishing: dict[int, Summary] = {}
 
     def _held(self, stream: int) -> Summary | None:
         return self._ledger.kept.get(stream, (0, None))[1]
@@ -38,18 +59,19 @@ class Keeper(Part):
         return max(self._copies(stream), key=lambda summary: summary.worth, default=None)
 
     def _lowest_epoch(self, stream: int) -> int:
-        promised = self._ledger.kept.get(stream, (0, None))[0]
-        if owner(stream) in self._members.roster.retired:
-            promised = 0  # Its claim can never finish, and must not block a saved tail for ever.
-        return max([promised, *(summary.epoch for summary in self._copies(stream))])
+        lowest = self._ledger.kept.get(stream, (0, None))[0]
+        return max([lowest, *(summary.epoch for summary in self._copies(stream))])
+
+    def _speaks_for(self, craft: int, stream: int) -> bool:
+        return craft == owner(stream) or owner(stream) in self._members.roster.retired
 
     def _reply(self, address: str, message: wire.Message) -> None:
         self._io.when_durable(partial(self._peers.parcels.send, address, message))
 
-    def _write(self, stream: int, promised: int, held: Summary | None) -> None:
+    def _write(self, stream: int, lowest: int, held: Summary | None) -> None:
         if stream not in self._ledger.kept and len(self._ledger.kept) >= _MAX_STREAMS:
             raise ValueError("too many streams to keep")
-        self._ledger.put_kept(stream, promised, held)
+        self._ledger.put_kept(stream, lowest, held)
 
     def on_append(self, craft: int, address: str, append: wire.Append) -> None:
         stream, epoch, n = append.stream, append.epoch, append.n
@@ -78,64 +100,115 @@ class Keeper(Part):
         if held and held.version == (epoch, n):
             self._reply(address, wire.Kept(stream, epoch, n))
             return False
-        if epoch < self._lowest_epoch(stream):
-            self._reply(address, wire.Fenced(stream, self._lowest_epoch(stream)))
+        if epoch < (lowest := self._lowest_epoch(stream)):
+            has = newest.worth if newest else NOTHING
+            self._reply(address, wire.Note(Resignation(stream, lowest - 1, has)))
             return False
         return newest is None or (epoch, n) >= newest.version
 
     def _keep(self, craft: int, address: str, summary: Summary) -> None:
-        stream = summary.key
-        if any(copy.keepers != summary.keepers for copy in self._copies(stream)):
-            raise ValueError("a summary that changes its stream's keepers")
-        entitled = self._members.me in summary.keepers and craft in (
-            owner(stream),
-            *summary.keepers,
-        )
-        stands_in = len(self._members.serving(summary.keepers)) < QUORUM
-        if not (entitled or stands_in) or self._members.me == owner(stream):
-            return  # No error: the sender may know of a retirement that this craft does not.
-        self._write(stream, summary.epoch, summary)
-        self._unpublished[stream] = summary, self._io.now
-        self._reply(address, wire.Kept(stream, *summary.version))
+        stream, copies = summary.key, self._copies(summary.key)
+        terms = [copy.term for copy in copies if copy.epoch == summary.epoch]
+        if any(term != summary.term for term in terms):
+            raise ValueError("a summary that changes its term")
+        # A fellow keeper may finish a tail, but cannot open a term.
+        fellow = craft in summary.keepers and (terms or not copies)
+        if self._members.me in summary.keepers and (fellow or self._speaks_for(craft, stream)):
+            self._hold(summary)
+            self._reply(address, wire.Kept(stream, *summary.version))
+
+    def _hold(self, summary: Summary) -> None:
+        self._write(summary.key, summary.epoch, summary)
+        self._unpublished[summary.key] = self._held_at[summary.key] = self._io.now
+
+    def inherit(self, summary: Summary) -> None:
+        """Takes the opening of a term that this craft has won for a retired one."""
+        if summary.epoch >= self._lowest_epoch(summary.key):
+            self._hold(summary)
 
     def on_published(self, craft: int, published: wire.Published) -> None:
-        if published.stream not in self._unpublished:
-            return
-        summary, _ = self._unpublished[published.stream]
-        if summary.version == (published.epoch, published.n) and (
-            craft == owner(summary.key) or craft in summary.keepers
+        held = self._held(published.stream)
+        if (
+            held
+            and held.version == (published.epoch, published.n)
+            and (craft == owner(held.key) or craft in held.keepers)
         ):
-            self._replica.offer(summary)
+            self._replica.offer(held)
 
-    def on_claim(self, craft: int, address: str, claim: wire.Claim) -> None:
-        stream = claim.stream
-        if craft != owner(stream):
-            raise ValueError("a claim to another craft's stream")
-        if claim.claimed < self._lowest_epoch(stream):
-            self._reply(address, wire.Fenced(stream, self._lowest_epoch(stream)))
-            return
-        self._write(stream, claim.claimed, self._held(stream))
+    def answer(self, craft: int, question: Question) -> Reply | None:
+        """None for now, if the asker may know of a retirement that this craft does not."""
+        if isinstance(question, Call):
+            return Answer(craft, question.nonce, self._holdings(craft))
+        if not self._speaks_for(craft, question.stream):
+            return None
+        return self._vote(question) if isinstance(question, Bid) else self._resign(question)
+
+    def _resign(self, dismissal: Dismissal) -> Resignation:
+        stream, lowest = dismissal.stream, self._lowest_epoch(dismissal.stream)
+        if lowest <= dismissal.epoch:
+            self._write(stream, lowest := dismissal.epoch + 1, self._held(stream))
         newest = self._newest(stream)
-        newer = None
-        if newest and newest.worth > (claim.epoch, claim.n, claim.exact):
-            newer = self._codec.whole(newest)
-        self._reply(address, wire.Promise(stream, claim.claimed, newer))
+        if newest is None:
+            return Resignation(stream, lowest - 1, NOTHING)
+        better = self._codec.whole(newest) if newest.worth > dismissal.has else None
+        return Resignation(stream, lowest - 1, newest.worth, better)
 
-    def holdings(self, craft: int) -> tuple[Holding, ...]:
-        """The newest version known here of each stream that this craft keeps for `craft`."""
+    def _vote(self, bid: Bid) -> Vote | None:
+        stream, bids = bid.stream, self._ledger.bids
+        terms = {term.epoch: term for term in (bid.term, *bids.get(stream, ()))}
+        if published := self._replica.summaries.get(stream):  # It has all that came before it.
+            terms = {epoch: term for epoch, term in terms.items() if epoch > published.epoch}
+            terms[published.epoch] = published.term
+        if len(terms) > _MAX_BIDS or (stream not in bids and len(bids) >= _MAX_STREAMS):
+            return None
+        self._ledger.put_bids(stream, tuple(terms[epoch] for epoch in sorted(terms)))
+        rivals = (t for t in bids[stream] if t.epoch > bid.after and t.epoch != bid.term.epoch)
+        return Vote(stream, bid.term.epoch, tuple(rivals))
+
+    def _holdings(self, craft: int) -> tuple[Holding, ...]:
         streams = {*self._ledger.kept, *self._replica.summaries}
         newest = (self._newest(stream) for stream in sorted(streams) if owner(stream) == craft)
         return tuple(
-            Holding(summary.key, summary.keepers, *summary.version)
+            Holding(summary.key, summary.term, summary.n)
             for summary in newest
             if summary and self._members.me in summary.keepers
         )
 
     def tick(self) -> None:
-        patience_s = _TAIL_AFTER_S + 4 * self._peers.rtt_s
-        for stream, (summary, since) in list(self._unpublished.items()):
-            if self._replica.version(stream) >= summary.version:
+        now = self._io.now
+        for stream, since in list(self._unpublished.items()):
+            held, waited_s = self._held(stream), now - since - 4 * self._peers.rtt_s
+            if held is None or self._replica.version(stream) >= held.version:
                 del self._unpublished[stream]
-            elif self._io.now - since > patience_s:
-                self._unpublished[stream] = summary, float("inf")
-                self._io.when_durable(partial(self._saves.start, summary))
+                self._finishing.pop(stream, None)
+                self._claims.drop(stream)
+            elif waited_s > _TAIL_AFTER_S and self._finishing.get(stream) is not held:
+                self._finishing[stream] = held
+                self._io.when_durable(partial(self._saves.start, held))
+            elif waited_s > _INHERIT_AFTER_S and owner(stream) in self._members.roster.retired:
+                self._claims.begin(stream)
+        if now >= self._review_at:
+            self._review_at = now + _REVIEW_EVERY_S
+            self._io.when_durable(partial(self._members.pin, self, self._resignations()))
+
+    def _is_left(self, stream: int) -> bool:
+        """Nothing has come for a while, and its craft is silent or writes another stream."""
+        craft, lately = owner(stream), self._io.now - RESIGN_AFTER_S
+        if self._held_at[stream] > lately:
+            return False
+        entries = (e for e in self._replica.slots if e.craft == craft and e.is_stream)
+        return self._members.silent_s(craft) > RESIGN_AFTER_S or any(
+            entry.key != stream and (entry.advanced_at or lately) > lately for entry in entries
+        )
+
+    def _resignations(self) -> list[Pinned]:
+        """From the terms that nothing has followed yet."""
+        notes: list[Pinned] = []
+        for stream, (lowest, held) in self._ledger.kept.items():
+            published, craft = self._replica.version(stream)[0], owner(stream)
+            if held and published <= lowest == held.epoch and self._is_left(stream):
+                self._write(stream, lowest := lowest + 1, held)
+            needed = craft not in self._members.roster.retired or stream in self._unpublished
+            if needed and lowest > max(published, held.epoch if held else 0):
+                notes.append(Resignation(stream, lowest - 1, held.worth if held else NOTHING))
+        return notes

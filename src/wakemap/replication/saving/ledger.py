@@ -4,9 +4,10 @@
     roster      the newest signed roster
     last        the stream that it last wrote to
     own/S       the newest summary of its own stream S
-    floor/S     while a save of S is stalled: the published summary before it. It holds every
-                batch of S that this craft has called saved, so a reboot need not await the tail
-    kept/S      as a keeper of S: its promise, and the summary that it holds
+    floor/S     the newest published one, which holds every batch of S that it has called saved.
+                Empty if an older release left that open
+    kept/S      as a keeper of S: the lowest epoch that it takes, and the summary that it holds
+    bids/S      as a voter of S: the terms that it knows of
     model/...   the learners' logs and checkpoints, which are opaque here
 
 A ledger without `state` is a lost disk. Other craft's summaries are in the checkpoint instead.
@@ -18,12 +19,14 @@ from functools import partial
 from msgspec import Struct, msgpack
 
 from wakemap.replication.effects import Effects
-from wakemap.replication.state.registers import Codec, SignedRoster, Summary, Whole
+from wakemap.replication.state.registers import Codec, SignedRoster, Summary, Term, Whole
 
 
 class State(Struct, frozen=True):
     card_epoch: int = 0
     in_doubt: bool = False
+    call: int | None = None
+    """The nonce of the roll call that will end the doubt."""
 
 
 def provisioned() -> dict[str, bytes]:
@@ -41,10 +44,10 @@ class Ledger:
         self.roster: SignedRoster | None = None
         self.last: int | None = None
         self.own: dict[int, Summary] = {}
-        self.floors: dict[int, Summary] = {}
-        self._lifting: set[int] = set()
-        self._unsynced_foreign = 0
+        self.floors: dict[int, Summary | None] = {}
         self.kept: dict[int, tuple[int, Summary | None]] = {}
+        self.bids: dict[int, tuple[Term, ...]] = {}
+        self._written: tuple[Summary | None, bytes] = None, b""
         for key, value in sorted(records.items()):
             match key.split("/"):
                 case ["state"]:
@@ -52,19 +55,22 @@ class Ledger:
                 case ["roster"]:
                     self.roster = codec.read_roster(value)
                 case ["last"]:
-                    self.last = msgpack.decode(value, type=int)
+                    self.last = msgpack.decode(value, type=int | None)
                 case ["own", stream]:
                     self.own[int(stream)] = codec.read_summary(msgpack.decode(value, type=Whole))
                 case ["floor", stream]:
-                    if whole := msgpack.decode(value, type=Whole | None):
-                        self.floors[int(stream)] = codec.read_summary(whole)
+                    whole = msgpack.decode(value, type=Whole | None)
+                    self.floors[int(stream)] = codec.read_summary(whole) if whole else None
+                case ["bids", stream]:
+                    self.bids[int(stream)] = msgpack.decode(value, type=tuple[Term, ...])
                 case ["kept", stream]:
-                    promised, whole = msgpack.decode(value, type=tuple[int, Whole | None])
-                    self.kept[int(stream)] = promised, codec.read_summary(whole) if whole else None
+                    lowest, whole = msgpack.decode(value, type=tuple[int, Whole | None])
+                    self.kept[int(stream)] = lowest, codec.read_summary(whole) if whole else None
                 case ["model", *_]:
                     pass
                 case _:
                     raise ValueError(f"an unknown record {key!r}")
+        self._synced = {stream: floor.n for stream, floor in self.floors.items() if floor}
 
     def put_state(self, state: State) -> None:
         self.state = state
@@ -74,50 +80,39 @@ class Ledger:
         self.roster = roster
         self._io.write("roster", roster.signed)
 
-    def put_last(self, stream: int) -> None:
+    def put_last(self, stream: int | None) -> None:
         if stream != self.last:
             self.last = stream
             self._io.write("last", msgpack.encode(stream))
 
+    def _put_summary(self, kind: str, summary: Summary) -> None:
+        if self._written[0] is not summary:  # Each batch is written twice in a row.
+            self._written = summary, msgpack.encode(self._codec.whole(summary))
+        self._io.write(f"{kind}/{summary.key}", self._written[1])
+
     def put_own(self, summary: Summary) -> None:
         self.own[summary.key] = summary
-        self._io.write(f"own/{summary.key}", msgpack.encode(self._codec.whole(summary)))
+        self._put_summary("own", summary)
 
-    def put_foreign(self, summary: Summary) -> None:
-        """An own stream's summary that was published without this disk."""
-        self.put_own(summary)
-        self._unsynced_foreign += 1
-        self._io.when_durable(self._foreign_synced)
-
-    def _foreign_synced(self) -> None:
-        self._unsynced_foreign -= 1
-
-    def put_floor(self, summary: Summary) -> None:
-        if self.floors.get(summary.key) is not summary:
-            self.floors[summary.key] = summary
-            self._io.write(f"floor/{summary.key}", msgpack.encode(self._codec.whole(summary)))
+    def put_floor(self, published: Summary) -> None:
+        stream = published.key
+        own, floor = self.own[stream], self.floors.get(stream)
+        if floor is None and stream in self.floors and published.version < own.version:
+            return
+        if floor is None or floor.version < published.version:
+            floor = self.floors[stream] = own if own.version == published.version else published
+            self._put_summary("floor", floor)
+            self._io.when_durable(partial(self._synced.__setitem__, stream, floor.n))
 
     def may_say_saved(self, stream: int, n: int) -> bool:
-        """Whether a boot from this disk would await batch `n`. If not, it will after a commit."""
-        floor = self.floors.get(stream)
-        if floor is None or n <= floor.n:
-            return not self._unsynced_foreign
-        self.lift_floor(stream)
-        return False
+        """Whether a boot from this disk would count batch `n` without anybody's help."""
+        return self._synced.get(stream, 0) >= n
 
-    def lift_floor(self, stream: int) -> None:
-        if stream not in self._lifting:
-            self._lifting.add(stream)
-            self._io.write(f"floor/{stream}", msgpack.encode(None))
-            self._io.when_durable(partial(self._lifted, self.floors[stream]))
+    def put_bids(self, stream: int, terms: tuple[Term, ...]) -> None:
+        if terms != self.bids.get(stream):
+            self.bids[stream] = terms
+            self._io.write(f"bids/{stream}", msgpack.encode(terms))
 
-    def _lifted(self, floor: Summary) -> None:
-        self._lifting.remove(floor.key)
-        if self.floors[floor.key] is floor:
-            del self.floors[floor.key]
-
-    def put_kept(self, stream: int, promised: int, held: Summary | None) -> None:
-        self.kept[stream] = promised, held
-        self._io.write(
-            f"kept/{stream}", msgpack.encode((promised, held and self._codec.whole(held)))
-        )
+    def put_kept(self, stream: int, lowest: int, held: Summary | None) -> None:
+        self.kept[stream] = lowest, held
+        self._io.write(f"kept/{stream}", msgpack.encode((lowest, held and self._codec.whole(held))))

@@ -3,12 +3,13 @@
 It votes (keeps, promises, writes) after one full pull from a craft that has itself caught up, or
 from any craft once it is clear that the whole neighbourhood has just booted.
 
-It answers reads once it has pulled all that was in transit when it went down, all that it knows of
-its own streams is published (but for a tail above a floor; see `ledger`), and:
+It answers reads once it has pulled all that was in transit when it went down, and has asked those
+keepers of its last stream that are in reach what they hold. An intact disk needs no more, since its
+floors have every batch that it called saved.
 
-- its disk looks intact: the keepers of the stream it last wrote have said what they hold;
-- its disk is missing, or a peer, a sensor or a token has shown it to be old: every craft that is
-  not retired has answered its roll call. This doubt is on disk until the roll call ends.
+If its disk is missing, or a peer, a sensor or a token has shown it to be old, it also calls the
+roll: every craft that is not retired must say what it keeps, and all that must be published. The
+call is on disk and on its card, and the answers are on theirs, so they outlast everybody's boots.
 """
 
 from collections.abc import Iterable
@@ -21,7 +22,11 @@ from wakemap.replication import wire
 from wakemap.replication.members.overlay import Overlay
 from wakemap.replication.part import Part, Shared
 from wakemap.replication.saving.origin import FeedId, Origin
+from wakemap.replication.saving.saves import QUORUM
 from wakemap.replication.state.registers import (
+    Answer,
+    Asking,
+    Call,
     Card,
     Holding,
     Presence,
@@ -34,7 +39,7 @@ from wakemap.replication.state.registers import (
 
 _IN_TRANSIT_S = 0.9
 _ALL_NEWCOMERS_S = 1.3
-_ONE_KEEPER_WILL_DO_S = 1.8
+_KEEPERS_WAIT_S = 1.8
 _CLAIM_TAIL_AFTER_S = 3.0
 _NEW_CARD_EVERY_S = 2.0
 
@@ -48,23 +53,22 @@ class Recovery(Part):
         self._presence = presence
         self._overlay = overlay
         self._origin = origin
-        self._booted_at = self._partial_pull_at = self._needed_since = io.now
+        self._booted_at = self._partial_pull_at = self._introduced_at = io.now
         self.caught_up = False
         self.ready = False
         self._settled = False
-        self._nonce = io.random.getrandbits(32)
-        self._keepers = ledger.own[ledger.last].keepers if ledger.last in ledger.own else ()
-        self._keepers_heard: set[int] = set()
-        self._needed: dict[int, Version] = {
-            stream: own.version
-            for stream, own in ledger.own.items()
-            if own.version > (0, 0) and stream not in ledger.floors
-        }
         self._card_due = True
         self._card_at = -inf
-        self._introduced_at = io.now
-        self._roll_heard: set[int] = set()
-        self._roll_called = False
+        self._inquiry = Call(io.random.getrandbits(32))
+        self._keepers = ledger.own[ledger.last].keepers if ledger.last in ledger.own else ()
+        self._keepers_heard: set[int] = set()
+        self._called = False
+        """Whether a roll call began in this boot."""
+        self._absent: list[int] = []
+        self._needed: dict[Holding, float] = {}
+        """Each with the time since when."""
+        if ledger.state.in_doubt and ledger.state.call is None:
+            self._call_roll()
 
     def on_pulled(self, extent: wire.Extent, asked_at: float) -> None:
         if self._settled or extent == wire.Extent.NEARLY_ALL:
@@ -81,110 +85,88 @@ class Recovery(Part):
 
     def on_own_card(self, card: Card) -> None:
         if card.epoch > self._ledger.state.card_epoch:
-            self._doubt()
+            self._call_roll()
 
     def on_own_summary(self, summary: Summary) -> None:
         if self._beyond_disk(summary.key, summary.version):
-            self._doubt()
+            self._doubt(summary.key)
             self._origin.on_foreign(summary)
+        self._ledger.put_floor(summary)
 
     def on_feed(self, feed: FeedId, number: int) -> None:
         """A sensor sends a batch only after the one before it was saved."""
         own = self._ledger.own.get(feed.stream)
-        if own is None or feed.epoch > own.epoch:
-            self._doubt_once()
-        elif feed.epoch == own.epoch and not self._origin.writes(feed):
+        if own is None or feed.term.epoch > own.epoch:
+            self._doubt_once(feed.stream)
+        elif feed.epoch == own.since and not self._origin.writes(feed):
             counted = own.feed(feed.epoch, feed.serial)
             if counted is not None and number > counted.batches + 1:
-                self._doubt_once()
+                self._doubt_once(feed.stream)
 
     def on_token(self, stream: int, n: int) -> None:
         own = self._ledger.own.get(stream)
         if own is None or n > own.n:
-            self._doubt_once()
+            self._doubt_once(stream)
 
-    def on_holdings(self, craft: int, reply: wire.Holdings) -> None:
-        if reply.nonce == self._nonce and craft not in self._keepers_heard:
+    def on_answer(self, craft: int, answer: Answer) -> None:
+        if answer.nonce == self._inquiry.nonce and craft not in self._keepers_heard:
             self._keepers_heard.add(craft)
-            if any(self._beyond_disk(h.stream, (h.epoch, h.n)) for h in self._own(reply.holdings)):
-                self._doubt_once()
-            self._need(h for h in reply.holdings if h.stream not in self._ledger.floors)
+            for holding in self._own(answer.holdings):
+                if self._beyond_disk(holding.stream, holding.version):
+                    self._doubt_once(holding.stream)
 
     def _own(self, holdings: Iterable[Holding]) -> list[Holding]:
         me = self._members.me
-        return [
-            h
-            for h in holdings
-            if owner(h.stream) == me and len({me, *h.keepers}) == len(h.keepers) + 1
-        ]
+        return [h for h in holdings if owner(h.stream) == me and h.term.fits(h.stream)]
 
     def _beyond_disk(self, stream: int, version: Version) -> bool:
         own = self._ledger.own.get(stream)
         return own is None or version > own.version
 
-    def _need(self, holdings: Iterable[Holding]) -> None:
-        for holding in self._own(holdings):
-            version = holding.epoch, holding.n
-            if version > max(self._replica.version(holding.stream), (0, 0)):
-                self._origin.learn_of(holding.stream, holding.keepers)
-                self._needed[holding.stream] = max(
-                    version, self._needed.get(holding.stream, version)
-                )
-                self._needed_since, self.ready = self._io.now, False
+    def _doubt_once(self, stream: int) -> None:
+        """A roll call that began in this boot answers this doubt too."""
+        if not self._called:
+            self._doubt(stream)
 
-    def _doubt_once(self) -> None:
-        """A roll call that ended in this boot has already answered this doubt."""
-        if not self._roll_called:
-            self._doubt()
+    def _doubt(self, stream: int) -> None:
+        """A roll call goes on, unless the disk is behind on what it wrote since that began."""
+        if not self._ledger.state.in_doubt or stream == self._ledger.last:
+            self._call_roll()
 
-    def _doubt(self) -> None:
-        self.ready = False
-        if not self._ledger.state.in_doubt:
-            self._ledger.put_state(replace(self._ledger.state, in_doubt=True))
-            self._card_due = True
+    def _call_roll(self) -> None:
+        self.ready, self._called = False, True
+        nonce = self._io.random.getrandbits(32)
+        self._ledger.put_state(replace(self._ledger.state, in_doubt=True, call=nonce))
+        self._ledger.put_last(None)
 
     def tick(self) -> None:
-        if not self.caught_up:
-            return
-        overtaken = self._replica.version(self._members.me)[0] > self._ledger.state.card_epoch
-        if (self._card_due or overtaken) and self._io.now - self._card_at > _NEW_CARD_EVERY_S:
+        state, now = self._ledger.state, self._io.now
+        self._members.pin(self, [] if state.call is None else [Asking(Call(state.call))])
+        overtaken = self._replica.version(self._members.me)[0] > state.card_epoch
+        if (self._card_due or overtaken) and now - self._card_at > _NEW_CARD_EVERY_S:
             self._new_card()
-        if self._io.now - self._introduced_at > _NEW_CARD_EVERY_S:
+        if now - self._introduced_at > _NEW_CARD_EVERY_S:
             self._introduce(filter(self._members.may_not_know_me, self._overlay.links))
         if self.ready:
             return
-        if self._ledger.state.in_doubt:
-            self._hear_roll()
-        else:
-            for keeper in self._unheard_keepers():
-                self._peers.watch(keeper)
-                if not self._peers.cannot_keep(keeper):
-                    self._peers.ask(keeper, wire.Inquiry(self._nonce))
-        self._needed = {s: v for s, v in self._needed.items() if self._replica.version(s) < v}
-        if self._io.now - self._needed_since > _CLAIM_TAIL_AFTER_S:
-            for stream, (epoch, _) in self._needed.items():
-                self._origin.settle(stream, epoch)
+        for keeper in self._unheard_keepers():
+            self._post.ask(keeper, self._inquiry)
+        self._take_stock()
         self.ready = not self.waiting_for()
-        if self.ready and self._ledger.state.in_doubt:
-            self._roll_called = True
-            for stream in self._ledger.floors:  # They speak for this disk's past alone.
-                self._ledger.lift_floor(stream)
-            self._ledger.put_state(replace(self._ledger.state, in_doubt=False))
-            self._members.end_call()
+        if self.ready and state.in_doubt:
+            self._ledger.put_state(replace(self._ledger.state, in_doubt=False, call=None))
 
     def _new_card(self) -> None:
         state = self._ledger.state
         seen = max(state.card_epoch, self._replica.version(self._members.me)[0])
         epoch = epoch_after(seen, self._io.random)
         self._card_due, self._card_at = False, self._io.now
-        self._roll_heard.clear()
         if epoch is not None:
             self._ledger.put_state(replace(state, card_epoch=epoch))
             self._io.when_durable(partial(self._show_card, epoch))
 
     def _show_card(self, epoch: int) -> None:
-        presence = replace(self._presence, calling=self._ledger.state.in_doubt)
-        if self._members.show(epoch, presence):
+        if self._members.show(epoch, self._presence):
             self._introduce(self._overlay.links)
 
     def _introduce(self, crafts: Iterable[int]) -> None:
@@ -194,26 +176,45 @@ class Recovery(Part):
             for craft in crafts:
                 self._peers.tell(craft, wire.Notice(self._codec.whole(card)))
 
-    def _hear_roll(self) -> None:
-        if self._card_due:
-            self._roll_heard.clear()
-            return
-        for craft in self._members.others - self._roll_heard:
-            card = self._members.cards.get(craft)
-            if card is None or card.presence.listed > len(self._members.roster.names):
-                continue  # It knows of craft that are not on this roll yet.
-            answer = card.presence.answers.get(self._members.me)
-            if answer and answer[0] == self._ledger.state.card_epoch:
-                self._roll_heard.add(craft)
-                self._need(answer[1])
+    def _take_stock(self) -> None:
+        """Who has yet to answer the roll call, and which own summaries have yet to be published."""
+        ledger, now = self._ledger, self._io.now
+        unsure = (own for own in ledger.own.values() if ledger.floors.get(own.key, own) is None)
+        held = [Holding(own.key, own.term, own.n) for own in unsure]
+        self._absent = []
+        for craft in sorted(self._members.others) if ledger.state.in_doubt else ():
+            if answer := self._answer(craft):
+                held += self._own(answer.holdings)
+            else:
+                self._absent.append(craft)
+        self._needed = {
+            holding: self._needed.get(holding, now)
+            for holding in held
+            if holding.version > max(self._replica.version(holding.stream), (0, 0))
+        }
+        for holding, since in self._needed.items():
+            if now - since > _CLAIM_TAIL_AFTER_S:
+                self._origin.take_over(holding.stream, holding.term)
+
+    def _answer(self, craft: int) -> Answer | None:
+        members, call = self._members, (self._members.me, self._ledger.state.call)
+        card = members.cards.get(craft)
+        if card is None or card.presence.listed > len(members.roster.names):
+            return None  # It knows of craft that are not on this roll yet.
+        return next(
+            (a for a in self._post.replies(craft, Answer) if (a.caller, a.nonce) == call), None
+        )
 
     def _unheard_keepers(self) -> list[int]:
-        """Any two keepers know every saved batch. One will do if no more can be reached."""
+        """Any two keepers know every saved batch. Those out of reach are not awaited for long."""
         unheard = [k for k in self._members.serving(self._keepers) if k not in self._keepers_heard]
-        heard = len(self._keepers_heard.intersection(self._keepers))
-        out_of_reach = all(map(self._peers.is_down, unheard))
-        waited = self._io.now - self._booted_at > _ONE_KEEPER_WILL_DO_S
-        return [] if heard >= 2 or (heard and out_of_reach and waited) else unheard
+        waited = self._io.now - self._booted_at > _KEEPERS_WAIT_S
+        if len(self._keepers_heard) >= QUORUM or (waited and not any(map(self._in_reach, unheard))):
+            return []
+        return unheard
+
+    def _in_reach(self, craft: int) -> bool:
+        return craft in self._peers.up or self._post.reaches(craft)
 
     def waiting_for(self) -> list[str]:
         """What stands between this craft and its first answer, in words."""
@@ -222,12 +223,8 @@ class Recovery(Part):
         if not self._settled:
             return ["a full exchange with another craft"]
         name = self._members.roster.name
-        if self._ledger.state.in_doubt:
-            absent = [name(c) for c in sorted(self._members.others - self._roll_heard)]
-        else:
-            absent = [name(keeper) for keeper in self._unheard_keepers()]
-        return absent + [
-            f"the keepers of stream {stream_name(stream)}"
-            f" ({', '.join(map(name, self._ledger.own[stream].keepers))})"
-            for stream in self._needed
+        streams = {holding.stream: holding.term.keepers for holding in self._needed}
+        return [name(craft) for craft in sorted({*self._absent, *self._unheard_keepers()})] + [
+            f"the keepers of stream {stream_name(stream)} ({', '.join(map(name, keepers))})"
+            for stream, keepers in streams.items()
         ]

@@ -1,21 +1,18 @@
 """Gets summaries onto two keepers' disks, and only then publishes them.
 
-It serves a fresh batch, a claim and a tail alike. A tail is a summary that somebody holds but that
-nobody is known to have published; it is sent again unchanged, never refolded.
-
-When retirements leave a stream fewer than two keepers, all that remain must still acknowledge, and
-any other craft stand in for the rest: what is published is always on three disks.
+It serves a fresh batch, a term's opening and a tail alike. A tail is a summary that somebody holds
+but that nobody is known to have published; it is sent again unchanged, never refolded.
 """
 
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field
 
 from wakemap.replication import wire
+from wakemap.replication.members.post import LONGEST_RETRY_S
 from wakemap.replication.part import Part, Shared
-from wakemap.replication.state.registers import Advance, Summary, Version, owner
+from wakemap.replication.state.registers import Advance, Resignation, Summary, Version
 
 QUORUM = 2
-LONGEST_RETRY_S = 2.0
 
 
 @dataclass(slots=True)
@@ -26,6 +23,7 @@ class _Save:
     done: Callable[[], None]
     kept_by: set[int]
     need_whole: set[int] = field(default_factory=set)
+    refused_by: set[int] = field(default_factory=set)
     sent_at: float = 0.0
     tries: int = 0
 
@@ -37,11 +35,10 @@ class Saves(Part):
         self._acknowledged: dict[tuple[int, int], Version] = {}
         """By own stream and keeper. One that missed a few batches is sent those, not the whole."""
 
-    def __contains__(self, stream: int) -> bool:
-        return stream in self._saves
-
-    def __len__(self) -> int:
-        return len(self._saves)
+    def refused_by(self, stream: int) -> set[int]:
+        """The keepers that have resigned without the summary that is being saved."""
+        save = self._saves.get(stream)
+        return save.refused_by if save else set()
 
     def start(
         self,
@@ -53,7 +50,7 @@ class Saves(Part):
 
         It takes the place of an earlier save of the same stream.
         """
-        save = _Save(summary, advances, done, {self._members.me} - {owner(summary.key)})
+        save = _Save(summary, advances, done, {self._members.me})
         self._saves[summary.key] = save
         if not self._finish(save):
             self._send(save)
@@ -71,22 +68,24 @@ class Saves(Part):
             save.need_whole.add(craft)
             self._peers.ask(craft, self._message(save, craft))
 
+    def on_resignation(self, craft: int, resignation: Resignation) -> None:
+        save = self._saves.get(resignation.stream)
+        if save and craft in save.summary.keepers and resignation.epoch >= save.summary.epoch:
+            kept = resignation.has[:2] == save.summary.version
+            (save.kept_by if kept else save.refused_by).add(craft)
+
     def tick(self) -> None:
         for save in list(self._saves.values()):
+            for keeper in save.summary.keepers:
+                self._post.watch(keeper)
+                # Keepers that are out of each other's reach finish a tail this way.
+                for resignation in self._post.replies(keeper, Resignation):
+                    self.on_resignation(keeper, resignation)
             if self._finish(save):
                 continue
-            for keeper in self._asked(save.summary):
-                self._peers.watch(keeper)
             retry_s = min(self._peers.timeout_s * (1 + save.tries / 4), LONGEST_RETRY_S)
             if self._io.now - save.sent_at > retry_s:
                 self._send(save)
-
-    def _asked(self, summary: Summary) -> list[int]:
-        keepers = self._members.serving(summary.keepers)
-        if len(keepers) >= QUORUM:
-            return keepers
-        unfit = {owner(summary.key), *summary.keepers}
-        return keepers + [craft for craft in self._peers.up if craft not in unfit]
 
     def _current(self, reply: wire.Kept | wire.NeedWhole) -> _Save | None:
         save = self._saves.get(reply.stream)
@@ -96,14 +95,14 @@ class Saves(Part):
         summary = save.summary
         epoch, n = self._acknowledged.get((summary.key, keeper), (summary.epoch, summary.n - 1))
         missed = max(summary.n - n, 1) if epoch == summary.epoch else len(save.advances)
-        if not save.advances or keeper in save.need_whole or keeper not in summary.keepers:
+        if not save.advances or keeper in save.need_whole:
             return wire.Keep(self._codec.whole(summary))
         return wire.Append(summary.key, *summary.version, list(save.advances[-missed:]))
 
     def _send(self, save: _Save) -> None:
         peers = self._peers
-        for keeper in self._asked(save.summary):
-            if keeper in save.kept_by or peers.cannot_keep(keeper):
+        for keeper in self._members.serving(save.summary.keepers):
+            if keeper in save.kept_by | save.refused_by or not self._post.reaches(keeper):
                 continue
             # A whole may be the very transfer that keeps the link busy. A step never is.
             message = self._message(save, keeper)
@@ -116,12 +115,11 @@ class Saves(Part):
         summary = save.summary
         if self._replica.version(summary.key) < summary.version:
             keepers = self._members.serving(summary.keepers)
-            kept_by = save.kept_by - self._members.roster.retired
-            if len(kept_by) < QUORUM or len(kept_by & {*keepers}) < min(QUORUM, len(keepers)):
+            if len(save.kept_by.intersection(keepers)) < QUORUM:
                 return False
             self._replica.offer(summary)
             for keeper in keepers:
-                if not self._peers.is_down(keeper):
+                if self._post.reaches(keeper):
                     self._peers.tell(keeper, wire.Published(summary.key, *summary.version))
         if self._saves.get(summary.key) is save:
             del self._saves[summary.key]

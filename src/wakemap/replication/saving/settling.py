@@ -21,7 +21,8 @@ class Settling(Part):
 
     def tick(self) -> None:
         for summary in (*self._ledger.own.values(), *self._ledger.floors.values()):
-            self._settle(summary, QUIET_S)
+            if summary:
+                self._settle(summary, QUIET_S)
         for _, held in self._ledger.kept.values():
             if held:
                 self._settle(held, QUIET_S + _KEEPERS_WAIT_S)

@@ -1,9 +1,10 @@
-"""One stream in the epoch that this boot owns: its feeds, and one batch at a time through a save.
+"""One stream while this boot writes it: its feeds, and one batch at a time through a save.
 
-    fold -> this disk -> two keepers' disks -> publish -> "saved"
+    fold -> this disk -> two keepers' disks -> publish -> this disk again -> "saved"
 
 A batch is folded at most once, and only as the next number of a live feed. Once folded it is never
-withdrawn. A feed that has been told `absent` never folds again.
+withdrawn. A feed that has been told `absent` never folds again. Feeds go on when the stream moves
+to a new term, and so does the batch in flight.
 """
 
 from collections import deque
@@ -16,13 +17,12 @@ from typing import NamedTuple
 from wakemap.replication import wire
 from wakemap.replication.part import Part, Shared
 from wakemap.replication.saving.saves import Saves
-from wakemap.replication.state.registers import Advance, Summary
+from wakemap.replication.state.registers import Advance, Summary, Term
 
 MAX_QUEUED = 32
 _MAX_FEEDS = 4096
 _MAX_QUEUE_S = 1.0
 _MAX_WAIT_S = 2.0
-_FLOOR_AFTER_S = 0.5
 
 
 class State(StrEnum):
@@ -82,7 +82,11 @@ class Writer(Part):
         self, shared: Shared, summary: Summary, saves: Saves, usable: Callable[["Writer"], bool]
     ) -> None:
         super().__init__(shared)
-        self.saved = summary
+        self.tip = summary
+        """The newest summary, which is `saved` unless it is on its way to the keepers."""
+        self.saved = None if summary.epoch else summary
+        """None until the writer's first term is published. A new stream's needs no publishing."""
+        self._sent_at = shared.io.now
         self._saves = saves
         self._usable = usable
         self._feeds: dict[int, _Feed] = {}
@@ -94,8 +98,21 @@ class Writer(Part):
         self._advances: deque[Advance] = deque(maxlen=wire.MAX_ADVANCES)
 
     @property
-    def flight_s(self) -> float:
-        return self._io.now - self._flight.since if self._flight else 0.0
+    def busy(self) -> bool:
+        return self.tip is not self.saved
+
+    @property
+    def stalled_s(self) -> float:
+        return self._io.now - self._sent_at if self.busy else 0.0
+
+    def open(self) -> None:
+        """Saves the tip as the first summary of its term."""
+        self._advances.clear()
+        self._save(self.tip)
+
+    def move(self, term: Term) -> None:
+        self.tip = self._base().in_term(term, same_writer=True)
+        self.open()
 
     def open_feed(self) -> int:
         self._serials += 1
@@ -116,7 +133,7 @@ class Writer(Part):
             batch.done(outcome)
         elif self._io.disk_is_slow:
             batch.done(_SLOW_DISK)
-        elif flight is None:
+        elif not self.busy:
             self._fold(batch)
         elif len(self._queue) >= MAX_QUEUED:
             batch.done(OVERLOADED)
@@ -124,7 +141,7 @@ class Writer(Part):
             self._queue.append(batch)
 
     def _outcome_without_folding(self, batch: Submission) -> Outcome | None:
-        listed = self.saved.feed(self.saved.epoch, batch.serial)
+        listed = self.saved.feed(self.saved.since, batch.serial) if self.saved else None
         feed = self._feeds.get(batch.serial)
         if feed is None:
             if listed is None:
@@ -139,10 +156,13 @@ class Writer(Part):
             feed.ended = True
         return ABSENT if feed.ended else None
 
+    def _base(self) -> Summary:
+        published = self._replica.summaries.get(self.tip.key)
+        settled = published and published.settled and published.version == self.tip.version
+        return self.tip.settle() if settled else self.tip
+
     def _fold(self, batch: Submission) -> None:
-        base, published = self.saved, self._replica.summaries.get(self.saved.key)
-        if published and published.settled and published.version == base.version:
-            base = base.settle()
+        base = self._base()
         folded = batch.fold(base.key, base.body, base.exact or b"")
         if folded is None:
             batch.done(_NOT_FOLDED)
@@ -150,19 +170,25 @@ class Writer(Part):
         summary = base.advanced(batch.serial, *folded)
         self._advances.append(self._codec.advance(base, summary))
         self._flight, self._awaiting_flight = batch, [batch]
-        self._ledger.put_own(summary)
         self._ledger.put_last(summary.key)
-        done = partial(self._on_saved, batch, summary)
+        self._save(summary)
+
+    def _save(self, summary: Summary) -> None:
+        self.tip, self._sent_at = summary, self._io.now
+        self._ledger.put_own(summary)
+        done = partial(self._on_published, summary)
         self._io.when_durable(partial(self._saves.start, summary, [*self._advances], done))
 
-    def _on_saved(self, batch: Submission, summary: Summary) -> None:
-        if self._closed or self._replica.version(summary.key) != summary.version:
+    def _on_published(self, summary: Summary) -> None:
+        """Publishing has written the floor."""
+        if self._replica.version(summary.key) == summary.version:
+            self._io.when_durable(partial(self._on_saved, summary))
+
+    def _on_saved(self, summary: Summary) -> None:
+        if self._closed or summary is not self.tip:
             return
-        if not self._ledger.may_say_saved(summary.key, summary.n):
-            self._io.when_durable(partial(self._on_saved, batch, summary))
-            return
-        self.saved, self._flight = summary, None
-        if feed := self._feeds.get(batch.serial):
+        self.saved, batch, self._flight = summary, self._flight, None
+        if batch and (feed := self._feeds.get(batch.serial)):
             feed.batches, feed.n = batch.number, summary.n
         for waiting in self._awaiting_flight:
             waiting.done(Outcome(State.SAVED, n=summary.n))
@@ -174,7 +200,7 @@ class Writer(Part):
         for batch in queue:
             self.submit(batch)
 
-    def tick(self, rtt_s: float) -> None:
+    def tick(self) -> None:
         now = self._io.now
         while self._queue and now - self._queue[0].since > _MAX_QUEUE_S:
             self._queue.popleft().done(OVERLOADED)
@@ -183,12 +209,9 @@ class Writer(Part):
             awaiting.pop(0).done(PENDING)
         if not usable:
             self._resubmit()
-        stalled = self.flight_s > _FLOOR_AFTER_S + 4 * rtt_s
-        if stalled and self._replica.version(self.saved.key) <= self.saved.version:
-            self._ledger.put_floor(self.saved)
 
     def close(self) -> None:
-        """A later epoch has taken the stream. A retry finds out what became of each batch."""
+        """Another writer has taken the stream. A retry finds out what became of each batch."""
         self._closed = True
         for batch in (*self._awaiting_flight, *self._queue):
             batch.done(PENDING)

@@ -16,8 +16,8 @@ from dataclasses import dataclass
 from random import Random
 from typing import Annotated, Any, TypeVar
 
-import msgspec
 from msgspec import Meta, Struct, msgpack
+from msgspec.structs import replace
 
 from wakemap.roster import CraftId, Roster
 
@@ -28,7 +28,9 @@ Epoch = Annotated[int, Meta(ge=0, lt=_EPOCHS)]
 Count = Annotated[int, Meta(ge=0, lt=COUNTS)]
 Serial = Annotated[int, Meta(ge=0, lt=1 << 32)]
 Keepers = Annotated[tuple[CraftId, ...], Meta(min_length=2, max_length=3)]
+Voters = Annotated[tuple[CraftId, ...], Meta(min_length=2, max_length=64)]
 Version = tuple[int, int]
+Worth = tuple[Epoch, Count, bool]
 
 ROSTER_KEY = 1 << 16
 FIRST_STREAM_KEY = 2 << 16
@@ -38,9 +40,10 @@ FEED_TABLE_SIZE = 64
 # The first byte of a step. 1 to 64 name an entry of the feed table.
 USUAL_STEP = b"\0"
 _NEW_FEED = 65
-_NEW_EPOCH = 66
+_NEW_TERM = 66
 _SETTLE = 67
 _VESSELS = 68
+_NOTES = 69
 
 
 def owner(key: int) -> int:
@@ -75,9 +78,21 @@ class Feed(Struct, frozen=True, array_like=True, gc=False):
     """The feed's batch number `batches` was the stream's batch number `n`."""
 
     epoch: Epoch
+    """Its writer's first."""
     serial: Serial
     batches: Count
     n: Count
+
+
+class Term(Struct, frozen=True, array_like=True, gc=False):
+    """One epoch of a stream: who keeps its batches, and who decides which term follows it."""
+
+    epoch: Epoch
+    keepers: Keepers
+    voters: Voters
+
+    def fits(self, stream: int) -> bool:
+        return all(len({owner(stream), *some}) > len(some) for some in (self.keepers, self.voters))
 
 
 class _Register(Struct, frozen=True, gc=False):
@@ -98,6 +113,9 @@ class Summary(_Register, frozen=True, gc=False):
     """The statistics of a stream's first `n` batches."""
 
     keepers: tuple[int, ...]
+    voters: tuple[int, ...]
+    since: int
+    """The epoch in which its writer began. Feeds of that epoch go on through its later terms."""
     feeds: tuple[Feed, ...] = ()
     """The last entry is the feed that wrote last, as of when it took over. See `table`."""
     body: bytes = b""
@@ -112,22 +130,30 @@ class Summary(_Register, frozen=True, gc=False):
         return 2 * self.n + self.settled
 
     @property
+    def term(self) -> Term:
+        return Term(self.epoch, self.keepers, self.voters)
+
+    @classmethod
+    def empty(cls, stream: int, term: Term) -> "Summary":
+        return cls(stream, term.epoch, 0, term.keepers, term.voters, term.epoch)
+
+    @property
     def exact(self) -> bytes | None:
         """The fine body, if this copy has it."""
         return self.body if self.settled or not self.n else self.fine
 
     @property
-    def worth(self) -> tuple[int, int, bool]:
+    def worth(self) -> Worth:
         """Orders copies of one stream: of one version, that with the fine body is better."""
         return self.epoch, self.n, self.exact is not None
 
     def public(self) -> "Summary":
-        return self if self.fine is None else msgspec.structs.replace(self, fine=None)
+        return self if self.fine is None else replace(self, fine=None)
 
     def settle(self) -> "Summary":
         """Without the fine body, which only too many lost disks lead to, the coarse one stays."""
         body = self.body if self.exact is None else self.exact
-        return msgspec.structs.replace(self, body=body, fine=None, settled=True)
+        return replace(self, body=body, fine=None, settled=True)
 
     def table(self) -> list[Feed]:
         if not self.feeds:
@@ -146,46 +172,124 @@ class Summary(_Register, frozen=True, gc=False):
         return Feed(epoch, serial, 0, 0)
 
     def advanced(self, serial: int, body: bytes, fine: bytes | None = None) -> "Summary":
-        """The summary after one more batch, from a feed of this epoch."""
+        """The summary after one more batch, from a feed of its writer."""
         feeds = self.feeds
-        if not feeds or _rank(feeds[-1]) != (self.epoch, serial):
-            before = self.feed(self.epoch, serial)
+        if not feeds or _rank(feeds[-1]) != (self.since, serial):
+            before = self.feed(self.since, serial)
             if before is None:
                 raise ValueError("the feed has left the table")
             table = [feed for feed in self.table() if feed != before]
             if len(table) == FEED_TABLE_SIZE:
                 table.remove(min(table, key=_rank))
-            feeds = (*table, Feed(self.epoch, serial, before.batches + 1, self.n + 1))
-        return Summary(self.key, self.epoch, self.n + 1, self.keepers, feeds, body, fine)
+            feeds = (*table, Feed(self.since, serial, before.batches + 1, self.n + 1))
+        return replace(self, n=self.n + 1, feeds=feeds, body=body, fine=fine, settled=False)
 
-    def in_epoch(self, epoch: int) -> "Summary":
-        return msgspec.structs.replace(self, epoch=epoch)
+    def in_term(self, term: Term, same_writer: bool) -> "Summary":
+        since = self.since if same_writer else term.epoch
+        return replace(
+            self, epoch=term.epoch, keepers=term.keepers, voters=term.voters, since=since
+        )
 
 
 def _rank(feed: Feed) -> tuple[int, int]:
     return feed.epoch, feed.serial
 
 
+class Whole(Struct, frozen=True, array_like=True):
+    key: Key
+    epoch: Epoch
+    n: Count
+    data: bytes
+    settled: bool = False
+
+    @property
+    def mark(self) -> int:
+        return 2 * self.n + self.settled
+
+
+class _Note(Struct, frozen=True, array_like=True):
+    """A question or its reply. It goes directly, or on a card. See `post`."""
+
+
+class Dismissal(_Note, frozen=True, tag=0):
+    """Take nothing more in the terms up to this epoch."""
+
+    stream: Stream
+    epoch: Epoch
+    has: Worth
+    """The asker's best copy."""
+
+
+class Resignation(_Note, frozen=True, tag=1):
+    """This keeper takes nothing more in the terms up to this epoch. That stays true for ever."""
+
+    stream: Stream
+    epoch: Epoch
+    has: Worth
+    better: Whole | None = None
+    """Its copy, if that is better than the asker's."""
+
+
+class Bid(_Note, frozen=True, tag=2):
+    """Record that this term may follow the one of epoch `after`."""
+
+    stream: Stream
+    after: Epoch
+    term: Term
+
+
+class Vote(_Note, frozen=True, tag=3):
+    stream: Stream
+    epoch: Epoch
+    rivals: tuple[Term, ...]
+    """The other terms after the bid's `after` that this voter knows of."""
+
+
+class Call(_Note, frozen=True, tag=4):
+    """What do you keep of my streams?"""
+
+    nonce: Serial
+
+
 class Holding(Struct, frozen=True, array_like=True):
     """The newest version of a stream that one of its keepers knows of."""
 
     stream: Stream
-    keepers: Keepers
-    epoch: Epoch
+    term: Term
     n: Count
+
+    @property
+    def version(self) -> Version:
+        return self.term.epoch, self.n
+
+
+class Answer(_Note, frozen=True, tag=5):
+    caller: CraftId
+    nonce: Serial
+    holdings: tuple[Holding, ...]
+
+
+Question = Dismissal | Bid | Call
+Reply = Resignation | Vote | Answer
+
+
+class Asking(_Note, frozen=True, tag=6):
+    question: Question
+    whom: tuple[CraftId, ...] | None = None
+    """None is every craft."""
+
+
+Pinned = Asking | Reply
 
 
 class Presence(Struct, frozen=True, array_like=True):
     address: Annotated[str, Meta(pattern=r"^[0-9a-f.:\[\]]{3,47}:[0-9]{1,5}$")]
     machine: Serial
-    calling: bool = False
-    """It doubts its disk, and asks every craft what it keeps for it."""
-    answers: dict[CraftId, tuple[Epoch, tuple[Holding, ...]]] = {}
-    """For each caller: the epoch of the card that called, and what this craft keeps for it."""
     listed: Serial = 0
     """How many craft the roster on its disk lists."""
     vessels: frozenset[Serial] | None = None
     """The MMSIs whose AIS reports it counts for the fleet; None if it has no receiver."""
+    notes: tuple[Pinned, ...] = ()
 
 
 class Card(_Register, frozen=True):
@@ -203,18 +307,6 @@ Register = Summary | Card | SignedRoster
 _R = TypeVar("_R", bound=Register)
 
 
-class Whole(Struct, frozen=True, array_like=True):
-    key: Key
-    epoch: Epoch
-    n: Count
-    data: bytes
-    settled: bool = False
-
-    @property
-    def mark(self) -> int:
-        return 2 * self.n + self.settled
-
-
 class Advance(Struct, frozen=True, array_like=True):
     """One batch, as a keeper needs it: the steps of both bodies."""
 
@@ -224,11 +316,10 @@ class Advance(Struct, frozen=True, array_like=True):
     """Whether `step` starts from the settled summary."""
 
 
-_summary_decoder = msgpack.Decoder(
-    tuple[
-        Keepers, Annotated[tuple[Feed, ...], Meta(max_length=FEED_TABLE_SIZE)], bytes, bytes | None
-    ]
-)
+_Feeds = Annotated[tuple[Feed, ...], Meta(max_length=FEED_TABLE_SIZE)]
+_summary_decoder = msgpack.Decoder(tuple[Keepers, Voters, Epoch, _Feeds, bytes, bytes | None])
+_term_decoder = msgpack.Decoder(tuple[Epoch, Keepers, Voters | None, bool])
+_notes_decoder = msgpack.Decoder(tuple[frozenset[int], tuple[Pinned, ...]])
 
 
 @dataclass(frozen=True, slots=True)
@@ -243,7 +334,9 @@ class Codec:
         if isinstance(register, Summary):
             body = self.diff(b"", register.body)
             fine = None if register.fine is None else self.diff(register.body, register.fine)
-            data = msgpack.encode((register.keepers, register.feeds, body, fine))
+            data = msgpack.encode(
+                (register.keepers, register.voters, register.since, register.feeds, body, fine)
+            )
             return Whole(register.key, register.epoch, register.n, data, register.settled)
         data = msgpack.encode(register.presence) if isinstance(register, Card) else register.signed
         return Whole(register.key, register.epoch, register.n, data)
@@ -260,18 +353,20 @@ class Codec:
         return SignedRoster(ROSTER_KEY, roster.version, 0, roster, signed)
 
     def read_summary(self, whole: Whole) -> Summary:
-        keepers, feeds, delta, fine = _summary_decoder.decode(whole.data)
+        keepers, voters, since, feeds, delta, fine = _summary_decoder.decode(whole.data)
         if (
             whole.key < FIRST_STREAM_KEY
-            or len({owner(whole.key), *keepers}) != len(keepers) + 1
+            or not Term(whole.epoch, keepers, voters).fits(whole.key)
+            or since > whole.epoch
             or (whole.settled and fine is not None)
             or len(set(map(_rank, feeds))) != len(feeds)
-            or not all(f.epoch <= whole.epoch and f.batches <= f.n <= whole.n for f in feeds)
+            or not all(f.epoch <= since and f.batches <= f.n <= whole.n for f in feeds)
         ):
             raise ValueError("an inconsistent summary")
         body = self.patch(b"", delta)
         fine = None if fine is None else self.patch(body, fine)
-        return Summary(whole.key, whole.epoch, whole.n, keepers, feeds, body, fine, whole.settled)
+        rest = keepers, voters, since, feeds, body, fine, whole.settled
+        return Summary(whole.key, whole.epoch, whole.n, *rest)
 
     def batch_step(self, old: Summary, new: Summary) -> bytes:
         ranks, rank = [_rank(feed) for feed in old.feeds], _rank(new.feeds[-1])
@@ -293,7 +388,7 @@ class Codec:
         new = self.after(old.settle() if advance.settled else old, advance.step)
         if new.version != (old.epoch, old.n + 1):
             raise ValueError("a step that is no batch")
-        return msgspec.structs.replace(new, fine=self.patch(old.exact, advance.fine))
+        return replace(new, fine=self.patch(old.exact, advance.fine))
 
     def step_between(self, old: Register, new: Register) -> bytes | None:
         """The one step that leads from `old` to `new`, if there is one."""
@@ -301,7 +396,9 @@ class Codec:
         with suppress(ValueError):
             if isinstance(old, Summary) and isinstance(new, Summary):
                 if new.epoch != old.epoch:
-                    step = struct.pack("<BQ", _NEW_EPOCH, new.epoch)
+                    voters = None if new.voters == old.voters else new.voters
+                    change = new.epoch, new.keepers, voters, new.since == old.since
+                    step = bytes([_NEW_TERM]) + msgpack.encode(change)
                 elif new.mark == old.mark + 1 and new.settled:
                     step = bytes([_SETTLE]) + self.diff(old.body, new.body)
                 elif new.mark == 2 * old.n + 2 and new.feeds:
@@ -312,6 +409,10 @@ class Codec:
                 before = frozenset(old.presence.vessels or ())
                 if changed := sorted(before.symmetric_difference(new.presence.vessels or ())):
                     step = struct.pack(f"<B{len(changed)}I", _VESSELS, *changed)
+                elif (was := old.presence.notes) != (now := new.presence.notes):
+                    dropped = [i for i, note in enumerate(was) if note not in now]
+                    added = now[len(was) - len(dropped) :]
+                    step = bytes([_NOTES]) + msgpack.encode((dropped, added))
             if self.after(old, step) == new:
                 return step
         return None
@@ -327,26 +428,31 @@ class Codec:
         elif isinstance(old, Card) and len(step) % 4 == 1 and step[0] == _VESSELS:
             changed = frozenset(struct.unpack_from(f"<{len(step) // 4}I", step, 1))
             vessels = changed.symmetric_difference(old.presence.vessels or ())
-            presence = msgspec.structs.replace(old.presence, vessels=vessels)
+            presence = replace(old.presence, vessels=vessels)
             new = Card(old.key, old.epoch, old.n + 1, presence)
+        elif isinstance(old, Card) and step[:1] == bytes([_NOTES]):
+            dropped, added = _notes_decoder.decode(step[1:])
+            kept = (note for i, note in enumerate(old.presence.notes) if i not in dropped)
+            new = Card(old.key, old.epoch, old.n + 1, replace(old.presence, notes=(*kept, *added)))
         else:
             raise ValueError("a step that fits no register")
         return new
 
     def _summary_after(self, old: Summary, step: bytes) -> Summary:
         head = step[0]
-        if not head and old.feeds and old.feeds[-1].epoch == old.epoch:
-            body = self.patch(old.body, step[1:])
-            return Summary(old.key, old.epoch, old.n + 1, old.keepers, old.feeds, body)
+        if not head and old.feeds and old.feeds[-1].epoch == old.since:
+            rest = old.keepers, old.voters, old.since, old.feeds, self.patch(old.body, step[1:])
+            return Summary(old.key, old.epoch, old.n + 1, *rest)
         if head == _SETTLE and not old.settled:
             body = self.patch(old.body, step[1:])
-            return msgspec.structs.replace(old, body=body, fine=None, settled=True)
-        if 0 < head <= len(old.feeds) and old.feeds[head - 1].epoch == old.epoch:
+            return replace(old, body=body, fine=None, settled=True)
+        if 0 < head <= len(old.feeds) and old.feeds[head - 1].epoch == old.since:
             return old.advanced(old.feeds[head - 1].serial, self.patch(old.body, step[1:]))
         if head == _NEW_FEED and len(step) >= 5:
             return old.advanced(int.from_bytes(step[1:5], "little"), self.patch(old.body, step[5:]))
-        if head == _NEW_EPOCH and len(step) == 9:
-            epoch = int.from_bytes(step[1:], "little")
-            if old.epoch < epoch < _EPOCHS:
-                return old.in_epoch(epoch)
+        if head == _NEW_TERM:
+            epoch, keepers, voters, same_writer = _term_decoder.decode(step[1:])
+            term = Term(epoch, keepers, voters or old.voters)
+            if epoch > old.epoch and term.fits(old.key):
+                return old.in_term(term, same_writer)
         raise ValueError("a malformed step")

@@ -18,7 +18,7 @@ async def _keepers(stage: Stage, extra: ExtraSensor) -> list[int]:
     """Of the stream that the sensor writes to."""
     await extra.send()
     bundle = Bundle.load(stage.fleet.folder / "bundles" / stage.fleet.running.craft[0].name)
-    return list(Tokens(bundle.token_secret).feed(extra.feed).keepers)
+    return list(Tokens(bundle.token_secret).feed(extra.feed).term.keepers)
 
 
 async def _origin_and_keeper(stage: Stage) -> list[int]:

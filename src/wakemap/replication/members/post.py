@@ -1,0 +1,92 @@
+"""Carries questions and their replies, directly to a craft in reach, and on cards to any other.
+
+A card is replicated, so it crosses any number of hops, and can be read while its craft is off. A
+craft shows its reply for as long as the asker's card shows the question. No reply leaves before
+the disk has what it says.
+"""
+
+from collections.abc import Callable, Iterator
+from functools import partial
+from typing import TypeVar
+
+from wakemap.replication import wire
+from wakemap.replication.effects import Effects
+from wakemap.replication.members.members import SILENT_AFTER_S, Members
+from wakemap.replication.members.peers import Peers
+from wakemap.replication.state.registers import Asking, Card, Question, Reply
+
+LONGEST_RETRY_S = 2.0
+_R = TypeVar("_R", bound=Reply)
+
+
+class Post:
+    def __init__(self, io: Effects, members: Members, peers: Peers, short_range: bool) -> None:
+        self._io = io
+        self._members = members
+        self._peers = peers
+        self.short_range = short_range
+        self.answer: Callable[[int, Question], Reply | None] = lambda craft, question: None
+        self.on_reply: Callable[[int, Reply], None] = lambda craft, reply: None
+        self._asked: dict[int, dict[Question, Reply | None]] = {}
+        """By craft: what its card asks of this one, and the reply."""
+        self._own: list[Reply] = []
+        """To its own questions, as the heir of a retired craft's stream."""
+        self._due = False
+
+    def reaches(self, craft: int) -> bool:
+        """Whether it is worth sending to directly."""
+        in_range = not self.short_range or craft in self._peers.up
+        return in_range and not self._peers.cannot_keep(craft)
+
+    def may_reply(self, craft: int) -> bool:
+        """Whether a reply can be hoped for within seconds."""
+        if self.short_range and self._members.silent_s(craft) < SILENT_AFTER_S:
+            return True
+        return craft == self._members.me or self.reaches(craft)
+
+    def watch(self, craft: int) -> None:
+        if not self.short_range or craft in self._peers.up:
+            self._peers.watch(craft)
+
+    def ask(self, craft: int, question: Question) -> None:
+        """Directly, if it can."""
+        if craft == self._members.me:
+            if reply := self.answer(craft, question):
+                self._own.append(reply)
+        elif self.reaches(craft):
+            self._peers.ask(craft, wire.Note(question))
+        else:
+            self.watch(craft)
+
+    def on_question(self, craft: int, address: str, question: Question) -> None:
+        if reply := self.answer(craft, question):
+            self._io.when_durable(partial(self._peers.parcels.send, address, wire.Note(reply)))
+
+    def replies(self, craft: int, kind: type[_R]) -> Iterator[_R]:
+        """Those on its card, to anybody."""
+        return (note for note in self._members.notes(craft) if isinstance(note, kind))
+
+    def on_card(self, card: Card) -> None:
+        me, before = self._members.me, self._asked.pop(card.key, {})
+        asked = {
+            note.question: before.get(note.question)
+            for note in card.presence.notes
+            if isinstance(note, Asking) and (note.whom is None or me in note.whom)
+        }
+        if asked and card.key != me:
+            self._asked[card.key] = asked
+        self._due = self._due or bool(asked or before)
+
+    def tick(self) -> None:
+        own, self._own = self._own, []
+        for reply in own:
+            self._io.when_durable(partial(self.on_reply, self._members.me, reply))
+        retired = self._members.roster.retired.intersection(self._asked)
+        if not (self._due or retired):
+            return
+        self._asked = {craft: asked for craft, asked in self._asked.items() if craft not in retired}
+        for craft, asked in self._asked.items():
+            asked |= {q: self.answer(craft, q) for q, reply in asked.items() if reply is None}
+        replies = [reply for asked in self._asked.values() for reply in asked.values()]
+        self._due = None in replies
+        self._io.when_durable(partial(self._members.pin, self, [r for r in replies if r]))

@@ -1,0 +1,112 @@
+"""Chooses a term's keepers and voters. No rule of safety depends on the choice.
+
+Keepers are craft in reach, off this craft's machine and off each other's where possible. Those of
+the term before stay if they can.
+
+Voters are many, so that enough of them are up whenever the craft returns. They are drawn from the
+whole fleet; but if a third of them are silent, from those that are heard.
+"""
+
+from collections import Counter
+from collections.abc import Collection, Iterable
+from itertools import filterfalse
+
+from wakemap.replication.members.members import SILENT_AFTER_S
+from wakemap.replication.part import Part, Shared
+from wakemap.replication.saving.saves import QUORUM
+from wakemap.replication.state.registers import Term
+
+KEEPERS = 3
+VOTERS = 21
+"""With a quarter of the fleet off, too few of them are up once in 50 times."""
+_RING = 5
+"""One that gossip does not use. In a ring, each craft keeps for as many as keep for it."""
+_OTHER_MACHINE_WAIT_S = 10.0
+
+
+def votes_needed(voters: int) -> int:
+    """Any two such sets share two voters or more, so that one of them may have a bad disk."""
+    return (voters + 3) // 2
+
+
+class Placement(Part):
+    def __init__(self, shared: Shared) -> None:
+        super().__init__(shared)
+        self._unsure_at = shared.io.now
+        """For a while after a boot or a cut, craft that are out of touch are not yet silent."""
+
+    def first_term(self, keepers: tuple[int, ...], cut_off: bool) -> Term:
+        if cut_off:
+            self._unsure_at = self._io.now
+        return Term(0, keepers, keepers if cut_off else self._choose_voters([], keepers))
+
+    def keepers(self, present: Collection[int], waited_s: float) -> tuple[int, ...] | None:
+        """None for now. It settles for less as time passes."""
+        peers, members = self._peers, self._members
+        order = [
+            c for c in dict.fromkeys([*present, *members.ring(_RING)]) if c in members.admitted
+        ]
+        hoped = self._spread(filter(self._post.reaches, order))
+        in_reach = self._spread(filter(peers.up.__contains__, order))
+        for craft in (*self._spread(filterfalse(self._silent, order)), *hoped, *in_reach):
+            self._post.watch(craft)
+        chosen = self._spread(filter(peers.can_keep, order))
+        if len(chosen) < KEEPERS:
+            peers.watch_a_few()
+        wait_s = 0.0 if {*chosen} == {*hoped} else 0.3 + 4 * peers.rtt_s
+        if self._crowded(chosen) and not {*chosen} <= {*present}:
+            if not self._crowded(in_reach) or any(members.machine(c) is None for c in in_reach):
+                wait_s = _OTHER_MACHINE_WAIT_S
+            elif not self._crowded(hoped) or not members.cards.keys() >= members.admitted:
+                wait_s = 1.0
+        if len(chosen) < min(KEEPERS, len(order)):
+            wait_s = max(wait_s, 1.0, 0.3 + 8 * peers.rtt_s)
+        return tuple(sorted(chosen)) if len(chosen) >= QUORUM and waited_s >= wait_s else None
+
+    def voters(self, before: Term, keepers: tuple[int, ...]) -> tuple[int, ...]:
+        stay = self._members.serving(before.voters)
+        if self._io.now - self._unsure_at > SILENT_AFTER_S + 1:
+            return self._choose_voters(stay, keepers)
+        return tuple(stay) if len(stay) > KEEPERS else keepers
+
+    def _choose_voters(self, stay: list[int], keepers: tuple[int, ...]) -> tuple[int, ...]:
+        fresh = sorted(self._members.admitted.difference(stay))
+        self._io.random.shuffle(fresh)
+        wide = [*stay, *fresh][:VOTERS]
+        heard = len(wide) - sum(map(self._silent, wide))
+        if heard < max(votes_needed(len(wide)), len(wide) * 2 / 3):
+            wide = [c for c in (*stay, *fresh) if c in keepers or not self._silent(c)][:VOTERS]
+        return tuple(sorted(wide))
+
+    def can_improve(self, term: Term) -> bool:
+        keepers = self.keepers(term.keepers, _OTHER_MACHINE_WAIT_S)
+        return keepers is not None and (
+            {*keepers} != {*term.keepers} or {*self.voters(term, keepers)} != {*term.voters}
+        )
+
+    def _silent(self, craft: int) -> bool:
+        return self._members.silent_s(craft) >= SILENT_AFTER_S
+
+    def _is_here(self, craft: int) -> bool:
+        """A craft whose card has not come yet may be."""
+        return self._members.machine(craft) in (None, self._members.my_machine)
+
+    def _crowded(self, keepers: Iterable[int]) -> bool:
+        """Whether a batch could be saved on this machine alone."""
+        return sum(map(self._is_here, keepers)) >= QUORUM
+
+    def _spread(self, crafts: Iterable[int]) -> tuple[int, ...]:
+        """The first few, but off this craft's machine and off each other's where possible."""
+        machine, chosen = self._members.machine, list[int]()
+        shortlist, listed_on = [], Counter[int | None]()
+        for craft in crafts:
+            if listed_on[on := machine(craft)] < KEEPERS:
+                listed_on[on] += 1
+                shortlist.append(craft)
+                if len(listed_on) > KEEPERS + 1:
+                    break
+        for _ in range(min(KEEPERS, len(shortlist))):
+            used = [machine(craft) for craft in chosen]
+            rest = (craft for craft in shortlist if craft not in chosen)
+            chosen.append(min(rest, key=lambda c: (self._is_here(c), used.count(machine(c)))))
+        return tuple(chosen)
