@@ -9,7 +9,7 @@ from hypothesis import strategies as st
 from sensors.sentences import T, framed, payload, tagged, vdm
 
 from wakemap.area import KNOT_M_S, Area
-from wakemap.sensors import FileOptions, Skipped, SourceError, nmea, read_file
+from wakemap.sensors import FileOptions, Skipped, SourceError, TableOptions, nmea, read_file
 from wakemap.sensors._clock import Clock
 from wakemap.sensors.radar import Radar
 
@@ -197,3 +197,71 @@ def test_real_logs_agree_with_the_stream_reader_of_pyais(name, first_t):
     got = read_file(SHARED / name).reports
     assert sorted(zip(got.track, got.east, got.north, strict=True)) == sorted(expected)
     assert got.t[0] == first_t
+
+
+def rmc(second, talker="GP", date="310124", hour=14):
+    return framed(f"{talker}RMC,{hour}05{second:02d},A,5348.000,N,00400.000,W,0,0,{date},,,A")
+
+
+def zda(second):
+    return framed(f"GPZDA,1405{second:02d},31,01,2024,00,00")
+
+
+def base(second):
+    return vdm(type=4, mmsi=2320001, year=2024, month=1, day=31, hour=14, minute=5, second=second)
+
+
+LOGS = {
+    "a plotter is heard first": lambda s: [rmc(s, "EC", hour=16), vdm(second=s), rmc(s)],
+    "an RMC stands still": lambda s: [rmc(0, hour=11), zda(s), vdm(second=s)],
+    "a late base station shows a rollover": lambda s: (
+        [rmc(s, date="160604"), vdm(second=s)] + [base(s)] * (s == 30)
+    ),
+    "the only clock falls silent": lambda s: [rmc(0)] * (s == 0) + [vdm(second=s)],
+    "a logger keeps local time": lambda s: [
+        f"2024-01-31 15:05:{s:02d} {line}" for line in (vdm(second=s), rmc(s))
+    ],
+    "day first": lambda s: [f"31/01/2024 2:05:{s:02d} PM {vdm(second=s)}"],
+    "a zone by GMT": lambda s: [f"Wed Jan 31 2024 16:05:{s:02d} GMT+0200,{vdm(second=s)}"],
+    "ctime": lambda s: [f"{vdm(second=s)} Wed Jan 31 14:05:{s:02d} 2024"],
+    "compact ISO": lambda s: [f"20240131T1405{s:02d}Z {vdm(second=s)}"],
+}
+
+
+@pytest.mark.parametrize("lines", LOGS.values(), ids=LOGS)
+def test_a_log_is_dated_by_its_best_clock_throughout(tmp_path, lines):
+    path = tmp_path / "log.nmea"
+    path.write_text("\n".join(line for second in (0, 10, 20, 30) for line in lines(second)))
+    assert (read_file(path).reports.t - T).tolist() == [0, 10, 20, 30]
+
+
+def test_a_loggers_doubtful_date_is_refused(tmp_path):
+    (path := tmp_path / "log.nmea").write_text(f"01/02/2024 14:05:00 {vdm()}")
+    with pytest.raises(SourceError, match="day first or month first"):
+        read_file(path)
+    options = FileOptions(TableOptions(time_format="day-first"))
+    assert read_file(path, options=options).reports.t == [T + 86400]
+
+
+def test_a_live_radar_target_is_not_lost_to_a_clock_that_is_ahead():
+    skipped = Skipped()
+    decoder = nmea.Decoder(skipped, Clock(live=True), Radar(), nmea.Heard())
+    lines = [f"{T + 15 + s} {line}" for s in range(3) for line in (rmc(s), ttm(at=f"1405{30 + s}"))]
+    assert [row[0] - T for line in lines for row in decoder.decode(line)] == [0, 1, 2]
+    assert not skipped.counts
+
+
+@pytest.mark.parametrize(("bits", "kind", "read"), [(174, 1, 1), (168, 27, 1), (240, 18, 0)])
+def test_a_report_may_have_a_few_spare_bits(bits, kind, read):
+    body = payload(type=kind).ljust(bits // 6, "0")
+    assert len(decode(tagged(framed(f"AIVDM,1,1,,A,{body},0", "!")))[0]) == read
+
+
+def test_a_vessel_on_ais_and_radar_is_one_track_and_its_neighbours_are_not():
+    lon, lat = map(float, HERE.to_lonlat(1852 + 40, 30))
+    other = framed("RATTM,08,1.0,90.0,T,5.0,0.0,T,0.5,3.0,N,,T,,,A")
+    beside = framed("RATTM,09,1.03,90.0,T,5.0,180.0,T,0.5,3.0,N,,T,,,A")
+    lines = [tagged(vdm(lon=lon, lat=lat, speed=5.3, course=183))]
+    lines += [tagged(line, T + s) for s in (2, 12) for line in (ttm(), other, beside)]
+    tracks = [row[5] for row in decode(*lines, radar_at=(-4, 53.8))[0]]
+    assert [track == 367000001 for track in tracks] == [True] + [True, False, False] * 2

@@ -77,6 +77,7 @@ SAME = {
         "1/31/2024 2:05:09 PM",
         "31-Jan-2024 14:05:09",
         "January 31, 2024, 09:05:09 -0500",
+        "2024-01-31 16:05:09 UTC+2",
         "20240131140509",
         "1706709909",
         "1706709909000",
@@ -107,6 +108,7 @@ def test_every_spelling_gives_the_same_measurement(read, text):
         ("40.625", "inf", "unreadable value in column 'LAT'"),
         ("-74.05", "74.05N", "unreadable value in column 'LON'"),
         ("2024-01-31T", "", "unreadable value in column 'BaseDateTime'"),
+        ("14:05:09", "14:05:09 CET", "unreadable value in column 'BaseDateTime'"),
         ("01-31", "02-31", "unreadable value in column 'BaseDateTime'"),
         ("367000001", "", "vessel not identified"),
         ("367000001", "003669702", "not a vessel"),
@@ -236,3 +238,38 @@ def test_real_files_agree_with_a_plain_reading_by_pandas(name):
     reading = read_file(SHARED / name)
     np.testing.assert_allclose(rows(reading), np.column_stack(expected), rtol=0, atol=1e-9)
     assert len(frame) + reading.skipped.counts.total() == total
+
+
+def voyage(speed=10.0, course=45.0, time=lambda i: T + 30 * i):
+    """It makes 10 knots on 045, whatever it says."""
+    run_m = np.arange(12) * 30 * 10 * KNOT_M_S / 2**0.5
+    places = np.transpose(Area(10, 55).to_lonlat(run_m, run_m))
+    rows = [f"367000001,{time(i)},{a},{b},{speed},{course}" for i, (a, b) in enumerate(places)]
+    return "\n".join(["mmsi,t,lon,lat,sog,cog", *rows])
+
+
+@pytest.mark.parametrize(
+    ("text", "cause"),
+    [
+        (voyage(speed=18.5), "--speed-unit km/h"),
+        (voyage(speed=11.5), "--speed-unit mph"),
+        (voyage(course=225), "180 degrees from what the positions show"),
+        (voyage(time=lambda _: T), "clock has stopped"),
+    ],
+)
+def test_what_the_positions_contradict_is_refused(read, text, cause):
+    with pytest.raises(SourceError, match=cause):
+        read(text)
+
+
+def test_speeds_that_no_unit_explains_get_a_warning(read):
+    assert not read(voyage()).skipped.notes
+    assert "3 times what the positions show" in read(voyage(speed=30)).skipped.notes["speed"]
+
+
+def test_rows_in_any_order_come_out_in_time_order_across_blocks(read):
+    seconds = np.random.default_rng(3).permutation(150_000) // 2
+    reading = read("\n".join(["t,x,y,vx,vy", *(f"{T + s},1,2,3,4" for s in seconds)]))
+    assert reading.reports.t.tolist() == list(range(T, T + 75_000))
+    assert reading.skipped.counts == {"repeated report": 75_000}
+    assert (reading.fingerprints == reading.reports.fingerprints()).all()

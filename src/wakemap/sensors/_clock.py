@@ -46,7 +46,8 @@ class Clock:
     def __init__(
         self, live: bool = False, start_t: float | None = None, found: Findings | None = None
     ) -> None:
-        self.found = found or Findings()
+        self.found = found = found or Findings()
+        found.offsets_s = {name: s for name, s in found.offsets_s.items() if name in found.notes}
         self._live = live
         self._t = math.nan if start_t is None else start_t
         self._set_at_s = -math.inf
@@ -86,7 +87,7 @@ class Clock:
         if name == found.leader:
             self._lead(name, before, t)
         elif found.leader:
-            self._follow(name, math.isnan(before), t, tight=self._live or rank == Rank.RADAR)
+            self._follow(name, before, t, tight=self._live or rank == Rank.RADAR)
         self._seconds.clear()
 
     def nearest(self, of_day: TimeOfDay) -> float:
@@ -119,23 +120,26 @@ class Clock:
         self._since_lead.pop(name, None)
         for other, first_t in self._since_lead.items() if t > before else ():
             if (by_s := self._last[other] - t) > _SLACK_S or (by_s := first_t - before) < -_SLACK_S:
-                found.offsets_s[other] = -by_s
-                way = (
-                    f"{timedelta(seconds=round(abs(by_s)))} {'ahead of' if by_s > 0 else 'behind'}"
-                )
-                note = f"The clocks disagree: {other} is about {way} {name}, which is used."
+                # A clock on local time is off by whole quarters of an hour.
+                least_s, zone_s = before - first_t, 900 * round(-by_s / 900)
+                local = zone_s and least_s <= zone_s <= t - self._last[other]
+                found.offsets_s[other] = zone_s if local else least_s
+                gap, way = timedelta(seconds=round(abs(by_s))), "ahead of" if by_s > 0 else "behind"
+                note = f"The clocks disagree: {other} is about {gap} {way} {name}, which is used."
                 found.notes.setdefault(other, note)
             elif other not in found.notes:
                 found.offsets_s.pop(other, None)
         self._since_lead.clear()
         self._set(t)
 
-    def _follow(self, name: str, new: bool, t: float, tight: bool) -> None:
-        offsets_s, now = self.found.offsets_s, self.now()
+    def _follow(self, name: str, before: float, t: float, tight: bool) -> None:
+        offsets_s, now, new = self.found.offsets_s, self.now(), math.isnan(before)
         if name not in self._since_lead and self.found.leader in self._last:
             self._since_lead[name] = t
-            if name in offsets_s or (new and abs(t - now) > (_SLACK_S if tight else 60)):
-                offsets_s[name] = now - t
+            if new and abs(t - now) > (_SLACK_S if tight else 60):
+                offsets_s.setdefault(name, now - t)
+        if name in offsets_s and not (t > before or math.isnan(now)):
+            return
         if not (t := t + offsets_s.get(name, 0)) <= now:
             self._set(t)
 

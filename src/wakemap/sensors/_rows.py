@@ -3,6 +3,7 @@
 import csv
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass
+from operator import itemgetter
 from typing import TextIO
 
 from wakemap.sensors._header import Header
@@ -46,19 +47,19 @@ def chunks(
 ) -> Iterator[Chunk]:
     # With a cell too many, the others may have shifted. With too few, the last may be cut short.
     named = max(at for at, name in enumerate(header.cells) if name.strip()) + 1
-    least = min(max(index.values()) + 2, named)
+    least, used = min(max(index.values()) + 2, named), itemgetter(*index.values())
     for first, block in text:
-        lines, rows = [], []
+        lines, cells = [], []  # Flat: a list for each row would keep the garbage collector busy.
         for at, row in _rows(block, header.line * (first == 1), header.delimiter, least):
             if not any(map(str.strip, row)):
                 continue
             if least <= len(row) <= header.width:
                 lines.append(first + at)
-                rows.append(row)
+                cells += used(row)
             else:
                 skipped.add("wrong number of cells", f"line {first + at}: {len(row)}, not {named}")
-        if rows:
-            yield Chunk(lines, {name: [row[at] for row in rows] for name, at in index.items()})
+        if lines:
+            yield Chunk(lines, {name: cells[at :: len(index)] for at, name in enumerate(index)})
 
 
 def _rows(block: list[str], at: int, delimiter: str, least: int) -> Iterator[tuple[int, list[str]]]:

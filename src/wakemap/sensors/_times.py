@@ -3,6 +3,7 @@
 import math
 import re
 from collections.abc import Iterable, Sequence
+from contextlib import suppress
 from datetime import UTC, datetime
 from functools import lru_cache
 
@@ -76,6 +77,13 @@ def parse(cells: Sequence[str], form: str, thousands: str = ",") -> Floats:
     elif form == "spreadsheet":  # Days, of which 25,569 had passed in 1970.
         seconds = np.rint((_cells.numbers(cells, thousands) - 25_569) * 86_400)
     else:
+        with suppress(ValueError):  # Ten times as fast, if all are like 2024-01-31T12:00:00.
+            if (
+                "%" not in form
+                and set(map(len, cells)) == {19}
+                and "".join(cells)[16::19] == ":" * len(cells)
+            ):
+                return np.array(cells, "datetime64[s]").astype(float)
         seconds = _cells.each(cells, lambda cell: _parse_one(cell.strip(), form))
     return np.where(np.abs(seconds) <= _LAST_T, seconds, np.nan)
 
@@ -110,6 +118,7 @@ def _zone(name: str | None, offset_s: int | None) -> int | None:
 
 def find(text: str) -> str:
     """The date and time among other text, such as a logger writes around a sentence."""
+    text = " ".join(text.split())
     if (of_day := _OF_DAY.search(text)) and (date := _DATE.search(text.replace(of_day[0], " "))):
         return f"{date[0]} {of_day[0]}"
     digits = _DIGITS.search(text)

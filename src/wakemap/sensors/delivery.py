@@ -174,7 +174,7 @@ class Mark:
     @classmethod
     def of(cls, reading: Reading, sender: str) -> Self:
         t = reading.reports.t
-        return cls(int(reading.fingerprints.sum()) >> 11, t[0], t[-1], len(t), sender)
+        return cls(int(reading.fingerprints.sum()) >> 11, float(t[0]), float(t[-1]), len(t), sender)
 
     async def exchange(self, http: aiohttp.ClientSession, fleet: Fleet) -> list["Mark"]:
         """Leaves this at each craft, and gives the marks that they hold of the same hours."""

@@ -20,7 +20,7 @@ _LABELS = {"t": "time", "lon": "position", "lat": "position", "x": "position", "
 _LABELS |= {"speed": "speed", "course": "course", "vx": "velocity", "vy": "velocity"}
 
 _WITH_DATE = re.compile(r"\d{8}|\d[/.-]\w+[/.-]\d+[ T]| \d{4}")
-_DANISH = re.compile(r"\s*(\d\d/(0\d|1[012])/\d{4} |$)")
+_DANISH = re.compile(r"\s*\d\d/(0\d|1[012])/\d{4} ")
 _RAW_DEGREE = 600_000
 
 
@@ -81,7 +81,9 @@ class Table:
                     f"column {name!r} holds no dates, only numbers up to {latest:g}: give --column "
                     f"t={(real or ['NAME'])[0]}, or --time-format unix if they are the times"
                 )
-        danish = "kind" in self._index and all(map(_DANISH.match, sample))
+        danish = "kind" in self._index and all(
+            _DANISH.match(t) for t in sample if re.search(r"\d", t)
+        )
         if form or danish or not _times.has_year_last(sample):
             return form or "day-first"
         return _times.day_order(t for chunk in self._chunks(Skipped()) for t in self._times(chunk))
