@@ -1,8 +1,8 @@
 """Whether the map stays right, and the learner's state bounded, over a long life.
 
-    python benchmarks/years.py steady --days 365 --hours-a-day 24
-    python benchmarks/years.py curved --days 30
-    python benchmarks/years.py turnover --changes 1000
+python benchmarks/years.py steady --days 365 --hours-a-day 24
+python benchmarks/years.py curved --days 30
+python benchmarks/years.py turnover --changes 1000
 """
 
 import time
@@ -77,7 +77,7 @@ def main(recipe: str, days: int, hours_a_day: float, changes: int, seed: int) ->
                 counts = dict(enumerate(np.bincount(listed).tolist()))
                 click.echo(
                     f"change {change}: {found} found; listed"
-                    f" {({n: times for n, times in counts.items() if times})}; {craft.costs()}"
+                    f" { ({n: times for n, times in counts.items() if times}) }; {craft.costs()}"
                 )
                 listed = []
         return

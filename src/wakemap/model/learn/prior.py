@@ -47,19 +47,21 @@ class Prior(msgspec.Struct):
         return log_partition(tables[:, POPULARITY]) + evidence
 
     def claim(self, hosts: Pieces, guests: Pieces, odds: Floats) -> Floats:
-        """(n,) log [n_k w(W) f_k(p_b) / n_b f_b(p_b)], where `odds` is n_k / n_b.
+        """(n,) log [n_k w(W^2 + D^2) / n_b], where `odds` is n_k / n_b.
 
-        W is the distance between host k's and guest b's processes at the guest's centre p_b, and f
-        a piece's density of positions. Above zero, the host's heavy tail alone would bring that
-        much traffic there. The guest is then no flow of its own, whatever the evidence says: that
-        takes tails to be Gaussian, and would in time cut any real lane into slices.
+        W is the distance between host k's and guest b's processes at the guest's centre, and D is
+        how far that lies off the host's patch. A host that covers more water counts for less.
+
+        Above zero, the host's heavy tail alone would bring that much traffic there. The guest is
+        then no flow of its own, whatever the evidence says: that takes tails to be Gaussian, and
+        would in time cut any real lane into slices.
         """
         tidal = hosts.variance + np.outer([settings.TIDE**2, 0], hosts.pace2)
         host = process.predict(hosts._replace(variance=tidal), guests.place)
         guest = process.predict(guests, guests.place, 1 - 1 / guests.n)
-        there, own = (process.log_presence(p, guests.place, self.scales) for p in (hosts, guests))
-        weight = log_weight(process.wasserstein2(host, guest))
-        return np.log(odds) + weight + np.minimum(there - own, 0)
+        off2, host_area = process.footing(hosts, guests.place, self.scales)
+        denser = np.maximum(host_area / process.footing(guests, guests.place, self.scales)[1], 1)
+        return np.log(odds / denser) + log_weight(process.wasserstein2(host, guest) + off2)
 
     def cover(self, atoms: Floats) -> None:
         """Takes the sector to be twice the rectangle with the atoms' covariance.

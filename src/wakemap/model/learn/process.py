@@ -143,11 +143,10 @@ def log_evidence(pieces: Pieces, scales: Floats, area_m2: float) -> Floats:
     return velocity + np.maximum(patch, even) - np.log(area_m2)
 
 
-def log_presence(pieces: Pieces, place: Floats, scales: Floats) -> Floats:
-    """(n,) the log density of each piece's vessels at (2, n) places, by its Gaussian patch."""
+def footing(pieces: Pieces, place: Floats, scales: Floats) -> tuple[Floats, Floats]:
+    """Of each piece's patch: the squared Mahalanobis distance of (2, n) places, and its area."""
     a, c = turned(place - pieces.place, *pieces.heading)
     aa, ac, cc = pieces.scatter
     aa, cc = aa + scales[4] ** 2, cc + scales[5] ** 2
     det = aa * cc - ac * ac
-    misfit = (cc * a * a - 2 * ac * a * c + aa * c * c) / det
-    return np.log(pieces.n / (2 * np.pi)) - np.log(det) / 2 - pieces.n * misfit / 2
+    return pieces.n * (cc * a * a - 2 * ac * a * c + aa * c * c) / det, np.sqrt(det) / pieces.n
