@@ -42,6 +42,9 @@ KINDS: dict[str, Recipe] = {
     "slow": replace(_MIXED, report_hz=(1 / 60, 1 / 3)),
     "untracked": replace(_MIXED, tracked=0),
     "clutter": replace(_MIXED, clutter_hz=(0, 40), at_rest=30, track_life_s=(30, 600)),
+    "radar": replace(
+        _MIXED, tracked=0, noise_m_s=(0.3, 1.2), noise_m=(10, 50), clutter_hz=(10, 40), at_rest=30
+    ),
     "ragged": replace(_MIXED, layouts=LAYOUTS[1:], blind=0.07),
     # A little of everything.
     "harbour": Recipe(
