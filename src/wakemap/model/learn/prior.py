@@ -15,6 +15,7 @@ from wakemap.model.settings import learn as settings
 
 POPULARITY = SUMS
 COLUMNS = SUMS + 1
+_VELOCITY_SQUARES = [10, 13, 14]
 _STEP = 1.25
 _SMALLEST_SECTOR_M = 100.0
 
@@ -28,9 +29,15 @@ def log_partition(popularity: Floats) -> Floats:
 
 
 def log_weight(distance2: Floats) -> Floats:
-    """The Wasserstein weight: w(W) = e^TAIL_NATS (1 + W^2 / TAIL_DOF)^-(TAIL_DOF / 2 + 1)."""
-    dof = settings.TAIL_DOF
-    return settings.TAIL_NATS - (dof / 2 + 1) * np.log1p(np.maximum(distance2, 0) / dof)
+    """The Wasserstein weight: w(W^2) = (1 + W^2)^-TAIL_POWER."""
+    return -settings.TAIL_POWER * np.log1p(np.maximum(distance2, 0))
+
+
+def blurred(tables: Floats, atoms: Floats) -> Floats:
+    """The tables as if each velocity were spread along itself by the tide of so many atoms."""
+    tables, tide2 = tables.copy(), settings.TIDE**2 / (1 + (settings.TIDE_ATOMS / atoms) ** 2)
+    tables[:, _VELOCITY_SQUARES] *= 1 + tide2[:, None]
+    return tables
 
 
 class Prior(msgspec.Struct):

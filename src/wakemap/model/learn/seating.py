@@ -11,7 +11,7 @@ from numpy.typing import NDArray
 from wakemap.area import Floats
 from wakemap.model.learn import clutter
 from wakemap.model.learn.moments import Ints, totals
-from wakemap.model.learn.prior import COLUMNS, POPULARITY, Prior
+from wakemap.model.learn.prior import COLUMNS, POPULARITY, Prior, blurred
 from wakemap.model.settings import learn as settings
 
 _NEAREST = 4
@@ -131,7 +131,8 @@ class Seating:
         who, seats, owner = (column[hopeful[owner]] for column in (who, seats, owner))
         base = np.concatenate([self.settled[chosen], np.zeros_like(whole)])
         seats, halves = self._refine(who, seats, owner[:, None] + [0, size], base)
-        gain = self._score(halves).reshape(2, size).sum(axis=0) - before
+        scores = self._score(blurred(np.concatenate([halves, whole]), np.tile(whole[:, 0], 3)))
+        gain = (1, 1, -1) @ scores.reshape(3, size)
         gain += np.bincount(owner, self.loose[who] * (seats < 0), size)
         good = hopeful & (gain > settings.SPLIT_GAIN) & (halves[:, 0] >= 0.5).reshape(2, -1).all(0)
         if len(at := np.flatnonzero(good)):

@@ -23,7 +23,6 @@ from typing import NamedTuple
 import msgspec
 import numpy as np
 from numpy.typing import NDArray
-from scipy.spatial import KDTree
 
 from wakemap.area import Floats
 from wakemap.batch import Batch
@@ -123,8 +122,6 @@ class Tracks(msgspec.Struct):
         )
         self.atoms, self.batches = room[:used], self.batches + 1
         room["touched"][atom] = self.batches
-        if ids is None:
-            self._end_twins(rows[-1, 0])
         self._learn(rows[:, 1:5], steps, room["score"][atom] > settings.SURE / 3)
         self.tracked_share += 0.1 * (int(self._confirmed()[atom].sum()) / size - self.tracked_share)
         seconds = np.where(steps[:, 0] != 0, np.abs(steps[:, 0]), self.interval_s).clip(0.02, 120)
@@ -195,20 +192,6 @@ class Tracks(msgspec.Struct):
         false = ~self._confirmed() & (ago_s > 0) & (ago_s < _CLUTTER_S)
         intensity = clutter.log_intensity(rows[:, 1:5], self.atoms["last"][false], _SECTOR_M2)
         return intensity - np.log(ago_s[false].max(initial=1))
-
-    def _end_twins(self, t: float) -> None:
-        """Of two tracks that share out one moving vessel's rows, ends the shorter."""
-        atoms = self.atoms
-        at = np.flatnonzero(self._confirmed() & (atoms["live"] == 1) & self.are_moving())
-        ago_s = t - atoms["last_t"][at]
-        at, ago_s = (a[np.abs(ago_s) < settings.PATIENCE * self.sensor[2]] for a in (at, ago_s))
-        state = atoms["state"][at]
-        state[:, :2] += state[:, 2:] * ago_s[:, None]
-        tree = KDTree(state / np.sqrt(self.sensor[[0, 0, 1, 1]]))
-        for pair in sorted(tree.query_pairs(settings.TWIN**0.5)):
-            short, long = sorted(at[list(pair)], key=atoms["hits"].item)
-            if atoms["live"][long] and atoms["track"][short] == _NO_ID:
-                atoms["live"][short], atoms["vessel"][short] = 0, atoms["vessel"][long]
 
     def _learn(self, z: Floats, steps: Floats, trusted: NDArray[np.bool_]) -> None:
         """Moves `sensor` towards what successive rows of one vessel show."""

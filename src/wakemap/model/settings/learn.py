@@ -13,8 +13,6 @@ LEAST_GAIN = -2.0
 """Nats. Without ids, a row that fits every track worse than this starts its own."""
 SURE = 10.0
 """Nats of track score that show a vessel, and no chain of false returns."""
-TWIN = 6.0
-"""Tracks without ids follow one vessel if they lie within this many variances of the noise."""
 CONFIRMED_HITS = 4
 """Rows that it takes besides."""
 SLOW_S = 10.0
@@ -31,19 +29,19 @@ LOG_CONCENTRATION = 3.0
 """log alpha, of the Dirichlet process."""
 WINDOW = 400.0
 """Atoms. A piece's popularity is its share of the traffic times this, and so is at most this."""
-TAIL_DOF = 2.0
-"""Of the Wasserstein weight. Heavier than the tails of any lane that it has to explain."""
-TAIL_NATS = 1.0
-"""The weight at no distance, so that a piece takes in an equally popular twin."""
+TAIL_POWER = 1.5
+"""Of the Wasserstein weight. This is Cauchy's tail, heavier than that of any real lane."""
 TIDE = 0.15
-"""Pieces on the same water are told apart only by more than this share of their speed."""
+"""The share by which a whole flow's speed may change in time, and it still be one flow."""
+TIDE_ATOMS = 150.0
+"""A piece of this many atoms is taken to have seen half of that variance."""
 STAY = 1.5
 """Nats that an atom must gain by moving, since each move costs radio bytes."""
 SPLIT_GAIN = 2.0
 """The same for a split."""
 BIRTH_GAIN = 8.0
 """Nats over false returns that a crowd of untracked rows needs to open a piece."""
-SWEEP_EVERY = 8
+SWEEP_EVERY = 12
 """Batches between reseating all atoms, while few are new."""
 
 # The base measure. Each scale is learned, under a log-normal prior and between bounds:
