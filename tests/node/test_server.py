@@ -1,4 +1,5 @@
 import asyncio
+import gzip
 import socket
 
 import pytest
@@ -57,6 +58,47 @@ def test_unfinished_requests_share_one_budget_and_answered_ones_cost_nothing(mon
         assert await big.read() == b""
         to_big.close()
         to_small.close()
+
+    against(answer, scenario)
+
+
+def test_a_compressed_body_that_nobody_reads_is_not_unpacked():
+    packed, seen = gzip.compress(b" " * 10_000_000), []
+
+    async def refuse(request):
+        seen.append(request.content)
+        return web.Response(status=401)
+
+    async def scenario(connect):
+        reader, writer = await connect()
+        head = b"Content-Encoding: gzip\r\nContent-Length: %d\r\n\r\n" % len(packed)
+        writer.write(REQUEST[:-2] + head + packed + REQUEST)
+        for _ in range(2):
+            assert b" 401 " in await reader.readuntil(b"\r\n\r\n")
+        assert seen[0].total_bytes == len(packed)
+        writer.close()
+
+    against(refuse, scenario)
+
+
+@pytest.mark.parametrize(("asked", "answered"), [(100_000, 0), (0, 100_000)])
+def test_only_a_few_connections_stay_open_after_a_large_call(monkeypatch, asked, answered):
+    monkeypatch.setattr(server, "_MAX_HEAVY", 3)
+
+    async def answer(request):
+        await request.read()
+        return web.Response(body=bytes(answered))
+
+    async def scenario(connect):
+        connections, closed = [await connect() for _ in range(5)], []
+        for reader, writer in [*connections, connections[0]]:
+            writer.write(REQUEST[:-2] + b"Content-Length: %d\r\n\r\n" % asked + bytes(asked))
+            closed.append(b"Connection: close" in await reader.readuntil(b"\r\n\r\n"))
+            await reader.readexactly(answered)
+        assert closed == [False, False, False, True, True, False]
+        assert await connections[4][0].read() == b""
+        for _, writer in connections:
+            writer.close()
 
     against(answer, scenario)
 

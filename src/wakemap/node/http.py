@@ -3,6 +3,7 @@
 import json
 import logging
 import time
+import zlib
 from collections.abc import AsyncIterable, Awaitable, Callable
 from typing import Any, TypeVar
 
@@ -14,6 +15,7 @@ from wakemap.roster import Roster
 
 MAX_BODY_BYTES = 1 << 20
 SENSOR, OPERATOR = "sensor", "operator"
+_GZIP_OR_ZLIB = 32 + zlib.MAX_WBITS
 _MSGPACK = "application/msgpack"
 
 Handler = Callable[[web.Request], Awaitable[web.StreamResponse]]
@@ -80,13 +82,23 @@ async def reply_in_parts(
     return response
 
 
-async def read_body(request: web.Request, kind: type[_T]) -> _T:
+async def _body(request: web.Request) -> bytearray | bytes:
+    """Unpacked here, after the key was checked and only up to the limit, and kept nowhere."""
+    body = bytearray()
     try:
-        body = await request.read()
-    except web.HTTPRequestEntityTooLarge:
-        raise Refusal(413, f"the body exceeds {MAX_BODY_BYTES:,} bytes; send less") from None
-    except web.RequestPayloadError:
-        raise Refusal(400, "the body cannot be read as its Content-Encoding") from None
+        while len(body) <= MAX_BODY_BYTES and (part := await request.content.readany()):
+            body += part
+        packing = request.headers.get("Content-Encoding", "identity").lower()
+        if packing == "identity" or len(body) > MAX_BODY_BYTES:
+            return body
+        return zlib.decompressobj(_GZIP_OR_ZLIB).decompress(body, MAX_BODY_BYTES + 1)
+    except (web.RequestPayloadError, zlib.error):
+        raise Refusal(400, "the body cannot be read; send it plain, or as gzip") from None
+
+
+async def read_body(request: web.Request, kind: type[_T]) -> _T:
+    if len(body := await _body(request)) > MAX_BODY_BYTES:
+        raise Refusal(413, f"the body exceeds {MAX_BODY_BYTES:,} bytes; send less")
     try:
         if "msgpack" in request.content_type:
             return msgspec.msgpack.decode(body, type=kind)
@@ -97,11 +109,13 @@ async def read_body(request: web.Request, kind: type[_T]) -> _T:
         raise Refusal(400, f"the body cannot be read as its Content-Type: {error}") from None
 
 
-def key_kind(request: web.Request, roster: Roster) -> str | None:
+def bearer(request: web.Request) -> str:
     scheme, _, key = request.headers.get("Authorization", "").partition(" ")
-    if scheme.lower() != "bearer":
-        return None
-    hashed = key_hash(key.strip())
+    return key.strip() if scheme.lower() == "bearer" else ""
+
+
+def key_kind(request: web.Request, roster: Roster) -> str | None:
+    hashed = key_hash(bearer(request))
     if hashed in roster.sensor_key_hashes:
         return SENSOR
     return OPERATOR if hashed in roster.operator_key_hashes else None

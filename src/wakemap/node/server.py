@@ -7,6 +7,7 @@ import socket
 import ssl
 from collections.abc import AsyncIterator
 from contextlib import asynccontextmanager
+from functools import partial
 from typing import Any, cast
 
 from aiohttp import web
@@ -17,6 +18,9 @@ from wakemap.node import addresses
 _MAX_CONNECTIONS = 2000
 _MAX_HEADER_BYTES = 2 << 20  # A token of the most streams that a fleet can have takes 1.5 MB.
 _MAX_UNANSWERED_BYTES = 32 << 20
+# An open connection holds on to its last request and reply, and to TLS buffers of their size.
+_HEAVY_BYTES = 48 << 10
+_MAX_HEAVY = 32
 _BACKLOG = 512
 _SEGMENT_BYTES = 1220  # Both ends then keep to IP packets of 1,280 bytes, which any path carries.
 # Connections inherit these. Without them a caller that went out of range is held for two hours,
@@ -52,15 +56,12 @@ def listen(host: str, port: int) -> socket.socket:
 class _Connections:
     """Makes room by breaking connections, so that idle or bloated ones lock no sensor out."""
 
-    def __init__(self, server: web.Server) -> None:
-        self._server = server
+    def __init__(self) -> None:
         self._allowed = _connections_allowed()
         self._unanswered: dict[_Connection, int] = {}
         """Bytes of requests that have no reply yet, by connection, the oldest first."""
         self._total = 0
-
-    def accept(self) -> "_Connection":
-        return _Connection(self._server, self)
+        self._heavy: set[_Connection] = set()
 
     def add(self, connection: "_Connection") -> None:
         if len(self._unanswered) >= self._allowed:
@@ -74,11 +75,25 @@ class _Connections:
             if self._total > _MAX_UNANSWERED_BYTES:
                 self._break(max(self._unanswered, key=self._unanswered.__getitem__))
 
+    async def on_reply(self, request: web.Request, response: web.StreamResponse) -> None:
+        """Only a few connections stay open after a large call. The reply tells the others."""
+        connection = cast(_Connection, request.protocol)
+        size = connection.asked_bytes + self._unanswered.get(connection, 0)
+        size += response.content_length or 0
+        if size > _HEAVY_BYTES and connection in self._unanswered and connection not in self._heavy:
+            if len(self._heavy) < _MAX_HEAVY:
+                self._heavy.add(connection)
+            else:
+                response.force_close()
+                response.headers["Connection"] = "close"
+
     def answered(self, connection: "_Connection") -> None:
-        self.received(connection, -self._unanswered.get(connection, 0))
+        connection.asked_bytes = self._unanswered.get(connection, 0)
+        self.received(connection, -connection.asked_bytes)
 
     def remove(self, connection: "_Connection") -> None:
         self._total -= self._unanswered.pop(connection, 0)
+        self._heavy.discard(connection)
 
     def _break(self, connection: "_Connection") -> None:
         self.remove(connection)
@@ -95,8 +110,10 @@ class _Connection(web.RequestHandler):
             access_log=None,  # type: ignore[arg-type]
             max_field_size=_MAX_HEADER_BYTES,
             max_line_size=_MAX_HEADER_BYTES,
+            auto_decompress=False,  # It would unpack all of a body that nobody reads.
         )
         self._all = all_of_them
+        self.asked_bytes = 0
 
     def connection_made(self, transport: Any) -> None:
         super().connection_made(transport)
@@ -123,10 +140,12 @@ async def serving(
     logging.getLogger("aiohttp").setLevel(logging.CRITICAL)  # It would quote bad requests' keys.
     # With cancellation, a caller that left gives up its place in every queue.
     runner = web.AppRunner(app, handler_cancellation=True, shutdown_timeout=0.3)
+    connections = _Connections()
+    app.on_response_prepare.append(connections.on_reply)
     await runner.setup()
-    connections = _Connections(cast(web.Server, runner.server))
+    accept = partial(_Connection, cast(web.Server, runner.server), connections)
     accepting = await asyncio.get_running_loop().create_server(
-        connections.accept, sock=listener, ssl=tls, backlog=_BACKLOG
+        accept, sock=listener, ssl=tls, backlog=_BACKLOG
     )
     try:
         yield
