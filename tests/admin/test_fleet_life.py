@@ -29,8 +29,8 @@ def run(*arguments):
 def spawn():
     with ExitStack() as stack:
 
-        def start(*command):
-            process = subprocess.Popen(list(map(str, command)))
+        def start(*command, **options):
+            process = subprocess.Popen(list(map(str, command)), **options)
             stack.callback(process.wait)
             stack.callback(process.terminate)
             return process
@@ -39,7 +39,19 @@ def spawn():
 
 
 def test_up_writes_running_json_and_a_later_up_has_the_same_data(tmp_path, spawn):
-    up = spawn(*WAKEMAP, "up", tmp_path, "--craft", 3, "--size-km", "10x20", "--centre", "-74,40.6")
+    up = spawn(
+        *WAKEMAP,
+        "up",
+        tmp_path,
+        "--craft",
+        3,
+        "--size-km",
+        "10x20",
+        "--centre",
+        "-74,40.6",
+        stdout=subprocess.PIPE,
+    )
+    assert any(f"wakemap sim --fleet {tmp_path}".encode() in line for line in up.stdout)
     eventually((tmp_path / "running.json").exists)
     listed = json.loads((tmp_path / "running.json").read_text())["craft"]
     assert set(listed[0]) == {"name", "pid", "api", "peer", "data", "command"}

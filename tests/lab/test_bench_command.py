@@ -5,13 +5,14 @@ import subprocess
 import sys
 
 import pytest
+from calls import Caller, eventually, rows
 
 SHORT = ("--size-km", "5", "--world", "fields4", "--operators", "2")
 
 
-def wakemap(*arguments):
+def wakemap(*arguments, input=""):
     command = [sys.executable, "-m", "wakemap", *map(str, arguments)]
-    return subprocess.run(command, capture_output=True, text=True, timeout=300)
+    return subprocess.run(command, input=input, capture_output=True, text=True, timeout=300)
 
 
 def report_of(*arguments):
@@ -62,6 +63,21 @@ def test_sim_then_bench_on_a_running_fleet(make_fleet):
     assert warm["radio"]["sent"]["busiest_kbit_s"] > 0
     assert warm["freshness"]["misses"] == 0
     assert run["accuracy"] is None
+
+
+def test_simulated_traffic_is_sent_to_a_fleet_with_real_data_only_on_a_yes(make_fleet):
+    fleet = make_fleet(3)
+    sim = ["sim", "--fleet", str(fleet.folder), "--seconds", "1", "--fast"]
+    token = Caller(fleet.running, 1).save(rows(5))["token"]
+    craft = Caller(fleet.running)
+    craft.status(token)
+    for command, answer in (sim, ""), (sim, "n\n"), (["bench", *sim[1:3]], "\n"):
+        refused = wakemap(*command, input=answer)
+        assert refused.returncode == 1
+        assert "holds 5 real measurements" in refused.stderr and "--yes" in refused.stderr
+    assert craft.status()["measurements"] == 5
+    assert wakemap(*sim, input="y\n").returncode == wakemap(*sim, "--yes").returncode == 0
+    eventually(lambda: craft.status()["measurements"] == 1205)
 
 
 def test_options_that_need_a_new_fleet_are_refused_with_a_running_one(tmp_path):

@@ -1,13 +1,41 @@
-"""The options that choose a simulated world."""
+"""The options that choose a simulated world, and the guard that keeps it out of a real map."""
 
+import asyncio
 from collections.abc import Callable
+from contextlib import suppress
+from pathlib import Path
 from typing import Any
 
 import click
 
+from wakemap.errors import WakemapError
+from wakemap.fleet import Running
+from wakemap.lab.oracle import Oracle
 from wakemap.lab.worlds import KINDS
 
 Command = Callable[..., Any]
+
+_SIMULATED_FILE = "simulated.txt"
+
+yes = click.option("--yes", is_flag=True, help="Do not ask if the fleet holds real measurements.")
+
+
+def ask_first(folder: Path, agreed: bool) -> Oracle:
+    """Simulated rows stay in the map. All that no simulation has noted in `folder` are real."""
+    oracle, noted = asyncio.run(Oracle.of_fleet(Running.load(folder))), folder / _SIMULATED_FILE
+    simulated = sum(map(int, noted.read_text().split())) if noted.exists() else 0
+    if (real := oracle.measurements - simulated) > 0 and not agreed:
+        warning = f"This fleet holds {real:,} real measurements. Simulated ones would mix with them"
+        with suppress(click.Abort):
+            agreed = click.confirm(f"{warning} for good. Go on?", err=True)
+        if not agreed:
+            raise WakemapError("Nothing was sent. Use another fleet, or give --yes.")
+    return oracle
+
+
+def note_simulated(folder: Path, rows: int) -> None:
+    with suppress(OSError), open(folder / _SIMULATED_FILE, "a") as file:
+        print(rows, file=file)
 
 
 def options(default_kind: str) -> Callable[[Command], Command]:

@@ -87,6 +87,7 @@ _option = functools.partial(click.option, show_default=True)
     metavar="[FILE]",
     help="Write every figure as JSON, to FILE or else to standard output.",
 )
+@_world.yes
 def command(
     craft: int | None,
     seconds: int,
@@ -96,6 +97,7 @@ def command(
     fleet: Path | None,
     keep: Path | None,
     json_file: Path | None,
+    yes: bool,
     **options: Any,
 ) -> None:
     """Measure radio load, freshness, latency, CPU, memory and accuracy at full load.
@@ -120,8 +122,10 @@ def command(
     )
     say = functools.partial(click.echo, err=True)
     signal.signal(signal.SIGTERM, signal.default_int_handler)
-    if running:
+    if fleet and running:
+        _world.ask_first(fleet, yes)
         report = bench.bench_running(plan, running, say)
+        _world.note_simulated(fleet, report.wakemap.measurements)
     else:
         area = _fleet.area(size_km, None) or Area()
         scratch = functools.partial(tempfile.TemporaryDirectory, prefix="wakemap-bench-")

@@ -38,17 +38,26 @@ _REPORT_GAP_S = 5
     help="Afterwards, fail unless all craft agree and count exactly what was saved. "
     "Nothing else may write to the fleet meanwhile.",
 )
+@_world.yes
 def command(
-    fleet: Path, world: str, seed: int, seconds: int | None, load: int, fast: bool, check: bool
+    fleet: Path,
+    world: str,
+    seed: int,
+    seconds: int | None,
+    load: int,
+    fast: bool,
+    check: bool,
+    yes: bool,
 ) -> None:
     """Send simulated traffic to a running fleet, one sector to each craft.
 
-    The fleet learns it like any other traffic, and keeps it.
+    The fleet learns it like any other traffic, and keeps it. So this asks first if the fleet holds
+    any that is real.
     """
     if fast and load > 1:
         raise click.UsageError("give either --fast or --load")
     running = Running.load(fleet)
-    oracle = asyncio.run(Oracle.of_fleet(running))
+    oracle = _world.ask_first(fleet, yes)
     traffic = make_world(world, seed, running.area, len(running.craft))
     with Simulation(running, traffic, Pace(seconds, not fast, load), oracle.record) as sim:
         sim.start()
@@ -58,6 +67,7 @@ def command(
         except KeyboardInterrupt:
             sim.stop()
         sim.wait()
+        _world.note_simulated(fleet, oracle.measurements - oracle.before["measurements"])
         click.echo(_progress(sim, oracle))
     if check:
         verdict = asyncio.run(oracle.check(running))

@@ -1,3 +1,4 @@
+import shlex
 import signal
 import time
 from pathlib import Path
@@ -8,6 +9,11 @@ from wakemap.admin import shore
 from wakemap.admin.authority import FLEET_FILE, Authority
 from wakemap.cli import _fleet
 from wakemap.lab.launcher import LocalFleet
+
+_NEXT = """The fleet holds no traffic yet. In another terminal, send it some:
+  wakemap feed FILE --fleet {0}         a table, or a log of AIS or radar
+  wakemap feed udp://:10110 --fleet {0}  a live receiver
+  wakemap sim --fleet {0}               simulated vessels, which stay in the map"""
 
 
 @click.command("up")
@@ -31,6 +37,8 @@ def command(
                 f"{len(fleet.running.craft)} craft are running; see {folder / 'running.json'}.\n"
                 f"The map is at {fleet.running.craft[0].api}/ and its key in {folder}/operator.key."
             )
+            if fleet.is_empty():
+                click.echo(_NEXT.format(shlex.quote(str(folder))))
             ended: set[str] = set()
             while True:
                 time.sleep(0.2)

@@ -149,6 +149,7 @@ class LocalFleet:
             for craft in authority.local_craft():
                 if _ask(craft, authority.key("sensor"), "GET", "/v1/area"):
                     raise WakemapError(f"{craft.name} still runs at {craft.api}; stop it first")
+            self._authority = authority  # It may have caught up with its bundles.
             authority.list_craft([])
             land = read_coastline(self._coastline, authority.area)
             if land and authority.set_coastline(land):
@@ -228,6 +229,10 @@ class LocalFleet:
     ) -> None:
         timeout_s = timeout_s or 60 + 5 * len(self.running.craft) / (os.cpu_count() or 1)
         self._wait(lambda i: self._call(i, "GET", "/healthz"), indices, timeout_s, "answer reads")
+
+    def is_empty(self) -> bool:
+        status = self._call(0, "GET", "/v1/status")
+        return status is not None and not status["measurements"]
 
     def _knows_all(self, index: int) -> bool:
         status = self._call(index, "GET", "/v1/status")
