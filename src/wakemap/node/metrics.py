@@ -1,6 +1,8 @@
 """Prometheus metrics. None is labelled by peer, so they do not grow with the fleet."""
 
+import time
 from collections.abc import Iterator
+from importlib.metadata import version
 
 from aiohttp import web
 from prometheus_client import (
@@ -8,6 +10,7 @@ from prometheus_client import (
     CollectorRegistry,
     Counter,
     Histogram,
+    Info,
     Metric,
     ProcessCollector,
     generate_latest,
@@ -19,6 +22,7 @@ from wakemap import model
 from wakemap.node.driver import Driver
 from wakemap.node.views import Views
 
+_RELEASE = version("wakemap")  # Now, since an upgrade changes the files before the restart.
 _BUCKETS_S = (0.005, 0.01, 0.025, 0.05, 0.1, 0.25, 0.5, 1, 2.5)
 
 
@@ -36,9 +40,13 @@ class Metrics(Collector):
             buckets=_BUCKETS_S,
             registry=registry,
         )
+        Info("wakemap_release", "The release", registry=registry).info({"version": _RELEASE})
+        self._saved_at = time.monotonic()
         registry.register(self)
 
     def observe(self, route: str, status: int, seconds: float) -> None:
+        if status == 200 and route.endswith("/batches/{number}"):
+            self._saved_at = time.monotonic()
         self._calls.labels(route, status).inc()
         self._call_s.labels(route).observe(seconds)
 
@@ -60,9 +68,11 @@ class Metrics(Collector):
             ("fuse_seconds", "Time spent fusing", self._views.fuse_s),
         ):
             yield CounterMetricFamily(f"wakemap_{name}", meaning, count)
+        silent_s = time.monotonic() - self._saved_at
         summaries = craft.replica.summaries.values()
         for name, meaning, value in (
             ("ready", "1 while the craft answers reads", craft.ready),
+            ("sensor_silent_seconds", "Since this craft saved a batch, or started", silent_s),
             ("streams", "Streams in the replica", len(summaries)),
             ("batches", "Batches counted, fleet-wide", sum(s.n for s in summaries)),
             ("measurements", "Rows counted", sum(model.measurements(s.body) for s in summaries)),

@@ -1,0 +1,35 @@
+# Example Prometheus rules for a job named `wakemap`. Where craft go off to recharge, lengthen
+# CraftDown past a recharge.
+groups:
+  - name: wakemap
+    rules:
+      - alert: CraftDown
+        expr: up{job="wakemap"} == 0
+        for: 30m
+        annotations: {summary: "{{ $labels.instance }} does not answer. Start it, or retire it."}
+      - alert: CraftAnswersNoReads
+        expr: wakemap_ready == 0
+        for: 5m
+        annotations: {summary: "`wakemap status` says what {{ $labels.instance }} waits for."}
+      - alert: CraftBehind
+        expr: wakemap_batches < scalar(max(wakemap_batches offset 2m))
+        for: 2m
+        annotations: {summary: "{{ $labels.instance }} is cut off, or its radio is full."}
+      - alert: SensorSilent
+        expr: wakemap_sensor_silent_seconds > 900
+        annotations: {summary: "{{ $labels.instance }} saves nothing: empty water, or a dead sensor."}
+      - alert: FeedBacklog
+        expr: wakemap_feed_backlog_rows > 5000
+        for: 5m
+        annotations: {summary: "The feed at {{ $labels.instance }} cannot get its rows saved."}
+      - alert: DiskFails
+        expr: increase(wakemap_disk_errors_total[5m]) > 0
+        annotations: {summary: "{{ $labels.instance }} saves nothing until its disk works."}
+      - alert: MessagesRejected
+        expr: rate(wakemap_rejected_messages_total[5m]) > 0
+        for: 15m
+        annotations: {summary: "The log of {{ $labels.instance }} says who sends them, and why."}
+      - alert: MixedReleases
+        expr: count(count by (version) (wakemap_release_info)) > 1
+        for: 1h
+        annotations: {summary: "An upgrade is unfinished. The releases may not talk to each other."}

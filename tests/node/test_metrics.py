@@ -1,0 +1,30 @@
+import re
+import time
+from importlib.metadata import version
+from pathlib import Path
+
+from calls import Caller, rows
+from prometheus_client.parser import text_string_to_metric_families
+
+
+def scrape(craft):
+    families = text_string_to_metric_families(craft.get("/metrics")[1].decode())
+    return {sample.name: sample for family in families for sample in family.samples}
+
+
+def test_only_a_saved_batch_ends_a_sensors_silence(fleet):
+    craft = Caller(fleet.running, 3)
+    before = scrape(craft)["wakemap_sensor_silent_seconds"].value
+    assert craft.put(craft.feed(), 1, rows(vx=[1e9] * 3))[0] == 422
+    assert scrape(craft)["wakemap_sensor_silent_seconds"].value > before
+    began = time.monotonic()
+    craft.save(rows())
+    assert scrape(craft)["wakemap_sensor_silent_seconds"].value < time.monotonic() - began
+
+
+def test_the_example_alerts_use_metrics_that_exist(fleet):
+    metrics = scrape(Caller(fleet.running))
+    assert metrics["wakemap_release_info"].labels == {"version": version("wakemap")}
+    rules = (Path(__file__).parents[2] / "deploy/alerts.yml").read_text()
+    # A feed reports its backlog, and the sensors' tests cover that.
+    assert set(re.findall(r"wakemap_\w+", rules)) - metrics.keys() <= {"wakemap_feed_backlog_rows"}
