@@ -18,7 +18,7 @@ nothing but head-of-line blocking, and a queue that cannot be coalesced. Finding
 among 300 within a second also needs a probe that costs almost nothing: a knock is 35 bytes, and only
 a craft that answers costs a handshake.
 
-**The price** is a handshake of our own, about 200 lines over the `cryptography` library: signed
+**The price** was a handshake of our own ([since replaced](handshake.md)), about 200 lines over the `cryptography` library: signed
 ephemeral Diffie-Hellman, the textbook form. DTLS would have avoided that for 10 bytes a packet, about
 2.3 kbit/s; Python's `ssl` module has no DTLS, and pyOpenSSL's has no version 1.3. If an audit is
 required, `node/sessions.py` is the only file to replace.

@@ -51,8 +51,13 @@ class Bundle(msgspec.Struct, frozen=True):
         return read_json(folder / BUNDLE_FILE, Bundle, "a bundle made by `wakemap init`")
 
     def open_roster(self, signed: bytes) -> Roster:
-        packed = verify(self.authority, b"roster", signed)
-        return msgspec.msgpack.decode(zlib.decompress(packed), type=Roster)
+        return open_roster(self.authority, signed)
+
+    def is_authority_key(self, key: str) -> bool:
+        try:
+            return verify(self.authority, b"administer", bytes.fromhex(key)) == b""
+        except ValueError:
+            return False
 
     def open_certificate(self, signed: bytes) -> tuple[int, bytes]:
         """The craft, and its public key."""
@@ -84,6 +89,11 @@ def sign_roster(authority: bytes, roster: Roster) -> bytes:
     return sign(authority, b"roster", zlib.compress(packed))
 
 
+def open_roster(authority: bytes, signed: bytes) -> Roster:
+    packed = verify(authority, b"roster", signed)
+    return msgspec.msgpack.decode(zlib.decompress(packed), type=Roster)
+
+
 def sign_certificate(authority: bytes, craft: int, private_key: bytes) -> bytes:
     return sign(authority, b"craft", craft.to_bytes(2) + public_key(private_key))
 
@@ -92,10 +102,10 @@ def key_hash(key: str) -> str:
     return hashlib.sha256(key.encode(errors="replace")).hexdigest()
 
 
-def write_private(path: Path, content: bytes) -> None:
-    """Replaces a file durably and in one step. Only its owner can read it."""
+def write_private(path: Path, content: bytes, mode: int = 0o600) -> None:
+    """Replaces a file durably and in one step. By default, only its owner can read it."""
     draft = path.with_name(path.name + ".new")
-    with open(draft, "wb", opener=lambda name, flags: os.open(name, flags, 0o600)) as file:
+    with open(draft, "wb", opener=lambda name, flags: os.open(name, flags, mode)) as file:
         file.write(content)
         file.flush()
         os.fsync(file.fileno())

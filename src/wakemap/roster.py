@@ -20,6 +20,10 @@ class Roster(msgspec.Struct, frozen=True):
     discards: dict[str, int] | msgspec.UnsetType = msgspec.UNSET
     """Generations above 0, by the craft's name."""
     labels: dict[str, str] | msgspec.UnsetType = msgspec.UNSET
+    added_hosts: dict[str, str] | msgspec.UnsetType = msgspec.UNSET
+    """By name, for an authority whose folder is restored from before they were added."""
+    ca: str | msgspec.UnsetType = msgspec.UNSET
+    """`ca.pem`, once it excludes a retired craft. Clients fetch it."""
 
     def generation(self, craft: int) -> int:
         """How often its measurements were discarded. Only the last generation is in the map."""

@@ -1,8 +1,7 @@
-"""Commands that are interrupted, repeated, run at once, or run from an old copy of the folder."""
+"""Commands that are interrupted, repeated, or run at once."""
 
 import json
 import os
-import shutil
 import signal
 import subprocess
 import sys
@@ -55,16 +54,6 @@ def test_craft_added_at_the_same_time_get_identities_of_their_own(tmp_path):
         assert sorted(pool.map(add, "abcd")) == [3, 4, 5, 6]
 
 
-def test_an_old_copy_of_the_secrets_is_refused_while_the_fleet_is_down(tmp_path):
-    Authority.create(tmp_path, 3, Area())
-    old = (tmp_path / "fleet.json").read_bytes()
-    with changing(tmp_path, ()) as authority:
-        authority.add_key("sensor")
-    (tmp_path / "fleet.json").write_bytes(old)
-    with pytest.raises(WakemapError, match="restore the newest"), changing(tmp_path, ()):
-        pass
-
-
 def test_a_fleet_starts_after_a_change_of_keys_was_interrupted(tmp_path, monkeypatch):
     authority = Authority.create(tmp_path, 3, Area())
     authority.add_key("operator")
@@ -82,14 +71,10 @@ def test_replacing_the_operator_key_survives_an_interruption_and_ends_its_watche
 ):
     fleet = make_fleet(3)
     craft, old_key = Caller(fleet.running), fleet.running.operator_key
-    for name in ("fleet.json", "ca.pem"):
-        shutil.copy(fleet.folder / name, tmp_path)
     request = Request(f"{craft.api}/v1/watch", headers={"Authorization": f"Bearer {old_key}"})
     with urlopen(request, timeout=30) as events:
         with changing(fleet.folder, ()) as authority:
             authority.add_key("sensor")
-        with pytest.raises(WakemapError, match="newer roster"), changing(tmp_path, [craft.api]):
-            pass
         stream = craft.save(rows())["stream"]
         assert any(stream.encode() in line for line in events)
 
@@ -103,7 +88,8 @@ def test_replacing_the_operator_key_survives_an_interruption_and_ends_its_watche
         assert call(craft.api, "GET", "/v1/status", old_key)[0] == 401
         stream = Caller(fleet.running, 1).save(rows())["stream"]
         assert stream.encode() not in events.read()
-    with pytest.raises(WakemapError, match="out of date"), changing(tmp_path, [craft.api]):
+    Authority.create(tmp_path, 3, Area())
+    with pytest.raises(WakemapError, match="another fleet's"), changing(tmp_path, [craft.api]):
         pass
 
 

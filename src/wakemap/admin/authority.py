@@ -3,19 +3,23 @@
 fleet.json       the authority. It stays with the administrator
 sensor.key       the API keys
 operator.key
-ca.pem           what clients trust when the API uses TLS
+ca.pem           what programs trust when the API uses TLS
+browser.pem      what browsers trust
 bundles/NAME/    goes to the craft
 data/NAME/       goes to the craft once, before its first start
 """
 
+import base64
 import fcntl
+import hmac
+import logging
 import os
 import re
 import secrets
 import shutil
 import unicodedata
 import zlib
-from collections.abc import Iterator, Sequence, Set
+from collections.abc import Iterable, Iterator, Sequence, Set
 from contextlib import contextmanager
 from pathlib import Path
 from urllib.parse import urlsplit
@@ -43,6 +47,8 @@ _NAME = re.compile(r"[A-Za-z0-9][A-Za-z0-9.-]{0,62}")
 _PATTERN_ID = re.compile(r"[a-z2-7]{8}")
 _HOST = re.compile(r"[A-Za-z0-9][A-Za-z0-9.-]{0,252}|[0-9a-fA-F]*:[0-9a-fA-F]*:[0-9a-fA-F:.]*")
 
+log = logging.getLogger(__name__)
+
 
 class _Secrets(msgspec.Struct):
     format: int
@@ -57,11 +63,13 @@ class _Secrets(msgspec.Struct):
     names: list[str] = []
     hosts: list[str | None] = []
     retired: list[int] = []
-    revoked: list[str] = []
-    """The operator keys dropped last. A craft that has not heard of that still asks for one."""
+    lost_keys: dict[str, list[str]] = {}
+    """Hashes of keys that work, but were made after the backup that this file came from."""
     founders: int | msgspec.UnsetType = msgspec.UNSET
     discards: dict[str, int] = {}
     pattern_names: dict[str, str] = {}
+    added_hosts: dict[str, str] = {}
+    ca: str = ""
     packed_coastline: bytes = b""
 
 
@@ -116,9 +124,10 @@ class Authority:
             secrets.token_bytes(32),
             certificates.new_key(),
             secrets.token_bytes(32),
-            {kind: [_new_key(kind)] for kind in KEY_KINDS},
+            {},
         )
         authority = Authority(folder, held)
+        held.keys = {kind: [authority._key_of(kind, held.version)] for kind in KEY_KINDS}
         if coastline:
             authority.set_coastline(coastline)
         for index in range(craft):
@@ -131,13 +140,10 @@ class Authority:
 
     def _write_first_files(self) -> None:
         """All or nothing, and never over another fleet's."""
-        held = self._held
         folders = [f(i) for i in self.serving() for f in (self.bundle_folder, self.data_folder)]
         if taken := next(filter(Path.exists, folders), None):
             raise WakemapError(f"{taken} is left from another fleet; choose another folder")
         try:
-            self.ca.write_bytes(certificates.authority_certificate(held.fleet, held.tls_key))
-            credentials.sync(self.ca)
             for craft in self.serving():
                 self.provision(craft)
             self.save()
@@ -153,6 +159,8 @@ class Authority:
         Authority(folder)  # A folder without a fleet is told so.
         with _writing(folder), _locked(folder):
             authority = Authority(folder)
+            bundles = filter(Path.exists, map(authority.bundle_folder, authority.serving()))
+            authority.catch_up(Bundle.load(bundle).roster for bundle in bundles)
             authority._write_derived()
             yield authority
 
@@ -167,12 +175,17 @@ class Authority:
     def key(self, kind: str) -> str:
         return self._held.keys[kind][-1]
 
-    def keys(self, kind: str) -> list[str]:
-        return self._held.keys[kind].copy()
+    def count_keys(self, kind: str) -> int:
+        return len(self._held.keys[kind]) + len(self._held.lost_keys.get(kind, ()))
 
-    def keys_to_try(self) -> list[str]:
-        """The operator keys that some craft may accept, the likeliest first."""
-        return [*self._held.revoked, *self.keys("operator")][::-1]
+    def own_key(self) -> str:
+        """Reads and hands over rosters at any craft, whatever API keys the fleet has now."""
+        return credentials.sign(self._held.signing_key, b"administer", b"").hex()
+
+    def _key_of(self, kind: str, version: int) -> str:
+        """Keys follow from the version that made them, so an old backup can find newer ones."""
+        secret = hmac.digest(self._held.signing_key, f"{kind} key {version}".encode(), "sha256")
+        return f"{kind}-{base64.urlsafe_b64encode(secret[:24]).decode()}"
 
     def serving(self) -> dict[int, str]:
         return {i: name for i, name in enumerate(self._held.names) if i not in self._held.retired}
@@ -190,13 +203,82 @@ class Authority:
 
     def roster(self) -> Roster:
         held = self._held
-        sensor, operator = (tuple(map(credentials.key_hash, held.keys[k])) for k in KEY_KINDS)
-        names, retired = tuple(held.names), frozenset(held.retired)
-        later = held.discards or msgspec.UNSET, held.pattern_names or msgspec.UNSET
-        return Roster(held.version, names, retired, sensor, operator, held.founders, *later)
+        sensor, operator = (
+            (*held.lost_keys.get(kind, ()), *map(credentials.key_hash, held.keys[kind]))
+            for kind in KEY_KINDS
+        )
+        return Roster(
+            held.version,
+            tuple(held.names),
+            frozenset(held.retired),
+            sensor,
+            operator,
+            held.founders,
+            dict(held.discards) or msgspec.UNSET,
+            dict(held.pattern_names) or msgspec.UNSET,
+            dict(held.added_hosts) or msgspec.UNSET,
+            held.ca or msgspec.UNSET,
+        )
 
     def signed_roster(self) -> bytes:
         return credentials.sign_roster(self._held.signing_key, self.roster())
+
+    def _changed(self) -> None:
+        held = self._held
+        held.version += 1
+        if held.retired:
+            held.ca = certificates.for_programs(held.fleet, held.tls_key, self._retired()).decode()
+
+    def _retired(self) -> list[str]:
+        return [self._held.names[craft] for craft in sorted(self._held.retired)]
+
+    def catch_up(self, signed_rosters: Iterable[bytes]) -> None:
+        """Takes in, and saves, what these rosters have and this folder, being restored, lacks."""
+        authority, before = credentials.public_key(self._held.signing_key), self.roster()
+        try:
+            rosters = [credentials.open_roster(authority, each) for each in set(signed_rosters)]
+        except ValueError as error:
+            raise WakemapError(f"{self.folder} cannot catch up: {error}") from None
+        for theirs in sorted(rosters, key=lambda roster: roster.version, reverse=True):
+            self._merge(theirs)
+        if (now := self.roster()) != before:
+            if now not in rosters:
+                self._changed()
+            for craft in self.serving():
+                if craft >= len(before.names) and not self.bundle_folder(craft).exists():
+                    self.write_bundle(craft)  # But no first disk: it may have saved batches.
+            self.save()
+            log.warning("%s was out of date, and has caught up with the fleet.", self.folder)
+
+    def _merge(self, theirs: Roster) -> None:
+        """No craft, retirement or discard is ever undone. Keys and names are the newer roster's."""
+        held, mine = self._held, self.roster()
+        for own, other in zip(mine.names, theirs.names, strict=False):
+            if own != other:
+                raise WakemapError(
+                    f"two copies of this folder added {own} and {other} under one id;"
+                    " go back to a copy from before both, or to the one that the fleet follows"
+                )
+        held.added_hosts = (theirs.added_hosts or {}) | held.added_hosts
+        for name in theirs.names[len(held.names) :]:
+            held.names.append(name)
+            held.hosts.append(held.added_hosts.get(name))
+        held.founders = held.founders or theirs.founders
+        held.retired = sorted(mine.retired | theirs.retired)
+        for name, generation in (theirs.discards or {}).items():
+            held.discards[name] = max(generation, held.discards.get(name, 0))
+        if theirs.version < mine.version or theirs == mine:
+            return
+        held.version, held.pattern_names = theirs.version, dict(theirs.pattern_names)
+        held.ca = theirs.ca or ""
+        working = theirs.sensor_key_hashes, theirs.operator_key_hashes
+        for kind, hashes in zip(KEY_KINDS, working, strict=True):
+            made = [*held.keys[kind], *(self._key_of(kind, v + 1) for v in range(held.version))]
+            known = {credentials.key_hash(key): key for key in made}
+            held.keys[kind] = [known[each] for each in hashes if each in known]
+            held.lost_keys[kind] = [each for each in hashes if each not in known]
+            if hashes[-1] not in known:  # Release 0.2.0 drew keys at random.
+                self.add_key(kind)
 
     def _enrol(self, name: str | None, host: str | None) -> int:
         held = self._held
@@ -217,9 +299,12 @@ class Authority:
         self._held.hosts[craft] = host
 
     def add(self, name: str | None, host: str | None) -> int:
-        self._held.version += 1
+        self._changed()
         self._held.founders = self._held.founders or len(self._held.names)
-        return self._enrol(name, host)
+        craft = self._enrol(name, host)
+        if host:
+            self._held.added_hosts[self._held.names[craft]] = host
+        return craft
 
     def retire(self, craft: int) -> None:
         if craft in self._held.retired:
@@ -227,12 +312,12 @@ class Authority:
         if len(self.serving()) <= FEWEST_CRAFT:
             raise WakemapError(f"a fleet needs {FEWEST_CRAFT} craft to save; add another first")
         self._held.retired.append(craft)
-        self._held.version += 1
+        self._changed()
 
     def discard(self, crafts: Set[int]) -> None:
         roster = self.roster()
         self._held.discards |= {roster.name(c): roster.generation(c) + 1 for c in crafts}
-        self._held.version += 1
+        self._changed()
 
     def name_pattern(self, pattern: str, name: str | None) -> None:
         """None takes its name away."""
@@ -250,7 +335,7 @@ class Authority:
             raise WakemapError(f"{MOST_PATTERN_NAMES} patterns have names; --remove one first")
         else:
             names[pattern] = name
-        self._held.version += 1
+        self._changed()
 
     def set_coastline(self, geojson: bytes) -> bool:
         """Whether that changes it."""
@@ -258,14 +343,13 @@ class Authority:
         return before != self._held.packed_coastline
 
     def add_key(self, kind: str) -> None:
-        self._held.keys[kind].append(_new_key(kind))
-        self._held.version += 1
+        self._changed()
+        self._held.keys[kind].append(self._key_of(kind, self._held.version))
 
     def drop_old_keys(self, kind: str) -> None:
-        if kind == "operator":
-            self._held.revoked = self.keys(kind)[:-1] or self._held.revoked
+        self._held.lost_keys.pop(kind, None)
         del self._held.keys[kind][:-1]
-        self._held.version += 1
+        self._changed()
 
     def provision(self, craft: int) -> None:
         """A new craft's bundle, and its disk marked as new."""
@@ -294,9 +378,7 @@ class Authority:
         write_json(folder / BUNDLE_FILE, bundle)
         write_private(
             folder / credentials.API_CERTIFICATE_FILE,
-            certificates.craft_certificate(
-                held.fleet, held.tls_key, held.names[craft], bundle.host
-            ),
+            certificates.for_craft(held.fleet, held.tls_key, held.names[craft], bundle.host),
         )
 
     def save(self) -> None:
@@ -306,6 +388,11 @@ class Authority:
 
     def _write_derived(self) -> None:
         self._refresh_bundles()
+        held, serving = self._held, self.serving()
+        hosts = filter(None, (*serving.values(), *(held.hosts[craft] for craft in serving)))
+        signer = held.fleet, held.tls_key, self._retired()
+        write_private(self.ca, certificates.for_programs(*signer), 0o644)
+        write_private(self.folder / "browser.pem", certificates.for_browsers(*signer, hosts), 0o644)
         for kind in KEY_KINDS:
             write_private(self.folder / f"{kind}.key", self.key(kind).encode() + b"\n")
         self.list_craft(self.local_craft())
@@ -317,8 +404,6 @@ class Authority:
             bundle = Bundle.load(folder)
             if (bundle.roster, bundle.packed_coastline) == (roster, land):
                 continue
-            if bundle.open_roster(bundle.roster).version > self._held.version:
-                raise WakemapError(f"{FLEET_FILE} is older than {folder}; restore the newest one")
             bundle = msgspec.structs.replace(bundle, roster=roster, packed_coastline=land)
             write_json(folder / BUNDLE_FILE, bundle)
 
@@ -354,7 +439,3 @@ def seeds_of(craft: int, fleet: list[int]) -> list[int]:
     at = fleet.index(craft)
     places = (at // 2, at - 1, at + 1, at + len(fleet) // 2)
     return sorted({fleet[place % len(fleet)] for place in places} - {craft})
-
-
-def _new_key(kind: str) -> str:
-    return f"{kind}-{secrets.token_urlsafe(24)}"

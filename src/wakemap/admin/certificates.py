@@ -1,15 +1,29 @@
-"""X.509 certificates for the craft's HTTPS API, signed by the fleet's own authority."""
+"""X.509 certificates for the craft's HTTPS API, signed by the fleet's own authority.
+
+The authority has two certificates for one key. Programs trust `for_programs` for the fleet's
+connections alone, so it may vouch for any host that is added later. A browser would trust it for
+every website, so `for_browsers` vouches only for the hosts that the fleet has. Both exclude retired
+craft by name, which every TLS client that knows name constraints enforces.
+"""
 
 import ipaddress
-from datetime import UTC, datetime, timedelta
+from collections.abc import Iterable, Sequence
+from datetime import UTC, datetime
+from hashlib import sha256
 
 from cryptography import x509
 from cryptography.hazmat.primitives import hashes, serialization
 from cryptography.hazmat.primitives.asymmetric import ec
 from cryptography.x509.oid import ExtendedKeyUsageOID, NameOID
 
-_LIFE = timedelta(days=20 * 365)
-_EARLY = timedelta(days=2)
+# Clocks may be unset, and a craft is trusted until it is retired.
+_VALID = datetime(1970, 1, 1, tzinfo=UTC), datetime(9999, 12, 31, 23, 59, 59, tzinfo=UTC)
+_SERVERS = x509.ExtendedKeyUsage([ExtendedKeyUsageOID.SERVER_AUTH])
+_SIGNS_CRAFT = (
+    x509.BasicConstraints(ca=True, path_length=0),
+    x509.KeyUsage(False, False, False, False, False, True, True, False, False),
+)
+_EVERY_ADDRESS = [x509.IPAddress(ipaddress.ip_network(net)) for net in ("0.0.0.0/0", "::/0")]
 
 
 def new_key() -> str:
@@ -20,22 +34,43 @@ def new_key() -> str:
     ).decode()
 
 
-def authority_certificate(fleet: str, authority_key: str) -> bytes:
-    usage = x509.KeyUsage(False, False, False, False, False, True, True, False, False)
-    constraints = x509.BasicConstraints(ca=True, path_length=0)
-    return _issue(fleet, authority_key, _title(fleet), authority_key, [constraints, usage], [])
+def for_programs(fleet: str, key: str, retired: Sequence[str]) -> bytes:
+    # Not critical, since Go, and so Prometheus, would then refuse a constraint of this form.
+    excluded = [x509.NameConstraints(None, _subjects(retired))] if retired else []
+    return _issue(fleet, key, _title(fleet), key, _SIGNS_CRAFT, excluded)
 
 
-def craft_certificate(fleet: str, authority_key: str, name: str, host: str | None) -> bytes:
+def for_browsers(fleet: str, key: str, retired: Sequence[str], hosts: Iterable[str]) -> bytes:
+    named = [_alternative(host) for host in sorted({host.lower() for host in hosts})]
+    domains = [name.value for name in named if isinstance(name, x509.DNSName)]
+    networks = [ipaddress.ip_network(n.value) for n in named if isinstance(n, x509.IPAddress)]
+    # A permitted name takes in its subdomains, and a boat may share its name with a domain.
+    parents = {d.split(".", depth)[-1] for d in domains for depth in range(1, d.count(".") + 1)}
+    below = [x509.DNSName(f".{domain}") for domain in domains if domain not in parents]
+    limits = x509.NameConstraints(
+        [*map(x509.DNSName, domains), *map(x509.IPAddress, networks)],
+        [*below, *_subjects(retired), *([] if networks else _EVERY_ADDRESS)] or None,
+    )
+    return _issue(fleet, key, _title(fleet), key, [*_SIGNS_CRAFT, limits], [_SERVERS])
+
+
+def for_craft(fleet: str, authority_key: str, name: str, host: str | None) -> bytes:
     """A new private key, followed by its certificate for the craft's name and host."""
     key = new_key()
     names = x509.SubjectAlternativeName([_alternative(n) for n in filter(None, (name, host))])
-    usage = x509.ExtendedKeyUsage([ExtendedKeyUsageOID.SERVER_AUTH])
-    return key.encode() + _issue(fleet, authority_key, name, key, [], [names, usage])
+    return key.encode() + _issue(fleet, authority_key, name, key, [], [names, _SERVERS])
 
 
 def _title(fleet: str) -> str:
     return f"wakemap fleet {fleet}"
+
+
+def _name(common: str) -> x509.Name:
+    return x509.Name([x509.NameAttribute(NameOID.COMMON_NAME, common)])
+
+
+def _subjects(names: Sequence[str]) -> list[x509.GeneralName]:
+    return [x509.DirectoryName(_name(name)) for name in names]
 
 
 def _alternative(host: str) -> x509.GeneralName:
@@ -57,21 +92,20 @@ def _issue(
     authority_key: str,
     subject: str,
     subject_key: str,
-    critical: list[x509.ExtensionType],
-    other: list[x509.ExtensionType],
+    critical: Sequence[x509.ExtensionType],
+    other: Sequence[x509.ExtensionType],
 ) -> bytes:
-    signer, public, now = _load(authority_key), _load(subject_key).public_key(), datetime.now(UTC)
-    issuer, named = (
-        x509.Name([x509.NameAttribute(NameOID.COMMON_NAME, name)])
-        for name in (_title(fleet), subject)
-    )
-    builder = x509.CertificateBuilder(
-        issuer, named, public, x509.random_serial_number(), now - _EARLY, now + _LIFE
-    )
-    identifiers = [
+    """The same content gives the same bytes."""
+    signer, public = _load(authority_key), _load(subject_key).public_key()
+    extensions = [
+        *critical,
+        *other,
         x509.SubjectKeyIdentifier.from_public_key(public),
         x509.AuthorityKeyIdentifier.from_issuer_public_key(signer.public_key()),
     ]
-    for extension in (*critical, *other, *identifiers):
+    serial = int.from_bytes(sha256(b"".join(e.public_bytes() for e in extensions)).digest()[:16])
+    builder = x509.CertificateBuilder(_name(_title(fleet)), _name(subject), public, serial, *_VALID)
+    for extension in extensions:
         builder = builder.add_extension(extension, critical=extension in critical)
-    return builder.sign(signer, hashes.SHA256()).public_bytes(serialization.Encoding.PEM)
+    signed = builder.sign(signer, hashes.SHA256(), ecdsa_deterministic=True)
+    return signed.public_bytes(serialization.Encoding.PEM)

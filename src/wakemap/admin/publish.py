@@ -2,21 +2,21 @@
 
 import asyncio
 import logging
+from base64 import b64decode
 from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
 from pathlib import Path
+from typing import Any
 
-import aiohttp
 import msgspec
 
 from wakemap import client
 from wakemap.admin.authority import Authority
+from wakemap.client import Endpoint
 from wakemap.errors import WakemapError
 
-_ENOUGH_CRAFT = 3
-_AT_ONCE = 8
-_TIMEOUT = aiohttp.ClientTimeout(total=4)
-_WRONG_KEY = "it accepts no key in this folder, which is out of date or another fleet's"
+_AT_ONCE = 256
+_TIMEOUT_S = 4
 _NOBODY_TOLD = "No craft is known to run. If some do, tell one: wakemap keys %s --api URL"
 
 log = logging.getLogger(__name__)
@@ -24,48 +24,42 @@ log = logging.getLogger(__name__)
 
 @contextmanager
 def changing(folder: Path, apis: Sequence[str]) -> Iterator[Authority]:
-    """Nothing changes if the fleet runs but is out of reach, or is ahead of this folder."""
+    """First catches up with the fleet. Nothing changes if that runs, but is out of reach."""
     with Authority.editing(folder) as authority:
-        apis = apis or [craft.api for craft in authority.listed_craft()]
-        if apis:
-            apis = asyncio.run(_publish(authority, apis))
+        if apis := apis or [craft.api for craft in authority.listed_craft()]:
+            replies = asyncio.run(_ask_all(authority, apis, "GET", None))
+            authority.catch_up(b64decode(reply["roster"]) for reply in replies.values())
+            apis = list(replies)
         yield authority
         authority.save()
         if not apis:
             log.warning(_NOBODY_TOLD, folder)
             return
         try:
-            asyncio.run(_publish(authority, apis))
+            body = msgspec.msgpack.encode({"roster": authority.signed_roster()})
+            asyncio.run(_ask_all(authority, apis, "PUT", body))
         except WakemapError as error:
             raise WakemapError(
                 f"the change is recorded in {folder}, but {error}; `wakemap keys` sends it again"
             ) from error
 
 
-async def _publish(authority: Authority, apis: Sequence[str]) -> list[str]:
-    """The craft that have the roster on disk."""
-    body, took, trouble = msgspec.json.encode({"roster": authority.signed_roster()}), [], [""]
+async def _ask_all(
+    authority: Authority, apis: Sequence[str], method: str, body: bytes | None
+) -> dict[str, Any]:
+    """The replies, by craft. Any craft may be the only one that has the newest roster."""
+    turns, key = asyncio.Semaphore(_AT_ONCE), authority.own_key()
 
-    async def send(http: aiohttp.ClientSession, api: str) -> None:
-        for key in authority.keys_to_try():
-            headers = {"Authorization": f"Bearer {key}", "Content-Type": "application/json"}
-            url = f"{api.rstrip('/')}/v1/roster"
-            try:
-                async with http.put(url, data=body, headers=headers, timeout=_TIMEOUT) as reply:
-                    if reply.status == 200:
-                        return took.append(api)
-                    why = _WRONG_KEY if reply.status == 401 else (await reply.json())["error"]
-                    trouble.append(f"{api}: {why}")
-                    if reply.status == 409:
-                        raise WakemapError(trouble[-1])
-            except (aiohttp.ClientError, TimeoutError) as error:
-                return trouble.append(f"{api}: {str(error) or 'no reply'}")
+    async def ask(endpoint: Endpoint) -> client.Attempt:
+        async with turns:
+            return await endpoint.call(method, "/v1/roster", _TIMEOUT_S, body)
 
     async with client.session(authority.ca) as http:
-        for first in range(0, len(apis), _AT_ONCE):
-            await asyncio.gather(*(send(http, api) for api in apis[first : first + _AT_ONCE]))
-            if len(took) >= _ENOUGH_CRAFT:
-                break
-    if not took:
-        raise WakemapError(f"no craft took the roster ({trouble[-1]})")
-    return took
+        attempts = await asyncio.gather(*(ask(Endpoint(http, api, key)) for api in apis))
+    replies = {attempt.api: attempt.reply for attempt in attempts if attempt.status == 200}
+    worst = max(attempts, key=lambda attempt: (attempt.status == 409, attempt.status))
+    if not replies or worst.status == 409:
+        hint = {401: "it is another fleet's", 405: "upgrade the craft first"}.get(worst.status)
+        why = f"{worst.api}: {hint}" if hint else worst.error
+        raise WakemapError(f"no craft took the roster ({why})")
+    return replies

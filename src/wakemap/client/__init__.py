@@ -1,7 +1,7 @@
 """The Python client: sensors that write, and operators that read."""
 
 from wakemap.client._blocking import NotSaved, Operator, Saved, Sensor
-from wakemap.client._http import Attempt, ClientError, Unavailable, session
+from wakemap.client._http import Attempt, ClientError, Endpoint, Unavailable, session
 from wakemap.client._operator import AsyncOperator
 from wakemap.client._sensor import AsyncSensor, Receipt
 from wakemap.client._target import Role, Target
@@ -12,6 +12,7 @@ __all__ = [
     "AsyncSensor",
     "Attempt",
     "ClientError",
+    "Endpoint",
     "NotSaved",
     "Operator",
     "Receipt",

@@ -1,12 +1,12 @@
 """One HTTP exchange with a craft, and the pauses between retries."""
 
 import random
-import ssl
 import time
 from collections.abc import Callable, Iterator, Mapping
 from contextlib import suppress
 from dataclasses import dataclass
 from os import PathLike
+from pathlib import Path
 from typing import Any
 
 import aiohttp
@@ -14,9 +14,11 @@ import msgspec
 import numpy as np
 from yarl import URL
 
+from wakemap.client._trust import Connector, Retired
 from wakemap.errors import WakemapError
 
 MSGPACK = "application/msgpack"
+_EXCLUDED = 48  # X509_V_ERR_EXCLUDED_VIOLATION: `ca.pem` names this craft as retired.
 
 
 class ClientError(WakemapError):
@@ -60,10 +62,10 @@ class Attempt:
 def session(ca: str | PathLike[str] | None = None) -> aiohttp.ClientSession:
     """A connection pool for any number of clients. `ca` is the fleet's certificate, for https."""
     try:
-        context = ssl.create_default_context(cafile=ca) if ca else True
-    except OSError as error:
+        connector = Connector(Path(ca)) if ca else aiohttp.TCPConnector(limit=0)
+    except (OSError, ValueError) as error:
         raise ClientError(f"{ca} is not a readable PEM certificate: {error}") from error
-    return aiohttp.ClientSession(connector=aiohttp.TCPConnector(limit=0, ssl=context))
+    return aiohttp.ClientSession(connector=connector)
 
 
 def _plain(value: Any) -> Any:
@@ -109,6 +111,8 @@ class Endpoint:
         self.api = api.rstrip("/")
         self.headers = {"Authorization": f"Bearer {key}", "Accept": MSGPACK}
         self._reread_key = reread_key
+        if isinstance(http.connector, Connector) and url.scheme == "https":
+            http.connector.apis.add(self.api)
 
     async def call(
         self,
@@ -143,7 +147,13 @@ class Endpoint:
                 "use the host that it names" if "mismatch" in str(cause) else "give the fleet's CA"
             )
             reply = {"error": f"its certificate is not trusted ({cause}); {fix}"}
-            connected, denied = False, True
+            connected, denied = (
+                False,
+                getattr(error.certificate_error, "verify_code", 0) != _EXCLUDED,
+            )
+            reply = reply if denied else {"error": str(Retired())}
+        except Retired as error:
+            reply, connected = {"error": str(error)}, False
         except aiohttp.ClientConnectorError as error:
             refused = isinstance(error.os_error, ConnectionRefusedError)
             cause = "nothing listens there; is the craft running?" if refused else error.os_error

@@ -2,6 +2,7 @@
 
 import asyncio
 import ipaddress
+import logging
 import socket
 from collections.abc import Callable, Sequence
 from contextlib import suppress
@@ -11,6 +12,8 @@ from wakemap.errors import WakemapError
 
 _LOOK_UP_EVERY_S = 2
 _LOOK_UP_IN_CONTACT_S = 20
+
+log = logging.getLogger(__name__)
 
 
 def join(host: str, port: int) -> str:
@@ -112,6 +115,8 @@ class Names:
 
     async def look_up_all(self) -> None:
         await asyncio.gather(*map(self._look_up, self._ports))
+        if self._own not in self._hosts:
+            log.warning("this craft's own address is in doubt: %s", self._errors[self._own])
 
     async def follow(self, in_contact: Callable[[], bool]) -> None:
         async def follow_one(name: str) -> None:

@@ -11,6 +11,7 @@ from wakemap.node.http import OPERATOR, SENSOR, Handler
 from wakemap.node.learners import Learners
 from wakemap.node.metrics import Metrics
 from wakemap.node.reads import Reads
+from wakemap.node.rosters import Rosters
 from wakemap.node.tokens import Tokens
 from wakemap.node.views import Views
 from wakemap.node.writes import Writes
@@ -47,12 +48,15 @@ def application(
     driver.after_step = views.after_step
     writes = Writes(bundle, driver, tokens, Learners(driver.craft, driver.take_records()), max_rows)
     reads = Reads(bundle.area, driver, tokens, views)
+    rosters = Rosters(bundle, driver)
     metrics = Metrics(driver, views)
     routes: list[tuple[str, str, tuple[str, ...], Handler]] = [
         ("PUT", "/v1/feeds/{feed}/batches/{number}", (SENSOR,), writes.put_batch),
         ("POST", "/v1/feeds", (SENSOR,), writes.open_feed),
         ("GET", "/v1/area", (SENSOR, OPERATOR), writes.area),
-        ("PUT", "/v1/roster", (OPERATOR,), writes.put_roster),
+        ("GET", "/v1/roster", (), rosters.keyed(rosters.get)),
+        ("PUT", "/v1/roster", (), rosters.keyed(rosters.put)),
+        ("GET", "/ca.pem", (), rosters.ca),
         ("GET", "/v1/status", (OPERATOR,), reads.status),
         ("GET", "/v1/fleet", (OPERATOR,), reads.fleet),
         ("GET", "/v1/patterns", (OPERATOR,), reads.patterns),

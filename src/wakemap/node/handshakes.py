@@ -29,6 +29,7 @@ from wakemap.replication.wire import VERSION
 _OLD_KNOCK, _KNOCK, _ANSWER, _HELLO, _WELCOME, _FINISH = 1, 8, 9, 10, 11, 12
 _COOKIE_BYTES = 2 + TAG_BYTES
 _COOKIE_LIFE_S = 5.0
+_MOST_UNDER_WAY = 400
 # Each is a number a second, and a burst.
 _IN_ALL = 200.0, 200
 _WITH_ONE_HOST = 40.0, 40
@@ -196,7 +197,10 @@ class Handshakes:
         return self._host_paces[address.rpartition(":")[0]].take(now) and self._pace.take(now)
 
     def _send(self, address: str, shake: _Shake) -> None:
+        self._shakes.pop(address, None)
         self._shakes[address] = shake
+        if len(self._shakes) > _MOST_UNDER_WAY:
+            del self._shakes[next(iter(self._shakes))]
         self._emit(address, shake.sent)
 
     def _finish(

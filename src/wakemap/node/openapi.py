@@ -114,6 +114,15 @@ CALLS = {
         (OPERATOR,),
         {200: ("GeoJSON.", "application/geo+json"), 404: ("There is none.", shapes.Error)},
     ),
+    "GET /v1/roster": Call(
+        "getRoster", "The signed roster", (OPERATOR,), {200: ("In base 64.", inputs.SignedRoster)}
+    ),
+    "GET /ca.pem": Call(
+        "getCa",
+        "The authority's newest certificate, which excludes the retired craft",
+        (),
+        {200: ("PEM, or nothing while no craft is retired.", "text/plain")},
+    ),
     "PUT /v1/roster": Call(
         "putRoster",
         "Hand the fleet a newer signed roster",

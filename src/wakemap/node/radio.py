@@ -93,7 +93,7 @@ class Radio:
             try:
                 if opened := self.sessions.receive(address, packet, now):
                     yield opened[0], address, opened[1]
-            except ValueError as error:
+            except Exception as error:
                 self.reject(address, error, now)
 
     def reject(self, address: str, error: Exception, now: float) -> None:

@@ -1,11 +1,10 @@
-"""The sensors' calls, and the administrator's one."""
+"""The sensors' calls."""
 
 import asyncio
 from collections.abc import Callable
 from functools import partial
 from typing import TypeVar
 
-import msgspec
 from aiohttp import web
 
 from wakemap.credentials import Bundle
@@ -17,7 +16,7 @@ from wakemap.node.tokens import Tokens
 from wakemap.replication.craft import Craft
 from wakemap.replication.saving.origin import FeedId
 from wakemap.replication.saving.writer import OVERLOADED, Outcome, State
-from wakemap.replication.state.registers import ROSTER_KEY, SignedRoster, owner, stream_name
+from wakemap.replication.state.registers import owner, stream_name
 
 _STATUS = {
     State.PENDING: 503,
@@ -27,10 +26,6 @@ _STATUS = {
     State.INVALID: 422,
 }
 _T = TypeVar("_T")
-
-
-class _RosterBody(msgspec.Struct):
-    roster: bytes
 
 
 class Writes:
@@ -102,18 +97,3 @@ class Writes:
         if not (number.isdecimal() and len(number) < 15 and int(number) > 0):
             raise Refusal(400, "batch numbers run 1, 2, 3 within a feed")
         return feed, int(number)
-
-    async def put_roster(self, request: web.Request) -> web.Response:
-        signed = (await read_body(request, _RosterBody)).roster
-        with self._driver as craft:
-            try:
-                craft.offer_roster(signed)
-            except ValueError as error:
-                raise Refusal(422, str(error)) from None
-        held = craft.replica.entries[ROSTER_KEY].register
-        if not isinstance(held, SignedRoster) or held.signed != signed:
-            raise Refusal(409, "the fleet has a newer roster; use the folder that made it")
-        durable = asyncio.Event()
-        craft.io.when_durable(durable.set)
-        await durable.wait()
-        return reply(request, {"roster_version": held.roster.version})

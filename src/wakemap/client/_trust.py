@@ -1,0 +1,91 @@
+"""Keeps a client's key and rows from retired craft, also when its `ca.pem` is out of date.
+
+The fleet's authority names them in its certificate. Each craft serves the newest one without a key,
+and it counts only if the authority signed it, so a retired craft can hide news but make up none.
+"""
+
+import asyncio
+import random
+import ssl
+import time
+from contextlib import suppress
+from math import inf
+from pathlib import Path
+from typing import Any
+
+import aiohttp
+from cryptography import x509
+from cryptography.exceptions import InvalidSignature
+
+_ASK_EVERY_S = 20.0
+_CRAFT_ASKED = 3
+_FIRST_WAIT_S = 1.0
+_TIMEOUT = aiohttp.ClientTimeout(total=5)
+_LONGEST_BYTES = 1 << 20
+
+
+class Retired(aiohttp.ClientConnectionError):
+    def __str__(self) -> str:
+        return "this craft is retired; use another"
+
+
+class Connector(aiohttp.TCPConnector):
+    def __init__(self, ca: Path) -> None:
+        self._ca, self._context = ca, ssl.create_default_context(cafile=ca)
+        super().__init__(limit=0, ssl=self._context)
+        self._authorities = x509.load_pem_x509_certificates(ca.read_bytes())
+        self._retired: set[str] = set()
+        self._asked_at = self._wait_until = -inf
+        self._asking: asyncio.Task[None] | None = None
+        self.apis: set[str] = set()
+        """The craft that may be asked."""
+
+    async def connect(self, req: aiohttp.ClientRequest, *more: Any, **named: Any) -> Any:
+        if req.is_ssl():
+            await self._keep_up()
+        connection = await super().connect(req, *more, **named)
+        shown = connection.transport and connection.transport.get_extra_info("peercert")
+        if shown and any(name in self._retired for (_, name), *_ in shown["subject"]):
+            connection.close()
+            raise Retired
+        return connection
+
+    async def close(self, **options: Any) -> None:  # type: ignore[override]
+        if self._asking:
+            self._asking.cancel()
+            await asyncio.wait([self._asking])
+        await super().close(**options)
+
+    async def _keep_up(self) -> None:
+        """After a pause, calls wait a moment for the news. Otherwise it comes in the background."""
+        now = time.monotonic()
+        if (age_s := now - self._asked_at) > _ASK_EVERY_S:
+            self._asked_at, self._asking = now, asyncio.create_task(self._ask())
+            self._wait_until = now + _FIRST_WAIT_S * (age_s > 2 * _ASK_EVERY_S)
+        if self._asking and not self._asking.done() and now < self._wait_until:
+            await asyncio.wait([self._asking], timeout=self._wait_until - now)
+
+    async def _ask(self) -> None:
+        async def ask(api: str) -> None:
+            with suppress(aiohttp.ClientError, OSError):
+                async with http.get(
+                    f"{api}/ca.pem", ssl=self._context, allow_redirects=False
+                ) as reply:
+                    if (reply.content_length or inf) < _LONGEST_BYTES:
+                        self._learn(await reply.read())
+
+        with suppress(OSError):
+            self._learn(self._ca.read_bytes())
+        if len(apis := sorted(self.apis)) > 1:
+            async with aiohttp.ClientSession(timeout=_TIMEOUT, auto_decompress=False) as http:
+                await asyncio.gather(*map(ask, random.sample(apis, min(len(apis), _CRAFT_ASKED))))
+
+    def _learn(self, pem: bytes) -> None:
+        for authority in self._authorities:
+            with suppress(ValueError, TypeError, InvalidSignature, x509.ExtensionNotFound):
+                newer = x509.load_pem_x509_certificate(pem)
+                newer.verify_directly_issued_by(authority)
+                limits = newer.extensions.get_extension_for_class(x509.NameConstraints).value
+                for name in limits.excluded_subtrees or ():
+                    if isinstance(name, x509.DirectoryName):
+                        self._retired.update(str(part.value) for part in name.value)

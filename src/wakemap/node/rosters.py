@@ -1,0 +1,52 @@
+"""The administrator's calls, and the list of retired craft that clients fetch."""
+
+import asyncio
+from base64 import b64encode
+from typing import cast
+
+from aiohttp import web
+
+from wakemap.credentials import Bundle
+from wakemap.node import inputs
+from wakemap.node.driver import Driver
+from wakemap.node.http import OPERATOR, Handler, Refusal, bearer, keyed, read_body, reply
+from wakemap.replication.state.registers import ROSTER_KEY, SignedRoster
+
+
+class Rosters:
+    def __init__(self, bundle: Bundle, driver: Driver) -> None:
+        self._bundle, self._driver = bundle, driver
+
+    def keyed(self, handler: Handler) -> Handler:
+        """Also takes the authority's own key: a restored folder may have no other that works."""
+        for_operators = keyed(lambda: self._held.roster, (OPERATOR,), handler)
+
+        async def check(request: web.Request) -> web.StreamResponse:
+            is_authority = self._bundle.is_authority_key(bearer(request))
+            return await (handler if is_authority else for_operators)(request)
+
+        return check
+
+    @property
+    def _held(self) -> SignedRoster:
+        return cast(SignedRoster, self._driver.craft.replica.entries[ROSTER_KEY].register)
+
+    async def get(self, request: web.Request) -> web.Response:
+        return reply(request, {"roster": b64encode(self._held.signed).decode()})
+
+    async def put(self, request: web.Request) -> web.Response:
+        signed = (await read_body(request, inputs.SignedRoster)).roster
+        with self._driver as craft:
+            try:
+                craft.offer_roster(signed)
+            except ValueError as error:
+                raise Refusal(422, str(error)) from None
+        if (held := self._held.roster) != self._bundle.open_roster(signed):
+            raise Refusal(409, "the fleet has a newer roster; `wakemap keys DIR` catches up")
+        durable = asyncio.Event()
+        craft.io.when_durable(durable.set)
+        await durable.wait()
+        return reply(request, {"roster_version": held.version})
+
+    async def ca(self, request: web.Request) -> web.Response:
+        return web.Response(text=self._held.roster.ca or "")

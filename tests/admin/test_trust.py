@@ -1,0 +1,137 @@
+"""What browsers and programs trust, checked by OpenSSL against the craft's certificates."""
+
+import asyncio
+import json
+import shutil
+import ssl
+from contextlib import AsyncExitStack, suppress
+
+import pytest
+from aiohttp import web
+from machines import Machines
+
+from wakemap.admin import certificates
+from wakemap.admin.authority import Authority
+from wakemap.area import Area
+from wakemap.client import AsyncOperator, _trust, session
+
+
+def serving(pem):
+    context = ssl.create_default_context(ssl.Purpose.CLIENT_AUTH)
+    context.load_cert_chain(pem)
+    return context
+
+
+def trusts(ca, pem, host):
+    context = ssl.create_default_context(cafile=ca)
+    context.verify_flags |= ssl.VERIFY_X509_STRICT
+    up, down = ssl.MemoryBIO(), ssl.MemoryBIO()
+    client = context.wrap_bio(down, up, server_hostname=host)
+    for end in (client, serving(pem).wrap_bio(up, down, server_side=True)):
+        with suppress(ssl.SSLWantReadError):
+            end.do_handshake()
+    try:
+        client.do_handshake()
+    except ssl.SSLCertVerificationError:
+        return False
+    return True
+
+
+@pytest.mark.parametrize(
+    "hosts", [["boats", "Boat-b", "pilot.boat-b"], ["boats", "10.7.0.2", "fd07::3"]]
+)
+def test_a_browser_trusts_the_fleets_hosts_and_no_other_site(tmp_path, hosts):
+    fleet = Authority.create(tmp_path, 3, Area(), hosts)
+    browser, forged = tmp_path / "browser.pem", tmp_path / "forged.pem"
+    for craft, host in enumerate(hosts):
+        assert trusts(browser, fleet.bundle_folder(craft) / "api.pem", host)
+    held = json.loads((tmp_path / "fleet.json").read_text())
+    for site in ("bank.example", "bank.boats", "192.0.2.1", "2001:db8::1"):
+        forged.write_bytes(
+            certificates.for_craft(held["fleet"], held["tls_key"], "craft-000", site)
+        )
+        assert trusts(fleet.ca, forged, site)
+        assert not trusts(browser, forged, site)
+
+
+def test_any_host_can_be_added_and_a_retired_craft_is_refused_even_at_a_reused_host(tmp_path):
+    fleet = Authority.create(tmp_path, 3, Area(), ["boat-a", "boat-b", "boat-c"])
+    first_ca = shutil.copy(fleet.ca, tmp_path / "first.pem")
+    for host in ("far.example.org", "boat-a"):
+        fleet.provision(fleet.add(None, host))
+    fleet.retire(0)
+    fleet.save()
+    retired, far, heir = (fleet.bundle_folder(craft) / "api.pem" for craft in (0, 3, 4))
+    assert trusts(first_ca, far, "far.example.org")
+    for ca in (fleet.ca, tmp_path / "browser.pem"):
+        assert trusts(ca, far, "far.example.org") and trusts(ca, heir, "boat-a")
+        assert not trusts(ca, retired, "boat-a")
+
+
+def test_a_session_leaves_a_craft_that_is_retired_meanwhile_and_believes_no_forgery(
+    tmp_path, monkeypatch
+):
+    monkeypatch.setattr(_trust, "_ASK_EVERY_S", 0.0)
+    monkeypatch.setattr(_trust, "_FIRST_WAIT_S", 30.0)
+    fleet = Authority.create(tmp_path, 4, Area(), ["127.0.0.1"] * 4)
+    old_ca = shutil.copy(fleet.ca, tmp_path / "old.pem")
+    held = json.loads((tmp_path / "fleet.json").read_text())
+    served = [certificates.for_programs(held["fleet"], certificates.new_key(), ["craft-001"]), b""]
+
+    async def start(stack, craft):
+        async def answer(request):
+            if request.path == "/ca.pem":
+                assert "Authorization" not in request.headers
+                return web.Response(body=served[craft])
+            return web.json_response({"craft": craft})
+
+        await (runner := web.ServerRunner(web.Server(answer))).setup()
+        stack.push_async_callback(runner.cleanup)
+        tls = serving(fleet.bundle_folder(craft) / "api.pem")
+        await web.TCPSite(runner, "127.0.0.1", 0, ssl_context=tls).start()
+        return f"https://127.0.0.1:{runner.addresses[0][1]}"
+
+    async def scenario():
+        async with AsyncExitStack() as stack:
+            apis = [await start(stack, craft) for craft in (0, 1)]
+            operator = AsyncOperator(await stack.enter_async_context(session(old_ca)), apis, "key")
+            assert await operator.status() == {"craft": 0}
+            fleet.retire(0)
+            served[1] = fleet.roster().ca.encode()
+            assert await operator.status() == {"craft": 1}
+
+    asyncio.run(scenario())
+
+
+def test_commands_refuse_a_craft_that_never_heard_of_its_retirement(tmp_path):
+    hosts = "10.7.0.1", "10.7.0.2", "10.7.0.3"
+    with Machines(tmp_path) as lan:
+        for machine, host in enumerate(hosts):
+            lan.address(machine, host)
+        lan.init(",".join([*hosts, "10.7.0.4"]))
+        lan.start(0, 1, 2)
+        lan.joins(*hosts)
+        old_ca = shutil.copy(lan.fleet / "ca.pem", tmp_path)
+        lan.sh(
+            0,
+            "nft 'add table ip t; add chain ip t in { type filter hook input priority 0; };"
+            " add rule ip t in udp dport 7401 drop'",
+        )
+        stolen, sound = (("--api", f"https://{host}:7400") for host in hosts[:2])
+
+        def asked(ca, *apis):
+            key = "--key-file", lan.fleet / "operator.key"
+            done = lan.wakemap("patterns", "--json", "--ca", ca, *key, *apis)
+            return done.returncode, done.stderr
+
+        def reads_at_the_stolen_craft():
+            metrics = lan.at_hub(lambda: stolen_craft.get("/metrics"))[1].decode()
+            return [line for line in metrics.splitlines() if 'calls_total{route="/v1/pat' in line]
+
+        stolen_craft = lan.caller(hosts[0])
+        assert lan.wakemap("retire", lan.fleet, "craft-000", *sound).returncode == 0
+        for ca in (old_ca, lan.fleet / "ca.pem"):
+            assert asked(ca, *stolen, *sound) == (0, "")
+        assert reads_at_the_stolen_craft() == []
+        assert asked(old_ca, *stolen) == (0, "")  # Nothing could tell this client.
+        assert reads_at_the_stolen_craft() != []
