@@ -14,8 +14,8 @@ apart, and only in the first case does the page offer to drop its token.
 - The key was kept as `sessionStorage.key`. That is a method of `Storage`, so it is always truthy:
   the page never asked for a key, and hung after a reload. Every look by eye had used `#key=`.
 - Colours were handed out once, and inherited on a merge. In a cold start a pattern took its
-  colour from one that had just been renamed, and two lanes were the same blue. Colours are now
-  checked on every update.
+  colour from one that had just been renamed, and two lanes were the same blue. Colours now
+  [follow from the pattern alone](what-the-map-says.md#colours).
 - A cold start announced five merges in its second second, as pieces of newborn patterns found each
   other. Merges of patterns under 5 s old are no longer announced.
 - Opposed flows on the same water hid each other, so lines keep 1.5 px to the right of their course.

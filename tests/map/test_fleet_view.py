@@ -100,6 +100,8 @@ def test_dead_craft_are_never_shown_alive_and_ages_agree(page, tmp_path):
         fleet.start(0)
         fleet.wait_ready([0])
         open_map(page, fleet)
+        fleet.kill(2)
+        fleet.kill(3)
         while members(fleet, 0)[4]["reachable"]:
             assert not members(fleet, 0)[4]["confirmed"]
             assert page.locator("#roster i").nth(4).get_attribute("class") in ("checking", "lost")
@@ -107,7 +109,9 @@ def test_dead_craft_are_never_shown_alive_and_ages_agree(page, tmp_path):
         here, there = (members(fleet, craft)[3:] for craft in (0, 1))
         assert [c["last_t"] for c in here] == pytest.approx([c["last_t"] for c in there], abs=30)
         assert here[0]["data_age_s"] == pytest.approx(time.time() - old["t"][0], abs=60)
-        expect(page.locator("#reachable")).to_have_text("4 of 5 within reach")
+        expect(page.locator("#reachable")).to_have_text("2 of 5 within reach")
+        expect(page.locator("#link")).to_have_text("Cannot save")
+        expect(page.locator("#split")).to_contain_text("Nothing can be saved")
         expect(page.locator("#absent")).to_contain_text("craft-004: out of reach, data")
         expect(page.locator("#events")).to_contain_text("craft-004: out of reach")
 
@@ -115,11 +119,6 @@ def test_dead_craft_are_never_shown_alive_and_ages_agree(page, tmp_path):
         expect(page.locator("#absent")).to_contain_text("craft-004: retired")
         expect(page.locator("#events")).to_contain_text("craft-004: retired")
         expect(page.locator("#events")).not_to_contain_text("craft-004: within reach")
-
-        fleet.kill(2)
-        fleet.kill(3)
-        expect(page.locator("#link")).to_have_text("Cannot save")
-        expect(page.locator("#split")).to_contain_text("Nothing can be saved")
 
 
 def test_a_sector_covers_all_of_a_crafts_streams(tmp_path):

@@ -8,6 +8,7 @@ import { count, course, knots, moment, percent } from "./units.js";
 const NEW_FOR_MS = 30_000;
 const SETTLING_MS = 5000;
 const REMEMBERED = 2000;
+const HUES = [230, 300, 55, 145]; // North, east, south and west. Red is left to alarms.
 
 export class Legend {
   #map;
@@ -132,11 +133,11 @@ const total = (patterns) => patterns.reduce((sum, { measurements }) => sum + mea
 
 /**
  * A function of the pattern alone, so that all screens agree. The quarter of the compass gives a
- * family of hues, which keeps opposed flows 120° of hue apart or more. The id gives the shade.
+ * family of hues, which keeps opposed flows over 100° of hue apart. The id gives the shade.
  * Quarters change at 38°, 128° and so on, where no round course can flicker between two.
  */
 function colourOf({ id, course: deg }) {
   const hash = [...id].reduce((sum, letter) => Math.imul(sum ^ letter.charCodeAt(0), 16777619) >>> 0, 7) >>> 8;
-  const hue = (225 + 90 * Math.floor((deg + 52) / 90) + (hash % 5) * 15) % 360;
+  const hue = HUES[Math.floor((deg + 52) / 90) % 4] + (hash % 5) * 12;
   return `oklch(calc(var(--tone) + ${((hash % 3) - 1) * 0.08}) var(--chroma) ${hue})`;
 }
