@@ -26,5 +26,4 @@ def test_the_example_alerts_use_metrics_that_exist(fleet):
     metrics = scrape(Caller(fleet.running))
     assert metrics["wakemap_release_info"].labels == {"version": version("wakemap")}
     rules = (Path(__file__).parents[2] / "deploy/alerts.yml").read_text()
-    # A feed reports its backlog, and the sensors' tests cover that.
-    assert set(re.findall(r"wakemap_\w+", rules)) - metrics.keys() <= {"wakemap_feed_backlog_rows"}
+    assert set(re.findall(r"wakemap_\w+", rules)) <= metrics.keys()

@@ -130,6 +130,10 @@ async def good_calls(call):
             points = {"x": [4000] * count, "y": [4000] * count}
             found = await call.expect(200, "POST", "/v1/velocity", points, headers=headers)
             assert len(found["points"]) == len(found["densities"]) == count
+    heard = {"listener": "mast", "backlog": 1, "heard": [[367000001, 0.5]]}
+    assert (await call.expect(200, "POST", "/v1/vessels", heard))["vessels"]
+    mark = {"digest": 7, "first_t": 0, "last_t": 9, "rows": 2, "sender": "me", "saved": True}
+    assert (await call.expect(200, "POST", "/v1/files", mark))["files"] == [mark]
     assert await call.expect(200, "GET", "/openapi.json") == SPEC
     assert (await call.expect(200, "GET", "/v1/velocity", query="lon=-4&lat=53.8"))["candidates"]
 
@@ -148,7 +152,8 @@ async def bad_calls(call):
     await call.expect(404, "GET", "/static/{file}", file="never.js")
     await call.expect(422, "GET", "/v1/velocity", query="x=1")
     feed = await call.feed()
-    for key in PUT_BATCH, ("POST", "/v1/velocity"), ("PUT", "/v1/roster"):
+    posts = [("POST", f"/v1/{name}") for name in ("velocity", "vessels", "files")]
+    for key in PUT_BATCH, *posts, ("PUT", "/v1/roster"):
         for status, body in (400, b"{"), (413, b" " * 2**20 + b"{}"), (422, {"x": "west"}):
             await call.expect(status, *key, body, feed=feed)
     await call.expect(413, *PUT_BATCH, {k: v * 201 for k, v in BATCH.items()}, feed=feed)
@@ -229,7 +234,7 @@ async def a_lost_disk_and_no_coastline(call):
 
 def test_the_document_is_valid_and_has_exactly_the_servers_routes():
     validate(SPEC)
-    routes = application(MagicMock(), MagicMock(), 200, None).router.routes()
+    routes = application(MagicMock(), MagicMock(), 200, None, MagicMock()).router.routes()
     served = {
         (route.method, re.sub("^/static$", "/static/{file}", route.resource.canonical))
         for route in routes

@@ -5,17 +5,24 @@ import json
 import os
 import signal
 import socket
+import sqlite3
 import subprocess
 import sys
+import time
+from contextlib import closing
+from dataclasses import asdict
 
 import pytest
+from calls import Caller
 from click.testing import CliRunner
 from client.scripted import ScriptedCraft, serving
-from sensors.eight_rows import until
+from sensors.eight_rows import WAKEMAP, until
 from sensors.sentences import T, tagged, vdm
 
 from wakemap import Operator
 from wakemap.cli import patterns, status, velocity
+from wakemap.sensors import read_file
+from wakemap.sensors.delivery import Mark
 
 
 def write_table(path, rows):
@@ -189,3 +196,131 @@ def test_a_real_fleet_counts_a_file_once_through_kills_and_the_commands_show_it(
     fleet.kill(3)
     assert "60,000" in run(status)
     assert json.loads(run(status, "--json"))["no_answer"] == ["craft-003"]
+
+
+def listening(feed, where, *options, address=None):
+    """A live feed, and its address."""
+    if address is None:
+        with socket.socket(type=socket.SOCK_DGRAM) as probe:
+            probe.bind(("127.0.0.1", 0))
+            address = probe.getsockname()
+    process = feed("udp://{}:{}".format(*address), where, *options)
+    assert "Reading" in process.stderr.readline()
+    return process, address
+
+
+def broadcast(lines, *addresses):
+    datagram = b"\n".join(lines)
+    with socket.socket(type=socket.SOCK_DGRAM) as air:
+        for address in addresses:
+            air.sendto(datagram, address)
+
+
+def test_reports_heard_before_any_craft_answers_survive_a_kill(feed, tmp_path):
+    with serving(ScriptedCraft()) as craft:
+        craft.run(craft.stop())
+        process, address = listening(feed, craft)
+        broadcast(map(report, range(5)), address)
+        ledger = tmp_path / "wakemap/feed-unmet.sqlite"
+        assert "no craft answers" in process.stderr.readline()
+        with closing(sqlite3.connect(ledger)) as db:
+            until(lambda: db.execute("SELECT count(*) FROM heard").fetchone() == (5,))
+        process.kill()
+        process.wait()
+        craft.run(craft.start())
+        for saved in 5, 0:
+            process, _ = listening(feed, craft, address=address)
+            until(lambda: len(craft.rows()) == 5)
+            process.terminate()
+            assert finish(process)["saved"] == saved
+    assert craft.rows() == list(range(T, T + 5))
+
+
+def test_a_live_feed_outlasts_a_rotation_of_its_key(feed, make_fleet, tmp_path):
+    fleet, key_file = make_fleet(3), tmp_path / "sensor.key"
+    key_file.write_text(fleet.running.sensor_key)
+    caller = Caller(fleet.running)
+    process, address = listening(feed, fleet.folder, "--craft", "craft-000", "--key-file", key_file)
+    broadcast([report(0)], address)
+    until(lambda: caller.status()["measurements"] == 1)
+    for step in "--new", "--drop-old":
+        subprocess.run([*WAKEMAP, "keys", fleet.folder, step, "sensor"], check=True)
+    until(lambda: caller.write("POST", "/v1/feeds")[0] == 401)
+    broadcast([report(1), report(2)], address)
+    assert "key" in next(line for line in process.stderr if "Waiting" in line)
+    key_file.write_text((fleet.folder / "sensor.key").read_text())
+    until(lambda: caller.status()["measurements"] == 3)
+    process.terminate()
+    assert finish(process)["saved"] == 3
+
+
+def test_another_account_is_told_that_a_file_was_fed(feed, make_fleet, tmp_path):
+    fleet, table = make_fleet(3), tmp_path / "a.csv"
+
+    def as_account(name, rows, *options):
+        process = feed(
+            write_table(table, rows), fleet.folder, "--state-dir", tmp_path / name, *options
+        )
+        summary = finish(process)
+        return summary["saved_earlier"], summary["saved"]
+
+    assert as_account("ann", 250) == (0, 250)
+    fleet.kill(0)
+    fleet.start(0)
+    fleet.wait_ready()
+    assert as_account("bob", 250, "--craft", "craft-000") == (250, 0)
+    assert as_account("cat", 300) == (250, 50)
+    assert as_account("dan", 300, "--again") == (0, 300)
+
+    mark = Mark.of(read_file(write_table(table, 320)), "boat-a:/home/eve")
+    assert Caller(fleet.running).write("POST", "/v1/files", asdict(mark))[0] == 200
+    assert "boat-a:/home/eve" in finish(feed(table, fleet.folder), code=1)["stderr"]
+
+
+def test_craft_that_hear_the_same_ais_count_it_once_and_take_over_from_a_dead_one(feed, make_fleet):
+    fleet = make_fleet(4)
+    caller = Caller(fleet.running, 3)
+    feeds, addresses = zip(
+        *(listening(feed, fleet.folder, "--craft", f"craft-00{i}") for i in range(3)), strict=True
+    )
+
+    def hear(vessels, second, addresses):
+        lines = [tagged(vdm(mmsi=367000000 + v, second=second), T + second) for v in vessels]
+        broadcast(map(str.encode, lines), *addresses)
+
+    hear(range(10), 0, addresses)
+    hear([77], 0, addresses[2:])
+    until(lambda: caller.status()["measurements"] >= 11)
+    time.sleep(3)  # Rows of a craft's last moments are counted again, rather than lost.
+    fleet.kill(0)
+    time.sleep(1)
+    hear(range(10), 20, addresses)
+    until(lambda: caller.status()["measurements"] >= 21)
+    assert b"wakemap_feed_backlog_rows" in caller.get("/metrics")[1]
+    fleet.start(0)
+    fleet.wait_ready()
+    for process in feeds:
+        process.terminate()
+    summaries = [finish(process) for process in feeds]
+    assert [(s["saved"], s["left_to_other_craft"]) for s in summaries] == [
+        (10, 10),
+        (10, 10),
+        (1, 20),
+    ]
+    assert caller.status()["measurements"] == 21
+
+
+def test_a_large_file_is_read_in_bounded_memory_and_an_endless_line_is_refused(tmp_path):
+    def dry_run(path):
+        peak = "atexit.register(lambda: print(open('/proc/self/status').read(), file=sys.stderr))"
+        script = f"import atexit, sys, wakemap.cli; {peak}; wakemap.cli.main()"
+        command = [sys.executable, "-c", script, "feed", path, "--dry-run"]
+        done = subprocess.run(command, stdout=subprocess.DEVNULL, stderr=subprocess.PIPE, text=True)
+        return done.returncode, int(done.stderr.split("VmHWM:")[1].split()[0]) / 1000
+
+    small, large = (dry_run(write_table(tmp_path / "a.csv", rows)) for rows in (200_000, 600_000))
+    with (tmp_path / "line.csv").open("w") as line:
+        line.truncate(1_500_000_000)
+    endless = dry_run(tmp_path / "line.csv")
+    assert (small[0], large[0], endless[0]) == (0, 0, 1)
+    assert max(large[1], endless[1]) < small[1] + 15

@@ -7,12 +7,14 @@ from aiohttp import web
 from wakemap.credentials import Bundle
 from wakemap.node import http
 from wakemap.node.driver import Driver
+from wakemap.node.files import Files
 from wakemap.node.http import OPERATOR, SENSOR, Handler
 from wakemap.node.learners import Learners
 from wakemap.node.metrics import Metrics
 from wakemap.node.reads import Reads
 from wakemap.node.rosters import Rosters
 from wakemap.node.tokens import Tokens
+from wakemap.node.vessels import Vessels
 from wakemap.node.views import Views
 from wakemap.node.writes import Writes
 
@@ -41,7 +43,7 @@ async def _revalidate(request: web.Request, response: web.StreamResponse) -> Non
 
 
 def application(
-    bundle: Bundle, driver: Driver, max_rows: int, coastline: Path | None
+    bundle: Bundle, driver: Driver, max_rows: int, coastline: Path | None, data: Path
 ) -> web.Application:
     tokens = Tokens(bundle.token_secret)
     views = Views(driver.craft, tokens)
@@ -49,10 +51,13 @@ def application(
     writes = Writes(bundle, driver, tokens, Learners(driver.craft, driver.take_records()), max_rows)
     reads = Reads(bundle.area, driver, tokens, views)
     rosters = Rosters(bundle, driver)
-    metrics = Metrics(driver, views)
+    vessels = Vessels(driver)
+    metrics = Metrics(driver, views, vessels.claims)
     routes: list[tuple[str, str, tuple[str, ...], Handler]] = [
         ("PUT", "/v1/feeds/{feed}/batches/{number}", (SENSOR,), writes.put_batch),
         ("POST", "/v1/feeds", (SENSOR,), writes.open_feed),
+        ("POST", "/v1/vessels", (SENSOR,), vessels.judge),
+        ("POST", "/v1/files", (SENSOR,), Files(data).mark),
         ("GET", "/v1/area", (SENSOR, OPERATOR), writes.area),
         ("GET", "/v1/roster", (), rosters.keyed(rosters.get)),
         ("PUT", "/v1/roster", (), rosters.keyed(rosters.put)),

@@ -20,6 +20,7 @@ from prometheus_client.registry import Collector
 
 from wakemap import model
 from wakemap.node.driver import Driver
+from wakemap.node.vessels import Claims
 from wakemap.node.views import Views
 
 _RELEASE = version("wakemap")  # Now, since an upgrade changes the files before the restart.
@@ -27,9 +28,10 @@ _BUCKETS_S = (0.005, 0.01, 0.025, 0.05, 0.1, 0.25, 0.5, 1, 2.5)
 
 
 class Metrics(Collector):
-    def __init__(self, driver: Driver, views: Views) -> None:
+    def __init__(self, driver: Driver, views: Views, claims: Claims) -> None:
         self._driver = driver
         self._views = views
+        self._claims = claims
         self._registry = registry = CollectorRegistry()
         ProcessCollector(registry=registry)
         self._calls = Counter("wakemap_calls", "HTTP calls", ["route", "status"], registry=registry)
@@ -79,6 +81,7 @@ class Metrics(Collector):
             ("unreachable_craft", "Craft not heard from lately", len(craft.members.silent())),
             ("neighbours", "Craft that this one pulls from", len(craft.overlay.links)),
             ("round_trip_seconds", "Typical round trip to a neighbour", craft.peers.rtt_s),
+            ("feed_backlog_rows", "Rows that feeds have yet to save", self._claims.backlog_rows),
             ("loop_lag_seconds", "How late the event loop runs", driver.lag_s),
         ):
             yield GaugeMetricFamily(f"wakemap_{name}", meaning, value)

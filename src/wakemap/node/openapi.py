@@ -7,7 +7,7 @@ from typing import Any, NamedTuple
 
 import msgspec
 
-from wakemap.node import inputs, shapes
+from wakemap.node import files, inputs, shapes, vessels
 from wakemap.node.http import OPERATOR, SENSOR
 
 _REF = "#/components/schemas/{name}"
@@ -74,6 +74,20 @@ CALLS = {
             503: ("`refused`, or `pending`: it may still be counted. Retry.", shapes.Unsaved),
         },
         inputs.Rows,
+    ),
+    "POST /v1/vessels": Call(
+        "judgeVessels",
+        "Ask, once a second, which AIS vessels to send, and which to leave to another craft",
+        (SENSOR,),
+        {200: ("A verdict for each.", vessels.Verdicts), **_with_body(shapes.Error)},
+        vessels.Heard,
+    ),
+    "POST /v1/files": Call(
+        "markFile",
+        "Note that a file is being fed, or has been",
+        (SENSOR,),
+        {200: ("The files noted within its hours.", files.Marks), **_with_body(shapes.Error)},
+        files.Mark,
     ),
     "GET /v1/area": Call(
         "getArea", "The fleet's area", (SENSOR, OPERATOR), {200: ("The answer.", shapes.Place)}

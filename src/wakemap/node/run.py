@@ -107,7 +107,7 @@ async def _serve(options: Options, bundle: Bundle, store: Store) -> bool:
     settings = Settings(bundle.craft, address, machine, bundle.roster, names.seeds)
     tls = _tls(options, api[0])
     driver = Driver(bundle, settings, Radio(bundle, *peer, host), store)
-    app = application(bundle, driver, options.max_rows, options.coastline)
+    app = application(bundle, driver, options.max_rows, options.coastline, options.data)
     stop, loop = asyncio.Event(), asyncio.get_running_loop()
     for number in (signal.SIGTERM, signal.SIGINT):
         loop.add_signal_handler(number, stop.set)
