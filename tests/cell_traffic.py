@@ -2,10 +2,10 @@
 
 import numpy as np
 
+from wakemap import model
 from wakemap.batch import Batch
 from wakemap.model.fuse.posterior import Posterior, observations
-from wakemap.model.learn import moments
-from wakemap.model.learn.paths import Paths
+from wakemap.model.learn import moments, paths
 from wakemap.model.publish import body as bodies
 from wakemap.model.publish.statistics import Component, Statistics
 
@@ -41,20 +41,20 @@ def row_sums(x, y, vx, vy, seconds):
 
 
 class Stream:
+    """`body` is the fine one."""
+
     def __init__(self, body=b""):
-        self.statistics, self.paths, self.body = Statistics(body), Paths(), body
+        self.statistics, self.body, self.coarse = Statistics(body), body, body
 
     def fold(self, rows, component=FIRST, seconds=2.0):
-        t, x, y, vx, vy, vessel = rows.T
-        ids = np.broadcast_to(component, len(rows))
+        ids = np.broadcast_to(component, len(rows)).astype(np.int64)
         for key, count in zip(*np.unique(ids, return_counts=True), strict=True):
-            part = self.statistics.components.setdefault(int(key), Component(0, int(t.min())))
-            part.count, part.last_t = part.count + int(count), int(t.max())
-        owners = np.column_stack([ids, vessel]).astype(np.int64)
-        self.paths.add(owners, np.column_stack([np.full(len(rows), seconds), x, y, vx, vy]))
-        self.statistics.add(*self.paths.seal())
-        self.statistics.cover(Batch(t, x, y, vx, vy))
+            self.statistics.components.setdefault(int(key), Component()).count += int(count)
+        seconds = np.full(len(rows), float(seconds))
+        self.statistics.cover(Batch(*rows.T[:5]), seconds)
+        self.statistics.observe(*paths.entries(ids, rows[:, 1:5], seconds, 0 * rows[:, :2]))
         self.body = self.statistics.publish()
+        self.coarse = model.publish(self.coarse, self.body)
         return self.body
 
     def fold_all(self, batches, **options):

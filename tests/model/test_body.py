@@ -7,56 +7,58 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from wakemap import model
-from wakemap.model import _codec
+from wakemap.kernels import codec
 from wakemap.model.publish import body as bodies
 from wakemap.model.publish import rounding
-from wakemap.model.publish.body import Component, Sector
 
 SECTOR = (0, 0, 2300, 2300)
 FUZZ = settings(max_examples=400, deadline=None, derandomize=True)
 
 
 def history():
-    """A stream in which components are born, tagged, merged and removed."""
+    """Coarse and fine bodies of a stream whose components are born, tagged and merged."""
     stream, result = Stream(), [b""]
     for step, rows in enumerate(sail(0, 30, 120, SECTOR)):
         if step == 10:
             stream.statistics.components[FIRST].tag = b"first"
+            stream.statistics.components[FIRST].adopted = 2**40 - 1
         if step == 20:
             stream.statistics.merge(FIRST, 1)
         if step == 30:
-            stream.statistics.remove(0)
-        result.append(
-            stream.fold(rows, rows[:, 5].astype(int) % 3 * (1 + (step > 40)) + step // 50)
-        )
+            stream.statistics.discard(1)
+        stream.fold(rows, rows[:, 5].astype(int) % 3 * (1 + (step > 40)) + step // 50)
+        result.append(stream.body if step % 7 == 6 else stream.coarse)
     return result
 
 
 HISTORY = history()
-_INT16 = st.integers(-8191, 8191) | st.integers(-9, 9)
-_TIME = st.integers(-_codec.MAX_TIME_S, _codec.MAX_TIME_S)
+
+
+def within(least, most):
+    return st.integers(least, most) | st.integers(max(least, -9), min(most, 9))
 
 
 @st.composite
 def any_body(draw):
-    part = st.builds(
-        Component,
-        st.integers(0, 2**42),
-        _TIME,
-        _TIME,
-        st.integers(0, 2**31 - 1),
-        st.binary(max_size=64),
-    )
-    parts = draw(st.dictionaries(st.integers(0, 2**15 - 1) | st.integers(0, 5), part, min_size=1))
+    ids = sorted(draw(st.sets(within(0, bodies.MAX_COMPONENTS - 1), min_size=1, max_size=4)))
+    records = np.zeros(len(ids), bodies.COMPONENT)
+    for record, key in zip(records, ids, strict=True):
+        record["id"], record["count"] = key, draw(within(0, 2**42))
+        for name, limits in bodies.FIELDS.items():
+            record[name] = draw(within(*limits))
+        tag = draw(st.binary(max_size=bodies.MAX_TAG_BYTES))
+        record["tag"], record["tag_bytes"] = tag, len(tag)
     rows = {}
     for _ in range(draw(st.integers(0, 6))):
         level = draw(st.integers(0, 15))
         place = st.integers(0, 2 ** (15 - level) - 1)
-        address = (draw(st.sampled_from(sorted(parts))), level, draw(place), draw(place))
-        values = draw(st.lists(_INT16, min_size=16, max_size=16))
-        rows[address] = [*address[::-1], draw(st.integers(0, 255)), *values, 0]
+        address = (draw(st.sampled_from(ids)), level, draw(place), draw(place))
+        limits = zip(rounding.LEAST.tolist(), rounding.MOST.tolist(), strict=True)
+        rows[address] = [*address[::-1], *(draw(within(*pair)) for pair in limits)]
     table = np.array([rows[key] for key in sorted(rows)], np.int16).reshape(-1, rounding.COLUMNS)
-    return bodies.write(b"", Sector(0, 0, 100, 100, draw(_TIME)), parts, table)
+    head = codec.guess(b"", records["count"].sum(), draw(within(1, 2**40)), draw(within(0, 2**40)))
+    extras = {name: draw(within(*limits)) for name, limits in bodies.EXTRAS.items()}
+    return bodies.write(head, records, table, **extras)
 
 
 def check_usable(body):
@@ -103,7 +105,7 @@ def test_random_bytes_are_refused_or_harmless(old, delta):
 @given(st.integers(1, len(HISTORY) - 1), st.booleans(), st.data())
 def test_damaged_differences_are_refused_or_harmless(step, whole, data):
     old = b"" if whole else HISTORY[step - 1]
-    delta = bytearray(model.diff(old, HISTORY[step]))
+    delta = bytearray(model.diff(old, HISTORY[step]) or 1)
     delta[-data.draw(st.integers(1, len(delta)))] ^= data.draw(st.integers(1, 255))
     try:
         new = model.patch(old, bytes(delta))
@@ -114,8 +116,8 @@ def test_damaged_differences_are_refused_or_harmless(step, whole, data):
 
 @pytest.mark.parametrize(
     "spoil",
-    [lambda d: d[: len(d) // 2], lambda d: d + b"more", lambda d: b"\xff" + d, lambda d: d * 9000],
-    ids=["cut short", "trailing bytes", "another format", "oversized"],
+    [lambda d: d + b"and more", lambda d: b"\xfe" + d, lambda d: d * 9000],
+    ids=["trailing bytes", "another format", "oversized"],
 )
 def test_a_spoilt_summary_is_refused(spoil):
     with pytest.raises(ValueError, match="summary"):
@@ -127,10 +129,10 @@ def test_a_body_that_is_cut_short_is_refused():
         model.diff(b"", HISTORY[-1][:-2])
 
 
-def test_too_many_components_cannot_be_written():
-    parts = {key: Component(1) for key in range(_codec.MAX_COMPONENTS + 1)}
+def test_too_many_components_cannot_be_sent():
+    records = np.zeros(bodies.MAX_COMPONENTS + 1, bodies.COMPONENT)
     with pytest.raises(ValueError, match="at most"):
-        bodies.write(b"", Sector(0, 0, 1, 1, 0), parts, np.empty((0, rounding.COLUMNS), np.int16))
+        model.diff(b"", bodies.write(HISTORY[1], records, bodies.rows(b"")))
 
 
 def test_the_sector_holds_every_row():
@@ -143,6 +145,9 @@ def test_the_sector_holds_every_row():
 def test_a_warm_stream_sends_a_few_bytes_a_batch():
     stream = Stream()
     batches = sail(1, 48, 600, SECTOR, step_s=1)
-    versions = [stream.fold(rows, FIRST + np.arange(48) % 12, 1) for rows in batches]
-    sizes = [len(model.diff(*pair)) for pair in itertools.pairwise(versions[300:])]
-    assert np.mean(sizes) < 5
+    sizes = []
+    for rows in batches:
+        old = stream.coarse
+        stream.fold(rows, FIRST + np.arange(48) % 12, 1)
+        sizes.append(len(model.diff(old, stream.coarse)))
+    assert np.mean(sizes[300:]) < 4

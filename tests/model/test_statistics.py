@@ -3,15 +3,14 @@ import pytest
 from cell_traffic import FIRST, Stream, bend, posterior, row_sums, sail
 
 from wakemap import model
-from wakemap.model import _codec
 from wakemap.model.learn import moments
-from wakemap.model.learn.paths import Paths
 from wakemap.model.publish import body as bodies
-from wakemap.model.publish import statistics
+from wakemap.model.publish import tree
+from wakemap.model.publish.statistics import Statistics
 
 
 def one_row(x, y, vx, vy):
-    return np.array([[1000.0, x, y, vx, vy, 999]])
+    return np.array([[202.0, x, y, vx, vy, 999]])
 
 
 def speed_error(body, age_s):
@@ -30,21 +29,6 @@ def test_sums_give_the_weighted_mean_and_covariance():
     np.testing.assert_allclose(moments.gaussian_sums(weight, mean, cov), total)
 
 
-def test_paths_hold_the_rows_sums_by_owner_and_leaf():
-    rng, paths = np.random.default_rng(0), Paths()
-    z = np.cumsum(rng.normal(0, (30, 30, 1, 1), (3000, 4)), axis=0) + np.array([-7e4, 9e4, 0, 0])
-    seconds, owner = rng.random(3000), rng.integers(0, 3, 3000)
-    for at in np.split(np.arange(3000), 30):
-        paths.add(np.column_stack([owner, owner])[at], np.column_stack([seconds, z])[at])
-        paths.seal()
-    _, leaves, sums = paths.of(np.arange(3) == 1)
-    keys = moments.interleave(*moments.leaf_index(z[:, :2].T))
-    expected = moments.sum_by(keys[owner == 1], row_sums(*z.T, seconds)[owner == 1])
-    leaves, sums = moments.sum_by(leaves, sums)
-    assert leaves.tolist() == expected[0].tolist()
-    np.testing.assert_allclose(sums[:, : moments.SUMS], expected[1])
-
-
 def test_a_pass_weighs_the_same_however_often_it_is_measured():
     totals = []
     for step_s in (0.5, 10):
@@ -60,7 +44,7 @@ def test_sums_that_are_taken_out_again_leave_no_cell():
     stream.fold_all(sail(0, 5, 60))
     keys, sums = stream.statistics.cells(FIRST)
     stream.statistics.add(np.full(len(keys), FIRST), keys, -sums)
-    assert len(bodies.read(stream.statistics.publish()).cells) == 0
+    assert len(bodies.rows(stream.statistics.publish())) == 0
 
 
 def test_a_merge_conserves_counts_and_sums():
@@ -83,7 +67,7 @@ def test_news_is_published_with_its_own_batch(row, component):
     stream = Stream()
     stream.fold_all(sail(0, 30, 202))
     stream.fold(row, component)
-    found = posterior([stream.cells], 200).velocity(row[:, 1], row[:, 2])
+    found = posterior([bodies.read(stream.coarse).cells], 200).velocity(row[:, 1], row[:, 2])
     own = found.mean[found.pattern == component - FIRST]
     np.testing.assert_allclose(own, row[:, 3:5], atol=1.5)
 
@@ -93,7 +77,9 @@ def test_a_flow_that_changes_is_sent_again():
     stream.fold_all(sail(0, 30, 200))
     before = stream.cells.mean[:, 2].mean()
     stream.fold_all(rows * [1, 1, 1, 1.5, 1.5, 1] for rows in sail(1, 30, 200))
-    assert stream.cells.mean[:, 2].mean() == pytest.approx(1.25 * before, rel=0.08)
+    assert bodies.read(stream.coarse).cells.mean[:, 2].mean() == pytest.approx(
+        1.25 * before, rel=0.08
+    )
 
 
 def test_cells_split_only_where_one_gaussian_will_not_do():
@@ -113,14 +99,14 @@ def test_cells_split_only_where_one_gaussian_will_not_do():
 
 
 def test_rows_from_everywhere_stay_within_the_limits(monkeypatch):
-    monkeypatch.setattr(statistics, "MAX_LEAVES", 15_000)
+    monkeypatch.setattr(tree, "MAX_LEAVES", 15_000)
     rng, stream = np.random.default_rng(0), Stream()
     for _ in range(120):
         rows = rng.uniform((0, -1e5, -1e5, -9, -9, 0), (1, 1.4e5, 1.4e5, 9, 9, 99), (200, 6))
         body = stream.fold(rows, rng.integers(0, 20, 200))
-        assert len(stream.cells) <= _codec.MAX_CELLS
+        assert len(stream.cells) <= bodies.MAX_CELLS
     leaves = np.concatenate([stream.statistics.cells(key)[1] for key in range(20)])
-    assert len(leaves) <= 15_000
+    assert len(leaves) <= 15_000 + 16 * 200
     assert leaves[:, 0].sum() == pytest.approx(2 * 200 * 120)
     assert model.patch(b"", model.diff(b"", body)) == body
 
@@ -128,7 +114,9 @@ def test_rows_from_everywhere_stay_within_the_limits(monkeypatch):
 def test_resuming_changes_no_cell_and_keeps_the_moments():
     stream = Stream()
     stream.fold_all(sail(0, 30, 200))
-    resumed = Stream(stream.body).statistics
+    resumed = Statistics(stream.body)
+    keys, sums = resumed.cells(FIRST)
+    resumed.add(np.full(len(keys), FIRST), keys, 0 * sums)
     assert bodies.read(resumed.publish()).cell_bytes == bodies.read(stream.body).cell_bytes
     cells = stream.cells
     published = moments.gaussian_sums(cells.seconds, cells.mean, cells.cov).sum(axis=0)

@@ -14,11 +14,11 @@ from numpy.typing import NDArray
 
 from wakemap.batch import Batch
 from wakemap.model.learn import paths, stamps
-from wakemap.model.learn._stopgap import Component, Statistics
 from wakemap.model.learn.mixture import MAX_TABLES, Mixture
 from wakemap.model.learn.moments import SUMS, Ints
 from wakemap.model.learn.tracks import ATOM, Tracks
 from wakemap.model.publish.body import REST, STRAY
+from wakemap.model.publish.statistics import Component, Statistics
 from wakemap.model.settings import learn as settings
 
 FIRST_PIECE = 2

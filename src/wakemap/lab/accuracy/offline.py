@@ -26,7 +26,7 @@ def stream_id(craft: int) -> str:
 
 
 class OfflineFleet:
-    """With `restart_s`, every craft forgets all but its body that often, each at its own time."""
+    """With `restart_s`, every craft forgets all but its fine body that often, each in turn."""
 
     def __init__(
         self, craft: int, traffic: Traffic, processes: int = 1, restart_s: int = 0
@@ -77,6 +77,7 @@ class _Shard:
         self._restart_s = restart_s
         self._traffic = enumerate(traffic(craft))
         self._learners = {index: model.Learner() for index in craft}
+        self._fine = dict.fromkeys(craft, b"")
         self._replicas: tuple[dict[str, bytes], dict[str, bytes]] = ({}, {})
         self._replica = self._replicas[0]  # That of the craft which is folding.
 
@@ -93,7 +94,7 @@ class _Shard:
             return None
         for index in self._learners:
             if self._restart_s and step and (step + 37 * index) % self._restart_s == 0:
-                self._learners[index] = model.Learner.resume(bodies.get(stream_id(index), b""))
+                self._learners[index] = model.Learner.resume(self._fine[index])
         changed: dict[str, bytes] = {}
         costs: Costs = defaultdict(list)
         for index, batch in batches:
@@ -107,7 +108,8 @@ class _Shard:
         old = self._replica.get(stream, b"")
         hint = model.Hint(model.fleet_stamp(self._replica.values()))
         started_s = time.process_time()
-        new = learner.fold(batch, hint)
+        self._fine[index] = learner.fold(batch, hint)
+        new = model.publish(old, self._fine[index])
         costs["fold_ms"].append(1e3 * (time.process_time() - started_s))
         delta = model.diff(old, new)
         costs["delta_bytes"].append(len(delta))

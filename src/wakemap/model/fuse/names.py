@@ -14,14 +14,13 @@ from functools import lru_cache
 import numpy as np
 from numpy.typing import NDArray
 
-from wakemap.model import _codec
 from wakemap.model.learn.moments import Ints
 from wakemap.model.publish import body as bodies
 
 STAMP_BYTES = 10
 _HALF_BITS = 40
 _FIRST_STAMP = np.dtype(
-    [("high", ">u8"), ("low", ">u2"), ("rest", f"V{_codec.MAX_TAG_BYTES - STAMP_BYTES}")]
+    [("high", ">u8"), ("low", ">u2"), ("rest", f"V{bodies.MAX_TAG_BYTES - STAMP_BYTES}")]
 )
 
 
@@ -46,7 +45,7 @@ def order(records: NDArray[np.void], at: Ints) -> Ints:
 def inherit(*tags: bytes) -> bytes:
     """One tag with the oldest stamps of them all."""
     oldest = sorted({stamp for tag in tags for stamp in stamps(tag)})
-    return b"".join(oldest[: _codec.MAX_TAG_BYTES // STAMP_BYTES])
+    return b"".join(oldest[: bodies.MAX_TAG_BYTES // STAMP_BYTES])
 
 
 def oldest(tags: Iterable[tuple[str, bytes, int]], limit: int) -> tuple[str, ...]:

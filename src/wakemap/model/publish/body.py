@@ -1,12 +1,12 @@
-"""A stream's published statistics: the layout of a body, and how to read and write one.
+"""A stream's statistics as bytes: the layout of a body, and how to read and write one.
 
 A body is a header, its components in order of id, then its cells in order of address. It is plain
 little-endian records, so that patching is a copy and reading is a view. Only differences, which
-`_codec` makes, go on the wire.
+`kernels.codec` makes, are sent or stored. Fine and coarse bodies have the same layout.
 """
 
 import struct
-from collections.abc import Iterable, Mapping
+from collections.abc import Iterable
 from dataclasses import dataclass
 from functools import cached_property
 from typing import NamedTuple
@@ -16,59 +16,100 @@ import numpy as np
 from numpy.typing import NDArray
 
 from wakemap.area import Floats
-from wakemap.model import _codec
-from wakemap.model._codec import diff, patch
+from wakemap.kernels import codec
 from wakemap.model.learn import moments
 from wakemap.model.learn.moments import Ints
-from wakemap.model.publish import rounding
+from wakemap.model.publish import priors, rounding
+from wakemap.model.settings import publish as settings
 
-__all__ = ["diff", "patch"]
+FORMAT = 2
+MAX_COMPONENTS = 255
+MAX_CELLS = 4096
+MAX_TAG_BYTES = 64
+MAX_TIME_S = 1 << 40
 
 STRAY = 0
 """The component of moving traffic that is in no pattern."""
 REST = 1
-"""The component of rows that are only counted."""
+"""The component of rows that are only counted. Its one cell is for `totals` alone."""
 
-# format, components, cells, measurements, publications, last_t, the sector's box in leaves, and
-# the codec's guess at the next count
-_HEADER = struct.Struct("<HHIqqq4h8x")
-_COUNT = struct.Struct("<8xq")
-_COMPONENT = struct.Struct(f"<qqqi8xhh{_codec.MAX_TAG_BYTES}s")
-COMPONENT = np.dtype(
+_LEAF = 0, 2**moments.DEPTH - 1
+_SIGNED = -(1 << 58), 1 << 58
+EXTRAS = {
+    "rate": (0, 1 << 15),  # These two are the codec's guess at the next total.
+    "jitter": (0, 1 << 15),
+    "since_t": (0, MAX_TIME_S),  # So that last_t - since_t + 1 is how long it has watched.
+    "generation": (0, 1 << 40),
+    **dict.fromkeys(("x0", "y0", "x1", "y1"), _LEAF),
+    **dict.fromkeys(("untracked_s", "untracked_east_m", "untracked_north_m"), _SIGNED),
+}
+FIELDS = {
+    "last_t": (0, 1 << 50),
+    "first_t": (0, 1 << 50),
+    "vessels": (0, 1 << 31),
+    "adopted": (0, 1 << 40),
+    "silence": (0, 63),  # This and the rest are explained in `pulses`.
+    "now": (0, 255),
+    "usual": (0, 511),
+    "recent": (-32, 255),
+    "now_speed": (-511, 511),
+    "recent_speed": (-511, 511),
+    "drift": (0, 63),
+}
+PULSE = list(FIELDS)[5:]
+
+HEADER = np.dtype(
     [
-        *((name, "<i8") for name in ("count", "first_t", "last_t")),
-        *((name, "<i4") for name in ("vessels", "rate", "jitter")),
-        ("id", "<i2"),
-        ("tag_bytes", "<i2"),
-        ("tag", f"V{_codec.MAX_TAG_BYTES}"),
+        *(("format", "<u2"), ("components", "<u2"), ("cells", "<u4")),
+        *((name, "<i8") for name in ("measurements", "step", "last_t", *EXTRAS)),
     ]
 )
+COMPONENT = np.dtype(
+    [
+        *((name, "<i8") for name in ("id", "count", *FIELDS, "tag_bytes")),
+        ("tag", f"V{MAX_TAG_BYTES}"),
+    ]
+)
+_LEADING = struct.Struct("<2xHIqqq")
 
 
-@dataclass(slots=True)
-class Component:
-    """One pattern's piece in a sector. Times are whole Unix seconds."""
+def rules(chances: NDArray[np.uint16]) -> bytes:
+    """The codec's `Rules`: all that it is told of a body's limits and of what to expect."""
+    # A new cell's velocity and scatter are guessed from its neighbour's.
+    inherited = np.isin(np.arange(len(rounding.LEAST)), (0, 3, 4, 10, 13, 14))
+    usual = np.r_[8 * rounding.WEIGHT_STEPS, np.zeros(len(inherited) - 1)]
+    tables = [np.transpose(list(limits.values())) for limits in (EXTRAS, FIELDS)]
+    tables += [rounding.LEAST, rounding.MOST, rounding.GRAINS, usual, inherited]
+    numbers = np.concatenate([*tables, settings.FIRST_LEVEL], None, dtype="<i8", casting="unsafe")
+    return numbers.tobytes() + chances.astype("<u2").tobytes()
 
-    count: int = 0
-    first_t: int = 0
-    last_t: int = 0
-    vessels: int = 0
-    tag: bytes = b""
 
-    @classmethod
-    def of(cls, record: np.void) -> "Component":
-        count, first_t, last_t, vessels = record[["count", "first_t", "last_t", "vessels"]].item()
-        return cls(count, first_t, last_t, vessels, tag(record))
+_codec = codec.Codec(rules(priors.chances()))
+diff, patch = _codec.diff, _codec.patch
 
 
 class Sector(NamedTuple):
-    """The box around all that a stream has measured, in metres, and its latest time."""
+    """The box around what a stream has measured, in metres, and its latest time."""
 
     x0: float
     y0: float
     x1: float
     y1: float
     last_t: float
+
+
+class Totals(msgspec.Struct, frozen=True):
+    """The vessel time in some bodies' cells, and that times vx and vy. Totals add up.
+
+    `untracked` is the same three for the rows without a track id, summed as they were weighed.
+    """
+
+    cells: tuple[float, float, float] = (0, 0, 0)
+    untracked: tuple[float, float, float] = (0, 0, 0)
+
+    def __add__(self, other: "Totals") -> "Totals":
+        both = np.add((self.cells, self.untracked), (other.cells, other.untracked))
+        return Totals(*map(tuple, both.tolist()))
 
 
 @dataclass(frozen=True, eq=False)
@@ -81,12 +122,16 @@ class Cells:
     mean: Floats  # (n, 4)
     root: Floats  # (n, 4, 4), the lower Cholesky factor of the covariance
     runs: Floats  # (n, 2), the information on speed's slope along tracks, and that times the slope
+    dormant: NDArray[np.bool_]  # (n,), whether its component has left this water
 
     @classmethod
     def of(cls, rows: rounding.Rows) -> "Cells":
-        component = rows[:, rounding.COMPONENT].astype(np.int64)
         return cls(
-            component, rounding.size_m(rows), *rounding.restore(rows), rounding.restore_runs(rows)
+            rows[:, rounding.COMPONENT].astype(np.int64),
+            rounding.size_m(rows),
+            *rounding.restore(rows),
+            rounding.restore_runs(rows),
+            rows[:, rounding.DORMANT] > 0,
         )
 
     def __len__(self) -> int:
@@ -108,89 +153,82 @@ class Summary:
     components: NDArray[np.void]
     cell_bytes: bytes
 
-    @property
+    @cached_property
     def rows(self) -> rounding.Rows:
-        return np.frombuffer(self.cell_bytes, "<i2").reshape(-1, rounding.COLUMNS)
+        """Of the moving traffic."""
+        rows = np.frombuffer(self.cell_bytes, "<i2").reshape(-1, rounding.COLUMNS)
+        return rows[rows[:, rounding.COMPONENT] != REST]
 
     @cached_property
     def cells(self) -> Cells:
         return Cells.of(self.rows)
 
 
-def measurements(body: bytes) -> int:
-    """The exact number of rows that the stream has counted."""
-    return _COUNT.unpack_from(body)[0] if body else 0
-
-
-class Totals(msgspec.Struct, frozen=True):
-    """The vessel time in some bodies' cells, and that times vx and vy. Totals add up.
-
-    `untracked` is the same three for the rows without a track id, summed as they were weighed.
-    """
-
-    cells: tuple[float, float, float] = (0, 0, 0)
-    untracked: tuple[float, float, float] = (0, 0, 0)
-
-    def __add__(self, other: "Totals") -> "Totals":
-        both = np.add((self.cells, self.untracked), (other.cells, other.untracked))
-        return Totals(*map(tuple, both.tolist()))
-
-
-def totals(body: bytes) -> Totals:
-    cells = read(body).cells
-    east, north = (cells.seconds @ cells.mean[:, 2:]).tolist()
-    return Totals((float(cells.seconds.sum()), east, north))
-
-
-def sector(body: bytes) -> Sector | None:
-    if not body:
-        return None
-    *_, last_t, x0, y0, x1, y1 = _HEADER.unpack_from(body)
-    edges = (moments.ORIGIN_M + moments.LEAF_M * leaf for leaf in (x0, y0, x1 + 1, y1 + 1))
-    return Sector._make([*edges, float(last_t)])
-
-
-def progress(held: Iterable[bytes]) -> tuple[int, int]:
-    """The latest time in some bodies, or zero if that is later, and all their measurements."""
-    headers = [_HEADER.unpack_from(body) for body in held if body]
-    return max([0, *(header[5] for header in headers)]), sum(header[3] for header in headers)
+def header(body: bytes) -> np.void:
+    return np.frombuffer(body or bytes(HEADER.itemsize), HEADER, 1)[0]
 
 
 def components(body: bytes) -> NDArray[np.void]:
     """A view of the body's COMPONENT records."""
     if not body:
         return np.empty(0, COMPONENT)
-    return np.frombuffer(body, COMPONENT, _HEADER.unpack_from(body)[1], _HEADER.size)
+    return np.frombuffer(body, COMPONENT, _LEADING.unpack_from(body)[0], HEADER.itemsize)
+
+
+def rows(body: bytes) -> rounding.Rows:
+    """A view of all the body's cells."""
+    size = 2 * rounding.COLUMNS * _LEADING.unpack_from(body)[1] if body else 0
+    return np.frombuffer(body, "<i2", offset=len(body) - size).reshape(-1, rounding.COLUMNS)
+
+
+def read(body: bytes) -> Summary:
+    records = components(body)
+    return Summary(records, body[HEADER.itemsize + records.nbytes :])
 
 
 def tag(record: np.void) -> bytes:
     return record["tag"].tobytes()[: record["tag_bytes"]]
 
 
-def read(body: bytes) -> Summary:
-    records = components(body)
-    return Summary(records, body[_HEADER.size + records.nbytes :])
+def position(body: bytes) -> tuple[int, int, int]:
+    """The exact number of rows and of batches that the stream has counted, and its time."""
+    return _LEADING.unpack_from(body)[2:] if body else (0, 0, 0)
 
 
-def write(
-    previous: bytes, covered: Sector, parts: Mapping[int, Component], rows: rounding.Rows
-) -> bytes:
-    """The body that follows `previous`. Raises ValueError if it would pass a limit."""
-    x0, y0, x1, y1, last_t = covered
-    box = _leaf(x0), _leaf(y0), _leaf(x1 - 1), _leaf(y1 - 1)
-    draft = [_HEADER.pack(_codec.FORMAT, len(parts), len(rows), 0, 0, _whole(last_t), *box)]
-    for key, p in sorted(parts.items()):
-        if len(p.tag) > _codec.MAX_TAG_BYTES:
-            raise ValueError(f"a component's tag is longer than {_codec.MAX_TAG_BYTES} bytes")
-        times = _whole(p.first_t), _whole(p.last_t)
-        draft.append(_COMPONENT.pack(p.count, *times, p.vessels, key, len(p.tag), p.tag))
-    draft.append(np.asarray(rows, "<i2").tobytes())
-    return _codec.follow(previous, b"".join(draft))
+def measurements(body: bytes) -> int:
+    return position(body)[0]
 
 
-def _leaf(position_m: float) -> int:
-    return int(max(0, min((position_m - moments.ORIGIN_M) / moments.LEAF_M, 2**moments.DEPTH - 1)))
+def progress(held: Iterable[bytes]) -> tuple[int, int]:
+    """The latest time in some bodies, and all their measurements."""
+    rows, _, times = zip((0, 0, 0), *map(position, held), strict=True)
+    return max(times), sum(rows)
 
 
-def _whole(t: float) -> int:
-    return int(max(-_codec.MAX_TIME_S, min(t, _codec.MAX_TIME_S)))
+def generation(body: bytes) -> int:
+    """How often its craft's measurements had been discarded when it was written."""
+    return int(header(body)["generation"])
+
+
+def sector(body: bytes) -> Sector | None:
+    if not body:
+        return None
+    x0, y0, x1, y1, last_t = header(body)[["x0", "y0", "x1", "y1", "last_t"]].item()
+    edges = (moments.ORIGIN_M + moments.LEAF_M * leaf for leaf in (x0, y0, x1 + 1, y1 + 1))
+    return Sector._make([*edges, float(last_t)])
+
+
+def totals(body: bytes) -> Totals:
+    seconds, mean, _ = rounding.restore(rows(body))
+    east_m, north_m = (seconds @ mean[:, 2:]).tolist()
+    untracked_s, *untracked_m = (float(header(body)[name]) for name in list(EXTRAS)[-3:])
+    untracked = untracked_s, untracked_m[0], untracked_m[1]
+    return Totals((float(seconds.sum()), east_m, north_m), untracked)
+
+
+def write(like: bytes, records: NDArray[np.void], cells: rounding.Rows, **extras: int) -> bytes:
+    """A body with the header of `like`, but for `extras`."""
+    head = np.frombuffer(bytearray(like[: HEADER.itemsize]), HEADER)
+    for name, value in (extras | {"components": len(records), "cells": len(cells)}).items():
+        head[name] = value
+    return head.tobytes() + records.tobytes() + cells.astype("<i2", copy=False).tobytes()

@@ -1,5 +1,6 @@
-"""A stream's exact sums at the quadtree's finest level, from which its cells are totalled."""
+"""A stream's exact sums at the quadtree's finest level, from which its cells can be cut afresh."""
 
+import msgspec
 import numpy as np
 
 from wakemap.area import Floats
@@ -10,44 +11,49 @@ EMPTY_SECONDS = 1e-4
 """Less weight than this is what subtraction leaves of nothing."""
 
 
-class Leaves:
+class Leaves(msgspec.Struct):
     """Sums by key. Keys are kept sorted, and point into a pool so that inserting moves little."""
 
-    def __init__(self, keys: Ints, sums: Floats) -> None:
-        self.keys, self._pool = moments.sum_by(keys, sums)
-        self._slots = np.arange(len(self.keys))
+    keys: Ints
+    slots: Ints
+    pool: Floats
+
+    @classmethod
+    def of(cls, keys: Ints, sums: Floats) -> "Leaves":
+        keys, sums = moments.sum_by(keys, sums)
+        return cls(keys, np.arange(len(keys)), sums)
 
     def __len__(self) -> int:
         return len(self.keys)
 
     def add(self, keys: Ints, sums: Floats) -> None:
         """Adds sums under sorted, distinct keys."""
-        at = np.searchsorted(self.keys, keys)
-        fresh = at == np.searchsorted(self.keys, keys, "right")
+        at = self.keys.searchsorted(keys)
+        fresh = at == self.keys.searchsorted(keys, "right")
         if fresh.any():
             used, needed = len(self), len(self) + np.count_nonzero(fresh)
-            if needed > len(self._pool):
-                spare = np.zeros((needed + needed // 4 - used, moments.CELL_SUMS))
-                self._pool = np.concatenate([self._pool[:used], spare])
+            if needed > len(self.pool):
+                spare = np.zeros((needed + needed // 8 - used, moments.CELL_SUMS))
+                self.pool = np.concatenate([self.pool[:used], spare])
             self.keys = np.insert(self.keys, at[fresh], keys[fresh])
-            self._slots = np.insert(self._slots, at[fresh], np.arange(used, needed))
-            at = np.searchsorted(self.keys, keys)
-        self._pool[self._slots[at]] += sums
+            self.slots = np.insert(self.slots, at[fresh], np.arange(used, needed))
+            at = self.keys.searchsorted(keys)
+        self.pool[self.slots[at]] += sums
 
     def between(self, start: int, stop: int) -> tuple[Ints, Floats]:
         """The keys and sums in a range of keys, but for those that were emptied."""
-        first, last = np.searchsorted(self.keys, [start, stop])
-        sums = self._pool[self._slots[first:last]]
+        first, last = self.keys.searchsorted([start, stop])
+        sums = self.pool[self.slots[first:last]]
         held = np.abs(sums[:, 0]) >= EMPTY_SECONDS
         return self.keys[first:last][held], sums[held]
 
     def totals(self, starts: Ints, stops: Ints) -> Floats:
         """(n, 17): the total of each range of keys."""
-        first = np.searchsorted(self.keys, starts)
-        lengths = np.searchsorted(self.keys, stops) - first
+        first = self.keys.searchsorted(starts)
+        lengths = self.keys.searchsorted(stops) - first
         totals = np.zeros((len(starts), moments.CELL_SUMS))
         held = lengths > 0
         if held.any():
-            sums = self._pool[self._slots[moments.runs(first, lengths)]]
+            sums = self.pool[self.slots[moments.runs(first, lengths)]]
             totals[held] = np.add.reduceat(sums, (np.cumsum(lengths) - lengths)[held])
         return totals

@@ -1,0 +1,97 @@
+"""The bytes of a stream's steps, coarse and fine, and the time that a reader takes for one.
+
+python benchmarks/steps.py fields12 lanes mixed
+python benchmarks/steps.py --fit    # fits the codec's priors afresh, and so changes the format
+"""
+
+import base64
+import math
+import multiprocessing
+import re
+import textwrap
+import time
+import zlib
+from itertools import islice, pairwise
+from pathlib import Path
+
+import click
+import numpy as np
+
+from wakemap import model
+from wakemap.area import Area
+from wakemap.kernels import codec
+from wakemap.lab.accuracy.trial import START_T
+from wakemap.lab.worlds import KINDS, make_world
+from wakemap.model.publish import priors
+
+CRAFT, SECTORS, SECONDS = 48, (9, 16, 20, 27, 31, 38), 900
+SPANS_S = (0, 10, 60, 300, SECONDS)
+FITTED_KINDS = ("fields12", "fields4", "lanes", "mixed", "harbour", "slow", "clutter", "untracked")
+COARSE_WORTH = 30
+"""How many fine steps one coarse step counts for in the fit."""
+
+
+def streams(kind: str, seed: int) -> list[tuple[list[bytes], list[bytes]]]:
+    """The coarse and the fine bodies of some sectors, from none on."""
+    size_m = 40_000 * math.sqrt(CRAFT / 300)
+    world = make_world(kind, seed, Area(width_m=size_m, height_m=size_m), CRAFT)
+    held = {sector: (model.Learner(), [b""], [b""]) for sector in SECTORS}
+    for scans in islice(world.traffic(SECTORS, START_T), SECONDS):
+        hint = model.Hint(model.fleet_stamp(coarse[-1] for _, coarse, _ in held.values()))
+        for sector, batch, _ in scans:
+            learner, coarse, fine = held[sector]
+            fine.append(learner.fold(batch, hint))
+            coarse.append(model.publish(coarse[-1], fine[-1]))
+    return [(coarse, fine) for _, coarse, fine in held.values() if len(fine) > 1]
+
+
+def report(kind: str, seed: int) -> str:
+    runs, columns = streams(kind, seed), []
+    for side in (0, 1):
+        sizes = [[len(model.diff(*pair)) for pair in pairwise(run[side])] for run in runs]
+        spans = ([n for own in sizes for n in own[a:b]] for a, b in pairwise(SPANS_S))
+        columns.append(" ".join(f"{np.mean(span or 0):6.1f}" for span in spans))
+        columns.append(f"{np.mean([len(model.diff(b'', run[side][-1])) for run in runs]):6.0f}")
+    steps = [(old, model.diff(old, new)) for run in runs for old, new in pairwise(run[0][60:])]
+    started_s = time.process_time()
+    for step in steps:
+        model.patch(*step)
+    patch_us = 1e6 * (time.process_time() - started_s) / len(steps)
+    return f"{kind:10} {' | '.join(columns)} | {patch_us:.1f} us"
+
+
+def tally(kind: str, seed: int) -> np.ndarray:
+    coarse_seen, fine_seen = np.zeros((2, *codec.PRIORS_SHAPE, 2), np.int64)
+    for coarse, fine in streams(kind, seed):
+        for old, new in [*pairwise(coarse), *((b"", body) for body in coarse[30::300])]:
+            model.diff(old, new, coarse_seen)
+        for old, new in [*pairwise(fine), *zip(coarse[5::100], fine[5::100], strict=True)]:
+            model.diff(old, new, fine_seen)
+        model.diff(b"", fine[-1], fine_seen)
+    return coarse_seen + fine_seen / COARSE_WORTH
+
+
+def fit(seen: np.ndarray) -> None:
+    steps = 48 + 4 * np.log2((seen[..., 0] + 0.5) / (seen[..., 1] + 0.5))
+    table = np.rint(steps.clip(8, 92)).astype(np.uint8).tobytes()
+    text = base64.b85encode(zlib.compress(table, 9)).decode()
+    lines = textwrap.indent("\n".join(re.findall(".{1,92}", text)), '    b"').replace("\n", '"\n')
+    path = Path(priors.__file__)
+    head, _, tail = re.split(r"(?ms)^TABLE = (.*?)\n\n\ndef", path.read_text())
+    path.write_text(f'{head}TABLE = (\n{lines}"\n)\n\n\ndef{tail}')
+
+
+@click.command(help=__doc__)
+@click.argument("kinds", nargs=-1, type=click.Choice(list(KINDS)))
+@click.option("--seed", default=3)
+@click.option("--fit", "fitting", is_flag=True)
+def main(kinds: tuple[str, ...], seed: int, fitting: bool) -> None:
+    with multiprocessing.Pool(4) as pool:
+        if fitting:
+            fit(sum(pool.starmap(tally, [(k, s) for k in FITTED_KINDS for s in (100, 101)])))
+        click.echo(f"Coarse steps and whole, then fine. Steps are between {SPANS_S} batches.")
+        click.echo("\n".join(pool.starmap(report, [(kind, seed) for kind in kinds])))
+
+
+if __name__ == "__main__":
+    main()

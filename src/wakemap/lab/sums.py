@@ -1,0 +1,126 @@
+"""Sums the saved rows' weights and velocities, to hold the published statistics against them.
+
+It shares no code with the model, and follows the definition in docs/statistics.md. Rows without a
+track id are weighed by the learner's tracker. Of those, a body states the sums that it was given,
+and its cells are held against that.
+"""
+
+import math
+from collections import defaultdict
+from dataclasses import dataclass, field
+
+import numpy as np
+
+from wakemap.area import Floats
+from wakemap.batch import Batch
+from wakemap.model import Totals
+
+WEIGHT_ROUNDING = 2 ** (1 / 128) - 1
+VELOCITY_ROUNDING_M_S = 1 / 256
+_LEAST_S, _MOST_S, _GAP_S, _FIRST_S = 0.02, 120.0, 600.0, 1.0
+_NAMES = "seconds", "seconds times vx", "seconds times vy"
+
+
+def _zeros() -> Floats:
+    return np.zeros(3)
+
+
+@dataclass(frozen=True)
+class Expected:
+    """Each array is of seconds, and of seconds times vx and vy. These add up."""
+
+    tracked: Floats = field(default_factory=_zeros)
+    size: Floats = field(default_factory=_zeros)
+    """The same of the velocities' absolute values, which scales the rounding."""
+    slack: Floats = field(default_factory=_zeros)
+    """What batches in doubt and learners that lost their tracks may have changed."""
+    untracked_rows: int = 0
+    untracked_speed_m_s: float = 0
+    """Their greatest."""
+    roundings: int = 1
+
+    def __add__(self, other: "Expected") -> "Expected":
+        return Expected(
+            self.tracked + other.tracked,
+            self.size + other.size,
+            self.slack + other.slack,
+            self.untracked_rows + other.untracked_rows,
+            max(self.untracked_speed_m_s, other.untracked_speed_m_s),
+            max(self.roundings, other.roundings),
+        )
+
+    def problems(self, totals: Totals) -> list[str]:
+        """What is wrong with the totals of the settled bodies."""
+        stated, rows = np.array(totals.untracked), self.untracked_rows
+        problems = []
+        if not _LEAST_S * rows - self.slack[0] <= stated[0] <= _MOST_S * rows + self.slack[0]:
+            problems.append(f"gives {stated[0]:.0f} seconds to {rows} rows without a track id")
+        size = self.size + stated[0] * np.array([1, *[self.untracked_speed_m_s] * 2])
+        rounding = WEIGHT_ROUNDING * size + VELOCITY_ROUNDING_M_S * size[0] * np.array([0, 1, 1])
+        allowed = self.slack + self.roundings * rounding
+        for name, held, due, most in zip(
+            _NAMES, totals.cells, self.tracked + stated, allowed, strict=True
+        ):
+            if not abs(held - due) <= most + 1e-6:
+                problems.append(f"holds {held:.1f} {name}; the rows have {due:.1f} +- {most:.1f}")
+        return problems
+
+
+@dataclass
+class _Stream:
+    n: int = 0
+    last_t: dict[int, float] = field(default_factory=dict)
+    usual_s: float = _FIRST_S
+    expected: Expected = field(default_factory=Expected)
+    in_sight: Floats = field(default_factory=_zeros)
+    """The most that one row of every track in sight at once has weighed, as `Expected.size`."""
+
+
+class RowSums:
+    """Give it each stream's saved batches in their order."""
+
+    def __init__(self) -> None:
+        self._streams: defaultdict[str, _Stream] = defaultdict(_Stream)
+        self._doubtful = _zeros()
+
+    def add(self, stream: str, n: int, batch: Batch) -> None:
+        own = self._streams[stream]
+        if n <= own.n:
+            raise ValueError(f"batch {n} of {stream} comes after batch {own.n}")
+        own.n = n
+        motion = np.array([np.ones(len(batch)), batch.vx, batch.vy])
+        if batch.track is None:
+            # A body states their sums in whole seconds and metres.
+            own.expected += Expected(
+                slack=np.full(3, 0.5 * (not own.expected.untracked_rows)),
+                untracked_rows=len(batch),
+                untracked_speed_m_s=float(np.abs(motion[1:]).max()),
+            )
+            return
+        gaps = np.full(len(batch), math.inf)
+        times, tracks = batch.t.tolist(), batch.track.tolist()
+        for row in sorted(range(len(batch)), key=times.__getitem__):
+            gaps[row] = abs(times[row] - own.last_t.get(tracks[row], math.inf))
+            own.last_t[tracks[row]] = times[row]
+        follows = gaps <= _GAP_S
+        seconds = gaps.clip(_LEAST_S, _MOST_S)
+        if follows.mean() > 0.5:
+            own.usual_s = float(seconds[follows].mean())
+        seconds[~follows] = own.usual_s
+        own.expected += Expected(motion @ seconds, np.abs(motion) @ seconds)
+        # A learner that loses its tracks misweighs one row of each that goes on.
+        at_stake = np.abs(motion) @ np.maximum(seconds, _FIRST_S / 2)
+        own.in_sight = np.maximum(own.in_sight, at_stake * max(own.usual_s, 1))
+
+    def doubt(self, batch: Batch) -> None:
+        """Of a batch that may have been counted, or not."""
+        usual_s = max((own.usual_s for own in self._streams.values()), default=_FIRST_S)
+        seconds = _FIRST_S + usual_s
+        self._doubtful += seconds * np.abs([np.ones(len(batch)), batch.vx, batch.vy]).sum(axis=1)
+
+    def expected(self, resumes: int = 0) -> Expected:
+        """`resumes` is how often each stream's learner may have gone on from a fine body."""
+        total = Expected(slack=self._doubtful, roundings=1 + resumes)
+        for own in self._streams.values():
+            total += own.expected + Expected(slack=resumes * own.in_sight)
+        return total

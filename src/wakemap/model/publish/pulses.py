@@ -1,0 +1,163 @@
+"""How each component's traffic stands now and has stood recently, beside its long run.
+
+Cells never fade. Instead a body has a few small integers for each component:
+
+    now           3 sqrt(vessels present), over the last NOW_S
+    usual         8 log2(vessels present over the stream's life / LEAST_VESSELS), rounded down
+    recent        4 log2(vessels present over the last RECENT_S / those over its life)
+    now_speed     log(speed over the last NOW_S / its cells' speed), in NOW_SPEED_STEP
+    recent_speed  the same over the last RECENT_S, in RECENT_SPEED_STEP
+    drift         the deviation of that logarithm over the stream's life, in DRIFT_STEP
+    silence       2 log2(1 + the longest silence after which it came back / SILENCE_S)
+"""
+
+import msgspec
+import numpy as np
+from numpy.typing import NDArray
+
+from wakemap.area import Floats
+from wakemap.model.learn.moments import Ints
+from wakemap.model.publish import rounding
+from wakemap.model.publish.body import MAX_COMPONENTS, PULSE
+from wakemap.model.publish.clock import Clock
+from wakemap.model.publish.weights import MOST_S
+from wakemap.model.settings import publish as settings
+
+LEAST_VESSELS = 2.0**-32
+NOW_SPEED_STEP, RECENT_SPEED_STEP, DRIFT_STEP = 0.02, 0.005, 0.03
+SILENCE_S = 300
+MEMORY_S = np.array([settings.NOW_S, settings.RECENT_S])
+
+# A component's columns: its vessel time in all, now and recently; that times the squared drift.
+_SECONDS, _FADING, _DRIFT, _FIRST_T, _LAST_T, _SILENCE = 0, slice(1, 3), 3, 4, 5, 6
+_LEAST = np.array([0, 0, -32, -511, -511, 0])
+_MOST = np.array([255, 511, 255, 511, 511, 63])
+_FORGETTING = 30
+"""So many seconds of traffic take one second off the longest silence."""
+
+
+def vessels(records: NDArray[np.void]) -> tuple[Floats, Floats, Floats]:
+    """Those present now, recently and usually."""
+    usual = LEAST_VESSELS * rounding.power(records["usual"], 8)
+    recent = usual * rounding.power(records["recent"], 4) * (records["recent"] > -32)
+    return records["now"] ** 2 / 9, recent, usual
+
+
+def speeds(records: NDArray[np.void]) -> Floats:
+    """(n, 2): the logarithm of the speed now and recently, over that of the cells."""
+    return np.column_stack(
+        [records["now_speed"] * NOW_SPEED_STEP, records["recent_speed"] * RECENT_SPEED_STEP]
+    )
+
+
+def silence_s(records: NDArray[np.void]) -> Floats:
+    return SILENCE_S * (rounding.power(records["silence"], 2) - 1)
+
+
+def patience_s(longest_s: Floats, arrivals: Floats | Ints) -> Floats:
+    """The silence that is far longer than history makes likely. Few arrivals say little."""
+    return np.maximum(settings.LEAST_SILENCE_S, longest_s * (2 + 40 / np.maximum(arrivals, 1)))
+
+
+def longest_s(longest: Floats, last_t: Floats, clock: Clock) -> Floats:
+    """The longest silence of what is seen again now. A pause of the whole stream is none."""
+    silent = clock.before - last_t
+    faded = longest - min(clock.elapsed_s, MOST_S) / _FORGETTING
+    return np.maximum(faded, silent.clip(0) * (silent <= settings.LONGEST_SILENCE_S))
+
+
+class Pulses(msgspec.Struct):
+    table: Floats = msgspec.field(default_factory=lambda: np.zeros((MAX_COMPONENTS, 7)))
+    """By id."""
+    now_s: float = 1.0
+    """The faded time for which the stream has watched."""
+
+    def resume(self, records: NDArray[np.void], seconds: Floats, clock: Clock) -> None:
+        """`seconds` is each component's, by id."""
+        ids, self.now_s = records["id"], min(settings.NOW_S, clock.watched_s)
+        fading = np.column_stack(vessels(records)[:2]) * self._spans_s(clock)
+        drift = seconds[ids] * (records["drift"] * DRIFT_STEP) ** 2
+        times = records["first_t"], records["last_t"], silence_s(records)
+        self.table[ids] = np.column_stack([seconds[ids], fading, drift, *times])
+
+    def fading(self, ids: Ints) -> Floats:
+        """(n, 2): the shares of their vessel time that count as now and as recent."""
+        return self.table[ids, _FADING] / np.maximum(self.table[ids, _SECONDS, None], 1e-9)
+
+    def last_t(self, key: int) -> int:
+        return int(self.table[key, _LAST_T])
+
+    def is_dormant(self, key: int, arrivals: int, clock: Clock) -> bool:
+        patience = patience_s(self.table[key, _SILENCE], np.array(arrivals))
+        return bool(self.table[key, _SECONDS] and clock.now - self.last_t(key) > patience)
+
+    def tick(self, clock: Clock, fade: Floats) -> None:
+        self.table[:, _FADING] *= fade
+        self.now_s = self.now_s * float(fade[0]) + min(clock.elapsed_s, MOST_S)
+        if clock.now < clock.before:
+            self.table[:, _LAST_T] = np.minimum(self.table[:, _LAST_T], clock.now)
+
+    def observe(self, seconds: Floats, clock: Clock) -> None:
+        """Adds new vessel time, by id."""
+        ids = seconds.nonzero()[0]
+        own = self._own(ids, clock)
+        own[:, _SILENCE] = longest_s(own[:, _SILENCE], own[:, _LAST_T], clock)
+        own[:, _LAST_T] = clock.now
+        own[:, :3] += seconds[ids, None]
+        self.table[ids] = own
+
+    def move(self, seconds: Floats, clock: Clock) -> None:
+        """Adds or takes earlier vessel time. It is as recent as the rest of its component's."""
+        ids = seconds.nonzero()[0]
+        own = self._own(ids, clock)
+        born = own[:, _SECONDS] <= 0
+        own[born, _FIRST_T] = np.maximum(clock.now - seconds[ids[born]].clip(0, 60), clock.since)
+        shares = np.where(born[:, None], (0, 1), self.fading(ids))
+        own[:, _FADING] += seconds[ids, None] * shares
+        own[:, _SECONDS] += seconds[ids]
+        self.table[ids] = own.clip(0)
+
+    def merge(self, source: int, target: int) -> None:
+        gone, kept = self.table[source], self.table[target]
+        if gone[_SECONDS] > 0:
+            kept[_FIRST_T] = min(kept[_FIRST_T], gone[_FIRST_T]) if kept[0] else gone[_FIRST_T]
+            if gone[_SECONDS] > kept[_SECONDS]:
+                kept[_SILENCE] = gone[_SILENCE]
+            kept[_LAST_T] = max(kept[_LAST_T], gone[_LAST_T])
+            kept[:_FIRST_T] += gone[:_FIRST_T]
+        gone[:] = 0
+
+    def fill(self, records: NDArray[np.void], speed: Floats, new_s: Floats, clock: Clock) -> None:
+        """Rounds into the records. `speed` (n, 2) is as in `speeds`, and `new_s` this batch's."""
+        # The noise of the one pulse is nearly independent of the other's, so it drops out.
+        self.table[records["id"], _DRIFT] += new_s * speed[:, 0] * speed[:, 1]
+        own = self._own(records["id"], clock)
+        seconds = np.maximum(own[:, _SECONDS], 1e-9)
+        now, recent = (own[:, _FADING] / self._spans_s(clock)).T
+        usual = seconds / clock.watched_s
+        pulse = [
+            np.maximum(3 * np.sqrt(now), new_s > 0),
+            8 * np.log2(usual / LEAST_VESSELS) - 0.5,
+            4 * np.log2(np.maximum(recent / usual, 1e-9)),
+            speed[:, 0] / NOW_SPEED_STEP * (now > 0.02),
+            speed[:, 1] / RECENT_SPEED_STEP,
+            np.sqrt(np.maximum(own[:, _DRIFT], 0) / seconds) / DRIFT_STEP - 0.5,
+        ]
+        rounded = np.rint(np.minimum(np.maximum(np.transpose(pulse), _LEAST), _MOST))
+        for name, column in zip(PULSE, rounded.T, strict=True):
+            records[name] = column
+        records["first_t"], records["last_t"] = own[:, _FIRST_T], own[:, _LAST_T]
+        records["silence"] = np.rint(2 * np.log2(1 + own[:, _SILENCE] / SILENCE_S))
+
+    def _own(self, ids: Ints, clock: Clock) -> Floats:
+        """A copy of these components' rows, in which those that are new begin now."""
+        own = self.table[ids]
+        born = own[:, _SECONDS] <= 0
+        if born.any():
+            own[born, _FIRST_T] = clock.since if clock.watched_s == 1 else clock.now
+            own[born, _LAST_T] = clock.now
+        return own
+
+    def _spans_s(self, clock: Clock) -> Floats:
+        recent_s = -settings.RECENT_S * np.expm1(-clock.watched_s / settings.RECENT_S)
+        return np.array([self.now_s, recent_s])

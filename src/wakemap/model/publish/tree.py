@@ -1,0 +1,267 @@
+"""A stream's cells: a cut through each component's quadtree, with their exact sums.
+
+A *key* is a component's id above a leaf's Z-order key, so a cell is one range of keys. A *node*
+names a cell by its first key and its level.
+"""
+
+import msgspec
+import numpy as np
+from numpy.typing import NDArray
+
+from wakemap.area import Floats
+from wakemap.model.learn import moments
+from wakemap.model.learn.moments import Ints
+from wakemap.model.publish import pulses, rounding, significance
+from wakemap.model.publish.body import MAX_CELLS, MAX_COMPONENTS, REST, STRAY
+from wakemap.model.publish.clock import Clock
+from wakemap.model.publish.leaves import EMPTY_SECONDS, Leaves
+from wakemap.model.settings import publish as settings
+
+ID_SHIFT = 2 * moments.DEPTH
+MAX_LEAVES = 20_000
+_ROOMY_CELLS = MAX_CELLS * 3 // 4
+_LEVEL_BITS = 4
+_NO_KEY = 1 << 62
+_CORNERS = np.array([[-1, -1], [1, -1], [-1, 1], [1, 1]])
+_RETRY_GROWTH = 1.25
+_TOGETHER_S = 600
+
+# A cell's columns: its sums; w, w vx and w vy, faded as now and as recently; the seconds with which
+# a split was last tried; when it was last seen, and its longest silence.
+_SUMS, _FADING, _TRIED, _LAST_T, _SILENCE = slice(0, 17), slice(17, 23), 23, 24, 25
+_MOTION = [0, 3, 4, 0, 3, 4]
+
+
+class Tree(msgspec.Struct):
+    leaves: Leaves
+    nodes: Ints
+    """Sorted. The next two have a row for each."""
+    table: Floats
+    rows: rounding.Rows
+    waiting: list[tuple[Ints, Floats]] = []
+    """What is in the cells, and not yet in the leaves."""
+
+    @classmethod
+    def of(cls, rows: rounding.Rows, now: int) -> "Tree":
+        """The tree whose sums are what these rows stand for."""
+        column, row, level, ids = rows[:, :4].astype(np.int64).T
+        nodes = _node(ids << ID_SHIFT | moments.interleave(column << level, row << level), level)
+        order, leaves = nodes.argsort(), Leaves.of(*_quartered(rows))
+        table = np.zeros((len(rows), _SILENCE + 1))
+        table[:, _SUMS], table[:, _LAST_T] = leaves.totals(*_ranges(nodes[order])), now
+        return cls(leaves, nodes[order], table, rows[order])
+
+    @property
+    def ids(self) -> Ints:
+        return self.nodes >> ID_SHIFT + _LEVEL_BITS
+
+    def seconds(self) -> Floats:
+        """By id."""
+        return np.bincount(self.ids, self.table[:, 0], MAX_COMPONENTS).astype(float)
+
+    def cells(self) -> rounding.Rows:
+        """In a body's order."""
+        rows = self.rows[self.table[:, 0] > 0]
+        return rows[rounding.addresses(rows).argsort()]
+
+    def leaves_of(self, component: int) -> tuple[Ints, Floats]:
+        leaves = self.leaves.between(component << ID_SHIFT, component + 1 << ID_SHIFT)
+        keys, sums = map(np.concatenate, zip(leaves, *self.waiting, strict=True))
+        own = keys >> ID_SHIFT == component
+        return moments.sum_by(keys[own] - (component << ID_SHIFT), sums[own])
+
+    def add(self, keys: Ints, sums: Floats, fresh: int, clock: Clock) -> None:
+        """Absorbs sums, of which the first `fresh` are of new rows, and rounds their cells."""
+        self.waiting.append((keys, sums))
+        nodes, free = self._nodes_over(keys)
+        if free.any():
+            new = np.unique(nodes[free])
+            self._replace(new[:0], new, np.zeros((len(new), moments.CELL_SUMS)), clock.now)
+        added = np.hstack([sums, sums[:, _MOTION]])
+        added[fresh:, _FADING] = 0
+        at, added = moments.sum_by(self.nodes.searchsorted(nodes), added)
+        own = self.table[at]
+        own[:, : _FADING.stop] += added
+        seen = added[:, _FADING.start] > 0
+        own[seen, _SILENCE] = pulses.longest_s(own[seen, _SILENCE], own[seen, _LAST_T], clock)
+        own[seen, _LAST_T], self.rows[at[seen], rounding.DORMANT] = clock.now, 0
+        self.table[at] = own
+        self._round(at)
+        if (empty := np.abs(own[:, 0]) < EMPTY_SECONDS).any():
+            self._replace(self.nodes[at[empty]], at[:0], added[:0, _SUMS], clock.now)
+
+    def tick(self, clock: Clock, fade: Floats) -> None:
+        self.table[:, _FADING] *= fade.repeat(3)
+        if clock.now < clock.before:
+            self.table[:, _LAST_T] = np.minimum(self.table[:, _LAST_T], clock.now)
+
+    def speeds(self) -> Floats:
+        """(ids, 2): the logarithm of the speed now and recently, over that of the cells.
+
+        ratio = sum of (faded w v) . m / sum of (faded w) m . m,   m = a cell's mean velocity
+        """
+        mean = self.table[:, 3:5] / np.maximum(self.table[:, :1], EMPTY_SECONDS)
+        fading, ids = self.table[:, _FADING].reshape(-1, 2, 3), self.ids
+        along = np.einsum("nsi,ni->sn", fading[:, :, 1:], mean)
+        usual = fading[:, :, 0].T * np.einsum("ni,ni->n", mean, mean)
+        sums = np.array([np.bincount(ids, row, MAX_COMPONENTS) for row in (*along, *usual)])
+        sums = np.maximum(sums, 0) + 1e-3
+        return np.log(sums[:2] / sums[2:]).T
+
+    def guess_fading(self, shares: Floats, speeds: Floats, at: NDArray[np.bool_]) -> None:
+        """Gives these cells their components' pulses: (n, 2) as in `Pulses.fading` and above."""
+        fading = self.table[at][:, _MOTION].reshape(-1, 2, 3) * shares[:, :, None]
+        fading[:, :, 1:] *= np.exp(speeds)[:, :, None]
+        self.table[at, _FADING] = fading.reshape(-1, 6)
+
+    def recut(self, now: int) -> NDArray[np.bool_]:
+        """Splits cells that deserve it, and keeps to the limits. Returns which cells are new."""
+        keys, sums = map(np.concatenate, zip(*self.waiting, strict=True))
+        self.waiting.clear()
+        self.leaves.add(*moments.sum_by(keys, sums))
+        before = self.nodes
+        self._split(now)
+        while len(self.nodes) > (MAX_CELLS if self.nodes is before else _ROOMY_CELLS):
+            self._coarsen(now)
+        if len(self.leaves) > MAX_LEAVES:
+            self._compact()
+        return np.isin(self.nodes, before, True, True) if self.nodes is not before else before < 0
+
+    def put_to_sleep(self, now: int) -> bool:
+        """Marks the water that a component has left. Returns whether there was any.
+
+        One cell's silence says little, so those that fell silent together are judged together.
+        """
+        ids, last_t = self.ids, self.table[:, _LAST_T]
+        latest = np.zeros(MAX_COMPONENTS)
+        np.maximum.at(latest, ids, last_t)
+        latest[STRAY] = now
+        passes = np.hypot(*self.table[:, 3:5].T) / rounding.size_m(self.rows)
+        silent = latest[ids] - last_t > 2 * pulses.patience_s(self.table[:, _SILENCE], passes)
+        if not (silent & (self.rows[:, rounding.DORMANT] == 0)).any():
+            return False
+        at = np.flatnonzero(silent)
+        when = ids[at] * 2.0**41 + last_t[at]
+        order = when.argsort(kind="stable")
+        at, when, upto = at[order], when[order], np.append(0, passes[at[order]].cumsum())
+        together = upto[when.searchsorted(when + _TOGETHER_S, "right")]
+        together -= upto[when.searchsorted(when - _TOGETHER_S)]
+        at = at[(together >= settings.TELLING_PASSES) & (self.rows[at, rounding.DORMANT] == 0)]
+        self.rows[at, rounding.DORMANT] = 1
+        return bool(len(at))
+
+    def _nodes_over(self, keys: Ints) -> tuple[Ints, NDArray[np.bool_]]:
+        """The cell that holds each key, or else the largest free one, and whether it is free."""
+        starts, stops = _ranges(self.nodes)
+        at = stops.searchsorted(keys, "right")
+        next_start, nodes = np.append(starts, _NO_KEY)[at], np.append(self.nodes, 0)[at]
+        free = next_start > keys
+        if free.any():
+            keys, last_stop = keys[free, None], np.append(0, stops)[at[free], None]
+            shifts = 2 * np.arange(1, settings.FIRST_LEVEL + 1)
+            start = keys >> shifts << shifts
+            fits = (start >= last_stop) & (start + (1 << shifts) <= next_start[free, None])
+            levels = np.where(keys[:, 0] >> ID_SHIFT == REST, moments.DEPTH, fits.sum(axis=1))
+            nodes[free] = _node(keys[:, 0], levels)
+        return nodes, free
+
+    def _round(self, at: Ints) -> None:
+        at = at[self.table[at, 0] >= EMPTY_SECONDS]
+        rows = self.rows[at]
+        rounding.fill(rows, self.table[at, _SUMS])
+        rows[rows[:, rounding.COMPONENT] == REST, rounding.ROOT.start :] = 0
+        self.rows[at] = rows
+
+    def _replace(self, old: Ints, new: Ints, sums: Floats, now: int) -> None:
+        """Withdraws some nodes, and adds others with their sums."""
+        kept = np.ones(len(self.nodes), bool)
+        kept[self.nodes.searchsorted(old)] = False
+        table = np.zeros((len(new), _SILENCE + 1))
+        table[:, _SUMS], table[:, _LAST_T] = sums, now
+        starts, levels = _ranges(new)[0], _levels(new)
+        column, row = moments.deinterleave(starts)
+        rows = np.zeros((len(new), rounding.COLUMNS), np.int16)
+        rows[:, :4] = np.array([column >> levels, row >> levels, levels, starts >> ID_SHIFT]).T
+        nodes = np.concatenate([self.nodes[kept], new])
+        order = nodes.argsort(kind="stable")
+        self.nodes, self.rows = nodes[order], np.concatenate([self.rows[kept], rows])[order]
+        self.table = np.concatenate([self.table[kept], table])[order]
+
+    def _cut(self, old: Ints, new: Ints, now: int) -> Ints:
+        """Puts other nodes over the same leaves. Returns the places of those that hold any."""
+        sums = self.leaves.totals(*_ranges(new))
+        held = np.abs(sums[:, 0]) >= EMPTY_SECONDS
+        self._replace(old, new[held], sums[held], now)
+        self._round(at := self.nodes.searchsorted(new[held]))
+        return at
+
+    def _split(self, now: int) -> None:
+        size_m, table = rounding.size_m(self.rows), self.table
+        able = significance.may_split(size_m, table) & (table[:, 0] > table[:, _TRIED])
+        able &= (size_m > moments.LEAF_M) & (self.ids != REST)
+        at = np.flatnonzero(able)[: max(0, _ROOMY_CELLS - len(self.nodes)) // 3]
+        if not len(at):
+            return
+        table[at, _TRIED] = _RETRY_GROWTH * table[at, 0]
+        below = _levels(self.nodes[at])[:, None] - 1
+        quarters = _node(_ranges(self.nodes[at])[0][:, None] + (np.arange(4) << 2 * below), below)
+        sums = self.leaves.totals(*_ranges(quarters.ravel())).reshape(-1, 4, moments.CELL_SUMS)
+        if (worth := significance.is_worth_splitting(size_m[at], sums)).any():
+            self._cut(self.nodes[at[worth]], quarters[worth].ravel(), now)
+
+    def _coarsen(self, now: int) -> None:
+        """Lifts the lightest quarter of the cells by a level, the dormant ones first."""
+        able = np.flatnonzero(_levels(self.nodes) < moments.DEPTH)
+        order = np.lexsort((self.table[able, 0], -self.rows[able, rounding.DORMANT]))
+        light = self.nodes[able[order[: len(able) // 4]]]
+        nodes = np.union1d(self.nodes, _node(_ranges(light)[0], _levels(light) + 1))
+        starts, stops = _ranges(nodes)
+        order = np.lexsort((-stops, starts))
+        reach = np.maximum.accumulate(np.append(0, stops[order]))[:-1]
+        outermost = nodes[order][stops[order] > reach]
+        old, table, dormant = self.nodes, self.table, self.rows[:, rounding.DORMANT]
+        at = self._cut(np.setdiff1d(old, outermost), np.setdiff1d(outermost, old), now)
+        # A parent has been seen when any of its children has.
+        parent = _ranges(self.nodes)[1].searchsorted(_ranges(old)[0], "right")
+        parent = np.minimum(parent, len(self.nodes) - 1)
+        self.table[at, _LAST_T], self.rows[at, rounding.DORMANT] = 0, 1
+        np.maximum.at(self.table[:, _LAST_T], parent, table[:, _LAST_T])
+        np.minimum.at(self.rows[:, rounding.DORMANT], parent, dormant)
+
+    def _compact(self) -> None:
+        """Pools the leaves within each quarter of a cell."""
+        keys, sums = self.leaves.between(0, _NO_KEY)
+        shifts = 2 * np.maximum(_levels(self._nodes_over(keys)[0]) - 1, 0)
+        self.leaves = Leaves.of(keys >> shifts << shifts, sums)
+
+
+def _node(keys: Ints, levels: Ints) -> Ints:
+    """The node of each level that holds each key."""
+    return keys >> 2 * levels << 2 * levels << _LEVEL_BITS | levels
+
+
+def _levels(nodes: Ints) -> Ints:
+    return nodes & (1 << _LEVEL_BITS) - 1
+
+
+def _ranges(nodes: Ints) -> tuple[Ints, Ints]:
+    starts = nodes >> _LEVEL_BITS
+    return starts, starts + (1 << 2 * _levels(nodes))
+
+
+def _quartered(rows: rounding.Rows) -> tuple[Ints, Floats]:
+    """Leaves for some cells: four Gaussians each, which add up to the cell's own moments.
+
+    They are placed as the quarters of an evenly filled cell would be, so it can still be split.
+    """
+    rows = np.repeat(rows, 4, axis=0)
+    seconds, mean, root = rounding.restore(rows)
+    corners = np.tile(_CORNERS, (len(rows) // 4, 1))
+    mean += np.sqrt(0.75) * np.einsum("nij,nj->ni", root[:, :, :2], corners)
+    root[:, :, :2] *= 0.5
+    level, ids = rows[:, 2:4].astype(np.int64).T
+    first = rows[:, :2].T.astype(np.int64) << level
+    column, row = np.clip(moments.leaf_index(mean[:, :2].T), first, first + (1 << level) - 1)
+    sums = moments.gaussian_sums(seconds / 4, mean, root @ root.transpose(0, 2, 1))
+    keys = ids << ID_SHIFT | moments.interleave(column, row) * (ids != REST)
+    return keys, np.hstack([sums, rounding.restore_runs(rows) / 4])

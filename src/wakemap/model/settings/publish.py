@@ -1,0 +1,52 @@
+"""The tuned constants of the statistics, their publication, and time."""
+
+# Cells.
+
+FIRST_LEVEL = 3
+"""Traffic in empty water starts a cell of 2**3 leaves, 1,024 m. Twice that blurs lanes."""
+SPLIT_NATS = 1.0
+"""What four Gaussians must gain over one, in all,"""
+SPLIT_NATS_A_PASS = 0.15
+"""and for each pass, so that a cell which is good enough is not split however full it gets."""
+PLACE_WORTH = 0.2
+"""What a nat on where vessels are is worth, against one on how they move."""
+OWN_SPEED = 0.03
+"""The variance of a vessel's own speed, as a share of its square, that a split may not fit."""
+
+# Gossip.
+
+REVIEW_S = 16
+"""Seconds between reviews of a coarse body, unless there is news."""
+PULSE_S = 32
+"""Seconds between pulses. With twice this, a tide's error is a fifth greater."""
+FULL_NATS = 0.5
+"""The dead-band of a full cell. It is seldom re-sent in any case, so it can afford a tight one."""
+YOUNG_NATS = 1.5
+"""What an empty cell's dead-band is wider by."""
+WEIGHT_NATS = 1.0
+"""The dead-band of a cell's weight,"""
+RUN_NATS = 3.0
+"""and that of its slope within tracks."""
+FULL_BAND_CELLS = 48
+"""With fewer cells the dead-band narrows: they cost few bytes, and each matters more."""
+LEAST_PASSES = 0.1
+"""A cell beside published ones of its component waits until it has this many."""
+ROUGHNESS = 0.025
+"""The coarsest step of velocity in a cell with one pass, as a share of its speed."""
+COUNT_SLACK = 0.1
+"""The share by which a component's count may be off."""
+
+# Time.
+
+NOW_S = 20.0
+"""The memory of the fast pulse, in seconds: a vessel tells little more until it is replaced."""
+RECENT_S = 1800.0
+"""That of the slow one. Two hours leave 2% of an old flow, and one shows 86% of a new one."""
+LEAP_S = 300
+"""A batch whose time is farther off than this waits for a second one to confirm it."""
+LONGEST_SILENCE_S = 8 * 86_400
+"""A timetable has no longer pause. Beyond it, a flow had closed or a clock was wrong."""
+LEAST_SILENCE_S = 1800
+"""Nothing is dormant sooner."""
+TELLING_PASSES = 8
+"""Cells that fell silent together are dormant only if they had this many passes in all."""

@@ -1,0 +1,82 @@
+"""Every batch is in the fine body once: its weights and velocities, and not only its count."""
+
+from itertools import islice
+
+import pytest
+
+from wakemap import model
+from wakemap.area import Area
+from wakemap.lab.sums import RowSums
+from wakemap.lab.worlds import KINDS, make_world
+from wakemap.model.publish.statistics import Statistics
+
+SECONDS = 60
+
+
+def traffic(kind, seconds=SECONDS):
+    """The batches of the busier of two sectors."""
+    world = make_world(kind, 7, Area(width_m=6000, height_m=6000), 6)
+    scans = [scan for each in islice(world.traffic([1, 4], 1.8e9), seconds) for scan in each]
+    sectors = ([batch for at, batch, _ in scans if at == sector] for sector in (1, 4))
+    return max(sectors, key=lambda batches: sum(map(len, batches)))
+
+
+def problems(batches, resume_at=(), new_stream_at=(), discard_at=()):
+    sums, learner, bodies, generation = RowSums(), model.Learner(), [b""], 0
+    for n, batch in enumerate(batches):
+        if n in resume_at:
+            learner = model.Learner.resume(bodies[-1])
+        if n in new_stream_at:
+            learner, bodies = model.Learner(), [*bodies, b""]
+        generation += n in discard_at
+        bodies[-1] = learner.fold(batch, model.Hint(generation=generation))
+        sums.add(str(len(bodies)), n + 1, batch)
+    assert sum(map(model.measurements, bodies)) == sum(map(len, batches))
+    return sums.expected(len(resume_at)).problems(sum(map(model.totals, bodies), model.Totals()))
+
+
+def spoil(monkeypatch, factor):
+    """Makes one batch in twenty count so many times in the statistics."""
+    observe, calls = Statistics.observe, iter(range(10**6))
+
+    def spoilt(self, ids, leaves, sums):
+        observe(self, ids, leaves, sums * (factor if next(calls) % 20 == 10 else 1))
+
+    monkeypatch.setattr(Statistics, "observe", spoilt)
+
+
+@pytest.mark.parametrize("kind", KINDS)
+def test_the_fine_body_has_every_batch_once_and_the_oracle_tells(kind, monkeypatch):
+    batches = traffic(kind)
+    assert problems(batches) == []
+    for factor in (0, 2):
+        spoil(monkeypatch, factor)
+        assert problems(batches) != []
+        monkeypatch.undo()
+
+
+@pytest.mark.parametrize("kind", ["fields4", "mixed", "untracked"])
+@pytest.mark.parametrize("event", ["resume_at", "new_stream_at", "discard_at"])
+def test_so_it_has_after_a_break(kind, event, monkeypatch):
+    batches = traffic(kind, 140)
+    assert problems(batches, **{event: [75]}) == []
+    spoil(monkeypatch, 0)
+    assert problems(batches, **{event: [75]}) != []
+
+
+def test_velocities_are_held_as_well_as_weights(monkeypatch):
+    observe = Statistics.observe
+
+    def faster(self, ids, leaves, sums):
+        sums[:, 3:5] *= 1.03
+        observe(self, ids, leaves, sums)
+
+    monkeypatch.setattr(Statistics, "observe", faster)
+    assert "times v" in " ".join(problems(traffic("fields4")))
+
+
+def test_a_batch_that_is_counted_but_never_weighed_is_refused():
+    statistics = Statistics(model.Learner().fold(traffic("mixed", 1)[0]))
+    next(iter(statistics.components.values())).count += 1
+    with pytest.raises(ValueError, match="add up"):
+        statistics.publish()
