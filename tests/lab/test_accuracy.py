@@ -34,7 +34,7 @@ def misses(score):
 
 
 def only(answers, keep):
-    return Answers(**{k: v if k == "ids" else v[keep] for k, v in vars(answers).items()})
+    return Answers(**{k: v if k in ("ids", "parts") else v[keep] for k, v in vars(answers).items()})
 
 
 def test_the_truth_meets_every_target_under_any_names(exam, truth):

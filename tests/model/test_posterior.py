@@ -1,35 +1,33 @@
-import dense_model
+import json
+from types import SimpleNamespace
+
 import numpy as np
 import pytest
-from cell_traffic import FIRST, Stream, bend, posterior, sail
+from dense_model import DenseField
+from exact_cells import FIRST, STRAY, Exact, bend, posterior, sail
 
-from wakemap.model import _field
-from wakemap.model.fuse.posterior import NULL
-from wakemap.model.learn import moments
-from wakemap.model.publish import rounding
-from wakemap.model.publish.body import STRAY, Cells
+from wakemap.area import Area
+from wakemap.model.fuse.pieces import NO_PATTERN
+from wakemap.model.fuse.posterior import cells as stored
+from wakemap.model.fuse.posterior.field import Equations, spacing_m
+from wakemap.node.land import Land
 
 BOX = (0, 0, 8192, 6144)
 CHI2_95 = 5.991
 
 
-def block_of(xy):
-    return moments.interleave(*moments.leaf_index(xy.T)) >> 6
+def fit(equations, pieces):
+    return equations.fit(pieces, stored.joined(pieces), 120)
 
 
-def unrounded(stream):
-    """The stream's recursively updated sums, as cells of 1,024 m."""
-    keys, sums = stream.statistics.cells(FIRST)
-    blocks, sums = moments.sum_by(keys >> 6, sums)
-    seconds, mean, cov = moments.gaussians(sums)
-    columns = (
-        seconds,
-        mean,
-        rounding.cholesky(cov, np.full(mean.shape, 1e-3)),
-        sums[:, moments.RUN_SUMS],
-    )
-    size_m = np.full(len(blocks), 1024.0)
-    return Cells(np.full(len(blocks), FIRST), size_m, *map(np.ascontiguousarray, columns))
+def growing_pieces():
+    """Each cell as a piece of its own, while traffic accumulates. Last, the cells themselves."""
+    batches = [r[(r[:, 2] > 0) & (r[:, 2] < BOX[3])] for r in sail(5, 300, 120, BOX, step_s=4)]
+    stages = [stored.records(Exact(np.concatenate(batches[:n]), 4.0)) for n in (10, 20, 30)]
+    for cells in stages:
+        slope = np.sin(cells["mean"][:, 0]) / 5000
+        cells["runs"] = 1e8 * cells["passes"][:, None] * np.column_stack([slope**0, slope])
+    return [[cell.tobytes() for cell in stage] for stage in stages], stored.widened(stages[-1])
 
 
 def lane(y, vx, vessels=200, seed=0):
@@ -47,51 +45,46 @@ def inside(error, cov):
 
 @pytest.fixture(scope="module")
 def sailed():
-    stream = Stream()
-    stream.fold_all(sail(3, 400, 300, BOX))
-    return stream
+    return Exact(np.concatenate(list(sail(3, 400, 300, BOX))), 2.0)
 
 
 def points(count, seed=0):
     return np.random.default_rng(seed).uniform((1000, 1500), (7000, 5000), (count, 2))
 
 
-def test_the_recursive_posterior_equals_a_dense_batch_fit():
-    batches, stream = list(sail(5, 300, 120, BOX, step_s=4)), Stream()
-    batches = [rows[(rows[:, 2] > 0) & (rows[:, 2] < BOX[3])] for rows in batches]
-    stream.fold_all(batches, seconds=4)
-    cells, rows = unrounded(stream), np.concatenate(batches)
-    blocks = block_of(rows[:, 1:3])
-    groups = [rows[blocks == block, 1:5] for block in np.unique(blocks)]
-    dense = dense_model.DenseModel(
-        [
-            dense_model.Cell(z, np.full(len(z), 4.0), 1024, runs)
-            for z, runs in zip(groups, cells.runs, strict=True)
-        ],
-        age_s=120,
-    )
-    xy = points(8)
-    found = posterior([cells], 120).velocity(*xy.T)
-    mean, cov, mean_cov = zip(*map(dense.at, xy), strict=True)
-    np.testing.assert_allclose(found.mean, mean, atol=1e-5)
-    np.testing.assert_allclose(found.cov, cov, atol=1e-5)
-    np.testing.assert_allclose(found.mean_cov, mean_cov, atol=1e-6)
+@pytest.mark.parametrize("count", [5, 400], ids=["by triangular solves", "by the band's inverse"])
+def test_the_recursive_posterior_equals_a_dense_batch_fit(count):
+    (pieces, *later), cells = growing_pieces()
+    equations = Equations()
+    for stage in later:
+        for first in range(0, len(stage), 5):
+            pieces[first : first + 5] = stage[first : first + 5]
+            field = fit(equations, pieces)
+    columns = SimpleNamespace(**{name: cells[name] for name in cells.dtype.names})
+    mean, doubt = DenseField(columns, spacing_m(cells), 120).at(xy := points(count))
+    found = field.at(xy)
+    np.testing.assert_allclose(found.speed[:, None] * found.course, mean, atol=1e-5)
+    np.testing.assert_allclose(found.doubt, doubt, rtol=1e-4)
 
 
-def test_the_recursive_slope_equals_a_batch_regression_within_tracks():
-    rows = np.concatenate(list(sail(0, 12, 40, (200, 400, 600, 600), spread=0.2)))
-    rows, stream = rows[rows[:, 5] < 12], Stream()
-    stream.fold_all(np.array_split(rows, 20))
-    information, moment = unrounded(stream).runs[0]
-    along = [np.hypot(*(rows[i, 1:3] - rows[int(rows[i, 5]), 1:3])) for i in range(len(rows))]
-    design = np.column_stack([along, rows[:, 5:] == np.arange(12)])
-    slope = np.linalg.lstsq(design, np.hypot(rows[:, 3], rows[:, 4]))[0][0]
-    assert moment / information == pytest.approx(slope, abs=0.3 / np.sqrt(information))
+def test_only_changed_cells_are_absorbed_and_no_history_changes_a_bit(monkeypatch):
+    stages, _ = growing_pieces()
+    rng, equations, pieces, xy = np.random.default_rng(0), Equations(), stages[0], points(20)
+    absorbed, add = [], Equations._add
+    fit(equations, pieces)
+    monkeypatch.setattr(Equations, "_add", lambda *a: absorbed.append(len(a[2])) or add(*a))
+    for _ in range(30):
+        pieces = [pieces[at] for at in rng.permutation(len(pieces))[3:]]
+        pieces += [stages[rng.integers(3)][at] for at in rng.integers(len(stages[0]), size=3)]
+        absorbed.clear()
+        found = fit(equations, pieces).at(xy)
+        assert 0 < sum(absorbed) <= 6
+        np.testing.assert_equal(found, fit(Equations(), sorted(pieces)).at(xy))
 
 
 def test_regions_cover_fresh_vessels_and_true_means(sailed):
     rng, xy = np.random.default_rng(1), points(3000)
-    found = posterior([sailed.cells], 300).velocity(*xy.T)
+    found = posterior([sailed], 300).velocity(*xy.T)
     truth = bend(xy)
     fresh = truth * rng.normal(1, 0.07, (len(xy), 1)) + rng.normal(0, 0.2, truth.shape)
     assert np.sqrt(((found.mean - truth) ** 2).sum(axis=1).mean()) < 0.1
@@ -100,62 +93,37 @@ def test_regions_cover_fresh_vessels_and_true_means(sailed):
     assert np.trace(found.mean_cov, axis1=1, axis2=2).mean() < 0.2**2
 
 
-def test_rounding_and_the_dead_band_cost_little_accuracy():
-    xy, squares = points(500), np.zeros(2)
-    for seed in range(24):
-        stream = Stream()
-        stream.fold_all(sail(seed, 300, 300, BOX, step_s=4), seconds=4)
-        for index, cells in enumerate([stream.cells, unrounded(stream)]):
-            squares[index] += ((posterior([cells], 300).velocity(*xy.T).mean - bend(xy)) ** 2).sum()
-    assert np.sqrt(squares[0] / squares[1]) < 1.1
-
-
 def test_an_answer_does_not_depend_on_the_other_points(sailed):
-    xy, fitted = points(500), posterior([sailed.cells], 300)
+    xy, fitted = points(500), posterior([sailed], 300)
     together = fitted.velocity(*xy.T)
     for index in range(0, 500, 50):
         alone = fitted.velocity(*xy[index : index + 1].T)
         for name in ("weight", "mean", "cov", "mean_cov"):
-            assert (getattr(alone, name) == getattr(together, name)[index]).all()
-
-
-@pytest.mark.skipif(not _field.CAN_RUN_AVX2, reason="needs a processor with AVX2")
-def test_both_instruction_sets_give_the_same_bits(sailed, monkeypatch):
-    strays, xy = Stream(), points(500)
-    strays.fold(lane(3000, 5, 5), STRAY, seconds=50)
-    wide = posterior([sailed.cells, strays.cells], 300).velocity(*xy.T)
-    monkeypatch.setattr("wakemap.model.fuse.posterior._field", _field)
-    plain = posterior([sailed.cells, strays.cells], 300).velocity(*xy.T)
-    np.testing.assert_equal(vars(wide), vars(plain))
+            np.testing.assert_allclose(getattr(alone, name)[0], getattr(together, name)[index])
 
 
 def test_weights_are_shares_of_the_traffic_at_the_point():
-    stream = Stream()
-    for component, rows in enumerate([lane(500, 5, 300), lane(500, -5, 100), lane(1700, 5)], FIRST):
-        stream.fold(rows, component, seconds=50)
-    found = posterior([stream.cells], 3600).velocity([2500, 2500], [500, 1700])
+    lanes = lane(500, 5, 300), lane(500, -5, 100), lane(1700, 5)
+    cells = [Exact(rows, 50, component) for component, rows in enumerate(lanes, FIRST)]
+    found = posterior(cells, 3600).velocity([2500, 2500], [500, 1700])
     assert list(zip(found.point, found.pattern, strict=True)) == [(0, 0), (0, 1), (1, 2)]
     np.testing.assert_allclose(found.weight, [0.75, 0.25, 1], atol=0.06)
     np.testing.assert_allclose(found.mean, [[5, 0], [-5, 0], [5, 0]], atol=0.1)
 
 
 def test_a_rare_pattern_is_offered_within_a_busy_lane():
-    stream = Stream()
-    stream.fold(lane(500, 5, 2000), FIRST, seconds=100)
-    stream.fold(lane(500, -5, 2), FIRST + 1, seconds=50)
-    found = posterior([stream.cells], 3600).velocity([2500], [500])
+    cells = [Exact(lane(500, 5, 2000), 100), Exact(lane(500, -5, 2), 50, FIRST + 1)]
+    found = posterior(cells, 3600).velocity([2500], [500])
     assert found.pattern.tolist() == [0, 1]
     assert found.weight[1] < 1e-3
 
 
 def test_a_gap_between_a_broad_patterns_tracks_keeps_a_share_but_one_beside_a_lane_does_not():
     def share(*tracks_y):
-        stream = Stream()
-        stream.fold(lane(8500, 5, 3), FIRST, seconds=50)
-        for y in tracks_y:
-            for x in range(-5000, 10_000, 5000):
-                stream.fold(lane(y, -5, 1) + np.array([0, x, 0, 0, 0, 0]), FIRST + 1, seconds=50)
-        found = posterior([stream.cells], 3600).velocity([2500], [8500])
+        stretches = np.outer([-5000, 0, 5000], np.eye(6)[1])
+        broad = np.concatenate([lane(y, -5, 1) + step for y in tracks_y for step in stretches])
+        cells = [Exact(lane(8500, 5, 3), 50), Exact(broad, 50, FIRST + 1)]
+        found = posterior(cells, 3600).velocity([2500], [8500])
         return found.weight[found.pattern == 1].sum()
 
     assert share(3500, 4500, 5500, 6500, 10_500, 11_500, 12_500, 13_500) > 0.01
@@ -163,28 +131,102 @@ def test_a_gap_between_a_broad_patterns_tracks_keeps_a_share_but_one_beside_a_la
 
 
 def test_traffic_in_no_pattern_is_one_null_candidate():
-    stream = Stream()
-    stream.fold(lane(500, 5), FIRST, seconds=50)
-    stream.fold(np.array([[0, 20_000, 20_000, -3, 4, 0]], float), STRAY)
-    found = posterior([stream.cells], 3600).velocity([20_000], [20_000])
-    assert (found.pattern.tolist(), found.weight.tolist()) == ([NULL], [1])
+    cells = [
+        Exact(lane(500, 5), 50),
+        Exact(np.array([[0, 20_000, 20_000, -3, 4, 0]], float), 2, STRAY),
+    ]
+    found = posterior(cells, 3600).velocity([20_000], [20_000])
+    assert (found.pattern.tolist(), found.weight.tolist()) == ([NO_PATTERN], [1])
     np.testing.assert_allclose(found.mean, [[-3, 4]], atol=0.1)
 
 
 def test_many_strays_make_room_everywhere_for_an_unusual_vessel():
-    stream = Stream()
-    stream.fold(lane(500, 5), FIRST, seconds=50)
-    stream.fold(lane(20_000, 5, 50), STRAY, seconds=50)
-    found = posterior([stream.cells], 3600).velocity([2500], [500])
-    assert found.pattern.tolist() == [0, NULL]
+    cells = [Exact(lane(500, 5), 50), Exact(lane(20_000, 5, 50), 50, STRAY)]
+    found = posterior(cells, 3600).velocity([2500], [500])
+    assert found.pattern.tolist() == [0, NO_PATTERN]
     assert found.weight.sum() == pytest.approx(1)
     assert inside(np.array([[-4.0, 2.0]]) - found.mean[1:], found.cov[1:]) == 1
 
 
 @pytest.mark.parametrize("xy", [([], []), ([2500], [2500]), ([1e12, np.nan], [0, 0])])
 def test_there_is_no_candidate_where_nothing_is_known(xy):
-    stream = Stream()
-    stream.fold(lane(500, 5), np.arange(4000) % 2 * FIRST, seconds=50)
-    for cells in ([stream.cells], []):
+    for cells in [Exact(lane(500, 5), 50), Exact(lane(500, 5), 50, STRAY)], []:
         found = posterior(cells, 3600).velocity(*xy)
         assert found.cov.shape == (0, 2, 2)
+
+
+def test_density_is_the_vessels_in_a_square_kilometre(sailed):
+    """400 vessels sail 50 square kilometres, and a few leave by the sides."""
+    found = posterior([sailed], 300).velocity(*points(500).T)
+    assert found.density.mean() == pytest.approx(400 / 50.3, rel=0.15)
+    assert posterior([sailed], 300).velocity([30_000], [0]).density.tolist() == [0]
+
+
+def test_the_margin_of_known_water_shrinks_as_traffic_grows():
+    def answered(vessels):
+        cells = [Exact(lane(500, 5, vessels), 50)]
+        found = posterior(cells, 3600).velocity([2560] * 3, [500, 800, 1500])
+        return found.point.tolist()
+
+    assert (answered(3), answered(3000)) == ([0, 1, 2], [0, 1])
+
+
+def test_land_has_answers_only_where_traffic_was_measured():
+    def ring(x0, y0, x1, y1):
+        return np.transpose(Area().to_lonlat([x0, x1, x1, x0, x0], [y0, y0, y1, y1, y0])).tolist()
+
+    def answered(**properties):
+        shape = {"type": "Polygon", "coordinates": [ring(0, 0, 5000, 5000), lake]}
+        feature = {"type": "Feature", "properties": properties, "geometry": shape}
+        land = Land(
+            json.dumps({"type": "FeatureCollection", "features": [feature]}).encode(), Area()
+        )
+        fitted = posterior(cells, 3600, land=land)
+        return fitted.velocity([2560, 2560, 3600, 2560], [500, 900, 900, -100]).point.tolist()
+
+    cells, lake = [Exact(lane(500, 5, 20), 50)], ring(3400, 800, 3800, 1000)
+    assert (answered(), answered(rough=True)) == ([0, 2, 3], [0, 1, 2, 3])
+
+
+def test_the_present_scales_the_speed_and_adds_its_doubt(sailed):
+    def drift(pattern, x, y):
+        return np.full(len(x), np.log(0.85)), np.full(len(x), 0.03**2), 0.0
+
+    xy = points(50).T
+    before, now = (posterior([sailed], 300, drift=d).velocity(*xy) for d in (None, drift))
+    np.testing.assert_allclose(now.mean, 0.85 * before.mean)
+    added = 0.03**2 * now.mean[:, :, None] * now.mean[:, None]
+    np.testing.assert_allclose(now.mean_cov, 0.85**2 * before.mean_cov + added, atol=1e-12)
+
+
+def test_only_untidy_water_has_parts_and_they_predict_better(sailed):
+    """Boats wind up and down a creek at speeds from 1 to 12 m/s, all in one pattern."""
+
+    def creek(seed, vessels, sign):
+        rng = np.random.default_rng(seed)
+        x = rng.uniform(0, 4000, (vessels, 1)) + np.arange(0, 600, 30)
+        heading = np.arctan(np.cos(x / 300)) + rng.standard_t(3, x.shape) / 20
+        y = 500 + 300 * np.sin(x / 300) + rng.normal(0, 60, (vessels, 1))
+        speed = sign * rng.choice([1, 3, 3.5, 12], (vessels, 1))
+        columns = 0 * x, x, y, speed * np.cos(heading), speed * np.sin(heading), 0 * x
+        return (
+            np.stack(columns, axis=-1).reshape(-1, 6)
+            + np.eye(6)[5] * (np.arange(x.size) // 20)[:, None]
+        )
+
+    def likelihood(gaussians, point):
+        error = fresh[point, 3:5] - gaussians.mean
+        distance = (error * np.linalg.solve(gaussians.cov, error[:, :, None])[:, :, 0]).sum(axis=1)
+        each = gaussians.weight * np.exp(-distance / 2) / np.sqrt(np.linalg.det(gaussians.cov))
+        return np.log(np.bincount(point, each) + 1e-6).mean()
+
+    assert not len(posterior([sailed], 300).velocity(*points(500).T).parts.weight)
+    cells = [Exact(creek(1 + sign, 60, sign), 10, size_m=256.0) for sign in (1, -1)]
+    fresh = np.concatenate([creek(5 + sign, 50, sign) for sign in (1, -1)])
+    found = posterior(cells, 3600).velocity(*fresh[:, 1:3].T)
+    parts, mixed = found.parts, np.unique(found.parts.candidate)
+    assert len(np.unique(found.point[mixed])) == len(fresh)
+    np.testing.assert_allclose(
+        np.bincount(parts.candidate, parts.weight)[mixed], found.weight[mixed]
+    )
+    assert likelihood(parts, found.point[parts.candidate]) > likelihood(found, found.point) + 0.3

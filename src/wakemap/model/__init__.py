@@ -7,7 +7,7 @@ A *body* is one stream's statistics as bytes. A `Learner` folds batches into it 
 from wakemap.model.fuse.flowlines import FlowLine, flow_lines
 from wakemap.model.fuse.fusion import FleetMap, Fuser, Pattern
 from wakemap.model.fuse.pieces import Period
-from wakemap.model.fuse.posterior import Candidates
+from wakemap.model.fuse.posterior import Candidates, Parts
 from wakemap.model.learn.stamps import fleet_stamp
 from wakemap.model.learner import Hint, Learner
 from wakemap.model.publish.body import Sector, Totals, diff, measurements, patch, sector, totals
@@ -21,6 +21,7 @@ __all__ = [
     "Fuser",
     "Hint",
     "Learner",
+    "Parts",
     "Pattern",
     "Period",
     "Sector",

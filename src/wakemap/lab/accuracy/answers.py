@@ -7,6 +7,7 @@ import numpy as np
 
 from wakemap.area import Floats
 from wakemap.lab.worlds.flows import Ints
+from wakemap.model import Parts
 
 if TYPE_CHECKING:
     from wakemap.client import Operator
@@ -25,12 +26,22 @@ class Answers:
     mean: Floats
     cov: Floats
     mean_cov: Floats
+    parts: Parts | None = None
 
     def log_densities(self, velocity: Floats) -> Floats:
-        """For each candidate, log(weight * N(its point's velocity | mean, cov))."""
-        distance = squared_distance(velocity[self.point] - self.mean, self.cov)
-        log_normal = -0.5 * (distance + np.linalg.slogdet(self.cov)[1]) - np.log(2 * np.pi)
-        return np.log(np.maximum(self.weight, 1e-300)) + log_normal
+        """For each candidate, log(weight * the density of its point's velocity)."""
+        found, parts = _log_normal(self, velocity[self.point]), self.parts
+        if parts:
+            found[parts.candidate] = -np.inf
+            each = _log_normal(parts, velocity[self.point[parts.candidate]])
+            np.logaddexp.at(found, parts.candidate, each)
+        return found
+
+
+def _log_normal(gaussians: Answers | Parts, velocity: Floats) -> Floats:
+    distance = squared_distance(velocity - gaussians.mean, gaussians.cov)
+    log_normal = -0.5 * (distance + np.linalg.slogdet(gaussians.cov)[1]) - np.log(2 * np.pi)
+    return np.log(np.maximum(gaussians.weight, 1e-300)) + log_normal
 
 
 class Source(Protocol):
@@ -46,9 +57,8 @@ def from_map(fleet_map: "FleetMap") -> Source:
     def ask(xy: Floats) -> Answers:
         found = fleet_map.velocity(xy[:, 0].copy(), xy[:, 1].copy())
         ids = [pattern.id for pattern in fleet_map.patterns]
-        return Answers(
-            ids, found.point, found.pattern, found.weight, found.mean, found.cov, found.mean_cov
-        )
+        columns = found.point, found.pattern, found.weight, found.mean, found.cov, found.mean_cov
+        return Answers(ids, *columns, found.parts)
 
     return ask
 
@@ -62,6 +72,14 @@ def from_operator(operator: "Operator") -> Source:
         index = {name: i for i, name in enumerate(ids)}
         pattern = np.array([index.get(name, -1) for name in found.pattern], dtype=np.int64)
         mean = np.column_stack([found.vx, found.vy])
-        return Answers(ids, found.point, pattern, found.weight, mean, found.cov, found.mean_cov)
+        listed = [(at, part) for at, parts in enumerate(found.parts) for part in parts or ()]
+        parts = Parts(
+            np.array([at for at, _ in listed], int),
+            np.array([part["weight"] for _, part in listed]),
+            np.reshape([(part["vx"], part["vy"]) for _, part in listed], (-1, 2)),
+            np.reshape([part["cov"] for _, part in listed], (-1, 2, 2)),
+        )
+        columns = found.point, pattern, found.weight, mean, found.cov, found.mean_cov
+        return Answers(ids, *columns, parts)
 
     return ask

@@ -17,8 +17,7 @@ from wakemap.model.fuse import listing, names
 from wakemap.model.fuse.join import Joiner
 from wakemap.model.fuse.parts import Decoder, Parts
 from wakemap.model.fuse.pieces import Labelled, Period
-from wakemap.model.fuse.posterior import Candidates, Posterior
-from wakemap.model.fuse.solver import Solver
+from wakemap.model.fuse.posterior import Candidates, Posterior, Solver
 from wakemap.model.learn import moments
 from wakemap.model.learn.moments import Ints
 

@@ -1,0 +1,250 @@
+"""Each pattern's share of the traffic at a point, and the posterior of its velocity there."""
+
+from collections.abc import Callable, Sequence
+from dataclasses import dataclass
+from functools import partial
+from itertools import chain
+
+import numpy as np
+from numpy.typing import ArrayLike
+
+from wakemap.area import Floats
+from wakemap.model.fuse.pieces import LEFT_OUT, NO_PATTERN, Labelled
+from wakemap.model.fuse.posterior import cells as stored
+from wakemap.model.fuse.posterior import footprints, mixture
+from wakemap.model.fuse.posterior.field import Equations, Field
+from wakemap.model.fuse.posterior.mixture import Gaussians
+from wakemap.model.learn.moments import Ints
+from wakemap.model.publish import body as bodies
+from wakemap.model.settings import posterior as settings
+
+_FARTHEST_M = 1e7
+_STRAY_DOUBT = 0.25
+"""Strays share no field, so their mean is given this share of their spread as its own."""
+
+
+@dataclass(frozen=True)
+class Parts:
+    """The Gaussians of those candidates that one describes poorly: by candidate, heaviest first."""
+
+    candidate: Ints  # (m,)
+    weight: Floats  # (m,), summing to the candidate's
+    mean: Floats  # (m, 2)
+    cov: Floats  # (m, 2, 2)
+
+
+@dataclass(frozen=True)
+class Candidates:
+    """Columns, sorted by point and then heaviest first."""
+
+    point: Ints  # (k,)
+    pattern: Ints  # (k,), NO_PATTERN for moving traffic that fits none
+    weight: Floats  # (k,)
+    mean: Floats  # (k, 2)
+    cov: Floats  # (k, 2, 2), of one vessel's measured velocity
+    mean_cov: Floats  # (k, 2, 2), of the mean
+    parts: Parts
+    density: Floats  # (points,), moving vessels per square kilometre
+
+
+Pieces = Sequence[Sequence[bytes]]
+"""Of the traffic in no pattern, and then of each pattern."""
+Drift = Callable[[int, Floats, Floats], tuple[Floats, Floats, float]]
+"""For a pattern at some points: the log of its speed now over the long run's, the variance of that,
+and the variance that drift has added to the long run's spread."""
+
+
+class Solver:
+    """`posterior` is a pure function of its argument. This class only remembers earlier work."""
+
+    def __init__(self, land: footprints.Land | None = None) -> None:
+        self._land, self._decoder = land, stored.Decoder()
+        self._equations: dict[str, Equations] = {}
+
+    def posterior(self, labelled: Labelled) -> "Posterior":
+        read = {stream: bodies.read(body) for stream, body in labelled.bodies.items()}
+        pieces: list[list[bytes]] = [[] for _ in range(len(labelled.ids) + 1)]
+        rates: list[list[float]] = [[] for _ in pieces]
+        for stream, own in self._decoder.pieces(read).items():
+            records = read[stream].components
+            if not own:
+                continue
+            rate = 1 / (records["last_t"].max() - records["first_t"].min() + 1)
+            labels = dict(
+                zip(records["id"].tolist(), labelled.labels[stream].tolist(), strict=True)
+            )
+            for component, dormant, piece in own:
+                label = labels[component]
+                if label != LEFT_OUT and not (dormant and labelled.period == "present"):
+                    pieces[label + 1].append(piece)
+                    rates[label + 1].append(rate)
+        self._equations = {key: self._equations.get(key) or Equations() for key in labelled.ids}
+        equations = list(self._equations.values())
+        return Posterior(pieces, rates, labelled.ages_s, equations, None, self._land)
+
+
+class Posterior:
+    """A pattern's field is solved only once a point in its water is asked for."""
+
+    def __init__(
+        self,
+        pieces: Pieces,
+        rates: Sequence[Sequence[float]],
+        ages_s: Floats,
+        equations: Sequence[Equations],
+        drift: Drift | None = None,
+        land: footprints.Land | None = None,
+    ) -> None:
+        """A piece's rate turns its cells' seconds into the vessels to expect in them."""
+        self._pieces, self._ages_s, self._equations = pieces, ages_s, equations
+        self._drift, self._land, self._fields = drift, land, dict[int, Field]()
+        every = list(chain.from_iterable(pieces))
+        sizes = np.fromiter(map(len, every), np.int64) // stored.STORED.itemsize
+        self._cells = stored.joined(every)
+        self._places = footprints.places(self._cells)
+        self._rates = np.fromiter(chain.from_iterable(rates), float).repeat(sizes)
+        self._labels = (np.arange(len(pieces)) - 1).repeat(list(map(len, pieces))).repeat(sizes)
+        self._bounds = self._labels.searchsorted(np.arange(len(pieces))).tolist()
+        """The first cell of each pattern, and then their number."""
+        vessels = self._cells["seconds"] * self._rates
+        strays = vessels[: self._bounds[0]].sum() / (vessels.sum() or 1)
+        self._novelty = min(strays, settings.MOST_NOVELTY) * (strays > 10 * settings.LEAST_SHARE)
+
+    def support(self, pattern: int) -> tuple[Floats, Floats, Floats, Floats]:
+        """The centroid, size and passes of each of a pattern's cells."""
+        cells = stored.widened(self._own(pattern))
+        return cells["mean"][:, 0], cells["mean"][:, 1], cells["size_m"], cells["passes"]
+
+    def velocity(self, x: ArrayLike, y: ArrayLike) -> Candidates:
+        xy = np.column_stack([np.ravel(x), np.ravel(y)]).astype(float)
+        xy = np.nan_to_num(xy, nan=_FARTHEST_M).clip(-_FARTHEST_M, _FARTHEST_M)
+        near = self._near(xy)
+        density, point, pattern, share = self._shares(xy, near)
+        is_stray = pattern == NO_PATTERN
+        fields, doubt, disorder, faster = self._from_fields(
+            xy, point[~is_stray], pattern[~is_stray], share[~is_stray]
+        )
+        strays = mixture.totals(point[is_stray], share[is_stray], len(xy))
+
+        total = partial(mixture.totals, fields.point, count=len(xy))
+        disorder = total(fields.weight * disorder) / (total(fields.weight) + 1e-12)
+        untidy = np.interp(disorder, (settings.TIDY, settings.UNTIDY), (0, settings.MOST_UNTIDY))
+        only_strays = near.take(np.flatnonzero(near.labels == NO_PATTERN))
+        tidy_strays = _pools(xy, np.flatnonzero((untidy == 0) & (strays > 0)), only_strays)
+        pooled = _pools(xy, np.flatnonzero(untidy), near)
+        owner = self._index(fields, pooled)
+        pooled = pooled.take((owner >= 0) | (pooled.pattern == NO_PATTERN))
+        if self._drift:
+            ratio = np.append(faster, 1)[self._index(fields, pooled), None]
+            pooled = pooled._replace(mean=pooled.mean * ratio, cov=pooled.cov * ratio**2)
+        fields = fields.times(1 - untidy[fields.point])
+        others = [
+            tidy_strays.times(strays[tidy_strays.point]),
+            pooled.times(1 - untidy[pooled.point]).take(pooled.pattern == NO_PATTERN),
+            mixture.heavy_tailed(pooled.times(untidy[pooled.point])),
+        ]
+        if self._novelty:
+            novel = mixture.novel(mixture.joined([fields, *others]), len(xy))
+            others.append(novel.times(self._novelty / (1 - self._novelty)))
+        return self._ranked(fields, doubt, mixture.joined(others), 1e6 * density)
+
+    def _own(self, pattern: int) -> stored.Cells:
+        return self._cells[self._bounds[pattern] : self._bounds[pattern + 1]]
+
+    def _near(self, xy: Floats) -> footprints.Near:
+        at = footprints.reaching(xy, self._places) if len(xy) else self._labels[:0]
+        labels, broad = self._labels[at], np.zeros(len(self._pieces))
+        for pattern in np.flatnonzero(np.bincount(labels + 1)[1:]).tolist():
+            broad[pattern] = footprints.breadth(self._own(pattern))
+        return footprints.Near(self._cells.take(at), labels, self._rates[at], broad[labels])
+
+    def _shares(self, xy: Floats, near: footprints.Near) -> tuple[Floats, Ints, Ints, Floats]:
+        """The vessels a square metre at each point, and (point, pattern, share) by pattern."""
+        density, found = np.zeros(len(xy)), [(self._labels[:0], self._labels[:0], self._rates[:0])]
+        ashore = self._land(xy) if self._land else np.zeros(len(xy), bool)
+        for tile in footprints.tiles(xy, near, settings.SMOOTH):
+            labels = near.labels[tile.cells]
+            starts = np.flatnonzero(np.append(True, labels[1:] != labels[:-1]))
+            each = np.add.reduceat(tile.density, starts, axis=1)
+            each *= footprints.known(tile, xy, near.cells, ashore)[:, None]
+            density[tile.points] = total = each.sum(axis=1)
+            row, column = np.nonzero(each > settings.LEAST_SHARE * total[:, None])
+            found.append((tile.points[row], labels[starts][column], each[row, column] / total[row]))
+        point, pattern, share = map(np.concatenate, zip(*found, strict=True))
+        order = (pattern << 32 | point).argsort()
+        return density, point[order], pattern[order], share[order]
+
+    def _from_fields(
+        self, xy: Floats, point: Ints, pattern: Ints, share: Floats
+    ) -> tuple[Gaussians, Floats, Floats, Floats]:
+        """The patterns' Gaussians, their means' covariances, their disorder, and the present's
+        factor on their speeds."""
+        mean, (cov, mean_cov) = np.empty((len(point), 2)), np.empty((2, len(point), 3))
+        disorder, faster = np.ones((2, len(point)))
+        starts = np.flatnonzero(np.diff(pattern, prepend=-1)).tolist()
+        for own in map(slice, starts, [*starts[1:], None]):
+            index, places = int(pattern[own][0]), xy[point[own]]
+            if index not in self._fields:
+                self._fields[index] = self._equations[index].fit(
+                    self._pieces[index + 1], self._own(index), self._ages_s[index]
+                )
+            speed, course, doubt, spread, disorder[own] = self._fields[index].at(places)
+            if self._drift:
+                log_ratio, variance, drifted = self._drift(index, *places.T)
+                faster[own] = np.exp(log_ratio)
+                doubt[:, 0] += variance
+                spread[:, 0] = np.maximum(spread[:, 0] - drifted, spread[:, 0] / 10)
+            doubt += settings.UNRESOLVED * spread
+            mean[own] = (speed * faster[own])[:, None] * course
+            mean_cov[own] = mixture.oriented(mean[own], *doubt.T)
+            cov[own] = mixture.oriented(mean[own], *(doubt + spread).T)
+        return Gaussians(point, pattern, share, mean, cov), mean_cov, disorder, faster
+
+    @staticmethod
+    def _index(fields: Gaussians, others: Gaussians) -> Ints:
+        """The row of `fields` with the same point and pattern as each of `others`, or -1."""
+        keys, wanted = (g.pattern << 32 | g.point for g in (fields, others))
+        at = keys.searchsorted(wanted)
+        return np.where(np.append(keys, -1)[at] == wanted, at, -1)
+
+    def _ranked(
+        self, fields: Gaussians, doubt: Floats, others: Gaussians, density: Floats
+    ) -> Candidates:
+        """A pattern's candidate is its field's Gaussian, and the null candidate has the moments of
+        its own. Whichever is made of several Gaussians that matter has those as its parts."""
+        strays = others.take(others.pattern == NO_PATTERN)
+        strays = strays.take(strays.point.argsort(kind="stable"))
+        null = mixture.merged(strays, strays.point)
+        whole = mixture.joined([fields, null])
+        doubt = np.concatenate([doubt, _STRAY_DOUBT * null.cov])
+        owner = self._index(fields, others)
+        own = owner >= 0
+        weight = whole.weight + np.bincount(owner[own], others.weight[own], len(whole.weight))
+        weight /= np.bincount(whole.point, weight)[whole.point]
+        order = (whole.point - weight / 2).argsort()
+
+        owner[~own] = len(fields.point) + null.point.searchsorted(others.point[~own])
+        mixed = np.unique(owner[own])
+        parts, owner = mixture.joined([fields.take(mixed), others]), np.append(mixed, owner)
+        kept = parts.weight > settings.LEAST_PART / 4
+        kept &= np.bincount(owner, kept)[owner] > 1
+        parts, owner = parts.take(kept), owner[kept]
+        share = parts.weight / np.bincount(owner, parts.weight)[owner]
+        rank = np.empty_like(order)
+        rank[order] = np.arange(len(order))
+        at = (rank[owner] - share / 2).argsort()
+        listed = Parts(
+            rank[owner[at]], (share * weight[owner])[at], parts.mean[at], _square(parts.cov[at])
+        )
+        point, pattern, weight, mean, cov = whole._replace(weight=weight).take(order)
+        mean_cov = _square(doubt.take(order, axis=0))
+        return Candidates(point, pattern, weight, mean, _square(cov), mean_cov, listed, density)
+
+
+def _pools(xy: Floats, points: Ints, near: footprints.Near) -> Gaussians:
+    found = mixture.pools(xy[points], near) if len(points) else mixture.joined([])
+    return found._replace(point=points[found.point])
+
+
+def _square(cov: Floats) -> Floats:
+    return cov.take([[0, 1], [1, 2]], axis=1)

@@ -1,0 +1,158 @@
+"""How much of each cell's traffic to expect at a point, and where the fleet knows the water.
+
+A cell's *footprint* is a Student's t density of vessel time, which fades out at its reach:
+
+    peak (1 + q)^-2 min(1, 2 - 2 r^2 / reach^2),    q = d^T form d,    r = |d|
+
+where d is the point less the centroid. Both q and r^2 are quadratic in the point, so for a tile of
+points each is one matrix product.
+"""
+
+from collections.abc import Callable, Iterator
+from typing import NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from wakemap.area import Floats
+from wakemap.model.fuse.posterior import cells as stored
+from wakemap.model.fuse.posterior import splines
+from wakemap.model.fuse.posterior.cells import Cells
+from wakemap.model.learn.moments import Ints
+from wakemap.model.settings import posterior as settings
+
+Mask = NDArray[np.bool_]
+Land = Callable[[Floats], Mask]
+"""Whether each of (n, 2) points is ashore."""
+
+_CELLS_AT_ONCE = 4000
+_PAIRS_IN_TILE = 60_000
+"""Of points and cells. Fewer would leave numpy's overhead, and more the processor's cache."""
+
+
+class Near(NamedTuple):
+    """Some cells in the order of their patterns, with what the map says of each."""
+
+    cells: Cells
+    labels: Ints
+    rates: Floats
+    """They turn a cell's seconds into the vessels to expect in it."""
+    broad: Floats
+
+    def take(self, at: Ints) -> "Near":
+        return Near._make(column.take(at) for column in self)
+
+
+class Tile(NamedTuple):
+    """Some points, and the cells that may reach them, in their order."""
+
+    points: Ints  # (p,)
+    cells: Ints  # (c,)
+    density: Floats  # (p, c), vessels a square metre
+    fade: Floats  # (p, c)
+    close: Mask  # (p,), true only within NEAR_M of a centroid
+
+
+def breadth(cells: Cells) -> float:
+    """From 0 for a lane to 1 for a broad field, by how well its cells fill large squares."""
+    xy, sides_m = cells["mean"][:, :2], (settings.BREADTH_M * k for k in (1, 4, 16))
+    fine, middle, coarse = (len(splines.distinct(splines.square_of(xy, s))) for s in sides_m)
+    return float(np.interp(max(fine / middle, middle / coarse) / 16, settings.FILLED, (0, 1)))
+
+
+def _shapes(cells: Cells, shape: settings.Footprint, broad: Floats) -> Floats:
+    """(4, n): each footprint's form as xx, xy, yy, and its peak in vessel seconds a square metre.
+
+    Future tracks lie around the past ones: widely if those are few and the pattern is broad, and
+    onward if they are straight.
+    """
+    size_m, root = cells["size_m"], cells["root"]
+    speed, course = stored.polar(cells["mean"][:, 2:])
+    turning = stored.along_and_across(course, root[:, 2:, :2])[1] / (settings.TURN * speed) ** 2
+    onward = (shape.onward * size_m) ** 2 / (1 + turning)
+    sideways_m = (shape.sideways + shape.broad * broad) * size_m / (1 + cells["passes"])
+    blur = sideways_m**2 + settings.BLUR_M**2
+    (east, north), a, b, c = course.T, root[:, 0, 0], root[:, 1, 0], root[:, 1, 1]
+    xx = shape.widen * a * a + onward * east * east + blur
+    xy = shape.widen * a * b + onward * east * north
+    yy = shape.widen * (b * b + c * c) + onward * north * north + blur
+    # The integral of (1 + q)^-2, less what the fading takes from a round footprint.
+    det, small = xx * yy - xy * xy, (xx + yy) / 2 / cells["reach_m"] ** 2
+    volume = np.pi * np.sqrt(det) / (1 + small / 0.75)
+    peak = (cells["seconds"] + shape.unseen_s_per_m * size_m) / volume
+    return np.array([yy / det, -xy / det, xx / det, peak])
+
+
+def reaching(xy: Floats, place: Floats) -> Ints:
+    """Which of some cells, given as rows of x, y and reach, reach the box around the points."""
+    low, high = (extreme(xy, axis=0)[:, None] for extreme in (np.min, np.max))
+    gap = np.maximum(np.maximum(low - place[:2], place[:2] - high), 0) ** 2
+    return np.flatnonzero(gap[0] + gap[1] < place[2] ** 2)
+
+
+def places(cells: Cells) -> Floats:
+    return np.array([*cells["mean"].T[:2], cells["reach_m"]], float)
+
+
+def tiles(xy: Floats, near: Near, shape: settings.Footprint) -> Iterator[Tile]:
+    """Cuts the points into compact groups."""
+    shapes = np.empty((4, len(near.cells)))
+    for some in (slice(at, at + _CELLS_AT_ONCE) for at in range(0, len(shapes.T), _CELLS_AT_ONCE)):
+        shapes[:, some] = _shapes(stored.widened(near.cells[some]), shape, near.broad[some])
+    shapes[3] *= near.rates
+    waiting = [(np.arange(len(xy)), np.arange(len(near.cells)), places(near.cells))][: len(xy)]
+    while waiting:
+        points, cells, place = waiting.pop()
+        own = xy.take(points, axis=0)
+        kept = reaching(own, place)
+        cells, place = cells[kept], place.take(kept, axis=1)
+        if len(points) > 1 and len(points) * len(cells) > _PAIRS_IN_TILE:
+            order, cut = own[:, np.ptp(own, axis=0).argmax()].argsort(), len(points) // 2
+            waiting += [(points[side], cells, place) for side in (order[:cut], order[cut:])]
+        elif len(cells):
+            x, y = (own - own[0]).T
+            powers = np.array([x * x, x * y, y * y, x, y, np.ones(len(x))]).T
+            centre, per_reach2 = place[:2] - own[0, :, None], -1 / place[2] ** 2
+            *form, peak = shapes.take(cells, axis=1)
+            fade = powers @ (2 * _quadratic(centre, per_reach2, 0 * per_reach2, per_reach2))
+            close = fade.max(axis=1) > 2 - 2 * (settings.NEAR_M / place[2].max()) ** 2
+            np.clip(fade, 0, 1, out=fade)
+            q = powers @ _quadratic(centre, *form)
+            q *= q
+            density = np.divide(fade, q, out=q)
+            density *= peak
+            yield Tile(points, cells, density, fade, close)
+
+
+def _quadratic(centre: Floats, xx: Floats, xy: Floats, yy: Floats) -> Floats:
+    """(6, c): the coefficients of 1 + d^T [[xx, xy], [xy, yy]] d, for d = point - centre."""
+    east, north = xx * centre[0] + xy * centre[1], xy * centre[0] + yy * centre[1]
+    constant = 1 + east * centre[0] + north * centre[1]
+    return np.array([xx, 2 * xy, yy, -2 * east, -2 * north, constant])
+
+
+def known(tile: Tile, xy: Floats, cells: Cells, ashore: Mask) -> Mask:
+    """Whether each point of a tile is near enough to measured traffic to have an answer.
+
+    Beside a lone track, the next may well lie a kilometre off. Beside thousands, what none has
+    touched is probably no water. So the margin shrinks with the track around, and is nil ashore.
+    """
+    answered = tile.close & ~ashore[tile.points]  # That settles most points cheaply.
+    if not answered.all():
+        doubtful, near = np.flatnonzero(~answered), stored.widened(cells.take(tile.cells))
+        points, fade, root = tile.points[doubtful], tile.fade[doubtful], near["root"]
+        track_m = fade @ (near["passes"] * near["size_m"])
+        margin_m = settings.NEAR_M + settings.FAR_M / (1 + track_m / settings.BUSY_M)
+        margin_m[ashore[points]] = 0
+        east, north = (xy[points, k, None] - near["mean"][:, k] for k in (0, 1))
+        first, second = standardised(east, north, root, settings.BLUR_M)
+        deviations = np.sqrt(first * first + second * second) + 1e-9
+        beyond_m = np.sqrt(east * east + north * north) * (1 - settings.EXTENT / deviations)
+        answered[doubtful] = ((beyond_m <= margin_m[:, None]) & (fade > 0)).any(axis=1)
+    return answered
+
+
+def standardised(east: Floats, north: Floats, root: Floats, blur_m: float) -> tuple[Floats, Floats]:
+    """Offsets from the cells' centroids, in standard deviations along their two axes."""
+    first = east / np.sqrt(root[:, 0, 0] ** 2 + blur_m**2)
+    return first, (north - root[:, 1, 0] * first) / np.sqrt(root[:, 1, 1] ** 2 + blur_m**2)

@@ -1,0 +1,153 @@
+"""Velocities as mixtures of Gaussians, straight from the cells around a point.
+
+This serves where no smooth field does: for traffic in no pattern, and in untidy water, where
+vessels berth, turn and differ widely in speed.
+"""
+
+from collections.abc import Iterable
+from typing import NamedTuple
+
+import numpy as np
+
+from wakemap.area import Floats
+from wakemap.model.fuse.pieces import NO_PATTERN
+from wakemap.model.fuse.posterior import cells as stored
+from wakemap.model.fuse.posterior import footprints
+from wakemap.model.fuse.posterior.cells import Cells
+from wakemap.model.learn.moments import Ints
+from wakemap.model.settings import posterior as settings
+
+_LEAST_EXTENT_M = 20.0
+_BEARINGS = 16
+_ISOTROPIC = np.array([1, 0, 1])
+
+
+class Gaussians(NamedTuple):
+    point: Ints  # (n,)
+    pattern: Ints  # (n,)
+    weight: Floats  # (n,), a share of the point's traffic
+    mean: Floats  # (n, 2)
+    cov: Floats  # (n, 3): xx, xy, yy
+
+    def take(self, at: np.ndarray) -> "Gaussians":
+        at = np.flatnonzero(at) if at.dtype == bool else at
+        return Gaussians._make(column.take(at, axis=0) for column in self)
+
+    def times(self, factor: Floats | float) -> "Gaussians":
+        return self._replace(weight=self.weight * factor)
+
+
+_NONE = Gaussians(
+    np.zeros(0, int), np.zeros(0, int), np.zeros(0), np.zeros((0, 2)), np.zeros((0, 3))
+)
+
+
+def joined(several: Iterable[Gaussians]) -> Gaussians:
+    return Gaussians._make(map(np.concatenate, zip(_NONE, *several, strict=True)))
+
+
+def totals(owners: Ints, values: Floats, count: int) -> Floats:
+    return np.bincount(owners, values, count).astype(float, copy=False)
+
+
+def outer(vectors: Floats) -> Floats:
+    """v v^T as xx, xy, yy."""
+    x, y = vectors.T
+    return np.column_stack([x * x, x * y, y * y])
+
+
+def oriented(mean: Floats, along: Floats | float, across: Floats | float) -> Floats:
+    """The covariance with these variances along and across each mean, relative to speed^2."""
+    xx, xy, yy = outer(mean).T
+    return np.column_stack(
+        [along * xx + across * yy, (along - across) * xy, along * yy + across * xx]
+    )
+
+
+def merged(parts: Gaussians, keys: Ints) -> Gaussians:
+    """One Gaussian with the moments of each run of equal keys."""
+    starts = np.flatnonzero(np.diff(keys, prepend=keys[:1] - 1))
+    moments = np.column_stack([parts.mean, parts.cov + outer(parts.mean)]) * parts.weight[:, None]
+    weight = np.add.reduceat(parts.weight, starts)
+    mean, second = np.split(np.add.reduceat(moments, starts) / weight[:, None], [2], axis=1)
+    return Gaussians(parts.point[starts], parts.pattern[starts], weight, mean, second - outer(mean))
+
+
+def bearing(velocity: Floats, sectors: int) -> Ints:
+    """The sector of each course. No edge lies on a course that rounded velocities often have."""
+    turns = np.arctan2(velocity[:, 1], velocity[:, 0], dtype=float) / (2 * np.pi)
+    return np.floor(turns * sectors + 0.45).astype(np.int64) % sectors
+
+
+def pools(xy: Floats, near: footprints.Near) -> Gaussians:
+    """At each point, a Gaussian for each pattern and sector of course."""
+    kind = near.labels * settings.SECTORS + bearing(near.cells["mean"][:, 2:], settings.SECTORS)
+    order, found = kind.argsort(kind="stable"), []
+    near, kind = near.take(order), kind[order]
+    for tile in footprints.tiles(xy, near, settings.SHARP):
+        total = tile.density.sum(axis=1)
+        row, column = np.nonzero(tile.density > settings.LEAST_PAIR * total[:, None])
+        point, cell = tile.points[row], tile.cells[column]
+        share = tile.density[row, column] / total[row]
+        mean, cov = _conditional(xy[point], stored.widened(near.cells.take(cell)))
+        each = Gaussians(point, near.labels[cell], share, mean, cov)
+        found.append(merged(each, (row << 32) + kind[cell]))
+    return joined(found)
+
+
+def _conditional(xy: Floats, cells: Cells) -> tuple[Floats, Floats]:
+    """Each cell's Gaussian over place and velocity, given the place.
+
+    With z the offset in standard deviations, that is N(mean + G z, S S^T) for the factor's lower
+    rows [G, S]. The slopes G are trusted less the farther they are carried, and a cell of few
+    vessels says less about the next one.
+    """
+    root, (east, north) = cells["root"], (xy - cells["mean"][:, :2]).T
+    first, second = footprints.standardised(east, north, root, _LEAST_EXTENT_M)
+    q = (first * first + second * second)[:, None]
+    g1, g2, s1, s2 = np.moveaxis(root[:, 2:], 2, 0)
+    shift = (g1 * first[:, None] + g2 * second[:, None]) / (1 + settings.SLOPE_FADE * q)
+    mean, few = cells["mean"][:, 2:] + shift, 1 / (1 + cells["passes"])
+    cov = outer(s1) + outer(s2) + (outer(g1) + outer(g2)) * settings.SLOPE_DOUBT * q / (1 + q / 20)
+    cov += oriented(mean, settings.FEW_ALONG**2 * few, settings.FEW_ACROSS**2 * few)
+    return mean, cov + settings.FLOOR_M_S**2 * _ISOTROPIC
+
+
+def heavy_tailed(pooled: Gaussians) -> Gaussians:
+    """Each Gaussian as a core and tails, on its own course and on the reverse."""
+    back = pooled._replace(pattern=_oncoming(pooled), mean=-pooled.mean)
+    turned = np.where(back.pattern == NO_PATTERN, *settings.REVERSED)
+    both = joined([pooled.times(1 - turned), back.times(turned)])
+    speed, course = stored.polar(both.mean)
+    across = (both.cov * outer(course)[:, ::-1]) @ (1, -2, 1) / (speed * speed)
+    parts, left = [], np.ones(len(speed))
+    for share, faster, along, wider, floor_m_s in settings.TAILS:
+        cov = oriented(both.mean, along**2, settings.CORE * wider * across)
+        cov += (floor_m_s**2 + settings.FLOOR_M_S**2) * _ISOTROPIC
+        worth = share * both.weight > settings.LEAST_PART
+        parts.append(both._replace(mean=faster * both.mean, cov=cov).times(share).take(worth))
+        left -= share * worth
+    # A Gaussian too light for tails keeps all its covariance.
+    narrower = np.where(left < 1, settings.CORE, 1)[:, None]
+    return joined([both._replace(cov=narrower * both.cov).times(left), *parts])
+
+
+def _oncoming(pooled: Gaussians) -> Ints:
+    """For each Gaussian, the heaviest pattern at its point that runs about the opposite way."""
+    order = pooled.weight.argsort()
+    own = bearing(pooled.mean, _BEARINGS)
+    around = (own[order, None] + (-1, 0, 1)) % _BEARINGS
+    heaviest = np.full((pooled.point.max(initial=0) + 1, _BEARINGS), -1)
+    np.maximum.at(heaviest, (pooled.point[order, None], around), np.arange(len(order))[:, None])
+    found = heaviest[pooled.point, (own + _BEARINGS // 2) % _BEARINGS]
+    return np.append(pooled.pattern[order], NO_PATTERN)[found]
+
+
+def novel(known: Gaussians, count: int) -> Gaussians:
+    """At each point, a vessel unlike any seen there: on any course, at the usual speeds."""
+    second = (known.cov + outer(known.mean)) * known.weight[:, None]
+    weight, *sums = (totals(known.point, column, count) for column in (known.weight, *second.T))
+    point = np.flatnonzero(weight)
+    cov = np.column_stack(sums)[point] / weight[point, None]
+    cov += (0.15 * (cov @ _ISOTROPIC)[:, None] + 0.1) * _ISOTROPIC
+    return Gaussians(point, 0 * point + NO_PATTERN, weight[point], np.zeros((len(point), 2)), cov)

@@ -1,0 +1,104 @@
+"""The posterior's constants. `benchmarks/tune_posterior.py` scores a change to any of them."""
+
+from typing import NamedTuple
+
+# Each pattern's Gaussian processes.
+KNOT_CELLS = 0.7
+"""Knots lie at least this many cell sizes apart: finer ones would fit noise."""
+MAX_SQUARES = 450
+"""They spread out until the pattern's cells lie in this many squares, which bounds a solve."""
+RANGE_M = 10_000.0
+"""The prior's length scale. Beyond it a field returns to the pattern's mean."""
+SIGMA_POINT = 1.25
+"""How far a cell's four stand-in rows lie from its centre, in standard deviations. The square
+root of two would keep its extent, but would trust its slopes at the very edge."""
+SATURATION_S = 200_000.0
+"""No cell weighs more than this much vessel time, since it is only a plane through its rows."""
+SAME_SPEED_M = 2000.0
+"""A vessel that is fast stays fast, so this much track is one observation of speed..."""
+SAME_COURSE_M = 100.0
+"""...and this much one of course."""
+SLOPE_FLOOR = 2.5e-5
+"""The least error of a slope within tracks, in m/s a metre."""
+SPEED_SPREAD, COURSE_SPREAD = 0.08, 0.03
+"""First guesses, each worth one observation: how vessels differ, in log speed and radians..."""
+SPEED_ROUGHNESS, COURSE_ROUGHNESS = 1.8e-5, 8e-5
+"""...and how much the fields bend, in the same units a metre."""
+UNDERSMOOTH = 2.5
+"""Cells on one track share their errors, and the evidence alone would flatten the speed."""
+SPREAD_TRUST_S = 1000.0
+"""The vessel time at which a place's own spread counts as much as the pattern's."""
+UNRESOLVED = 0.015
+"""The share of the spread that stays in `mean_cov`: sensors' bias, and detail within cells."""
+
+
+class Footprint(NamedTuple):
+    """Where the next vessels of a cell will be."""
+
+    widen: float
+    """Times the covariance of its past positions."""
+    sideways: float
+    """A blur, in cell sizes, that shrinks as tracks accumulate."""
+    broad: float
+    """More of that for a broad pattern, whose gaps between tracks are mostly chance."""
+    onward: float
+    """In cell sizes along the course, if the flow is straight."""
+    unseen_s_per_m: float
+    """Vessel time added for each metre of the cell's size: that it exists is evidence too."""
+
+
+SMOOTH = Footprint(1.5, 0.5, 3.0, 1.2, 0.02)
+"""For the patterns' shares in tidy water."""
+SHARP = Footprint(1.8, 0.2, 0.0, 0.3, 0.2)
+"""For parts: vessels that manoeuvre do so at fixed places."""
+BLUR_M = 26.0
+"""The least blur of either."""
+TURN = 0.04
+"""A cell whose courses spread by this many radians has half the onward variance."""
+BREADTH_M, FILLED = 1024.0, (0.3, 0.6)
+"""A lane is in the first share of the squares around it, and a field in the second. They
+have this size, or four times that, since a young field's tracks lie far apart."""
+REACH_M = 800.0
+"""Footprints fade out at this distance plus a cell size, or up to three if tracks are few."""
+LEAST_SHARE = 1e-4
+"""A pattern with less of a point's traffic is not offered there."""
+
+# Known water: how far beyond the measured traffic there are answers.
+EXTENT = 2.0
+"""Traffic was measured within this many standard deviations of a cell's centroid."""
+NEAR_M, FAR_M = 300.0, 1300.0
+"""The margin beyond that, beside busy water and beside a lone track."""
+BUSY_M = 100_000.0
+"""Track within reach that halves the far margin. Where many have sailed, a gap is no chance."""
+
+# Untidy water, where vessels manoeuvre and one smooth field describes a pattern poorly.
+TIDY, UNTIDY = 0.12, 0.2
+"""The disorder at which parts begin, and take over. It is the geometric mean of how far cells' log
+speeds lie from their field, and how many radians its course bends in a kilometre."""
+MOST_UNTIDY = 0.9
+"""The field always keeps the rest."""
+SECTORS = 8
+"""Cells are pooled by pattern and by this many sectors of course."""
+LEAST_PAIR = 2e-4
+"""A cell with less of a point's traffic gives no part."""
+SLOPE_FADE, SLOPE_DOUBT = 0.02, 0.3
+"""For each unit of q: how a cell's slopes fade, and the share of their variance that is added."""
+CORE = 0.6
+"""The core of a pool has this share of its covariance; the tails below have the rest."""
+FEW_ALONG, FEW_ACROSS = 0.3, 0.1
+"""The spread of speed and course, as shares of the speed, that a cell of no passes is given."""
+FLOOR_M_S = 0.06
+REVERSED = 0.1, 0.26
+"""Vessels come back the way they went: the chance of meeting one on the opposite course, without
+and with a pattern there that runs that way."""
+TAILS = (
+    # share, times the speed, along (share of speed), times the variance across, floor (m/s)
+    (0.14, 1.0, 0.15, 3.0, 0.7),  # Manoeuvring.
+    (0.06, 0.4, 0.13, 0.27, 0.0),  # Much slower.
+    (0.07, 1.8, 0.8, 9.0, 0.0),  # Much faster.
+)
+"""Heavy tails in log speed and course, as Gaussians."""
+LEAST_PART = 0.002
+"""A smaller share of a point's traffic is not worth a part of its own."""
+MOST_NOVELTY = 0.04
+"""The strays' share of all traffic, up to this, is kept for a vessel unlike any seen there."""
