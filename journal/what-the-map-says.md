@@ -28,7 +28,8 @@ So `reachable` keeps its meaning, and a craft is `confirmed` once news of it com
 news that ended its silence. Until then the page says "checking", or keeps it lost if it was. This adds
 no message. In the 30-craft demo all 15 cut-off craft were confirmed within 3 s of one another. A backlog
 that takes longer than 1.5 s to cross a slow radio can still confirm a dead craft for 8 s; its age is
-right even then.
+right even then. The reverse showed only in use: after a 10 s pause of the serving craft, the page logged all eleven
+others as lost. So silence is not confirmed either until that craft has listened for 8 s.
 
 "Stale" was timed from the last whole round of reads, which is up to five round trips. It is now timed from
 the last byte of any good reply, or from the last whole round once a read has failed.

@@ -25,7 +25,7 @@ def test_a_craft_that_stops_answering_makes_the_picture_stale(page, fleet):
     open_map(page, fleet, craft=2)
     os.kill(fleet.pid(2), signal.SIGSTOP)
     try:
-        expect(page.locator("#link")).to_contain_text("Stale for")
+        expect(page.locator("#link")).to_contain_text(re.compile(r"Stale for (9|\d\d) s"))
         expect(page.locator("#stale")).to_contain_text("not live")
         expect(page.locator("#legend li")).to_have_count(2)
         assert np.ptp(pixels(page, 4000, 4000), axis=1).max() < 12  # Grey.
@@ -34,6 +34,8 @@ def test_a_craft_that_stops_answering_makes_the_picture_stale(page, fleet):
         os.kill(fleet.pid(2), signal.SIGCONT)
     expect(page.locator("#link")).to_have_text("Live")
     expect(page.locator("#stale")).to_be_hidden()
+    expect(page.locator("#reachable")).to_have_text("3 of 3 within reach")
+    expect(page.locator("#events")).not_to_contain_text("out of reach")
 
 
 def test_a_partition_a_new_lane_and_a_screen_that_never_goes_backwards(page, tmp_path):
@@ -99,13 +101,13 @@ def test_dead_craft_are_never_shown_alive_and_ages_agree(page, tmp_path):
 
         fleet.start(0)
         fleet.wait_ready([0])
-        open_map(page, fleet)
         fleet.kill(2)
         fleet.kill(3)
-        while members(fleet, 0)[4]["reachable"]:
-            assert not members(fleet, 0)[4]["confirmed"]
+        page.goto(fleet.running.craft[0].api)
+        while not (dead := members(fleet, 0)[4])["confirmed"]:
             assert page.locator("#roster i").nth(4).get_attribute("class") in ("checking", "lost")
             page.wait_for_timeout(200)
+        assert not dead["reachable"]
         here, there = (members(fleet, craft)[3:] for craft in (0, 1))
         assert [c["last_t"] for c in here] == pytest.approx([c["last_t"] for c in there], abs=30)
         assert here[0]["data_age_s"] == pytest.approx(time.time() - old["t"][0], abs=60)
@@ -140,7 +142,7 @@ def test_a_sector_covers_all_of_a_crafts_streams(tmp_path):
 @pytest.mark.parametrize("gone", [{}, {"retired": True}], ids=["lost", "retired"])
 def test_the_water_of_an_absent_craft_is_hatched(page, fleet, gone):
     def absent(reply):
-        whole = {"sector": reply["area"], "data_age_s": 500, "reachable": False, "confirmed": False}
+        whole = {"sector": reply["area"], "data_age_s": 500, "reachable": False, "confirmed": True}
         reply["craft"].append(reply["craft"][0] | whole | {"name": "sunk"} | gone)
 
     open_map(page, fleet)
@@ -185,7 +187,7 @@ def test_three_hundred_craft_are_listed_and_the_page_still_answers(page, fleet):
         )
         reply["craft"] = [
             me
-            | {"name": f"craft-{n:03d}", "reachable": n < 150, "confirmed": n < 150}
+            | {"name": f"craft-{n:03d}", "reachable": n < 150, "confirmed": True}
             | {
                 "sector": {
                     "west": lon[n // 15],

@@ -144,7 +144,7 @@ def test_names_and_messages_stay_text(page, fleet):
     def with_markup(route):
         reply = route.fetch().json()
         if "fleet" in route.request.url:
-            lost = {"name": MARKUP, "reachable": False, "confirmed": False}
+            lost = {"name": MARKUP, "reachable": False, "confirmed": True}
             reply["craft"].append(reply["craft"][0] | lost)
         else:
             reply["patterns"][0]["name"] = MARKUP

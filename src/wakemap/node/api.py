@@ -38,6 +38,17 @@ def _coastline(bundle: Bundle, drawn_here: Path | None) -> Handler:
     return _file(drawn_here, _GEOJSON) if drawn_here else serve
 
 
+def _compressed(handler: Handler) -> Handler:
+    """For the large replies that every open map keeps asking for."""
+
+    async def serve(request: web.Request) -> web.StreamResponse:
+        response = await handler(request)
+        response.enable_compression()
+        return response
+
+    return serve
+
+
 async def _revalidate(request: web.Request, response: web.StreamResponse) -> None:
     response.headers.setdefault("Cache-Control", "no-cache")
 
@@ -63,12 +74,12 @@ def application(
         ("PUT", "/v1/roster", (), rosters.keyed(rosters.put)),
         ("GET", "/ca.pem", (), rosters.ca),
         ("GET", "/v1/status", (OPERATOR,), reads.status),
-        ("GET", "/v1/fleet", (OPERATOR,), reads.fleet),
+        ("GET", "/v1/fleet", (OPERATOR,), _compressed(reads.fleet)),
         ("GET", "/v1/patterns", (OPERATOR,), reads.patterns),
         ("GET", "/v1/patterns/{id}", (OPERATOR,), reads.pattern),
         ("GET", "/v1/velocity", (OPERATOR,), reads.velocity),
         ("POST", "/v1/velocity", (OPERATOR,), reads.velocities),
-        ("GET", "/v1/flows", (OPERATOR,), reads.flows),
+        ("GET", "/v1/flows", (OPERATOR,), _compressed(reads.flows)),
         ("GET", "/v1/grid.csv", (OPERATOR,), reads.grid),
         ("GET", "/v1/watch", (OPERATOR,), reads.watch),
         ("GET", "/v1/coastline", (OPERATOR,), _coastline(bundle, coastline)),

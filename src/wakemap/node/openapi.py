@@ -117,7 +117,12 @@ CALLS = {
         _with_body(shapes.Error),
         inputs.Positions,
     ),
-    "GET /v1/flows": _read("getFlows", "Each pattern's flow lines", shapes.Flows, inputs.MapQuery),
+    "GET /v1/flows": _read(
+        "getFlows",
+        "Each pattern's flow lines; a bare file with `Accept: application/geo+json`",
+        shapes.Flows,
+        inputs.MapQuery,
+    ),
     "GET /v1/grid.csv": _read("getGrid", "The velocity grid", "text/csv", inputs.MapQuery),
     "GET /v1/watch": _read(
         "watch", "Server-sent events as streams advance", "text/event-stream", inputs.WatchQuery

@@ -31,7 +31,7 @@ def describe(area: Area, craft: Craft) -> dict[str, Any]:
             name=members.roster.name(one),
             host=addresses.split(card.presence.address)[0] if card else None,
             reachable=reachable,
-            confirmed=reachable and (one == members.me or members.surely_alive(one)),
+            confirmed=one == members.me or one in retired or members.sure_of(one, not reachable),
             retired=one in retired,
         )
         if one in sectors:

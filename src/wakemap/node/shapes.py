@@ -106,9 +106,10 @@ class Box(TypedDict):
 
 
 class Member(Struct):
-    """A craft. It is `reachable` if news of it came within 8 s, and `confirmed` once that is more
-    than a backlog. `last_t` is its newest measurement, `data_age_s` this craft's clock minus that,
-    and `sector` the box around all its measurements; they are null if it has none."""
+    """A craft. It is `reachable` if news of it came within 8 s, which is not `confirmed` while it
+    may be due to a backlog, or to this craft's own absence. `last_t` is its newest measurement,
+    `data_age_s` this craft's clock minus that, and `sector` the box around all its measurements;
+    they are null if it has none."""
 
     name: str
     host: str | None

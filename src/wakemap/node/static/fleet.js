@@ -13,7 +13,8 @@ const COLOUR = { fresh: "--good", old: "--old", checking: "--quiet", retired: "-
 const REACH = { in: "within reach", checking: "being checked", lost: "out of reach", retired: "retired" };
 
 export class Fleet {
-  canSave = true;
+  /** What the bar says while the craft answers. */
+  state = "Checking";
   /** The craft at which the map could be opened instead, those within reach first. */
   others = [];
   #craft = [];
@@ -40,7 +41,8 @@ export class Fleet {
     this.#heardMs = performance.now();
     const [near, checking, lost] = ["in", "checking", "lost"].map((reach) => this.#having(reach));
     const all = near.length + checking.length + lost.length;
-    this.canSave = craft.filter(({ reachable }) => reachable).length >= DISKS_TO_SAVE;
+    const canSave = all - lost.length >= DISKS_TO_SAVE;
+    this.state = near.length >= DISKS_TO_SAVE ? "Live" : canSave ? "Checking" : "Cannot save";
     const ownHost = craft.find(({ name }) => name === me).host;
     this.others = [...near, ...checking, ...lost].filter(({ host }) => host && host !== ownHost);
 
@@ -55,11 +57,11 @@ export class Fleet {
 
     const unsure = checking.length ? `, checking ${checking.length}` : "";
     patch(byId("reachable"), `${near.length} of ${all} within reach${unsure}`);
-    byId("split").hidden = !lost.length && this.canSave;
+    byId("split").hidden = !lost.length && canSave;
     patch(
       byId("split"),
       el("strong", "", `${lost.length} of ${all} craft out of reach.`),
-      this.canSave ? "" : el("strong", "", ` Nothing can be saved here: that takes ${DISKS_TO_SAVE} craft.`),
+      canSave ? "" : el("strong", "", ` Nothing can be saved here: that takes ${DISKS_TO_SAVE} craft.`),
       `${lost.length && lost.length <= 3 ? ` ${names(lost)}.` : ""} Hatched sectors show what was last heard.`,
     );
     const newest = Math.max(...craft.map(({ last_t: t }) => t ?? -Infinity));
@@ -80,8 +82,9 @@ export class Fleet {
 
   /** A lost craft stays lost until it has shown that it lives. */
   #reach({ name, retired, reachable, confirmed }) {
-    if (retired || confirmed) return retired ? "retired" : "in";
-    return reachable && this.#known.get(name) !== "lost" ? "checking" : "lost";
+    if (retired) return "retired";
+    if (confirmed) return reachable ? "in" : "lost";
+    return this.#known.get(name) === "lost" ? "lost" : "checking";
   }
 
   #having(reach) {

@@ -51,12 +51,12 @@ export class Link {
     this.#logged ||= down;
     this.stale = down || keyless;
 
-    let state = this.#fleet?.canSave ? "Live" : "Cannot save";
+    let state = this.#fleet?.state;
     if (never) state = down ? "No picture" : "Connecting";
     else if (keyless) state = "Key needed";
     else if (down) state = `Stale for ${age(sinceMs(this.#answeredMs) / 1000)}`;
     patch(byId("link"), state);
-    byId("link").className = `pill ${state === "Live" ? "good" : state === "Connecting" ? "" : "alarm"}`;
+    byId("link").className = `pill ${{ Live: "good", Connecting: "", Checking: "" }[state] ?? "alarm"}`;
     document.body.classList.toggle("stale", this.stale);
     byId("stale").hidden = !down;
     patch(byId("stale-title"), never ? "No picture yet." : "This picture is not live.");

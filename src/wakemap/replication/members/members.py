@@ -22,6 +22,7 @@ SILENT_AFTER_S = 8.0
 _NOTES_EVERY_S = 0.3
 _WITNESSES = 3
 _BACKLOG_S = 1.5
+_PAUSE_S = 4.0
 
 
 class Members:
@@ -47,7 +48,7 @@ class Members:
         self._listed = 0
         self._back_at: dict[int, float] = {}
         """For each craft that is not silent, when its silence was seen to end."""
-        self._looked_at = io.now
+        self._looked_at = self._listening_since = io.now
         self._admitted: frozenset[int] | None = None
         self.cards: dict[int, Card] = {}
         """As of each one's last change other than a heartbeat, but for this craft's own."""
@@ -133,14 +134,20 @@ class Members:
         known = len(heard_at)
         return [craft for craft in self.others if craft >= known or heard_at[craft] <= since]
 
-    def surely_alive(self, craft: int) -> bool:
-        """News that ends a silence may be a dead craft's last. Only later news shows life."""
-        back_at = self._back_at.get(craft)
-        return back_at is not None and self._replica.heard_at[craft] > back_at + _BACKLOG_S
+    def sure_of(self, craft: int, silent: bool) -> bool:
+        """Silence means nothing just after this craft's own boot or pause. News that ends a
+        silence may be a dead craft's last, so only later news shows life."""
+        now = self._io.now
+        if now - self._looked_at > _PAUSE_S:
+            return False
+        if silent:
+            return now - self._listening_since > SILENT_AFTER_S
+        return self._replica.heard_at[craft] > self._back_at.get(craft, now) + _BACKLOG_S
 
     def _note_returns(self, now: float) -> None:
-        # After a pause of this craft, what it hears of any other may be old.
-        before = self._back_at if now - self._looked_at < SILENT_AFTER_S else {}
+        before = self._back_at
+        if now - self._looked_at > _PAUSE_S:
+            before, self._listening_since = {}, now
         self._back_at = {c: before.get(c, now) for c in self.others.difference(self.silent())}
         self._looked_at = now
 
