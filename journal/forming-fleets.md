@@ -13,3 +13,6 @@ Each row is a test on real craft in `tests/node/test_networks.py`.
 
 A wrong guess: start-up first waited only 2 s for names. With a slower name server the craft would have
 started on loopback, learnt its address, and restarted for ever. It now waits for the first look-ups.
+
+With packets over 1,280 bytes dropped, three craft saved all 163,756 rows of the New York week in 20 s,
+against 19 s without the rule, and no packet met it. Release 0.2.0 stalled at about 92,000.

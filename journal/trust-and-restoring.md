@@ -19,8 +19,9 @@ added hosts, and refused a retired craft, another site and a subdomain. Firefox 
 ## Retired craft
 
 Browsers and OpenSSL ignore a revocation list unless told otherwise, but enforce name constraints. So
-both certificates exclude a retired craft's subject, which is never reused, while its host may be. A
-plain list from the craft was the first idea for clients with an old file; a stolen craft could then have
+both certificates exclude a retired craft's subject, which is never reused, while its host may be. Prometheus
+still scraped a retired craft, since Go ignores that form; so `ca.pem` also excludes the craft's name as a
+DNS name, unless that is a host's too. A plain list from the craft was the first idea for clients with an old file; a stolen craft could then have
 declared all the others retired. They now serve the authority's newest certificate, which proves itself.
 A client that knows only the stolen craft and an old file cannot find out.
 

@@ -68,6 +68,15 @@ def test_any_host_can_be_added_and_a_retired_craft_is_refused_even_at_a_reused_h
         assert not trusts(ca, retired, "boat-a")
 
 
+def test_a_craft_may_take_the_host_that_a_retired_one_was_named_after(tmp_path):
+    fleet = Authority.create(tmp_path, 3, Area())
+    fleet.retire(fleet.add("tender", "tender"))
+    fleet.save()
+    ca = shutil.copy(fleet.ca, tmp_path / "then.pem")
+    fleet.provision(heir := fleet.add(None, "tender"))
+    assert trusts(ca, fleet.bundle_folder(heir) / "api.pem", "tender")
+
+
 def test_a_session_leaves_a_craft_that_is_retired_meanwhile_and_believes_no_forgery(
     tmp_path, monkeypatch
 ):
@@ -76,7 +85,10 @@ def test_a_session_leaves_a_craft_that_is_retired_meanwhile_and_believes_no_forg
     fleet = Authority.create(tmp_path, 4, Area(), ["127.0.0.1"] * 4)
     old_ca = shutil.copy(fleet.ca, tmp_path / "old.pem")
     held = json.loads((tmp_path / "fleet.json").read_text())
-    served = [certificates.for_programs(held["fleet"], certificates.new_key(), ["craft-001"]), b""]
+    served = [
+        certificates.for_programs(held["fleet"], certificates.new_key(), ["craft-001"], []),
+        b"",
+    ]
 
     async def start(stack, craft):
         async def answer(request):

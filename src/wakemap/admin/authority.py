@@ -227,7 +227,11 @@ class Authority:
         held = self._held
         held.version += 1
         if held.retired:
-            held.ca = certificates.for_programs(held.fleet, held.tls_key, self._retired()).decode()
+            held.ca = self._ca().decode()
+
+    def _ca(self) -> bytes:
+        held, hosts = self._held, [*self.serving().values(), *filter(None, self._held.hosts)]
+        return certificates.for_programs(held.fleet, held.tls_key, self._retired(), hosts)
 
     def _retired(self) -> list[str]:
         return [self._held.names[craft] for craft in sorted(self._held.retired)]
@@ -299,11 +303,11 @@ class Authority:
         self._held.hosts[craft] = host
 
     def add(self, name: str | None, host: str | None) -> int:
-        self._changed()
         self._held.founders = self._held.founders or len(self._held.names)
         craft = self._enrol(name, host)
         if host:
             self._held.added_hosts[self._held.names[craft]] = host
+        self._changed()
         return craft
 
     def retire(self, craft: int) -> None:
@@ -390,9 +394,9 @@ class Authority:
         self._refresh_bundles()
         held, serving = self._held, self.serving()
         hosts = filter(None, (*serving.values(), *(held.hosts[craft] for craft in serving)))
-        signer = held.fleet, held.tls_key, self._retired()
-        write_private(self.ca, certificates.for_programs(*signer), 0o644)
-        write_private(self.folder / "browser.pem", certificates.for_browsers(*signer, hosts), 0o644)
+        for_browsers = certificates.for_browsers(held.fleet, held.tls_key, self._retired(), hosts)
+        write_private(self.ca, self._ca(), 0o644)
+        write_private(self.folder / "browser.pem", for_browsers, 0o644)
         for kind in KEY_KINDS:
             write_private(self.folder / f"{kind}.key", self.key(kind).encode() + b"\n")
         self.list_craft(self.local_craft())

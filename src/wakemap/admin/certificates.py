@@ -34,9 +34,12 @@ def new_key() -> str:
     ).decode()
 
 
-def for_programs(fleet: str, key: str, retired: Sequence[str]) -> bytes:
-    # Not critical, since Go, and so Prometheus, would then refuse a constraint of this form.
-    excluded = [x509.NameConstraints(None, _subjects(retired))] if retired else []
+def for_programs(fleet: str, key: str, retired: Sequence[str], hosts: Sequence[str]) -> bytes:
+    # Go, and so Prometheus, knows no constraint on subjects, and refuses one that is critical. It
+    # goes by the craft's name as a DNS name, which can be excluded unless it is also a host's.
+    free = [n for n in retired if not any(f".{h}".lower().endswith(f".{n}".lower()) for h in hosts)]
+    limits = [*_subjects(retired), *map(x509.DNSName, free)]
+    excluded = [x509.NameConstraints(None, limits)] if retired else []
     return _issue(fleet, key, _title(fleet), key, _SIGNS_CRAFT, excluded)
 
 

@@ -11,9 +11,9 @@ from wakemap.cli import _fleet
 from wakemap.lab.launcher import LocalFleet
 
 _NEXT = """The fleet holds no traffic yet. In another terminal, send it some:
-  wakemap feed FILE --fleet {0}         a table, or a log of AIS or radar
-  wakemap feed udp://:10110 --fleet {0}  a live receiver
-  wakemap sim --fleet {0}               simulated vessels, which stay in the map"""
+  A table, or a log of AIS or radar:  wakemap feed FILE --fleet {0}
+  A receiver on this machine:         wakemap feed udp://:10110 --fleet {0}
+  Simulated vessels, which stay:      wakemap sim --fleet {0}"""
 
 
 @click.command("up")

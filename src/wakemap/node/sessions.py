@@ -126,7 +126,7 @@ class Sessions:
             return None
         if self._handshakes.under_way(address):
             return "it answers, but the handshake does not end; are packets of 750 bytes lost?"
-        return "no answer; does a craft of this fleet run there, with UDP open both ways?"
+        return "no answer; does a craft of this fleet and release run there, with UDP open?"
 
     def _session_with(self, address: str) -> Session | None:
         link = self._links.get(address)
