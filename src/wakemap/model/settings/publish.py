@@ -50,3 +50,13 @@ LEAST_SILENCE_S = 1800
 """Nothing is dormant sooner."""
 TELLING_PASSES = 8
 """Cells that fell silent together are dormant only if they had this many passes in all."""
+TRAFFIC_SIGMAS = 3.0
+"""Traffic is taken to be as usual until it is off by this many standard deviations."""
+LEAST_TRAFFIC = 0.02
+"""The share of its usual traffic to expect of a flow that is silent, but not dormant."""
+STEADY_NATS = 4.0
+"""The evidence that it takes to believe in any change of speed."""
+DRIFTS = ((0.02, 0.0), (0.15, 0.0), (0.15, 0.03), (0.15, 0.1))
+"""The changes of log speed to choose from: the deviation of a whole pattern's, and of a place's."""
+DRIFT_LENGTH_M = 8000.0
+"""Places this far apart change alike."""

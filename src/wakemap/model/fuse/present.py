@@ -1,0 +1,235 @@
+"""The present: which patterns still run, with how much traffic, and at what speed.
+
+Cells hold the long run. Each component's pulses (see `publish.pulses`) say how it stands now and
+has stood recently, and are believed as far as they differ from the long run by more than chance.
+No clock is read: time is what the streams have reached.
+"""
+
+from collections.abc import Sequence
+from functools import cached_property, lru_cache
+from typing import NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from wakemap.area import Floats
+from wakemap.model.learn.moments import Ints
+from wakemap.model.publish import body as bodies
+from wakemap.model.publish import pulses
+from wakemap.model.settings import publish as settings
+
+_MOST_WRONG_CLOCKS = 10
+_MOST_KNOTS = 8
+_LAG = 0.05
+"""The share of a change of speed that may have passed before the pulses show it."""
+
+
+class _Watch(NamedTuple):
+    """For each stream. Its *water* is also watched by those whose box holds its middle."""
+
+    last_t: Ints
+    own_s: Ints
+    until_t: Ints
+    """The latest time at which its water was watched,"""
+    water_s: Ints
+    """and for how long in all."""
+    present_t: int
+
+
+class _Change(NamedTuple):
+    """A Gaussian process of log speed, as the posterior of its features' weights."""
+
+    mean: Floats  # (f,)
+    cov: Floats  # (f, f)
+
+
+class Present:
+    """The arrays have a row for each of the c components of the bodies, end to end."""
+
+    def __init__(
+        self, held: Sequence[bytes], records: NDArray[np.void], sums: Floats, labels: Ints
+    ) -> None:
+        """`sums` (c, 15) are of the cells. `labels` has each one's pattern, or a negative."""
+        heads = np.frombuffer(b"".join([b[: bodies.HEADER.itemsize] for b in held]), bodies.HEADER)
+        self._records, self._sums, self._labels = records, sums, labels
+        self._watch = _watch(heads)
+        self._stream = np.arange(len(heads)).repeat(heads["components"])
+        self._changes: dict[int, tuple[Floats, _Change | None]] = {}
+        listed, count = labels >= 0, int(labels.max(initial=-1)) + 1
+        self.last_seen = np.zeros(count)
+        np.maximum.at(self.last_seen, labels[listed], records["last_t"][listed].astype(float))
+
+        # Those pieces whose water was watched since a pattern's last vessel vote, by their weight.
+        self._until_t = self._watch.until_t[self._stream]
+        self._patience_s = pulses.patience_s(pulses.silence_s(records), records["vessels"])
+        silent_s = (self._until_t - np.append(self.last_seen, 0)[labels.clip(-1)])[listed]
+        votes = np.where(silent_s > self._patience_s[listed], 1, -1) * sums[listed, 0]
+        votes *= silent_s > settings.LEAST_SILENCE_S
+        self.dormant: NDArray[np.bool_] = np.bincount(labels[listed], votes, count) > 0
+
+    def rates(self, long_run: bool) -> Floats:
+        """(c,): a cell's seconds times this are the vessels to expect in it."""
+        vessels = self._usual if long_run else self._vessels
+        return vessels / np.maximum(self._sums[:, 0], 1e-9)
+
+    def speed(self, pattern: int, x: Floats, y: Floats) -> tuple[Floats, Floats, float]:
+        """The log of its speed now over the long run's, and the variance of that. Then the variance
+        of log speed that past changes have added to the long run's spread."""
+        if pattern not in self._changes:
+            self._changes[pattern] = self._fit(np.flatnonzero(self._labels == pattern))
+        knots, change = self._changes[pattern]
+        if change is None:
+            return np.zeros(len(x)), np.zeros(len(x)), float(self._drifted[pattern])
+        features = _features(knots, np.column_stack([x, y]))
+        mean = features @ change.mean
+        variance = np.einsum("ni,ni->n", features @ change.cov, features) + (_LAG * mean) ** 2
+        return mean, variance, float(self._drifted[pattern])
+
+    @cached_property
+    def _drifted(self) -> Floats:
+        labels, seconds = self._labels.clip(-1) + 1, self._sums[:, 0]
+        variance = (self._records["drift"] * pulses.DRIFT_STEP) ** 2
+        return (np.bincount(labels, seconds * variance) / (np.bincount(labels, seconds) + 1e-9))[1:]
+
+    @cached_property
+    def _shape(self) -> tuple[Floats, Floats, Floats, Floats]:
+        """Each one's middle (c, 2), speed, length along its course, and variance of log speed."""
+        seconds = np.maximum(self._sums[:, :1], 1e-9)
+        _, x, y, u, v, xx, xy, yy, _, _, uu, _, _, uv, vv = (self._sums / seconds).T
+        speed2 = u * u + v * v + 1e-6
+        along2 = (u * u * xx + 2 * u * v * xy + v * v * yy - (u * x + v * y) ** 2) / speed2
+        spread = (u * u * uu + 2 * u * v * uv + v * v * vv) / speed2**2 - 1
+        length_m = np.sqrt(12 * along2.clip(0)) + 200
+        return np.column_stack([x, y]), np.sqrt(speed2), length_m, spread.clip(4e-4, 1)
+
+    @cached_property
+    def _usual(self) -> Floats:
+        """Vessels present in the long run. The pulse makes up for what coarse cells hold back."""
+        seconds = pulses.vessels(self._records)[2] * self._watch.own_s[self._stream]
+        return np.maximum(seconds, self._sums[:, 0]) / self._watch.water_s[self._stream]
+
+    @cached_property
+    def _vessels(self) -> Floats:
+        """Vessels to expect now."""
+        watch, records, (_, speed, length_m, _) = self._watch, self._records, self._shape
+        # A stream's share of the faded time for which its water has been watched.
+        ago_s = np.array([watch.until_t - watch.last_t, watch.own_s, watch.water_s])
+        left = np.exp(-ago_s / settings.RECENT_S)
+        share = (left[0] * (1 - left[1]) / (1 - left[2]))[self._stream]
+        now, recent, _ = pulses.vessels(records)
+        turnover = np.maximum(1, self._window_s * speed / length_m)
+        vessels = _believed(share * recent * turnover, self._usual * turnover) / turnover
+        vessels = np.where(share > 0.9, _believed(now, vessels), vessels)
+        gone = np.append(self.dormant, False)[self._labels.clip(-1)]
+        # A piece is judged by itself only beside a pattern that goes on without it.
+        last_seen = np.append(self.last_seen, np.inf)[self._labels.clip(-1)]
+        silent_s = np.minimum(last_seen, self._until_t) - records["last_t"]
+        gone |= (silent_s > self._patience_s) & (records["vessels"] >= settings.TELLING_PASSES)
+        return np.where(gone, 0, np.maximum(vessels, settings.LEAST_TRAFFIC * self._usual))
+
+    @cached_property
+    def _window_s(self) -> Floats:
+        """The plain window whose mean is as noisy as the recent pulse."""
+        memory_s = 2 * settings.RECENT_S
+        return memory_s * np.tanh(self._watch.own_s[self._stream] / memory_s)
+
+    def _fit(self, at: Ints) -> tuple[Floats, _Change | None]:
+        """The change of a pattern's speed: first as it has been recently, then what now adds."""
+        xy, speed, length_m, spread = (column[at] for column in self._shape)
+        records, usual, vessels = self._records[at], self._usual[at], self._vessels[at]
+        observed = pulses.speeds(records)
+        if (np.abs(vessels - usual) > usual / 4).any():
+            # A pulse is against its own piece's long run, and the map's is that of all pieces
+            # there: of a stream that has ended, say.
+            apart2 = ((xy[:, None] - xy) ** 2).sum(axis=2) / (length_m[:, None] * length_m)
+            near = np.exp(-24 * apart2)
+            then, now = (near @ (w * speed) / (near @ w) for w in (usual + 1e-12, vessels + 1e-12))
+            observed += np.log(now / then)[:, None]
+
+        # The same vessels pass through all the pieces, so new ones come only once a transit.
+        last_t = self._watch.last_t[self._stream[at]]
+        age_s = (min(last_t.max(), self._watch.present_t) - last_t - settings.PULSE_S).clip(0)
+        transit_s = (np.hypot(*np.ptp(xy, axis=0)) + length_m.max()) / speed
+        now, recent, _ = pulses.vessels(records)
+        counts = np.array([now, recent * np.maximum(1, self._window_s[at] / transit_s)])
+        counts *= np.exp(-age_s / pulses.MEMORY_S[:, None])
+        precision = counts / np.average(spread, weights=usual + 1e-12)
+
+        knots = _knots(xy)
+        features = _features(knots, xy)
+        slow = _regress(features, observed[:, 1], precision[1], settings.STEADY_NATS)
+        if slow is None:
+            return knots, _regress(features, observed[:, 0], precision[0], settings.STEADY_NATS)
+        fast = _regress(features, observed[:, 0] - features @ slow.mean, precision[0], 1)
+        return knots, slow if fast is None else _Change(slow.mean + fast.mean, fast.cov)
+
+
+def _watch(heads: NDArray[np.void]) -> _Watch:
+    last_t, since_t = heads["last_t"], np.minimum(heads["since_t"], heads["last_t"])
+    # A few clocks that run ahead do not move the present.
+    wrong = min(len(heads) // 16, _MOST_WRONG_CLOCKS)
+    present_t = int(np.sort(last_t)[-1 - wrong]) if len(heads) else 0
+    boxes = np.array([heads[edge] for edge in ("x0", "y0", "x1", "y1")], np.int32)
+    own, other = _sharing(boxes.tobytes())
+    # One that began far later, or ended far sooner, has a wrong clock.
+    gap_s = np.maximum(since_t[other] - last_t[own], since_t[own] - last_t[other])
+    own, other = (side[gap_s <= settings.LONGEST_SILENCE_S] for side in (own, other))
+    until_t, first_t, own_s = last_t.copy(), since_t.copy(), last_t - since_t + 1
+    np.maximum.at(until_t, own, np.minimum(last_t[other], present_t))
+    np.minimum.at(first_t, own, since_t[other])
+    in_all_s = own_s + np.bincount(own, own_s[other], len(heads)).astype(np.int64)
+    return _Watch(last_t, own_s, until_t, np.minimum(until_t - first_t + 1, in_all_s), present_t)
+
+
+@lru_cache(maxsize=1)
+def _sharing(boxes: bytes) -> tuple[Ints, Ints]:
+    """The pairs of streams of which the second's box holds the middle of the first's."""
+    x0, y0, x1, y1 = np.frombuffer(boxes, np.int32).reshape(4, -1)
+    x, y = (x0 + x1)[:, None], (y0 + y1)[:, None]
+    holds = (2 * x0 <= x) & (x <= 2 * x1) & (2 * y0 <= y) & (y <= 2 * y1)
+    np.fill_diagonal(holds, False)
+    own, other = holds.nonzero()
+    return own, other
+
+
+def _believed(seen: Floats, expected: Floats) -> Floats:
+    """Poisson counts, moved to their expectations unless they are far off: Breiman's garrote."""
+    excess = seen - expected
+    chance = settings.TRAFFIC_SIGMAS**2 * (expected + 0.5)
+    return expected + excess * (1 - chance / np.maximum(excess * excess, chance))
+
+
+def _knots(xy: Floats) -> Floats:
+    """(2, 3): the first knot, their spacing and their number, in x and in y."""
+    span = np.ptp(xy, axis=0)
+    step = np.maximum(settings.DRIFT_LENGTH_M, span / (_MOST_KNOTS - 2))
+    count = np.floor(span / step + 0.999) + 2
+    return np.column_stack([xy.min(axis=0) + (span - (count - 1) * step) / 2, step, count])
+
+
+def _features(knots: Floats, xy: Floats) -> Floats:
+    """(n, f): 1, and Gaussian bumps on the knots, whose squares add up to about 1."""
+    x, y = (
+        np.exp(-(((at[:, None] - first) / step - np.arange(count)) ** 2)) / 1.12
+        for at, (first, step, count) in zip(xy.T, knots, strict=True)
+    )
+    bumps = (x[:, :, None] * y[:, None, :]).reshape(len(xy), x.shape[1] * y.shape[1])
+    return np.column_stack([np.ones(len(xy)), bumps])
+
+
+def _regress(features: Floats, y: Floats, precision: Floats, nats: float) -> _Change | None:
+    """The posterior under the likeliest of the DRIFTS, if that beats no change by `nats`.
+
+    weights ~ N(0, S^2),  A = I + S F' P F S,  b = S F' P y
+    log evidence over no change = (b' A^-1 b - log det A) / 2
+    """
+    weighted = features.T * precision
+    scales = np.repeat(settings.DRIFTS, (1, features.shape[1] - 1), axis=1)  # (h, f)
+    outer = scales[:, :, None] * scales[:, None, :]
+    a, b = np.eye(len(weighted)) + outer * (weighted @ features), scales * (weighted @ y)
+    solved = np.linalg.solve(a, b[:, :, None])[:, :, 0]
+    evidence = ((b * solved).sum(axis=1) - np.linalg.slogdet(a)[1]) / 2
+    best = int(evidence.argmax())
+    if evidence[best] <= nats:
+        return None
+    return _Change(scales[best] * solved[best], outer[best] * np.linalg.inv(a[best]))
