@@ -10,15 +10,22 @@ from wakemap.cli import chaos
 from wakemap.errors import WakemapError
 from wakemap.lab.chaos import checker, record, runs, text, timings
 from wakemap.lab.chaos.history import History
-from wakemap.lab.chaos.record import Event, Figure, Mark, Offer, Read, Start, Write
+from wakemap.lab.chaos.record import Event, Figure, Mark, Offer, Read, Start, Sums, Write
 
 END = {"A": 3, "B": 1}
 ROWS = 1000 + 10 + 20 + 7
+TOTALS = {"cells": [400, 1200, -800], "untracked": [0, 0, 0]}
 
 
-def read(craft, at_s, version, measurements, call="status", digest=None, vx=1.0, **fields):
+def read(
+    craft, at_s, version, measurements, call="status", digest=None, vx=1.0, totals=TOTALS, **fields
+):
     answer = {
-        "status": {"batches": sum(version.values()), "measurements": measurements},
+        "status": {
+            "batches": sum(version.values()),
+            "measurements": measurements,
+            "totals": totals,
+        },
         "patterns": {"patterns": [{"id": "p", "measurements": measurements - 4}], "other": 4},
         "velocity grid": {"points": [[{"vx": vx}]]},
     }[call]
@@ -32,9 +39,9 @@ def write(batch, call, at_s, state, stream="", n=0):
     return Write(batch, batch[0], call, at_s, at_s + 0.01, state, stream, n)
 
 
-def ending(version=END, measurements=ROWS, at_s=11):
+def ending(version=END, measurements=ROWS, at_s=11, totals=TOTALS):
     return {
-        f"last {call} {craft}": read(craft, at_s, version, measurements, call)
+        f"last {call} {craft}": read(craft, at_s, version, measurements, call, totals=totals)
         for craft in "ab"
         for call in checker.FINAL_CALLS
     }
@@ -64,6 +71,7 @@ def honest():
         "later event": Event("b", 1, 7.5, END),
         "roamed": read("a", 8, END, ROWS, session="op"),
         "quiet": Mark("quiet", 10, ["a", "b"]),
+        "sums": Sums({"tracked": [400, 1200, -800], "size": [400, 1200, 800]}),
     } | ending()
 
 
@@ -104,6 +112,10 @@ DOCTORED = [
     ("exact counts", IN_DOUBT | ending({"A": 4, "B": 1}, ROWS + 20)),  # A double behind a doubt.
     ("exact counts", {"middle": read("b", 2, {"A": 2}, 1020)}),  # Wrong only for a moment.
     ("exact counts", {"x": read("b", 2.5, {"A": 2}, 1009, "patterns")}),
+    ("exact statistics", ending(totals=TOTALS | {"cells": [380, 1140, -760]})),  # One in twenty.
+    ("exact statistics", ending(totals=TOTALS | {"cells": [400, 1230, -800]})),
+    ("exact statistics", ending(totals=None)),
+    ("exact statistics", {"sums": None}),
     ("never backwards", BACKWARDS),
     ("never backwards", {"x": read("b", 5.2, {"A": 2}, 1010, save={"A": 3})}),
     ("own batches", OWN_MISSING),

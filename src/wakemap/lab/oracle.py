@@ -1,4 +1,4 @@
-"""Counts what the sensors were told is saved, and holds every craft's answers against it."""
+"""Adds up what the sensors were told is saved, and holds every craft against it."""
 
 import asyncio
 import math
@@ -8,16 +8,20 @@ from collections.abc import Awaitable, Callable, Iterable, Mapping, Sequence
 from dataclasses import dataclass, field
 from typing import Any, Self
 
+import msgspec
 import numpy as np
 
 from wakemap.client import AsyncOperator, ClientError, session
 from wakemap.fleet import Running
 from wakemap.lab.sim import Outcome
+from wakemap.lab.sums import Expected
+from wakemap.model import Totals
 
 Reply = dict[str, Any]
 
 TOLERANCE = 1e-6
 """Replicas' floats may differ by this much, relatively or absolutely."""
+SETTLED_WITHIN_S = 10.0
 _PROBE_POINTS = 200
 _READS_AT_ONCE = 32
 _MAX_PROBLEMS = 10
@@ -40,6 +44,8 @@ class Oracle:
 
     def __init__(self, before: Reply | None = None) -> None:
         self.before = before or {"version": {}, "batches": 0, "measurements": 0}
+        self.expected: Expected | None = None
+        """The sums of the saved rows, where the caller has them."""
         self.states: Counter[str] = Counter()
         self.batches: int = self.before["batches"]
         self.measurements: int = self.before["measurements"]
@@ -93,6 +99,8 @@ class Oracle:
             problems.append(
                 f"counts {status['measurements']} measurements; {self.measurements} were saved"
             )
+        if self.expected and status["totals"]:
+            problems += missums(self.expected, self.before.get("totals"), status["totals"])
         return problems
 
     async def check(
@@ -102,7 +110,10 @@ class Oracle:
         timeout_s: float = 30.0,
         maps: bool = True,
     ) -> Verdict:
-        """Waits until the craft at `indices` (all, by default) agree, then compares their maps."""
+        """Waits until the craft at `indices` (all, by default) agree, then compares their maps.
+
+        While some are gone, so may be all that hold a stream's fine body.
+        """
         craft = running.craft if indices is None else [running.craft[i] for i in indices]
         verdict = Verdict(craft=len(craft))
         async with session(running.ca) as http:
@@ -114,6 +125,13 @@ class Oracle:
             while True:
                 statuses = await _ask(operators, AsyncOperator.status)
                 problems = self._disagreements(statuses)
+                excused = len(craft) < len(running.craft) and (
+                    time.monotonic() - self._last_input_s > SETTLED_WITHIN_S
+                )
+                if not (problems or excused) and (
+                    held := statuses[craft[0].name].get("holding_back")
+                ):
+                    problems = [f"{held} streams have not published all that they saved"]
                 if not problems or time.monotonic() > deadline_s:
                     break
                 await asyncio.sleep(0.1)
@@ -142,6 +160,14 @@ class Oracle:
         for name, status in list(by_digest.values())[:_MAX_PROBLEMS]:
             problems += [f"{name} {problem}" for problem in self.miscounts(status)]
         return problems
+
+
+def missums(expected: Expected, before: Reply | None, totals: Reply) -> list[str]:
+    """Holds a status's `totals` against the rows that were saved since those `before`."""
+    then, now = (msgspec.convert(fields or {}, Totals) for fields in (before, totals))
+    earlier = Expected(np.array(then.cells), np.abs(then.cells))
+    added = Totals(now.cells, tuple(np.subtract(now.untracked, then.untracked)))
+    return (earlier + expected).problems(added)
 
 
 async def _compare_maps(operators: Mapping[str, AsyncOperator], verdict: Verdict) -> list[str]:

@@ -12,7 +12,7 @@ import math
 import pickle
 import threading
 import time
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import Callable, Iterable
 from dataclasses import dataclass
 from multiprocessing.connection import Connection
@@ -21,6 +21,7 @@ from typing import Any, Self
 from wakemap.batch import Batch
 from wakemap.client import AsyncSensor, Attempt, Receipt, session
 from wakemap.fleet import Running
+from wakemap.lab.sums import RowSums
 from wakemap.lab.worker import SPAWN, Link, Worker, sleep_until
 from wakemap.lab.worlds import World
 
@@ -97,13 +98,17 @@ class Simulation:
         """When the first second began, by `time.monotonic()`."""
         self.start_t = math.nan
         """The Unix time of the world's first second."""
+        self.sums: dict[int, RowSums] = {}
+        """Of the rows that each craft saved, once `wait` has returned."""
         self._pace = pace
         turn = threading.Lock()
 
-        def deliver(message: Outcome | Attempt) -> None:
+        def deliver(message: Outcome | Attempt | dict[int, RowSums]) -> None:
             with turn:
                 if isinstance(message, Outcome):
                     on_outcome(message)
+                elif isinstance(message, dict):
+                    self.sums |= message
                 elif on_attempt:
                     on_attempt(message)
 
@@ -209,11 +214,32 @@ async def _sensors(link: Link, share: _Share) -> None:
         process.kill()
 
 
+class _Adder:
+    """Sums one craft's batches in their streams' order, whatever that of their receipts."""
+
+    def __init__(self) -> None:
+        self.sums = RowSums()
+        self.awaited = 0
+        self._saved: list[tuple[str, int, Batch]] = []
+
+    def add(self, batch: Batch, receipt: Receipt) -> None:
+        self.awaited -= 1
+        if receipt.state == "saved":
+            self._saved.append((receipt.stream, receipt.n, batch))
+        elif receipt.state in ("pending", "unknown"):
+            self.sums.doubt(batch)
+        if not self.awaited:
+            for saved in sorted(self._saved, key=lambda saved: saved[:2]):
+                self.sums.add(*saved)
+            self._saved.clear()
+
+
 class _Sensors:
     def __init__(self, link: Link, share: _Share, vessels: Connection) -> None:
         self._link, self._share, self._vessels = link, share, vessels
         self._sensors: dict[int, AsyncSensor] = {}
         self._refusals: Counter[Any] = Counter()
+        self._adders = defaultdict[int, _Adder](_Adder)
         self._upcoming = self._fetch()
 
     async def run(self) -> None:
@@ -236,6 +262,7 @@ class _Sensors:
             with contextlib.suppress(TimeoutError):
                 await asyncio.wait_for(self._drain(), pace.drain_s)
         await asyncio.sleep(0)  # The receipts of closed sensors.
+        self._link.send({craft: adder.sums for craft, adder in self._adders.items()})
 
     async def _obey(self) -> None:
         while (silenced := await self._link.receive()) is not None:
@@ -275,7 +302,9 @@ class _Sensors:
         def settled(receipt: asyncio.Future[Receipt]) -> None:
             times_s, refusals = (due_s, submitted_s, time.monotonic()), self._refusals.pop(tag, 0)
             self._link.send(Outcome(*tag, rows, *times_s, refusals, receipt.result()))
+            self._adders[craft].add(batch, receipt.result())
 
+        self._adders[craft].awaited += 1
         self._sensors[craft].submit(columns, tag).add_done_callback(settled)
 
     def _attempt(self, attempt: Attempt) -> None:

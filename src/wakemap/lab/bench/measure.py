@@ -18,6 +18,7 @@ from wakemap.lab.bench.plan import Plan
 from wakemap.lab.network import PrivateNetwork
 from wakemap.lab.oracle import Oracle
 from wakemap.lab.sim import Outcome, Simulation
+from wakemap.lab.sums import Expected
 from wakemap.lab.worker import Worker, sleep_until
 from wakemap.lab.worlds import World
 
@@ -80,6 +81,9 @@ class Measurement:
                 await oracle.check(running, alive, timeout_s=0, maps=False)
                 await asyncio.sleep(0.2)
             sim.wait()
+            if not subject.rival:
+                resumes = int(bool(oracle.before["batches"]))  # Its tracks may be those of before.
+                oracle.expected = sum((s.expected(resumes) for s in sim.sums.values()), Expected())
             self.world_seconds = sim.world_seconds
             verdict = await oracle.check(running, alive, maps=False)
             self._freshness.finish()

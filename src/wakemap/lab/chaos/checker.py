@@ -14,7 +14,8 @@ import numpy as np
 from wakemap.lab.chaos import timings
 from wakemap.lab.chaos.history import Answer, History, Vector
 from wakemap.lab.chaos.record import Event
-from wakemap.lab.oracle import alike
+from wakemap.lab.oracle import alike, missums
+from wakemap.lab.sums import Expected
 
 CONVERGENCE_S = 30.0
 PROGRESS_S = 60.0
@@ -100,6 +101,24 @@ def _exact_counts(history: History) -> Breaches:
             yield f"{answer} is off by {extra:+} measurements, with {unnamed} batches in doubt"
         elif rows_in_gaps.setdefault(gaps.tobytes(), extra) != extra:
             yield f"{answer} and an earlier read count the same batches differently"
+
+
+def _exact_statistics(history: History) -> Breaches:
+    """In the end, the published cells hold the saved rows' weights and velocities."""
+    if history.sums is None:
+        if history.start.format > 1:
+            yield "the record lacks the sums of the saved rows"
+        return
+    expected = msgspec.convert(history.sums.expected, Expected, dec_hook=lambda _, v: np.array(v))
+    for craft in history.last_answers:
+        statuses = [a for a in history.answers_at[craft] if a.read.call == "status"]
+        for answer in statuses[-1:]:
+            if totals := msgspec.json.decode(answer.read.answer).get("totals"):
+                yield from (
+                    f"{answer} {p}" for p in missums(expected, history.start.totals, totals)
+                )
+            elif not history.marked("lost"):
+                yield f"{answer} lacks what some streams held back"
 
 
 def _never_backwards(history: History) -> Breaches:
@@ -210,6 +229,7 @@ PROMISES: dict[str, Callable[[History], Breaches]] = {
     "never lost": _never_lost,
     "saved once": _once,
     "exact counts": _exact_counts,
+    "exact statistics": _exact_statistics,
     "never backwards": _never_backwards,
     "own batches": _own_batches,
     "events reflected": _events_reflected,

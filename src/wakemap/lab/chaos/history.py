@@ -10,7 +10,7 @@ from numpy.typing import NDArray
 
 from wakemap.errors import WakemapError
 from wakemap.lab.chaos import record
-from wakemap.lab.chaos.record import Event, Figure, Mark, Offer, Read, Start, Write
+from wakemap.lab.chaos.record import Event, Figure, Mark, Offer, Read, Start, Sums, Write
 
 Vector = NDArray[np.int32]
 
@@ -55,8 +55,8 @@ class History:
     def __init__(self, lines: Iterable[record.Line]) -> None:
         lines = iter(lines)
         start = next(lines, None)
-        if not isinstance(start, Start) or start.format != record.FORMAT:
-            raise WakemapError("the record is empty, or from another version of wakemap")
+        if not isinstance(start, Start) or start.format > record.FORMAT:
+            raise WakemapError("the record is empty, or from a newer version of wakemap")
         self.start = start
         self.streams = {stream: at for at, stream in enumerate(start.version)}
         self.offers: dict[str, Offer] = {}
@@ -68,6 +68,7 @@ class History:
         self.events: list[Event] = []
         self.marks: list[Mark] = []
         self.figures: list[Figure] = []
+        self.sums: Sums | None = None
         for line in lines:
             self._add(line)
         self.answers.sort(key=lambda answer: answer.read.started_s)
@@ -92,6 +93,8 @@ class History:
                 self.events.append(line)
             case Mark():
                 self.marks.append(line)
+            case Sums():
+                self.sums = line
             case Figure():
                 self.figures.append(line)
 

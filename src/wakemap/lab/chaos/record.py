@@ -5,13 +5,13 @@ import threading
 import zlib
 from collections.abc import Iterator
 from pathlib import Path
-from typing import Literal, Self
+from typing import Any, Literal, Self
 
 import msgspec
 
 from wakemap.errors import WakemapError
 
-FORMAT = 1
+FORMAT = 2
 Version = dict[str, int]
 MarkKind = Literal[
     "fault",  # Says what was done, and demands nothing.
@@ -41,6 +41,13 @@ class Start(_Line):
     format: int
     version: Version
     measurements: int
+    totals: dict[str, Any] | None = None
+
+
+class Sums(_Line):
+    """What the saved rows add up to: the fields of `sums.Expected`."""
+
+    expected: dict[str, Any]
 
 
 class Offer(_Line):
@@ -113,7 +120,7 @@ class Figure(_Line):
         return self.value is None or (self.limit is not None and self.value > self.limit)
 
 
-Line = Start | Offer | Write | Read | Event | Mark | Figure
+Line = Start | Sums | Offer | Write | Read | Event | Mark | Figure
 
 
 class Recorder:

@@ -106,6 +106,7 @@ def observe(
         asyncio.get_running_loop().add_signal_handler(signal.SIGUSR1, enough.set)
         sized = replace(plan, craft=len(running.craft))
         async with recorded(running, sized, USUAL_PACE, path) as trial:
+            trial.resumes.update(range(sized.craft))  # Any disk may be lost meanwhile.
             on_load()
             with suppress(TimeoutError):
                 await asyncio.wait_for(enough.wait(), plan.seconds)

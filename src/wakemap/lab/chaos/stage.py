@@ -142,6 +142,7 @@ class Stage:
 
     def replace_disk(self, craft: int, copy: Path | None = None) -> None:
         self.mark("fault", [craft], "an old disk" if copy else "an empty disk")
+        self.trial.resumes[craft] += 1
         for file in self.data(craft).iterdir():
             file.unlink()
         if copy:
@@ -149,6 +150,7 @@ class Stage:
 
     def damage(self, craft: int, how: str) -> None:
         self.mark("fault", [craft], f"files {how}")
+        self.trial.resumes[craft] += 1
         for file in sorted(self.data(craft).iterdir()):
             content = bytearray(file.read_bytes())
             if how == "cut short":

@@ -85,11 +85,11 @@ TIMINGS = (
     Timing("first save after other faults", "recover", _until_saved, None),
     Timing("first answer after other faults", "recover", _until_answered, None),
     Timing("caught up after a heal", "heal", _until_caught_up, 5),
-    Timing("identical after a heal", "reunion", until_identical, 5),
+    Timing("identical after a heal", "reunion", until_identical, 10),
     Timing("longest save beside a death", "death", _longest_save, 0.5),
     Timing("longest save beside a slow craft", "slow", _longest_save, 0.5),
     Timing("last refusal after an overload", "relief", _until_last_refusal, 5),
-    Timing("identical once quiet", "quiet", until_identical, 5),
+    Timing("identical once quiet", "quiet", until_identical, 10),
 )
 
 

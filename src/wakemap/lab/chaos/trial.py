@@ -1,15 +1,17 @@
 """A running fleet under recorded load, from the first batch until its craft agree."""
 
 import asyncio
+from collections import Counter
 from collections.abc import AsyncIterator, Callable, Coroutine, Sequence
 from contextlib import AsyncExitStack, asynccontextmanager, suppress
-from dataclasses import dataclass
-from math import sqrt
+from dataclasses import asdict, dataclass
+from math import inf, sqrt
 from pathlib import Path
 from random import Random
 from typing import cast
 
 import aiohttp
+import numpy as np
 
 from wakemap.area import Area
 from wakemap.client import AsyncOperator, session
@@ -20,7 +22,9 @@ from wakemap.lab.chaos.checker import CONVERGENCE_S, FINAL_CALLS, PROGRESS_S
 from wakemap.lab.chaos.readers import Readers, Reply
 from wakemap.lab.chaos.witness import Witness
 from wakemap.lab.chaos.writers import ExtraSensor, UnevenWorld
+from wakemap.lab.oracle import SETTLED_WITHIN_S
 from wakemap.lab.sim import Outcome, Pace, Simulation
+from wakemap.lab.sums import Expected
 from wakemap.lab.worker import background
 from wakemap.lab.worlds import World, make_world
 
@@ -66,6 +70,9 @@ class Trial:
         size = len(witness.running.craft)
         self.living = self.random.sample(range(size), size)
         """In random order. The first few are watched most closely, so faults pick those."""
+        self.resumes: Counter[int] = Counter()
+        """How often each craft may have gone on without its learner's state."""
+        self._lost = False
         self._http = http
         self._extras: list[tuple[int, ExtraSensor]] = []
         self._inputs: list[tuple[int, asyncio.Task[None]]] = []
@@ -138,6 +145,7 @@ class Trial:
         await self.abandon(retired)
         if 0 < len(silent) <= may_be_lost:
             self.witness.mark("lost", silent)
+            self._lost = True
             await self.abandon(silent)
 
     async def settle(self) -> None:
@@ -149,6 +157,13 @@ class Trial:
         await asyncio.gather(asyncio.to_thread(self.sim.wait), self.patiently(self._drain()))
         await self.patiently(self._agree(latest), CONVERGENCE_S + PROGRESS_S)
         polling.cancel()
+        await self.close()
+        await asyncio.sleep(0)  # The receipts of closed sensors.
+        sums = [*self.sim.sums.items(), *((craft, extra.sums) for craft, extra in self._extras)]
+        expected = sum((its.expected(self.resumes[craft]) for craft, its in sums), Expected())
+        self.witness.add(
+            record.Sums({k: np.array(v).tolist() for k, v in asdict(expected).items()})
+        )
 
     async def _drain(self) -> None:
         for _, extra in self._extras:
@@ -162,9 +177,14 @@ class Trial:
                 reply = await self.readers.visit(craft, call, timeout_s=30)
                 return reply["digest"] if reply else None
 
+        excused_s = self.witness.clock() + SETTLED_WITHIN_S if self._lost else inf
         while True:
             await asyncio.sleep(0.2)
             craft = self.living
+            if self.witness.clock() < excused_s and any(
+                latest[c]["holding_back"] for c in craft if c in latest
+            ):
+                continue
             digests = {latest[c]["digest"] if c in latest else None for c in craft}
             if len(digests) == 1 and None not in digests and self.covers(latest[craft[0]]):
                 asked = (digest(index, call) for call in FINAL_CALLS for index in craft)
@@ -187,7 +207,7 @@ async def _at_rest(http: aiohttp.ClientSession, running: Running) -> Reply:
     for _ in range(10):
         await asyncio.sleep(2 if status["version"] else 0)
         before, status = status, await operator.status()
-        if status["version"] == before["version"]:
+        if status["version"] == before["version"] and not status["holding_back"]:
             return status
     raise WakemapError("something else is writing to this fleet, so its counts cannot be checked")
 
@@ -205,7 +225,9 @@ async def recorded(running: Running, plan: Plan, pace: Pace, path: Path) -> Asyn
         http = await stack.enter_async_context(session(running.ca))
         before = await _at_rest(http, running)
         witness = Witness(running, stack.enter_context(record.Recorder(path)))
-        witness.add(record.Start(record.FORMAT, before["version"], before["measurements"]))
+        witness.add(
+            record.Start(record.FORMAT, before["version"], before["measurements"], before["totals"])
+        )
         sim = stack.enter_context(Simulation(running, world, pace, offered, witness.write))
         await asyncio.to_thread(sim.start)
         trial = Trial(plan, witness, sim, http, await stack.enter_async_context(background()))

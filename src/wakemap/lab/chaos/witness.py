@@ -9,7 +9,7 @@ from wakemap.client import Attempt
 from wakemap.fleet import Running
 from wakemap.lab.chaos.record import Mark, MarkKind, Offer, Read, Recorder, Version, Write
 
-_ANSWER_FIELDS = ("batches", "measurements", "patterns", "other", "points")
+_ANSWER_FIELDS = ("batches", "measurements", "totals", "patterns", "other", "points")
 
 
 class Witness:

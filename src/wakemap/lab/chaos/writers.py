@@ -6,6 +6,7 @@ import time
 from collections import deque
 from collections.abc import Iterable, Iterator
 from dataclasses import dataclass
+from functools import partial
 from random import Random
 from typing import Any
 
@@ -16,6 +17,7 @@ from wakemap.batch import MAX_ROWS, Batch
 from wakemap.client import AsyncSensor, Receipt
 from wakemap.client._http import Endpoint, encode
 from wakemap.lab.chaos.witness import Witness
+from wakemap.lab.sums import RowSums
 from wakemap.lab.worlds import World
 
 _TAGS = itertools.count()
@@ -48,6 +50,8 @@ class ExtraSensor:
     ) -> None:
         running = witness.running
         self.feed = ""
+        self.sums = RowSums()
+        self._settled = itertools.count(1)
         self._witness = witness
         self._craft = craft
         self._rng = np.random.default_rng([seed, craft])
@@ -67,14 +71,28 @@ class ExtraSensor:
         area, tag = self._witness.running.area, f"extra {next(_TAGS)}"
         rows = int(self._rng.integers(1, MAX_ROWS + 1))
         x, y = self._rng.normal((area.width_m / 2, area.height_m / 2), 200, (rows, 2)).T
-        columns = {"t": np.full(rows, time.time()), "x": x, "y": y, "vx": 0 * x, "vy": 0 * y}
+        columns: dict[str, Any] = {
+            "t": np.full(rows, time.time()),
+            "x": x,
+            "y": y,
+            "vx": 0 * x,
+            "vy": 0 * y,
+        }
         if not valid:
             columns["vx"][-1] = np.nan
         self._witness.offer(tag, self._craft, rows, time.monotonic(), valid)
         self._bodies[tag] = encode(columns) if valid else b""
         receipt = self.sensor.submit(columns, tag)
-        receipt.add_done_callback(lambda _: self._bodies.pop(tag))
+        receipt.add_done_callback(partial(self._settle, tag, Batch(**columns)))
         return receipt
+
+    def _settle(self, tag: str, batch: Batch, receipt: asyncio.Future[Receipt]) -> None:
+        del self._bodies[tag]
+        state = "pending" if receipt.cancelled() else receipt.result().state
+        if state == "saved":  # Without tracks, neither the stream nor the order matters.
+            self.sums.add("", next(self._settled), batch)
+        elif state in ("pending", "unknown") and np.isfinite(batch.vx).all():
+            self.sums.doubt(batch)
 
     async def _remember(self, tag: str, feed: str, number: int) -> None:
         self.feed = feed

@@ -16,6 +16,9 @@ from wakemap.lab.chaos.scenarios._registry import scenario
 from wakemap.lab.chaos.scenarios.partitions import halves
 from wakemap.lab.chaos.stage import Stage
 
+_MOST_TURNS = 8
+"""How often two copies can take a stream from each other within a scenario."""
+
 
 def _option(command: list[str], name: str) -> str:
     return command[command.index(name) + 1]
@@ -113,6 +116,7 @@ def _twin(stage: Stage, craft: int) -> int:
     host, original = _spare_host(stage, 1), stage.fleet.running.craft[craft]
     addresses = {"api": f"{host}:{API_PORT}", "peer": f"{host}:{PEER_PORT}"}
     twin = _with(original, data=str(stage.copy_disk(craft)), **addresses)
+    stage.trial.resumes[craft] += _MOST_TURNS
     return _enlist(stage, replace(twin, name=f"{original.name}-twin"))
 
 
