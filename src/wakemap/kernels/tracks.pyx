@@ -45,8 +45,8 @@ cdef inline void forecast(Forecast* f, const Atom* a, const double* row,
 
 cdef inline double gain(const Atom* a, const double* row, const Gates* g) noexcept nogil:
     """The log odds that a row continues this track, against its being a false return."""
-    cdef double interval_s = g.interval_s, dt = row[0] - a.last_t
-    if not 0 < dt < min(g.patience * interval_s, g.gap_s):
+    cdef double dt = row[0] - a.last_t
+    if not 0 < dt < min(g.patience * g.interval_s, g.gap_s):
         return g.least_gain
     cdef Forecast f
     forecast(&f, a, row, g)
@@ -57,7 +57,8 @@ cdef inline double gain(const Atom* a, const double* row, const Gates* g) noexce
                           - 2 * f.pv * (e[0] * e[2] + e[1] * e[3]))
     if misfit > 100 * det:  # No odds make up for that, so spare the logarithm.
         return g.least_gain
-    return -misfit / det / 2 - log(4 * M_PI * M_PI * det * interval_s) - dt / interval_s - row[5]
+    return (-misfit / det / 2 - log(4 * M_PI * M_PI * det * g.interval_s) - dt / g.interval_s
+            - row[5])
 
 
 cdef Atom* likeliest(Atom* atoms, Py_ssize_t used, const double* row,
@@ -163,7 +164,8 @@ def follow(Atom[::1] table, Py_ssize_t used, const double[:, ::1] rows, const in
             update(a, row, g)
             steps[r, 0], a.interval_s = row[0] - a.last_t, fabs(row[0] - a.last_t)
             memcpy(&steps[r, 1], a.last, sizeof(a.last))
-            if has_turned(a, row + 3, g.velocity_variance, g) or has_turned(a, a.state + 2, a.vv, g):
+            if (a.live > 1 or has_turned(a, row + 3, g.velocity_variance, g)
+                    or has_turned(a, a.state + 2, a.vv, g)):
                 memset(fresh, 0, sizeof(Atom))
                 memcpy(fresh, a, <char*>&a.rows - <char*>a)
                 a.live, a = 0, fresh

@@ -8,54 +8,61 @@ from wakemap.area import Floats
 from wakemap.model.learn import moments
 from wakemap.model.learn.moments import Ints
 
-MAX_ENTRIES = 6000
+MAX_ENTRIES = 4000
+"""They are most of a learner's state, at 144 B each."""
+_WAITING = 13
 _ATOM_SHIFT = 2 * moments.DEPTH
 
-
-class Paths(msgspec.Struct):
-    """Entries under the sorted keys atom << _ATOM_SHIFT | leaf."""
-
-    keys: Ints = msgspec.field(default_factory=lambda: np.zeros(0, np.int64))
-    sums: Floats = msgspec.field(default_factory=lambda: np.zeros((0, moments.CELL_SUMS)))
-
-    def add(self, atom: Ints, leaves: Ints, sums: Floats) -> None:
-        """Adds what `entries` gave."""
-        keys = atom << _ATOM_SHIFT | leaves
-        at = self.keys.searchsorted(keys)
-        fresh = at == self.keys.searchsorted(keys, "right")
-        self.sums[at[~fresh]] += sums[~fresh]
-        if fresh.any():
-            self.keys = np.insert(self.keys, at[fresh], keys[fresh])
-            self.sums = np.insert(self.sums, at[fresh], sums[fresh], axis=0)
-
-    def of(self, chosen: NDArray[np.bool_]) -> tuple[Ints, Ints, Floats]:
-        """The atoms, leaves and sums of the chosen atoms' entries."""
-        at = np.flatnonzero(chosen[self.keys >> _ATOM_SHIFT])
-        return *_split(self.keys[at]), self.sums[at]
-
-    @property
-    def is_full(self) -> bool:
-        return len(self.keys) > MAX_ENTRIES
-
-    def oldest(self, by_age: Ints) -> Ints:
-        """The first of these atoms, without which an eighth of the room would be free."""
-        held = np.bincount(self.keys >> _ATOM_SHIFT, minlength=len(by_age))[by_age]
-        return by_age[np.cumsum(held) - held < len(self.keys) - MAX_ENTRIES * 7 // 8]
-
-    def keep(self, kept: NDArray[np.bool_]) -> None:
-        """Forgets the other atoms, and numbers these afresh."""
-        atom, leaves, self.sums = self.of(kept)
-        self.keys = (np.cumsum(kept) - 1)[atom] << _ATOM_SHIFT | leaves
+Entries = tuple[Ints, Ints, Floats]
+"""Atoms, leaves and sums."""
 
 
-def _split(keys: Ints) -> tuple[Ints, Ints]:
-    return keys >> _ATOM_SHIFT, keys & (1 << _ATOM_SHIFT) - 1
-
-
-def entries(atom: Ints, z: Floats, seconds: Floats, runs: Floats) -> tuple[Ints, Ints, Floats]:
+def entries(atom: Ints, z: Floats, seconds: Floats, runs: Floats) -> Entries:
     """The sums of (n, 4) rows by atom and leaf: w (1, z, z z') for a weight w, and their runs."""
     leaves = moments.interleave(*moments.leaf_index(z[:, :2].T))
     weight = seconds[:, None]
     sums = np.hstack([weight, weight * z, weight * moments.outer_sums(z), runs])
-    keys, sums = moments.sum_by(atom << _ATOM_SHIFT | leaves, sums)
-    return *_split(keys), sums
+    return _split(*moments.sum_by(atom << _ATOM_SHIFT | leaves, sums))
+
+
+class Paths(msgspec.Struct):
+    parts: list[tuple[Ints, Floats]] = []
+    """Keys, atom << _ATOM_SHIFT | leaf, with their sums: the pooled ones, then each batch's."""
+
+    def add(self, atom: Ints, leaves: Ints, sums: Floats) -> None:
+        self.parts.append((atom << _ATOM_SHIFT | leaves, sums))
+        if len(self.parts) > _WAITING:
+            self.parts = [moments.sum_by(*_joined(self.parts))]
+
+    def of(self, chosen: NDArray[np.bool_]) -> Entries:
+        """The entries of the chosen atoms."""
+        return _split(*self._of(chosen))
+
+    @property
+    def is_full(self) -> bool:
+        return len(self.parts) == 1 and len(self.parts[0][0]) > MAX_ENTRIES
+
+    def oldest(self, by_age: Ints) -> Ints:
+        """Once it is full, the first of these atoms, which leave an eighth of the room free."""
+        keys = self.parts[0][0]
+        held = np.bincount(keys >> _ATOM_SHIFT, minlength=len(by_age))[by_age]
+        return by_age[np.cumsum(held) - held < len(keys) - MAX_ENTRIES * 7 // 8]
+
+    def keep(self, kept: NDArray[np.bool_]) -> None:
+        """Forgets the other atoms, and numbers these afresh."""
+        keys, sums = self._of(kept)
+        keys -= np.cumsum(~kept)[keys >> _ATOM_SHIFT] << _ATOM_SHIFT
+        self.parts = [moments.sum_by(keys, sums)]
+
+    def _of(self, chosen: NDArray[np.bool_]) -> tuple[Ints, Floats]:
+        wanted = [(keys, sums, chosen[keys >> _ATOM_SHIFT]) for keys, sums in self.parts]
+        return _joined([(keys[at], sums[at]) for keys, sums, at in wanted])
+
+
+def _joined(parts: list[tuple[Ints, Floats]]) -> tuple[Ints, Floats]:
+    keys, sums = zip(*parts, strict=True)
+    return np.concatenate(keys), np.concatenate(sums)
+
+
+def _split(keys: Ints, sums: Floats) -> Entries:
+    return keys >> _ATOM_SHIFT, keys & (1 << _ATOM_SHIFT) - 1, sums

@@ -51,7 +51,10 @@ ATOM = np.dtype(
 MAX_ATOMS = 400
 """Of vessels, and as many again of others."""
 _NO_ID = -1
-_SLACK = 50
+_ENDING = 2
+"""`live` is 1 for the atom that a track continues, and this if it is to end at the next row."""
+_IN_SIGHT_BATCHES = 30
+_SLACK = 100
 _RUN_BLOCK_M = 8 * moments.LEAF_M
 _LATEST_T = 1e12
 _SENSOR_ROWS = 100
@@ -122,7 +125,8 @@ class Tracks(msgspec.Struct):
         )
         self.atoms, self.batches = room[:used], self.batches + 1
         room["touched"][atom] = self.batches
-        self._learn(rows[:, 1:5], steps, room["score"][atom] > settings.SURE / 3)
+        if self.batches < _SENSOR_ROWS or self.batches % 4 == 0:
+            self._learn(rows[:, 1:5], steps, room["score"][atom] > settings.SURE / 3)
         self.tracked_share += 0.1 * (int(self._confirmed()[atom].sum()) / size - self.tracked_share)
         seconds = np.where(steps[:, 0] != 0, np.abs(steps[:, 0]), self.interval_s).clip(0.02, 120)
         back = order.argsort()
@@ -180,7 +184,21 @@ class Tracks(msgspec.Struct):
         return old
 
     def by_age(self) -> Ints:
-        return np.argsort(self.atoms["touched"], kind="stable")
+        return np.argsort(
+            self.atoms["touched"] + _IN_SIGHT_BATCHES * self._in_sight(), kind="stable"
+        )
+
+    def release(self, which: Ints) -> Ints:
+        """Those of these atoms that can be let go of now. The others end at their next row, so
+        that their vessels are not counted again."""
+        in_sight = self._in_sight()[which]
+        self.atoms["live"][which[in_sight]] = _ENDING
+        return which[~in_sight]
+
+    def _in_sight(self) -> NDArray[np.bool_]:
+        atoms, age = self.atoms, self.batches - self.atoms["touched"]
+        due = atoms["last_t"] > atoms["last_t"][age == 0].max() - 4 * self.interval_s - 1
+        return due & (age < _IN_SIGHT_BATCHES) & (atoms["live"] > 0) & (atoms["hits"] > 1)
 
     def _confirmed(self) -> NDArray[np.bool_]:
         atoms = self.atoms
