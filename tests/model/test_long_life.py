@@ -54,3 +54,32 @@ def test_a_lane_stays_one_flow_while_its_speed_changes(speed):
 def test_a_faster_flow_on_a_busy_lanes_water_gets_a_piece_of_its_own():
     fast = replace(LANE, speed_m_s=12, vessels_an_hour=100)
     assert [flows(body) for body in maps([(0, 4, [LANE]), (4, 0.5, [LANE, fast])])] == [1, 2]
+
+
+def test_new_lanes_find_room_when_old_ones_have_filled_it(monkeypatch):
+    monkeypatch.setattr(mixture, "FREE_TABLES", mixture.MAX_TABLES - 30)
+    rng = np.random.default_rng(0)
+    arcs = [random_arc(rng, 12_000, 60) for _ in range(80)]
+    for change, body in enumerate(maps((2 * k, 2, arcs[k : k + 3]) for k in range(78))):
+        newest, cells = arcs[change + 2], bodies.read(body).cells
+        ahead = newest.speed_m_s * np.exp(1j * newest.course)
+        place, velocity = (cells.mean[:, i : i + 2] @ (1, 1j) for i in (0, 2))
+        its_own = (abs(place - newest.middle) < 1000) & (abs(velocity / ahead - 1) < 0.2)
+        assert (cells.component[its_own] >= FIRST_PIECE).any()
+        assert len(bodies.components(body)) <= 34
+
+
+@pytest.mark.parametrize("tracks", [True, False])
+@pytest.mark.parametrize("wrong_t", [0, START_T - 300, START_T + 400, START_T + 3.2e7])
+def test_a_batch_with_a_wrong_time_harms_nothing(wrong_t, tracks):
+    old, new = lane((1, 8), (19, 9)), lane((5, 1), (6, 19))
+    fleet = Fleet(1, tracks=tracks).watch([old], range(40))
+    (before,) = fuse(fleet.bodies).patterns
+    z = np.vstack([flow(np.random.default_rng([0, k]), 40) for k, flow in enumerate([old, new])])
+    fleet.fold("craft-0", Batch(np.full(120, wrong_t), *z.T, np.arange(120) if tracks else None))
+    patterns = fuse(fleet.watch([old, new], range(41, 80)).bodies).patterns
+    assert len(patterns) == 2
+    assert before.id in [pattern.id for pattern in patterns]
+    assert all(abs(pattern.last_seen - START_T - 79) < 10 for pattern in patterns)
+    tags = [bodies.tag(record) for record in bodies.components(fleet.bodies["craft-0"])]
+    assert all(0 <= int.from_bytes(tag[:5]) - START_T < 500 for tag in tags if tag)

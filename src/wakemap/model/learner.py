@@ -6,20 +6,19 @@ An atom's rows are counted and summed in exactly one component. When it changes 
 move with it.
 """
 
-from typing import Any, Self
+from typing import Self
 
 import msgspec
 import numpy as np
-from numpy.typing import NDArray
 
 from wakemap.batch import Batch
+from wakemap.model import arrays
 from wakemap.model.learn import paths, stamps
 from wakemap.model.learn.mixture import MAX_TABLES, Mixture
 from wakemap.model.learn.moments import SUMS, Ints
-from wakemap.model.learn.tracks import ATOM, Tracks
+from wakemap.model.learn.tracks import Tracks
 from wakemap.model.publish.body import REST, STRAY
 from wakemap.model.publish.statistics import Component, Statistics
-from wakemap.model.settings import learn as settings
 
 FIRST_PIECE = 2
 """The component of table 0. Those below it are STRAY and REST."""
@@ -28,7 +27,6 @@ NAMED_VESSELS = 2
 _COMPONENTS = FIRST_PIECE + MAX_TABLES
 _VESSEL_STEPS = np.array([0, 1, 2, 3, 4, 6, 8, 10, 12, 16, 24, *2 ** np.arange(5, 31)])
 """A component's vessels are published in these steps, so that few updates change them."""
-_DTYPES: dict[str, np.dtype[Any]] = {"f": np.dtype("<f8"), "i": np.dtype("<i8"), "V": ATOM}
 
 
 class Hint(msgspec.Struct, frozen=True, array_like=True):
@@ -63,7 +61,7 @@ class Learner:
     def state(self) -> bytes:
         """Exact: after `restore`, the same batches and hints give the same bodies."""
         parts = self._memory, self._statistics.state()
-        return bytes([STATE_FORMAT]) + msgspec.msgpack.encode(parts, enc_hook=_pack_array)
+        return bytes([STATE_FORMAT]) + arrays.encode(parts)
 
     @classmethod
     def restore(cls, state: bytes) -> Self:
@@ -71,9 +69,7 @@ class Learner:
         if state[:1] != bytes([STATE_FORMAT]):
             raise ValueError(f"a learner's state is not of format {STATE_FORMAT}")
         learner = cls()
-        learner._memory, statistics = msgspec.msgpack.decode(
-            state[1:], type=tuple[_Memory, bytes], dec_hook=_unpack_array
-        )
+        learner._memory, statistics = arrays.decode(state[1:], tuple[_Memory, bytes])
         learner._statistics = Statistics.restore(statistics)
         return learner
 
@@ -128,13 +124,13 @@ class Learner:
         """
         memory, tracks, mixture = self._memory, self._memory.tracks, self._memory.mixture
         filed, vessels = tracks.atoms["component"], tracks.are_vessels()
-        traffic = tracks.are_moving() & (vessels | (not tracks.exposes_false))
+        traffic = tracks.are_traffic(vessels)
         home, which = np.where(traffic, filed, REST), np.flatnonzero(traffic)
         confirmed_now = (filed == STRAY) & vessels & (tracks.atoms["touched"] == tracks.batches)
         fresh = np.flatnonzero(((filed < 0) | (filed == REST) | confirmed_now)[which])
         memory.unswept += 1
         memory.news += len(fresh)
-        sweep = memory.unswept >= settings.SWEEP_EVERY or memory.news > max(3, len(which) / 10)
+        sweep = memory.unswept >= mixture.patience or memory.news > max(3, len(which) / 10)
         if not len(which) or not (sweep or len(fresh)):
             return home, []
         seats = np.maximum(filed[which] - FIRST_PIECE, -1)
@@ -197,7 +193,7 @@ class Learner:
         memory, tracks = self._memory, self._memory.tracks
         old = tracks.overdue()
         if memory.trails.is_full:
-            old[memory.trails.oldest(tracks.by_age())] = True
+            old[tracks.release(memory.trails.oldest(tracks.by_age()))] = True
         if old.any():
             seated = np.flatnonzero(old & (tracks.atoms["component"] >= FIRST_PIECE))
             seats = tracks.atoms["component"][seated] - FIRST_PIECE
@@ -230,12 +226,3 @@ def _inherit(heir: Component, gone: Component) -> None:
     heir.tag = stamps.inherit(heir.tag, gone.tag)
     if gone.adopted and (not heir.adopted or gone.count > heir.count):
         heir.adopted = gone.adopted
-
-
-def _pack_array(array: NDArray[Any]) -> tuple[str, tuple[int, ...], bytes]:
-    return array.dtype.kind, array.shape, array.astype(_DTYPES[array.dtype.kind]).tobytes()
-
-
-def _unpack_array(_: type, packed: tuple[str, list[int], bytes]) -> NDArray[Any]:
-    kind, shape, data = packed
-    return np.frombuffer(bytearray(data), _DTYPES[kind]).reshape(shape)

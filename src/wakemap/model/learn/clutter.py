@@ -5,6 +5,7 @@ measure the clutter around it without counting its own flow.
 """
 
 import numpy as np
+from numpy.typing import NDArray
 
 from wakemap.area import Floats
 from wakemap.model.learn.moments import Ints
@@ -14,6 +15,7 @@ _RING_AREAS = np.pi * _SPEED_EDGES**2 / 2
 _PATCHES_M = np.array([[64], [256], [1024]])
 _BUCKETS = 4093
 _AXES = 4
+_CHANCE_ROWS = 20
 
 
 def log_intensity(rows: Floats, false: Floats, area_m2: float) -> Floats:
@@ -32,3 +34,10 @@ def log_intensity(rows: Floats, false: Floats, area_m2: float) -> Floats:
     local = (np.maximum(across - 1, 0) * _AXES / _PATCHES_M**2).max(axis=0) / max(len(false), 1)
     alike = np.bincount(ring[size:], minlength=len(_SPEED_EDGES))[ring[:size]] + 0.5
     return np.log(alike * np.maximum(local, 1 / area_m2) / _RING_AREAS[ring[:size]])
+
+
+def on_a_common_course(vx: Floats, vy: Floats) -> NDArray[np.bool_]:
+    """The rows in those octants of course that hold far more than the usual one."""
+    octant = np.floor(np.arctan2(vy, vx) * 4 / np.pi).astype(int) % 8
+    counts = np.bincount(octant, minlength=8)
+    return counts[octant] > 2 * np.sort(counts)[3] + _CHANCE_ROWS

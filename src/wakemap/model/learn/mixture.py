@@ -18,7 +18,7 @@ from wakemap.model.learn.seating import Seating
 from wakemap.model.settings import learn as settings
 
 MAX_TABLES = 200
-_FREE_TABLES = 20
+FREE_TABLES = 20
 _ROUNDS = 4
 _SPLIT_TABLES = 6
 _RESUME_STEPS = 30
@@ -34,6 +34,11 @@ class Mixture(msgspec.Struct):
     age: float = 0.0
     """The atoms settled so far. It is the mixture's only clock, so no bad time can harm it."""
     turn: int = 0
+
+    @property
+    def patience(self) -> int:
+        """Batches from one sweep to the next."""
+        return min(4 + self.turn // 2, settings.SWEEP_EVERY)
 
     def resume(self, tables: Floats) -> None:
         """Settles these (MAX_TABLES, 15) moments, and fits the base measure to them."""
@@ -88,7 +93,7 @@ class Mixture(msgspec.Struct):
     def make_room(self, seating: Seating) -> list[int]:
         """Gives up the least popular tables that seat no atom, so that new flows find one free."""
         occupied = seating.occupied
-        excess = len(occupied) + _FREE_TABLES - MAX_TABLES
+        excess = len(occupied) + FREE_TABLES - MAX_TABLES
         if excess <= 0:
             return []
         idle = np.setdiff1d(occupied, seating.seats)

@@ -105,7 +105,7 @@ class Tracks(msgspec.Struct):
     """The variances of position and velocity, the interval, and the variance of a step in speed."""
     sensor_rows: int = 0
     tracked_share: float = 0.0
-    """The recent share of rows that were in confirmed tracks."""
+    """The share of rows in confirmed tracks. It falls slowly: water may be empty for hours."""
     batches: int = 0
     vessels: int = 0
 
@@ -127,7 +127,8 @@ class Tracks(msgspec.Struct):
         room["touched"][atom] = self.batches
         if self.batches < _SENSOR_ROWS or self.batches % 4 == 0:
             self._learn(rows[:, 1:5], steps, room["score"][atom] > settings.SURE / 3)
-        self.tracked_share += 0.1 * (int(self._confirmed()[atom].sum()) / size - self.tracked_share)
+        rise = int(self._confirmed()[atom].sum()) / size - self.tracked_share
+        self.tracked_share += rise * (0.1 if rise > 0 else 1 / settings.QUIET_BATCHES)
         seconds = np.where(steps[:, 0] != 0, np.abs(steps[:, 0]), self.interval_s).clip(0.02, 120)
         back = order.argsort()
         return Followed(
@@ -154,10 +155,14 @@ class Tracks(msgspec.Struct):
         interval_s = np.maximum(self.atoms["interval_s"], self.interval_s)
         return self._confirmed() | named & (interval_s >= settings.SLOW_S)
 
-    def are_moving(self) -> NDArray[np.bool_]:
-        """The atoms that make a knot or more, by a margin that noise is unlikely to give."""
+    def are_traffic(self, vessels: NDArray[np.bool_]) -> NDArray[np.bool_]:
+        """The atoms that make a knot, by a margin that noise is unlikely to give, and are not known
+        to be false returns."""
         rows, (vx, vy) = self.atoms["rows"], self.atoms["z"][:, 2:].T
-        return vx * vx + vy * vy >= rows * (rows * settings.MOVING_M_S**2 + 8 * self.sensor[1])
+        moving = vx * vx + vy * vy >= rows * (rows * settings.MOVING_M_S**2 + 8 * self.sensor[1])
+        if self.exposes_false and len(doubtful := np.flatnonzero(moving & ~vessels)):
+            moving[doubtful] = clutter.on_a_common_course(vx[doubtful], vy[doubtful])
+        return moving
 
     def segments(self, which: Ints) -> Floats:
         """(n, 16) each atom as a table of one vessel, however often it was measured.
@@ -230,4 +235,5 @@ class Tracks(msgspec.Struct):
         )
         mean = np.minimum(samples, (self.sensor * _CLIP)[:, None]).sum(axis=1) / count * _UNCLIP
         self.sensor += (mean - self.sensor) * count / (count + self.sensor_rows + _PRIOR_ROWS)
+        self.sensor[:2] = np.minimum(self.sensor[:2], np.square(settings.WORST_NOISE))
         self.sensor_rows = min(self.sensor_rows + int(count), _SENSOR_ROWS)

@@ -15,6 +15,10 @@ SURE = 10.0
 """Nats of track score that show a vessel, and no chain of false returns."""
 CONFIRMED_HITS = 4
 """Rows that it takes besides."""
+WORST_NOISE = 100.0, 1.5
+"""Metres and m/s. With no vessel in sight, a patch of false returns passes for a noisy one."""
+QUIET_BATCHES = 10_000
+"""For about this long without vessels, a sensor is still known to give tracks."""
 SLOW_S = 10.0
 """A sensor that reports less often may see a vessel too few times to confirm it."""
 JUMP_M, JUMP_SHARE, JUMP_M_S = 400.0, 0.7, 3.0
@@ -41,8 +45,8 @@ SPLIT_GAIN = 2.0
 """The same for a split."""
 BIRTH_GAIN = 8.0
 """Nats over false returns that a crowd of untracked rows needs to open a piece."""
-SWEEP_EVERY = 12
-"""Batches between reseating all atoms, while few are new."""
+SWEEP_EVERY = 16
+"""Batches between reseating all atoms, while few are new. A young mixture sweeps more often."""
 
 # The base measure. Each scale is learned, under a log-normal prior and between bounds:
 # the spread of vessels along and across the flow (shares of the speed), the change of velocity
