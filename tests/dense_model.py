@@ -42,13 +42,13 @@ class DenseField:
             own_speed**2 / (1 / information + settings.SLOPE_FLOOR**2),
         )
         per_s = usual / min(settings.SAME_SPEED_M, 256 + 2 / 3 * usual * age_s)
-        guesses = settings.SPEED_SPREAD, settings.SPEED_ROUGHNESS, settings.UNDERSMOOTH
+        guesses = settings.SPEED
         self.speed = self.fit(
             (phi, np.log(speed)[:, None], w * per_s), slopes, along * per_s, *guesses
         )
         self.log_normal = self.speed[3] / (w.sum() * per_s + 1) / 2
         per_s = usual / settings.SAME_COURSE_M
-        guesses = settings.COURSE_SPREAD, settings.COURSE_ROUGHNESS, 1
+        guesses = settings.COURSE
         none = phi[:0], np.zeros((0, 2)), w[:0]
         self.course = self.fit(
             (phi, z[:, 2:] / speed[:, None], w * per_s), none, across * per_s, *guesses

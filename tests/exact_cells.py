@@ -6,7 +6,7 @@ import numpy as np
 
 from wakemap.model.fuse.posterior import Posterior
 from wakemap.model.fuse.posterior.cells import records
-from wakemap.model.fuse.posterior.field import Equations
+from wakemap.model.fuse.posterior.equations import Equations
 
 STRAY, FIRST = 0, 2
 

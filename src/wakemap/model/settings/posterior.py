@@ -20,12 +20,20 @@ SAME_COURSE_M = 100.0
 """...and this much one of course."""
 SLOPE_FLOOR = 2.5e-5
 """The least error of a slope within tracks, in m/s a metre."""
-SPEED_SPREAD, COURSE_SPREAD = 0.08, 0.03
-"""First guesses, each worth one observation: how vessels differ, in log speed and radians..."""
-SPEED_ROUGHNESS, COURSE_ROUGHNESS = 1.8e-5, 8e-5
-"""...and how much the fields bend, in the same units a metre."""
-UNDERSMOOTH = 2.5
-"""Cells on one track share their errors, and the evidence alone would flatten the speed."""
+
+
+class Guess(NamedTuple):
+    """A process's scales before they are learned. Each is worth one observation."""
+
+    spread: float
+    """How vessels differ, in log speed or radians."""
+    roughness: float
+    """How much the field bends, in the same units a metre."""
+    undersmooth: float
+    """Times the learned roughness. Cells on one track share errors, which would flatten speed."""
+
+
+SPEED, COURSE = Guess(0.08, 1.8e-5, 2.5), Guess(0.03, 8e-5, 1.0)
 SPREAD_TRUST_S = 1000.0
 """The vessel time at which a place's own spread counts as much as the pattern's."""
 UNRESOLVED = 0.015

@@ -12,7 +12,8 @@ from wakemap.area import Floats
 from wakemap.model.fuse.pieces import LEFT_OUT, NO_PATTERN, Labelled
 from wakemap.model.fuse.posterior import cells as stored
 from wakemap.model.fuse.posterior import footprints, mixture
-from wakemap.model.fuse.posterior.field import Equations, Field
+from wakemap.model.fuse.posterior.equations import Equations
+from wakemap.model.fuse.posterior.field import Field
 from wakemap.model.fuse.posterior.mixture import Gaussians
 from wakemap.model.learn.moments import Ints
 from wakemap.model.publish import body as bodies
@@ -97,11 +98,11 @@ class Posterior:
     ) -> None:
         """A piece's rate turns its cells' seconds into the vessels to expect in them."""
         self._pieces, self._ages_s, self._equations = pieces, ages_s, equations
-        self._drift, self._land, self._fields = drift, land, dict[int, Field]()
+        self._drift, self._land = drift, land
+        self._fields, self._breadths = dict[int, Field](), dict[int, float]()
         every = list(chain.from_iterable(pieces))
         sizes = np.fromiter(map(len, every), np.int64) // stored.STORED.itemsize
         self._cells = stored.joined(every)
-        self._places = footprints.places(self._cells)
         self._rates = np.fromiter(chain.from_iterable(rates), float).repeat(sizes)
         self._labels = (np.arange(len(pieces)) - 1).repeat(list(map(len, pieces))).repeat(sizes)
         self._bounds = self._labels.searchsorted(np.arange(len(pieces))).tolist()
@@ -152,10 +153,14 @@ class Posterior:
         return self._cells[self._bounds[pattern] : self._bounds[pattern + 1]]
 
     def _near(self, xy: Floats) -> footprints.Near:
-        at = footprints.reaching(xy, self._places) if len(xy) else self._labels[:0]
+        at = (
+            footprints.reaching(xy, footprints.places(self._cells)) if len(xy) else self._labels[:0]
+        )
         labels, broad = self._labels[at], np.zeros(len(self._pieces))
         for pattern in np.flatnonzero(np.bincount(labels + 1)[1:]).tolist():
-            broad[pattern] = footprints.breadth(self._own(pattern))
+            if pattern not in self._breadths:
+                self._breadths[pattern] = footprints.breadth(self._own(pattern))
+            broad[pattern] = self._breadths[pattern]
         return footprints.Near(self._cells.take(at), labels, self._rates[at], broad[labels])
 
     def _shares(self, xy: Floats, near: footprints.Near) -> tuple[Floats, Ints, Ints, Floats]:
@@ -185,9 +190,8 @@ class Posterior:
         for own in map(slice, starts, [*starts[1:], None]):
             index, places = int(pattern[own][0]), xy[point[own]]
             if index not in self._fields:
-                self._fields[index] = self._equations[index].fit(
-                    self._pieces[index + 1], self._own(index), self._ages_s[index]
-                )
+                self._equations[index].update(self._pieces[index + 1], self._own(index))
+                self._fields[index] = Field(self._equations[index], self._ages_s[index])
             speed, course, doubt, spread, disorder[own] = self._fields[index].at(places)
             if self._drift:
                 log_ratio, variance, drifted = self._drift(index, *places.T)

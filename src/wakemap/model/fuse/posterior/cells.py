@@ -24,7 +24,7 @@ _FIELDS = {
 }
 STORED = np.dtype([(name, "f4", shape) for name, shape in _FIELDS.items()])
 _WIDE = np.dtype([(name, "f8", shape) for name, shape in _FIELDS.items()])
-_AT_ONCE = 4000
+_BYTES_AT_ONCE = 100_000
 SLOWEST_M_S = 0.1
 
 Cells = NDArray[np.void]
@@ -73,8 +73,8 @@ class Decoder:
         known, batch, count = self._known, dict[bytes, bodies.Summary](), 0
         for summary in summaries.values():
             if summary.cell_bytes not in known:
-                batch[summary.cell_bytes], count = summary, count + len(summary.rows)
-            if count > _AT_ONCE:
+                batch[summary.cell_bytes], count = summary, count + len(summary.cell_bytes)
+            if count > _BYTES_AT_ONCE:
                 known.update(zip(batch, _decode(list(batch.values())), strict=True))
                 batch, count = {}, 0
         if batch:
@@ -87,7 +87,7 @@ def _decode(summaries: list[bodies.Summary]) -> Iterator[list[Piece]]:
     cell_bytes = b"".join([summary.cell_bytes for summary in summaries])
     published = bodies.Summary(summaries[0].components, cell_bytes).cells
     body = np.arange(len(summaries)).repeat([len(summary.rows) for summary in summaries])
-    keys = (body << 16 | published.component) << 1 | getattr(published, "dormant", 0)
+    keys = (body << 16 | published.component) << 1 | published.dormant
     order = keys.argsort(kind="stable")
     cells, keys = records(published)[order], keys[order]
     starts = np.flatnonzero(np.diff(keys, prepend=-1))

@@ -50,7 +50,7 @@ class Tile(NamedTuple):
     cells: Ints  # (c,)
     density: Floats  # (p, c), vessels a square metre
     fade: Floats  # (p, c)
-    close: Mask  # (p,), true only within NEAR_M of a centroid
+    nearest_m: Floats  # (p,), at least the distance to the nearest centroid
 
 
 def breadth(cells: Cells) -> float:
@@ -85,7 +85,7 @@ def _shapes(cells: Cells, shape: settings.Footprint, broad: Floats) -> Floats:
 
 def reaching(xy: Floats, place: Floats) -> Ints:
     """Which of some cells, given as rows of x, y and reach, reach the box around the points."""
-    low, high = (extreme(xy, axis=0)[:, None] for extreme in (np.min, np.max))
+    low, high = xy.min(axis=0)[:, None], xy.max(axis=0)[:, None]
     gap = np.maximum(np.maximum(low - place[:2], place[:2] - high), 0) ** 2
     return np.flatnonzero(gap[0] + gap[1] < place[2] ** 2)
 
@@ -115,13 +115,13 @@ def tiles(xy: Floats, near: Near, shape: settings.Footprint) -> Iterator[Tile]:
             centre, per_reach2 = place[:2] - own[0, :, None], -1 / place[2] ** 2
             *form, peak = shapes.take(cells, axis=1)
             fade = powers @ (2 * _quadratic(centre, per_reach2, 0 * per_reach2, per_reach2))
-            close = fade.max(axis=1) > 2 - 2 * (settings.NEAR_M / place[2].max()) ** 2
+            nearest_m = place[2].max() * np.sqrt(np.abs(1 - fade.max(axis=1) / 2))
             np.clip(fade, 0, 1, out=fade)
             q = powers @ _quadratic(centre, *form)
             q *= q
             density = np.divide(fade, q, out=q)
             density *= peak
-            yield Tile(points, cells, density, fade, close)
+            yield Tile(points, cells, density, fade, nearest_m)
 
 
 def _quadratic(centre: Floats, xx: Floats, xy: Floats, yy: Floats) -> Floats:
@@ -137,18 +137,18 @@ def known(tile: Tile, xy: Floats, cells: Cells, ashore: Mask) -> Mask:
     Beside a lone track, the next may well lie a kilometre off. Beside thousands, what none has
     touched is probably no water. So the margin shrinks with the track around, and is nil ashore.
     """
-    answered = tile.close & ~ashore[tile.points]  # That settles most points cheaply.
+    track_m = tile.fade @ (cells["passes"][tile.cells] * cells["size_m"][tile.cells]).astype(float)
+    margin_m = settings.NEAR_M + settings.FAR_M / (1 + track_m / settings.BUSY_M)
+    margin_m[ashore[tile.points]] = 0
+    answered = (tile.nearest_m < margin_m) & (track_m > 0)  # That settles most points cheaply.
     if not answered.all():
         doubtful, near = np.flatnonzero(~answered), stored.widened(cells.take(tile.cells))
         points, fade, root = tile.points[doubtful], tile.fade[doubtful], near["root"]
-        track_m = fade @ (near["passes"] * near["size_m"])
-        margin_m = settings.NEAR_M + settings.FAR_M / (1 + track_m / settings.BUSY_M)
-        margin_m[ashore[points]] = 0
         east, north = (xy[points, k, None] - near["mean"][:, k] for k in (0, 1))
         first, second = standardised(east, north, root, settings.BLUR_M)
         deviations = np.sqrt(first * first + second * second) + 1e-9
         beyond_m = np.sqrt(east * east + north * north) * (1 - settings.EXTENT / deviations)
-        answered[doubtful] = ((beyond_m <= margin_m[:, None]) & (fade > 0)).any(axis=1)
+        answered[doubtful] = ((beyond_m <= margin_m[doubtful, None]) & (fade > 0)).any(axis=1)
     return answered
 
 

@@ -1,10 +1,12 @@
 """Quadratic B-splines on a square grid that covers only one pattern's water.
 
 A field is f(x) = sum_j beta_j B_j(x). Within one *square* of the grid only nine splines are not
-zero. So every matrix here is given as a 9 x 9 block for each square, and their sum is banded.
+zero. So every matrix here is a sum of symmetric 9 x 9 blocks, one for each square, and is banded.
+A *band* is (knots, width): each column of the matrix from its diagonal down, as LAPACK wants it.
 """
 
 from functools import cache
+from typing import Any
 
 import numpy as np
 
@@ -13,14 +15,19 @@ from wakemap.model.learn.moments import Ints
 
 _ROW = 1 << 16
 _NINE = (np.arange(3)[:, None] * _ROW + np.arange(3)).ravel()
-_PAIRS = np.tril_indices(9)
+PAIRS = np.tril_indices(9)
+"""A block is kept as these 45 entries..."""
+TWICE = np.where(PAIRS[0] == PAIRS[1], 1.0, 2.0)
+"""...of which all but the diagonal stand for two."""
+_ENTRY = np.zeros((9, 9), int)
+_ENTRY[PAIRS] = _ENTRY.T[PAIRS] = range(45)
 _SEARCH_AT_ONCE = 1 << 18
 
 
 def square_of(xy: Floats, spacing_m: float) -> Ints:
     """The key of the square that holds each of (n, 2) points. It is its first knot's too."""
-    column, row = np.floor(xy / spacing_m).astype(np.int64).T + _ROW // 2
-    return row * _ROW + column
+    column, row = (np.floor(xy[:, k] / spacing_m) + _ROW // 2 for k in (0, 1))
+    return (row * _ROW + column).astype(np.int64)
 
 
 def distinct(keys: Ints) -> Ints:
@@ -40,9 +47,26 @@ def basis(within: Floats, along: Floats | None = None) -> Floats:
     return (north[:, None] * d_east + d_north[:, None] * east).reshape(9, -1).T
 
 
+def unpacked(blocks: Floats) -> Floats:
+    """(n, 45) to (n, 9, 9)."""
+    return blocks.take(_ENTRY, axis=1)
+
+
 @cache
-def matern(spacing_m: float, range_m: float) -> Floats:
-    """(9, 9): one square's share of the precision of a Matern field of unit roughness.
+def _linalg() -> Any:
+    from scipy import linalg  # A craft that nobody asks never pays for it.
+
+    return linalg
+
+
+def times(band: Floats, columns: Floats) -> Floats:
+    multiply, above = _linalg().blas.dsbmv, band.shape[1] - 1
+    return np.array([multiply(above, 1, band.T, column, lower=True) for column in columns.T]).T
+
+
+@cache
+def _matern(spacing_m: float, range_m: float) -> Floats:
+    """(45,): one square's share of the precision of a Matern field of unit roughness.
 
     That is the energy of (kappa^2 - Laplacian) f, with kappa = 1 / range (Lindgren, Rue and
     Lindstrom 2011), in differences of the splines' weights.
@@ -53,7 +77,7 @@ def matern(spacing_m: float, range_m: float) -> Floats:
     kappa2 = (spacing_m / range_m) ** 2
     bending = np.kron(d2, f) + 2 * np.kron(d1, d1) + np.kron(f, d2)
     stretching = np.kron(d1, f) + np.kron(f, d1)
-    return (kappa2**2 * np.kron(f, f) + 2 * kappa2 * stretching + bending) / spacing_m**2
+    return (kappa2**2 * np.kron(f, f) + 2 * kappa2 * stretching + bending)[PAIRS] / spacing_m**2
 
 
 class Grid:
@@ -71,13 +95,14 @@ class Grid:
         self.knots = min(nine, by_columns, key=lambda at: (at[:, 8] - at[:, 0]).max())
         """(squares, 9)"""
         self.size = len(keys)
-        first, second = self.knots[:, _PAIRS[0]], self.knots[:, _PAIRS[1]]
+        first, second = self.knots[:, PAIRS[0]], self.knots[:, PAIRS[1]]
         self._width = int((self.knots[:, 8] - self.knots[:, 0]).max()) + 1
-        self._in_band = (np.minimum(first, second) * self._width + np.abs(first - second)).ravel()
+        in_band = np.minimum(first, second) * self._width + np.abs(first - second)
+        self._in_band = in_band.ravel().astype(np.int32)
         self._centres = np.column_stack(np.divmod(self.squares, _ROW)[::-1]) - _ROW // 2 + 0.5
         hashed = np.empty(self.size, np.uint32)
         hashed[self.knots] = self.squares[:, None] + _NINE
-        self.probe = np.where((hashed * 0x9E3779B1 + 0x85EBCA6B) * hashed >> 31, 1.0, -1.0)
+        self.probe = np.where((hashed * 0x9E3779B1 + 0x85EBCA6B) * hashed >> 31, 1.0, -1.0)[:, None]
         """Signs that look random, but depend only on each knot's place."""
 
     def total(self, values: Floats) -> Floats:
@@ -85,10 +110,13 @@ class Grid:
         at = self.knots.ravel()
         return np.column_stack([np.bincount(at, v.ravel()) for v in np.moveaxis(values, 2, 0)])
 
-    def factor(self, blocks: Floats) -> "Cholesky":
-        """Of the sum of (squares, 9, 9) blocks."""
-        band = np.bincount(self._in_band, blocks[:, *_PAIRS].ravel(), self.size * self._width)
-        return Cholesky(band.astype(float, copy=False).reshape(self.size, -1).T)
+    def band(self, blocks: Floats) -> Floats:
+        """The sum of (squares, 45) blocks."""
+        band = np.bincount(self._in_band, blocks.ravel(), self.size * self._width)
+        return band.astype(float, copy=False).reshape(self.size, -1)
+
+    def matern(self, range_m: float) -> Floats:
+        return self.band(np.tile(_matern(self.spacing_m, range_m), len(self.squares)))
 
     def locate(self, xy: Floats) -> tuple[Ints, Floats, Floats]:
         """Each point's square and nine splines. One beyond the grid is moved to the nearest square,
@@ -107,16 +135,14 @@ class Grid:
 
 
 class Cholesky:
-    """A = L L^T, for a symmetric banded A in LAPACK's lower form."""
+    """A = L L^T, for the band of A, which it overwrites."""
 
     def __init__(self, band: Floats) -> None:
-        from scipy import linalg  # Tens of megabytes, which a craft that nobody asks never needs.
-
-        self._linalg = linalg
-        self._band = linalg.cholesky_banded(band, True, lower=True, check_finite=False)
+        self._band = _linalg().cholesky_banded(band.T, True, lower=True, check_finite=False)
+        self._blocks: Floats | None = None
 
     def solve(self, b: Floats) -> Floats:
-        return self._linalg.cho_solve_banded((self._band, True), b, check_finite=False)
+        return _linalg().lapack.dpbtrs(self._band, b, lower=True)[0]
 
     def variances(self, knots: Ints, square: Ints, phi: Floats) -> Floats:
         """phi^T A^-1 phi for each row of `phi` (n, 9), which has the splines of its `square`."""
@@ -124,29 +150,29 @@ class Cholesky:
         if len(phi) < width:  # |L^-1 phi|^2
             columns = np.zeros((len(phi), size))
             np.put_along_axis(columns, knots[square], phi, axis=1)
-            solved, _ = self._linalg.lapack.dtbtrs(self._band, columns.T, "L")
+            solved, _ = _linalg().lapack.dtbtrs(self._band, columns.T, "L")
             return (solved * solved).sum(axis=0)
-        blocks = self._inverse_in_band()[knots[:, _PAIRS[0]], knots[:, _PAIRS[1]]]
-        blocks = (blocks * np.where(_PAIRS[0] == _PAIRS[1], 1, 2)).T.copy()
-        total = np.zeros(len(phi))
-        for entries, i, j in zip(blocks, *_PAIRS, strict=True):
-            total += entries[square] * phi[:, i] * phi[:, j]
-        return total
+        if self._blocks is None:
+            first, second = knots[:, PAIRS[0]], knots[:, PAIRS[1]]
+            self._blocks = self._inverse()[np.minimum(first, second), np.abs(first - second)]
+        pushed = unpacked(self._blocks).take(square, axis=0) @ phi[:, :, None]
+        return np.einsum("nj,nj->n", phi, pushed[:, :, 0])
 
-    def _inverse_in_band(self) -> Floats:
-        """S = A^-1, right only within the band. By blocks, from the last (Takahashi's recursion):
+    def _inverse(self) -> Floats:
+        """The band of S = A^-1, by blocks from the last to the first (Takahashi's recursion):
 
         G = L_21 L_11^-1,    S_21 = -S_22 G,    S_11 = (L_11 L_11^T)^-1 - G^T S_21
         """
         width, size = self._band.shape
-        lower, inverse = np.zeros((size + width, size)), np.zeros((size, size))
-        columns = np.arange(size)
-        lower[columns + np.arange(width)[:, None], columns] = self._band
+        inverse, later = np.empty((size, width)), np.zeros((0, 0))
         for first in reversed(range(0, size, width)):
-            one, two = (slice(at, min(at + width, size)) for at in (first, first + width))
-            root, _ = self._linalg.lapack.dtrtri(lower[one, one], lower=True)
-            gain = lower[two, one] @ root
-            inverse[two, one] = -inverse[two, two] @ gain
-            inverse[one, two] = inverse[two, one].T
-            inverse[one, one] = root.T @ root - gain.T @ inverse[two, one]
+            own = self._band.T[first : first + width]
+            count, lower = len(own), np.zeros((2 * width, len(own)))
+            in_band = np.arange(count)[:, None] + np.arange(width), np.arange(count)[:, None]
+            lower[in_band] = own
+            root, _ = _linalg().lapack.dtrtri(lower[:count], lower=True)
+            gain = lower[count : count + len(later)] @ root
+            lower[count : count + len(later)] = below = -later @ gain
+            lower[:count] = later = root.T @ root - gain.T @ below
+            inverse[first : first + width] = lower[in_band]
         return inverse
