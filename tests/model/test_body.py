@@ -2,7 +2,8 @@ import itertools
 
 import numpy as np
 import pytest
-from cell_traffic import FIRST, Stream, posterior, sail
+from cell_traffic import Stream
+from exact_cells import FIRST, posterior, sail
 from hypothesis import given, settings
 from hypothesis import strategies as st
 

@@ -1,6 +1,7 @@
 import numpy as np
 import pytest
-from cell_traffic import FIRST, Stream, bend, posterior, row_sums, sail
+from cell_traffic import Stream, row_sums
+from exact_cells import FIRST, bend, posterior, sail
 
 from wakemap import model
 from wakemap.model.learn import moments

@@ -6,7 +6,7 @@ cdef enum:
     CELLS = 4096
     DEPTH = 15
     TAG_BYTES = 64
-    EXTRAS = 11  # Of a header. The first two are the pace, and the box starts at BOX.
+    EXTRAS = 12  # Of a header. The first two are the pace, and the box starts at BOX.
     BOX = 4
     FIELDS = 11  # Of a component: first those of its life, from PULSE on those of its pulse.
     PULSE = 5

@@ -33,6 +33,8 @@ STRAY = 0
 REST = 1
 """The component of rows that are only counted. Its one cell is for `totals` alone."""
 
+NOISE_STEP_M_S = 1 / 16
+UNTRACKED = ["untracked_s", "untracked_east_m", "untracked_north_m"]
 _LEAF = 0, 2**moments.DEPTH - 1
 _SIGNED = -(1 << 58), 1 << 58
 EXTRAS = {
@@ -41,7 +43,8 @@ EXTRAS = {
     "since_t": (0, MAX_TIME_S),  # So that last_t - since_t + 1 is how long it has watched.
     "generation": (0, 1 << 40),
     **dict.fromkeys(("x0", "y0", "x1", "y1"), _LEAF),
-    **dict.fromkeys(("untracked_s", "untracked_east_m", "untracked_north_m"), _SIGNED),
+    **dict.fromkeys(UNTRACKED, _SIGNED),
+    "noise": (0, 63),  # Of the sensor's velocities, in NOISE_STEP_M_S.
 }
 FIELDS = {
     "last_t": (0, 1 << 50),
@@ -210,6 +213,11 @@ def generation(body: bytes) -> int:
     return int(header(body)["generation"])
 
 
+def noise_m_s(body: bytes) -> float:
+    """The standard deviation of the sensor's error in vx and in vy, or 0 if it is not known."""
+    return int(header(body)["noise"]) * NOISE_STEP_M_S
+
+
 def sector(body: bytes) -> Sector | None:
     if not body:
         return None
@@ -221,7 +229,7 @@ def sector(body: bytes) -> Sector | None:
 def totals(body: bytes) -> Totals:
     seconds, mean, _ = rounding.restore(rows(body))
     east_m, north_m = (seconds @ mean[:, 2:]).tolist()
-    untracked_s, *untracked_m = (float(header(body)[name]) for name in list(EXTRAS)[-3:])
+    untracked_s, *untracked_m = (float(header(body)[name]) for name in UNTRACKED)
     untracked = untracked_s, untracked_m[0], untracked_m[1]
     return Totals((float(seconds.sum()), east_m, north_m), untracked)
 

@@ -15,7 +15,7 @@ from wakemap.model.settings import publish as settings
 _LEAST_BAND = 0.25
 _REVIEW_BATCHES = 64
 _AROUND = (np.arange(-1, 2)[:, None] * (1 << 16) + np.arange(-1, 2)).ravel()
-_NAMED = ["id", "vessels", "adopted", "tag_bytes", "tag"]
+_COPIED = "since_t", "generation", "noise", "x0", "y0", "x1", "y1"
 
 
 def publish(coarse: bytes, fine: bytes) -> bytes:
@@ -32,7 +32,7 @@ def publish(coarse: bytes, fine: bytes) -> bytes:
     records = _records(old, new, pulse, head)
     if not (pulse or _is_due(was, head, settings.REVIEW_S) or _has_news(old_rows, new_rows)):
         return bodies.write(guessed, records, old_rows)
-    extras = {name: int(head[name]) for name in ("since_t", "generation", "x0", "y0", "x1", "y1")}
+    extras = {name: int(head[name]) for name in _COPIED}
     return bodies.write(guessed, records, _review(old_rows, new_rows), **extras)
 
 

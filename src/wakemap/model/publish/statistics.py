@@ -24,7 +24,7 @@ from wakemap.model.publish.weights import Weigher
 _RECUT_BATCHES = 16
 _RECUT_M = 200.0
 _LEARNERS = ["id", "count", "vessels", "adopted", "tag_bytes", "tag"]
-_EXTRAS = "x0", "y0", "x1", "y1", "untracked_s", "untracked_east_m", "untracked_north_m"
+_EXTRAS = "x0", "y0", "x1", "y1", *bodies.UNTRACKED
 
 
 class Component(msgspec.Struct, array_like=True):
@@ -46,6 +46,7 @@ class _State(msgspec.Struct):
     box: Ints
     """(2, 2): the first and last column and row of leaves."""
     untracked: Floats
+    noise: int
     uncut_m: float = 0.0
     """About how far the fastest vessel has sailed since cells were last split."""
     clock: Clock = msgspec.field(default_factory=Clock)
@@ -72,6 +73,7 @@ class Statistics:
             bodies.generation(fine),
             extras[:4].reshape(2, 2) if fine else _no_box(),
             extras[4:].astype(float),
+            int(head["noise"]),
         )
         self._observed: list[tuple[Ints, Floats]] = []
         self._moved: list[tuple[Ints, Floats]] = []
@@ -99,6 +101,15 @@ class Statistics:
     @property
     def generation(self) -> int:
         return self._state.generation
+
+    @property
+    def noise(self) -> int:
+        """The sensor's, in `body.NOISE_STEP_M_S`. The learner sets it."""
+        return self._state.noise
+
+    @noise.setter
+    def noise(self, steps: int) -> None:
+        self._state.noise = min(int(steps), bodies.EXTRAS["noise"][1])
 
     def last_t(self, component: int) -> int:
         return self._state.pulse.last_t(component)
@@ -196,7 +207,8 @@ class Statistics:
         state.header = codec.guess(state.header, state.rows, step, clock.now)
         extras = [*state.box.ravel().tolist(), *map(round, state.untracked.tolist())]
         named = dict(zip(_EXTRAS, extras, strict=True), generation=state.generation)
-        return bodies.write(state.header, records, tree.cells(), since_t=clock.since, **named)
+        named |= {"since_t": clock.since, "noise": state.noise}
+        return bodies.write(state.header, records, tree.cells(), **named)
 
     def _recut(self, speeds: Floats) -> None:
         state, tree = self._state, self._state.tree
