@@ -21,6 +21,8 @@ from wakemap.lab.worlds import Passes, World
 
 _WINDOW_S = 30
 """A track's rows are averaged over this long."""
+_MEMORIES = (1, 2, 4, 8, 16)
+"""In a tide, it remembers whichever of these numbers of windows does best."""
 _INDUCING = 500
 _CHUNK = 1000
 _LENGTHS_M = 500 * 2.0 ** np.arange(8)
@@ -42,22 +44,23 @@ def central_rmse(world: World, times_s: Sequence[int], threads: int = 1) -> list
         for window_s in range(start_s, end_s, _WINDOW_S):
             rows = itertools.islice(seconds, min(_WINDOW_S, end_s - window_s))
             segments.append(_track_means(np.concatenate(list(rows))))
-        table, passes = np.concatenate(segments), world.fresh(end_s)
-        patterns = np.intersect1d(passes.pattern, table[:, _LABEL].astype(int))
-        with ThreadPoolExecutor(threads) as pool:
-            errors = np.concatenate(
-                list(pool.map(partial(_errors, world, table, passes), patterns))
-            )
-        results.append(float(np.sqrt((errors**2).sum(axis=1).mean())))
+        passes, found = world.fresh(end_s), []
+        for memory in _MEMORIES if world.recipe.tide else (len(segments),):
+            table = np.concatenate(segments[-memory:])
+            patterns = np.intersect1d(passes.pattern, table[:, _LABEL].astype(int))
+            with ThreadPoolExecutor(threads) as pool:
+                each = pool.map(partial(_errors, world, end_s, table, passes), patterns)
+                found.append(float(np.sqrt((np.concatenate(list(each)) ** 2).sum(axis=1).mean())))
+        results.append(min(found))
     return results
 
 
-def _errors(world: World, table: Floats, passes: Passes, pattern: int) -> Floats:
+def _errors(world: World, at_s: float, table: Floats, passes: Passes, pattern: int) -> Floats:
     mine, data = passes.pattern == pattern, table[table[:, _LABEL] == pattern]
     rng = np.random.default_rng(pattern)
     probes = rng.choice(data[:, _XY], 1500) + rng.normal(0, 30, (1500, 2))
     probes = probes[world.flows.density(pattern, probes) > 0]
-    truth = world.flows.velocity(pattern, probes)
+    truth = world.velocity(pattern, probes, at_s)
     return _tuned_gp(data, probes, truth, passes.xy[mine]) - passes.mean[mine]
 
 

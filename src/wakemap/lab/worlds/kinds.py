@@ -37,6 +37,8 @@ KINDS: dict[str, Recipe] = {
     "birth": replace(_MIXED, birth_s=120),
     "gradual": replace(_MIXED, birth_s=60, birth="gradual"),
     "partition": replace(_MIXED, birth_s=100, partition_s=(60, 240)),
+    # Time.
+    "tide": replace(_MIXED, tide=0.3),
     # Sensors.
     "noisy": replace(_MIXED, noise_m_s=(0.1, 1.2), noise_m=(5, 50), bias_m_s=0.1, clock_s=120),
     "slow": replace(_MIXED, report_hz=(1 / 60, 1 / 3)),

@@ -40,6 +40,8 @@ class Recipe:
     weave: tuple[_Fraction, _Fraction] = (0.01, 0.03)
     vessels: _PerSector = 50
     """Vessels under way, on average per sector."""
+    tide: Annotated[float, Meta(ge=0, le=0.9)] = 0
+    """The share by which all speeds rise and fall: see `Vessels`."""
 
     # One more lane, which appears mid-run.
     birth_s: _Positive | None = None

@@ -7,6 +7,8 @@ from wakemap.area import Floats
 from wakemap.lab.worlds.flows import Flows, Ints
 
 SPEED_LAWS = ("normal", "skewed", "uniform")
+TIDE_S, TIDE_M = 3 * 3600, 400_000
+"""Its period and wavelength. It is four times as quick as the real one, to keep runs short."""
 
 
 def _speed_factors(law: str, spread: Floats, rng: np.random.Generator) -> Floats:
@@ -21,16 +23,28 @@ def _speed_factors(law: str, spread: Floats, rng: np.random.Generator) -> Floats
     return np.maximum(1 + spread * unit, 0.25)
 
 
+def tide_factors(tide: float, now_s: float, xy: Floats) -> Floats:
+    return 1 + tide * np.sin(2 * np.pi * (now_s / TIDE_S - xy[:, :1] / TIDE_M))
+
+
 class Vessels:
     """A vessel keeps its own speed factor for life, and weaves slowly about its course.
 
     `weave` is the standard deviation of that sideways velocity, as a fraction of the mean speed.
+    A `tide` changes all speeds by up to that share, as a wave that runs east.
     """
 
     def __init__(
-        self, flows: Flows, counts: Ints, speed_law: str, weave: float, rng: np.random.Generator
+        self,
+        flows: Flows,
+        counts: Ints,
+        speed_law: str,
+        weave: float,
+        tide: float,
+        rng: np.random.Generator,
     ) -> None:
         self._flows, self._weave, self._rng = flows, weave, rng
+        self._tide = tide
         self.pattern = np.repeat(np.arange(len(flows)), counts)
         count = len(self.pattern)
         self.id = np.arange(count)
@@ -68,5 +82,6 @@ class Vessels:
         self.xy[which] = self._flows.entries[self.pattern[which], entry]
 
     def _own_velocity(self, mean: Floats) -> Floats:
+        mean = mean * tide_factors(self._tide, self.now_s, self.xy)
         sideways = self._weave * np.sqrt(2) * np.sin(self._phase + self._rad_s * self.now_s)
         return self._factor[:, None] * mean + sideways[:, None] * mean[:, ::-1] * (-1, 1)

@@ -15,7 +15,7 @@ from wakemap.lab.worlds.recipe import Recipe
 from wakemap.lab.worlds.sectors import Sectors
 from wakemap.lab.worlds.sensing import AT_REST, Sensor
 from wakemap.lab.worlds.shapes import log_uniform
-from wakemap.lab.worlds.vessels import SPEED_LAWS, Vessels
+from wakemap.lab.worlds.vessels import SPEED_LAWS, Vessels, tide_factors
 
 MIN_VESSELS = 25
 """Even the rarest pattern has this many, so that it deserves to be listed."""
@@ -98,19 +98,26 @@ class World:
             yield scans
             vessels.advance(1)
 
+    def velocity(self, pattern: Ints | int, xy: Floats, at_s: float) -> Floats:
+        """The true mean, (n, 2)."""
+        return self.flows.velocity(pattern, xy) * tide_factors(self.recipe.tide, at_s, xy)
+
     def fresh(self, at_s: float, vessels: int = 4000) -> Passes:
         """About so many new vessels, each measured every 20 s for the two minutes up to `at_s`.
 
-        They sail where the traffic is at that time, and only what some craft could see is kept.
+        They sail where the traffic is at that time, in its tide. Only what some craft could see
+        is kept.
         """
         counts = np.ceil(self.vessel_counts * vessels / self.vessel_counts.sum()).astype(int)
         fleet, rng = self._vessels(counts, _FRESH), self._rng(_FRESH, 1)
         last = int(at_s // _PASS_STEP_S)
         wanted = range(last, -1, -_PASS_GAP_S // _PASS_STEP_S)[:_PASS_ROWS]
-        rows = []
+        rows, tide = [], self.recipe.tide
         for step in range(last + 1):
             if step in wanted:
                 state = np.column_stack([fleet.id, fleet.pattern, fleet.xy, fleet.velocity])
+                then, now = (tide_factors(tide, s, fleet.xy) for s in (fleet.now_s, at_s))
+                state[:, 4:] *= now / then
                 rows.append(state[fleet.under_way])
             fleet.advance(_PASS_STEP_S)
         table = np.concatenate(rows)
@@ -128,7 +135,7 @@ class World:
             pattern=pattern,
             xy=xy,
             velocity=table[:, 4:],
-            mean=self.flows.velocity(pattern, xy),
+            mean=self.velocity(pattern, xy, at_s),
             noise_m_s=np.array([sensor.noise_m_s for sensor in self._sensors])[seen_by],
         )
 
@@ -138,7 +145,8 @@ class World:
         )
 
     def _vessels(self, counts: Ints, purpose: int) -> Vessels:
-        return Vessels(self.flows, counts, self._speed_law, self.weave, self._rng(purpose))
+        tide, rng = self.recipe.tide, self._rng(purpose)
+        return Vessels(self.flows, counts, self._speed_law, self.weave, tide, rng)
 
     def _draw_sensor(self, sector: int, rng: np.random.Generator) -> Sensor:
         recipe = self.recipe
