@@ -9,6 +9,7 @@ from wakemap.node import http
 from wakemap.node.driver import Driver
 from wakemap.node.files import Files
 from wakemap.node.http import OPERATOR, SENSOR, Handler
+from wakemap.node.land import Land
 from wakemap.node.learners import Learners
 from wakemap.node.metrics import Metrics
 from wakemap.node.reads import Reads
@@ -57,7 +58,7 @@ def application(
     bundle: Bundle, driver: Driver, max_rows: int, coastline: Path | None, data: Path
 ) -> web.Application:
     tokens = Tokens(bundle.token_secret)
-    views = Views(driver.craft, tokens)
+    views = Views(driver.craft, tokens, Land(bundle.coastline, bundle.area))
     driver.after_step = views.after_step
     writes = Writes(bundle, driver, tokens, Learners(driver.craft, driver.take_records()), max_rows)
     reads = Reads(bundle.area, driver, tokens, views)

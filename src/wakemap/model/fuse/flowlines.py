@@ -25,6 +25,7 @@ MAX_NODES = 10_000
 MAX_VERTICES = 10_000
 """Vertices of all lines together."""
 
+_NODES_AT_ONCE = 1000
 _FINEST_STEP_M = 50.0
 _MIN_SPACING_STEPS = 2
 _MIN_LINE_VERTICES = 4
@@ -58,11 +59,9 @@ def flow_lines(fleet_map: FleetMap, area: Area) -> Iterator[list[FlowLine]]:
         return
     step_m, covers, nodes = _lattice(supports)
     x, y = nodes.real * step_m, nodes.imag * step_m
-    found = fleet_map.velocity(x, y)
-    sampled, patterns = found.point, found.pattern
+    sampled, patterns, velocities = map(np.concatenate, zip(*_sample(fleet_map, x, y), strict=True))
     # Velocities point true east and north, and the lattice does so only at the area's centre.
-    velocities = (found.mean @ (1, 1j)) * np.exp(1j * area.true_north(x, y))[sampled]
-    del found
+    velocities *= np.exp(1j * area.true_north(x, y))[sampled]
     covered = max(1, sum(map(len, covers)))
     spacing = max(_MIN_SPACING_STEPS, math.ceil(1.5 * covered / MAX_VERTICES))
 
@@ -83,6 +82,13 @@ def flow_lines(fleet_map: FleetMap, area: Area) -> Iterator[list[FlowLine]]:
             for line in lines
             for part in _in_degrees(np.array(line) * step_m, area)
         ]
+
+
+def _sample(fleet_map: FleetMap, x: Floats, y: Floats) -> Iterator[tuple[np.ndarray, ...]]:
+    """The node, pattern and velocity of each candidate: a small part of its memory."""
+    for first in range(0, len(x) or 1, _NODES_AT_ONCE):
+        found = fleet_map.velocity(*(axis[first : first + _NODES_AT_ONCE] for axis in (x, y)))
+        yield first + found.point, found.pattern, found.mean @ (1, 1j)
 
 
 def _without_faint(x: Floats, y: Floats, size_m: Floats, weight: Floats) -> _Support:

@@ -26,7 +26,7 @@ _SEARCH_AT_ONCE = 1 << 18
 
 def square_of(xy: Floats, spacing_m: float) -> Ints:
     """The key of the square that holds each of (n, 2) points. It is its first knot's too."""
-    column, row = (np.floor(xy[:, k] / spacing_m) + _ROW // 2 for k in (0, 1))
+    column, row = (np.floor(xy[:, k].astype(float) / spacing_m) + _ROW // 2 for k in (0, 1))
     return (row * _ROW + column).astype(np.int64)
 
 
