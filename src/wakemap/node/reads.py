@@ -85,9 +85,9 @@ class Reads:
         finally:
             self._views.watchers.remove(watcher)
 
-    def _lacks(self, version: dict[int, int]) -> dict[int, int]:
+    def _lacks(self, tokens: str) -> dict[int, int]:
         with self._driver as craft:  # A token can show that this craft's disk is old.
-            return craft.lacks(version)
+            return craft.lacks(self._tokens.version(tokens, craft.streams()))
 
     async def _admit(self, request: web.Request) -> None:
         """Returns once the replica may be read and covers the token. Nothing may yield after."""
@@ -95,10 +95,9 @@ class Reads:
         if not tokens or self._views.surely_covers(tokens):
             return self._require_ready()
         try:
-            lacking = self._tokens.version(tokens)
+            lacking = self._lacks(tokens)
         except ValueError:
             raise Refusal(400, "Wakemap-Token is not a token of this fleet; drop it") from None
-        lacking = self._lacks(lacking)
         self._require_ready()
         if not lacking:
             return
@@ -106,9 +105,13 @@ class Reads:
         try:
             with self._watching(lambda _: woken.set()):
                 async with asyncio.timeout(_TOKEN_WAIT_S):
-                    while lacking := self._lacks(lacking):
+                    while lacking:
+                        streams = len(self._craft.replica.summaries)
                         await woken.wait()
                         woken.clear()
+                        # A new stream may be one whose name in the token meant nothing so far.
+                        same = streams == len(self._craft.replica.summaries)
+                        lacking = self._craft.lacks(lacking) if same else self._lacks(tokens)
         except TimeoutError:
             names = sorted({self._craft.members.roster.name(owner(stream)) for stream in lacking})
             why = "this craft is behind the token; retry, or ask another"

@@ -2,20 +2,40 @@
 
 Both carry a checksum keyed to the fleet. One that proves a craft's disk to be old makes it stop
 answering, so a mistyped one, or one from another fleet, must not pass.
+
+A token of several streams must fit a header, so it gives each a short name: its craft, and 16 of
+its 40 random bits. A checksum of the full names tells the reader whether it has the very same ones.
 """
 
 import base64
 import hmac
-from collections.abc import Mapping
-from itertools import accumulate, pairwise
+from collections import defaultdict
+from collections.abc import Collection, Iterable, Iterator, Mapping, Sequence
+from itertools import accumulate, chain, combinations, groupby, islice, pairwise, product
 
 from msgspec import msgpack
 
 from wakemap.kernels import rice
-from wakemap.replication import FeedId, Term
+from wakemap.replication import FeedId, Term, owner
 
 _FORMAT = b"\1"
 _CHECK_BYTES = 8
+_MOST_READINGS = 64
+_NOBODYS_STREAM = (1 << 56) - 1
+
+
+def _short(stream: int) -> int:
+    return owner(stream) << 16 | stream >> 16 & 0xFFFF
+
+
+def _pack(names: Sequence[int], counts: Sequence[int]) -> bytes:
+    return rice.pack([b - a for a, b in pairwise((0, *names))], counts)
+
+
+def _readings(names: list[int], named: Mapping[int, list[int]]) -> Iterator[list[int]]:
+    yield [named[name][0] for name in names]  # The only one, unless streams share a name.
+    choices = (combinations(named[name], len([*run])) for name, run in groupby(names))
+    yield from ([*chain.from_iterable(reading)] for reading in product(*choices))
 
 
 class Tokens:
@@ -23,6 +43,7 @@ class Tokens:
 
     def __init__(self, secret: bytes) -> None:
         self._secret = secret
+        self._named = 0, dict[int, list[int]]()
 
     def _check(self, purpose: bytes, content: bytes) -> bytes:
         return hmac.digest(self._secret, purpose + content, "sha256")[:_CHECK_BYTES]
@@ -39,19 +60,48 @@ class Tokens:
         return content[1:]
 
     def token(self, version: Mapping[int, int]) -> str:
-        streams = sorted(version)
-        gaps = [b - a for a, b in pairwise((0, *streams))]
-        return self._seal(b"token", rice.pack(gaps, [version[s] for s in streams]))
+        if len(version) <= 1:
+            return self._seal(b"token", _pack([*version], [*version.values()]))
+        named = sorted((_short(stream), stream) for stream in version)
+        packed = _pack([name for name, _ in named], [version[stream] for _, stream in named])
+        return self._seal(b"short", self._names_check(s for _, s in named) + packed)
 
-    def version(self, tokens: str) -> dict[int, int]:
-        """What all of the comma-separated tokens cover."""
+    def version(self, tokens: str, known: Collection[int]) -> dict[int, int]:
+        """What all of the comma-separated tokens cover. `known` is the reader's streams.
+
+        For a stream that is not among them, the result may hold a made-up one of the same craft.
+        """
         version: dict[int, int] = {}
         for token in filter(None, map(str.strip, tokens.split(","))):
-            stream_gaps, counts = rice.unpack(self._open(b"token", token), 2)
-            covered = dict(zip(accumulate(stream_gaps), counts, strict=True))
-            smaller, version = sorted((covered, version), key=len)
-            version |= {s: n for s, n in smaller.items() if n > version.get(s, 0)}
+            smaller, version = sorted((self._covered(token, known), version), key=len)
+            version |= {s: n for s, n in smaller.items() if n > version.get(s, -1)}
         return version
+
+    def _names_check(self, streams: Iterable[int]) -> bytes:
+        return self._check(b"names", msgpack.encode(list(streams)))
+
+    def _covered(self, token: str, known: Collection[int]) -> dict[int, int]:
+        try:
+            content = self._open(b"short", token)
+        except ValueError:
+            gaps, counts = rice.unpack(self._open(b"token", token), 2)
+            return dict(zip(accumulate(gaps), counts, strict=True))
+        gaps, counts = rice.unpack(content[_CHECK_BYTES:], 2)
+        names, named = list(accumulate(gaps)), self._by_short_name(known)
+        if unknown := [name for name in names if name not in named]:
+            return {name << 16 & 0xFFFF0000 | name >> 16: 1 for name in unknown}
+        for streams in islice(_readings(names, named), _MOST_READINGS):
+            if self._names_check(streams) == content[:_CHECK_BYTES]:
+                return dict(zip(streams, counts, strict=True))
+        return {_NOBODYS_STREAM: 1}
+
+    def _by_short_name(self, known: Collection[int]) -> dict[int, list[int]]:
+        if self._named[0] != len(known):  # A craft never forgets a stream.
+            named = defaultdict(list)
+            for stream in sorted(known):
+                named[_short(stream)].append(stream)
+            self._named = len(known), dict(named)
+        return self._named[1]
 
     def feed_name(self, feed: FeedId) -> str:
         term = feed.term

@@ -137,6 +137,10 @@ class Craft:
         self._recovery.on_feed(feed, number)
         self._origin.submit(feed, Submission(feed.serial, number, fold, done, self.io.now))
 
+    def streams(self) -> set[int]:
+        """All that it knows of, published or not."""
+        return {*self.replica.summaries, *self._ledger.own}
+
     def lacks(self, token: Mapping[int, int]) -> dict[int, int]:
         """The entries of a reader's version vector that this craft is behind."""
         summaries = self.replica.summaries
