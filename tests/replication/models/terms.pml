@@ -1,14 +1,17 @@
 /* One stream, and the claims that open its later terms.
  *
  * Four craft besides the origin. Each term saves its opening summary, version 2t, and then one
- * batch, version 2t + 1. A history is the set of terms whose batch it holds.
+ * batch, version 2t + 1; of four terms, only the second does.
+ * A history is the set of terms whose batch it holds.
  *
  * BAD is a set of craft with bad disks. They acknowledge, resign and vote as anybody likes, and
  * remember nothing. With BAD_ORIGIN, claims run side by side, each from any summary ever written.
+ * SHAPES has a digit for each term, from the right: the set of its possible shapes (see `place`).
  * A keeper resigns when a claim needs it to: an earlier resignation only takes choices away.
  * Each NO_... removes one rule.
  */
 #define CRAFT 4
+#define may_be(t, shape) ((SHAPES / (t == 0 -> 1 : (t == 1 -> 10 : (t == 2 -> 100 : 1000))) % 10) & shape)
 #define has(set, i) (((set) >> (i)) & 1)
 #define size(s) (has(s, 0) + has(s, 1) + has(s, 2) + has(s, 3))
 #define history(v) (opening[(v) / 2] | (((v) % 2) << ((v) / 2)))
@@ -62,9 +65,9 @@ inline resign(k, below) {
 
 inline place(t) {
   if
-  :: keepers[t] = 7; voters[t] = 15
-  :: keepers[t] = 7; voters[t] = 7
-  :: keepers[t] = 12; voters[t] = 12
+  :: may_be(t, 1) -> keepers[t] = 7; voters[t] = 15
+  :: may_be(t, 2) -> keepers[t] = 7; voters[t] = 7
+  :: may_be(t, 4) -> keepers[t] = 12; voters[t] = 12
   fi
 }
 
@@ -227,7 +230,10 @@ init {
       fi
     };
     for (n : 0 .. TERMS - 1) {
-      run writer(n);
+      if
+      :: TERMS == 3 || n == 1 -> run writer(n)
+      :: else
+      fi;
       if
       :: n > 0 -> run claim(n)
       :: else
