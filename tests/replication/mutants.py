@@ -284,6 +284,12 @@ MUTANTS = {
         "False",
         terms.test_a_craft_that_was_off_goes_on_with_its_stream_although_its_keepers_are_off,
     ),
+    "a keeper resigns from what it has lost": Mutant(
+        Keeper._resignations,
+        "{*kept, *named}",
+        "kept",
+        terms.test_a_keeper_that_lost_its_disk_resigns_again,
+    ),
     "keepers resign from a spare stream": Mutant(
         Keeper._is_left,
         "entry.key != stream",

@@ -89,6 +89,17 @@ def test_a_craft_that_was_off_goes_on_with_its_stream_although_its_keepers_are_o
     s.end(batches=2)
 
 
+def test_a_keeper_that_lost_its_disk_resigns_again():
+    s = Script(16)
+    rest(s)
+    s.wipe(s.keepers[0])
+    s.boot(s.keepers[0])
+    s.wait(RESIGN_AFTER_S + 6)
+    stop(*s.keepers)
+    s.boot(s.origin)
+    assert s.open(s.origin).stream == s.feed.stream
+
+
 def test_a_feed_goes_on_while_its_keepers_go_off_one_by_one():
     s = Script(16)
     for number, keeper in enumerate(s.keepers, 2):

@@ -34,7 +34,7 @@ from wakemap.replication.state.registers import (
 RESIGN_AFTER_S = 15.0
 _TAIL_AFTER_S = 1.0
 _INHERIT_AFTER_S = 3.0
-_REVIEW_EVERY_S = 1.0
+_REVIEW_EVERY_S = 2.0
 _MAX_STREAMS = 4096
 _MAX_BIDS = 256
 
@@ -46,7 +46,7 @@ class Keeper(Part):
         self._claims = claims
         self._review_at = shared.io.now
         self._unpublished: dict[int, float] = dict.fromkeys(shared.ledger.kept, shared.io.now)
-        self._held_at = dict(self._unpublished)
+        self._held_at: dict[int, float] = {}
         self._finishing: dict[int, Summary] = {}
 
     def _held(self, stream: int) -> Summary | None:
@@ -194,7 +194,7 @@ class Keeper(Part):
     def _is_left(self, stream: int) -> bool:
         """Nothing has come for a while, and its craft is silent or writes another stream."""
         craft, lately = owner(stream), self._io.now - RESIGN_AFTER_S
-        if self._held_at[stream] > lately:
+        if self._held_at.setdefault(stream, self._io.now) > lately:
             return False
         entries = (e for e in self._replica.slots if e.craft == craft and e.is_stream)
         return self._members.silent_s(craft) > RESIGN_AFTER_S or any(
@@ -203,12 +203,15 @@ class Keeper(Part):
 
     def _resignations(self) -> list[Pinned]:
         """From the terms that nothing has followed yet."""
-        notes: list[Pinned] = []
-        for stream, (lowest, held) in self._ledger.kept.items():
-            published, craft = self._replica.version(stream)[0], owner(stream)
-            if held and published <= lowest == held.epoch and self._is_left(stream):
-                self._write(stream, lowest := lowest + 1, held)
-            needed = craft not in self._members.roster.retired or stream in self._unpublished
-            if needed and lowest > max(published, held.epoch if held else 0):
-                notes.append(Resignation(stream, lowest - 1, held.worth if held else NOTHING))
+        me, kept, notes = self._members.me, self._ledger.kept, list[Pinned]()
+        named = (key for key, summary in self._replica.summaries.items() if me in summary.keepers)
+        for stream in sorted({*kept, *named}):  # Also those that went with a lost disk.
+            newest, lowest = self._newest(stream), self._lowest_epoch(stream)
+            if newest and lowest == newest.epoch and me in newest.keepers and self._is_left(stream):
+                self._write(stream, lowest := lowest + 1, self._held(stream))
+            retired = owner(stream) in self._members.roster.retired
+            if lowest > (newest.epoch if newest else 0) and (
+                not retired or stream in self._unpublished
+            ):
+                notes.append(Resignation(stream, lowest - 1, newest.worth if newest else NOTHING))
         return notes

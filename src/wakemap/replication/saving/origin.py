@@ -234,7 +234,8 @@ class Origin(Part):
         )
         if keepers is None or old_streams_may_do or not self._opening:
             return None
-        term = self._placement.first_term(keepers, cut_off=bool(candidates))
+        cut_off = bool(candidates) and not any(self._claims.may_vote(s.term) for s in candidates)
+        term = self._placement.first_term(keepers, cut_off)
         summary = Summary.empty(new_stream(self._members.me, self._io.random), term)
         self._made_streams_at.append(now)
         self._ledger.put_own(summary)
