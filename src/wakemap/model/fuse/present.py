@@ -124,7 +124,7 @@ class Present:
         # A piece is judged by itself only beside a pattern that goes on without it.
         last_seen = np.append(self.last_seen, np.inf)[self._labels.clip(-1)]
         silent_s = np.minimum(last_seen, self._until_t) - records["last_t"]
-        gone |= (silent_s > self._patience_s) & (records["vessels"] >= settings.TELLING_PASSES)
+        gone |= (silent_s > self._patience_s) & (records["vessels"] >= settings.TELLING_VESSELS)
         return np.where(gone, 0, np.maximum(vessels, settings.LEAST_TRAFFIC * self._usual))
 
     @cached_property

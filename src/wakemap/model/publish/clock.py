@@ -20,6 +20,8 @@ class Clock(msgspec.Struct):
     """`now` of the previous batch."""
     elapsed_s: int = 0
     """The time that has passed since then."""
+    span_s: int = 0
+    """From the batch's first row to its last."""
     doubted: int = 0
     """1 if the last batch was far ahead, -1 if it was far behind."""
 
@@ -34,9 +36,9 @@ class Clock(msgspec.Struct):
         first, last = (int(min(max(own[at], 0), MAX_TIME_S)) for at in (0, -1))
         if self.now < 0:
             self.now, self.since = last, first
-        self.before, leap = self.now, last - self.now
+        self.before, self.span_s, leap = self.now, last - first, last - self.now
         # Batches that come an hour apart may go on doing so.
-        usual_s = max(settings.LEAP_S, min(4 * self.elapsed_s, _DAY_S)) + last - first
+        usual_s = max(settings.LEAP_S, min(4 * self.elapsed_s, _DAY_S)) + self.span_s
         side = (leap > usual_s) - (leap < -settings.LEAP_S)
         self.elapsed_s = 0
         if side and side != self.doubted:

@@ -87,13 +87,14 @@ class Pulses(msgspec.Struct):
     def last_t(self, key: int) -> int:
         return int(self.table[key, _LAST_T])
 
-    def is_dormant(self, key: int, arrivals: int, clock: Clock) -> bool:
-        patience = patience_s(self.table[key, _SILENCE], np.array(arrivals))
-        return bool(self.table[key, _SECONDS] and clock.now - self.last_t(key) > patience)
+    def overdue(self, arrivals: Ints, clock: Clock) -> NDArray[np.bool_]:
+        """By id: whether it has been silent for far longer than its history makes likely."""
+        late = clock.now - self.table[:, _LAST_T] > patience_s(self.table[:, _SILENCE], arrivals)
+        return late & (self.table[:, _SECONDS] > 0)
 
     def tick(self, clock: Clock, fade: Floats) -> None:
         self.table[:, _FADING] *= fade
-        self.now_s = self.now_s * float(fade[0]) + min(clock.elapsed_s, MOST_S)
+        self.now_s = self.now_s * float(fade[0]) + min(clock.elapsed_s, clock.span_s + MOST_S)
         if clock.now < clock.before:
             self.table[:, _LAST_T] = np.minimum(self.table[:, _LAST_T], clock.now)
 

@@ -7,6 +7,7 @@ from typing import Self
 
 import msgspec
 import numpy as np
+from numpy.typing import NDArray
 
 from wakemap.area import Floats
 from wakemap.batch import Batch
@@ -116,8 +117,7 @@ class Statistics:
 
     def dormant(self, component: int) -> bool:
         """Whether it has been silent for far longer than its history makes likely."""
-        arrivals = self.components.get(component, Component()).vessels
-        return self._state.pulse.is_dormant(component, arrivals, self._state.clock)
+        return bool(self._overdue()[component])
 
     def cells(self, component: int) -> tuple[Ints, Floats]:
         """A component's leaf keys and exact sums."""
@@ -215,11 +215,19 @@ class Statistics:
         state.uncut_m = 0.0
         if (new := tree.recut(state.clock.now)).any():
             tree.guess_fading(state.pulse.fading(tree.ids[new]), speeds[tree.ids[new]], new)
-        if tree.put_to_sleep(state.clock.now):
+        overdue = self._overdue()
+        overdue[bodies.STRAY] = True
+        if tree.put_to_sleep(state.clock.now, overdue):
+            # A bad sensor may have stretched the box.
             rows = tree.rows[(tree.rows[:, rounding.DORMANT] == 0) & (tree.ids != REST)]
             if len(rows):
                 state.box = _no_box()
                 self._widen(rounding.restore(rows)[1][:, :2].T)
+
+    def _overdue(self) -> NDArray[np.bool_]:
+        arrivals = np.zeros(MAX_COMPONENTS, np.int64)
+        arrivals[list(self.components)] = [part.vessels for part in self.components.values()]
+        return self._state.pulse.overdue(arrivals, self._state.clock)
 
     def _widen(self, xy: Floats) -> None:
         box, leaves = self._state.box, moments.leaf_index(np.array([xy.min(1), xy.max(1)]))

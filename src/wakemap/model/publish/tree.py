@@ -12,7 +12,7 @@ from wakemap.area import Floats
 from wakemap.model.learn import moments
 from wakemap.model.learn.moments import Ints
 from wakemap.model.publish import pulses, rounding, significance
-from wakemap.model.publish.body import MAX_CELLS, MAX_COMPONENTS, REST, STRAY
+from wakemap.model.publish.body import MAX_CELLS, MAX_COMPONENTS, REST
 from wakemap.model.publish.clock import Clock
 from wakemap.model.publish.leaves import EMPTY_SECONDS, Leaves
 from wakemap.model.settings import publish as settings
@@ -127,26 +127,27 @@ class Tree(msgspec.Struct):
             self._compact()
         return np.isin(self.nodes, before, True, True) if self.nodes is not before else before < 0
 
-    def put_to_sleep(self, now: int) -> bool:
+    def put_to_sleep(self, now: int, overdue: NDArray[np.bool_]) -> bool:
         """Marks the water that a component has left. Returns whether there was any.
 
+        While a component only pauses, so do its cells. `overdue` has, by id, those that do more.
         One cell's silence says little, so those that fell silent together are judged together.
         """
         ids, last_t = self.ids, self.table[:, _LAST_T]
-        latest = np.zeros(MAX_COMPONENTS)
+        latest = now * overdue.astype(float)
         np.maximum.at(latest, ids, last_t)
-        latest[STRAY] = now
-        passes = np.hypot(*self.table[:, 3:5].T) / rounding.size_m(self.rows)
+        latest[REST] = 0
+        track_m, awake = np.hypot(*self.table[:, 3:5].T), self.rows[:, rounding.DORMANT] == 0
+        passes = track_m / rounding.size_m(self.rows)
         silent = latest[ids] - last_t > 2 * pulses.patience_s(self.table[:, _SILENCE], passes)
-        if not (silent & (self.rows[:, rounding.DORMANT] == 0)).any():
+        if not (silent & awake).any():
             return False
         at = np.flatnonzero(silent)
-        when = ids[at] * 2.0**41 + last_t[at]
-        order = when.argsort(kind="stable")
-        at, when, upto = at[order], when[order], np.append(0, passes[at[order]].cumsum())
-        together = upto[when.searchsorted(when + _TOGETHER_S, "right")]
-        together -= upto[when.searchsorted(when - _TOGETHER_S)]
-        at = at[(together >= settings.TELLING_PASSES) & (self.rows[at, rounding.DORMANT] == 0)]
+        at = at[last_t[at].argsort(kind="stable")]
+        when, upto_m = last_t[at], np.append(0, track_m[at].cumsum())
+        together_m = upto_m[when.searchsorted(when + _TOGETHER_S, "right")]
+        together_m -= upto_m[when.searchsorted(when - _TOGETHER_S)]
+        at = at[(together_m >= settings.TELLING_M) & awake[at]]
         self.rows[at, rounding.DORMANT] = 1
         return bool(len(at))
 
@@ -187,13 +188,18 @@ class Tree(msgspec.Struct):
         self.nodes, self.rows = nodes[order], np.concatenate([self.rows[kept], rows])[order]
         self.table = np.concatenate([self.table[kept], table])[order]
 
-    def _cut(self, old: Ints, new: Ints, now: int) -> Ints:
-        """Puts other nodes over the same leaves. Returns the places of those that hold any."""
+    def _cut(self, old: Ints, new: Ints, now: int) -> None:
+        """Puts other nodes over the same leaves. Each was seen whenever one that it meets was."""
         sums = self.leaves.totals(*_ranges(new))
         held = np.abs(sums[:, 0]) >= EMPTY_SECONDS
+        (starts, stops), (first, last) = _ranges(self.nodes), _ranges(new[held])
+        met = np.column_stack([stops.searchsorted(first, "right"), starts.searchsorted(last)])
+        seen = np.column_stack([self.table[:, _LAST_T:], -self.rows[:, rounding.DORMANT]])
+        seen = np.maximum.reduceat(np.pad(seen, ((0, 1), (0, 0))), met.ravel())[::2]
         self._replace(old, new[held], sums[held], now)
-        self._round(at := self.nodes.searchsorted(new[held]))
-        return at
+        at = self.nodes.searchsorted(new[held])
+        self.table[at, _LAST_T:], self.rows[at, rounding.DORMANT] = seen[:, :2], -seen[:, 2]
+        self._round(at)
 
     def _split(self, now: int) -> None:
         size_m, table = rounding.size_m(self.rows), self.table
@@ -219,14 +225,7 @@ class Tree(msgspec.Struct):
         order = np.lexsort((-stops, starts))
         reach = np.maximum.accumulate(np.append(0, stops[order]))[:-1]
         outermost = nodes[order][stops[order] > reach]
-        old, table, dormant = self.nodes, self.table, self.rows[:, rounding.DORMANT]
-        at = self._cut(np.setdiff1d(old, outermost), np.setdiff1d(outermost, old), now)
-        # A parent has been seen when any of its children has.
-        parent = _ranges(self.nodes)[1].searchsorted(_ranges(old)[0], "right")
-        parent = np.minimum(parent, len(self.nodes) - 1)
-        self.table[at, _LAST_T], self.rows[at, rounding.DORMANT] = 0, 1
-        np.maximum.at(self.table[:, _LAST_T], parent, table[:, _LAST_T])
-        np.minimum.at(self.rows[:, rounding.DORMANT], parent, dormant)
+        self._cut(np.setdiff1d(self.nodes, outermost), np.setdiff1d(outermost, self.nodes), now)
 
     def _compact(self) -> None:
         """Pools the leaves within each quarter of a cell."""

@@ -48,8 +48,10 @@ LONGEST_SILENCE_S = 8 * 86_400
 """A timetable has no longer pause. Beyond it, a flow had closed or a clock was wrong."""
 LEAST_SILENCE_S = 1800
 """Nothing is dormant sooner."""
-TELLING_PASSES = 8
-"""Cells that fell silent together are dormant only if they had this many passes in all."""
+TELLING_M = 10_000
+"""Cells that fell silent together are dormant only if they held this much track in all,"""
+TELLING_VESSELS = 8
+"""and a piece by itself only if it had this many vessels."""
 TRAFFIC_SIGMAS = 3.0
 """Traffic is taken to be as usual until it is off by this many standard deviations."""
 LEAST_TRAFFIC = 0.02
