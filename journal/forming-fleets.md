@@ -1,6 +1,6 @@
 # Fleets on awkward networks
 
-Each row is a test on real craft in `tests/node/test_networks.py`.
+Each row but the refusal is a test on real craft in `tests/node/test_networks.py`.
 
 | Fault | Cause | Mended by |
 |---|---|---|

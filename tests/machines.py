@@ -71,12 +71,12 @@ class Machines(ExitStack):
         made = self.wakemap("init", self.fleet, "--hosts", hosts, *options)
         assert made.returncode == 0, made.stderr
 
-    def start(self, *machines):
+    def start(self, *machines, options=()):
         for machine in machines:
             bundle, data = (
                 self.fleet / kind / f"craft-00{machine}" for kind in ("bundles", "data")
             )
-            command = [*self.inside(machine), *WAKEMAP, "node", bundle, "--data", data]
+            command = [*self.inside(machine), *WAKEMAP, "node", bundle, "--data", data, *options]
             with open(self.folder / f"log-{machine}", "ab") as log:
                 self.craft[machine] = craft = subprocess.Popen(command, stderr=log)
             self.callback(craft.wait)

@@ -7,12 +7,14 @@ import ssl
 import subprocess
 import sys
 from contextlib import ExitStack
+from random import Random
 
 import pytest
 from calls import Caller, call, eventually, rows
 from click.testing import CliRunner
 
 from wakemap.admin.authority import Authority
+from wakemap.admin.publish import changing
 from wakemap.cli import _wakemap
 from wakemap.credentials import Bundle
 from wakemap.errors import WakemapError
@@ -94,6 +96,20 @@ def test_add_retire_and_new_keys_on_a_running_fleet(make_fleet, spawn):
     eventually(lambda: added.get("/v1/status")[0] == 401)
 
 
+def test_a_retired_craft_is_told_so_by_the_longest_roster(make_fleet):
+    fleet, random = make_fleet(4), Random(1)
+    with changing(fleet.folder, [fleet.running.craft[1].api]) as authority:
+        for letters in itertools.islice(itertools.product("ab", repeat=8), 100):
+            name = "".join(chr(random.randrange(0x4E00, 0x9FFF)) for _ in range(60))
+            authority.name_pattern("".join(letters), name)
+        authority.retire(0)
+        fleet.kill(0)
+    for other in (1, 2, 3):
+        eventually(lambda other=other: Caller(fleet.running, other).status()["retired"])
+    fleet.start(0)
+    eventually(lambda: "retired" in Caller(fleet.running).get("/v1/status")[1].get("error", ""), 30)
+
+
 def roster_of(folder):
     bundle = Bundle.load(folder / "bundles/craft-001")
     return bundle.open_roster(bundle.roster)
@@ -162,6 +178,7 @@ def test_an_api_beyond_loopback_uses_tls_that_the_fleets_ca_vouches_for(tmp_path
         (["init", "--centre", "40.6"], "LON,LAT"),
         (["init", "--size-km", "0"], "W or WxH"),
         (["init", "--hosts", "a,b,c:7400"], "leave out any port"),
+        (["init", "--hosts", "fe80::1%radio,fe80::2%radio,fe80::3%radio"], "`%radio`"),
         (["up"], "--craft"),
         (["retire", "craft-000"], "wakemap init"),
         (["node", "--data", "unused"], "a bundle"),

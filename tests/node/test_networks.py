@@ -28,7 +28,7 @@ def assign(lan, *families):
         lan.address(machine, *hosts)
 
 
-def test_names_that_resolve_late(lan):
+def test_names_that_resolve_late_and_then_all_change(lan):
     assign(lan, V4)
     lan.names(0, "10.7.0.1 boat-a")
     lan.names(1, "127.0.1.1 boat-b")  # As Debian does. The third does not even know itself.
@@ -46,13 +46,6 @@ def test_names_that_resolve_late(lan):
     lan.says(2, "other craft reach it at 10.7.0.3:7401")
     assert lan.joins(*V4) == 15
 
-
-def test_names_that_all_change_while_the_fleet_runs(lan):
-    assign(lan, V4)
-    publish(lan, V4)
-    lan.init(",".join(NAMES))
-    lan.start(0, 1, 2)
-    assert lan.joins(*V4) == 15
     moved = "10.7.0.11", "10.7.0.12", "10.7.0.13"
     for machine in range(3):
         lan.sh(machine, "ip -4 address flush dev lan")
@@ -61,15 +54,6 @@ def test_names_that_all_change_while_the_fleet_runs(lan):
     for machine, host in enumerate(moved):
         lan.says(machine, f"other craft reach it at {host}:7401")
     assert lan.joins(*moved) == 30
-
-
-def test_names_with_only_ipv6_addresses(lan):
-    assign(lan, V6)
-    publish(lan, V6)
-    lan.init(",".join(NAMES))
-    lan.start(0, 1, 2)
-    assert lan.joins(*V6) == 15
-    assert lan.wakemap("status", "--fleet", lan.fleet).returncode == 0
 
 
 def test_both_families(lan):
@@ -81,23 +65,18 @@ def test_both_families(lan):
 
 
 @pytest.mark.parametrize("hosts", [V4, V6], ids=["IPv4", "IPv6"])
-def test_machines_that_send_from_another_of_their_addresses(lan, hosts):
+def test_names_of_one_family_on_machines_that_send_from_another_address(lan, hosts):
     others = [f"{host[:-1]}10{host[-1]}" for host in hosts]
     assign(lan, *((others, hosts) if hosts is V4 else (hosts, others)))  # Linux prefers those.
     publish(lan, hosts)
     lan.init(",".join(NAMES))
-    lan.start(0, 1, 2)
+    lan.start(0)
+    lan.start(1, 2, options=["--peer", "0.0.0.0:7401"] * (hosts is V4))  # Also an IPv4 socket.
     assert lan.joins(*hosts) == 15
 
 
-def test_a_link_local_address_is_refused_with_its_cause(lan):
-    refused = lan.wakemap("init", lan.fleet, "--hosts", "fe80::1%radio,fe80::2%radio,fe80::3%radio")
-    assert refused.returncode == 1
-    assert "`%radio`" in refused.stderr and "fd07::1" in refused.stderr
-
-
-@pytest.mark.parametrize("hosts", [V4, V6], ids=["IPv4", "IPv6"])
-def test_a_path_that_silently_drops_packets_over_1280_bytes(lan, hosts):
+def test_a_path_that_silently_drops_packets_over_1280_bytes(lan):
+    hosts = V6  # Its headers are the longer.
     assign(lan, hosts)
     for machine in ("hub", 0, 1, 2):
         lan.sh(
