@@ -56,7 +56,8 @@ def silence_s(records: NDArray[np.void]) -> Floats:
 
 def patience_s(longest_s: Floats, arrivals: Floats | Ints) -> Floats:
     """The silence that is far longer than history makes likely. Few arrivals say little."""
-    return np.maximum(settings.LEAST_SILENCE_S, longest_s * (2 + 40 / np.maximum(arrivals, 1)))
+    doubt_s = 40 * np.maximum(longest_s - settings.EPISODE_S, 0) / np.maximum(arrivals, 1)
+    return np.maximum(settings.LEAST_SILENCE_S, 2 * longest_s + doubt_s)
 
 
 def longest_s(longest: Floats, last_t: Floats, clock: Clock) -> Floats:

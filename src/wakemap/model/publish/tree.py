@@ -24,7 +24,6 @@ _LEVEL_BITS = 4
 _NO_KEY = 1 << 62
 _CORNERS = np.array([[-1, -1], [1, -1], [-1, 1], [1, 1]])
 _RETRY_GROWTH = 1.25
-_TOGETHER_S = 600
 
 # A cell's columns: its sums; w, w vx and w vy, faded as now and as recently; the seconds with which
 # a split was last tried; when it was last seen, and its longest silence.
@@ -145,8 +144,8 @@ class Tree(msgspec.Struct):
         at = np.flatnonzero(silent)
         at = at[last_t[at].argsort(kind="stable")]
         when, upto_m = last_t[at], np.append(0, track_m[at].cumsum())
-        together_m = upto_m[when.searchsorted(when + _TOGETHER_S, "right")]
-        together_m -= upto_m[when.searchsorted(when - _TOGETHER_S)]
+        together_m = upto_m[when.searchsorted(when + settings.EPISODE_S, "right")]
+        together_m -= upto_m[when.searchsorted(when - settings.EPISODE_S)]
         at = at[(together_m >= settings.TELLING_M) & awake[at]]
         self.rows[at, rounding.DORMANT] = 1
         return bool(len(at))

@@ -48,6 +48,8 @@ LONGEST_SILENCE_S = 8 * 86_400
 """A timetable has no longer pause. Beyond it, a flow had closed or a clock was wrong."""
 LEAST_SILENCE_S = 1800
 """Nothing is dormant sooner."""
+EPISODE_S = 600
+"""What happens within this time may be one event: a convoy, or a sensor's fault."""
 TELLING_M = 10_000
 """Cells that fell silent together are dormant only if they held this much track in all,"""
 TELLING_VESSELS = 8
