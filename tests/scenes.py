@@ -58,6 +58,30 @@ def wanderers(vessels=60, speed=8.0):
     return states
 
 
+def arc(x_km, y_km, radius_km, from_deg, to_deg):
+    angle = np.radians(np.linspace(from_deg, to_deg, 30))
+    return np.column_stack([np.cos(angle), np.sin(angle)]) * radius_km + (x_km, y_km)
+
+
+EAST, WEST = lane((1, 8), (19, 9)), lane((19, 9), (1, 8))
+NORTH = lane((7, 1), (8, 19))
+SCENES = {
+    "one lane": [EAST],
+    "corners": [lane((1, 3), (8, 3), (12, 8), (13, 18), vessels=100)],
+    "ring": [lane(*arc(10, 10, 6, 0, 360), vessels=120)],
+    "u-turn": [lane((1, 6), *arc(13, 9, 3, -90, 90), (1, 12), vessels=120)],
+    "two ways": [EAST, WEST],
+    "crossing": [EAST, NORTH],
+    "shallow crossing": [EAST, lane((1, 4), (19, 14))],
+    "parallel": [lane((1, 3), (19, 3)), lane((1, 7), (19, 7))],
+    "two speeds": [EAST, lane((1, 8), (19, 9), speed=12)],
+    "fork": [lane((1, 9), (9, 9), (19, 9)), lane((1, 9), (9, 9), (18, 16))],
+    "wide fork": [lane((1, 9), (9, 9), (18, 3)), lane((1, 9), (9, 9), (18, 15))],
+    "currents": [field(course) for course in (0, 80, 170, 260)],
+    "lane across a field": [NORTH, field(100)],
+}
+
+
 class Fleet:
     """One learner for each square of a grid. `bodies` is their common replica."""
 

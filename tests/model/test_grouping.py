@@ -3,22 +3,49 @@
 import numpy as np
 import pytest
 
+from wakemap.kernels import graph
 from wakemap.lab.worlds import make_world
 from wakemap.model.fuse import grouping, pieces
-from wakemap.model.fuse.join import Joiner
+from wakemap.model.fuse.parts import Parts
 from wakemap.model.learn import moments
+from wakemap.model.publish.body import COMPONENT
+from wakemap.model.settings import join as settings
 
 FIELDS, ACROSS = 12, 17
-SEEDS = (13, 14, 47)
-"""Worlds in which merging alone leaves a field in two."""
+DAY_S = 86_400
 
 
 def products(z):
     return np.column_stack([np.ones(len(z)), z, z[:, moments.LOWER[0]] * z[:, moments.LOWER[1]]])
 
 
-def drawn(seed):
-    """The moments of one piece for each sector and field, of a few vessels each."""
+def groups(sums, age_s=10, adopted=0):
+    """Of pieces whose moments are weighted by their vessels, each in a stream of its own."""
+    sums, count = np.array(sums), len(sums)
+    records = np.zeros(count, COMPONENT)
+    records["id"], records["vessels"], records["last_t"] = 2, sums[:, 0], age_s
+    records["adopted"] = adopted
+    keys, each = list(map(str, range(count))), np.arange(count + 1)
+    parts = Parts(keys, each, records, each[:-1], sums * min(age_s, 300), np.zeros((count, 4)))
+    return grouping.group(pieces.of(parts)).tolist()
+
+
+def stretch(start_km, end_km, vessels=8, speed=6, veer_deg=0):
+    """A straight piece, 200 m wide, whose vessels differ by 5% in speed."""
+    start, end = 1000 * complex(*start_km), 1000 * complex(*end_km)
+    way = (end - start) / abs(end - start)
+    along, aside, own = (a.ravel() for a in np.meshgrid(np.arange(9) + 0.5, [-60, 60], [-1, 1]))
+    at = start + (end - start) * along / 9 + 1j * way * aside
+    velocity = speed * (1 + 0.05 * own) * way * np.exp(1j * np.radians(veer_deg))
+    return vessels * products(np.c_[at.real, at.imag, velocity.real, velocity.imag]).mean(axis=0)
+
+
+def line(y_km=0, **how):
+    return [stretch((x, y_km), (x + 2, y_km), **how) for x in range(0, 8, 2)]
+
+
+@pytest.mark.parametrize("seed", [13, 14, 47])
+def test_twelve_overlapping_fields_are_told_apart(seed):
     flows, rng = make_world("fields12", seed).flows, np.random.default_rng(seed)
     count = ACROSS * ACROSS * FIELDS
     piece = np.arange(count).repeat(rng.integers(1, 9, count))
@@ -26,41 +53,63 @@ def drawn(seed):
     xy = (np.column_stack(np.divmod(sector, ACROSS)) + rng.random((len(piece), 2))) * 40e3 / ACROSS
     velocity = flows.velocity(field, xy) * rng.normal(1, 0.12, (len(piece), 1))
     z = np.hstack([xy, velocity + rng.normal(0, 0.3, xy.shape)])
-    return pieces.totals(products(z), piece, count), np.arange(count) // FIELDS
-
-
-def large(groups):
-    return np.count_nonzero(np.bincount(groups) > 10)
-
-
-@pytest.mark.parametrize("seed", SEEDS)
-def test_a_field_that_greedy_merging_leaves_in_two_is_mended(seed, monkeypatch):
-    given = drawn(seed)
-    assert large(Joiner().join(*given)) == FIELDS
-    monkeypatch.setattr(grouping, "SEAM", np.inf)
-    assert large(Joiner().join(*given)) > FIELDS
-
-
-@pytest.mark.parametrize("seed", SEEDS)
-def test_mending_does_not_depend_on_the_order_in_which_links_were_made(seed):
-    (sums, streams), joiner = drawn(seed), Joiner()
-    arrival = np.random.default_rng(0).integers(4, size=len(sums))
-    for step in range(4):
-        warm = joiner.join(sums[arrival <= step], streams[arrival <= step])
-    np.testing.assert_array_equal(warm, Joiner().join(sums, streams))
-
-
-def stretch(start_km, end_km):
-    """A straight piece of eight vessels."""
-    xy, way = np.linspace(start_km, end_km, 9) * 1000, np.subtract(end_km, start_km)
-    return 8 * products(np.hstack([xy, np.tile(6 * way / np.hypot(*way), (9, 1))])).mean(axis=0)
+    sizes = np.bincount(groups(moments.totals(products(z), piece, count)))
+    assert np.count_nonzero(sizes > 10) == FIELDS
 
 
 def test_a_lane_turns_a_corner_only_if_it_does_not_go_straight_on():
     lane = [stretch((0, 0), (2, 0)), stretch((2, 0), (4, 0)), stretch((4, 0), (5, 2))]
-    joiner = Joiner()
-    assert len(set(joiner.join(np.array(lane), np.arange(3)))) == 1
-    first, second, turn, onward = joiner.join(
-        np.array([*lane, stretch((8, 0), (10, 0))]), np.arange(4)
-    )
+    assert len(set(groups(lane))) == 1
+    first, second, turn, onward = groups([*lane, stretch((8, 0), (10, 0))])
     assert first == second == onward != turn
+
+
+def test_the_wasserstein_distance_parts_two_speeds_on_one_water(monkeypatch):
+    both = line() + line(speed=11)
+    assert groups(both) == [0] * 4 + [1] * 4
+    monkeypatch.setattr(settings, "WASSERSTEIN", 0)
+    assert len(set(groups(both))) == 1
+
+
+def test_the_concentration_decides_how_readily_a_piece_stands_alone(monkeypatch):
+    assert len(set(groups(line()))) == 1
+    monkeypatch.setattr(settings, "CONCENTRATION", 1e6)
+    assert len(set(groups(line()))) == 4
+
+
+def test_a_busy_lane_takes_in_its_odd_vessels_but_not_an_equal():
+    busy = line(vessels=256)
+    assert len(set(groups(busy + line(vessels=12, veer_deg=8), DAY_S))) == 1
+    assert len(set(groups(busy + line(vessels=256, veer_deg=8), DAY_S))) == 2
+
+
+def test_a_far_rarer_flow_at_another_speed_is_never_taken_in():
+    assert len(set(groups(line(vessels=100_000) + line(vessels=8, speed=11), DAY_S))) == 2
+
+
+def test_a_gap_is_bridged_while_it_may_be_chance():
+    apart = [stretch((0, 0), (1, 0), 3), stretch((4, 0), (5, 0), 3)]
+    assert groups(apart) == [0, 0]
+    assert groups(apart, DAY_S) == [0, 1]
+
+
+def test_an_old_lane_survives_a_sector_that_nobody_watches():
+    first, _, third, fourth = line(vessels=256)
+    assert groups([first, third, fourth], DAY_S) == [0, 0, 0]
+
+
+def test_the_native_neighbours_are_those_of_a_dense_search():
+    rng = np.random.default_rng(0)
+    place, velocity = rng.uniform(0, 30, (200, 2)), rng.normal(size=(200, 2))
+    root = rng.normal(size=(200, 2, 2))
+    cov = root @ root.mT + 0.1 * np.eye(2)
+    course, ones = velocity / np.hypot(*velocity.T)[:, None], np.ones(200, int)
+    table = np.c_[place, cov.reshape(-1, 4)[:, [0, 1, 3]], velocity, ones, course].T.copy()
+    room = np.empty((2, 9999), int)
+    found, _ = graph.neighbours(table, 200 * ones, 9, 2, -0.3, ones, room)
+
+    offset = place[:, None] - place
+    apart = (offset * np.linalg.solve(cov[:, None] + cov, offset[..., None])[..., 0]).sum(axis=2)
+    alike = ((velocity[:, None] - velocity) ** 2).sum(axis=2) < 2
+    expected = np.argwhere(np.triu((apart < np.where(alike, 9, 2)) & (course @ course.T > -0.3), 1))
+    assert room[:, :found].T.tolist() == expected.tolist()

@@ -2,29 +2,13 @@
 
 import numpy as np
 import pytest
-from scenes import START_T, Fleet, clutter, field, fuse, lane, wanderers
-
-EAST, WEST = lane((1, 8), (19, 9)), lane((19, 9), (1, 8))
-NORTH = lane((7, 1), (8, 19))
-SCENES = {
-    "one lane": [EAST],
-    "corners": [lane((1, 3), (8, 3), (12, 8), (13, 18), vessels=100)],
-    "opposed": [EAST, WEST],
-    "crossing": [EAST, NORTH],
-    "shallow crossing": [EAST, lane((1, 4), (19, 14))],
-    "parallel": [lane((1, 3), (19, 3)), lane((1, 7), (19, 7))],
-    "overtaking": [EAST, lane((1, 8), (19, 9), speed=12)],
-    "fork": [lane((1, 9), (9, 9), (19, 9)), lane((1, 9), (9, 9), (18, 16))],
-    "wide fork": [lane((1, 9), (9, 9), (18, 3)), lane((1, 9), (9, 9), (18, 15))],
-    "fields": [field(course) for course in (0, 80, 170, 260)],
-    "lane across a field": [NORTH, field(100)],
-}
+from scenes import EAST, NORTH, SCENES, START_T, WEST, Fleet, clutter, fuse, lane, wanderers
 
 
 @pytest.mark.parametrize("across", [1, 2, 5])
 @pytest.mark.parametrize("scene", SCENES)
 def test_each_flow_is_listed_once(scene, across):
-    if across == 1 and scene == "fields":
+    if across == 1 and scene == "currents":
         across = 3  # One batch cannot hold them all.
     fleet = Fleet(across).watch(SCENES[scene], range(10))
     fleet_map = fuse(fleet.bodies)

@@ -6,6 +6,7 @@ A *body* is one stream's statistics as bytes. A `Learner` folds batches into it 
 
 from wakemap.model.fuse.flowlines import FlowLine, flow_lines
 from wakemap.model.fuse.fusion import FleetMap, Fuser, Pattern
+from wakemap.model.fuse.names import adoption_is_due
 from wakemap.model.fuse.pieces import Period
 from wakemap.model.fuse.posterior import Candidates, Parts
 from wakemap.model.learn.stamps import fleet_stamp
@@ -26,6 +27,7 @@ __all__ = [
     "Period",
     "Sector",
     "Totals",
+    "adoption_is_due",
     "diff",
     "fleet_stamp",
     "flow_lines",

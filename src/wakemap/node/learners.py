@@ -6,6 +6,7 @@ from dataclasses import dataclass
 
 from wakemap import model
 from wakemap.batch import Batch
+from wakemap.node.adoption import Adoption
 from wakemap.node.batch_log import MOST_BATCHES, BatchLog
 from wakemap.replication import Craft, Folded, stream_name
 
@@ -25,19 +26,20 @@ class _Stream:
 class Learners:
     def __init__(self, craft: Craft, records: Mapping[str, bytes]) -> None:
         """`records` are the ledger's, as this boot found them."""
-        self._craft = craft
+        self._craft, self._adoption = craft, Adoption(craft)
         logs = BatchLog.found(records, craft.io.write)
         self._streams = {stream: _Stream(its) for stream, its in logs.items()}
 
-    def _hint(self) -> model.Hint:
+    def _hint(self, batch: Batch, key: int, body: bytes) -> model.Hint:
         craft = self._craft
         stamp = model.fleet_stamp(summary.body for summary in craft.replica.summaries.values())
-        return model.Hint(stamp, craft.members.roster.generation(craft.me))
+        adopted = self._adoption.news(key, body, float(batch.t.max()))
+        return model.Hint(stamp, craft.members.roster.generation(craft.me), adopted)
 
     def fold(self, batch: Batch, key: int, body: bytes, fine: bytes) -> Folded | None:
         """Both bodies with the batch added, or None if the model failed."""
         stream = self._stream(key)
-        learner, stream.learner, hint = stream.learner, None, self._hint()
+        learner, stream.learner, hint = stream.learner, None, self._hint(batch, key, body)
         try:
             if learner is None or stream.fine != fine:
                 learner = stream.log.replay(fine) or self._resume(key, fine)

@@ -77,10 +77,10 @@ class Exam:
         self._truth = self.passes.pattern[np.unique(self.passes.vessel, return_index=True)[1]]
         self._ideal = _Reading.of(true_answers(world, self.passes), self.passes)
         right = self._ideal.by_pass == self._truth + 1
-        self._decidable = right & (self._ideal.confidence > 0.9)
+        self.decidable = right & (self._ideal.confidence > 0.9)
         # A pattern that is never clear, such as a rare one inside a dense one, must still count.
-        never_clear = ~np.isin(self._truth, self._truth[self._decidable])
-        self._decidable |= never_clear
+        never_clear = ~np.isin(self._truth, self._truth[self.decidable])
+        self.decidable |= never_clear
 
     def score(self, source: Source) -> Score:
         passes, answers = self.passes, source(self.passes.xy)
@@ -119,7 +119,7 @@ class Exam:
 
     def _table(self, reading: _Reading) -> Ints:
         table = np.zeros((self._ideal.candidate.shape[1] - 1, reading.candidate.shape[1]), int)
-        np.add.at(table, (self._truth[self._decidable], reading.by_pass[self._decidable]), 1)
+        np.add.at(table, (self._truth[self.decidable], reading.by_pass[self.decidable]), 1)
         return table
 
     def _pair(self, reading: _Reading) -> tuple[Ints, Floats]:

@@ -1,92 +1,134 @@
-"""From links to groups: merges, single moves, and the mending of flows that were left in two."""
+"""From links to groups, in two steps that each apply the Dirichlet process's rule.
+
+1. Neighbours merge, the surest first, for as long as the summed log odds of their links are
+   positive. Then each piece moves to the group that it agrees with most.
+2. A group on the water of a busier one is seated there if that is likelier than a table of its
+   own. The rich get richer, so a lane keeps the odd vessels that it gathers over the years.
+"""
 
 import numpy as np
 
 from wakemap.area import Floats
-from wakemap.model._grouping import Graph
-from wakemap.model._links import Links
+from wakemap.kernels import graph
+from wakemap.model.fuse import join
+from wakemap.model.fuse.pieces import Pieces
+from wakemap.model.learn import process
 from wakemap.model.learn.moments import Ints
+from wakemap.model.settings import join as settings
 
-LEVELS = (3.5, 3.0, 2.5, 2.0, 1.5, 1.25, 1.0, 0.75, 0.5, 0.25)
-"""Mean odds above which groups merge, in one sweep each: the surest joins are made first."""
-FAINT = 0.5
-"""Nats that keep a piece of one or two vessels in its group."""
-SEAM = 20.0
-"""Nats by which the pieces of two groups must pull towards each other, for a trial as one."""
-SHARED = 0.75
-"""Two groups are not tried as one if this share of the smaller's streams hold both."""
-_MAX_FINAL_SWEEPS = 12
-_MAX_SEAMS = 32
-_MAX_TRIALS = 4
+_LEVELS = (3.5, 3.0, 2.5, 2.0, 1.5, 1.25, 1.0, 0.75, 0.5, 0.25, *[0.0] * 12)
+"""Mean odds above which groups merge, in one sweep each."""
+_SEATINGS = _TRIALS = 3
+_MOST_PUSH = 12
+
+_Edges = tuple[Ints, Ints, Floats]
+"""As `kernels.graph` holds them."""
 
 
-def group(links: Links, vessels: Floats, streams: Ints) -> Ints:
-    """Each piece's group, below 2n."""
-    graph = _merged(Graph(links))
-    backing, rivals, pulls = graph.move()
-    if seams := _seams(graph.groups, rivals, pulls, streams):
-        # A trial ends with a round of moves, and must not win by that alone.
-        graph.move()
-        backing = graph.scores(graph.groups)
-        for first, second in seams:
-            if trial := _as_one(links, graph, first, second):
-                scores = trial.scores(trial.groups)
-                if scores.sum() > backing.sum():  # Exact: they are multiples of 1/256.
-                    graph, backing = trial, scores
-    faint = (vessels <= 2) & (backing < FAINT)
-    return np.where(faint, len(vessels) + np.arange(len(vessels)), graph.groups)
+def group(pieces: Pieces) -> Ints:
+    """Each piece's group: 0, 1, 2... with no gaps."""
+    if not len(pieces.at):
+        return pieces.at
+    links, close = join.links(pieces)
+    each = np.arange(len(pieces.at))
+    order, values = _stable_order(links.ends.ravel()), np.c_[links.odds * links.say, links.say]
+    starts = np.r_[0, np.bincount(links.ends.ravel(), minlength=len(each)).cumsum()]
+    edges = starts, links.ends[::-1].ravel()[order], np.tile(values, (2, 1)).take(order, 0)
+    return _seated(pieces, close, _mended(links, edges, _merged(edges, each)))
 
 
-def _merged(graph: Graph) -> Graph:
-    for level in LEVELS:
-        graph.merge(level)
-    for _ in range(_MAX_FINAL_SWEEPS):
-        if not graph.merge(0):
+def _merged(fine: _Edges, groups: Ints) -> Ints:
+    """Average linkage from these groups on, and then single moves."""
+    count, groups = len(groups), _renumbered(groups)
+    edges = graph.contract(*fine, groups, _stable_order(groups))
+    for level in _LEVELS:
+        sizes = np.bincount(groups)
+        seats, doubt = np.arange(len(sizes)), settings.DOUBT + settings.BREADTH * (sizes - 1)
+        if graph.reseat(*edges, seats, _stable_order(sizes), doubt, level):
+            seats = _renumbered(seats)
+            groups, edges = seats[groups], graph.contract(*edges, seats, _stable_order(seats))
+        elif not level:
             break
-    return graph
+    # With this much doubt, a mean is the plain sum.
+    graph.reseat(*fine, groups, np.arange(count), np.full(count, 1e6), 0)
+    return _renumbered(groups)
 
 
-def _seams(groups: Ints, rivals: Ints, pulls: Floats, streams: Ints) -> list[tuple[int, int]]:
-    """Pairs of groups that agree where they meet, and lie partly in different sectors. Each group
-    is given as one of its pieces."""
-    at, count = np.flatnonzero(rivals >= 0), len(groups)
-    own, other = groups[at], rivals[at]
-    codes, pair = np.unique(
-        np.minimum(own, other) * count + np.maximum(own, other), return_inverse=True
-    )
-    totals = np.bincount(pair, pulls[at])
-    strongest = np.argsort(-totals, kind="stable")[:_MAX_SEAMS]
-    pairs = np.array(np.divmod(codes[strongest[totals[strongest] > SEAM]], count))
-    if not pairs.size:
-        return []
-    row = np.full(count, -1)
-    row[pairs.ravel()] = 0
-    named = np.flatnonzero(row == 0)
-    row[named] = np.arange(len(named))
-    holds = np.zeros((len(named) + 1, streams[-1] + 1), bool)
-    holds[row[groups], streams] = True
-    both = holds[row[pairs]]
-    apart = (both[0] & both[1]).sum(axis=1) < SHARED * both.sum(axis=2).min(axis=0)
-    return [
-        (int((groups == first).argmax()), int((groups == second).argmax()))
-        for first, second in pairs.T[apart][:_MAX_TRIALS]
-    ]
+def _mended(links: join.Links, edges: _Edges, groups: Ints) -> Ints:
+    """Where two flows coincide, one may take in a patch of the other, which then keeps two parts
+    of it from merging. So groups that agree along a seam are tried as one, with their conflicting
+    pieces set free. A trial is kept if the total score rises."""
+    scores, count = links.odds * links.say, len(groups)
+    sides = groups[links.ends]
+    seam = np.flatnonzero(sides[0] != sides[1])
+    lower, upper = sides[:, seam].min(axis=0), sides[:, seam].max(axis=0)
+    *pairs, pull = sum_by_pair(lower, upper, scores[seam].clip(0))
+    push = pull - sum_by_pair(lower, upper, scores[seam])[2]
+    tried = np.flatnonzero((pull > settings.SEAM) & (push < _MOST_PUSH * pull))
+    tried = tried[np.argsort(push[tried] / pull[tried], kind="stable")[:_TRIALS]]
+    members = np.unique(groups, return_index=True)[1]
+    for pair in members[np.transpose(pairs)[tried]]:
+        first, second = groups[pair]
+        sides = groups[links.ends]
+        between = ((sides == first) & (sides == second)[::-1]).any(axis=0)
+        welcome = np.bincount(links.ends[:, between].ravel(), np.tile(scores[between], 2), count)
+        trial = np.where(groups == second, first, groups)
+        trial = _merged(edges, np.where(welcome < 0, count + np.arange(count), trial))
+        inside = [np.equal(*each[links.ends]) for each in (groups, trial)]
+        lost, _, gained = np.bincount(inside[1] + 1 - inside[0], scores, 3)
+        if gained > lost:
+            groups = trial
+    return groups
 
 
-def _as_one(links: Links, graph: Graph, first: int, second: int) -> Graph | None:
-    """Groups afresh with the groups of two pieces as one, less the pieces that conflict.
+def _seated(pieces: Pieces, close: join.Pairs, groups: Ints) -> Ints:
+    """Piece a of a group is seated at a busier group k with probability
 
-    Where two flows coincide, one of them may take in a patch of the other. That patch then
-    conflicts with the rest of the flow that it joined, and keeps the two parts from merging.
+        p = pull / (pull + alpha m_a),     pull = sum over b in k of m_b w(a, b)
+
+    where m is traffic on a's water, and w falls to nothing with the Wasserstein distance between
+    their vessels and with how far apart they are. A group goes where most of its traffic would.
     """
-    labels = graph.groups
-    if labels[first] == labels[second]:
-        return None
-    sides = labels == labels[first], labels == labels[second]
-    hostile = graph.scores(np.select(sides, [labels[second], labels[first]], -1)) < 0
-    labels[sides[1]] = labels[first]
-    labels[hostile & sides[0]], labels[hostile & sides[1]] = -1, -2
-    trial = Graph(links)
-    trial.unite(labels)
-    _merged(trial).move()
-    return trial
+    close = close.take(np.flatnonzero(groups[close.ends[0]] != groups[close.ends[1]]))
+    flow, track_m = pieces.flow, pieces.track_m
+    u, v, uu, uv, vv = process.predict(flow, flow.place)
+    blur = settings.RESOLUTION**2 * flow.pace2
+    vessels = np.array([u, v, uu + blur, uv, vv + blur])
+    distance2 = process.wasserstein2(*(process.Normals(*vessels.take(e, 1)) for e in close.ends))
+    weight = (1 - distance2 / settings.SEAT_DISTANCE).clip(0) * (1 - close.apart / settings.CLOSE)
+    near = np.flatnonzero(weight > 0)
+    ends, weight = close.ends[:, near], np.tile(np.square(weight[near]), 2)
+    a, b = ends.ravel(), ends[::-1].ravel()
+    pulls = weight * track_m[b] * 2 * pieces.area[a] / (pieces.area[a] + pieces.area[b])
+    for _ in range(_SEATINGS):
+        traffic = np.bincount(groups, track_m)
+        busier = traffic[groups[b]] > traffic[groups[a]]
+        piece, host, pull = sum_by_pair(a[busier], groups[b[busier]], pulls[busier])
+        seated = track_m[piece] * pull / (pull + settings.SEAT_CONCENTRATION * track_m[piece])
+        guest, host, seated = sum_by_pair(groups[piece], host, seated)
+        rising = np.argsort(seated, kind="stable")
+        rising = rising[2 * seated[rising] > traffic[guest[rising]]]
+        if not len(rising):
+            break
+        homes = np.arange(len(traffic))
+        homes[guest[rising]] = host[rising]  # The last, and so the best, stands.
+        while (homes != homes[homes]).any():
+            homes = homes[homes]
+        groups = _renumbered(homes[groups])
+    return groups
+
+
+def sum_by_pair(first: Ints, second: Ints, values: Floats) -> tuple[Ints, Ints, Floats]:
+    """The distinct pairs in order, each with the total of its values."""
+    base = second.max(initial=0) + 1
+    codes, pair = np.unique(first * base + second, return_inverse=True)
+    return codes // base, codes % base, np.bincount(pair, values).astype(float)
+
+
+def _renumbered(groups: Ints) -> Ints:
+    return ((np.bincount(groups) > 0).cumsum() - 1)[groups]
+
+
+def _stable_order(values: Ints) -> Ints:
+    """Short integers get a radix sort."""
+    return values.astype(np.min_scalar_type(values.max(initial=0))).argsort(kind="stable")

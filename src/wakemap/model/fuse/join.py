@@ -1,89 +1,196 @@
-"""Joins the fleet's pieces into groups. A pure function, with the same result on every machine."""
+"""The odds that two pieces are one flow: a Dirichlet-process prior, weighted by their distance.
 
+Piece a joins its neighbour b in proportion to  v_a v_b det(A + B)^-1/2 exp(-lambda W^2),  and
+starts a pattern of its own in proportion to alpha. W is the Wasserstein distance between their
+processes N(., A) and N(., B) where they meet, and the factor before it is how much rarer such a
+match is between strangers. Neighbours with positive log odds are *friends*.
+
+Vessels neither vanish nor branch. So where a piece has no friend on one of its four sides, that
+side is *open*: open ends that face each other count for, and open flanks against.
+
+The arithmetic is + - * / and sqrt in a fixed order, so every processor makes the same choices.
+"""
+
+from functools import partial
 from typing import NamedTuple
 
 import numpy as np
+from numpy.typing import NDArray
 
 from wakemap.area import Floats
-from wakemap.model import _linkage
-from wakemap.model.fuse import grouping
+from wakemap.kernels import graph
+from wakemap.model.fuse.pieces import Pieces
+from wakemap.model.learn import process
 from wakemap.model.learn.moments import Ints
+from wakemap.model.settings import join as settings
+
+_MEAN_PAIRS, _SPARE_PAIRS = 48, 32_768
+"""With more pairs than this for each piece, and these, the crowded ones are thinned."""
+_AT_ONCE = 4096
+"""Pairs, so that the arrays stay in the processor's cache."""
+_OPPOSED = -0.3
+"""Pieces with a lesser cosine between their courses have nothing to say of each other."""
+_BUSY = 16
+"""Vessels, beyond which a gap grows no less likely: nobody may be watching it."""
+_AHEAD, _ASTERN, _PORT, _STARBOARD = range(4)
 
 
-class Rules(NamedTuple):
-    """The join's constants, in the order of the struct in _pair.pxd.
+class Pairs(NamedTuple):
+    ends: Ints  # (2, m) the two pieces
+    offset: Floats  # (2, m) from the first to the second
+    apart: Floats  # (m,) offset' (reach + reach)^-1 offset
 
-    Distances between pieces are squared, and in units of the pieces' own sizes: two squares that
-    abut are 6 apart. So the rules hold for sectors and lanes of any size. Odds are in nats.
-    """
-
-    # The prior of a piece's process, as in prior.py. A piece's own vessels soon outweigh it.
-    spread_along: float = 0.044
-    spread_across: float = 0.022
-    bend_along: float = 8.7e-05
-    bend_across: float = 2.8e-05
-
-    # Which pieces are compared.
-    ahead_m: float = 1000  # How far one vessel reaches along its course,
-    aside_m: float = 240  # and across it. Both shrink as a piece gains vessels.
-    close: float = 12
-    far: float = 64
-    opposed: float = 2.5  # Pieces on opposite courses conflict only if they overlap.
-    alike: float = 0.12  # Squared difference of velocities, as a share of both squared speeds.
-
-    # The odds that they are one flow.
-    vessel: float = 0.06  # The share of one vessel's variance by which two means may differ.
-    curvature: float = 0.61  # The share of an extrapolation that may be wrong.
-    best: float = 6
-    worst: float = 33
-    corner: float = 0.51  # The least odds of a piece that begins where the other ends,
-    corner_speed: float = 0.33  # if their speeds differ by less than this share of their sum,
-    corner_clearance: float = 0.76  # and it lies this many standard deviations ahead.
-    onward: float = 1  # It is no corner if either has a friend this many deviations that way.
-
-    # The weight of a link for (friend) or against (foe) halves at this distance, or this size.
-    friend_range: float = 16
-    foe_range: float = 16
-    friend_vessels: float = 0.77
-    foe_vessels: float = 10
-
-    # A pattern does not branch: pieces abreast, with open water between them, count against it.
-    abreast: float = 2.7
-    gap: float = 19  # In squared widths.
-    gap_range: float = 11  # In squared lengths.
-    gap_vessels: float = 2.2  # A piece of this many vessels may be twice as wide as it looks.
-    gap_odds: float = 6.8
-    cover: float = 4.4  # A third piece this near to the midpoint fills the gap.
-
-    # The most odds that are lost by differing in traffic density, or in width.
-    density: float = 1.2
-    width: float = 0.28
-    # Odds lost for each vessel and each unit of distance beyond `close`: busy lanes have no gaps.
-    emptiness: float = 0.0041
-    # `vessel` for the speeds of a small and a large piece on one spot: a fast tail is no new flow.
-    overlap: float = 2
+    def take(self, which: Ints) -> "Pairs":
+        return Pairs._make(column.take(which, -1) for column in self)
 
 
-RULES = Rules()
-MAX_VESSELS = 256
-"""A piece's moments are weighted by its vessels, up to this many."""
+class Links(NamedTuple):
+    ends: Ints  # (2, m)
+    odds: Floats  # (m,) in nats
+    say: Floats  # (m,) their weight, up to 1
 
 
-class Joiner:
-    """`join` is a pure function of its arguments. This class only remembers earlier work."""
+def links(pieces: Pieces) -> tuple[Links, Pairs]:
+    """All the links, and the close pairs."""
+    close = _pairs(pieces, np.arange(len(pieces.at)), settings.ALIKE, settings.CLOSE)
+    odds = _log_odds(pieces, close)
+    is_open = _open_sides(pieces, close.take(np.flatnonzero(odds > 0)))
+    foes = np.flatnonzero(odds < 0)
+    odds[foes[_head_to_tail(pieces, close.take(foes))]] = 0  # A turn is no conflict.
+    ids = pieces.adopted[close.ends]
+    odds += settings.LOYALTY * ((ids[0] == ids[1]) & (ids[0] > 0))
 
-    def __init__(self) -> None:
-        self._last: tuple[_linkage.Linker, tuple[Floats, Ints], Ints] | None = None
+    far = _pairs(pieces, np.flatnonzero(is_open.sum(axis=0) >= settings.OPEN), 2.0, settings.FAR)
+    far_odds, turns = _log_odds(pieces, far), _head_to_tail(pieces, far)
+    far_odds[_is_close(pieces, far) | turns & (far_odds < 0)] = 0
+    vessels = np.maximum(pieces.flow.n, _BUSY * pieces.ripeness)[far.ends].min(axis=0)
+    empty = settings.EMPTINESS * vessels.clip(max=_BUSY) * (far.apart - settings.CLOSE).clip(0)
+    far_odds -= far_odds.clip(0, empty)
 
-    def join(self, moments: Floats, streams: Ints) -> Ints:
-        """Each piece's group, below 2n, from its (n, 15) moments. `streams` is in rising order."""
-        if not len(moments):
-            return np.zeros(0, np.int64)
-        if self._last and all(map(np.array_equal, (moments, streams), self._last[1])):
-            return self._last[2]
-        linker = self._last[0] if self._last else _linkage.Linker(np.array(RULES))
-        self._last = None  # An update that fails half way must leave nothing behind.
-        linker.update(moments, streams.searchsorted(np.arange(streams[-1] + 2)))
-        groups = grouping.group(linker, moments[:, 0], streams)
-        self._last = linker, (moments, streams), groups
-        return groups
+    is_open[:_PORT] &= _open_sides(pieces, far.take(np.flatnonzero(far_odds > 0)))[:_PORT]
+    along, across = _bearings(pieces, far)
+    corners = turns & is_open[_AHEAD + (along < 0), far.ends].all(axis=0)
+    corner = settings.CORNER / settings.CONCENTRATION * _cosine(pieces, far) - empty
+    far_odds[corners] = np.maximum(far_odds, corner)[corners]
+    facing = is_open[_PORT + (across < 0), far.ends].all(axis=0)
+    branches = far.ends[:, facing & _abreast(pieces, far)]
+
+    ends = np.hstack([close.ends, far.ends, branches])
+    odds = np.concatenate([odds, far_odds, np.full(branches.shape[1], -settings.BRANCH)])
+    gap = np.concatenate([close.apart, far.apart, np.zeros(branches.shape[1])]) / settings.CLOSE
+    kept = np.flatnonzero(np.abs(odds) > 0.01)
+    ends, odds, gap2 = ends.take(kept, 1), odds[kept], np.square(gap[kept])
+    n, few = pieces.flow.n[ends], np.where(odds > 0, settings.FRIEND_VESSELS, settings.FOE_VESSELS)
+    say = (n / (n + few)).prod(axis=0)
+    say /= 1 + settings.GAP * pieces.ripeness[ends].min(axis=0) * gap2 * gap2
+    return Links(ends, odds, say), close
+
+
+def _pairs(pieces: Pieces, which: Ints, alike: float, limit: float) -> Pairs:
+    """Of these pieces, those that are alike and less than `limit` apart, or that overlap."""
+    flow, radius = pieces.flow, np.sqrt(limit * pieces.reach[0])
+    west, east = flow.place[0] - radius, flow.place[0] + radius
+    which = which[np.argsort(west[which], kind="stable")]
+    tolerance = alike * pieces.speed**2
+    table = np.vstack([flow.place, pieces.reach, flow.velocity, tolerance, flow.heading])
+    stops = west[which].searchsorted(east[which])
+    search = partial(
+        graph.neighbours, table.take(which, 1), stops, limit, settings.OVERLAP, _OPPOSED
+    )
+    room = np.empty((2, _MEAN_PAIRS * len(which) + _SPARE_PAIRS), np.int64)
+    found, degree = search(np.ones_like(which), room)
+    if found == room.shape[1]:
+        found, _ = search(degree // _MEAN_PAIRS + 1, room)
+    a, b = ends = which[room[:, :found]]
+    dx, dy = offset = flow.place.take(b, 1) - flow.place.take(a, 1)
+    xx, xy, yy = pieces.reach.take(a, 1) + pieces.reach.take(b, 1)
+    apart = (yy * dx * dx - 2 * xy * dx * dy + xx * dy * dy) / (xx * yy - xy * xy)
+    return Pairs(ends, offset, apart)
+
+
+def _is_close(pieces: Pieces, pairs: Pairs) -> NDArray[np.bool_]:
+    (du, dv), speed = np.diff(pieces.flow.velocity[:, pairs.ends], axis=1), pieces.speed[pairs.ends]
+    alike = (du * du + dv * dv)[0] < settings.ALIKE * (speed * speed).sum(axis=0)
+    return pairs.apart < np.where(alike, settings.CLOSE, settings.OVERLAP)
+
+
+def _log_odds(pieces: Pieces, pairs: Pairs) -> Floats:
+    odds, density = np.empty(len(pairs.apart)), np.sqrt(pieces.flow.n / pieces.area)
+    for first in range(0, len(odds), _AT_ONCE):
+        some = slice(first, first + _AT_ONCE)
+        ends, (dx, dy) = pairs.ends[:, some], pairs.offset[:, some]
+        # They meet on the line between them, in proportion to their reaches along it.
+        xx, xy, yy = pieces.reach.take(ends, 1)
+        extent = np.sqrt(xx * (dx * dx) + xy * (2 * dx * dy) + yy * (dy * dy)) + 1
+        border = pieces.flow.place.take(ends[0], 1)
+        border += extent[0] / (extent[0] + extent[1]) * pairs.offset[:, some]
+        a, b = (_at(pieces.flow.take(end), border) for end in ends)
+        det = (a.uu + b.uu) * (a.vv + b.vv) - (a.uv + b.uv) ** 2
+        rarity = (pieces.speed[ends].prod(axis=0) + 1) / np.sqrt(det)
+        odds[some] = soft_log(rarity) - settings.WASSERSTEIN * process.wasserstein2(a, b)
+        first_d, second_d = density[ends]
+        odds[some] -= settings.DENSITY * (first_d - second_d) ** 2 / (first_d**2 + second_d**2)
+    return np.maximum(odds - soft_log(np.array(settings.CONCENTRATION)), -settings.WORST)
+
+
+def _at(flow: process.Pieces, place: Floats) -> process.Normals:
+    """The posterior of the mean velocity, with slack for the curvature that a plane leaves out."""
+    u, v, uu, uv, vv = process.predict(flow, place, vessel=0.0)
+    change2 = (u - flow.velocity[0]) ** 2 + (v - flow.velocity[1]) ** 2
+    slack = settings.CURVATURE**2 * change2 + 1e-4 * flow.pace2
+    return process.Normals(u, v, uu + slack, uv, vv + slack)
+
+
+def soft_log(ratio: Floats) -> Floats:
+    """Within 3% of the logarithm from 1/10 to 10, and never beyond 8. Unlike it, exact in IEEE."""
+    root = np.sqrt(np.sqrt(ratio))
+    return 8 * (root - 1) / (root + 1)
+
+
+def _bearings(pieces: Pieces, pairs: Pairs) -> tuple[Floats, Floats]:
+    """(2, m) each: how far the other lies ahead of each piece, and to port of it."""
+    along, across = process.turned(pairs.offset, *pieces.flow.heading.take(pairs.ends, 1))
+    along[1] *= -1
+    across[1] *= -1
+    return along, across
+
+
+def _cosine(pieces: Pieces, pairs: Pairs) -> Floats:
+    cos, sin = pieces.flow.heading.take(pairs.ends, 1)
+    return cos[0] * cos[1] + sin[0] * sin[1]
+
+
+def _open_sides(pieces: Pieces, friends: Pairs) -> NDArray[np.bool_]:
+    """(4, n): whether each piece has no friend ahead, astern, to port and to starboard."""
+    (along, across), ends = _bearings(pieces, friends), friends.ends
+    length2, width2 = pieces.size2.take(ends, 1)
+    onward = np.abs(along) > settings.ONWARD * pieces.length[ends]
+    abeam = across * across > width2 * np.maximum(along * along / length2, 1)
+    abeam &= along * along < 4 * length2
+    is_open = np.ones((4, len(pieces.at)), bool)
+    is_open[_AHEAD + (along[onward] < 0), ends[onward]] = False
+    is_open[_PORT + (across[abeam] < 0), ends[abeam]] = False
+    return is_open
+
+
+def _head_to_tail(pieces: Pieces, pairs: Pairs) -> NDArray[np.bool_]:
+    """Whether one ends where the other begins, at much the same speed, as a lane's legs do."""
+    (along, _), cosine = _bearings(pieces, pairs), _cosine(pieces, pairs)
+    speed, length = pieces.speed[pairs.ends], pieces.length[pairs.ends]
+    clear = (np.abs(along) > settings.ONWARD * (length + cosine * length[::-1])).all(axis=0)
+    in_line = -7 * along[0] * along[1] > (pairs.offset * pairs.offset).sum(axis=0)
+    steady = np.abs(speed[0] - speed[1]) < settings.CORNER_SPEED * (speed[0] + speed[1])
+    return clear & in_line & steady
+
+
+def _abreast(pieces: Pieces, pairs: Pairs) -> NDArray[np.bool_]:
+    """Whether they run side by side and alike, with water between, as a fork's arms do."""
+    (length2, width2), speed = pieces.size2.take(pairs.ends, 1), pieces.speed[pairs.ends]
+    course = (pieces.flow.heading.take(pairs.ends, 1) * length2).sum(axis=1)
+    (along, across), norm2 = process.turned(pairs.offset, *course), (course * course).sum(axis=0)
+    return (
+        (along * along < 2 * length2.sum(axis=0) * norm2)
+        & (across * across > settings.BRANCH_GAP * width2.sum(axis=0) * norm2)
+        & (np.abs(speed[0] - speed[1]) < 0.2 * (speed[0] + speed[1]))
+        & (_cosine(pieces, pairs) > 0.25)
+    )

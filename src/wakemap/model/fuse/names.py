@@ -1,60 +1,125 @@
-"""Stable pattern ids.
+"""Pattern ids that last.
 
-A component gets a *stamp* once it holds a few vessels: the fleet's latest time and its count of
-measurements, as its craft knew them. Both only grow, so stamps order components by age without a
-shared clock. A component's tag is its stamps, oldest first: it inherits those that it absorbs.
-A pattern is named after the oldest stamp in it, and every other stamp in it resolves to it.
+A new pattern is named by a hash of the oldest stamp among its pieces (see `learn.stamps`). Now and
+then each origin *adopts* the ids that the fleet's map gives its pieces, and publishes them. From
+then on a pattern is named by the vote of its traffic, so no single piece can carry its id away.
 """
 
 import base64
 import hashlib
-from collections.abc import Iterable
-from functools import lru_cache
+from collections.abc import Iterator
+from functools import cached_property, lru_cache
+from itertools import islice
 
 import numpy as np
-from numpy.typing import NDArray
 
+from wakemap.model.fuse.grouping import sum_by_pair
+from wakemap.model.fuse.parts import Parts
+from wakemap.model.fuse.pieces import Pieces
+from wakemap.model.learn import stamps
 from wakemap.model.learn.moments import Ints
 from wakemap.model.publish import body as bodies
 
-STAMP_BYTES = 10
-_HALF_BITS = 40
-_FIRST_STAMP = np.dtype(
-    [("high", ">u8"), ("low", ">u2"), ("rest", f"V{bodies.MAX_TAG_BYTES - STAMP_BYTES}")]
-)
+MAX_ALIASES = 8
+ADOPT_EVERY_S, _YOUNG_S = 600, 120
+_ID_BYTES = 5
+_NEWCOMERS = 0.1
+"""The vote, for their pattern's oldest stamp, of pieces that have adopted no id."""
 
 
-def fleet_stamp(replica: Iterable[bytes], t: float) -> int:
-    """A stamp that follows all those in the replica."""
-    latest, count = bodies.progress(replica)
-    top = (1 << _HALF_BITS) - 2
-    return int(min(max(t, latest), top)) << _HALF_BITS | min(count, top)
+class Names:
+    """Numbers the listed groups, oldest first, and names them. Here an id is a 40-bit integer."""
+
+    def __init__(self, parts: Parts, pieces: Pieces, groups: Ints) -> None:
+        """`groups` is each piece's listed group, or -1."""
+        self._parts = parts
+        listed = np.flatnonzero(groups >= 0)
+        records = parts.records[["tag", "tag_bytes"]]
+        high, low = np.ascontiguousarray(records["tag"]).view(">u8").reshape(-1, 8).T[:2]
+        at = pieces.at[listed]
+        listed = listed[np.lexsort((low[at], high[at], records["tag_bytes"][at] == 0))]
+        found, oldest = np.unique(groups[listed], return_index=True)
+        index = np.full(len(groups) + 1, -1)
+        index[found[np.argsort(oldest)]] = np.arange(len(found))
+        self.labels = index[groups]
+        """Each piece's pattern, or -1."""
+        by_age = listed[np.argsort(self.labels[listed], kind="stable")]
+        bounds = np.bincount(self.labels[by_age]).cumsum()
+        self.members = np.split(by_age, bounds)[:-1]
+        """Each pattern's pieces, oldest first."""
+        self._components = [pieces.at[own] for own in self.members]
+
+        adopted, votes = pieces.adopted[by_age], pieces.track_m[by_age]
+        own = np.array([next(self._given(k)) for k in range(len(found))], np.int64)
+        choice = np.where(adopted > 0, adopted, own[self.labels[by_age]])
+        votes = np.where(adopted > 0, votes, _NEWCOMERS * votes)
+        patterns, names, votes = sum_by_pair(self.labels[by_age], choice, votes)
+        self._claims: dict[int, int] = {}
+        """Each id that was voted for, and the pattern that voted for it most."""
+        self.ids = [0] * len(found)
+        falling = np.argsort(-votes, kind="stable")
+        for pattern, name in zip(patterns[falling].tolist(), names[falling].tolist(), strict=True):
+            if self._claims.setdefault(name, pattern) == pattern and not self.ids[pattern]:
+                self.ids[pattern] = name
+        for pattern in [k for k, name in enumerate(self.ids) if not name]:  # The lesser of a split.
+            self.ids[pattern] = next(n for n in self._given(pattern) if n not in self._claims)
+            self._claims[self.ids[pattern]] = pattern
+
+    def aliases(self, pattern: int) -> list[int]:
+        """Some of the other ids that resolve to it: those that were adopted, then the oldest."""
+        adopted = [name for name, k in self._claims.items() if k == pattern]
+        stamped = islice(self._stamped(pattern), MAX_ALIASES + 1)
+        every = adopted + [name for name in stamped if name not in self._claims]
+        return [name for name in every if name != self.ids[pattern]][:MAX_ALIASES]
+
+    def resolve(self, name: int) -> int | None:
+        return self._claims[name] if name in self._claims else self._by_stamp.get(name)
+
+    @cached_property
+    def _by_stamp(self) -> dict[int, int]:
+        return {name: k for k in range(len(self.ids)) for name in self._stamped(k)}
+
+    def _stamped(self, pattern: int) -> Iterator[int]:
+        parts = self._parts
+        for at in self._components[pattern]:
+            for stamp in stamps.split(bodies.tag(parts.records[at])):
+                yield _hashed(stamp, parts.keys[parts.stream[at]])
+
+    def _given(self, pattern: int) -> Iterator[int]:
+        """Ids that a pattern may take, without end. A lone ferry's pieces have no stamp."""
+        yield from self._stamped(pattern)
+        parts, at = self._parts, self._components[pattern][0]
+        name = int(parts.records["id"][at])
+        while True:
+            yield (name := _hashed(name.to_bytes(_ID_BYTES), parts.keys[parts.stream[at]]))
 
 
-def stamps(tag: bytes) -> list[bytes]:
-    return [tag[at : at + STAMP_BYTES] for at in range(0, len(tag), STAMP_BYTES)]
+def adoption_is_due(stream: str, body: bytes, before_t: float, t: float) -> bool:
+    """Whether a batch of time `t`, after one of `before_t`, should carry `FleetMap.adoptions`.
 
-
-def order(records: NDArray[np.void], at: Ints) -> Ints:
-    """Those of the components `at` that have a stamp, oldest first."""
-    at = at[records["tag_bytes"][at] >= STAMP_BYTES]
-    stamps = records["tag"].view(_FIRST_STAMP)
-    return at[np.lexsort((stamps["low"][at], stamps["high"][at]))]
-
-
-def inherit(*tags: bytes) -> bytes:
-    """One tag with the oldest stamps of them all."""
-    oldest = sorted({stamp for tag in tags for stamp in stamps(tag)})
-    return b"".join(oldest[: bodies.MAX_TAG_BYTES // STAMP_BYTES])
-
-
-def oldest(tags: Iterable[tuple[str, bytes, int]], limit: int) -> tuple[str, ...]:
-    """The oldest ids in some components, each given as its stream, padded tag and tag's length."""
-    dated = sorted((stamp, stream) for stream, tag, size in tags for stamp in stamps(tag[:size]))
-    return tuple(name(stream, stamp) for stamp, stream in dated[:limit])
+    By the rows' time, so that a file's next day begins with one however fast it is fed. Each stream
+    has its own phase, and none adopts from the map of its first two minutes.
+    """
+    first_s = _YOUNG_S + _hashed(b"", stream) % (ADOPT_EVERY_S - _YOUNG_S)
+    since_t = int(bodies.header(body)["since_t"])
+    turns = {(abs(each - since_t) - first_s) // ADOPT_EVERY_S for each in (before_t, t)}
+    return len(turns) > 1
 
 
 @lru_cache(maxsize=4096)
-def name(stream: str, stamp: bytes) -> str:
-    digest = hashlib.blake2s(stamp + stream.encode(), digest_size=5).digest()
-    return base64.b32encode(digest).decode().lower()
+def _hashed(stamp: bytes, stream: str) -> int:
+    return int.from_bytes(hashlib.blake2s(stamp + stream.encode(), digest_size=_ID_BYTES).digest())
+
+
+@lru_cache(maxsize=4096)
+def text(name: int) -> str:
+    return base64.b32encode(name.to_bytes(_ID_BYTES)).decode().lower()
+
+
+def number(pattern_id: str) -> int:
+    """The inverse of `text`. What is no id gives -1."""
+    try:
+        name = int.from_bytes(base64.b32decode(pattern_id.upper()))
+    except ValueError:
+        return -1
+    return name if name < 1 << 8 * _ID_BYTES and text(name) == pattern_id else -1

@@ -1,127 +1,98 @@
 """The components of all streams as flat arrays, decoding only the bodies whose cells changed."""
 
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Mapping, Sequence
+from functools import reduce
+from operator import add
 from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
 from wakemap.area import Floats
-from wakemap.model.fuse import join, listing, pieces
-from wakemap.model.learn import moments
-from wakemap.model.learn.moments import Ints
+from wakemap.model.learn.moments import LOWER, SUMS, Ints
 from wakemap.model.publish import body as bodies
+from wakemap.model.publish import rounding
 
-_BATCH_BYTES = 200_000
-"""Of bodies decoded together: enough to spread numpy's overhead, with little scratch memory."""
+_TOGETHER = 32
+"""Bodies decoded at once: enough to spread numpy's overhead, with little scratch memory."""
+_WIDTH = SUMS + 4
 
 
 class Parts(NamedTuple):
-    """Streams are in the order of their keys. A *piece* is a flow's component that has cells."""
+    """Streams are in the order of their names. The arrays have a row for each of c components."""
 
     keys: Sequence[str]
-    records: NDArray[np.void]
-    """Every component."""
-    starts: Ints
-    """Each stream's first component, and then their number."""
-    at: Ints
-    """Each piece's component. The rest have a row for each piece."""
-    stream: Ints
-    moments: Floats
-    """Weighted by the piece's vessels."""
-    boxes: Floats
-    traits: Floats
+    starts: Ints  # (streams + 1,) each one's first component, and then c
+    records: NDArray[np.void]  # (c,)
+    stream: Ints  # (c,)
+    sums: Floats  # (c, 15) of its cells, so weighted by seconds
+    boxes: Floats  # (c, 4) around its traffic: west, south, east, north
 
 
 class _Decoded(NamedTuple):
-    """What follows from a body's cells and vessels. Arrays are bytes, which join fastest."""
+    """Arrays are kept as bytes, which join fastest."""
 
+    body: bytes = b""
+    records: bytes = b""
     outline: bytes = b""
-    cell_bytes: bytes = b""
-    is_piece: bytes = b""
-    moments: bytes = b""
-    boxes: bytes = b""
-    traits: bytes = b""
+    """All that `table` depends on."""
+    table: bytes = b""
 
 
 class Decoder:
     """`parts` is a pure function of the bodies."""
 
     def __init__(self) -> None:
-        self._streams: dict[str, tuple[bytes, bytes, _Decoded]] = {}
+        self._streams: dict[str, _Decoded] = {}
 
     def parts(self, replica: Mapping[str, bytes]) -> Parts:
-        if replica.keys() != self._streams.keys():
-            blank = b"", b"", _Decoded()
-            self._streams = {key: self._streams.get(key, blank) for key in sorted(replica)}
-        for batch in self._changed(replica):
-            decoded = _decode(list(batch.values()))
-            for (key, summary), fresh in zip(batch.items(), decoded, strict=True):
-                self._streams[key] = replica[key], summary.components.tobytes(), fresh
-        return self._gather()
+        streams = {key: self._streams.get(key, _Decoded()) for key in sorted(replica)}
+        stale = []
+        for key in [key for key, was in streams.items() if was.body is not replica[key]]:
+            summary, was = bodies.read(replica[key]), streams[key]
+            outline = summary.components["id"].tobytes() + summary.cell_bytes
+            streams[key] = _Decoded(replica[key], summary.components.tobytes(), outline, was.table)
+            if outline != was.outline:
+                stale.append((key, summary))
+        for first in range(0, len(stale), _TOGETHER):
+            keys, summaries = zip(*stale[first : first + _TOGETHER], strict=True)
+            for key, table in zip(keys, _tables(summaries), strict=True):
+                streams[key] = streams[key]._replace(table=table.tobytes())
+        self._streams = streams
 
-    def _changed(self, replica: Mapping[str, bytes]) -> Iterator[dict[str, bodies.Summary]]:
-        """Takes in the bodies of which only counts, times or tags changed. Yields the others."""
-        batch, size = dict[str, bodies.Summary](), 0
-        for key in [key for key, was in self._streams.items() if was[0] is not replica[key]]:
-            body, decoded = replica[key], self._streams[key][2]
-            summary = bodies.read(body)
-            if summary.cell_bytes == decoded.cell_bytes and _outline(summary) == decoded.outline:
-                self._streams[key] = body, summary.components.tobytes(), decoded
-                continue
-            batch[key], size = summary, size + len(body)
-            if size >= _BATCH_BYTES:
-                yield batch
-                batch, size = {}, 0
-        if batch:
-            yield batch
-
-    def _gather(self) -> Parts:
-        _, records, decoded = zip(*self._streams.values(), (b"", b"", _Decoded()), strict=True)
-        _, _, is_piece, *tables = zip(*decoded, strict=True)
-        sizes = np.fromiter(map(len, is_piece), np.int64, len(is_piece))
-        at = np.frombuffer(b"".join(is_piece), bool).nonzero()[0]
+        _, records, _, tables = zip(_Decoded(), *streams.values(), strict=True)
+        starts = np.cumsum([len(each) for each in records]) // bodies.COMPONENT.itemsize
+        table = np.frombuffer(b"".join(tables)).reshape(-1, _WIDTH)
         return Parts(
-            list(self._streams),
+            list(streams),
+            starts,
             np.frombuffer(b"".join(records), bodies.COMPONENT),
-            sizes.cumsum() - sizes,
-            at,
-            np.arange(len(sizes)).repeat(sizes)[at],
-            *(
-                np.frombuffer(b"".join(table)).reshape(-1, width)
-                for table, width in zip(tables, (moments.SUMS, 4, listing.TRAITS), strict=True)
-            ),
+            np.arange(len(streams)).repeat(np.diff(starts)),
+            table[:, :SUMS],
+            table[:, SUMS:],
         )
 
 
-def _outline(summary: bodies.Summary) -> bytes:
-    return summary.components["id"].tobytes() + summary.components["vessels"].tobytes()
-
-
-def _decode(summaries: list[bodies.Summary]) -> Iterator[_Decoded]:
-    """No stream's result depends on the others in the batch."""
-    records = np.frombuffer(b"".join([s.components.tobytes() for s in summaries]), bodies.COMPONENT)
-    cells = bodies.Summary(records, b"".join([s.cell_bytes for s in summaries])).cells
-    sizes, streams = [len(s.components) for s in summaries], np.arange(len(summaries))
-    stream, ids, vessels = streams.repeat(sizes), records["id"], records["vessels"]
-    cell_counts = [len(s.rows) for s in summaries]
-    wanted = streams.repeat(cell_counts) << 16 | cells.component
-    shapes, boxes = pieces.shapes(cells, (stream << 16 | ids).searchsorted(wanted), len(ids))
-
-    has_cells = shapes[:, 0] > 0
-    is_piece, is_stray = has_cells & (ids >= pieces.FIRST_PIECE), has_cells & (ids == bodies.STRAY)
-    strays = np.zeros((len(summaries), moments.SUMS))
-    strays[stream[is_stray]] = shapes[is_stray]
-    shapes, stream, vessels = shapes[is_piece], stream[is_piece], vessels[is_piece]
-    tables = (
-        shapes * vessels.clip(1, join.MAX_VESSELS)[:, None],
-        boxes[is_piece].round(),
-        listing.traits(shapes, vessels, stream, strays[stream]),
+def _tables(summaries: Sequence[bodies.Summary]) -> list[Floats]:
+    """For each body, its components' sums and boxes. None depends on the other bodies."""
+    starts = np.cumsum([0, *(len(summary.components) for summary in summaries)])
+    cells = bodies.Cells.of(np.concatenate([summary.rows for summary in summaries]))
+    owners = np.concatenate(
+        [
+            start + summary.components["id"].searchsorted(summary.rows[:, rounding.COMPONENT])
+            for start, summary in zip(starts, summaries, strict=False)
+        ]
     )
-    bounds, first = stream.searchsorted(np.arange(len(summaries) + 1)).tolist(), 0
-    for index, summary in enumerate(summaries):
-        own, last = slice(bounds[index], bounds[index + 1]), first + sizes[index]
-        arrays = is_piece[first:last], *(table[own] for table in tables)
-        known = _outline(summary), summary.cell_bytes
-        yield _Decoded(*known, *map(np.ndarray.tobytes, arrays))
-        first = last
+    # By columns, and with no matrix product, whose rounding depends on the processor.
+    mean, root = np.ascontiguousarray(cells.mean.T), np.ascontiguousarray(cells.root.T)
+    lower = np.transpose(LOWER).tolist()
+    cov = [reduce(add, root[: j + 1, i] * root[: j + 1, j]) for i, j in lower]
+    second = [c + mean[i] * mean[j] for c, (i, j) in zip(cov, lower, strict=True)]
+    table = np.full((_WIDTH, starts[-1]), np.inf)
+    for total, column in zip(table, (1.0, *mean, *second), strict=False):
+        total[:] = np.bincount(owners, cells.seconds * column, starts[-1])
+    half = np.sqrt(3 * np.array([cov[0], cov[2]]))
+    for least, column in zip(table[SUMS:], (*(mean[:2] - half), *(-mean[:2] - half)), strict=True):
+        np.minimum.at(least, owners, column)
+    table[-2:] *= -1
+    return np.split(table.T, starts[1:-1])

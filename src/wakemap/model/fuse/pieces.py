@@ -1,20 +1,16 @@
-"""A body's components as the join sees them: one Gaussian over place and velocity each."""
+"""The fleet's pieces as the join sees them: a process each, and the water that it reaches."""
 
-from collections.abc import Mapping, Sequence
-from functools import reduce
-from operator import add
+from collections.abc import Callable, Mapping, Sequence
 from typing import Literal, NamedTuple
 
 import numpy as np
 
 from wakemap.area import Floats
-from wakemap.model.learn import moments
+from wakemap.model.fuse.parts import Parts
+from wakemap.model.learn import process
 from wakemap.model.learn.moments import Ints
-from wakemap.model.publish.body import Cells
-
-FIRST_PIECE = 2
-"""Components below this id are STRAY and REST."""
-_LOWER = np.transpose(moments.LOWER).tolist()
+from wakemap.model.publish.body import REST
+from wakemap.model.settings import join as settings
 
 Period = Literal["present", "all"]
 NO_PATTERN, LEFT_OUT = -1, -2
@@ -31,31 +27,64 @@ class Labelled(NamedTuple):
     ids: Sequence[str]
     ages_s: Floats
     """How long each pattern was watched."""
+    rates: Mapping[str, Floats]
+    """For each component of each body: a cell's seconds times this are the vessels to expect."""
+    drift: Callable[[int, Floats, Floats], tuple[Floats, Floats, float]] | None
+    """`Present.speed`, by index into `ids`. The long run has none."""
 
 
-def shapes(cells: Cells, owners: Ints, count: int) -> tuple[Floats, Floats]:
-    """For `count` components, the moments at weight one (zero without cells), and the box around
-    the traffic. `owners` is each cell's component, in rising order. The same on every machine."""
-    sums, boxes = np.zeros((moments.SUMS, count)), np.zeros((4, count))
-    if len(cells):
-        # By columns: this runs on every changed body at every reader.
-        mean, root = np.ascontiguousarray(cells.mean.T), np.ascontiguousarray(cells.root.T)
-        cov = [reduce(add, root[: j + 1, i] * root[: j + 1, j]) for i, j in _LOWER]
-        second = (c + mean[i] * mean[j] for c, (i, j) in zip(cov, _LOWER, strict=True))
-        for total, column in zip(sums, (1.0, *mean, *second), strict=True):
-            total[:] = np.bincount(owners, cells.seconds * column, count)
-        starts = np.flatnonzero(np.diff(owners, prepend=-1))
-        at = owners[starts]
-        sums[:, at] /= sums[0, at]
-        half = np.sqrt(3 * np.array([cov[0], cov[2]]))
-        boxes[:2, at] = np.minimum.reduceat(mean[:2] - half, starts, axis=1)
-        boxes[2:, at] = np.maximum.reduceat(mean[:2] + half, starts, axis=1)
-    return sums.T, boxes.T
+class Pieces(NamedTuple):
+    """The components that are parts of flows. The last axis runs over the n pieces."""
+
+    at: Ints  # (n,) its component
+    flow: process.Pieces
+    shape: Floats  # (15, n) its moments at weight one
+    speed: Floats  # (n,)
+    track_m: Floats  # (n,) all that its vessels have sailed in it
+    travel_m: Floats  # (n,) how far one could have sailed since it began, to a power of two
+    ripeness: Floats  # (n,) from 0, where only scattered vessels are known, to 1
+    length: Floats  # (n,) its standard deviation along the flow
+    reach: Floats  # (3, n) the covariance of its positions, padded for the traffic not yet seen
+    size2: Floats  # (2, n) the same along and across the flow
+    area: Floats  # (n,) the root of its determinant
+    adopted: Ints  # (n,)
 
 
-def totals(rows: Floats, owners: Ints, count: int) -> Floats:
-    """The sum of each owner's rows, added in their order. Owner -1 is left out."""
-    width = rows.shape[1]
-    places = (owners[:, None] + 1) * width + np.arange(width)
-    sums = np.bincount(places.ravel(), rows.ravel(), (count + 1) * width)
-    return sums.astype(float).reshape(-1, width)[1:]
+def of(parts: Parts) -> Pieces:
+    records = parts.records
+    at = np.flatnonzero((records["id"] > REST) & (parts.sums[:, 0] > 0))
+    sums = np.ascontiguousarray(parts.sums[at].T)
+    shape = sums / sums[0]
+    _, x, y, u, v, xx, xy, yy = shape[:8]
+    xx, xy, yy = xx - x * x, xy - x * y, yy - y * y
+    speed = np.sqrt(u * u + v * v) + 1e-9
+    cos, sin = u / speed, v / speed
+    along2 = np.maximum(cos * cos * xx + 2 * cos * sin * xy + sin * sin * yy, 0)
+    track_m = sums[0] * speed
+    # A ferry is one vessel, however often it passes.
+    passes = track_m / (np.sqrt(12 * along2) + 200)
+    n = np.maximum(records["vessels"][at], passes).clip(1, settings.MOST_VESSELS)
+
+    now = np.zeros(len(parts.keys), np.int64)
+    np.maximum.at(now, parts.stream, records["last_t"])
+    age_s = now[parts.stream[at]] - records["first_t"][at]
+    travel_m = np.ldexp(0.7, np.frexp(np.maximum(age_s, 1) * speed)[1])
+    ripeness = travel_m**2 / (travel_m**2 + settings.RIPE_M**2)
+
+    scales = np.empty((4, len(at)))
+    scales.T[:] = settings.SPREAD_ALONG, settings.SPREAD_ACROSS, 0, settings.BEND_ACROSS
+    scales[2] = np.sqrt(settings.BEND_ALONG**2 + ripeness * settings.BEND_RIPE**2 / (along2 + 1e4))
+    unseen = 1 - ripeness * (1 - settings.RIPE_REACH)
+    ahead = unseen * settings.AHEAD_M**2 / np.sqrt(n) + along2 / 16
+    aside = unseen * settings.ASIDE_M**2 / (n * n) + settings.BLUR_M**2
+    excess = ahead - aside
+    reach = np.array(
+        [xx + aside + excess * cos * cos, xy + excess * cos * sin, yy + aside + excess * sin * sin]
+    )
+    size2 = np.array([along2 + ahead, (xx + yy - along2 + aside) * (1 + 1 / n)])
+    area = np.sqrt(reach[0] * reach[2] - reach[1] * reach[1])
+    flow = process.fit((shape * n).T, scales)
+    return Pieces(
+        *(at, flow, shape, speed, track_m, travel_m, ripeness),
+        *(np.sqrt(along2), reach, size2, area, records["adopted"][at]),
+    )

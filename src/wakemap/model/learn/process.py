@@ -39,7 +39,9 @@ class Pieces(NamedTuple):
     stiffness: Floats  # (2, n) det(S + R) / det R
 
     def take(self, which: Ints | slice) -> "Pieces":
-        return Pieces._make([column[..., which] for column in self])
+        if isinstance(which, slice):
+            return Pieces._make([column[..., which] for column in self])
+        return Pieces._make([column.take(which, -1) for column in self])
 
 
 class Normals(NamedTuple):

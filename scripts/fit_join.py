@@ -1,0 +1,237 @@
+"""Fits the constants of model/settings/join.py, on bodies that are recorded once.
+
+    python scripts/fit_join.py record DIR lanes:1:30 fields12:2:300 estuary:1:30 fork:0:5 ...
+    python scripts/fit_join.py show DIR '' BRANCH=0
+    python scripts/fit_join.py fit DIR AHEAD_M CLOSE ... --seconds 600
+
+A recording is KIND:SEED:CRAFT. The kind is one of `wakemap score`, a scene of tests/scenes.py,
+`estuary`, or a file of real traffic, which is shown but never fitted to. A world is
+recorded young, or from seed 50 to 99 of each hundred, old. Rows are given to their
+likeliest component when they are recorded, so that scoring a map needs no posterior.
+"""
+
+import math
+import multiprocessing
+import pickle
+import sys
+import time
+from collections import defaultdict
+from pathlib import Path
+
+import click
+import numpy as np
+from scipy.optimize import linear_sum_assignment
+from scipy.spatial import KDTree
+
+from wakemap import model
+from wakemap.area import Area
+from wakemap.lab.accuracy import holdout
+from wakemap.lab.accuracy.scoring import MATCH, Exam
+from wakemap.lab.accuracy.voyages import Voyages
+from wakemap.lab.worlds import KINDS, make_world
+from wakemap.lab.worlds.estuary import START_T, Estuary
+from wakemap.model.fuse import grouping, listing, pieces
+from wakemap.model.fuse.parts import Decoder
+from wakemap.model.publish import body as bodies
+from wakemap.model.settings import join as settings
+from wakemap.sensors import share_out
+
+sys.path.append(str(Path(__file__).parents[1] / "tests"))
+import scenes
+
+DEFAULTS = {name: value for name, value in vars(settings).items() if name.isupper()}
+MAPS = []
+"""(name, sort, parts, truth). Workers inherit them."""
+forked = multiprocessing.get_context("fork")
+main = click.Group(help=__doc__)
+folder_argument = click.argument("folder", type=Path)
+processes_option = click.option("--processes", default=4)
+
+
+class Fleet(scenes.Fleet):
+    """Its `bodies` are the coarse ones, which readers see."""
+
+    def fold(self, stream, batch):
+        if stream not in self.learners:
+            self.learners[stream] = model.Learner()
+        fine = self.learners[stream].fold(batch)
+        self.bodies[stream] = model.publish(self.bodies.get(stream, b""), fine)
+
+
+def components_of(replica, rows):
+    """The likeliest component of each of (n, 4) rows, by the cells near it."""
+    parts = Decoder().parts(replica)
+    read = [bodies.read(replica[key]) for key in parts.keys]
+    cells = bodies.Cells.of(np.concatenate([summary.rows for summary in read]))
+    owners = [s.components["id"].searchsorted(s.cells.component) for s in read]
+    owners = np.concatenate([own + start for own, start in zip(owners, parts.starts, strict=False)])
+    place = (0.15 * cells.size_m) ** 2 + (300 / (1 + cells.passes)) ** 2
+    pace = 0.05 + 0.005 * (cells.mean[:, 2:] ** 2).sum(axis=1)
+    cov = cells.cov + np.c_[place, place, pace, pace][:, None] * np.eye(4)
+    scale, nearest = np.array([400, 400, 1, 1]), range(1, min(40, len(cells)) + 1)
+    near = KDTree(cells.mean / scale).query(rows / scale, nearest)[1]
+    height, precision = np.log(cells.seconds) - np.linalg.slogdet(cov)[1] / 2, np.linalg.inv(cov)
+    fits = []
+    for cell in near.T:
+        error = rows - cells.mean[cell]
+        misfit = np.einsum("ni,nij,nj->n", error, precision[cell], error)
+        fits.append(height[cell] - 6 * np.log1p(misfit / 8))
+    return parts, owners[near[np.arange(len(rows)), np.argmax(fits, axis=0)]]
+
+
+def with_truth(replica, rows, patterns):
+    parts, owners = components_of(replica, rows)
+    patterns = np.unique(patterns, return_inverse=True)[1]
+    truth = np.zeros((patterns.max() + 1, len(parts.records)), np.float32)
+    np.add.at(truth, (patterns, owners), 1)
+    return parts, truth
+
+
+def world_maps(kind, seed, craft):
+    size_m, fleet = 40_000 * math.sqrt(craft / 300), Fleet()
+    world = make_world(kind, seed, Area(width_m=size_m, height_m=size_m), craft)
+    times_s = {30: "young", 150 if craft > 100 else 300: "world"}
+    if seed % 100 >= 50:
+        times_s = {600: "old", 2400: "old"}
+    for now_s, scans in enumerate(world.traffic(range(craft), START_T), 1):
+        for sector, batch, _ in scans:
+            fleet.fold(f"craft-{sector:04}", batch)
+        if now_s in times_s:
+            exam = Exam(world, now_s, world.fresh(now_s, 1500))
+            clear = exam.passes.of(np.flatnonzero(exam.decidable))
+            rows = np.hstack([clear.xy, clear.velocity])
+            yield now_s, times_s[now_s], *with_truth(fleet.bodies, rows, clear.pattern)
+        if now_s == max(times_s):
+            return
+
+
+def scene_maps(kind, seed, across):
+    fleet, flows = Fleet(across, seed=seed, tracks=seed % 3 != 2), scenes.SCENES[kind]
+    for start, stop in (0, 10), (10, 60):
+        fleet.watch(flows, range(start, stop))
+        rows = [flow(np.random.default_rng([seed, k]), stop) for k, flow in enumerate(flows)]
+        rows = [z[z[:, 0] > 12_000 * ("fork" in kind)] for z in rows]  # Not a fork's trunk.
+        patterns = np.arange(len(rows)).repeat([len(z) for z in rows])
+        yield stop, "scene", *with_truth(fleet.bodies, np.vstack(rows), patterns)
+
+
+def harbour_maps(kind, seed, craft):
+    made_up, fleet = kind == "estuary", Fleet()
+    rows = Estuary(seed).reports(4) if made_up else holdout.load(Path(kind), 40_000)[0]
+    for index, share in enumerate(share_out(rows, craft)):
+        for batch in share:
+            fleet.fold(f"craft-{index:04}", batch)
+    voyages = Voyages(rows)
+    parts, owners = components_of(fleet.bodies, np.hstack([voyages.xy, voyages.velocity]))
+    yield 0, "estuary" if made_up else "real", parts, (voyages, owners)
+
+
+def record_one(folder, spec):
+    kind, seed, craft = spec.split(":")
+    name = f"{Path(kind).name}-{seed}-{craft}"
+    maps = world_maps if kind in KINDS else scene_maps if kind in scenes.SCENES else harbour_maps
+    found = [(f"{name}@{t}", *rest) for t, *rest in maps(kind, int(seed), int(craft))]
+    (folder / f"{name}.pickle").write_bytes(pickle.dumps(found))
+
+
+def score(index, changes):
+    """Exact set, mean overlap and extra patterns; or patterns and the figures of `VoyageScore`."""
+    _, _, parts, truth = MAPS[index]
+    vars(settings).update(DEFAULTS | changes)
+    found = pieces.of(parts)
+    groups = grouping.group(found)
+    listed, labels = listing.is_pattern(parts, found, groups), np.zeros(len(parts.records), int)
+    labels[found.at], count = (listed.cumsum() * listed)[groups], listed.sum()
+    if isinstance(truth, tuple):
+        figures = truth[0].score(labels[truth[1]] - 1)
+        return count, figures.listed, figures.stays, figures.sails, figures.apart
+    table = np.array([np.bincount(labels, row, count + 1) for row in truth])
+    shared = (table / np.maximum(table.sum(axis=1)[:, None], table.sum(axis=0)))[:, 1:]
+    overlap = shared[linear_sum_assignment(shared, maximize=True)]
+    exact = count == len(truth) == (overlap >= MATCH).sum()
+    return exact, overlap.sum() / len(truth), count - len(truth)
+
+
+def merit(indices, changes):
+    worlds, harbours = [], [0.0]
+    for index in indices:
+        match score(index, changes):
+            case exact, overlap, extra:
+                worlds.append(0.5 * exact + 2 * overlap - 0.08 * min(abs(extra), 4))
+            case count, listed, stays, sails, apart:
+                harbours.append(stays + 0.5 * sails + 0.2 * listed - 3 * apart - 0.002 * count)
+    return np.mean(worlds) + 0.6 * np.mean(harbours)
+
+
+def summary(pool, changes):
+    by_sort = defaultdict(list)
+    results = pool.starmap(score, [(index, changes) for index in range(len(MAPS))])
+    for (_, sort, _, _), result in zip(MAPS, results, strict=True):
+        by_sort[sort].append(result)
+    return " | ".join(
+        f"{sort} {np.sum(rows, 0)[0]:.0f}/{len(rows)} {np.mean(rows, 0)[1]:.3f}"
+        if len(rows[0]) == 3
+        else f"{sort} " + " ".join(f"{value:.3g}" for value in np.mean(rows, 0))
+        for sort, rows in sorted(by_sort.items())
+    )
+
+
+def load(folder):
+    for path in sorted(folder.glob("*.pickle")):
+        MAPS.extend(pickle.loads(path.read_bytes()))
+
+
+@main.command()
+@folder_argument
+@click.argument("specs", nargs=-1)
+@processes_option
+def record(folder, specs, processes):
+    folder.mkdir(exist_ok=True)
+    with forked.Pool(processes) as pool:
+        pool.starmap(record_one, [(folder, spec) for spec in specs], 1)
+
+
+@main.command()
+@folder_argument
+@click.argument("variants", nargs=-1)
+@processes_option
+def show(folder, variants, processes):
+    """One line for each variant: NAME=VALUE,NAME=VALUE..."""
+    load(folder)
+    with forked.Pool(processes) as pool:
+        for variant in variants:
+            pairs = (pair.split("=") for pair in variant.split(",") if pair)
+            print(f"{variant:24}", summary(pool, {name: float(value) for name, value in pairs}))
+
+
+@main.command()
+@folder_argument
+@click.argument("names", nargs=-1, type=click.Choice(list(DEFAULTS)))
+@click.option("--seconds", default=300)
+@click.option("--step", default=0.25)
+@processes_option
+def fit(folder, names, seconds, step, processes):
+    """An evolution strategy on the logarithms, with each generation on a new half of the maps."""
+    load(folder)
+    rng, end_s = np.random.default_rng(0), time.monotonic() + seconds
+    path, steps = [np.log([DEFAULTS[name] for name in names])], np.full(len(names), step)
+    ranks = np.maximum(np.log(10.5 / np.arange(1, 21)), 0)
+    ranks /= ranks.sum()
+    with forked.Pool(processes) as pool:
+        while time.monotonic() < end_s:
+            some = [i for i, each in enumerate(MAPS) if each[1] != "real" and rng.random() < 0.5]
+            z = rng.normal(size=(len(ranks) // 2, len(names)))
+            z = np.vstack([z, -z])
+            trials = [dict(zip(names, row, strict=True)) for row in np.exp(path[-1] + steps * z)]
+            merits = pool.starmap(merit, [(some, trial) for trial in trials], 1)
+            z = z[np.argsort(merits)[::-1]]
+            path.append(path[-1] + 0.8 * steps * (ranks @ z))
+            steps *= np.exp(0.06 * (ranks @ z**2 - 1))
+        values = (float(f"{value:.2g}") for value in np.exp(np.mean(path[-5:], axis=0)))
+        best = dict(zip(names, values, strict=True))
+        print(len(path), "generations:", ",".join(f"{k}={v:g}" for k, v in best.items()))
+        print(summary(pool, best))
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,27 @@
+import numpy as np
+from numpy.typing import NDArray
+
+_Floats = NDArray[np.float64]
+_Ints = NDArray[np.int64]
+
+def neighbours(
+    table: _Floats,
+    stops: _Ints,
+    alike: float,
+    unlike: float,
+    least: float,
+    sparsity: _Ints,
+    pairs: _Ints,
+) -> tuple[int, _Ints]: ...
+def contract(
+    starts: _Ints, other: _Ints, values: _Floats, groups: _Ints, order: _Ints
+) -> tuple[_Ints, _Ints, _Floats]: ...
+def reseat(
+    starts: _Ints,
+    other: _Ints,
+    values: _Floats,
+    groups: _Ints,
+    order: _Ints,
+    doubt: _Floats,
+    floor: float,
+) -> int: ...

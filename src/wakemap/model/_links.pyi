@@ -1,2 +1,0 @@
-class Links:
-    """Only the other kernels can read it: see _links.pxd."""
