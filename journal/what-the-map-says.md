@@ -34,6 +34,15 @@ others as lost. So silence is not confirmed either until that craft has listened
 "Stale" was timed from the last whole round of reads, which is up to five round trips. It is now timed from
 the last byte of any good reply, or from the last whole round once a read has failed.
 
+Tracing New York's lines takes 2.7 s, and clicks waited behind it. That read now leaves the queue: it carries the
+page's token, but sets none.
+
+## Margins
+
+The panel gave 95% margins along the course, and the command the RMS of the vector: ±5.7 kn against ±3.1 at one point.
+Both now use the first, which a navigator can compare with a vessel's speed and course. A limit of 60° alone still let
+"7.0 kn ±20.2, 227° ±59°" through on New York, for traffic that runs both ways. Hence the second rule, on speed.
+
 ## Colours
 
 Colours were dealt out to keep them apart, so they depended on a screen's history: 96 of 100 changed on a

@@ -178,6 +178,13 @@ def test_a_slow_link_is_no_outage(page, fleet):
     expect(page.locator("#events")).not_to_contain_text("not live")
 
 
+def test_clicks_do_not_wait_for_the_lines(page, fleet):
+    page.route(re.compile("/v1/flows"), lambda route: None)  # Never answered.
+    open_map(page, fleet)
+    page.mouse.click(*on_screen(page, 4000, 4000))
+    expect(page.locator("#probe table")).to_be_visible()
+
+
 def test_three_hundred_craft_are_listed_and_the_page_still_answers(page, fleet):
     def many(reply):
         area, me = reply["area"], reply["craft"][0]

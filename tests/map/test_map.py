@@ -33,7 +33,8 @@ MARKUP = "<img src=x onerror=alert(1)>"
 def test_each_pattern_is_drawn_where_it_runs_in_its_legend_colour_and_moves(page, fleet):
     asked = []
     page.on("request", lambda request: asked.append(request.url))
-    open_map(page, fleet)
+    with page.expect_response(re.compile("/v1/flows")):
+        open_map(page, fleet)
     expect(page.locator("#legend li")).to_have_count(2)
     east, north = legend_row(page, EAST), legend_row(page, NORTH)
     expect(east).to_contain_text(re.compile(r"(9\.[7-9]|10\.[0-3]) kn"))
@@ -189,8 +190,9 @@ def test_the_command_takes_the_printed_position_and_prints_the_same_figures(page
         assert printed == figures.findall(page.locator("#probe table").inner_text())
 
 
-def test_a_course_that_is_not_known_is_not_given(page, fleet):
-    vague = {"pattern": None, "weight": 1, "vx": 0.2, "vy": 0.1, "cov": [[4, 0], [0, 4]]}
+@pytest.mark.parametrize("speed", [0.2, 3], ids=["any course", "either way"])
+def test_a_course_that_is_not_known_is_not_given(page, fleet, speed):
+    vague = {"pattern": None, "weight": 1, "vx": speed, "vy": 0.1, "cov": [[4, 0], [0, 4]]}
     vague["mean_cov"] = vague["cov"]
     alter(page, "velocity", lambda reply: reply.update(candidates=[vague]))
     open_map(page, fleet)
@@ -296,9 +298,10 @@ def test_a_named_pattern_is_found_picked_and_left(page, fleet):
     finally:
         wakemap("name", fleet.folder, pattern, "--remove")
 
-    # From a view of empty water that lies within the pattern's box.
+    # From a close view of water that has none of its lines.
     page.goto("about:blank")
-    page.goto(f"{fleet.running.craft[0].api}/#view=53.8100,-3.9962,53.8102,-3.9958")
+    with page.expect_response(re.compile("/v1/flows")):
+        page.goto(f"{fleet.running.craft[0].api}/#view=53.8100,-3.9962,53.8102,-3.9958")
     scale = page.locator(".scale").inner_text()
     legend_row(page, NORTH).click()
     assert any(

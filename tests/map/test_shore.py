@@ -2,9 +2,12 @@ import json
 
 import pytest
 import shapely
+from map_screen import wakemap
 
 from wakemap.admin.shore import find
 from wakemap.area import Area
+from wakemap.credentials import Bundle
+from wakemap.lab.launcher import LocalFleet
 
 
 @pytest.mark.parametrize(
@@ -25,3 +28,10 @@ def test_land_is_found_around_a_real_harbour(centre, dry, wet):
 
 def test_the_default_area_is_open_sea():
     assert find(Area()) is None
+
+
+def test_init_gives_every_craft_the_shore_and_a_simulated_fleet_has_none(tmp_path):
+    wakemap("init", tmp_path / "real", "--centre", "-74.03,40.64")
+    LocalFleet(tmp_path / "simulated", 3, Area(-74.03, 40.64))
+    assert b"GSHHG" in Bundle.load(tmp_path / "real/bundles/craft-002").coastline
+    assert Bundle.load(tmp_path / "simulated/bundles/craft-002").coastline is None

@@ -43,7 +43,7 @@ def command(
     wakemap velocity --x 12000 --y 30500 --fleet DIR
 
     Margins are 95%: how far one vessel strays, and how well the average is known. A course is
-    unknown where one vessel's strays by over 60°.
+    unknown where one vessel's strays by over 60°, or the average might point the other way.
     """
     degrees = _degrees(words, click.get_current_context())
     points = {name: [value] for name, value in named.items() if value is not None}
@@ -98,12 +98,13 @@ def _rows(
     for one in common:
         vx, vy, pattern = one["vx"], one["vy"], one["pattern"]
         vessel, mean = (_margins(vx, vy, one[name]) for name in ("cov", "mean_cov"))
-        known = vessel[1] <= _UNKNOWN_PAST_DEG
+        speed_kn = math.hypot(vx, vy) / KNOT_M_S
+        known = vessel[1] <= _UNKNOWN_PAST_DEG and mean[0] <= speed_kn
         yield [
             label,
             f"{pattern} {names.get(pattern) or ''}".strip() if pattern else "(no pattern)",
             f"{one['weight']:.0%}",
-            f"{math.hypot(vx, vy) / KNOT_M_S:.1f} kn",
+            f"{speed_kn:.1f} kn",
             _ask.course(math.degrees(math.atan2(vx, vy))) if known else "unknown",
             *(f"±{knots:.1f} kn" + f" ±{turn}°" * known for knots, turn in (vessel, mean)),
         ]
@@ -117,4 +118,5 @@ def _margins(vx: float, vy: float, cov: list[list[float]]) -> tuple[float, int]:
     ahead = np.array([math.cos(heading), math.sin(heading)])
     along = ahead @ cov @ ahead
     speed, sideways = 1.96 * np.sqrt(np.maximum([along, np.trace(cov) - along], 0))
-    return speed / KNOT_M_S, math.ceil(math.degrees(math.atan2(sideways, math.hypot(vx, vy))))
+    turn = math.atan2(sideways, math.hypot(vx, vy))
+    return float(speed) / KNOT_M_S, math.ceil(math.degrees(turn))

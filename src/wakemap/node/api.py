@@ -76,7 +76,7 @@ def application(
         ("GET", "/ca.pem", (), rosters.ca),
         ("GET", "/v1/status", (OPERATOR,), reads.status),
         ("GET", "/v1/fleet", (OPERATOR,), _compressed(reads.fleet)),
-        ("GET", "/v1/patterns", (OPERATOR,), reads.patterns),
+        ("GET", "/v1/patterns", (OPERATOR,), _compressed(reads.patterns)),
         ("GET", "/v1/patterns/{id}", (OPERATOR,), reads.pattern),
         ("GET", "/v1/velocity", (OPERATOR,), reads.velocity),
         ("POST", "/v1/velocity", (OPERATOR,), reads.velocities),

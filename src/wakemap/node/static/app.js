@@ -23,6 +23,7 @@ let hurry = () => {};
 
 class View {
   #hasCoastline = false;
+  #tracing = null;
   #traced = { ids: null, digest: null, nextMs: 0 };
 
   constructor(area) {
@@ -40,21 +41,27 @@ class View {
     const reply = await session.read(`v1/patterns?period=${period()}`);
     const ids = String([reply.period, reply.patterns.map(({ id }) => id).sort()]);
     const due = reply.digest !== this.#traced.digest && performance.now() > this.#traced.nextMs;
-    const flows = due || ids !== this.#traced.ids ? await this.#trace(reply.period, ids) : null;
     this.legend.show(reply);
-    if (flows) this.flows.show(flows);
+    if (due || ids !== this.#traced.ids) this.#tracing ??= this.#trace(reply.period, ids);
+    if (this.#traced.error?.status >= 500) throw this.#traced.error;
     link.answered(this.fleet);
     this.#hasCoastline ||= await this.coastline.load(session);
     await this.probe.refresh();
   }
 
+  /** It can take seconds, so clicks and counts do not wait for it. */
   async #trace(period, ids) {
     const beganMs = performance.now();
-    const { flows, digest } = await session.read(`v1/flows?period=${period}`);
-    const { least, most, perMsTraced } = FLOWS_REST_MS;
-    const restMs = Math.min(most, Math.max(least, (performance.now() - beganMs) * perMsTraced));
-    this.#traced = { ids, digest, nextMs: performance.now() + restMs };
-    return flows;
+    try {
+      const { flows, digest } = await (await session.readAside(`v1/flows?period=${period}`, "application/json")).json();
+      const { least, most, perMsTraced } = FLOWS_REST_MS;
+      const restMs = Math.min(most, Math.max(least, (performance.now() - beganMs) * perMsTraced));
+      this.#traced = { ids, digest, nextMs: performance.now() + restMs };
+      this.flows.show(flows);
+    } catch (error) {
+      this.#traced = { error };
+    }
+    this.#tracing = null;
   }
 }
 
@@ -78,7 +85,7 @@ async function download(path, ending, type) {
   const name = `wakemap-${period()}.${ending}`;
   announce(`Preparing ${name}`);
   try {
-    const href = URL.createObjectURL(await session.download(`${path}?period=${period()}`, type));
+    const href = URL.createObjectURL(await (await session.readAside(`${path}?period=${period()}`, type)).blob());
     Object.assign(el("a"), { href, download: name }).click();
     URL.revokeObjectURL(href);
   } catch (error) {

@@ -69,7 +69,7 @@ export class Probe {
     const rare = candidates.length - common.length;
     const bodies = common.map(({ pattern, weight, vx, vy, cov, mean_cov: meanCov }) => {
       const [vessel, mean] = [margins(vx, vy, cov), margins(vx, vy, meanCov)];
-      const deg = vessel.turnDeg > UNKNOWN_PAST_DEG ? null : courseOf(vx, vy);
+      const deg = vessel.turnDeg > UNKNOWN_PAST_DEG || mean.speed > Math.hypot(vx, vy) ? null : courseOf(vx, vy);
       const { title = pattern, colour = "var(--quiet)" } = this.#legend.look(pattern) ?? {};
       const who = el("span", "who", arrow(colour, deg), pattern ? button(pattern, title) : "No pattern");
       const within = (what, { speed, turnDeg }) => row("td", "quiet", what, "", `±${knots(speed)}`, deg === null ? "" : `±${turnDeg}°`);

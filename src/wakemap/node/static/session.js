@@ -8,7 +8,7 @@ import { byId } from "./dom.js";
 import { record } from "./events.js";
 
 const TIMEOUT_MS = 20_000;
-const DOWNLOAD_TIMEOUT_MS = 300_000;
+const LONG_TIMEOUT_MS = 120_000;
 
 export class Session {
   /** When any part of a good reply last came. A slow link is not a dead one. */
@@ -32,8 +32,8 @@ export class Session {
   }
 
   /** A long reply. It waits in no queue, so the screen stays live meanwhile. */
-  async download(path, type) {
-    return (await this.#fetch(path, type, DOWNLOAD_TIMEOUT_MS)).blob();
+  readAside(path, type) {
+    return this.#fetch(path, type, LONG_TIMEOUT_MS);
   }
 
   /** Whether the craft answers reads, yet lacks what this screen has already shown. */
