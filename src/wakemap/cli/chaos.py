@@ -31,8 +31,9 @@ def _count(
 @click.command("chaos", epilog=_listing())
 @click.argument("names", metavar="[SCENARIO]...", nargs=-1, type=click.Choice(list(SCENARIOS)))
 @_count("--craft", FEWEST_CRAFT, Plan.craft, "The size of each scenario's fleet.")
-@_count("--seconds", 1, Plan.seconds, "The length of long-partition, mix, or a --fleet run.")
+@_count("--seconds", 1, Plan.seconds, "Of long-partition, mix, a round, or a --fleet run.")
 @_count("--restarts", 2, Plan.restarts, "How many the scenario `restarts` makes.")
+@_count("--rounds", 1, Plan.rounds, "How often quarter-off replaces the craft that are off.")
 @_world.options(Plan.world)
 @click.option("--jobs", type=click.IntRange(min=1), help="Scenarios at once.  [default: by cores]")
 @click.option(
@@ -50,6 +51,7 @@ def command(
     craft: int,
     seconds: int,
     restarts: int,
+    rounds: int,
     world: str,
     seed: int,
     jobs: int | None,
@@ -65,7 +67,7 @@ def command(
     """
     if sum(map(bool, (names, fleet, check))) > 1:
         raise click.UsageError("give scenarios, --fleet or --check, but only one of them")
-    plan = Plan(craft, seed, world, seconds, restarts)
+    plan = Plan(craft, seed, world, seconds, restarts, rounds)
     if check:
         return _report([runs.judge(check.parent.name, check)], None)
     running = Running.load(fleet) if fleet else None

@@ -151,6 +151,12 @@ class Simulation:
         for worker in self._workers:
             worker.send(order)
 
+    def hold(self, craft: Iterable[int]) -> None:
+        """Until the next call, these craft's sensors see nothing new. They go on retrying."""
+        order = list(craft)
+        for worker in self._workers:
+            worker.send(order)
+
     def stop(self) -> None:
         """Submits no more. What is under way still gets its outcome."""
         for worker in self._workers:
@@ -239,6 +245,7 @@ class _Sensors:
         self._link, self._share, self._vessels = link, share, vessels
         self._sensors: dict[int, AsyncSensor] = {}
         self._refusals: Counter[Any] = Counter()
+        self._held: set[int] = set()
         self._adders = defaultdict[int, _Adder](_Adder)
         self._upcoming = self._fetch()
 
@@ -265,8 +272,11 @@ class _Sensors:
         self._link.send({craft: adder.sums for craft, adder in self._adders.items()})
 
     async def _obey(self) -> None:
-        while (silenced := await self._link.receive()) is not None:
-            for craft in silenced & self._sensors.keys():
+        while (order := await self._link.receive()) is not None:
+            if isinstance(order, list):
+                self._held = set(order)
+                continue
+            for craft in order & self._sensors.keys():
                 await self._sensors.pop(craft).close()
 
     async def _send(self, started_s: float) -> None:
@@ -287,7 +297,7 @@ class _Sensors:
         self._upcoming = self._fetch()
         for craft, batch in batches:
             due_s = await sleep_until(from_s + length_s * _phase(craft))
-            if craft in self._sensors and due_s >= self._on_at[craft]:
+            if craft in self._sensors and craft not in self._held and due_s >= self._on_at[craft]:
                 self._submit(craft, batch, due_s)
         self._share.progress[self._share.index] += 1
 

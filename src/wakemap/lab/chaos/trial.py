@@ -45,6 +45,8 @@ class Plan:
     seconds: int = 30
     """Of a scenario that has a length: the long partition, the mix, or others' faults."""
     restarts: int = 100
+    rounds: int = 2
+    """How often the quarter that is off is replaced, over `seconds` each time."""
 
     @property
     def area(self) -> Area:
@@ -73,6 +75,7 @@ class Trial:
         self.resumes: Counter[int] = Counter()
         """How often each craft may have gone on without its learner's state."""
         self._lost = False
+        self._held: Sequence[int] = ()
         self._http = http
         self._extras: list[tuple[int, ExtraSensor]] = []
         self._inputs: list[tuple[int, asyncio.Task[None]]] = []
@@ -88,14 +91,14 @@ class Trial:
         """Gives a craft a visitor, a watcher and a stuttering sensor of its own."""
         self.spawn(self.readers.haunt([craft]))
         self.spawn(self.readers.watch(craft))
-        self._inputs.append((craft, self.spawn(self._stutter(self.extra_sensor(craft)))))
+        self._inputs.append((craft, self.spawn(self._stutter(craft, self.extra_sensor(craft)))))
 
     def extra_sensor(self, craft: int) -> ExtraSensor:
         extra = ExtraSensor(self.witness, self._http, craft, self.plan.seed + len(self._extras))
         self._extras.append((craft, extra))
         return extra
 
-    async def _stutter(self, extra: ExtraSensor) -> None:
+    async def _stutter(self, craft: int, extra: ExtraSensor) -> None:
         random = Random(self.random.random())
 
         async def send() -> None:
@@ -105,7 +108,8 @@ class Trial:
                 await self.readers.visit(random.choice(self.living), save=receipt.result())
 
         while True:
-            self.spawn(send())
+            if craft not in self._held:
+                self.spawn(send())
             await asyncio.sleep(random.uniform(0, 1))
 
     async def abandon(self, craft: Sequence[int]) -> None:
@@ -118,6 +122,11 @@ class Trial:
         for index, extra in self._extras:
             if index in craft:
                 await extra.sensor.close()
+
+    def hold_inputs(self, craft: Sequence[int]) -> None:
+        """Until the next call, these craft's sensors see nothing new."""
+        self._held = list(craft)
+        self.sim.hold(craft)
 
     def stop_inputs(self) -> None:
         self.sim.stop()

@@ -1,0 +1,75 @@
+"""A fleet at work: a quarter of it is always off, to recharge."""
+
+from asyncio import sleep
+from collections import deque
+
+from wakemap.lab.chaos.checker import CONVERGENCE_S
+from wakemap.lab.chaos.readers import Reply
+from wakemap.lab.chaos.scenarios._registry import scenario
+from wakemap.lab.chaos.stage import Stage
+
+_STEADY_S = 10.0
+"""By then a craft has published all that it held back."""
+_ROUNDS_BETWEEN_DISASTERS = 20
+_STREAMS_A_CRAFT = 3
+
+
+async def _pause(stage: Stage, after: str, may_refuse: set[int]) -> None:
+    """No batch comes, until all running craft have shown one digest for a while."""
+    trial, clock = stage.trial, stage.trial.witness.clock
+    running = stage.others(list(stage.down))
+    trial.hold_inputs(stage.living)
+    paused_s = stage.mark("fault", [], "a pause in the input")
+    digests: dict[int, str | None] = dict.fromkeys(set(running) - may_refuse)
+    changed_s, latest = paused_s, Reply()
+
+    def note(craft: int, status: Reply) -> None:
+        nonlocal changed_s, latest
+        if digests.get(craft) != status["digest"]:
+            digests[craft], changed_s, latest = status["digest"], clock(), status
+
+    polling = trial.spawn(trial.readers.poll(running, note))
+    while clock() - changed_s < _STEADY_S or (
+        len({*digests.values()}) > 1 and clock() - paused_s < CONVERGENCE_S
+    ):
+        await sleep(0.2)
+    polling.cancel()
+    if len({*digests.values()}) > 1 or not latest or changed_s - paused_s > CONVERGENCE_S:
+        apart = [craft for craft, digest in digests.items() if digest != latest.get("digest")]
+        stage.mark("failure", apart or running, f"did not agree within 30 s, {after}")
+    stage.figure(f"identical {after}", changed_s - paused_s, "s", CONVERGENCE_S)
+    streams = len(latest.get("version", ())) / len(stage.living)
+    stage.figure(f"streams a craft {after}", streams, "streams", _STREAMS_A_CRAFT)
+    trial.hold_inputs(list(stage.down))
+
+
+@scenario()
+async def quarter_off(stage: Stage) -> None:
+    """A quarter is always off, for --seconds at a time. A disk is lost; then the power goes."""
+    plan, random, quarter = stage.plan, stage.random, len(stage.living) // 4
+    off, wiped = deque(stage.living[:quarter]), set[int]()
+    stage.kill(off)
+    for done in range(plan.rounds):
+        if disasters := done % _ROUNDS_BETWEEN_DISASTERS == 0:
+            wiped = {off[0]}
+            stage.replace_disk(off[0])
+        for _ in range(quarter):
+            stage.trial.hold_inputs(off)
+            await sleep(plan.seconds / quarter)
+            off.append(random.choice(stage.others(off)))
+            stage.kill([off[-1]])
+            stage.start([off.popleft()])
+        if disasters or done == plan.rounds - 1:
+            await _pause(stage, f"after {(done + 1) * quarter} flights", wiped)
+        if disasters:
+            await sleep(5)
+            stage.kill(stage.others(off))
+            off = deque(random.sample(stage.living, quarter))
+            stage.trial.hold_inputs(off)
+            since_s = stage.trial.witness.clock()
+            stage.start(stage.others(off))
+            await stage.expect("recover", stage.others([*off, *wiped]), since_s)
+            await _pause(stage, f"after power cut {done // _ROUNDS_BETWEEN_DISASTERS + 1}", wiped)
+    stage.trial.hold_inputs(())
+    stage.start(off)
+    await stage.expect("recover", stage.living)
