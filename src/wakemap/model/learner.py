@@ -17,7 +17,7 @@ from wakemap.model.learn import paths, stamps
 from wakemap.model.learn.mixture import MAX_TABLES, Mixture
 from wakemap.model.learn.moments import SUMS, Ints
 from wakemap.model.learn.tracks import Tracks
-from wakemap.model.publish.body import REST, STRAY
+from wakemap.model.publish.body import NOISE_STEP_M_S, REST, STRAY
 from wakemap.model.publish.statistics import Component, Statistics
 
 FIRST_PIECE = 2
@@ -212,10 +212,13 @@ class Learner:
         return np.bincount(distinct % _COMPONENTS, minlength=_COMPONENTS)
 
     def _describe(self, stamp: bytes) -> None:
-        """Updates each piece's vessels, and stamps those that have come to hold enough."""
+        """Updates the sensor's noise and each piece's vessels, and stamps those with enough."""
         memory = self._memory
         vessels = memory.settled_vessels + self._vessels()
         steps = _VESSEL_STEPS[np.searchsorted(_VESSEL_STEPS, vessels, "right") - 1].tolist()
+        noise = memory.tracks.noise_m_s / NOISE_STEP_M_S
+        if abs(noise - self._statistics.noise) > 1 + noise / 10:
+            self._statistics.noise = round(noise)
         for key, component in sorted(self._statistics.components.items()):
             component.vessels = steps[key] if key >= FIRST_PIECE else 0
             if not component.tag and component.vessels >= NAMED_VESSELS:

@@ -101,7 +101,7 @@ class Followed(NamedTuple):
 
 class Tracks(msgspec.Struct):
     atoms: NDArray[np.void] = msgspec.field(default_factory=lambda: np.zeros(0, ATOM))
-    sensor: Floats = msgspec.field(default_factory=lambda: np.array([400.0, 0.16, 20.0, 0.1]))
+    sensor: Floats = msgspec.field(default_factory=lambda: np.array([400.0, 0.1, 20.0, 0.1]))
     """The variances of position and velocity, the interval, and the variance of a step in speed."""
     sensor_rows: int = 0
     tracked_share: float = 0.0
@@ -140,6 +140,12 @@ class Tracks(msgspec.Struct):
         return float(self.sensor[2]) if self.sensor_rows else 1.0
 
     @property
+    def noise_m_s(self) -> float:
+        """Zero until tracks have shown it. Slow reports cannot: they differ by manoeuvres."""
+        known = self.exposes_false and self.sensor_rows >= _SENSOR_ROWS
+        return float(self.sensor[1]) ** 0.5 * known
+
+    @property
     def tracking(self) -> bool:
         """Whether rows tend to form tracks."""
         return self.tracked_share > 0.3 or self.exposes_false
@@ -147,7 +153,7 @@ class Tracks(msgspec.Struct):
     @property
     def exposes_false(self) -> bool:
         """Whether every vessel is soon confirmed, so that the other rows are false returns."""
-        return self.tracked_share > 0.1 and self.interval_s < settings.SLOW_S
+        return self.tracked_share > 0.1 and not self._slow
 
     def are_vessels(self) -> NDArray[np.bool_]:
         """The confirmed atoms, and those whose id comes too seldom to wait for that."""
@@ -159,7 +165,8 @@ class Tracks(msgspec.Struct):
         """The atoms that make a knot, by a margin that noise is unlikely to give, and are not known
         to be false returns."""
         rows, (vx, vy) = self.atoms["rows"], self.atoms["z"][:, 2:].T
-        moving = vx * vx + vy * vy >= rows * (rows * settings.MOVING_M_S**2 + 8 * self.sensor[1])
+        variance = min(self.sensor[1], settings.SLOW_NOISE**2 if self._slow else np.inf)
+        moving = vx * vx + vy * vy >= rows * (rows * settings.MOVING_M_S**2 + 8 * variance)
         if self.exposes_false and len(doubtful := np.flatnonzero(moving & ~vessels)):
             moving[doubtful] = clutter.on_a_common_course(vx[doubtful], vy[doubtful])
         return moving
@@ -199,6 +206,10 @@ class Tracks(msgspec.Struct):
         in_sight = self._in_sight()[which]
         self.atoms["live"][which[in_sight]] = _ENDING
         return which[~in_sight]
+
+    @property
+    def _slow(self) -> bool:
+        return self.interval_s >= settings.SLOW_S
 
     def _in_sight(self) -> NDArray[np.bool_]:
         atoms, age = self.atoms, self.batches - self.atoms["touched"]

@@ -21,6 +21,8 @@ QUIET_BATCHES = 10_000
 """For about this long without vessels, a sensor is still known to give tracks."""
 SLOW_S = 10.0
 """A sensor that reports less often may see a vessel too few times to confirm it."""
+SLOW_NOISE = 0.15
+"""m/s. What such a sensor's rows differ by beyond this is manoeuvres, so it moors no vessel."""
 JUMP_M, JUMP_SHARE, JUMP_M_S = 400.0, 0.7, 3.0
 """An id is another vessel's if it is off by JUMP_M + (JUMP_SHARE speed + JUMP_M_S) wait."""
 TURN_SHARE, TURN_NOISE = 0.2, 30.0
