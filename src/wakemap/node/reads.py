@@ -20,19 +20,20 @@ from wakemap.node.tokens import Tokens
 from wakemap.node.views import Snapshot, Views, Watcher
 from wakemap.node.watch import Watch
 from wakemap.replication import owner
+from wakemap.roster import Roster
 from wakemap.velocities import Velocities
 
 _TOKEN_WAIT_S = 2.0
 _MAX_WAITING = 512
 _MAX_ANSWERING = 64
-_POINTS_IN_PART = 250
-_POINTS_WHEN_BUSY = 1000
+_POINTS_IN_PART = 100
+_POINTS_WHEN_ALONE, _POINTS_WHEN_BUSY = 2000, 500
 _LONGEST_REPLY_S = 600.0
 _NAMED_IN_ERROR = 8
 _GEOJSON = "application/geo+json"
 
-Answer = Callable[[dict[str, Any], model.FleetMap], shapes.MapRead]
-"""It is given the fields of a `MapRead`, and the map that they describe."""
+Answer = Callable[[dict[str, Any], model.FleetMap, Roster], shapes.MapRead]
+"""It is given the fields of a `MapRead`, and the map that they describe with its roster."""
 _Q = TypeVar("_Q", bound=inputs.Query)
 
 
@@ -61,7 +62,7 @@ class Reads:
         self._tokens = tokens
         self._views = views
         self._answering: Counter[web.AbstractRoute] = Counter()
-        self._flows: dict[model.Period, tuple[tuple[int, int], shapes.Flows]] = {}
+        self._flows: dict[model.Period, tuple[int, shapes.Flows]] = {}
         self._drawing = asyncio.Lock()
 
     def _require_ready(self) -> None:
@@ -140,13 +141,10 @@ class Reads:
     ) -> web.Response:
         def work(snapshot: Snapshot, fused: model.FleetMap) -> bytes:
             fields = snapshot.fields | {"period": period}
-            return http.encode(request, answer(fields, fused.during(period)))
+            return http.encode(request, answer(fields, fused.during(period), snapshot.roster))
 
         async with self._turn(request):
             return reply(request, await self._views.with_map(work))
-
-    def _describer(self, fleet_map: model.FleetMap) -> answers.Describer:
-        return answers.Describer(self._area, self._craft.members.roster, fleet_map)
 
     async def health(self, request: web.Request) -> web.Response:
         try:
@@ -181,8 +179,11 @@ class Reads:
         return reply(request, fields | overview.describe(self._area, self._craft))
 
     async def patterns(self, request: web.Request) -> web.Response:
-        def answer(fields: dict[str, Any], fleet_map: model.FleetMap) -> shapes.Patterns:
-            listed = list(map(self._describer(fleet_map).pattern, fleet_map.patterns))
+        def answer(
+            fields: dict[str, Any], fleet_map: model.FleetMap, roster: Roster
+        ) -> shapes.Patterns:
+            describer = answers.Describer(self._area, roster, fleet_map)
+            listed = list(map(describer.pattern, fleet_map.patterns))
             other = fleet_map.other
             total = other + sum(pattern.measurements for pattern in listed)
             return shapes.Patterns(**fields, patterns=listed, other=other, measurements=total)
@@ -190,11 +191,14 @@ class Reads:
         return await self._from_map(request, _query(request, inputs.MapQuery).period, answer)
 
     async def pattern(self, request: web.Request) -> web.Response:
-        def answer(fields: dict[str, Any], fleet_map: model.FleetMap) -> shapes.OnePattern:
+        def answer(
+            fields: dict[str, Any], fleet_map: model.FleetMap, roster: Roster
+        ) -> shapes.OnePattern:
             found = fleet_map.resolve(request.match_info["id"])
             if found is None:
                 raise Refusal(404, "no pattern has, or had, this id; see /v1/patterns")
-            return shapes.OnePattern(**fields, pattern=self._describer(fleet_map).pattern(found))
+            describer = answers.Describer(self._area, roster, fleet_map)
+            return shapes.OnePattern(**fields, pattern=describer.pattern(found))
 
         return await self._from_map(request, _query(request, inputs.MapQuery).period, answer)
 
@@ -204,7 +208,7 @@ class Reads:
         point = inputs.Positions(**{k: [v] for k, v in given.items() if v is not None})
         x, y = inputs.points(point, self._area)
 
-        def answer(fields: dict[str, Any], fleet_map: model.FleetMap) -> shapes.Point:
+        def answer(fields: dict[str, Any], fleet_map: model.FleetMap, _: Roster) -> shapes.Point:
             found = fleet_map.velocity(x, y)
             (listed,) = answers.candidates(found, fleet_map.patterns, 0, 1)
             return shapes.Point(**fields, density=answers.densities(found)[0], candidates=listed)
@@ -226,12 +230,13 @@ class Reads:
                     last = min(first + _POINTS_IN_PART, len(some[0]))
                     yield answers.candidates(found, fleet_map.patterns, first, last)
                     await asyncio.sleep(0)
+                del found
 
         async with self._turn(request), asyncio.timeout(_LONGEST_REPLY_S):
             snapshot, fleet_map = await self._map(period)
-            # Solving all points together is the fastest, but takes memory: one caller may.
+            # Solving more points together is faster, but takes memory: one caller may.
             alone = self._answering[request.match_info.route] == 1
-            size = inputs.MAX_POINTS if alone else _POINTS_WHEN_BUSY
+            size = _POINTS_WHEN_ALONE if alone else _POINTS_WHEN_BUSY
             whole = shapes.Points(**snapshot.fields, period=period, points=[], densities=densities)
             async with aclosing(parts(fleet_map, size)) as lists:
                 return await http.reply_in_parts(request, whole, "points", len(x), lists)
@@ -262,21 +267,22 @@ class Reads:
         async with self._turn(request):
             needed = self._views.snapshot().serial
             async with self._drawing:  # Callers that wait behind one drawing share the next.
-                roster = self._craft.members.roster.version
-                if period not in self._flows or self._flows[period][0] < (roster, needed):
+                if period not in self._flows or self._flows[period][0] < needed:
                     snapshot, fleet_map = await self._map(period)
-                    drawn = await self._draw(fleet_map)
+                    drawn = await self._draw(fleet_map, snapshot.roster)
                     flows = shapes.Flows(**snapshot.fields, period=period, flows=drawn)
-                    self._flows[period] = (roster, snapshot.serial), flows
+                    self._flows[period] = snapshot.serial, flows
                 flows = self._flows[period][1]
             if _GEOJSON in request.headers.get("Accept", ""):
                 file = gis.geojson(msgspec.to_builtins(flows.flows))
                 return web.Response(body=file, content_type=_GEOJSON)
             return reply(request, flows)
 
-    async def _draw(self, fleet_map: model.FleetMap) -> shapes.FeatureCollection:
+    async def _draw(self, fleet_map: model.FleetMap, roster: Roster) -> shapes.FeatureCollection:
         """Each pattern is a job of its own, so other reads get their turn in between."""
-        describer = await self._views.in_worker(partial(self._describer, fleet_map))
+        describer = await self._views.in_worker(
+            partial(answers.Describer, self._area, roster, fleet_map)
+        )
         drawn = map(describer.feature, fleet_map.patterns, model.flow_lines(fleet_map, self._area))
         return shapes.FeatureCollection(
             [await self._views.in_worker(partial(next, drawn)) for _ in fleet_map.patterns]

@@ -16,7 +16,6 @@ from wakemap.model.fuse.posterior.equations import Equations
 from wakemap.model.fuse.posterior.field import Field
 from wakemap.model.fuse.posterior.mixture import Gaussians
 from wakemap.model.learn.moments import Ints
-from wakemap.model.publish import body as bodies
 from wakemap.model.settings import posterior as settings
 
 _FARTHEST_M = 1e7
@@ -63,25 +62,18 @@ class Solver:
         self._equations: dict[str, Equations] = {}
 
     def posterior(self, labelled: Labelled) -> "Posterior":
-        read = {stream: bodies.read(body) for stream, body in labelled.bodies.items()}
         pieces: list[list[bytes]] = [[] for _ in range(len(labelled.ids) + 1)]
         rates: list[list[float]] = [[] for _ in pieces]
-        for stream, own in self._decoder.pieces(read).items():
-            records = read[stream].components
-            if not own:
-                continue
-            rate = 1 / (records["last_t"].max() - records["first_t"].min() + 1)
-            labels = dict(
-                zip(records["id"].tolist(), labelled.labels[stream].tolist(), strict=True)
-            )
-            for component, dormant, piece in own:
-                label = labels[component]
-                if label != LEFT_OUT and not (dormant and labelled.period == "present"):
-                    pieces[label + 1].append(piece)
-                    rates[label + 1].append(rate)
+        long_run = labelled.period == "all"
+        for stream, own in self._decoder.pieces(labelled.bodies).items():
+            label, rate = labelled.labels[stream].tolist(), labelled.rates[stream].tolist()
+            for at, dormant, piece in own:
+                if label[at] != LEFT_OUT and rate[at] > 0 and (long_run or not dormant):
+                    pieces[label[at] + 1].append(piece)
+                    rates[label[at] + 1].append(rate[at])
         self._equations = {key: self._equations.get(key) or Equations() for key in labelled.ids}
         equations = list(self._equations.values())
-        return Posterior(pieces, rates, labelled.ages_s, equations, None, self._land)
+        return Posterior(pieces, rates, labelled.ages_s, equations, labelled.drift, self._land)
 
 
 class Posterior:

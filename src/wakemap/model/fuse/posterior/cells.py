@@ -3,7 +3,7 @@
 Equal pieces are equal bytes, so a set difference finds the cells that have changed.
 """
 
-from collections.abc import Iterable, Iterator, Mapping
+from collections.abc import Iterable, Mapping
 from itertools import pairwise
 
 import numpy as np
@@ -29,7 +29,7 @@ SLOWEST_M_S = 0.1
 
 Cells = NDArray[np.void]
 Piece = tuple[int, bool, bytes]
-"""Its component's id, whether its cells are dormant, and their records."""
+"""Its component's place in its body, whether its cells are dormant, and their records."""
 
 
 def joined(pieces: Iterable[bytes]) -> Cells:
@@ -67,33 +67,39 @@ class Decoder:
     """`pieces` is a pure function of the bodies. Only those whose cells changed are decoded."""
 
     def __init__(self) -> None:
-        self._known: dict[bytes, list[Piece]] = {}
+        self._known: dict[str, tuple[bytes, bytes, list[Piece]]] = {}
+        """For each stream: its body, its components' ids, and its pieces."""
 
-    def pieces(self, summaries: Mapping[str, bodies.Summary]) -> dict[str, list[Piece]]:
-        known, batch, count = self._known, dict[bytes, bodies.Summary](), 0
-        for summary in summaries.values():
-            if summary.cell_bytes not in known:
-                batch[summary.cell_bytes], count = summary, count + len(summary.cell_bytes)
-            if count > _BYTES_AT_ONCE:
-                known.update(zip(batch, _decode(list(batch.values())), strict=True))
-                batch, count = {}, 0
-        if batch:
-            known.update(zip(batch, _decode(list(batch.values())), strict=True))
-        self._known = {s.cell_bytes: known[s.cell_bytes] for s in summaries.values()}
-        return {stream: known[s.cell_bytes] for stream, s in summaries.items()}
+    def pieces(self, held: Mapping[str, bytes]) -> dict[str, list[Piece]]:
+        known = {stream: self._known.get(stream, (b"", b"", [])) for stream in held}
+        batches, size = [dict[str, bodies.Summary]()], 0
+        for stream, body in held.items():
+            before, ids, pieces = known[stream]
+            if body is not before:
+                summary = bodies.read(body)
+                known[stream] = body, summary.components["id"].tobytes(), pieces
+                if known[stream][1] != ids or summary.cell_bytes != bodies.read(before).cell_bytes:
+                    batches[-1][stream], size = summary, size + len(summary.cell_bytes)
+            if size > _BYTES_AT_ONCE:
+                batches, size = [*batches, {}], 0
+        for batch in filter(None, batches):
+            for stream, pieces in zip(batch, _decode(list(batch.values())), strict=True):
+                known[stream] = *known[stream][:2], pieces
+        self._known = known
+        return {stream: pieces for stream, (_, _, pieces) in known.items()}
 
 
-def _decode(summaries: list[bodies.Summary]) -> Iterator[list[Piece]]:
-    cell_bytes = b"".join([summary.cell_bytes for summary in summaries])
-    published = bodies.Summary(summaries[0].components, cell_bytes).cells
+def _decode(summaries: list[bodies.Summary]) -> list[list[Piece]]:
+    published = bodies.Cells.of(np.concatenate([summary.rows for summary in summaries]))
     body = np.arange(len(summaries)).repeat([len(summary.rows) for summary in summaries])
     keys = (body << 16 | published.component) << 1 | published.dormant
     order = keys.argsort(kind="stable")
-    cells, keys = records(published)[order], keys[order]
+    data, keys = records(published)[order].tobytes(), keys[order]
     starts = np.flatnonzero(np.diff(keys, prepend=-1))
+    spans = pairwise([*(starts * STORED.itemsize).tolist(), len(data)])
+    ids = [summary.components["id"].tolist() for summary in summaries]
     pieces: list[list[Piece]] = [[] for _ in summaries]
-    spans = pairwise([*(starts * STORED.itemsize).tolist(), cells.nbytes])
-    data = cells.tobytes()
     for key, (start, stop) in zip(keys[starts].tolist(), spans, strict=True):
-        pieces[key >> 17].append((key >> 1 & 0xFFFF, bool(key & 1), data[start:stop]))
-    return iter(pieces)
+        at, component, dormant = key >> 17, key >> 1 & 0xFFFF, bool(key & 1)
+        pieces[at].append((ids[at].index(component), dormant, data[start:stop]))
+    return pieces
