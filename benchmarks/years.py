@@ -23,12 +23,15 @@ SECTOR_M = 12_000
 class Craft:
     def __init__(self, seed: int) -> None:
         self.rng, self.learner, self.body = np.random.default_rng(seed), model.Learner(), b""
-        self.fuser, self.fold_ms = model.Fuser(), list[float]()
+        self.fuser, self.fold_ms, self.t = model.Fuser(), list[float](), 0.0
 
     def watch(self, arcs: Sequence[Arc], hour: float, hours: float, every_s: float) -> None:
         for batch in batches(arcs, self.rng, START_T + hour * HOUR_S, hours * HOUR_S, every_s):
+            before_t, self.t, hint = self.t, batch.t.max(), model.Hint()
+            if self.body and model.adoption_is_due("craft", self.body, before_t, self.t):
+                hint = model.Hint(adopted=self.map().adoptions("craft"))
             started_s = time.process_time()
-            self.body = self.learner.fold(batch)
+            self.body = self.learner.fold(batch, hint)
             self.fold_ms.append(1e3 * (time.process_time() - started_s))
 
     def map(self) -> model.FleetMap:

@@ -105,7 +105,7 @@ def test_the_map_and_the_cells_share_the_rule_for_silence(ferries):
     empty = split.score(from_map(model.Fuser().fuse({})))
     assert empty.unanswered == 1
     assert empty.nats == pytest.approx([split.background.mean()] * len(holdout.FLOORS))
-    learned = split.score(from_map(holdout.learn_offline(split.training, 3)))
+    learned = split.score(*holdout.learn_offline([split.training], 3))
     assert learned.unanswered < 0.05
     assert learned.nats[0] != pytest.approx(empty.nats[0])
 

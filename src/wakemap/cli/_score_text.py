@@ -1,6 +1,6 @@
 """How `wakemap score` prints its results."""
 
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 
 import numpy as np
 
@@ -14,6 +14,7 @@ WORLD_HEADER = (
 HOLDOUT_HEADER = "seed    rows patterns  none" + "".join(
     f"{f'floor {floor:g}: map/cells':>24}" for floor in FLOORS
 )
+_VOYAGE_HEADER = "seed listed  stays  sails  apart  ids kept, day by day"
 
 
 def world_lines(report: Report) -> str:
@@ -53,4 +54,15 @@ def holdout_lines(scores: Sequence[HoldoutScore]) -> str:
     lines = [
         f"{s.seed:>4} {s.rows:>7} {s.patterns:>8} {s.unanswered:.3f}{columns([s])}" for s in scores
     ]
-    return "\n".join([HOLDOUT_HEADER, *lines, f"{'mean, nats':<27}{columns(scores)}"])
+    mean = f"{'mean, nats':<27}{columns(scores)}"
+    voyages = [line for score in scores for line in _voyage_lines(score)]
+    return "\n".join([HOLDOUT_HEADER, *lines, mean, "", _VOYAGE_HEADER, *voyages])
+
+
+def _voyage_lines(score: HoldoutScore) -> Iterator[str]:
+    if v := score.voyages:
+        kept = " ".join(f"{share:.2f}" for share in score.ids_kept) or "-"
+        shares = "".join(f"{share:7.3f}" for share in (v.listed, v.stays, v.sails, v.apart))
+        yield f"{score.seed:>4}{shares}  {kept}"
+    for p in score.passages:
+        yield f"      {p.waterway}, course {p.course_deg:03}: {p.share:.0%} in {p.pattern or '-'}"

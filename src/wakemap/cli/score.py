@@ -10,11 +10,11 @@ from typing import Any
 
 import click
 import msgspec
+import numpy as np
 
 from wakemap.area import Area
 from wakemap.cli import _ask, _score_text
 from wakemap.lab.accuracy import holdout
-from wakemap.lab.accuracy.answers import from_map
 from wakemap.lab.accuracy.central import central_rmse
 from wakemap.lab.accuracy.live import learn_live, run_live
 from wakemap.lab.accuracy.trial import run_offline
@@ -44,6 +44,8 @@ class _Options:
     restart_s: int
     file: Path | None
     centre: tuple[float, float] | None
+    daily: bool
+    waterways: tuple[tuple[str, tuple[float, float]], ...]
     fleet: bool
     real_time: bool
     central: bool
@@ -100,6 +102,15 @@ class _Options:
     metavar="LON,LAT",
     help="[default: the middle of the file's traffic]",
 )
+@_option("--daily", is_flag=True, help="Feed the file a day at a time, and see whether ids last.")
+@_option(
+    "--waterway",
+    "waterways",
+    type=(str, _ask.Pair()),
+    multiple=True,
+    metavar="NAME LON,LAT",
+    help="Give the main pattern of each direction of the file's traffic there. Repeatable.",
+)
 @_option("--fleet", is_flag=True, help="Start real craft on this machine, and ask through the API.")
 @_option("--real-time", is_flag=True, help="With --fleet: one second of traffic a second.")
 @_option("--central/--no-central", default=True, help="Also fit the central yardstick.")
@@ -121,8 +132,8 @@ def command(**given: Any) -> None:
                 "--file takes no KIND, --seconds, --set, --restart or --real-time"
             )
         _score_file(options.file, options)
-    elif options.centre:
-        raise click.UsageError("--centre needs --file")
+    elif options.centre or options.daily or options.waterways:
+        raise click.UsageError("--centre, --daily or --waterway needs --file")
     else:
         _score_worlds(options)
 
@@ -155,14 +166,15 @@ def _score_worlds(options: _Options) -> None:
 def _score_file(path: Path, options: _Options) -> None:
     rows, area = holdout.load(path, 1000 * (options.size_km or 40), options.centre)
     splits = [holdout.Split.of(rows, area, seed) for seed in options.seeds or range(5)]
+    waterways = {name: np.ravel(area.to_xy(*at)) for name, at in options.waterways}
     scores = []
     for split in splits:
+        files = holdout.days(split.training) if options.daily else [split.training]
         if options.fleet:
-            with learn_live(split.training, area, options.craft) as source:
-                scores.append(split.score(source))
+            sources = learn_live(files, area, options.craft)
         else:
-            learned = holdout.learn_offline(split.training, options.craft, options.processes)
-            scores.append(split.score(from_map(learned)))
+            sources = holdout.learn_offline(files, options.craft, options.processes)
+        scores.append(holdout.score_split(split, sources, waterways))
     if options.central:
         click.echo("Tuning the per-cell mixtures...", err=True)
         settings, nats = holdout.best_cells(splits, options.processes)

@@ -7,7 +7,7 @@ import numpy as np
 
 from wakemap.area import Floats
 from wakemap.lab.worlds.flows import Ints
-from wakemap.model import Parts
+from wakemap.model import Parts, Period
 
 if TYPE_CHECKING:
     from wakemap.client import Operator
@@ -63,12 +63,12 @@ def from_map(fleet_map: "FleetMap") -> Source:
     return ask
 
 
-def from_operator(operator: "Operator") -> Source:
+def from_operator(operator: "Operator", period: Period = "present") -> Source:
     """A pattern that is unlisted between the two calls counts as no pattern."""
 
     def ask(xy: Floats) -> Answers:
-        found = operator.velocity(x=xy[:, 0], y=xy[:, 1])
-        ids = [pattern["id"] for pattern in operator.patterns()["patterns"]]
+        found = operator.velocity(period=period, x=xy[:, 0], y=xy[:, 1])
+        ids = [pattern["id"] for pattern in operator.patterns(period)["patterns"]]
         index = {name: i for i, name in enumerate(ids)}
         pattern = np.array([index.get(name, -1) for name in found.pattern], dtype=np.int64)
         mean = np.column_stack([found.vx, found.vy])

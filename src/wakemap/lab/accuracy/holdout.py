@@ -7,7 +7,7 @@ every other answer.
 
 import itertools
 import multiprocessing
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterator, Mapping, Sequence
 from concurrent.futures import ProcessPoolExecutor
 from dataclasses import dataclass
 from pathlib import Path
@@ -20,8 +20,9 @@ from wakemap.area import KNOT_M_S, Area, Floats
 from wakemap.batch import Batch
 from wakemap.errors import WakemapError
 from wakemap.lab.accuracy import cells
-from wakemap.lab.accuracy.answers import Answers, Source
+from wakemap.lab.accuracy.answers import Answers, Source, from_map
 from wakemap.lab.accuracy.offline import OfflineFleet
+from wakemap.lab.accuracy.voyages import Passage, Voyages, VoyageScore
 from wakemap.sensors import read_file, share_out
 from wakemap.sensors.sectors import take
 
@@ -41,6 +42,11 @@ class HoldoutScore(msgspec.Struct):
     nats: list[float]
     """The mean log density of velocity in m/s, for each of FLOORS."""
     cell_nats: list[float] | None = None
+    voyages: VoyageScore | None = None
+    """Of the training vessels."""
+    ids_kept: list[float] = []
+    """For each later day, the share of those vessels' rows that kept the id that they had."""
+    passages: list[Passage] = []
 
 
 @dataclass(frozen=True)
@@ -105,18 +111,44 @@ def load(
     return read_file(path, area).reports.in_area(area), area
 
 
-def learn_offline(rows: Batch, craft: int, processes: int = 1) -> model.FleetMap:
-    """Shares the rows out as `wakemap feed` does."""
-    shares = share_out(rows, craft)
+def days(rows: Batch) -> list[Batch]:
+    day = rows.t // 86_400
+    return [take(rows, day == each) for each in np.unique(day)]
+
+
+def learn_offline(files: Sequence[Batch], craft: int, processes: int = 1) -> Iterator[Source]:
+    """The map of all traffic after each file, which is shared out as `wakemap feed` does."""
+    shares = [share_out(rows, craft) for rows in files]
 
     def traffic(indices: Sequence[int]) -> Iterator[list[tuple[int, Batch]]]:
-        for step in range(max(map(len, shares))):
-            yield [(index, shares[index][step]) for index in indices if step < len(shares[index])]
+        for share in shares:
+            for step in range(max(map(len, share))):
+                yield [(index, share[index][step]) for index in indices if step < len(share[index])]
 
     with OfflineFleet(craft, traffic, processes) as fleet:
-        while fleet.step():
-            pass
-    return model.Fuser().fuse(fleet.bodies)
+        for share in shares:
+            for _ in range(max(map(len, share))):
+                fleet.step()
+            fleet.settle()
+            yield from_map(model.Fuser().fuse(fleet.bodies).during("all"))
+
+
+def score_split(
+    split: Split, sources: Iterator[Source], waterways: Mapping[str, Floats]
+) -> HoldoutScore:
+    """`sources` are the maps after each part of the training rows. The last is the one scored."""
+    voyages, kept, before = Voyages(split.training), [], np.zeros(0, str)
+    for source in sources:
+        answers, score = source(voyages.xy), split.score(source)
+        labels = voyages.labels(answers)
+        ids = np.array([*answers.ids, ""])[labels]
+        if (before != "").any():
+            kept.append(float((ids == before)[before != ""].mean()))
+        before = ids
+    score.voyages, score.ids_kept = voyages.score(labels), kept
+    for name, at in waterways.items():
+        score.passages += voyages.passages(labels, answers.ids, name, at)
+    return score
 
 
 def best_cells(splits: Sequence[Split], processes: int = 1) -> tuple[list[cells.Setting], Floats]:

@@ -4,7 +4,7 @@ import asyncio
 import contextlib
 import tempfile
 import time
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from dataclasses import asdict
 from pathlib import Path
 
@@ -50,12 +50,14 @@ def run_live(world: World, seconds: int, real_time: bool = False) -> Report:
     return Report(world.kind, world.seed, craft, scores, limit_s, birth.listed_after_s)
 
 
-@contextlib.contextmanager
-def learn_live(rows: Batch, area: Area, craft: int) -> Iterator[Source]:
-    """A fleet that has saved `rows`, shared out as `wakemap feed` does."""
+def learn_live(files: Sequence[Batch], area: Area, craft: int) -> Iterator[Source]:
+    """The map of all traffic after each file, which is shared out as `wakemap feed` does."""
     with _fleet(area, craft) as (running, operator):
-        operator.include(*asyncio.run(_send(running, share_out(rows, craft))))
-        yield from_operator(operator)
+        for rows in files:
+            operator.include(*asyncio.run(_send(running, share_out(rows, craft))))
+            while operator.status()["holding_back"]:
+                time.sleep(0.5)
+            yield from_operator(operator, "all")
 
 
 @contextlib.contextmanager

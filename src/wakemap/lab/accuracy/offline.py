@@ -55,6 +55,12 @@ class OfflineFleet:
             process.kill()
             process.join()
 
+    def settle(self) -> None:
+        """As when the streams fall quiet: every fine body is published."""
+        for pipe in self._pipes:
+            pipe.send(None)
+            self.bodies |= pipe.recv()
+
     def step(self, island: frozenset[str] = frozenset()) -> bool:
         """False once the traffic has ended. The streams of `island` are cut off from the rest."""
         for pipe in self._pipes:
@@ -80,6 +86,12 @@ class _Shard:
         self._fine = dict.fromkeys(craft, b"")
         self._replicas: tuple[dict[str, bytes], dict[str, bytes]] = ({}, {})
         self._replica = self._replicas[0]  # That of the craft which is folding.
+        self._fuser, self._last_t = model.Fuser(), dict.fromkeys(craft, 0.0)
+        self._maps: dict[int, model.FleetMap] = {}
+        """This step's, by replica."""
+
+    def fine(self) -> dict[str, bytes]:
+        return {stream_id(index): body for index, body in self._fine.items() if body}
 
     def step(
         self, bodies: dict[str, bytes], island: frozenset[str]
@@ -95,6 +107,7 @@ class _Shard:
         for index in self._learners:
             if self._restart_s and step and (step + 37 * index) % self._restart_s == 0:
                 self._learners[index] = model.Learner.resume(self._fine[index])
+        self._maps.clear()
         changed: dict[str, bytes] = {}
         costs: Costs = defaultdict(list)
         for index, batch in batches:
@@ -107,6 +120,11 @@ class _Shard:
         learner, stream = self._learners[index], stream_id(index)
         old = self._replica.get(stream, b"")
         hint = model.Hint(model.fleet_stamp(self._replica.values()))
+        before_t, self._last_t[index] = self._last_t[index], float(batch.t.max())
+        if old and model.adoption_is_due(stream, old, before_t, self._last_t[index]):
+            if (side := id(self._replica)) not in self._maps:
+                self._maps[side] = self._fuser.fuse(self._replica)
+            hint = model.Hint(hint.stamp, adopted=self._maps[side].adoptions(stream))
         started_s = time.process_time()
         self._fine[index] = learner.fold(batch, hint)
         new = model.publish(old, self._fine[index])
@@ -127,7 +145,8 @@ def _serve(pipe: Connection, parents_ends: list[Connection], arguments: Any) -> 
     try:
         shard = _Shard(*arguments)
         while True:
-            pipe.send(shard.step(*pipe.recv()))
+            asked = pipe.recv()
+            pipe.send(shard.step(*asked) if asked else shard.fine())
     except (EOFError, ConnectionError, KeyboardInterrupt):
         return
     except Exception:

@@ -58,12 +58,11 @@ class Voyages:
         self.velocity = np.column_stack([rows.vx, rows.vy])[order][moving]
 
         squares, self._square = np.unique(self.xy // _SQUARE_M, axis=0, return_inverse=True)
-        tree, count = KDTree(squares * _SQUARE_M), len(squares)
+        tree = KDTree(squares * _SQUARE_M)
         self._near = tree.sparse_distance_matrix(tree, NEAR_M, output_type="coo_matrix").tocsr()
         self._near.data[:] = 1
         sailed = coo_array((np.ones(len(self.xy)), (self.voyage, self._square)))
         self._passed = (sailed.tocsr() @ self._near) > 0  # (voyages, squares)
-        self._squares = count
 
     def labels(self, answers: Answers) -> Ints:
         """From the answers at `xy`."""
@@ -107,12 +106,6 @@ class Voyages:
         held = np.flatnonzero(track_m)
         stretch = connected_components(self._near[held][:, held], directed=False)[1]
         return float(np.bincount(stretch, track_m[held], minlength=1).max())
-
-
-def kept_ids(before: list[str | None], after: list[str | None]) -> float:
-    """Of the rows that had an id, the share that have the same one now."""
-    same = [old == new for old, new in zip(before, after, strict=True) if old]
-    return float(np.mean(same)) if same else float("nan")
 
 
 def _table(rows: Ints, columns: Ints, weight: Floats) -> Floats:
