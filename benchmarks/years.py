@@ -6,7 +6,7 @@ python benchmarks/years.py turnover --changes 1000
 """
 
 import time
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Sequence
 
 import click
@@ -45,19 +45,14 @@ class Craft:
         )
 
 
-def active(fleet_map: model.FleetMap) -> list[str]:
-    return sorted(p.id for p in fleet_map.patterns if p.state == "active")
-
-
-def heaviest(fleet_map: model.FleetMap, arc: Arc) -> str | None:
-    """The pattern that gives this lane's velocity, within a tenth, at most of nine points on it."""
+def is_found(fleet_map: model.FleetMap, arc: Arc) -> bool:
+    """Whether one pattern gives this lane's velocity within a tenth, at most of nine points."""
     place, ahead = arc.at(np.linspace(-0.4, 0.4, 9) * arc.length_m)
     found, votes = fleet_map.velocity(place.real, place.imag), defaultdict(set)
     error = np.abs(found.mean @ (1, 1j) / arc.speed_m_s - ahead[found.point])
     for point, pattern in zip(found.point[error < 0.1], found.pattern[error < 0.1], strict=True):
         votes[pattern].add(point)
-    best = [pattern for pattern, points in votes.items() if len(points) > 4 and pattern >= 0]
-    return fleet_map.patterns[best[0]].id if best else None
+    return any(len(points) > 4 and pattern >= 0 for pattern, points in votes.items())
 
 
 @click.command(help=__doc__)
@@ -74,14 +69,11 @@ def main(recipe: str, days: int, hours_a_day: float, changes: int, seed: int) ->
             arcs = [*arcs[1:], random_arc(craft.rng, SECTOR_M, 30)]
             craft.watch(arcs, 2 * change, 2, 40)
             fleet_map = craft.map()
-            found += heaviest(fleet_map, arcs[-1]) in active(fleet_map)
-            listed.append(len(active(fleet_map)))
+            found += is_found(fleet_map, arcs[-1])
+            listed.append(len(fleet_map.patterns))
             if change % max(changes // 10, 1) == 0:
-                counts = dict(enumerate(np.bincount(listed).tolist()))
-                click.echo(
-                    f"change {change}: {found} found; listed"
-                    f" { ({n: times for n, times in counts.items() if times}) }; {craft.costs()}"
-                )
+                counts = dict(sorted(Counter(listed).items()))
+                click.echo(f"change {change}: {found} found; listed {counts}; {craft.costs()}")
                 listed = []
         return
     arcs = [Arc(6000 + 6000j, 0.4)]
@@ -91,7 +83,7 @@ def main(recipe: str, days: int, hours_a_day: float, changes: int, seed: int) ->
     first, right = None, 0
     for day in range(1, days + 1):
         craft.watch(arcs, 24 * day, hours_a_day, 90)
-        ids = sorted(pattern.id for pattern in craft.map().patterns)
+        ids = sorted(pattern.id for pattern in craft.map().during("all").patterns)
         first = first or ids
         right += ids == first and len(ids) == len(arcs)
         if day % max(days // 10, 1) == 0:

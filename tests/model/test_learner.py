@@ -1,6 +1,7 @@
 """Counts are exact and state is bounded, whatever the batches."""
 
 import numpy as np
+import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 from scenes import START_T, Fleet, clutter, field, fuse, lane
@@ -8,6 +9,7 @@ from scenes import START_T, Fleet, clutter, field, fuse, lane
 from wakemap import model
 from wakemap.batch import Batch
 from wakemap.model.learn import mixture, tracks
+from wakemap.model.learner import FIRST_PIECE
 from wakemap.model.publish import body as bodies
 
 
@@ -83,3 +85,13 @@ def test_a_difference_is_no_longer_when_a_scan_ends_just_after_a_whole_second():
             size += len(model.diff(old, body)) * (second >= 10)
         sizes.append(size)
     assert sizes[1] <= 1.1 * sizes[0]
+
+
+def test_a_vessel_seen_once_weighs_as_much_as_a_row_of_one_seen_twice():
+    """As in a small sector with slow reports, where most vessels give one row."""
+    vessel = np.r_[0:150, 0:10]
+    t = START_T + 900.0 * vessel + 60 * (np.arange(160) >= 150)
+    x, one = 1000 + 6 * (t - START_T) % 5400, np.ones(160)
+    summary = bodies.read(model.Learner().fold(Batch(t, x, 500 * one, 6 * one, 0 * one, vessel)))
+    assert summary.components["id"].min() >= FIRST_PIECE
+    assert summary.cells.seconds.sum() == pytest.approx(160 * 60, rel=0.02)

@@ -104,7 +104,7 @@ class RowSums:
             own.last_t[tracks[row]] = times[row]
         follows = gaps <= _GAP_S
         seconds = gaps.clip(_LEAST_S, _MOST_S)
-        if follows.mean() > 0.5:
+        if follows.any():
             own.usual_s = float(seconds[follows].mean())
         seconds[~follows] = own.usual_s
         own.expected += Expected(motion @ seconds, np.abs(motion) @ seconds)

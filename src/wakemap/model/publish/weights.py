@@ -3,7 +3,7 @@
     w = clip(|t - t of the track's previous row|, LEAST_S, MOST_S)
 
 Rows are taken batch by batch, and by time within a batch. A track's first row, or one after more
-than GAP_S, gets the mean w of the other rows in the latest batch of which those were over half.
+than GAP_S, gets the mean w of the other rows in the latest batch that had any.
 """
 
 import msgspec
@@ -38,6 +38,6 @@ class Weigher(msgspec.Struct):
         seconds[order] = gaps
         follows = seconds <= GAP_S
         seconds = np.minimum(np.maximum(seconds, LEAST_S), MOST_S)
-        if 2 * (count := np.count_nonzero(follows)) > len(t):
+        if count := np.count_nonzero(follows):
             self.usual_s = float(seconds[follows].sum() / count)
         return np.where(follows, seconds, self.usual_s)
