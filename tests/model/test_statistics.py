@@ -55,7 +55,7 @@ def test_a_merge_conserves_counts_and_sums():
     stream.statistics.merge(FIRST + 1, FIRST)
     summary = bodies.read(stream.statistics.publish())
     np.testing.assert_allclose(stream.statistics.cells(FIRST)[1].sum(axis=0), before)
-    assert summary.components[["id", "count"]].tolist() == [(FIRST, 300)]
+    assert summary.components[["id", "count"]].tolist() == [(0, 0), (1, 0), (FIRST, 300)]
     assert set(summary.cells.component) == {FIRST}
 
 

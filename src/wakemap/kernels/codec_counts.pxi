@@ -78,21 +78,24 @@ cdef void walk_members(Coder* c, Body* old, Body* goal, bint whole) noexcept:
 
 
 cdef void walk_counts(Coder* c, bint whole) noexcept:
-    cdef int64_t left = header.measurements, miss = 0
+    """The misses come in multiples of one power of two. The largest count is what is left."""
+    cdef int64_t left = header.measurements, misses = 0, miss
+    cdef int largest = 0, shift = 0, scale = -1
+    for i in range(header.components):
+        largest = i if components[i].count > components[largest].count else largest
     for i in range(header.components if c.writing else 0):
-        miss = max(miss, llabs(aims[i].count - components[i].count))
-    if bit(c, M_FLAG + whole, F_COUNTS, miss > 0):
-        scale = natural(c, M_SCALE + whole, min(bit_length(miss), SCALES) - 1)
-        scale = within(c, scale, 0, SCALES - 1)
-        for i in range(header.components - 1, -1, -1):
-            if i:
-                miss = near(c, M_COUNT + scale, components[i].count, aims[i].count)
-            components[i].count = within(c, miss if i else left, 0, MOST)
-            left -= components[i].count
-    else:
-        for i in range(header.components):
-            left -= components[i].count
-    within(c, left, 0, 0)
+        misses |= llabs(aims[i].count - components[i].count) * (i != largest)
+    if bit(c, M_FLAG + whole, F_COUNTS, misses > 0):
+        shift = within(c, natural(c, M_SHIFT, bit_length(misses & -misses) - 1), 0, 50)
+        scale = min(bit_length(misses >> shift), SCALES) - 1
+        scale = within(c, natural(c, M_SCALE + whole, scale), 0, SCALES - 1)
+    for i in range(header.components):
+        if i != largest and scale >= 0:
+            miss = near(c, M_COUNT + scale, 0, aims[i].count - components[i].count >> shift)
+            miss = within(c, miss, -MOST >> shift, MOST >> shift) * (<int64_t>1 << shift)
+            components[i].count = within(c, components[i].count + miss, 0, MOST)
+        left -= components[i].count * (i != largest)
+    components[largest].count = within(c, left, 0, MOST if header.components else 0)
 
 
 cdef void walk_fields(Coder* c, Rules* rules, int i, int first, int last) noexcept:

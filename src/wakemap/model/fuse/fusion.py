@@ -6,11 +6,12 @@ bodies --parts--> pieces --join, grouping--> groups --listing, names--> patterns
 import math
 from collections.abc import Mapping
 from functools import cached_property
-from itertools import pairwise
+from itertools import compress, pairwise
 from typing import Any, Literal
 
 import msgspec
 import numpy as np
+from msgspec.structs import replace
 from numpy.typing import ArrayLike
 
 from wakemap.area import Floats
@@ -96,7 +97,12 @@ class FleetMap:
     def __init__(self, joined: _Joined, period: Period) -> None:
         self._joined, self.period = joined, period
         self._shown = [period == "all" or p.state == "active" for p in joined.patterns]
-        self.patterns = [p for p, shown in zip(joined.patterns, self._shown, strict=True) if shown]
+        self.patterns = joined.patterns
+        if period == "present":
+            self.patterns = [
+                replace(p, speed_m_s=round(p.speed_m_s * joined.present.faster(index), 2))
+                for index, p in compress(enumerate(joined.patterns), self._shown)
+            ]
         self.other = joined.total - sum(pattern.measurements for pattern in self.patterns)
 
     def during(self, period: Period) -> "FleetMap":
@@ -145,5 +151,9 @@ class FleetMap:
         def drift(pattern: int, x: Floats, y: Floats) -> tuple[Floats, Floats, float]:
             return joined.present.speed(among_all[pattern], x, y)
 
+        def steadiness(pattern: int) -> float:
+            return joined.present.steadiness(among_all[pattern])
+
         known = self.period, joined.bodies, labels, ids, ages_s, rates
-        return joined.solver.posterior(Labelled(*known, None if self.period == "all" else drift))
+        changes = None if self.period == "all" else drift, steadiness
+        return joined.solver.posterior(Labelled(*known, *changes))

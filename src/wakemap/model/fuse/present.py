@@ -85,6 +85,24 @@ class Present:
         variance = np.einsum("ni,ni->n", features @ change.cov, features) + (_LAG * mean) ** 2
         return mean, variance, float(self._drifted[pattern])
 
+    def faster(self, pattern: int) -> float:
+        """Its mean speed now, over the long run's."""
+        at = np.flatnonzero(self._labels == pattern)
+        (x, y), speed = self._shape[0][at].T, self._shape[1][at]
+        usual, kept = self._usual[at] + 1e-12, self._usual[at] * (self._vessels[at] > 0) + 1e-12
+        now = np.average(speed * np.exp(self.speed(pattern, x, y)[0]), weights=kept)
+        return float(now / np.average(speed, weights=usual))
+
+    def steadiness(self, pattern: int) -> float:
+        """From 0 to 1, how little its speed has changed for its age.
+
+        Had it changed evenly, its mean acceleration would be 2 log(speed now / long run's) / age.
+        """
+        at = np.flatnonzero(self._labels == pattern)
+        change2 = np.mean(self.speed(pattern, *self._shape[0][at].T)[0] ** 2)
+        age_s = max(self.last_seen[pattern] - self._records["first_t"][at].min(), 1)
+        return float(1 / (1 + 4 * change2 / (age_s * settings.STEADY_PER_S) ** 2))
+
     @cached_property
     def _drifted(self) -> Floats:
         labels, seconds = self._labels.clip(-1) + 1, self._sums[:, 0]
@@ -121,9 +139,10 @@ class Present:
         vessels = _believed(share * recent * turnover, self._usual * turnover) / turnover
         vessels = np.where(share > 0.9, _believed(now, vessels), vessels)
         gone = np.append(self.dormant, False)[self._labels.clip(-1)]
-        # A piece is judged by itself only beside a pattern that goes on without it.
-        last_seen = np.append(self.last_seen, np.inf)[self._labels.clip(-1)]
-        silent_s = np.minimum(last_seen, self._until_t) - records["last_t"]
+        # A pattern's piece is judged by its own stream, and only if the pattern goes on without it.
+        last_seen = np.append(self.last_seen, 0)[self._labels.clip(-1)]
+        until_t = np.minimum(last_seen, watch.last_t[self._stream])
+        silent_s = np.where(self._labels < 0, self._until_t, until_t) - records["last_t"]
         gone |= (silent_s > self._patience_s) & (records["vessels"] >= settings.TELLING_VESSELS)
         return np.where(gone, 0, np.maximum(vessels, settings.LEAST_TRAFFIC * self._usual))
 
@@ -143,7 +162,8 @@ class Present:
             # there: of a stream that has ended, say.
             apart2 = ((xy[:, None] - xy) ** 2).sum(axis=2) / (length_m[:, None] * length_m)
             near = np.exp(-24 * apart2)
-            then, now = (near @ (w * speed) / (near @ w) for w in (usual + 1e-12, vessels + 1e-12))
+            weights = np.array([usual * (vessels > 0), vessels]) + 1e-12
+            then, now = (weights * speed) @ near / (weights @ near)
             observed += np.log(now / then)[:, None]
 
         # The same vessels pass through all the pieces, so new ones come only once a transit.

@@ -7,14 +7,16 @@ import numpy as np
 from numpy.typing import NDArray
 
 from wakemap.kernels import codec
+from wakemap.model.learn.moments import Ints
 from wakemap.model.publish import body as bodies
 from wakemap.model.publish import rounding, significance
-from wakemap.model.publish.body import PULSE, REST, Cells
+from wakemap.model.publish.body import REST, Cells
 from wakemap.model.settings import publish as settings
 
 _LEAST_BAND = 0.25
 _REVIEW_BATCHES = 64
 _AROUND = (np.arange(-1, 2)[:, None] * (1 << 16) + np.arange(-1, 2)).ravel()
+_NAMES = ["adopted", "tag_bytes", "tag"]
 _COPIED = "since_t", "generation", "noise", "x0", "y0", "x1", "y1"
 
 
@@ -22,15 +24,18 @@ def publish(coarse: bytes, fine: bytes) -> bytes:
     """The coarse body that follows `coarse`, once the stream has reached `fine`."""
     if not fine:
         return fine
-    guessed = codec.guess(coarse, *bodies.position(fine))
-    old, new = bodies.components(guessed), bodies.components(fine)
-    old_rows, new_rows = bodies.rows(coarse), bodies.rows(fine)
     was, head = bodies.header(coarse), bodies.header(fine)
-
-    changed = old["id"].tobytes() != new["id"].tobytes() or was["generation"] != head["generation"]
-    pulse = changed or _is_due(was, head, settings.PULSE_S) or _has_woken(old, new)
-    records = _records(old, new, pulse, head)
-    if not (pulse or _is_due(was, head, settings.REVIEW_S) or _has_news(old_rows, new_rows)):
+    old_rows, new_rows = bodies.rows(coarse), bodies.rows(fine)
+    old, new = bodies.components(coarse), bodies.components(fine)
+    review = was["generation"] != head["generation"]
+    if old["id"].tobytes() != new["id"].tobytes():
+        members, review = np.zeros_like(new), True
+        members["id"] = new["id"]
+        members[np.isin(new["id"], old["id"])] = old[np.isin(old["id"], new["id"])]
+        coarse = bodies.write(coarse or codec.guess(b"", 0, 0, 0), members, old_rows)
+    guessed = codec.guess(coarse, *bodies.position(fine))
+    records = _records(bodies.components(guessed), new, _is_due(was, head, settings.PULSE_S), head)
+    if not (review or _is_due(was, head, settings.REVIEW_S) or _has_news(old_rows, new_rows)):
         return bodies.write(guessed, records, old_rows)
     extras = {name: int(head[name]) for name in _COPIED}
     return bodies.write(guessed, records, _review(old_rows, new_rows), **extras)
@@ -45,26 +50,45 @@ def _is_due(was: np.void, head: np.void, period_s: int) -> bool:
     return (before + phase) // period_s != (now + phase) // period_s
 
 
-def _has_woken(old: NDArray[np.void], new: NDArray[np.void]) -> bool:
-    return bool((new["last_t"] - old["last_t"] > 2 * settings.PULSE_S).any())
-
-
 def _records(
     old: NDArray[np.void], new: NDArray[np.void], pulse: bool, head: np.void
 ) -> NDArray[np.void]:
     """The fine components, but with what the codec would guess wherever that is near enough."""
-    records = new.copy()
-    if old["id"].tobytes() == new["id"].tobytes():
-        off = np.abs(old["count"] - new["count"]) > settings.COUNT_SLACK * new["count"]
-        if not (off.any() and (pulse or head["step"] & head["step"] - 1 == 0)):
-            records["count"] = old["count"]
-        if not pulse:
-            for name in (*PULSE, "silence", "first_t", "last_t"):
-                records[name] = old[name]
-            return records
-    running = records["last_t"] > head["last_t"] - settings.PULSE_S
-    records["last_t"][running] = head["last_t"]
+    records, now = old.copy(), head["last_t"]
+    # One that is new, has been silent, or gets a name is news.
+    due = (new["last_t"] - old["last_t"] > 2 * settings.PULSE_S) | pulse
+    due |= (old["usual"] == 0) & (new["usual"] > 0)
+    if due.any():
+        records[due] = new[due]
+        records["last_t"][due & (new["last_t"] > now - settings.PULSE_S)] = now
+        for name, band in settings.PULSE_BANDS.items():
+            near = np.abs(new[name] - old[name]) <= band
+            records[name] = np.where(near, old[name], records[name])
+    young = (old["vessels"] < settings.TELLING_VESSELS) | (old["tag_bytes"] == 0)
+    records["vessels"][young] = new["vessels"][young]
+    records[_NAMES] = new[_NAMES]
+    records["count"] = _counts(old["count"], new["count"], new["id"] > REST, head["rate"] // 64)
     return records
+
+
+def _counts(guessed: Ints, true: Ints, pieces: NDArray[np.bool_], few: int) -> Ints:
+    """Counts with the true sum. Those that are far off are mended, in round numbers."""
+    slack = (settings.COUNT_SLACK * true).astype(np.int64) + few
+    slack = np.where(pieces, np.minimum(slack, true // 2), 2 * slack)
+    off = np.abs(true - guessed) > slack
+    if not off.any() and guessed.sum() == true.sum():
+        return guessed
+    unit = 1 << max(int(slack[off].min(initial=slack.max())).bit_length() - 1, 0)
+    # The largest takes up what is left. If that is too much for it, the others are mended too.
+    for mended in (off, 1):
+        counts = (
+            guessed
+            + mended * np.maximum((true - guessed + unit // 2) // unit, -(guessed // unit)) * unit
+        )
+        counts[guessed.argmax()] += true.sum() - counts.sum()
+        if (np.abs(true - counts) <= slack).all() and counts.min() >= 0:
+            return counts
+    return true
 
 
 def _blocks(rows: rounding.Rows) -> NDArray[np.int64]:
@@ -112,5 +136,5 @@ def _review(old: rounding.Rows, new: rounding.Rows) -> rounding.Rows:
         band = min(max(len(new) / settings.FULL_BAND_CELLS, _LEAST_BAND), 1)
         stale = significance.staleness(Cells.of(rows[changed]), Cells.of(new[changed]))
         send[changed] = stale > band
-    rows[send] = rounding.coarsen(new[send], significance.grains(cells)[send])
+    rows[send] = rounding.coarsen(new[send], significance.grains(cells)[send], rows[send])
     return rows[held | send]

@@ -18,8 +18,9 @@ from numpy.typing import NDArray
 from wakemap.area import Floats
 from wakemap.model.learn.moments import Ints
 from wakemap.model.publish import rounding
-from wakemap.model.publish.body import MAX_COMPONENTS, PULSE
+from wakemap.model.publish.body import MAX_COMPONENTS, PULSE, REST
 from wakemap.model.publish.clock import Clock
+from wakemap.model.publish.leaves import EMPTY_SECONDS
 from wakemap.model.publish.weights import MOST_S
 from wakemap.model.settings import publish as settings
 
@@ -146,6 +147,8 @@ class Pulses(msgspec.Struct):
             np.sqrt(np.maximum(own[:, _DRIFT], 0) / seconds) / DRIFT_STEP - 0.5,
         ]
         rounded = np.rint(np.minimum(np.maximum(np.transpose(pulse), _LEAST), _MOST))
+        unused = (own[:, _SECONDS] < EMPTY_SECONDS) | (records["id"] == REST)
+        rounded[unused, 1:], own[unused, _FIRST_T:] = 0, (clock.since, clock.now, 0)
         for name, column in zip(PULSE, rounded.T, strict=True):
             records[name] = column
         records["first_t"], records["last_t"] = own[:, _FIRST_T], own[:, _LAST_T]

@@ -10,6 +10,7 @@ from numpy.typing import NDArray
 from wakemap.area import Floats
 from wakemap.model.learn import moments
 from wakemap.model.learn.moments import Ints
+from wakemap.model.settings import publish as settings
 
 Rows = NDArray[np.int16]
 
@@ -48,6 +49,9 @@ GRAINS = np.array(
 )
 """The low bits that are zero in each value. A fine body has grain 0."""
 
+_LEANING = np.array([0, 1, 1, 0, 0, *[1] * 10, 0, 0, 0])
+"""Weights, velocities and slopes are rounded fairly: their errors would add up."""
+
 # Rounded, so that no machine's last bit shows.
 _OCTAVE = np.rint(65_536 * 2 ** (np.arange(WEIGHT_STEPS) / WEIGHT_STEPS)) / 65_536
 _ROOT_ROW = moments.LOWER[0]
@@ -85,9 +89,14 @@ def fill(rows: Rows, sums: Floats) -> None:
     rows[:, VALUES] = np.rint(np.minimum(np.maximum(values[:, VALUES], LEAST), MOST))
 
 
-def coarsen(rows: Rows, grains: Ints) -> Rows:
-    shift, coarse = GRAINS[grains], rows.copy()
-    coarse[:, VALUES] = np.ldexp(np.rint(np.ldexp(rows[:, VALUES].astype(float), -shift)), shift)
+def coarsen(rows: Rows, grains: Ints, old: Rows) -> Rows:
+    """Rounds to these grains, leaning to the `old` values, since smaller changes cost less."""
+    unit, coarse = 1 << GRAINS[grains], rows.copy()
+    goal, guess = rows[:, VALUES] / unit, (old[:, VALUES] + unit // 2) // unit
+    lean = settings.LEAN * _LEANING * np.sign(guess - goal) * (rows != old).any(axis=1)[:, None]
+    coarse[:, VALUES] = (np.rint(goal + lean * (np.abs(guess - goal) > 0.5)) * unit).clip(
+        LEAST, MOST
+    )
     coarse[:, SLOPE] *= coarse[:, PRECISION] > 0
     return coarse
 

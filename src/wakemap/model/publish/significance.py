@@ -20,7 +20,8 @@ def grains(cells: Cells) -> Ints:
     """The coarsest rounding that each cell can bear. The mean of a few vessels is itself rough."""
     speed, passes = np.hypot(cells.mean[:, 2], cells.mean[:, 3]), cells.passes
     error_m_s = settings.ROUGHNESS * speed / np.sqrt(np.maximum(passes, 1))
-    return 1 + _STEPS_M_S[2:5].searchsorted(error_m_s)
+    grain = 1 + _STEPS_M_S[2:5].searchsorted(error_m_s)
+    return grain + ((grain >= 3) & (passes < settings.ROUGH_PASSES))
 
 
 def staleness(old: Cells, new: Cells) -> Floats:

@@ -17,7 +17,7 @@ from wakemap.model.learn import moments
 from wakemap.model.learn.moments import Ints
 from wakemap.model.publish import body as bodies
 from wakemap.model.publish import pulses, rounding
-from wakemap.model.publish.body import MAX_COMPONENTS, REST
+from wakemap.model.publish.body import MAX_COMPONENTS, REST, STRAY
 from wakemap.model.publish.clock import Clock
 from wakemap.model.publish.tree import ID_SHIFT, Tree
 from wakemap.model.publish.weights import Weigher
@@ -64,6 +64,7 @@ class Statistics:
         parts = {
             key: Component(count, vessels, tag[:size], adopted)
             for key, count, vessels, adopted, size, tag in records[_LEARNERS].tolist()
+            if count or key > REST
         }
         extras, now = np.array(head[list(_EXTRAS)].item()), int(head["last_t"])
         self._state = state = _State(
@@ -181,8 +182,9 @@ class Statistics:
     def publish(self) -> bytes:
         """The next fine body."""
         state, tree, clock = self._state, self._state.tree, self._state.clock
-        ids = sorted(state.components)
-        parts = [state.components[key] for key in ids]
+        # These two come and go with every vessel that enters, which would cost bytes.
+        ids = sorted(state.components.keys() | {STRAY, REST})
+        parts = [state.components.get(key) or Component() for key in ids]
         if sum(part.count for part in parts) != state.rows:
             raise ValueError("the components' counts do not add up to the rows")
         fresh = sum(len(keys) for keys, _ in self._observed)
@@ -201,7 +203,6 @@ class Statistics:
             (key, p.count, p.vessels, p.adopted, len(p.tag), p.tag)
             for key, p in zip(ids, parts, strict=True)
         ]
-        speeds[REST] = 0
         state.pulse.fill(records, speeds[ids], new_s[ids], clock)
         step = bodies.position(state.header)[1] + 1
         state.header = codec.guess(state.header, state.rows, step, clock.now)
@@ -216,7 +217,7 @@ class Statistics:
         if (new := tree.recut(state.clock.now)).any():
             tree.guess_fading(state.pulse.fading(tree.ids[new]), speeds[tree.ids[new]], new)
         overdue = self._overdue()
-        overdue[bodies.STRAY] = True
+        overdue[STRAY] = True
         if tree.put_to_sleep(state.clock.now, overdue):
             # A bad sensor may have stretched the box.
             rows = tree.rows[(tree.rows[:, rounding.DORMANT] == 0) & (tree.ids != REST)]

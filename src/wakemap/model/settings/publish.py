@@ -19,6 +19,8 @@ REVIEW_S = 16
 """Seconds between reviews of a coarse body, unless there is news."""
 PULSE_S = 32
 """Seconds between pulses. With twice this, a tide's error is a fifth greater."""
+PULSE_BANDS = {"usual": 1, "recent": 1, "recent_speed": 1, "drift": 0}
+"""By how many steps the slow parts of a pulse may be off."""
 FULL_NATS = 0.5
 """The dead-band of a full cell. It is seldom re-sent in any case, so it can afford a tight one."""
 YOUNG_NATS = 1.5
@@ -33,6 +35,10 @@ LEAST_PASSES = 0.1
 """A cell beside published ones of its component waits until it has this many."""
 ROUGHNESS = 0.025
 """The coarsest step of velocity in a cell with one pass, as a share of its speed."""
+ROUGH_PASSES = 0.0
+"""With fewer passes, a cell is rounded one grain more coarsely."""
+LEAN = 0.4
+"""By this share of a step, a cell's shape is rounded towards what was sent before."""
 COUNT_SLACK = 0.1
 """The share by which a component's count may be off."""
 
@@ -62,5 +68,7 @@ STEADY_NATS = 4.0
 """The evidence that it takes to believe in any change of speed."""
 DRIFTS = ((0.02, 0.0), (0.15, 0.0), (0.15, 0.03), (0.15, 0.1))
 """The changes of log speed to choose from: the deviation of a whole pattern's, and of a place's."""
+STEADY_PER_S = 3e-6
+"""The change of log speed in a second at which slopes within tracks count half."""
 DRIFT_LENGTH_M = 8000.0
 """Places this far apart change alike."""

@@ -85,7 +85,8 @@ class Process:
 class Field:
     """The posterior, given the normal equations and how long the pattern has been watched."""
 
-    def __init__(self, equations: Equations, age_s: float) -> None:
+    def __init__(self, equations: Equations, age_s: float, steadiness: float = 1) -> None:
+        """`steadiness` scales the slopes' weight: a change in time looks like one along tracks."""
         self._grid = grid = equations.grid
         values, slopes = equations.values, equations.slopes
         # The splines sum to one, so the equations also hold sum w phi, sum w and sum w y.
@@ -107,7 +108,9 @@ class Field:
         speed_s = min(settings.SAME_SPEED_M, 256 + 2 / 3 * usual_m_s * age_s) / usual_m_s
         course_s = settings.SAME_COURSE_M / usual_m_s
         sloped = Observed(
-            grid.band(slopes.gram), grid.total(slopes.moments), *slopes.squares.sum(axis=0)
+            steadiness * grid.band(slopes.gram),
+            steadiness * grid.total(slopes.moments),
+            *steadiness * slopes.squares.sum(axis=0),
         )
         prior = grid.matern(settings.RANGE_M)
         self._speed = Process(grid, prior, settings.SPEED, observed(slice(0, 1), speed_s), sloped)

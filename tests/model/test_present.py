@@ -1,0 +1,184 @@
+"""The map follows the present: lanes slow down, close and open, and clocks and sensors go wrong."""
+
+from dataclasses import replace
+
+import numpy as np
+import pytest
+
+from wakemap import model
+from wakemap.batch import MAX_ROWS, Batch
+from wakemap.lab.worlds.voyages import HOUR_S, Arc
+
+START_T = 1_767_600_000
+DAY_S = 24 * HOUR_S
+TIME = np.eye(6)[0]
+LANE = Arc(6000 + 6000j, 0.3, vessels_an_hour=120)
+CROSSING = Arc(6000 + 6000j, 2.0, speed_m_s=8, vessels_an_hour=120)
+
+
+class Sea:
+    """Two craft, west and east of the lanes' middle. Each has a moored boat, and so never rests."""
+
+    def __init__(self, seed=0):
+        self.rng, self.now, self.under_way = np.random.default_rng(seed), START_T, np.zeros((0, 6))
+        self.learners, self.coarse, self.names = {}, {}, ["west", "east"]
+
+    def sail(self, arcs, hours, step_s=120, spoil=lambda rows: rows):
+        """A batch every `step_s`. `spoil` is what the western sensor makes of its rows."""
+        for arc in arcs:
+            rows = arc.voyages(self.rng, hours * HOUR_S, 30) + self.now * TIME
+            self.under_way = np.concatenate([self.under_way, rows])
+        for _ in range(round(hours * HOUR_S / step_s)):
+            self.now += step_s
+            due = self.under_way[:, 0] < self.now
+            rows, self.under_way = self.under_way[due], self.under_way[~due]
+            for side, name in enumerate(self.names):
+                boat = [self.now - 1, 4000 + 4000 * side, 9000, 0, 0, 1]
+                own = np.vstack([rows[(rows[:, 1] > 6000) == side], boat])
+                self.fold(name, own if side else spoil(own))
+        return self
+
+    def fold(self, name, rows):
+        learner = self.learners.setdefault(name, model.Learner())
+        for part in np.array_split(rows[rows[:, 0].argsort()], -(-len(rows) // MAX_ROWS)):
+            batch = Batch(*np.ascontiguousarray(part.T[:5]), part[:, 5].astype(np.int64))
+            fine = learner.fold(batch, model.Hint(model.fleet_stamp(self.coarse.values())))
+            self.coarse[name] = model.publish(self.coarse.get(name, b""), fine)
+
+    def age(self, arcs, days):
+        """An hour of traffic a day: a sample that keeps long histories quick."""
+        for _ in range(days):
+            self.sail(arcs, 1, 600)
+            self.now, self.under_way = self.now + DAY_S - HOUR_S, self.under_way[:0]
+        return self
+
+    def map(self, period="present"):
+        return model.Fuser().fuse(self.coarse).during(period)
+
+    def ask(self, arc, along_m=0.0, period="present"):
+        """The id, weight, velocity and its variance of the candidate that sails this lane's way."""
+        place, ahead = arc.at(np.array([along_m]))
+        fleet_map = self.map(period)
+        found = fleet_map.velocity(place.real, place.imag)
+        velocity = found.mean @ (1, 1j) / ahead
+        for k in np.flatnonzero((np.abs(np.angle(velocity)) < 0.2) & (found.pattern >= 0))[:1]:
+            name = fleet_map.patterns[found.pattern[k]].id
+            return name, found.weight[k], velocity[k].real, np.trace(found.mean_cov[k])
+        return None, 0, np.nan, np.nan
+
+    def states(self):
+        return {pattern.id: pattern.state for pattern in self.map("all").patterns}
+
+    def answered(self):
+        """How many points of a grid have any candidate."""
+        x, y = np.mgrid[-20_000:32_000:500, -20_000:32_000:500].reshape(2, -1)
+        return len(np.unique(self.map().velocity(x, y).point))
+
+
+@pytest.mark.parametrize("new_streams", [False, True], ids=["same streams", "lost disks"])
+def test_a_lane_that_slows_is_followed_within_its_own_margin(new_streams):
+    sea = Sea().sail([LANE], 24, 600)
+    assert sea.ask(LANE)[2] == pytest.approx(6, rel=0.01)
+    if new_streams:
+        sea.names = ["west again", "east again"]
+    sea.sail([replace(LANE, speed_m_s=5.1)], 2)
+    for along_m in (-1200, 0, 1200):
+        _, weight, speed, variance = sea.ask(LANE, along_m)
+        assert weight > 0.9
+        assert abs(speed - 5.1) < min(0.03 * 5.1, 2.45 * np.sqrt(variance))
+    assert sea.ask(LANE, period="all")[2] == pytest.approx(5.9, rel=0.02)
+    assert [p.speed_m_s for p in sea.map().patterns] == [pytest.approx(5.1, rel=0.03)]
+
+
+def test_a_lane_that_reverses_goes_dormant_and_reopens_under_its_id():
+    sea, back = Sea().sail([LANE], 12, 600), replace(LANE, course=LANE.course + np.pi)
+    name = sea.ask(LANE)[0]
+    sea.sail([back], 2)
+    assert sea.states() == {name: "dormant", sea.ask(back)[0]: "active"}
+    assert sea.ask(back)[1] > 0.95
+    assert sea.ask(LANE, period="all")[1] == pytest.approx(6 / 7, abs=0.05)
+    assert sea.map().resolve(name).state == "dormant"
+    sea.sail([LANE, back], 0.5)
+    assert sea.ask(LANE)[0] == name
+    assert set(sea.states().values()) == {"active"}
+
+
+def test_a_lane_that_closes_leaves_empty_water():
+    sea = Sea().sail([LANE], 6, 600).sail([], 2)
+    assert (sea.map().patterns, sea.answered()) == ([], 0)
+    assert sea.map().other == sum(map(model.measurements, sea.coarse.values()))
+
+
+def test_a_lane_stays_where_no_craft_watches_any_more():
+    sea = Sea().sail([LANE], 3, 600)
+    for step in range(100):
+        sea.fold("far", np.array([[sea.now + 200 * step, 30_000, 30_000, 0, 0, 1]]))
+    assert sea.ask(LANE)[1] > 0.9
+
+
+def test_a_ferry_that_runs_one_hour_in_twelve_stays_listed_and_offered():
+    sea, ferry = Sea(), replace(CROSSING, vessels_an_hour=12)
+    sea.sail([LANE, ferry], 1, 600).sail([LANE], 11, 600)
+    for _ in range(2):
+        name = sea.sail([LANE, ferry], 1, 600).ask(ferry)[0]
+        assert name
+        for hours in (2, 9):
+            sea.sail([LANE], hours, 600)
+            assert sea.states()[name] == "active"
+            assert sea.ask(ferry)[0] == name
+
+
+def test_a_thin_lane_is_not_dormant_between_its_vessels():
+    sea, thin = Sea(), replace(LANE, vessels_an_hour=1)
+    sea.sail([thin], 12, 1200)
+    for _ in range(24):
+        assert sea.sail([thin], 1, 1200).ask(thin)[1] > 0.5
+
+
+def test_a_new_lane_in_an_old_map_has_its_share_within_the_hour():
+    sea = Sea().age([LANE], 60).sail([LANE], 2).sail([LANE, CROSSING], 1)
+    # The faster lane's vessels are there for less time.
+    assert sea.ask(CROSSING)[1] == pytest.approx(6 / 14, rel=0.4)
+    assert sea.ask(CROSSING, period="all")[1] < 0.03
+
+
+@pytest.mark.parametrize("batches", [1, 5])
+@pytest.mark.parametrize("off_s", [-START_T + 1000, 365 * DAY_S, 3 * HOUR_S])
+def test_a_wrong_time_is_harmless(off_s, batches):
+    sea = Sea().sail([LANE, CROSSING], 2, 300)
+    states, weight = sea.states(), sea.ask(LANE)[1]
+    sea.sail([LANE, CROSSING], batches / 60, 60, lambda rows: rows + off_s * TIME)
+    assert sea.states() == states
+    sea.sail([LANE, CROSSING], 0.05, 60)
+    assert sea.states() == states
+    assert sea.ask(LANE)[1] == pytest.approx(weight, abs=0.1)
+    for pattern in sea.map().patterns:
+        assert START_T <= pattern.first_seen < START_T + 900
+        assert sea.now - 120 <= pattern.last_seen <= sea.now
+    assert set(sea.sail([LANE], 2, 300).states().values()) == {"active", "dormant"}
+
+
+def turned(rows):
+    return rows[:, [0, 1, 2, 4, 3, 5]] * (1, 1, 1, 1, -1, 1)
+
+
+def in_knots(rows):
+    return rows * (1, 1, 1, 1.944, 1.944, 1)
+
+
+def scattered(rows):
+    rng = np.random.default_rng(int(rows[0, 0]))
+    return rows + rng.normal(0, (0, 6000, 6000, 0, 0, 0), rows.shape)
+
+
+@pytest.mark.parametrize("spoil", [turned, in_knots, scattered])
+def test_ten_minutes_of_a_bad_sensor_leave_no_trace_two_hours_later(spoil):
+    busy = replace(LANE, vessels_an_hour=600)
+    good, bad = (
+        Sea().sail([busy], 2, 300).sail([busy], 1 / 6, 30, fault).sail([busy], 2, 300)
+        for fault in (lambda rows: rows, spoil)
+    )
+    assert [p.id for p in bad.map().patterns] == [p.id for p in good.map().patterns]
+    assert bad.answered() <= 1.1 * good.answered()
+    _, weight, speed, _ = bad.ask(busy, -1000)
+    assert (weight, speed) == (pytest.approx(1, abs=0.01), pytest.approx(6, rel=0.01))
