@@ -22,6 +22,17 @@ wrong file does not want the rest of it. Only calls in doubt are taken over, and
 has some of their rows. A live source is the opposite case, since it cannot be read again, so its
 batches are stored whole and sent at the next start.
 
+## Another account, and a live backlog
+
+A ledger is one account's, so a second account counted a file again. A ledger shared through a world-writable folder
+would let any user mark rows as sent, and would not help another machine. Replicating marks would spend radio on
+advice. So a sender leaves a mark at each craft that it reaches: the sum of the rows' fingerprints, their number and their
+hours. A file that holds a marked one whole, as a grown log does, is known by the same sum over those rows.
+
+A live source's reports were in memory until a first craft answered, and a rotated key ended the process. They now go to
+the ledger twice a second, and one transaction turns them into batches. Before any craft has named its fleet they wait
+in a ledger of no fleet, and move by a key that makes a repeated move harmless.
+
 ## What the sync costs
 
 Seconds to send the New York week (about 825 batches), already read, to 12 craft on 3 shared cores.

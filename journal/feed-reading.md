@@ -16,9 +16,48 @@ back. So a file is read whole before anything is sent, and what is ambiguous is 
 A row shorter than the header was first accepted if it held every column in use. A line cut within
 its last used cell would have given a course of 25 for 255.5. Such a row is now skipped.
 
+## Checks in place of rules
+
+About forty inputs in the forms of real receivers and providers were misread by 0.2.0, half of them silently. Two
+general checks mend most.
+
+**Positions against what is said.** For each vessel, legs of 15 to 600 s and over 30 m give the ratio of reported
+velocity to that made good. A file is refused only if the quartiles are within 30% of each other, and the median is
+within 6% of a known unit's factor, or over 45° off. Other doubts are warnings, since a refusal has no override. It
+refuses also where `--speed-unit` was given, because a saved row cannot be taken back. The New York files and the six
+samples of formats pass.
+
+**Clocks against each other.** The rules are at the top of `sensors/_clock.py`. A log in which clocks disagree is read
+twice, so that the rows before the discovery are right too. Wrong guesses on the way:
+
+| Tried | What failed |
+|---|---|
+| A clock disagrees if its first reading lies outside two of the leader's | A logger 15 s ahead lies within a 20 s interval. Its latest reading must be tested too |
+| Anchoring a disagreeing clock anew after each reading of the leader | One that is read once in each interval never moved the time, so rows were an interval early |
+| Letting a known offset apply to any reading | A stopped `GGA` then dated the log's start by its end |
+| Advancing by every report's second, as 0.2.0 did | Vessels with stray clocks push the time on without bound. Each vessel is now compared only with itself |
+
+## Which library
+
+| Job | Handed to | Tried, and not taken |
+|---|---|---|
+| Dates | dateutil, at 30 µs for each distinct time. Guards remain for `UTC+2`, whose sign it turns, for zones by letters, and for the order of day and month, which it swaps silently | pandas' `guess_datetime_format` found no format for 3 of 10 spellings, among them `1/31/2024 2:05:09 PM` |
+| Rows | `csv` | `pandas.read_csv` read a line cut within its course as 25 for 255.5, and one stray quote left 2 rows of 53. With its own sniffing it found the times and positions in 58 of 72 variants of a Marine Cadastre file; this reader gives the expected result for 68, and refuses 4 with their cause |
+| Unpacking | One `open` of the standard library for each ending | |
+
+So the package did not shrink. It was meant to stay at 2,336 lines, and has about 3,000: the checks, the sort on disk,
+more sentences, and the live backlog with its verdicts came on top.
+
+## Memory
+
+Reports are sorted in runs on disk, and merged by windows of time. Ten copies of the New York week, 1,726,790 rows,
+with `--dry-run`, give the same output byte for byte:
+
+MEMORY
+
 ## Speed
 
-A Marine Cadastre table of 1,036,074 rows and 17 columns, on a busy machine; single runs.
+Of 0.2.0. A Marine Cadastre table of 1,036,074 rows and 17 columns, on a busy machine; single runs.
 
 | Version | Seconds to read |
 |---|---|

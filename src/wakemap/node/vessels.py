@@ -114,7 +114,8 @@ class Claims:
         rank = sum((len(its) // _FULL_CARD, craft) < mine for craft, its in rivals.items())
         # Twice as many craft wait each step longer: 14 s for the last of 1,000.
         wait_s = 1.5 + 1.25 * math.log2(1 + rank) if rank else 0.0
-        if now - self._in_touch_since_s < (2 * SPREAD_S if rivals else SPREAD_S):
+        # A craft first listens for the others' cards, and then waits its turn.
+        if now - self._in_touch_since_s < wait_s + (2 * SPREAD_S if rivals else SPREAD_S):
             wait_s = math.inf
         spread_s = SPREAD_S if rivals else 0.0
         verdicts = [
