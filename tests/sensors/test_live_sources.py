@@ -32,7 +32,16 @@ def net(tmp_path_factory):
 
 class Feed(subprocess.Popen):
     def __init__(self, net, *arguments):
-        command = [*net.inside("hub"), "timeout", "60", *WAKEMAP, "feed", *arguments, "--dry-run"]
+        command = [
+            *net.inside("hub"),
+            "timeout",
+            "--foreground",
+            "60",
+            *WAKEMAP,
+            "feed",
+            *arguments,
+            "--dry-run",
+        ]
         super().__init__(command, stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True)
         assert "Reading" in self.stderr.readline()
 
