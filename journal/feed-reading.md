@@ -53,7 +53,13 @@ more sentences, and the live backlog with its verdicts came on top.
 Reports are sorted in runs on disk, and merged by windows of time. Ten copies of the New York week, 1,726,790 rows,
 with `--dry-run`, give the same output byte for byte:
 
-MEMORY
+| | Peak resident memory | CPU seconds, single runs on a busy machine | 100,000 lines of NMEA |
+|---|---|---|---|
+| 0.2.0 | 381 MB | 11.4 | 3.2 s |
+| Now | 139 MB; it also runs in 300 MB of address space | 13.9 | 5.3 s |
+
+Splitting regular lines in bulk was dropped for one path through `csv`. At first that took 24 s, much of it in the garbage
+collector, which walked a list for each row; a flat list of cells, and numpy for plain ISO times, won most of it back.
 
 ## Speed
 
