@@ -19,6 +19,7 @@ from wakemap.lab.dst.footprint import footprint_bytes
 from wakemap.lab.dst.hosts import Disk, Host
 from wakemap.lab.dst.world import CALM, InRange, Trace, Weather, is_kind
 from wakemap.replication import wire
+from wakemap.replication.saving.keeper import RESIGN_AFTER_S
 from wakemap.replication.saving.placement import votes_needed
 from wakemap.replication.state.registers import (
     Answer,
@@ -116,6 +117,9 @@ class Storm:
             *(self._burst, self._censor, self._censor),
         ]
         chosen = random.sample(kinds, random.randint(3, len(kinds)))
+        if random.random() < 0.25:
+            chosen.append(self._recharge)
+            span_s += RESIGN_AFTER_S
         victims = random.sample(fleet.hosts, random.randint(2, len(fleet.hosts)))
 
         def strike() -> None:
@@ -148,6 +152,15 @@ class Storm:
     def _crash(self, host: Host) -> None:
         host.crash()
         self._after(self._span_s(), partial(self.fleet.boot, host))
+
+    def _recharge(self, host: Host) -> None:
+        """Off, or paused, for so long that its keepers resign."""
+        span_s = RESIGN_AFTER_S + self._random.uniform(0, 6)
+        if self._random.random() < 0.5:
+            host.paused_until = self._clock.now + span_s
+        else:
+            host.crash()
+            self._after(span_s, partial(self.fleet.boot, host))
 
     def _crash_mid_step(self, host: Host) -> None:
         self.fleet.boot(host)

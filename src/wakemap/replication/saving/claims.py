@@ -159,8 +159,9 @@ class Claims(Part):
         return len(votes.intersection(serving)) >= needed
 
     def _hopeful(self, claim: _Claim) -> bool:
-        votes = [self.may_vote(term, claim.votes) for term in self._ahead(claim)]
-        return all(votes) and all(map(self._post.may_reply, self._unresigned(claim)))
+        return all(map(self._post.may_reply, self._unresigned(claim))) and all(
+            self.may_vote(term, claim.votes) for term in self._ahead(claim)
+        )
 
     def _gather(self, claim: _Claim) -> None:
         stream = claim.stream
