@@ -87,4 +87,5 @@ def test_a_change_of_the_card_costs_four_bytes_a_vessel():
         harbour.clock.run(2)
     far = harbour.hosts[5].craft
     assert far.members.cards[1].presence.vessels == set(range(1, 202))
-    assert max(len(step) for *_, step in far.replica.entries[1].log) == 1 + 4 * 3
+    sizes = [len(step) for *_, step in far.replica.entries[1].log if len(step) > 1]
+    assert sizes == [1 + 4 * 200, 1 + 4 * 3]
