@@ -31,6 +31,15 @@ def behind(
 ) -> list[tuple[int, int]]:
     """The rank and the own slot wherever another craft's vector is behind this one's."""
 
+def ahead(
+    epochs: array[int],
+    marks: array[int],
+    own_slots: array[int],
+    own_epochs: array[int],
+    own_marks: array[int],
+) -> list[int]:
+    """The slots in which another craft's vector is ahead of this one's."""
+
 def unnamed(keys: array[int], epochs: array[int], named: array[int]) -> list[tuple[int, int, int]]:
     """The slot, key and epoch wherever `named` lacks the slot, or has another epoch."""
 

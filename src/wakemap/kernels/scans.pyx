@@ -72,6 +72,10 @@ def rise(
             until_leap -= 1
 
 
+cdef inline bint follows(long long epoch, long long mark, long long other, long long its) noexcept:
+    return epoch > other or (epoch == other and mark > its)
+
+
 def behind(
     const int[::1] ranked,
     const long long[::1] epochs,
@@ -85,12 +89,24 @@ def behind(
     for rank in range(len(ranked)):
         slot = ranked[rank]
         own = own_slots[slot]
-        if own_epochs[own] > epochs[slot] or (
-            own_epochs[own] == epochs[slot] and own_marks[own] > marks[slot]
-        ):
-            if own:
-                found.append((rank, own))
+        if own and follows(own_epochs[own], own_marks[own], epochs[slot], marks[slot]):
+            found.append((rank, own))
     return found
+
+
+def ahead(
+    const long long[::1] epochs,
+    const long long[::1] marks,
+    const int[::1] own_slots,
+    const long long[::1] own_epochs,
+    const long long[::1] own_marks,
+):
+    cdef int slot
+    return [
+        slot
+        for slot in range(1, len(epochs))
+        if follows(epochs[slot], marks[slot], own_epochs[own_slots[slot]], own_marks[own_slots[slot]])
+    ]
 
 
 def unnamed(const long long[::1] keys, const long long[::1] epochs, const long long[::1] named):

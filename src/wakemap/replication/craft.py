@@ -24,6 +24,7 @@ from wakemap.replication.saving.saves import Saves
 from wakemap.replication.saving.settling import Settling
 from wakemap.replication.saving.writer import Fold, Outcome, Submission
 from wakemap.replication.spread import Spread
+from wakemap.replication.spread.broadcast import Broadcasting
 from wakemap.replication.spread.pace import TICK_S
 from wakemap.replication.spread.pull import Pulling
 from wakemap.replication.state.registers import (
@@ -56,7 +57,9 @@ class Settings:
     signed_roster: bytes
     seeds: Sequence[str] = ()
     short_range: bool = False
-    """Most craft are out of its reach, so only those that `peers` has up are tried."""
+    """It has a radio. Most craft are out of its reach, so only those that it hears are tried."""
+    direct: bool = True
+    """It has a link at `address`, on which any craft may be sought."""
 
 
 class Craft:
@@ -75,7 +78,7 @@ class Craft:
         rosters = filter(None, (codec.read_roster(settings.signed_roster), ledger.roster))
         roster = ledger.roster = max(rosters, key=lambda roster: roster.version)
         self.replica = replica = Replica(me, io, codec)
-        self.peers = peers = Peers(io)
+        self.peers = peers = Peers(io, settings.direct)
         self.members = members = Members(me, settings.machine, roster, io, replica, peers)
         self._post = post = Post(io, members, peers, settings.short_range)
         shared = Shared(io, codec, ledger, replica, members, peers, post)
@@ -87,9 +90,15 @@ class Craft:
         post.answer, post.on_reply = self._keeper.answer, self._on_reply
         self._settling = Settling(shared)
         self._origin = origin = Origin(shared, placement, saves, claims)
-        presence = Presence(settings.address, settings.machine)
+        presence = Presence(settings.address if settings.direct else "", settings.machine)
         self._recovery = Recovery(shared, presence, overlay, origin)
-        self._spreads: list[Spread] = [Pulling(shared, overlay, self._recovery.on_pulled)]
+        self._spreads: list[Spread] = []
+        on_exchanged, self._direct = self._recovery.on_pulled, settings.direct
+        if settings.direct:
+            self._spreads.append(Pulling(shared, overlay, on_exchanged))
+        if settings.short_range:
+            self._radio = Broadcasting(shared, on_exchanged, self._on_letter, self._able)
+            self._spreads.append(self._radio)
         replica.offer(roster)
         replica.on_change = self._on_change
         for whole in checkpoint:
@@ -167,7 +176,8 @@ class Craft:
             self._origin.tick()
             return
         self.peers.tick()
-        self.overlay.tick()
+        if self._direct:
+            self.overlay.tick()
         if self._recovery.caught_up:
             self._post.tick()
             self._keeper.tick()
@@ -196,11 +206,23 @@ class Craft:
             message = wire.decode(whole)
         self._dispatch(craft, address, message)
 
+    def receive_frame(self, craft: int, source: str, frame: bytes, vouched: bool) -> None:
+        """Takes a broadcast of an authenticated craft. `vouched`: it has a tag for this one."""
+        if craft != self.me and not self.members.roster.retired & {craft, self.me}:
+            self._radio.on_frame(craft, wire.ON_AIR + source, frame, vouched)
+
+    def _on_letter(self, craft: int, address: str, message: wire.Message) -> None:
+        self.peers.heard(craft, address)
+        self._dispatch(craft, address, message)
+
+    def _able(self) -> bool:
+        return self._recovery.caught_up and not self.io.disk_is_slow and not self.retired
+
     def _dispatch(self, craft: int, address: str, message: wire.Message) -> None:
         for spread in self._spreads:
             if spread.receive(craft, address, message, self._recovery.caught_up):
                 return
-        able = self._recovery.caught_up and not self.io.disk_is_slow and not self.retired
+        able = self._able()
         reply = self.peers.parcels.send
         match message:
             case wire.Note(note) if isinstance(note, Reply):

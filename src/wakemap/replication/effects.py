@@ -26,6 +26,8 @@ class Effects:
         """How late the driver has been for some seconds: the craft is short of processor time."""
         self.random = random
         self.datagrams: list[tuple[str, bytes]] = []
+        self.frames: list[tuple[bytes, list[int]]] = []
+        """To broadcast, each with the craft that need a pairwise tag on it."""
         self._next: _Commit | None = None
         self._flight: _Commit | None = None
 
@@ -51,6 +53,10 @@ class Effects:
     def take_datagrams(self) -> list[tuple[str, bytes]]:
         datagrams, self.datagrams = self.datagrams, []
         return datagrams
+
+    def take_frames(self) -> list[tuple[bytes, list[int]]]:
+        frames, self.frames = self.frames, []
+        return frames
 
     def take_commit(self) -> dict[str, bytes] | None:
         """Records to write atomically and fsync, after which the driver calls `committed`."""

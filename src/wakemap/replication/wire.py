@@ -13,7 +13,6 @@ from wakemap.replication.state.registers import (
     Advance,
     Count,
     Epoch,
-    Key,
     Question,
     Reply,
     Serial,
@@ -22,6 +21,8 @@ from wakemap.replication.state.registers import (
 )
 
 VERSION = 2
+ON_AIR = "air "
+"""What begins the address of a craft that was heard on a radio of short range."""
 MAX_REGISTERS = 1 << 17
 FRAGMENT_BYTES = 1196
 """With its headers, a fragment fits the 1,280 bytes that every IPv6 path carries."""
@@ -54,7 +55,7 @@ class Pull(_Message, tag=2):
     """The asker's version vector, as a change to an earlier one. See `vectors`."""
 
     base: Tag
-    names: list[tuple[Slot, Key, Epoch]]
+    names: bytes
     counts: bytes
     lanes: Annotated[int, Meta(ge=1, le=ALL_LANES)] = ALL_LANES
     """A bit for each remainder of a key by `LANES`: the registers that it asks for."""

@@ -3,7 +3,6 @@
 from collections.abc import Collection, Iterable
 from dataclasses import replace
 from itertools import count, permutations
-from operator import ne
 
 from msgspec import structs
 
@@ -49,15 +48,15 @@ class Fleet:
     def _provision(self, craft: int) -> Host:
         self.sensors.append(Sensor(craft, self.clock, self.checker, self.hosts, self.batches))
         settings = Settings(craft, next(self._addresses), craft, toy.sign_roster(self.roster))
-        settings = replace(settings, short_range=self.network.in_range is not None)
+        on_air = self.network.in_range is not None
+        settings = replace(settings, short_range=on_air, direct=not on_air)
         return self._new_host(settings, Disk(provisioned()))
 
     def boot(self, host: Host) -> None:
-        """Starts it unless it runs, with the present addresses of a few craft in range as seeds."""
+        """Starts it unless it runs, with the present addresses of the next few craft as seeds."""
         if host.craft is None and host in self.hosts:
             others = sorted(self.serving, key=lambda other: (other.me <= host.me, other.me))
-            near = self.network.in_range or ne
-            seeds = [o.address for o in others if o.me != host.me and near(host.me, o.me)][:_SEEDS]
+            seeds = [o.address for o in others if o.me != host.me and o.settings.direct][:_SEEDS]
             host.settings = replace(host.settings, seeds=seeds)
             host.boot()
 
@@ -72,6 +71,7 @@ class Fleet:
         others = (other for other in self.serving if other.me != host.me)
         return (
             host.craft is not None
+            and not host.settings.short_range
             and not any(other.address in host.settings.seeds for other in self.serving)
             and set(host.craft.members.cards) <= {host.me}
             and not any(knows(host, other) or knows(other, host) for other in others)

@@ -83,6 +83,8 @@ class Host:
         self.craft = Craft(self.settings, io, CODEC, self.disk.records, self.disk.checkpoint)
         self._network.receivers[self.address] = self._receive
         self._network.craft_at[self.address] = self.me
+        if self.settings.short_range:
+            self._network.radios[self.address] = self._receive_frame
         self._tick_at = inf
         self._set_timer(self.craft)
         self._later(self.checkpoint_every_s * random.uniform(0.5, 1.5), self._checkpoint_often)
@@ -97,6 +99,7 @@ class Host:
         self.craft = self._commit = None
         self._on_hold.clear()
         del self._network.receivers[self.address]
+        self._network.radios.pop(self.address, None)
 
     def step(self, call: Callable[[Craft], object]) -> None:
         """Calls into the core, if it runs, once any pause is over."""
@@ -115,12 +118,15 @@ class Host:
         if craft.ready != was_ready:
             clock.log(f"{self} {'is ready' if craft.ready else 'stops answering'}")
         self._observer.on_step(self, craft)
-        datagrams = craft.io.take_datagrams()
+        datagrams, frames = craft.io.take_datagrams(), craft.io.take_frames()
         self.steps_to_live -= 1
         if self.steps_to_live <= 0:
             datagrams = datagrams[: clock.random.randint(0, len(datagrams))]
+            frames = frames[: clock.random.randint(0, len(frames))] if frames else []
         for address, datagram in datagrams:
             self._network.send(self.me, self.address, address, datagram)
+        for frame, audience in frames:
+            self._network.broadcast(self.me, self.address, frame, audience)
         if (records := craft.io.take_commit()) is not None:
             self._commit = records, clock.now
             self._later(self.fsync_s * clock.random.uniform(0.2, 1.8), self._finish_commit)
@@ -162,6 +168,9 @@ class Host:
 
     def _receive(self, sender: int, address: str, datagram: bytes) -> None:
         self.step(lambda craft: craft.receive(sender, address, datagram))
+
+    def _receive_frame(self, sender: int, source: str, frame: bytes, vouched: bool) -> None:
+        self.step(lambda craft: craft.receive_frame(sender, source, frame, vouched))
 
     def _tick(self, craft: Craft) -> None:
         if craft.io.now >= self._tick_at:

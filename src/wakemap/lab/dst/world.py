@@ -4,10 +4,12 @@ import heapq
 from collections import Counter
 from collections.abc import Callable
 from dataclasses import dataclass
+from functools import partial
 from itertools import count
 from random import Random
 
 from wakemap.replication import wire
+from wakemap.replication.spread import frames
 
 Trace = Callable[[str], None]
 Drops = Callable[[str, str, wire.Message], bool]
@@ -71,6 +73,7 @@ class Network:
         self.in_range = in_range
         self.craft_at: dict[str, int] = {}
         self.receivers: dict[str, Receiver] = {}
+        self.radios: dict[str, Callable[[int, str, bytes, bool], None]] = {}
         self.weather = CALM
         self._drops: Drops | None = None
         self.log_messages = False
@@ -111,20 +114,47 @@ class Network:
         return max(self._calm_since, *(self._mended_at.get(way, 0.0) for way in ((a, b), (b, a))))
 
     def send(self, craft: int, source: str, target: str, datagram: bytes) -> None:
-        random, weather = self._clock.random, self.weather
-        lost = self._parted(source, target) or random.random() < weather.loss
-        lost = lost or bool(self.drops and self.drops(source, target, wire.decode(datagram)))
-        if self.log_messages:
-            arrow = "-x" if lost else "->"
-            self._clock.log(f"    {source} {arrow} {target} {wire.decode(datagram)!r:.160}")
-        if lost:
-            return
-        self.sent_bytes[source, target] += len(datagram)
-
         def arrive() -> None:
             if receiver := self.receivers.get(target):
                 receiver(craft, source, datagram)
 
+        looked_at = self.drops or self.log_messages
+        messages = [wire.decode(datagram)] if looked_at else []
+        self._carry(source, target, len(datagram), messages, self._parted(source, target), arrive)
+
+    def broadcast(self, craft: int, source: str, frame: bytes, audience: list[int]) -> None:
+        """Each craft in range loses it by itself. A letter that is to be lost takes its frame."""
+
+        def arrive(target: str, vouched: bool) -> None:
+            if radio := self.radios.get(target):
+                radio(craft, source, frame, vouched)
+
+        parts = frames.decode(frame)[3] if self.drops or self.log_messages else []
+        letters = [part for part in parts if isinstance(part, frames.Letter)]
+        for target in self.radios:
+            if target != source and not self._parted(source, target):
+                reader = self.craft_at[target]
+                messages = [wire.decode(part.message) for part in letters if reader in part.to]
+                then = partial(arrive, target, reader in audience)
+                self._carry(source, target, len(frame), messages, False, then)
+
+    def _carry(
+        self,
+        source: str,
+        target: str,
+        size: int,
+        messages: list[wire.Message],
+        lost: bool,
+        arrive: Callable[[], None],
+    ) -> None:
+        random, weather, drops = self._clock.random, self.weather, self.drops
+        lost = lost or random.random() < weather.loss
+        lost = lost or bool(drops and any(drops(source, target, message) for message in messages))
+        for message in messages if self.log_messages else ():
+            self._clock.log(f"    {source} {'-x' if lost else '->'} {target} {message!r:.160}")
+        if lost:
+            return
+        self.sent_bytes[source, target] += size
         for _ in range(1 + (random.random() < weather.repeats)):
             spread_s = 10.0 if random.random() < weather.stragglers else weather.jitter_s
             self._clock.after(weather.delay_s + random.random() * spread_s, arrive)

@@ -59,8 +59,12 @@ class Overlay(Part):
             self._reviewed = self._io.now if due else reviewed_at, self._peers.changes
             self._choose_links()
 
+    def _up(self) -> dict[int, None]:
+        """But for those that only the radio reaches."""
+        return dict.fromkeys(filter(self._peers.is_linked, self._peers.up))
+
     def _choose_links(self) -> None:
-        up, now = self._peers.up, self._io.now
+        up, now = self._up(), self._io.now
         links: list[int] = []
         for ring in range(RINGS):
             # In a large fleet a repeat is rare, and skipping it would overload the next craft.
@@ -81,7 +85,9 @@ class Overlay(Part):
             if craft in taken:
                 continue
             if craft in peers.up:
-                return craft
+                if peers.is_linked(craft):
+                    return craft
+                continue
             if not peers.is_down(craft):
                 peers.watch(craft)
                 break
@@ -92,7 +98,7 @@ class Overlay(Part):
     def _hunt(self) -> None:
         """With too few craft in reach, pings the whole fleet in a burst, and then slowly."""
         peers = self._peers
-        if len(peers.up) >= min(_FEWEST_LINKS, len(self._members.others)):
+        if len(self._up()) >= min(_FEWEST_LINKS, len(self._members.others)):
             self._hunt_ticks = 0
             return
         if self._io.now - self._hunted_at < peers.rtt_s:  # Replies to the last round may be near.

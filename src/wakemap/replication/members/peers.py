@@ -4,6 +4,7 @@ Only a reply counts as a sign of life, so a link that works one way is down. No 
 depends on these judgements: a wrong one costs time.
 """
 
+from collections.abc import Callable
 from dataclasses import dataclass, field
 from itertools import islice
 from math import inf
@@ -37,9 +38,23 @@ class _Peer:
     samples_s: list[float] = field(default_factory=list)
 
 
+class _Routes(Parcels):
+    """What is for a craft that was heard on the radio goes in its frames, not in parcels."""
+
+    on_air: Callable[[str, wire.Message], None] | None = None
+
+    def send(self, address: str, message: wire.Message) -> None:
+        if self.on_air and address.startswith(wire.ON_AIR):
+            self.on_air(address, message)
+        else:
+            super().send(address, message)
+
+
 class Peers:
-    def __init__(self, io: Effects) -> None:
+    def __init__(self, io: Effects, direct: bool = True) -> None:
+        """Without a `direct` link, it reaches only those that it hears."""
         self._io = io
+        self._direct = direct
         self._peers: dict[int, _Peer] = {}
         self._awaited: dict[int, _Peer] = {}
         self._listed: dict[int, str] = {}
@@ -52,7 +67,7 @@ class Peers:
         """The typical round trip, which one slow craft does not move."""
         self._long_rtt_s = 0.0
         self._sampled = False
-        self.parcels = Parcels(io, lambda: self.timeout_s)
+        self.parcels = _Routes(io, lambda: self.timeout_s)
 
     @property
     def timeout_s(self) -> float:
@@ -67,10 +82,16 @@ class Peers:
         peer = self._peers.get(craft)
         return peer.address if peer else None
 
+    def is_linked(self, craft: int) -> bool:
+        """Whether it has an address on a direct link."""
+        return not (self.address(craft) or wire.ON_AIR).startswith(wire.ON_AIR)
+
     def locate(self, craft: int, address: str) -> None:
         """The address on the craft's card, which is gone back to when any other fails."""
-        self._listed[craft] = address
-        self._use(craft, address)
+        if address and self._direct:
+            self._listed[craft] = address
+            if self.is_linked(craft) or craft not in self.up:
+                self._use(craft, address)
 
     def _use(self, craft: int, address: str) -> None:
         peer = self._peers.get(craft)

@@ -55,7 +55,7 @@ class Replies(Part):
         if asker.matched and asker.matched[0] is keys and asker.matched[1] == len(entries):
             return
         asker.matched = keys, len(entries)
-        asker.own_slots = array("i", [e.slot if e else 0 for e in map(entries.get, keys)])
+        asker.own_slots = self._replica.slots_of(keys)
         asker.lacking = [entries[key] for key in sorted(entries.keys() - keys)]
 
     def _news(self, asker: _Asker, vector: Vector, lanes: int, caught_up: bool) -> wire.News:

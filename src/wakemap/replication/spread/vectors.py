@@ -9,12 +9,44 @@ equal vectors, whatever was lost or repeated on the way.
 import zlib
 from array import array
 from collections.abc import Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
+from itertools import accumulate, count, pairwise
+
+import msgspec
 
 from wakemap.kernels import rice, scans
 from wakemap.replication import wire
+from wakemap.replication.state.registers import Epoch, Key
 
 _DORMANT_AFTER_PULLS = 16
+_Name = tuple[int, int, int]
+"""A slot, its key and its epoch."""
+
+
+def _pack_names(names: list[_Name]) -> bytes:
+    """By columns, and each number in only as many bytes as it has."""
+    if not names:
+        return b""
+    slots, keys, epochs = zip(*names, strict=True)
+    numbers = [n for key, epoch in zip(keys, epochs, strict=True) for n in (key >> 16, epoch)]
+    sizes = [(number.bit_length() + 7) // 8 for number in numbers]
+    gaps = [b - a - 1 for a, b in pairwise((0, *slots))]
+    index = rice.pack(gaps, [key & 0xFFFF for key in keys], sizes)
+    return index + b"".join(map(int.to_bytes, numbers, sizes))[::-1]  # Read from the end.
+
+
+def _unpack_names(data: bytes) -> list[_Name]:
+    if not data:
+        return []
+    gaps, crafts, sizes = rice.unpack(data, 3)
+    if max(sizes, default=0) > 8:
+        raise ValueError("a name is out of range")
+    ends, tail = accumulate(sizes, initial=0), data[::-1]
+    numbers = [int.from_bytes(tail[start:end]) for start, end in pairwise(ends)]
+    slots = accumulate(gap + 1 for gap in gaps)
+    keys = (nonce << 16 | craft for nonce, craft in zip(numbers[::2], crafts, strict=True))
+    names = list(zip(slots, keys, numbers[1::2], strict=True))
+    return msgspec.convert(names, list[tuple[wire.Slot, Key, Epoch]])
 
 
 @dataclass(slots=True)
@@ -47,16 +79,40 @@ class Vector:
         names = scans.unnamed(keys, epochs, self.epochs)
         vector = self._named(names)
         rises = scans.rises(vector.ranked, vector.marks, marks)
-        pull = wire.Pull(self.tag, names, rice.pack(*rises), lanes)
+        pull = wire.Pull(self.tag, _pack_names(names), rice.pack(*rises), lanes)
         return pull, vector._risen(pull, rises)
 
     def after(self, pull: wire.Pull) -> "Vector":
         try:
-            return self._named(pull.names)._risen(pull, rice.unpack(pull.counts, 4))
+            return self._named(_unpack_names(pull.names))._risen(pull, rice.unpack(pull.counts, 4))
         except IndexError:
             raise ValueError("a pull refers to slots that it never named") from None
 
-    def _named(self, names: list[tuple[int, int, int]]) -> "Vector":
+    def next_ranks(self) -> "array[int]":
+        """The slots, with those that changed lately first."""
+        return scans.rank(self.quiet, _DORMANT_AFTER_PULLS)
+
+    def next_places(self) -> list[int]:
+        """Each slot's place in `next_ranks`."""
+        ranks = self.next_ranks()
+        return sorted(range(len(ranks)), key=ranks.__getitem__)
+
+    def packed(self) -> tuple[bytes, bytes]:
+        names = _pack_names(list(zip(count(), self.keys, self.epochs))[1:])
+        return names, rice.pack(self.marks, self.quiet)
+
+    @staticmethod
+    def unpacked(tag: int, names: bytes, columns: bytes) -> "Vector":
+        marks, quiet = rice.unpack(columns, 2)
+        try:
+            vector = Vector.empty(tag)._named(_unpack_names(names))
+        except IndexError:
+            raise ValueError("a vector with a gap in its slots") from None
+        if not len(marks) == len(quiet) == len(vector.keys) or max(marks) >> 49:
+            raise ValueError("a vector whose columns do not fit")
+        return replace(vector, tag=tag, marks=array("q", marks), quiet=bytearray(quiet))
+
+    def _named(self, names: list[_Name]) -> "Vector":
         keys, epochs, marks, quiet = self.keys, self.epochs, self.marks[:], self.quiet[:]
         if names:
             keys, epochs = keys[:], epochs[:]

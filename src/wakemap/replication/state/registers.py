@@ -283,7 +283,8 @@ Pinned = Asking | Reply
 
 
 class Presence(Struct, frozen=True, array_like=True):
-    address: Annotated[str, Meta(pattern=r"^[0-9a-f.:\[\]]{3,47}:[0-9]{1,5}$")]
+    address: Annotated[str, Meta(pattern=r"^([0-9a-f.:\[\]]{3,47}:[0-9]{1,5})?$")]
+    """Empty if it has only a radio."""
     machine: Serial
     listed: Serial = 0
     """How many craft the roster on its disk lists."""

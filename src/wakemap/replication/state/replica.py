@@ -5,7 +5,7 @@ The one merge rule: a register replaces the one that is held if its `(epoch, mar
 
 from array import array
 from collections import deque
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from math import inf
 from typing import Any, Generic, TypeVar
 
@@ -84,6 +84,8 @@ class Replica:
         """Streams that changed since the driver last emptied this."""
         self.on_change: Callable[[Register], None] = lambda register: None
         """Told of each change but other craft's summaries and heartbeats."""
+        self.on_step: Callable[[Entry[Any], int, int], None] | None = None
+        """Told of every change, with the epoch and mark before it."""
 
     def version(self, key: int) -> Version:
         entry = self.entries.get(key)
@@ -91,6 +93,9 @@ class Replica:
 
     def forget_hearing(self) -> None:
         self.heard_at[:] = array("d", [-inf]) * len(self.heard_at)
+
+    def slots_of(self, keys: Iterable[int]) -> "array[int]":
+        return array("i", [entry.slot if entry else 0 for entry in map(self.entries.get, keys)])
 
     def lacks(self, key: int, epoch: int, mark: int) -> bool:
         entry = self.entries.get(key)
@@ -101,8 +106,10 @@ class Replica:
         if self.lacks(register.key, register.epoch, register.mark):
             if isinstance(register, Summary):
                 register = register.public()
-            entry = self.entries.get(register.key) or self._add(register)
-            self._set(entry, register, self._codec.step_between(entry.register, register))
+            if entry := self.entries.get(register.key):
+                self._set(entry, register, self._codec.step_between(entry.register, register))
+            else:
+                self._set(self._add(register), register, None)
 
     def offer_whole(self, whole: Whole) -> None:
         if self.lacks(whole.key, whole.epoch, whole.mark):
@@ -110,15 +117,16 @@ class Replica:
             if entry := self.entries.get(whole.key):
                 entry.whole_bytes = len(whole.data)
 
-    def offer_steps(self, entry: Entry[Any], epoch: int, mark: int, steps: Sequence[bytes]) -> None:
-        """Takes those of the steps from `(epoch, mark)` that go on from what is held."""
+    def offer_steps(self, entry: Entry[Any], epoch: int, mark: int, steps: Sequence[bytes]) -> bool:
+        """Takes the steps from `(epoch, mark)` that are new. True if they end at what is held."""
         if mark != entry.mark or epoch != entry.epoch:
             known = entry.steps_from(epoch, mark)
             if known is None or known != steps[: len(known)]:
-                return
+                return False
             steps = steps[len(known) :]
         for step in steps:
             self._set(entry, self._codec.after(entry.register, step), step)
+        return True
 
     def _add(self, register: Register) -> Entry[Any]:
         entry = Entry(len(self.keys), register)
@@ -135,6 +143,9 @@ class Replica:
         return entry
 
     def _set(self, entry: Entry[Any], register: Any, step: bytes | None) -> None:
+        if self.on_step:
+            new = register is entry.register
+            self.on_step(entry, -1 if new else entry.epoch, 0 if new else entry.mark)
         if step is None:
             entry.log.clear()
         else:

@@ -1,0 +1,311 @@
+"""Spreading on radios of short range, which relay nothing: each craft talks to all in range.
+
+It has no root, tree, clock or positions. A frame goes out a few times a second, and at once for a
+save. It carries whatever is due: letters, the steps that `relay` picks, `wants`, and about once a
+second the change of the sender's vector, which its `neighbours` mirror. `airtime` keeps all but
+letters and vectors from filling the channel.
+"""
+
+from collections import OrderedDict
+from collections.abc import Callable
+from math import inf
+
+from wakemap.replication import wire
+from wakemap.replication.part import Part, Shared
+from wakemap.replication.spread import OnExchanged, frames, runs
+from wakemap.replication.spread.airtime import Airtime
+from wakemap.replication.spread.letters import Letters
+from wakemap.replication.spread.neighbours import Neighbour, Neighbours
+from wakemap.replication.spread.pace import TICK_S
+from wakemap.replication.spread.relay import Relay
+from wakemap.replication.spread.vectors import Vector
+from wakemap.replication.spread.wants import Wants
+from wakemap.replication.state.replica import Entry
+
+FRAME_EVERY_S = 0.25
+VECTOR_EVERY_S = 1.0
+ANSWER_WITHIN_S = 0.05
+OWN_STEP_WITHIN_S = 0.1
+_LIST_EVERY_VECTORS = 4
+_LOGGED_CHANGES = 12
+_ASK_EVERY_S = 0.4
+_ASK_FOR_SNAPSHOT_EVERY_S = 2.0
+_SNAPSHOT_LASTS_S = 5.0
+_ENOUGH_MIRRORS = 3
+_NEWCOMERS_WAIT_S = 3.0
+_TARGET_LASTS_S = 60.0
+_TAG_BITS = 0xFFFFFFFF
+
+Deliver = Callable[[int, str, wire.Message], None]
+
+
+class Broadcasting(Part):
+    def __init__(
+        self, shared: Shared, on_exchanged: OnExchanged, deliver: Deliver, able: Callable[[], bool]
+    ) -> None:
+        super().__init__(shared)
+        now = shared.io.now
+        self._on_exchanged, self._deliver, self._able = on_exchanged, deliver, able
+        self._neighbours = Neighbours()
+        self._relay = Relay(self._neighbours, shared.codec)
+        self._wants = Wants(self._neighbours, shared.replica)
+        self._letters = Letters()
+        self._airtime = Airtime(now)
+        self._assembly = frames.Assembly()
+        self._shown = Vector.empty(-1 - shared.io.random.getrandbits(31))
+        self._ranks = [0]
+        self._changes = OrderedDict[int, tuple[bytes, int]]()
+        """By base: each encoded, and the tag that it leads to."""
+        self._resend: dict[int, bytes] = {}
+        self._snapshot = -inf, b"", 0
+        self._snapshot_wanted = False
+        self._vectors = self._lists_due = 0
+        self._target: tuple[Neighbour, Vector, bool, float] | None = None
+        self._booted_at = self._frame_at = self._vector_at = self._tick_at = now
+        self._asked_for_snapshot_at = -inf
+        shared.replica.on_step = self._relay.on_change
+        shared.peers.parcels.on_air = self._post_letter
+
+    @property
+    def due_at(self) -> float:
+        return min(self._frame_at, self._tick_at)
+
+    # Sending.
+
+    def _post_letter(self, address: str, message: wire.Message) -> None:
+        if isinstance(message, wire.Published):  # The step itself tells them.
+            self._hurry(OWN_STEP_WITHIN_S)
+        elif neighbour := self._neighbours.by_address.get(address):
+            self._letters.post(neighbour.craft, message)
+            self._hurry(0.0)
+
+    def _hurry(self, within_s: float) -> None:
+        self._frame_at = min(self._frame_at, self._io.now + within_s)
+
+    def tick(self, caught_up: bool, ready: bool) -> None:
+        now, random = self._io.now, self._io.random
+        self._tick_at = now + TICK_S * 1.3
+        if not ready:
+            self._catch_up()
+        if now < self._frame_at:
+            return
+        self._frame_at = now + FRAME_EVERY_S * random.uniform(0.7, 1.3)
+        budget, tag = self._airtime.budget(now), self._shown.tag
+        parts = self._letters.take(now)
+        asked = [*self._lost(now), *self._wants.due(now, caught_up, self._airtime.spare)]
+        plain = [*map(frames.encode_part, asked), *self._resend.values()]
+        self._resend = {}
+        if self._snapshot_wanted and budget > 0:
+            plain += (snapshot := self._make_snapshot())
+            budget -= sum(map(len, snapshot))
+        index, steps, long = self._relay.take(self._shown, self._ranks, budget)
+        plain += long
+        if now >= self._vector_at - FRAME_EVERY_S / 2 * bool(parts or plain or index):
+            plain += self._next_vector(caught_up)
+        self._send(tag, index, steps, parts + [(part, []) for part in plain])
+        if self._relay.backlog and budget > 0:
+            self._hurry(TICK_S * random.uniform(0.5, 1.5))
+
+    def _send(
+        self, tag: int, index: bytes, steps: bytes, parts: list[tuple[bytes, list[int]]]
+    ) -> None:
+        filled: list[bytes] = []
+        audience: set[int] = set()
+        room = frames.ROOM_BYTES - len(index) - len(steps)
+        for part, to in parts:
+            for piece in frames.pieces(part):
+                if len(piece) > room or len(audience.union(to)) > frames.MOST_TAGS:
+                    self._emit(frames.encode(tag, index, steps, filled), audience)
+                    filled, audience, room, index, steps = [], set(), frames.ROOM_BYTES, b"", b""
+                filled.append(piece)
+                audience.update(to)
+                room -= len(piece)
+        if filled or index:
+            self._emit(frames.encode(tag, index, steps, filled), audience)
+
+    def _emit(self, frame: bytes, audience: set[int]) -> None:
+        self._airtime.on_frame(len(frame), own=True)
+        self._io.frames.append((frame, sorted(audience)))
+
+    def _next_vector(self, caught_up: bool) -> list[bytes]:
+        now, replica, neighbours = self._io.now, self._replica, self._neighbours
+        pause_s = VECTOR_EVERY_S if caught_up else FRAME_EVERY_S
+        self._vector_at = now + pause_s * self._io.random.uniform(0.85, 1.15)
+        neighbours.expire(now)
+        near = neighbours.by_bit.values()
+        crowd = 1 + max([len(neighbours), *(len(n.hears) for n in near)])
+        worst = max((n.beacon.load for n in near), default=0)
+        self._airtime.review(len(self._members.others) + 1, crowd, worst)
+        base = self._shown.tag
+        pull, self._shown = self._shown.pull_to(replica.keys, replica.epochs, replica.marks)
+        self._ranks = self._shown.next_places()
+        change = frames.encode_part(frames.Change(base, pull.names, pull.counts))
+        self._changes[base] = change, self._shown.tag
+        if len(self._changes) > _LOGGED_CHANGES:
+            self._changes.popitem(last=False)
+        self._vectors += 1
+        self._lists_due = 2 if neighbours.changed else max(self._lists_due - 1, 0)
+        lists = self._lists_due or not self._vectors % _LIST_EVERY_VECTORS
+        hears = neighbours.listed() if lists else None
+        beacon = frames.Beacon(caught_up, self._able(), self._airtime.load, hears)
+        return [frames.encode_part(beacon), change]
+
+    def _since(self, tag: int | None) -> dict[int, bytes]:
+        """The changes from that vector to the newest, by base."""
+        changes: dict[int, bytes] = {}
+        while tag is not None and tag in self._changes and tag not in changes:
+            changes[tag], tag = self._changes[tag]
+        return changes
+
+    def _make_snapshot(self) -> list[bytes]:
+        """The same one serves for a while, so that the pieces of several sendings add up."""
+        now, (made_at, _, tag) = self._io.now, self._snapshot
+        if now - made_at > _SNAPSHOT_LASTS_S or not (
+            tag == self._shown.tag or tag in self._changes
+        ):
+            snapshot = frames.Snapshot(self._shown.tag, *self._shown.packed())
+            self._snapshot = now, frames.encode_part(snapshot), snapshot.tag
+        self._snapshot_wanted = False
+        return [self._snapshot[1], *self._since(self._snapshot[2]).values()]
+
+    def _lost(self, now: float) -> list[frames.Lost]:
+        """Asks for the vectors that it missed. A new mirror is costly, and a few will do."""
+        near = self._neighbours.by_bit.values()
+        asks = []
+        for neighbour in near:
+            if not neighbour.lost or now - neighbour.asked_at < _ASK_EVERY_S:
+                continue
+            if neighbour.mirror is None:
+                pause_s = _ASK_FOR_SNAPSHOT_EVERY_S
+                enough = sum(not n.lost for n in near) >= _ENOUGH_MIRRORS
+                if now - neighbour.asked_at < pause_s or (
+                    now - self._asked_for_snapshot_at
+                    < pause_s * (0.1 + enough * (0.4 if self._airtime.spare else 2))
+                ):
+                    continue
+                self._asked_for_snapshot_at = now
+            neighbour.asked_at = now
+            asks.append(frames.Lost(neighbour.craft, neighbour.mirror.tag if neighbour.mirror else None))
+        return asks
+
+    # Receiving.
+
+    def receive(self, craft: int, address: str, message: wire.Message, caught_up: bool) -> bool:
+        return False
+
+    def on_frame(self, craft: int, address: str, frame: bytes, vouched: bool) -> None:
+        """`vouched` says that the frame has a pairwise tag for this craft."""
+        self._airtime.on_frame(len(frame))
+        tag, index, steps, parts = frames.decode(frame)
+        neighbour = self._neighbours.heard(craft, address, self._io.now)
+        if vouched or self._members.me in neighbour.hears:
+            self._peers.heard(craft, address)
+            self._peers.answered(craft)
+        mirror, self._relay.served = neighbour.mirror, neighbour.reach
+        try:
+            if mirror and mirror.tag & _TAG_BITS == tag:
+                if neighbour.lost or neighbour.held:
+                    neighbour.regain()
+                if index:
+                    self._take_steps(neighbour, mirror, index, steps)
+            else:
+                if mirror and not neighbour.lost:
+                    self._airtime.on_vector(lost=True)
+                neighbour.awaited = tag
+                neighbour.held.append((tag, index, steps))
+            for part in parts:
+                self._on_part(neighbour, part, vouched)
+        finally:
+            self._relay.served = 0
+
+    def _on_part(self, neighbour: Neighbour, part: frames.Part, vouched: bool) -> None:
+        me, replica = self._members.me, self._replica
+        match part:
+            case frames.Letter() | frames.Ack():
+                mine = me in part.to if isinstance(part, frames.Letter) else me == part.to
+                if mine and vouched and (message := self._letters.open(neighbour.craft, part)):
+                    served, self._relay.served = self._relay.served, 0
+                    self._deliver(neighbour.craft, neighbour.address, message)
+                    self._relay.served = served
+            case frames.Beacon():
+                self._neighbours.on_beacon(neighbour, part)
+                if me in neighbour.hears:
+                    self._deliver(neighbour.craft, neighbour.address, wire.Pong(None, part.able))
+            case frames.Change():
+                if not neighbour.lost:
+                    self._airtime.on_vector(lost=False)
+                neighbour.hold(part)
+                if part.base < 0 and neighbour.awaited == part.base & _TAG_BITS:
+                    neighbour.follow(Vector.empty(part.base))
+                self._follow(neighbour)
+            case frames.Snapshot() if neighbour.lost:
+                neighbour.follow(Vector.unpacked(part.tag, part.names, part.columns))
+                self._follow(neighbour, fresh=True)
+            case frames.Lost() if part.craft == me:
+                self._resend |= (changes := self._since(part.tag))
+                self._snapshot_wanted |= not changes and part.tag != self._shown.tag
+                self._hurry(ANSWER_WITHIN_S)
+            case frames.Wants() if part.craft == me:
+                for entry, start in self._wants.read(part):
+                    self._relay.on_asked(entry, start, neighbour.bit)
+                self._hurry(ANSWER_WITHIN_S)
+            case frames.Steps() if known := replica.entries.get(part.key):
+                self._take_run(known, part.epoch, part.mark, part.steps)
+            case frames.Entire(whole):
+                replica.offer_whole(whole)
+                if (held := replica.entries.get(whole.key)) and held.epoch == whole.epoch:
+                    self._relay.on_copy(held, (whole.epoch, whole.mark), whole=True)
+            case frames.Piece():
+                if entire := self._assembly.add((neighbour.address, vouched), part):
+                    self._on_part(neighbour, entire, vouched)
+
+    def _follow(self, neighbour: Neighbour, fresh: bool = False) -> None:
+        """Takes its mirror as far as the held changes lead, with the steps that waited for it."""
+        before = neighbour.mirror
+        while mirror := neighbour.mirror:
+            tag = mirror.tag & _TAG_BITS
+            for held in [held for held in neighbour.held if held[0] == tag]:
+                neighbour.held.remove(held)
+                self._take_steps(neighbour, mirror, *held[1:])
+            if neighbour.awaited == tag:
+                neighbour.awaited = None
+            if (change := neighbour.changes.pop(mirror.tag, None)) is None:
+                if mirror is not before or fresh:
+                    neighbour.mirrored_at = self._io.now
+                    self._wants.on_vector(neighbour, mirror, self._io.now)
+                return
+            neighbour.follow(mirror.after(wire.Pull(change.base, change.names, change.counts)))
+
+    def _take_steps(self, neighbour: Neighbour, mirror: Vector, index: bytes, steps: bytes) -> None:
+        neighbour.match(self._replica, mirror)
+        order, own_slots, slots = neighbour.order, neighbour.own_slots, self._replica.slots
+        for rank, offset, run in runs.unpack_from(index, steps, len(order)):
+            if own := own_slots[slot := order[rank]]:
+                self._take_run(
+                    slots[own - 1], mirror.epochs[slot], mirror.marks[slot] + offset, run
+                )
+
+    def _take_run(self, entry: Entry, epoch: int, mark: int, steps: list[bytes]) -> None:
+        if self._replica.offer_steps(entry, epoch, mark, steps):
+            self._relay.on_copy(entry, (epoch, mark))
+
+    def _catch_up(self) -> None:
+        """Reports each time that it has all that one neighbour had at one moment."""
+        now = self._io.now
+        if self._target:
+            neighbour, vector, caught_up, since = self._target
+            if neighbour.bit not in self._neighbours.by_bit or now - since > _TARGET_LASTS_S:
+                self._target = None
+            elif not self._wants.behind(neighbour, vector):
+                self._target = None
+                self._on_exchanged(
+                    wire.Extent.ALL if caught_up else wire.Extent.ALL_OF_A_NEWCOMER, since
+                )
+            return
+        near = self._neighbours.by_bit.values()
+        veterans = [n for n in near if n.beacon.caught_up]
+        for neighbour in veterans or (near if now - self._booted_at > _NEWCOMERS_WAIT_S else ()):
+            if neighbour.mirror and not neighbour.lost:
+                since = neighbour.mirrored_at
+                self._target = neighbour, neighbour.mirror, neighbour.beacon.caught_up, since
+                return

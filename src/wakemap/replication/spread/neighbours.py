@@ -1,0 +1,140 @@
+"""Who is in radio range, whom each of them hears, and what each holds.
+
+Every craft broadcasts its version vector as a chain of changes, and its neighbours mirror it. The
+mirror names the steps in its frames in about a byte each, and shows who has what this craft lacks.
+A set of neighbours is an integer, with one bit for each.
+"""
+
+from array import array
+from collections import deque
+from dataclasses import dataclass, field
+from itertools import accumulate, count, pairwise
+from math import inf
+
+from wakemap.kernels import rice
+from wakemap.replication.spread import frames
+from wakemap.replication.spread.vectors import Vector
+from wakemap.replication.state.replica import Entry, Replica
+
+GONE_AFTER_S = 4.0
+_MOST_NEIGHBOURS = 256
+_HELD_FRAMES = 24
+
+
+@dataclass(slots=True, eq=False)
+class Neighbour:
+    craft: int
+    address: str
+    bit: int
+    heard_at: float
+    hears: frozenset[int] = frozenset()
+    reach: int = 0
+    """The neighbours that hear it, and itself."""
+    beacon: frames.Beacon = field(default_factory=lambda: frames.Beacon(False, False, 0, None))
+    mirror: Vector | None = None
+    order: "array[int]" = field(default_factory=lambda: array("i"))
+    """The mirror's slots, as the frames that follow it rank them."""
+    own_slots: "array[int]" = field(default_factory=lambda: array("i"))
+    their_slots: dict[int, int] = field(default_factory=dict)
+    """By key."""
+    matched: tuple[object, int] = (None, 0)
+    mirrored_at: float = -inf
+    awaited: int | None = None
+    """The vector that its last frame followed, if the mirror has not reached that."""
+    asked_at: float = -inf
+    changes: dict[int, frames.Change] = field(default_factory=dict)
+    """Those that came before their base, by base."""
+    held: deque[tuple[int, bytes, bytes]] = field(
+        default_factory=lambda: deque(maxlen=_HELD_FRAMES)
+    )
+    """The same for steps."""
+
+    @property
+    def lost(self) -> bool:
+        return self.awaited is not None
+
+    def regain(self) -> None:
+        self.awaited = None
+        self.held.clear()
+        self.changes.clear()
+
+    def follow(self, mirror: Vector) -> None:
+        if not (self.mirror and self.mirror.keys is mirror.keys):
+            self.their_slots = {key: slot for slot, key in enumerate(mirror.keys)}
+        self.mirror, self.order = mirror, mirror.next_ranks()
+
+    def hold(self, change: frames.Change) -> None:
+        self.changes[change.base] = change
+        if len(self.changes) > _HELD_FRAMES:
+            del self.changes[next(iter(self.changes))]
+
+    def match(self, replica: Replica, mirror: Vector) -> None:
+        """Pairs its slots with the replica's, if either has gained any."""
+        entries = replica.entries
+        if self.matched[0] is not mirror.keys or self.matched[1] != len(entries):
+            self.matched = mirror.keys, len(entries)
+            self.own_slots = replica.slots_of(mirror.keys)
+
+    def version(self, key: int) -> tuple[int, int]:
+        """Its epoch and mark of a register, as last shown."""
+        slot = self.their_slots.get(key, 0)
+        return (self.mirror.epochs[slot], self.mirror.marks[slot]) if self.mirror else (-1, 0)
+
+    def is_ahead(self, key: int, entry: Entry | None) -> bool:
+        return self.version(key) > ((entry.epoch, entry.mark) if entry else (-1, 0))
+
+
+class Neighbours:
+    def __init__(self) -> None:
+        self.by_address: dict[str, Neighbour] = {}
+        self.by_bit: dict[int, Neighbour] = {}
+        self.all = 0
+        self.changed = False
+
+    def __len__(self) -> int:
+        return len(self.by_bit)
+
+    def heard(self, craft: int, address: str, now: float) -> Neighbour:
+        known = self.by_address.get(address)
+        if known and known.craft == craft:
+            known.heard_at = now
+            return known
+        if known or len(self) == _MOST_NEIGHBOURS:
+            self._remove(known or min(self.by_bit.values(), key=lambda n: n.heard_at))
+        bit = next(1 << place for place in count() if not self.all >> place & 1)
+        new = self.by_address[address] = self.by_bit[bit] = Neighbour(craft, address, bit, now)
+        self._review()
+        return new
+
+    def on_beacon(self, neighbour: Neighbour, beacon: frames.Beacon) -> None:
+        neighbour.beacon = beacon
+        if beacon.hears is not None:
+            hears = frozenset(accumulate(rice.unpack(beacon.hears, 1)[0]))
+            if hears != neighbour.hears:
+                neighbour.hears = hears
+                self._find_reaches()
+
+    def listed(self) -> bytes:
+        self.changed = False
+        crafts = sorted({neighbour.craft for neighbour in self.by_bit.values()})
+        return rice.pack([b - a for a, b in pairwise((0, *crafts))])
+
+    def expire(self, now: float) -> None:
+        for gone in [n for n in self.by_bit.values() if now - n.heard_at > GONE_AFTER_S]:
+            self._remove(gone)
+
+    def among(self, bits: int) -> list[Neighbour]:
+        return [neighbour for bit, neighbour in self.by_bit.items() if bit & bits]
+
+    def _remove(self, neighbour: Neighbour) -> None:
+        del self.by_address[neighbour.address], self.by_bit[neighbour.bit]
+        self._review()
+
+    def _review(self) -> None:
+        self.all, self.changed = sum(self.by_bit), True
+        self._find_reaches()
+
+    def _find_reaches(self) -> None:
+        everyone = self.by_bit.values()
+        for sender in everyone:
+            sender.reach = sender.bit | sum(n.bit for n in everyone if sender.craft in n.hears)

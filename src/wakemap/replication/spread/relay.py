@@ -1,0 +1,112 @@
+"""Decides which changes of the replica this craft passes on, and in which form.
+
+A change waits for the next frame. Whoever is heard sending it meanwhile has served the neighbours
+in its reach, and it goes out only if enough of them are left, or one of those has asked for it.
+The few that nobody serves notice, and ask (see `wants`).
+"""
+
+from dataclasses import dataclass
+
+from wakemap.replication.spread import frames, runs
+from wakemap.replication.spread.neighbours import Neighbours
+from wakemap.replication.spread.vectors import Vector
+from wakemap.replication.state.registers import Codec
+from wakemap.replication.state.replica import Entry
+
+WORTH_SENDING = 0.2
+"""The least sum, over the neighbours that lack a change, of one over each one's neighbours."""
+_SHORT_BYTES = 300
+_NO_VERSION = (-1, 0)
+
+
+@dataclass(slots=True)
+class _Item:
+    entry: Entry
+    start: tuple[int, int]
+    """The epoch and mark from which the neighbours are taken to need it."""
+    needy: int
+    asked: int = 0
+
+
+class Relay:
+    def __init__(self, neighbours: Neighbours, codec: Codec) -> None:
+        self._neighbours = neighbours
+        self._codec = codec
+        self.items: dict[int, _Item] = {}
+        """By slot."""
+        self.served = 0
+        """The neighbours that heard the frame which is being read."""
+        self.backlog = False
+
+    def on_change(self, entry: Entry, epoch: int, mark: int) -> None:
+        needy = self._neighbours.all & ~self.served
+        if item := self.items.get(entry.slot):
+            item.needy |= needy
+        elif needy:
+            self.items[entry.slot] = _Item(entry, (epoch, mark), needy)
+
+    def on_copy(self, entry: Entry, start: tuple[int, int], whole: bool = False) -> None:
+        """Another craft has sent all that this one holds of the register, from `start` on."""
+        if (item := self.items.get(entry.slot)) and (whole or start <= item.start):
+            item.needy &= ~self.served
+            item.asked &= ~self.served
+
+    def on_asked(self, entry: Entry, start: tuple[int, int] | None, by: int) -> None:
+        item = self.items.setdefault(entry.slot, _Item(entry, (entry.epoch, entry.mark), 0))
+        item.start, item.asked = min(item.start, start or _NO_VERSION), item.asked | by
+
+    def take(
+        self, shown: Vector, ranks: list[int], budget: float
+    ) -> tuple[bytes, bytes, list[bytes]]:
+        """Short steps, which fit a frame, and long parts. What exceeds the budget waits."""
+        short: list[tuple[int, int, list[bytes]]] = []
+        long: list[tuple[float, _Item, list[bytes] | None]] = []
+        worths: dict[int, float] = {}
+        items, self.items = self.items, {}
+        room = min(budget * (0.7 if self.backlog else 1), frames.ROOM_BYTES - _SHORT_BYTES - 100)
+        for slot, item in items.items():
+            if not item.asked and not self._is_needed(item, worths):
+                continue
+            steps, (epoch, mark) = item.entry.steps_from(*item.start), item.start
+            size = sum(map(len, steps)) + len(steps) if steps else _SHORT_BYTES
+            if (
+                not steps
+                or size >= _SHORT_BYTES
+                or slot >= len(ranks)
+                or shown.epochs[slot] != epoch
+            ):
+                long.append((self._worth(item.needy | item.asked), item, steps))
+            elif room > 0:
+                short.append((ranks[slot], mark - shown.marks[slot], steps))
+                room, budget = room - size, budget - size
+            else:
+                self.items[slot] = item
+        parts = []
+        for _, item, steps in sorted(long, key=lambda three: (three[1].entry.is_stream, -three[0])):
+            if budget > 0:
+                parts.append(self._part(item, steps))
+                budget -= len(parts[-1])
+            else:
+                self.items[item.entry.slot] = item
+        self.backlog = len(parts) < len(long)
+        return *runs.pack_from(sorted(short)), parts
+
+    def _worth(self, needy: int) -> float:
+        return sum(1 / (len(n.hears) or 1) for n in self._neighbours.among(needy))
+
+    def _is_needed(self, item: _Item, worths: dict[int, float]) -> bool:
+        if (worth := worths.get(item.needy)) is None:
+            worth = worths[item.needy] = self._worth(item.needy)
+        if worth < WORTH_SENDING:
+            return False
+        # This craft may only have caught up with them. One with no mirror could not read it.
+        key, needy = item.entry.key, self._neighbours.among(item.needy)
+        lagging = (n for n in needy if n.mirror and n.version(key) <= item.start)
+        item.needy = sum(n.bit for n in lagging)
+        return self._worth(item.needy) >= WORTH_SENDING
+
+    def _part(self, item: _Item, steps: list[bytes] | None) -> bytes:
+        entry, size = item.entry, sum(map(len, steps or ()))
+        if steps and (size <= entry.whole_bytes or size <= len(entry.whole(self._codec).data)):
+            return frames.encode_part(frames.Steps(entry.key, *item.start, steps))
+        return frames.encode_part(frames.Entire(entry.whole(self._codec)))

@@ -1,0 +1,115 @@
+"""Notices what the neighbours have and this craft lacks, and asks one of them for it.
+
+All prefer the same helpers, so one answer serves several. Asking waits for what may still be on
+its way, and what needs a whole summary is asked for only while the channel has room.
+"""
+
+from collections import defaultdict
+from dataclasses import dataclass
+from itertools import accumulate, pairwise
+
+from wakemap.kernels import rice, scans
+from wakemap.replication.spread import frames
+from wakemap.replication.spread.neighbours import Neighbour, Neighbours
+from wakemap.replication.spread.vectors import Vector
+from wakemap.replication.state.replica import LOGGED_STEPS, Entry, Replica
+
+PATIENCE_S = 0.15
+RETRY_S = 0.6
+_FAR_PATIENCE_S = 1.0
+_FAR_RETRY_S = 2.0
+_MOST_NEAR = 150
+_MOST_FAR = 24
+_STEPS_TRIES = 3
+# Where the asker stands: the low bits of its mark, in the helper's epoch or an earlier one.
+_LOW, _EARLIER, _NOWHERE = 255, 256, 512
+
+
+@dataclass(slots=True)
+class _Lack:
+    version: tuple[int, int]
+    since: float
+    due_at: float
+    tries: int = 0
+
+
+class Wants:
+    def __init__(self, neighbours: Neighbours, replica: Replica) -> None:
+        self._neighbours = neighbours
+        self._replica = replica
+        self.lacks: dict[int, _Lack] = {}
+        """By key."""
+
+    def behind(self, neighbour: Neighbour, mirror: Vector) -> list[int]:
+        """The slots of its vector in which it is ahead."""
+        replica = self._replica
+        if mirror is neighbour.mirror:
+            neighbour.match(replica, mirror)
+        own_slots = (
+            neighbour.own_slots if mirror is neighbour.mirror else replica.slots_of(mirror.keys)
+        )
+        return scans.ahead(mirror.epochs, mirror.marks, own_slots, replica.epochs, replica.marks)
+
+    def on_vector(self, neighbour: Neighbour, mirror: Vector, now: float) -> None:
+        lacks, keys = self.lacks, mirror.keys
+        for slot in self.behind(neighbour, mirror):
+            lack = lacks.get(keys[slot])
+            if lack is None or not self._replica.lacks(keys[slot], *lack.version):
+                version = mirror.epochs[slot], mirror.marks[slot]
+                lacks[keys[slot]] = _Lack(version, now, now + PATIENCE_S)
+
+    def due(self, now: float, caught_up: bool, spare: bool) -> list[frames.Wants]:
+        asked: defaultdict[int, dict[int, int]] = defaultdict(dict)
+        helpers = sorted(self._neighbours.by_bit.values(), key=lambda n: (-len(n.hears), n.craft))
+        near, far = _MOST_NEAR, _MOST_FAR * (spare or not caught_up)
+        for key, lack in list(self.lacks.items()):
+            if not self._replica.lacks(key, *lack.version):
+                del self.lacks[key]
+                continue
+            if now < lack.due_at:
+                continue
+            entry = self._replica.entries.get(key)
+            is_far = (
+                entry is None
+                or lack.tries >= _STEPS_TRIES
+                or not 0 <= lack.version[1] - entry.mark <= 2 * LOGGED_STEPS
+            )
+            if not (far if is_far else near) or (
+                is_far and caught_up and now - lack.since < _FAR_PATIENCE_S
+            ):
+                continue
+            if not (able := [n for n in helpers if n.is_ahead(key, entry)]):
+                del self.lacks[key]
+                continue
+            helper = able[(lack.tries + (0 if caught_up else key % 251)) % len(able)]
+            asked[helper.craft][helper.their_slots[key]] = (
+                _NOWHERE if is_far or entry is None else _place(entry, helper.version(key)[0])
+            )
+            near, far = near - (not is_far), far - is_far
+            lack.tries += 1
+            lack.due_at = now + (_FAR_RETRY_S if is_far else RETRY_S) * (1 if spare else 3)
+        return [frames.Wants(craft, _pack(places)) for craft, places in asked.items()]
+
+    def read(self, wants: frames.Wants) -> list[tuple[Entry, tuple[int, int] | None]]:
+        """What is asked of this craft, each from where. None needs the whole register."""
+        gaps, places = rice.unpack(wants.data, 2)
+        slots, found = self._replica.slots, []
+        for slot, place in zip(accumulate(gaps), places, strict=True):
+            if not 0 < slot <= len(slots):  # It asks an earlier boot.
+                continue
+            entry = slots[slot - 1]
+            starts = ((epoch, mark) for epoch, mark, _ in reversed(entry.log))
+            fits = (s for s in starts if s[1] & _LOW | _EARLIER * (s[0] != entry.epoch) == place)
+            start = next(fits, None)
+            if start or place == _NOWHERE:  # Another neighbour may still have the steps.
+                found.append((entry, start))
+        return found
+
+
+def _place(entry: Entry, their_epoch: int) -> int:
+    return entry.mark & _LOW | _EARLIER * (entry.epoch != their_epoch)
+
+
+def _pack(places: dict[int, int]) -> bytes:
+    slots = sorted(places)
+    return rice.pack([b - a for a, b in pairwise((0, *slots))], [places[slot] for slot in slots])
