@@ -79,7 +79,14 @@ class Node:
         replica = self.craft.replica
         for stream in replica.advanced:
             air.seen[stream, self.me].append((replica.entries[stream].n, now))
+        fresh = [s for s in replica.advanced if air.skipped and s not in air.streams]
         replica.advanced.clear()
+        for stream in fresh:  # Its first summary stands for minutes of steps.
+            air.streams.add(stream)
+            for other in air.nodes:
+                other.io.now = now
+                other.craft.replica.offer(replica.summaries[stream])
+                other.craft._radio._relay.items.pop(other.craft.replica.entries[stream].slot, None)
         if (at := self.craft.tick_at) < self.tick_at:
             self.tick_at = at
             self.later(max(at - now, 0) + 1e-6, self.tick)
@@ -132,6 +139,7 @@ class Air:
         self.o, self.clock, self.rng = o, Clock(o["seed"]), np.random.default_rng(o["seed"])
         self.bodies, self.skipped = recorded(o["cache"], 420), o["skip"]
         self.counts, self.seen, self.saved = Counter(), defaultdict(list), []
+        self.streams = set()
         self.sensing, self.parted, size = False, False, o["craft"]
         roster = Roster(1, tuple(map(str, range(size))))
         self.codec = Codec(model.diff, model.patch, lambda signed: roster)

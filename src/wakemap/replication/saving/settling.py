@@ -6,7 +6,7 @@ published, and whoever holds its fine body gets the same bytes. The origin does 
 keepers a little later, in case that it is gone.
 """
 
-from wakemap.replication.part import Part, Shared
+from wakemap.replication.part import Part
 from wakemap.replication.state.registers import Summary
 
 QUIET_S = 6.0
@@ -15,10 +15,6 @@ _KEEPERS_WAIT_S = 1.5
 
 
 class Settling(Part):
-    def __init__(self, shared: Shared) -> None:
-        super().__init__(shared)
-        self._booted_at = shared.io.now
-
     def tick(self) -> None:
         for summary in (*self._ledger.own.values(), *self._ledger.floors.values()):
             if summary:
@@ -31,6 +27,6 @@ class Settling(Part):
         entry = self._replica.entries.get(summary.key)
         if entry is None or entry.register.settled or entry.register.version != summary.version:
             return
-        quiet_since = self._booted_at if entry.advanced_at is None else entry.advanced_at
+        quiet_since = entry.came_at if entry.advanced_at is None else entry.advanced_at
         if summary.n and summary.exact is not None and self._io.now - quiet_since > quiet_s:
             self._replica.offer(summary.settle())

@@ -185,7 +185,8 @@ class Broadcasting(Part):
                     continue
                 self._asked_for_snapshot_at = now
             neighbour.asked_at = now
-            asks.append(frames.Lost(neighbour.craft, neighbour.mirror.tag if neighbour.mirror else None))
+            tag = neighbour.mirror.tag if neighbour.mirror else None
+            asks.append(frames.Lost(neighbour.craft, tag))
         return asks
 
     # Receiving.

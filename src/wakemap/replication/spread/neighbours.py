@@ -19,6 +19,7 @@ from wakemap.replication.state.replica import Entry, Replica
 GONE_AFTER_S = 4.0
 _MOST_NEIGHBOURS = 256
 _HELD_FRAMES = 24
+_MOST_WORTHS = 2048
 
 
 @dataclass(slots=True, eq=False)
@@ -90,6 +91,7 @@ class Neighbours:
         self.by_bit: dict[int, Neighbour] = {}
         self.all = 0
         self.changed = False
+        self._worths: dict[int, float] = {}
 
     def __len__(self) -> int:
         return len(self.by_bit)
@@ -123,6 +125,14 @@ class Neighbours:
         for gone in [n for n in self.by_bit.values() if now - n.heard_at > GONE_AFTER_S]:
             self._remove(gone)
 
+    def worth(self, bits: int) -> float:
+        """Of serving these. One that hears few has few others to serve it, and counts for more."""
+        if (worth := self._worths.get(bits)) is None:
+            if len(self._worths) > _MOST_WORTHS:
+                self._worths.clear()
+            worth = self._worths[bits] = sum(1 / (len(n.hears) or 1) for n in self.among(bits))
+        return worth
+
     def among(self, bits: int) -> list[Neighbour]:
         return [neighbour for bit, neighbour in self.by_bit.items() if bit & bits]
 
@@ -135,6 +145,7 @@ class Neighbours:
         self._find_reaches()
 
     def _find_reaches(self) -> None:
+        self._worths.clear()
         everyone = self.by_bit.values()
         for sender in everyone:
             sender.reach = sender.bit | sum(n.bit for n in everyone if sender.craft in n.hears)

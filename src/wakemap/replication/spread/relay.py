@@ -14,7 +14,8 @@ from wakemap.replication.state.registers import Codec
 from wakemap.replication.state.replica import Entry
 
 WORTH_SENDING = 0.2
-"""The least sum, over the neighbours that lack a change, of one over each one's neighbours."""
+"""The least `Neighbours.worth` of those that lack a change: about their share."""
+WORTH_SENDING_LONG = 0.2
 _SHORT_BYTES = 300
 _NO_VERSION = (-1, 0)
 
@@ -26,6 +27,7 @@ class _Item:
     """The epoch and mark from which the neighbours are taken to need it."""
     needy: int
     asked: int = 0
+    long: bool = False
 
 
 class Relay:
@@ -60,12 +62,13 @@ class Relay:
     ) -> tuple[bytes, bytes, list[bytes]]:
         """Short steps, which fit a frame, and long parts. What exceeds the budget waits."""
         short: list[tuple[int, int, list[bytes]]] = []
-        long: list[tuple[float, _Item, list[bytes] | None]] = []
-        worths: dict[int, float] = {}
-        items, self.items = self.items, {}
+        worth, items, self.items = self._neighbours.worth, self.items, {}
         room = min(budget * (0.7 if self.backlog else 1), frames.ROOM_BYTES - _SHORT_BYTES - 100)
         for slot, item in items.items():
-            if not item.asked and not self._is_needed(item, worths):
+            if not item.asked and worth(item.needy) < WORTH_SENDING:
+                continue
+            if item.long or room <= 0:
+                self.items[slot] = item
                 continue
             steps, (epoch, mark) = item.entry.steps_from(*item.start), item.start
             size = sum(map(len, steps)) + len(steps) if steps else _SHORT_BYTES
@@ -75,35 +78,31 @@ class Relay:
                 or slot >= len(ranks)
                 or shown.epochs[slot] != epoch
             ):
-                long.append((self._worth(item.needy | item.asked), item, steps))
-            elif room > 0:
+                item.long, self.items[slot] = True, item
+            elif self._is_needed(item, WORTH_SENDING):
                 short.append((ranks[slot], mark - shown.marks[slot], steps))
                 room, budget = room - size, budget - size
-            else:
-                self.items[slot] = item
-        parts = []
-        for _, item, steps in sorted(long, key=lambda three: (three[1].entry.is_stream, -three[0])):
-            if budget > 0:
-                parts.append(self._part(item, steps))
+        return *runs.pack_from(sorted(short)), self._take_long(budget)
+
+    def _take_long(self, budget: float) -> list[bytes]:
+        """Those that serve the most go first, so that the others are served meanwhile."""
+        worth, parts = self._neighbours.worth, []
+        long = [item for item in self.items.values() if item.long]
+        if budget > 0:
+            long.sort(key=lambda item: (not item.entry.is_stream, worth(item.needy | item.asked)))
+        while long and budget > 0:
+            item = self.items.pop(long.pop().entry.slot)
+            if self._is_needed(item, WORTH_SENDING_LONG):
+                parts.append(self._part(item, item.entry.steps_from(*item.start)))
                 budget -= len(parts[-1])
-            else:
-                self.items[item.entry.slot] = item
-        self.backlog = len(parts) < len(long)
-        return *runs.pack_from(sorted(short)), parts
+        self.backlog = bool(long)
+        return parts
 
-    def _worth(self, needy: int) -> float:
-        return sum(1 / (len(n.hears) or 1) for n in self._neighbours.among(needy))
-
-    def _is_needed(self, item: _Item, worths: dict[int, float]) -> bool:
-        if (worth := worths.get(item.needy)) is None:
-            worth = worths[item.needy] = self._worth(item.needy)
-        if worth < WORTH_SENDING:
-            return False
-        # This craft may only have caught up with them. One with no mirror could not read it.
+    def _is_needed(self, item: _Item, least_worth: float) -> bool:
+        """This craft may only have caught up with the others. One with no mirror cannot read it."""
         key, needy = item.entry.key, self._neighbours.among(item.needy)
-        lagging = (n for n in needy if n.mirror and n.version(key) <= item.start)
-        item.needy = sum(n.bit for n in lagging)
-        return self._worth(item.needy) >= WORTH_SENDING
+        lagging = sum(n.bit for n in needy if n.mirror and n.version(key) <= item.start)
+        return bool(item.asked) or self._neighbours.worth(lagging) >= least_worth
 
     def _part(self, item: _Item, steps: list[bytes] | None) -> bytes:
         entry, size = item.entry, sum(map(len, steps or ()))

@@ -29,11 +29,12 @@ _R = TypeVar("_R", bound=Register)
 
 class Entry(Generic[_R]):
     __slots__ = (
-        "advanced_at", "craft", "epoch", "is_stream", "key", "log", "mark", "packed", "register",
-        "slot", "whole_bytes",
+        "advanced_at", "came_at", "craft", "epoch", "is_stream", "key", "log", "mark", "packed",
+        "register", "slot", "whole_bytes",
     )  # fmt: skip
 
-    def __init__(self, slot: int, register: _R) -> None:
+    def __init__(self, slot: int, register: _R, came_at: float) -> None:
+        self.came_at = came_at
         self.slot, self.key, self.craft = slot, register.key, owner(register.key)
         self.register, self.epoch, self.mark = register, register.epoch, register.mark
         self.is_stream = isinstance(register, Summary)
@@ -129,7 +130,7 @@ class Replica:
         return True
 
     def _add(self, register: Register) -> Entry[Any]:
-        entry = Entry(len(self.keys), register)
+        entry = Entry(len(self.keys), register, self._io.now)
         if entry.slot >= wire.MAX_REGISTERS:
             raise ValueError("too many streams")
         self.entries[entry.key] = entry
