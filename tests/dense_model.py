@@ -83,9 +83,9 @@ class DenseField:
         is_value = np.arange(len(y)) < len(values[1])
         y = y - level * is_value[:, None]
         column, row = (
-            np.indices(self.knots[::-1])[::-1].reshape(2, -1) + self.first[:, None] + 2**15
+            np.indices(self.knots[::-1])[::-1].reshape(2, -1) + self.first[:, None] + 2**19
         )
-        key = (row * 2**16 + column).astype(np.uint32)[self.used]
+        key = (row * 2**20 + column).astype(np.int64).astype(np.uint32)[self.used]
         probe = np.where((key * 0x9E3779B1 + 0x85EBCA6B) * key >> 31, 1, -1)
         spread, roughness, doubt, seen = spread**2, roughness**2, 1, len(slopes[1])
         for _ in range(2):

@@ -51,18 +51,20 @@ class Footprint(NamedTuple):
     """More of that for a broad pattern, whose gaps between tracks are mostly chance."""
     onward: float
     """In cell sizes along the course, if the flow is straight."""
+    turn: float
+    """A cell whose course turns by this many radians has half that variance."""
     unseen_s_per_m: float
     """Vessel time added for each metre of the cell's size: that it exists is evidence too."""
+    reach: float
+    """Times the reach below."""
 
 
-SMOOTH = Footprint(1.5, 0.5, 3.0, 1.2, 0.02)
+SMOOTH = Footprint(1.5, 0.5, 3.0, 1.2, 0.04, 0.02, 1.0)
 """For the patterns' shares in tidy water."""
-SHARP = Footprint(1.8, 0.2, 0.0, 0.3, 0.2)
+SHARP = Footprint(2.2, 0.15, 0.0, 1.5, 0.001, 0.1, 3.0)
 """For parts: vessels that manoeuvre do so at fixed places."""
 BLUR_M = 26.0
 """The least blur of either."""
-TURN = 0.04
-"""A cell whose courses spread by this many radians has half the onward variance."""
 BREADTH_M, FILLED = 1024.0, (0.3, 0.6)
 """A lane is in the first share of the squares around it, and a field in the second. They
 have this size, or four times that, since a young field's tracks lie far apart."""
@@ -76,7 +78,7 @@ EXTENT = 2.0
 """Traffic was measured within this many standard deviations of a cell's centroid."""
 NEAR_M, FAR_M = 300.0, 1300.0
 """The margin beyond that, beside busy water and beside a lone track."""
-BUSY_M = 100_000.0
+BUSY_M = 200_000.0
 """Track within reach that halves the far margin. Where many have sailed, a gap is no chance."""
 
 # Untidy water, where vessels manoeuvre and one smooth field describes a pattern poorly.
@@ -87,26 +89,42 @@ MOST_UNTIDY = 0.9
 """The field always keeps the rest."""
 SECTORS = 8
 """Cells are pooled by pattern and by this many sectors of course."""
-LEAST_PAIR = 2e-4
+LEAST_PAIR = 5e-4
 """A cell with less of a point's traffic gives no part."""
-SLOPE_FADE, SLOPE_DOUBT = 0.02, 0.3
+SLOPE_FADE, SLOPE_DOUBT = 0.04, 0.25
 """For each unit of q: how a cell's slopes fade, and the share of their variance that is added."""
-CORE = 0.6
+CORE = 0.65
 """The core of a pool has this share of its covariance; the tails below have the rest."""
-FEW_ALONG, FEW_ACROSS = 0.3, 0.1
+FEW_ALONG, FEW_ACROSS = 0.35, 0.1
 """The spread of speed and course, as shares of the speed, that a cell of no passes is given."""
 FLOOR_M_S = 0.06
-REVERSED = 0.1, 0.26
-"""Vessels come back the way they went: the chance of meeting one on the opposite course, without
-and with a pattern there that runs that way."""
+USUAL_PASSES, USUAL_M_S = 10.0, 4.0
+"""Where the odds below hold. They fall with the fourth root of the passes seen, and those of the
+tails with the square root of speed."""
+REVERSED = 0.35
+"""Vessels come back the way they went: the odds of meeting one on the opposite course."""
+
+
+class Tail(NamedTuple):
+    """Heavy tails in log speed and course are made of Gaussians beside each core."""
+
+    odds: float
+    speed: float
+    """Times the core's."""
+    along: float
+    """Its standard deviation along the course, as a share of the core's speed."""
+    across: float
+    """Times the variance across the course."""
+    floor_m_s: float
+
+
 TAILS = (
-    # share, times the speed, along (share of speed), times the variance across, floor (m/s)
-    (0.14, 1.0, 0.15, 3.0, 0.7),  # Manoeuvring.
-    (0.06, 0.4, 0.13, 0.27, 0.0),  # Much slower.
-    (0.07, 1.8, 0.8, 9.0, 0.0),  # Much faster.
+    Tail(0.1, 1.0, 0.1, 0.8, 1.3),  # Manoeuvring.
+    Tail(0.13, 0.5, 0.17, 0.17, 0.05),  # Much slower.
+    Tail(0.08, 1.0, 0.8, 3.3, 0.05),  # At any speed.
+    Tail(0.02, 1.0, 2.5, 20.0, 1.0),  # Of another kind altogether.
 )
-"""Heavy tails in log speed and course, as Gaussians."""
-LEAST_PART = 0.002
+LEAST_PART = 0.003
 """A smaller share of a point's traffic is not worth a part of its own."""
-MOST_NOVELTY = 0.04
+MOST_NOVELTY = 0.03
 """The strays' share of all traffic, up to this, is kept for a vessel unlike any seen there."""

@@ -113,7 +113,7 @@ class Posterior:
     def velocity(self, x: ArrayLike, y: ArrayLike) -> Candidates:
         xy = np.column_stack([np.ravel(x), np.ravel(y)]).astype(float)
         xy = np.nan_to_num(xy, nan=_FARTHEST_M).clip(-_FARTHEST_M, _FARTHEST_M)
-        near = self._near(xy)
+        near = self._near(xy, settings.SMOOTH, len(self._cells))
         density, point, pattern, share = self._shares(xy, near)
         is_stray = pattern == NO_PATTERN
         fields, doubt, disorder, faster = self._from_fields(
@@ -124,19 +124,19 @@ class Posterior:
         total = partial(mixture.totals, fields.point, count=len(xy))
         disorder = total(fields.weight * disorder) / (total(fields.weight) + 1e-12)
         untidy = np.interp(disorder, (settings.TIDY, settings.UNTIDY), (0, settings.MOST_UNTIDY))
-        only_strays = near.take(np.flatnonzero(near.labels == NO_PATTERN))
-        tidy_strays = _pools(xy, np.flatnonzero((untidy == 0) & (strays > 0)), only_strays)
-        pooled = _pools(xy, np.flatnonzero(untidy), near)
-        owner = self._index(fields, pooled)
-        pooled = pooled.take((owner >= 0) | (pooled.pattern == NO_PATTERN))
+        tidy = np.flatnonzero((untidy == 0) & (strays > 0))
+        tidy_strays, _ = self._pools(xy, tidy, self._bounds[0])
+        pooled, passes = self._pools(xy, np.flatnonzero(untidy), len(self._cells))
+        owner = self._index(fields, pooled)  # A pattern that is not offered here counts as none.
+        pooled.pattern[owner < 0] = NO_PATTERN
         if self._drift:
-            ratio = np.append(faster, 1)[self._index(fields, pooled), None]
+            ratio = np.append(faster, 1)[owner, None]
             pooled = pooled._replace(mean=pooled.mean * ratio, cov=pooled.cov * ratio**2)
         fields = fields.times(1 - untidy[fields.point])
         others = [
             tidy_strays.times(strays[tidy_strays.point]),
             pooled.times(1 - untidy[pooled.point]).take(pooled.pattern == NO_PATTERN),
-            mixture.heavy_tailed(pooled.times(untidy[pooled.point])),
+            mixture.heavy_tailed(pooled.times(untidy[pooled.point]), passes),
         ]
         if self._novelty:
             novel = mixture.novel(mixture.joined([fields, *others]), len(xy))
@@ -146,10 +146,10 @@ class Posterior:
     def _own(self, pattern: int) -> stored.Cells:
         return self._cells[self._bounds[pattern] : self._bounds[pattern + 1]]
 
-    def _near(self, xy: Floats) -> footprints.Near:
-        at = (
-            footprints.reaching(xy, footprints.places(self._cells)) if len(xy) else self._labels[:0]
-        )
+    def _near(self, xy: Floats, shape: settings.Footprint, stop: int) -> footprints.Near:
+        """Those of the cells up to `stop` that may reach any of the points."""
+        place = footprints.places(self._cells[:stop], shape)
+        at = footprints.reaching(xy, place) if len(xy) else self._labels[:0]
         labels, broad = self._labels[at], np.zeros(len(self._pieces))
         for pattern in np.flatnonzero(np.bincount(labels + 1)[1:]).tolist():
             if pattern not in self._breadths:
@@ -199,6 +199,15 @@ class Posterior:
             cov[own] = mixture.oriented(mean[own], *(doubt + spread).T)
         return Gaussians(point, pattern, share, mean, cov), mean_cov, disorder, faster
 
+    def _pools(self, xy: Floats, points: Ints, stop: int) -> tuple[Gaussians, Floats]:
+        """`mixture.pools` at some of the points, from the cells up to `stop`."""
+        passes = np.zeros(len(xy))
+        if not len(points):
+            return mixture.joined([]), passes
+        near = self._near(xy[points], settings.SHARP, stop)
+        found, passes[points] = mixture.pools(xy[points], near)
+        return found._replace(point=points[found.point]), passes
+
     @staticmethod
     def _index(fields: Gaussians, others: Gaussians) -> Ints:
         """The row of `fields` with the same point and pattern as each of `others`, or -1."""
@@ -220,7 +229,7 @@ class Posterior:
         own = owner >= 0
         weight = whole.weight + np.bincount(owner[own], others.weight[own], len(whole.weight))
         weight /= np.bincount(whole.point, weight)[whole.point]
-        order = (whole.point - weight / 2).argsort()
+        order = (whole.point - weight / 2).argsort(kind="stable")
 
         owner[~own] = len(fields.point) + null.point.searchsorted(others.point[~own])
         mixed = np.unique(owner[own])
@@ -231,18 +240,13 @@ class Posterior:
         share = parts.weight / np.bincount(owner, parts.weight)[owner]
         rank = np.empty_like(order)
         rank[order] = np.arange(len(order))
-        at = (rank[owner] - share / 2).argsort()
+        at = (rank[owner] - share / 2).argsort(kind="stable")
         listed = Parts(
             rank[owner[at]], (share * weight[owner])[at], parts.mean[at], _square(parts.cov[at])
         )
         point, pattern, weight, mean, cov = whole._replace(weight=weight).take(order)
         mean_cov = _square(doubt.take(order, axis=0))
         return Candidates(point, pattern, weight, mean, _square(cov), mean_cov, listed, density)
-
-
-def _pools(xy: Floats, points: Ints, near: footprints.Near) -> Gaussians:
-    found = mixture.pools(xy[points], near) if len(points) else mixture.joined([])
-    return found._replace(point=points[found.point])
 
 
 def _square(cov: Floats) -> Floats:

@@ -49,6 +49,7 @@ class Tile(NamedTuple):
     points: Ints  # (p,)
     cells: Ints  # (c,)
     density: Floats  # (p, c), vessels a square metre
+    peak: Floats  # (c,), the density at each centroid
     fade: Floats  # (p, c)
     nearest_m: Floats  # (p,), at least the distance to the nearest centroid
 
@@ -68,7 +69,7 @@ def _shapes(cells: Cells, shape: settings.Footprint, broad: Floats) -> Floats:
     """
     size_m, root = cells["size_m"], cells["root"]
     speed, course = stored.polar(cells["mean"][:, 2:])
-    turning = stored.along_and_across(course, root[:, 2:, :2])[1] / (settings.TURN * speed) ** 2
+    turning = stored.along_and_across(course, root[:, 2:, :2])[1] / (shape.turn * speed) ** 2
     onward = (shape.onward * size_m) ** 2 / (1 + turning)
     sideways_m = (shape.sideways + shape.broad * broad) * size_m / (1 + cells["passes"])
     blur = sideways_m**2 + settings.BLUR_M**2
@@ -76,9 +77,9 @@ def _shapes(cells: Cells, shape: settings.Footprint, broad: Floats) -> Floats:
     xx = shape.widen * a * a + onward * east * east + blur
     xy = shape.widen * a * b + onward * east * north
     yy = shape.widen * (b * b + c * c) + onward * north * north + blur
-    # The integral of (1 + q)^-2, less what the fading takes from a round footprint.
-    det, small = xx * yy - xy * xy, (xx + yy) / 2 / cells["reach_m"] ** 2
-    volume = np.pi * np.sqrt(det) / (1 + small / 0.75)
+    # The integral of (1 + q)^-2, less about what the fading takes along each axis.
+    det, faded = xx * yy - xy * xy, 0.75 * (shape.reach * cells["reach_m"]) ** 2
+    volume = np.pi * np.sqrt(det / (1 + (xx + yy) / faded + det / faded**2))
     peak = (cells["seconds"] + shape.unseen_s_per_m * size_m) / volume
     return np.array([yy / det, -xy / det, xx / det, peak])
 
@@ -90,8 +91,8 @@ def reaching(xy: Floats, place: Floats) -> Ints:
     return np.flatnonzero(gap[0] + gap[1] < place[2] ** 2)
 
 
-def places(cells: Cells) -> Floats:
-    return np.array([*cells["mean"].T[:2], cells["reach_m"]], float)
+def places(cells: Cells, shape: settings.Footprint) -> Floats:
+    return np.array([*cells["mean"].T[:2], shape.reach * cells["reach_m"]], float)
 
 
 def tiles(xy: Floats, near: Near, shape: settings.Footprint) -> Iterator[Tile]:
@@ -100,7 +101,9 @@ def tiles(xy: Floats, near: Near, shape: settings.Footprint) -> Iterator[Tile]:
     for some in (slice(at, at + _CELLS_AT_ONCE) for at in range(0, len(shapes.T), _CELLS_AT_ONCE)):
         shapes[:, some] = _shapes(stored.widened(near.cells[some]), shape, near.broad[some])
     shapes[3] *= near.rates
-    waiting = [(np.arange(len(xy)), np.arange(len(near.cells)), places(near.cells))][: len(xy)]
+    waiting = [(np.arange(len(xy)), np.arange(len(near.cells)), places(near.cells, shape))][
+        : len(xy)
+    ]
     while waiting:
         points, cells, place = waiting.pop()
         own = xy.take(points, axis=0)
@@ -121,7 +124,7 @@ def tiles(xy: Floats, near: Near, shape: settings.Footprint) -> Iterator[Tile]:
             q *= q
             density = np.divide(fade, q, out=q)
             density *= peak
-            yield Tile(points, cells, density, fade, nearest_m)
+            yield Tile(points, cells, density, peak, fade, nearest_m)
 
 
 def _quadratic(centre: Floats, xx: Floats, xy: Floats, yy: Floats) -> Floats:

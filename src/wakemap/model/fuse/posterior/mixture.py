@@ -79,12 +79,13 @@ def bearing(velocity: Floats, sectors: int) -> Ints:
     return np.floor(turns * sectors + 0.45).astype(np.int64) % sectors
 
 
-def pools(xy: Floats, near: footprints.Near) -> Gaussians:
-    """At each point, a Gaussian for each pattern and sector of course."""
+def pools(xy: Floats, near: footprints.Near) -> tuple[Gaussians, Floats]:
+    """At each point, a Gaussian for each pattern and sector of course, and the passes seen."""
     kind = near.labels * settings.SECTORS + bearing(near.cells["mean"][:, 2:], settings.SECTORS)
-    order, found = kind.argsort(kind="stable"), []
+    order, found, passes = kind.argsort(kind="stable"), [], np.zeros(len(xy))
     near, kind = near.take(order), kind[order]
     for tile in footprints.tiles(xy, near, settings.SHARP):
+        passes[tile.points] = tile.density @ (near.cells["passes"][tile.cells] / tile.peak)
         total = tile.density.sum(axis=1)
         row, column = np.nonzero(tile.density > settings.LEAST_PAIR * total[:, None])
         point, cell = tile.points[row], tile.cells[column]
@@ -92,7 +93,7 @@ def pools(xy: Floats, near: footprints.Near) -> Gaussians:
         mean, cov = _conditional(xy[point], stored.widened(near.cells.take(cell)))
         each = Gaussians(point, near.labels[cell], share, mean, cov)
         found.append(merged(each, (row << 32) + kind[cell]))
-    return joined(found)
+    return joined(found), passes
 
 
 def _conditional(xy: Floats, cells: Cells) -> tuple[Floats, Floats]:
@@ -113,20 +114,27 @@ def _conditional(xy: Floats, cells: Cells) -> tuple[Floats, Floats]:
     return mean, cov + settings.FLOOR_M_S**2 * _ISOTROPIC
 
 
-def heavy_tailed(pooled: Gaussians) -> Gaussians:
-    """Each Gaussian as a core and tails, on its own course and on the reverse."""
+def heavy_tailed(pooled: Gaussians, passes: Floats) -> Gaussians:
+    """Each Gaussian as a core and tails, on its own course and on the reverse.
+
+    The more `passes` a point has seen, the less the next vessel can surprise.
+    """
+    surprise = (settings.USUAL_PASSES / (passes + 0.3)) ** 0.25
     back = pooled._replace(pattern=_oncoming(pooled), mean=-pooled.mean)
-    turned = np.where(back.pattern == NO_PATTERN, *settings.REVERSED)
-    both = joined([pooled.times(1 - turned), back.times(turned)])
+    odds = settings.REVERSED * surprise[pooled.point]
+    both = joined([pooled.times(1 / (1 + odds)), back.times(odds / (1 + odds))])
     speed, course = stored.polar(both.mean)
     across = (both.cov * outer(course)[:, ::-1]) @ (1, -2, 1) / (speed * speed)
+    scale = surprise[both.point] * np.sqrt(settings.USUAL_M_S / speed)
+    scale /= 1 + scale * sum(tail.odds for tail in settings.TAILS)
     parts, left = [], np.ones(len(speed))
-    for share, faster, along, wider, floor_m_s in settings.TAILS:
-        cov = oriented(both.mean, along**2, settings.CORE * wider * across)
-        cov += (floor_m_s**2 + settings.FLOOR_M_S**2) * _ISOTROPIC
-        worth = share * both.weight > settings.LEAST_PART
-        parts.append(both._replace(mean=faster * both.mean, cov=cov).times(share).take(worth))
-        left -= share * worth
+    for tail in settings.TAILS:
+        cov = oriented(both.mean, tail.along**2, tail.across * across)
+        cov += tail.floor_m_s**2 * _ISOTROPIC
+        part = both._replace(mean=tail.speed * both.mean, cov=cov).times(tail.odds * scale)
+        worth = part.weight > settings.LEAST_PART
+        parts.append(part.take(worth))
+        left -= tail.odds * scale * worth
     # A Gaussian too light for tails keeps all its covariance.
     narrower = np.where(left < 1, settings.CORE, 1)[:, None]
     return joined([both._replace(cov=narrower * both.cov).times(left), *parts])
@@ -134,7 +142,7 @@ def heavy_tailed(pooled: Gaussians) -> Gaussians:
 
 def _oncoming(pooled: Gaussians) -> Ints:
     """For each Gaussian, the heaviest pattern at its point that runs about the opposite way."""
-    order = pooled.weight.argsort()
+    order = pooled.weight.argsort(kind="stable")
     own = bearing(pooled.mean, _BEARINGS)
     around = (own[order, None] + (-1, 0, 1)) % _BEARINGS
     heaviest = np.full((pooled.point.max(initial=0) + 1, _BEARINGS), -1)

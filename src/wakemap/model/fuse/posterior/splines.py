@@ -13,7 +13,7 @@ import numpy as np
 from wakemap.area import Floats
 from wakemap.model.learn.moments import Ints
 
-_ROW = 1 << 16
+_ROW = 1 << 20
 _NINE = (np.arange(3)[:, None] * _ROW + np.arange(3)).ravel()
 PAIRS = np.tril_indices(9)
 """A block is kept as these 45 entries..."""
@@ -138,6 +138,7 @@ class Cholesky:
     """A = L L^T, for the band of A, which it overwrites."""
 
     def __init__(self, band: Floats) -> None:
+        band[:, 0] *= 1 + 1e-10  # However sure the data, rounding cannot make it indefinite.
         self._band = _linalg().cholesky_banded(band.T, True, lower=True, check_finite=False)
         self._blocks: Floats | None = None
 
