@@ -83,3 +83,23 @@ def test_a_batch_with_a_wrong_time_harms_nothing(wrong_t, tracks):
     assert all(abs(pattern.last_seen - START_T - 79) < 10 for pattern in patterns)
     tags = [bodies.tag(record) for record in bodies.components(fleet.bodies["craft-0"])]
     assert all(0 <= int.from_bytes(tag[:5]) - START_T < 500 for tag in tags if tag)
+
+
+def test_the_strays_of_a_like_lane_do_not_keep_a_closed_one_awake():
+    closed, like = (replace(LANE, course=course, vessels_an_hour=300) for course in (0.4, 0.6))
+    *_, before, after = maps(
+        [(0, 2, [closed]), (2, 4, [closed, like]), (6, 3, [like]), (9, 9, [like])]
+    )
+    old, new = ({r["id"]: r["count"] for r in bodies.components(b)} for b in (before, after))
+    large = [key for key, count in old.items() if key >= FIRST_PIECE and count > 1000]
+    assert sorted(new[key] == old[key] for key in large) == [False, True]
+
+
+def test_a_ferry_that_runs_one_hour_in_twelve_wakes_its_own_piece():
+    ferry, busy = Arc(6000 + 6000j, 2, vessels_an_hour=40), replace(LANE, vessels_an_hour=100)
+    day = [(0, 1, [busy, ferry]), (1, 11, [busy])]
+    found = list(maps((12 * k + hour, hours, arcs) for k in range(4) for hour, hours, arcs in day))
+    assert {flows(body) for body in found} == {2}
+    listed = [sorted(pattern.id for pattern in fuse({"a": body}).patterns) for body in found]
+    assert len(listed[0]) == 2
+    assert listed[2:] == listed[:1] * 6

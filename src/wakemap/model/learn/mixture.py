@@ -54,10 +54,12 @@ class Mixture(msgspec.Struct):
         count, settled = self.settled[:, 0], _tempered(self.settled)
         first, last = self.used.T
         now, then = (count / (1 + (end - first) / settings.WINDOW) for end in (self.age, last))
+        asleep = then * (self.age - last) > settings.MISSED * settings.WINDOW
+        asleep &= np.bincount(seats + 1, minlength=MAX_TABLES + 1)[1:] == 0
         settled[:, POPULARITY] = now
         if len(atoms):
             self.prior.cover(atoms)
-        return Seating(self.prior, atoms, vessels, seats, settled, then - now)
+        return Seating(self.prior, atoms, vessels, seats, settled, then - now, asleep)
 
     def seat(self, seating: Seating, who: Ints) -> None:
         """Reseats these atoms. Those that move at once cannot see each other, so they go again."""

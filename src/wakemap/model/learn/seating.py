@@ -25,7 +25,8 @@ class Seating:
     """`seats` has each atom's table or -1, and is improved in place. Only `vessels` open tables.
 
     `settled` is what each table holds besides these atoms. `idle` is the popularity that it has
-    lost since it was last in use.
+    lost since it was last in use. A table that is `asleep` takes no single atom: a few
+    strays of a passing lane must not make a closed one seem to run.
     """
 
     def __init__(
@@ -36,9 +37,10 @@ class Seating:
         seats: Ints,
         settled: Floats,
         idle: Floats,
+        asleep: NDArray[np.bool_],
     ) -> None:
         self.prior, self.atoms, self.vessels, self.seats = prior, atoms, vessels, seats
-        self.settled, self.idle = settled, idle
+        self.settled, self.idle, self.asleep = settled, idle, asleep
         self.tables = self._tables()
         self.loose = np.zeros(len(atoms))
         """The log intensity of false returns at each atom that may be one."""
@@ -151,7 +153,7 @@ class Seating:
             return []
         tables = self.tables[occupied]
         options = self._nearest(tables, occupied)
-        guest, option = (options >= 0).nonzero()
+        guest, option = ((options >= 0) & ~self.asleep[occupied, None]).nonzero()
         host = occupied.searchsorted(options[guest, option])
         tables = np.concatenate([tables, tables[guest] + tables[host]])
         pieces = self.prior.fit(tables)
@@ -159,7 +161,7 @@ class Seating:
         gain = scores[len(occupied) :] - scores[guest] - scores[host]
         odds = popularity[host] / (popularity[guest] + self.idle[occupied[guest]])
         claim = self.prior.claim(pieces.take(host), pieces.take(guest), odds)
-        good = np.flatnonzero((gain > 0) | (claim > 0) & (odds >= 1))
+        good = np.flatnonzero((gain > 0) | (claim > 0) & (odds >= 1) & ~self.asleep[occupied[host]])
         pairs, used = [], set[int]()
         for pair in good[np.argsort(-gain[good], kind="stable")]:
             ends = sorted(occupied[[guest[pair], host[pair]]].tolist(), key=self.tables[:, 0].item)
@@ -204,6 +206,7 @@ class Seating:
         apart[(guests[:, 3:5] @ self.tables[occupied, 3:5].T <= 0) | (own[:, None] == occupied)] = (
             np.inf
         )
+        apart[(guests[:, :1] < settings.WAKING_ATOMS) & self.asleep[occupied]] = np.inf
         nearest = apart.argsort(axis=1)[:, :_NEAREST]
         return np.where(np.take_along_axis(apart, nearest, 1) < np.inf, occupied[nearest], -1)
 

@@ -123,9 +123,12 @@ class Pulses(msgspec.Struct):
     def merge(self, source: int, target: int) -> None:
         gone, kept = self.table[source], self.table[target]
         if gone[_SECONDS] > 0:
+            between_s = gone[_FIRST_T] - kept[_LAST_T]  # As when a ferry runs again.
             kept[_FIRST_T] = min(kept[_FIRST_T], gone[_FIRST_T]) if kept[0] else gone[_FIRST_T]
             if gone[_SECONDS] > kept[_SECONDS]:
                 kept[_SILENCE] = gone[_SILENCE]
+            if between_s <= settings.LONGEST_SILENCE_S:
+                kept[_SILENCE] = max(kept[_SILENCE], between_s)
             kept[_LAST_T] = max(kept[_LAST_T], gone[_LAST_T])
             kept[:_FIRST_T] += gone[:_FIRST_T]
         gone[:] = 0

@@ -41,6 +41,10 @@ TIDE = 0.15
 """The share by which a whole flow's speed may change in time, and it still be one flow."""
 TIDE_ATOMS = 150.0
 """A piece of this many atoms is taken to have seen half of that variance."""
+MISSED = 20.0
+"""A piece is asleep once it has missed this many of the atoms that its rate made likely."""
+WAKING_ATOMS = 5
+"""So many wake it. They gather at a table of their own, which then merges with it."""
 STAY = 1.5
 """Nats that an atom must gain by moving, since each move costs radio bytes."""
 SPLIT_GAIN = 2.0
