@@ -290,6 +290,12 @@ MUTANTS = {
         "kept",
         terms.test_a_keeper_that_lost_its_disk_resigns_again,
     ),
+    "keepers are awaited longer after a power cut": Mutant(
+        Recovery.on_pulled,
+        "extent == wire.Extent.ALL_OF_A_NEWCOMER",
+        "False",
+        reads.test_after_a_power_cut_an_old_disk_awaits_keepers_that_are_slow_to_boot,
+    ),
     "keepers resign from a spare stream": Mutant(
         Keeper._is_left,
         "entry.key != stream",

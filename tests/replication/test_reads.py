@@ -104,6 +104,22 @@ def test_an_old_disk_learns_from_its_keepers_what_nobody_has_published():
     s.end(batches=2)
 
 
+def test_after_a_power_cut_an_old_disk_awaits_keepers_that_are_slow_to_boot():
+    s = Script(8)
+    backup = s.backup(s.origin)
+    assert s.put(s.feed, 2) == "saved"
+    for host in s.hosts:
+        host.crash()
+    s.restore(s.origin, backup)
+    for host in (s.origin, *s.others):
+        s.boot(host)
+    assert not s.ready(s.origin, within_s=6)
+    for host in s.keepers:
+        s.boot(host)
+    s.end(batches=2)
+    assert not s.checker.excused_reads
+
+
 def test_a_lost_disk_awaits_every_craft_until_they_are_retired():
     s = Script(6)
     saved_on_an_island(s)

@@ -29,6 +29,7 @@ _OPEN_WAIT_S = 2.0
 _VERDICT_WAIT_S = 1.0
 _OLD_STREAMS_WAIT_S = 0.4
 _OLD_STREAMS_WAIT_AT_BOOT_S = 1.9
+_BRIEF_S = 0.5
 _STALLED_AFTER_S = 4.0
 _CONTESTED_S = 30.0
 _REVIEW_EVERY_S = 2.0
@@ -144,11 +145,11 @@ class Origin(Part):
 
     def _tend(self, writer: Writer, review: bool) -> None:
         tip = writer.tip
-        if self._members.me in self._members.roster.retired:
-            return
+        if self._members.me in self._members.roster.retired or self._io.disk_is_slow:
+            return  # No keeper would mend that.
         for keeper in tip.keepers:
             self._post.watch(keeper)
-        better = review and self._placement.can_improve(tip.term)
+        better = review and writer.stalled_s < _BRIEF_S and self._placement.can_improve(tip.term)
         usable = self._usable(writer)
         if (
             self._saves.refused_by(tip.key)

@@ -39,7 +39,9 @@ from wakemap.replication.state.registers import (
 
 _IN_TRANSIT_S = 0.9
 _ALL_NEWCOMERS_S = 1.3
-_KEEPERS_WAIT_S = 1.8
+_KEEPERS_WAIT_S = 1.2
+_KEEPERS_WAIT_AFTER_POWER_CUT_S = 8.0
+"""While the neighbours have just booted too, a keeper that seems off may only be slower."""
 _CLAIM_TAIL_AFTER_S = 3.0
 _NEW_CARD_EVERY_S = 2.0
 
@@ -61,6 +63,7 @@ class Recovery(Part):
         self._card_at = -inf
         self._inquiry = Call(io.random.getrandbits(32))
         self._keepers = ledger.own[ledger.last].keepers if ledger.last in ledger.own else ()
+        self._keepers_wait_s = _KEEPERS_WAIT_S
         self._keepers_heard: set[int] = set()
         self._called = False
         """Whether a roll call began in this boot."""
@@ -73,6 +76,8 @@ class Recovery(Part):
     def on_pulled(self, extent: wire.Extent, asked_at: float) -> None:
         if self._settled or extent == wire.Extent.NEARLY_ALL:
             return
+        if extent == wire.Extent.ALL_OF_A_NEWCOMER:
+            self._keepers_wait_s = _KEEPERS_WAIT_AFTER_POWER_CUT_S
         if extent == wire.Extent.PART:
             self._partial_pull_at = self._io.now
         elif extent == wire.Extent.ALL or asked_at - self._partial_pull_at > _ALL_NEWCOMERS_S:
@@ -208,7 +213,7 @@ class Recovery(Part):
     def _unheard_keepers(self) -> list[int]:
         """Any two keepers know every saved batch. Those out of reach are not awaited for long."""
         unheard = [k for k in self._members.serving(self._keepers) if k not in self._keepers_heard]
-        waited = self._io.now - self._booted_at > _KEEPERS_WAIT_S
+        waited = self._io.now - self._booted_at > self._keepers_wait_s
         if len(self._keepers_heard) >= QUORUM or (waited and not any(map(self._in_reach, unheard))):
             return []
         return unheard
