@@ -18,20 +18,20 @@ def main() -> None:
     path = Path(sys.argv.pop(1))
     me = sys.argv[sys.argv.index("--peer") + 1]
     cli.use_one_blas_thread()
-    from wakemap.node.radio import Radio
+    from wakemap.node.direct import Direct
 
-    emit = Radio._emit
+    emit = Direct._emit
 
     @lru_cache(1)
     def sides(tenth_of_a_second: int) -> dict[str, int]:
         return json.loads(path.read_bytes())
 
-    def emit_within_side(radio: Radio, address: str, packet: bytes) -> None:
+    def emit_within_side(link: Direct, address: str, packet: bytes) -> None:
         side = sides(int(time.monotonic() * 10))
         if me not in side or side.get(address, side[me]) == side[me]:
-            emit(radio, address, packet)
+            emit(link, address, packet)
 
-    Radio._emit = emit_within_side  # type: ignore[method-assign,assignment]
+    Direct._emit = emit_within_side  # type: ignore[method-assign,assignment]
     cli.main()
 
 

@@ -18,6 +18,12 @@ _FOLDER = click.Path(file_okay=False, path_type=Path)
 @click.option("--peer", metavar="HOST:PORT", help="Where to hear craft.  [default: UDP port 7401]")
 @click.option("--advertise", metavar="HOST:PORT", help="Where others reach it, if not at --peer.")
 @click.option("--seed", "seeds", metavar="HOST:PORT", multiple=True, help="Any other craft.")
+@click.option(
+    "--radio",
+    metavar="INTERFACE",
+    help="A radio of short range that relays nothing. It is the only link, unless --advertise or"
+    " --seed is given.",
+)
 @click.option("--machine", help="Craft on one machine share this name.  [default: the host name]")
 @click.option(
     "--tls",

@@ -6,19 +6,22 @@ import sqlite3
 import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 from math import inf
 from queue import SimpleQueue
 from random import Random
 from threading import Event, Thread
+from typing import cast
 
 from wakemap import model
 from wakemap.credentials import Bundle
+from wakemap.node.direct import Direct
 from wakemap.node.radio import Radio
 from wakemap.node.store import Store
 from wakemap.replication.craft import Craft, Settings
 from wakemap.replication.effects import Effects
 from wakemap.replication.spread.pace import TICK_S
-from wakemap.replication.state.registers import Codec, Register
+from wakemap.replication.state.registers import ROSTER_KEY, Codec, Register, SignedRoster
 
 _CHECKPOINT_EVERY_S = 15.0
 _RETRY_COMMIT_S = 0.25
@@ -30,13 +33,23 @@ log = logging.getLogger(__name__)
 
 
 class Driver:
-    def __init__(self, bundle: Bundle, settings: Settings, radio: Radio, store: Store) -> None:
-        self.radio = radio
+    def __init__(
+        self,
+        bundle: Bundle,
+        settings: Settings,
+        direct: Direct | None,
+        radio: Radio | None,
+        store: Store,
+    ) -> None:
+        self._direct, self._radio = direct, radio
+        self.ports = [port for port in (direct, radio) if port]
         self._store = store
         self._loop = asyncio.get_running_loop()
         self._io = Effects(time.monotonic(), Random())
         self._codec = Codec(model.diff, model.patch, bundle.open_roster)
         self.craft = Craft(settings, self._io, self._codec, store.records, store.read_checkpoint())
+        if radio:
+            radio.on_roster = self.craft.offer_roster
         self._commits: SimpleQueue[dict[str, bytes] | None] = SimpleQueue()
         self._checkpointer = ThreadPoolExecutor(1, "checkpoint")
         self._stopping = Event()
@@ -73,9 +86,15 @@ class Driver:
         self._set_timer()
 
     def _send(self, farewell: bool = False) -> None:
-        self.radio.sessions.retire(self.craft.members.roster.retired)
-        for address, message in self._io.take_datagrams():
-            self.radio.sessions.send(address, message, self._io.now, farewell)
+        io = self._io
+        for port in self.ports:
+            port.sessions.retire(self.craft.members.roster.retired)
+        for address, message in io.take_datagrams():
+            if self._direct:
+                self._direct.sessions.send(address, message, io.now, farewell)
+        if self._radio:
+            for frame, audience in io.take_frames():
+                self._radio.broadcast(frame, audience, io.now)
 
     def _set_timer(self) -> None:
         at = max(self.craft.tick_at, min(self._io.now, self._timer_at))
@@ -94,7 +113,10 @@ class Driver:
         """Until cancelled. A fault in the core ends it, since a restart is always safe."""
         disk = Thread(target=self._commit_forever, name="ledger")
         disk.start()
-        self._loop.add_reader(self.radio.socket, self._on_readable)
+        if direct := self._direct:
+            self._loop.add_reader(direct.socket, self._on_datagrams, direct)
+        if radio := self._radio:
+            listening = self._loop.create_task(radio.listen(partial(self._on_frames, radio)))
         self._running = True
         self._advance(self.craft.tick)
         try:
@@ -102,7 +124,10 @@ class Driver:
         finally:
             self._running = False
             self._cancel_timer()
-            self._loop.remove_reader(self.radio.socket)
+            if direct:
+                self._loop.remove_reader(direct.socket)
+            if radio:
+                listening.cancel()
             self._stopping.set()
             self._commits.put(None)
             disk.join()
@@ -118,20 +143,34 @@ class Driver:
         except Exception as error:
             self._fail(error)
 
-    def _on_readable(self) -> None:
+    def _on_datagrams(self, direct: Direct) -> None:
         craft, now = self.craft, time.monotonic()
         self._io.now = now
-        for sender, address, message in self.radio.receive(now):
+        for sender, address, message in direct.receive(now):
             if retired := sender in craft.members.roster.retired:
                 self._send()  # Only what answers this message may go to a retired craft.
             try:
                 craft.receive(sender, address, message)
             except Exception as error:
-                self.radio.reject(address, error, now)
+                direct.reject(address, error, now)
             if retired:
                 self._send(farewell=True)
-        self._send()  # Before the chores: a wave is waiting.
-        if craft.tick_at <= now:
+        self._after_receiving()
+
+    def _on_frames(self, radio: Radio) -> None:
+        craft, now = self.craft, time.monotonic()
+        self._io.now = now
+        roster = cast(SignedRoster, craft.replica.entries[ROSTER_KEY].register)
+        for sender, source, frame, vouched in radio.receive(now, roster.signed):
+            try:
+                craft.receive_frame(sender, source, frame, vouched)
+            except Exception as error:
+                radio.reject(source, error, now)
+        self._after_receiving()
+
+    def _after_receiving(self) -> None:
+        self._send()  # Before the chores: another craft is waiting.
+        if self.craft.tick_at <= self._io.now:
             self._tick()
         else:
             self.__exit__()
@@ -172,7 +211,8 @@ class Driver:
         while True:
             every_s = max(_CHECKPOINT_EVERY_S, len(self.craft.replica.summaries) / 10)
             await asyncio.sleep(every_s * self._io.random.uniform(0.5, 1.5))
-            self.radio.sweep(time.monotonic())
+            for port in self.ports:
+                port.sweep(time.monotonic())
             await self.write_checkpoint()
 
     async def write_checkpoint(self) -> None:

@@ -59,18 +59,21 @@ class Metrics(Collector):
     def collect(self) -> Iterator[Metric]:
         driver, craft = self._driver, self._driver.craft
         radio = CounterMetricFamily(
-            "wakemap_radio_bytes", "IP bytes of links", labels=["direction"]
+            "wakemap_radio_bytes", "IP bytes of the radio and the direct link", labels=["direction"]
         )
-        radio.add_metric(["sent"], driver.radio.sent_bytes)
-        radio.add_metric(["received"], driver.radio.received_bytes)
+        radio.add_metric(["sent"], sum(port.sent_bytes for port in driver.ports))
+        radio.add_metric(["received"], sum(port.received_bytes for port in driver.ports))
         yield radio
+        rejected = sum(port.rejected for port in driver.ports)
         for name, meaning, count in (
-            ("rejected_messages", "Malformed or unauthenticated messages", driver.radio.rejected),
+            ("rejected_messages", "Malformed or unauthenticated messages", rejected),
             ("disk_errors", "Writes that failed", driver.disk_errors),
             ("fuse_seconds", "Time spent fusing", self._views.fuse_s),
         ):
             yield CounterMetricFamily(f"wakemap_{name}", meaning, count)
         silent_s = time.monotonic() - self._saved_at
+        heard = (other for other in craft.peers.up if not craft.peers.is_linked(other))
+        neighbours = [*craft.overlay.links, *heard]
         summaries = craft.replica.summaries.values()
         for name, meaning, value in (
             ("ready", "1 while the craft answers reads", craft.ready),
@@ -79,7 +82,7 @@ class Metrics(Collector):
             ("batches", "Batches counted, fleet-wide", sum(s.n for s in summaries)),
             ("measurements", "Rows counted", sum(model.measurements(s.body) for s in summaries)),
             ("unreachable_craft", "Craft not heard from lately", len(craft.members.silent())),
-            ("neighbours", "Craft that this one pulls from", len(craft.overlay.links)),
+            ("neighbours", "Craft that this one pulls from, or hears by radio", len(neighbours)),
             ("round_trip_seconds", "Typical round trip to a neighbour", craft.peers.rtt_s),
             ("feed_backlog_rows", "Rows that feeds have yet to save", self._claims.backlog_rows),
             ("loop_lag_seconds", "How late the event loop runs", driver.lag_s),

@@ -27,9 +27,10 @@ def describe(area: Area, craft: Craft) -> dict[str, Any]:
     silent, retired, listed = set(members.silent()), members.roster.retired, []
     for one in sorted({members.me, *members.others, *retired}):
         reachable, card = one not in silent and one not in retired, members.cards.get(one)
+        address = card and card.presence.address  # Empty for a craft with only a radio.
         member = shapes.Member(
             name=members.roster.name(one),
-            host=addresses.split(card.presence.address)[0] if card else None,
+            host=addresses.split(address)[0] if address else None,
             reachable=reachable,
             confirmed=one == members.me or one in retired or members.sure_of(one, not reachable),
             retired=one in retired,

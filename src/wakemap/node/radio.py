@@ -1,120 +1,142 @@
-"""The craft's one UDP socket, and the count of what crosses it.
+"""A radio of short range: one socket, bound to its interface, that needs no route.
 
-Links are known by their addresses. So a socket on all interfaces answers from the address at which
-it was reached, and otherwise sends from the advertised one wherever that is on the route.
+Frames go to the limited broadcast address. Handshakes, keys and a retired craft's farewell go by
+unicast, to where a frame came from. The interface may come late, go, or change its address.
 """
 
-import logging
+import asyncio
+import errno
+import fcntl
 import socket
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Collection, Iterator
 from math import inf
 
-from wakemap.credentials import Bundle
+from wakemap.credentials import RADIO_PORT, Bundle
 from wakemap.errors import WakemapError
 from wakemap.node import addresses
-from wakemap.node.sessions import Sessions, is_broadcast
+from wakemap.node.port import DATAGRAMS_PER_WAKE, Port, header_bytes
+from wakemap.node.sessions import is_broadcast
 
-_DATAGRAMS_PER_WAKE = 64
-_COMPLAIN_EVERY_S = 10.0
-_MOST_REMEMBERED = 4096
-_MAPPED = "::ffff:"  # How an IPv6 socket writes an IPv4 address.
-_IP_PKTINFO = getattr(socket, "IP_PKTINFO", 8)  # Linux's; Python names it from 3.12 on.
-
-_Source = list[tuple[int, int, bytes]]
-
-log = logging.getLogger(__name__)
+_EVERYONE = addresses.join("255.255.255.255", RADIO_PORT)
+_HEADER_BYTES = header_bytes("0.0.0.0")
+_LONGEST_BYTES = 1 << 16  # A farewell is a whole roster.
+_LOOK_EVERY_S = 1.0
+_QUIET_AFTER_S = 5.0
+_SIOCGIFADDR = 0x8915
 
 
-class Radio:
-    def __init__(self, bundle: Bundle, host: str, port: int, advertised: str) -> None:
-        self.socket = socket.socket(addresses.family(host), socket.SOCK_DGRAM)
-        self.socket.setblocking(False)
-        self._is_ipv6 = self.socket.family == socket.AF_INET6
-        self._advertised = advertised if addresses.is_any(host) else None
+class Radio(Port):
+    def __init__(self, bundle: Bundle, interface: str) -> None:
+        if not 0 < len(interface.encode()) < 16 or not hasattr(socket, "SO_BINDTODEVICE"):
+            raise WakemapError("--radio takes the name of a Linux network interface, such as wlan0")
+        super().__init__(bundle)
+        self.interface = interface
+        self.on_roster: Callable[[bytes], None] = lambda signed: None
+        self._socket: socket.socket | None = None
+        self._bound: tuple[int, str] | None = None
+        """The interface's index and address."""
+        self._buffer = memoryview(bytearray(_LONGEST_BYTES))
+        self._fault = ""
+        self._heard = -inf, ""
+
+    async def listen(self, on_readable: Callable[[], None]) -> None:
+        """Keeps the socket on the interface, until cancelled."""
+        loop = asyncio.get_running_loop()
         try:
-            if self._advertised and self._is_ipv6:
-                self.socket.setsockopt(socket.IPPROTO_IPV6, socket.IPV6_V6ONLY, 0)
-                self.socket.setsockopt(socket.IPPROTO_IPV6, socket.IPV6_RECVPKTINFO, 1)
-            elif self._advertised:
-                self.socket.setsockopt(socket.IPPROTO_IP, _IP_PKTINFO, 1)
-            self.socket.bind((host, port))
+            while True:
+                if (found := self._find()) != self._bound:
+                    self._close()
+                    if found and (opened := self._open()):
+                        self._socket, self._bound, self._fault = opened, found, ""
+                        loop.add_reader(opened, on_readable)
+                await asyncio.sleep(_LOOK_EVERY_S)
+        finally:
+            self._close()
+
+    def _find(self) -> tuple[int, str] | None:
+        try:
+            with socket.socket(type=socket.SOCK_DGRAM) as probe:
+                found = fcntl.ioctl(probe, _SIOCGIFADDR, self.interface.encode().ljust(40, b"\0"))
+            return socket.if_nametoindex(self.interface), socket.inet_ntoa(found[20:24])
         except OSError as error:
-            where = addresses.join(host, port)
-            raise WakemapError(f"cannot listen for craft on {where}: {error.strerror}") from error
-        self.sessions = Sessions(bundle, self._emit)
-        self.sent_bytes = self.received_bytes = self.rejected = 0
-        self._sources: dict[str, _Source] = {}
-        self._heard: set[str] = set()
-        self._troubles: dict[str, str] = {}
-        self._complained_at = -inf
+            self._fault = {
+                errno.ENODEV: "there is no such interface; `ip link` lists them",
+                errno.EADDRNOTAVAIL: "it has no IPv4 address; give it one that no other craft has",
+            }.get(error.errno or 0, str(error))
+            return None
+
+    def _open(self) -> socket.socket | None:
+        opened = socket.socket(type=socket.SOCK_DGRAM)
+        try:
+            opened.setblocking(False)
+            opened.setsockopt(socket.SOL_SOCKET, socket.SO_BINDTODEVICE, self.interface.encode())
+            opened.setsockopt(socket.SOL_SOCKET, socket.SO_BROADCAST, 1)
+            opened.bind(("", RADIO_PORT))
+        except OSError as error:
+            self._fault = f"cannot listen on UDP port {RADIO_PORT}: {error.strerror}"
+            opened.close()
+            return None
+        return opened
+
+    def _close(self) -> None:
+        if self._socket:
+            asyncio.get_running_loop().remove_reader(self._socket)
+            self._socket.close()
+        self._socket = self._bound = None
 
     def _emit(self, address: str, packet: bytes) -> None:
-        if (target := addresses.numeric(address)) is None:
-            return
-        host, port = target
-        if (source := self._sources.get(address)) is None:
-            source = self._sources[address] = self._source_towards(host)
-        try:
-            sent = self.socket.sendmsg([packet], source, 0, (self._spelled(host), port))
-            self.sent_bytes += sent + _header_bytes(host)
-        except OSError as error:  # No route, a firewall or a full queue: a lost datagram.
-            self._troubles[address] = f"cannot send there: {error.strerror}"
-            del self._sources[address]
-
-    def _spelled(self, host: str) -> str:
-        return _MAPPED + host if self._is_ipv6 and ":" not in host else host
-
-    def _source_towards(self, host: str) -> _Source:
-        if not (self._advertised and addresses.is_on_route(self._advertised, host)):
-            return []
-        packed = socket.inet_pton(self.socket.family, self._spelled(self._advertised))
-        if self._is_ipv6:
-            return [(socket.IPPROTO_IPV6, socket.IPV6_PKTINFO, packed + bytes(4))]
-        return [(socket.IPPROTO_IP, _IP_PKTINFO, bytes(4) + packed + bytes(4))]
-
-    def receive(self, now: float) -> Iterator[tuple[int, str, bytes]]:
-        """The messages that have arrived, each with its craft and address."""
-        if len(self._sources) + len(self._troubles) > _MOST_REMEMBERED:
-            self._sources, self._troubles, self._heard = {}, {}, set()
-        for _ in range(_DATAGRAMS_PER_WAKE):
+        if self._socket and (target := addresses.numeric(address)):
             try:
-                packet, reached, _, origin = self.socket.recvmsg(2048, 64)
+                self.sent_bytes += self._socket.sendto(packet, target) + _HEADER_BYTES
+                self._fault = ""
+            except OSError as error:  # A lost frame.
+                down = error.errno in (errno.ENETUNREACH, errno.ENETDOWN)
+                self._fault = "it is down" if down else f"cannot send: {error.strerror}"
+
+    def broadcast(self, frame: bytes, audience: Collection[int], now: float) -> None:
+        self._emit(_EVERYONE, self.sessions.seal_broadcast(frame, audience, now))
+
+    def receive(self, now: float, roster: bytes) -> Iterator[tuple[int, str, bytes, bool]]:
+        """Each frame that has arrived: its craft, its source, itself, and whether it is vouched.
+
+        A retired craft cannot read the frame that says so. It is sent the signed `roster`.
+        """
+        if not (self._socket and self._bound):
+            return
+        read, own, sessions = self._socket.recvfrom_into, self._bound[1], self.sessions
+        for _ in range(DATAGRAMS_PER_WAKE):
+            try:
+                size, (host, port) = read(self._buffer)
             except OSError:
                 return
-            host = origin[0].removeprefix(_MAPPED)
-            self.received_bytes += len(packet) + _header_bytes(host)
-            address = addresses.join(host, origin[1])
-            if reached and not is_broadcast(packet):
-                level, kind, info = reached[0]  # Without its interface, which routing is to choose.
-                info = info[:16] + bytes(4) if self._is_ipv6 else bytes(4) + info[4:]
-                self._sources[address] = [(level, kind, info)]
-                self._heard.add(address)
+            if host == own:
+                continue
+            address, packet = f"{host}:{port}", bytes(self._buffer[:size])
+            self.received_bytes += size + _HEADER_BYTES
+            self._heard = now, address
             try:
-                if opened := self.sessions.receive(address, packet, now):
-                    yield opened[0], address, opened[1]
+                if not is_broadcast(packet):
+                    if farewell := sessions.receive(address, packet, now):
+                        self.on_roster(farewell[1])
+                elif opened := sessions.open_broadcast(address, packet, now):
+                    yield opened[0], address, opened[1], opened[2]
+                else:
+                    sessions.bid_farewell(address, roster, now)
             except Exception as error:
                 self.reject(address, error, now)
 
-    def reject(self, address: str, error: Exception, now: float) -> None:
-        self.rejected += 1
-        self._troubles[address] = str(error)
-        if now - self._complained_at > _COMPLAIN_EVERY_S:
-            self._complained_at = now
-            unexpected = not isinstance(error, ValueError)
-            log.warning("dropped a message from %s: %s", address, error, exc_info=unexpected)
-
-    def sweep(self, now: float) -> None:
-        """Forgets idle links, and the way to silent addresses, since routes change."""
-        self.sessions.sweep(now)
-        self._sources = {a: source for a, source in self._sources.items() if a in self._heard}
-        self._heard, self._troubles = set(), {}
-
-    def trouble(self, address: str) -> str | None:
-        """Why nothing has come from this address lately, if so."""
-        guess = self.sessions.trouble(address, time.monotonic())
-        return guess and self._troubles.get(address, guess)
-
-
-def _header_bytes(host: str) -> int:
-    return 48 if ":" in host else 28
+    def trouble(self) -> str:
+        """Why it may reach too few craft."""
+        now, (heard_at, address) = time.monotonic(), self._heard
+        if self._fault:
+            why = self._fault
+        elif now - heard_at > _QUIET_AFTER_S:
+            why = f"nothing is heard; is a craft in range on this channel, with UDP {RADIO_PORT} open?"
+        elif self._troubles:
+            why = "{}: {}".format(*min(self._troubles.items()))
+        elif self.sessions.trouble(address, now):
+            why = "craft are heard, but no handshake ends; do they hear it, and does unicast work?"
+        else:
+            why = "too few craft are in range"
+        return f"radio {self.interface}: {why}"

@@ -9,6 +9,7 @@ import socket
 import ssl
 import sys
 import zlib
+from collections.abc import Callable
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -18,6 +19,7 @@ from wakemap.credentials import API_CERTIFICATE_FILE, API_PORT, PEER_PORT, Bundl
 from wakemap.errors import WakemapError
 from wakemap.node import addresses
 from wakemap.node.api import application
+from wakemap.node.direct import Direct
 from wakemap.node.driver import Driver
 from wakemap.node.radio import Radio
 from wakemap.node.server import listen, serving
@@ -37,6 +39,7 @@ class Options:
     peer: str | None
     advertise: str | None
     seeds: tuple[str, ...]
+    radio: str | None
     machine: str | None
     tls: Path | None
     coastline: Path | None
@@ -90,23 +93,51 @@ def _tls(options: Options, host: str) -> ssl.SSLContext | None:
     return context
 
 
+class _Link:
+    """The direct link, and the names that it depends on."""
+
+    def __init__(
+        self, bundle: Bundle, peer: tuple[str, int], own: str, names: addresses.Names
+    ) -> None:
+        self.names = names
+        self._host = next(iter(names.own_hosts()), "127.0.0.1")
+        self.address = addresses.join(self._host, addresses.split(own)[1])
+        self.port = Direct(bundle, *peer, self._host)
+
+    @classmethod
+    async def open(cls, options: Options, bundle: Bundle, default_host: str) -> "_Link":
+        peer = await _listening(options.peer, default_host, PEER_PORT)
+        own = _own_name(options, bundle, peer)
+        by_host = addresses.is_any(peer[0]) and not options.advertise
+        names = addresses.Names(own, (*options.seeds, *bundle.seeds), by_host)
+        await names.look_up_all()
+        return cls(bundle, peer, own, names)
+
+    async def until_moved(self) -> None:
+        while self._host in (hosts := self.names.own_hosts() or [self._host]):
+            await asyncio.sleep(_REPORT_EVERY_S)
+        log.info("its address is now %s; starting again", hosts[0])
+
+
 async def _serve(options: Options, bundle: Bundle, store: Store) -> bool:
     """Whether it ended because the craft's address has changed."""
     api_host, peer_host = _default_hosts(bundle)
     api = await _listening(options.api, api_host, API_PORT)
-    peer = await _listening(options.peer, peer_host, PEER_PORT)
-    own, by_host = (
-        _own_name(options, bundle, peer),
-        addresses.is_any(peer[0]) and not options.advertise,
-    )
-    names = addresses.Names(own, (*options.seeds, *bundle.seeds), by_host)
-    await names.look_up_all()
-    host = next(iter(names.own_hosts()), "127.0.0.1")
-    address = addresses.join(host, addresses.split(own)[1])
+    radio = None if options.radio is None else Radio(bundle, options.radio)
+    linked = not radio or options.advertise or options.seeds
+    link = await _Link.open(options, bundle, peer_host) if linked else None
     machine = zlib.crc32((options.machine or socket.gethostname()).encode())
-    settings = Settings(bundle.craft, address, machine, bundle.roster, names.seeds)
+    address, seeds = (link.address, link.names.seeds) if link else ("", [])
+    settings = Settings(
+        bundle.craft, address, machine, bundle.roster, seeds, bool(radio), bool(link)
+    )
     tls = _tls(options, api[0])
-    driver = Driver(bundle, settings, Radio(bundle, *peer, host), store)
+    driver = Driver(bundle, settings, link.port if link else None, radio, store)
+
+    def troubles() -> list[str]:
+        of_link = link.names.troubles(link.port.trouble) if link else []
+        return [radio.trouble(), *of_link] if radio else of_link
+
     app = application(bundle, driver, options.max_rows, options.coastline, options.data)
     stop, loop = asyncio.Event(), asyncio.get_running_loop()
     for number in (signal.SIGTERM, signal.SIGINT):
@@ -114,15 +145,15 @@ async def _serve(options: Options, bundle: Bundle, store: Store) -> bool:
     # The kernel also sends this to a paused craft when the shell that started it exits.
     loop.add_signal_handler(signal.SIGHUP, log.info, "ignoring SIGHUP; SIGTERM stops a craft")
     listener, url = listen(*api), f"{'https' if tls else 'http'}://{addresses.join(*api)}"
-    log.info("serving %s; other craft reach it at %s (UDP)", url, address)
+    ways = [f"at {address} (UDP)"] * bool(link) + [f"by radio on {options.radio}"] * bool(radio)
+    log.info("serving %s; other craft reach it %s", url, " and ".join(ways))
     gc.freeze()
     async with asyncio.TaskGroup() as group:
-        chores = (
-            driver.run(),
-            driver.checkpoint_regularly(),
-            names.follow(lambda: not driver.why_alone),
-        )
-        ends = [group.create_task(stop.wait()), group.create_task(_report(driver, names, host))]
+        chores = [driver.run(), driver.checkpoint_regularly(), _report(driver, troubles)]
+        ends: list[asyncio.Task[object]] = [group.create_task(stop.wait())]
+        if link:
+            chores.append(link.names.follow(lambda: not driver.why_alone))
+            ends.append(group.create_task(link.until_moved()))
         tasks = [*ends, *map(group.create_task, chores)]
         async with serving(app, listener, tls):
             await asyncio.wait(ends, return_when=asyncio.FIRST_COMPLETED)
@@ -133,17 +164,16 @@ async def _serve(options: Options, bundle: Bundle, store: Store) -> bool:
     return not stop.is_set()
 
 
-async def _report(driver: Driver, names: addresses.Names, host: str) -> None:
-    """Logs the craft's state when it changes, for as long as `host` is its address."""
+async def _report(driver: Driver, troubles: Callable[[], list[str]]) -> None:
+    """Logs the craft's state when it changes."""
     said = ""
-    while host in (hosts := names.own_hosts() or [host]):
+    while True:
         await asyncio.sleep(_REPORT_EVERY_S)
         alone = len(driver.craft.peers.up) < 2 and not driver.craft.retired
-        causes = [". It reaches fewer than two craft", *names.troubles(driver.radio.trouble)]
+        causes = [". It reaches fewer than two craft", *troubles()]
         driver.why_alone = " | ".join(causes) if alone else ""
         if (state := _state(driver.craft)) and state + driver.why_alone != said:
             log.info("%s", said := state + driver.why_alone)
-    log.info("its address is now %s; starting again", hosts[0])
 
 
 def _state(craft: Craft) -> str | None:

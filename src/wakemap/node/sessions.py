@@ -114,6 +114,14 @@ class Sessions:
             self._emit(address, link.sessions[0].seal(_KEY, _WANTED))
         return None
 
+    def bid_farewell(self, address: str, message: bytes, now: float) -> None:
+        """Sends it now and then, if the craft at that address is retired."""
+        session = self._session_with(address)
+        if session and session.craft in self._retired:
+            if self._links[address].may_ask(now, _WAIT_S):
+                self._handshakes.knock(address, now)  # It may have restarted, or been replaced.
+                self._emit(address, session.seal(session.hint, message))
+
     def sweep(self, now: float) -> None:
         links = self._links.items()
         self._links = {a: link.expire(now) for a, link in links if now - link.heard_at < _IDLE_S}

@@ -1,0 +1,99 @@
+"""A direct link: one UDP socket, on which any craft may be sought.
+
+Links are known by their addresses. So a socket on all interfaces answers from the address at which
+it was reached, and otherwise sends from the advertised one wherever that is on the route.
+"""
+
+import socket
+import time
+from collections.abc import Iterator
+
+from wakemap.credentials import Bundle
+from wakemap.errors import WakemapError
+from wakemap.node import addresses
+from wakemap.node.port import DATAGRAMS_PER_WAKE, Port, header_bytes
+
+_MOST_REMEMBERED = 4096
+_MAPPED = "::ffff:"  # How an IPv6 socket writes an IPv4 address.
+_IP_PKTINFO = getattr(socket, "IP_PKTINFO", 8)  # Linux's; Python names it from 3.12 on.
+
+_Source = list[tuple[int, int, bytes]]
+
+
+class Direct(Port):
+    def __init__(self, bundle: Bundle, host: str, port: int, advertised: str) -> None:
+        self.socket = socket.socket(addresses.family(host), socket.SOCK_DGRAM)
+        self.socket.setblocking(False)
+        self._is_ipv6 = self.socket.family == socket.AF_INET6
+        self._advertised = advertised if addresses.is_any(host) else None
+        try:
+            if self._advertised and self._is_ipv6:
+                self.socket.setsockopt(socket.IPPROTO_IPV6, socket.IPV6_V6ONLY, 0)
+                self.socket.setsockopt(socket.IPPROTO_IPV6, socket.IPV6_RECVPKTINFO, 1)
+            elif self._advertised:
+                self.socket.setsockopt(socket.IPPROTO_IP, _IP_PKTINFO, 1)
+            self.socket.bind((host, port))
+        except OSError as error:
+            where = addresses.join(host, port)
+            raise WakemapError(f"cannot listen for craft on {where}: {error.strerror}") from error
+        super().__init__(bundle)
+        self._sources: dict[str, _Source] = {}
+        self._heard: set[str] = set()
+
+    def _emit(self, address: str, packet: bytes) -> None:
+        if (target := addresses.numeric(address)) is None:
+            return
+        host, port = target
+        if (source := self._sources.get(address)) is None:
+            source = self._sources[address] = self._source_towards(host)
+        try:
+            sent = self.socket.sendmsg([packet], source, 0, (self._spelled(host), port))
+            self.sent_bytes += sent + header_bytes(host)
+        except OSError as error:  # No route, a firewall or a full queue: a lost datagram.
+            self._troubles[address] = f"cannot send there: {error.strerror}"
+            del self._sources[address]
+
+    def _spelled(self, host: str) -> str:
+        return _MAPPED + host if self._is_ipv6 and ":" not in host else host
+
+    def _source_towards(self, host: str) -> _Source:
+        if not (self._advertised and addresses.is_on_route(self._advertised, host)):
+            return []
+        packed = socket.inet_pton(self.socket.family, self._spelled(self._advertised))
+        if self._is_ipv6:
+            return [(socket.IPPROTO_IPV6, socket.IPV6_PKTINFO, packed + bytes(4))]
+        return [(socket.IPPROTO_IP, _IP_PKTINFO, bytes(4) + packed + bytes(4))]
+
+    def receive(self, now: float) -> Iterator[tuple[int, str, bytes]]:
+        """The messages that have arrived, each with its craft and address."""
+        if len(self._sources) + len(self._troubles) > _MOST_REMEMBERED:
+            self._sources, self._troubles, self._heard = {}, {}, set()
+        for _ in range(DATAGRAMS_PER_WAKE):
+            try:
+                packet, reached, _, origin = self.socket.recvmsg(2048, 64)
+            except OSError:
+                return
+            host = origin[0].removeprefix(_MAPPED)
+            self.received_bytes += len(packet) + header_bytes(host)
+            address = addresses.join(host, origin[1])
+            if reached:
+                level, kind, info = reached[0]  # Without its interface, which routing is to choose.
+                info = info[:16] + bytes(4) if self._is_ipv6 else bytes(4) + info[4:]
+                self._sources[address] = [(level, kind, info)]
+                self._heard.add(address)
+            try:
+                if opened := self.sessions.receive(address, packet, now):
+                    yield opened[0], address, opened[1]
+            except Exception as error:
+                self.reject(address, error, now)
+
+    def sweep(self, now: float) -> None:
+        """Forgets idle links, and the way to silent addresses, since routes change."""
+        super().sweep(now)
+        self._sources = {a: source for a, source in self._sources.items() if a in self._heard}
+        self._heard = set()
+
+    def trouble(self, address: str) -> str | None:
+        """Why nothing has come from this address lately, if so."""
+        guess = self.sessions.trouble(address, time.monotonic())
+        return guess and self._troubles.get(address, guess)

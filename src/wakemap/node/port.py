@@ -1,0 +1,43 @@
+"""What a craft's UDP sockets have in common: sessions, the count of bytes, and what went wrong."""
+
+import logging
+from abc import ABC, abstractmethod
+from math import inf
+
+from wakemap.credentials import Bundle
+from wakemap.node.sessions import Sessions
+
+DATAGRAMS_PER_WAKE = 64
+_COMPLAIN_EVERY_S = 10.0
+_MOST_TROUBLES = 4096
+
+log = logging.getLogger(__name__)
+
+
+class Port(ABC):
+    def __init__(self, bundle: Bundle) -> None:
+        self.sessions = Sessions(bundle, self._emit)
+        self.sent_bytes = self.received_bytes = self.rejected = 0
+        self._troubles: dict[str, str] = {}
+        self._complained_at = -inf
+
+    @abstractmethod
+    def _emit(self, address: str, packet: bytes) -> None: ...
+
+    def reject(self, address: str, error: Exception, now: float) -> None:
+        self.rejected += 1
+        if len(self._troubles) < _MOST_TROUBLES:
+            self._troubles[address] = str(error)
+        if now - self._complained_at > _COMPLAIN_EVERY_S:
+            self._complained_at = now
+            unexpected = not isinstance(error, ValueError)
+            log.warning("dropped a message from %s: %s", address, error, exc_info=unexpected)
+
+    def sweep(self, now: float) -> None:
+        """Forgets idle links."""
+        self.sessions.sweep(now)
+        self._troubles = {}
+
+
+def header_bytes(host: str) -> int:
+    return 48 if ":" in host else 28
