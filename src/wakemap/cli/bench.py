@@ -11,10 +11,11 @@ import click
 import msgspec
 
 from wakemap.area import Area
-from wakemap.cli import _fleet, _world
+from wakemap.cli import _fleet, _radios, _world
 from wakemap.errors import WakemapError
 from wakemap.fleet import Running
 from wakemap.lab import bench
+from wakemap.lab.air import area_for
 
 _DEFAULT_CRAFT = 30
 _FOLDER = click.Path(file_okay=False, path_type=Path)
@@ -39,7 +40,11 @@ _option = functools.partial(click.option, show_default=True)
     help="Switch the sensors on one by one over this part of the warm-up.",
 )
 @_world.options("fields12")
-@_option("--size-km", metavar="W[xH]", help="The area's size. [default: 40]")
+@_option(
+    "--size-km",
+    metavar="W[xH]",
+    help="The area's size. [default: 40; with --range-km, as dense as 300 craft in that]",
+)
 @_option(
     "--operators", type=click.IntRange(0, 1000), default=20, help="Each asks 5 times a second."
 )
@@ -75,7 +80,47 @@ _option = functools.partial(click.option, show_default=True)
     metavar="SECONDS",
     help="Then send ten times the load for this long, and the usual load for 15 s.",
 )
-@_option("--rivals", is_flag=True, help="Then send the same traffic raw, by gossip and by NATS.")
+@_radios.options
+@_option(
+    "--speed",
+    "speed_m_s",
+    type=click.FloatRange(0, 100),
+    default=0,
+    metavar="M/S",
+    help="With --range-km: every craft moves about its sector.",
+)
+@_option(
+    "--off",
+    type=click.FloatRange(0, 1, max_open=True),
+    default=0,
+    metavar="SHARE",
+    help="Keep this share of the craft off, from halfway through the warm-up.",
+)
+@_option(
+    "--swap-every",
+    "swap_every_s",
+    type=click.IntRange(min=1),
+    default=16,
+    metavar="SECONDS",
+    help="With --off: one craft returns, and another goes.",
+)
+@_option(
+    "--cold-start", is_flag=True, help="Start the traffic and the clock with the craft themselves."
+)
+@_option(
+    "--partition",
+    "partition_s",
+    type=click.IntRange(0, 86_400),
+    default=0,
+    metavar="SECONDS",
+    help="Then part west from east for this long, and go on for 40 s.",
+)
+@_option(
+    "--rivals",
+    is_flag=True,
+    help="Then send the same traffic raw, by gossip and by NATS; with --range-km, its steps by"
+    " flooding and by pull over routed unicast.",
+)
 @_option("--fleet", type=_FOLDER, metavar="DIR", help="Measure this running fleet, not a new one.")
 @_option("--keep", type=_FOLDER, metavar="DIR", help="Keep the craft's data and logs in a new DIR.")
 @_option(
@@ -104,9 +149,11 @@ def command(
 
     It fails if any count is wrong, or if any two craft differ.
     """
-    if fleet and (craft or size_km or rivals or keep or options["kill"] or options["reach_km"]):
+    _radios.check(options["range_km"], options["loss"])
+    events = "kill", "reach_km", "range_km", "off", "cold_start", "partition_s"
+    if fleet and (craft or size_km or rivals or keep or any(map(options.get, events))):
         raise click.UsageError(
-            "--craft, --size-km, --kill, --reach-km, --rivals and --keep need a new fleet:"
+            "--craft, --size-km, --rivals, --keep, radios and faults need a new fleet:"
             " leave out --fleet"
         )
     if keep and keep.exists() and any(keep.iterdir()):
@@ -127,7 +174,7 @@ def command(
         report = bench.bench_running(plan, running, say)
         _world.note_simulated(fleet, report.wakemap.measurements)
     else:
-        area = _fleet.area(size_km, None) or Area()
+        area = _fleet.area(size_km, None) or (area_for(plan.craft) if plan.range_km else Area())
         scratch = functools.partial(tempfile.TemporaryDirectory, prefix="wakemap-bench-")
         with contextlib.nullcontext(str(keep)) if keep else scratch() as folder:
             report = bench.bench_local(plan, area, Path(folder), rivals, say)

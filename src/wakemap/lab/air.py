@@ -6,6 +6,7 @@ interface carries the craft's API on its usual 127.x address, to the hub alone.
 """
 
 import json
+import math
 import os
 import threading
 from collections import Counter
@@ -13,16 +14,50 @@ from collections.abc import Iterable, Iterator
 from contextlib import contextmanager
 from dataclasses import dataclass
 from pathlib import Path
+from typing import Self
 
 import numpy as np
+from scipy.sparse.csgraph import connected_components
+from scipy.spatial.distance import cdist
 
-from wakemap.area import Floats
+from wakemap.area import Area, Floats
+from wakemap.errors import WakemapError
 from wakemap.lab.network import CLONE_NEWNET, NAMESPACE, PrivateNetwork, call_kernel, run_tool
+from wakemap.lab.worlds import World
 
 INTERFACE = "radio"
 _ETHERNET_HEADER_BYTES = 14
 _MAC = "02:00:00:00:00:01"
 _QUIET = {"ipv6/conf/default/disable_ipv6": 1, "ipv4/conf/default/route_localnet": 1}
+_GROUP = 1
+
+
+def area_for(craft: int) -> Area:
+    """Sectors are as large as those of 300 craft in 40 km by 40 km."""
+    side_m = round(40_000 * math.sqrt(craft / 300), -2)
+    return Area(width_m=side_m, height_m=side_m)
+
+
+def places_in(world: World, seed: int, range_km: float) -> Floats:
+    """Each craft at a random place in its sector. Refuses a fleet that could not work."""
+    places = world.sectors.scatter(np.random.default_rng(seed))
+    near = cdist(places, places) <= range_km * 1000
+    groups, lonely = connected_components(near)[0], (near.sum(axis=1) < 3).sum()
+    if groups > 1 or lonely:
+        raise WakemapError(
+            f"At a range of {range_km:g} km these craft form {groups} groups, and {lonely} reach"
+            " fewer than the two that a save needs. Give a longer range, or another --seed."
+        )
+    return places
+
+
+def radio_address(host: str) -> str:
+    """Of the craft whose peer host on loopback is this. A port stays as it is."""
+    return ".".join(["10.1", *host.split(".")[2:]])
+
+
+def mac(station: int) -> str:
+    return f"02:01:00:00:{station >> 8:02x}:{station & 255:02x}"
 
 
 @dataclass(slots=True)
@@ -52,8 +87,22 @@ class Air:
         self._side: set[str] = set()
         self._crossed_bytes = 0
         self._turn = threading.RLock()
-        _set_kernel(_QUIET)
+        set_kernel(_QUIET)
         self._run("nft", "add table netdev air")
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self._run("nft", "delete table netdev air")
+        if self._stations:
+            self._run("ip", "link", "delete", "group", str(_GROUP))
+        for handle in (self._hub, *(station.namespace for station in self._stations.values())):
+            os.close(handle)
+
+    def equip(self, command: list[str]) -> list[str]:
+        """A craft's command for direct links, with a radio in place of its address and seeds."""
+        return [*command[: command.index("--peer")], "--radio", INTERFACE]
 
     def seat(self, craft: Iterable[tuple[str, str]]) -> list[str]:
         """Takes each craft's API host and peer host. Returns the paths of their namespaces."""
@@ -62,13 +111,18 @@ class Air:
             for api, host in craft:
                 if api not in self._stations:
                     number = self._add_station(api).number
-                    hub += [f"link set r{number} up", f"link set a{number} up arp off"]
+                    hub += [
+                        f"link set r{number} up group {_GROUP}",
+                        f"link set a{number} up arp off group {_GROUP}",
+                    ]
                     hub += [f"route add {api} dev a{number} src 127.0.0.1 table local"]
                 stations.append(station := self._stations[api])
                 if station.host != host:
-                    station.host, address = host, ".".join(["10.1", *host.split(".")[2:]])
+                    station.host, address = host, radio_address(host)
                     with self.inside(api):
-                        _ip([f"addr flush {INTERFACE}", f"addr add {address}/16 dev {INTERFACE}"])
+                        run_ip(
+                            [f"addr flush {INTERFACE}", f"addr add {address}/16 dev {INTERFACE}"]
+                        )
             self._run("ip", "-batch", "-", script="\n".join(hub))
             self._connect()
             return [f"/proc/{os.getpid()}/fd/{station.namespace}" for station in stations]
@@ -80,11 +134,12 @@ class Air:
         call_kernel("unshare", CLONE_NEWNET)
         try:
             station = self._stations[api] = _Station(number, os.open(NAMESPACE, os.O_RDONLY))
-            _set_kernel(_QUIET)
+            set_kernel(_QUIET)
             peer = f"type veth peer name a{number} address {_MAC} netns {hub}"
-            _ip(
+            run_ip(
                 [
-                    f"link add {INTERFACE} up type veth peer name r{number} netns {hub}",
+                    f"link add {INTERFACE} address {mac(number)} up type veth"
+                    f" peer name r{number} netns {hub}",
                     f"link add api address {_MAC} up arp off {peer}",
                     f"addr add {api} dev api scope global",
                     "route add 127.0.0.1 dev api",
@@ -119,7 +174,7 @@ class Air:
                 for other in np.flatnonzero(row <= self._range_m).tolist()
                 if other != own.number and (own.host, stations[other].host) not in self._cut
             ]
-            for own, row in zip(stations, np.linalg.norm(at[:, None] - at, axis=2), strict=True)
+            for own, row in zip(stations, cdist(at, at), strict=True)
         ]
         kept = f"numgen random mod 10000 >= {round(self._loss * 1e4)}" if self._loss else ""
         script = []
@@ -176,11 +231,11 @@ class Air:
             return {s.host: s.sent_bytes for s in self._stations.values()}, dict(self._load_bytes)
 
 
-def _ip(lines: list[str]) -> None:
+def run_ip(lines: list[str]) -> None:
     run_tool("ip", "-batch", "-", script="\n".join(lines))
 
 
-def _set_kernel(settings: dict[str, int]) -> None:
+def set_kernel(settings: dict[str, int]) -> None:
     """Of this thread's namespace alone."""
     for name, value in settings.items():
         if (path := Path("/proc/sys/net", name)).exists():

@@ -10,11 +10,12 @@ import sys
 import time
 from collections.abc import Callable, Iterable
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack, suppress
+from contextlib import ExitStack, nullcontext, suppress
 from pathlib import Path
 from typing import Any, Self
 
 import msgspec
+from yarl import URL
 
 from wakemap.admin.authority import FLEET_FILE, Authority, seeds_of
 from wakemap.admin.coastline import read as read_coastline
@@ -22,6 +23,7 @@ from wakemap.area import Area
 from wakemap.credentials import API_PORT, PEER_PORT, write_json
 from wakemap.errors import WakemapError
 from wakemap.fleet import Running, RunningCraft
+from wakemap.lab.air import Air
 from wakemap.lab.forks import Forked, fork
 
 _HOSTS_PER_OCTET = 250
@@ -83,7 +85,8 @@ class LocalFleet:
     """Makes the fleet if the folder has none. As a context manager, starts it and stops it.
 
     Methods take a craft's position in `running.craft`. With `cuttable`, the craft run under
-    `cli._cuttable`, so that `partition` needs no firewall.
+    `cli._cuttable`, so that `partition` needs no firewall. With `air`, they have only its radios.
+    When `idle`, entering starts none, and `start_all` is the caller's to call.
     """
 
     running: Running
@@ -95,6 +98,8 @@ class LocalFleet:
         area: Area | None = None,
         cuttable: bool = False,
         coastline: Path | None = None,
+        air: Air | None = None,
+        idle: bool = False,
     ) -> None:
         self.folder = Path(folder).resolve()
         if (self.folder / FLEET_FILE).exists():
@@ -109,7 +114,7 @@ class LocalFleet:
             raise WakemapError(f"the fleet in {folder} has {size} craft, not {craft}; see `add`")
         if area not in (None, self._authority.area):
             raise WakemapError(f"the fleet in {folder} has another area, which cannot be changed")
-        self._cuttable = cuttable
+        self._cuttable, self._air, self._idle = cuttable, air, idle
         self._coastline = coastline
         self._processes: dict[int, Forked | subprocess.Popen[bytes]] = {}
         self._cleanup = ExitStack()
@@ -129,12 +134,13 @@ class LocalFleet:
             if self._cuttable:
                 self.heal()
             self.running = self._authority.running([self._describe(block, c) for c in serving])
-            # An interrupt meanwhile would lose track of some craft. Other threads get none.
-            with ThreadPoolExecutor(1) as starter:
-                starter.submit(self._start_all).result()
-            self.wait_ready()
-            self._wait(self._knows_all, None, 10 + len(serving) / 5, "hear from all the others")
-            self._wait(self._can_save, None, 30, "save")
+            self._namespaces = self._seat(self.running.craft)
+            if not self._idle:
+                self.start_all()
+                self.wait_ready()
+                patience_s = (40 if self._air else 10) + len(serving) / 5
+                self._wait(self._knows_all, None, patience_s, "hear from all the others")
+                self._wait(self._can_save, None, 30, "save")
             cleanup.callback(self._unlist)
             self.running.save(self.folder)
             self._cleanup = cleanup.pop_all()
@@ -169,16 +175,35 @@ class LocalFleet:
     def _log(self, index: int) -> Path:
         return self.folder / "logs" / f"{self.running.craft[index].name}.log"
 
-    def _start_all(self) -> None:
-        commands = [craft.command for craft in self.running.craft]
-        logs = list(map(self._log, range(len(commands))))
-        for index, process in enumerate(fork(commands, logs)):
-            self._started(index, process)
+    def _seat(self, craft: Iterable[RunningCraft]) -> list[str]:
+        hosts = [(URL(c.api).host or "", c.peer.rpartition(":")[0]) for c in craft]
+        return self._air.seat(hosts) if self._air else []
+
+    def _command(self, craft: RunningCraft) -> list[str]:
+        return self._air.equip(craft.command) if self._air else craft.command
+
+    def start_all(self) -> float:
+        """Returns when the first one started, by `time.monotonic()`."""
+
+        def start() -> float:
+            craft = self.running.craft
+            logs = list(map(self._log, range(len(craft))))
+            forked = fork(list(map(self._command, craft)), logs, self._namespaces)
+            for index, process in enumerate(forked):
+                self._started(index, process)
+            return forked[0].started_s
+
+        # An interrupt meanwhile would lose track of some craft. Other threads get none.
+        with ThreadPoolExecutor(1) as starter:
+            return starter.submit(start).result()
 
     def start(self, index: int) -> None:
         """Starts one craft again, by its command alone."""
-        command = self.running.craft[index].command
-        with open(self._log(index), "ab") as log:
+        craft = self.running.craft[index]
+        self._seat([craft])
+        place = self._air.inside(URL(craft.api).host or "") if self._air else nullcontext()
+        with open(self._log(index), "ab") as log, place:
+            command = self._command(craft)
             process = subprocess.Popen(command, stdin=subprocess.DEVNULL, stdout=log, stderr=log)
         self._started(index, process)
 
@@ -189,6 +214,9 @@ class LocalFleet:
 
     def pid(self, index: int) -> int:
         return self._processes[index].pid
+
+    def pids(self) -> dict[str, int]:
+        return {self.running.craft[i].name: p.pid for i, p in self._processes.copy().items()}
 
     def kill(self, index: int, sig: int = signal.SIGKILL) -> None:
         """Signals the craft. After SIGKILL or SIGTERM, waits until it is gone."""

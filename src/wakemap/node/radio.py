@@ -132,7 +132,7 @@ class Radio(Port):
         if self._fault:
             why = self._fault
         elif now - heard_at > _QUIET_AFTER_S:
-            why = f"nothing is heard; is a craft in range on this channel, with UDP {RADIO_PORT} open?"
+            why = f"nothing is heard; is a craft in range, and is UDP port {RADIO_PORT} open?"
         elif self._troubles:
             why = "{}: {}".format(*min(self._troubles.items()))
         elif self.sessions.trouble(address, now):

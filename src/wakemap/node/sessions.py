@@ -117,10 +117,13 @@ class Sessions:
     def bid_farewell(self, address: str, message: bytes, now: float) -> None:
         """Sends it now and then, if the craft at that address is retired."""
         session = self._session_with(address)
-        if session and session.craft in self._retired:
-            if self._links[address].may_ask(now, _WAIT_S):
-                self._handshakes.knock(address, now)  # It may have restarted, or been replaced.
-                self._emit(address, session.seal(session.hint, message))
+        if (
+            session
+            and session.craft in self._retired
+            and self._links[address].may_ask(now, _WAIT_S)
+        ):
+            self._handshakes.knock(address, now)  # It may have restarted, or been replaced.
+            self._emit(address, session.seal(session.hint, message))
 
     def sweep(self, now: float) -> None:
         links = self._links.items()

@@ -47,7 +47,7 @@ class Direction(Struct):
 
 class Radio(Struct):
     source: str
-    """`kernel` or `metrics`."""
+    """`kernel`, `metrics`, or `air`, where `received` is all that is sent in a craft's range."""
     sent: Direction
     received: Direction
 
@@ -103,6 +103,10 @@ class Run(Struct, kw_only=True):
     measurements: int
     last_refusal_s: float | None
     """When the last batch that was refused was due."""
+    caught_up_s: float | None = None
+    """From a partition's end until every craft has all from before it, while traffic goes on."""
+    returns: Latency | None = None
+    """From each restart until the craft has saved a batch."""
     sampled_craft: int
     watched_craft: int
     failed_scrapes: int

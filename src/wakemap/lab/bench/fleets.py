@@ -17,6 +17,7 @@ from wakemap.fleet import Running
 from wakemap.lab import rivals
 from wakemap.lab.accuracy.answers import from_operator
 from wakemap.lab.accuracy.scoring import Exam
+from wakemap.lab.air import Air, places_in
 from wakemap.lab.bench.figures import Report, Run
 from wakemap.lab.bench.measure import Measurement, Subject
 from wakemap.lab.bench.meters import host
@@ -24,6 +25,7 @@ from wakemap.lab.bench.plan import Plan
 from wakemap.lab.launcher import LocalFleet
 from wakemap.lab.network import PrivateNetwork
 from wakemap.lab.rivals.fleet import RivalFleet, require_nats
+from wakemap.lab.rivals.radios import RADIO_KINDS
 from wakemap.lab.worlds import World, make_world
 
 Say = Callable[[str], None]
@@ -31,39 +33,46 @@ Say = Callable[[str], None]
 
 def bench_local(plan: Plan, area: Area, folder: Path, with_rivals: bool, say: Say) -> Report:
     """Starts a fleet in `folder`. Where it may, it first moves into a private network, for good."""
-    if with_rivals:
+    if with_rivals and not plan.range_km:
         require_nats()
-        if plan.kill or plan.reach_km or plan.overload_s:
-            raise WakemapError("The rivals run only without --kill, --reach-km and --overload.")
+    if with_rivals and (plan.eventful or plan.overload_s):
+        raise WakemapError("The rivals run only on a fleet to which nothing happens.")
     network = PrivateNetwork.enter()
-    if network:
-        network.count()
-    elif with_rivals or plan.reach_km:
+    if network is None and (with_rivals or plan.reach_km or plan.range_km or plan.partition_s):
         raise WakemapError(
-            "--rivals and --reach-km need a private network: Linux, the programs `ip` and `nft`,"
-            " and either root or unprivileged user namespaces."
+            "--rivals, --reach-km, --range-km and --partition need a private network: Linux, the"
+            " programs `ip` and `nft`, and either root or unprivileged user namespaces."
         )
     world = make_world(plan.world, plan.seed, area, plan.craft)
 
+    def measure(name: str, links: PrivateNetwork | Air | None) -> Report:
+        air = links if isinstance(links, Air) else None
+        with LocalFleet(folder / name, plan.craft, area, air=air, idle=plan.cold_start) as fleet:
+            if links and plan.reach_km:
+                links.cut(out_of_reach(list(map(host, fleet.running.craft)), world, plan.reach_km))
+            return _report(Subject(fleet.running, links, fleet.pids, fleet), plan, world, say)
+
     say(f"Starting {plan.craft} craft.")
-    with LocalFleet(folder / "fleet", craft=plan.craft, area=area) as fleet:
-        running = fleet.running
-        if network and plan.reach_km:
-            network.cut(out_of_reach([host(c) for c in running.craft], world, plan.reach_km))
+    if network and plan.range_km:
+        radios = network, places_in(world, plan.seed, plan.range_km), plan.range_km * 1e3, plan.loss
+        with Air(*radios) as air:
+            report = measure("fleet", air)
+        for kind, rivals_air in RADIO_KINDS.items() if with_rivals else ():
+            say(f"Starting {plan.craft} craft of the rival `{kind}`.")
+            with rivals_air(*radios) as air:
+                _compare(report, kind, measure(kind, air).wakemap)
+        return report
 
-        def pids() -> dict[str, int]:
-            return {craft.name: fleet.pid(i) for i, craft in enumerate(running.craft)}
-
-        report = _report(Subject(running, network, pids, fleet.kill, fleet.start), plan, world, say)
-
+    if network:
+        network.count()
+    report = measure("fleet", network)
     for kind in rivals.KINDS if with_rivals else ():
         say(f"Starting {plan.craft} craft of the rival `{kind}`.")
         if network:
             network.count(tcp_port=rivals.PEER_PORT)
         with RivalFleet(kind, folder / kind, plan.craft, area) as rival:
             subject = Subject(rival.running, network, rival.pids, rival=True)
-            run = report.rivals[kind] = uvloop.run(Measurement(subject, plan, world).run(say))
-        report.radio_ratios[kind] = _busiest_kbit_s(run) / _busiest_kbit_s(report.wakemap)
+            _compare(report, kind, uvloop.run(Measurement(subject, plan, world).run(say)))
     return report
 
 
@@ -88,6 +97,11 @@ def _report(subject: Subject, plan: Plan, world: World, say: Say) -> Report:
         with Operator(api, running.operator_key, ca=running.ca) as operator:
             run.accuracy = exam.score(from_operator(operator))
     return Report(plan=plan, machine=_machine(), wakemap=run)
+
+
+def _compare(report: Report, kind: str, run: Run) -> None:
+    report.rivals[kind] = run
+    report.radio_ratios[kind] = _busiest_kbit_s(run) / _busiest_kbit_s(report.wakemap)
 
 
 def _busiest_kbit_s(run: Run) -> float:

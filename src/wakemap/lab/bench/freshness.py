@@ -68,8 +68,11 @@ class Freshness:
         """After `finish`: seconds. Infinite if the batch was ever refused, or missed a craft."""
         if outcome.refusals or outcome.receipt.state != "saved":
             return math.inf
-        place = outcome.receipt.stream, outcome.receipt.n
-        return max(arrivals.get(place, math.inf) for arrivals in self._arrivals) - outcome.due_s
+        return self.arrived_s(outcome) - outcome.due_s
+
+    def arrived_s(self, saved: Outcome) -> float:
+        place = saved.receipt.stream, saved.receipt.n
+        return max(arrivals.get(place, math.inf) for arrivals in self._arrivals)
 
     def close(self) -> None:
         for worker in self._workers:

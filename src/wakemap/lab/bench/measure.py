@@ -3,23 +3,28 @@
 import asyncio
 import contextlib
 import math
-from collections.abc import Callable, Mapping
+import time
+from collections.abc import Callable, Collection, Mapping
 from dataclasses import dataclass
+from itertools import starmap
 
 import numpy as np
 
 from wakemap.fleet import Running
+from wakemap.lab.air import Air
 from wakemap.lab.bench import operators, text
 from wakemap.lab.bench.cores import Cores
+from wakemap.lab.bench.events import Events
 from wakemap.lab.bench.figures import MB, Latency, Phase, Radio, Run, Usage
 from wakemap.lab.bench.freshness import Freshness
 from wakemap.lab.bench.meters import Meters
 from wakemap.lab.bench.plan import Plan
+from wakemap.lab.launcher import LocalFleet
 from wakemap.lab.network import PrivateNetwork
 from wakemap.lab.oracle import Oracle
 from wakemap.lab.sim import Outcome, Simulation
 from wakemap.lab.sums import Expected
-from wakemap.lab.worker import Worker, sleep_until
+from wakemap.lab.worker import Worker
 from wakemap.lab.worlds import World
 
 _CONNECT_S_PER_CRAFT = 0.003
@@ -32,10 +37,10 @@ class Subject:
     """A fleet, and what this machine can see of it and do to it."""
 
     running: Running
-    network: PrivateNetwork | None = None
+    network: PrivateNetwork | Air | None = None
     pids: Callable[[], Mapping[str, int]] = dict
-    kill: Callable[[int], object] | None = None
-    restart: Callable[[int], object] | None = None
+    fleet: LocalFleet | None = None
+    """Where its craft can be started and killed from here."""
     rival: bool = False
     """It has no map to ask for, and no `/metrics`."""
 
@@ -46,13 +51,13 @@ class Measurement:
         self._subject, self._plan, self._world = subject, plan, world
         self._outcomes: list[Outcome] = []
         self._queries: list[operators.Query] = []
-        self._cores = Cores(len(subject.pids()))
+        self._cores = Cores(plan.craft if subject.fleet else len(subject.pids()))
         self._asked: list[int] = np.resize(plan.survivors[::-1], plan.operators + 1).tolist()
         """Each operator has a craft of its own while they last; then the next takes the survey."""
 
     async def run(self, say: Callable[[str], None]) -> Run:
         subject, plan, running = self._subject, self._plan, self._subject.running
-        self.oracle = oracle = await Oracle.of_fleet(running)
+        self.oracle = oracle = Oracle() if plan.cold_start else await Oracle.of_fleet(running)
         with contextlib.ExitStack() as stack:
             self._freshness = Freshness(
                 running, plan.survivors, plan.sampled, oracle.before["version"]
@@ -64,19 +69,23 @@ class Measurement:
             for asker in askers:
                 asker.wait_ready()
             self._freshness.start()
+            born_s = subject.fleet.start_all() if subject.fleet and plan.cold_start else None
             self._meters = Meters(running, subject.network, subject.pids)
             stack.callback(self._cores.release)
             self._share_cores()
 
             lead_s = 0.5 + _CONNECT_S_PER_CRAFT * plan.craft  # For watches and first readings.
+            if born_s is not None:
+                self._meters.count_from(born_s)
+                lead_s = born_s - time.monotonic()
             self._started_s = sim.start(after_s=lead_s).started_s
             for asker in askers:
                 asker.send(self._started_s)
             say(f"Sending {plan.total_s} s of traffic.")
-            await self._traffic(sim, say)
+            off, returns = await self._traffic(sim, say)
 
             say("Checking every craft.")
-            alive = plan.survivors if plan.restart_after_s is None else None
+            alive = [index for index in range(plan.craft) if index not in off]
             while not sim.done:  # The craft may agree long before a batch in doubt is given up.
                 await oracle.check(running, alive, timeout_s=0, maps=False)
                 await asyncio.sleep(0.2)
@@ -107,6 +116,8 @@ class Measurement:
             batches=dict(oracle.states),
             measurements=oracle.measurements - oracle.before["measurements"],
             last_refusal_s=max(refused_s, default=None),
+            caught_up_s=self._caught_up_s() if plan.partition_s else None,
+            returns=Latency.of(starmap(self._until_saved_s, returns)) if returns else None,
             sampled_craft=len(plan.sampled),
             watched_craft=len(plan.survivors),
             failed_scrapes=self._meters.failed_scrapes,
@@ -139,29 +150,32 @@ class Measurement:
         self.oracle.record(outcome)
         self._freshness.record(outcome)
 
-    async def _traffic(self, sim: Simulation, say: Callable[[str], None]) -> None:
-        until_s = self._started_s + self._plan.total_s
+    async def _traffic(
+        self, sim: Simulation, say: Callable[[str], None]
+    ) -> tuple[Collection[int], list[tuple[int, float]]]:
+        """Returns the craft that are off at its end, and those that were started again."""
+        subject, until_s = self._subject, self._started_s + self._plan.total_s
         async with asyncio.TaskGroup() as group:
             group.create_task(self._meters.read_kernel(until_s))
-            if not self._subject.rival:
+            if not subject.rival:
                 group.create_task(self._meters.scrape(until_s))
-            if self._plan.kill:
-                group.create_task(self._kill(sim, say))
+            if subject.fleet is None:
+                return (), []
+            events = Events(self._plan, self._world, subject.fleet, subject.network, sim, say)
+            events.on_started = self._share_cores
+            for event in events.planned():
+                group.create_task(event)
+        return events.off, events.returns
 
-    async def _kill(self, sim: Simulation, say: Callable[[str], None]) -> None:
-        plan, kill, restart = self._plan, self._subject.kill, self._subject.restart
-        if not (kill and restart):
-            raise ValueError("These craft cannot be killed from here.")
-        await sleep_until(self._started_s + plan.kill_s)
-        await asyncio.gather(*(asyncio.to_thread(kill, i) for i in plan.victims))
-        say(f"Killed {len(plan.victims)} craft.")
-        if plan.restart_after_s is None:
-            sim.silence(plan.victims)
-            return
-        await asyncio.sleep(plan.restart_after_s)
-        await asyncio.gather(*(asyncio.to_thread(restart, i) for i in plan.victims))
-        await asyncio.to_thread(self._share_cores)
-        say("Restarted them.")
+    def _caught_up_s(self) -> float:
+        healed_s, freshness = self._started_s + self._plan.healed_s, self._freshness
+        before = (o for o in self._outcomes if o.due_s < healed_s and o.craft in freshness.sampled)
+        saved = (o for o in before if o.receipt.state == "saved")
+        return max(map(freshness.arrived_s, saved), default=math.inf) - healed_s
+
+    def _until_saved_s(self, craft: int, since_s: float) -> float:
+        own = (o for o in self._outcomes if o.craft == craft and o.receipt.state == "saved")
+        return min((o.settled_s for o in own if o.settled_s > since_s), default=math.inf) - since_s
 
     def _phase(self, from_s: float, until_s: float) -> Phase:
         span = self._started_s + from_s, self._started_s + until_s
@@ -171,7 +185,11 @@ class Measurement:
         due = [o for o in due if o.craft not in victims]
         queries = [q for q in self._queries if span[0] <= q.due_s < span[1]]
         sources = {"kernel": meters.kernel, "metrics": meters.reported}
-        radios = [Radio.of(name, r, *span) for name, r in sources.items() if r.sent_bytes]
+        counted = {
+            "air" if self._plan.range_km else "kernel": meters.kernel,
+            "metrics": meters.reported,
+        }
+        radios = [Radio.of(name, r, *span) for name, r in counted.items() if r.sent_bytes]
         usage_source = "kernel" if meters.kernel.cpu_s else "metrics"
         return Phase(
             from_s=from_s,

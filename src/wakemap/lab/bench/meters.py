@@ -14,6 +14,7 @@ from prometheus_client.parser import text_string_to_metric_families
 from wakemap.area import Floats
 from wakemap.client import session
 from wakemap.fleet import Running, RunningCraft
+from wakemap.lab.air import Air
 from wakemap.lab.network import PrivateNetwork
 
 WORST_SPAN_S = 10
@@ -79,7 +80,7 @@ class Meters:
     def __init__(
         self,
         running: Running,
-        network: PrivateNetwork | None,
+        network: PrivateNetwork | Air | None,
         pids: Callable[[], Mapping[str, int]],
     ) -> None:
         self.kernel, self.reported, self.harness = Readings(), Readings(), Readings()
@@ -88,6 +89,12 @@ class Meters:
         craft = set(pids().values())
         own = [psutil.Process(), *psutil.Process().children(recursive=True)]
         self._harness_pids = {str(p.pid): p.pid for p in own if p.pid not in craft}
+
+    def count_from(self, at_s: float) -> None:
+        """For craft that have just started, so that their first bytes count too."""
+        for craft in self._running.craft if self._network else ():
+            self.kernel.sent_bytes.add(craft.name, at_s, 0)
+            self.kernel.received_bytes.add(craft.name, at_s, 0)
 
     async def read_kernel(self, until_s: float) -> None:
         """Once a second."""

@@ -1,5 +1,6 @@
 """What a benchmark does, and when."""
 
+import itertools
 import math
 import random
 
@@ -11,6 +12,7 @@ from wakemap.lab.sim import Pace
 OVERLOAD = 10
 RECOVERY_S = 15
 AFTER_KILL_S = 10
+HEALING_S = 40
 _WATCHED_UPDATES_PER_S = 30_000
 _PREPARED_BATCHES = 120_000
 
@@ -32,16 +34,40 @@ class Plan(msgspec.Struct, frozen=True, kw_only=True):
     restart_after_s: float | None = None
     reach_km: float | None = None
     overload_s: int = 0
+    range_km: float | None = None
+    """With it, the craft have only radios."""
+    loss: float = 0
+    speed_m_s: float = 0
+    off: float = 0
+    """The share of the craft that is off, from halfway through the warm-up."""
+    swap_every_s: int = 16
+    cold_start: bool = False
+    """Times count from the first craft's own start, and nothing waits for the fleet to form."""
+    partition_s: int = 0
 
     def __post_init__(self) -> None:
-        if math.isnan(self.kill + (self.restart_after_s or 0) + (self.reach_km or 0)):
-            raise WakemapError("--kill, --restart-after and --reach-km each take a number.")
+        if math.isnan(
+            self.kill
+            + (self.restart_after_s or 0)
+            + (self.reach_km or 0)
+            + self.off
+            + self.speed_m_s
+        ):
+            raise WakemapError(
+                "--kill, --restart-after, --reach-km, --off and --speed take numbers."
+            )
         if self.warm_up_s >= self.seconds:
             raise WakemapError(
                 f"A warm-up of {self.warm_up_s} s leaves nothing of {self.seconds} s to measure."
             )
         if self.ramp_s > self.warm_up_s:
             raise WakemapError("The ramp would end after the warm-up: add --warm-up.")
+        if self.speed_m_s and not self.range_km:
+            raise WakemapError("Only radios notice movement: add --range-km.")
+        if self.reach_km and (self.range_km or self.partition_s):
+            raise WakemapError("--reach-km goes with neither --range-km nor --partition.")
+        if self.off and (self.kill or not 0 < round(self.off * self.craft) < self.craft - 3):
+            raise WakemapError("--off must take one craft and leave four, and excludes --kill.")
         if self.kill and not 0 < len(self.victims) <= self.craft - 3:
             raise WakemapError(
                 f"Killing {self.kill:.0%} of {self.craft} craft must kill one and leave three."
@@ -51,6 +77,13 @@ class Plan(msgspec.Struct, frozen=True, kw_only=True):
                 raise WakemapError("Nothing is killed, so nothing can restart: add --kill.")
             if self.kill_s + self.restart_after_s >= self.seconds:
                 raise WakemapError("The restart would come after the traffic: add --seconds.")
+
+    @property
+    def eventful(self) -> bool:
+        """Whether it does more to the fleet than send traffic."""
+        return any(
+            (self.kill, self.reach_km, self.speed_m_s, self.off, self.cold_start, self.partition_s)
+        )
 
     @property
     def pace(self) -> Pace:
@@ -64,8 +97,16 @@ class Plan(msgspec.Struct, frozen=True, kw_only=True):
         )
 
     @property
-    def total_s(self) -> int:
+    def parted_s(self) -> int:
         return self.seconds + (self.overload_s + RECOVERY_S if self.overload_s else 0)
+
+    @property
+    def healed_s(self) -> int:
+        return self.parted_s + self.partition_s
+
+    @property
+    def total_s(self) -> int:
+        return self.healed_s + (HEALING_S if self.partition_s else 0)
 
     @property
     def kill_s(self) -> float:
@@ -81,13 +122,30 @@ class Plan(msgspec.Struct, frozen=True, kw_only=True):
             "warm": (self.warm_up_s, self.seconds),
             "after kill": (self.kill_s, after_kill_s if self.kill else self.kill_s),
             "overload": (self.seconds, overload_end_s),
-            "recovery": (overload_end_s, self.total_s),
+            "recovery": (overload_end_s, self.parted_s),
+            "parted": (self.parted_s, self.healed_s),
+            "healing": (self.healed_s, self.total_s),
         }
         return {name: span for name, span in spans.items() if span[0] < span[1]}
 
     @property
     def victims(self) -> list[int]:
-        return self._shuffled()[: round(self.kill * self.craft)]
+        """The craft that are down at some time. They are neither watched nor timed."""
+        first, later = self.shifts
+        count = len({*first, *(craft for _, craft in later)})
+        return self._shuffled()[: count or round(self.kill * self.craft)]
+
+    @property
+    def shifts(self) -> tuple[list[int], list[tuple[int, int]]]:
+        """The craft that are off at first; then when each returns, and who goes in its place.
+
+        Half of the others stay on throughout, so that there are some to watch.
+        """
+        order, off = self._shuffled(), round(self.off * self.craft)
+        turns = itertools.cycle(order[: max((self.craft + off) // 2, off + 1)])
+        times_s = range(self.warm_up_s, self.total_s - AFTER_KILL_S, self.swap_every_s)
+        first = list(itertools.islice(turns, off))
+        return first, list(zip(times_s, turns, strict=False)) if off else []
 
     @property
     def survivors(self) -> list[int]:

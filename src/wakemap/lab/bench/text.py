@@ -43,6 +43,10 @@ def headline(report: Report) -> str:
         f"{plan.craft} craft, world {plan.world} seed {plan.seed}, {plan.operators} operators",
         *([f"ramp {plan.ramp_s} s"] if plan.ramp_s else []),
         *([f"reach {plan.reach_km:g} km"] if plan.reach_km else []),
+        *([f"range {plan.range_km:g} km, loss {plan.loss:.0%}"] if plan.range_km else []),
+        *([f"moving at {plan.speed_m_s:g} m/s"] if plan.speed_m_s else []),
+        *([f"{len(plan.shifts[0])} off, swapped every {plan.swap_every_s} s"] if plan.off else []),
+        *(["all started at once"] if plan.cold_start else []),
         *([f"{len(plan.victims)} killed"] if plan.kill else []),
         *(["restarted"] if plan.restart_after_s is not None else []),
         f"warm {plan.warm_up_s} to {plan.seconds} s",
@@ -59,6 +63,10 @@ def headline(report: Report) -> str:
     lines += [_line(title, _brief(p)) for title, p in run.phases.items() if title != "warm"]
     if run.last_refusal_s is not None:
         lines.append(_line("refusals", f"last at {run.last_refusal_s:.1f} s"))
+    if run.caught_up_s is not None:
+        lines.append(_line("caught up", f"{_number(run.caught_up_s)} s after the partition"))
+    if run.returns:
+        lines.append(_line("returns", f"first save {_latency(run.returns)}"))
     if run.failed_scrapes and run.phases["warm"].radio.source == "metrics":
         lines.append(_line("gaps", f"{run.failed_scrapes} requests for /metrics had no answer"))
     if run.accuracy:
@@ -79,7 +87,7 @@ def _phase(phase: Phase) -> list[str]:
     lines = {
         "load": f"{phase.measurements_per_s:,.0f} measurements/s, {phase.refused} batches refused",
         "radio out": _direction(radio.sent),
-        "radio in": _direction(radio.received),
+        "channel" if radio.source == "air" else "radio in": _direction(radio.received),
         "counted by": radio.source + _cross_check(phase.radio_cross_check),
         "freshness": _latency(phase.freshness),
         "save": _latency(phase.save),
@@ -98,9 +106,11 @@ def _phase(phase: Phase) -> list[str]:
 
 
 def _brief(phase: Phase) -> str:
+    radio = phase.radio
+    worst = max(radio.sent.worst_10_s_kbit_s, radio.received.worst_10_s_kbit_s)
     return (
-        f"{_number(phase.radio.busiest_kbit_s)} kbit/s, fresh p99 {_number(phase.freshness.p99_ms)}"
-        f" ms, {phase.refused} refused, {_number(phase.usage.cores)} cores"
+        f"{_number(radio.busiest_kbit_s)} kbit/s, worst 10 s {_number(worst)},"
+        f" fresh p99 {_number(phase.freshness.p99_ms)} ms, {phase.refused} refused, {_number(phase.usage.cores)} cores"
     )
 
 

@@ -5,7 +5,7 @@ from collections import Counter
 from collections.abc import AsyncIterator, Callable, Coroutine, Sequence
 from contextlib import AsyncExitStack, asynccontextmanager, suppress
 from dataclasses import asdict, dataclass
-from math import inf, sqrt
+from math import inf
 from pathlib import Path
 from random import Random
 from typing import cast
@@ -17,6 +17,7 @@ from wakemap.area import Area
 from wakemap.client import AsyncOperator, session
 from wakemap.errors import WakemapError
 from wakemap.fleet import Running
+from wakemap.lab.air import area_for
 from wakemap.lab.chaos import record
 from wakemap.lab.chaos.checker import CONVERGENCE_S, FINAL_CALLS, PROGRESS_S
 from wakemap.lab.chaos.readers import Readers, Reply
@@ -47,12 +48,13 @@ class Plan:
     restarts: int = 100
     rounds: int = 2
     """How often the quarter that is off is replaced, over `seconds` each time."""
+    range_km: float | None = None
+    """With it, the craft have only radios."""
+    loss: float = 0
 
     @property
     def area(self) -> Area:
-        """Sectors are as large as those of 300 craft in 40 km by 40 km."""
-        side_m = round(40_000 * sqrt(max(self.craft, 30) / 300), -2)
-        return Area(width_m=side_m, height_m=side_m)
+        return area_for(self.craft if self.range_km else max(self.craft, 30))
 
 
 class Trial:

@@ -52,6 +52,10 @@ class Sectors:
             seen = distance_m < distance_m[:, :1] + 0.3 * self.spacing_m
         return np.nonzero(seen)[0], sector[seen]
 
+    def scatter(self, rng: np.random.Generator) -> Floats:
+        """(count, 2): one uniform point of each sector."""
+        return np.array([self.sample(sector, 4, rng)[0] for sector in range(len(self))])
+
     def sample(self, sector: int, count: int, rng: np.random.Generator) -> Floats:
         """Up to `count` uniform points of one sector."""
         reach_m = self.spacing_m * (3 if self._layout == "strips" else 1.5)

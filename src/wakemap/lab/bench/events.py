@@ -1,0 +1,108 @@
+"""What happens to the fleet during a benchmark: kills, recharging, movement and a partition."""
+
+import asyncio
+import itertools
+from collections import deque
+from collections.abc import Callable, Coroutine, Iterator
+
+import numpy as np
+
+from wakemap.lab.air import Air
+from wakemap.lab.bench.meters import host
+from wakemap.lab.bench.plan import Plan
+from wakemap.lab.launcher import LocalFleet
+from wakemap.lab.network import PrivateNetwork
+from wakemap.lab.sim import Simulation
+from wakemap.lab.worker import sleep_until
+from wakemap.lab.worlds import World
+
+
+class Events:
+    def __init__(
+        self,
+        plan: Plan,
+        world: World,
+        fleet: LocalFleet,
+        network: PrivateNetwork | Air | None,
+        sim: Simulation,
+        say: Callable[[str], None],
+    ) -> None:
+        self._plan, self._world, self._fleet, self._network = plan, world, fleet, network
+        self._sim, self._say = sim, say
+        self.off: deque[int] = deque()
+        self.returns: list[tuple[int, float]] = []
+        """Each craft that was started again, and when."""
+        self.on_started: Callable[[], None] = lambda: None
+
+    def planned(self) -> Iterator[Coroutine[None, None, None]]:
+        plan = self._plan
+        if plan.kill:
+            yield self._kill()
+        if plan.off:
+            yield self._recharge()
+        if plan.speed_m_s and isinstance(self._network, Air):
+            yield self._move(self._network)
+        if plan.partition_s and self._network:
+            yield self._part(self._network)
+
+    async def _until(self, at_s: float) -> float:
+        return await sleep_until(self._sim.started_s + at_s)
+
+    async def _stop(self, craft: list[int]) -> None:
+        self.off.extend(craft)
+        await asyncio.gather(*(asyncio.to_thread(self._fleet.kill, i) for i in craft))
+
+    async def _start(self, count: int, at_s: float) -> None:
+        now_s, craft = await self._until(at_s), [self.off.popleft() for _ in range(count)]
+        self.returns += [(index, now_s) for index in craft]
+        await asyncio.gather(*(asyncio.to_thread(self._fleet.start, i) for i in craft))
+        await asyncio.to_thread(self.on_started)
+
+    async def _kill(self) -> None:
+        plan = self._plan
+        await self._until(plan.kill_s)
+        await self._stop(plan.victims)
+        self._say(f"Killed {len(plan.victims)} craft.")
+        if plan.restart_after_s is None:
+            self._sim.silence(plan.victims)
+        else:
+            await self._start(len(self.off), plan.kill_s + plan.restart_after_s)
+            self._say("Restarted them.")
+
+    async def _recharge(self) -> None:
+        """A sensor is off with its craft."""
+        first, later = self._plan.shifts
+        await self._until(self._plan.warm_up_s / 2)
+        self._sim.hold(first)
+        await self._stop(first)
+        self._say(f"Switched {len(first)} craft off.")
+        for at_s, leaving in later:
+            await self._start(1, at_s)
+            self._sim.hold([*self.off, leaving])
+            await self._stop([leaving])
+        await self._until(self._plan.total_s)
+        self._sim.silence(self.off)
+
+    async def _move(self, air: Air) -> None:
+        """Each craft heads for a random place in its sector, and then for another."""
+        sectors, step_m = self._world.sectors, self._plan.speed_m_s
+        rng = np.random.default_rng([self._plan.seed, 1])
+        places, goals = air.places, sectors.scatter(rng)
+        for second in range(self._plan.total_s):
+            await self._until(second)
+            away_m = np.linalg.norm(goals - places, axis=1)
+            places = places + (goals - places) * (step_m / np.maximum(away_m, step_m))[:, None]
+            for craft in np.flatnonzero(away_m <= step_m).tolist():
+                goals[craft] = sectors.sample(craft, 4, rng)[0]
+            await asyncio.to_thread(air.move, places)
+
+    async def _part(self, network: PrivateNetwork | Air) -> None:
+        plan, craft = self._plan, self._fleet.running.craft
+        hosts = [host(craft[i]) for i in self._world.sectors.centres[:, 0].argsort()]
+        pairs = list(itertools.product(hosts[: plan.craft // 2], hosts[plan.craft // 2 :]))
+        await self._until(plan.parted_s)
+        await asyncio.to_thread(network.cut, pairs + [(b, a) for a, b in pairs])
+        self._say("The west has lost the east.")
+        await self._until(plan.healed_s)
+        await asyncio.to_thread(network.cut, [])
+        self._say("They meet again.")
