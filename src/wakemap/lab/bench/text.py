@@ -110,7 +110,8 @@ def _brief(phase: Phase) -> str:
     worst = max(radio.sent.worst_10_s_kbit_s, radio.received.worst_10_s_kbit_s)
     return (
         f"{_number(radio.busiest_kbit_s)} kbit/s, worst 10 s {_number(worst)},"
-        f" fresh p99 {_number(phase.freshness.p99_ms)} ms, {phase.refused} refused, {_number(phase.usage.cores)} cores"
+        f" fresh p99 {_number(phase.freshness.p99_ms)} ms, {phase.refused} refused,"
+        f" {_number(phase.usage.cores)} cores"
     )
 
 
