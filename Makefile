@@ -7,6 +7,8 @@ PYTHON ?= $(shell for name in python3 python3.15 python3.14 python3.13 python3.1
 
 BIN := .venv/bin
 PIP := $(BIN)/python -m pip --disable-pip-version-check --quiet
+# pip would compile on one core, and not this package at all. A craft starts in a third of the time.
+COMPILE := $(BIN)/python -m compileall -qq -j 0 src .venv/lib || true
 KERNELS := $(shell find src -name '*.pyx' -o -name '*.pxd' -o -name '*.pxi')
 
 .PHONY: demo test lint install clean
@@ -15,7 +17,7 @@ demo: install
 	$(BIN)/wakemap demo $(ARGS)
 
 test: .venv/dev.stamp
-	$(BIN)/pytest -q -rs $(ARGS)
+	$(BIN)/pytest -q -rsfE --numprocesses auto $(ARGS)
 
 lint: .venv/dev.stamp
 	$(BIN)/ruff check
@@ -26,16 +28,18 @@ install: .venv/install.stamp
 
 clean:
 	rm -rf .venv build dist src/*.egg-info
-	find src \( -name '*.so' -o -name '*.c' -o -name '*.cpp' \) -delete
+	find src \( -name '*.so' -o -name '*.c' \) -delete
 
 .venv/install.stamp: pyproject.toml setup.py $(KERNELS) | $(BIN)/pip
 	@echo "Installing wakemap into .venv. The first time takes a minute or two."
-	$(PIP) install --editable .
+	$(PIP) install --no-compile --editable .
+	@$(COMPILE)
 	@touch $@
 
 .venv/dev.stamp: pyproject.toml setup.py $(KERNELS) | $(BIN)/pip
 	@echo "Installing wakemap and its test tools into .venv. The first time takes a few minutes."
-	$(PIP) install --editable '.[dev]'
+	$(PIP) install --no-compile --editable '.[dev]'
+	@$(COMPILE)
 	@touch $@ .venv/install.stamp
 
 $(BIN)/pip:

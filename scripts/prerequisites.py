@@ -9,14 +9,11 @@ import sysconfig
 from pathlib import Path
 
 python = "python{}.{}".format(*sys.version_info)
-c, cpp = (
-    shlex.split(os.environ.get(name) or sysconfig.get_config_var(name) or usual)[0]
-    for name, usual in (("CC", "cc"), ("CXX", "c++"))
-)
+cc = shlex.split(os.environ.get("CC") or sysconfig.get_config_var("CC") or "cc")[0]
 needs = [
     ("Python's venv and ensurepip", f"{python}-venv", importlib.util.find_spec("ensurepip")),
     ("Python's headers", f"{python}-dev", Path(sysconfig.get_path("include"), "Python.h").exists()),
-    (f"C and C++ compilers ({c}, {cpp})", "build-essential", shutil.which(c) and shutil.which(cpp)),
+    (f"a C compiler ({cc})", "build-essential", shutil.which(cc)),
 ]
 if missing := {what: package for what, package, found in needs if not found}:
     sys.exit(

@@ -1,3 +1,4 @@
+import os
 from contextlib import ExitStack
 
 import pytest
@@ -7,6 +8,26 @@ from wakemap.cli import use_one_blas_thread
 use_one_blas_thread()
 
 from wakemap.lab.launcher import LocalFleet  # noqa: E402
+from wakemap.lab.network import PrivateNetwork  # noqa: E402
+
+
+def pytest_configure():
+    # Two runs' copies of a released fleet would find each other at their old addresses, and merge.
+    if os.geteuid() == 0:
+        PrivateNetwork.enter()
+
+
+def pytest_xdist_auto_num_workers():
+    """A fleet under test keeps two or three cores busy."""
+    return len(os.sched_getaffinity(0)) * 3 // 8
+
+
+@pytest.hookimpl(tryfirst=True)
+def pytest_collection_modifyitems(items):
+    items.sort(key=lambda item: not item.get_closest_marker("long"))
+    for item in items:
+        if not item.get_closest_marker("long"):
+            item.add_marker(pytest.mark.xdist_group(f"{item.path.parent.name}.{item.path.stem}"))
 
 
 @pytest.fixture(scope="session")

@@ -4,14 +4,17 @@ import os
 import subprocess
 import sys
 
+import pytest
+
 SEEDS = 400 if os.environ.get("CI") == "true" else 24
 
 
 def simulate(seeds, **environment):
-    command = [sys.executable, "-m", "wakemap.lab.dst", "--seed", seeds]
+    command = ["nice", sys.executable, "-m", "wakemap.lab.dst", "--seed", seeds]
     return subprocess.run(command, capture_output=True, text=True, env=os.environ | environment)
 
 
+@pytest.mark.long
 def test_every_promise_holds_in_every_storm():
     result = simulate(f"0-{SEEDS - 1}")
     assert result.returncode == 0, result.stdout + result.stderr
