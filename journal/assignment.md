@@ -5,6 +5,8 @@ thoughts: every move is re-sent to the whole fleet. `docs/model.md` has the equa
 single runs on a shared machine. "Purity" is the adjusted Rand index that the craft's pieces would
 reach if each were given its best true label.
 
+[learning.md](learning.md) has what changed after 0.2.0.
+
 ## What was read
 
 Only abstracts and reference pages were at hand. Joseph, Doshi-Velez, Huang and Roy (Autonomous

@@ -1,5 +1,8 @@
 # Going on from the body alone
 
+This was 0.2.0's design. A restart now restores the exact state, and nothing is guessed:
+see [learning.md](learning.md).
+
 **Problem.** What the keepers hold should let a stream go on at full accuracy after its origin's disk
 is lost. They hold only the published body. At 411d302, restarting every learner each 90 s raised the
 RMSE by 10 to 35% and could leave a spurious pattern. The aim was 3%, and the same pattern set.
