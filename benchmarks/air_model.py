@@ -19,8 +19,8 @@ from wakemap import model
 from wakemap.area import Area
 from wakemap.lab.dst.world import Clock
 from wakemap.lab.worlds import make_world
-from wakemap.replication import Codec, Craft, Effects, Folded, Settings, provisioned
-from wakemap.replication.spread import airtime, broadcast, frames, relay, wants
+from wakemap.replication import Codec, Craft, Effects, Folded, Settings, provisioned, wire
+from wakemap.replication.spread import airtime, broadcast, frames, letters, relay, wants
 from wakemap.roster import Roster
 
 SECTORS, BOOT_S, FSYNC_S, FOLD_S, TAG_BYTES = 16, 8, 0.002, 0.006, 6
@@ -174,11 +174,11 @@ class Air:
 
     def send(self, node, frame, audience):
         size = len(frame) + airtime.HEADER_BYTES + TAG_BYTES * len(audience)
-        _, index, steps, parts = frames.decode(frame)
-        kinds = {"index": len(index), "steps": len(steps), "frames a second": 1}
-        self.counts.update(kinds | {"headers": size - len(frame) + 10})
+        _, _, steps, parts = frames.decode(frame)
+        kinds = {"steps": len(steps), "frames a second": 1}
+        self.counts.update(kinds | {"headers": size - len(frame) + 7})
         for part in parts:
-            name = type(part).__name__
+            name = type(wire.decode(part.message) if hasattr(part, "message") else part).__name__
             self.counts[name] += len(msgpack.encode(part))
         node.queue.append((frame, audience, size))
         if len(node.queue) == 1:
@@ -274,7 +274,13 @@ class Air:
 @click.option("--cache", type=click.Path(path_type=Path), help="A file for the recording.")
 @click.option("--set", "changes", multiple=True, help="A constant to change: relay.WORTH_SENDING=1")
 def main(changes, **o):
-    modules = {"airtime": airtime, "broadcast": broadcast, "relay": relay, "wants": wants}
+    modules = {
+        "airtime": airtime,
+        "broadcast": broadcast,
+        "letters": letters,
+        "relay": relay,
+        "wants": wants,
+    }
     for name, value in (change.split("=") for change in changes):
         setattr(modules[name.split(".")[0]], name.split(".")[1], float(value))
     air = Air(o)
@@ -294,10 +300,12 @@ def main(changes, **o):
     air.sensing, ended = not (o["settle"] or o["partition"]), air.clock.now
     first = len(air.loads)
     air.clock.run(5)
+    sent = air.counts
     if not air.sensing and air.clock.run_until(lambda: air.clock.run(1) or air.identical(), 120):
         loads = np.array(air.loads[first - 1 :]) * 8 / 1000
         worst = (loads[10:] - loads[:-10]).max(initial=0) / 10
         click.echo(f"identical after {air.clock.now - ended:.0f} s; worst 10 s {worst:.0f} kbit/s")
+        click.echo("  " + ", ".join(f"{k} {n / o['craft']:.0f}" for k, n in sent.most_common(6)))
     for report in reports:
         report()
     click.echo(f"{sum(len(node.backlog) > 2 for node in air.nodes if node.craft)} craft are behind")

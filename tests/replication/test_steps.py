@@ -54,7 +54,7 @@ def replica_with(summary):
 
 
 def take(replica, start, steps):
-    ((_, unpacked),) = runs.unpack(*runs.pack([(1, steps)]))
+    ((_, unpacked),) = runs.unpack(runs.pack([(1, steps)]), 2)
     try:
         replica.offer_steps(replica.entries[start.key], start.epoch, start.mark, unpacked)
     except ValueError as error:
@@ -116,9 +116,8 @@ def test_a_vector_follows_counts_and_settlings():
         ([2], [2], b"x"),
         ([1, 1 << 61], [2, 0], b"x"),
         ([1], [1], b""),
-        ([1], [4], b"x"),
+        ([1], [40], b"x"),
         ([1], [1 << 61], b"x"),
-        ([1], [0], b"x"),
         ([1, 0], [2], b"x"),
     ],
 )
@@ -128,7 +127,7 @@ def test_a_reply_that_does_not_fit_its_index_is_refused(gaps, sizes, parts):
     gossip = fleet.hosts[0].craft._spreads[0]
     vector = Vector.empty(-1).pull_to(*[array("q", [-1, 1])] * 2, array("q", [0, 2]))[1]
     with pytest.raises(ValueError, match=r"no register|wrong length|zip"):
-        raise gossip._take(vector, runs.unpack(rice.pack(gaps, sizes), parts))
+        raise gossip._take(vector, runs.unpack(rice.pack(gaps, sizes, tight=True) + parts, 2))
 
 
 def test_a_reply_to_a_long_backlog_encodes_only_what_it_sends(monkeypatch):

@@ -3,6 +3,9 @@
 
 For each list: its length in Elias gamma code, a width k in the same, and for each value its high
 part in unary and its k low bits. Gaps between random positions come close to their entropy.
+
+A `tight` code spends one bit on a length that repeats the last, and codes a list in gamma code
+where that is shorter, as it is for many zeros among a few large values.
 """
 
 cimport cython
@@ -64,38 +67,53 @@ cdef int _log2(Word value) noexcept:
     return width
 
 
-def pack(*lists):
+def pack(*lists, bint tight=False):
     cdef _Bits bits = _Bits()
     cdef Word value
-    cdef double total
-    cdef int width
+    cdef double total, gain
+    cdef int width, count = 0
     bits.data = bytearray()
     for values in lists:
-        bits.put_gamma(len(values))
-        if len(values):
-            total = 0
+        if tight:
+            bits.put(len(values) == count, 1)
+        if not tight or len(values) != count:
+            bits.put_gamma(len(values))
+        count, total, gain = len(values), 0, 0
+        if not count:
+            continue
+        for value in values:
+            total += value
+        width = min(_log2(<Word>(total / count * 0.96 + 0.5)), 62)
+        for value in values:
+            gain += <double>((value >> width) + width) - 2 * _log2(value + 1)
+        if tight and gain > 0 and total < 1 << 30:
+            bits.put_gamma(0)
             for value in values:
-                total += value
-            width = min(_log2(<Word>(total / len(values) * 0.96 + 0.5)), 62)
-            bits.put_gamma(width)
+                bits.put_gamma(value)
+        else:
+            bits.put_gamma(width + tight)
             for value in values:
                 bits.put_unary(value >> width)
                 bits.put(value, width)
     return bytes(bits.data)
 
 
-def unpack(bytes data, int lists):
+def unpack(bytes data, int lists, bint tight=False):
     cdef _Bits bits = _Bits()
-    cdef long long count, width, high
+    cdef long long count = 0, width, high
     cdef list result = [], values
     bits.data = bytearray(data)
     for _ in range(lists):
-        count, values = bits.get_gamma(), []
-        width = bits.get_gamma() if count else 0
+        if not (tight and bits.get(1)):
+            count = bits.get_gamma()
+        width, values = bits.get_gamma() - tight if count else 0, []
         if width > 62 or count > 1 << 18:
             raise ValueError("a Rice code is out of range")
         for _ in range(count):
-            high = bits.get_unary((1ULL << 62 - width) - 1)
-            values.append(high << width | bits.get(width))
+            if width < 0:
+                values.append(bits.get_gamma())
+            else:
+                high = bits.get_unary((1ULL << 62 - width) - 1)
+                values.append(high << width | bits.get(width))
         result.append(values)
     return result

@@ -74,7 +74,6 @@ class Extent(IntEnum):
 class News(_Message, tag=3):
     tag: Tag
     extent: Extent
-    index: bytes
     steps: bytes
     wholes: list[Whole]
 

@@ -17,6 +17,7 @@ from wakemap.replication.members.parcels import Parcels
 _UP_FOR_S = 6.0
 _CHECK_EVERY_S = 3.0
 _DOWN_AFTER_S = 0.7
+_DOWN_ON_AIR_AFTER_S = 1.6
 _DOWN_AFTER_MISSES = 6
 _ALARM_AT_MISSES = 3
 
@@ -220,7 +221,8 @@ class Peers:
         # Misses count ticks, so a pause of this craft condemns nobody.
         now = self._io.now
         peer.misses += 1
-        if peer.misses > _DOWN_AFTER_MISSES and now - peer.asked_at > _DOWN_AFTER_S:
+        patience_s = _DOWN_AFTER_S if self.is_linked(craft) else _DOWN_ON_AIR_AFTER_S
+        if peer.misses > _DOWN_AFTER_MISSES and now - peer.asked_at > patience_s:
             peer.down = True
             del self._awaited[craft]
             self.up.pop(craft, None)

@@ -3,7 +3,7 @@
 Each craft has a small share of its own. Beyond that, all in range draw on one allowance, which
 each tracks by counting what it hears. That misses senders who are hidden from one another, so the
 allowance shrinks while any neighbour reports a full channel. And since collisions show as loss,
-the whole limit falls as loss rises.
+the whole limit falls while much is lost.
 """
 
 from math import exp, sqrt
@@ -11,6 +11,8 @@ from math import exp, sqrt
 LIMIT_BYTES_S = 440_000 / 8
 """For a channel. A fleet of over 450 craft needs, and takes, more."""
 HEADER_BYTES = 28 + 11
+MOST_LOSS = 0.24
+LEAST_SHARE = 0.2
 _OWN_SHARE = 0.55
 _BURST_S = 0.3
 _OWN_BURST_S = 1.0
@@ -19,7 +21,8 @@ _LOAD_OVER_S = 1.5
 
 class Airtime:
     def __init__(self, now: float) -> None:
-        self.loss = 0.0
+        self._heard = self._missed = 0
+        self.share = 1.0
         self._limit = LIMIT_BYTES_S
         self._own_bytes_s = self._own = self._common = self._load_bytes_s = 0.0
         self._scale = 0.6
@@ -51,12 +54,17 @@ class Airtime:
         if own:
             self._own = max(self._own - size, -self._own_bytes_s * (self._common <= 0))
 
-    def on_vector(self, lost: bool) -> None:
-        self.loss += (lost - self.loss) * 0.01
+    def on_serial(self, missed: int) -> None:
+        self._heard += 1
+        self._missed += min(missed, 8)
 
     def review(self, craft: int, crowd: int, worst_load: int) -> None:
         """About once a second. `crowd` is the most senders on any channel that this craft loads."""
-        self._limit = LIMIT_BYTES_S * sqrt(max(craft / 450, 1)) * min(1.25 - self.loss, 1) ** 2
+        if self._heard > 80:
+            lossy = self._missed > MOST_LOSS * (self._heard + self._missed)
+            self.share = min(max(self.share * (0.7 if lossy else 1.1), LEAST_SHARE), 1)
+            self._heard = self._missed = 0
+        self._limit = LIMIT_BYTES_S * sqrt(max(craft / 450, 1)) * self.share
         self._own_bytes_s = _OWN_SHARE * self._limit / crowd
         excess = max(worst_load, self.load, 40) / 50
         self._scale = min(max(self._scale / excess, 0.1), 0.8)

@@ -23,9 +23,11 @@ from wakemap.replication.spread.wants import Wants
 from wakemap.replication.state.replica import Entry
 
 FRAME_EVERY_S = 0.25
-VECTOR_EVERY_S = 1.0
+VECTOR_EVERY_S = 1.3
 ANSWER_WITHIN_S = 0.05
-OWN_STEP_WITHIN_S = 0.1
+SPARE_ACK_S = 0.04
+_PING_EVERY_S = 5.0
+_JUST_HEARD_S = 0.5
 _LIST_EVERY_VECTORS = 4
 _LOGGED_CHANGES = 12
 _ASK_EVERY_S = 0.4
@@ -34,7 +36,6 @@ _SNAPSHOT_LASTS_S = 5.0
 _ENOUGH_MIRRORS = 3
 _NEWCOMERS_WAIT_S = 3.0
 _TARGET_LASTS_S = 60.0
-_TAG_BITS = 0xFFFFFFFF
 
 Deliver = Callable[[int, str, wire.Message], None]
 
@@ -47,7 +48,7 @@ class Broadcasting(Part):
         now = shared.io.now
         self._on_exchanged, self._deliver, self._able = on_exchanged, deliver, able
         self._neighbours = Neighbours()
-        self._relay = Relay(self._neighbours, shared.codec)
+        self._relay = Relay(self._neighbours, shared.codec, shared.io)
         self._wants = Wants(self._neighbours, shared.replica)
         self._letters = Letters()
         self._airtime = Airtime(now)
@@ -59,25 +60,34 @@ class Broadcasting(Part):
         self._resend: dict[int, bytes] = {}
         self._snapshot = -inf, b"", 0
         self._snapshot_wanted = False
-        self._vectors = self._lists_due = 0
+        self._frames = self._vectors = self._lists_due = 0
         self._target: tuple[Neighbour, Vector, bool, float] | None = None
         self._booted_at = self._frame_at = self._vector_at = self._tick_at = now
-        self._asked_for_snapshot_at = -inf
+        self._asked_for_snapshot_at = self._pinged_at = -inf
+        self._spare_acks: dict[tuple[int, int, int], float] = {}
+        """By version: when to send the acknowledgement, if it is not published by then."""
         shared.replica.on_step = self._relay.on_change
         shared.peers.parcels.on_air = self._post_letter
 
     @property
     def due_at(self) -> float:
-        return min(self._frame_at, self._tick_at)
+        return min(self._frame_at, self._tick_at, *self._spare_acks.values())
 
     # Sending.
 
     def _post_letter(self, address: str, message: wire.Message) -> None:
-        if isinstance(message, wire.Published):  # The step itself tells them.
-            self._hurry(OWN_STEP_WITHIN_S)
-        elif neighbour := self._neighbours.by_address.get(address):
-            self._letters.post(neighbour.craft, message)
+        neighbour, now = self._neighbours.by_address.get(address), self._io.now
+        if neighbour is None:
+            return
+        if isinstance(message, wire.Ping) and now - neighbour.heard_at < _JUST_HEARD_S:
+            if now - self._pinged_at < _PING_EVERY_S:  # Its frames say more; this only times it.
+                return
+            self._pinged_at = now
+        # The step itself tells the keepers that it is published.
+        if isinstance(message, wire.Published) or self._letters.post(neighbour.craft, message):
             self._hurry(0.0)
+        elif isinstance(message, wire.Kept):
+            self._spare_acks[message.stream, message.epoch, message.n] = now + SPARE_ACK_S
 
     def _hurry(self, within_s: float) -> None:
         self._frame_at = min(self._frame_at, self._io.now + within_s)
@@ -87,43 +97,54 @@ class Broadcasting(Part):
         self._tick_at = now + TICK_S * 1.3
         if not ready:
             self._catch_up()
+        for (stream, epoch, n), due_at in list(self._spare_acks.items()):
+            if self._replica.version(stream) >= (epoch, n):
+                del self._spare_acks[stream, epoch, n]
+            elif now >= due_at:
+                self._hurry(0.0)
         if now < self._frame_at:
             return
+        self._spare_acks.clear()
         self._frame_at = now + FRAME_EVERY_S * random.uniform(0.7, 1.3)
         budget, tag = self._airtime.budget(now), self._shown.tag
-        parts = self._letters.take(now)
+        parts = self._letters.take(
+            now, self._airtime.spare, self._airtime.share, random.uniform(0.7, 1.3)
+        )
         asked = [*self._lost(now), *self._wants.due(now, caught_up, self._airtime.spare)]
-        plain = [*map(frames.encode_part, asked), *self._resend.values()]
-        self._resend = {}
+        plain = list(map(frames.encode_part, asked))
+        if budget > 0:
+            plain += self._resend.values()
+            budget -= sum(map(len, self._resend.values()))
+            self._resend = {}
         if self._snapshot_wanted and budget > 0:
             plain += (snapshot := self._make_snapshot())
             budget -= sum(map(len, snapshot))
-        index, steps, long = self._relay.take(self._shown, self._ranks, budget)
+        steps, long = self._relay.take(self._shown, self._ranks, budget)
         plain += long
-        if now >= self._vector_at - FRAME_EVERY_S / 2 * bool(parts or plain or index):
+        if now >= self._vector_at - FRAME_EVERY_S / 2 * bool(parts or plain or steps):
             plain += self._next_vector(caught_up)
-        self._send(tag, index, steps, parts + [(part, []) for part in plain])
+        self._send(tag, steps, parts + [(part, []) for part in plain])
         if self._relay.backlog and budget > 0:
             self._hurry(TICK_S * random.uniform(0.5, 1.5))
 
-    def _send(
-        self, tag: int, index: bytes, steps: bytes, parts: list[tuple[bytes, list[int]]]
-    ) -> None:
+    def _send(self, tag: int, steps: bytes, parts: list[tuple[bytes, list[int]]]) -> None:
         filled: list[bytes] = []
         audience: set[int] = set()
-        room = frames.ROOM_BYTES - len(index) - len(steps)
+        room = frames.ROOM_BYTES - len(steps)
         for part, to in parts:
             for piece in frames.pieces(part):
                 if len(piece) > room or len(audience.union(to)) > frames.MOST_TAGS:
-                    self._emit(frames.encode(tag, index, steps, filled), audience)
-                    filled, audience, room, index, steps = [], set(), frames.ROOM_BYTES, b"", b""
+                    self._emit(tag, steps, filled, audience)
+                    filled, audience, room, steps = [], set(), frames.ROOM_BYTES, b""
                 filled.append(piece)
                 audience.update(to)
                 room -= len(piece)
-        if filled or index:
-            self._emit(frames.encode(tag, index, steps, filled), audience)
+        if filled or steps:
+            self._emit(tag, steps, filled, audience)
 
-    def _emit(self, frame: bytes, audience: set[int]) -> None:
+    def _emit(self, tag: int, steps: bytes, parts: list[bytes], audience: set[int]) -> None:
+        self._frames += 1
+        frame = frames.encode(tag, self._frames, steps, parts)
         self._airtime.on_frame(len(frame), own=True)
         self._io.frames.append((frame, sorted(audience)))
 
@@ -173,7 +194,9 @@ class Broadcasting(Part):
         near = self._neighbours.by_bit.values()
         asks = []
         for neighbour in near:
-            if not neighbour.lost or now - neighbour.asked_at < _ASK_EVERY_S:
+            if not neighbour.lost or now - neighbour.asked_at < _ASK_EVERY_S * 1.5 ** min(
+                neighbour.asks, 6
+            ):
                 continue
             if neighbour.mirror is None:
                 pause_s = _ASK_FOR_SNAPSHOT_EVERY_S
@@ -184,7 +207,7 @@ class Broadcasting(Part):
                 ):
                     continue
                 self._asked_for_snapshot_at = now
-            neighbour.asked_at = now
+            neighbour.asked_at, neighbour.asks = now, neighbour.asks + 1
             tag = neighbour.mirror.tag if neighbour.mirror else None
             asks.append(frames.Lost(neighbour.craft, tag))
         return asks
@@ -197,23 +220,24 @@ class Broadcasting(Part):
     def on_frame(self, craft: int, address: str, frame: bytes, vouched: bool) -> None:
         """`vouched` says that the frame has a pairwise tag for this craft."""
         self._airtime.on_frame(len(frame))
-        tag, index, steps, parts = frames.decode(frame)
+        tag, serial, steps, parts = frames.decode(frame)
         neighbour = self._neighbours.heard(craft, address, self._io.now)
+        if neighbour.serial is not None:
+            self._airtime.on_serial((serial - neighbour.serial - 1) % frames.SERIALS)
+        neighbour.serial = serial
         if vouched or self._members.me in neighbour.hears:
             self._peers.heard(craft, address)
             self._peers.answered(craft)
         mirror, self._relay.served = neighbour.mirror, neighbour.reach
         try:
-            if mirror and mirror.tag & _TAG_BITS == tag:
+            if mirror and mirror.tag & frames.TAG_BITS == tag:
                 if neighbour.lost or neighbour.held:
                     neighbour.regain()
-                if index:
-                    self._take_steps(neighbour, mirror, index, steps)
+                if steps:
+                    self._take_steps(neighbour, mirror, steps)
             else:
-                if mirror and not neighbour.lost:
-                    self._airtime.on_vector(lost=True)
                 neighbour.awaited = tag
-                neighbour.held.append((tag, index, steps))
+                neighbour.held.append((tag, steps))
             for part in parts:
                 self._on_part(neighbour, part, vouched)
         finally:
@@ -223,8 +247,7 @@ class Broadcasting(Part):
         me, replica = self._members.me, self._replica
         match part:
             case frames.Letter() | frames.Ack():
-                mine = me in part.to if isinstance(part, frames.Letter) else me == part.to
-                if mine and vouched and (message := self._letters.open(neighbour.craft, part)):
+                if vouched and (message := self._letters.open(me, neighbour.craft, part)):
                     served, self._relay.served = self._relay.served, 0
                     self._deliver(neighbour.craft, neighbour.address, message)
                     self._relay.served = served
@@ -233,10 +256,8 @@ class Broadcasting(Part):
                 if me in neighbour.hears:
                     self._deliver(neighbour.craft, neighbour.address, wire.Pong(None, part.able))
             case frames.Change():
-                if not neighbour.lost:
-                    self._airtime.on_vector(lost=False)
                 neighbour.hold(part)
-                if part.base < 0 and neighbour.awaited == part.base & _TAG_BITS:
+                if part.base < 0 and neighbour.awaited == part.base & frames.TAG_BITS:
                     neighbour.follow(Vector.empty(part.base))
                 self._follow(neighbour)
             case frames.Snapshot() if neighbour.lost:
@@ -264,10 +285,11 @@ class Broadcasting(Part):
         """Takes its mirror as far as the held changes lead, with the steps that waited for it."""
         before = neighbour.mirror
         while mirror := neighbour.mirror:
-            tag = mirror.tag & _TAG_BITS
+            tag = mirror.tag & frames.TAG_BITS
             for held in [held for held in neighbour.held if held[0] == tag]:
                 neighbour.held.remove(held)
-                self._take_steps(neighbour, mirror, *held[1:])
+                if held[1]:
+                    self._take_steps(neighbour, mirror, held[1])
             if neighbour.awaited == tag:
                 neighbour.awaited = None
             if (change := neighbour.changes.pop(mirror.tag, None)) is None:
@@ -277,10 +299,10 @@ class Broadcasting(Part):
                 return
             neighbour.follow(mirror.after(wire.Pull(change.base, change.names, change.counts)))
 
-    def _take_steps(self, neighbour: Neighbour, mirror: Vector, index: bytes, steps: bytes) -> None:
+    def _take_steps(self, neighbour: Neighbour, mirror: Vector, steps: bytes) -> None:
         neighbour.match(self._replica, mirror)
         order, own_slots, slots = neighbour.order, neighbour.own_slots, self._replica.slots
-        for rank, offset, run in runs.unpack_from(index, steps, len(order)):
+        for rank, offset, run in runs.unpack_from(steps, len(order)):
             if own := own_slots[slot := order[rank]]:
                 self._take_run(
                     slots[own - 1], mirror.epochs[slot], mirror.marks[slot] + offset, run

@@ -1,6 +1,6 @@
 """What a craft broadcasts on a radio of short range.
 
-    frame   the tag of the sender's last vector; short steps, named by that vector; parts
+    frame   the tag of the sender's last vector; a serial; short steps, named by that vector; parts
 
 A part too long for one frame goes as pieces. Nothing asks for a lost piece: the part is asked for
 again, and the pieces of both sendings add up.
@@ -21,10 +21,13 @@ from wakemap.roster import CraftId
 ROOM_BYTES = 1150
 """For steps and parts. With headers and six tags, a frame then fits 1,280 bytes."""
 MOST_TAGS = 6
+SERIALS = 32
+"""Frames count round to this, so that their loss shows."""
+TAG_BITS = 0xFFFFFFFF
 _PIECE_BYTES = ROOM_BYTES - 20
 _MOST_BLOBS = 64
 _MOST_BLOB_BYTES = 8 << 20
-_TAG = struct.Struct("<I")
+_HEAD = struct.Struct("<IH")
 
 
 class _Part(Struct, array_like=True, gc=False):
@@ -107,15 +110,21 @@ Part = Change | Beacon | Snapshot | Lost | Wants | Steps | Entire | Letter | Pie
 
 encode_part = msgpack.Encoder().encode
 decode_part = msgpack.Decoder(Part).decode
-_decode = msgpack.Decoder(tuple[bytes, bytes, list[Part]]).decode
+_decode_parts = msgpack.Decoder(list[Part]).decode
 
 
-def encode(tag: int, index: bytes, steps: bytes, parts: list[bytes]) -> bytes:
-    return _TAG.pack(tag & 0xFFFFFFFF) + encode_part((index, steps, [*map(Raw, parts)]))
+def encode(tag: int, serial: int, steps: bytes, parts: list[bytes]) -> bytes:
+    return (
+        _HEAD.pack(tag & TAG_BITS, len(steps) * SERIALS + serial % SERIALS)
+        + steps
+        + (encode_part([*map(Raw, parts)]) if parts else b"")
+    )
 
 
-def decode(frame: bytes) -> tuple[int, bytes, bytes, list[Part]]:
-    return int.from_bytes(frame[:4], "little"), *_decode(frame[4:])
+def decode(frame: bytes) -> tuple[int, int, bytes, list[Part]]:
+    size, serial = divmod(int.from_bytes(frame[4:6], "little"), SERIALS)
+    parts = _decode_parts(frame[6 + size :]) if len(frame) != 6 + size else []
+    return int.from_bytes(frame[:4], "little"), serial, frame[6 : 6 + size], parts
 
 
 def pieces(part: bytes) -> Iterator[bytes]:

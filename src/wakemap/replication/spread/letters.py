@@ -5,13 +5,21 @@ A message to several, such as a batch to its keepers, is sent once.
 
 import zlib
 from collections import OrderedDict
+from math import inf
 
 from msgspec import Raw
 
 from wakemap.replication import wire
+from wakemap.replication.saving.saves import QUORUM
 from wakemap.replication.spread import frames
 
-_REPEAT_LONG_AFTER_S = 0.5
+_REPEAT_BYTES_S = 5000
+_LONGEST_PAUSE_S = 3.0
+_SHARED_ADVANCES = 2
+LETTER_BYTES_S = 10_000
+"""Of all a craft's letters. It falls with the square of the channel's share."""
+_BURST_S = 0.5
+_SLIGHT_BYTES = 32
 _REMEMBERED = 64
 
 
@@ -22,49 +30,82 @@ def _check(about: wire.Append | wire.Kept) -> bytes:
 class Letters:
     def __init__(self) -> None:
         self._waiting: dict[bytes, list[int]] = {}
+        self._appends: dict[tuple[int, int, int], dict[int, wire.Append]] = {}
+        """By version, then by keeper."""
+        self._owed_until = -inf
         self._acks: list[frames.Ack] = []
-        self._long_sent_at = OrderedDict[bytes, float]()
+        self._spares = OrderedDict[tuple[int, bytes, int], None]()
+        self._repeats = OrderedDict[bytes, tuple[float, int]]()
         self._sent_terms = OrderedDict[bytes, tuple[int, int]]()
         self._heard_terms = OrderedDict[tuple[int, bytes], tuple[int, int]]()
 
-    def __bool__(self) -> bool:
-        return bool(self._waiting or self._acks)
-
-    def post(self, craft: int, message: wire.Message) -> None:
+    def post(self, craft: int, message: wire.Message) -> bool:
+        """Whether it is urgent. The last keeper's word is needed only if another's fails."""
         if isinstance(message, wire.Kept):
-            if self._heard_terms.get((craft, _check(message))) == (message.stream, message.epoch):
-                self._acks.append(frames.Ack(craft, _check(message), message.n))
-                return
+            check = _check(message)
+            if self._heard_terms.get((craft, check)) == (message.stream, message.epoch):
+                self._acks.append(frames.Ack(craft, check, message.n))
+                return (craft, check, message.n) not in self._spares
         elif isinstance(message, wire.Append):
             _remember(self._sent_terms, _check(message), (message.stream, message.epoch))
+            self._appends.setdefault((message.stream, message.epoch, message.n), {})[craft] = (
+                message
+            )
+            return True
         if craft not in (to := self._waiting.setdefault(wire.encode(message), [])):
             to.append(craft)
+        return True
 
-    def open(self, craft: int, letter: frames.Letter | frames.Ack) -> wire.Message | None:
+    def open(self, me: int, craft: int, letter: frames.Letter | frames.Ack) -> wire.Message | None:
         if isinstance(letter, frames.Ack):
-            term = self._sent_terms.get(letter.check)
+            term = self._sent_terms.get(letter.check) if letter.to == me else None
             return term and wire.Kept(*term, letter.n)
+        if me not in letter.to:
+            return None
         message = wire.decode(letter.message)
         if isinstance(message, wire.Append):
-            _remember(self._heard_terms, (craft, _check(message)), (message.stream, message.epoch))
+            check = _check(message)
+            _remember(self._heard_terms, (craft, check), (message.stream, message.epoch))
+            if letter.to.index(me) >= QUORUM:
+                _remember(self._spares, (craft, check, message.n), None)
         return message
 
-    def take(self, now: float) -> list[tuple[bytes, list[int]]]:
-        """Encoded parts, each with those who must be able to tell who sent it."""
+    def take(
+        self, now: float, spare: bool, share: float, chance: float
+    ) -> list[tuple[bytes, list[int]]]:
+        """Encoded parts, each with those who must be able to tell who sent it.
+
+        `spare` says whether the channel has room, and `share` how much of it may be used. `chance`
+        is random and near 1, so that repeats which collided do not collide again.
+        """
+        for appends in self._appends.values():
+            self._merge(appends, spare)
         parts = [(frames.encode_part(ack), [ack.to]) for ack in self._acks]
         for message, everyone in self._waiting.items():
-            if len(message) > frames.ROOM_BYTES // 2:  # Its sender retries as for a short one.
-                if (
-                    now - self._long_sent_at.get(message, -_REPEAT_LONG_AFTER_S)
-                    < _REPEAT_LONG_AFTER_S
-                ):
-                    continue
-                _remember(self._long_sent_at, message, now, 4)
+            # The sender retries as on a direct link. Each repeat waits longer, by its size too.
+            due_at, tries = self._repeats.get(message, (now, 0))
+            if now < due_at or (self._owed_until > now + _BURST_S and len(message) > _SLIGHT_BYTES):
+                continue
+            self._owed_until = max(self._owed_until, now) + len(message) / (
+                LETTER_BYTES_S * share**2
+            )
+            tries *= now < due_at + _LONGEST_PAUSE_S
+            pause_s = min(len(message) / (_REPEAT_BYTES_S * share) * 1.5**tries, _LONGEST_PAUSE_S)
+            _remember(self._repeats, message, (now + pause_s * chance, min(tries + 1, 16)), 8)
             for first in range(0, len(everyone), frames.MOST_TAGS):
                 to = everyone[first : first + frames.MOST_TAGS]
                 parts.append((frames.encode_part(frames.Letter(to, Raw(message))), to))
-        self._waiting, self._acks = {}, []
+        self._waiting, self._appends, self._acks = {}, {}, []
         return parts
+
+    def _merge(self, appends: dict[int, wire.Append], spare: bool) -> None:
+        """Keepers that missed a batch or two share a letter. One far behind must not hold it up."""
+        ranked = sorted(appends, key=lambda keeper: len(appends[keeper].advances))
+        most = max(_SHARED_ADVANCES, len(appends[ranked[:QUORUM][-1]].advances))
+        close = [keeper for keeper in ranked if len(appends[keeper].advances) <= most]
+        self._waiting[wire.encode(appends[close[-1]])] = close
+        for keeper in ranked[len(close) :] if spare else ():
+            self._waiting[wire.encode(appends[keeper])] = [keeper]
 
 
 def _remember(table: OrderedDict, key: object, value: object, most: int = _REMEMBERED) -> None:

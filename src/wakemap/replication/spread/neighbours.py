@@ -28,6 +28,7 @@ class Neighbour:
     address: str
     bit: int
     heard_at: float
+    serial: int | None = None
     hears: frozenset[int] = frozenset()
     reach: int = 0
     """The neighbours that hear it, and itself."""
@@ -43,11 +44,10 @@ class Neighbour:
     awaited: int | None = None
     """The vector that its last frame followed, if the mirror has not reached that."""
     asked_at: float = -inf
+    asks: int = 0
     changes: dict[int, frames.Change] = field(default_factory=dict)
     """Those that came before their base, by base."""
-    held: deque[tuple[int, bytes, bytes]] = field(
-        default_factory=lambda: deque(maxlen=_HELD_FRAMES)
-    )
+    held: deque[tuple[int, bytes]] = field(default_factory=lambda: deque(maxlen=_HELD_FRAMES))
     """The same for steps."""
 
     @property
@@ -55,7 +55,7 @@ class Neighbour:
         return self.awaited is not None
 
     def regain(self) -> None:
-        self.awaited = None
+        self.awaited, self.asks = None, 0
         self.held.clear()
         self.changes.clear()
 

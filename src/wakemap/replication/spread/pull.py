@@ -127,7 +127,7 @@ class Pulling(Part):
         self._time_reply(craft, source, news)
         vector = source.agreed = source.sent
         source.sent, source.unanswered = None, 0
-        misfit = self._take(vector, runs.unpack(news.index, news.steps))
+        misfit = self._take(vector, runs.unpack(news.steps, len(vector.ranked)))
         for whole in news.wholes:
             self._replica.offer_whole(whole)
         self._count_reply(source, news.extent)
@@ -139,8 +139,6 @@ class Pulling(Part):
     def _take(self, vector: Vector, taken: list[runs.Run]) -> ValueError | None:
         """A malformed step ends its run and no other: it may come in every reply."""
         ranked, replica, misfit = vector.ranked, self._replica, None
-        if taken and taken[-1][0] >= len(ranked):
-            raise ValueError("a step for no register")
         for rank, steps in taken:
             slot = ranked[rank]
             try:

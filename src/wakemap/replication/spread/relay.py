@@ -7,15 +7,21 @@ The few that nobody serves notice, and ask (see `wants`).
 
 from dataclasses import dataclass
 
+from wakemap.replication.effects import Effects
 from wakemap.replication.spread import frames, runs
 from wakemap.replication.spread.neighbours import Neighbours
 from wakemap.replication.spread.vectors import Vector
 from wakemap.replication.state.registers import Codec
-from wakemap.replication.state.replica import Entry
+from wakemap.replication.state.replica import LOGGED_STEPS, Entry
 
-WORTH_SENDING = 0.2
+WORTH_SENDING = 0.3
 """The least `Neighbours.worth` of those that lack a change: about their share."""
-WORTH_SENDING_LONG = 0.2
+WORTH_SENDING_SLIGHT = 0.25
+WORTH_SENDING_LONG = 0.3
+FULL_WORTH = 0.7
+HOLD_S = 0.0
+LONG_HOLD_S = 0.5
+_SLIGHT_BYTES = 6
 _SHORT_BYTES = 300
 _NO_VERSION = (-1, 0)
 
@@ -26,12 +32,14 @@ class _Item:
     start: tuple[int, int]
     """The epoch and mark from which the neighbours are taken to need it."""
     needy: int
+    since: float
     asked: int = 0
     long: bool = False
 
 
 class Relay:
-    def __init__(self, neighbours: Neighbours, codec: Codec) -> None:
+    def __init__(self, neighbours: Neighbours, codec: Codec, io: Effects) -> None:
+        self._io = io
         self._neighbours = neighbours
         self._codec = codec
         self.items: dict[int, _Item] = {}
@@ -45,7 +53,7 @@ class Relay:
         if item := self.items.get(entry.slot):
             item.needy |= needy
         elif needy:
-            self.items[entry.slot] = _Item(entry, (epoch, mark), needy)
+            self.items[entry.slot] = _Item(entry, (epoch, mark), needy, self._io.now)
 
     def on_copy(self, entry: Entry, start: tuple[int, int], whole: bool = False) -> None:
         """Another craft has sent all that this one holds of the register, from `start` on."""
@@ -54,18 +62,18 @@ class Relay:
             item.asked &= ~self.served
 
     def on_asked(self, entry: Entry, start: tuple[int, int] | None, by: int) -> None:
-        item = self.items.setdefault(entry.slot, _Item(entry, (entry.epoch, entry.mark), 0))
+        item = self.items.setdefault(
+            entry.slot, _Item(entry, (entry.epoch, entry.mark), 0, self._io.now)
+        )
         item.start, item.asked = min(item.start, start or _NO_VERSION), item.asked | by
 
-    def take(
-        self, shown: Vector, ranks: list[int], budget: float
-    ) -> tuple[bytes, bytes, list[bytes]]:
+    def take(self, shown: Vector, ranks: list[int], budget: float) -> tuple[bytes, list[bytes]]:
         """Short steps, which fit a frame, and long parts. What exceeds the budget waits."""
         short: list[tuple[int, int, list[bytes]]] = []
         worth, items, self.items = self._neighbours.worth, self.items, {}
         room = min(budget * (0.7 if self.backlog else 1), frames.ROOM_BYTES - _SHORT_BYTES - 100)
         for slot, item in items.items():
-            if not item.asked and worth(item.needy) < WORTH_SENDING:
+            if not item.asked and worth(item.needy) < WORTH_SENDING_SLIGHT:
                 continue
             if item.long or room <= 0:
                 self.items[slot] = item
@@ -79,15 +87,21 @@ class Relay:
                 or shown.epochs[slot] != epoch
             ):
                 item.long, self.items[slot] = True, item
-            elif self._is_needed(item, WORTH_SENDING):
+            elif size > _SLIGHT_BYTES and not self._is_ripe(item, HOLD_S):
+                self.items[slot] = item
+            elif self._is_needed(
+                item, WORTH_SENDING if size > _SLIGHT_BYTES else WORTH_SENDING_SLIGHT
+            ):
                 short.append((ranks[slot], mark - shown.marks[slot], steps))
                 room, budget = room - size, budget - size
-        return *runs.pack_from(sorted(short)), self._take_long(budget)
+        return runs.pack_from(sorted(short)), self._take_long(budget)
 
     def _take_long(self, budget: float) -> list[bytes]:
         """Those that serve the most go first, so that the others are served meanwhile."""
         worth, parts = self._neighbours.worth, []
-        long = [item for item in self.items.values() if item.long]
+        long = [
+            item for item in self.items.values() if item.long and self._is_ripe(item, LONG_HOLD_S)
+        ]
         if budget > 0:
             long.sort(key=lambda item: (not item.entry.is_stream, worth(item.needy | item.asked)))
         while long and budget > 0:
@@ -98,8 +112,17 @@ class Relay:
         self.backlog = bool(long)
         return parts
 
+    def _is_ripe(self, item: _Item, hold_s: float) -> bool:
+        """One that would serve few lets those go first that serve more."""
+        shortfall = 1 - self._neighbours.worth(item.needy) / FULL_WORTH
+        return bool(item.asked) or self._io.now - item.since >= hold_s * shortfall
+
     def _is_needed(self, item: _Item, least_worth: float) -> bool:
         """This craft may only have caught up with the others. One with no mirror cannot read it."""
+        entry, (epoch, mark) = item.entry, item.start
+        close = entry.is_stream and epoch == entry.epoch and entry.mark - mark < 2 * LOGGED_STEPS
+        if close and not (mark & 1 or item.asked or entry.steps_from(epoch, mark)):
+            return False  # Others have the steps. A whole would leave the next craft without, too.
         key, needy = item.entry.key, self._neighbours.among(item.needy)
         lagging = sum(n.bit for n in needy if n.mirror and n.version(key) <= item.start)
         return bool(item.asked) or self._neighbours.worth(lagging) >= least_worth

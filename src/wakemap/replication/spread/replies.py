@@ -81,9 +81,9 @@ class Replies(Part):
             else:
                 far.append(entry)
         if not long and not far:
-            index, parts = runs.pack(short)
+            parts = runs.pack(short)
             if len(parts) < _REPLY_BYTES:
-                return wire.News(vector.tag, extent, index, parts, [])
+                return wire.News(vector.tag, extent, parts, [])
         near = [
             (rank, replica.slots[asker.own_slots[vector.ranked[rank]] - 1]) for rank, _ in short
         ]
@@ -92,7 +92,7 @@ class Replies(Part):
         taken, wholes = self._fill(vector, long, far)
         if len(taken) + len(wholes) < len(long) + len(far):
             extent = wire.Extent.PART
-        return wire.News(vector.tag, extent, *runs.pack(sorted(taken)), wholes)
+        return wire.News(vector.tag, extent, runs.pack(sorted(taken)), wholes)
 
     def _turned(self, things: list[_T]) -> list[_T]:
         """From a random one on, so that what does not fit a reply does not starve for long."""

@@ -79,12 +79,14 @@ class Vector:
         names = scans.unnamed(keys, epochs, self.epochs)
         vector = self._named(names)
         rises = scans.rises(vector.ranked, vector.marks, marks)
-        pull = wire.Pull(self.tag, _pack_names(names), rice.pack(*rises), lanes)
+        pull = wire.Pull(self.tag, _pack_names(names), rice.pack(*rises, tight=True), lanes)
         return pull, vector._risen(pull, rises)
 
     def after(self, pull: wire.Pull) -> "Vector":
         try:
-            return self._named(_unpack_names(pull.names))._risen(pull, rice.unpack(pull.counts, 4))
+            return self._named(_unpack_names(pull.names))._risen(
+                pull, rice.unpack(pull.counts, 4, tight=True)
+            )
         except IndexError:
             raise ValueError("a pull refers to slots that it never named") from None
 
@@ -99,11 +101,11 @@ class Vector:
 
     def packed(self) -> tuple[bytes, bytes]:
         names = _pack_names(list(zip(count(), self.keys, self.epochs))[1:])
-        return names, rice.pack(self.marks, self.quiet)
+        return names, rice.pack(self.marks, self.quiet, tight=True)
 
     @staticmethod
     def unpacked(tag: int, names: bytes, columns: bytes) -> "Vector":
-        marks, quiet = rice.unpack(columns, 2)
+        marks, quiet = rice.unpack(columns, 2, tight=True)
         try:
             vector = Vector.empty(tag)._named(_unpack_names(names))
         except IndexError:

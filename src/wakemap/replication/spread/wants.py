@@ -20,9 +20,10 @@ _FAR_PATIENCE_S = 1.0
 _FAR_RETRY_S = 2.0
 _MOST_NEAR = 150
 _MOST_FAR = 24
-_STEPS_TRIES = 3
+_STEPS_TRIES = 7
 # Where the asker stands: the low bits of its mark, in the helper's epoch or an earlier one.
-_LOW, _EARLIER, _NOWHERE = 255, 256, 512
+# If the helper lacks the steps from there, another may have them; but not at a second try.
+_LOW, _EARLIER, _INSISTS, _NOWHERE = 255, 256, 512, 1024
 
 
 @dataclass(slots=True)
@@ -83,7 +84,9 @@ class Wants:
                 continue
             helper = able[(lack.tries + (0 if caught_up else key % 251)) % len(able)]
             asked[helper.craft][helper.their_slots[key]] = (
-                _NOWHERE if is_far or entry is None else _place(entry, helper.version(key)[0])
+                _NOWHERE
+                if is_far or entry is None
+                else _place(entry, helper.version(key)[0]) | _INSISTS * (lack.tries > 0)
             )
             near, far = near - (not is_far), far - is_far
             lack.tries += 1
@@ -99,9 +102,13 @@ class Wants:
                 continue
             entry = slots[slot - 1]
             starts = ((epoch, mark) for epoch, mark, _ in reversed(entry.log))
-            fits = (s for s in starts if s[1] & _LOW | _EARLIER * (s[0] != entry.epoch) == place)
+            fits = (
+                s
+                for s in starts
+                if s[1] & _LOW | _EARLIER * (s[0] != entry.epoch) == place & ~_INSISTS
+            )
             start = next(fits, None)
-            if start or place == _NOWHERE:  # Another neighbour may still have the steps.
+            if start or place >= _INSISTS:
                 found.append((entry, start))
         return found
 
