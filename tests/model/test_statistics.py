@@ -116,8 +116,7 @@ def test_resuming_changes_no_cell_and_keeps_the_moments():
     stream = Stream()
     stream.fold_all(sail(0, 30, 200))
     resumed = Statistics(stream.body)
-    keys, sums = resumed.cells(FIRST)
-    resumed.add(np.full(len(keys), FIRST), keys, 0 * sums)
+    resumed.add(np.array([FIRST]), np.array([0]), np.zeros((1, moments.CELL_SUMS)))
     assert bodies.read(resumed.publish()).cell_bytes == bodies.read(stream.body).cell_bytes
     cells = stream.cells
     published = moments.gaussian_sums(cells.seconds, cells.mean, cells.cov).sum(axis=0)

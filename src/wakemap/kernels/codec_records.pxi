@@ -11,7 +11,7 @@ cdef enum:
     FIELDS = 11  # Of a component: first those of its life, from PULSE on those of its pulse.
     PULSE = 5
     VALUES = 18  # Of a cell.
-    GRAINS = 6
+    GRAINS = 8
     SCALES = 16
 
 cdef enum:  # The slots of M_FLAG, of which the second model serves a whole body.

@@ -161,8 +161,8 @@ def _cells(wire: _Reader, ids: list[int], box: list[int]) -> rounding.Rows:
         cells.append(cell)
     rows = np.zeros((len(cells), rounding.COLUMNS), np.int64)
     rows[:, : rounding.DORMANT] = np.reshape(cells, (-1, 4 + _VALUES))
-    # Weights were quarter octaves from 1/16 s, velocities in 1/32 m/s, and precisions two octaves.
-    rows[:, rounding.WEIGHT] = 16 * rows[:, rounding.WEIGHT] + 128
-    rows[:, [7, 8, rounding.PRECISION]] *= 4
+    # Weights were quarter octaves from 1/16 s, and velocities in 1/32 m/s.
+    rows[:, rounding.WEIGHT] = 8 * rows[:, rounding.WEIGHT] + 64
+    rows[:, [7, 8]] *= 4
     rows[:, rounding.VALUES] = rows[:, rounding.VALUES].clip(rounding.LEAST, rounding.MOST)
     return rows.astype(np.int16)

@@ -136,5 +136,6 @@ def _review(old: rounding.Rows, new: rounding.Rows) -> rounding.Rows:
         band = min(max(len(new) / settings.FULL_BAND_CELLS, _LEAST_BAND), 1)
         stale = significance.staleness(Cells.of(rows[changed]), Cells.of(new[changed]))
         send[changed] = stale > band
-    rows[send] = rounding.coarsen(new[send], significance.grains(cells)[send], rows[send])
+    values, grain = new[send, rounding.VALUES], significance.grains(cells)[send]
+    rows[send, rounding.VALUES] = rounding.to_grain(values, grain, values)
     return rows[held | send]

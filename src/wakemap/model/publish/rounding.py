@@ -23,7 +23,7 @@ PRECISION, SLOPE, DORMANT = 19, 20, 21
 VALUES = slice(WEIGHT, DORMANT + 1)
 COLUMNS = VALUES.stop
 
-WEIGHT_STEPS = 64
+WEIGHT_STEPS = 32
 """To an octave."""
 LEAST_SECONDS = 1 / 64
 POSITION_STEPS = 64
@@ -31,26 +31,32 @@ POSITION_STEPS = 64
 VELOCITY_STEP_M_S = 1 / 128
 SCATTER_STEP_M_S = 1 / 32
 SLOPE_STEP = 1 / 32_000
-"""For the change of speed along tracks, in m/s a metre. Its information goes in half octaves."""
+"""For the change of speed along tracks, in m/s a metre. Its information goes in fourfold steps."""
 _LEAST_INFORMATION = 1 / 256 / SLOPE_STEP**2
 
 LEAST = np.array([0, *[-16_384] * 14, 0, -16_384, 0])
-MOST = np.array([64 * WEIGHT_STEPS, *[16_384] * 14, 128, 16_384, 1])
+MOST = np.array([64 * WEIGHT_STEPS, *[16_384] * 14, 32, 16_384, 1])
 GRAINS = np.array(
     [
         # weight, centroid, velocity, extent, vx's slopes and scatter, vy's, runs, dormant
         [0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0],
-        [4, 0, 0, 2, 2, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 2, 0, 0],
-        [5, 1, 1, 3, 3, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1, 2, 0, 0],
-        [5, 2, 2, 4, 4, 2, 2, 2, 2, 2, 2, 2, 2, 2, 1, 2, 0, 0],
-        [5, 2, 2, 5, 5, 2, 2, 2, 3, 3, 2, 3, 3, 2, 1, 2, 0, 0],
-        [6, 3, 3, 5, 5, 3, 3, 3, 3, 3, 3, 3, 3, 3, 2, 2, 2, 0],
+        [0, 1, 1, 1, 1, 1, 1, 1, 2, 2, 1, 2, 2, 2, 1, 0, 0, 0],
+        [0, 2, 2, 1, 1, 2, 2, 2, 3, 3, 2, 3, 3, 3, 1, 0, 0, 0],
+        [0, 2, 2, 1, 1, 2, 2, 2, 3, 3, 3, 3, 3, 3, 2, 0, 0, 0],
+        [3, 0, 0, 2, 2, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0],
+        [4, 1, 1, 3, 3, 1, 1, 1, 2, 2, 1, 2, 2, 2, 1, 0, 0, 0],
+        [4, 2, 2, 4, 4, 2, 2, 2, 3, 3, 2, 3, 3, 3, 1, 0, 0, 0],
+        [4, 2, 2, 5, 5, 2, 2, 2, 3, 3, 3, 3, 3, 3, 2, 0, 0, 0],
     ]
 )
-"""The low bits that are zero in each value. A fine body has grain 0."""
+"""The low bits that are zero in each value: in a fine body, and from COARSE on in a coarse one.
 
-_LEANING = np.array([0, 1, 1, 0, 0, *[1] * 10, 0, 0, 0])
-"""Weights, velocities and slopes are rounded fairly: their errors would add up."""
+The two differ only in weight and velocity, so that little is left to send when a stream settles.
+"""
+COARSE = 4
+_LEANING = np.array([0, 1, 1, 0, 0, *[1] * 10, 0, 0.5, 0])
+"""Weights and velocities are rounded fairly, since their errors would add up."""
+_ROUGH_M_S = VELOCITY_STEP_M_S * 2.0 ** GRAINS[COARSE + 1 :, 3]
 
 # Rounded, so that no machine's last bit shows.
 _OCTAVE = np.rint(65_536 * 2 ** (np.arange(WEIGHT_STEPS) / WEIGHT_STEPS)) / 65_536
@@ -71,40 +77,45 @@ def power(steps: NDArray[np.integer], an_octave: int) -> Floats:
     return np.ldexp(_OCTAVE[rest * (WEIGHT_STEPS // an_octave)], octaves)
 
 
+def grains(seconds: Floats, mean: Floats, size: Floats) -> Ints:
+    """The coarsest of the fine GRAINS that each cell can bear. Few vessels' mean is itself rough."""
+    speed = np.hypot(mean[:, 2], mean[:, 3])
+    return _ROUGH_M_S.searchsorted(
+        settings.ROUGHNESS * speed / np.sqrt(np.maximum(seconds * speed / size, 1))
+    )
+
+
 def fill(rows: Rows, sums: Floats) -> None:
-    """Rounds each cell's sums into its row, which already holds the address."""
+    """Rounds each cell's sums into its row, which holds the address and any earlier values."""
     seconds, mean, cov = moments.gaussians(sums)
-    step = _steps(rows)
+    size = size_m(rows)
+    step = _steps(size)
     information, moment = sums[:, moments.RUN_SUMS].T
     values = np.empty((len(rows), COLUMNS))
     values[:, WEIGHT] = WEIGHT_STEPS * np.log2(seconds / LEAST_SECONDS)
-    values[:, MEAN] = (mean - _centres(rows)) / step
+    values[:, MEAN] = (mean - _centres(rows, size)) / step
     step[:, 2:] = SCATTER_STEP_M_S
     values[:, ROOT] = _cholesky(cov / (step[:, :, None] * step[:, None, :]))[:, *moments.LOWER]
     telling = information >= 2 * _LEAST_INFORMATION
     information = np.where(telling, information, _LEAST_INFORMATION)
-    values[:, PRECISION] = 2 * np.log2(information / _LEAST_INFORMATION)
+    values[:, PRECISION] = np.log2(information / _LEAST_INFORMATION) / 2
     values[:, SLOPE] = telling * moment / information / SLOPE_STEP
     values[:, DORMANT] = rows[:, DORMANT]
-    rows[:, VALUES] = np.rint(np.minimum(np.maximum(values[:, VALUES], LEAST), MOST))
+    rows[:, VALUES] = to_grain(values[:, VALUES], grains(seconds, mean, size), rows[:, VALUES])
 
 
-def coarsen(rows: Rows, grains: Ints, old: Rows) -> Rows:
-    """Rounds to these grains, leaning to the `old` values, since smaller changes cost less."""
-    unit, coarse = 1 << GRAINS[grains], rows.copy()
-    goal, guess = rows[:, VALUES] / unit, (old[:, VALUES] + unit // 2) // unit
-    lean = settings.LEAN * _LEANING * np.sign(guess - goal) * (rows != old).any(axis=1)[:, None]
-    coarse[:, VALUES] = (np.rint(goal + lean * (np.abs(guess - goal) > 0.5)) * unit).clip(
-        LEAST, MOST
-    )
-    coarse[:, SLOPE] *= coarse[:, PRECISION] > 0
-    return coarse
+def to_grain(values: Floats | Rows, grain: Ints, old: Rows) -> Floats:
+    """Rounds, but keeps an `old` value that is nearly the nearest: a change costs bytes."""
+    unit = 1 << GRAINS[grain]
+    goal, guess = values / unit, old / unit
+    kept = (np.abs(goal - guess) <= 0.5 + settings.LEAN * _LEANING) & (old % unit == 0)
+    return np.minimum(np.maximum(np.where(kept, old, np.rint(goal) * unit), LEAST), MOST)
 
 
 def restore(rows: Rows) -> tuple[Floats, Floats, Floats]:
     """Seconds (n,), mean (n, 4) and Cholesky factor (n, 4, 4)."""
-    step = _steps(rows)
-    mean = _centres(rows) + rows[:, MEAN] * step
+    step = _steps(size := size_m(rows))
+    mean = _centres(rows, size) + rows[:, MEAN] * step
     step[:, 2:] = SCATTER_STEP_M_S
     root = np.zeros((len(rows), 4, 4))
     root[:, *moments.LOWER] = rows[:, ROOT] * step[:, _ROOT_ROW]
@@ -113,19 +124,19 @@ def restore(rows: Rows) -> tuple[Floats, Floats, Floats]:
 
 def restore_runs(rows: Rows) -> Floats:
     """(n, 2): the RUN_SUMS that each row stands for."""
-    information = (rows[:, PRECISION] > 0) * _LEAST_INFORMATION * power(rows[:, PRECISION], 2)
+    information = np.ldexp((rows[:, PRECISION] > 0) * _LEAST_INFORMATION, 2 * rows[:, PRECISION])
     return np.column_stack([information, information * rows[:, SLOPE] * SLOPE_STEP])
 
 
-def _steps(rows: Rows) -> Floats:
-    step = np.full((len(rows), 4), VELOCITY_STEP_M_S)
-    step[:, :2] = size_m(rows)[:, None] / POSITION_STEPS
+def _steps(size: Floats) -> Floats:
+    step = np.full((len(size), 4), VELOCITY_STEP_M_S)
+    step[:, :2] = size[:, None] / POSITION_STEPS
     return step
 
 
-def _centres(rows: Rows) -> Floats:
+def _centres(rows: Rows, size: Floats) -> Floats:
     centres = np.zeros((len(rows), 4))
-    centres[:, :2] = moments.ORIGIN_M + (rows[:, :2] + 0.5) * size_m(rows)[:, None]
+    centres[:, :2] = moments.ORIGIN_M + (rows[:, :2] + 0.5) * size[:, None]
     return centres
 
 

@@ -13,15 +13,11 @@ from wakemap.model.settings import publish as settings
 
 _LEAST_PASSES = 0.25
 _SPLIT_PASSES = 0.5
-_STEPS_M_S = rounding.VELOCITY_STEP_M_S * 2.0 ** rounding.GRAINS[:, 3]
 
 
 def grains(cells: Cells) -> Ints:
-    """The coarsest rounding that each cell can bear. The mean of a few vessels is itself rough."""
-    speed, passes = np.hypot(cells.mean[:, 2], cells.mean[:, 3]), cells.passes
-    error_m_s = settings.ROUGHNESS * speed / np.sqrt(np.maximum(passes, 1))
-    grain = 1 + _STEPS_M_S[2:5].searchsorted(error_m_s)
-    return grain + ((grain >= 3) & (passes < settings.ROUGH_PASSES))
+    """Their grains in a coarse body."""
+    return rounding.COARSE + rounding.grains(cells.seconds, cells.mean, cells.size_m)
 
 
 def staleness(old: Cells, new: Cells) -> Floats:
@@ -32,7 +28,8 @@ def staleness(old: Cells, new: Cells) -> Floats:
     """
     passes = new.passes
     blur = _blur(new.size_m, passes)
-    blur[:, [2, 3], [2, 3]] += _STEPS_M_S[grains(new), None] ** 2
+    step_m_s = np.ldexp(rounding.VELOCITY_STEP_M_S, rounding.GRAINS[grains(new), 3:5])
+    blur[:, [2, 3], [2, 3]] += step_m_s**2
     inverse = np.linalg.inv(old.root @ old.root.transpose(0, 2, 1) + blur)
     shift = new.mean - old.mean
     excess = inverse @ (new.root @ new.root.transpose(0, 2, 1) + blur) - np.eye(4)

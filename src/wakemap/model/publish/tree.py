@@ -169,7 +169,8 @@ class Tree(msgspec.Struct):
         at = at[self.table[at, 0] >= EMPTY_SECONDS]
         rows = self.rows[at]
         rounding.fill(rows, self.table[at, _SUMS])
-        rows[rows[:, rounding.COMPONENT] == REST, rounding.ROOT.start :] = 0
+        if (rest := rows[:, rounding.COMPONENT] == REST).any():
+            rows[rest, rounding.ROOT.start :] = rows[rest, 5:7] = 0
         self.rows[at] = rows
 
     def _replace(self, old: Ints, new: Ints, sums: Floats, now: int) -> None:

@@ -35,10 +35,8 @@ LEAST_PASSES = 0.1
 """A cell beside published ones of its component waits until it has this many."""
 ROUGHNESS = 0.025
 """The coarsest step of velocity in a cell with one pass, as a share of its speed."""
-ROUGH_PASSES = 0.0
-"""With fewer passes, a cell is rounded one grain more coarsely."""
-LEAN = 0.4
-"""By this share of a step, a cell's shape is rounded towards what was sent before."""
+LEAN = 0.3
+"""A cell's shape stays as it was rounded until it is this many steps past the middle."""
 COUNT_SLACK = 0.1
 """The share by which a component's count may be off."""
 
