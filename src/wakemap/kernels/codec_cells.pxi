@@ -8,7 +8,7 @@ cdef int edited[CELLS]
 
 cdef int walk_values(Coder* c, Rules* rules, int kind, int last, Cell* cell, Cell* goal) noexcept:
     """Moves a cell from its guess to the goal, in the coarsest grain that the goal allows."""
-    cdef int grain = GRAINS - 1, k = 0, first = 0, shift
+    cdef int grain = GRAINS - 1, k = 0, shift
     cdef int64_t value
     while c.writing and grain and k < VALUES:
         k += 1
@@ -18,10 +18,7 @@ cdef int walk_values(Coder* c, Rules* rules, int kind, int last, Cell* cell, Cel
     while k < GRAINS - 1 and bit(c, M_GRAIN + 3 * last + kind, k, grain > k):
         k += 1
     grain = k
-    # Of a changed cell, often only the last few values are.
-    if kind == CHANGED and bit(c, M_LAST, grain, not memcmp(cell.value, goal.value, 2 * LAST)):
-        first = LAST
-    for k in range(first, VALUES):
+    for k in range(VALUES):
         shift = rules.shift[grain][k]
         value = cell.value[k] + (1 << shift >> 1) >> shift
         value = near(c, M_VALUE + (3 * grain + kind) * VALUES + k, value, goal.value[k] >> shift)

@@ -10,8 +10,7 @@ cdef enum:
     BOX = 4
     FIELDS = 11  # Of a component: first those of its life, from PULSE on those of its pulse.
     PULSE = 5
-    VALUES = 18  # Of a cell. Those from LAST on may change alone.
-    LAST = 15
+    VALUES = 18  # Of a cell.
     GRAINS = 8
     SCALES = 16
 
@@ -29,7 +28,7 @@ cdef enum:
     M_COUNT = M_SCALE + 2
     M_FIELD = M_COUNT + SCALES
     M_TAG_SIZE = M_FIELD + 2 * FIELDS
-    M_TAG_BYTE, M_SHIFT, M_LAST, M_EDITS, M_ADDED, M_LEVEL, M_COLUMN, M_ROW, M_GRAIN
+    M_TAG_BYTE, M_SHIFT, M_EDITS, M_ADDED, M_LEVEL, M_COLUMN, M_ROW, M_GRAIN
     M_GAP = M_GRAIN + 3 * GRAINS
     M_VALUE = M_GAP + SCALES  # By grain, then changed, first or with a neighbour, then value.
     MODELS = M_VALUE + GRAINS * 3 * VALUES

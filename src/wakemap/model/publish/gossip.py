@@ -134,10 +134,8 @@ def _review(old: rounding.Rows, new: rounding.Rows) -> rounding.Rows:
     changed = moving & (rows != new).any(axis=1)
     if changed.any():
         band = min(max(len(new) / settings.FULL_BAND_CELLS, _LEAST_BAND), 1)
-        stale, slope = significance.staleness(Cells.of(rows[changed]), Cells.of(new[changed]))
-        send[changed] = stale + settings.MIX * np.minimum(slope, band) > band
-        sloped = np.flatnonzero(changed)[slope > band]
-        rows[sloped, rounding.PRECISION :] = new[sloped, rounding.PRECISION :]
+        stale = significance.staleness(Cells.of(rows[changed]), Cells.of(new[changed]))
+        send[changed] = stale > band
     values, grain = new[send, rounding.VALUES], significance.grains(cells)[send]
     rows[send, rounding.VALUES] = rounding.to_grain(values, grain, values)
     return rows[held | send]

@@ -20,8 +20,8 @@ def grains(cells: Cells) -> Ints:
     return rounding.COARSE + rounding.grains(cells.seconds, cells.mean, cells.size_m)
 
 
-def staleness(old: Cells, new: Cells) -> tuple[Floats, Floats]:
-    """By how many dead-bands each published cell misrepresents the fine one, and its slope does.
+def staleness(old: Cells, new: Cells) -> Floats:
+    """By how many dead-bands each published cell misrepresents the fine one.
 
     The measure is the Kullback-Leibler divergence between the two, as Poisson processes of passes,
     to second order. Its bound is fixed, so a cell is re-sent ever more rarely as it fills.
@@ -48,7 +48,7 @@ def staleness(old: Cells, new: Cells) -> tuple[Floats, Floats]:
     gained = np.abs(np.log((known[1] + 1 / 256) / (known[0] + 1 / 256))) / np.log(4)
     moved = np.minimum(known[1], 1) * (slopes[1] - slopes[0]) ** 2
     runs = np.where(gained > 0.5, np.rint(gained), moved) / settings.RUN_NATS
-    return shape + amount, np.where(old.dormant == new.dormant, runs, np.inf)
+    return np.where(old.dormant == new.dormant, shape + amount + runs, np.inf)
 
 
 def may_split(size_m: Floats, sums: Floats) -> NDArray[np.bool_]:

@@ -21,18 +21,17 @@ PULSE_S = 32
 """Seconds between pulses. With twice this, a tide's error is a fifth greater."""
 PULSE_BANDS = {"usual": 1, "recent": 1, "recent_speed": 1, "drift": 0}
 """By how many steps the slow parts of a pulse may be off."""
-MIX = 0
 FULL_NATS = 0.5
 """The dead-band of a full cell. It is seldom re-sent in any case, so it can afford a tight one."""
 YOUNG_NATS = 1.5
 """What an empty cell's dead-band is wider by."""
-WEIGHT_NATS = 3.0
+WEIGHT_NATS = 1.0
 """The dead-band of a cell's weight,"""
 RUN_NATS = 3.0
 """and that of its slope within tracks."""
 FULL_BAND_CELLS = 48
 """With fewer cells the dead-band narrows: they cost few bytes, and each matters more."""
-LEAST_PASSES = 0.2
+LEAST_PASSES = 0.1
 """A cell beside published ones of its component waits until it has this many."""
 ROUGHNESS = 0.025
 """The coarsest step of velocity in a cell with one pass, as a share of its speed."""
