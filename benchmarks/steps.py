@@ -52,6 +52,8 @@ def report(kind: str, seed: int) -> str:
         spans = ([n for own in sizes for n in own[a:b]] for a, b in pairwise(SPANS_S))
         columns.append(" ".join(f"{np.mean(span or 0):6.1f}" for span in spans))
         columns.append(f"{np.mean([len(model.diff(b'', run[side][-1])) for run in runs]):6.0f}")
+    settling = [len(model.diff(*(side[:301][-1] for side in run))) for run in runs]
+    columns.append(f"{np.mean(settling):6.0f}")
     steps = [(old, model.diff(old, new)) for run in runs for old, new in pairwise(run[0][60:])]
     started_s = time.process_time()
     for step in steps:
@@ -89,7 +91,9 @@ def main(kinds: tuple[str, ...], seed: int, fitting: bool) -> None:
     with multiprocessing.Pool(4) as pool:
         if fitting:
             fit(sum(pool.starmap(tally, [(k, s) for k in FITTED_KINDS for s in (100, 101)])))
-        click.echo(f"Coarse steps and whole, then fine. Steps are between {SPANS_S} batches.")
+            return
+        click.echo(f"Coarse steps between {SPANS_S} batches | whole | the same, fine |")
+        click.echo("settling after 300 batches | patch")
         click.echo("\n".join(pool.starmap(report, [(kind, seed) for kind in kinds])))
 
 

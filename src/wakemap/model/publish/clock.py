@@ -1,5 +1,7 @@
 """A stream's own time, which follows its batches but not a single one that is far off."""
 
+import math
+
 import msgspec
 import numpy as np
 
@@ -28,6 +30,12 @@ class Clock(msgspec.Struct):
     @property
     def watched_s(self) -> int:
         return max(self.now - self.since, 0) + 1
+
+    @property
+    def recent_share(self) -> float:
+        """How far the batch's rows have faded on average, if they are spread over its span."""
+        span = max(self.span_s, 1) / settings.RECENT_S
+        return -math.expm1(-span) / span
 
     def tick(self, t: Floats) -> None:
         t = np.sort(t)

@@ -7,6 +7,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from wakemap.kernels import codec
+from wakemap.model.learn import moments
 from wakemap.model.learn.moments import Ints
 from wakemap.model.publish import body as bodies
 from wakemap.model.publish import rounding, significance
@@ -15,7 +16,7 @@ from wakemap.model.settings import publish as settings
 
 _LEAST_BAND = 0.25
 _REVIEW_BATCHES = 64
-_AROUND = (np.arange(-1, 2)[:, None] * (1 << 16) + np.arange(-1, 2)).ravel()
+_MOST_PAIRS = 100_000
 _NAMES = ["adopted", "tag_bytes", "tag"]
 _COPIED = "since_t", "generation", "noise", "x0", "y0", "x1", "y1"
 
@@ -91,13 +92,6 @@ def _counts(guessed: Ints, true: Ints, pieces: NDArray[np.bool_], few: int) -> I
     return true
 
 
-def _blocks(rows: rounding.Rows) -> NDArray[np.int64]:
-    """Each cell's component and first-level square, as one integer."""
-    column, row, level, ids = rows[:, :4].astype(np.int64).T
-    shift = settings.FIRST_LEVEL
-    return ids << 32 | (row << level >> shift) << 16 | column << level >> shift
-
-
 def _find(old: rounding.Rows, new: rounding.Rows) -> tuple[NDArray[np.intp], NDArray[np.bool_]]:
     """Each new cell's place among the old, and whether it is there."""
     held, wanted = rounding.addresses(old), rounding.addresses(new)
@@ -106,10 +100,19 @@ def _find(old: rounding.Rows, new: rounding.Rows) -> tuple[NDArray[np.intp], NDA
 
 
 def _are_beside(old: rounding.Rows, new: rounding.Rows) -> NDArray[np.bool_]:
-    """Whether each new cell has an old one of its component in a square around its own."""
-    held = np.sort(_blocks(old[old[:, rounding.DORMANT] == 0]))
-    around = _blocks(new)[:, None] + _AROUND
-    return (held.searchsorted(around, "right") - held.searchsorted(around)).sum(axis=1) > 0
+    """Whether each new cell is near an old one of its component."""
+    old = old[old[:, rounding.DORMANT] == 0]
+    first, last = (
+        old[:, rounding.COMPONENT].searchsorted(new[:, rounding.COMPONENT], side)
+        for side in ("left", "right")
+    )
+    which = np.arange(len(new)).repeat(last - first)
+    if len(which) > _MOST_PAIRS:
+        return np.zeros(len(new), bool)
+    apart = (
+        rounding.centroids(old)[moments.runs(first, last - first)] - rounding.centroids(new)[which]
+    )
+    return np.bincount(which, np.abs(apart) < settings.BESIDE_M, len(new)) > 0
 
 
 def _has_news(old: rounding.Rows, new: rounding.Rows) -> bool:

@@ -106,7 +106,7 @@ class Pulses(msgspec.Struct):
         own = self._own(ids, clock)
         own[:, _SILENCE] = longest_s(own[:, _SILENCE], own[:, _LAST_T], clock)
         own[:, _LAST_T] = clock.now
-        own[:, :3] += seconds[ids, None]
+        own[:, :3] += seconds[ids, None] * (1, 1, clock.recent_share)
         self.table[ids] = own
 
     def move(self, seconds: Floats, clock: Clock) -> None:

@@ -78,7 +78,7 @@ def power(steps: NDArray[np.integer], an_octave: int) -> Floats:
 
 
 def grains(seconds: Floats, mean: Floats, size: Floats) -> Ints:
-    """The coarsest of the fine GRAINS that each cell can bear. Few vessels' mean is itself rough."""
+    """The coarsest fine grain that each cell can bear. The mean of few vessels is itself rough."""
     speed = np.hypot(mean[:, 2], mean[:, 3])
     return _ROUGH_M_S.searchsorted(
         settings.ROUGHNESS * speed / np.sqrt(np.maximum(seconds * speed / size, 1))
@@ -120,6 +120,12 @@ def restore(rows: Rows) -> tuple[Floats, Floats, Floats]:
     root = np.zeros((len(rows), 4, 4))
     root[:, *moments.LOWER] = rows[:, ROOT] * step[:, _ROOT_ROW]
     return LEAST_SECONDS * power(rows[:, WEIGHT], WEIGHT_STEPS), mean, root
+
+
+def centroids(rows: Rows) -> NDArray[np.complex128]:
+    """x + iy in metres from the quadtree's corner."""
+    cells = rows[:, :2] + 0.5 + rows[:, MEAN][:, :2] / POSITION_STEPS
+    return (cells[:, 0] + 1j * cells[:, 1]) * size_m(rows)
 
 
 def restore_runs(rows: Rows) -> Floats:

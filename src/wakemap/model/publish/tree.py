@@ -78,6 +78,7 @@ class Tree(msgspec.Struct):
             self._replace(new[:0], new, np.zeros((len(new), moments.CELL_SUMS)), clock.now)
         added = np.hstack([sums, sums[:, _MOTION]])
         added[fresh:, _FADING] = 0
+        added[:, -3:] *= clock.recent_share
         at, added = moments.sum_by(self.nodes.searchsorted(nodes), added)
         own = self.table[at]
         own[:, : _FADING.stop] += added

@@ -18,21 +18,23 @@ OWN_SPEED = 0.03
 REVIEW_S = 16
 """Seconds between reviews of a coarse body, unless there is news."""
 PULSE_S = 32
-"""Seconds between pulses. With twice this, a tide's error is a fifth greater."""
+"""Seconds between pulses. Half of it adds to the lag of the present."""
 PULSE_BANDS = {"usual": 1, "recent": 1, "recent_speed": 1, "drift": 0}
 """By how many steps the slow parts of a pulse may be off."""
-FULL_NATS = 0.5
+FULL_NATS = 1.0
 """The dead-band of a full cell. It is seldom re-sent in any case, so it can afford a tight one."""
-YOUNG_NATS = 1.5
+YOUNG_NATS = 3.0
 """What an empty cell's dead-band is wider by."""
-WEIGHT_NATS = 1.0
+WEIGHT_NATS = 4.0
 """The dead-band of a cell's weight,"""
-RUN_NATS = 3.0
+RUN_NATS = 2.0
 """and that of its slope within tracks."""
 FULL_BAND_CELLS = 48
 """With fewer cells the dead-band narrows: they cost few bytes, and each matters more."""
-LEAST_PASSES = 0.1
-"""A cell beside published ones of its component waits until it has this many."""
+BESIDE_M = 900.0
+"""A new cell this near to a published one of its component is no news,"""
+LEAST_PASSES = 0.25
+"""and waits until it has this many passes."""
 ROUGHNESS = 0.025
 """The coarsest step of velocity in a cell with one pass, as a share of its speed."""
 LEAN = 0.3
