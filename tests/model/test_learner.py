@@ -93,5 +93,5 @@ def test_a_vessel_seen_once_weighs_as_much_as_a_row_of_one_seen_twice():
     t = START_T + 900.0 * vessel + 60 * (np.arange(160) >= 150)
     x, one = 1000 + 6 * (t - START_T) % 5400, np.ones(160)
     summary = bodies.read(model.Learner().fold(Batch(t, x, 500 * one, 6 * one, 0 * one, vessel)))
-    assert summary.components["id"].min() >= FIRST_PIECE
+    assert not summary.components["count"][:FIRST_PIECE].any()
     assert summary.cells.seconds.sum() == pytest.approx(160 * 60, rel=0.02)
