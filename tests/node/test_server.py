@@ -1,6 +1,7 @@
 import asyncio
 import gzip
 import socket
+import ssl
 
 import pytest
 import uvloop
@@ -11,11 +12,11 @@ from wakemap.node import server
 REQUEST = b"GET / HTTP/1.1\r\nHost: craft\r\n\r\n"
 
 
-def against(handler, scenario):
+def against(handler, scenario, tls=None):
     async def main():
         app, listener = web.Application(), server.listen("127.0.0.1", 0)
         app.router.add_get("/", handler)
-        async with server.serving(app, listener, None), asyncio.timeout(30):
+        async with server.serving(app, listener, tls), asyncio.timeout(30):
             await scenario(lambda: asyncio.open_connection(*listener.getsockname()))
 
     uvloop.run(main())
@@ -39,6 +40,22 @@ def test_leaked_connections_make_room_for_new_ones(monkeypatch):
             writer.close()
 
     against(answer, scenario)
+
+
+def test_callers_that_never_finish_their_tls_handshake_count_too(monkeypatch):
+    monkeypatch.setattr(server, "_MAX_CONNECTIONS", 5)
+
+    async def answer(request):
+        return web.Response()
+
+    async def scenario(connect):
+        stalled = [await connect() for _ in range(20)]
+        assert [await reader.read() for reader, _ in stalled[:15]] == [b""] * 15
+        assert not any(reader.at_eof() for reader, _ in stalled[15:])
+        for _, writer in stalled:
+            writer.close()
+
+    against(answer, scenario, ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER))
 
 
 def test_unfinished_requests_share_one_budget_and_answered_ones_cost_nothing(monkeypatch):

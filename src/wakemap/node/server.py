@@ -7,7 +7,6 @@ import socket
 import ssl
 from collections.abc import AsyncIterator
 from contextlib import asynccontextmanager
-from functools import partial
 from typing import Any, cast
 
 from aiohttp import web
@@ -22,6 +21,7 @@ _MAX_UNANSWERED_BYTES = 32 << 20
 _HEAVY_BYTES = 48 << 10
 _MAX_HEAVY = 32
 _BACKLOG = 512
+_ACCEPT_AGAIN_S = 0.01
 _SEGMENT_BYTES = 1220  # Both ends then keep to IP packets of 1,280 bytes, which any path carries.
 # Connections inherit these. Without them a caller that went out of range is held for two hours,
 # and one that has stopped reading for ever. Not every system has them all.
@@ -40,11 +40,15 @@ def _connections_allowed() -> int:
 def listen(host: str, port: int) -> socket.socket:
     try:
         listener = socket.create_server(
-            (host, port), family=addresses.family(host), dualstack_ipv6=host == "::"
+            (host, port),
+            family=addresses.family(host),
+            backlog=_BACKLOG,
+            dualstack_ipv6=host == "::",
         )
     except OSError as error:
         where = addresses.join(host, port)
         raise WakemapError(f"cannot serve on {where}: {error.strerror}") from error
+    listener.setblocking(False)
     if not addresses.is_loopback(host):
         listener.setsockopt(socket.IPPROTO_TCP, socket.TCP_MAXSEG, _SEGMENT_BYTES)
     for name, value in _TCP_OPTIONS.items():
@@ -115,10 +119,18 @@ class _Connection(web.RequestHandler):
         self._all = all_of_them
         self.asked_bytes = 0
 
+    async def open(self, caller: socket.socket, tls: ssl.SSLContext | None) -> None:
+        """It counts from now on, since a caller may never finish its TLS handshake."""
+        self.abort = cast(asyncio.Task[None], asyncio.current_task()).cancel
+        self._all.add(self)
+        try:
+            await asyncio.get_running_loop().connect_accepted_socket(lambda: self, caller, ssl=tls)
+        except OSError:
+            self._all.remove(self)
+
     def connection_made(self, transport: Any) -> None:
         super().connection_made(transport)
         self.abort = transport.abort  # aiohttp forgets a transport that is still closing.
-        self._all.add(self)
 
     def data_received(self, data: bytes) -> None:
         super().data_received(data)
@@ -143,12 +155,25 @@ async def serving(
     connections = _Connections()
     app.on_response_prepare.append(connections.on_reply)
     await runner.setup()
-    accept = partial(_Connection, cast(web.Server, runner.server), connections)
-    accepting = await asyncio.get_running_loop().create_server(
-        accept, sock=listener, ssl=tls, backlog=_BACKLOG
-    )
+    opening: set[asyncio.Task[None]] = set()
+
+    async def accept() -> None:
+        while True:
+            try:
+                caller, _ = await asyncio.get_running_loop().sock_accept(listener)
+            except OSError:  # The caller has gone, or the files have run out.
+                await asyncio.sleep(_ACCEPT_AGAIN_S)
+                continue
+            connection = _Connection(cast(web.Server, runner.server), connections)
+            opening.add(task := asyncio.create_task(connection.open(caller, tls)))
+            task.add_done_callback(opening.discard)
+
+    accepting = asyncio.create_task(accept())
     try:
         yield
     finally:
-        accepting.close()
+        for task in (accepting, *opening):
+            task.cancel()
+        await asyncio.wait([accepting])
+        listener.close()
         await runner.cleanup()
