@@ -1,0 +1,68 @@
+"""A retired craft on a radio can neither read nor write, even if it ignores being told."""
+
+import subprocess
+import sys
+import time
+from pathlib import Path
+
+import numpy as np
+import pytest
+from calls import Caller, eventually, rows
+
+from wakemap.lab.air import Air
+from wakemap.lab.launcher import LocalFleet
+from wakemap.lab.network import PrivateNetwork
+
+NOT_PERMITTED = 77
+STUBBORN = """
+from wakemap import cli
+from wakemap.replication.craft import Craft
+Craft.offer_roster = lambda *_: None
+cli.main()
+"""
+
+
+def play(fleet):
+    *members, stolen = (Caller(fleet.running, index) for index in range(4))
+    usual = fleet.running.craft[3].command.copy()
+
+    def restart(command):
+        fleet.kill(3)
+        fleet.running.craft[3].command[:] = command
+        fleet.start(3)
+
+    restart([sys.executable, "-c", STUBBORN, *usual[usual.index("node") :]])
+    token = stolen.save(rows(5))["token"]
+    assert members[0].status(token)["measurements"] == 5
+    feed = stolen.feed()
+
+    retire = "retire", fleet.folder, "craft-003", "--api", members[0].api
+    subprocess.run([sys.executable, "-m", "wakemap", *retire], check=True)
+    for member in members:
+        eventually(lambda member=member: member.status()["retired"])
+    assert stolen.write("PUT", f"/v1/feeds/{feed}/batches/1", rows(100))[0] == 503
+    token = ",".join(member.save(rows(1))["token"] for member in members)
+    time.sleep(3)
+    assert [member.status(token)["measurements"] for member in members] == [8] * 3
+    assert (stolen.status()["measurements"], stolen.status()["retired"]) == (5, [])
+
+    restart(usual)
+    eventually(lambda: "INFO retired" in (fleet.folder / "logs/craft-003.log").read_text())
+
+
+def test_it_reads_nothing_writes_nothing_and_is_told_why(tmp_path):
+    done = subprocess.run(
+        [sys.executable, __file__, tmp_path],
+        env={"PYTHONPATH": str(Path(__file__).parents[1])},
+        timeout=280,
+    )
+    if done.returncode == NOT_PERMITTED:
+        pytest.skip("needs nftables, iproute2, and root or user namespaces")
+    assert done.returncode == 0
+
+
+if __name__ == "__main__":  # There is no way back out of the private network.
+    if (network := PrivateNetwork.enter()) is None:
+        sys.exit(NOT_PERMITTED)
+    with LocalFleet(sys.argv[1], 4, air=Air(network, np.zeros((4, 2)), 1, 0)) as fleet:
+        play(fleet)
