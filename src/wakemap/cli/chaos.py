@@ -6,7 +6,7 @@ from pathlib import Path
 import click
 import msgspec
 
-from wakemap.cli import _world
+from wakemap.cli import _radios, _world
 from wakemap.errors import WakemapError
 from wakemap.fleet import Running
 from wakemap.lab.chaos import runs, text
@@ -35,6 +35,7 @@ def _count(
 @_count("--restarts", 2, Plan.restarts, "How many the scenario `restarts` makes.")
 @_count("--rounds", 1, Plan.rounds, "How often quarter-off replaces the craft that are off.")
 @_world.options(Plan.world)
+@_radios.options
 @click.option("--jobs", type=click.IntRange(min=1), help="Scenarios at once.  [default: by cores]")
 @click.option(
     "--out", type=_FOLDER, help="A new folder for records and logs.  [default: temporary]"
@@ -54,6 +55,8 @@ def command(
     rounds: int,
     world: str,
     seed: int,
+    range_km: float | None,
+    loss: float,
     jobs: int | None,
     out: Path | None,
     fleet: Path | None,
@@ -67,7 +70,10 @@ def command(
     """
     if sum(map(bool, (names, fleet, check))) > 1:
         raise click.UsageError("give scenarios, --fleet or --check, but only one of them")
-    plan = Plan(craft, seed, world, seconds, restarts, rounds)
+    _radios.check(range_km, loss)
+    if range_km and (fleet or check):
+        raise click.UsageError("--range-km needs a new fleet: leave out --fleet and --check")
+    plan = Plan(craft, seed, world, seconds, restarts, rounds, range_km, loss)
     if check:
         return _report([runs.judge(check.parent.name, check)], None)
     running = Running.load(fleet) if fleet else None

@@ -16,6 +16,7 @@ import uvloop
 
 from wakemap.errors import WakemapError
 from wakemap.fleet import Running
+from wakemap.lab.air import Air, places_in
 from wakemap.lab.chaos import checker, record, timings
 from wakemap.lab.chaos.history import History
 from wakemap.lab.chaos.means import CannotRun, Means
@@ -24,6 +25,7 @@ from wakemap.lab.chaos.stage import Stage
 from wakemap.lab.chaos.trial import Plan, recorded
 from wakemap.lab.launcher import LocalFleet
 from wakemap.lab.worker import SPAWN
+from wakemap.lab.worlds import make_world
 
 RECORD_FILE = "record.jsonl.gz"
 _CRAFT_PER_CORE = 4
@@ -48,15 +50,25 @@ def judge(name: str, path: Path) -> Result:
     return Result(name, checker.check(history), timings.figures(history), *counts)
 
 
-async def _perform(scenario: Scenario, plan: Plan, fleet: LocalFleet, means: Means) -> None:
+async def _perform(
+    scenario: Scenario, plan: Plan, fleet: LocalFleet, means: Means, air: Air | None
+) -> None:
     async with recorded(fleet.running, plan, scenario.pace, fleet.folder / RECORD_FILE) as trial:
-        stage = Stage(fleet, trial, means)
+        stage = Stage(fleet, trial, means, air)
         await stage.expect("recover", stage.living)
         await asyncio.sleep(2)
         await scenario.play(stage)
         await trial.settle()
         stage.note_crashes()
         stage.note_tracebacks()
+
+
+def _radios(plan: Plan, means: Means) -> Air | None:
+    if not plan.range_km:
+        return None
+    world = make_world(plan.world, plan.seed, plan.area, plan.craft)
+    places = places_in(world, plan.seed, plan.range_km)
+    return Air(means.network(), places, plan.range_km * 1e3, plan.loss)
 
 
 def _play(name: str, plan: Plan, folder: Path) -> Result:
@@ -67,8 +79,9 @@ def _play(name: str, plan: Plan, folder: Path) -> Result:
         try:
             for need in scenario.needs:
                 need(means)
-            with LocalFleet(folder, plan.craft, plan.area) as fleet:
-                uvloop.run(_perform(scenario, plan, fleet, means))
+            air = _radios(plan, means)
+            with LocalFleet(folder, plan.craft, plan.area, air=air) as fleet:
+                uvloop.run(_perform(scenario, plan, fleet, means, air))
         except ExceptionGroup as group:
             raise group.exceptions[0] from None
     except CannotRun as lack:

@@ -13,7 +13,9 @@ from subprocess import DEVNULL, PIPE, STDOUT
 import psutil
 
 from wakemap.errors import WakemapError
-from wakemap.lab.chaos.means import CannotRun, Means
+from wakemap.lab.air import Air
+from wakemap.lab.chaos.groups import InRange
+from wakemap.lab.chaos.means import CannotRun, Means, Network
 from wakemap.lab.chaos.record import Figure, MarkKind
 from wakemap.lab.chaos.trial import Trial
 from wakemap.lab.launcher import LocalFleet
@@ -22,7 +24,8 @@ Craft = Sequence[int]
 
 
 class Stage:
-    def __init__(self, fleet: LocalFleet, trial: Trial, means: Means) -> None:
+    def __init__(self, fleet: LocalFleet, trial: Trial, means: Means, air: Air | None) -> None:
+        self._air = air
         self.fleet, self.trial, self.means = fleet, trial, means
         self.living, self.random, self.plan = trial.living, trial.random, trial.plan
         self.mark = trial.witness.mark
@@ -36,7 +39,13 @@ class Stage:
         self.trial.witness.add(Figure(name, value, unit, limit))
 
     async def expect(self, kind: MarkKind, craft: Craft, since_s: float | None = None) -> None:
-        """Marks what the craft must now do, and waits until they have done it."""
+        """Marks what the craft must now do, and waits until they have done it.
+
+        On radios, saves are asked only of those that reach two running craft.
+        """
+        if self._air and kind != "heal":
+            in_range, running = self.in_range(), self.others(list(self.down))
+            craft = [c for c in craft if sum(in_range(c, other) for other in running) >= 2]
         witness, readers = self.trial.witness, self.trial.readers
         marked_s = self.mark(kind, craft, since_s=since_s)
         saved = witness.saved.copy() if kind == "heal" else {}
@@ -107,6 +116,21 @@ class Stage:
 
     # Links.
 
+    @property
+    def links(self) -> Air | Network:
+        return self._air or self.means.network()
+
+    def in_range(self) -> InRange:
+        """Whether two craft hear each other's radios now. On direct links, all do."""
+        if self._air is None:
+            return lambda a, b: True
+        reach = self._air.reach()
+        hosts = [*map(self.host, range(len(self.fleet.running.craft)))]
+        heard = {
+            (a, b) for a, host in enumerate(hosts) for b in map(hosts.index, reach.get(host, ()))
+        }
+        return lambda a, b: (a, b) in heard and (b, a) in heard
+
     def host(self, craft: int) -> str:
         return self.fleet.running.craft[craft].peer.rpartition(":")[0]
 
@@ -114,7 +138,7 @@ class Stage:
         """Loses all from each first group to its second, in place of the last cut."""
         hosts = [([*map(self.host, a)], [*map(self.host, b)]) for a, b in links]
         pairs = [pair for a, b in hosts for pair in itertools.product(a, b)]
-        await asyncio.to_thread(self.means.network().cut, pairs)
+        await asyncio.to_thread(self.links.cut, pairs)
         self.mark("fault", [], note)
 
     async def split(self, *sides: Craft) -> None:

@@ -4,6 +4,7 @@ import errno
 from asyncio import sleep
 
 from wakemap.credentials import Bundle
+from wakemap.lab.chaos.groups import clique
 from wakemap.lab.chaos.means import Means
 from wakemap.lab.chaos.scenarios._registry import scenario
 from wakemap.lab.chaos.scenarios.partitions import halves
@@ -96,7 +97,8 @@ async def hidden_old_disk(stage: Stage) -> None:
 
     This is the one case in which a read without a token may lack the craft's own batches.
     """
-    craft, island = stage.living[0], stage.living[:3]
+    island = clique(stage.living, 3, stage.in_range())
+    craft = island[0]
     copy = stage.copy_disk(craft)
     await stage.split(island, stage.others(island))
     await stage.expect("cut", stage.living)

@@ -2,6 +2,7 @@
 
 from asyncio import sleep
 
+from wakemap.lab.chaos.groups import clique, sides
 from wakemap.lab.chaos.means import Means
 from wakemap.lab.chaos.scenarios._registry import scenario
 from wakemap.lab.chaos.stage import Craft, Stage
@@ -9,7 +10,8 @@ from wakemap.lab.worlds import make_world
 
 
 def halves(stage: Stage) -> tuple[Craft, Craft]:
-    return stage.living[::2], stage.living[1::2]
+    near, far = sides(stage.living, 2, stage.in_range())
+    return near, far
 
 
 def _west_and_east(stage: Stage) -> tuple[Craft, Craft]:
@@ -19,9 +21,9 @@ def _west_and_east(stage: Stage) -> tuple[Craft, Craft]:
     return eastwards[: plan.craft // 2], eastwards[plan.craft // 2 :]
 
 
-async def _part(stage: Stage, *sides: Craft, length_s: float = 6) -> None:
-    await stage.split(*sides)
-    await stage.expect("cut", [craft for side in sides if len(side) >= 3 for craft in side])
+async def _part(stage: Stage, *parts: Craft, length_s: float = 6) -> None:
+    await stage.split(*parts)
+    await stage.expect("cut", [craft for side in parts if len(side) >= 3 for craft in side])
     await sleep(length_s)
     await stage.heal()
 
@@ -38,7 +40,7 @@ async def random_sides(stage: Stage) -> None:
     await _part(stage, *halves(stage), length_s=3)
     count = min(5, len(stage.living) // 3)
     shuffled = stage.random.sample(stage.living, len(stage.living))
-    await _part(stage, *(shuffled[side::count] for side in range(count)), length_s=3)
+    await _part(stage, *sides(shuffled, count, stage.in_range()), length_s=3)
 
 
 @scenario(Means.network)
@@ -69,19 +71,19 @@ async def flapping(stage: Stage) -> None:
 @scenario(Means.network)
 async def lossy(stage: Stage) -> None:
     """A quarter of all datagrams are lost, and a craft restarts meanwhile."""
-    stage.means.network().lose(25)
+    stage.links.lose(25)
     await sleep(5)
     stage.kill(stage.living[:1])
     await stage.restart(stage.living[:1])
     await stage.expect("recover", stage.living)
-    stage.means.network().lose(0)
+    stage.links.lose(0)
     await stage.heal()
 
 
 @scenario(Means.network)
 async def bridged(stage: Stage) -> None:
     """Two sides reach each other only through one craft, and must still keep up."""
-    await stage.split(stage.living[1::2], stage.living[2::2])
+    await stage.split(*sides(stage.living, 2, stage.in_range(), bridge=stage.living[:1]))
     await stage.expect("cut", stage.living)
     await sleep(6)
     await stage.expect("heal", stage.living)
@@ -91,8 +93,10 @@ async def bridged(stage: Stage) -> None:
 @scenario(Means.network)
 async def islands(stage: Stage) -> None:
     """Islands of one, two and three craft. Only the last can save."""
-    craft = stage.living
-    await _part(stage, craft[:1], craft[1:3], craft[3:6], craft[6:], length_s=8)
+    taken: list[int] = []
+    for size in (1, 2, 3):
+        taken += clique(stage.others(taken), size, stage.in_range())
+    await _part(stage, taken[:1], taken[1:3], taken[3:], stage.others(taken), length_s=8)
 
 
 @scenario(Means.network)
@@ -110,7 +114,7 @@ async def restarts_in_partition(stage: Stage) -> None:
 async def long_partition(stage: Stage) -> None:
     """West and east stay apart for --seconds. Inputs stop as they meet again."""
     west, east = _west_and_east(stage)
-    network = stage.means.network()
+    network = stage.links
     network.count_between(map(stage.host, west))
     await stage.split(west, east)
     await stage.expect("cut", stage.living)

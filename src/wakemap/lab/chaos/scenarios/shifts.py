@@ -2,8 +2,11 @@
 
 from asyncio import sleep
 from collections import deque
+from collections.abc import Callable
 
 from wakemap.lab.chaos.checker import CONVERGENCE_S
+from wakemap.lab.chaos.groups import is_connected
+from wakemap.lab.chaos.means import CannotRun
 from wakemap.lab.chaos.readers import Reply
 from wakemap.lab.chaos.scenarios._registry import scenario
 from wakemap.lab.chaos.stage import Stage
@@ -12,6 +15,7 @@ _STEADY_S = 10.0
 """By then a craft has published all that it held back."""
 _ROUNDS_BETWEEN_DISASTERS = 20
 _STREAMS_A_CRAFT = 3
+_MOST_DRAWS = 100
 
 
 async def _pause(stage: Stage, after: str, may_refuse: set[int]) -> None:
@@ -43,11 +47,27 @@ async def _pause(stage: Stage, after: str, may_refuse: set[int]) -> None:
     trial.hold_inputs(list(stage.down))
 
 
+def _dispensable(stage: Stage, *draws: Callable[[], list[int]]) -> deque[int]:
+    """The first draw that leaves the others connected, since only then can they agree."""
+    in_range = stage.in_range()
+    for draw in (*draws, *draws[-1:] * _MOST_DRAWS):
+        if is_connected(stage.others(off := draw()), in_range):
+            return deque(off)
+    raise CannotRun("needs a longer range: with a quarter off, the fleet is not connected")
+
+
 @scenario()
 async def quarter_off(stage: Stage) -> None:
     """A quarter is always off, for --seconds at a time. A disk is lost; then the power goes."""
     plan, random, quarter = stage.plan, stage.random, len(stage.living) // 4
-    off, wiped = deque(stage.living[:quarter]), set[int]()
+
+    def any_quarter() -> list[int]:
+        return random.sample(stage.living, quarter)
+
+    def next_shift() -> list[int]:
+        return [*off, random.choice(stage.others(off))][1:]
+
+    off, wiped = _dispensable(stage, lambda: stage.living[:quarter], any_quarter), set[int]()
     stage.kill(off)
     for done in range(plan.rounds):
         if disasters := done % _ROUNDS_BETWEEN_DISASTERS == 0:
@@ -56,15 +76,15 @@ async def quarter_off(stage: Stage) -> None:
         for _ in range(quarter):
             stage.trial.hold_inputs(off)
             await sleep(plan.seconds / quarter)
-            off.append(random.choice(stage.others(off)))
+            back, off = off[0], _dispensable(stage, next_shift)
             stage.kill([off[-1]])
-            stage.start([off.popleft()])
+            stage.start([back])
         if disasters or done == plan.rounds - 1:
             await _pause(stage, f"after {(done + 1) * quarter} flights", wiped)
         if disasters:
             await sleep(5)
             stage.kill(stage.others(off))
-            off = deque(random.sample(stage.living, quarter))
+            off = _dispensable(stage, any_quarter)
             stage.trial.hold_inputs(off)
             since_s = stage.trial.witness.clock()
             stage.start(stage.others(off))
