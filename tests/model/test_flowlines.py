@@ -20,13 +20,15 @@ class ExactMap:
     def __init__(self, *fields):
         self.fields = fields
         self.points_asked = 0
+        self.posterior = SimpleNamespace(fields=self.velocity)
         self.patterns = fields
 
     def support(self, index):
         _, cells, size_m = self.fields[index]
         return cells.real, cells.imag, np.full(len(cells), size_m), np.ones(len(cells))
 
-    def velocity(self, x, y):
+    def velocity(self, xy):
+        x, y = xy.T
         self.points_asked += len(x)
         mean = np.column_stack([field(x + 1j * y) for field, _, _ in self.fields])
         mean = (mean * np.exp(-1j * self.area.true_north(x, y))[:, None]).ravel()

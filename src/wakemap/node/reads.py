@@ -27,7 +27,8 @@ _TOKEN_WAIT_S = 2.0
 _MAX_WAITING = 512
 _MAX_ANSWERING = 64
 _POINTS_IN_PART = 100
-_POINTS_WHEN_ALONE, _POINTS_WHEN_BUSY = 2000, 500
+_POINTS_IN_ROWS = 500
+_GAUSSIANS_AT_ONCE, _USUAL_CANDIDATES = 20_000, 12
 _LONGEST_REPLY_S = 600.0
 _NAMED_IN_ERROR = 8
 _GEOJSON = "application/geo+json"
@@ -220,9 +221,11 @@ class Reads:
         x, y = inputs.points(await read_body(request, inputs.Positions), self._area)
         densities: list[float] = []
 
-        async def parts(fleet_map: model.FleetMap, size: int) -> AsyncGenerator[list[Any], None]:
-            """Solves `size` points at a time. A part is too little work for another thread."""
-            for start in range(0, len(x), size):
+        async def parts(fleet_map: model.FleetMap) -> AsyncGenerator[list[Any], None]:
+            """Solving more points together is faster, but takes memory: as much as the last ones'
+            Gaussians suggest. A part is too little work to hand to another thread."""
+            size = _POINTS_IN_PART
+            while (start := len(densities)) < len(x):
                 some = x[start : start + size], y[start : start + size]
                 found = await self._views.in_worker(partial(fleet_map.velocity, *some))
                 densities.extend(answers.densities(found))
@@ -230,15 +233,15 @@ class Reads:
                     last = min(first + _POINTS_IN_PART, len(some[0]))
                     yield answers.candidates(found, fleet_map.patterns, first, last)
                     await asyncio.sleep(0)
+                room = _GAUSSIANS_AT_ONCE // self._answering[request.match_info.route]
+                each = (len(found.weight) + len(found.parts.weight)) / size
+                size = max(int(room / max(each, _USUAL_CANDIDATES)), _POINTS_IN_PART)
                 del found
 
         async with self._turn(request), asyncio.timeout(_LONGEST_REPLY_S):
             snapshot, fleet_map = await self._map(period)
-            # Solving more points together is faster, but takes memory: one caller may.
-            alone = self._answering[request.match_info.route] == 1
-            size = _POINTS_WHEN_ALONE if alone else _POINTS_WHEN_BUSY
             whole = shapes.Points(**snapshot.fields, period=period, points=[], densities=densities)
-            async with aclosing(parts(fleet_map, size)) as lists:
+            async with aclosing(parts(fleet_map)) as lists:
                 return await http.reply_in_parts(request, whole, "points", len(x), lists)
 
     async def grid(self, request: web.Request) -> web.StreamResponse:
@@ -256,7 +259,7 @@ class Reads:
             _, fleet_map = await self._map(period)
             response = web.StreamResponse(headers={"Content-Type": "text/csv"})
             await response.prepare(request)
-            step = max(_POINTS_WHEN_BUSY // len(lon), 1)
+            step = max(_POINTS_IN_ROWS // len(lon), 1)
             for row in range(0, len(lat), step):
                 work = partial(part, fleet_map, lat[row : row + step], header=not row)
                 await response.write(await self._views.in_worker(work))

@@ -85,9 +85,9 @@ def flow_lines(fleet_map: FleetMap, area: Area) -> Iterator[list[FlowLine]]:
 
 
 def _sample(fleet_map: FleetMap, x: Floats, y: Floats) -> Iterator[tuple[np.ndarray, ...]]:
-    """The node, pattern and velocity of each candidate: a small part of its memory."""
+    """The node, pattern and velocity of each of the fields' answers."""
     for first in range(0, len(x) or 1, _NODES_AT_ONCE):
-        found = fleet_map.velocity(*(axis[first : first + _NODES_AT_ONCE] for axis in (x, y)))
+        found = fleet_map.posterior.fields(np.column_stack([x, y])[first : first + _NODES_AT_ONCE])
         yield first + found.point, found.pattern, found.mean @ (1, 1j)
 
 

@@ -110,17 +110,17 @@ class Posterior:
         cells = stored.widened(self._own(pattern))
         return cells["mean"][:, 0], cells["mean"][:, 1], cells["size_m"], cells["passes"]
 
+    def fields(self, xy: Floats) -> Gaussians:
+        """Only the patterns' own Gaussians at (n, 2) points: far less work in untidy water."""
+        return self._from_fields(xy, *self._shares(xy)[2])[0]
+
     def velocity(self, x: ArrayLike, y: ArrayLike) -> Candidates:
         xy = np.column_stack([np.ravel(x), np.ravel(y)]).astype(float)
         xy = np.nan_to_num(xy, nan=_FARTHEST_M).clip(-_FARTHEST_M, _FARTHEST_M)
-        near = self._near(xy, settings.SMOOTH, len(self._cells))
-        density, point, pattern, share = self._shares(xy, near)
-        is_stray = pattern == NO_PATTERN
-        fields, doubt, disorder, faster = self._from_fields(
-            xy, point[~is_stray], pattern[~is_stray], share[~is_stray]
-        )
-        strays = mixture.totals(point[is_stray], share[is_stray], len(xy))
+        density, strays, shares = self._shares(xy)
+        fields, doubt, disorder, faster = self._from_fields(xy, *shares)
 
+        # Untidy water is told by the fields there. Strays have none, and are always pooled.
         total = partial(mixture.totals, fields.point, count=len(xy))
         disorder = total(fields.weight * disorder) / (total(fields.weight) + 1e-12)
         untidy = np.interp(disorder, (settings.TIDY, settings.UNTIDY), (0, settings.MOST_UNTIDY))
@@ -157,8 +157,10 @@ class Posterior:
             broad[pattern] = self._breadths[pattern]
         return footprints.Near(self._cells.take(at), labels, self._rates[at], broad[labels])
 
-    def _shares(self, xy: Floats, near: footprints.Near) -> tuple[Floats, Ints, Ints, Floats]:
-        """The vessels a square metre at each point, and (point, pattern, share) by pattern."""
+    def _shares(self, xy: Floats) -> tuple[Floats, Floats, tuple[Ints, Ints, Floats]]:
+        """At each point the vessels a square metre, and the strays' share of them. Then the
+        patterns' shares as (point, pattern, share), by pattern."""
+        near = self._near(xy, settings.SMOOTH, len(self._cells))
         density, found = np.zeros(len(xy)), [(self._labels[:0], self._labels[:0], self._rates[:0])]
         ashore = self._land(xy) if self._land else np.zeros(len(xy), bool)
         for tile in footprints.tiles(xy, near, settings.SMOOTH):
@@ -171,7 +173,9 @@ class Posterior:
             found.append((tile.points[row], labels[starts][column], each[row, column] / total[row]))
         point, pattern, share = map(np.concatenate, zip(*found, strict=True))
         order = (pattern << 32 | point).argsort()
-        return density, point[order], pattern[order], share[order]
+        stray, own = np.split(order, [np.count_nonzero(pattern == NO_PATTERN)])
+        strays = mixture.totals(point[stray], share[stray], len(xy))
+        return density, strays, (point[own], pattern[own], share[own])
 
     def _from_fields(
         self, xy: Floats, point: Ints, pattern: Ints, share: Floats
