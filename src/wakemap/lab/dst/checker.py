@@ -57,13 +57,15 @@ class _Saved:
 @dataclass(slots=True)
 class _Stream:
     terms: dict[int, Term] = field(default_factory=dict)
-    contents: dict[tuple[int, int], Summary] = field(default_factory=dict)
+    contents: dict[tuple[int, int], int] = field(default_factory=dict)
+    """The hash of each version."""
     published: dict[int, tuple[int, int]] = field(default_factory=dict)
     """The least and the greatest count published in each epoch."""
     history: bytes = b""
     """The longest body published. All others must be its beginnings."""
     held_by: defaultdict[int, set[int]] = field(default_factory=lambda: defaultdict(set))
     """The calls that each craft's ledger has ever held."""
+    last_held: dict[int, bytes] = field(default_factory=dict)
 
 
 class Checker:
@@ -93,7 +95,7 @@ class Checker:
         if summary.epoch not in stream.terms:
             self._clock.log(f"{_name(summary)} has keepers {summary.keepers} of {summary.voters}")
             stream.terms[summary.epoch] = summary.term
-        public = summary.public()
+        public = hash(summary.public())
         if stream.contents.setdefault((summary.epoch, summary.mark), public) != public:
             raise Violation(f"two contents: {_name(summary)}")
         if summary.exact not in (None, toy.smoothed(summary.body)):
@@ -102,7 +104,11 @@ class Checker:
 
     def on_durable(self, host: Host, ledger: Ledger) -> None:
         for summary in (*ledger.own.values(), *(held for _, held in ledger.kept.values() if held)):
-            self._stream(summary).held_by[host.me].update(toy.calls(summary.exact or b""))
+            stream, body = self._stream(summary), summary.exact or b""
+            stream.held_by[host.me].update(
+                toy.calls(body.removeprefix(stream.last_held.get(host.me, b"")))
+            )
+            stream.last_held[host.me] = body
 
     def on_step(self, host: Host, craft: Craft) -> None:
         self._read_replica(host, craft)

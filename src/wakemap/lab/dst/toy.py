@@ -5,6 +5,7 @@ In a coarse body, the calls since it was last settled are marked as rough.
 
 from array import array
 
+import numpy as np
 from msgspec import msgpack
 
 from wakemap.replication.saving.writer import Folded
@@ -24,12 +25,12 @@ def fold_both(body: bytes, fine: bytes, call: int) -> Folded:
 
 
 def calls(body: bytes) -> list[int]:
-    return [call & ~_ROUGH for call in array("I", body)]
+    return array("I", smoothed(body)).tolist()
 
 
 def smoothed(body: bytes) -> bytes:
     """The fine body with the same calls."""
-    return array("I", calls(body)).tobytes()
+    return (np.frombuffer(body, np.uint32) & np.uint32(_ROUGH - 1)).tobytes()
 
 
 def _diff(old: bytes, new: bytes) -> bytes:
