@@ -4,6 +4,7 @@ import ast
 from pathlib import Path
 
 import wakemap
+from wakemap import model, replication
 
 LAYERS = [
     {"__init__", "__main__", "cli"},
@@ -18,6 +19,7 @@ LAYERS = [
     {"area", "errors"},
 ]
 DEPTH = {name: depth for depth, names in enumerate(LAYERS) for name in names}
+FACES = {"model": model.__all__, "replication": replication.__all__}
 IO_MODULES = {"asyncio", "os", "pathlib", "socket", "sqlite3", "threading", "time", "aiohttp"}
 ROOT = Path(wakemap.__file__).parent
 
@@ -46,3 +48,13 @@ def test_the_cores_do_no_io():
     cores = [(path.name, name) for path, part, name in imports() if DEPTH[part] == DEPTH["model"]]
     assert cores
     assert not [(file, name) for file, name in cores if name[0] in IO_MODULES]
+
+
+def test_only_the_lab_reaches_behind_the_faces_of_the_cores():
+    reached = [
+        (path.name, name)
+        for path, part, name in imports()
+        if name[0] == "wakemap" and name[2:] and name[1] in FACES and part not in (name[1], "lab")
+        if name[3:] or name[2] not in FACES[name[1]]
+    ]
+    assert not reached

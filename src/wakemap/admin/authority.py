@@ -34,7 +34,7 @@ from wakemap.errors import WakemapError
 from wakemap.fleet import RUNNING_FILE, Running, RunningCraft
 from wakemap.node.addresses import join, refuse_link_local
 from wakemap.node.store import Store
-from wakemap.replication.saving import ledger
+from wakemap.replication import provisioned
 from wakemap.roster import Roster, default_name
 
 FLEET_FILE = "fleet.json"
@@ -359,7 +359,7 @@ class Authority:
         """A new craft's bundle, and its disk marked as new."""
         self.write_bundle(craft)
         with Store(self.data_folder(craft), f"{self._held.fleet}/{craft}") as store:
-            store.commit(ledger.provisioned())
+            store.commit(provisioned())
 
     def write_bundle(self, craft: int) -> None:
         held, folder, private_key = self._held, self.bundle_folder(craft), secrets.token_bytes(32)

@@ -2,18 +2,15 @@
 
 from collections.abc import Iterator, Sequence
 from itertools import pairwise
-from typing import TYPE_CHECKING
 
 import numpy as np
+from numpy.typing import NDArray
 
 from wakemap import model
 from wakemap.area import Area, Floats
 from wakemap.node import shapes
-from wakemap.replication.state.registers import owner, stream_named
+from wakemap.replication import owner, stream_named
 from wakemap.roster import Roster
-
-if TYPE_CHECKING:
-    from numpy.typing import NDArray
 
 _STEPS = 1e7
 """Numbers are rounded to seven decimals: each more is 6% of a reply."""
@@ -112,7 +109,7 @@ def candidates(
     return [listed[start:stop] for start, stop in pairwise((bounds - own.start).tolist())]
 
 
-def _shares(weights: Floats, owners: "NDArray[np.int64]", totals: Floats) -> Floats:
+def _shares(weights: Floats, owners: NDArray[np.int64], totals: Floats) -> Floats:
     """Whole steps that sum to each owner's total. Its first, the heaviest, takes the remainder."""
     steps = np.floor(weights * _STEPS)
     first = np.flatnonzero(np.diff(owners, prepend=-1))

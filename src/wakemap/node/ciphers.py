@@ -16,7 +16,7 @@ from cryptography.exceptions import InvalidTag
 from cryptography.hazmat.primitives.ciphers.aead import AESCCM, AESGCM
 
 FRAME, DATA = 64, 128
-FRAME_BYTES, TAG_BYTES, DATA_BYTES = 11, 6, 19
+TAG_BYTES, DATA_BYTES = 6, 19
 MOST_AUDIENCE = DATA - FRAME - 1
 SECRET_BYTES = 67
 KEY_LIFE_S = 3600.0

@@ -18,10 +18,16 @@ from wakemap.credentials import Bundle
 from wakemap.node.direct import Direct
 from wakemap.node.radio import Radio
 from wakemap.node.store import Store
-from wakemap.replication.craft import Craft, Settings
-from wakemap.replication.effects import Effects
-from wakemap.replication.spread.pace import TICK_S
-from wakemap.replication.state.registers import ROSTER_KEY, Codec, Register, SignedRoster
+from wakemap.replication import (
+    ROSTER_KEY,
+    TICK_S,
+    Codec,
+    Craft,
+    Effects,
+    Register,
+    Settings,
+    SignedRoster,
+)
 
 _CHECKPOINT_EVERY_S = 15.0
 _RETRY_COMMIT_S = 0.25

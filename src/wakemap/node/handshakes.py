@@ -24,7 +24,7 @@ from math import inf
 from wakemap.credentials import Bundle
 from wakemap.node import tls
 from wakemap.node.ciphers import TAG_BYTES, Session, tag
-from wakemap.replication.wire import VERSION
+from wakemap.replication import VERSION
 
 _OLD_KNOCK, _KNOCK, _ANSWER, _HELLO, _WELCOME, _FINISH = 1, 8, 9, 10, 11, 12
 _COOKIE_BYTES = 2 + TAG_BYTES

@@ -13,8 +13,7 @@ import msgspec
 from wakemap import model
 from wakemap.area import Area
 from wakemap.node import addresses, answers, shapes
-from wakemap.replication.craft import Craft
-from wakemap.replication.state.registers import owner
+from wakemap.replication import Craft, owner
 
 
 def describe(area: Area, craft: Craft) -> dict[str, Any]:

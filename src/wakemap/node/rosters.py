@@ -10,7 +10,7 @@ from wakemap.credentials import Bundle
 from wakemap.node import inputs
 from wakemap.node.driver import Driver
 from wakemap.node.http import OPERATOR, Handler, Refusal, bearer, keyed, read_body, reply
-from wakemap.replication.state.registers import ROSTER_KEY, SignedRoster
+from wakemap.replication import ROSTER_KEY, SignedRoster
 
 
 class Rosters:

@@ -24,7 +24,7 @@ from wakemap.node.driver import Driver
 from wakemap.node.radio import Radio
 from wakemap.node.server import listen, serving
 from wakemap.node.store import Store
-from wakemap.replication.craft import Craft, Settings
+from wakemap.replication import Craft, Settings
 
 _REPORT_EVERY_S = 2.0
 

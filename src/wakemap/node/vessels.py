@@ -24,7 +24,7 @@ from msgspec import Meta, Struct
 
 from wakemap.node.driver import Driver
 from wakemap.node.http import read_body, reply
-from wakemap.replication.craft import Craft
+from wakemap.replication import Craft
 
 SPREAD_S = 2.5
 """For a card to reach every craft."""

@@ -9,8 +9,7 @@ from aiohttp import HttpVersion11, web
 
 from wakemap.node import http
 from wakemap.node.views import name_of
-from wakemap.replication.craft import Craft
-from wakemap.replication.state.registers import stream_named
+from wakemap.replication import Craft, stream_named
 
 _KEEP_ALIVE_S = 10.0
 

@@ -13,10 +13,7 @@ from wakemap.node.driver import Driver
 from wakemap.node.http import Refusal, read_body, reply
 from wakemap.node.learners import Learners
 from wakemap.node.tokens import Tokens
-from wakemap.replication.craft import Craft
-from wakemap.replication.saving.origin import FeedId
-from wakemap.replication.saving.writer import OVERLOADED, Outcome, State
-from wakemap.replication.state.registers import owner, stream_name
+from wakemap.replication import OVERLOADED, Craft, FeedId, Outcome, State, owner, stream_name
 
 _STATUS = {
     State.PENDING: 503,
