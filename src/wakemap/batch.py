@@ -8,6 +8,8 @@ from numpy.typing import NDArray
 from wakemap.area import Floats
 
 MAX_ROWS = 200
+LATEST_T = 4_133_980_800
+"""The end of the year 2100."""
 
 
 @dataclass(frozen=True, slots=True)

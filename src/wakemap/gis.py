@@ -1,8 +1,9 @@
-"""What `wakemap export` and the map's downloads share: the grid, its CSV, and the GeoJSON."""
+"""What `wakemap export` and the map share: the grid, its CSV, and GeoJSON in and out."""
 
 import csv
 import io
 import math
+from collections.abc import Iterator
 from dataclasses import dataclass
 from datetime import UTC, datetime
 from typing import Any
@@ -70,6 +71,25 @@ def axes(area: Area, step_m: float | None = None) -> tuple[Floats, Floats]:
 def unwrap(lon: Floats, centre: float) -> Floats:
     """The same meridians, within 180 degrees of `centre`."""
     return lon - 360 * np.round((lon - centre) / 360)
+
+
+def outlines(shape: Any, with_rough: bool = True) -> Iterator[tuple[list[Floats], bool]]:
+    """Each line of some GeoJSON, or a polygon's shore and lakes, as (n, 2); and if it is one."""
+    match shape:
+        case {"properties": {"rough": True}} if not with_rough:
+            pass
+        case {"type": "Feature", "geometry": geometry}:
+            yield from outlines(geometry, with_rough)
+        case {"features": parts} | {"geometries": parts}:
+            for part in parts:
+                yield from outlines(part, with_rough)
+        case {"type": "MultiLineString" | "MultiPolygon" as kind, "coordinates": parts}:
+            for part in parts:
+                yield from outlines({"type": kind.removeprefix("Multi"), "coordinates": part})
+        case {"type": "LineString" | "Polygon" as kind, "coordinates": [[_, *_], *_] as parts}:
+            lines = parts if kind == "Polygon" else [parts]
+            rings = [np.array([(p[0], p[1]) for p in line], float) for line in lines if line]
+            yield rings, kind == "Polygon"
 
 
 def geojson(flows: dict[str, Any]) -> bytes:

@@ -1,19 +1,16 @@
 """Checks a user's coastline before it goes into every bundle."""
 
 import json
-from collections.abc import Iterator
 from pathlib import Path
-from typing import Any
 
 import msgspec
 import numpy as np
 
-from wakemap.area import MARGIN_M, Area, Floats
+from wakemap.area import MARGIN_M, Area
 from wakemap.errors import WakemapError
+from wakemap.gis import outlines
 
 MAX_BYTES = 8 << 20
-_NESTING = {"LineString": 0, "MultiLineString": 1, "Polygon": 1, "MultiPolygon": 2}
-_PARTS = {"FeatureCollection": "features", "GeometryCollection": "geometries"}
 
 
 def read(path: Path | None, area: Area) -> bytes | None:
@@ -24,7 +21,8 @@ def read(path: Path | None, area: Area) -> bytes | None:
         raise WakemapError(f"{path} exceeds {MAX_BYTES >> 20} MB; clip it to the area, or simplify")
     try:
         shape = json.loads(path.read_bytes())
-        lines, compact = list(_lines(shape)), msgspec.json.encode(shape)
+        lines = [line for rings, _ in outlines(shape) for line in rings]
+        compact = msgspec.json.encode(shape)
     except (ValueError, TypeError, LookupError, RecursionError) as error:
         raise WakemapError(f"{path} is not GeoJSON ({error!r}); convert it with ogr2ogr") from None
     if not lines:
@@ -43,15 +41,3 @@ def read(path: Path | None, area: Area) -> bytes | None:
             " and that longitude comes before latitude"
         )
     return compact
-
-
-def _lines(shape: Any) -> Iterator[Floats]:
-    kind = shape["type"]
-    if kind in _NESTING:
-        lines = [shape["coordinates"]]
-        for _ in range(_NESTING[kind]):
-            lines = [line for group in lines for line in group]
-        yield from (np.array([(p[0], p[1]) for p in line], float) for line in lines if line)
-    elif kind in (*_PARTS, "Feature"):
-        for part in shape[_PARTS[kind]] if kind in _PARTS else filter(None, [shape["geometry"]]):
-            yield from _lines(part)

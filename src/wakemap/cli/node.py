@@ -3,9 +3,7 @@ from typing import Any
 
 import click
 
-from wakemap.admin.coastline import read as read_coastline
 from wakemap.batch import MAX_ROWS
-from wakemap.credentials import Bundle
 from wakemap.node.run import Options, run
 
 _FOLDER = click.Path(file_okay=False, path_type=Path)
@@ -48,5 +46,4 @@ def command(**options: Any) -> None:
     It listens on all interfaces if the bundle names a host, and on loopback if not. Beyond loopback
     the API uses TLS.
     """
-    read_coastline(options["coastline"], Bundle.load(options["bundle"]).area)
     run(Options(**options))

@@ -1,7 +1,7 @@
 """The patterns as a picture: flow lines over the coastline, with a legend."""
 
 import math
-from collections.abc import Iterator
+from itertools import chain, repeat
 from pathlib import Path
 from typing import Any
 
@@ -14,7 +14,7 @@ from matplotlib.lines import Line2D
 
 from wakemap.area import KNOT_M_S, Floats
 from wakemap.export.source import Source
-from wakemap.gis import bounds, unwrap
+from wakemap.gis import bounds, outlines, unwrap
 
 _WATER, _LAND, _SHORE = "#f1f7fb", "#ece3c8", "#a39568"
 _STRONG_FIRST = [*range(0, 20, 2), *range(1, 20, 2)]
@@ -37,18 +37,18 @@ def write(source: Source, path: Path) -> None:
     axes.grid(alpha=0.3)
     axes.set_title(f"Traffic patterns: {source.credit}", parse_math=False)
 
-    def points(line: list[list[float]]) -> Floats:
-        lon, lat = np.array([position[:2] for position in line], float).reshape(-1, 2).T
-        return np.column_stack([unwrap(lon, source.area.lon), lat])
+    def points(line: Floats) -> Floats:
+        return np.column_stack([unwrap(line[:, 0], source.area.lon), line[:, 1]])
 
-    for line, fill in _outlines(source.coastline()):
-        axes.fill(*points(line).T, fill=bool(fill), closed=bool(fill), fc=fill, ec=_SHORE, lw=0.6)
+    for rings, filled in outlines(source.coastline()):
+        for ring, colour in zip(rings, chain([_LAND], repeat(_WATER)), strict=False):
+            axes.fill(*points(ring).T, fill=filled, closed=filled, fc=colour, ec=_SHORE, lw=0.6)
 
     features = sorted(source.flows()["features"], key=lambda f: -f["properties"]["measurements"])
     entries = []
     for index, feature in enumerate(features):
         colour = colormaps["tab20"](_STRONG_FIRST[index % len(_STRONG_FIRST)])
-        _draw_flow(axes, [points(line) for line in feature["geometry"]["coordinates"]], colour)
+        _draw_flow(axes, [points(line) for (line,), _ in outlines(feature)], colour)
         entries.append(Line2D([], [], color=colour, lw=3, label=_label(feature["properties"])))
     if entries:
         title = f"The busiest {_LEGEND_ROWS} of {len(entries)}" * (len(entries) > _LEGEND_ROWS)
@@ -80,21 +80,3 @@ def _draw_flow(axes: Axes, lines: list[Floats], colour: Any) -> None:
     for line in lines:
         for at in range(min(len(line), _VERTICES_PER_ARROW) // 2, len(line), _VERTICES_PER_ARROW):
             axes.annotate("", line[at], line[at - 1], arrowprops=head).set_in_layout(False)
-
-
-def _outlines(geojson: dict[str, Any] | None) -> Iterator[tuple[list[list[float]], str | None]]:
-    """Every line and ring, with its fill: land, water for a hole, or none."""
-    match geojson:
-        case {"type": "Feature", "geometry": geometry}:
-            yield from _outlines(geometry)
-        case {"features": parts} | {"geometries": parts}:
-            for part in parts:
-                yield from _outlines(part)
-        case {"type": "MultiLineString" | "MultiPolygon" as kind, "coordinates": parts}:
-            for part in parts:
-                yield from _outlines({"type": kind.removeprefix("Multi"), "coordinates": part})
-        case {"type": "LineString", "coordinates": line}:
-            yield line, None
-        case {"type": "Polygon", "coordinates": [shore, *lakes]}:
-            yield shore, _LAND
-            yield from ((lake, _WATER) for lake in lakes)

@@ -8,13 +8,11 @@ import numpy as np
 from numpy.typing import NDArray
 
 from wakemap.area import MARGIN_M, MAX_SPEED_M_S, Area, Floats
-from wakemap.batch import Batch
+from wakemap.batch import LATEST_T, Batch
 from wakemap.model import Period
 from wakemap.node.http import Refusal
 
 MAX_POINTS = 10_000
-LATEST_T = 4_133_980_800
-"""The end of the year 2100."""
 
 
 class Query(msgspec.Struct):

@@ -10,7 +10,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from wakemap.area import MARGIN_M, MAX_SPEED_M_S, Area, Floats
-from wakemap.batch import Batch
+from wakemap.batch import LATEST_T, Batch
 from wakemap.errors import WakemapError
 
 Mask = NDArray[np.bool_]
@@ -19,7 +19,6 @@ Ids = NDArray[np.int64]
 TOO_FAR = f"over {MARGIN_M / 1000:g} km from the area"
 REPEATED = "repeated report"
 NOT_A_VESSEL = "not a vessel"
-_YEAR_2100_T = 4_102_444_800
 
 
 class SourceError(WakemapError):
@@ -101,7 +100,7 @@ class Reports:
             placed = self[far].in_area(area)
             far[far] = ~(area.distance_m(placed.x, placed.y) <= MARGIN_M)
             skipped.sift(keep, far, TOO_FAR)
-        skipped.sift(keep, ~((self.t >= 0) & (self.t < _YEAR_2100_T)), "before 1970 or past 2099")
+        skipped.sift(keep, ~((self.t >= 0) & (self.t <= LATEST_T)), "before 1970 or past 2100")
         too_fast = np.hypot(self.vx, self.vy) > MAX_SPEED_M_S
         skipped.sift(keep, too_fast, f"faster than {MAX_SPEED_M_S:g} m/s")
         return self[keep]
