@@ -57,6 +57,7 @@ class ScriptedCraft:
         app = web.Application(middlewares=[check_key])
         app.router.add_post("/v1/feeds", self._open)
         app.router.add_put("/v1/feeds/{feed}/batches/{number}", self._put)
+        app.router.add_post("/v1/vessels", self._vessels)
         app.router.add_get("/v1/area", self._area)
         app.router.add_get("/v1/status", self._read)
         app.router.add_get("/v1/watch", self._watch)
@@ -85,6 +86,11 @@ class ScriptedCraft:
 
     async def _area(self, _):
         return reply(200, fleet="scripted", area=msgspec.to_builtins(self.area))
+
+    async def _vessels(self, request):
+        heard = msgspec.msgpack.decode(await request.read())["heard"]
+        verdicts = [{"vessel": vessel, "verdict": "send", "by": None} for vessel, _ in heard]
+        return reply(200, craft="scripted", vessels=verdicts)
 
     async def _open(self, _):
         if not self.can_save:

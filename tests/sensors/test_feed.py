@@ -216,6 +216,17 @@ def broadcast(lines, *addresses):
             air.sendto(datagram, address)
 
 
+def test_a_second_live_feed_neither_takes_nor_doubles_the_rows_of_the_first(feed):
+    with socket.create_server(("127.0.0.1", 0)) as receiver, serving(ScriptedCraft()) as craft:
+        _, address = listening(feed, craft)
+        udp, tcp = "udp://{}:{}".format(*address), "tcp://{}:{}".format(*receiver.getsockname())
+        assert "lose its rows" in finish(feed(udp, craft, "--dry-run"), 1)["stderr"]
+        assert "Reading" in feed(tcp, craft).stderr.readline()
+        assert "count twice" in finish(feed(tcp, craft), 1)["stderr"]
+        broadcast([report(0)], address)
+        until(lambda: craft.rows() == [T])
+
+
 def test_reports_heard_before_any_craft_answers_survive_a_kill(feed, tmp_path):
     with serving(ScriptedCraft()) as craft:
         craft.run(craft.stop())

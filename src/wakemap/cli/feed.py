@@ -207,7 +207,7 @@ async def _live(
     for number in (signal.SIGINT, signal.SIGTERM):
         asyncio.get_running_loop().add_signal_handler(number, stop.set)
     summary.format, summary.skipped, summary.live = "live NMEA", source.skipped, True
-    async with source.receiving():
+    async with source.receiving(target.apis if target and summary.tally else ()):
         display.say(f"Reading {source.url}. Stop with Ctrl-C.")
         tracker = Tracker()
         if target and summary.tally is not None:

@@ -4,7 +4,7 @@ import asyncio
 import re
 import socket
 from collections.abc import AsyncIterator, Sequence
-from contextlib import asynccontextmanager, closing, suppress
+from contextlib import ExitStack, asynccontextmanager, closing, suppress
 from dataclasses import dataclass
 from ipaddress import ip_address, ip_network
 from typing import Any
@@ -16,7 +16,7 @@ from wakemap.sensors import nmea
 from wakemap.sensors._clock import Clock
 from wakemap.sensors.files import FileOptions
 from wakemap.sensors.radar import Radar, Row
-from wakemap.sensors.reports import Skipped, SourceError
+from wakemap.sensors.reports import Skipped, SourceError, track_number
 
 DEFAULT_PORT = 10110
 _MAX_SENDERS = 256
@@ -75,21 +75,36 @@ class LiveSource(asyncio.DatagramProtocol):
         return sorted(rows, key=lambda row: row[0])
 
     @asynccontextmanager
-    async def receiving(self) -> AsyncIterator[None]:
+    async def receiving(self, apis: Sequence[str]) -> AsyncIterator[None]:
+        """`apis` are the craft that the rows go to, if any."""
         loop = asyncio.get_running_loop()
-        if self._udp:
-            transport, _ = await loop.create_datagram_endpoint(lambda: self, sock=self._listen())
-        stop = transport.close if self._udp else loop.create_task(self._dial()).cancel
-        try:
+        with ExitStack() as stack:
+            if apis:
+                again = "sends that to the same craft, and its rows would count twice"
+                stack.enter_context(self._alone((self._host, self._port, sorted(apis)), again))
+            if self._udp:
+                udp = self._listen(stack)
+                transport, _ = await loop.create_datagram_endpoint(lambda: self, sock=udp)
+            stack.callback(transport.close if self._udp else loop.create_task(self._dial()).cancel)
             yield
-        finally:
-            stop()
 
-    def _listen(self) -> socket.socket:
+    def _alone(self, subject: object, harm: str) -> socket.socket:
+        """A lock among all accounts of this machine, which ends with the process."""
+        lock = socket.socket(socket.AF_UNIX)
+        try:
+            lock.bind(f"\0wakemap feed {track_number(str(subject))}")
+        except OSError:
+            lock.close()
+            raise SourceError(f"{self.url}: another `wakemap feed` {harm}; stop it first") from None
+        return lock
+
+    def _listen(self, stack: ExitStack) -> socket.socket:
         try:
             place = socket.getaddrinfo(self._host or "0.0.0.0", self._port, type=socket.SOCK_DGRAM)
             family, *_, address = min(place)
-            udp, host = socket.socket(family, socket.SOCK_DGRAM), ip_address(address[0])
+            if self._is_own(str(host := ip_address(address[0]))):  # The last to bind gets unicast.
+                stack.enter_context(self._alone(address, "listens there, and would lose its rows"))
+            udp = socket.socket(family, socket.SOCK_DGRAM)
             udp.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
             udp.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 1 << 22)
             udp.bind(address)

@@ -135,8 +135,6 @@ class Relay:
             self._asked.add(attempt.reply["craft"])
             self._asked_before = self._asked - {attempt.reply["craft"]}
             return attempt.reply["vessels"]
-        if attempt.status == 404:  # A craft that has no verdicts to give counts all it is sent.
-            return [{"vessel": vessel, "verdict": "send", "by": None} for vessel, _ in heard]
         if attempt.denied:
             raise ClientError(attempt.error, attempt.status, attempt.reply)
         self._trouble, self._endpoint = attempt.error, next(self._endpoints)
