@@ -141,14 +141,15 @@ def test_a_coastline_comes_from_the_craft_or_from_a_file(page, fleet):
     assert not is_land(page, ISLAND)
 
 
-def test_names_and_messages_stay_text(page, fleet):
+@pytest.mark.parametrize("field", ["id", "name"])
+def test_names_and_messages_stay_text(page, fleet, field):
     def with_markup(route):
         reply = route.fetch().json()
         if "fleet" in route.request.url:
             lost = {"name": MARKUP, "reachable": False, "confirmed": True}
             reply["craft"].append(reply["craft"][0] | lost)
         else:
-            reply["patterns"][0]["name"] = MARKUP
+            reply["patterns"][0][field] = MARKUP
         route.fulfill(json=reply)
 
     page.route(re.compile("/v1/(fleet|patterns)"), with_markup)

@@ -175,6 +175,16 @@ def test_one_host_cannot_spend_the_whole_budget(bundles):
     assert air.say("c", "b", b"me too") == [(2, b"me too")]
 
 
+def test_handshakes_go_on_when_more_are_asked_for_than_the_budget_allows(bundles):
+    air, begun = Air(b=bundles[1]), 0
+    for count in range(1200):  # 400 a second, each from another host.
+        air.boot(f"peer-{count}:1", bundles[0])
+        air.ends[f"peer-{count}:1"].send("b", b"me", air.now)
+        begun += len(air.settle())
+        air.now += 1 / 400
+    assert 700 < begun <= 800  # A burst of 200, and 200 a second.
+
+
 def test_keys_are_renewed_without_loss_and_old_ones_refused(bundles):
     air = Air(a=bundles[0], b=bundles[1])
     air.say("a", "b", b"one")

@@ -97,6 +97,26 @@ def test_a_malformed_step_changes_nothing_and_is_not_logged():
     ]
 
 
+def test_what_one_craft_packs_another_takes():
+    fleet, (summaries, steps), replies = Fleet(3), history(Random(2), 40), []
+    fleet.settle()
+    ahead, behind = (host.craft for host in fleet.hosts[:2])
+    replica = behind.replica
+    for craft in ahead, behind:
+        craft.replica.offer(FIRST)
+    ahead.peers.parcels.send = lambda _, news: replies.append(news)
+    for start in range(0, 40, 4):
+        take(ahead.replica, summaries[start], steps[start : start + 4])
+        pull, vector = Vector.empty(-1).pull_to(replica.keys, replica.epochs, replica.marks)
+        ahead.receive(behind.me, fleet.hosts[1].address, wire.encode(pull))
+        (news,) = replies
+        sent = runs.unpack(news.steps, len(vector.ranked))
+        assert (sent[-1][1], news.wholes) == (steps[start : start + 4], [])
+        assert behind._spreads[0]._take(vector, sent) is None
+        replies.clear()
+    assert replica.summaries[FIRST.key] == summaries[-1]
+
+
 def test_a_vector_follows_counts_and_settlings():
     random, keys, epochs = Random(2), array("q", range(-1, 40)), array("q", [-1] + [7] * 40)
     marks, ours = array("q", [0] * 41), Vector.empty(-1)
