@@ -107,9 +107,7 @@ class Broadcasting(Part):
         self._spare_acks.clear()
         self._frame_at = now + FRAME_EVERY_S * random.uniform(0.7, 1.3)
         budget, tag = self._airtime.budget(now), self._shown.tag
-        parts = self._letters.take(
-            now, self._airtime.spare, self._airtime.share, random.uniform(0.7, 1.3)
-        )
+        parts = self._letters.take(now, self._airtime.share, random.uniform(0.7, 1.3))
         asked = [*self._lost(now), *self._wants.due(now, caught_up, self._airtime.spare)]
         plain = list(map(frames.encode_part, asked))
         if budget > 0:
@@ -225,6 +223,8 @@ class Broadcasting(Part):
         if neighbour.serial is not None:
             self._airtime.on_serial((serial - neighbour.serial - 1) % frames.SERIALS)
         neighbour.serial = serial
+        if craft < len(self._replica.heard_at):  # On a full channel, its news may be slow to come.
+            self._replica.heard_at[craft] = self._io.now
         if vouched or self._members.me in neighbour.hears:
             self._peers.heard(craft, address)
             self._peers.answered(craft)

@@ -17,8 +17,9 @@ _REPEAT_BYTES_S = 5000
 _LONGEST_PAUSE_S = 3.0
 _SHARED_ADVANCES = 2
 LETTER_BYTES_S = 10_000
-"""Of all a craft's letters. It falls with the square of the channel's share."""
-_BURST_S = 0.5
+"""Of all a craft's letters. It falls faster than the channel's share."""
+_BURST_S = 2.0
+_USUAL_BYTES = 400
 _SLIGHT_BYTES = 32
 _REMEMBERED = 64
 
@@ -70,42 +71,45 @@ class Letters:
                 _remember(self._spares, (craft, check, message.n), None)
         return message
 
-    def take(
-        self, now: float, spare: bool, share: float, chance: float
-    ) -> list[tuple[bytes, list[int]]]:
+    def take(self, now: float, share: float, chance: float) -> list[tuple[bytes, list[int]]]:
         """Encoded parts, each with those who must be able to tell who sent it.
 
-        `spare` says whether the channel has room, and `share` how much of it may be used. `chance`
-        is random and near 1, so that repeats which collided do not collide again.
+        `share` is how much of the channel may be used. `chance` is random and near 1, so that
+        repeats which collided do not collide again. What is not due is dropped, since its sender
+        retries as on a direct link.
         """
         for appends in self._appends.values():
-            self._merge(appends, spare)
+            self._merge(appends)
         parts = [(frames.encode_part(ack), [ack.to]) for ack in self._acks]
-        for message, everyone in self._waiting.items():
-            # The sender retries as on a direct link. Each repeat waits longer, by its size too.
-            due_at, tries = self._repeats.get(message, (now, 0))
-            if now < due_at or (self._owed_until > now + _BURST_S and len(message) > _SLIGHT_BYTES):
-                continue
-            self._owed_until = max(self._owed_until, now) + len(message) / (
-                LETTER_BYTES_S * share**2
-            )
-            tries *= now < due_at + _LONGEST_PAUSE_S
-            pause_s = min(len(message) / (_REPEAT_BYTES_S * share) * 1.5**tries, _LONGEST_PAUSE_S)
-            _remember(self._repeats, message, (now + pause_s * chance, min(tries + 1, 16)), 8)
-            for first in range(0, len(everyone), frames.MOST_TAGS):
-                to = everyone[first : first + frames.MOST_TAGS]
-                parts.append((frames.encode_part(frames.Letter(to, Raw(message))), to))
+        for message, everyone in sorted(self._waiting.items(), key=lambda item: len(item[0])):
+            if self._is_due(message, now, share, chance):
+                for first in range(0, len(everyone), frames.MOST_TAGS):
+                    to = everyone[first : first + frames.MOST_TAGS]
+                    parts.append((frames.encode_part(frames.Letter(to, Raw(message))), to))
         self._waiting, self._appends, self._acks = {}, {}, []
         return parts
 
-    def _merge(self, appends: dict[int, wire.Append], spare: bool) -> None:
-        """Keepers that missed a batch or two share a letter. One far behind must not hold it up."""
+    def _merge(self, appends: dict[int, wire.Append]) -> None:
+        """Keepers that missed a batch share a letter. One far behind must not hold it up."""
         ranked = sorted(appends, key=lambda keeper: len(appends[keeper].advances))
-        most = max(_SHARED_ADVANCES, len(appends[ranked[:QUORUM][-1]].advances))
+        most = max(_SHARED_ADVANCES, len(appends[ranked[0]].advances))
         close = [keeper for keeper in ranked if len(appends[keeper].advances) <= most]
         self._waiting[wire.encode(appends[close[-1]])] = close
-        for keeper in ranked[len(close) :] if spare else ():
-            self._waiting[wire.encode(appends[keeper])] = [keeper]
+        for keeper in ranked[len(close) :]:
+            self._waiting.setdefault(wire.encode(appends[keeper]), []).append(keeper)
+
+    def _is_due(self, message: bytes, now: float, share: float, chance: float) -> bool:
+        """Each repeat waits longer, and a long letter yields to those of a usual batch."""
+        due_at, tries = self._repeats.get(message, (now, 0))
+        credit_s = _BURST_S if len(message) < _USUAL_BYTES else _BURST_S / 4
+        if now < due_at or (self._owed_until > now + credit_s and len(message) > _SLIGHT_BYTES):
+            return False
+        cost_s = len(message) / (LETTER_BYTES_S * share**1.5)
+        self._owed_until = max(self._owed_until, now) + cost_s
+        tries *= now < due_at + _LONGEST_PAUSE_S
+        pause_s = min(len(message) / (_REPEAT_BYTES_S * share) * 1.5**tries, _LONGEST_PAUSE_S)
+        _remember(self._repeats, message, (now + pause_s * chance, min(tries + 1, 16)), 8)
+        return True
 
 
 def _remember(table: OrderedDict, key: object, value: object, most: int = _REMEMBERED) -> None:

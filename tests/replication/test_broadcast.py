@@ -1,0 +1,121 @@
+"""Radios of short range: what reaches whom, at what cost, and what a neighbour cannot do."""
+
+from random import Random
+
+import pytest
+from msgspec import Raw
+from replication.test_fleet_life import load
+
+from wakemap.lab.dst import toy
+from wakemap.lab.dst.fleet import Fleet
+from wakemap.lab.dst.flights import sectors
+from wakemap.lab.dst.world import Weather
+from wakemap.replication import wire
+from wakemap.replication.spread import airtime, frames
+from wakemap.replication.state.registers import FIRST_STREAM_KEY, Summary
+
+
+def chain(size, reach=3):
+    fleet = Fleet(size, in_range=lambda a, b: abs(a - b) <= reach)
+    fleet.settle()
+    load(fleet, 3)
+    fleet.settle()
+    return fleet
+
+
+def overheard(fleet):
+    """A list that gains each frame with its sender."""
+    heard, broadcast = [], fleet.network.broadcast
+
+    def listen(craft, source, frame, audience):
+        heard.append((craft, frame))
+        broadcast(craft, source, frame, audience)
+
+    fleet.network.broadcast = listen
+    return heard
+
+
+def spreads(fleet, within_s):
+    running = [host.craft for host in fleet.hosts if host.craft]
+    return fleet.clock.run_until(lambda: not any(map(fleet.checker.missing, running)), within_s)
+
+
+@pytest.mark.parametrize(("loss", "within_s"), [(0, 1.5), (0.15, 6)])
+def test_a_batch_crosses_many_hops(loss, within_s):
+    fleet = chain(19)
+    fleet.network.set_weather(Weather(loss=loss))
+    for _ in range(5):
+        fleet.save(fleet.hosts[0], within_s=6)
+        assert spreads(fleet, within_s)
+
+
+def test_most_craft_do_not_pass_a_step_on():
+    fleet = Fleet(36, in_range=sectors(36, 14, 1))
+    fleet.settle()
+    load(fleet, 8)
+    heard = overheard(fleet)
+    load(fleet, 5)
+    one_step = len(toy.CODEC.diff(b"", toy.fold(b"", 1))) + 1.5
+    sent = sum(len(frames.decode(frame)[2]) for _, frame in heard)
+    assert 0.1 < sent / (36 * 36 * 5 * one_step) < 0.45
+
+
+def test_a_newcomer_gets_long_summaries_in_pieces_through_loss():
+    fleet = chain(7)
+    fleet.checker.on_step = lambda *_: None
+    long = Summary(FIRST_STREAM_KEY + 999, 1, 1, (0, 1), (0, 1), 1, (), bytes(6000))
+    fleet.hosts[6].crash()
+    fleet.hosts[0].step(lambda craft: craft.replica.offer(long))
+    fleet.clock.run(20)
+    fleet.network.set_weather(Weather(loss=0.15))
+    fleet.boot(fleet.hosts[6])
+    summaries = fleet.hosts[6].craft.replica.summaries
+    assert fleet.clock.run_until(lambda: fleet.hosts[6].craft.ready, 30)
+    assert summaries[long.key] == long
+
+
+def test_a_backlog_does_not_fill_the_channel_or_hold_up_saves():
+    fleet = chain(10, reach=4)
+    fleet.checker.on_step = lambda *_: None
+    fleet.checker.on_outcome = lambda _, call, outcome: setattr(call, "outcome", outcome)
+    for nonce in range(2, 402):
+        long = Summary(nonce << 16 | 999, 1, 1, (0, 1), (0, 1), 1, (), bytes(1000))
+        fleet.hosts[0].step(lambda craft, long=long: craft.replica.offer(long))
+    heard = overheard(fleet)
+    for _ in range(10):
+        fleet.save(*fleet.hosts, within_s=0.2)
+        fleet.clock.run(0.95)
+    channel = sum(len(frame) + airtime.HEADER_BYTES for craft, frame in heard if craft <= 8)
+    assert 0.3 < channel / 10 / airtime.LIMIT_BYTES_S < 1.15
+    far = fleet.hosts[9].craft.replica.summaries
+    assert fleet.clock.run_until(lambda: len(far) == 410, 60)
+
+
+@pytest.mark.parametrize("vouched", [True, False])
+def test_a_letter_counts_only_with_its_pairwise_tag(vouched):
+    fleet = chain(4)
+    heard, reader = overheard(fleet), fleet.hosts[1]
+    ping = frames.encode_part(frames.Letter([1], Raw(wire.encode(wire.Ping(77)))))
+    frame, source = frames.encode(0, 0, b"", [ping]), fleet.hosts[0].address
+    reader.step(lambda craft: craft.receive_frame(0, source, frame, vouched))
+    fleet.clock.run(0.1)
+    parts = [part for _, frame in heard for part in frames.decode(frame)[3]]
+    letters = [wire.decode(part.message) for part in parts if isinstance(part, frames.Letter)]
+    assert (wire.Pong(77, True) in letters) == vouched
+
+
+def test_damaged_frames_are_refused_or_harmless_to_the_next():
+    fleet, random = chain(5), Random(1)
+    heard, reader = overheard(fleet), fleet.hosts[4]
+    load(fleet, 2)
+    fleet.checker.on_step = lambda *_: None
+    refused = 0
+    for craft, frame in [(c, bytearray(f)) for c, f in heard if c != 4] * 10:
+        frame[random.randrange(4, len(frame))] = random.randrange(256)
+        try:
+            reader.craft.receive_frame(craft, "elsewhere", bytes(frame), False)
+        except ValueError:
+            refused += 1
+    assert refused
+    fleet.clock.run(5)
+    fleet.save(reader)
