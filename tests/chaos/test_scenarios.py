@@ -17,15 +17,10 @@ NAMES = list(SCENARIOS) if FULL else ["lost-origin", "old-disk"]
 PLAN = Plan(30, restarts=60) if FULL else Plan(FEWEST_CRAFT)
 
 
-@pytest.fixture(scope="module")
-def results(tmp_path_factory):
-    folder = tmp_path_factory.mktemp("chaos")
-    return {result.name: result for result in runs.play(NAMES, PLAN, folder)}
-
-
-@pytest.mark.parametrize("name", NAMES)
-def test_no_promise_is_broken(results, name):
-    result = results[name]
+@pytest.mark.long
+@pytest.mark.parametrize("name", NAMES[::-1])  # The longest are last.
+def test_no_promise_is_broken(name, tmp_path):
+    (result,) = runs.play([name], PLAN, tmp_path, jobs=1)
     if result.not_run:
         pytest.skip(f"{name} {result.not_run}")
     assert not result.broken, "\n".join(text.details(result))

@@ -24,6 +24,8 @@ from wakemap.cli import patterns, status, velocity
 from wakemap.sensors import read_file
 from wakemap.sensors.delivery import Mark
 
+pytestmark = pytest.mark.long
+
 
 def write_table(path, rows):
     """Vessels that sail east at 5 m/s. Row i has the time T + i."""

@@ -304,8 +304,8 @@ class _Sensors:
     def _submit(self, craft: int, batch: Batch, due_s: float) -> None:
         columns = {name: getattr(batch, name) for name in ("x", "y", "vx", "vy")}
         columns["t"] = batch.t + self._start_t
-        if batch.track is not None:
-            columns["track"] = batch.track
+        if batch.track is not None:  # Other ids than an earlier run's, which craft still follow.
+            columns["track"] = batch.track ^ int(self._start_t * 1000) & 0x7FFFFFFF
         tag = craft, self._share.progress[self._share.index]
         rows, submitted_s = len(batch), time.monotonic()
 
