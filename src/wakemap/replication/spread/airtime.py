@@ -54,9 +54,9 @@ class Airtime:
         if own:
             self._own = max(self._own - size, -self._own_bytes_s * (self._common <= 0))
 
-    def on_serial(self, missed: int) -> None:
+    def on_heard(self, missed: int) -> None:
         self._heard += 1
-        self._missed += min(missed, 8)
+        self._missed += missed
 
     def review(self, craft: int, crowd: int, worst_load: int) -> None:
         """About once a second. `crowd` is the most senders on any channel that this craft loads."""

@@ -220,9 +220,7 @@ class Broadcasting(Part):
         self._airtime.on_frame(len(frame))
         tag, serial, steps, parts = frames.decode(frame)
         neighbour = self._neighbours.heard(craft, address, self._io.now)
-        if neighbour.serial is not None:
-            self._airtime.on_serial((serial - neighbour.serial - 1) % frames.SERIALS)
-        neighbour.serial = serial
+        self._airtime.on_heard(neighbour.missed_before(serial))
         if craft < len(self._replica.heard_at):  # On a full channel, its news may be slow to come.
             self._replica.heard_at[craft] = self._io.now
         if vouched or self._members.me in neighbour.hears:

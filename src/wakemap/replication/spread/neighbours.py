@@ -54,6 +54,14 @@ class Neighbour:
     def lost(self) -> bool:
         return self.awaited is not None
 
+    def missed_before(self, serial: int) -> int:
+        """How many of its frames were lost before this one. -1 if this one was thought lost."""
+        missed = 0 if self.serial is None else (serial - self.serial - 1) % frames.SERIALS
+        if missed >= frames.SERIALS * 2 // 3:
+            return -1
+        self.serial = serial
+        return missed
+
     def regain(self) -> None:
         self.awaited, self.asks = None, 0
         self.held.clear()
