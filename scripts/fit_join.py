@@ -211,15 +211,16 @@ def show(folder, variants, processes):
 @click.option("--step", default=0.25)
 @processes_option
 def fit(folder, names, seconds, step, processes):
-    """An evolution strategy on the logarithms, with each generation on a new half of the maps."""
+    """An evolution strategy on the logarithms, with each generation on a new draw of the maps."""
     load(folder)
     rng, end_s = np.random.default_rng(0), time.monotonic() + seconds
     path, steps = [np.log([DEFAULTS[name] for name in names])], np.full(len(names), step)
+    chances = [(sort != "real") / (2 + len(parts.records) / 800) for _, sort, parts, _ in MAPS]
     ranks = np.maximum(np.log(10.5 / np.arange(1, 21)), 0)
     ranks /= ranks.sum()
     with forked.Pool(processes) as pool:
         while time.monotonic() < end_s:
-            some = [i for i, each in enumerate(MAPS) if each[1] != "real" and rng.random() < 0.5]
+            some = np.flatnonzero(rng.random(len(MAPS)) < chances)
             z = rng.normal(size=(len(ranks) // 2, len(names)))
             z = np.vstack([z, -z])
             trials = [dict(zip(names, row, strict=True)) for row in np.exp(path[-1] + steps * z)]

@@ -19,14 +19,17 @@ def products(z):
     return np.column_stack([np.ones(len(z)), z, z[:, moments.LOWER[0]] * z[:, moments.LOWER[1]]])
 
 
-def groups(sums, age_s=10, adopted=0):
-    """Of pieces whose moments are weighted by their vessels, each in a stream of its own."""
+def groups(sums, age_s=10, **fields):
+    """Of pieces whose moments are weighted by their vessels."""
     sums, count = np.array(sums), len(sums)
     records = np.zeros(count, COMPONENT)
     records["id"], records["vessels"], records["last_t"] = 2, sums[:, 0], age_s
-    records["adopted"] = adopted
-    keys, each = list(map(str, range(count))), np.arange(count + 1)
-    parts = Parts(keys, each, records, each[:-1], sums * min(age_s, 300), np.zeros((count, 4)))
+    for name, values in fields.items():
+        records[name] = values
+    seconds, boxes, noise = sums * min(age_s, 300), np.zeros((count, 4)), np.zeros(count)
+    parts = Parts(
+        ["a"], np.array([0, count]), records, np.zeros(count, int), seconds, boxes, noise, sums
+    )
     return grouping.group(pieces.of(parts)).tolist()
 
 
@@ -77,10 +80,11 @@ def test_the_concentration_decides_how_readily_a_piece_stands_alone(monkeypatch)
     assert len(set(groups(line()))) == 4
 
 
-def test_a_busy_lane_takes_in_its_odd_vessels_but_not_an_equal():
-    busy = line(vessels=256)
-    assert len(set(groups(busy + line(vessels=12, veer_deg=8), DAY_S))) == 1
-    assert len(set(groups(busy + line(vessels=256, veer_deg=8), DAY_S))) == 2
+def test_the_prior_seats_a_busy_lanes_odd_vessels_with_it(monkeypatch):
+    both = line(vessels=256) + line(vessels=12, veer_deg=8)
+    assert len(set(groups(both, DAY_S))) == 1
+    monkeypatch.setattr(settings, "SEAT_CONCENTRATION", 1e3)
+    assert len(set(groups(both, DAY_S))) == 2
 
 
 def test_a_far_rarer_flow_at_another_speed_is_never_taken_in():
@@ -113,3 +117,16 @@ def test_the_native_neighbours_are_those_of_a_dense_search():
     alike = ((velocity[:, None] - velocity) ** 2).sum(axis=2) < 2
     expected = np.argwhere(np.triu((apart < np.where(alike, 9, 2)) & (course @ course.T > -0.3), 1))
     assert room[:, :found].T.tolist() == expected.tolist()
+
+
+def test_pieces_that_adopted_one_id_long_ago_stay_together():
+    both = line() + line(veer_deg=25)
+    assert len(set(groups(both, DAY_S))) == 2
+    assert len(set(groups(both, DAY_S, adopted=7))) == 1
+    assert len(set(groups(both, 60, adopted=7))) == 2
+
+
+def test_a_lane_that_opens_where_a_closed_one_ended_is_another():
+    assert groups(line(), DAY_S, first_t=[0, 0, 80_000, 80_000]) == [0, 0, 0, 0]
+    lives = {"first_t": [0, 0, 80_000, 80_000], "last_t": [9000, 9000, DAY_S, DAY_S]}
+    assert groups(line(), DAY_S, **lives) == [0, 0, 1, 1]

@@ -89,7 +89,7 @@ def _seated(pieces: Pieces, close: join.Pairs, groups: Ints) -> Ints:
     where m is traffic on a's water, and w falls to nothing with the Wasserstein distance between
     their vessels and with how far apart they are. A group goes where most of its traffic would.
     """
-    close = close.take(np.flatnonzero(groups[close.ends[0]] != groups[close.ends[1]]))
+    close = close.take(np.flatnonzero(np.not_equal(*groups[close.ends])))
     flow, track_m = pieces.flow, pieces.track_m
     u, v, uu, uv, vv = process.predict(flow, flow.place)
     blur = settings.RESOLUTION**2 * flow.pace2

@@ -30,6 +30,7 @@ _AT_ONCE = 4096
 """Pairs, so that the arrays stay in the processor's cache."""
 _OPPOSED = -0.3
 """Pieces with a lesser cosine between their courses have nothing to say of each other."""
+_ANY_SPEED = 2.0
 _BUSY = 16
 """Vessels, beyond which a gap grows no less likely: nobody may be watching it."""
 _AHEAD, _ASTERN, _PORT, _STARBOARD = range(4)
@@ -54,36 +55,51 @@ def links(pieces: Pieces) -> tuple[Links, Pairs]:
     """All the links, and the close pairs."""
     close = _pairs(pieces, np.arange(len(pieces.at)), settings.ALIKE, settings.CLOSE)
     odds = _log_odds(pieces, close)
-    is_open = _open_sides(pieces, close.take(np.flatnonzero(odds > 0)))
+    far = _far_links(pieces, close.take(np.flatnonzero(odds > 0)))
     foes = np.flatnonzero(odds < 0)
     odds[foes[_head_to_tail(pieces, close.take(foes))]] = 0  # A turn is no conflict.
-    ids = pieces.adopted[close.ends]
-    odds += settings.LOYALTY * ((ids[0] == ids[1]) & (ids[0] > 0))
+    ids, travel_m = pieces.adopted[close.ends], pieces.travel_m[close.ends].min(axis=0)
+    loyalty = settings.LOYALTY * travel_m / (travel_m + settings.LOYAL_M)
+    odds += loyalty * ((ids[0] == ids[1]) & (ids[0] > 0))
+    found = _weighed(pieces, close.ends, odds, close.apart), *far
+    return Links._make(np.concatenate(columns, -1) for columns in zip(*found, strict=True)), close
 
-    far = _pairs(pieces, np.flatnonzero(is_open.sum(axis=0) >= settings.OPEN), 2.0, settings.FAR)
-    far_odds, turns = _log_odds(pieces, far), _head_to_tail(pieces, far)
-    far_odds[_is_close(pieces, far) | turns & (far_odds < 0)] = 0
+
+def _far_links(pieces: Pieces, friends: Pairs) -> tuple[Links, Links]:
+    """Between pieces that their close friends do not surround: over gaps, and across forks."""
+    is_open = _open_sides(pieces, friends)
+    sides, crowd = is_open.sum(axis=0), np.bincount(friends.ends.ravel(), minlength=len(pieces.at))
+    lonely = np.flatnonzero((sides > 2) | (sides > 0) & (crowd < settings.FRIENDS))
+    far = _pairs(pieces, lonely, _ANY_SPEED, settings.FAR)
+    odds, turns = _log_odds(pieces, far), _head_to_tail(pieces, far)
+    odds[_is_close(pieces, far) | turns & (odds < 0)] = 0
     vessels = np.maximum(pieces.flow.n, _BUSY * pieces.ripeness)[far.ends].min(axis=0)
     empty = settings.EMPTINESS * vessels.clip(max=_BUSY) * (far.apart - settings.CLOSE).clip(0)
-    far_odds -= far_odds.clip(0, empty)
+    odds -= odds.clip(0, empty)
 
-    is_open[:_PORT] &= _open_sides(pieces, far.take(np.flatnonzero(far_odds > 0)))[:_PORT]
+    is_open[:_PORT] &= _open_sides(pieces, far.take(np.flatnonzero(odds > 0)))[:_PORT]
     along, across = _bearings(pieces, far)
     corners = turns & is_open[_AHEAD + (along < 0), far.ends].all(axis=0)
     corner = settings.CORNER / settings.CONCENTRATION * _cosine(pieces, far) - empty
-    far_odds[corners] = np.maximum(far_odds, corner)[corners]
-    facing = is_open[_PORT + (across < 0), far.ends].all(axis=0)
-    branches = far.ends[:, facing & _abreast(pieces, far)]
+    odds[corners] = np.maximum(odds, corner)[corners]
+    flanks = far.take(np.flatnonzero(is_open[_PORT + (across < 0), far.ends].all(axis=0)))
+    against = -settings.BRANCH * _abreast(pieces, flanks).astype(float)
+    branches = _weighed(pieces, flanks.ends, against, 0 * flanks.apart)
+    return _weighed(pieces, far.ends, odds, far.apart), branches
 
-    ends = np.hstack([close.ends, far.ends, branches])
-    odds = np.concatenate([odds, far_odds, np.full(branches.shape[1], -settings.BRANCH)])
-    gap = np.concatenate([close.apart, far.apart, np.zeros(branches.shape[1])]) / settings.CLOSE
-    kept = np.flatnonzero(np.abs(odds) > 0.01)
-    ends, odds, gap2 = ends.take(kept, 1), odds[kept], np.square(gap[kept])
+
+def _weighed(pieces: Pieces, ends: Ints, odds: Floats, apart: Floats) -> Links:
+    """Gives each pair its say, and drops those that have nothing to tell."""
+    # A lane that had closed before another opened is the same one only on the same water.
+    first_s, last_s = pieces.ago_s.take(ends, 1)
+    never_met = (last_s > first_s[::-1] + settings.CLOSED_S).any(axis=0)
+    may_be_friends = ~never_met | (2 * apart < settings.OVERLAP)
+    kept = np.flatnonzero((odds < -0.01) | (odds > 0.01) & may_be_friends)
+    ends, odds, gap2 = ends.take(kept, 1), odds[kept], np.square(apart[kept] / settings.CLOSE)
     n, few = pieces.flow.n[ends], np.where(odds > 0, settings.FRIEND_VESSELS, settings.FOE_VESSELS)
     say = (n / (n + few)).prod(axis=0)
     say /= 1 + settings.GAP * pieces.ripeness[ends].min(axis=0) * gap2 * gap2
-    return Links(ends, odds, say), close
+    return Links(ends, odds, say)
 
 
 def _pairs(pieces: Pieces, which: Ints, alike: float, limit: float) -> Pairs:

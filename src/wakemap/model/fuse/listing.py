@@ -52,10 +52,11 @@ def is_pattern(parts: Parts, pieces: Pieces, groups: Ints) -> NDArray[np.bool_]:
 def _is_sailed(pieces: Pieces, groups: Ints) -> NDArray[np.bool_]:
     """For each group, whether it is a way of some length that is busy, or was often sailed."""
     _, x, y, _, _, xx, _, yy = pieces.shape[:8]
-    x, y, squares, travel_m = _means(groups, pieces.flow.n, x, y, xx + yy, pieces.travel_m)
+    n = pieces.flow.n
+    x, y, squares, travel_m, n = _means(groups, n, x, y, xx + yy, pieces.travel_m, n)
     length_m = np.sqrt(12 * np.maximum(squares - x * x - y * y, 0))
     passes = np.minimum(travel_m / settings.HEADWAY_M, settings.PASSES)
-    often = np.bincount(groups, pieces.track_m) > passes * length_m
+    often = (np.bincount(groups, pieces.track_m) > passes * length_m) | (n > 2 * settings.PASSES)
     return often & (length_m > settings.SHORTEST_M)
 
 

@@ -15,7 +15,7 @@ from wakemap.model.publish import rounding
 
 _TOGETHER = 32
 """Bodies decoded at once: enough to spread numpy's overhead, with little scratch memory."""
-_WIDTH = SUMS + 4
+_WIDTH = 2 * SUMS + 4
 
 
 class Parts(NamedTuple):
@@ -27,6 +27,9 @@ class Parts(NamedTuple):
     stream: Ints  # (c,)
     sums: Floats  # (c, 15) of its cells, so weighted by seconds
     boxes: Floats  # (c, 4) around its traffic: west, south, east, north
+    noise_m_s: Floats  # (c,) of its sensor's velocities
+    shapes: Floats  # (c, 15) as `sums`, but each cell has one more pass of a vessel
+    # A young cell's published weight may lag twentyfold, and would pull its piece out of shape.
 
 
 class _Decoded(NamedTuple):
@@ -37,6 +40,7 @@ class _Decoded(NamedTuple):
     outline: bytes = b""
     """All that `table` depends on."""
     table: bytes = b""
+    noise_m_s: float = 0.0
 
 
 class Decoder:
@@ -51,7 +55,8 @@ class Decoder:
         for key in [key for key, was in streams.items() if was.body is not replica[key]]:
             summary, was = bodies.read(replica[key]), streams[key]
             outline = summary.components["id"].tobytes() + summary.cell_bytes
-            streams[key] = _Decoded(replica[key], summary.components.tobytes(), outline, was.table)
+            records, noise_m_s = summary.components.tobytes(), bodies.noise_m_s(replica[key])
+            streams[key] = _Decoded(replica[key], records, outline, was.table, noise_m_s)
             if outline != was.outline:
                 stale.append((key, summary))
         for first in range(0, len(stale), _TOGETHER):
@@ -60,21 +65,23 @@ class Decoder:
                 streams[key] = streams[key]._replace(table=table.tobytes())
         self._streams = streams
 
-        _, records, _, tables = zip(_Decoded(), *streams.values(), strict=True)
-        starts = np.cumsum([len(each) for each in records]) // bodies.COMPONENT.itemsize
+        _, all_records, _, tables, noise = zip(_Decoded(), *streams.values(), strict=True)
+        starts = np.cumsum([len(each) for each in all_records]) // bodies.COMPONENT.itemsize
         table = np.frombuffer(b"".join(tables)).reshape(-1, _WIDTH)
         return Parts(
             list(streams),
             starts,
-            np.frombuffer(b"".join(records), bodies.COMPONENT),
+            np.frombuffer(b"".join(all_records), bodies.COMPONENT),
             np.arange(len(streams)).repeat(np.diff(starts)),
             table[:, :SUMS],
-            table[:, SUMS:],
+            table[:, -4:],
+            np.repeat(noise[1:], np.diff(starts)),
+            table[:, SUMS:-4],
         )
 
 
 def _tables(summaries: Sequence[bodies.Summary]) -> list[Floats]:
-    """For each body, its components' sums and boxes. None depends on the other bodies."""
+    """For each body, its components' sums, shapes and boxes. None depends on the other bodies."""
     starts = np.cumsum([0, *(len(summary.components) for summary in summaries)])
     cells = bodies.Cells.of(np.concatenate([summary.rows for summary in summaries]))
     owners = np.concatenate(
@@ -88,11 +95,13 @@ def _tables(summaries: Sequence[bodies.Summary]) -> list[Floats]:
     lower = np.transpose(LOWER).tolist()
     cov = [reduce(add, root[: j + 1, i] * root[: j + 1, j]) for i, j in lower]
     second = [c + mean[i] * mean[j] for c, (i, j) in zip(cov, lower, strict=True)]
+    padded_s = cells.seconds + cells.size_m / np.sqrt(mean[2] ** 2 + mean[3] ** 2 + 1)
     table = np.full((_WIDTH, starts[-1]), np.inf)
-    for total, column in zip(table, (1.0, *mean, *second), strict=False):
-        total[:] = np.bincount(owners, cells.seconds * column, starts[-1])
+    for row, column in enumerate((np.ones(len(cells)), *mean, *second)):
+        table[row] = np.bincount(owners, cells.seconds * column, starts[-1])
+        table[SUMS + row] = np.bincount(owners, padded_s * column, starts[-1])
     half = np.sqrt(3 * np.array([cov[0], cov[2]]))
-    for least, column in zip(table[SUMS:], (*(mean[:2] - half), *(-mean[:2] - half)), strict=True):
+    for least, column in zip(table[-4:], (*(mean[:2] - half), *(-mean[:2] - half)), strict=True):
         np.minimum.at(least, owners, column)
     table[-2:] *= -1
     return np.split(table.T, starts[1:-1])

@@ -14,6 +14,8 @@ from wakemap.model.settings import join as settings
 
 Period = Literal["present", "all"]
 NO_PATTERN, LEFT_OUT = -1, -2
+_UU, _VV = 10, 14
+_GLIMPSES = 400
 
 
 class Labelled(NamedTuple):
@@ -43,6 +45,7 @@ class Pieces(NamedTuple):
     shape: Floats  # (15, n) its moments at weight one
     speed: Floats  # (n,)
     track_m: Floats  # (n,) all that its vessels have sailed in it
+    ago_s: Ints  # (2, n) how long before its stream's latest time it was first, and last, seen
     travel_m: Floats  # (n,) how far one could have sailed since it began, to a power of two
     ripeness: Floats  # (n,) from 0, where only scattered vessels are known, to 1
     length: Floats  # (n,) its standard deviation along the flow
@@ -55,22 +58,24 @@ class Pieces(NamedTuple):
 def of(parts: Parts) -> Pieces:
     records = parts.records
     at = np.flatnonzero((records["id"] > REST) & (parts.sums[:, 0] > 0))
-    sums = np.ascontiguousarray(parts.sums[at].T)
-    shape = sums / sums[0]
+    shape = np.ascontiguousarray(parts.shapes[at].T)
+    shape /= shape[0]
     _, x, y, u, v, xx, xy, yy = shape[:8]
     xx, xy, yy = xx - x * x, xy - x * y, yy - y * y
     speed = np.sqrt(u * u + v * v) + 1e-9
     cos, sin = u / speed, v / speed
     along2 = np.maximum(cos * cos * xx + 2 * cos * sin * xy + sin * sin * yy, 0)
-    track_m = sums[0] * speed
+    track_m = parts.sums[at, 0] * speed
     # A ferry is one vessel, however often it passes.
     passes = track_m / (np.sqrt(12 * along2) + 200)
     n = np.maximum(records["vessels"][at], passes).clip(1, settings.MOST_VESSELS)
 
     now = np.zeros(len(parts.keys), np.int64)
     np.maximum.at(now, parts.stream, records["last_t"])
-    age_s = now[parts.stream[at]] - records["first_t"][at]
-    travel_m = np.ldexp(0.7, np.frexp(np.maximum(age_s, 1) * speed)[1])
+    ago_s = now[parts.stream[at]] - np.array([records["first_t"][at], records["last_t"][at]])
+    # Water that was only glimpsed is young, whatever the times of the glimpses.
+    glimpsed_m = _GLIMPSES * track_m / records["vessels"][at].clip(1)
+    travel_m = np.ldexp(0.7, np.frexp(np.minimum(ago_s[0] * speed, glimpsed_m) + 1)[1])
     ripeness = travel_m**2 / (travel_m**2 + settings.RIPE_M**2)
 
     scales = np.empty((4, len(at)))
@@ -85,8 +90,10 @@ def of(parts: Parts) -> Pieces:
     )
     size2 = np.array([along2 + ahead, (xx + yy - along2 + aside) * (1 + 1 / n)])
     area = np.sqrt(reach[0] * reach[2] - reach[1] * reach[1])
-    flow = process.fit((shape * n).T, scales)
+    moments = shape * n
+    moments[[_UU, _VV]] -= n * parts.noise_m_s[at] ** 2  # A sensor's error is no vessel's spread.
+    flow = process.fit(moments.T, scales)
     return Pieces(
-        *(at, flow, shape, speed, track_m, travel_m, ripeness),
+        *(at, flow, shape, speed, track_m, ago_s, travel_m, ripeness),
         *(np.sqrt(along2), reach, size2, area, records["adopted"][at]),
     )

@@ -5,81 +5,88 @@ reaches: two squares that abut are 6 apart. So one set serves sectors and lanes 
 """
 
 # A piece's process.
-SPREAD_ALONG = 0.05
-SPREAD_ACROSS = 0.025
+SPREAD_ALONG = 0.066
+SPREAD_ACROSS = 0.014
 """The prior on its vessels' spread, as shares of the speed."""
-BEND_ALONG = 7.5e-5
-BEND_ACROSS = 3.2e-5
+BEND_ALONG = 6.7e-5
+BEND_ACROSS = 2.9e-5
 """The prior on its change of velocity, as shares of the speed a metre."""
-BEND_RIPE = 0.08
+BEND_RIPE = 0.059
 """And over a ripe piece's own length, since origins cut pieces short where the water winds."""
 MOST_VESSELS = 256
 """More would make any difference significant, and a steady lane would come apart in time."""
 
 # Its reach.
-AHEAD_M = 1100
-ASIDE_M = 140
+AHEAD_M = 1200
+ASIDE_M = 250
 """How far unseen traffic may lie from one vessel. Both shrink as a piece gains vessels."""
-RIPE_M = 2500
+RIPE_M = 4000
 """A piece is half *ripe* when a vessel has had time to sail this far. Its gaps are then real."""
-RIPE_REACH = 0.15
+RIPE_REACH = 0.2
 """The share of the squared reach that a ripe piece keeps."""
-BLUR_M = 60
+BLUR_M = 35
 """The least reach."""
 
 # Which pieces are compared.
-CLOSE = 11
+CLOSE = 12
 ALIKE = 0.12
 """Close pieces, if their velocities' squared difference is under this share of their squares'."""
 OVERLAP = 3.5
-"""Pieces that are less apart than this, whatever their velocities."""
-OPEN = 1
+"""Pieces that are less apart than this, whatever their speeds."""
 FAR = 50
-"""Pieces that both have an open side."""
+FRIENDS = 7
+"""Pieces that both have three open sides, or one and fewer friends than this."""
 
 # The odds that two are one flow.
-CONCENTRATION = 0.45
+CONCENTRATION = 0.42
 """Alpha, of the Dirichlet process."""
-WASSERSTEIN = 0.63
+WASSERSTEIN = 0.6
 """The weight of the squared distance between their processes."""
-CURVATURE = 0.55
+CURVATURE = 0.5
 """The share of an extrapolation that may be wrong."""
-DENSITY = 2.0
+DENSITY = 3.2
 """The most that they lose by differing in traffic: a lane is not the field that runs with it."""
-WORST = 42
+WORST = 50
 """The most that one pair can count against."""
-FRIEND_VESSELS = 1.4
-FOE_VESSELS = 8
+FRIEND_VESSELS = 1.2
+FOE_VESSELS = 6.5
 """A piece of this many vessels has half a say for, or against."""
-GAP = 1.0
+GAP = 0.3
 """How much less of a say two ripe pieces have, once they are more than close."""
-EMPTINESS = 0.02
+EMPTINESS = 0.026
 """Odds lost for each vessel and each unit beyond close: busy lanes have no gaps."""
 
 # Open sides.
-ONWARD = 0.75
+ONWARD = 1
 """A friend closes an end if it lies this many of the piece's standard deviations that way."""
-CORNER = 0.07
+CORNER = 0.11
 CORNER_SPEED = 0.42
 """Alpha times the odds of facing ends, if their speeds differ by under this share of their sum."""
 BRANCH = 6
-BRANCH_GAP = 40
+BRANCH_GAP = 20
 """The odds against open flanks that face, across this many squared widths of water."""
 
+# Time.
+LOYALTY = 40
+LOYAL_M = 50_000
+"""Odds gained by close pieces that adopted one id: half, once a vessel could have sailed this far.
+So a young map can still mend its mistakes, and an old one keeps its ids."""
+CLOSED_S = 3600
+"""A piece that fell silent this long before another began is its friend only where they overlap."""
+
 # Grouping.
-DOUBT = 0.25
-BREADTH = 0.1
+DOUBT = 0.31
+BREADTH = 0.11
 """Weight added to every mean of odds, and for each further piece: faint contacts come last."""
 SEAM = 10
 """Nats by which two groups must pull towards each other, to be tried as one."""
-SEAT_CONCENTRATION = 0.12
+SEAT_CONCENTRATION = 0.11
 """Alpha, as a share of a group's own traffic, when it is seated at a busier one on its water."""
 SEAT_DISTANCE = 14
-"""The squared distance at which the weight for that reaches nothing."""
-RESOLUTION = 0.03
+"""The squared distance at which the weight for that reaches nothing. Two flows whose speeds are
+1.8 times apart, with a spread of a tenth, lie just beyond it."""
+RESOLUTION = 0.04
 """Added to the vessels' spread there, as a share of the speed."""
-LOYALTY = 2.0
-"""Odds gained by close pieces that have adopted the same id."""
 
 # Listing.
 EVIDENCE = 13
@@ -95,8 +102,8 @@ EXPLAINED = 0.064
 VAGUE_M = 1100
 VAGUE_SPREAD = 0.34
 """A piece of few vessels is taken to be this large, in space and as a share of its speed."""
-SHORTEST_M = 800
+SHORTEST_M = 1000
 """A shorter group is a manoeuvre at a berth, or a hot spot of false returns."""
-PASSES = 8
+PASSES = 12
 HEADWAY_M = 8000
 """A pattern has been sailed this often, or has a vessel in every so many metres."""

@@ -1,0 +1,101 @@
+"""Ids last once they are adopted, and a pattern says who saw it."""
+
+import numpy as np
+import pytest
+from scenes import EAST, NORTH, START_T, Fleet, fuse, lane
+
+from wakemap import model
+from wakemap.batch import Batch
+from wakemap.lab.accuracy import holdout
+from wakemap.lab.accuracy.voyages import Voyages
+from wakemap.lab.worlds.estuary import Estuary
+from wakemap.model.fuse import names
+
+
+def adopt(fleet, second):
+    """Every craft adopts, with a batch that holds one moored boat."""
+    fleet_map, one = fuse(fleet.bodies), np.ones(1)
+    for stream, learner in fleet.learners.items():
+        moored = Batch(one * (START_T + second), 10_000 * one, 8500 * one, 0 * one, 0 * one, None)
+        fleet.bodies[stream] = learner.fold(moored, model.Hint(adopted=fleet_map.adoptions(stream)))
+
+
+def ids(bodies, **generations):
+    return [pattern.id for pattern in model.Fuser().fuse(bodies, generations).patterns]
+
+
+def test_an_adopted_id_outlives_the_piece_that_gave_it():
+    first = Fleet(1, "a").watch([lane((1, 8), (4, 8), vessels=10)], range(10))
+    (given,), rest = ids(first.bodies), Fleet(3, "b")
+    rest.bodies |= first.bodies
+    rest.watch([lane((4, 8), (19, 8))], range(10, 20))
+    assert ids(rest.bodies) == [given] != ids(rest.bodies, **{"a-0": 1})
+    adopt(rest, 20)
+    assert ids(rest.bodies, **{"a-0": 1}) == [given]
+    assert not any(map(fuse(rest.bodies).adoptions, rest.learners))
+
+
+def test_both_sides_of_a_partition_adopt_their_own_id_and_still_become_one():
+    west = Fleet(name="w").watch([lane((1, 8), (10, 8), vessels=90)], range(0, 7200, 120))
+    east = Fleet(name="e", seed=1).watch([lane((10, 8), (19, 8))], range(0, 7200, 120))
+    for side in west, east:
+        adopt(side, 7200)
+    (busier,), (other,), healed = ids(west.bodies), ids(east.bodies), west.bodies | east.bodies
+    (joined,) = fuse(healed).patterns
+    assert (joined.id, joined.aliases[0]) == (busier, other)
+    east.bodies = healed
+    adopt(east, 7201)
+    assert fuse(healed).resolve(other).id == busier
+
+
+def test_of_two_parts_with_one_id_the_larger_keeps_it():
+    fleet = Fleet(10).watch([lane((9, 0.1), (9, 19.9), vessels=200)], range(10))
+    (whole,) = ids(fleet.bodies)
+    adopt(fleet, 10)
+    ends = {key: body for key, body in fleet.bodies.items() if key[-1] in "01789"}
+    south, north = sorted(fuse(ends).patterns, key=lambda pattern: pattern.extent[1])
+    assert south.id != north.id == whole
+    assert fuse(ends).resolve(whole) == north
+    assert whole not in south.aliases
+
+
+@pytest.mark.parametrize("text", ["", "aaaaaaaa", "AAAAAAAA", "a" * 16, "é" * 8, "aaaaaaa=", "1"])
+def test_other_text_is_no_id(text):
+    assert fuse(Fleet(1).watch([EAST], range(5)).bodies).resolve(text) is None
+
+
+def test_a_pattern_names_its_streams_and_a_discarded_one_counts_in_other():
+    fleet = Fleet(1, "a").watch([EAST], range(10))
+    bodies = fleet.bodies | Fleet(1, "b", 1).watch([EAST, NORTH], range(10)).bodies
+    assert sorted(p.streams for p in fuse(bodies).patterns) == [("a-0", "b-0"), ("b-0",)]
+    for period in "present", "all":
+        left = model.Fuser().fuse(bodies, {"b-0": 1}).during(period)
+        assert left.patterns == fuse(fleet.bodies).during(period).patterns
+        assert left.other == fuse(fleet.bodies).other + model.measurements(bodies["b-0"])
+        assert not len(left.velocity([7100.0], [3000.0]).point)
+
+
+def test_craft_adopt_in_turn_every_ten_minutes_and_after_any_long_wait():
+    (body,) = Fleet(1).watch([EAST], range(1)).bodies.values()
+    times, firsts = START_T + np.arange(1800.0), set()
+    for stream in "abcde":
+        due = np.flatnonzero([model.adoption_is_due(stream, body, t, t + 1) for t in times])
+        assert np.diff(due).tolist() == [names.ADOPT_EVERY_S] * 2
+        assert model.adoption_is_due(stream, body, START_T, START_T + 86_400)
+        firsts.add(due[0])
+    assert len(firsts) == 5
+    assert min(firsts) > 100
+
+
+def test_an_estuary_fed_a_day_at_a_time_has_few_whole_and_lasting_patterns():
+    rows = Estuary(100).reports(3)
+    voyages, given = Voyages(rows), []
+    for source in holdout.learn_offline(holdout.days(rows), 6, 2):
+        answers = source(voyages.xy)
+        labels = voyages.labels(answers)
+        given.append(np.array([*answers.ids, ""])[labels])
+    score = voyages.score(labels)
+    assert len(answers.ids) <= 50
+    assert min(score.stays, score.sails) > 0.5
+    assert score.apart < 0.03
+    assert (given[1] == given[2])[given[1] != ""].mean() > 0.8
