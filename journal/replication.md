@@ -1,5 +1,7 @@
 # Replicate summaries through fixed keepers
 
+Keepers have since become [changeable](terms.md), which replaced the claim described here.
+
 **Problem.** Every craft must count every saved batch exactly once, through crashes, restored disks
 and partitions, with bounded state. A ten-minute partition leaves 180,000 batches on the wrong side.
 

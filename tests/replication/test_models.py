@@ -1,6 +1,6 @@
 """Spin explores every state of the models, and finds a fault in each with any rule removed.
 
-With ALL_SHAPES=true, the model of terms also tries every shape of each term: ten minutes, 4 GB.
+With ALL_SHAPES=true, the model of terms also tries every shape of each term, which takes long.
 """
 
 import os
