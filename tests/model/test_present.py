@@ -1,12 +1,17 @@
 """The map follows the present: lanes slow down, close and open, and clocks and sensors go wrong."""
 
 from dataclasses import replace
+from itertools import islice
 
 import numpy as np
 import pytest
 
 from wakemap import model
+from wakemap.area import Area
 from wakemap.batch import MAX_ROWS, Batch
+from wakemap.lab.accuracy.answers import from_map
+from wakemap.lab.accuracy.scoring import Exam
+from wakemap.lab.worlds import make_world
 from wakemap.lab.worlds.voyages import HOUR_S, Arc
 
 START_T = 1_767_600_000
@@ -22,6 +27,7 @@ class Sea:
     def __init__(self, seed=0):
         self.rng, self.now, self.under_way = np.random.default_rng(seed), START_T, np.zeros((0, 6))
         self.learners, self.coarse, self.names = {}, {}, ["west", "east"]
+        self.generation = 0
 
     def sail(self, arcs, hours, step_s=120, spoil=lambda rows: rows):
         """A batch every `step_s`. `spoil` is what the western sensor makes of its rows."""
@@ -42,7 +48,8 @@ class Sea:
         learner = self.learners.setdefault(name, model.Learner())
         for part in np.array_split(rows[rows[:, 0].argsort()], -(-len(rows) // MAX_ROWS)):
             batch = Batch(*np.ascontiguousarray(part.T[:5]), part[:, 5].astype(np.int64))
-            fine = learner.fold(batch, model.Hint(model.fleet_stamp(self.coarse.values())))
+            hint = model.Hint(model.fleet_stamp(self.coarse.values()), self.generation)
+            fine = learner.fold(batch, hint)
             self.coarse[name] = model.publish(self.coarse.get(name, b""), fine)
 
     def age(self, arcs, days):
@@ -65,6 +72,9 @@ class Sea:
             name = fleet_map.patterns[found.pattern[k]].id
             return name, found.weight[k], velocity[k].real, np.trace(found.mean_cov[k])
         return None, 0, np.nan, np.nan
+
+    def rows(self):
+        return sum(map(model.measurements, self.coarse.values()))
 
     def states(self):
         return {pattern.id: pattern.state for pattern in self.map("all").patterns}
@@ -106,7 +116,7 @@ def test_a_lane_that_reverses_goes_dormant_and_reopens_under_its_id():
 def test_a_lane_that_closes_leaves_empty_water():
     sea = Sea().sail([LANE], 6, 600).sail([], 2)
     assert (sea.map().patterns, sea.answered()) == ([], 0)
-    assert sea.map().other == sum(map(model.measurements, sea.coarse.values()))
+    assert sea.map().other == sea.rows()
 
 
 def test_a_lane_stays_where_no_craft_watches_any_more():
@@ -182,3 +192,26 @@ def test_ten_minutes_of_a_bad_sensor_leave_no_trace_two_hours_later(spoil):
     assert bad.answered() <= 1.1 * good.answered()
     _, weight, speed, _ = bad.ask(busy, -1000)
     assert (weight, speed) == (pytest.approx(1, abs=0.01), pytest.approx(6, rel=0.01))
+
+
+def test_a_discard_empties_the_map_keeps_the_count_and_learning_goes_on():
+    sea = Sea().sail([LANE], 1, 300)
+    rows, sea.generation, sea.under_way = sea.rows(), 1, sea.under_way[:0]
+    assert (sea.sail([], 1 / 12, 300).states(), sea.rows()) == ({}, rows + 2)
+    assert sea.sail([CROSSING], 1, 300).ask(CROSSING, period="all")[1] > 0.99
+
+
+def test_speeds_are_followed_through_a_tide():
+    world = make_world(
+        "tide", 5, Area(width_m=8000, height_m=8000), 6, fields=0, lanes=2, opposed=0
+    )
+    learners, coarse = {}, {}
+    for scans in islice(world.traffic(range(6), START_T), 600):
+        for sector, batch, _ in scans:
+            fine = learners.setdefault(sector, model.Learner()).fold(batch)
+            coarse[str(sector)] = model.publish(coarse.get(str(sector), b""), fine)
+    exam, fleet_map = Exam(world, 600, world.fresh(600)), model.Fuser().fuse(coarse)
+    now, long_run = (exam.score(from_map(fleet_map.during(p))) for p in ("present", "all"))
+    # `central_rmse` gives 0.119 here, and takes half a minute.
+    assert now.rmse_m_s < 1.5 * 0.119 < long_run.rmse_m_s
+    assert now.mean_coverage > 0.85

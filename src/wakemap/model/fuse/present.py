@@ -178,10 +178,15 @@ class Present:
         knots = _knots(xy)
         features = _features(knots, xy)
         slow = _regress(features, observed[:, 1], precision[1], settings.STEADY_NATS)
-        if slow is None:
-            return knots, _regress(features, observed[:, 0], precision[0], settings.STEADY_NATS)
-        fast = _regress(features, observed[:, 0] - features @ slow.mean, precision[0], 1)
-        return knots, slow if fast is None else _Change(slow.mean + fast.mean, fast.cov)
+        recently = slow.mean if slow else np.zeros(features.shape[1])
+        nats = 1 if slow else settings.STEADY_NATS
+        fast = _regress(features, observed[:, 0] - features @ recently, precision[0], nats)
+        if fast is None:
+            return knots, slow
+        # Both pulses lag. The line through them is carried on to now.
+        lag_s = settings.NOW_S + settings.PULSE_S / 2
+        onward = 1 + lag_s / max(self._window_s[at].max() / 2 - lag_s, 4 * lag_s)
+        return knots, _Change(recently + onward * fast.mean, fast.cov)
 
 
 def _watch(heads: NDArray[np.void]) -> _Watch:

@@ -10,8 +10,8 @@ from wakemap.kernels import codec
 from wakemap.model.learn import moments
 from wakemap.model.learn.moments import Ints
 from wakemap.model.publish import body as bodies
-from wakemap.model.publish import rounding, significance
-from wakemap.model.publish.body import REST, Cells
+from wakemap.model.publish import pulses, rounding, significance
+from wakemap.model.publish.body import FIELDS, REST, Cells
 from wakemap.model.settings import publish as settings
 
 _LEAST_BAND = 0.25
@@ -34,12 +34,31 @@ def publish(coarse: bytes, fine: bytes) -> bytes:
         members["id"] = new["id"]
         members[np.isin(new["id"], old["id"])] = old[np.isin(old["id"], new["id"])]
         coarse = bodies.write(coarse or codec.guess(b"", 0, 0, 0), members, old_rows)
+    rows, extras, pulse = old_rows, dict[str, int](), _is_due(was, head, settings.PULSE_S)
+    if review or pulse or _is_due(was, head, settings.REVIEW_S) or _has_news(rows, new_rows):
+        rows, extras = _review(rows, new_rows), {name: int(head[name]) for name in _COPIED}
+    if pulse:
+        new = _rebased(new, new_rows, rows)
     guessed = codec.guess(coarse, *bodies.position(fine))
-    records = _records(bodies.components(guessed), new, _is_due(was, head, settings.PULSE_S), head)
-    if not (review or _is_due(was, head, settings.REVIEW_S) or _has_news(old_rows, new_rows)):
-        return bodies.write(guessed, records, old_rows)
-    extras = {name: int(head[name]) for name in _COPIED}
-    return bodies.write(guessed, records, _review(old_rows, new_rows), **extras)
+    records = _records(bodies.components(guessed), new, pulse, head)
+    return bodies.write(guessed, records, rows, **extras)
+
+
+def _rebased(
+    records: NDArray[np.void], fine: rounding.Rows, coarse: rounding.Rows
+) -> NDArray[np.void]:
+    """With the speeds stated against the coarse cells, which lag while speeds change."""
+    at, held = _find(coarse, fine)
+    held &= fine[:, rounding.COMPONENT] != REST
+    owners, records = records["id"].searchsorted(fine[held, rounding.COMPONENT]), records.copy()
+    seconds, mean, _ = rounding.restore(fine[held])
+    true_m, sent_m = (
+        np.bincount(owners, seconds * np.hypot(own[:, 2], own[:, 3]), len(records)) + 1e-9
+        for own in (mean, rounding.restore(coarse[at[held]])[1])
+    )
+    for name, step in pulses.SPEED_STEPS.items():
+        records[name] = np.rint(records[name] + np.log(true_m / sent_m) / step).clip(*FIELDS[name])
+    return records
 
 
 def _is_due(was: np.void, head: np.void, period_s: int) -> bool:

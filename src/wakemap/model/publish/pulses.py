@@ -5,8 +5,8 @@ Cells never fade. Instead a body has a few small integers for each component:
     now           3 sqrt(vessels present), over the last NOW_S
     usual         8 log2(vessels present over the stream's life / LEAST_VESSELS), rounded down
     recent        4 log2(vessels present over the last RECENT_S / those over its life)
-    now_speed     log(speed over the last NOW_S / its cells' speed), in NOW_SPEED_STEP
-    recent_speed  the same over the last RECENT_S, in RECENT_SPEED_STEP
+    now_speed     log(speed over the last NOW_S / its cells' speed), in SPEED_STEPS
+    recent_speed  the same over the last RECENT_S
     drift         the deviation of that logarithm over the stream's life, in DRIFT_STEP
     silence       2 log2(1 + the longest silence after which it came back / SILENCE_S)
 """
@@ -25,7 +25,8 @@ from wakemap.model.publish.weights import MOST_S
 from wakemap.model.settings import publish as settings
 
 LEAST_VESSELS = 2.0**-32
-NOW_SPEED_STEP, RECENT_SPEED_STEP, DRIFT_STEP = 0.02, 0.005, 0.03
+SPEED_STEPS = {"now_speed": 0.02, "recent_speed": 0.005}
+DRIFT_STEP = 0.03
 SILENCE_S = 300
 MEMORY_S = np.array([settings.NOW_S, settings.RECENT_S])
 
@@ -46,9 +47,7 @@ def vessels(records: NDArray[np.void]) -> tuple[Floats, Floats, Floats]:
 
 def speeds(records: NDArray[np.void]) -> Floats:
     """(n, 2): the logarithm of the speed now and recently, over that of the cells."""
-    return np.column_stack(
-        [records["now_speed"] * NOW_SPEED_STEP, records["recent_speed"] * RECENT_SPEED_STEP]
-    )
+    return np.column_stack([records[name] * step for name, step in SPEED_STEPS.items()])
 
 
 def silence_s(records: NDArray[np.void]) -> Floats:
@@ -145,8 +144,8 @@ class Pulses(msgspec.Struct):
             np.maximum(3 * np.sqrt(now), new_s > 0),
             8 * np.log2(usual / LEAST_VESSELS) - 0.5,
             4 * np.log2(np.maximum(recent / usual, 1e-9)),
-            speed[:, 0] / NOW_SPEED_STEP * (now > 0.02),
-            speed[:, 1] / RECENT_SPEED_STEP,
+            speed[:, 0] / SPEED_STEPS["now_speed"] * (now > 0.02),
+            speed[:, 1] / SPEED_STEPS["recent_speed"],
             np.sqrt(np.maximum(own[:, _DRIFT], 0) / seconds) / DRIFT_STEP - 0.5,
         ]
         rounded = np.rint(np.minimum(np.maximum(np.transpose(pulse), _LEAST), _MOST))

@@ -1,0 +1,62 @@
+"""What a coarse body may hold back, and what it may not."""
+
+import numpy as np
+import pytest
+from cell_traffic import Stream
+from exact_cells import FIRST, sail
+
+from wakemap import model
+from wakemap.model.publish import body as bodies
+
+SECTOR = (0, 0, 2300, 2300)
+
+
+@pytest.fixture
+def warm():
+    stream = Stream()
+    for rows in sail(0, 24, 100, SECTOR, step_s=1):
+        stream.fold(rows, FIRST + np.arange(24) % 3, 1)
+    return stream
+
+
+def test_the_total_is_exact_and_each_share_stays_near_while_rates_change():
+    stream, rng = Stream(), np.random.default_rng(0)
+    for step, rows in enumerate(sail(0, 60, 400, SECTOR, step_s=1)):
+        seen = rng.random(60) < np.linspace(0.1, 1, 60)[:: 1 if step < 200 else -1]
+        # Equal vessel time for unequal rows, so the codec's guess at the shares is poor.
+        stream.fold(rows[seen], FIRST + np.arange(60)[seen] // 12, 1)
+        coarse, fine = (bodies.components(b)["count"] for b in (stream.coarse, stream.body))
+        assert coarse.sum() == fine.sum() == model.measurements(stream.coarse)
+        assert (np.abs(coarse - fine) <= 0.2 * fine + 25).all()
+
+
+def test_most_steps_at_a_steady_rate_take_no_bytes(warm):
+    sizes = []
+    for rows in list(sail(0, 24, 300, SECTOR, step_s=1))[100:]:
+        old = warm.coarse
+        warm.fold(rows, FIRST + np.arange(24) % 3, 1)
+        sizes.append(len(model.diff(old, warm.coarse)))
+    assert sizes.count(0) > 0.7 * len(sizes)
+
+
+@pytest.mark.parametrize("at", [(1000, 3900), (30_000, 30_000)])
+def test_new_water_is_published_with_its_batch(warm, at):
+    warm.fold(np.array([[100.0, *at, 6, 0, 99]]), FIRST, 1)
+    assert np.hypot(*(bodies.read(warm.coarse).cells.mean[:, :2] - at).T).min() < 64
+
+
+def test_names_are_published_with_their_batch(warm):
+    warm.statistics.components[FIRST].tag, warm.statistics.components[FIRST].adopted = b"name", 7
+    warm.fold(np.array([[100.0, 1000, 1000, 6, 0, 99]]), FIRST, 1)
+    record = bodies.components(warm.coarse)[FIRST]
+    assert (bodies.tag(record), record["adopted"]) == (b"name", 7)
+
+
+def test_a_settled_stream_goes_on_with_small_steps_and_keeps_its_fine_values(warm):
+    settled = warm.coarse = warm.body
+    for rows in list(sail(0, 24, 103, SECTOR, step_s=1))[100:]:
+        old = warm.coarse
+        warm.fold(rows, FIRST + np.arange(24) % 3, 1)
+        assert len(model.diff(old, warm.coarse)) < 20
+    kept = {row.tobytes() for row in bodies.rows(settled)}
+    assert np.mean([row.tobytes() in kept for row in bodies.rows(warm.coarse)]) > 0.9

@@ -1,0 +1,44 @@
+"""Real craft follow the present, and agree on it."""
+
+from dataclasses import replace
+
+import numpy as np
+import pytest
+from calls import Caller, eventually
+
+from wakemap.area import Area
+from wakemap.lab.worlds.voyages import HOUR_S, Arc, batches
+
+START_T = 1_767_600_000
+LANE = Arc(4000 + 4000j, 0, vessels_an_hour=120)
+
+
+def test_a_lane_slows_and_then_reverses_while_a_clock_errs(make_fleet):
+    fleet, rng = make_fleet(4, Area(width_m=8000, height_m=8000)), np.random.default_rng(0)
+    origin, readers = Caller(fleet.running), [Caller(fleet.running, index) for index in (1, 3)]
+
+    def sail(arc, hour, hours):
+        """Returns the last row's time, and the readers' candidates once they have settled."""
+        feed = origin.feed()
+        every = list(batches([arc], rng, START_T + hour * HOUR_S, hours * HOUR_S, 30))
+        for number, batch in enumerate(every, 1):
+            rows = {name: getattr(batch, name) for name in ("t", "x", "y", "vx", "vy", "track")}
+            rows["t"] = rows["t"] + 365 * 86_400 * (number == len(every) - 1)
+            status, saved = origin.put(feed, number, {k: v.tolist() for k, v in rows.items()})
+            assert status == 200
+        for craft in readers:
+            eventually(lambda craft=craft: craft.status(saved["token"])["totals"])
+        one, other = (craft.get("/v1/velocity?x=4000&y=4000")[1] for craft in readers)
+        assert one["candidates"] == other["candidates"]
+        return every[-1].t[-1], one["candidates"]
+
+    name = sail(LANE, 0, 8)[1][0]["pattern"]
+    slowed = sail(replace(LANE, speed_m_s=5.1), 8, 2)[1][0]
+    assert (slowed["pattern"], slowed["vx"]) == (name, pytest.approx(5.1, rel=0.03))
+
+    last_t, (back, *others) = sail(replace(LANE, course=np.pi), 10, 2)
+    assert back["vx"] == pytest.approx(-6, rel=0.03)
+    assert sum(other["weight"] for other in others) < 0.05
+    listed = readers[0].get("/v1/patterns?period=all")[1]["patterns"]
+    assert {p["id"]: p["state"] for p in listed} == {name: "dormant", back["pattern"]: "active"}
+    assert max(p["last_seen"] for p in listed) == int(last_t)
