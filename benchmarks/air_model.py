@@ -126,12 +126,16 @@ class Node:
             self.feed = feed, number + 1
         else:
             self.air.counts[f"{outcome.state} replies"] += 1
-            self.feed = None if outcome.state == "absent" else self.feed
+            self.feed = None if outcome.state != "refused" else self.feed
+            del self.backlog[: outcome.state == "pending"]
         self.go_on(0.001 if outcome.state in ("saved", "absent") else 0.2)
 
     def go_on(self, after_s):
+        self.later(after_s, self.resume)
+
+    def resume(self):
         self.sending = False
-        self.later(after_s, self.send_next)
+        self.send_next()
 
 
 class Air:

@@ -33,6 +33,8 @@ from wakemap.replication.state.registers import (
 
 RESIGN_AFTER_S = 15.0
 _TAIL_AFTER_S = 1.0
+_ON_AIR_SLACK_S = 3.0
+"""On a full channel the news of a save is slow, and finishing it again would fill it more."""
 _INHERIT_AFTER_S = 3.0
 _REVIEW_EVERY_S = 2.0
 _MAX_STREAMS = 4096
@@ -176,8 +178,9 @@ class Keeper(Part):
 
     def tick(self) -> None:
         now = self._io.now
+        slack_s = 4 * self._peers.rtt_s + _ON_AIR_SLACK_S * self._post.short_range
         for stream, since in list(self._unpublished.items()):
-            held, waited_s = self._held(stream), now - since - 4 * self._peers.rtt_s
+            held, waited_s = self._held(stream), now - since - slack_s
             if held is None or self._replica.version(stream) >= held.version:
                 del self._unpublished[stream]
                 self._finishing.pop(stream, None)
