@@ -1,10 +1,12 @@
 """Real craft under faults. Only safety and eventual progress are asserted, never a timing.
 
-With CI=true, every scenario runs on 30 craft. Otherwise a few run on the smallest fleet.
+With CI=true, every scenario runs on 30 craft, and some on their radios too. Otherwise a few run on
+the smallest fleet.
 """
 
 import os
 import threading
+from dataclasses import replace
 
 import pytest
 
@@ -15,12 +17,16 @@ from wakemap.lab.chaos.trial import Plan
 FULL = os.environ.get("CI") == "true"
 NAMES = list(SCENARIOS) if FULL else ["lost-origin", "old-disk"]
 PLAN = Plan(30, restarts=60) if FULL else Plan(FEWEST_CRAFT)
+ON_RADIOS = ["bridged", "lost-origin", "retire", "bad-disks-in-power-cut", "mix"] if FULL else []
+RADIOS = replace(PLAN, range_km=5, loss=0.02)
+CASES = [pytest.param(name, PLAN, id=name) for name in NAMES[::-1]]  # The longest are last.
+CASES += [pytest.param(name, RADIOS, id=f"{name}-on-radios") for name in ON_RADIOS]
 
 
 @pytest.mark.long
-@pytest.mark.parametrize("name", NAMES[::-1])  # The longest are last.
-def test_no_promise_is_broken(name, tmp_path):
-    (result,) = runs.play([name], PLAN, tmp_path, jobs=1)
+@pytest.mark.parametrize(("name", "plan"), CASES)
+def test_no_promise_is_broken(name, plan, tmp_path):
+    (result,) = runs.play([name], plan, tmp_path, jobs=1)
     if result.not_run:
         pytest.skip(f"{name} {result.not_run}")
     assert not result.broken, "\n".join(text.details(result))

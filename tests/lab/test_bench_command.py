@@ -36,6 +36,37 @@ def test_measures_a_fleet_and_its_rivals_on_the_same_traffic():
     assert len(text[text.rindex("\n\n") :]) < 1800
 
 
+@pytest.mark.long
+def test_on_radios_the_load_is_the_channel_and_rivals_get_the_same_radios():
+    report, _ = report_of(*SHORT, "--craft", 6, "--seconds", 3, "--range-km", 5, "--rivals")
+    assert list(report["rivals"]) == ["flooding", "pull"]
+    for run in (report["wakemap"], *report["rivals"].values()):
+        radio = run["phases"]["warm"]["radio"]
+        assert run["batches"] == {"saved": 18} and radio["source"] == "air"
+        assert radio["received"]["busiest_kbit_s"] > radio["sent"]["busiest_kbit_s"] > 0
+
+
+@pytest.mark.long
+def test_a_cold_start_of_moving_craft_of_which_one_is_always_off():
+    events = "--cold-start", "--speed", 10, "--off", 0.15, "--warm-up", 10, "--seconds", 21
+    run = report_of(*SHORT, "--craft", 6, "--range-km", 8, "--loss", 0.02, *events)[0]["wakemap"]
+    assert (run["returns"]["count"], run["verdict"]["craft"]) == (1, 5)
+    assert run["phases"]["warm"]["freshness"]["misses"] == 0
+
+
+@pytest.mark.parametrize(
+    ("options", "why"),
+    [
+        (["--loss", 0.1], "add --range-km"),
+        (["--speed", 10], "add --range-km"),
+        (["--range-km", 0.5], "Give a longer range"),
+    ],
+)
+def test_radios_that_could_not_work_are_refused(options, why):
+    done = wakemap("bench", *options)
+    assert done.returncode and (why in done.stderr or "private network:" in done.stderr)
+
+
 def test_counts_stay_exact_through_a_kill_and_a_restart():
     kill = ("--kill", 0.2, "--restart-after", 0.5)
     run = report_of(*SHORT, "--craft", 5, "--seconds", 4, *kill)[0]["wakemap"]

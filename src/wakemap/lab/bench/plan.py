@@ -13,6 +13,7 @@ OVERLOAD = 10
 RECOVERY_S = 15
 AFTER_KILL_S = 10
 HEALING_S = 40
+_BEFORE_PARTING_S = 5
 _WATCHED_UPDATES_PER_S = 30_000
 _PREPARED_BATCHES = 120_000
 
@@ -97,8 +98,13 @@ class Plan(msgspec.Struct, frozen=True, kw_only=True):
         )
 
     @property
-    def parted_s(self) -> int:
+    def recovered_s(self) -> int:
         return self.seconds + (self.overload_s + RECOVERY_S if self.overload_s else 0)
+
+    @property
+    def parted_s(self) -> int:
+        """The batches of the phase before have time to arrive."""
+        return self.recovered_s + (_BEFORE_PARTING_S if self.partition_s else 0)
 
     @property
     def healed_s(self) -> int:
@@ -122,7 +128,7 @@ class Plan(msgspec.Struct, frozen=True, kw_only=True):
             "warm": (self.warm_up_s, self.seconds),
             "after kill": (self.kill_s, after_kill_s if self.kill else self.kill_s),
             "overload": (self.seconds, overload_end_s),
-            "recovery": (overload_end_s, self.parted_s),
+            "recovery": (overload_end_s, self.recovered_s),
             "parted": (self.parted_s, self.healed_s),
             "healing": (self.healed_s, self.total_s),
         }
