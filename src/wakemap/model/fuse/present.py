@@ -249,6 +249,9 @@ def _regress(features: Floats, y: Floats, precision: Floats, nats: float) -> _Ch
     log evidence over no change = (b' A^-1 b - log det A) / 2
     """
     weighted = features.T * precision
+    # Mostly no feature shows any by itself, and the rest can be spared.
+    if ((weighted @ y) ** 2 <= 2 * nats * np.einsum("fn,nf->f", weighted, features)).all():
+        return None
     scales = np.repeat(settings.DRIFTS, (1, features.shape[1] - 1), axis=1)  # (h, f)
     outer = scales[:, :, None] * scales[:, None, :]
     a, b = np.eye(len(weighted)) + outer * (weighted @ features), scales * (weighted @ y)
