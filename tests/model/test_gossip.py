@@ -3,9 +3,11 @@
 import numpy as np
 import pytest
 from cell_traffic import Stream
-from exact_cells import FIRST, sail
+from exact_cells import FIRST, Exact, bend, posterior, sail
 
 from wakemap import model
+from wakemap.model.fuse.parts import Decoder
+from wakemap.model.fuse.present import Present
 from wakemap.model.publish import body as bodies
 
 SECTOR = (0, 0, 2300, 2300)
@@ -60,3 +62,18 @@ def test_a_settled_stream_goes_on_with_small_steps_and_keeps_its_fine_values(war
         assert len(model.diff(old, warm.coarse)) < 20
     kept = {row.tobytes() for row in bodies.rows(settled)}
     assert np.mean([row.tobytes() in kept for row in bodies.rows(warm.coarse)]) > 0.9
+
+
+def test_rounding_and_holding_back_cost_little_accuracy():
+    xy = np.random.default_rng(0).uniform((1000, 1500), (7000, 5000), (500, 2))
+    squares = np.zeros(3)
+    for seed in range(24):
+        stream, batches = Stream(), list(sail(seed, 300, 300, (0, 0, 8192, 6144), step_s=4))
+        stream.fold_all(batches, seconds=4)
+        fits = [posterior([Exact(np.vstack(batches), 4.0)], 300)]
+        for body in (stream.body, stream.coarse):
+            parts = Decoder().parts({"stream": body})
+            present = Present([body], parts.records, parts.sums, np.array([-1, -1, 0]))
+            fits.append(posterior([bodies.read(body).cells], 300, trust=present.trust))
+        squares += [((fit.velocity(*xy.T).mean - bend(xy)) ** 2).sum() for fit in fits]
+    assert np.sqrt(squares / squares[0]).max() < 1.1

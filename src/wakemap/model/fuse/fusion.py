@@ -151,9 +151,9 @@ class FleetMap:
         def drift(pattern: int, x: Floats, y: Floats) -> tuple[Floats, Floats, float]:
             return joined.present.speed(among_all[pattern], x, y)
 
-        def steadiness(pattern: int) -> float:
-            return joined.present.steadiness(among_all[pattern])
+        def trust(pattern: int) -> tuple[float, float]:
+            return joined.present.trust(among_all[pattern])
 
         known = self.period, joined.bodies, labels, ids, ages_s, rates
-        changes = None if self.period == "all" else drift, steadiness
+        changes = None if self.period == "all" else drift, trust
         return joined.solver.posterior(Labelled(*known, *changes))

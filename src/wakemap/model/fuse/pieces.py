@@ -33,8 +33,8 @@ class Labelled(NamedTuple):
     """For each component of each body: a cell's seconds times this are the vessels to expect."""
     drift: Callable[[int, Floats, Floats], tuple[Floats, Floats, float]] | None
     """`Present.speed`, by index into `ids`. The long run has none."""
-    steadiness: Callable[[int], float]
-    """`Present.steadiness`, likewise."""
+    trust: Callable[[int], tuple[float, float]]
+    """`Present.trust`, likewise."""
 
 
 class Pieces(NamedTuple):

@@ -93,15 +93,17 @@ class Present:
         now = np.average(speed * np.exp(self.speed(pattern, x, y)[0]), weights=kept)
         return float(now / np.average(speed, weights=usual))
 
-    def steadiness(self, pattern: int) -> float:
-        """From 0 to 1, how little its speed has changed for its age.
+    def trust(self, pattern: int) -> tuple[float, float]:
+        """Factors on the weight of its cells, and on that of their slopes within tracks.
 
-        Had it changed evenly, its mean acceleration would be 2 log(speed now / long run's) / age.
+        Coarse cells' weights lag, and the pulses tell by how much. A change of speed in time looks
+        like a slope. Had it been even, it would be 2 log(speed now / long run's) / age a second.
         """
         at = np.flatnonzero(self._labels == pattern)
         change2 = np.mean(self.speed(pattern, *self._shape[0][at].T)[0] ** 2)
         age_s = max(self.last_seen[pattern] - self._records["first_t"][at].min(), 1)
-        return float(1 / (1 + 4 * change2 / (age_s * settings.STEADY_PER_S) ** 2))
+        fuller = self._seconds[at].sum() / self._sums[at, 0].sum()
+        return float(fuller), float(1 / (1 + 4 * change2 / (age_s * settings.STEADY_PER_S) ** 2))
 
     @cached_property
     def _drifted(self) -> Floats:
@@ -121,10 +123,15 @@ class Present:
         return np.column_stack([x, y]), np.sqrt(speed2), length_m, spread.clip(4e-4, 1)
 
     @cached_property
-    def _usual(self) -> Floats:
-        """Vessels present in the long run. The pulse makes up for what coarse cells hold back."""
+    def _seconds(self) -> Floats:
+        """Vessel time, with what coarse cells hold back."""
         seconds = pulses.vessels(self._records)[2] * self._watch.own_s[self._stream]
-        return np.maximum(seconds, self._sums[:, 0]) / self._watch.water_s[self._stream]
+        return np.maximum(seconds, self._sums[:, 0])
+
+    @cached_property
+    def _usual(self) -> Floats:
+        """Vessels present in the long run."""
+        return self._seconds / self._watch.water_s[self._stream]
 
     @cached_property
     def _vessels(self) -> Floats:

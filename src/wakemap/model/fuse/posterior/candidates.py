@@ -73,7 +73,7 @@ class Solver:
                     rates[label[at] + 1].append(rate[at])
         self._equations = {key: self._equations.get(key) or Equations() for key in labelled.ids}
         equations = list(self._equations.values())
-        changes = labelled.drift, self._land, labelled.steadiness
+        changes = labelled.drift, self._land, labelled.trust
         return Posterior(pieces, rates, labelled.ages_s, equations, *changes)
 
 
@@ -88,11 +88,11 @@ class Posterior:
         equations: Sequence[Equations],
         drift: Drift | None = None,
         land: footprints.Land | None = None,
-        steadiness: Callable[[int], float] = lambda _: 1,
+        trust: Callable[[int], tuple[float, float]] = lambda _: (1, 1),
     ) -> None:
         """A piece's rate turns its cells' seconds into the vessels to expect in them."""
         self._pieces, self._ages_s, self._equations = pieces, ages_s, equations
-        self._drift, self._land, self._steadiness = drift, land, steadiness
+        self._drift, self._land, self._trust = drift, land, trust
         self._fields, self._breadths = dict[int, Field](), dict[int, float]()
         every = list(chain.from_iterable(pieces))
         sizes = np.fromiter(map(len, every), np.int64) // stored.STORED.itemsize
@@ -189,7 +189,7 @@ class Posterior:
             index, places = int(pattern[own][0]), xy[point[own]]
             if index not in self._fields:
                 self._equations[index].update(self._pieces[index + 1], self._own(index))
-                history = self._ages_s[index], self._steadiness(index)
+                history = self._ages_s[index], *self._trust(index)
                 self._fields[index] = Field(self._equations[index], *history)
             speed, course, doubt, spread, disorder[own] = self._fields[index].at(places)
             if self._drift:

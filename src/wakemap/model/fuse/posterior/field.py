@@ -85,8 +85,10 @@ class Process:
 class Field:
     """The posterior, given the normal equations and how long the pattern has been watched."""
 
-    def __init__(self, equations: Equations, age_s: float, steadiness: float = 1) -> None:
-        """`steadiness` scales the slopes' weight: a change in time looks like one along tracks."""
+    def __init__(
+        self, equations: Equations, age_s: float, fuller: float = 1, steadiness: float = 1
+    ) -> None:
+        """`fuller` scales the cells' weight, and `steadiness` the slopes': see `Present.trust`."""
         self._grid = grid = equations.grid
         values, slopes = equations.values, equations.slopes
         # The splines sum to one, so the equations also hold sum w phi, sum w and sum w y.
@@ -100,6 +102,7 @@ class Field:
 
         def observed(outputs: slice, same_s: float) -> Observed:
             """`same_s` is the vessel time that makes one observation."""
+            same_s /= fuller
             own = moments[:, outputs] / same_s
             return Observed(gram / same_s, own, squares[outputs].sum() / same_s, seconds / same_s)
 
