@@ -56,6 +56,16 @@ def test_resuming_keeps_the_patterns_their_ids_and_the_counts():
     assert sum(map(model.measurements, fleet.bodies.values())) == fleet.rows
 
 
+@pytest.mark.parametrize("every_s", [3, 20, 60])
+def test_lost_disks_do_not_make_a_pattern_of_a_few_vessels(every_s):
+    fleet = Fleet(1)
+    for start in range(0, 120, every_s):
+        fleet.learners.clear()
+        fleet.watch([lane((2, 5), (8, 5), vessels=3), wanderers(12)], range(start, start + every_s))
+    assert fuse(fleet.bodies).patterns == []
+    assert bodies.components(fleet.bodies["craft-0"])["vessels"].sum() <= 18
+
+
 def test_a_discard_counts_all_earlier_rows_as_other_and_learning_starts_afresh():
     fleet = Fleet(1).watch([lane((1, 8), (19, 9))], range(40))
     (old,), rows, learner = fuse(fleet.bodies).patterns, fleet.rows, fleet.learners["craft-0"]

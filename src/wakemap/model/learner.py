@@ -24,6 +24,7 @@ FIRST_PIECE = 2
 """The component of table 0. Those below it are STRAY and REST."""
 STATE_FORMAT = 1
 NAMED_VESSELS = 2
+_RECOUNTING_BATCHES = 64
 _COMPONENTS = FIRST_PIECE + MAX_TABLES
 _VESSEL_STEPS = np.array([0, 1, 2, 3, 4, 6, 8, 10, 12, 16, 24, *2 ** np.arange(5, 31)])
 """A component's vessels are published in these steps, so that few updates change them."""
@@ -48,6 +49,8 @@ class _Memory(msgspec.Struct):
     mixture: Mixture = msgspec.field(default_factory=Mixture)
     settled_vessels: Ints = msgspec.field(default_factory=lambda: np.zeros(_COMPONENTS, np.int64))
     stamp: bytes = b""
+    recounting: int = 0
+    """Up to this batch, the vessels in sight may be those that a resumed body has counted."""
     unswept: int = 0
     """Batches since the last sweep."""
     news: int = 0
@@ -85,6 +88,7 @@ class Learner:
                 tables[key - FIRST_PIECE] = sums * max(component.vessels, 1) / sums[0]
             learner._memory.settled_vessels[key] = component.vessels
         learner._memory.mixture.resume(tables)
+        learner._memory.recounting = _RECOUNTING_BATCHES if fine else 0
         return learner
 
     def fold(self, batch: Batch, hint: Hint = Hint()) -> bytes:  # noqa: B008
@@ -214,7 +218,11 @@ class Learner:
     def _describe(self, stamp: bytes) -> None:
         """Updates the sensor's noise and each piece's vessels, and stamps those with enough."""
         memory = self._memory
-        vessels = memory.settled_vessels + self._vessels()
+        kept, settled = self._vessels(), memory.settled_vessels
+        if memory.tracks.batches <= memory.recounting:
+            for key, component in self._statistics.components.items():
+                settled[key] = min(settled[key], max(component.vessels - kept[key], 0))
+        vessels = settled + kept
         steps = _VESSEL_STEPS[np.searchsorted(_VESSEL_STEPS, vessels, "right") - 1].tolist()
         noise = memory.tracks.noise_m_s / NOISE_STEP_M_S
         if abs(noise - self._statistics.noise) > 1 + noise / 10:
