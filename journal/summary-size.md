@@ -101,3 +101,43 @@ warm loop on 5,975 steps of `fields12`, from 60 to 300 s. No Python range coder 
 ## What restarts cost
 
 See [resuming.md](resuming.md).
+
+## Format 2: gossip holds back more
+
+Keepers now hold every batch, and a quiet stream is settled. So only the total count need be exact in
+gossip, which was the option left untried above.
+
+Each row turns one thing off. Bytes are a coarse step's, with priors fitted to each variant, for 30
+craft at seeds 11 and 12. *Others* are `fields4`, `lanes`, `mixed`, `narrow` and `harbour`. The RMSE is
+over that of unrounded cells, at 120, 300 and 600 s, and is uncertain by about 0.02.
+
+| | `fields12`, 10-60 s | 60-300 s | 300-600 s | Others, 60-300 s | RMSE |
+|---|---|---|---|---|---|
+| All on | 5.4 | 4.4 | 2.8 | 2.0 | 1.07 |
+| Every component's count exact | 11.6 | 10.8 | 9.4 | 3.7 | 1.07 |
+| A review every 2 s, not 16 | 6.4 | 5.0 | 3.2 | 2.4 | 1.06 |
+| New cells beside known ones do not wait | 6.5 | 4.8 | 3.0 | 2.1 | 1.07 |
+| Shapes are rounded afresh each time | 5.7 | 4.6 | 2.9 | 2.1 | 1.06 |
+| 0.2.0's dead-bands | 5.5 | 4.5 | 3.0 | 2.1 | 1.07 |
+| No pulses | 5.3 | 4.5 | 2.9 | 2.3 | 1.09 |
+
+Pulses take 0.3 B and pay for themselves, since the decoder shares new rows out by them. A step that is
+just as guessed takes no bytes, where the coder had needed one, and most steps are.
+
+The first version had 6.1 B at 60-300 s. Mending counts in powers of two gave 5.4. It reached 4.4 once
+the stray and rest components stopped coming and going with every entering vessel, only the counts
+that were off were mended, and young cells' gradients were rounded twice as coarsely.
+
+**Where the bits are** on `fields12`: two thirds in cells, of which a change takes 46 bits and a new
+one 45. Counts are down from 27 bits a step to under one.
+
+**What failed.**
+
+- *Wider dead-bands* soon stop paying: most cells are sent again because their slope has moved, and
+  slopes are what the accuracy rests on. A band of 3 nats in place of 2 gave 3.8 B, at an RMSE of 1.09.
+- *Sending a slope by itself* (852b9ff) gave 3.7 B at 1.07, against 3.6 at 1.07 without it.
+- *Leaving stale cells out of a review that news had caused* saved 0.1 B.
+- *A stream's first body* is still about 300 B: 45 cells that share nothing, and 12 stamps.
+- We took lagging weights for harmless, since shares come from the pulses. But on one dense field they
+  cost 18% of RMSE, because the posterior trusted the cells too little. Scaling them all by what the
+  pulses say left 5%. True weights for each cell did no better.
