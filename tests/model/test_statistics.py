@@ -132,3 +132,14 @@ def test_a_stream_resumed_from_its_body_goes_on_as_accurately():
         body = Stream().fold_all(batches[:150])[-1]
         resumed.append(speed_error(Stream(body).fold_all(batches[150:])[-1], 600))
     assert np.mean(resumed) < 1.05 * np.mean(steady)
+
+
+def test_resuming_does_not_put_seldom_used_water_to_sleep():
+    def sail_on(stream, hours, squares):
+        for hour in hours:
+            rows = [[3600 * hour, 1024 * x + 500, 500, 9, 0, 0] for x in squares(hour)]
+            stream.fold(np.array(rows, float), seconds=110)
+        return stream
+
+    body = sail_on(Stream(), range(100), lambda hour: (0, 1 + hour % 20)).body
+    assert not sail_on(Stream(body), range(100, 112), lambda _: [0]).cells.dormant.any()

@@ -10,6 +10,7 @@ from wakemap.model.publish import body as bodies
 from wakemap.model.publish import pulses, rounding
 
 _ONE, _LENGTHS, _VALUES = 4096, 16, 17
+_HALF_DAY_S = 43_200
 _GRAINS = 1, 2, 2, 3, 3, 2, 2, 2, 3, 3, 2, 3, 3, 2, 1, 0, 0
 _INHERITED = 3, 4, 10, 13, 14
 # For each number, the bit length to expect, and how fast others grow rarer.
@@ -114,6 +115,9 @@ def upgrade(whole: bytes) -> bytes:
     usual = np.bincount(owners, rounding.restore(rows)[0], len(records)) / (last_t - since_t + 1)
     records["usual"] = 8 * np.log2(np.maximum(usual / pulses.LEAST_VESSELS, 1))
     records["now"] = np.minimum(np.ceil(3 * np.sqrt(usual)), 255) * (records["last_t"] == last_t)
+    # Nor were silences noted, so whatever has lived for long may have a timetable.
+    silence_s = np.minimum((records["last_t"] - records["first_t"]).clip(0) / 2, _HALF_DAY_S)
+    records["silence"] = 2 * np.log2(1 + silence_s / pulses.SILENCE_S)
     extras = dict(zip(("x0", "y0", "x1", "y1"), box, strict=True), since_t=since_t)
     body = bodies.write(codec.guess(b"", total, step, last_t), records, rows, **extras)
     return bodies.patch(b"", bodies.diff(b"", body))

@@ -85,9 +85,6 @@ class Pulses(msgspec.Struct):
         """(n, 2): the shares of their vessel time that count as now and as recent."""
         return self.table[ids, _FADING] / np.maximum(self.table[ids, _SECONDS, None], 1e-9)
 
-    def last_t(self, key: int) -> int:
-        return int(self.table[key, _LAST_T])
-
     def overdue(self, arrivals: Ints, clock: Clock) -> NDArray[np.bool_]:
         """By id: whether it has been silent for far longer than its history makes likely."""
         late = clock.now - self.table[:, _LAST_T] > patience_s(self.table[:, _SILENCE], arrivals)

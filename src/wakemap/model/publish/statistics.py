@@ -66,21 +66,22 @@ class Statistics:
             for key, count, vessels, adopted, size, tag in records[_LEARNERS].tolist()
             if count or key > REST
         }
-        extras, now = np.array(head[list(_EXTRAS)].item()), int(head["last_t"])
+        extras = np.array(head[list(_EXTRAS)].item())
+        clock = Clock(int(head["last_t"]), int(head["since_t"])) if fine else Clock()
         self._state = state = _State(
             parts,
-            Tree.of(bodies.rows(fine), now),
+            Tree.of(bodies.rows(fine), clock),
             bodies.write(fine, records[:0], bodies.rows(b"")) if fine else b"",
             bodies.measurements(fine),
             bodies.generation(fine),
             extras[:4].reshape(2, 2) if fine else _no_box(),
             extras[4:].astype(float),
             int(head["noise"]),
+            clock=clock,
         )
         self._observed: list[tuple[Ints, Floats]] = []
         self._moved: list[tuple[Ints, Floats]] = []
         if fine:
-            state.clock = Clock(now, int(head["since_t"]))
             state.pulse.resume(records, state.tree.seconds(), state.clock)
             ids = state.tree.ids
             speeds = pulses.speeds(records)[records["id"].searchsorted(ids)]
@@ -112,13 +113,6 @@ class Statistics:
     @noise.setter
     def noise(self, steps: int) -> None:
         self._state.noise = min(int(steps), bodies.EXTRAS["noise"][1])
-
-    def last_t(self, component: int) -> int:
-        return self._state.pulse.last_t(component)
-
-    def dormant(self, component: int) -> bool:
-        """Whether it has been silent for far longer than its history makes likely."""
-        return bool(self._overdue()[component])
 
     def cells(self, component: int) -> tuple[Ints, Floats]:
         """A component's leaf keys and exact sums."""

@@ -41,13 +41,17 @@ class Tree(msgspec.Struct):
     """What is in the cells, and not yet in the leaves."""
 
     @classmethod
-    def of(cls, rows: rounding.Rows, now: int) -> "Tree":
+    def of(cls, rows: rounding.Rows, clock: Clock) -> "Tree":
         """The tree whose sums are what these rows stand for."""
         column, row, level, ids = rows[:, :4].astype(np.int64).T
         nodes = _node(ids << ID_SHIFT | moments.interleave(column << level, row << level), level)
         order, leaves = nodes.argsort(), Leaves.of(*_quartered(rows))
         table = np.zeros((len(rows), _SILENCE + 1))
-        table[:, _SUMS], table[:, _LAST_T] = leaves.totals(*_ranges(nodes[order])), now
+        table[:, _SUMS], table[:, _LAST_T] = leaves.totals(*_ranges(nodes[order])), clock.now
+        # A body does not say when a cell was visited, but how often gives its likely silences.
+        passes = np.hypot(*table[:, 3:5].T) / rounding.size_m(rows[order])
+        silence_s = 3 * clock.watched_s / np.maximum(passes, 3)
+        table[:, _SILENCE] = np.minimum(silence_s, settings.LONGEST_SILENCE_S)
         return cls(leaves, nodes[order], table, rows[order])
 
     @property
