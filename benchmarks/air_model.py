@@ -156,7 +156,9 @@ class Air:
         self.each_second()
         for node in self.nodes:
             self.clock.after(self.clock.random.random() * 2, node.boot)
-            self.clock.after(self.clock.random.random(), node.sense)
+            self.clock.after(
+                self.clock.random.uniform(0, BOOT_S + 5 if o["skip"] else 1), node.sense
+            )
 
     def anywhere(self):
         return self.centres + self.rng.uniform(-0.5, 0.5, self.centres.shape) * self.sector_m

@@ -116,8 +116,10 @@ class Views:
         if self._snapshot is None or self._unhashed or self._snapshot.roster is not roster:
             for stream in self._unhashed:
                 s = self._craft.replica.summaries[stream]
-                identity = b"%x %x %x %x" % (stream, s.epoch, s.mark, zlib.crc32(s.body))
-                self._hashes[stream] = _hash(identity)
+                identity = b"%x %x %x" % (stream, s.mark, zlib.crc32(s.body))
+                self._hashes[stream] = (
+                    _hash(identity) if s.n else 0
+                )  # New keepers change no answer.
             self._unhashed.clear()
             self._own_tokens.append(token := self._tokens.token(self._counts))
             said = roster.discards or roster.labels  # All else in a roster leaves answers alone.

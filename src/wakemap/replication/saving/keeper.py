@@ -121,6 +121,8 @@ class Keeper(Part):
 
     def _hold(self, summary: Summary) -> None:
         self._write(summary.key, summary.epoch, summary)
+        if self._finishing.pop(summary.key, None):
+            self._saves.drop(summary.key)
         self._unpublished[summary.key] = self._held_at[summary.key] = self._io.now
 
     def inherit(self, summary: Summary) -> None:

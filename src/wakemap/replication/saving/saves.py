@@ -55,6 +55,9 @@ class Saves(Part):
         if not self._finish(save):
             self._send(save)
 
+    def drop(self, stream: int) -> None:
+        self._saves.pop(stream, None)
+
     def on_kept(self, craft: int, kept: wire.Kept) -> None:
         if kept.stream in self._ledger.own:
             self._acknowledged[kept.stream, craft] = kept.epoch, kept.n

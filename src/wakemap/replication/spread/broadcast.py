@@ -30,6 +30,9 @@ _PING_EVERY_S = 5.0
 _JUST_HEARD_S = 0.5
 _LIST_EVERY_VECTORS = 4
 _LOGGED_CHANGES = 12
+_EARLY_RUNS = 8
+_USUAL_CROWD = 13
+_MOST_CROWDING = 2.2
 _ASK_EVERY_S = 0.4
 _ASK_FOR_SNAPSHOT_EVERY_S = 2.0
 _SNAPSHOT_LASTS_S = 5.0
@@ -48,7 +51,7 @@ class Broadcasting(Part):
         now = shared.io.now
         self._on_exchanged, self._deliver, self._able = on_exchanged, deliver, able
         self._neighbours = Neighbours()
-        self._relay = Relay(self._neighbours, shared.codec, shared.io)
+        self._relay = Relay(self._neighbours, shared.codec, shared.io, shared.members.me)
         self._wants = Wants(self._neighbours, shared.replica)
         self._letters = Letters()
         self._airtime = Airtime(now)
@@ -57,6 +60,8 @@ class Broadcasting(Part):
         self._ranks = [0]
         self._changes = OrderedDict[int, tuple[bytes, int]]()
         """By base: each encoded, and the tag that it leads to."""
+        self._early: dict[int, dict[tuple[int, int], list[bytes]]] = {}
+        """By slot and start: steps that came before the one that they follow."""
         self._resend: dict[int, bytes] = {}
         self._snapshot = -inf, b"", 0
         self._snapshot_wanted = False
@@ -89,6 +94,10 @@ class Broadcasting(Part):
         elif isinstance(message, wire.Kept):
             self._spare_acks[message.stream, message.epoch, message.n] = now + SPARE_ACK_S
 
+    def _crowding(self) -> float:
+        """Among many, some neighbour's frame is always about to come."""
+        return min(max(len(self._neighbours) / _USUAL_CROWD, 1), _MOST_CROWDING)
+
     def _hurry(self, within_s: float) -> None:
         self._frame_at = min(self._frame_at, self._io.now + within_s)
 
@@ -105,7 +114,7 @@ class Broadcasting(Part):
         if now < self._frame_at:
             return
         self._spare_acks.clear()
-        self._frame_at = now + FRAME_EVERY_S * random.uniform(0.7, 1.3)
+        self._frame_at = now + FRAME_EVERY_S * self._crowding() * random.uniform(0.7, 1.3)
         budget, tag = self._airtime.budget(now), self._shown.tag
         parts = self._letters.take(now, self._airtime.share, random.uniform(0.7, 1.3))
         asked = [*self._lost(now), *self._wants.due(now, caught_up, self._airtime.spare)]
@@ -148,7 +157,7 @@ class Broadcasting(Part):
 
     def _next_vector(self, caught_up: bool) -> list[bytes]:
         now, replica, neighbours = self._io.now, self._replica, self._neighbours
-        pause_s = VECTOR_EVERY_S if caught_up else FRAME_EVERY_S
+        pause_s = VECTOR_EVERY_S * self._crowding() if caught_up else FRAME_EVERY_S
         self._vector_at = now + pause_s * self._io.random.uniform(0.85, 1.15)
         neighbours.expire(now)
         near = neighbours.by_bit.values()
@@ -264,17 +273,19 @@ class Broadcasting(Part):
             case frames.Lost() if part.craft == me:
                 self._resend |= (changes := self._since(part.tag))
                 self._snapshot_wanted |= not changes and part.tag != self._shown.tag
-                self._hurry(ANSWER_WITHIN_S)
+                self._hurry(ANSWER_WITHIN_S if self._airtime.spare else FRAME_EVERY_S)
             case frames.Wants() if part.craft == me:
                 for entry, start in self._wants.read(part):
                     self._relay.on_asked(entry, start, neighbour.bit)
-                self._hurry(ANSWER_WITHIN_S)
+                self._hurry(ANSWER_WITHIN_S if self._airtime.spare else FRAME_EVERY_S)
             case frames.Steps() if known := replica.entries.get(part.key):
                 self._take_run(known, part.epoch, part.mark, part.steps)
             case frames.Entire(whole):
                 replica.offer_whole(whole)
                 if (held := replica.entries.get(whole.key)) and held.epoch == whole.epoch:
                     self._relay.on_copy(held, (whole.epoch, whole.mark), whole=True)
+                    if held.slot in self._early:
+                        self._take_early(held)
             case frames.Piece():
                 if entire := self._assembly.add((neighbour.address, vouched), part):
                     self._on_part(neighbour, entire, vouched)
@@ -309,6 +320,17 @@ class Broadcasting(Part):
     def _take_run(self, entry: Entry, epoch: int, mark: int, steps: list[bytes]) -> None:
         if self._replica.offer_steps(entry, epoch, mark, steps):
             self._relay.on_copy(entry, (epoch, mark))
+            if entry.slot in self._early:
+                self._take_early(entry)
+        elif mark > entry.mark and epoch == entry.epoch:
+            early = self._early.setdefault(entry.slot, {})
+            early[epoch, mark] = steps
+            if len(early) > _EARLY_RUNS:
+                del early[max(early)]
+
+    def _take_early(self, entry: Entry) -> None:
+        for (epoch, mark), steps in sorted(self._early.pop(entry.slot).items()):
+            self._take_run(entry, epoch, mark, steps)
 
     def _catch_up(self) -> None:
         """Reports each time that it has all that one neighbour had at one moment."""

@@ -16,7 +16,7 @@ from wakemap.replication.spread import frames
 from wakemap.replication.spread.vectors import Vector
 from wakemap.replication.state.replica import Entry, Replica
 
-GONE_AFTER_S = 4.0
+GONE_AFTER_S = 7.0
 _MOST_NEIGHBOURS = 256
 _HELD_FRAMES = 24
 _MOST_WORTHS = 2048

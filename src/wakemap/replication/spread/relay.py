@@ -22,8 +22,8 @@ FULL_WORTH = 0.7
 HOLD_S = 0.0
 LONG_HOLD_S = 0.5
 _SLIGHT_BYTES = 6
-_CARD_CREDIT_BYTES = 60
-"""Saves can wait for what cards say, so a few of their steps go even on a full channel."""
+_CREDIT_BYTES = 60
+"""Saves can wait for cards and own steps, so a few of those go even on a full channel."""
 _SHORT_BYTES = 300
 _NO_VERSION = (-1, 0)
 
@@ -40,7 +40,8 @@ class _Item:
 
 
 class Relay:
-    def __init__(self, neighbours: Neighbours, codec: Codec, io: Effects) -> None:
+    def __init__(self, neighbours: Neighbours, codec: Codec, io: Effects, me: int) -> None:
+        self._me = me
         self._io = io
         self._neighbours = neighbours
         self._codec = codec
@@ -77,7 +78,8 @@ class Relay:
         for slot, item in items.items():
             if not item.asked and worth(item.needy) < WORTH_SENDING_SLIGHT:
                 continue
-            if item.long or room <= (0 if item.entry.is_stream else -_CARD_CREDIT_BYTES):
+            pressing = not item.entry.is_stream or item.entry.craft == self._me
+            if item.long or room <= -_CREDIT_BYTES * pressing:
                 self.items[slot] = item
                 continue
             steps, (epoch, mark) = item.entry.steps_from(*item.start), item.start

@@ -19,10 +19,11 @@ RETRY_S = 0.6
 _FAR_PATIENCE_S = 1.0
 _FAR_RETRY_S = 2.0
 _MOST_NEAR = 150
+_MOST_NEAR_WHEN_FULL = 3
 _MOST_FAR = 24
 _STEPS_TRIES = 7
 # Where the asker stands: the low bits of its mark, in the helper's epoch or an earlier one.
-# If the helper lacks the steps from there, another may have them; but not at a second try.
+# If the helper lacks the steps from there, another may have them; but not at a third try.
 _LOW, _EARLIER, _INSISTS, _NOWHERE = 255, 256, 512, 1024
 
 
@@ -62,7 +63,10 @@ class Wants:
     def due(self, now: float, caught_up: bool, spare: bool) -> list[frames.Wants]:
         asked: defaultdict[int, dict[int, int]] = defaultdict(dict)
         helpers = sorted(self._neighbours.by_bit.values(), key=lambda n: (-len(n.hears), n.craft))
-        near, far = _MOST_NEAR, _MOST_FAR * (spare or not caught_up)
+        near, far = (
+            _MOST_NEAR if spare else _MOST_NEAR_WHEN_FULL,
+            _MOST_FAR * (spare or not caught_up),
+        )
         for key, lack in list(self.lacks.items()):
             if not self._replica.lacks(key, *lack.version):
                 del self.lacks[key]
@@ -70,10 +74,13 @@ class Wants:
             if now < lack.due_at:
                 continue
             entry = self._replica.entries.get(key)
+            # From some other epoch, the low bits of its mark may go on naming the wrong steps.
+            astray = entry is None or (
+                lack.tries >= _STEPS_TRIES and entry.epoch != lack.version[0]
+            )
             is_far = (
-                entry is None
-                or lack.tries >= _STEPS_TRIES
-                or not 0 <= lack.version[1] - entry.mark <= 2 * LOGGED_STEPS
+                astray
+                or not 0 <= lack.version[1] - (entry.mark if entry else 0) <= 2 * LOGGED_STEPS
             )
             if not (far if is_far else near) or (
                 is_far and caught_up and now - lack.since < _FAR_PATIENCE_S
@@ -86,7 +93,7 @@ class Wants:
             asked[helper.craft][helper.their_slots[key]] = (
                 _NOWHERE
                 if is_far or entry is None
-                else _place(entry, helper.version(key)[0]) | _INSISTS * (lack.tries > 0)
+                else _place(entry, helper.version(key)[0]) | _INSISTS * (lack.tries > 1)
             )
             near, far = near - (not is_far), far - is_far
             lack.tries += 1
