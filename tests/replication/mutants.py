@@ -296,6 +296,12 @@ MUTANTS = {
         "False",
         reads.test_after_a_power_cut_an_old_disk_awaits_keepers_that_are_slow_to_boot,
     ),
+    "a claim is not given up for lack of keepers": Mutant(
+        Claims._bid,
+        "claim.hopeless_at = self._io.now",
+        "pass",
+        terms.test_a_craft_that_long_had_one_neighbour_goes_on_with_its_stream,
+    ),
     "keepers resign from a spare stream": Mutant(
         Keeper._is_left,
         "entry.key != stream",

@@ -168,6 +168,19 @@ def test_keepers_that_are_out_of_reach_resign_and_vote_on_their_cards():
     s.end(batches=2)
 
 
+def test_a_craft_that_long_had_one_neighbour_goes_on_with_its_stream():
+    near = set(range(8))
+    s = Script(8, in_range=lambda a, b: 0 not in (a, b) or a + b in near)
+    s.wait(12)
+    near &= {s.others[0].me}
+    s.wait(3)
+    for _ in range(25):
+        s.origin.step(lambda craft: craft.open_feed(lambda _: None))
+        s.wait(1)
+    near.add(s.others[1].me)
+    assert s.open(s.origin, within_s=15).stream == s.feed.stream
+
+
 def test_keepers_out_of_each_others_reach_finish_a_tail():
     s = Script(6)
     s.lose([GOSSIP], [wire.Keep])

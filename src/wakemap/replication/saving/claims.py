@@ -210,6 +210,8 @@ class Claims(Part):
     def _bid(self, claim: _Claim, best: Summary, last: int) -> Bid | None:
         keepers = self._placement.keepers(best.keepers, self._io.now - claim.began)
         epoch = epoch_after(last, self._io.random)
+        if keepers is None:  # A new stream would have to wait for them too.
+            claim.hopeless_at = self._io.now
         if keepers is None or epoch is None:
             return None
         voters = self._placement.voters(best.term, keepers)
