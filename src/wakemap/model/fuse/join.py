@@ -68,9 +68,9 @@ def links(pieces: Pieces) -> tuple[Links, Pairs]:
 def _far_links(pieces: Pieces, friends: Pairs) -> tuple[Links, Links]:
     """Between pieces that their close friends do not surround: over gaps, and across forks."""
     is_open = _open_sides(pieces, friends)
-    sides, crowd = is_open.sum(axis=0), np.bincount(friends.ends.ravel(), minlength=len(pieces.at))
-    lonely = np.flatnonzero((sides > 2) | (sides > 0) & (crowd < settings.FRIENDS))
-    far = _pairs(pieces, lonely, _ANY_SPEED, settings.FAR)
+    sides = is_open.sum(axis=0)
+    alike = np.where(sides > 1, _ANY_SPEED, settings.ALIKE)  # One side is only a field's edge.
+    far = _pairs(pieces, np.flatnonzero(sides), alike, settings.FAR)
     odds, turns = _log_odds(pieces, far), _head_to_tail(pieces, far)
     odds[_is_close(pieces, far) | turns & (odds < 0)] = 0
     vessels = np.maximum(pieces.flow.n, _BUSY * pieces.ripeness)[far.ends].min(axis=0)
@@ -102,7 +102,7 @@ def _weighed(pieces: Pieces, ends: Ints, odds: Floats, apart: Floats) -> Links:
     return Links(ends, odds, say)
 
 
-def _pairs(pieces: Pieces, which: Ints, alike: float, limit: float) -> Pairs:
+def _pairs(pieces: Pieces, which: Ints, alike: Floats | float, limit: float) -> Pairs:
     """Of these pieces, those that are alike and less than `limit` apart, or that overlap."""
     flow, radius = pieces.flow, np.sqrt(limit * pieces.reach[0])
     west, east = flow.place[0] - radius, flow.place[0] + radius

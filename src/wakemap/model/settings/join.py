@@ -34,8 +34,7 @@ ALIKE = 0.12
 OVERLAP = 3.5
 """Pieces that are less apart than this, whatever their speeds."""
 FAR = 50
-FRIENDS = 7
-"""Pieces that both have three open sides, or one and fewer friends than this."""
+"""Pieces that both have an open side."""
 
 # The odds that two are one flow.
 CONCENTRATION = 0.42
@@ -85,7 +84,7 @@ SEAT_CONCENTRATION = 0.11
 SEAT_DISTANCE = 14
 """The squared distance at which the weight for that reaches nothing. Two flows whose speeds are
 1.8 times apart, with a spread of a tenth, lie just beyond it."""
-RESOLUTION = 0.04
+RESOLUTION = 0.035
 """Added to the vessels' spread there, as a share of the speed."""
 
 # Listing.
