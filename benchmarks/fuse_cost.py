@@ -46,7 +46,8 @@ def memory_mb(replica: dict[str, bytes]) -> float:
 @click.option("--craft", type=click.IntRange(3, 1000), default=300)
 @click.option("--seconds", type=click.IntRange(SPAN_S), default=100)
 @click.option("--seed", type=click.IntRange(0), default=0)
-def main(kind: str, craft: int, seconds: int, seed: int) -> None:
+@click.option("--processes", type=click.IntRange(1), default=os.cpu_count())
+def main(kind: str, craft: int, seconds: int, seed: int, processes: int) -> None:
     size_m = 40_000 * math.sqrt(craft / 300)
     world = make_world(kind, seed, Area(width_m=size_m, height_m=size_m), craft)
     fuser, replica, samples = model.Fuser(), dict[str, bytes](), list[float]()
@@ -62,7 +63,7 @@ def main(kind: str, craft: int, seconds: int, seed: int) -> None:
             )
             samples.clear()
 
-    run_offline(world, [seconds], os.cpu_count() or 1, on_second=read)
+    run_offline(world, [seconds], processes, on_second=read)
 
 
 if __name__ == "__main__":
