@@ -102,7 +102,7 @@ def _seated(pieces: Pieces, close: join.Pairs, groups: Ints) -> Ints:
     pulls = weight * track_m[b] * 2 * pieces.area[a] / (pieces.area[a] + pieces.area[b])
     for _ in range(_SEATINGS):
         traffic = np.bincount(groups, track_m)
-        busier = traffic[groups[b]] > traffic[groups[a]]
+        busier = traffic[groups[b]] > settings.BUSIER * traffic[groups[a]]
         piece, host, pull = sum_by_pair(a[busier], groups[b[busier]], pulls[busier])
         seated = track_m[piece] * pull / (pull + settings.SEAT_CONCENTRATION * track_m[piece])
         guest, host, seated = sum_by_pair(groups[piece], host, seated)
