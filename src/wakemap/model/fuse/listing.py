@@ -18,7 +18,7 @@ from wakemap.model.learn.moments import Ints
 from wakemap.model.publish.body import STRAY
 from wakemap.model.settings import join as settings
 
-_ROUNDS = 4
+_ROUNDS = _FEWEST_PASSES = 4
 _MOST_VESSELS = 128
 _MAX_SIDEWAYS = 0.25
 """A piece whose variance across its course is more of its squared speed than this has no course."""
@@ -39,7 +39,7 @@ def is_pattern(parts: Parts, pieces: Pieces, groups: Ints) -> NDArray[np.bool_]:
     share = volume / (_area(*water, settings.VAGUE_M**2) * np.pi * (usual2 + speed2 + 0.01))
     strays = n * volume * _stray_density(parts, pieces, area)
 
-    able, counted = _is_sailed(pieces, groups), (n - settings.FOUNDER) * has_course
+    able, counted = _is_sailed(pieces, stream, groups), (n - settings.FOUNDER) * has_course
     listed = np.zeros(len(able), bool)
     for _ in range(_ROUNDS):
         crowd = n * np.where(listed, settings.EXPLAINED, 1.0)[groups]
@@ -49,14 +49,21 @@ def is_pattern(parts: Parts, pieces: Pieces, groups: Ints) -> NDArray[np.bool_]:
     return listed
 
 
-def _is_sailed(pieces: Pieces, groups: Ints) -> NDArray[np.bool_]:
-    """For each group, whether it is a way of some length that is busy, or was often sailed."""
+def _is_sailed(pieces: Pieces, stream: Ints, groups: Ints) -> NDArray[np.bool_]:
+    """For each group, whether it is a way of some length that is busy, or was often sailed.
+
+    Over days, a crowded harbour's vessels repeat one another by chance. So the passes that it needs
+    grow with its life and with the other traffic, but not while it lies silent.
+    """
     _, x, y, _, _, xx, _, yy = pieces.shape[:8]
-    n = pieces.flow.n
-    x, y, squares, travel_m, n = _means(groups, n, x, y, xx + yy, pieces.travel_m, n)
+    n, life_m = pieces.flow.n, (pieces.ago_s[0] - pieces.ago_s[1]) * pieces.speed
+    chance = np.minimum(life_m / settings.HEADWAY_M, (np.bincount(stream, n)[stream] - n) / 4)
+    needed = np.minimum(
+        pieces.travel_m / settings.HEADWAY_M, chance.clip(_FEWEST_PASSES, settings.PASSES)
+    )
+    x, y, squares, needed, n = _means(groups, n, x, y, xx + yy, needed, n)
     length_m = np.sqrt(12 * np.maximum(squares - x * x - y * y, 0))
-    passes = np.minimum(travel_m / settings.HEADWAY_M, settings.PASSES)
-    often = (np.bincount(groups, pieces.track_m) > passes * length_m) | (n > 2 * settings.PASSES)
+    often = (np.bincount(groups, pieces.track_m) > needed * length_m) | (n > 2 * needed.clip(8))
     return often & (length_m > settings.SHORTEST_M)
 
 

@@ -73,6 +73,7 @@ def of(parts: Parts) -> Pieces:
     now = np.zeros(len(parts.keys), np.int64)
     np.maximum.at(now, parts.stream, records["last_t"])
     ago_s = now[parts.stream[at]] - np.array([records["first_t"][at], records["last_t"][at]])
+    ago_s = np.abs(ago_s)  # A clock may have gone back.
     # Water that was only glimpsed is young, whatever the times of the glimpses.
     glimpsed_m = _GLIMPSES * track_m / records["vessels"][at].clip(1)
     travel_m = np.ldexp(0.7, np.frexp(np.minimum(ago_s[0] * speed, glimpsed_m) + 1)[1])

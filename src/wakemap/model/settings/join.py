@@ -107,4 +107,4 @@ SHORTEST_M = 1000
 """A shorter group is a manoeuvre at a berth, or a hot spot of false returns."""
 PASSES = 16
 HEADWAY_M = 8000
-"""A pattern has been sailed this often, or has a vessel in every so many metres."""
+"""A pattern needs at most so many passes, or a vessel in every so many metres."""
