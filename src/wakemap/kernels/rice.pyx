@@ -98,7 +98,8 @@ def pack(*lists, bint tight=False):
     return bytes(bits.data)
 
 
-def unpack(bytes data, int lists, bint tight=False):
+def unpack(bytes data, int lists, bint tight=False, bint sized=False):
+    """With `sized`, one more list holds the number of bytes that the code takes."""
     cdef _Bits bits = _Bits()
     cdef long long count = 0, width, high
     cdef list result = [], values
@@ -116,4 +117,6 @@ def unpack(bytes data, int lists, bint tight=False):
                 high = bits.get_unary((1ULL << 62 - width) - 1)
                 values.append(high << width | bits.get(width))
         result.append(values)
+    if sized:
+        result.append([bits.at + 7 >> 3])
     return result

@@ -26,7 +26,7 @@ def pack(runs: Iterable[Run], *more: list[int]) -> bytes:
 
 
 def unpack(data: bytes, ranks: int) -> list[Run]:
-    return _runs(data, ranks, *rice.unpack(data, 2, tight=True)) if data else []
+    return _runs(data, ranks, *rice.unpack(data, 2, tight=True, sized=True)) if data else []
 
 
 def pack_from(runs: list[tuple[int, int, list[bytes]]]) -> bytes:
@@ -36,17 +36,18 @@ def pack_from(runs: list[tuple[int, int, list[bytes]]]) -> bytes:
 
 
 def unpack_from(data: bytes, ranks: int) -> Iterator[tuple[int, int, list[bytes]]]:
-    gaps, sizes, codes = rice.unpack(data, 3, tight=True)
-    for (rank, steps), code in zip(_runs(data, ranks, gaps, sizes), codes, strict=True):
+    gaps, sizes, codes, index_bytes = rice.unpack(data, 3, tight=True, sized=True)
+    for (rank, steps), code in zip(
+        _runs(data, ranks, gaps, sizes, index_bytes), codes, strict=True
+    ):
         yield rank, 2 * code if code < 2 else -(code >> 1) if code & 1 else code >> 1, steps
 
 
 def _runs(data: bytes, ranks: int, *columns: list[int]) -> list[Run]:
-    gaps, sizes = columns
-    end = len(data) - sum([size >> 1 for size in sizes])
+    gaps, sizes, (end,) = columns
     if sum(gaps) >= ranks:
         raise ValueError("a step for no register")
-    if end <= 0 or 1 in sizes:
+    if end + sum([size >> 1 for size in sizes]) != len(data) or 1 in sizes:
         raise ValueError("steps of the wrong length")
     runs: list[Run] = []
     rank = 0
