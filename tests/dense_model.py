@@ -27,12 +27,11 @@ class DenseField:
         usual = np.exp(np.average(np.log(speed), weights=w))
         own_speed = np.hypot(*mean[:, 2:].T)
         course = mean[:, 2:] / own_speed[:, None]
-        along, across = (
-            seconds
-            / own_speed**2
-            @ (np.einsum("ni,nik->nk", axis, root[:, 2:, 2:]) ** 2).sum(axis=1)
+        scatter = [
+            (np.einsum("ni,nik->nk", axis, root[:, 2:, 2:]) ** 2).sum(axis=1) / own_speed**2
             for axis in (course, course[:, ::-1] * (-1, 1))
-        )
+        ]
+        along, across = scatter @ seconds
         information, moment = cells.runs.T
         slopes = (
             sum(
@@ -42,7 +41,7 @@ class DenseField:
             own_speed**2 / (1 / information + settings.SLOPE_FLOOR**2),
         )
         per_s = usual / min(settings.SAME_SPEED_M, 256 + 2 / 3 * usual * age_s)
-        guesses = settings.SPEED
+        guesses, guess_s = settings.SPEED, 1 / per_s
         self.speed = self.fit(
             (phi, np.log(speed)[:, None], w * per_s), slopes, along * per_s, *guesses
         )
@@ -53,6 +52,21 @@ class DenseField:
         self.course = self.fit(
             (phi, z[:, 2:] / speed[:, None], w * per_s), none, across * per_s, *guesses
         )
+
+        # One vessel's spread: the mean square of the rows that each knot touches, and a guess.
+        squares = np.transpose(np.tile(scatter, 4)) + np.column_stack(
+            [
+                ((y - level - phi @ beta) ** 2).sum(axis=1)
+                for y, (level, beta, *_) in (
+                    (np.log(speed)[:, None], self.speed),
+                    (z[:, 2:] / speed[:, None], self.course),
+                )
+            ]
+        )
+        guess = np.array([settings.SPEED.spread, settings.COURSE.spread]) ** 2
+        overall = (w @ squares + guess_s * guess) / (w.sum() + guess_s)
+        near, trust_s = (phi > 0).T * w, settings.SPREAD_TRUST_S
+        self.spread = (near @ squares + trust_s * overall) / (near.sum(axis=1)[:, None] + trust_s)
 
     def splines(self, xy, orders=(0, 0)):
         east, north = (
@@ -101,9 +115,10 @@ class DenseField:
         return found
 
     def at(self, xy):
-        """The mean velocity, and its relative variances along and across the course."""
+        """The mean velocity, and its relative variances along and across the course:
+        those of the estimate, and of one vessel."""
         phi = self.splines(xy)
         log_speed, course = (level + phi @ beta for level, beta, *_ in (self.speed, self.course))
         doubt = [np.diag(phi @ cov @ phi.T) for _, _, cov, _ in (self.speed, self.course)]
         course /= np.hypot(*course.T)[:, None]
-        return np.exp(log_speed + self.log_normal) * course, np.transpose(doubt)
+        return np.exp(log_speed + self.log_normal) * course, np.transpose(doubt), phi @ self.spread

@@ -63,10 +63,11 @@ def test_the_recursive_posterior_equals_a_dense_batch_fit(count):
             pieces[first : first + 5] = stage[first : first + 5]
             field = fit(equations, pieces)
     columns = SimpleNamespace(**{name: cells[name] for name in cells.dtype.names})
-    mean, doubt = DenseField(columns, spacing_m(cells), 120).at(xy := points(count))
+    mean, doubt, spread = DenseField(columns, spacing_m(cells), 120).at(xy := points(count))
     found = field.at(xy)
     np.testing.assert_allclose(found.speed[:, None] * found.course, mean, atol=1e-5)
     np.testing.assert_allclose(found.doubt, doubt, rtol=1e-4)
+    np.testing.assert_allclose(found.spread, spread, rtol=1e-4)
 
 
 def test_only_changed_cells_are_absorbed_and_no_history_changes_a_bit(monkeypatch):
