@@ -168,6 +168,24 @@ def test_keepers_that_are_out_of_reach_resign_and_vote_on_their_cards():
     s.end(batches=2)
 
 
+def test_a_keeper_in_reach_that_misses_its_dismissal_reads_it_on_the_card():
+    s = Script(6, in_range=lambda a, b: True)
+    s.wait(12)
+    s.lose([Dismissal])
+    s.restart(s.origin)
+    assert s.decide(s.feed, 2) == "absent"
+
+
+def test_a_tail_that_is_published_late_is_settled_at_once():
+    s = Script(6)
+    s.lose([GOSSIP], [wire.Keep])
+    assert s.put(s.feed, 2) == "saved"
+    s.destroy(s.origin)
+    s.lose([wire.Keep])
+    assert s.clock.run_until(lambda: s.counted(s.others[0]) == 2, RESIGN_AFTER_S + 5)
+    s.settle(within_s=2, finely=True)
+
+
 def test_a_craft_that_long_had_one_neighbour_goes_on_with_its_stream():
     near = set(range(8))
     s = Script(8, in_range=lambda a, b: 0 not in (a, b) or a + b in near)

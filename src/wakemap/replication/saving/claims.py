@@ -59,6 +59,7 @@ class _Claim:
     lost: set[int] = field(default_factory=set)
     """The epochs of its earlier bids, in which nothing can ever be written."""
     asked_at: dict[tuple[int, Question], float] = field(default_factory=dict)
+    asked_since: dict[Question, float] = field(default_factory=dict)
     on_card: dict[Question, tuple[int, ...]] = field(default_factory=dict)
 
 
@@ -221,10 +222,13 @@ class Claims(Part):
         now, peers, post = self._io.now, self._peers, self._post
         claim.asked_at = {key: at for key, at in claim.asked_at.items() if key[1] in questions}
         claim.on_card = {q: whom for q, whom in claim.on_card.items() if q in questions}
+        claim.asked_since = {q: at for q, at in claim.asked_since.items() if q in questions}
+        on_card_after_s = _ON_CARD_AFTER_S + 4 * peers.rtt_s
         for question, crafts in questions.items():
-            if post.short_range or now - claim.began > _ON_CARD_AFTER_S + 4 * peers.rtt_s:
+            late = now - claim.asked_since.setdefault(question, now) > on_card_after_s
+            if post.short_range or late:
                 # Each change of a card costs the whole fleet, so those that reply stay listed.
-                far = (c for c in crafts if not (post.short_range and post.reaches(c)))
+                far = (c for c in crafts if late or not post.reaches(c))
                 if whom := {*claim.on_card.get(question, ()), *far}:
                     claim.on_card[question] = tuple(sorted(whom))
             for craft in crafts:
