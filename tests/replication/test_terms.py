@@ -366,3 +366,14 @@ def test_streams_level_off_with_a_quarter_always_off(size, neighbours):
         life.fly_a_round()
     life.end()
     assert life.streams.total() <= 2 * size
+
+
+def test_a_neighbour_that_changed_its_address_is_followed_however_slow_replies_were():
+    s = Script(6, in_range=lambda a, b: True)
+    moved, peers = s.others[0], s.origin.craft.peers
+    s.move(moved)
+    s.boot(moved)
+    for _ in range(100):
+        peers.rtt_s = 4.0
+        s.wait(0.05)
+    assert peers.address(moved.me).endswith(moved.address)

@@ -153,13 +153,19 @@ class Peers:
         """Any message. Its address is used if it is the card's, or the known one does not work."""
         peer = self._peers.get(craft)
         if peer is None or (
-            peer.address != address and (craft not in self.up or address == self._listed.get(craft))
+            peer.address != address
+            and (craft not in self.up or address == self._listed.get(craft) or self._left(craft))
         ):
             self._use(craft, address)
             return
         peer.heard_elsewhere = peer.address != address
         if peer.down:
             self.probe(craft, 0.3 + 2 * self.rtt_s)
+
+    def _left(self, craft: int) -> bool:
+        """On the air, a neighbour's frames keep coming for as long as it has that address."""
+        quiet_s = self._io.now - self._peers[craft].answered_at
+        return not self.is_linked(craft) and quiet_s > _CHECK_EVERY_S
 
     def answered(self, craft: int, rtt_s: float | None = None) -> None:
         peer = self._peers[craft]
