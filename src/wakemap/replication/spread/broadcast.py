@@ -6,7 +6,6 @@ second the change of the sender's vector, which its `neighbours` mirror. `airtim
 letters and vectors from filling the channel.
 """
 
-from collections import OrderedDict
 from collections.abc import Callable
 from math import inf
 
@@ -18,6 +17,7 @@ from wakemap.replication.spread.letters import Letters
 from wakemap.replication.spread.neighbours import Neighbour, Neighbours
 from wakemap.replication.spread.pace import TICK_S
 from wakemap.replication.spread.relay import Relay
+from wakemap.replication.spread.shown import Shown
 from wakemap.replication.spread.vectors import Vector
 from wakemap.replication.spread.wants import Wants
 from wakemap.replication.state.replica import Entry
@@ -29,13 +29,13 @@ SPARE_ACK_S = 0.04
 _PING_EVERY_S = 5.0
 _JUST_HEARD_S = 0.5
 _LIST_EVERY_VECTORS = 4
-_LOGGED_CHANGES = 12
 _EARLY_RUNS = 8
 _USUAL_CROWD = 13
 _MOST_CROWDING = 2.2
 _ASK_EVERY_S = 0.4
-_ASK_FOR_SNAPSHOT_EVERY_S = 2.0
-_SNAPSHOT_LASTS_S = 5.0
+_SNAPSHOT_RETRY_S = 2.0
+_SNAPSHOTS_APART_S = 0.2, 1.0, 4.0
+"""With too few mirrors; with enough; and with enough on a full channel."""
 _ENOUGH_MIRRORS = 3
 _NEWCOMERS_WAIT_S = 3.0
 _TARGET_LASTS_S = 60.0
@@ -51,20 +51,14 @@ class Broadcasting(Part):
         now = shared.io.now
         self._on_exchanged, self._deliver, self._able = on_exchanged, deliver, able
         self._neighbours = Neighbours()
-        self._relay = Relay(self._neighbours, shared.codec, shared.io, shared.members.me)
+        self._relay = Relay(self._neighbours, shared.codec, shared.members.me)
         self._wants = Wants(self._neighbours, shared.replica)
         self._letters = Letters()
         self._airtime = Airtime(now)
         self._assembly = frames.Assembly()
-        self._shown = Vector.empty(-1 - shared.io.random.getrandbits(31))
-        self._ranks = [0]
-        self._changes = OrderedDict[int, tuple[bytes, int]]()
-        """By base: each encoded, and the tag that it leads to."""
+        self._shown = Shown(shared.io.random)
         self._early: dict[int, dict[tuple[int, int], list[bytes]]] = {}
         """By slot and start: steps that came before the one that they follow."""
-        self._resend: dict[int, bytes] = {}
-        self._snapshot = -inf, b"", 0
-        self._snapshot_wanted = False
         self._frames = self._vectors = self._lists_due = 0
         self._target: tuple[Neighbour, Vector, bool, float] | None = None
         self._booted_at = self._frame_at = self._vector_at = self._tick_at = now
@@ -115,18 +109,14 @@ class Broadcasting(Part):
             return
         self._spare_acks.clear()
         self._frame_at = now + FRAME_EVERY_S * self._crowding() * random.uniform(0.7, 1.3)
-        budget, tag = self._airtime.budget(now), self._shown.tag
+        budget, tag = self._airtime.budget(now), self._shown.vector.tag
         parts = self._letters.take(now, self._airtime.share, random.uniform(0.7, 1.3))
         asked = [*self._lost(now), *self._wants.due(now, caught_up, self._airtime.spare)]
         plain = list(map(frames.encode_part, asked))
         if budget > 0:
-            plain += self._resend.values()
-            budget -= sum(map(len, self._resend.values()))
-            self._resend = {}
-        if self._snapshot_wanted and budget > 0:
-            plain += (snapshot := self._make_snapshot())
-            budget -= sum(map(len, snapshot))
-        steps, long = self._relay.take(self._shown, self._ranks, budget)
+            plain += (repairs := self._shown.take_repairs(now))
+            budget -= sum(map(len, repairs))
+        steps, long = self._relay.take(self._shown.vector, self._shown.ranks, budget)
         plain += long
         if now >= self._vector_at - FRAME_EVERY_S / 2 * bool(parts or plain or steps):
             plain += self._next_vector(caught_up)
@@ -156,7 +146,7 @@ class Broadcasting(Part):
         self._io.frames.append((frame, sorted(audience)))
 
     def _next_vector(self, caught_up: bool) -> list[bytes]:
-        now, replica, neighbours = self._io.now, self._replica, self._neighbours
+        now, neighbours = self._io.now, self._neighbours
         pause_s = VECTOR_EVERY_S * self._crowding() if caught_up else FRAME_EVERY_S
         self._vector_at = now + pause_s * self._io.random.uniform(0.85, 1.15)
         neighbours.expire(now)
@@ -164,37 +154,12 @@ class Broadcasting(Part):
         crowd = 1 + max([len(neighbours), *(len(n.hears) for n in near)])
         worst = max((n.beacon.load for n in near), default=0)
         self._airtime.review(len(self._members.others) + 1, crowd, worst)
-        base = self._shown.tag
-        pull, self._shown = self._shown.pull_to(replica.keys, replica.epochs, replica.marks)
-        self._ranks = self._shown.next_places()
-        change = frames.encode_part(frames.Change(base, pull.names, pull.counts))
-        self._changes[base] = change, self._shown.tag
-        if len(self._changes) > _LOGGED_CHANGES:
-            self._changes.popitem(last=False)
         self._vectors += 1
         self._lists_due = 2 if neighbours.changed else max(self._lists_due - 1, 0)
         lists = self._lists_due or not self._vectors % _LIST_EVERY_VECTORS
         hears = neighbours.listed() if lists else None
         beacon = frames.Beacon(caught_up, self._able(), self._airtime.load, hears)
-        return [frames.encode_part(beacon), change]
-
-    def _since(self, tag: int | None) -> dict[int, bytes]:
-        """The changes from that vector to the newest, by base."""
-        changes: dict[int, bytes] = {}
-        while tag is not None and tag in self._changes and tag not in changes:
-            changes[tag], tag = self._changes[tag]
-        return changes
-
-    def _make_snapshot(self) -> list[bytes]:
-        """The same one serves for a while, so that the pieces of several sendings add up."""
-        now, (made_at, _, tag) = self._io.now, self._snapshot
-        if now - made_at > _SNAPSHOT_LASTS_S or not (
-            tag == self._shown.tag or tag in self._changes
-        ):
-            snapshot = frames.Snapshot(self._shown.tag, *self._shown.packed())
-            self._snapshot = now, frames.encode_part(snapshot), snapshot.tag
-        self._snapshot_wanted = False
-        return [self._snapshot[1], *self._since(self._snapshot[2]).values()]
+        return [frames.encode_part(beacon), self._shown.advance(self._replica)]
 
     def _lost(self, now: float) -> list[frames.Lost]:
         """Asks for the vectors that it missed. A new mirror is costly, and a few will do."""
@@ -206,12 +171,10 @@ class Broadcasting(Part):
             ):
                 continue
             if neighbour.mirror is None:
-                pause_s = _ASK_FOR_SNAPSHOT_EVERY_S
-                enough = sum(not n.lost for n in near) >= _ENOUGH_MIRRORS
-                if now - neighbour.asked_at < pause_s or (
-                    now - self._asked_for_snapshot_at
-                    < pause_s * (0.1 + enough * (0.4 if self._airtime.spare else 2))
-                ):
+                few = sum(not n.lost for n in near) < _ENOUGH_MIRRORS
+                pause_s = _SNAPSHOTS_APART_S[0 if few else 1 if self._airtime.spare else 2]
+                waited_s = now - self._asked_for_snapshot_at
+                if waited_s < pause_s or now - neighbour.asked_at < _SNAPSHOT_RETRY_S:
                     continue
                 self._asked_for_snapshot_at = now
             neighbour.asked_at, neighbour.asks = now, neighbour.asks + 1
@@ -271,8 +234,7 @@ class Broadcasting(Part):
                 neighbour.follow(Vector.unpacked(part.tag, part.names, part.columns))
                 self._follow(neighbour, fresh=True)
             case frames.Lost() if part.craft == me:
-                self._resend |= (changes := self._since(part.tag))
-                self._snapshot_wanted |= not changes and part.tag != self._shown.tag
+                self._shown.on_lost(part.tag)
                 self._hurry(ANSWER_WITHIN_S if self._airtime.spare else FRAME_EVERY_S)
             case frames.Wants() if part.craft == me:
                 for entry, start in self._wants.read(part):

@@ -7,7 +7,6 @@ The few that nobody serves notice, and ask (see `wants`).
 
 from dataclasses import dataclass
 
-from wakemap.replication.effects import Effects
 from wakemap.replication.spread import frames, runs
 from wakemap.replication.spread.neighbours import Neighbours
 from wakemap.replication.spread.vectors import Vector
@@ -17,10 +16,7 @@ from wakemap.replication.state.replica import LOGGED_STEPS, Entry
 WORTH_SENDING = 0.3
 """The least `Neighbours.worth` of those that lack a change: about their share."""
 WORTH_SENDING_SLIGHT = 0.25
-WORTH_SENDING_LONG = 0.3
-FULL_WORTH = 0.7
-HOLD_S = 0.0
-LONG_HOLD_S = 0.5
+"""For a step of a few bytes, which costs less than asking for it would."""
 _SLIGHT_BYTES = 6
 _CREDIT_BYTES = 60
 """Saves can wait for cards and own steps, so a few of those go even on a full channel."""
@@ -34,15 +30,13 @@ class _Item:
     start: tuple[int, int]
     """The epoch and mark from which the neighbours are taken to need it."""
     needy: int
-    since: float
     asked: int = 0
     long: bool = False
 
 
 class Relay:
-    def __init__(self, neighbours: Neighbours, codec: Codec, io: Effects, me: int) -> None:
+    def __init__(self, neighbours: Neighbours, codec: Codec, me: int) -> None:
         self._me = me
-        self._io = io
         self._neighbours = neighbours
         self._codec = codec
         self.items: dict[int, _Item] = {}
@@ -56,7 +50,7 @@ class Relay:
         if item := self.items.get(entry.slot):
             item.needy |= needy
         elif needy:
-            self.items[entry.slot] = _Item(entry, (epoch, mark), needy, self._io.now)
+            self.items[entry.slot] = _Item(entry, (epoch, mark), needy)
 
     def on_copy(self, entry: Entry, start: tuple[int, int], whole: bool = False) -> None:
         """Another craft has sent all that this one holds of the register, from `start` on."""
@@ -65,9 +59,7 @@ class Relay:
             item.asked &= ~self.served
 
     def on_asked(self, entry: Entry, start: tuple[int, int] | None, by: int) -> None:
-        item = self.items.setdefault(
-            entry.slot, _Item(entry, (entry.epoch, entry.mark), 0, self._io.now)
-        )
+        item = self.items.setdefault(entry.slot, _Item(entry, (entry.epoch, entry.mark), 0))
         item.start, item.asked = min(item.start, start or _NO_VERSION), item.asked | by
 
     def take(self, shown: Vector, ranks: list[int], budget: float) -> tuple[bytes, list[bytes]]:
@@ -91,8 +83,6 @@ class Relay:
                 or shown.epochs[slot] != epoch
             ):
                 item.long, self.items[slot] = True, item
-            elif size > _SLIGHT_BYTES and not self._is_ripe(item, HOLD_S):
-                self.items[slot] = item
             elif self._is_needed(
                 item, WORTH_SENDING if size > _SLIGHT_BYTES else WORTH_SENDING_SLIGHT
             ):
@@ -103,23 +93,16 @@ class Relay:
     def _take_long(self, budget: float) -> list[bytes]:
         """Those that serve the most go first, so that the others are served meanwhile."""
         worth, parts = self._neighbours.worth, []
-        long = [
-            item for item in self.items.values() if item.long and self._is_ripe(item, LONG_HOLD_S)
-        ]
+        long = [item for item in self.items.values() if item.long]
         if budget > 0:
             long.sort(key=lambda item: (not item.entry.is_stream, worth(item.needy | item.asked)))
         while long and budget > 0:
             item = self.items.pop(long.pop().entry.slot)
-            if self._is_needed(item, WORTH_SENDING_LONG):
+            if self._is_needed(item, WORTH_SENDING):
                 parts.append(self._part(item, item.entry.steps_from(*item.start)))
                 budget -= len(parts[-1])
         self.backlog = bool(long)
         return parts
-
-    def _is_ripe(self, item: _Item, hold_s: float) -> bool:
-        """One that would serve few lets those go first that serve more."""
-        shortfall = 1 - self._neighbours.worth(item.needy) / FULL_WORTH
-        return bool(item.asked) or self._io.now - item.since >= hold_s * shortfall
 
     def _is_needed(self, item: _Item, least_worth: float) -> bool:
         """This craft may only have caught up with the others. One with no mirror cannot read it."""

@@ -1,0 +1,58 @@
+"""This craft's version vector as its neighbours mirror it: a chain of changes, and its repair."""
+
+from collections import OrderedDict
+from math import inf
+from random import Random
+
+from wakemap.replication.spread import frames
+from wakemap.replication.spread.vectors import Vector
+from wakemap.replication.state.replica import Replica
+
+_LOGGED_CHANGES = 12
+_SNAPSHOT_LASTS_S = 5.0
+
+
+class Shown:
+    def __init__(self, random: Random) -> None:
+        self.vector = Vector.empty(-1 - random.getrandbits(31))
+        self.ranks = [0]
+        """Of each slot, in the frames that follow the vector."""
+        self._changes = OrderedDict[int, tuple[bytes, int]]()
+        """By base: each encoded, and the tag that it leads to."""
+        self._resend: dict[int, bytes] = {}
+        self._snapshot = -inf, b"", 0
+        self._snapshot_wanted = False
+
+    def advance(self, replica: Replica) -> bytes:
+        """The encoded change up to what the replica holds now."""
+        base = self.vector.tag
+        pull, self.vector = self.vector.pull_to(replica.keys, replica.epochs, replica.marks)
+        self.ranks = self.vector.next_places()
+        change = frames.encode_part(frames.Change(base, pull.names, pull.counts))
+        self._changes[base] = change, self.vector.tag
+        if len(self._changes) > _LOGGED_CHANGES:
+            self._changes.popitem(last=False)
+        return change
+
+    def on_lost(self, tag: int | None) -> None:
+        self._resend |= (changes := self._since(tag))
+        self._snapshot_wanted |= not changes and tag != self.vector.tag
+
+    def take_repairs(self, now: float) -> list[bytes]:
+        """One snapshot serves for a while, so that the pieces of several sendings add up."""
+        parts, self._resend = [*self._resend.values()], {}
+        if self._snapshot_wanted:
+            made_at, _, tag = self._snapshot
+            if now - made_at > _SNAPSHOT_LASTS_S or tag not in (self.vector.tag, *self._changes):
+                snapshot = frames.Snapshot(self.vector.tag, *self.vector.packed())
+                self._snapshot = now, frames.encode_part(snapshot), snapshot.tag
+            parts += [self._snapshot[1], *self._since(self._snapshot[2]).values()]
+            self._snapshot_wanted = False
+        return parts
+
+    def _since(self, tag: int | None) -> dict[int, bytes]:
+        """The changes from that vector to the newest, by base."""
+        changes: dict[int, bytes] = {}
+        while tag is not None and tag in self._changes and tag not in changes:
+            changes[tag], tag = self._changes[tag]
+        return changes
