@@ -59,5 +59,10 @@ week's last night is a poor map of the whole week, by 0.7 nats.
 - Allowing more patience to what has had few vessels kept half of a scatter awake for six hours, since
   two rows minutes apart looked like a timetable. Pauses within ten minutes no longer earn it.
 - Pulses took a batch for an instant. Batches that span five minutes then showed 2.5 times the traffic.
+- Ten more seeds of the recipes found two faults that the first had hidden. Rows that changed
+  component made their new cells look fresh, which kept some scatter awake. And a clock's return
+  from three hours ahead was learned as a silence. After scattered positions the answered water is
+  still up to 1.9 times the lane's own on some seeds, from edge cells that vessels keep awake. Without
+  dormant cells it was 150 times.
 - A ferry's first pause cannot be told from a closure, nor from ten bad minutes: each is a silence of
   about twelve times the flow's life. We let it be dormant once.

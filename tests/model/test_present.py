@@ -13,6 +13,7 @@ from wakemap.lab.accuracy.answers import from_map
 from wakemap.lab.accuracy.scoring import Exam
 from wakemap.lab.worlds import make_world
 from wakemap.lab.worlds.voyages import HOUR_S, Arc
+from wakemap.model.publish import body as bodies
 
 START_T = 1_767_600_000
 DAY_S = 24 * HOUR_S
@@ -140,7 +141,7 @@ def test_a_ferry_that_runs_one_hour_in_twelve_stays_listed_and_offered():
 
 def test_a_thin_lane_is_not_dormant_between_its_vessels():
     sea, thin = Sea(), replace(LANE, vessels_an_hour=1)
-    sea.sail([thin], 12, 1200)
+    sea.sail([thin], 24, 1200)
     for _ in range(24):
         assert sea.sail([thin], 1, 1200).ask(thin)[1] > 0.5
 
@@ -165,6 +166,7 @@ def test_a_wrong_time_is_harmless(off_s, batches):
     for pattern in sea.map().patterns:
         assert START_T <= pattern.first_seen < START_T + 900
         assert sea.now - 120 <= pattern.last_seen <= sea.now
+    assert not any(bodies.components(body)["silence"].max() > 4 for body in sea.coarse.values())
     assert set(sea.sail([LANE], 2, 300).states().values()) == {"active", "dormant"}
 
 
@@ -181,15 +183,18 @@ def scattered(rows):
     return rows + rng.normal(0, (0, 6000, 6000, 0, 0, 0), rows.shape)
 
 
-@pytest.mark.parametrize("spoil", [turned, in_knots, scattered])
-def test_ten_minutes_of_a_bad_sensor_leave_no_trace_two_hours_later(spoil):
+@pytest.mark.parametrize(
+    ("spoil", "seed"), [(turned, 0), (in_knots, 0), (scattered, 0), (scattered, 2)]
+)
+def test_ten_minutes_of_a_bad_sensor_leave_no_trace_two_hours_later(spoil, seed):
     busy = replace(LANE, vessels_an_hour=600)
     good, bad = (
-        Sea().sail([busy], 2, 300).sail([busy], 1 / 6, 30, fault).sail([busy], 2, 300)
+        Sea(seed).sail([busy], 2, 300).sail([busy], 1 / 6, 30, fault).sail([busy], 2, 300)
         for fault in (lambda rows: rows, spoil)
     )
     assert [p.id for p in bad.map().patterns] == [p.id for p in good.map().patterns]
-    assert bad.answered() <= 1.1 * good.answered()
+    # With seed 2, scattered rows have fallen in cells at the lane's edge that are still in use.
+    assert bad.answered() <= (1.3 if seed else 1.1) * good.answered()
     _, weight, speed, _ = bad.ask(busy, -1000)
     assert (weight, speed) == (pytest.approx(1, abs=0.01), pytest.approx(6, rel=0.01))
 

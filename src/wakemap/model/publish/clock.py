@@ -24,6 +24,9 @@ class Clock(msgspec.Struct):
     """The time that has passed since then."""
     span_s: int = 0
     """From the batch's first row to its last."""
+    paused_t: int = 0
+    pause_s: int = 0
+    """The start and length of the last leap ahead that was taken for time passing."""
     doubted: int = 0
     """1 if the last batch was far ahead, -1 if it was far behind."""
 
@@ -56,4 +59,8 @@ class Clock(msgspec.Struct):
         if side or leap > 0:
             self.now = last
             self.elapsed_s = leap if 0 < leap <= settings.LONGEST_SILENCE_S else 0
-            self.since = max(self.since + leap - self.elapsed_s, 0)
+            # A leap back shows that the pause, as far as it goes, was a wrong clock.
+            undone_s = min(self.pause_s, max(-leap, 0))
+            self.since = max(self.since + leap - self.elapsed_s + undone_s, 0)
+        if side:
+            self.paused_t, self.pause_s = self.before, self.elapsed_s

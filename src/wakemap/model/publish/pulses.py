@@ -62,7 +62,8 @@ def patience_s(longest_s: Floats, arrivals: Floats | Ints) -> Floats:
 
 def longest_s(longest: Floats, last_t: Floats, clock: Clock) -> Floats:
     """The longest silence of what is seen again now. A pause of the whole stream is none."""
-    silent = clock.before - last_t
+    paused = (last_t <= clock.paused_t) & (clock.paused_t < clock.before)
+    silent = min(clock.before, clock.now) - last_t - clock.pause_s * paused
     faded = longest - min(clock.elapsed_s, MOST_S) / _FORGETTING
     return np.maximum(faded, silent.clip(0) * (silent <= settings.LONGEST_SILENCE_S))
 
@@ -115,6 +116,11 @@ class Pulses(msgspec.Struct):
         own[:, _FADING] += seconds[ids, None] * shares
         own[:, _SECONDS] += seconds[ids]
         self.table[ids] = own.clip(0)
+
+    def backdate(self, last_t: Floats) -> None:
+        """A component that began with earlier rows was not seen later than those, by id."""
+        times = self.table[:, _FIRST_T : _LAST_T + 1]
+        np.minimum(times, last_t[:, None], out=times, where=last_t[:, None] > 0)
 
     def merge(self, source: int, target: int) -> None:
         gone, kept = self.table[source], self.table[target]

@@ -186,6 +186,8 @@ class Statistics:
         self._observed, self._moved = [], []
         state.pulse.observe(new_s := _seconds(keys[:fresh], sums[:fresh]), clock)
         tree.add(keys, sums, fresh, clock)
+        if len(keys) > fresh:
+            state.pulse.backdate(tree.last_seen())
         speeds = tree.speeds()
         state.uncut_m += float(np.abs(sums[:, 3:5]).max())
         due = len(tree.waiting) >= _RECUT_BATCHES or state.uncut_m >= _RECUT_M

@@ -62,6 +62,12 @@ class Tree(msgspec.Struct):
         """By id."""
         return np.bincount(self.ids, self.table[:, 0], MAX_COMPONENTS).astype(float)
 
+    def last_seen(self) -> Floats:
+        """By id."""
+        latest = np.zeros(MAX_COMPONENTS)
+        np.maximum.at(latest, self.ids, self.table[:, _LAST_T])
+        return latest
+
     def cells(self) -> rounding.Rows:
         """In a body's order."""
         rows = self.rows[self.table[:, 0] > 0]
@@ -80,6 +86,8 @@ class Tree(msgspec.Struct):
         if free.any():
             new = np.unique(nodes[free])
             self._replace(new[:0], new, np.zeros((len(new), moments.CELL_SUMS)), clock.now)
+            if free[fresh:].any():
+                self._inherit(keys[fresh:], nodes[fresh:], free[fresh:], sums[fresh:, 0] < 0)
         added = np.hstack([sums, sums[:, _MOTION]])
         added[fresh:, _FADING] = 0
         added[:, -3:] *= clock.recent_share
@@ -138,8 +146,7 @@ class Tree(msgspec.Struct):
         One cell's silence says little, so those that fell silent together are judged together.
         """
         ids, last_t = self.ids, self.table[:, _LAST_T]
-        latest = now * overdue.astype(float)
-        np.maximum.at(latest, ids, last_t)
+        latest = np.where(overdue, now, self.last_seen())
         latest[REST] = 0
         track_m, awake = np.hypot(*self.table[:, 3:5].T), self.rows[:, rounding.DORMANT] == 0
         passes = track_m / rounding.size_m(self.rows)
@@ -169,6 +176,20 @@ class Tree(msgspec.Struct):
             levels = np.where(keys[:, 0] >> ID_SHIFT == REST, moments.DEPTH, fits.sum(axis=1))
             nodes[free] = _node(keys[:, 0], levels)
         return nodes, free
+
+    def _inherit(
+        self, keys: Ints, nodes: Ints, new: NDArray[np.bool_], leaving: NDArray[np.bool_]
+    ) -> None:
+        """New cells that earlier rows move into were seen when the cells that those leave were."""
+        leaves, at = keys & (1 << ID_SHIFT) - 1, self.nodes.searchsorted(nodes)
+        leaving = leaving & (keys >> ID_SHIFT != REST)
+        order = leaves[leaving].argsort(kind="stable")
+        left, sources = np.append(leaves[leaving][order], _NO_KEY), at[leaving][order]
+        source = left.searchsorted(leaves)
+        heirs = new & (left[source] == leaves)
+        seen = self.table[sources[source[heirs]], _LAST_T:]
+        self.table[at[heirs], _LAST_T] = 0
+        np.maximum.at(self.table[:, _LAST_T:], at[heirs], seen)
 
     def _round(self, at: Ints) -> None:
         at = at[self.table[at, 0] >= EMPTY_SECONDS]
