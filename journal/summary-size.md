@@ -131,6 +131,15 @@ that were off were mended, and young cells' gradients were rounded twice as coar
 **Where the bits are** on `fields12`: two thirds in cells, of which a change takes 46 bits and a new
 one 45. Counts are down from 27 bits a step to under one.
 
+Beside 0.2.0 on a new seed (51, six sectors), in bytes. `patch` ran on a loaded machine.
+
+| | 0-10 s | 10-60 s | 60-300 s | 300-900 s | Whole | `patch` |
+|---|---|---|---|---|---|---|
+| `fields12`, 0.2.0 | 45 | 10.4 | 8.8 | 6.3 | 1,372 | 3.0 µs |
+| Format 2 | 40 | 5.5 | 4.6 | 2.4 | 991 | 3.3 µs |
+| `mixed`, 0.2.0 | 18 | 5.2 | 3.9 | 3.2 | 409 | 1.5 µs |
+| Format 2 | 17 | 3.7 | 2.6 | 1.8 | 285 | 1.3 µs |
+
 **What failed.**
 
 - *Wider dead-bands* soon stop paying: most cells are sent again because their slope has moved, and

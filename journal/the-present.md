@@ -34,7 +34,7 @@ The largest error was not in the pulses. An acceleration of 1% a minute reads as
 0.17 m/s a kilometre along every track, which tilts the whole lane.
 
 Before the last two rows, four new seeds with 24 craft at 1,200 s gave 1.42, 1.10, 0.96 and 1.31 times
-the central learner's error.
+the central learner's error. With all rows, four more (41 to 44) gave 0.81, 0.81, 0.85 and 1.05.
 
 ## New York
 
