@@ -75,6 +75,8 @@ None of these was built. Each fell to an argument, or to the chances above.
 | Flights: 2.9 streams a craft after 400, and rising | A spare stream, won in the background, had live keepers, and so failed in a power cut like the one in use. And each lost disk took a resignation with it | Keepers resign from a stream that its craft has left, also one that they know only from gossip |
 | Flights | A stream that was made because one keeper was off began with three voters | Only if no voters answered either |
 | A mutant that survived | Just after a boot, every card looks fresh. A stream on an island took the whole fleet as voters | Voters stay as they are for 9 s after a boot or a cut |
+| Flights on radios: 2.64 a craft after 402, and 7 in a corner | A claim's patience ran out while the craft had one neighbour. When a second came, a new stream won the race | Patience runs only while keepers can be had: 2.08 after 402, and 3 at most |
+| Storm 61438, on radios | After slow replies, a neighbour's old address stayed up for over 30 s, and a claim never turned to the cards | The new address is taken after 3 s, and any unanswered question goes on the card |
 | Reading the power-cut scenario | Without the old wait for a keeper, an old disk could answer before its keepers had booted | They get 8 s if the neighbours have just booted too |
 
 ## The models
@@ -117,3 +119,17 @@ every promise over 100,038 batches. All agreed 9.3 s after the pause, and 9.7 s 
 followed the power cut. Streams were 1.07 a craft, and 1.70 after the power cut. All 37 scenarios kept
 every promise on 12 craft. Restarts there took up to 8.8 s to save; in simulation they take 2.75 s at worst, as before.
 
+
+| Streams a craft, with a quarter always off | Flights in all | Power cuts, lost disks | Mean | Most |
+|---|---|---|---|---|
+| `python -m wakemap.lab.dst --seed 11 --flights 1000 --off-s 80`, 16 craft | 1,000 | 27, 50 | 2.12, from flight 200 on | 3 |
+| The same with `--craft 25 --neighbours 12`, stopped early | 504 | 9, 21 | 2.12 | 3 |
+| `wakemap chaos quarter-off --craft 16 --seconds 20 --rounds 28 --seed 6`, real craft | 112 | 2, 2 | 2.56 | |
+
+Craft were off for 80 or 20 s there, since 1,000 flights of 20 minutes take hours. That makes it likelier
+that a keeper goes off in the 15 s before it resigns. There is no hard bound: each run of power cuts or
+partitions that blocks all of a craft's streams at once adds one.
+
+Storms 60000 to 61999 ran at 4bc345f, and broke no promise of safety. One missed its fresh save (61438,
+above). After the mends, 80000 to 80599 ran at ff7dba9. In one, 80489, a craft on the air had not repaired
+a long gap within 30 s.
