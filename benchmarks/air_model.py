@@ -126,8 +126,10 @@ class Node:
             self.feed = feed, number + 1
         else:
             self.air.counts[f"{outcome.state} replies"] += 1
-            self.feed = None if outcome.state != "refused" else self.feed
-            del self.backlog[: outcome.state == "pending"]
+            # A batch can wait for a keeper that is off. A real sensor goes on with a new feed.
+            leaves = outcome.state == "pending" and self.air.o["off"] > 0
+            self.feed = None if leaves or outcome.state == "absent" else self.feed
+            del self.backlog[:leaves]
         self.go_on(0.001 if outcome.state in ("saved", "absent") else 0.2)
 
     def go_on(self, after_s):
@@ -314,7 +316,7 @@ def main(changes, **o):
         click.echo("  " + ", ".join(f"{k} {n / o['craft']:.0f}" for k, n in sent.most_common(6)))
     for report in reports:
         report()
-    click.echo(f"{sum(len(node.backlog) > 2 for node in air.nodes if node.craft)} craft are behind")
+    click.echo(f"{sum(len(node.backlog) for node in air.nodes if node.craft)} batches are unsaved")
 
 
 if __name__ == "__main__":

@@ -119,3 +119,20 @@ def test_damaged_frames_are_refused_or_harmless_to_the_next():
     assert refused
     fleet.clock.run(5)
     fleet.save(reader)
+
+
+def test_a_gap_that_grows_past_the_log_and_into_another_term_is_repaired():
+    fleet = chain(6, reach=5)
+    deaf, origin = fleet.hosts[5], fleet.hosts[0]
+    wants = deaf.craft._radio._wants
+    wants.due, due = (lambda *_: []), wants.due
+    deaf.craft.replica.offer_steps, offer = (lambda *_: False), deaf.craft.replica.offer_steps
+    deaf.craft.replica.offer_whole, offer_whole = (lambda _: None), deaf.craft.replica.offer_whole
+    fleet.save(origin)
+    fleet.clock.run(3)
+    fleet.restart(origin)
+    for _ in range(128):  # The low bits of its mark come round again.
+        fleet.save(origin, within_s=15)
+    wants.due, deaf.craft.replica.offer_steps = due, offer
+    deaf.craft.replica.offer_whole = offer_whole
+    assert spreads(fleet, 8)

@@ -67,34 +67,24 @@ class Wants:
             _MOST_NEAR if spare else _MOST_NEAR_WHEN_FULL,
             _MOST_FAR * (spare or not caught_up),
         )
+        far_patience_s = _FAR_PATIENCE_S * caught_up
         for key, lack in list(self.lacks.items()):
             if not self._replica.lacks(key, *lack.version):
                 del self.lacks[key]
                 continue
-            if now < lack.due_at:
+            if now < lack.due_at or not (near or far):
                 continue
             entry = self._replica.entries.get(key)
-            # From some other epoch, the low bits of its mark may go on naming the wrong steps.
-            astray = entry is None or (
-                lack.tries >= _STEPS_TRIES and entry.epoch != lack.version[0]
-            )
-            is_far = (
-                astray
-                or not 0 <= lack.version[1] - (entry.mark if entry else 0) <= 2 * LOGGED_STEPS
-            )
-            if not (far if is_far else near) or (
-                is_far and caught_up and now - lack.since < _FAR_PATIENCE_S
-            ):
-                continue
             if not (able := [n for n in helpers if n.is_ahead(key, entry)]):
                 del self.lacks[key]
                 continue
+            # A newcomer needs everything, and more than one helper can send.
             helper = able[(lack.tries + (0 if caught_up else key % 251)) % len(able)]
-            asked[helper.craft][helper.their_slots[key]] = (
-                _NOWHERE
-                if is_far or entry is None
-                else _place(entry, helper.version(key)[0]) | _INSISTS * (lack.tries > 1)
-            )
+            place = _place(entry, helper.version(key), lack.tries)
+            is_far = place == _NOWHERE
+            if not (far if is_far else near) or (is_far and now - lack.since < far_patience_s):
+                continue
+            asked[helper.craft][helper.their_slots[key]] = place
             near, far = near - (not is_far), far - is_far
             lack.tries += 1
             lack.due_at = now + (_FAR_RETRY_S if is_far else RETRY_S) * (1 if spare else 3)
@@ -120,8 +110,13 @@ class Wants:
         return found
 
 
-def _place(entry: Entry, their_epoch: int) -> int:
-    return entry.mark & _LOW | _EARLIER * (entry.epoch != their_epoch)
+def _place(entry: Entry | None, theirs: tuple[int, int], tries: int) -> int:
+    epoch, mark = theirs
+    if entry is None or not 0 <= mark - entry.mark <= 2 * LOGGED_STEPS:
+        return _NOWHERE
+    if entry.epoch != epoch and tries >= _STEPS_TRIES:  # Its low bits may name another epoch's.
+        return _NOWHERE
+    return entry.mark & _LOW | _EARLIER * (entry.epoch != epoch) | _INSISTS * (tries > 1)
 
 
 def _pack(places: dict[int, int]) -> bytes:
