@@ -1,0 +1,78 @@
+# The journal
+
+One entry for each design decision: the problem, the options with their numbers, and what failed. An entry
+records its own time, so its figures and file names may be older than the code. [The manual](../README.md#documentation)
+has today's.
+
+## The job, and how it is measured
+
+- [The job and its number](the-job.md)
+- [The baseline](baseline.md)
+- [How the benchmark measures](benchmark-method.md)
+- [Every measured run](results.md)
+- [Ablations](ablations.md)
+- [Many craft on one machine](many-craft-on-one-machine.md)
+- [On separate machines](separate-machines.md)
+- [How accuracy is judged](judging-accuracy.md)
+- [Accuracy on unseen seeds: every run](accuracy-results.md)
+
+## Learning
+
+- [Which pattern a row belongs to](assignment.md)
+- [A learner in Python that stays right for years](learning.md)
+- [A fold that does little](fold-cost.md)
+- [Going on from the body alone](resuming.md)
+- [Saved means in the model](three-resolutions.md)
+- [The fine body, and an oracle for weights](fine-bodies.md)
+- [A few bytes a batch](summary-size.md)
+- [The present](the-present.md)
+- [The posterior: local nodes, and the slope of speed within tracks](speed-within-tracks.md)
+
+## Patterns and answers
+
+- [Joining pieces into patterns](joining.md)
+- [The thirteenth field, and patterns in several places](split-fields.md)
+- [A fuse that costs what changed](incremental-fuse.md)
+- [The posterior in Python, absorbed recursively](recursive-posterior.md)
+- [The cost of a velocity query](query-cost.md)
+- [Which patterns are offered at a point, and where none is](shares-and-known-water.md)
+- [Real traffic: parts, and the edge of known water](real-traffic.md)
+- [New York: short of 0.3 nats](new-york-density.md)
+- [Flow lines](flow-lines.md)
+
+## Saving
+
+- [Replicate summaries through fixed keepers](replication.md)
+- [Terms: a stream that outlives its keepers](terms.md)
+- [When an added craft may keep batches](admission.md)
+- [Near or random keepers](near-keepers.md)
+- [How the client retries](client-retries.md)
+
+## Spreading and links
+
+- [Pull gossip](gossip.md)
+- [Push, pull or both, in real craft](push-or-pull.md)
+- [Gossip in waves](waves.md)
+- [Gossip on a craft that is short of processor time](short-of-processor-time.md)
+- [One-hop broadcast](broadcast.md)
+- [Encrypted datagrams, not TLS over TCP](links.md)
+- [TLS 1.3 for the handshake, and sender keys for broadcast](handshake.md)
+- [Fleets on awkward networks](forming-fleets.md)
+
+## Faults
+
+- [Deterministic simulation of the replication core](simulation.md)
+- [Checking the promises on real processes](chaos.md)
+- [Timings under faults, in releases 0.1.0 and 0.2.0](fault-timings.md)
+
+## Sensors, the map and operations
+
+- [Reading real files](feed-reading.md)
+- [Feeding a file again without counting it twice](feed-ledger.md)
+- [Counting a vessel once when many craft hear it](shared-ais.md)
+- [The map and the demo](map-and-demo.md)
+- [What the map says about the fleet, and how it is shared](what-the-map-says.md)
+- [What HTTP and the ledger cost](http-and-ledger-costs.md)
+- [What a careless caller costs a craft](callers-costs.md)
+- [What clients trust, and an authority that forgets](trust-and-restoring.md)
+- [Reviewing the node and the fleet's commands](review-of-the-node.md)
