@@ -1,8 +1,13 @@
 """Real craft with `--radio`: they need no route or seed, say why they hear nobody, and retire."""
 
+import socket
+
 import pytest
 from calls import eventually, rows
 from machines import Machines
+
+from wakemap.node import bell
+from wakemap.node.ciphers import FRAME
 
 HOSTS = "10.7.0.1", "10.7.0.2", "10.7.0.3"
 RADIO = "--radio", "air"
@@ -29,6 +34,22 @@ def fit(lan, *machines):
     for machine in machines:
         plug_in(lan, machine)
         lan.sh(machine, f"ip link set air up; ip address add 10.9.{machine}.1/32 dev air")
+
+
+@pytest.mark.parametrize("audience", [[], [8], [263], [263, 1, 2, 3, 4, 5], [1, 2, 3, 4, 5, 263]])
+def test_the_bell_rings_only_for_its_craft(audience):
+    frame = bytes([FRAME + len(audience)]) + bytes([0 if audience else 7]) * 20
+    assert bell.without_hints(hinted := bell.with_hints(frame, audience)) == frame
+    with socket.socket(type=socket.SOCK_DGRAM) as ringer:
+        bell.tune(ringer, 263)
+        ringer.bind(("127.0.0.1", 0))
+        ringer.sendto(hinted, ringer.getsockname())
+        ringer.settimeout(5 if 263 in audience else 0.1)
+        try:
+            rang = ringer.recv(1) == b""
+        except TimeoutError:
+            rang = False
+    assert rang == (263 in audience)
 
 
 def test_radios_that_come_late_go_and_have_no_routes(lan):

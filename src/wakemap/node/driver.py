@@ -33,6 +33,8 @@ _CHECKPOINT_EVERY_S = 15.0
 _RETRY_COMMIT_S = 0.25
 _OVERLOADED_LAG_S = 0.15
 _NOTABLE_LAG_S = 0.01
+_READ_EVERY_S = 0.05
+"""Of a radio. A save does not wait for it: see `bell`."""
 _TIMER_SLACK_S = 0.001  # The loop rounds to milliseconds, and an early tick does nothing.
 
 log = logging.getLogger(__name__)
@@ -61,6 +63,7 @@ class Driver:
         self._stopping = Event()
         self._timer: asyncio.Handle | None = None
         self._timer_at = inf
+        self._read_at = self._io.now if radio else inf
         self._running = False
         self._failure: asyncio.Future[None] = self._loop.create_future()
         self.after_step: Callable[[], None] = lambda: None
@@ -103,7 +106,10 @@ class Driver:
                 self._radio.broadcast(frame, audience, io.now)
 
     def _set_timer(self) -> None:
-        at = max(self.craft.tick_at, min(self._io.now, self._timer_at))
+        at = max(
+            min(self.craft.tick_at, self._read_at + _READ_EVERY_S),
+            min(self._io.now, self._timer_at),
+        )
         if self.lag_s > _NOTABLE_LAG_S:  # Only ticks measure it, so it must not be left stale.
             at = min(at, self._timer_at, self._io.now + TICK_S)
         if at != self._timer_at and self._running:
@@ -122,7 +128,7 @@ class Driver:
         if direct := self._direct:
             self._loop.add_reader(direct.socket, self._on_datagrams, direct)
         if radio := self._radio:
-            listening = self._loop.create_task(radio.listen(partial(self._on_frames, radio)))
+            listening = self._loop.create_task(radio.listen(partial(self._on_addressed, radio)))
         self._running = True
         self._advance(self.craft.tick)
         try:
@@ -163,16 +169,19 @@ class Driver:
                 self._send(farewell=True)
         self._after_receiving()
 
-    def _on_frames(self, radio: Radio) -> None:
+    def _on_addressed(self, radio: Radio) -> None:
+        self._read_frames(radio)
+        self._after_receiving()
+
+    def _read_frames(self, radio: Radio) -> None:
         craft, now = self.craft, time.monotonic()
-        self._io.now = now
+        self._io.now = self._read_at = now
         roster = cast(SignedRoster, craft.replica.entries[ROSTER_KEY].register)
         for sender, source, frame, vouched in radio.receive(now, roster.signed):
             try:
                 craft.receive_frame(sender, source, frame, vouched)
             except Exception as error:
                 radio.reject(source, error, now)
-        self._after_receiving()
 
     def _after_receiving(self) -> None:
         self._send()  # Before the chores: another craft is waiting.
@@ -187,6 +196,8 @@ class Driver:
         self.lag_s += (min(late_s, 0.4) - self.lag_s) * 0.3
         self._io.strain_s += (min(late_s, _OVERLOADED_LAG_S) - self._io.strain_s) * 0.1
         self._timer_at = inf
+        if self._radio:  # First, since what others have sent need not be sent again.
+            self._read_frames(self._radio)
         self._advance(self.craft.tick)
 
     def _commit_forever(self) -> None:

@@ -1,4 +1,4 @@
-"""A radio of short range: one socket, bound to its interface, that needs no route.
+"""A radio of short range: a socket, bound to its interface, that needs no route.
 
 Frames go to the limited broadcast address. Handshakes, keys and a retired craft's farewell go by
 unicast, to where a frame came from. The interface may come late, go, or change its address.
@@ -10,17 +10,20 @@ import fcntl
 import socket
 import time
 from collections.abc import Callable, Collection, Iterator
+from contextlib import ExitStack, suppress
 from math import inf
 
 from wakemap.credentials import RADIO_PORT, Bundle
 from wakemap.errors import WakemapError
-from wakemap.node import addresses
-from wakemap.node.port import DATAGRAMS_PER_WAKE, Port, header_bytes
+from wakemap.node import addresses, bell
+from wakemap.node.port import Port, header_bytes
 from wakemap.node.sessions import is_broadcast
 
-_EVERYONE = addresses.join("255.255.255.255", RADIO_PORT)
+_BROADCAST = "255.255.255.255"
+_EVERYONE = addresses.join(_BROADCAST, RADIO_PORT)
 _HEADER_BYTES = header_bytes("0.0.0.0")
 _LONGEST_BYTES = 1 << 16  # A farewell is a whole roster.
+_MOST_AT_ONCE = 512
 _LOOK_EVERY_S = 1.0
 _QUIET_AFTER_S = 5.0
 _SIOCGIFADDR = 0x8915
@@ -33,23 +36,23 @@ class Radio(Port):
         super().__init__(bundle)
         self.interface = interface
         self.on_roster: Callable[[bytes], None] = lambda signed: None
+        self._craft = bundle.craft
         self._socket: socket.socket | None = None
+        self._opened = ExitStack()
         self._bound: tuple[int, str] | None = None
         """The interface's index and address."""
         self._buffer = memoryview(bytearray(_LONGEST_BYTES))
         self._fault = ""
         self._heard = -inf, ""
 
-    async def listen(self, on_readable: Callable[[], None]) -> None:
-        """Keeps the socket on the interface, until cancelled."""
-        loop = asyncio.get_running_loop()
+    async def listen(self, on_addressed: Callable[[], None]) -> None:
+        """Keeps the socket on the interface, until cancelled. Call `receive` regularly too."""
         try:
             while True:
                 if (found := self._find()) != self._bound:
                     self._close()
-                    if found and (opened := self._open()):
-                        self._socket, self._bound, self._fault = opened, found, ""
-                        loop.add_reader(opened, on_readable)
+                    if found:
+                        self._open(found, on_addressed)
                 await asyncio.sleep(_LOOK_EVERY_S)
         finally:
             self._close()
@@ -66,23 +69,34 @@ class Radio(Port):
             }.get(error.errno or 0, str(error))
             return None
 
-    def _open(self) -> socket.socket | None:
-        opened = socket.socket(type=socket.SOCK_DGRAM)
+    def _open(self, found: tuple[int, str], on_addressed: Callable[[], None]) -> None:
+        def ring() -> None:
+            with suppress(OSError):
+                ringer.recv(1)
+            on_addressed()
+
+        both = [self._opened.enter_context(socket.socket(type=socket.SOCK_DGRAM)) for _ in "12"]
+        main, ringer = both
         try:
-            opened.setblocking(False)
-            opened.setsockopt(socket.SOL_SOCKET, socket.SO_BINDTODEVICE, self.interface.encode())
-            opened.setsockopt(socket.SOL_SOCKET, socket.SO_BROADCAST, 1)
-            opened.bind(("", RADIO_PORT))
+            for each in both:
+                each.setblocking(False)
+                each.setsockopt(socket.SOL_SOCKET, socket.SO_BINDTODEVICE, self.interface.encode())
+            main.setsockopt(socket.SOL_SOCKET, socket.SO_BROADCAST, 1)
+            main.bind(("", RADIO_PORT))
+            for each in both:  # Only now, so that a second craft on this radio is refused.
+                each.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+            bell.tune(ringer, self._craft)
+            ringer.bind((_BROADCAST, RADIO_PORT))
         except OSError as error:
             self._fault = f"cannot listen on UDP port {RADIO_PORT}: {error.strerror}"
-            opened.close()
-            return None
-        return opened
+            return self._close()
+        loop = asyncio.get_running_loop()
+        loop.add_reader(ringer, ring)
+        self._opened.callback(loop.remove_reader, ringer)
+        self._socket, self._bound, self._fault = main, found, ""
 
     def _close(self) -> None:
-        if self._socket:
-            asyncio.get_running_loop().remove_reader(self._socket)
-            self._socket.close()
+        self._opened.close()
         self._socket = self._bound = None
 
     def _emit(self, address: str, packet: bytes) -> None:
@@ -95,7 +109,8 @@ class Radio(Port):
                 self._fault = "it is down" if down else f"cannot send: {error.strerror}"
 
     def broadcast(self, frame: bytes, audience: Collection[int], now: float) -> None:
-        self._emit(_EVERYONE, self.sessions.seal_broadcast(frame, audience, now))
+        sealed = self.sessions.seal_broadcast(frame, audience, now)
+        self._emit(_EVERYONE, bell.with_hints(sealed, audience))
 
     def receive(self, now: float, roster: bytes) -> Iterator[tuple[int, str, bytes, bool]]:
         """Each frame that has arrived: its craft, its source, itself, and whether it is vouched.
@@ -105,7 +120,7 @@ class Radio(Port):
         if not (self._socket and self._bound):
             return
         read, own, sessions = self._socket.recvfrom_into, self._bound[1], self.sessions
-        for _ in range(DATAGRAMS_PER_WAKE):
+        for _ in range(_MOST_AT_ONCE):
             try:
                 size, (host, port) = read(self._buffer)
             except OSError:
@@ -119,7 +134,7 @@ class Radio(Port):
                 if not is_broadcast(packet):
                     if farewell := sessions.receive(address, packet, now):
                         self.on_roster(farewell[1])
-                elif opened := sessions.open_broadcast(address, packet, now):
+                elif opened := sessions.open_broadcast(address, bell.without_hints(packet), now):
                     yield opened[0], address, opened[1], opened[2]
                 else:
                     sessions.bid_farewell(address, roster, now)
