@@ -33,8 +33,6 @@ _CHECKPOINT_EVERY_S = 15.0
 _RETRY_COMMIT_S = 0.25
 _OVERLOADED_LAG_S = 0.15
 _NOTABLE_LAG_S = 0.01
-_READ_EVERY_S = 0.05
-"""Of a radio. A save does not wait for it: see `bell`."""
 _TIMER_SLACK_S = 0.001  # The loop rounds to milliseconds, and an early tick does nothing.
 
 log = logging.getLogger(__name__)
@@ -63,7 +61,6 @@ class Driver:
         self._stopping = Event()
         self._timer: asyncio.Handle | None = None
         self._timer_at = inf
-        self._read_at = self._io.now if radio else inf
         self._running = False
         self._failure: asyncio.Future[None] = self._loop.create_future()
         self.after_step: Callable[[], None] = lambda: None
@@ -107,7 +104,7 @@ class Driver:
 
     def _set_timer(self) -> None:
         at = max(
-            min(self.craft.tick_at, self._read_at + _READ_EVERY_S),
+            self.craft.tick_at,
             min(self._io.now, self._timer_at),
         )
         if self.lag_s > _NOTABLE_LAG_S:  # Only ticks measure it, so it must not be left stale.
@@ -175,7 +172,7 @@ class Driver:
 
     def _read_frames(self, radio: Radio) -> None:
         craft, now = self.craft, time.monotonic()
-        self._io.now = self._read_at = now
+        self._io.now = now
         roster = cast(SignedRoster, craft.replica.entries[ROSTER_KEY].register)
         for sender, source, frame, vouched in radio.receive(now, roster.signed):
             try:
@@ -196,7 +193,7 @@ class Driver:
         self.lag_s += (min(late_s, 0.4) - self.lag_s) * 0.3
         self._io.strain_s += (min(late_s, _OVERLOADED_LAG_S) - self._io.strain_s) * 0.1
         self._timer_at = inf
-        if self._radio:  # First, since what others have sent need not be sent again.
+        if self._radio:  # Frames wait for a tick, unless they ring the `bell`.
             self._read_frames(self._radio)
         self._advance(self.craft.tick)
 
