@@ -39,7 +39,8 @@ def fit(lan, *machines):
 @pytest.mark.parametrize("audience", [[], [8], [263], [263, 1, 2, 3, 4, 5], [1, 2, 3, 4, 5, 263]])
 def test_the_bell_rings_only_for_its_craft(audience):
     frame = bytes([FRAME + len(audience)]) + bytes([0 if audience else 7]) * 20
-    assert bell.without_hints(hinted := bell.with_hints(frame, audience)) == frame
+    hinted = bell.with_hints(frame, audience)
+    assert bell.without_hints(hinted) == frame
     with socket.socket(type=socket.SOCK_DGRAM) as ringer:
         bell.tune(ringer, 263)
         ringer.bind(("127.0.0.1", 0))
