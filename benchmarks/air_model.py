@@ -23,7 +23,7 @@ from wakemap.replication import Codec, Craft, Effects, Folded, Settings, provisi
 from wakemap.replication.spread import airtime, broadcast, frames, letters, relay, wants
 from wakemap.roster import Roster
 
-SECTORS, BOOT_S, FSYNC_S, FOLD_S, TAG_BYTES = 16, 8, 0.002, 0.006, 6
+SECTORS, BOOT_S, FSYNC_S, FOLD_S, TAG_BYTES = 16, 8, 0.002, 0.006, 7
 PREAMBLE_S, SLOT_S = 0.0003, 0.00005
 
 

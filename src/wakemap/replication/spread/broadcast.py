@@ -111,8 +111,10 @@ class Broadcasting(Part):
         self._frame_at = now + FRAME_EVERY_S * self._crowding() * random.uniform(0.7, 1.3)
         budget, tag = self._airtime.budget(now), self._shown.vector.tag
         parts = self._letters.take(now, self._airtime.share, random.uniform(0.7, 1.3))
-        asked = [*self._lost(now), *self._wants.due(now, caught_up, self._airtime.spare)]
-        plain = list(map(frames.encode_part, asked))
+        asks: list[frames.Lost | frames.Wants] = [*self._lost(now)]
+        asks += self._wants.due(now, caught_up, self._airtime.spare)
+        parts += [(frames.encode_part(ask), [ask.craft]) for ask in asks]  # A tag wakes its reader.
+        plain: list[bytes] = []
         if budget > 0:
             plain += (repairs := self._shown.take_repairs(now))
             budget -= sum(map(len, repairs))
