@@ -120,7 +120,7 @@ def test_the_native_neighbours_are_those_of_a_dense_search():
 
 
 def test_pieces_that_adopted_one_id_long_ago_stay_together():
-    both = line() + line(veer_deg=25)
+    both = line() + line(speed=9)
     assert len(set(groups(both, DAY_S))) == 2
     assert len(set(groups(both, DAY_S, adopted=7))) == 1
     assert len(set(groups(both, 60, adopted=7))) == 2

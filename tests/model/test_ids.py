@@ -36,16 +36,16 @@ def test_an_adopted_id_outlives_the_piece_that_gave_it():
 
 
 def test_both_sides_of_a_partition_adopt_their_own_id_and_still_become_one():
-    west = Fleet(name="w").watch([lane((1, 8), (10, 8), vessels=90)], range(0, 7200, 120))
-    east = Fleet(name="e", seed=1).watch([lane((10, 8), (19, 8))], range(0, 7200, 120))
+    west = Fleet(name="w").watch([lane((1, 8), (10, 8), vessels=40)], range(0, 7200, 120))
+    east = Fleet(name="e", seed=1).watch([lane((10, 8), (19, 8))], range(600, 7200, 120))
     for side in west, east:
         adopt(side, 7200)
-    (busier,), (other,), healed = ids(west.bodies), ids(east.bodies), west.bodies | east.bodies
+    (older,), (other,), healed = ids(west.bodies), ids(east.bodies), west.bodies | east.bodies
     (joined,) = fuse(healed).patterns
-    assert (joined.id, joined.aliases[0]) == (busier, other)
+    assert (joined.id, joined.aliases[0]) == (older, other)
     east.bodies = healed
     adopt(east, 7201)
-    assert fuse(healed).resolve(other).id == busier
+    assert fuse(healed).resolve(other).id == older
 
 
 def test_of_two_parts_with_one_id_the_larger_keeps_it():
@@ -85,6 +85,16 @@ def test_craft_adopt_in_turn_every_ten_minutes_and_after_any_long_wait():
         firsts.add(due[0])
     assert len(firsts) == 5
     assert min(firsts) > 100
+
+
+def test_only_a_small_fleet_adopts_often_while_it_is_young():
+    (body,) = Fleet(1).watch([EAST], range(1)).bodies.values()
+    times = START_T + np.arange(100.0)
+    small, large = (
+        sum(model.adoption_is_due("a", body, t, t + 1, streams) for t in times)
+        for streams in (12, 300)
+    )
+    assert (small > 10, large) == (True, 0)
 
 
 def test_an_estuary_fed_a_day_at_a_time_has_few_whole_and_lasting_patterns():

@@ -29,7 +29,8 @@ class Adoption:
         if sector is None or time.monotonic() < self._rested_at:
             return ()
         before, self._last_t = sector.last_t if self._last_t is None else self._last_t, t
-        if not model.adoption_is_due(name, body, before, t):
+        streams = sum(bool(summary.body) for summary in self._craft.replica.summaries.values())
+        if not model.adoption_is_due(name, body, before, t, streams):
             return ()
         began_s = time.thread_time()
         try:

@@ -121,7 +121,9 @@ class _Shard:
         old = self._replica.get(stream, b"")
         hint = model.Hint(model.fleet_stamp(self._replica.values()))
         before_t, self._last_t[index] = self._last_t[index], float(batch.t.max())
-        if old and model.adoption_is_due(stream, old, before_t, self._last_t[index]):
+        if old and model.adoption_is_due(
+            stream, old, before_t, self._last_t[index], len(self._replica)
+        ):
             if (side := id(self._replica)) not in self._maps:
                 self._maps[side] = self._fuser.fuse(self._replica)
             hint = model.Hint(hint.stamp, adopted=self._maps[side].adoptions(stream))

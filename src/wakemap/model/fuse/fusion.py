@@ -74,16 +74,18 @@ class _Joined:
     def _describe(self, index: int) -> Pattern:
         parts, at = self.parts, self.pieces.at[self.names.members[index]]
         records, boxes = parts.records, parts.boxes[at]
-        seconds, _, _, east_m, north_m = map(math.fsum, parts.sums[at, :5].T.tolist())
-        track_m = math.fsum(self.pieces.track_m[self.names.members[index]].tolist())
+        # By rows, since the weights of coarse cells lag.
+        own, rows = self.names.members[index], records["count"][at] + 1.0
+        columns = 1, self.pieces.speed[own], *self.pieces.flow.velocity[:, own]
+        total, speed, east, north = (math.fsum((rows * column).tolist()) for column in columns)
         last_seen = float(self.present.last_seen[index])
         return Pattern(
             id=names.text(self.names.ids[index]),
             measurements=sum(records["count"][at].tolist()),
             aliases=tuple(map(names.text, self.names.aliases(index))),
             extent=tuple(np.r_[boxes[:, :2].min(0), boxes[:, 2:].max(0)].round().tolist()),
-            speed_m_s=round(track_m / seconds, 2),
-            course_deg=round(math.degrees(math.atan2(east_m, north_m)) % 360, 1) % 360,
+            speed_m_s=round(speed / total, 2),
+            course_deg=round(math.degrees(math.atan2(east, north)) % 360, 1) % 360,
             first_seen=min(float(records["first_t"][at].min()), last_seen),
             last_seen=last_seen,
             state="dormant" if self.present.dormant[index] else "active",

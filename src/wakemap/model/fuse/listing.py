@@ -63,7 +63,9 @@ def _is_sailed(pieces: Pieces, stream: Ints, groups: Ints) -> NDArray[np.bool_]:
     )
     x, y, squares, needed, n = _means(groups, n, x, y, xx + yy, needed, n)
     length_m = np.sqrt(12 * np.maximum(squares - x * x - y * y, 0))
-    often = (np.bincount(groups, pieces.track_m) > needed * length_m) | (n > 2 * needed.clip(8))
+    # Half a pass is allowed for what coarse cells hold back.
+    passes = np.bincount(groups, pieces.track_m) / (length_m + 1) + 0.5
+    often = (passes > needed) | (n > 2 * needed.clip(8))
     return often & (length_m > settings.SHORTEST_M)
 
 

@@ -21,10 +21,13 @@ from wakemap.model.learn.moments import Ints
 from wakemap.model.publish import body as bodies
 
 MAX_ALIASES = 8
-ADOPT_EVERY_S, _YOUNG_S = 600, 120
+ADOPT_EVERY_S, _YOUNG_S, _EARLY_S = 600, 120, 6
+_FEW_STREAMS = 48
 _ID_BYTES = 5
-_NEWCOMERS = 0.1
+_NEWCOMERS = 0.03
 """The vote, for their pattern's oldest stamp, of pieces that have adopted no id."""
+_SENIORITY = 3
+"""The weight of that stamp among a pattern's ids: of two like sides, the older keeps its id."""
 
 
 class Names:
@@ -49,17 +52,20 @@ class Names:
         """Each pattern's pieces, oldest first."""
         self._components = [pieces.at[own] for own in self.members]
 
-        adopted, votes = pieces.adopted[by_age], pieces.track_m[by_age]
+        adopted, votes = pieces.adopted[by_age], parts.records["count"][pieces.at[by_age]] + 1.0
         own = np.array([next(self._given(k)) for k in range(len(found))], np.int64)
         choice = np.where(adopted > 0, adopted, own[self.labels[by_age]])
         votes = np.where(adopted > 0, votes, _NEWCOMERS * votes)
         patterns, names, votes = sum_by_pair(self.labels[by_age], choice, votes)
+        ballots = np.c_[patterns, names]
         self._claims: dict[int, int] = {}
         """Each id that was voted for, and the pattern that voted for it most."""
+        for pattern, name in ballots[np.argsort(-votes, kind="stable")].tolist():
+            self._claims.setdefault(name, pattern)
         self.ids = [0] * len(found)
-        falling = np.argsort(-votes, kind="stable")
-        for pattern, name in zip(patterns[falling].tolist(), names[falling].tolist(), strict=True):
-            if self._claims.setdefault(name, pattern) == pattern and not self.ids[pattern]:
+        votes *= np.where(names == own[patterns], _SENIORITY, 1)
+        for pattern, name in ballots[np.argsort(-votes, kind="stable")].tolist():
+            if self._claims[name] == pattern and not self.ids[pattern]:
                 self.ids[pattern] = name
         for pattern in [k for k, name in enumerate(self.ids) if not name]:  # The lesser of a split.
             self.ids[pattern] = next(n for n in self._given(pattern) if n not in self._claims)
@@ -94,16 +100,18 @@ class Names:
             yield (name := _hashed(name.to_bytes(_ID_BYTES), parts.keys[parts.stream[at]]))
 
 
-def adoption_is_due(stream: str, body: bytes, before_t: float, t: float) -> bool:
+def adoption_is_due(stream: str, body: bytes, before_t: float, t: float, streams: int = 1) -> bool:
     """Whether a batch of time `t`, after one of `before_t`, should carry `FleetMap.adoptions`.
 
-    By the rows' time, so that a file's next day begins with one however fast it is fed. Each stream
-    has its own phase, and none adopts from the map of its first two minutes.
+    By the rows' time, so that a file's next day begins with one however fast it is fed, and each
+    stream has its own phase. A young map of large sectors has near ties that would flicker, so
+    where there are few `streams`, and a fuse is cheap, the first two minutes have many.
     """
-    first_s = _YOUNG_S + _hashed(b"", stream) % (ADOPT_EVERY_S - _YOUNG_S)
-    since_t = int(bodies.header(body)["since_t"])
-    turns = {(abs(each - since_t) - first_s) // ADOPT_EVERY_S for each in (before_t, t)}
-    return len(turns) > 1
+    phase, since_t = _hashed(b"", stream), int(bodies.header(body)["since_t"])
+    ages_s = np.abs([before_t - since_t, t - since_t])
+    turns = (ages_s - _YOUNG_S - phase % (ADOPT_EVERY_S - _YOUNG_S)) // ADOPT_EVERY_S
+    early = (ages_s.clip(max=_YOUNG_S) - phase % _EARLY_S).clip(0) // _EARLY_S
+    return bool(turns[0] != turns[1] or (1 < streams <= _FEW_STREAMS and early[0] != early[1]))
 
 
 @lru_cache(maxsize=4096)

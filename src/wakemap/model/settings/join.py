@@ -66,10 +66,10 @@ BRANCH_GAP = 16
 """The odds against open flanks that face, across this many squared widths of water."""
 
 # Time.
-LOYALTY = 40
-LOYAL_M = 50_000
-"""Odds gained by close pieces that adopted one id: half, once a vessel could have sailed this far.
-So a young map can still mend its mistakes, and an old one keeps its ids."""
+LOYALTY = 60
+LOYAL_M = 75_000
+"""Odds gained by close pieces that adopted one id: a tenth at first, and half once a vessel could
+have sailed this far. So a young map can mend its mistakes, and an old one keeps its ids."""
 CLOSED_S = 3600
 """A piece that fell silent this long before another began is its friend only where they overlap."""
 
@@ -105,6 +105,6 @@ VAGUE_SPREAD = 0.34
 """A piece of few vessels is taken to be this large, in space and as a share of its speed."""
 SHORTEST_M = 1000
 """A shorter group is a manoeuvre at a berth, or a hot spot of false returns."""
-PASSES = 16
+PASSES = 18
 HEADWAY_M = 8000
 """A pattern needs at most so many passes, or a vessel in every so many metres."""
