@@ -112,3 +112,33 @@ The state is the atoms, their sums by leaf, the tables and the statistics, as ar
 It is 1.4 MB on `fields12` after 1,000 s, and takes 3 ms to write out. The atoms' sums are 0.7 MB of
 that. Single precision would halve them, but a cell that loses nearly all its rows would keep the
 rounding error as its variance.
+
+A lost disk counted the vessels in sight again, so three became six, and a listed pattern. For 64
+batches a resumed piece now has the greater of the two counts. Resuming every 90 s raised the RMSE by
+3 to 23% in four worlds.
+
+## Results
+
+The whole model, without a network.
+
+| Run | 0.2.0 | Now |
+|---|---|---|
+| 22 kinds, new seeds 31 to 33, 36 craft, at 120 and 300 s: exact sets of 128 | 94 | 106 |
+| The same: RMSE, geometric mean, m/s | 0.182 | 0.173 |
+| The same: ids that later resolved to nothing | 3 | 10 |
+| `radar` at 0.5 m/s and 20 m, seeds 41 to 43: RMSE over the central learner's | 3.3 to 7.5 | 1.0 to 1.3 |
+| `radar`, up to 1.2 m/s and 50 m, seeds 1 to 6: the same, geometric mean | 7.1 | 2.1 |
+| `radar`: coverage of 95% regions | 0.97 to 0.99 | 0.95 to 0.97 |
+| `fold_cost.py fields12 --age 200`: mean and p99, ms | 1.3, 3.3 | 2.8, 7.5 |
+
+In the harsher radar worlds, what is left is mostly two flows joined as one, and two of six list a
+false pattern. Two of the six have about twice the central error with a clean sensor too.
+
+One steady lane had one pattern and one id on each of 360 days, and four curved lanes had four (4 hours
+of traffic a day, for 360 days). Both runs came before the join was rebuilt; after it, the same held
+for 360 days of 3 hours and 30 days of 8.
+
+With twelve lanes replaced in turn, 977 of 1,000 new ones were found (reports each 90 s, no adoption),
+and the state stayed under 4.5 MB. Twelve or thirteen were listed only about half of the time. Mostly
+it was eleven, and once five. In the one case looked at, two running lanes that met head to tail had
+been joined.
