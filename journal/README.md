@@ -31,6 +31,7 @@ has today's.
 ## Patterns and answers
 
 - [Joining pieces into patterns](joining.md)
+- [The join in Python, on real harbours, with ids that last](the-join-in-python.md)
 - [The thirteenth field, and patterns in several places](split-fields.md)
 - [A fuse that costs what changed](incremental-fuse.md)
 - [The posterior in Python, absorbed recursively](recursive-posterior.md)
