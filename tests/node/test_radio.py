@@ -72,10 +72,14 @@ def test_radios_that_come_late_go_and_have_no_routes(lan):
     caller = lan.caller(HOSTS[0])
     status, fleet, _ = lan.at_hub(lambda: caller.get("/v1/fleet"))
     assert status == 200 and [craft["host"] for craft in fleet["craft"]] == [None] * 3
-    metrics = lan.at_hub(lambda: caller.get("/metrics"))[1].decode()
-    values = dict(line.rsplit(" ", 1) for line in metrics.splitlines() if line[0] != "#")
-    assert float(values['wakemap_radio_bytes_total{direction="received"}']) > 1000
-    assert float(values["wakemap_neighbours"]) == 2
+
+    def metric(name):
+        lines = lan.at_hub(lambda: caller.get("/metrics"))[1].decode().splitlines()
+        return float(dict(line.rsplit(" ", 1) for line in lines if line[0] != "#")[name])
+
+    assert metric('wakemap_radio_bytes_total{direction="received"}') > 1000
+    # A craft is not counted from when its address changes until it answers there.
+    eventually(lambda: metric("wakemap_neighbours") == 2, within_s=10)
 
 
 def test_a_craft_with_a_radio_and_a_direct_link_joins_the_two(lan):
