@@ -97,7 +97,7 @@ def test_a_lane_that_slows_is_followed_within_its_own_margin(new_streams):
         _, weight, speed, variance = sea.ask(LANE, along_m)
         assert weight > 0.9
         assert abs(speed - 5.1) < min(0.03 * 5.1, 2.45 * np.sqrt(variance))
-    assert sea.ask(LANE, period="all")[2] == pytest.approx(5.9, rel=0.02)
+    assert sea.ask(LANE, period="all")[2] == pytest.approx(5.93, rel=0.01)
     assert [p.speed_m_s for p in sea.map().patterns] == [pytest.approx(5.1, rel=0.03)]
 
 
@@ -115,9 +115,31 @@ def test_a_lane_that_reverses_goes_dormant_and_reopens_under_its_id():
 
 
 def test_a_lane_that_closes_leaves_empty_water():
-    sea = Sea().sail([LANE], 6, 600).sail([], 2)
+    odd = replace(LANE, speed_m_s=11, vessels_an_hour=0.4)
+    sea = Sea().sail([LANE, odd], 6, 600).sail([], 2)
     assert (sea.map().patterns, sea.answered()) == ([], 0)
     assert sea.map().other == sea.rows()
+
+
+def test_a_lane_with_pauses_in_its_history_weighs_little_once_it_reverses():
+    sea = Sea().sail([LANE], 6, 600).sail([], 3, 600).sail([LANE], 6, 600)
+    assert 0 < sea.sail([replace(LANE, course=LANE.course + np.pi)], 2).ask(LANE)[1] < 0.05
+
+
+@pytest.mark.parametrize("drains", [True, False], ids=["the lane closes", "the sensor fails"])
+def test_a_craft_that_falls_silent_still_watches_if_it_saw_its_vessels_leave(drains):
+    sea, states = Sea(), []
+    for _ in range(2):
+        rows = LANE.voyages(sea.rng, 3 * HOUR_S, 30)
+        rows = rows[drains | (rows[:, 0] < 3 * HOUR_S)]
+        for minute in np.unique(rows[:, 0] // 120):
+            sea.fold("lone", rows[rows[:, 0] // 120 == minute] + sea.now * TIME)
+        for _ in range(90):
+            sea.now += 200
+            sea.fold("far", np.array([[sea.now, 30_000, 30_000, 0, 0, 1]]))
+        states += sea.states().values()
+    # By the second time, such a pause is in its history.
+    assert states == ["dormant" if drains else "active", "active"]
 
 
 def test_a_lane_stays_where_no_craft_watches_any_more():
@@ -129,8 +151,7 @@ def test_a_lane_stays_where_no_craft_watches_any_more():
 
 def test_a_ferry_that_runs_one_hour_in_twelve_stays_listed_and_offered():
     sea, ferry = Sea(), replace(CROSSING, vessels_an_hour=12)
-    sea.sail([LANE, ferry], 1, 600).sail([LANE], 11, 600)
-    for _ in range(2):
+    for _ in range(3):
         name = sea.sail([LANE, ferry], 1, 600).ask(ferry)[0]
         assert name
         for hours in (2, 9):
@@ -220,3 +241,14 @@ def test_speeds_are_followed_through_a_tide():
     # `central_rmse` gives 0.119 here, and takes half a minute.
     assert now.rmse_m_s < 1.5 * 0.119 < long_run.rmse_m_s
     assert now.mean_coverage > 0.85
+
+
+def test_a_batch_that_spans_minutes_dates_each_lane_by_its_first_row():
+    learner, rng = model.Learner(), np.random.default_rng(0)
+    lanes = [replace(arc, vessels_an_hour=30).voyages(rng, 1200, 60) for arc in (LANE, CROSSING)]
+    lanes[1] += 900 * TIME
+    rows = np.vstack(lanes) + START_T * TIME
+    rows = rows[rows[:, 0].argsort()]
+    body = learner.fold(Batch(*np.ascontiguousarray(rows.T[:5]), rows[:, 5].astype(np.int64)))
+    first_seen = sorted(p.first_seen - START_T for p in model.Fuser().fuse({"a": body}).patterns)
+    assert first_seen == pytest.approx([lane[:, 0].min() for lane in lanes], abs=1)

@@ -105,6 +105,7 @@ class Learner:
         self._count(home[rows.atom])
         changed = self._refile(home, earlier, splits)
         atom, leaves, sums = paths.entries(rows.atom, rows.z, seconds, rows.runs)
+        statistics.date(home[rows.atom], batch.t)
         statistics.observe(home[atom], leaves, sums)
         memory.trails.add(atom, leaves, sums)
         self._settle()

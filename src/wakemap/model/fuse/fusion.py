@@ -153,7 +153,7 @@ class FleetMap:
         def drift(pattern: int, x: Floats, y: Floats) -> tuple[Floats, Floats, float]:
             return joined.present.speed(among_all[pattern], x, y)
 
-        def trust(pattern: int) -> tuple[float, float]:
+        def trust(pattern: int) -> tuple[float, float, bool]:
             return joined.present.trust(among_all[pattern])
 
         known = self.period, joined.bodies, labels, ids, ages_s, rates

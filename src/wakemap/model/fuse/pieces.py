@@ -33,7 +33,7 @@ class Labelled(NamedTuple):
     """For each component of each body: a cell's seconds times this are the vessels to expect."""
     drift: Callable[[int, Floats, Floats], tuple[Floats, Floats, float]] | None
     """`Present.speed`, by index into `ids`. The long run has none."""
-    trust: Callable[[int], tuple[float, float]]
+    trust: Callable[[int], tuple[float, float, bool]]
     """`Present.trust`, likewise."""
 
 

@@ -13,6 +13,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from wakemap.area import Floats
+from wakemap.model.learn import moments
 from wakemap.model.learn.moments import Ints
 from wakemap.model.publish import body as bodies
 from wakemap.model.publish import pulses
@@ -52,8 +53,9 @@ class Present:
         """`sums` (c, 15) are of the cells. `labels` has each one's pattern, or a negative."""
         heads = np.frombuffer(b"".join([b[: bodies.HEADER.itemsize] for b in held]), bodies.HEADER)
         self._records, self._sums, self._labels = records, sums, labels
-        self._watch = _watch(heads)
         self._stream = np.arange(len(heads)).repeat(heads["components"])
+        totals = [np.bincount(self._stream, n, len(heads)) for n in pulses.vessels(records)[:2]]
+        self._watch = _watch(heads, pulses.has_drained(*np.array(totals, float)))
         self._changes: dict[int, tuple[Floats, _Change | None]] = {}
         listed, count = labels >= 0, int(labels.max(initial=-1)) + 1
         self.last_seen = np.zeros(count)
@@ -61,8 +63,10 @@ class Present:
 
         # Those pieces whose water was watched since a pattern's last vessel vote, by their weight.
         self._until_t = self._watch.until_t[self._stream]
-        self._patience_s = pulses.patience_s(pulses.silence_s(records), records["vessels"])
-        silent_s = (self._until_t - np.append(self.last_seen, 0)[labels.clip(-1)])[listed]
+        life_s = records["last_t"] - records["first_t"]
+        self._patience_s = pulses.patience_s(pulses.silence_s(records), records["vessels"], life_s)
+        self._silent_s = (self._until_t - np.append(self.last_seen, 0)[labels.clip(-1)]) * listed
+        silent_s = self._silent_s[listed]
         votes = np.where(silent_s > self._patience_s[listed], 1, -1) * sums[listed, 0]
         votes *= silent_s > settings.LEAST_SILENCE_S
         self.dormant: NDArray[np.bool_] = np.bincount(labels[listed], votes, count) > 0
@@ -93,8 +97,9 @@ class Present:
         now = np.average(speed * np.exp(self.speed(pattern, x, y)[0]), weights=kept)
         return float(now / np.average(speed, weights=usual))
 
-    def trust(self, pattern: int) -> tuple[float, float]:
-        """Factors on the weight of its cells, and on that of their slopes within tracks.
+    def trust(self, pattern: int) -> tuple[float, float, bool]:
+        """Factors on the weight of its cells, and on that of their slopes within tracks. Then
+        whether any of its water was watched by one stream after another.
 
         Coarse cells' weights lag, and the pulses tell by how much. A change of speed in time looks
         like a slope. Had it been even, it would be 2 log(speed now / long run's) / age a second.
@@ -103,7 +108,9 @@ class Present:
         change2 = np.mean(self.speed(pattern, *self._shape[0][at].T)[0] ** 2)
         age_s = max(self.last_seen[pattern] - self._records["first_t"][at].min(), 1)
         fuller = self._seconds[at].sum() / self._sums[at, 0].sum()
-        return float(fuller), float(1 / (1 + 4 * change2 / (age_s * settings.STEADY_PER_S) ** 2))
+        steadiness = 1 / (1 + 4 * change2 / (age_s * settings.STEADY_PER_S) ** 2)
+        others_s = (self._watch.water_s - self._watch.own_s)[self._stream[at]]
+        return float(fuller), float(steadiness), bool(others_s.max() > settings.RECENT_S)
 
     @cached_property
     def _drifted(self) -> Floats:
@@ -145,13 +152,33 @@ class Present:
         turnover = np.maximum(1, self._window_s * speed / length_m)
         vessels = _believed(share * recent * turnover, self._usual * turnover) / turnover
         vessels = np.where(share > 0.9, _believed(now, vessels), vessels)
+        # A pattern that only pauses by its timetable is not expected as if it ran.
+        missed = self._usual * speed / length_m * (self._silent_s - settings.LEAST_SILENCE_S)
+        vessels *= np.interp(missed, settings.MISSED_VESSELS, (1, settings.PAUSED_TRAFFIC))
         gone = np.append(self.dormant, False)[self._labels.clip(-1)]
         # A pattern's piece is judged by its own stream, and only if the pattern goes on without it.
         last_seen = np.append(self.last_seen, 0)[self._labels.clip(-1)]
         until_t = np.minimum(last_seen, watch.last_t[self._stream])
         silent_s = np.where(self._labels < 0, self._until_t, until_t) - records["last_t"]
-        gone |= (silent_s > self._patience_s) & (records["vessels"] >= settings.TELLING_VESSELS)
+        late = silent_s > self._patience_s
+        gone |= self._stragglers(late & (self._labels < 0), gone)
+        gone |= late & (records["vessels"] >= settings.TELLING_VESSELS)
         return np.where(gone, 0, np.maximum(vessels, settings.LEAST_TRAFFIC * self._usual))
+
+    def _stragglers(self, late: NDArray[np.bool_], dormant: NDArray[np.bool_]) -> NDArray[np.bool_]:
+        """Those of the `late` that are a few odd vessels of a dormant piece of their stream."""
+        at, others, (xy, _, length_m, _) = (
+            np.flatnonzero(late),
+            np.flatnonzero(dormant),
+            self._shape,
+        )
+        first, last = (self._stream[others].searchsorted(self._stream[at] + k) for k in (0, 1))
+        odd, lane = at.repeat(last - first), others[moments.runs(first, last - first)]
+        own_m, lane_m = (self._sums[some, 3:5] @ (1, 1j) for some in (odd, lane))
+        alike = np.abs(np.angle(own_m * lane_m.conj())) < 0.5
+        alike &= np.hypot(*(xy[odd] - xy[lane]).T) < length_m[lane] / 2
+        alike &= np.abs(own_m) < settings.LEAST_TRAFFIC * np.abs(lane_m)
+        return np.bincount(odd, alike, len(late)) > 0
 
     @cached_property
     def _window_s(self) -> Floats:
@@ -196,7 +223,8 @@ class Present:
         return knots, _Change(recently + onward * fast.mean, fast.cov)
 
 
-def _watch(heads: NDArray[np.void]) -> _Watch:
+def _watch(heads: NDArray[np.void], drained: NDArray[np.bool_]) -> _Watch:
+    """A stream that has `drained` is taken to watch on, with nothing to send."""
     last_t, since_t = heads["last_t"], np.minimum(heads["since_t"], heads["last_t"])
     # A few clocks that run ahead do not move the present.
     wrong = min(len(heads) // 16, _MOST_WRONG_CLOCKS)
@@ -207,6 +235,7 @@ def _watch(heads: NDArray[np.void]) -> _Watch:
     gap_s = np.maximum(since_t[other] - last_t[own], since_t[own] - last_t[other])
     own, other = (side[gap_s <= settings.LONGEST_SILENCE_S] for side in (own, other))
     until_t, first_t, own_s = last_t.copy(), since_t.copy(), last_t - since_t + 1
+    until_t[drained] = until_t[drained].clip(present_t)
     np.maximum.at(until_t, own, np.minimum(last_t[other], present_t))
     np.minimum.at(first_t, own, since_t[other])
     in_all_s = own_s + np.bincount(own, own_s[other], len(heads)).astype(np.int64)

@@ -54,10 +54,19 @@ def silence_s(records: NDArray[np.void]) -> Floats:
     return SILENCE_S * (rounding.power(records["silence"], 2) - 1)
 
 
-def patience_s(longest_s: Floats, arrivals: Floats | Ints) -> Floats:
-    """The silence that is far longer than history makes likely. Few arrivals say little."""
+def patience_s(longest_s: Floats, arrivals: Floats | Ints, life_s: Floats | float = 0) -> Floats:
+    """The silence that is far longer than history makes likely. Few arrivals say little, and if
+    they are too far apart for one episode, they may be the first run of a timetable."""
     doubt_s = 40 * np.maximum(longest_s - settings.EPISODE_S, 0) / np.maximum(arrivals, 1)
-    return np.maximum(settings.LEAST_SILENCE_S, 2 * longest_s + doubt_s)
+    first_run = (arrivals < settings.RUN_VESSELS) & (life_s > 3 * settings.EPISODE_S)
+    least_s = np.where(first_run, settings.FIRST_PAUSE_S, settings.LEAST_SILENCE_S)
+    return np.maximum(least_s, 2 * longest_s + doubt_s)
+
+
+def has_drained(now: Floats, recent: Floats) -> NDArray[np.bool_]:
+    """Whether a stream with so many vessels in all has seen them leave. A sensor that fails does
+    so with its usual number in sight. The root of a Poisson count has a deviation of a half."""
+    return (4 * now < recent) & (2 * (np.sqrt(recent) - np.sqrt(now)) > settings.TRAFFIC_SIGMAS)
 
 
 def longest_s(longest: Floats, last_t: Floats, clock: Clock) -> Floats:
@@ -88,8 +97,17 @@ class Pulses(msgspec.Struct):
 
     def overdue(self, arrivals: Ints, clock: Clock) -> NDArray[np.bool_]:
         """By id: whether it has been silent for far longer than its history makes likely."""
-        late = clock.now - self.table[:, _LAST_T] > patience_s(self.table[:, _SILENCE], arrivals)
+        first_t, last_t, longest = self.table[:, _FIRST_T:].T
+        late = clock.now - last_t > patience_s(longest, arrivals, last_t - first_t)
         return late & (self.table[:, _SECONDS] > 0)
+
+    def wait(self, gap_s: float, clock: Clock) -> None:
+        """A gap before the next batch is a silence of the last traffic, if it was seen to go."""
+        if settings.LEAP_S < gap_s <= settings.LONGEST_SILENCE_S:
+            now, recent = self.table[:, _FADING].sum(axis=0) / self._spans_s(clock)
+            last = self.table[:, _LAST_T] > clock.now - settings.RECENT_S
+            last &= has_drained(now, recent)
+            self.table[last, _SILENCE] = self.table[last, _SILENCE].clip(gap_s)
 
     def tick(self, clock: Clock, fade: Floats) -> None:
         self.table[:, _FADING] *= fade
@@ -105,6 +123,12 @@ class Pulses(msgspec.Struct):
         own[:, _LAST_T] = clock.now
         own[:, :3] += seconds[ids, None] * (1, 1, clock.recent_share)
         self.table[ids] = own
+
+    def begin(self, ids: Ints, t: Floats, clock: Clock) -> None:
+        """A component that is born in a long batch began with its first row there."""
+        first_t, start_t = self.table[:, _FIRST_T], max(clock.now - clock.span_s, clock.since)
+        born = first_t[ids] <= clock.now  # Or else the clock has gone back.
+        np.minimum.at(first_t, ids[born], t[born].clip(start_t))
 
     def move(self, seconds: Floats, clock: Clock) -> None:
         """Adds or takes earlier vessel time. It is as recent as the rest of its component's."""

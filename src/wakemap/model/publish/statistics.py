@@ -1,6 +1,6 @@
 """A stream's recursively updated statistics, and the fine body that has all of them.
 
-For each batch the learner calls `weigh`, `cover`, `observe` with all its rows, and `publish`.
+For each batch the learner calls `weigh`, `cover`, `date`, `observe` and `publish`.
 """
 
 from typing import Self
@@ -81,6 +81,7 @@ class Statistics:
         )
         self._observed: list[tuple[Ints, Floats]] = []
         self._moved: list[tuple[Ints, Floats]] = []
+        self._dated: tuple[Ints, Floats] = np.zeros(0, np.int64), np.zeros(0)
         if fine:
             state.pulse.resume(records, state.tree.seconds(), state.clock)
             ids = state.tree.ids
@@ -133,6 +134,7 @@ class Statistics:
         if batch.track is None:
             state.untracked += (seconds * [np.ones(len(batch)), batch.vx, batch.vy]).sum(axis=1)
         self._widen(np.array([batch.x, batch.y]))
+        state.pulse.wait(float(batch.t.min()) - state.clock.now, state.clock)
         state.clock.tick(batch.t)
         fade = np.exp(-state.clock.elapsed_s / pulses.MEMORY_S)
         state.tree.tick(state.clock, fade)
@@ -142,6 +144,10 @@ class Statistics:
     def observe(self, ids: Ints, leaves: Ints, sums: Floats) -> None:
         """Absorbs the sums of new rows."""
         self._observed.append((_keys(ids, leaves), sums))
+
+    def date(self, ids: Ints, t: Floats) -> None:
+        """Takes note of each new row's component and time."""
+        self._dated = ids, t
 
     def add(self, ids: Ints, leaves: Ints, sums: Floats) -> None:
         """Absorbs the sums of earlier rows, whose negatives take them out of where they were."""
@@ -185,6 +191,7 @@ class Statistics:
         keys, sums = map(np.concatenate, zip(*self._observed, *self._moved, strict=True))
         self._observed, self._moved = [], []
         state.pulse.observe(new_s := _seconds(keys[:fresh], sums[:fresh]), clock)
+        state.pulse.begin(*self._dated, clock)
         tree.add(keys, sums, fresh, clock)
         if len(keys) > fresh:
             state.pulse.backdate(tree.last_seen())

@@ -54,6 +54,10 @@ LONGEST_SILENCE_S = 8 * 86_400
 """A timetable has no longer pause. Beyond it, a flow had closed or a clock was wrong."""
 LEAST_SILENCE_S = 1800
 """Nothing is dormant sooner."""
+FIRST_PAUSE_S = 12 * 3600
+"""Nor is a flow sooner than this, if it outlasted three episodes"""
+RUN_VESSELS = 32
+"""with fewer vessels than these: a ferry's first run, which has yet to show its timetable."""
 EPISODE_S = 600
 """What happens within this time may be one event: a convoy, or a sensor's fault."""
 TELLING_M = 10_000
@@ -64,6 +68,10 @@ TRAFFIC_SIGMAS = 3.0
 """Traffic is taken to be as usual until it is off by this many standard deviations."""
 LEAST_TRAFFIC = 0.02
 """The share of its usual traffic to expect of a flow that is silent, but not dormant."""
+MISSED_VESSELS = 10, 40
+PAUSED_TRAFFIC = 0.25
+"""As a silent flow misses so many vessels, its traffic falls to this share of what its pulses say.
+With less, a ferry would not be offered where it crosses a busy lane."""
 STEADY_NATS = 4.0
 """The evidence that it takes to believe in any change of speed."""
 DRIFTS = ((0.02, 0.0), (0.15, 0.0), (0.15, 0.03), (0.15, 0.1))

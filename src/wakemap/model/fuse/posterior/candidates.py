@@ -88,7 +88,7 @@ class Posterior:
         equations: Sequence[Equations],
         drift: Drift | None = None,
         land: footprints.Land | None = None,
-        trust: Callable[[int], tuple[float, float]] = lambda _: (1, 1),
+        trust: Callable[[int], tuple[float, float, bool]] = lambda _: (1, 1, False),
     ) -> None:
         """A piece's rate turns its cells' seconds into the vessels to expect in them."""
         self._pieces, self._ages_s, self._equations = pieces, ages_s, equations
@@ -188,9 +188,10 @@ class Posterior:
         for own in map(slice, starts, [*starts[1:], None]):
             index, places = int(pattern[own][0]), xy[point[own]]
             if index not in self._fields:
-                self._equations[index].update(self._pieces[index + 1], self._own(index))
-                history = self._ages_s[index], *self._trust(index)
-                self._fields[index] = Field(self._equations[index], *history)
+                (fuller, steadiness, relayed), pieces = self._trust(index), self._pieces[index + 1]
+                equations = self._equations[index]
+                equations.update(stored.by_share(pieces) if relayed else pieces, self._own(index))
+                self._fields[index] = Field(equations, self._ages_s[index], fuller, steadiness)
             speed, course, doubt, spread, disorder[own] = self._fields[index].at(places)
             if self._drift:
                 log_ratio, variance, drifted = self._drift(index, *places.T)

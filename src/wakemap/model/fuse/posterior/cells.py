@@ -3,13 +3,14 @@
 Equal pieces are equal bytes, so a set difference finds the cells that have changed.
 """
 
-from collections.abc import Iterable, Mapping
+from collections.abc import Iterable, Mapping, Sequence
 from itertools import pairwise
 
 import numpy as np
 from numpy.typing import NDArray
 
 from wakemap.area import Floats
+from wakemap.model.fuse.posterior import splines
 from wakemap.model.publish import body as bodies
 from wakemap.model.settings import posterior as settings
 
@@ -25,6 +26,8 @@ _FIELDS = {
 STORED = np.dtype([(name, "f4", shape) for name, shape in _FIELDS.items()])
 _WIDE = np.dtype([(name, "f8", shape) for name, shape in _FIELDS.items()])
 _BYTES_AT_ONCE = 100_000
+_SHARED_M = 1024.0
+"""The squares of this side are those of the cells' quadtree."""
 SLOWEST_M_S = 0.1
 
 Cells = NDArray[np.void]
@@ -61,6 +64,25 @@ def records(published: bodies.Cells) -> Cells:
         cells[name] = getattr(published, name)
     cells["reach_m"] = settings.REACH_M + published.size_m * (1 + 2 / (1 + published.passes))
     return cells
+
+
+def by_share(pieces: Sequence[bytes]) -> list[bytes]:
+    """Pieces whose cells saturate together wherever they lie on the same water.
+
+    Alone, a cell of s seconds weighs s / (1 + s / S), so a day's would hardly outweigh an hour's.
+    Where all have k times its own piece's seconds, it should weigh s / (1 + k s / S). So does
+    one of s / (1 + (k - 1) s / S) alone. k is rounded, so that pieces seldom change.
+    """
+    cells, sizes = joined(pieces).copy(), [len(piece) // STORED.itemsize for piece in pieces]
+    seconds, squares = cells["seconds"], splines.square_of(cells["mean"], _SHARED_M)
+    square = splines.distinct(squares).searchsorted(squares)
+    own = np.unique(square * len(sizes) + np.arange(len(sizes)).repeat(sizes), return_inverse=True)[
+        1
+    ]
+    k = np.bincount(square, seconds)[square] / np.bincount(own, seconds)[own]
+    k = 2 ** (np.rint(4 * np.log2(k)) / 4)
+    cells["seconds"] = seconds / (1 + (k - 1) * seconds / settings.SATURATION_S)
+    return [piece.tobytes() for piece in np.split(cells, np.cumsum(sizes)[:-1])]
 
 
 class Decoder:
