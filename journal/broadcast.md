@@ -64,10 +64,25 @@ relay, whatever the delay, because none hears the senders on the far side of its
 | 730 B/s of whole summaries between keepers | The news of a save waited behind other steps, so keepers "finished" it, again and again | Own steps go first. Keepers wait 3 s more, and stop at the next batch. Then 155 B/s |
 | At 8 km, 812 kbit/s and never fresh | Asks were not limited, and each hurried a frame | Three asks a frame while the channel is full. Frames and vectors slow down in a crowd. Then 298 kbit/s, at 150 craft |
 | At 500 kbit/s with hidden senders, 875 kbit/s offered and a tenth of the batches saved | Saves retried every 0.1 s, each keeper with its own growing letter | One shared letter; repeats back off; all of it scales with measured loss. Then 200 kbit/s, with nine in ten saved on time, at 64 craft |
+| The same channel, 522 batches behind after 65 s | Eight frames a second collided with each other | While it is lossy, frames keep 0.24 s apart. Then 123 behind. At 0.48 s, 291; tolerating 35% loss, 241 |
 
 The last case is still poor. At a third of that channel's rate, hidden senders already spoil a quarter
 of the frames, so the limit stays at its floor and steps starve. Saves go on, and the map catches up
 only when traffic eases.
+
+## Catching up is bound by the limit
+
+All that every craft needs is sent about 5.3 times on the busiest channel. At 300 craft:
+
+| Event | Bytes that all need | Least time at 470 kbit/s | In the model |
+|---|---|---|---|
+| A cold start | 300 first bodies and cards, 117 KB, beside the traffic | 17 s | Fresh again between 26 and 40 s |
+| Inputs stop | 300 settlings, 150 to 200 KB | 6 s of quiet, and 14 to 18 | 24 s |
+| A partition heals as inputs stop | 150 wholes and 150 settlings, 260 to 300 KB | 24 to 27 s | 55 s, after 66 s apart |
+
+The heal sends 1.8 times the least, since craft at different stages need different forms of one stream:
+steps, an unsettled whole, or a settled one. A higher limit would meet 30 s on fast radios, and swamp
+those of 500 kbit/s. We kept the limit.
 
 ## Waves are gone
 

@@ -8,7 +8,7 @@ the whole limit falls while much is lost.
 
 from math import exp, sqrt
 
-LIMIT_BYTES_S = 440_000 / 8
+LIMIT_BYTES_S = 425_000 / 8
 """For a channel. A fleet of over 450 craft needs, and takes, more."""
 HEADER_BYTES = 28 + 11
 MOST_LOSS = 0.24

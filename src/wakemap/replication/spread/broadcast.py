@@ -26,6 +26,7 @@ FRAME_EVERY_S = 0.25
 VECTOR_EVERY_S = 1.3
 ANSWER_WITHIN_S = 0.05
 SPARE_ACK_S = 0.04
+LOSSY_APART_S = 0.3
 _PING_EVERY_S = 5.0
 _JUST_HEARD_S = 0.5
 _LIST_EVERY_VECTORS = 4
@@ -61,7 +62,7 @@ class Broadcasting(Part):
         """By slot and start: steps that came before the one that they follow."""
         self._frames = self._vectors = self._lists_due = 0
         self._target: tuple[Neighbour, Vector, bool, float] | None = None
-        self._booted_at = self._frame_at = self._vector_at = self._tick_at = now
+        self._booted_at = self._sent_at = self._frame_at = self._vector_at = self._tick_at = now
         self._asked_for_snapshot_at = self._pinged_at = -inf
         self._spare_acks: dict[tuple[int, int, int], float] = {}
         """By version: when to send the acknowledgement, if it is not published by then."""
@@ -93,7 +94,9 @@ class Broadcasting(Part):
         return min(max(len(self._neighbours) / _USUAL_CROWD, 1), _MOST_CROWDING)
 
     def _hurry(self, within_s: float) -> None:
-        self._frame_at = min(self._frame_at, self._io.now + within_s)
+        """On a lossy channel frames keep apart, so that there are fewer to collide."""
+        apart_s = LOSSY_APART_S * (1 - self._airtime.share)
+        self._frame_at = min(self._frame_at, max(self._io.now + within_s, self._sent_at + apart_s))
 
     def tick(self, caught_up: bool, ready: bool) -> None:
         now, random = self._io.now, self._io.random
@@ -104,10 +107,12 @@ class Broadcasting(Part):
             if self._replica.version(stream) >= (epoch, n):
                 del self._spare_acks[stream, epoch, n]
             elif now >= due_at:
+                del self._spare_acks[stream, epoch, n]
                 self._hurry(0.0)
         if now < self._frame_at:
             return
         self._spare_acks.clear()
+        self._sent_at = now
         self._frame_at = now + FRAME_EVERY_S * self._crowding() * random.uniform(0.7, 1.3)
         budget, tag = self._airtime.budget(now), self._shown.vector.tag
         parts = self._letters.take(now, self._airtime.share, random.uniform(0.7, 1.3))
