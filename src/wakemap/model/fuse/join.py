@@ -31,8 +31,6 @@ _AT_ONCE = 4096
 _OPPOSED = -0.3
 """Pieces with a lesser cosine between their courses have nothing to say of each other."""
 _ANY_SPEED = 2.0
-_YOUNG = 0.1
-"""The share of their loyalty that young pieces have. They alone have it across a gap."""
 _BUSY = 16
 """Vessels, beyond which a gap grows no less likely: nobody may be watching it."""
 _AHEAD, _ASTERN, _PORT, _STARBOARD = range(4)
@@ -60,8 +58,9 @@ def links(pieces: Pieces) -> tuple[Links, Pairs]:
     far = _far_links(pieces, close.take(np.flatnonzero(odds > 0)))
     foes = np.flatnonzero(odds < 0)
     odds[foes[_head_to_tail(pieces, close.take(foes))]] = 0  # A turn is no conflict.
-    travel_m = pieces.travel_m[close.ends].min(axis=0)
-    odds += _loyalty(pieces, close) * np.maximum(travel_m / (travel_m + settings.LOYAL_M), _YOUNG)
+    ids, travel2 = pieces.adopted[close.ends], pieces.travel_m[close.ends].min(axis=0) ** 2
+    loyalty = settings.LOYALTY * travel2 / (travel2 + settings.LOYAL_M**2)
+    odds += loyalty * ((ids[0] == ids[1]) & (ids[0] > 0))
     found = _weighed(pieces, close.ends, odds, close.apart), *far
     return Links._make(np.concatenate(columns, -1) for columns in zip(*found, strict=True)), close
 
@@ -83,17 +82,10 @@ def _far_links(pieces: Pieces, friends: Pairs) -> tuple[Links, Links]:
     corners = turns & is_open[_AHEAD + (along < 0), far.ends].all(axis=0)
     corner = settings.CORNER / settings.CONCENTRATION * _cosine(pieces, far) - empty
     odds[corners] = np.maximum(odds, corner)[corners]
-    youth = _YOUNG * (1 - pieces.ripeness[far.ends].max(axis=0))
-    odds += _loyalty(pieces, far) * youth * ((odds > 0) | corners)
     flanks = far.take(np.flatnonzero(is_open[_PORT + (across < 0), far.ends].all(axis=0)))
     against = -settings.BRANCH * _abreast(pieces, flanks).astype(float)
     branches = _weighed(pieces, flanks.ends, against, 0 * flanks.apart)
     return _weighed(pieces, far.ends, odds, far.apart), branches
-
-
-def _loyalty(pieces: Pieces, pairs: Pairs) -> Floats:
-    first, second = pieces.adopted[pairs.ends]
-    return np.where((first == second) & (first > 0), float(settings.LOYALTY), 0)
 
 
 def _weighed(pieces: Pieces, ends: Ints, odds: Floats, apart: Floats) -> Links:

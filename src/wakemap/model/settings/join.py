@@ -67,9 +67,9 @@ BRANCH_GAP = 16
 
 # Time.
 LOYALTY = 60
-LOYAL_M = 75_000
-"""Odds gained by close pieces that adopted one id: a tenth at first, and half once a vessel could
-have sailed this far. So a young map can mend its mistakes, and an old one keeps its ids."""
+LOYAL_M = 50_000
+"""Odds gained by close pieces that adopted one id: half, once a vessel could have sailed this far.
+So a young map can mend its mistakes, and an old one keeps its ids."""
 CLOSED_S = 3600
 """A piece that fell silent this long before another began is its friend only where they overlap."""
 
