@@ -50,7 +50,7 @@ Taking one rule at a time out of the 385:
 Trials of seams looked useless on those maps, and I dropped them. On 98 worlds of pieces drawn from twelve
 fields, 53 then had a split field, and 22 with the trials back. After fitting it is 10, against 2 for 0.2.0.
 
-There are still 40 named constants, no fewer than before, though they now cover ids and time too.
+There are 49 named constants with those of listing and grouping, about as many as before.
 Seating has a price: a fork's rarer arm, or a like lane on the same water, is sometimes taken in.
 
 ## Ids
@@ -63,9 +63,10 @@ Seating has a price: a fork's rarer arm, or a like lane on the same water, is so
 | 50 | 0.89, 0.88 | 37 |
 
 The vote alone is not enough: the groups themselves must hold. But loyalty also keeps mistakes, so it
-starts at a tenth and grows over hours. Different ids never count against a link, or the two sides
-of a partition might stay apart. So patterns merge more readily than they split, and New York ends with 26
-when fed by days and 41 when fed at once.
+starts at nothing and grows over hours. Different ids never count against a link, or the two sides
+of a partition might stay apart. So patterns merge more readily than they split, and New York ends with 22
+when fed by days and 35 when fed at once. Fed by days, the southbound ferry and the westbound Kill Van Kull
+were one pattern in that run, and the second day kept 0.67 of the ids; the later days kept 0.84 to 0.98.
 
 Adoption is a fuse from nothing on the save's path, once in ten minutes. A background fuse could be
 late for the next day's first batch, which is the one that matters.
@@ -79,12 +80,19 @@ late for the next day's first batch, which is the one that matters.
 | No adoption, on a later publisher | 41 |
 | Each cell given one more pass in its piece's shape | 20 |
 | On a later publisher still | 35 |
-| Half a pass allowed in listing; adoption every 6 s; loyalty over gaps that already count for | 13 |
+| Half a pass allowed in listing; adoption every 6 s; loyalty over gaps that already count for (7dfcb24) | 13 |
+| **The same, with no loyalty while young** | 28 |
 
 I blamed near ties, and hysteresis did little. A plot showed the cause: one coarse cell stood at its first
 second's weight while its neighbour had twenty, so every publication moved the piece. Once that was gone,
 hysteresis did mend the rest. Loyalty over all gaps gave 10, but nothing young could split, and exact sets
 fell from 37 of 48 to 34.
+
+Then the side-by-side run showed what any young loyalty costs. On 46 worlds of 30 craft, exact sets
+fell from 38 to 33 and the RMSE rose from 0.148 to 0.183 m/s, where 0.2.0 has 36 and 0.157: the mistakes of the
+first seconds stayed. A right map matters more than a still one, so early adoption only votes on ids.
+That run's seeds, 901 and 902, thus took part in this one choice. In the last real demo no id changed lanes,
+but one lane was listed in two parts for a second, and three fragments were listed in the first two seconds.
 
 ## Cost
 
