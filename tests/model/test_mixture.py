@@ -60,6 +60,14 @@ def test_the_evidence_and_the_mean_from_fifteen_sums_are_a_dense_gaussian_proces
     assert evidence[0] - evidence[1] == pytest.approx(dense[0] - dense[1], abs=1e-6)
 
 
+def test_popularity_follows_the_dirichlet_process():
+    z = np.random.default_rng(0).normal((0, 0, 6, 0), (500, 500, 0.3, 0.1), (30, 4))
+    tables = np.array([atoms(z).sum(axis=0)] * 2)
+    tables[1, -1] = 10  # Twenty of its thirty atoms have faded.
+    full, faded = Prior().score(tables)
+    assert full - faded == pytest.approx(np.log(np.arange(10, 30)).sum())
+
+
 def seat_of(velocity, *crowds):
     """The table that one more vessel takes, among crowds of (mean velocity, vessels)."""
     rng = np.random.default_rng(0)
