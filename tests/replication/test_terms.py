@@ -209,6 +209,25 @@ def test_keepers_out_of_each_others_reach_finish_a_tail():
     assert s.counted(s.others[0]) == 2
 
 
+def test_a_tail_that_one_keeper_has_reaches_another_out_of_its_range():
+    apart = set()
+    s = Script(8, in_range=lambda a, b: {a, b} not in apart)
+    s.wait(12)
+    holder, sunk, far = s.keepers
+    apart.update(
+        frozenset({a.me, b.me}) for a in (s.origin, holder, sunk) for b in (far, *s.others)
+    )
+    assert s.put(s.feed, 2) == "saved"
+    stop(s.origin, holder, sunk)
+    apart &= {frozenset({holder.me, far.me})}
+    s.boot(holder)
+    assert s.clock.run_until(lambda: s.counted(s.others[0]) == 2, 40)
+    s.boot(s.origin)
+    s.boot(sunk)
+    s.save(s.origin, within_s=15)
+    s.end(batches=3)
+
+
 @pytest.mark.parametrize("seed", range(3))
 @pytest.mark.parametrize("late_s", [0, 0.4, 1.5])
 def test_no_quorum_lies_on_one_machine_while_another_is_in_reach(seed, late_s):

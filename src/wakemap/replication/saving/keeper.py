@@ -6,10 +6,11 @@
 4. It resigns when the stream's craft asks, or has left the stream. Its card then says so, with what
    it held, so that the craft can come back while this keeper is off or out of reach.
 5. It records every bid, and tells each bidder of the others.
-6. If what it holds stays unpublished, it finishes the save itself. If that fails and the stream's
-   craft is retired, it claims the stream in its place.
+6. If what it holds stays unpublished, it finishes the save itself, by its card if the others
+   are out of range. If that fails and the stream's craft is retired, it claims the stream.
 """
 
+from contextlib import suppress
 from functools import partial
 
 from wakemap.replication import wire
@@ -18,6 +19,7 @@ from wakemap.replication.saving.claims import NOTHING, Claims
 from wakemap.replication.saving.saves import Saves
 from wakemap.replication.state.registers import (
     Answer,
+    Asking,
     Bid,
     Call,
     Dismissal,
@@ -27,6 +29,7 @@ from wakemap.replication.state.registers import (
     Reply,
     Resignation,
     Summary,
+    Tail,
     Vote,
     owner,
 )
@@ -67,8 +70,9 @@ class Keeper(Part):
     def _speaks_for(self, craft: int, stream: int) -> bool:
         return craft == owner(stream) or owner(stream) in self._members.roster.retired
 
-    def _reply(self, address: str, message: wire.Message) -> None:
-        self._io.when_durable(partial(self._peers.parcels.send, address, message))
+    def _reply(self, address: str | None, message: wire.Message) -> None:
+        if address:
+            self._io.when_durable(partial(self._peers.parcels.send, address, message))
 
     def _write(self, stream: int, lowest: int, held: Summary | None) -> None:
         if stream not in self._ledger.kept and len(self._ledger.kept) >= _MAX_STREAMS:
@@ -91,12 +95,12 @@ class Keeper(Part):
                     return
         self._reply(address, wire.NeedWhole(stream, epoch, n))
 
-    def on_keep(self, craft: int, address: str, keep: wire.Keep) -> None:
+    def on_keep(self, craft: int, address: str | None, keep: wire.Keep) -> None:
         summary = self._codec.read_summary(keep.whole)
         if self._is_new(address, summary.key, *summary.version):
             self._keep(craft, address, summary)
 
-    def _is_new(self, address: str, stream: int, epoch: int, n: int) -> bool:
+    def _is_new(self, address: str | None, stream: int, epoch: int, n: int) -> bool:
         """Whether to take this version. If not, the sender has been told what it needs to know."""
         held, newest = self._held(stream), self._newest(stream)
         if held and held.version == (epoch, n):
@@ -108,7 +112,7 @@ class Keeper(Part):
             return False
         return newest is None or (epoch, n) >= newest.version
 
-    def _keep(self, craft: int, address: str, summary: Summary) -> None:
+    def _keep(self, craft: int, address: str | None, summary: Summary) -> None:
         stream, copies = summary.key, self._copies(summary.key)
         terms = [copy.term for copy in copies if copy.epoch == summary.epoch]
         if any(term != summary.term for term in terms):
@@ -143,9 +147,20 @@ class Keeper(Part):
         """None for now, if the asker may know of a retirement that this craft does not."""
         if isinstance(question, Call):
             return Answer(craft, question.nonce, self._holdings(craft))
+        if isinstance(question, Tail):
+            return self._take_tail(craft, question)
         if not self._speaks_for(craft, question.stream):
             return None
         return self._vote(question) if isinstance(question, Bid) else self._resign(question)
+
+    def _take_tail(self, craft: int, tail: Tail) -> Resignation | None:
+        """As if it had been sent directly. On a card, only a resignation can acknowledge it."""
+        with suppress(ValueError):
+            self.on_keep(craft, None, wire.Keep(tail.whole))
+        held = self._held(tail.whole.key)
+        if held and held.version == (tail.whole.epoch, tail.whole.n) and craft in held.keepers:
+            return self._resign(Dismissal(held.key, held.epoch, held.worth))
+        return None
 
     def _resign(self, dismissal: Dismissal) -> Resignation:
         stream, lowest = dismissal.stream, self._lowest_epoch(dismissal.stream)
@@ -188,13 +203,31 @@ class Keeper(Part):
                 self._finishing.pop(stream, None)
                 self._claims.drop(stream)
             elif waited_s > _TAIL_AFTER_S and self._finishing.get(stream) is not held:
-                self._finishing[stream] = held
+                self._finishing[stream], self._review_at = held, now
                 self._io.when_durable(partial(self._saves.start, held))
             elif waited_s > _INHERIT_AFTER_S and owner(stream) in self._members.roster.retired:
                 self._claims.begin(stream)
         if now >= self._review_at:
             self._review_at = now + _REVIEW_EVERY_S
-            self._io.when_durable(partial(self._members.pin, self, self._resignations()))
+            notes = self._resignations() + self._tails()
+            self._io.when_durable(partial(self._members.pin, self, notes))
+
+    def _tails(self) -> list[Pinned]:
+        """A whole summary costs the fleet much, so only where nothing else can finish a save."""
+        members, post, notes = self._members, self._post, list[Pinned]()
+        for stream, held in self._finishing.items() if post.short_range else ():
+            others = [keeper for keeper in members.serving(held.keepers) if keeper != members.me]
+            if owner(stream) not in self._peers.up and any(
+                post.may_reply(keeper)
+                and not post.reaches(keeper)
+                and not any(
+                    r.stream == stream and r.epoch >= held.epoch
+                    for r in post.replies(keeper, Resignation)
+                )
+                for keeper in others
+            ):
+                notes.append(Asking(Tail(self._codec.whole(held)), tuple(others)))
+        return notes
 
     def _is_left(self, stream: int) -> bool:
         """Nothing has come for a while, and its craft is silent or writes another stream."""

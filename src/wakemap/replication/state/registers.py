@@ -269,7 +269,13 @@ class Answer(_Note, frozen=True, tag=5):
     holdings: tuple[Holding, ...]
 
 
-Question = Dismissal | Bid | Call
+class Tail(_Note, frozen=True, tag=7):
+    """From one keeper to others out of its range: keep this unpublished summary, then resign."""
+
+    whole: Whole
+
+
+Question = Dismissal | Bid | Call | Tail
 Reply = Resignation | Vote | Answer
 
 
