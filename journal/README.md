@@ -58,6 +58,7 @@ has today's.
 - [One-hop broadcast](broadcast.md)
 - [Encrypted datagrams, not TLS over TCP](links.md)
 - [TLS 1.3 for the handshake, and sender keys for broadcast](handshake.md)
+- [Real craft on radios of short range](real-radios.md)
 - [Fleets on awkward networks](forming-fleets.md)
 
 ## Faults
