@@ -9,7 +9,7 @@ from exact_cells import FIRST, STRAY, Exact, bend, posterior, sail
 from wakemap.area import Area
 from wakemap.model.fuse.pieces import NO_PATTERN
 from wakemap.model.fuse.posterior import cells as stored
-from wakemap.model.fuse.posterior.equations import Equations, spacing_m
+from wakemap.model.fuse.posterior.equations import Equations, spacing_m, update, value_rows
 from wakemap.model.fuse.posterior.field import Field
 from wakemap.node.land import Land
 
@@ -18,7 +18,7 @@ CHI2_95 = 5.991
 
 
 def fit(equations, pieces):
-    equations.update(pieces, stored.joined(pieces))
+    update([equations], [pieces], [stored.joined(pieces)])
     return Field(equations, 120)
 
 
@@ -73,10 +73,11 @@ def test_the_recursive_posterior_equals_a_dense_batch_fit(count):
 def test_only_changed_cells_are_absorbed_and_no_history_changes_a_bit(monkeypatch):
     stages, _ = growing_pieces()
     rng, equations, pieces, xy = np.random.default_rng(0), Equations(), stages[0], points(20)
-    absorbed, add = [], Equations._absorb
+    absorbed = []
     fit(equations, pieces)
     monkeypatch.setattr(
-        Equations, "_absorb", lambda *a: absorbed.append(len(a[1]) + len(a[2])) or add(*a)
+        "wakemap.model.fuse.posterior.equations.value_rows",
+        lambda cells, spacing: absorbed.append(len(cells)) or value_rows(cells, spacing),
     )
     for _ in range(30):
         pieces = [pieces[at] for at in rng.permutation(len(pieces))[3:]]

@@ -44,6 +44,17 @@ class _Change(NamedTuple):
     cov: Floats  # (f, f)
 
 
+class _Fit(NamedTuple):
+    """Of one pattern."""
+
+    at: Ints
+    """Its components."""
+    knots: Floats
+    change: _Change | None
+    log_ratio: Floats
+    """The change at each component's middle."""
+
+
 class Present:
     """The arrays have a row for each of the c components of the bodies, end to end."""
 
@@ -54,9 +65,10 @@ class Present:
         heads = np.frombuffer(b"".join([b[: bodies.HEADER.itemsize] for b in held]), bodies.HEADER)
         self._records, self._sums, self._labels = records, sums, labels
         self._stream = np.arange(len(heads)).repeat(heads["components"])
-        totals = [np.bincount(self._stream, n, len(heads)) for n in pulses.vessels(records)[:2]]
+        self._pulses = pulses.vessels(records)
+        totals = [np.bincount(self._stream, n, len(heads)) for n in self._pulses[:2]]
         self._watch = _watch(heads, pulses.has_drained(*np.array(totals, float)))
-        self._changes: dict[int, tuple[Floats, _Change | None]] = {}
+        self._changes: dict[int, _Fit] = {}
         listed, count = labels >= 0, int(labels.max(initial=-1)) + 1
         self.last_seen = np.zeros(count)
         np.maximum.at(self.last_seen, labels[listed], records["last_t"][listed].astype(float))
@@ -79,9 +91,7 @@ class Present:
     def speed(self, pattern: int, x: Floats, y: Floats) -> tuple[Floats, Floats, float]:
         """The log of its speed now over the long run's, and the variance of that. Then the variance
         of log speed that past changes have added to the long run's spread."""
-        if pattern not in self._changes:
-            self._changes[pattern] = self._fit(np.flatnonzero(self._labels == pattern))
-        knots, change = self._changes[pattern]
+        _, knots, change, _ = self._fitted(pattern)
         if change is None:
             return np.zeros(len(x)), np.zeros(len(x)), float(self._drifted[pattern])
         features = _features(knots, np.column_stack([x, y]))
@@ -91,11 +101,12 @@ class Present:
 
     def faster(self, pattern: int) -> float:
         """Its mean speed now, over the long run's."""
-        at = np.flatnonzero(self._labels == pattern)
-        (x, y), speed = self._shape[0][at].T, self._shape[1][at]
-        usual, kept = self._usual[at] + 1e-12, self._usual[at] * (self._vessels[at] > 0) + 1e-12
-        now = np.average(speed * np.exp(self.speed(pattern, x, y)[0]), weights=kept)
-        return float(now / np.average(speed, weights=usual))
+        at, _, _, log_ratio = self._fitted(pattern)
+        speed, usual = self._shape[1][at], self._usual[at]
+        usual, kept = usual + 1e-12, usual * (self._vessels[at] > 0) + 1e-12
+        return float(
+            kept @ (speed * np.exp(log_ratio)) / kept.sum() * usual.sum() / (usual @ speed)
+        )
 
     def trust(self, pattern: int) -> tuple[float, float, bool]:
         """Factors on the weight of its cells, and on that of their slopes within tracks. Then
@@ -104,8 +115,8 @@ class Present:
         Coarse cells' weights lag, and the pulses tell by how much. A change of speed in time looks
         like a slope. Had it been even, it would be 2 log(speed now / long run's) / age a second.
         """
-        at = np.flatnonzero(self._labels == pattern)
-        change2 = np.mean(self.speed(pattern, *self._shape[0][at].T)[0] ** 2)
+        at, _, _, log_ratio = self._fitted(pattern)
+        change2 = log_ratio @ log_ratio / len(at)
         age_s = max(self.last_seen[pattern] - self._records["first_t"][at].min(), 1)
         fuller = self._seconds[at].sum() / self._sums[at, 0].sum()
         steadiness = 1 / (1 + 4 * change2 / (age_s * settings.STEADY_PER_S) ** 2)
@@ -132,7 +143,7 @@ class Present:
     @cached_property
     def _seconds(self) -> Floats:
         """Vessel time, with what coarse cells hold back."""
-        seconds = pulses.vessels(self._records)[2] * self._watch.own_s[self._stream]
+        seconds = self._pulses[2] * self._watch.own_s[self._stream]
         return np.maximum(seconds, self._sums[:, 0])
 
     @cached_property
@@ -148,7 +159,7 @@ class Present:
         ago_s = np.array([watch.until_t - watch.last_t, watch.own_s, watch.water_s])
         left = np.exp(-ago_s / settings.RECENT_S)
         share = (left[0] * (1 - left[1]) / (1 - left[2]))[self._stream]
-        now, recent, _ = pulses.vessels(records)
+        now, recent, _ = self._pulses
         turnover = np.maximum(1, self._window_s * speed / length_m)
         vessels = _believed(share * recent * turnover, self._usual * turnover) / turnover
         vessels = np.where(share > 0.9, _believed(now, vessels), vessels)
@@ -186,11 +197,24 @@ class Present:
         memory_s = 2 * settings.RECENT_S
         return memory_s * np.tanh(self._watch.own_s[self._stream] / memory_s)
 
-    def _fit(self, at: Ints) -> tuple[Floats, _Change | None]:
+    @cached_property
+    def _speeds(self) -> Floats:
+        return pulses.speeds(self._records)
+
+    def _fitted(self, pattern: int) -> _Fit:
+        if pattern not in self._changes:
+            at = np.flatnonzero(self._labels == pattern)
+            xy = self._shape[0].take(at, axis=0)
+            features = _features(knots := _knots(xy), xy)
+            change = self._fit(at, features)
+            log_ratio = features @ change.mean if change else np.zeros(len(at))
+            self._changes[pattern] = _Fit(at, knots, change, log_ratio)
+        return self._changes[pattern]
+
+    def _fit(self, at: Ints, features: Floats) -> _Change | None:
         """The change of a pattern's speed: first as it has been recently, then what now adds."""
         xy, speed, length_m, spread = (column[at] for column in self._shape)
-        records, usual, vessels = self._records[at], self._usual[at], self._vessels[at]
-        observed = pulses.speeds(records)
+        usual, vessels, observed = self._usual[at], self._vessels[at], self._speeds[at]
         if (np.abs(vessels - usual) > usual / 4).any():
             # A pulse is against its own piece's long run, and the map's is that of all pieces
             # there: of a stream that has ended, say.
@@ -204,23 +228,21 @@ class Present:
         last_t = self._watch.last_t[self._stream[at]]
         age_s = (min(last_t.max(), self._watch.present_t) - last_t - settings.PULSE_S).clip(0)
         transit_s = (np.hypot(*np.ptp(xy, axis=0)) + length_m.max()) / speed
-        now, recent, _ = pulses.vessels(records)
+        now, recent = (pulse[at] for pulse in self._pulses[:2])
         counts = np.array([now, recent * np.maximum(1, self._window_s[at] / transit_s)])
         counts *= np.exp(-age_s / pulses.MEMORY_S[:, None])
-        precision = counts / np.average(spread, weights=usual + 1e-12)
+        precision = counts * ((usual + 1e-12).sum() / ((usual + 1e-12) @ spread))
 
-        knots = _knots(xy)
-        features = _features(knots, xy)
         slow = _regress(features, observed[:, 1], precision[1], settings.STEADY_NATS)
         recently = slow.mean if slow else np.zeros(features.shape[1])
         nats = 1 if slow else settings.STEADY_NATS
         fast = _regress(features, observed[:, 0] - features @ recently, precision[0], nats)
         if fast is None:
-            return knots, slow
+            return slow
         # Both pulses lag. The line through them is carried on to now.
         lag_s = settings.NOW_S + settings.PULSE_S / 2
         onward = 1 + lag_s / max(self._window_s[at].max() / 2 - lag_s, 4 * lag_s)
-        return knots, _Change(recently + onward * fast.mean, fast.cov)
+        return _Change(recently + onward * fast.mean, fast.cov)
 
 
 def _watch(heads: NDArray[np.void], drained: NDArray[np.bool_]) -> _Watch:
@@ -271,11 +293,12 @@ def _knots(xy: Floats) -> Floats:
 def _features(knots: Floats, xy: Floats) -> Floats:
     """(n, f): 1, and Gaussian bumps on the knots, whose squares add up to about 1."""
     x, y = (
-        np.exp(-(((at[:, None] - first) / step - np.arange(count)) ** 2)) / 1.12
+        np.exp(-(((at - first) / step - np.arange(count)[:, None]) ** 2)) / 1.12
         for at, (first, step, count) in zip(xy.T, knots, strict=True)
     )
-    bumps = (x[:, :, None] * y[:, None, :]).reshape(len(xy), x.shape[1] * y.shape[1])
-    return np.column_stack([np.ones(len(xy)), bumps])
+    features = np.ones((1 + len(x) * len(y), len(xy)))
+    np.multiply(x[:, None], y, out=features[1:].reshape(len(x), len(y), len(xy)))
+    return features.T
 
 
 def _regress(features: Floats, y: Floats, precision: Floats, nats: float) -> _Change | None:

@@ -3,7 +3,7 @@
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 from functools import partial
-from itertools import chain
+from itertools import chain, pairwise, starmap
 
 import numpy as np
 from numpy.typing import ArrayLike
@@ -11,8 +11,8 @@ from numpy.typing import ArrayLike
 from wakemap.area import Floats
 from wakemap.model.fuse.pieces import LEFT_OUT, NO_PATTERN, Labelled
 from wakemap.model.fuse.posterior import cells as stored
-from wakemap.model.fuse.posterior import footprints, mixture
-from wakemap.model.fuse.posterior.equations import Equations
+from wakemap.model.fuse.posterior import footprints, mixture, splines
+from wakemap.model.fuse.posterior.equations import Equations, update
 from wakemap.model.fuse.posterior.field import Field
 from wakemap.model.fuse.posterior.mixture import Gaussians
 from wakemap.model.learn.moments import Ints
@@ -62,15 +62,19 @@ class Solver:
         self._equations: dict[str, Equations] = {}
 
     def posterior(self, labelled: Labelled) -> "Posterior":
-        pieces: list[list[bytes]] = [[] for _ in range(len(labelled.ids) + 1)]
-        rates: list[list[float]] = [[] for _ in pieces]
-        long_run = labelled.period == "all"
-        for stream, own in self._decoder.pieces(labelled.bodies).items():
-            label, rate = labelled.labels[stream].tolist(), labelled.rates[stream].tolist()
-            for at, dormant, piece in own:
-                if label[at] != LEFT_OUT and rate[at] > 0 and (long_run or not dormant):
-                    pieces[label[at] + 1].append(piece)
-                    rates[label[at] + 1].append(rate[at])
+        held, none = self._decoder.pieces(labelled.bodies), np.zeros(0, np.int64)
+        labels = [labelled.labels[stream] for stream in held]
+        firsts = np.cumsum([0, *map(len, labels)])[:-1]
+        at, dormant = np.divmod(np.concatenate([none, *(own.keys for own in held.values())]), 2)
+        at += firsts.repeat([len(own.keys) for own in held.values()])
+        label = np.concatenate([none, *labels])[at]
+        rate = np.concatenate([none, *(labelled.rates[stream] for stream in held)])[at]
+        shown = (label != LEFT_OUT) & (rate > 0) & ((dormant == 0) | (labelled.period == "all"))
+        order = np.flatnonzero(shown)[label[shown].argsort(kind="stable")]
+        each = np.split(order, label[order].searchsorted(np.arange(len(labelled.ids))))
+        every = list(chain.from_iterable(own.records for own in held.values()))
+        pieces = [[every[k] for k in some.tolist()] for some in each]
+        rates = [rate[some] for some in each]
         self._equations = {key: self._equations.get(key) or Equations() for key in labelled.ids}
         equations = list(self._equations.values())
         changes = labelled.drift, self._land, labelled.trust
@@ -83,7 +87,7 @@ class Posterior:
     def __init__(
         self,
         pieces: Pieces,
-        rates: Sequence[Sequence[float]],
+        rates: Sequence[ArrayLike],
         ages_s: Floats,
         equations: Sequence[Equations],
         drift: Drift | None = None,
@@ -97,7 +101,7 @@ class Posterior:
         every = list(chain.from_iterable(pieces))
         sizes = np.fromiter(map(len, every), np.int64) // stored.STORED.itemsize
         self._cells = stored.joined(every)
-        self._rates = np.fromiter(chain.from_iterable(rates), float).repeat(sizes)
+        self._rates = np.concatenate(rates, dtype=float).repeat(sizes)
         self._labels = (np.arange(len(pieces)) - 1).repeat(list(map(len, pieces))).repeat(sizes)
         self._bounds = self._labels.searchsorted(np.arange(len(pieces))).tolist()
         """The first cell of each pattern, and then their number."""
@@ -182,27 +186,33 @@ class Posterior:
     ) -> tuple[Gaussians, Floats, Floats, Floats]:
         """The patterns' Gaussians, their means' covariances, their disorder, and the present's
         factor on their speeds."""
-        mean, (cov, mean_cov) = np.empty((len(point), 2)), np.empty((2, len(point), 3))
         disorder, faster = np.ones((2, len(point)))
-        starts = np.flatnonzero(np.diff(pattern, prepend=-1)).tolist()
-        for own in map(slice, starts, [*starts[1:], None]):
-            index, places = int(pattern[own][0]), xy[point[own]]
-            if index not in self._fields:
-                (fuller, steadiness, relayed), pieces = self._trust(index), self._pieces[index + 1]
-                equations = self._equations[index]
-                equations.update(stored.by_share(pieces) if relayed else pieces, self._own(index))
-                self._fields[index] = Field(equations, self._ages_s[index], fuller, steadiness)
-            speed, course, doubt, spread, disorder[own] = self._fields[index].at(places)
+        mean, doubt, spread = np.empty((3, len(point), 2))
+        starts = splines.starts(pattern)
+        self._solve([index for index in pattern[starts].tolist() if index not in self._fields])
+        for own in starmap(slice, pairwise([*starts.tolist(), len(pattern)])):
+            index, places = int(pattern[own.start]), xy.take(point[own], axis=0)
+            speed, course, doubt[own], spread[own], disorder[own] = self._fields[index].at(places)
+            mean[own] = speed[:, None] * course
             if self._drift:
                 log_ratio, variance, drifted = self._drift(index, *places.T)
                 faster[own] = np.exp(log_ratio)
-                doubt[:, 0] += variance
-                spread[:, 0] = np.maximum(spread[:, 0] - drifted, spread[:, 0] / 10)
-            doubt += settings.UNRESOLVED * spread
-            mean[own] = (speed * faster[own])[:, None] * course
-            mean_cov[own] = mixture.oriented(mean[own], *doubt.T)
-            cov[own] = mixture.oriented(mean[own], *(doubt + spread).T)
+                doubt[own, 0] += variance
+                spread[own, 0] = np.maximum(spread[own, 0] - drifted, spread[own, 0] / 10)
+        doubt += settings.UNRESOLVED * spread
+        mean *= faster[:, None]
+        mean_cov, cov = (mixture.oriented(mean, *both.T) for both in (doubt, doubt + spread))
         return Gaussians(point, pattern, share, mean, cov), mean_cov, disorder, faster
+
+    def _solve(self, patterns: Sequence[int]) -> None:
+        trust, equations = list(map(self._trust, patterns)), [self._equations[k] for k in patterns]
+        pieces = [
+            stored.by_share(self._pieces[index + 1]) if relayed else self._pieces[index + 1]
+            for index, (_, _, relayed) in zip(patterns, trust, strict=True)
+        ]
+        update(equations, pieces, list(map(self._own, patterns)))
+        for index, own, (fuller, steadiness, _) in zip(patterns, equations, trust, strict=True):
+            self._fields[index] = Field(own, self._ages_s[index], fuller, steadiness)
 
     def _pools(self, xy: Floats, points: Ints, stop: int) -> tuple[Gaussians, Floats]:
         """`mixture.pools` at some of the points, from the cells up to `stop`."""

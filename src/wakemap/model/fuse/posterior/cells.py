@@ -5,12 +5,14 @@ Equal pieces are equal bytes, so a set difference finds the cells that have chan
 
 from collections.abc import Iterable, Mapping, Sequence
 from itertools import pairwise
+from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
 from wakemap.area import Floats
 from wakemap.model.fuse.posterior import splines
+from wakemap.model.learn.moments import Ints
 from wakemap.model.publish import body as bodies
 from wakemap.model.settings import posterior as settings
 
@@ -31,8 +33,14 @@ _SHARED_M = 1024.0
 SLOWEST_M_S = 0.1
 
 Cells = NDArray[np.void]
-Piece = tuple[int, bool, bytes]
-"""Its component's place in its body, whether its cells are dormant, and their records."""
+
+
+class Own(NamedTuple):
+    """A stream's pieces."""
+
+    keys: Ints
+    """Twice each one's place among the body's components, plus one if its cells are dormant."""
+    records: list[bytes]
 
 
 def joined(pieces: Iterable[bytes]) -> Cells:
@@ -89,11 +97,12 @@ class Decoder:
     """`pieces` is a pure function of the bodies. Only those whose cells changed are decoded."""
 
     def __init__(self) -> None:
-        self._known: dict[str, tuple[bytes, bytes, list[Piece]]] = {}
+        self._known: dict[str, tuple[bytes, bytes, Own]] = {}
         """For each stream: its body, its components' ids, and its pieces."""
 
-    def pieces(self, held: Mapping[str, bytes]) -> dict[str, list[Piece]]:
-        known = {stream: self._known.get(stream, (b"", b"", [])) for stream in held}
+    def pieces(self, held: Mapping[str, bytes]) -> dict[str, Own]:
+        unknown = b"", b"", Own(np.zeros(0, np.int64), [])
+        known = {stream: self._known.get(stream, unknown) for stream in held}
         batches, size = [dict[str, bodies.Summary]()], 0
         for stream, body in held.items():
             before, ids, pieces = known[stream]
@@ -111,7 +120,7 @@ class Decoder:
         return {stream: pieces for stream, (_, _, pieces) in known.items()}
 
 
-def _decode(summaries: list[bodies.Summary]) -> list[list[Piece]]:
+def _decode(summaries: list[bodies.Summary]) -> list[Own]:
     published = bodies.Cells.of(np.concatenate([summary.rows for summary in summaries]))
     body = np.arange(len(summaries)).repeat([len(summary.rows) for summary in summaries])
     keys = (body << 16 | published.component) << 1 | published.dormant
@@ -119,9 +128,10 @@ def _decode(summaries: list[bodies.Summary]) -> list[list[Piece]]:
     data, keys = records(published)[order].tobytes(), keys[order]
     starts = np.flatnonzero(np.diff(keys, prepend=-1))
     spans = pairwise([*(starts * STORED.itemsize).tolist(), len(data)])
-    ids = [summary.components["id"].tolist() for summary in summaries]
-    pieces: list[list[Piece]] = [[] for _ in summaries]
-    for key, (start, stop) in zip(keys[starts].tolist(), spans, strict=True):
-        at, component, dormant = key >> 17, key >> 1 & 0xFFFF, bool(key & 1)
-        pieces[at].append((ids[at].index(component), dormant, data[start:stop]))
-    return pieces
+    own, keys = [data[start:stop] for start, stop in spans], keys[starts]
+    bounds = pairwise((keys >> 17).searchsorted(np.arange(len(summaries) + 1)).tolist())
+    found = []
+    for summary, (start, stop) in zip(summaries, bounds, strict=True):
+        at = summary.components["id"].searchsorted(keys[start:stop] >> 1 & 0xFFFF)
+        found.append(Own(2 * at + (keys[start:stop] & 1), own[start:stop]))
+    return found

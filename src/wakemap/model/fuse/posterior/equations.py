@@ -8,7 +8,8 @@ size. They absorb a new cell by addition, and give up a replaced one by subtract
 import math
 from collections import Counter
 from collections.abc import Sequence
-from itertools import pairwise
+from functools import cache
+from itertools import chain, pairwise
 from typing import NamedTuple
 
 import numpy as np
@@ -22,41 +23,74 @@ from wakemap.model.settings import posterior as settings
 
 _QUANTUM = 2.0**-16
 """Rows are rounded to this, so sums of their products are exact, and the same in any order."""
+_CELLS_AT_ONCE = 300
+"""The products of their rows stay in the processor's cache."""
+_SQUARE_BITS = 40
+
+
+@cache
+def _factors(outputs: int, further: int) -> Ints:
+    """(2, m): for each of a square's sums, the two columns of a row whose product it adds up."""
+    moments = np.indices((9, outputs)).reshape(2, -1) + np.array([[0], [9]])
+    return np.hstack([splines.PAIRS, moments, [9 + np.arange(outputs + further + 1)] * 2])
+
+
+def products(key: Ints, rows: Floats, sign: Floats, outputs: int) -> tuple[Ints, Floats]:
+    """The distinct keys of (n, j) rows of sqrt(w) [phi, y, further columns], and their sums."""
+    order = key.argsort()
+    columns = np.ones((rows.shape[1] + 1, len(key)))
+    columns[:-1] = np.rint(rows.T.take(order, axis=1) / _QUANTUM) * _QUANTUM
+    first, second = _factors(outputs, rows.shape[1] - 9 - outputs)
+    each = (columns * sign[order])[first]
+    each *= columns[second]
+    starts = splines.starts(key[order])
+    return key[order[starts]], np.add.reduceat(each, starts, axis=1).T
 
 
 class Sums(NamedTuple):
     """The normal equations in each of s squares, for rows of k outputs and e further columns."""
 
-    gram: Floats  # (s, 45): w phi phi^T, as `splines.PAIRS`
-    moments: Floats  # (s, 9, k): w phi y^T
-    squares: Floats  # (s, k + e + 1): w y^2, the same of the further columns, and the rows' number
+    table: Floats
+    outputs: int
 
-    def add(self, square: Ints, rows: Floats, sign: Floats) -> None:
-        """Adds or subtracts each row of sqrt(w) [phi, y, further columns], in its square."""
-        order = square.argsort()
-        square, rows = square[order], np.rint(rows[order] / _QUANTUM) * _QUANTUM
-        signed, width = sign[order] * rows.T, 9 + self.moments.shape[2]
-        starts = np.flatnonzero(np.diff(square, prepend=-1))
-        spans = pairwise([*starts.tolist(), len(square)])
-        products = [signed[:9, a:b].dot(rows[a:b, :width]) for a, b in spans]
-        blocks, at = np.reshape(products, (-1, 9, width)), square[starts]
-        self.gram[at] += blocks[:, *splines.PAIRS]
-        self.moments[at] += blocks[:, :, 9:]
-        squares = np.column_stack([signed[9:].T * rows[:, 9:], sign[order]])
-        self.squares[at] += np.add.reduceat(squares, starts)
+    @property
+    def gram(self) -> Floats:
+        """(s, 45): w phi phi^T, as `splines.PAIRS`"""
+        return self.table[:, :45]
+
+    @property
+    def moments(self) -> Floats:
+        """(s, 9, k): w phi y^T"""
+        return self.table[:, 45 : 45 + 9 * self.outputs].reshape(-1, 9, self.outputs)
+
+    @property
+    def squares(self) -> Floats:
+        """(s, k + e + 1): w y^2, the same of the further columns, and the rows' number"""
+        return self.table[:, 45 + 9 * self.outputs :]
+
+    def totals(self) -> list[float]:
+        return (np.ones(len(self.table)) @ self.squares).tolist()
+
+    def take(self, at: Ints) -> "Sums":
+        return Sums(self.table.take(at, axis=0), self.outputs)
+
+    def plus(self, at: Ints, sums: Floats) -> "Sums":
+        """A copy, since an older map may still read this one."""
+        table = self.table.copy()
+        table[at] += sums
+        return Sums(table, self.outputs)
 
     def moved(self, old: Ints, new: Ints) -> "Sums":
         """From the `old` squares to the `new` ones, with zeros in any others."""
         _, source, target = np.intersect1d(old, new, assume_unique=True, return_indices=True)
-        moved = Sums._make(np.zeros((len(new), *sums.shape[1:])) for sums in self)
-        for before, after in zip(self, moved, strict=True):
-            after[target] = before[source]
-        return moved
+        table = np.zeros((len(new), self.table.shape[1]))
+        table[target] = self.table[source]
+        return Sums(table, self.outputs)
 
 
 def spacing_m(cells: Cells) -> float:
     """The finest of a ladder of knot spacings that the cells deserve and the budget allows."""
-    seconds, xy = cells["seconds"].astype(float), cells["mean"][:, :2].astype(float)
+    seconds, xy = cells["seconds"].astype(float), cells["mean"].T[:2].astype(float, "C").T
     octaves = (seconds * np.log2(settings.KNOT_CELLS * cells["size_m"].astype(float))).sum()
     rung = round(2 * octaves / seconds.sum())
     while True:
@@ -67,7 +101,7 @@ def spacing_m(cells: Cells) -> float:
         rung += max(1, int(math.log2(excess)))  # A rung doubles the area of a square.
 
 
-def value_rows(cells: Cells, spacing: float) -> tuple[Ints, Floats]:
+def value_rows(cells: Cells, spacing: Floats) -> tuple[Ints, Floats]:
     """Each cell stands in as four rows, at either end of its two axes. Their squares, and
     sqrt(w) [phi, log speed, course, scatter along, scatter across] as (4 n, 14)."""
     mean, root, seconds = cells["mean"], cells["root"], cells["seconds"]
@@ -76,21 +110,22 @@ def value_rows(cells: Cells, spacing: float) -> tuple[Ints, Floats]:
     speed, course = stored.polar(mean[:, 2:])
     scatter = np.sqrt(stored.along_and_across(course, root[:, 2:, 2:])) / speed
     speed, course = stored.polar(z[:, 2:])
-    phi = splines.basis(z[:, :2] / spacing % 1)
+    place = z[:, :2] / np.tile(spacing, 4)[:, None]
+    phi = splines.basis(place - np.floor(place))
     rows = np.column_stack([phi, np.log(speed), course, np.tile(scatter.clip(max=2), 4).T])
     w = np.tile(seconds / (1 + seconds / settings.SATURATION_S) / 4, 4)
-    return splines.square_of(z[:, :2], spacing), np.sqrt(w)[:, None] * rows
+    return splines.square_of(place, 1), np.sqrt(w)[:, None] * rows
 
 
-def slope_rows(cells: Cells, spacing: float) -> tuple[Ints, Floats]:
+def slope_rows(cells: Cells, spacing: Floats) -> tuple[Ints, Floats]:
     """The slope of speed within tracks, which no vessel's own pace disturbs, observes the field's
     derivative along the course. The squares, and sqrt(w) [d phi, slope] as (n, 10)."""
-    xy, (information, moment) = cells["mean"][:, :2], cells["runs"].T
+    place, (information, moment) = cells["mean"][:, :2] / spacing[:, None], cells["runs"].T
     speed, course = stored.polar(cells["mean"][:, 2:])
-    phi = splines.basis(xy / spacing % 1, course / spacing)
+    phi = splines.basis(place - np.floor(place), course / spacing[:, None])
     root_w = speed / np.sqrt(1 / information + settings.SLOPE_FLOOR**2)
     rows = root_w[:, None] * np.column_stack([phi, moment / information / speed])
-    return splines.square_of(xy, spacing), rows
+    return splines.square_of(place, 1), rows
 
 
 class Equations:
@@ -104,37 +139,61 @@ class Equations:
     def _reset(self) -> None:
         self._spacing, self._pieces = 0.0, Counter[bytes]()
         self._squares = self._occupied = np.zeros(0, np.int64)
-        self.values = Sums(np.zeros((0, 45)), np.zeros((0, 9, 3)), np.zeros((0, 6)))
-        self.slopes = Sums(np.zeros((0, 45)), np.zeros((0, 9, 1)), np.zeros((0, 2)))
+        self.values, self.slopes = Sums(np.zeros((0, 78)), 3), Sums(np.zeros((0, 56)), 1)
 
-    def update(self, pieces: Sequence[bytes], cells: Cells) -> None:
-        """Absorbs the pieces that are new, and gives up those that are gone. `cells` are theirs."""
-        wanted, spacing = Counter(pieces), spacing_m(cells)
+    def _changes(self, wanted: Counter[bytes], spacing: float) -> list[Cells]:
+        """The cells to absorb, and those to give up."""
         changed = dict(wanted.items() ^ self._pieces.items())
         if spacing != self._spacing or len(changed) > len(wanted):
             self._reset()
             changed = wanted
         self._spacing = 0.0  # An update that fails half way must not be built upon.
-        if changed:
-            more = [(piece, wanted[piece] - self._pieces[piece]) for piece in changed]
-            new, gone = (stored.joined(piece * (sign * n) for piece, n in more) for sign in (1, -1))
-            self._absorb(new, gone, spacing)
-        self._spacing, self._pieces = spacing, wanted
+        more = [(piece, wanted[piece] - self._pieces[piece]) for piece in changed]
+        return [stored.joined(piece * (sign * n) for piece, n in more) for sign in (1, -1)]
 
-    def _absorb(self, new: Cells, gone: Cells, spacing: float) -> None:
-        cells = stored.widened(np.concatenate([new, gone]))
-        sign, sloped = np.repeat([1.0, -1.0], [len(new), len(gone)]), cells["runs"][:, 0] > 0
-        valued_at, values = value_rows(cells, spacing)
-        sloped_at, slopes = slope_rows(cells[sloped], spacing)
-        self._move(splines.distinct(np.concatenate([self._squares, valued_at, sloped_at])))
-        self.values.add(self._squares.searchsorted(valued_at), values, np.tile(sign, 4))
-        self.slopes.add(self._squares.searchsorted(sloped_at), slopes, sign[sloped])
-        occupied = self._squares[self.values.squares[:, -1] + self.slopes.squares[:, -1] > 0]
+    def _add(self, squares: Ints, sums: Floats, sloped: bool) -> None:
+        at = self._squares.searchsorted(squares)
+        if at[-1] == len(self._squares) or (self._squares[at] != squares).any():
+            self._move(splines.distinct(np.concatenate([self._squares, squares])))
+            at = self._squares.searchsorted(squares)
+        if sloped:
+            self.slopes = self.slopes.plus(at, sums)
+        else:
+            self.values = self.values.plus(at, sums)
+
+    def _settle(self, pieces: Counter[bytes], spacing: float) -> None:
+        occupied = self._squares[self.values.table[:, -1] + self.slopes.table[:, -1] > 0]
         if not np.array_equal(occupied, self._occupied):
-            self._occupied, self.grid = occupied, splines.Grid(occupied, spacing)
+            self._occupied, self.grid = occupied, splines.Grid(occupied, spacing, settings.RANGE_M)
         self._move(self.grid.squares)
+        self._spacing, self._pieces = spacing, pieces
 
     def _move(self, squares: Ints) -> None:
         if not np.array_equal(squares, self._squares):
             self.values = self.values.moved(self._squares, squares)
             self.slopes, self._squares = self.slopes.moved(self._squares, squares), squares
+
+
+def update(
+    several: Sequence[Equations], pieces: Sequence[Sequence[bytes]], cells: Sequence[Cells]
+) -> None:
+    """Each absorbs those of its pieces that are new, and gives up those that are gone. `cells` are
+    those of its pieces. Few have changed as a rule, so the rows of all are made together."""
+    wanted, spacings = list(map(Counter, pieces)), list(map(spacing_m, cells))
+    changes = list(chain.from_iterable(map(Equations._changes, several, wanted, spacings)))
+    changed = stored.joined(some.tobytes() for some in changes)
+    owners, gone = np.divmod(np.arange(len(changes)).repeat(list(map(len, changes))), 2)
+    for some in (slice(at, at + _CELLS_AT_ONCE) for at in range(0, len(owners), _CELLS_AT_ONCE)):
+        own, owner, sign = stored.widened(changed[some]), owners[some], 1.0 - 2 * gone[some]
+        spacing, key = np.take(spacings, owner), owner << _SQUARE_BITS
+        square, rows = value_rows(own, spacing)
+        values = products(np.tile(key, 4) | square, rows, np.tile(sign, 4), 3)
+        at = np.flatnonzero(own["runs"][:, 0] > 0)
+        square, rows = slope_rows(own.take(at), spacing[at])
+        slopes = products(key[at] | square, rows, sign[at], 1)
+        for sloped, (keys, sums) in (False, values), (True, slopes):
+            owner, square = np.divmod(keys, 1 << _SQUARE_BITS)
+            for start, stop in pairwise([*splines.starts(owner).tolist(), len(owner)]):
+                several[owner[start]]._add(square[start:stop], sums[start:stop], sloped)
+    for equations, own_pieces, own_spacing in zip(several, wanted, spacings, strict=True):
+        equations._settle(own_pieces, own_spacing)

@@ -19,6 +19,7 @@ from wakemap.area import Floats
 from wakemap.model.fuse.posterior import cells as stored
 from wakemap.model.fuse.posterior import splines
 from wakemap.model.fuse.posterior.equations import Equations
+from wakemap.model.learn.moments import Ints
 from wakemap.model.settings import posterior as settings
 
 _SLOPE_GUESS = 4
@@ -38,47 +39,42 @@ class Velocity(NamedTuple):
 class Observed(NamedTuple):
     """Rows of one kind, less the level, as sums over all n knots."""
 
-    gram: Floats  # (n, band): sum w phi phi^T
-    moments: Floats  # (n, k): sum w phi y^T
+    gram: Floats  # (entries,): sum w phi phi^T
+    moments: Floats  # (k, n): sum w y phi^T
     squares: float  # sum w |y|^2
     observations: float
 
-    def residual(self, beta: Floats) -> float:
-        """sum w |y - phi^T beta|^2"""
-        explained = beta * (2 * self.moments - splines.times(self.gram, beta))
-        return max(self.squares - explained.sum(), 0)
+    def residual(self, beta: Floats, pairs: Floats) -> float:
+        """sum w |y - phi^T beta|^2, given `Grid.pairs` of beta (k, n)."""
+        return max(float(self.squares - 2 * np.vdot(beta, self.moments) + self.gram @ pairs), 0)
 
 
 class Process:
     """The posterior of one Gaussian process, with its scales learned by one of MacKay's updates."""
 
     def __init__(
-        self,
-        grid: splines.Grid,
-        prior: Floats,
-        guess: settings.Guess,
-        values: Observed,
-        slopes: Observed | None,
+        self, grid: splines.Grid, guess: settings.Guess, values: Observed, slopes: Observed | None
     ) -> None:
         def solve(noise: float, slope_noise: float, roughness: float) -> None:
-            precision, b = values.gram / noise + prior / roughness, values.moments / noise
+            precision = values.gram * (1 / noise) + grid.prior * (1 / roughness)
+            b = values.moments / noise
             if slopes:
-                precision += slopes.gram / slope_noise
+                precision += slopes.gram * (1 / slope_noise)
                 b += slopes.moments / slope_noise
-            self.factor, self.roughness = splines.Cholesky(precision), roughness
+            self.factor, self.roughness = splines.Cholesky(grid.band(precision)), roughness
             self.beta = self.factor.solve(b)
 
         solve(guess.spread**2, 1, guess.roughness**2)
         # The data determine g = tr(I - A^-1 Q / r^2) of the weights, and tr M is about p^T M p for
         # random signs p (Hutchinson). Then r^2 = beta^T Q beta / g, and s^2 = residual / rows.
-        held = self.factor.solve(splines.times(prior, grid.probe)) / self.roughness
-        free = max(grid.size - (grid.probe * held).sum(), 0)
-        bent = (self.beta * splines.times(prior, self.beta)).sum()
-        noise = (values.residual(self.beta) + guess.spread**2) / (values.observations + 1)
+        held = self.factor.solve(grid.prior_probe) @ grid.probe / self.roughness
+        free, pairs = max(grid.size - float(held), 0), grid.pairs(self.beta)
+        bent = float(grid.prior @ pairs)
+        noise = (values.residual(self.beta, pairs) + guess.spread**2) / (values.observations + 1)
         slope_noise = 1.0
         if slopes:
             left = max(slopes.observations - free, slopes.observations / 4)
-            slope_noise = (slopes.residual(self.beta) + _SLOPE_GUESS) / (left + _SLOPE_GUESS)
+            slope_noise = (slopes.residual(self.beta, pairs) + _SLOPE_GUESS) / (left + _SLOPE_GUESS)
         solve(noise, slope_noise, (guess.undersmooth * bent + self.roughness) / (free + 1))
 
 
@@ -91,57 +87,74 @@ class Field:
         """`fuller` scales the cells' weight, and `steadiness` the slopes': see `Present.trust`."""
         self._grid = grid = equations.grid
         values, slopes = equations.values, equations.slopes
+        self._values = values
         # The splines sum to one, so the equations also hold sum w phi, sum w and sum w y.
-        gram, moments = grid.band(values.gram), grid.total(values.moments)
-        weights = splines.times(gram, np.ones((grid.size, 1)))
-        seconds = weights.sum()
-        level = moments.sum(axis=0) / seconds
-        moments -= weights * level
-        log_speed, east, north, along, across, _ = values.squares.sum(axis=0).tolist()
+        gram, moments = grid.entries(values.gram), grid.total(values.moments)
+        weights = grid.times(gram, np.ones(grid.size))
+        seconds = float(weights.sum())
+        level = moments.sum(axis=1) / seconds
+        moments -= level[:, None] * weights
+        log_speed, east, north, along, across, _ = values.totals()
         squares = np.array([log_speed + along, east + across, north]) - seconds * level**2
 
         def observed(outputs: slice, same_s: float) -> Observed:
             """`same_s` is the vessel time that makes one observation."""
-            same_s /= fuller
-            own = moments[:, outputs] / same_s
-            return Observed(gram / same_s, own, squares[outputs].sum() / same_s, seconds / same_s)
+            w = fuller / same_s
+            return Observed(w * gram, w * moments[outputs], w * squares[outputs].sum(), w * seconds)
 
         usual_m_s = math.exp(level[0])
         # In a young pattern no track is long yet.
         speed_s = min(settings.SAME_SPEED_M, 256 + 2 / 3 * usual_m_s * age_s) / usual_m_s
         course_s = settings.SAME_COURSE_M / usual_m_s
         sloped = Observed(
-            steadiness * grid.band(slopes.gram),
+            steadiness * grid.entries(slopes.gram),
             steadiness * grid.total(slopes.moments),
-            *steadiness * slopes.squares.sum(axis=0),
+            *(steadiness * total for total in slopes.totals()),
         )
-        prior = grid.matern(settings.RANGE_M)
-        self._speed = Process(grid, prior, settings.SPEED, observed(slice(0, 1), speed_s), sloped)
-        self._course = Process(grid, prior, settings.COURSE, observed(slice(1, 3), course_s), None)
-        beta = np.hstack([self._speed.beta, self._course.beta]) + level
+        speeds, courses = observed(slice(0, 1), speed_s), observed(slice(1, 3), course_s)
+        self._speed = speed = Process(grid, settings.SPEED, speeds, sloped)
+        self._course = course = Process(grid, settings.COURSE, courses, None)
+        self._beta = np.concatenate([speed.beta, course.beta]).T + level
 
-        # How vessels differ from the field, between cells and within them: the sums of squares in
-        # each square, and from those the variances at each knot, shrunk towards the pattern's own.
-        own, blocks = beta[grid.knots], splines.unpacked(values.gram)
-        explained = np.einsum("sjk,sjk->sk", own, 2 * values.moments - blocks @ own)
-        left = (values.squares[:, :3] - explained).clip(0)
-        squares = np.column_stack([left[:, 0], left[:, 1] + left[:, 2], values.squares[:, 3:5]])
-        guess = np.array([0, 0, settings.SPEED.spread**2, settings.COURSE.spread**2])
-        usual = (squares.sum(axis=0) + speed_s * guess) / (seconds + speed_s)
-        squares = np.column_stack([values.gram @ splines.TWICE, squares])
-        local, trust_s = grid.total(squares[:, None].repeat(9, axis=1)), settings.SPREAD_TRUST_S
-        beta[:, 0] += usual[0] / 2  # The mean of a log-normal speed.
-        self._table = np.hstack([beta, (local[:, 1:] + trust_s * usual) / (local[:, :1] + trust_s)])
+        # How vessels differ from the field in the whole pattern: between cells, and within them.
+        left = [
+            max(speeds.residual(speed.beta, grid.pairs(speed.beta)) * speed_s / fuller - along, 0),
+            max(
+                courses.residual(course.beta, grid.pairs(course.beta)) * course_s / fuller - across,
+                0,
+            ),
+            along + speed_s * settings.SPEED.spread**2,
+            across + speed_s * settings.COURSE.spread**2,
+        ]
+        self._usual = np.array(left) / (seconds + speed_s)
+
+    def _spreads(self, wanted: Ints) -> Floats:
+        """(size, 4): the same variances at each knot, shrunk towards the pattern's own. They come
+        from the sums of squares in the squares around, and hold only at the `wanted` knots."""
+        grid, near = self._grid, np.zeros(self._grid.size, bool)
+        near[wanted] = True
+        some = splines.distinct(near.take(grid.knots.ravel()).nonzero()[0] // 9)
+        values, knots = self._values.take(some), grid.knots[some]
+        own = self._beta.take(knots, axis=0)
+        explained = (own * (2 * values.moments - splines.unpacked(values.gram) @ own)).sum(axis=1)
+        log_speed, east, north = np.maximum(values.squares[:, :3] - explained, 0).T
+        sums = values.gram @ splines.TWICE, log_speed, east + north, *values.squares.T[3:5]
+        at, trust_s = knots.ravel(), settings.SPREAD_TRUST_S
+        local = np.array([np.bincount(at, s.repeat(9), grid.size) for s in sums])
+        return ((local[1:] + trust_s * self._usual[:, None]) / (local[0] + trust_s)).T
 
     def at(self, xy: Floats) -> Velocity:
         square, phi, beyond_m = self._grid.locate(xy)
         knots, both = self._grid.knots, (self._speed, self._course)
-        found = (phi[:, None] @ self._table.take(knots[square], axis=0))[:, 0]
-        log_speed, course, between, within = np.split(found, [1, 3, 5], axis=1)
+        own = knots.take(square, axis=0)
+        table = np.concatenate([self._beta, self._spreads(own)], axis=1)
+        found = (phi[:, None] @ table.take(own, axis=0))[:, 0]
+        log_speed = found[:, 0] + self._usual[0] / 2  # The mean of a log-normal speed.
+        between, within = found[:, 3:5], found[:, 5:]
         # Beyond its grid a field is taken to stay as it is, with the prior's doubt about that.
-        doubt = np.column_stack(
+        doubt = np.array(
             [p.factor.variances(knots, square, phi) + p.roughness * beyond_m**2 for p in both]
         )
-        speed, course = np.exp(log_speed[:, 0].clip(-3, 5)), stored.polar(course)[1]
+        speed, course = np.exp(log_speed.clip(-3, 5)), stored.polar(found[:, 1:3])[1]
         disorder = 1000**0.5 * (between[:, 0] * self._course.roughness) ** 0.25
-        return Velocity(speed, course, doubt.clip(max=1), between + within, disorder)
+        return Velocity(speed, course, np.minimum(doubt.T, 1), between + within, disorder)

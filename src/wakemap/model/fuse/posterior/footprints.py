@@ -56,8 +56,9 @@ class Tile(NamedTuple):
 
 def breadth(cells: Cells) -> float:
     """From 0 for a lane to 1 for a broad field, by how well its cells fill large squares."""
-    xy, sides_m = cells["mean"][:, :2], (settings.BREADTH_M * k for k in (1, 4, 16))
-    fine, middle, coarse = (len(splines.distinct(splines.square_of(xy, s))) for s in sides_m)
+    squares = splines.distinct(splines.square_of(cells["mean"], settings.BREADTH_M))
+    larger = splines.merged(squares, 4)
+    fine, middle, coarse = len(squares), len(larger), len(splines.merged(larger, 16))
     return float(np.interp(max(fine / middle, middle / coarse) / 16, settings.FILLED, (0, 1)))
 
 

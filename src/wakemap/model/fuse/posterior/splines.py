@@ -3,6 +3,7 @@
 A field is f(x) = sum_j beta_j B_j(x). Within one *square* of the grid only nine splines are not
 zero. So every matrix here is a sum of symmetric 9 x 9 blocks, one for each square, and is banded.
 A *band* is (knots, width): each column of the matrix from its diagonal down, as LAPACK wants it.
+Only 13 of those in a column can differ from zero, so all else works on these *entries* alone.
 """
 
 from functools import cache
@@ -26,24 +27,37 @@ _SEARCH_AT_ONCE = 1 << 18
 
 def square_of(xy: Floats, spacing_m: float) -> Ints:
     """The key of the square that holds each of (n, 2) points. It is its first knot's too."""
-    column, row = (np.floor(xy[:, k].astype(float) / spacing_m) + _ROW // 2 for k in (0, 1))
-    return (row * _ROW + column).astype(np.int64)
+    column, row = (np.floor(np.divide(xy[:, k], spacing_m, dtype=float)) for k in (0, 1))
+    return (row * _ROW + column + _ROW // 2 * (_ROW + 1)).astype(np.int64)
 
 
 def distinct(keys: Ints) -> Ints:
     """As `np.unique`, whose hash table is five times slower on so few."""
     keys = np.sort(keys, axis=None)
-    return keys[np.append(True, keys[1:] != keys[:-1])]
+    return keys[starts(keys)]
+
+
+def merged(squares: Ints, side: int) -> Ints:
+    """The first of each block of side x side squares that holds any, for a power of two."""
+    return distinct(squares & ~((side - 1) * (_ROW + 1)))
+
+
+def starts(keys: Ints) -> Ints:
+    """Where each run of equal keys begins."""
+    first = np.ones(len(keys), bool)
+    np.not_equal(keys[1:], keys[:-1], out=first[1:])
+    return first.nonzero()[0]
 
 
 def basis(within: Floats, along: Floats | None = None) -> Floats:
     """(n, 9): the splines at (n, 2) places in their squares, from 0 to 1, or their derivatives in
     the directions `along`."""
     t = np.ascontiguousarray(within.T)
-    east, north = np.stack([(1 - t) * (1 - t) / 2, 0.5 + t * (1 - t), t * t / 2], axis=1)
+    u = 1 - t
+    east, north = np.array([u * u / 2, 0.5 + t * u, t * t / 2]).swapaxes(0, 1)
     if along is None:
         return (north[:, None] * east).reshape(9, -1).T
-    d_east, d_north = np.stack([t - 1, 1 - 2 * t, t], axis=1) * along.T[:, None]
+    d_east, d_north = np.array([-u, u - t, t]).swapaxes(0, 1) * along.T[:, None]
     return (north[:, None] * d_east + d_north[:, None] * east).reshape(9, -1).T
 
 
@@ -53,15 +67,10 @@ def unpacked(blocks: Floats) -> Floats:
 
 
 @cache
-def _linalg() -> Any:
-    from scipy import linalg  # A craft that nobody asks never pays for it.
+def _lapack() -> Any:
+    from scipy.linalg import lapack  # A craft that nobody asks never pays for it.
 
-    return linalg
-
-
-def times(band: Floats, columns: Floats) -> Floats:
-    multiply, above = _linalg().blas.dsbmv, band.shape[1] - 1
-    return np.array([multiply(above, 1, band.T, column, lower=True) for column in columns.T]).T
+    return lapack
 
 
 @cache
@@ -83,7 +92,7 @@ def _matern(spacing_m: float, range_m: float) -> Floats:
 class Grid:
     """The knots of some squares, numbered so that the band is narrow."""
 
-    def __init__(self, occupied: Ints, spacing_m: float) -> None:
+    def __init__(self, occupied: Ints, spacing_m: float, range_m: float) -> None:
         self.spacing_m = spacing_m
         keys = distinct(occupied[:, None] + _NINE)
         wanted = keys[:, None] + _NINE
@@ -98,39 +107,57 @@ class Grid:
         first, second = self.knots[:, PAIRS[0]], self.knots[:, PAIRS[1]]
         self._width = int((self.knots[:, 8] - self.knots[:, 0]).max()) + 1
         in_band = np.minimum(first, second) * self._width + np.abs(first - second)
-        self._in_band = in_band.ravel().astype(np.int32)
+        used = np.zeros(self.size * self._width, bool)
+        used[in_band] = True
+        self._in_band, self._entry = used.nonzero()[0], (used.cumsum() - 1)[in_band.ravel()]
+        self._first, below = np.divmod(self._in_band, self._width)
+        self._second, self._twice = self._first + below, 1.0 + (below > 0)
         self._centres = np.column_stack(np.divmod(self.squares, _ROW)[::-1]) - _ROW // 2 + 0.5
         hashed = np.empty(self.size, np.uint32)
         hashed[self.knots] = self.squares[:, None] + _NINE
-        self.probe = np.where((hashed * 0x9E3779B1 + 0x85EBCA6B) * hashed >> 31, 1.0, -1.0)[:, None]
+        self.probe = np.where((hashed * 0x9E3779B1 + 0x85EBCA6B) * hashed >> 31, 1.0, -1.0)
         """Signs that look random, but depend only on each knot's place."""
+        self.prior = self.entries(np.tile(_matern(spacing_m, range_m), len(self.squares)))
+        self.prior_probe = self.times(self.prior, self.probe)
 
     def total(self, values: Floats) -> Floats:
-        """(squares, 9, k) to (size, k): the sum at each knot."""
+        """(squares, 9, k) to (k, size): the sum at each knot."""
         at = self.knots.ravel()
-        return np.column_stack([np.bincount(at, v.ravel()) for v in np.moveaxis(values, 2, 0)])
+        return np.array([np.bincount(at, v.ravel()) for v in values.transpose(2, 0, 1)])
 
-    def band(self, blocks: Floats) -> Floats:
+    def entries(self, blocks: Floats) -> Floats:
         """The sum of (squares, 45) blocks."""
-        band = np.bincount(self._in_band, blocks.ravel(), self.size * self._width)
-        return band.astype(float, copy=False).reshape(self.size, -1)
+        return np.bincount(self._entry, blocks.ravel()).astype(float, copy=False)
 
-    def matern(self, range_m: float) -> Floats:
-        return self.band(np.tile(_matern(self.spacing_m, range_m), len(self.squares)))
+    def band(self, entries: Floats) -> Floats:
+        band = np.zeros(self.size * self._width)
+        band[self._in_band] = entries
+        return band.reshape(self.size, -1)
+
+    def times(self, entries: Floats, vector: Floats) -> Floats:
+        """M v"""
+        first, second, halved = self._first, self._second, entries * self._twice / 2
+        below = np.bincount(second, halved * vector.take(first))
+        return below + np.bincount(first, halved * vector.take(second))
+
+    def pairs(self, vectors: Floats) -> Floats:
+        """The sum of v^T M v over (k, size) vectors is this times the entries of M."""
+        each = [v.take(self._first) * v.take(self._second) for v in vectors]
+        return self._twice * sum(each[1:], each[0])
 
     def locate(self, xy: Floats) -> tuple[Ints, Floats, Floats]:
         """Each point's square and nine splines. One beyond the grid is moved to the nearest square,
         and the last array has how far, in metres."""
         keys, place = square_of(xy, self.spacing_m), xy / self.spacing_m
-        square = self.squares.searchsorted(keys).clip(max=len(self.squares) - 1)
-        beyond = np.flatnonzero(self.squares[square] != keys)
+        square = self.squares[:-1].searchsorted(keys)
+        (beyond,) = (self.squares[square] != keys).nonzero()
         step = _SEARCH_AT_ONCE // len(self.squares) + 1
         for first in range(0, len(beyond), step):
             some = beyond[first : first + step]
             east, north = (place[some, k, None] - self._centres[:, k] for k in (0, 1))
             square[some] = (east * east + north * north).argmin(axis=1)
         place = place - self._centres[square] + 0.5
-        within = place.clip(0, 1)
+        within = np.minimum(np.maximum(place, 0), 1)
         return square, basis(within), np.hypot(*(place - within).T) * self.spacing_m
 
 
@@ -139,19 +166,22 @@ class Cholesky:
 
     def __init__(self, band: Floats) -> None:
         band[:, 0] *= 1 + 1e-10  # However sure the data, rounding cannot make it indefinite.
-        self._band = _linalg().cholesky_banded(band.T, True, lower=True, check_finite=False)
+        self._band, failed = _lapack().dpbtrf(band.T, lower=True, overwrite_ab=True)
+        if failed:
+            raise np.linalg.LinAlgError("a pattern's precision is not positive definite")
         self._blocks: Floats | None = None
 
     def solve(self, b: Floats) -> Floats:
-        return _linalg().lapack.dpbtrs(self._band, b, lower=True)[0]
+        """A^-1 b for each row of b (k, size)."""
+        return _lapack().dpbtrs(self._band, b.T, lower=True)[0].T
 
     def variances(self, knots: Ints, square: Ints, phi: Floats) -> Floats:
         """phi^T A^-1 phi for each row of `phi` (n, 9), which has the splines of its `square`."""
         width, size = self._band.shape
         if len(phi) < width:  # |L^-1 phi|^2
             columns = np.zeros((len(phi), size))
-            np.put_along_axis(columns, knots[square], phi, axis=1)
-            solved, _ = _linalg().lapack.dtbtrs(self._band, columns.T, "L")
+            columns[np.arange(len(phi))[:, None], knots[square]] = phi
+            solved, _ = _lapack().dtbtrs(self._band, columns.T, "L")
             return (solved * solved).sum(axis=0)
         if self._blocks is None:
             first, second = knots[:, PAIRS[0]], knots[:, PAIRS[1]]
@@ -171,7 +201,7 @@ class Cholesky:
             count, lower = len(own), np.zeros((2 * width, len(own)))
             in_band = np.arange(count)[:, None] + np.arange(width), np.arange(count)[:, None]
             lower[in_band] = own
-            root, _ = _linalg().lapack.dtrtri(lower[:count], lower=True)
+            root, _ = _lapack().dtrtri(lower[:count], lower=True)
             gain = lower[count : count + len(later)] @ root
             lower[count : count + len(later)] = below = -later @ gain
             lower[:count] = later = root.T @ root - gain.T @ below
