@@ -171,7 +171,8 @@ class Present:
         last_seen = np.append(self.last_seen, 0)[self._labels.clip(-1)]
         until_t = np.minimum(last_seen, watch.last_t[self._stream])
         silent_s = np.where(self._labels < 0, self._until_t, until_t) - records["last_t"]
-        late = silent_s > self._patience_s
+        # A piece by itself gets no patience for a first run; only a whole pattern does.
+        late = silent_s > pulses.patience_s(pulses.silence_s(records), records["vessels"])
         gone |= self._stragglers(late & (self._labels < 0), gone)
         gone |= late & (records["vessels"] >= settings.TELLING_VESSELS)
         return np.where(gone, 0, np.maximum(vessels, settings.LEAST_TRAFFIC * self._usual))
