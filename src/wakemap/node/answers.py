@@ -2,7 +2,9 @@
 
 from collections.abc import Iterator, Sequence
 from itertools import pairwise
+from typing import cast
 
+import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
@@ -14,6 +16,13 @@ from wakemap.roster import Roster
 
 _STEPS = 1e7
 """Numbers are rounded to seven decimals: each more is 6% of a reply."""
+
+
+class _Two(msgspec.Struct, array_like=True, gc=False):
+    """Encoded as a tuple is. It costs half as much to make and free: no collector tracks it."""
+
+    first: object
+    second: object
 
 
 def box(area: Area, x0: float, y0: float, x1: float, y1: float) -> shapes.Box:
@@ -125,4 +134,4 @@ def _matrices(cov: Floats) -> Iterator[shapes.Matrix]:
     """The diagonal is lifted by more than rounding can take from a matrix's definiteness."""
     xx, yy = (_rounded(cov[:, k, k] + 2 / _STEPS) for k in (0, 1))
     xy = _rounded(cov[:, 0, 1])
-    return zip(zip(xx, xy, strict=True), zip(xy, yy, strict=True), strict=True)
+    return cast(Iterator[shapes.Matrix], map(_Two, map(_Two, xx, xy), map(_Two, xy, yy)))

@@ -111,7 +111,7 @@ class Grid:
         used[in_band] = True
         self._in_band, self._entry = used.nonzero()[0], (used.cumsum() - 1)[in_band.ravel()]
         self._first, below = np.divmod(self._in_band, self._width)
-        self._second, self._twice = self._first + below, 1.0 + (below > 0)
+        self._second, self._twice = self._first + below, np.where(below > 0, 2.0, 1.0)
         self._centres = np.column_stack(np.divmod(self.squares, _ROW)[::-1]) - _ROW // 2 + 0.5
         hashed = np.empty(self.size, np.uint32)
         hashed[self.knots] = self.squares[:, None] + _NINE
@@ -137,13 +137,13 @@ class Grid:
     def times(self, entries: Floats, vector: Floats) -> Floats:
         """M v"""
         first, second, halved = self._first, self._second, entries * self._twice / 2
-        below = np.bincount(second, halved * vector.take(first))
+        below = np.bincount(second, halved * vector.take(first)).astype(float, copy=False)
         return below + np.bincount(first, halved * vector.take(second))
 
     def pairs(self, vectors: Floats) -> Floats:
         """The sum of v^T M v over (k, size) vectors is this times the entries of M."""
         each = [v.take(self._first) * v.take(self._second) for v in vectors]
-        return self._twice * sum(each[1:], each[0])
+        return sum(each[1:], each[0]) * self._twice
 
     def locate(self, xy: Floats) -> tuple[Ints, Floats, Floats]:
         """Each point's square and nine splines. One beyond the grid is moved to the nearest square,
