@@ -13,6 +13,7 @@ LIMIT_BYTES_S = 425_000 / 8
 HEADER_BYTES = 28 + 11
 MOST_LOSS = 0.24
 LEAST_SHARE = 0.2
+_FADING = 0.8
 _OWN_SHARE = 0.55
 _BURST_S = 0.3
 _OWN_BURST_S = 1.0
@@ -21,7 +22,7 @@ _LOAD_OVER_S = 1.5
 
 class Airtime:
     def __init__(self, now: float) -> None:
-        self._heard = self._missed = 0
+        self._heard = self._missed = 0.0
         self.share = 1.0
         self._limit = LIMIT_BYTES_S
         self._own_bytes_s = self._own = self._common = self._load_bytes_s = 0.0
@@ -60,10 +61,15 @@ class Airtime:
 
     def review(self, craft: int, crowd: int, worst_load: int) -> None:
         """About once a second. `crowd` is the most senders on any channel that this craft loads."""
-        if self._heard > 80:
-            lossy = self._missed > MOST_LOSS * (self._heard + self._missed)
-            self.share = min(max(self.share * (0.7 if lossy else 1.1), LEAST_SHARE), 1)
+        # A quiet channel gives few samples, but must not stay slow for that.
+        clear = self._heard >= 6 and self._missed <= MOST_LOSS / 3 * self._heard
+        lossy = self._missed > MOST_LOSS * (self._heard + self._missed)
+        if self._heard > 80 or (self.share < 1 and (clear or (self._heard > 20 and not lossy))):
+            factor = 1.6 if clear else 0.7 if lossy else 1.1
+            self.share = min(max(self.share * factor, LEAST_SHARE), 1)
             self._heard = self._missed = 0
+        else:
+            self._heard, self._missed = self._heard * _FADING, self._missed * _FADING
         self._limit = LIMIT_BYTES_S * sqrt(max(craft / 450, 1)) * self.share
         self._own_bytes_s = _OWN_SHARE * self._limit / crowd
         excess = max(worst_load, self.load, 40) / 50
