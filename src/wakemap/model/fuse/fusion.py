@@ -16,6 +16,7 @@ from numpy.typing import ArrayLike
 
 from wakemap.area import Floats
 from wakemap.model.fuse import grouping, listing, names, pieces
+from wakemap.model.fuse.join import Joiner
 from wakemap.model.fuse.parts import Decoder, Parts
 from wakemap.model.fuse.pieces import LEFT_OUT, NO_PATTERN, Labelled, Period
 from wakemap.model.fuse.posterior import Candidates, Posterior, Solver
@@ -43,7 +44,7 @@ class Fuser:
     """`fuse` is a pure function of its arguments. This class only remembers earlier work."""
 
     def __init__(self, land: Any = None) -> None:
-        self._decoder, self._solver = Decoder(), Solver(land)
+        self._decoder, self._joiner, self._solver = Decoder(), Joiner(), Solver(land)
 
     def fuse(
         self, replica: Mapping[str, bytes], generations: Mapping[str, int] | None = None
@@ -54,22 +55,32 @@ class Fuser:
             if generation and stream in kept and bodies.generation(kept[stream]) < generation:
                 del kept[stream]
         total = sum(map(bodies.measurements, replica.values()))
-        return FleetMap(_Joined(kept, self._decoder.parts(kept), total, self._solver), "present")
+        joined = _Joined(kept, self._decoder.parts(kept), total, self._joiner, self._solver)
+        return FleetMap(joined, "present")
 
 
 class _Joined:
     """What the maps of both periods share: every pattern, dormant or not."""
 
-    def __init__(self, kept: dict[str, bytes], parts: Parts, total: int, solver: Solver) -> None:
+    def __init__(
+        self, kept: dict[str, bytes], parts: Parts, total: int, joiner: Joiner, solver: Solver
+    ) -> None:
         self.bodies, self.parts, self.total, self.solver = kept, parts, total, solver
         self.pieces = pieces.of(parts)
-        groups = grouping.group(self.pieces)
+        groups = grouping.group(self.pieces, joiner)
         listed = listing.is_pattern(parts, self.pieces, groups)
         self.names = names.Names(parts, self.pieces, np.where(listed[groups], groups, -1))
         self.labels = np.full(len(parts.records), NO_PATTERN)
         self.labels[self.pieces.at] = self.names.labels
         self.present = Present(list(kept.values()), parts.records, parts.sums, self.labels)
-        self.patterns = [self._describe(index) for index in range(len(self.names.ids))]
+        first_t = [
+            parts.records["first_t"][self.pieces.at[own]].min() for own in self.names.members
+        ]
+        self.first_seen = np.minimum(first_t, self.present.last_seen)
+
+    @cached_property
+    def patterns(self) -> list[Pattern]:
+        return [self._describe(index) for index in range(len(self.names.ids))]
 
     def _describe(self, index: int) -> Pattern:
         parts, at = self.parts, self.pieces.at[self.names.members[index]]
@@ -78,7 +89,6 @@ class _Joined:
         own, rows = self.names.members[index], records["count"][at] + 1.0
         columns = 1, self.pieces.speed[own], *self.pieces.flow.velocity[:, own]
         total, speed, east, north = (math.fsum((rows * column).tolist()) for column in columns)
-        last_seen = float(self.present.last_seen[index])
         return Pattern(
             id=names.text(self.names.ids[index]),
             measurements=sum(records["count"][at].tolist()),
@@ -86,8 +96,8 @@ class _Joined:
             extent=tuple(np.r_[boxes[:, :2].min(0), boxes[:, 2:].max(0)].round().tolist()),
             speed_m_s=round(speed / total, 2),
             course_deg=round(math.degrees(math.atan2(east, north)) % 360, 1) % 360,
-            first_seen=min(float(records["first_t"][at].min()), last_seen),
-            last_seen=last_seen,
+            first_seen=float(self.first_seen[index]),
+            last_seen=float(self.present.last_seen[index]),
             state="dormant" if self.present.dormant[index] else "active",
             streams=tuple(parts.keys[s] for s in sorted(set(parts.stream[at].tolist()))),
         )
@@ -98,14 +108,24 @@ class FleetMap:
 
     def __init__(self, joined: _Joined, period: Period) -> None:
         self._joined, self.period = joined, period
-        self._shown = [period == "all" or p.state == "active" for p in joined.patterns]
-        self.patterns = joined.patterns
-        if period == "present":
-            self.patterns = [
-                replace(p, speed_m_s=round(p.speed_m_s * joined.present.faster(index), 2))
-                for index, p in compress(enumerate(joined.patterns), self._shown)
-            ]
-        self.other = joined.total - sum(pattern.measurements for pattern in self.patterns)
+        self._shown = ~joined.present.dormant | (period == "all")
+        self.ids = [names.text(name) for name in compress(joined.names.ids, self._shown)]
+        """Of `patterns`, which cost more."""
+
+    @cached_property
+    def patterns(self) -> list[Pattern]:
+        joined = self._joined
+        if self.period == "all":
+            return joined.patterns
+        return [
+            replace(p, speed_m_s=round(p.speed_m_s * joined.present.faster(index), 2))
+            for index, p in compress(enumerate(joined.patterns), self._shown)
+        ]
+
+    @property
+    def other(self) -> int:
+        shown = compress(self._joined.patterns, self._shown)
+        return self._joined.total - sum(pattern.measurements for pattern in shown)
 
     def during(self, period: Period) -> "FleetMap":
         """The map of the same bodies for either period."""
@@ -140,14 +160,13 @@ class FleetMap:
 
     @cached_property
     def posterior(self) -> Posterior:
-        joined, shown = self._joined, np.array(self._shown, bool)
+        joined, shown = self._joined, self._shown
         index = np.r_[np.where(shown, shown.cumsum() - 1, LEFT_OUT), NO_PATTERN][joined.labels]
         spans = dict(zip(joined.bodies, pairwise(joined.parts.starts.tolist()), strict=True))
         rate = joined.present.rates(self.period == "all")
         labels = {stream: index[start:stop] for stream, (start, stop) in spans.items()}
         rates = {stream: rate[start:stop] for stream, (start, stop) in spans.items()}
-        ids = [pattern.id for pattern in self.patterns]
-        ages_s = np.array([pattern.last_seen - pattern.first_seen for pattern in self.patterns])
+        ages_s = (joined.present.last_seen - joined.first_seen)[shown]
         among_all = np.flatnonzero(shown).tolist()
 
         def drift(pattern: int, x: Floats, y: Floats) -> tuple[Floats, Floats, float]:
@@ -156,6 +175,6 @@ class FleetMap:
         def trust(pattern: int) -> tuple[float, float, bool]:
             return joined.present.trust(among_all[pattern])
 
-        known = self.period, joined.bodies, labels, ids, ages_s, rates
+        known = self.period, joined.bodies, labels, self.ids, ages_s, rates
         changes = None if self.period == "all" else drift, trust
         return joined.solver.posterior(Labelled(*known, *changes))

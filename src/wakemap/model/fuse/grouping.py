@@ -12,7 +12,6 @@ from wakemap.area import Floats
 from wakemap.kernels import graph
 from wakemap.model.fuse import join
 from wakemap.model.fuse.pieces import Pieces
-from wakemap.model.learn import process
 from wakemap.model.learn.moments import Ints
 from wakemap.model.settings import join as settings
 
@@ -25,16 +24,16 @@ _Edges = tuple[Ints, Ints, Floats]
 """As `kernels.graph` holds them."""
 
 
-def group(pieces: Pieces) -> Ints:
+def group(pieces: Pieces, joiner: join.Joiner | None = None) -> Ints:
     """Each piece's group: 0, 1, 2... with no gaps."""
     if not len(pieces.at):
         return pieces.at
-    links, close = join.links(pieces)
+    links, shared = (joiner or join.Joiner()).links(pieces)
     each = np.arange(len(pieces.at))
-    order, values = _stable_order(links.ends.ravel()), np.c_[links.odds * links.say, links.say]
+    order, values = _stable_order(links.ends.ravel()), np.c_[links.score, links.say]
     starts = np.r_[0, np.bincount(links.ends.ravel(), minlength=len(each)).cumsum()]
     edges = starts, links.ends[::-1].ravel()[order], np.tile(values, (2, 1)).take(order, 0)
-    return _seated(pieces, close, _mended(links, edges, _merged(edges, each)))
+    return _seated(pieces, *shared, _mended(links, edges, _merged(edges, each)))
 
 
 def _merged(fine: _Edges, groups: Ints) -> Ints:
@@ -58,7 +57,7 @@ def _mended(links: join.Links, edges: _Edges, groups: Ints) -> Ints:
     """Where two flows coincide, one may take in a patch of the other, which then keeps two parts
     of it from merging. So groups that agree along a seam are tried as one, with their conflicting
     pieces set free. A trial is kept if the total score rises."""
-    scores, count = links.odds * links.say, len(groups)
+    scores, count = links.score, len(groups)
     sides = groups[links.ends]
     seam = np.flatnonzero(sides[0] != sides[1])
     lower, upper = sides[:, seam].min(axis=0), sides[:, seam].max(axis=0)
@@ -81,7 +80,7 @@ def _mended(links: join.Links, edges: _Edges, groups: Ints) -> Ints:
     return groups
 
 
-def _seated(pieces: Pieces, close: join.Pairs, groups: Ints) -> Ints:
+def _seated(pieces: Pieces, ends: Ints, likeness: Floats, groups: Ints) -> Ints:
     """Piece a of a group is seated at a busier group k with probability
 
         p = pull / (pull + alpha m_a),     pull = sum over b in k of m_b w(a, b)
@@ -89,15 +88,8 @@ def _seated(pieces: Pieces, close: join.Pairs, groups: Ints) -> Ints:
     where m is traffic on a's water, and w falls to nothing with the Wasserstein distance between
     their vessels and with how far apart they are. A group goes where most of its traffic would.
     """
-    close = close.take(np.flatnonzero(np.not_equal(*groups[close.ends])))
-    flow, track_m = pieces.flow, pieces.track_m
-    u, v, uu, uv, vv = process.predict(flow, flow.place)
-    blur = settings.RESOLUTION**2 * flow.pace2
-    vessels = np.array([u, v, uu + blur, uv, vv + blur])
-    distance2 = process.wasserstein2(*(process.Normals(*vessels.take(e, 1)) for e in close.ends))
-    weight = (1 - distance2 / settings.SEAT_DISTANCE).clip(0) * (1 - close.apart / settings.CLOSE)
-    near = np.flatnonzero(weight > 0)
-    ends, weight = close.ends[:, near], np.tile(np.square(weight[near]), 2)
+    near, track_m = np.flatnonzero(np.not_equal(*groups[ends])), pieces.track_m
+    ends, weight = ends[:, near], np.tile(likeness[near], 2)
     a, b = ends.ravel(), ends[::-1].ravel()
     pulls = weight * track_m[b] * 2 * pieces.area[a] / (pieces.area[a] + pieces.area[b])
     for _ in range(_SEATINGS):

@@ -11,6 +11,7 @@ side is *open*: open ends that face each other count for, and open flanks agains
 The arithmetic is + - * / and sqrt in a fixed order, so every processor makes the same choices.
 """
 
+from collections.abc import Callable
 from functools import partial
 from typing import NamedTuple
 
@@ -18,134 +19,166 @@ import numpy as np
 from numpy.typing import NDArray
 
 from wakemap.area import Floats
-from wakemap.kernels import graph
+from wakemap.model.fuse.neighbours import Neighbours
 from wakemap.model.fuse.pieces import Pieces
 from wakemap.model.learn import process
 from wakemap.model.learn.moments import Ints
 from wakemap.model.settings import join as settings
 
-_MEAN_PAIRS, _SPARE_PAIRS = 48, 32_768
-"""With more pairs than this for each piece, and these, the crowded ones are thinned."""
 _AT_ONCE = 4096
 """Pairs, so that the arrays stay in the processor's cache."""
-_OPPOSED = -0.3
-"""Pieces with a lesser cosine between their courses have nothing to say of each other."""
 _ANY_SPEED = 2.0
 _BUSY = 16
 """Vessels, beyond which a gap grows no less likely: nobody may be watching it."""
-_AHEAD, _ASTERN, _PORT, _STARBOARD = range(4)
+_FAINT = 0.01
+_AHEAD, _ASTERN, _PORT, _STARBOARD = 1, 2, 4, 8
+"""A set of sides is a sum of these. A pair's is its first piece's, plus 16 times the second's."""
+_ENDS, _FLANKS = 17 * (_AHEAD | _ASTERN), 17 * (_PORT | _STARBOARD)
 
 
-class Pairs(NamedTuple):
+class _Pairs(NamedTuple):
     ends: Ints  # (2, m) the two pieces
     offset: Floats  # (2, m) from the first to the second
     apart: Floats  # (m,) offset' (reach + reach)^-1 offset
 
-    def take(self, which: Ints) -> "Pairs":
-        return Pairs._make(column.take(which, -1) for column in self)
-
 
 class Links(NamedTuple):
     ends: Ints  # (2, m)
-    odds: Floats  # (m,) in nats
-    say: Floats  # (m,) their weight, up to 1
+    score: Floats  # (m,) their log odds, times their say
+    say: Floats  # (m,) up to 1
 
 
-def links(pieces: Pieces) -> tuple[Links, Pairs]:
-    """All the links, and the close pairs."""
-    close = _pairs(pieces, np.arange(len(pieces.at)), settings.ALIKE, settings.CLOSE)
-    odds = _log_odds(pieces, close)
-    far = _far_links(pieces, close.take(np.flatnonzero(odds > 0)))
-    foes = np.flatnonzero(odds < 0)
-    odds[foes[_head_to_tail(pieces, close.take(foes))]] = 0  # A turn is no conflict.
-    ids, travel2 = pieces.adopted[close.ends], pieces.travel_m[close.ends].min(axis=0) ** 2
+class Joiner:
+    """`links` is a pure function of the pieces. This class only remembers earlier work."""
+
+    def __init__(self) -> None:
+        self._close, self._far = (Neighbours(partial(_judged, f)) for f in (_close, _far))
+
+    def links(self, pieces: Pieces) -> tuple[Links, tuple[Ints, Floats]]:
+        """All the links. Then the (2, m) pairs that could share a table, and their weights."""
+        alike = np.full(len(pieces.at), settings.ALIKE)
+        ends, facts = self._close.pairs(pieces, alike, settings.CLOSE)
+        apart, odds, say, closes, likeness = facts.T
+        closed = _closed(len(alike), ends, closes)
+        near = np.flatnonzero(likeness > 0)
+        found, shared = (
+            [_links(pieces, ends, apart, odds, say)],
+            (ends.take(near, 1), likeness[near]),
+        )
+
+        # One open side is only a field's edge, which is compared with what is like it.
+        sides = 4 - np.bitwise_count(closed)
+        alike = np.where(sides > 1, _ANY_SPEED, alike * sides)
+        ends, facts = self._far.pairs(pieces, alike, settings.FAR)
+        apart, odds, say, closes, faces, corner, corner_say, branch_say = facts.T
+        closed |= _closed(len(alike), ends, closes) & _ENDS
+        maybe = np.flatnonzero((corner > odds) | (branch_say > 0))
+        blocked = (closed[ends[0, maybe]] + 16 * closed[ends[1, maybe]]) & faces[maybe].astype(int)
+        turning = maybe[(corner[maybe] > odds[maybe]) & (blocked & _ENDS == 0)]
+        odds, say = odds.copy(), say.copy()
+        odds[turning], say[turning] = corner[turning], corner_say[turning]
+        found.append(_links(pieces, ends, apart, odds, say))
+        forks = maybe[(branch_say[maybe] > 0) & (blocked & _FLANKS == 0)]
+        found.append(Links(ends[:, forks], -settings.BRANCH * branch_say[forks], branch_say[forks]))
+        return Links._make(np.concatenate(each, -1) for each in zip(*found, strict=True)), shared
+
+
+def _closed(count: int, ends: Ints, closes: Floats) -> Ints:
+    """Each piece's sides on which it has a friend."""
+    friends, closed = np.flatnonzero(closes > 0), np.zeros(count, np.int64)
+    sides = closes[friends].astype(np.int64)
+    np.bitwise_or.at(closed, ends.take(friends, 1).ravel(), np.r_[sides & 15, sides >> 4])
+    return closed
+
+
+def _links(pieces: Pieces, ends: Ints, apart: Floats, odds: Floats, say: Floats) -> Links:
+    """Without the pairs that have nothing to tell."""
+    kept = np.abs(odds) > _FAINT
+    if pieces.ago_s[1].max() > settings.CLOSED_S:
+        # A lane that had closed before another opened is the same one only on the same water.
+        first_s, last_s = pieces.ago_s.take(ends, 1)
+        never_met = (last_s > first_s[::-1] + settings.CLOSED_S).any(axis=0)
+        kept &= (odds < 0) | ~never_met | (2 * apart < settings.OVERLAP)
+    at = np.flatnonzero(kept)
+    weight = say[at].astype(float)
+    return Links(ends.take(at, 1), odds[at] * weight, weight)
+
+
+def _judged(judge: Callable[[Pieces, _Pairs], list[Floats]], pieces: Pieces, ends: Ints) -> Floats:
+    facts = []
+    for first in range(0, ends.shape[1] + 1, _AT_ONCE):
+        a, b = some = ends[:, first : first + _AT_ONCE]
+        dx, dy = offset = pieces.flow.place.take(b, 1) - pieces.flow.place.take(a, 1)
+        xx, xy, yy = pieces.reach.take(a, 1) + pieces.reach.take(b, 1)
+        apart = (yy * dx * dx - 2 * xy * dx * dy + xx * dy * dy) / (xx * yy - xy * xy)
+        facts.append(np.column_stack([apart, *judge(pieces, _Pairs(some, offset, apart))]))
+    return np.concatenate(facts, dtype=np.float32)
+
+
+def _close(pieces: Pieces, pairs: _Pairs) -> list[Floats]:
+    """Odds, say, the sides that they close, and how alike their vessels are on shared water."""
+    odds = _log_odds(pieces, pairs)
+    closes = _sides(pieces, pairs)[1] * (odds > 0)
+    odds[(odds < 0) & _head_to_tail(pieces, pairs)] = 0  # A turn is no conflict.
+    ids, travel2 = pieces.adopted[pairs.ends], pieces.travel_m[pairs.ends].min(axis=0) ** 2
     loyalty = settings.LOYALTY * travel2 / (travel2 + settings.LOYAL_M**2)
     odds += loyalty * ((ids[0] == ids[1]) & (ids[0] > 0))
-    found = _weighed(pieces, close.ends, odds, close.apart), *far
-    return Links._make(np.concatenate(columns, -1) for columns in zip(*found, strict=True)), close
-
-
-def _far_links(pieces: Pieces, friends: Pairs) -> tuple[Links, Links]:
-    """Between pieces that their close friends do not surround: over gaps, and across forks."""
-    is_open = _open_sides(pieces, friends)
-    sides = is_open.sum(axis=0)
-    alike = np.where(sides > 1, _ANY_SPEED, settings.ALIKE)  # One side is only a field's edge.
-    far = _pairs(pieces, np.flatnonzero(sides), alike, settings.FAR)
-    odds, turns = _log_odds(pieces, far), _head_to_tail(pieces, far)
-    odds[_is_close(pieces, far) | turns & (odds < 0)] = 0
-    vessels = np.maximum(pieces.flow.n, _BUSY * pieces.ripeness)[far.ends].min(axis=0)
-    empty = settings.EMPTINESS * vessels.clip(max=_BUSY) * (far.apart - settings.CLOSE).clip(0)
-    odds -= odds.clip(0, empty)
-
-    is_open[:_PORT] &= _open_sides(pieces, far.take(np.flatnonzero(odds > 0)))[:_PORT]
-    along, across = _bearings(pieces, far)
-    corners = turns & is_open[_AHEAD + (along < 0), far.ends].all(axis=0)
-    corner = settings.CORNER / settings.CONCENTRATION * _cosine(pieces, far) - empty
-    odds[corners] = np.maximum(odds, corner)[corners]
-    flanks = far.take(np.flatnonzero(is_open[_PORT + (across < 0), far.ends].all(axis=0)))
-    against = -settings.BRANCH * _abreast(pieces, flanks).astype(float)
-    branches = _weighed(pieces, flanks.ends, against, 0 * flanks.apart)
-    return _weighed(pieces, far.ends, odds, far.apart), branches
-
-
-def _weighed(pieces: Pieces, ends: Ints, odds: Floats, apart: Floats) -> Links:
-    """Gives each pair its say, and drops those that have nothing to tell."""
-    # A lane that had closed before another opened is the same one only on the same water.
-    first_s, last_s = pieces.ago_s.take(ends, 1)
-    never_met = (last_s > first_s[::-1] + settings.CLOSED_S).any(axis=0)
-    may_be_friends = ~never_met | (2 * apart < settings.OVERLAP)
-    kept = np.flatnonzero((odds < -0.01) | (odds > 0.01) & may_be_friends)
-    ends, odds, gap2 = ends.take(kept, 1), odds[kept], np.square(apart[kept] / settings.CLOSE)
-    n, few = pieces.flow.n[ends], np.where(odds > 0, settings.FRIEND_VESSELS, settings.FOE_VESSELS)
-    say = (n / (n + few)).prod(axis=0)
-    say /= 1 + settings.GAP * pieces.ripeness[ends].min(axis=0) * gap2 * gap2
-    return Links(ends, odds, say)
-
-
-def _pairs(pieces: Pieces, which: Ints, alike: Floats | float, limit: float) -> Pairs:
-    """Of these pieces, those that are alike and less than `limit` apart, or that overlap."""
-    flow, radius = pieces.flow, np.sqrt(limit * pieces.reach[0])
-    west, east = flow.place[0] - radius, flow.place[0] + radius
-    which = which[np.argsort(west[which], kind="stable")]
-    tolerance = alike * pieces.speed**2
-    table = np.vstack([flow.place, pieces.reach, flow.velocity, tolerance, flow.heading])
-    stops = west[which].searchsorted(east[which])
-    search = partial(
-        graph.neighbours, table.take(which, 1), stops, limit, settings.OVERLAP, _OPPOSED
+    distance2 = process.wasserstein2(
+        *(process.Normals(*pieces.vessels.take(e, 1)) for e in pairs.ends)
     )
-    room = np.empty((2, _MEAN_PAIRS * len(which) + _SPARE_PAIRS), np.int64)
-    found, degree = search(np.ones_like(which), room)
-    if found == room.shape[1]:
-        found, _ = search(degree // _MEAN_PAIRS + 1, room)
-    a, b = ends = which[room[:, :found]]
-    dx, dy = offset = flow.place.take(b, 1) - flow.place.take(a, 1)
-    xx, xy, yy = pieces.reach.take(a, 1) + pieces.reach.take(b, 1)
-    apart = (yy * dx * dx - 2 * xy * dx * dy + xx * dy * dy) / (xx * yy - xy * xy)
-    return Pairs(ends, offset, apart)
+    likeness = (1 - distance2 / settings.SEAT_DISTANCE).clip(0) * (1 - pairs.apart / settings.CLOSE)
+    return [odds, _say(pieces, pairs.ends, odds > 0, pairs.apart), closes, likeness**2]
 
 
-def _is_close(pieces: Pieces, pairs: Pairs) -> NDArray[np.bool_]:
+def _far(pieces: Pieces, pairs: _Pairs) -> list[Floats]:
+    """Odds over a gap, say, and the sides that they close and face. Then, should those be open, the
+    odds and say of a corner, and the say against a fork."""
+    ends, odds, turns = pairs.ends, _log_odds(pieces, pairs), _head_to_tail(pieces, pairs)
+    odds[_is_close(pieces, pairs) | turns & (odds < 0)] = 0
+    vessels = np.maximum(pieces.flow.n[ends], _BUSY * pieces.ripeness[ends]).min(axis=0)
+    empty = settings.EMPTINESS * vessels.clip(max=_BUSY) * (pairs.apart - settings.CLOSE).clip(0)
+    odds -= odds.clip(0, empty)
+    corner = settings.CORNER / settings.CONCENTRATION * _cosine(pieces, pairs) - empty
+    faces, closes = _sides(pieces, pairs)
+    say, corner_say = (_say(pieces, ends, friends, pairs.apart) for friends in (odds > 0, turns))
+    against = _say(pieces, ends, np.False_, 0 * odds) * _abreast(pieces, pairs)
+    return [
+        odds,
+        say,
+        closes * (odds > 0),
+        faces,
+        np.where(turns, corner, odds),
+        corner_say,
+        against,
+    ]
+
+
+def _say(
+    pieces: Pieces, ends: Ints, friends: NDArray[np.bool_] | np.bool_, apart: Floats
+) -> Floats:
+    n, few = pieces.flow.n[ends], np.where(friends, settings.FRIEND_VESSELS, settings.FOE_VESSELS)
+    gap = settings.GAP * pieces.ripeness[ends].min(axis=0) * ((apart / settings.CLOSE) ** 2) ** 2
+    return (n / (n + few)).prod(axis=0) / (1 + gap)
+
+
+def _is_close(pieces: Pieces, pairs: _Pairs) -> NDArray[np.bool_]:
     (du, dv), speed = np.diff(pieces.flow.velocity[:, pairs.ends], axis=1), pieces.speed[pairs.ends]
     alike = (du * du + dv * dv)[0] < settings.ALIKE * (speed * speed).sum(axis=0)
     return pairs.apart < np.where(alike, settings.CLOSE, settings.OVERLAP)
 
 
-def _log_odds(pieces: Pieces, pairs: Pairs) -> Floats:
-    odds, density = np.empty(len(pairs.apart)), np.sqrt(pieces.flow.n / pieces.area)
-    for first in range(0, len(odds), _AT_ONCE):
-        some = slice(first, first + _AT_ONCE)
-        ends, (dx, dy) = pairs.ends[:, some], pairs.offset[:, some]
-        # They meet on the line between them, in proportion to their reaches along it.
-        xx, xy, yy = pieces.reach.take(ends, 1)
-        extent = np.sqrt(xx * (dx * dx) + xy * (2 * dx * dy) + yy * (dy * dy)) + 1
-        border = pieces.flow.place.take(ends[0], 1)
-        border += extent[0] / (extent[0] + extent[1]) * pairs.offset[:, some]
-        a, b = (_at(pieces.flow.take(end), border) for end in ends)
-        det = (a.uu + b.uu) * (a.vv + b.vv) - (a.uv + b.uv) ** 2
-        rarity = (pieces.speed[ends].prod(axis=0) + 1) / np.sqrt(det)
-        odds[some] = soft_log(rarity) - settings.WASSERSTEIN * process.wasserstein2(a, b)
-        first_d, second_d = density[ends]
-        odds[some] -= settings.DENSITY * (first_d - second_d) ** 2 / (first_d**2 + second_d**2)
+def _log_odds(pieces: Pieces, pairs: _Pairs) -> Floats:
+    ends, (dx, dy) = pairs.ends, pairs.offset
+    # They meet on the line between them, in proportion to their reaches along it.
+    xx, xy, yy = pieces.reach.take(ends, 1)
+    extent = np.sqrt(xx * (dx * dx) + xy * (2 * dx * dy) + yy * (dy * dy)) + 1
+    border = pieces.flow.place.take(ends[0], 1) + extent[0] / extent.sum(axis=0) * pairs.offset
+    a, b = (_at(pieces.flow.take(end), border) for end in ends)
+    det = (a.uu + b.uu) * (a.vv + b.vv) - (a.uv + b.uv) ** 2
+    rarity = (pieces.speed[ends].prod(axis=0) + 1) / np.sqrt(det)
+    odds = soft_log(rarity) - settings.WASSERSTEIN * process.wasserstein2(a, b)
+    first, second = np.sqrt(pieces.flow.n[ends] / pieces.area[ends])
+    odds -= settings.DENSITY * (first - second) ** 2 / (first**2 + second**2)
     return np.maximum(odds - soft_log(np.array(settings.CONCENTRATION)), -settings.WORST)
 
 
@@ -163,7 +196,7 @@ def soft_log(ratio: Floats) -> Floats:
     return 8 * (root - 1) / (root + 1)
 
 
-def _bearings(pieces: Pieces, pairs: Pairs) -> tuple[Floats, Floats]:
+def _bearings(pieces: Pieces, pairs: _Pairs) -> tuple[Floats, Floats]:
     """(2, m) each: how far the other lies ahead of each piece, and to port of it."""
     along, across = process.turned(pairs.offset, *pieces.flow.heading.take(pairs.ends, 1))
     along[1] *= -1
@@ -171,25 +204,24 @@ def _bearings(pieces: Pieces, pairs: Pairs) -> tuple[Floats, Floats]:
     return along, across
 
 
-def _cosine(pieces: Pieces, pairs: Pairs) -> Floats:
+def _cosine(pieces: Pieces, pairs: _Pairs) -> Floats:
     cos, sin = pieces.flow.heading.take(pairs.ends, 1)
     return cos[0] * cos[1] + sin[0] * sin[1]
 
 
-def _open_sides(pieces: Pieces, friends: Pairs) -> NDArray[np.bool_]:
-    """(4, n): whether each piece has no friend ahead, astern, to port and to starboard."""
-    (along, across), ends = _bearings(pieces, friends), friends.ends
+def _sides(pieces: Pieces, pairs: _Pairs) -> tuple[Floats, Floats]:
+    """The end and the flank that each turns to the other, and those that a friend there closes."""
+    (along, across), ends = _bearings(pieces, pairs), pairs.ends
     length2, width2 = pieces.size2.take(ends, 1)
     onward = np.abs(along) > settings.ONWARD * pieces.length[ends]
     abeam = across * across > width2 * np.maximum(along * along / length2, 1)
     abeam &= along * along < 4 * length2
-    is_open = np.ones((4, len(pieces.at)), bool)
-    is_open[_AHEAD + (along[onward] < 0), ends[onward]] = False
-    is_open[_PORT + (across[abeam] < 0), ends[abeam]] = False
-    return is_open
+    end, flank = np.where(along < 0, _ASTERN, _AHEAD), np.where(across < 0, _STARBOARD, _PORT)
+    faces, closes = end + flank, end * onward + flank * abeam
+    return faces[0] + 16.0 * faces[1], closes[0] + 16.0 * closes[1]
 
 
-def _head_to_tail(pieces: Pieces, pairs: Pairs) -> NDArray[np.bool_]:
+def _head_to_tail(pieces: Pieces, pairs: _Pairs) -> NDArray[np.bool_]:
     """Whether one ends where the other begins, at much the same speed, as a lane's legs do."""
     (along, _), cosine = _bearings(pieces, pairs), _cosine(pieces, pairs)
     speed, length = pieces.speed[pairs.ends], pieces.length[pairs.ends]
@@ -199,7 +231,7 @@ def _head_to_tail(pieces: Pieces, pairs: Pairs) -> NDArray[np.bool_]:
     return clear & in_line & steady
 
 
-def _abreast(pieces: Pieces, pairs: Pairs) -> NDArray[np.bool_]:
+def _abreast(pieces: Pieces, pairs: _Pairs) -> NDArray[np.bool_]:
     """Whether they run side by side and alike, with water between, as a fork's arms do."""
     (length2, width2), speed = pieces.size2.take(pairs.ends, 1), pieces.speed[pairs.ends]
     course = (pieces.flow.heading.take(pairs.ends, 1) * length2).sum(axis=1)

@@ -52,7 +52,10 @@ class Pieces(NamedTuple):
     reach: Floats  # (3, n) the covariance of its positions, padded for the traffic not yet seen
     size2: Floats  # (2, n) the same along and across the flow
     area: Floats  # (n,) the root of its determinant
+    vessels: Floats  # (5, n) the Gaussian over its vessels' velocities, to the resolution
     adopted: Ints  # (n,)
+    key: Ints  # (n,) tells it from the others, within this process
+    content: Floats  # (n, k) all that a pair's odds depend on
 
 
 def of(parts: Parts) -> Pieces:
@@ -94,7 +97,12 @@ def of(parts: Parts) -> Pieces:
     moments = shape * n
     moments[[_UU, _VV]] -= n * parts.noise_m_s[at] ** 2  # A sensor's error is no vessel's spread.
     flow = process.fit(moments.T, scales)
+    vessels = np.array(process.predict(flow, flow.place))
+    vessels[[2, 4]] += settings.RESOLUTION**2 * flow.pace2
+    adopted = records["adopted"][at]
+    key = np.array([hash(key) >> 8 << 8 for key in parts.keys], np.int64)[parts.stream[at]]
+    content = np.vstack([shape, n, travel_m, parts.noise_m_s[at], adopted]).T.copy()
     return Pieces(
         *(at, flow, shape, speed, track_m, ago_s, travel_m, ripeness),
-        *(np.sqrt(along2), reach, size2, area, records["adopted"][at]),
+        *(np.sqrt(along2), reach, size2, area, vessels, adopted, key + records["id"][at], content),
     )
