@@ -5,6 +5,9 @@ import pytest
 from scenes import Fleet, clutter, field, fuse, lane, wanderers
 
 from wakemap import model
+from wakemap.model.fuse import pieces
+from wakemap.model.fuse.join import Joiner
+from wakemap.model.fuse.parts import Decoder
 
 FORK = [lane((1, 9), (9, 9), (18, 3)), lane((1, 9), (9, 9), (18, 15))]
 PARALLEL = [lane((1, y), (19, y), vessels=30) for y in (2, 4, 17, 19)]
@@ -16,8 +19,12 @@ SCENES = {
 
 
 def check(replicas):
-    fuser, listed = model.Fuser(), set()
+    """Every link is compared too, since a wrong one seldom changes a pattern."""
+    fuser, decoder, joiner, listed = model.Fuser(), Decoder(), Joiner(), set()
     for replica in replicas:
+        found = pieces.of(decoder.parts({key: body for key, body in replica.items() if body}))
+        if len(found.at):
+            np.testing.assert_equal(joiner.links(found), Joiner().links(found))
         warm, cold = fuser.fuse(replica), fuse(replica)
         assert (warm.patterns, warm.other) == (cold.patterns, cold.other)
         listed.add(len(cold.patterns))

@@ -6,6 +6,8 @@
    own. The rich get richer, so a lane keeps the odd vessels that it gathers over the years.
 """
 
+import math
+
 import numpy as np
 
 from wakemap.area import Floats
@@ -18,7 +20,7 @@ from wakemap.model.settings import join as settings
 _LEVELS = (3.5, 3.0, 2.5, 2.0, 1.5, 1.25, 1.0, 0.75, 0.5, 0.25, *[0.0] * 12)
 """Mean odds above which groups merge, in one sweep each."""
 _SEATINGS = _TRIALS = 3
-_MOST_PUSH = 12
+_MOST_PUSH = 5
 
 _Edges = tuple[Ints, Ints, Floats]
 """As `kernels.graph` holds them."""
@@ -57,27 +59,32 @@ def _mended(links: join.Links, edges: _Edges, groups: Ints) -> Ints:
     """Where two flows coincide, one may take in a patch of the other, which then keeps two parts
     of it from merging. So groups that agree along a seam are tried as one, with their conflicting
     pieces set free. A trial is kept if the total score rises."""
-    scores, count = links.score, len(groups)
-    sides = groups[links.ends]
-    seam = np.flatnonzero(sides[0] != sides[1])
-    lower, upper = sides[:, seam].min(axis=0), sides[:, seam].max(axis=0)
-    *pairs, pull = sum_by_pair(lower, upper, scores[seam].clip(0))
-    push = pull - sum_by_pair(lower, upper, scores[seam])[2]
+    count, members = len(groups), np.unique(groups, return_index=True)[1]
+    seam = np.flatnonzero(np.not_equal(*groups[links.ends]))
+    ends, scores = links.ends.take(seam, 1), links.score[seam]
+    lower, upper = np.minimum(*groups[ends]), np.maximum(*groups[ends])
+    pair = lower * len(members) + upper
+    codes = np.unique(pair[scores > 0])
+    among = np.flatnonzero(np.isin(pair, codes))
+    ends, scores, pair = ends[:, among], scores[among], codes.searchsorted(pair[among])
+    pull, push = (np.bincount(pair, (sign * scores).clip(0)) for sign in (1, -1))
     tried = np.flatnonzero((pull > settings.SEAM) & (push < _MOST_PUSH * pull))
-    tried = tried[np.argsort(push[tried] / pull[tried], kind="stable")[:_TRIALS]]
-    members = np.unique(groups, return_index=True)[1]
-    for pair in members[np.transpose(pairs)[tried]]:
-        first, second = groups[pair]
-        sides = groups[links.ends]
-        between = ((sides == first) & (sides == second)[::-1]).any(axis=0)
-        welcome = np.bincount(links.ends[:, between].ravel(), np.tile(scores[between], 2), count)
+    best = None
+    for each in tried[np.argsort(push[tried] / pull[tried], kind="stable")[:_TRIALS]]:
+        first, second = groups[members[list(divmod(codes[each], len(members)))]]
+        between = pair == each
+        welcome = np.bincount(ends[:, between].ravel(), np.tile(scores[between], 2), count)
         trial = np.where(groups == second, first, groups)
         trial = _merged(edges, np.where(welcome < 0, count + np.arange(count), trial))
-        inside = [np.equal(*each[links.ends]) for each in (groups, trial)]
-        lost, _, gained = np.bincount(inside[1] + 1 - inside[0], scores, 3)
-        if gained > lost:
-            groups = trial
+        best = _cut(edges, groups) if best is None else best
+        if (cut := _cut(edges, trial)) < best:
+            groups, best = trial, cut
     return groups
+
+
+def _cut(edges: _Edges, groups: Ints) -> float:
+    """The summed score of the links between groups, which is lost."""
+    return math.fsum(graph.contract(*edges, groups, _stable_order(groups))[2][:, 0].tolist())
 
 
 def _seated(pieces: Pieces, ends: Ints, likeness: Floats, groups: Ints) -> Ints:

@@ -39,7 +39,7 @@ class Neighbours:
         """
         last, self._last = self._last, None  # One that fails half way must leave nothing behind.
         search = partial(_search, pieces, alike, limit)
-        room = _MEAN_PAIRS * np.count_nonzero(alike) + _SPARE_PAIRS
+        room = _MEAN_PAIRS * int(np.count_nonzero(alike)) + _SPARE_PAIRS
         fresh, ends, facts = alike > 0, np.zeros((2, 0), np.int64), None
         if last:
             keys, content, old_alike, ends, facts = last
@@ -63,7 +63,9 @@ class Neighbours:
         if facts is not None and len(kept):
             facts = facts.take(np.r_[kept, np.zeros(len(news), np.int64)][order], 0)
             facts[order >= len(kept)] = news
-        ends, facts = _decoded(codes[order]), facts if facts is not None and len(kept) else news
+        else:
+            facts = news
+        ends = _decoded(codes[order])
         if not crowded:
             self._last = pieces.key, pieces.content, alike, ends, facts
         return ends, facts
