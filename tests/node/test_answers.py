@@ -32,7 +32,10 @@ def candidates(scale):
 @pytest.mark.parametrize("scale", [1e-9, 1e-3, 1, 1e4])
 def test_rounded_candidates_stay_valid(scale):
     found = candidates(scale)
-    spans = [answers.candidates(found, PATTERNS, *span) for span in ((0, 3), (3, 7), (7, 8))]
+    spans = [
+        answers.candidates(found, [p.id for p in PATTERNS], *span)
+        for span in ((0, 3), (3, 7), (7, 8))
+    ]
     lists = msgspec.to_builtins([listed for span in spans for listed in span])
     assert list(map(len, lists)) == COUNTS
     for weights in ([row["weight"] for row in rows] for rows in lists if rows):

@@ -87,10 +87,10 @@ def densities(found: model.Candidates) -> list[float]:
 
 
 def candidates(
-    found: model.Candidates, patterns: Sequence[model.Pattern], first: int, last: int
+    found: model.Candidates, pattern_ids: Sequence[str], first: int, last: int
 ) -> list[list[shapes.Candidate]]:
     """A list for each point from `first` up to `last`. Built by columns: there may be 120,000."""
-    ids = [*(pattern.id for pattern in patterns), None]
+    ids = [*pattern_ids, None]
     bounds = found.point.searchsorted(np.arange(first, last + 1))
     own = slice(bounds[0], bounds[-1])
     steps = _shares(found.weight[own], found.point[own] - first, np.full(last - first, _STEPS))

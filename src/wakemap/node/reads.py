@@ -211,7 +211,7 @@ class Reads:
 
         def answer(fields: dict[str, Any], fleet_map: model.FleetMap, _: Roster) -> shapes.Point:
             found = fleet_map.velocity(x, y)
-            (listed,) = answers.candidates(found, fleet_map.patterns, 0, 1)
+            (listed,) = answers.candidates(found, fleet_map.ids, 0, 1)
             return shapes.Point(**fields, density=answers.densities(found)[0], candidates=listed)
 
         return await self._from_map(request, query.period, answer)
@@ -231,7 +231,7 @@ class Reads:
                 densities.extend(answers.densities(found))
                 for first in range(0, len(some[0]), _POINTS_IN_PART):
                     last = min(first + _POINTS_IN_PART, len(some[0]))
-                    yield answers.candidates(found, fleet_map.patterns, first, last)
+                    yield answers.candidates(found, fleet_map.ids, first, last)
                     await asyncio.sleep(0)
                 room = _GAUSSIANS_AT_ONCE // self._answering[request.match_info.route]
                 each = (len(found.weight) + len(found.parts.weight)) / size
@@ -251,7 +251,7 @@ class Reads:
         def part(fleet_map: model.FleetMap, some: Floats, header: bool) -> bytes:
             x, y = self._area.to_xy(*np.meshgrid(gis.unwrap(lon, 0), some))
             found = fleet_map.velocity(x.ravel(), y.ravel())
-            lists = msgspec.to_builtins(answers.candidates(found, fleet_map.patterns, 0, x.size))
+            lists = msgspec.to_builtins(answers.candidates(found, fleet_map.ids, 0, x.size))
             arrays = Velocities.of((len(some), len(lon)), lists, answers.densities(found))
             return gis.Grid(lon, some, arrays).csv(self._area, header)
 
