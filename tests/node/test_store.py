@@ -68,7 +68,7 @@ def test_what_a_boot_reads_is_on_disk_before_it_is_used(tmp_path, monkeypatch):
     monkeypatch.setattr(os, "fsync", lambda descriptor: synced.add(os.fstat(descriptor).st_ino))
     folder = tmp_path / "new" / "data"
     with Store(folder, "me"):
-        needed = folder / "ledger.db-wal", folder, folder.parent, tmp_path
+        needed = folder / "ledger.db", folder / "ledger.db-wal", folder, folder.parent, tmp_path
         assert synced >= {path.stat().st_ino for path in needed}
 
 

@@ -106,6 +106,9 @@ class Store:
 
     def _open(self) -> dict[str, bytes]:
         os.close(os.open(self._path, os.O_RDWR | os.O_CREAT, 0o600))
+        # A file that was just copied here may be only in the page cache, and commits sync only its
+        # log. This comes before SQLite's lock, which closing any descriptor of the file would drop.
+        sync(self._path)
         self._db = sqlite3.connect(
             self._path, timeout=1.0, isolation_level=None, check_same_thread=False
         )
