@@ -11,6 +11,7 @@ The sums are the pattern's `equations`, so no cell is read here.
 """
 
 import math
+from functools import cached_property
 from typing import NamedTuple
 
 import numpy as np
@@ -128,9 +129,9 @@ class Field:
         ]
         self._usual = np.array(left) / (seconds + speed_s)
 
-    def _spreads(self, wanted: Ints) -> Floats:
-        """(size, 4): the same variances at each knot, shrunk towards the pattern's own. They come
-        from the sums of squares in the squares around, and hold only at the `wanted` knots."""
+    def _table(self, wanted: Ints) -> Floats:
+        """(size, 7): each knot's weights, and then those variances there, shrunk towards the
+        pattern's own. They come from the squares around, and hold only at the `wanted` knots."""
         grid, near = self._grid, np.zeros(self._grid.size, bool)
         near[wanted] = True
         some = splines.distinct(near.take(grid.knots.ravel()).nonzero()[0] // 9)
@@ -141,13 +142,18 @@ class Field:
         sums = values.gram @ splines.TWICE, log_speed, east + north, *values.squares.T[3:5]
         at, trust_s = knots.ravel(), settings.SPREAD_TRUST_S
         local = np.array([np.bincount(at, s.repeat(9), grid.size) for s in sums])
-        return ((local[1:] + trust_s * self._usual[:, None]) / (local[0] + trust_s)).T
+        spreads = (local[1:] + trust_s * self._usual[:, None]) / (local[0] + trust_s)
+        return np.concatenate([self._beta, spreads.T], axis=1)
+
+    @cached_property
+    def _whole_table(self) -> Floats:
+        return self._table(self._grid.knots)
 
     def at(self, xy: Floats) -> Velocity:
         square, phi, beyond_m = self._grid.locate(xy)
         knots, both = self._grid.knots, (self._speed, self._course)
         own = knots.take(square, axis=0)
-        table = np.concatenate([self._beta, self._spreads(own)], axis=1)
+        table = self._table(own) if own.size < self._grid.size else self._whole_table
         found = (phi[:, None] @ table.take(own, axis=0))[:, 0]
         log_speed = found[:, 0] + self._usual[0] / 2  # The mean of a log-normal speed.
         between, within = found[:, 3:5], found[:, 5:]
