@@ -3,6 +3,7 @@
 python benchmarks/service.py                       # every recipe
 python benchmarks/service.py ferry discard --seed 7
 python benchmarks/service.py steady --days 30
+wakemap score tide radar --fleet --craft 12        # those that need a central learner
 
 Each line is a check and its figure. Exits 1 if any fails. The partitions need `ip` and `nft`.
 """
@@ -24,7 +25,7 @@ import click
 import numpy as np
 
 from wakemap import Operator, Sensor
-from wakemap.area import KNOT_M_S, Area
+from wakemap.area import Area
 from wakemap.client import NotSaved
 from wakemap.lab.demo import SEED, Demo
 from wakemap.lab.launcher import LocalFleet
@@ -152,7 +153,7 @@ def slower(sea):
         sea.command("export", folder / f"{period}.geojson", *options)
         exported = json.loads((folder / f"{period}.geojson").read_text())["features"][0]
         speeds = [sea.ask(LANE, period=period)[2], np.hypot(first["vx"], first["vy"])]
-        speeds += [listed["speed_m_s"], exported["properties"]["speed_kn"] * KNOT_M_S]
+        speeds += [listed["speed"], exported["properties"]["speed_m_s"]]
         said = f"{period}: client, velocity, patterns and export give {np.round(speeds, 2)}"
         sea.check(np.allclose(speeds, true, rtol=0.03), said)
 
@@ -332,29 +333,27 @@ def turnover(sea):
 
 
 def demo(folder, seed):
-    """The ids that a craft on each side lists, twice a second. Returns whether any event is false.
+    """Watches the ids on both sides. Returns whether the map would announce a false event.
 
-    There are five lanes from the start, and one more at 30 s, whose two halves may merge.
+    The lanes are there from the start, but for one at 30 s, whose halves may merge after 50 s.
     """
-    with Demo(folder, 12, SEED + seed, lambda _: None) as story, ThreadPoolExecutor(1) as thread:
-        with ExitStack() as exits:
-            apis = [address.split("/#key=") for address in story.maps]
-            readers = [exits.enter_context(Operator(*api)) for api in apis]
-            played, seen, began_s = thread.submit(story.play), [set(), set()], time.monotonic()
-            born, lost = [[], []], [[], []]
-            while not played.done():
-                for side, reader in enumerate(readers):
-                    ids = {pattern["id"] for pattern in reader.patterns()["patterns"]}
-                    at_s = round(time.monotonic() - began_s)
-                    born[side] += [at_s] * len(ids - seen[side])
-                    lost[side] += [at_s] * len(seen[side] - ids)
-                    seen[side] = ids
-                time.sleep(0.5)
+    with Demo(folder, 12, SEED + seed, lambda _: None) as story, ExitStack() as exits:
+        readers = [exits.enter_context(Operator(*at.split("/#key="))) for at in story.maps]
+        played = exits.enter_context(ThreadPoolExecutor(1)).submit(story.play)
+        began_s, lives = time.monotonic(), defaultdict(list)
+        while not played.done():
+            for side, reader in enumerate(readers):
+                for pattern in reader.patterns()["patterns"]:
+                    lives[side, pattern["id"]].append(round(time.monotonic() - began_s))
+            time.sleep(0.5)
         score = played.result().score
-    right = score.exact and all(len(times) <= 1 and min(times, default=60) > 45 for times in lost)
-    said = f"{score.listed} of {score.true_patterns}; ids came at {born} s, and went at {lost}"
-    click.echo(f"  {'ok  ' if right else 'MISS'} {said}")
-    return not right
+    spans = Counter((times[0], times[-1]) for times in lives.values())
+    first_s = min(spans)[0]
+    # The map does not announce that pieces found each other within five seconds.
+    false = [(a, b) for a, b in spans if 5 < a - first_s < 28 or a + 5 < b < first_s + 48]
+    said = f"{score.listed} of {score.true_patterns}; ids by first and last second: {dict(spans)}"
+    click.echo(f"  {'ok  ' if score.exact and not false else 'MISS'} {said}")
+    return bool(false) or not score.exact
 
 
 def run(name, folder, network, seed, options):

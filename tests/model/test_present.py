@@ -149,8 +149,9 @@ def test_a_lane_stays_where_no_craft_watches_any_more():
     assert sea.ask(LANE)[1] > 0.9
 
 
-def test_a_ferry_that_runs_one_hour_in_twelve_stays_listed_and_offered():
-    sea, ferry = Sea(), replace(CROSSING, vessels_an_hour=12)
+@pytest.mark.parametrize("vessels", [12, 7])
+def test_a_ferry_that_runs_one_hour_in_twelve_stays_listed_and_offered(vessels):
+    sea, ferry = Sea(), replace(CROSSING, vessels_an_hour=vessels)
     for _ in range(3):
         name = sea.sail([LANE, ferry], 1, 600).ask(ferry)[0]
         assert name

@@ -15,6 +15,7 @@ from wakemap.model.fuse.join import soft_log
 from wakemap.model.fuse.parts import Parts
 from wakemap.model.fuse.pieces import Pieces
 from wakemap.model.learn.moments import Ints
+from wakemap.model.publish import pulses
 from wakemap.model.publish.body import STRAY
 from wakemap.model.settings import join as settings
 
@@ -39,7 +40,7 @@ def is_pattern(parts: Parts, pieces: Pieces, groups: Ints) -> NDArray[np.bool_]:
     share = volume / (_area(*water, settings.VAGUE_M**2) * np.pi * (usual2 + speed2 + 0.01))
     strays = n * volume * _stray_density(parts, pieces, area)
 
-    able, counted = _is_sailed(pieces, stream, groups), (n - settings.FOUNDER) * has_course
+    able, counted = _is_sailed(parts, pieces, groups), (n - settings.FOUNDER) * has_course
     listed = np.zeros(len(able), bool)
     for _ in range(_ROUNDS):
         crowd = n * np.where(listed, settings.EXPLAINED, 1.0)[groups]
@@ -49,14 +50,15 @@ def is_pattern(parts: Parts, pieces: Pieces, groups: Ints) -> NDArray[np.bool_]:
     return listed
 
 
-def _is_sailed(pieces: Pieces, stream: Ints, groups: Ints) -> NDArray[np.bool_]:
+def _is_sailed(parts: Parts, pieces: Pieces, groups: Ints) -> NDArray[np.bool_]:
     """For each group, whether it is a way of some length that is busy, or was often sailed.
 
     Over days, a crowded harbour's vessels repeat one another by chance. So the passes that it needs
     grow with its life and with the other traffic, but not while it lies silent.
     """
     _, x, y, _, _, xx, _, yy = pieces.shape[:8]
-    n, life_m = pieces.flow.n, (pieces.ago_s[0] - pieces.ago_s[1]) * pieces.speed
+    n, stream, records = pieces.flow.n, parts.stream[pieces.at], parts.records[pieces.at]
+    life_m = (pieces.ago_s[0] - pieces.ago_s[1] - pulses.silence_s(records)) * pieces.speed
     chance = np.minimum(life_m / settings.HEADWAY_M, (np.bincount(stream, n)[stream] - n) / 4)
     needed = np.minimum(
         pieces.travel_m / settings.HEADWAY_M, chance.clip(_FEWEST_PASSES, settings.PASSES)
