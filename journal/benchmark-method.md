@@ -64,3 +64,90 @@ were 1.5 to 3 ms late at p99 (20 craft, three cores).
 - In that run (commit 59f9f5e, 20 s, timings worthless) the harness took 1.0 core, and the busiest
   craft of the rivals moved 24.1 Mbit/s by gossip and 5.8 through NATS. The arithmetic for 12 B rows
   gives 23.5 and 5.9 before headers.
+
+## What each figure means
+
+| Figure | Method |
+|---|---|
+| Radio load | IP bytes of peer traffic at MTU 1500, each way, with every header. *Busiest* is the highest mean of any craft over the phase; *worst 10 s* is the highest of any craft over any ten seconds |
+| Freshness | From when a batch was due at its sensor until `/v1/watch` of the last craft announced it. A batch that was ever refused, or that missed a craft, is a miss |
+| Save | From when a batch was due until its sensor read `saved` |
+| Point, list | From when a query was due until its reply was decoded. A query waits for the operator's last, whose token it carries. A failure, ten seconds of waiting, or ten without a reply, is a miss |
+| Unqueued | The same queries, from when each was sent. Where point and list are far above it, the craft cannot keep up |
+| 10k points | A 100 x 100 grid as JSON, to the last byte, every ten seconds. It goes to a craft with no operator, if there is one, so the first includes a fuse from nothing |
+| Ping | `/healthz` at that craft: what the HTTP path alone takes |
+| CPU | User and system time of the craft's processes, in cores. It includes serving the watches and `/metrics` |
+| Memory | The largest resident set of any craft, and the sum with shared pages counted once (PSS), after the load and again after the check. A craft drops its map 20 s after the last read, so in a check that takes longer the second sum holds only some maps. Local craft are forked from one process: one started alone has about 10 MB more resident, and shares 24 MB less |
+| Agreement | From the last `saved` until one round of `/v1/status` found all craft equal and right: an upper bound |
+| Accuracy | One craft's answers for fresh vessels, held against the world's truth, as in `wakemap score` |
+
+A miss counts as an infinite time, so more than 1% of misses leave no p99. Sensors and operators
+keep a fixed schedule whatever the fleet does, each sensor at its own point in the second. The
+harness's own lateness is inside every latency; it is printed, and never subtracted.
+
+Up to 120,000 batches are made before the timed part. Above 28 local craft a core (on Linux, with six
+cores or more), the harness keeps a tenth of the cores, and each craft that is not queried is pinned
+to one of the rest. Smaller fleets are left to the kernel.
+
+With `--kill`, freshness, saves and queries are those of the craft that are never killed.
+
+### Who counts the bytes
+
+On Linux with `ip` and `nft`, as root or with unprivileged user namespaces, the benchmark moves
+into a network namespace of its own. There nftables counts each craft's address once a second, after
+fragmentation, and the craft's own `/metrics` are printed beside it as a cross-check. The machine's
+firewall is not touched. Elsewhere the figure comes from `/metrics` alone, read every five seconds,
+which blurs the edges of a short phase.
+The line `counted by` says which.
+
+### Sampling freshness
+
+Every craft is watched, but only for the streams of a random sample of craft: all of them up to 173
+craft, 100 of 300, and 30 of 1,000. That holds the harness to 30,000 updates a second. Saves,
+refusals and counts cover every batch.
+
+A sampled stream is watched from 0.4 s after its first receipt. So its first batch may be timed
+late, but never early.
+
+### The check
+
+The oracle counts the batches and rows that sensors were told are saved. Within 30 s, every craft
+must have:
+
+- the same digest and version vector, holding every saved batch, with no two under one number;
+- the oracle's counts. A batch left in doubt by a killed craft may count, whole, or not at all;
+- the same patterns, which with `other` sum to the count of measurements;
+- the same posteriors at 200 points across the patterns, within 1e-6.
+
+From 500 craft, comparing the maps takes minutes, so the figures so far are printed before it.
+`wakemap sim --fleet DIR --check` makes the same check after plain traffic.
+
+## Craft on other machines
+
+`wakemap init DIR --hosts A,B,...` writes a `DIR/running.json` with the craft's https addresses. Once
+they run, `wakemap bench --fleet DIR` measures them. Nothing else may write to the fleet, and it
+keeps the simulated traffic. Accuracy is scored only if the fleet was empty.
+
+Radio load, CPU and memory then come from `/metrics`. All times are taken on the benchmark's own
+clock, so the craft's clocks do not matter. Freshness therefore includes the way to the first craft
+and back from the last, about one `ping`, and is an upper bound.
+
+Give the benchmark a path to the craft that is not the radio link under test. A sensor's batches
+take about 90 kbit/s as MessagePack, and the watch a few hundred bits a second for each sampled
+craft. Where the path is shared, lower `--sample` and `--operators`.
+
+## Rivals
+
+`--rivals` needs the private network, `nats-server` and `pip install nats-py`.
+
+| Rival | Design |
+|---|---|
+| `gossip` | Each craft pushes every new raw batch to four fixed peers, over TCP, bundled every 25 ms. The peers lie on four random rings, so every batch reaches every craft |
+| `nats` | Each craft publishes raw batches to a cluster of three NATS servers, and subscribes to all others'. The brokers count towards CPU, but not towards radio load |
+
+Each craft is a process that answers the same HTTP calls, so the sensors, the watches, the kernel's
+counters and the check of counts are the same. The ratio is a rival's busiest craft over wakemap's,
+in the busier direction of each, once warm.
+
+The comparison favours the rivals. A row takes 12 bytes, and their craft do not learn, write to
+disk, encrypt or answer queries.

@@ -279,3 +279,214 @@ host's processors, and the new ones under 2 s.
 | 623 | 0.2.0 | 43.6 | 900 | 1,105 | 18.7 | 35.9 | 164 | 5.93 | 111 | 0.961 | 0.56 |
 
 About 10 MB of the gain in memory comes from forking. One query of 10,000 points took 324 ms.
+
+## Release 0.2.0, as published
+
+Unless stated, each run had one virtual machine to itself: 32 AMD EPYC cores, 135 GB, Linux 6.18 and Python 3.11.7.
+The craft and the harness share those cores. Encryption is on, and the kernel counts the bytes. The
+commit is `b48edfe` and the world is `fields12` with 20 operators unless stated, on seeds that were not
+used in tuning. Every run passed [the check](benchmark-method.md#the-check). Each run's figures are above.
+
+### 300 craft
+
+The tag `baseline` and commit `b48edfe` ran in turn, three times each. Figures are the median and
+the range, from 40 to 100 s.
+
+```sh
+wakemap bench --craft 300 --seconds 100 --warm-up 40 --seed 601   # and 602, 603
+```
+
+| | Target | Now | `baseline` | Target met |
+|---|---|---|---|---|
+| **Radio, busiest craft and direction, kbit/s** | 250 | **43.6** (42.2 to 44.4) | 69.8 (68.9 to 81.2) | Yes |
+| Freshness, p99, ms | 1,000 | 894 (890 to 899) | 831 (830 to 832) | Yes |
+| Save, p99, ms | 25 | 17.4 (16.4 to 17.9) | 29.7 (27.1 to 41.2) | Yes |
+| Point query, p99, ms | 100 | 37.4 (34 to 40.4) | 113 (111 to 174) | Yes |
+| Pattern list, p99, ms | 100 | 31.9 (26.9 to 33.9) | 83.5 (82.4 to 136) | Yes |
+| 10,000 points with their fuse, p50, ms | 300 | 172 (165 to 182) | 907 (896 to 1,243) | Yes, but the slowest of 18 took 368 |
+| CPU of all craft, cores | 8 | 5.67 (5.57 to 5.82) | 18.5 (18.5 to 20) | Yes |
+| Largest craft, MB | 120 | 113 (112 to 113) | 239 (196 to 241) | **Only when forked** |
+| Fields found, of 12 | | 12 (12 to 12) | 12 (10 to 12) | |
+| Adjusted Rand index (ARI) | 0.95 | 0.945 (0.917 to 0.984) | 0.898 (0.852 to 0.943) | **In one run of three** |
+| RMSE, m/s | | 0.30 (0.25 to 0.43) | 0.46 (0.39 to 0.46) | |
+
+- **The baseline is 63 ms fresher once warm.** Craft now pull as seldom as the target allows.
+- **Each commit is measured by its own harness.** The current one makes its traffic beforehand, so it
+  competes less with the craft: 0.9 cores against 1.2. It also forks its craft from one process. A
+  craft started alone has about 10 MB more resident, which would put the largest at **about 123 MB**.
+- **Compare radio load with the baseline's best run, 68.9 kbit/s.** The current commit took 39% less on
+  that seed. The size of the baseline's steps depends on where in the second its sensors start, which
+  [can add up to 24 kbit/s](push-or-pull.md#a-false-result) in about one run in five.
+- The machine's host was somewhat busy during the baseline's first run, which gave the high end of
+  its ranges of query and save times.
+
+One run of five minutes (`--seconds 300 --seed 630`, commit `7e02994`, on another machine of the same size)
+met every target from 60 s on: 36.4 kbit/s, p99 freshness 834 ms, saves 8.5 ms, point queries 28 ms, 4.7 cores
+and 112 MB, forked. It listed exactly the 12 fields, with an ARI of 0.996 and an RMSE of 0.13 m/s.
+
+### The cold start
+
+The first 40 s of the same runs, in which all 300 craft begin with no summary. Freshness and saves
+miss their targets here.
+
+| | Now | `baseline` |
+|---|---|---|
+| Radio, busiest craft, kbit/s | 73.4 (71.4 to 76.1) | 119 (114 to 124) |
+| Radio, worst 10 s, kbit/s | 189 (178 to 192) | 277 (272 to 290) |
+| Freshness, p99, ms | **1,079** (1,025 to 1,083) | 2,348 (2,100 to 3,989) |
+| Save, p99, ms | **33.1** (31.6 to 33.8) | 223 (220 to 367) |
+| Point query, p99, ms | 41.6 (39.1 to 41.9) | 1,070 (959 to 2,144) |
+| Batches refused | 0 | 0 |
+
+The worst cold start was in the run [against raw batches](#against-raw-batches). In its first 20 s,
+p99 freshness was 1,486 ms, saves took 114 ms and point queries 270 ms.
+
+### Other traffic, and faults
+
+One run each of `wakemap bench --craft 300 --seconds 60` with the options shown, from 20 to 60 s unless
+stated. Times are p99, in ms, and misses of the targets above are bold. No batch was refused.
+
+| Options | Radio, kbit/s | Freshness | Save | Point | List | Cores | MB, forked | Fields found | RMSE, m/s |
+|---|---|---|---|---|---|---|---|---|---|
+| `--world fields4 --seed 610` | 30.7 | 874 | 17 | 19.9 | 17.4 | 5.1 | 100 | 4 of 4 | 0.11 |
+| `--world uneven --seed 607`: 36% of full load | 24.9 | 857 | 13.8 | 15.8 | 15.2 | 4.29 | 98 | 9 of 9 | 0.29 |
+| `--kill 0.1 --restart-after 10 --seed 605`: the 20 s after the kill | 121 | 1,169 | 21.4 | 57.8 | 50.4 | 7.31 | 110 | 12 of 12 | 0.39 |
+| `--reach-km 8 --seconds 75 --warm-up 40 --seed 606`: from 40 s | 84.3 | **1,545** | 17.6 | 35.7 | 30 | 5.78 | 111 | 12 of 12 | 0.28 |
+
+With a tenth killed, the target for p99 freshness is 3 s, and it is met. But the slowest save at a
+surviving craft took **12.8 s**: a batch whose stream loses two keepers stays `pending` until they
+return. With a reach of 8 km, all craft agreed within 1.4 s of the last batch.
+
+`wakemap feed` saves the New York week's 163,756 usable rows in 3.8 s (3.7 to 3.8, on three new
+fleets), against a target of 20 s:
+
+```sh
+wakemap up harbour --craft 12 --centre -74.03,40.64 &    # wait until it says that they are running
+time wakemap feed new_york_2020-12-01_to_07.csv.gz --fleet harbour
+```
+
+### Against raw batches
+
+One run, from 20 to 30 s, with NATS 2.9.10. The [rivals](benchmark-method.md#rivals) are fresher, but no radio of
+500 kbit/s carries them.
+
+```sh
+wakemap bench --craft 300 --seconds 30 --warm-up 20 --rivals --seed 604
+```
+
+| | Busiest craft, kbit/s | Times wakemap's | Freshness, p99, ms | Cores |
+|---|---|---|---|---|
+| wakemap | 35.3 | | 897 | 5.49 |
+| Three NATS servers | 6,147 | **174** | 50 | 20.8 |
+| Fan-out-4 gossip | 24,753 | **702** | 258 | 21.5 |
+
+Those ten seconds are kind to wakemap. Against the 43.6 kbit/s of the longer runs, the ratios are 141
+and 568.
+
+### 1,000 craft on one machine
+
+**32 cores carry the full load if the sensors are switched on one by one, here over 70 s. Saves and
+queries still miss their targets.** Figures are the median and the range of three runs on commit
+`531ca84`, from 95 to 130 s. No batch was refused in that time.
+
+```sh
+wakemap bench --craft 1000 --ramp 70 --warm-up 95 --seconds 130 --seed 611   # and 612, 613; 4.5 minutes each
+wakemap bench --craft 1000 --warm-up 70 --seconds 110 --seed 12              # no ramp
+```
+
+| | Target | With the ramp | Target met | No ramp: one run, 70 to 110 s |
+|---|---|---|---|---|
+| Radio, busiest craft and direction, kbit/s | 800 | 113 (113 to 115) | Yes | 122 |
+| Freshness, p99, ms | 2,000 | 1,889 (1,839 to 1,967) | Yes, narrowly | **47,509** |
+| Save, p99, ms | 50 | 96.4 (80.4 to 107) | **No** | **47,413** |
+| Point query, p99, ms | 200 | 571 (295 to 747) | **No** | **84% missed** |
+| Pattern list, p99, ms | 200 | 560 (282 to 740) | **No** | **86% missed** |
+| CPU of all craft, cores | 28 | 23.4 (22.4 to 24.3) | Yes | **28.5**, all that they could get |
+| Largest craft, MB | 160 | 157 (155 to 163) | **In two runs of three** | **208** |
+| All craft after the load, GB | 60 | 33.1 (32.8 to 33.1) | Yes | 38.2 |
+| The same after the check, GB | 60 | 48.8 (48.0 to 49.7) | Yes | **61.7** |
+| Fields found, of 12 | | 12, and once a thirteenth pattern | | 12 |
+| RMSE, m/s | | 0.123 (0.122 to 0.182) | | 0.106 |
+
+The first 95 s are slower. Up to five batches were refused, and p99 was 3.5 to 4.2 s for freshness,
+271 to 379 ms for saves and 7 to 10 s for point queries.
+
+**Without the ramp the fleet falls behind, and had not caught up after 110 s.** The median save took
+21 s in the first 70 s, and 24 s after them. It stayed right: 1,360 batches were refused at first, but
+all 110,000 were saved in the end. That run's seed was also used in tuning.
+
+- The harness keeps three cores, and each craft without queries is pinned to one of the other 29. The
+  sensors were 26 to 38 ms late at p99, which counts in the saves.
+- The craft are forked from one process, so they share memory. Add about 10 MB for a craft on its own.
+  A craft drops its map after 20 s without a read; if all are read at once, they need over 60 GB.
+- The tag `baseline` gave no figures. It took 204 s to start, and was stopped in its check at 330 s.
+- 600 craft need no ramp, and met all these targets once warm, in one run.
+  [The journal](many-craft-on-one-machine.md#the-final-runs) has each run's figures.
+
+### On separate machines
+
+`wakemap bench --fleet DIR` ran on one virtual machine, and the craft on seven others of eight AMD EPYC
+cores, with TLS and bytes from `/metrics`. The network is a tunnel on those cores, and processors may
+differ by a factor of two, so times are rough. Every run passed the check.
+[The journal](separate-machines.md) has the set-up, and each run.
+
+**1,000 craft**, with 20 operators, in four runs. Three took `--seconds 180 --warm-up 60`: two on commit
+`b48edfe` and one on `531ca84`. One on `531ca84` took `--ramp 60 --warm-up 90 --seconds 150`. Each
+found 12 of 12 fields, with an RMSE of 0.09 to 0.21 m/s.
+
+| Once warm | Target | Range of the runs | Target met |
+|---|---|---|---|
+| Radio, busiest craft, kbit/s | 800 | 101 to 107 | Yes |
+| Freshness, p99, ms | 2,000 | 1,836 to 1,886 | Yes |
+| Save, p99, ms | 50 | 50.2 to 74.7 | **No** |
+| Point query, p99, ms | 200 | 217 to 512; p50 61 to 71 | **No** |
+| Pattern list, p99, ms | 200 | 203 to 492; p50 53 to 62 | **No** |
+| 10,000 points with their fuse, p50, ms | | 837 to 1,109 | |
+| CPU of all craft, cores | 28 | 26.4 to 29.3 | **In three runs of four** |
+| Largest craft, MB | 160 | 157 to 161 | **Not in every run** |
+
+When all 1,000 sensors start in one second, the machines are full for about 20 s. Then 803 to 1,170
+batches are refused at first, and up to 5% of the first minute's queries miss. With the ramp none
+is refused, and p99 freshness is 3.2 s before warm.
+
+**300 craft on slow links**, one run each on `b48edfe`, with `--operators 0`. Each craft has its own link,
+with a round trip of 80 ms and no burst. No batch was refused.
+
+| Link of each craft | Warm from, s | Freshness, p99, s | The same, before warm | Save, p99, ms | Radio, kbit/s |
+|---|---|---|---|---|---|
+| 500 kbit/s, 2% loss (target: 2 s) | 40 | **2.001** | **8.3** | 120 | 52.1 |
+| 100 kbit/s, 2% loss | 90 | 7.3 | 41 | 458 | 63.1 |
+| 500 kbit/s, 15% loss | 40 | 4.9 | 15 | 823 | 70.0 |
+
+**Faults under load**, one run each on `531ca84`:
+
+| Fault | Result |
+|---|---|
+| 300 craft on the first of those links are split for ten minutes | All have caught up 13 s after the heal (target: 30 s), and count the same 199,500 batches |
+| 56 craft lose power and unsynced writes: one machine four times, then all four times | `wakemap chaos --fleet DIR` finds no promise broken in 5,814 batches and 9,487 reads |
+
+### How cost grows
+
+The rows for 30 and 100 craft are one run each, from 15 to 45 s, with as much water for each
+craft as at 300. The others are the runs above, on a 40 km square. All have 20 operators.
+
+```sh
+wakemap bench --craft 30 --size-km 12.6 --seconds 45 --seed 608
+wakemap bench --craft 100 --size-km 23 --seconds 45 --seed 609
+```
+
+| Craft | Radio, kbit/s | Freshness, p99, ms | Query, p50, ms | Cores | Largest craft, MB |
+|---|---|---|---|---|---|
+| 30 | 13.3 | 762 | 6.4 | 0.83 | 94 |
+| 100 | 18.9 | 773 | 8.9 | 1.84 | 98 |
+| 300 | 43.6 | 894 | 21 | 5.67 | 113 |
+| 1,000, on separate machines | 101 to 107 | 1,836 to 1,886 | 53 to 71 | 26 to 29 | 157 to 161 |
+
+Every craft holds and fuses every summary, so its radio load, query time and memory each grow in
+line with the fleet. **10,000 craft were not run.** These limits are extrapolated from the table:
+
+| Limit | Growth for each added craft | At 10,000, extrapolated |
+|---|---|---|
+| The fuse and the trends behind a query come first. From about 3,000 craft they outlast the 200 ms between an operator's queries | 0.06 ms | About 0.6 s |
+| Radio. Gossip falls behind at about two thirds of a link, so 500 kbit/s carries 3,000 to 4,000 craft | 85 to 125 bit/s | 0.9 to 1.2 Mbit/s |
+| Memory of a craft that is queried | 50 to 75 kB | 0.6 to 0.9 GB |
