@@ -66,6 +66,7 @@ relay, whatever the delay, because none hears the senders on the far side of its
 | At 500 kbit/s with hidden senders, 875 kbit/s offered and a tenth of the batches saved | Saves retried every 0.1 s, each keeper with its own growing letter | One shared letter; repeats back off; all of it scales with measured loss. Then 200 kbit/s, with nine in ten saved on time, at 64 craft |
 | The same channel, 522 batches behind after 65 s | Eight frames a second collided with each other | While it is lossy, frames keep 0.24 s apart. Then 123 behind. At 0.48 s, 291; tolerating 35% loss, 241 |
 | Twelve storms in 2,400 made no progress for 30 s after a heal | A quiet channel gave one sample of loss in 13 s, so the limit, and with it the pace of saves, stayed low | A few clean frames raise it |
+| Real craft at 8 km never left their first backlog, and still differed 30 s after the last batch | Saves and vectors of 42 senders took most of the limit | It grows with the root of a crowd over 20. At 120 craft and a limit scaled to match: from 330 kbit/s and never fresh, to 215 and 1.2 s |
 
 The case of hidden senders is still poor. At a third of that channel's rate, hidden senders already spoil a quarter
 of the frames, so the limit stays at its floor and steps starve. Saves go on, and the map catches up

@@ -9,7 +9,8 @@ the whole limit falls while much is lost.
 from math import exp, sqrt
 
 LIMIT_BYTES_S = 425_000 / 8
-"""For a channel. A fleet of over 450 craft needs, and takes, more."""
+"""For a channel. A fleet of over 450 craft needs, and takes, more. So does a crowd."""
+USUAL_CROWD = 20
 HEADER_BYTES = 28 + 11
 MOST_LOSS = 0.24
 LEAST_SHARE = 0.2
@@ -70,7 +71,7 @@ class Airtime:
             self._heard = self._missed = 0
         else:
             self._heard, self._missed = self._heard * _FADING, self._missed * _FADING
-        self._limit = LIMIT_BYTES_S * sqrt(max(craft / 450, 1)) * self.share
+        self._limit = LIMIT_BYTES_S * sqrt(max(craft / 450, crowd / USUAL_CROWD, 1)) * self.share
         self._own_bytes_s = _OWN_SHARE * self._limit / crowd
         excess = max(worst_load, self.load, 40) / 50
         self._scale = min(max(self._scale / excess, 0.1), 0.8)
