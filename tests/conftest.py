@@ -18,8 +18,8 @@ def pytest_configure():
 
 
 def pytest_xdist_auto_num_workers():
-    """A fleet under test keeps two or three cores busy."""
-    return len(os.sched_getaffinity(0)) * 3 // 8
+    """A fleet under test keeps up to three cores busy, and with fewer it falls behind."""
+    return len(os.sched_getaffinity(0)) // 4
 
 
 @pytest.hookimpl(tryfirst=True)
