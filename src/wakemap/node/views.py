@@ -149,6 +149,7 @@ class Views:
             if self._fused is None or self._fused[0].serial < needed.serial:
                 # Readers that wait behind a slow fuse share the next one.
                 newest, began = self._snapshot or needed, time.perf_counter()
+                self._fused = None  # Its solved fields need not add to the peak of memory.
                 self._fused = newest, self._fuser.fuse(newest.bodies, newest.generations)
                 self.fuse_s += time.perf_counter() - began
             return answer(*self._fused)
