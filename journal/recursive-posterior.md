@@ -78,7 +78,48 @@ changed before each point. The 32-core host had a load of 90, so these are upper
 
 Recursion saves less than I hoped. Absorbing is a quarter of a point query. Nearly every pattern of
 `fields12` changes between two maps, so its 48 factorisations and numpy's overhead on small arrays
-remain. They are the next bottleneck.
+remain.
+
+## The cost of a read
+
+Twenty operators asking five times a second queued for seconds. I replayed the coarse bodies of
+`fields12` at 300 craft (seed 0, 52 to 60 s, 14,000 cells), a fifth of the streams at a time, as
+`benchmarks/velocity.py` does. The host was shared, so CPU times vary by a quarter between runs.
+
+I had hoped to skip patterns. But all 12 are at every point, with 3% of the weight or more, and each
+stream has a piece of each. So the four or so streams with new cells change 92% of the patterns for each read.
+
+**Roofline.** A pattern has 490 knots and a band of 47. LAPACK factors that in 0.16 ms, and takes as
+long for a band of 66. The 48 factorisations and their solves are 10 ms a point.
+
+| Change, with answers equal to 1e-12 | Before | After |
+|---|---|---|
+| Sums and quadratic forms on the 13 entries of a column that can differ from zero; the prior kept with the grid; spreads only at the knots asked for | Fields, profiled: 28 ms | 17 ms |
+| One set of rows for all patterns' changed cells, and no loop over squares | Absorbing, profiled: 14 ms | 7 ms |
+| Pieces sorted into patterns by numpy | Profiled: 6.5 ms | 4.4 ms |
+| Those together, and pulses decoded once: a point on a new map, without the join | 44 to 54 ms | 31 to 34 ms |
+| Untracked structs for the matrices of 120,000 candidates: making, encoding, freeing | 0.27 s | 0.15 s |
+
+Solving 10,000 points ten seconds after the last query hardly moved, from 0.28 s to 0.26.
+
+**Fewer knots: not taken.** `MAX_SQUARES = 320` gives these fields knots 2,896 m apart, not 2,048, and
+takes a point from 31 ms to 20. It helps smooth fields, but hurts the hardest world more the longer
+it runs. Seed 907, except where marked:
+
+| World, craft, seconds | RMSE in m/s at 450 | At 320 |
+|---|---|---|
+| `fields12`, 300, 60 (seed 0) | 0.243 | 0.242 |
+| `fields12`, 300, 150 (seed 0) | 0.140 | 0.142 |
+| `fields12`, 300, 300 | 0.157 | 0.163 |
+| `fields`, 300, 120 (seed 0) | 0.115 | 0.109 |
+| `fields4`, 75, 300 | 0.074 | 0.071 |
+| `fields`, 75, 900 | 0.100 | 0.096 |
+
+Nine runs of 30 craft did not change, and New York's log density moved by under 0.001 at 300. A
+spacing chosen by the learned roughness might win in both, but needs a solve before the grid exists.
+
+Not built: a local tile for each point. The scales come from the whole pattern, so half the
+factorisations would stay, and a query of many points would solve the tiles' margins many times.
 
 ## Footprints
 

@@ -6,7 +6,9 @@ from typing import NamedTuple
 KNOT_CELLS = 0.7
 """Knots lie at least this many cell sizes apart: finer ones would fit noise."""
 MAX_SQUARES = 450
-"""They spread out until the pattern's cells lie in this many squares, which bounds a solve."""
+"""They spread out until the pattern's cells lie in this many squares, which bounds a solve. At
+320, a point among 12 wide fields costs 40% less and has up to 4% more error: see
+journal/recursive-posterior.md."""
 RANGE_M = 10_000.0
 """The prior's length scale. Beyond it a field returns to the pattern's mean."""
 SIGMA_POINT = 1.25
