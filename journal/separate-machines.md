@@ -4,7 +4,8 @@ One machine cannot show three things: that the deployment guide works, that `fsy
 be (`kill -9` keeps the page cache), and how gossip behaves on slow, lossy links. These runs used
 Linux virtual machines (AMD EPYC, Debian 12, MTU 1500). Their network is a tunnel that runs on their
 own cores, and their processors may differ by a factor of two, so timings are rough.
-[The second round](#the-second-round-waves-on-stricter-links) has the newest figures, and corrects the first on slow links.
+[The second round](#the-second-round-waves-on-stricter-links) corrects the first on slow links.
+[The third](#the-third-round-a-quarter-off) has release 0.3.0's figures.
 
 ## The deployment guide
 
@@ -216,3 +217,86 @@ serve before each cut. No promise was broken in 5,814 saved batches and 9,487 re
 
 Not run in this round: the control without `fsync`, destroyed machines, a heal at 100 kbit/s, the
 deployment guide, and the three slow-link benchmarks on `531ca84`.
+
+## The third round: a quarter off
+
+The first fault run used `1f729ea`. All else used `94c1601` with the one change of `e22080c`, unless it says otherwise.
+Wheels were built and installed offline as the guide says. Craft ran without systemd, several to a machine, with TLS.
+
+### Power loss and destroyed machines
+
+48 craft, six on each of eight machines of two cores, under `wakemap chaos --fleet DIR --world fields12`
+from a ninth. Once the load ran, twelve craft were always off: every 8 s one was killed and another
+started, so each was off for 96 s. Their sensors kept trying. The faults came on top of that.
+
+| Seed | Faults under load | Batches saved | Reads | Result |
+|---|---|---|---|---|
+| 702 | Power loss of one machine, of three within a second, and twice of all, 9 s apart. A machine destroyed, and replaced with six empty disks. While those caught up, another destroyed and its craft retired. Power loss of all again. Then the quarter returned | 14,671 | 27,949 | No promise broken. Identical 7.1 s after the last save |
+| 704 | Two power losses of all. Judged with the quarter still off (`--lost 12`) | 2,758 | 59,078 | No promise broken. The 36 were identical after 7.0 s |
+| 701 | Much as 702, but the last power loss came with the quarter back, and cut off a `retire` | 17,712 | 143,613 | `convergence` and `progress` broken, as below. No rule of safety |
+| 706 | Control: one power loss of all, with SQLite's `synchronous` set to `OFF` | 2,668 | 71,295 | `never lost`, `saved once`, `exact counts`, `own batches` and `convergence` broken |
+
+In runs 701 and 702 the final count equalled the saved rows exactly: 3,233,478 and 2,676,583. In 704 it had
+one batch more, whose call was still in doubt. The surviving machines' logs of 701 and 702 had no error; the others were not read.
+
+**Run 701 failed by its schedule.** The six craft of the destroyed machine were retired one by one, 5 s
+each, and the power went during the sixth. The command said that no craft had taken the roster, and that
+`wakemap keys` sends it again, which later worked. But the load had ended by then, so the checker awaited
+a craft that no longer existed. One batch also stayed `pending`: its craft had restarted, and the record
+shows that the missing craft was one of its keepers. [The promise](../docs/promises.md#progress) allows that wait.
+Run 702 retired all six in one command, and left time for it. The guide now says both things.
+
+In the control, the harness also printed a traceback for each batch after a reused number. Its verdict was right.
+
+**Placement.** A feed's name holds the keepers of the term that it was opened in, so the record shows those terms,
+though none that began under an open feed. Neighbouring craft shared a machine, and all started together. In runs 701, 702 and 704, every such term that saved in the first
+15 s had its origin and three keepers on four machines (147 terms). Of 469 later terms, five had one keeper
+on the origin's machine, and none had the two that would make a quorum there.
+
+### A ledger that was never synced
+
+Reading the store for this test showed that a boot synced SQLite's log and the folder, but not the
+database file. The earlier rounds never met that. The recipe: unpack the first disk as the guide says, start
+three craft on three machines, save nine batches, and cut the power within 20 s.
+
+| Commit | `ledger.db` after the cut, on all three machines | Batches |
+|---|---|---|
+| `1f729ea` | Empty, beside a log of 200 kB, which SQLite then drops | All nine, but only since two craft had just written a checkpoint |
+| With `e22080c` | Whole | All nine |
+
+A restored backup had the same window. The craft now syncs the file before it opens it. The guide also
+ends its installation with `sync`, for the bundle and the unit.
+
+### 1,000 craft, with no ramp
+
+Sixteen machines of eight cores, 7.9 craft to a core, with no shaping. In the first run they were 31 to 83% busy. A
+seventeenth ran `wakemap bench --fleet DIR --seconds 120 --warm-up 60`, with 20 operators, on a new
+fleet each time. The craft started together, and all sensors in one second, less than a minute later.
+Times are p50 and p99, in ms.
+
+| | Seed 703 | Seed 705 | The second round, on 56 cores |
+|---|---|---|---|
+| **Freshness in the second minute** (target: p99 of 2,000) | 1,500, **1,750** | 1,486, **1,750** | p99 1,836 to 1,886 |
+| Radio, busiest craft, kbit/s | 64.7 | 66.3 | 101 to 107 |
+| Save | 26, 101 | 26, 60 | p99 50 to 75 |
+| Point query and pattern list, unqueued | **439, 1,363** | **395, 737** | 56 to 65, 195 to 273 |
+| Queries never answered, at five a second | **57%** | **48%** | None |
+| 10,000 points, p50 | 2,025 | 2,600 | 837 to 1,109 |
+| Cores | **61.9** | **63.0** | 26 to 29 |
+| Largest craft, MB | **374** | **345** | 157 to 161 |
+| First minute: p99 of freshness | 8,969 | 7,755 | Miss, without a ramp |
+| First minute: batches refused at first | 9 | 7 | 803 to 1,170, without a ramp |
+| First minute: radio, worst 10 s, kbit/s | 488 | 482 | 498 to 700, without a ramp |
+| All agree on the right counts, s after the load | 24.2 | 21.1 | |
+
+The first run passed the whole check, with 12 of 12 fields and an RMSE of 0.107 m/s. The second was
+ended before its maps were compared, and one of its craft was profiled for 15 s of the second minute.
+The second round had under half the cores, so the better start is not the code's alone.
+
+Freshness meets its target, on 40% less radio. **Queries at this size are much worse than 0.2.0's.** An
+answer takes twice the 200 ms between an operator's queries, so the queue grows, and each of the 20 craft
+with an operator uses a whole core. Under `py-spy`, `fuse` was four fifths of such a craft's work on
+its map; `grouping.group` was 63%, and `join.links` within it 37%. That is the next bottleneck. By subtraction, the other
+craft took about 43 ms of CPU a second, and held about 126 MB.
+
+Not run in this round: systemd, slow links, partitions, and radios.
