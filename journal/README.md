@@ -31,7 +31,6 @@ has today's.
 ## Patterns and answers
 
 - [Joining pieces into patterns](joining.md)
-- [The join in Python, on real harbours, with ids that last](the-join-in-python.md)
 - [The thirteenth field, and patterns in several places](split-fields.md)
 - [A fuse that costs what changed](incremental-fuse.md)
 - [The posterior in Python, absorbed recursively](recursive-posterior.md)
@@ -40,6 +39,7 @@ has today's.
 - [Real traffic: parts, and the edge of known water](real-traffic.md)
 - [New York: short of 0.3 nats](new-york-density.md)
 - [Flow lines](flow-lines.md)
+- [The join in Python, on real harbours, with ids that last](the-join-in-python.md)
 
 ## Saving
 
@@ -58,8 +58,8 @@ has today's.
 - [One-hop broadcast](broadcast.md)
 - [Encrypted datagrams, not TLS over TCP](links.md)
 - [TLS 1.3 for the handshake, and sender keys for broadcast](handshake.md)
-- [Real craft on radios of short range](real-radios.md)
 - [Fleets on awkward networks](forming-fleets.md)
+- [Real craft on radios of short range](real-radios.md)
 
 ## Faults
 
