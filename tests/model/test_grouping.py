@@ -130,3 +130,11 @@ def test_a_lane_that_opens_where_a_closed_one_ended_is_another():
     assert groups(line(), DAY_S, first_t=[0, 0, 80_000, 80_000]) == [0, 0, 0, 0]
     lives = {"first_t": [0, 0, 80_000, 80_000], "last_t": [9000, 9000, DAY_S, DAY_S]}
     assert groups(line(), DAY_S, **lives) == [0, 0, 1, 1]
+
+
+def test_two_ways_on_one_water_stay_apart_though_a_loop_joins_them():
+    corners = [(8, 0), (10, 0.5), (11, 2), (12.5, 1.5), (13, 0), (12.5, -1.5), (11, -2), (10, -0.5)]
+    loop = [stretch(a, b) for a, b in zip(corners, [*corners[1:], (8, 0)], strict=True)]
+    back = [stretch((x + 2, 0), (x, 0)) for x in range(0, 8, 2)]
+    found = groups(line() + loop + back)
+    assert found[0] != found[-4]

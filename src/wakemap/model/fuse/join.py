@@ -27,6 +27,8 @@ from wakemap.model.settings import join as settings
 
 _AT_ONCE = 4096
 """Pairs, so that the arrays stay in the processor's cache."""
+_OPPOSED = -0.3
+"""A cosine. Such courses conflict on the same water, and elsewhere say nothing."""
 _ANY_SPEED = 2.0
 _BUSY = 16
 """Vessels, beyond which a gap grows no less likely: nobody may be watching it."""
@@ -52,7 +54,8 @@ class Joiner:
     """`links` is a pure function of the pieces. This class only remembers earlier work."""
 
     def __init__(self) -> None:
-        self._close, self._far = (Neighbours(partial(_judged, f)) for f in (_close, _far))
+        self._close = Neighbours(partial(_judged, _close), -np.inf)
+        self._far = Neighbours(partial(_judged, _far), _OPPOSED)
 
     def links(self, pieces: Pieces) -> tuple[Links, tuple[Ints, Floats]]:
         """All the links. Then the (2, m) pairs that could share a table, and their weights."""
@@ -117,17 +120,19 @@ def _judged(judge: Callable[[Pieces, _Pairs], list[Floats]], pieces: Pieces, end
 
 def _close(pieces: Pieces, pairs: _Pairs) -> list[Floats]:
     """Odds, say, the sides that they close, and how alike their vessels are on shared water."""
-    odds = _log_odds(pieces, pairs)
+    opposed = _cosine(pieces, pairs) <= _OPPOSED
+    odds = _log_odds(pieces, pairs) * ~opposed
     closes = _sides(pieces, pairs)[1] * (odds > 0)
     odds[(odds < 0) & _head_to_tail(pieces, pairs)] = 0  # A turn is no conflict.
     ids, travel2 = pieces.adopted[pairs.ends], pieces.travel_m[pairs.ends].min(axis=0) ** 2
     loyalty = settings.LOYALTY * travel2 / (travel2 + settings.LOYAL_M**2)
     odds += loyalty * ((ids[0] == ids[1]) & (ids[0] > 0))
+    odds[opposed] = -settings.WORST * (2 * pairs.apart[opposed] < settings.OVERLAP)
     distance2 = process.wasserstein2(
         *(process.Normals(*pieces.vessels.take(e, 1)) for e in pairs.ends)
     )
     likeness = (1 - distance2 / settings.SEAT_DISTANCE).clip(0) * (1 - pairs.apart / settings.CLOSE)
-    return [odds, _say(pieces, pairs.ends, odds > 0, pairs.apart), closes, likeness**2]
+    return [odds, _say(pieces, pairs.ends, odds > 0, pairs.apart), closes, likeness**2 * ~opposed]
 
 
 def _far(pieces: Pieces, pairs: _Pairs) -> list[Floats]:

@@ -17,8 +17,6 @@ from wakemap.model.settings import join as settings
 
 _MEAN_PAIRS, _SPARE_PAIRS = 48, 32_768
 """With more pairs than this for each piece, and these, the crowded ones are thinned."""
-_OPPOSED = -0.3
-"""Pieces with a lesser cosine between their courses have nothing to say of each other."""
 
 Judge = Callable[[Pieces, Ints], Floats]
 """From (2, m) pairs to (m, k) facts, each row a function of its two pieces' `content` alone."""
@@ -27,8 +25,9 @@ Judge = Callable[[Pieces, Ints], Floats]
 class Neighbours:
     """`pairs` is a pure function of its arguments. This class only remembers earlier work."""
 
-    def __init__(self, judge: Judge) -> None:
-        self._judge = judge
+    def __init__(self, judge: Judge, least: float) -> None:
+        """Pieces are no pair if the cosine between their courses is under `least`."""
+        self._judge, self._least = judge, least
         self._last: tuple[Ints, Floats, Floats, Ints, Floats] | None = None
 
     def pairs(self, pieces: Pieces, alike: Floats, limit: float) -> tuple[Ints, Floats]:
@@ -38,7 +37,7 @@ class Neighbours:
         share `alike` (n,) of their squares, and those that overlap. A share of 0 leaves one out.
         """
         last, self._last = self._last, None  # One that fails half way must leave nothing behind.
-        search = partial(_search, pieces, alike, limit)
+        search = partial(_search, pieces, alike, limit, self._least)
         room = _MEAN_PAIRS * int(np.count_nonzero(alike)) + _SPARE_PAIRS
         fresh, ends, facts = alike > 0, np.zeros((2, 0), np.int64), None
         if last:
@@ -79,6 +78,7 @@ def _search(
     pieces: Pieces,
     alike: Floats,
     limit: float,
+    least: float,
     fresh: NDArray[np.bool_],
     room: int,
     sparsity: Ints | None,
@@ -95,7 +95,7 @@ def _search(
     columns = flow.place, pieces.reach, flow.velocity, alike * pieces.speed**2, flow.heading
     table, found = np.vstack(columns).take(which, 1), np.empty((2, room), np.int64)
     thinning = np.ones_like(which) if sparsity is None else sparsity[which]
-    count, some = graph.neighbours(table, stops, limit, settings.OVERLAP, _OPPOSED, thinning, found)
+    count, some = graph.neighbours(table, stops, limit, settings.OVERLAP, least, thinning, found)
     degree, (a, b) = np.zeros(len(alike), np.int64), which[found[:, :count]]
     degree[which] = some
     new = fresh[a] | fresh[b] | (count == room)
