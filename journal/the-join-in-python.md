@@ -104,8 +104,24 @@ but one lane was listed in two parts for a second, and three fragments were list
 
 The three native loops are 95 lines. The search for neighbours, now 5 ms, would be a dense pass over 6.6
 million pairs in numpy; the two loops of the linkage take 5 ms, and one is sequential by nature. I did not time
-numpy versions of them. Remembering pairs' odds would save about a quarter, by the profile, so 0.2.0's
-[incremental links](incremental-fuse.md) are gone and a fuse takes several times as long.
+numpy versions of them.
+
+I first dropped 0.2.0's [incremental links](incremental-fuse.md), guessing that they would save a quarter.
+In a real fleet a read then took 180 ms, and reads that come every 200 ms queued for seconds. Remembering
+unchanged pairs, and describing patterns only when asked, took a whole warm fuse from 62 to 33 ms on one
+recording (805c4ee); the benchmark's world gives 35 to 62, by the machine's mood. The aim of 20 is missed.
+Over half of what is left is the linkage and its trials, which still visit every link. Fewer sweeps doubled
+the split fields (21 of 98 for 11).
+
+## Opposed pieces
+
+Their conflict made no difference on the recorded maps, so I dropped it for speed. But those maps had no
+adoption. With it, one New York run joined both ways of Kill Van Kull through a chain of turns, and loyalty
+kept them so. The conflict is back, for about a tenth more time.
+
+New York's figures move with any small change. Over the last runs with all vessels, the share apart was
+0.002 to 0.043, the patterns 32 to 49 when fed at once, and the worst day's ids kept 0.67 to 0.83. The last
+gave 44 patterns and 0.042 at once, and 0.83 to 0.98 of the ids by days.
 
 ## Elsewhere
 
