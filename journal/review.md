@@ -25,6 +25,7 @@ Three of these were behind tests that had been dropped or loosened, so the diff 
 |---|---|
 | The fleet-wide handshake budget; pulls on slow or lossy links; a reply carries steps; markup in an id; slopes against a batch regression; one vessel's spread against the dense fit; the Dirichlet process's odds | Had gone or narrowed. Back, with the old bounds |
 | `own_host`; an old folder; private secrets; OpenAPI; whole-file against live tracks; reads of a tail; the intruder; both checkers | As strict, or stricter. The first now runs on real namespaces |
+| A split field is mended, with a control, whatever the order of the links | Had gone: two of its three seeds no longer needed mending. Back, on seeds 1, 2 and 47. Of seeds 0 to 12, seed 11 is wrong with mending too |
 | The map's partition test takes an age in minutes | The age is now that of the rows, which are older |
 | A merged pattern keeps its colour | Given up: colour follows the id, so that two screens agree |
 | A difference that is cut short is refused | Given up, as the codec implies trailing zeros. Links and disks have checksums |

@@ -6,6 +6,7 @@ import pytest
 from wakemap.kernels import graph
 from wakemap.lab.worlds import make_world
 from wakemap.model.fuse import grouping, pieces
+from wakemap.model.fuse.join import Joiner
 from wakemap.model.fuse.parts import Parts
 from wakemap.model.learn import moments
 from wakemap.model.publish.body import COMPONENT
@@ -13,13 +14,15 @@ from wakemap.model.settings import join as settings
 
 FIELDS, ACROSS = 12, 17
 DAY_S = 86_400
+SPLIT_SEEDS = (1, 2, 47)
+"""Worlds in which merging alone leaves a field in two."""
 
 
 def products(z):
     return np.column_stack([np.ones(len(z)), z, z[:, moments.LOWER[0]] * z[:, moments.LOWER[1]]])
 
 
-def groups(sums, age_s=10, **fields):
+def groups(sums, age_s=10, joiner=None, **fields):
     """Of pieces whose moments are weighted by their vessels."""
     sums, count = np.array(sums), len(sums)
     records = np.zeros(count, COMPONENT)
@@ -30,7 +33,7 @@ def groups(sums, age_s=10, **fields):
     parts = Parts(
         ["a"], np.array([0, count]), records, np.zeros(count, int), seconds, boxes, noise, sums
     )
-    return grouping.group(pieces.of(parts)).tolist()
+    return grouping.group(pieces.of(parts), joiner).tolist()
 
 
 def stretch(start_km, end_km, vessels=8, speed=6, veer_deg=0):
@@ -47,8 +50,8 @@ def line(y_km=0, **how):
     return [stretch((x, y_km), (x + 2, y_km), **how) for x in range(0, 8, 2)]
 
 
-@pytest.mark.parametrize("seed", [13, 14, 47])
-def test_twelve_overlapping_fields_are_told_apart(seed):
+def drawn(seed):
+    """The moments of one piece for each sector and field, of a few vessels each."""
     flows, rng = make_world("fields12", seed).flows, np.random.default_rng(seed)
     count = ACROSS * ACROSS * FIELDS
     piece = np.arange(count).repeat(rng.integers(1, 9, count))
@@ -56,8 +59,33 @@ def test_twelve_overlapping_fields_are_told_apart(seed):
     xy = (np.column_stack(np.divmod(sector, ACROSS)) + rng.random((len(piece), 2))) * 40e3 / ACROSS
     velocity = flows.velocity(field, xy) * rng.normal(1, 0.12, (len(piece), 1))
     z = np.hstack([xy, velocity + rng.normal(0, 0.3, xy.shape)])
-    sizes = np.bincount(groups(moments.totals(products(z), piece, count)))
-    assert np.count_nonzero(sizes > 10) == FIELDS
+    return moments.totals(products(z), piece, count)
+
+
+def large(found):
+    return np.count_nonzero(np.bincount(found) > 10)
+
+
+@pytest.mark.parametrize("seed", [13, 14, 47])
+def test_twelve_overlapping_fields_are_told_apart(seed):
+    assert large(groups(drawn(seed))) == FIELDS
+
+
+@pytest.mark.parametrize("seed", SPLIT_SEEDS)
+def test_a_field_that_greedy_merging_leaves_in_two_is_mended(seed, monkeypatch):
+    assert large(groups(drawn(seed))) == FIELDS
+    monkeypatch.setattr(settings, "SEAM", np.inf)
+    assert large(groups(drawn(seed))) > FIELDS
+
+
+@pytest.mark.parametrize("seed", SPLIT_SEEDS)
+def test_mending_does_not_depend_on_the_order_in_which_links_were_made(seed):
+    sums, joiner = drawn(seed), Joiner()
+    arrival = np.random.default_rng(0).integers(4, size=len(sums))
+    for step in range(4):
+        present = np.flatnonzero(arrival <= step)
+        warm = groups(sums[present], joiner=joiner, id=2 + present)
+    assert warm == groups(sums, id=2 + present)
 
 
 def test_a_lane_turns_a_corner_only_if_it_does_not_go_straight_on():
