@@ -1,7 +1,7 @@
 # The posterior in Python, absorbed recursively
 
 **Problem.** 0.2.0's posterior was 1,750 lines of C++-flavoured Cython, built twice, and refitted
-from the cells for every query. The brief asks for Python, and for GPs that absorb sufficient
+from the cells for every query. The design calls for Python, and for GPs that absorb sufficient
 statistics. A plain prototype had cost 3% in RMSE and 132 ms a point.
 
 **Chosen.** Two spline GPs for each pattern, of log speed and of the course's unit vector, on one grid

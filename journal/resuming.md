@@ -84,7 +84,7 @@ The last two are seed 5 of the first four, with 20 craft for 1,800 s. Some of th
 | At 1,500 s of 1,800 | 65%; 3% without the broken lane | 1 of 4 | 0% | 0 |
 | Each 90 s, for 1,800 s | 48% | 1 of 4 | 17% | 0 |
 
-At 300 craft and on fresh seeds it is less good: [the table](../docs/accuracy.md#restarts-and-rounding)
+At 300 craft and on fresh seeds it is less good: the table in 0.2.0's `docs/accuracy.md` (`289ebe3`)
 has three runs in twenty in which a lane came out in two parts. In the two that were looked into,
 putting back a single craft's unrestarted body mended the lane. Those bodies differed by one vessel's
 seat, by a step of `vessels`, by one merge, or only in the cells' weights. So the join of those lanes

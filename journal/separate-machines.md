@@ -245,6 +245,8 @@ each, and the power went during the sixth. The command said that no craft had ta
 a craft that no longer existed. One batch also stayed `pending`: its craft had restarted, and the record
 shows that the missing craft was one of its keepers. [The promise](../docs/promises.md#progress) allows that wait.
 Run 702 retired all six in one command, and left time for it. The guide now says both things.
+It is the narrower run, though: it cut no power during a `retire`, or with the quarter back. And 701 was not judged again
+after the last retirement, so neither run shows that its craft agreed, or that its `pending` batch then ended.
 
 In the control, the harness also printed a traceback for each batch after a reused number. Its verdict was right.
 

@@ -121,7 +121,7 @@ kept them so. The conflict is back, for about a tenth more time.
 
 New York's figures move with any small change. Over the last runs with all vessels, the share apart was
 0.002 to 0.043, the patterns 32 to 49 when fed at once, and the worst day's ids kept 0.67 to 0.83. The last
-gave 44 patterns and 0.042 at once, and 0.83 to 0.98 of the ids by days.
+gave 44 patterns and 0.042 at once, and by days 0.031, with 0.83 to 0.98 of the ids.
 
 ## Elsewhere
 
