@@ -66,6 +66,7 @@ has today's.
 
 - [Deterministic simulation of the replication core](simulation.md)
 - [Checking the promises on real processes](chaos.md)
+- [An independent check of the promises](independent-check.md)
 - [Timings under faults, in releases 0.1.0 and 0.2.0](fault-timings.md)
 
 ## Sensors, the map and operations
