@@ -26,7 +26,6 @@ has today's.
 - [The fine body, and an oracle for weights](fine-bodies.md)
 - [A few bytes a batch](summary-size.md)
 - [The present](the-present.md)
-- [Years of service, on real craft](rows-on-real-craft.md)
 - [The posterior: local nodes, and the slope of speed within tracks](speed-within-tracks.md)
 
 ## Patterns and answers
@@ -40,6 +39,7 @@ has today's.
 - [Real traffic: parts, and the edge of known water](real-traffic.md)
 - [New York: short of 0.3 nats](new-york-density.md)
 - [Flow lines](flow-lines.md)
+- [Years of service, on real craft](rows-on-real-craft.md)
 - [The join in Python, on real harbours, with ids that last](the-join-in-python.md)
 
 ## Saving
@@ -80,4 +80,4 @@ has today's.
 - [What a careless caller costs a craft](callers-costs.md)
 - [What clients trust, and an authority that forgets](trust-and-restoring.md)
 - [Reviewing the node and the fleet's commands](review-of-the-node.md)
-- [A review of 0.3.0](review.md)
+- [A review of 0.3.0 by someone who wrote none of it](review.md)

@@ -86,6 +86,13 @@ The heal sends 1.8 times the least, since craft at different stages need differe
 steps, an unsettled whole, or a settled one. A higher limit would meet 30 s on fast radios, and swamp
 those of 500 kbit/s. We kept the limit.
 
+Real craft agreed. At 300 of them, a heal took 57 s, and the
+[independent check](independent-check.md) saw 48 to 66 s after 75 craft landed or started at once, and
+after a power cut. The last few streams crawl, since a whole is not relayed to those close behind. Relaying
+settled wholes, and insisting on them at the first ask, gained only 2 s of 34 to 43 (100 craft, a limit
+scaled to match), and were not kept. What is left to try is fewer bytes: smaller first and settled
+bodies, and changing a stream's keepers without 21 votes on cards.
+
 ## Waves are gone
 
 Held pulls saved 12% of the bytes and 28% of the CPU on loopback ([waves.md](waves.md)), and switched
