@@ -490,3 +490,53 @@ line with the fleet. **10,000 craft were not run.** These limits are extrapolate
 | The fuse and the trends behind a query come first. From about 3,000 craft they outlast the 200 ms between an operator's queries | 0.06 ms | About 0.6 s |
 | Radio. Gossip falls behind at about two thirds of a link, so 500 kbit/s carries 3,000 to 4,000 craft | 85 to 125 bit/s | 0.9 to 1.2 Mbit/s |
 | Memory of a craft that is queried | 50 to 75 kB | 0.6 to 0.9 GB |
+
+## Release 0.3.0, at 300 craft
+
+Each run had 32 AMD EPYC cores to itself, with `fields12` and 20 operators. Times are p99 unless stated.
+
+### Direct links
+
+`wakemap bench --craft 300 --seconds 60 --warm-up 30 --seed SEED`, in turn with 0.2.0. Every run passed the check.
+
+| Commit | Seed | kbit/s | Fresh, ms | Save, ms | Point, ms | 10,000 points, p50, ms | Cores | MB | Right of 12, listed | RMSE, m/s |
+|---|---|---|---|---|---|---|---|---|---|---|
+| 0.2.0 | 9101 | 42.7 | 1,004 | 123 | 56 | 215 | 6.4 | 110 | 12, 12 | 0.353 |
+| 0.2.0 | 9102 | 43.2 | 896 | 17.7 | 33 | 161 | 5.7 | 113 | 10, 13 | 0.453 |
+| 0.2.0 | 9103 | 47.8 | 892 | 17.5 | 40 | 152 | 5.8 | 113 | 10, 14 | 0.587 |
+| `f192eb6` | 9101 | 37.0 | 980 | 138 | 17% missed | 2,769 | 23.8 | 204 | 12, 12 | 0.213 |
+| `f192eb6` | 9102 | 37.1 | 931 | 61 | 10,081 | 1,494 | 26.4 | 201 | 10, 11 | 0.396 |
+| `f192eb6` | 9103 | 41.0 | 926 | 49 | 5,787 | 1,884 | 26.8 | 199 | 9, 13 | 0.757 |
+| 0.2.0 | 9401 | 44.6 | 887 | 17.7 | 35 | 203 | 5.6 | 114 | 12, 12 | 0.335 |
+| 0.2.0 | 9402 | 44.0 | 879 | 16.9 | 30 | 164 | 5.4 | 113 | 12, 12 | 0.265 |
+| 0.2.0 | 9403 | 42.9 | 872 | 16.1 | 31 | 178 | 5.2 | 113 | 12, 12 | 0.244 |
+| `298aaff` | 9401 | 39.0 | 919 | 39.4 | 178 | 1,229 | 18.5 | 200 | 12, 14 | 0.308 |
+| `298aaff` | 9402 | 38.8 | 921 | 39.1 | 154 | 1,075 | 17.2 | 192 | 12, 12 | 0.193 |
+| `298aaff` | 9403 | 36.8 | 919 | 39.2 | 166 | 1,179 | 18.2 | 197 | 12, 12 | 0.158 |
+
+At `f192eb6` a read took about the 200 ms between an operator's queries, so they queued. The host was busy
+during seed 9101.
+
+### Radios
+
+`wakemap bench --craft 300 --range-km 5 --loss 0.02 --seconds 80 --warm-up 55 --seed SEED`, with the options shown.
+
+| Commit | Seed | Options | Channel, kbit/s | Fresh, s | Save, ms | Cores | Warm-up: worst 10 s, kbit/s; fresh, s | Check |
+|---|---|---|---|---|---|---|---|---|
+| `5930e1c` | 9201 | | 193 | 1.69 | 96 | 27.0 | 520; 20.8 | Passed |
+| `5930e1c` | 9202 | `--loss 0.15` | 273 | 3.58 | 306 | 26.8 | 587; 36.8 | Passed |
+| `5930e1c` | 9203 | `--off 0.25` | 441 | 17.4 | 105 | 26.9 | 535; 37.4 | Passed |
+| `5930e1c` | 9204 | `--speed 10` | 279 | 1.95 | 120 | 26.8 | 517; 21.2 | Passed |
+| `5930e1c` | 9205 | `--range-km 8` | 512 | 99% missed | 252 | 26.5 | 1,069; missed | **Failed** |
+| `e091a87` | 9301 | `--cold-start --warm-up 30 --seconds 55 --partition 40` | 378 | 18.9 | 142 | 25.9 | 794; 44.8 | **Failed** |
+| `e091a87` | 9302 | `--rivals --warm-up 45 --seconds 55` | 205 | 1.54 | 97 | 21.1 | 482; 22.8 | Passed |
+| `7933889` | 9205 | `--range-km 8` | 735 | 42% missed | 15,280 | 25.3 | 1,183; missed | **Failed** |
+| `7933889` | 9203 | `--off 0.25 --warm-up 130 --seconds 155` | 196 | 1.82 | 100 | 15.2 | 522; 36.5 | Passed |
+| `298aaff` | 9404 | | 182 | 1.63 | 83 | 19.5 | 484; 25.1 | Passed |
+| `298aaff` | 9405 | | 330 | 7.75 | 89 | 20.3 | 502; 53.1 | Passed |
+
+In each failure, craft still lacked saved batches 30 s after the traffic. Those that the check listed lacked
+about 3,000 in the first run at 8 km, 7 to 80 in the second, and 35 to 112 after the partition. Whether they would
+have come later was not measured. The host was busy in both runs at 8 km, and the second refused 294 batches.
+The partition came before the cold start's backlog had cleared. With a quarter off, a returning craft's first save
+took 17 and 13 s. Runs that passed took 15 to 20 s to agree.
