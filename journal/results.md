@@ -517,6 +517,10 @@ Each run had 32 AMD EPYC cores to itself, with `fields12` and 20 operators. Time
 At `f192eb6` a read took about the 200 ms between an operator's queries, so they queued. The host was busy
 during seed 9101.
 
+Readers explain only part of the slower saves. One run of `ff67a4b` on seed 9401 with `--operators 0`, on another
+32-core machine, saved in 16 ms at p50 and 29.5 ms at p99, on 11.4 cores. So the write path alone misses both
+targets. How that divides between the fold and the second fsync was not measured.
+
 ### Radios
 
 `wakemap bench --craft 300 --range-km 5 --loss 0.02 --seconds 80 --warm-up 55 --seed SEED`, with the options shown.

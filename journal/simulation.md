@@ -220,3 +220,9 @@ both, but retired craft are ignored on purpose. The healing already restarts suc
 `--seed` would, but it asked for a craft with no card at all, and this one had made its own. Our first mend only
 left that card out, which an independent review found to excuse too much. A craft is now restarted only if,
 besides, neither side holds a working address of the other.
+
+## Streams after many flights, on radios
+
+`python -m wakemap.lab.dst --seed 5 --flights 1000 --off-s 60 --craft 20 --neighbours 10`, stopped for time before its
+final check. Streams a craft were 2.10 after 400 flights, 2.25 after 600 and 2.40 after 800, by when 35 disks had been
+lost and the power cut 18 times. The most at one craft rose from 3 to 6. The run does not show that this levels off.
