@@ -152,3 +152,13 @@ def test_a_warm_stream_sends_a_few_bytes_a_batch():
         stream.fold(rows, FIRST + np.arange(48) % 12, 1)
         sizes.append(len(model.diff(old, stream.coarse)))
     assert np.mean(sizes[300:]) < 4
+
+
+def test_a_cell_wider_than_the_grid_of_knots_gives_answers():
+    records = np.zeros(1, bodies.COMPONENT)
+    records["id"], records["count"] = 2, 1
+    table = np.zeros((3, rounding.COLUMNS), np.int16)
+    table[:, rounding.COMPONENT] = 2
+    table[1, [rounding.COLUMN, rounding.WEIGHT]] = 1, 133
+    table[2, [rounding.LEVEL, rounding.ROOT.start + 2]] = 15, 796
+    check_usable(bodies.write(codec.guess(b"", 1, 1, 0), records, table))

@@ -15,6 +15,8 @@ from wakemap.area import Floats
 from wakemap.model.learn.moments import Ints
 
 _ROW = 1 << 20
+_EDGE = _ROW // 2 - 3
+"""Squares beyond it fall together, so that their knots' keys stay within 40 bits."""
 _NINE = (np.arange(3)[:, None] * _ROW + np.arange(3)).ravel()
 PAIRS = np.tril_indices(9)
 """A block is kept as these 45 entries..."""
@@ -28,6 +30,7 @@ _SEARCH_AT_ONCE = 1 << 18
 def square_of(xy: Floats, spacing_m: float) -> Ints:
     """The key of the square that holds each of (n, 2) points. It is its first knot's too."""
     column, row = (np.floor(np.divide(xy[:, k], spacing_m, dtype=float)) for k in (0, 1))
+    column, row = column.clip(-_EDGE, _EDGE), row.clip(-_EDGE, _EDGE)
     return (row * _ROW + column + _ROW // 2 * (_ROW + 1)).astype(np.int64)
 
 
