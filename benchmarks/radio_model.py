@@ -17,7 +17,7 @@ from wakemap import credentials
 from wakemap.admin.authority import seeds_of
 from wakemap.area import Area
 from wakemap.lab.dst.world import Clock
-from wakemap.node.sessions import Sessions
+from wakemap.node.links.sessions import Sessions
 from wakemap.replication import wire
 from wakemap.replication.craft import Craft, Settings
 from wakemap.replication.effects import Effects

@@ -8,7 +8,7 @@ from calls import Caller, eventually, rows
 
 from wakemap.credentials import Bundle
 from wakemap.lab.launcher import LocalFleet
-from wakemap.node.tokens import Tokens
+from wakemap.node.api.tokens import Tokens
 
 
 class Harbour:

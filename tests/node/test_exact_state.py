@@ -16,9 +16,9 @@ from wakemap import model
 from wakemap.area import Area
 from wakemap.credentials import Bundle
 from wakemap.lab.worlds import make_world
-from wakemap.node.batch_log import MOST_BATCHES, BatchLog
 from wakemap.node.learners import Learners
-from wakemap.node.store import Store
+from wakemap.node.storage.batch_log import MOST_BATCHES, BatchLog
+from wakemap.node.storage.store import Store
 from wakemap.replication import stream_named
 from wakemap.roster import Roster
 

@@ -20,8 +20,8 @@ from straight_lanes import crossing_lanes
 
 from wakemap.admin.authority import Authority
 from wakemap.client import session
-from wakemap.node.api import application
-from wakemap.node.openapi import document
+from wakemap.node.api.openapi import document
+from wakemap.node.api.routes import application
 
 SPEC = json.loads(document())
 OPERATIONS = {

@@ -6,8 +6,8 @@ import pytest
 from calls import eventually, rows
 from machines import Machines
 
-from wakemap.node import bell
-from wakemap.node.ciphers import FRAME
+from wakemap.node.links import bell
+from wakemap.node.links.ciphers import FRAME
 
 HOSTS = "10.7.0.1", "10.7.0.2", "10.7.0.3"
 RADIO = "--radio", "air"

@@ -7,7 +7,7 @@ import pytest
 import uvloop
 from aiohttp import web
 
-from wakemap.node import server
+from wakemap.node.api import server
 
 REQUEST = b"GET / HTTP/1.1\r\nHost: craft\r\n\r\n"
 

@@ -9,8 +9,8 @@ from cryptography.hazmat.primitives.ciphers.aead import AESCCM
 from wakemap.admin.authority import Authority
 from wakemap.area import Area
 from wakemap.credentials import Bundle
-from wakemap.node import ciphers
-from wakemap.node.sessions import Sessions, is_broadcast
+from wakemap.node.links import ciphers
+from wakemap.node.links.sessions import Sessions, is_broadcast
 
 
 @pytest.fixture(scope="module")
@@ -216,7 +216,7 @@ def test_a_craft_says_why_it_refuses_a_knock(bundles, monkeypatch):
     air = Air(a=bundles[3], b=bundles[1], c=bundles[2])
     air.ends["a"].send("b", b"", air.now)
     with monkeypatch.context() as patch:
-        patch.setattr("wakemap.node.handshakes.VERSION", 99)
+        patch.setattr("wakemap.node.links.handshakes.VERSION", 99)
         air.ends["c"].send("b", b"", air.now)
     knocks = [data for *_, data in air.flying] + [b"\x01abcdef"]
     for knock, cause in zip(knocks, ("another fleet", "another release", "0.2.0"), strict=True):

@@ -6,8 +6,8 @@ from random import Random
 import pytest
 
 from wakemap.errors import WakemapError
-from wakemap.node import store as module
-from wakemap.node.store import Store
+from wakemap.node.storage import store as module
+from wakemap.node.storage.store import Store
 from wakemap.replication.state.registers import Whole
 
 RECORDS = {f"kept/{i}": bytes([i]) * 3000 for i in range(6)}

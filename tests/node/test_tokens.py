@@ -5,7 +5,7 @@ from random import Random
 import pytest
 from msgspec import msgpack
 
-from wakemap.node.tokens import Tokens
+from wakemap.node.api.tokens import Tokens
 from wakemap.replication import FeedId, Term, owner
 from wakemap.replication.state.registers import new_stream
 

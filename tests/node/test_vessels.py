@@ -3,7 +3,7 @@
 from collections import Counter
 
 from wakemap.lab.dst.fleet import Fleet
-from wakemap.node.vessels import QUIET_S, Claims, Heard
+from wakemap.node.api.vessels import QUIET_S, Claims, Heard
 
 VESSEL = 367000001
 

@@ -13,9 +13,9 @@ from aiohttp import web
 
 from wakemap import model
 from wakemap.credentials import key_hash
-from wakemap.node import server, views
-from wakemap.node.tokens import Tokens
-from wakemap.node.watch import Watch
+from wakemap.node.api import server, views
+from wakemap.node.api.tokens import Tokens
+from wakemap.node.api.watch import Watch
 from wakemap.replication import stream_name
 from wakemap.roster import Roster
 

@@ -32,8 +32,8 @@ from wakemap.area import Area
 from wakemap.credentials import API_PORT, BUNDLE_FILE, PEER_PORT, Bundle, write_json, write_private
 from wakemap.errors import WakemapError
 from wakemap.fleet import RUNNING_FILE, Running, RunningCraft
-from wakemap.node.addresses import join, refuse_link_local
-from wakemap.node.store import Store
+from wakemap.node.links.addresses import join, refuse_link_local
+from wakemap.node.storage.store import Store
 from wakemap.replication import provisioned
 from wakemap.roster import Roster, default_name
 

@@ -18,7 +18,7 @@ def main() -> None:
     path = Path(sys.argv.pop(1))
     me = sys.argv[sys.argv.index("--peer") + 1]
     cli.use_one_blas_thread()
-    from wakemap.node.direct import Direct
+    from wakemap.node.links.direct import Direct
 
     emit = Direct._emit
 

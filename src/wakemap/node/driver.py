@@ -15,9 +15,9 @@ from typing import cast
 
 from wakemap import model
 from wakemap.credentials import Bundle
-from wakemap.node.direct import Direct
-from wakemap.node.radio import Radio
-from wakemap.node.store import Store
+from wakemap.node.links.direct import Direct
+from wakemap.node.links.radio import Radio
+from wakemap.node.storage.store import Store
 from wakemap.replication import (
     ROSTER_KEY,
     TICK_S,

@@ -7,7 +7,7 @@ from dataclasses import dataclass
 from wakemap import model
 from wakemap.batch import Batch
 from wakemap.node.adoption import Adoption
-from wakemap.node.batch_log import MOST_BATCHES, BatchLog
+from wakemap.node.storage.batch_log import MOST_BATCHES, BatchLog
 from wakemap.replication import Craft, Folded, stream_name
 
 _MAX_STREAMS = 3

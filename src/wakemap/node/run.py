@@ -17,13 +17,13 @@ import uvloop
 
 from wakemap.credentials import API_CERTIFICATE_FILE, API_PORT, PEER_PORT, Bundle
 from wakemap.errors import WakemapError
-from wakemap.node import addresses
-from wakemap.node.api import application
-from wakemap.node.direct import Direct
+from wakemap.node.api.routes import application
+from wakemap.node.api.server import listen, serving
 from wakemap.node.driver import Driver
-from wakemap.node.radio import Radio
-from wakemap.node.server import listen, serving
-from wakemap.node.store import Store
+from wakemap.node.links import addresses
+from wakemap.node.links.direct import Direct
+from wakemap.node.links.radio import Radio
+from wakemap.node.storage.store import Store
 from wakemap.replication import Craft, Settings
 
 _REPORT_EVERY_S = 2.0

@@ -1,7 +1,7 @@
 """Takes a live source's reports to the fleet: to disk, past the craft's verdict, and into batches.
 
-Craft that hear the same AIS agree who counts each vessel (`node/vessels.py`). Rows of a vessel that
-another craft counts stay on disk for a while, in case that craft falls silent.
+Craft that hear the same AIS agree who counts each vessel (`node/api/vessels.py`). Rows of a
+vessel that another craft counts stay on disk for a while, in case that craft falls silent.
 """
 
 import asyncio

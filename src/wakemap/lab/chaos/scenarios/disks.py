@@ -10,7 +10,7 @@ from wakemap.lab.chaos.scenarios._registry import scenario
 from wakemap.lab.chaos.scenarios.partitions import halves
 from wakemap.lab.chaos.stage import Stage
 from wakemap.lab.chaos.writers import ExtraSensor
-from wakemap.node.tokens import Tokens
+from wakemap.node.api.tokens import Tokens
 
 DAMAGE = ("with flipped bits", "cut short", "overwritten")
 

@@ -5,7 +5,7 @@ from abc import ABC, abstractmethod
 from math import inf
 
 from wakemap.credentials import Bundle
-from wakemap.node.sessions import Sessions
+from wakemap.node.links.sessions import Sessions
 
 DATAGRAMS_PER_WAKE = 64
 _COMPLAIN_EVERY_S = 10.0

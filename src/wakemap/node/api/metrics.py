@@ -19,9 +19,9 @@ from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily
 from prometheus_client.registry import Collector
 
 from wakemap import model
+from wakemap.node.api.vessels import Claims
+from wakemap.node.api.views import Views
 from wakemap.node.driver import Driver
-from wakemap.node.vessels import Claims
-from wakemap.node.views import Views
 
 _RELEASE = version("wakemap")  # Now, since an upgrade changes the files before the restart.
 _BUCKETS_S = (0.005, 0.01, 0.025, 0.05, 0.1, 0.25, 0.5, 1, 2.5)

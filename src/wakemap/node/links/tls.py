@@ -15,7 +15,7 @@ from cryptography.hazmat.primitives.serialization import Encoding
 from OpenSSL import SSL
 
 from wakemap.credentials import SIGNATURE_BYTES, Bundle
-from wakemap.node.ciphers import SECRET_BYTES
+from wakemap.node.links.ciphers import SECRET_BYTES
 
 _LONGEST_FLIGHT = 2048
 

@@ -15,7 +15,7 @@ from msgspec import msgpack
 
 from wakemap import model
 from wakemap.node import memory
-from wakemap.node.tokens import Tokens
+from wakemap.node.api.tokens import Tokens
 from wakemap.replication import Craft, owner, stream_name
 from wakemap.roster import Roster
 

@@ -7,8 +7,8 @@ from typing import Any, NamedTuple
 
 import msgspec
 
-from wakemap.node import files, inputs, shapes, vessels
-from wakemap.node.http import OPERATOR, SENSOR
+from wakemap.node.api import files, inputs, shapes, vessels
+from wakemap.node.api.http import OPERATOR, SENSOR
 
 _REF = "#/components/schemas/{name}"
 _ENCODINGS = "application/json", "application/msgpack"

@@ -12,7 +12,8 @@ import msgspec
 
 from wakemap import model
 from wakemap.area import Area
-from wakemap.node import addresses, answers, shapes
+from wakemap.node.api import answers, shapes
+from wakemap.node.links import addresses
 from wakemap.replication import Craft, owner
 
 

@@ -13,12 +13,12 @@ from aiohttp import web
 
 from wakemap import gis, model
 from wakemap.area import Area, Floats
-from wakemap.node import answers, http, inputs, openapi, overview, shapes
+from wakemap.node.api import answers, http, inputs, openapi, overview, shapes
+from wakemap.node.api.http import Refusal, read_body, reply
+from wakemap.node.api.tokens import Tokens
+from wakemap.node.api.views import Snapshot, Views, Watcher
+from wakemap.node.api.watch import Watch
 from wakemap.node.driver import Driver
-from wakemap.node.http import Refusal, read_body, reply
-from wakemap.node.tokens import Tokens
-from wakemap.node.views import Snapshot, Views, Watcher
-from wakemap.node.watch import Watch
 from wakemap.replication import owner
 from wakemap.roster import Roster
 from wakemap.velocities import Velocities

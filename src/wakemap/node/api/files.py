@@ -13,7 +13,7 @@ from aiohttp import web
 from msgspec import Meta, Struct
 
 from wakemap.credentials import write_private
-from wakemap.node.http import read_body, reply
+from wakemap.node.api.http import read_body, reply
 
 _REMEMBERED = 2000
 

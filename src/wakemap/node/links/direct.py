@@ -10,8 +10,8 @@ from collections.abc import Iterator
 
 from wakemap.credentials import Bundle
 from wakemap.errors import WakemapError
-from wakemap.node import addresses
-from wakemap.node.port import DATAGRAMS_PER_WAKE, Port, header_bytes
+from wakemap.node.links import addresses
+from wakemap.node.links.port import DATAGRAMS_PER_WAKE, Port, header_bytes
 
 _MOST_REMEMBERED = 4096
 _MAPPED = "::ffff:"  # How an IPv6 socket writes an IPv4 address.

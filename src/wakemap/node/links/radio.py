@@ -15,9 +15,9 @@ from math import inf
 
 from wakemap.credentials import RADIO_PORT, Bundle
 from wakemap.errors import WakemapError
-from wakemap.node import addresses, bell
-from wakemap.node.port import Port, header_bytes
-from wakemap.node.sessions import is_broadcast
+from wakemap.node.links import addresses, bell
+from wakemap.node.links.port import Port, header_bytes
+from wakemap.node.links.sessions import is_broadcast
 
 _BROADCAST = "255.255.255.255"
 _EVERYONE = addresses.join(_BROADCAST, RADIO_PORT)

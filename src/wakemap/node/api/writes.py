@@ -8,11 +8,11 @@ from typing import TypeVar
 from aiohttp import web
 
 from wakemap.credentials import Bundle
-from wakemap.node import inputs
+from wakemap.node.api import inputs
+from wakemap.node.api.http import Refusal, read_body, reply
+from wakemap.node.api.tokens import Tokens
 from wakemap.node.driver import Driver
-from wakemap.node.http import Refusal, read_body, reply
 from wakemap.node.learners import Learners
-from wakemap.node.tokens import Tokens
 from wakemap.replication import OVERLOADED, Craft, FeedId, Outcome, State, owner, stream_name
 
 _STATUS = {

@@ -5,21 +5,21 @@ from pathlib import Path
 from aiohttp import web
 
 from wakemap.credentials import Bundle
-from wakemap.node import http
+from wakemap.node.api import http
+from wakemap.node.api.files import Files
+from wakemap.node.api.http import OPERATOR, SENSOR, Handler
+from wakemap.node.api.metrics import Metrics
+from wakemap.node.api.reads import Reads
+from wakemap.node.api.rosters import Rosters
+from wakemap.node.api.tokens import Tokens
+from wakemap.node.api.vessels import Vessels
+from wakemap.node.api.views import Views
+from wakemap.node.api.writes import Writes
 from wakemap.node.driver import Driver
-from wakemap.node.files import Files
-from wakemap.node.http import OPERATOR, SENSOR, Handler
 from wakemap.node.land import Land
 from wakemap.node.learners import Learners
-from wakemap.node.metrics import Metrics
-from wakemap.node.reads import Reads
-from wakemap.node.rosters import Rosters
-from wakemap.node.tokens import Tokens
-from wakemap.node.vessels import Vessels
-from wakemap.node.views import Views
-from wakemap.node.writes import Writes
 
-_HERE = Path(__file__).parent
+_NODE = Path(__file__).parents[1]
 _GEOJSON = "application/geo+json"
 
 
@@ -88,7 +88,7 @@ def application(
         ("GET", "/openapi.json", (SENSOR, OPERATOR), reads.openapi),
         ("GET", "/healthz", (), reads.health),
         ("HEAD", "/healthz", (), reads.health),
-        ("GET", "/", (), _file(_HERE / "static" / "index.html", "text/html; charset=utf-8")),
+        ("GET", "/", (), _file(_NODE / "static" / "index.html", "text/html; charset=utf-8")),
     ]
     app = web.Application(
         middlewares=[http.errors_and_timing(metrics.observe)], client_max_size=http.MAX_BODY_BYTES
@@ -97,6 +97,6 @@ def application(
         if kinds:
             handler = http.keyed(lambda: driver.craft.members.roster, kinds, handler)
         app.router.add_route(method, path, handler)
-    app.router.add_static("/static", _HERE / "static")
+    app.router.add_static("/static", _NODE / "static")
     app.on_response_prepare.append(_revalidate)
     return app

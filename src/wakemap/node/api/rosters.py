@@ -7,9 +7,9 @@ from typing import cast
 from aiohttp import web
 
 from wakemap.credentials import Bundle
-from wakemap.node import inputs
+from wakemap.node.api import inputs
+from wakemap.node.api.http import OPERATOR, Handler, Refusal, bearer, keyed, read_body, reply
 from wakemap.node.driver import Driver
-from wakemap.node.http import OPERATOR, Handler, Refusal, bearer, keyed, read_body, reply
 from wakemap.replication import ROSTER_KEY, SignedRoster
 
 

@@ -7,8 +7,8 @@ from contextlib import suppress
 import msgspec
 from aiohttp import HttpVersion11, web
 
-from wakemap.node import http
-from wakemap.node.views import name_of
+from wakemap.node.api import http
+from wakemap.node.api.views import name_of
 from wakemap.replication import Craft, stream_named
 
 _KEEP_ALIVE_S = 10.0

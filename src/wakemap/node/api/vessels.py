@@ -22,8 +22,8 @@ from typing import Annotated, Any, Literal
 from aiohttp import web
 from msgspec import Meta, Struct
 
+from wakemap.node.api.http import read_body, reply
 from wakemap.node.driver import Driver
-from wakemap.node.http import read_body, reply
 from wakemap.replication import Craft
 
 SPREAD_S = 2.5

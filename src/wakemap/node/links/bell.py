@@ -10,7 +10,7 @@ import struct
 from array import array
 from collections.abc import Collection
 
-from wakemap.node.ciphers import FRAME
+from wakemap.node.links.ciphers import FRAME
 
 _HINTS_SEEN = 6
 _UDP_HEADER_BYTES = 8

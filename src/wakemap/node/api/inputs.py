@@ -10,7 +10,7 @@ from numpy.typing import NDArray
 from wakemap.area import MARGIN_M, MAX_SPEED_M_S, Area, Floats
 from wakemap.batch import LATEST_T, Batch
 from wakemap.model import Period
-from wakemap.node.http import Refusal
+from wakemap.node.api.http import Refusal
 
 MAX_POINTS = 10_000
 

@@ -12,7 +12,7 @@ from typing import Any, cast
 from aiohttp import web
 
 from wakemap.errors import WakemapError
-from wakemap.node import addresses
+from wakemap.node.links import addresses
 
 _MAX_CONNECTIONS = 2000
 _MAX_HEADER_BYTES = 2 << 20  # A token of the most streams that a fleet can have takes 1.5 MB.

@@ -9,8 +9,16 @@ from dataclasses import dataclass, field
 from math import inf
 
 from wakemap.credentials import Bundle
-from wakemap.node.ciphers import DATA, DATA_BYTES, FRAME, KEY_LIFE_S, HeldKey, SenderKey, Session
-from wakemap.node.handshakes import Handshakes
+from wakemap.node.links.ciphers import (
+    DATA,
+    DATA_BYTES,
+    FRAME,
+    KEY_LIFE_S,
+    HeldKey,
+    SenderKey,
+    Session,
+)
+from wakemap.node.links.handshakes import Handshakes
 
 _KEY = FRAME - 1
 _WANTED = b"?"

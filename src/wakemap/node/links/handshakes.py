@@ -22,8 +22,8 @@ from hashlib import sha256
 from math import inf
 
 from wakemap.credentials import Bundle
-from wakemap.node import tls
-from wakemap.node.ciphers import TAG_BYTES, Session, tag
+from wakemap.node.links import tls
+from wakemap.node.links.ciphers import TAG_BYTES, Session, tag
 from wakemap.replication import VERSION
 
 _OLD_KNOCK, _KNOCK, _ANSWER, _HELLO, _WELCOME, _FINISH = 1, 8, 9, 10, 11, 12

@@ -1,0 +1,1 @@
+"""The links between craft: sockets, handshakes and ciphers."""

@@ -1,0 +1,1 @@
+"""A craft's data folder."""
