@@ -79,9 +79,11 @@ class Placement(Part):
         return tuple(sorted(wide))
 
     def can_improve(self, term: Term) -> bool:
+        """Voters that seem silent are no reason: a backlog makes them so, and votes deepen it."""
         keepers = self.keepers(term.keepers, _OTHER_MACHINE_WAIT_S)
         return keepers is not None and (
-            {*keepers} != {*term.keepers} or {*self.voters(term, keepers)} != {*term.voters}
+            {*keepers} != {*term.keepers}
+            or len(term.voters) <= KEEPERS < len(self.voters(term, keepers))
         )
 
     def _silent(self, craft: int) -> bool:
