@@ -41,4 +41,8 @@ def test_a_lane_slows_and_then_reverses_while_a_clock_errs(make_fleet):
     assert sum(other["weight"] for other in others) < 0.05
     listed = readers[0].get("/v1/patterns?period=all")[1]["patterns"]
     assert {p["id"]: p["state"] for p in listed} == {name: "dormant", back["pattern"]: "active"}
+    # 120 an hour, each for 4 km at 6 m/s, are 22 at once: for ten hours in twelve, and then none.
+    usual = {p["id"]: p["vessels"] for p in listed}
+    now = readers[0].get(f"/v1/patterns/{name}")[1]["pattern"]["vessels"]
+    assert (usual[name], now) == (pytest.approx(22 * 10 / 12, rel=0.2), 0)
     assert max(p["last_seen"] for p in listed) == int(last_t)

@@ -11,6 +11,7 @@ _NAUTICAL_MILE_M = 1852
 _HEADER = (
     "Pattern",
     "Measurements",
+    "Vessels",
     "Speed",
     "Course",
     "Centre (lon,lat)",
@@ -37,7 +38,7 @@ def command(pattern_id: str | None, period: str, target: _ask.Target, as_json: b
     patterns = [reply["pattern"]] if pattern_id else reply["patterns"]
     if patterns:
         by_size = sorted(patterns, key=lambda pattern: -pattern["measurements"])
-        _ask.print_table(_HEADER, map(_row, by_size), "<>>><<<<<<")
+        _ask.print_table(_HEADER, map(_row, by_size), "<>>>><<<<<<")
     else:
         click.echo("No patterns yet.")
     if not pattern_id:
@@ -56,6 +57,7 @@ def _row(pattern: dict[str, Any]) -> list[str]:
     return [
         pattern["id"],
         f"{pattern['measurements']:,}",
+        f"{pattern['vessels']:.1f}",
         f"{pattern['speed'] / KNOT_M_S:.1f} kn",
         _ask.course(pattern["course"]),
         f"{centre['lon']:.4f},{centre['lat']:.4f}",

@@ -225,7 +225,8 @@ class Operator(_Threaded):
         return self._run(self._operator.status())
 
     def patterns(self, period: Period = "present") -> Reply:
-        """Those that still run; with `period="all"`, the dormant ones too."""
+        """Those that still run, each with the `vessels` to expect under way on it. With
+        `period="all"`, the dormant ones too, and `vessels` is the long run's mean."""
         return self._run(self._operator.patterns(period))
 
     def pattern(self, pattern_id: str, period: Period = "present") -> Reply:

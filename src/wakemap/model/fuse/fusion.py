@@ -29,6 +29,8 @@ class Pattern(msgspec.Struct, frozen=True):
 
     id: str
     measurements: int
+    vessels: float
+    """How many to expect under way on it."""
     aliases: tuple[str, ...]
     extent: tuple[float, float, float, float]
     speed_m_s: float
@@ -92,6 +94,7 @@ class _Joined:
         return Pattern(
             id=names.text(self.names.ids[index]),
             measurements=sum(records["count"][at].tolist()),
+            vessels=round(float(self.present.vessels(long_run=True)[at].sum()), 3),
             aliases=tuple(map(names.text, self.names.aliases(index))),
             extent=tuple(np.r_[boxes[:, :2].min(0), boxes[:, 2:].max(0)].round().tolist()),
             speed_m_s=round(speed / total, 2),
@@ -114,13 +117,17 @@ class FleetMap:
 
     @cached_property
     def patterns(self) -> list[Pattern]:
+        return list(map(self._pattern, np.flatnonzero(self._shown).tolist()))
+
+    def _pattern(self, index: int) -> Pattern:
+        """By its index among all patterns."""
         joined = self._joined
+        pattern, present = joined.patterns[index], joined.present
         if self.period == "all":
-            return joined.patterns
-        return [
-            replace(p, speed_m_s=round(p.speed_m_s * joined.present.faster(index), 2))
-            for index, p in compress(enumerate(joined.patterns), self._shown)
-        ]
+            return pattern
+        vessels = float(present.vessels(long_run=False)[joined.labels == index].sum())
+        speed_m_s = pattern.speed_m_s * present.faster(index)
+        return replace(pattern, vessels=round(vessels, 3), speed_m_s=round(speed_m_s, 2))
 
     @property
     def other(self) -> int:
@@ -138,7 +145,7 @@ class FleetMap:
     def resolve(self, pattern_id: str) -> Pattern | None:
         """The pattern with this id, or the one that it has been merged into, dormant or not."""
         index = self._joined.names.resolve(names.number(pattern_id))
-        return None if index is None else self._joined.patterns[index]
+        return None if index is None else self._pattern(index)
 
     def adoptions(self, stream: str) -> tuple[tuple[int, int], ...]:
         """For `Hint.adopted`: the stream's pieces whose pattern's id is not the one they carry."""

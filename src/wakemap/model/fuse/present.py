@@ -83,10 +83,13 @@ class Present:
         votes *= silent_s > settings.LEAST_SILENCE_S
         self.dormant: NDArray[np.bool_] = np.bincount(labels[listed], votes, count) > 0
 
+    def vessels(self, long_run: bool) -> Floats:
+        """(c,): how many to expect under way."""
+        return self._usual if long_run else self._vessels
+
     def rates(self, long_run: bool) -> Floats:
         """(c,): a cell's seconds times this are the vessels to expect in it."""
-        vessels = self._usual if long_run else self._vessels
-        return vessels / np.maximum(self._sums[:, 0], 1e-9)
+        return self.vessels(long_run) / np.maximum(self._sums[:, 0], 1e-9)
 
     def speed(self, pattern: int, x: Floats, y: Floats) -> tuple[Floats, Floats, float]:
         """The log of its speed now over the long run's, and the variance of that. Then the variance

@@ -56,6 +56,7 @@ class Describer:
             name=self._names.get(found.id),
             state=found.state,
             measurements=found.measurements,
+            vessels=found.vessels,
             aliases=found.aliases,
             craft=list(map(self._roster.name, craft)),
             extent=box(self._area, *found.extent),

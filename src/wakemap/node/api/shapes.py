@@ -148,6 +148,7 @@ class Pattern(Struct):
     name: str | None
     state: State
     measurements: Count
+    vessels: Annotated[float, Meta(ge=0, description="How many to expect under way on it.")]
     aliases: tuple[str, ...]
     craft: list[str]
     extent: Box
