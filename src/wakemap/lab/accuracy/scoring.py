@@ -160,7 +160,8 @@ def true_answers(world: World, passes: Passes) -> Answers:
     traffic[np.arange(len(traffic)), passes.pattern] += 1e-12
     point, pattern = np.nonzero(traffic)
     mean = flows.velocity(pattern, passes.xy[point])
-    along, across = mean * flows.spread[pattern, None], mean[:, ::-1] * (-1, 1) * world.weave
+    along = mean * flows.spread[pattern, None]
+    across = mean[:, ::-1] * (-1, 1) * np.hypot(world.weave, world.sheer)
     cov = along[:, :, None] * along[:, None] + across[:, :, None] * across[:, None]
     cov += (passes.noise_m_s[point, None, None] ** 2 + world.recipe.bias_m_s**2) * np.eye(2)
     weight = traffic[point, pattern] / traffic.sum(axis=1)[point]

@@ -33,6 +33,7 @@ KINDS: dict[str, Recipe] = {
     "uneven": replace(_MIXED, share=(1, 20), field_sigma_m=(2500, 8000), lane_sigma_m=(80, 900)),
     "spread": replace(_MIXED, spread=(0.03, 0.3), weave=(0.02, 0.06), fields=(0, 1)),
     "many": replace(_LANES, lanes=(10, 14), opposed=(2, 4), ferries=(3, 6)),
+    "offsets": Recipe(fields=8, spread=(0.06, 0.06), sheer_deg=3, weave=(0.001, 0.001)),
     # Births.
     "birth": replace(_MIXED, birth_s=120),
     "gradual": replace(_MIXED, birth_s=60, birth="gradual"),
@@ -48,6 +49,7 @@ KINDS: dict[str, Recipe] = {
         _MIXED, tracked=0, noise_m_s=(0.3, 1.2), noise_m=(10, 50), clutter_hz=(10, 40), at_rest=30
     ),
     "ragged": replace(_MIXED, layouts=LAYOUTS[1:], blind=0.07),
+    "biased": replace(_MIXED, layouts=("overlapping",), bias_m_s=0.1),
     # A little of everything.
     "harbour": Recipe(
         fields=(0, 1),

@@ -38,6 +38,8 @@ class Recipe:
     """The relative traffic of a pattern."""
     spread: tuple[_Fraction, _Fraction] = (0.05, 0.10)
     weave: tuple[_Fraction, _Fraction] = (0.01, 0.03)
+    sheer_deg: Annotated[float, Meta(ge=0, le=20)] = 0
+    """How far vessels steer off their flow for life, as a standard deviation. Lanes would leak."""
     vessels: _PerSector = 50
     """Vessels under way, on average per sector."""
     tide: Annotated[float, Meta(ge=0, le=0.9)] = 0

@@ -30,7 +30,8 @@ def tide_factors(tide: float, now_s: float, xy: Floats) -> Floats:
 class Vessels:
     """A vessel keeps its own speed factor for life, and weaves slowly about its course.
 
-    `weave` is the standard deviation of that sideways velocity, as a fraction of the mean speed.
+    `weave` is the standard deviation of that sideways velocity, as a fraction of the mean speed,
+    and `sheer` that of a further one which it keeps for life.
     A `tide` changes all speeds by up to that share, as a wave that runs east.
     """
 
@@ -40,6 +41,7 @@ class Vessels:
         counts: Ints,
         speed_law: str,
         weave: float,
+        sheer: float,
         tide: float,
         rng: np.random.Generator,
     ) -> None:
@@ -56,6 +58,7 @@ class Vessels:
         self._factor = _speed_factors(speed_law, flows.spread[self.pattern], rng)
         self._phase = rng.uniform(0, 2 * np.pi, count)
         self._rad_s = 2 * np.pi / rng.uniform(60, 300, count)
+        self._sheer = rng.normal(0, sheer, count) if sheer else 0
         self.now_s = 0.0
         self.velocity = self._own_velocity(flows.velocity(self.pattern, self.xy))
         self._previous = self.velocity
@@ -84,4 +87,5 @@ class Vessels:
     def _own_velocity(self, mean: Floats) -> Floats:
         mean = mean * tide_factors(self._tide, self.now_s, self.xy)
         sideways = self._weave * np.sqrt(2) * np.sin(self._phase + self._rad_s * self.now_s)
+        sideways += self._sheer
         return self._factor[:, None] * mean + sideways[:, None] * mean[:, ::-1] * (-1, 1)

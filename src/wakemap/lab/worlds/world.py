@@ -52,7 +52,7 @@ class World:
         self.flows = draw_flows(Raster(area), recipe, self._rng(_FLOWS))
         rng = self._rng(_SETTING)
         self.sectors = Sectors(area, sectors, rng.choice(recipe.layouts), rng)
-        self.weave = rng.uniform(*recipe.weave)
+        self.weave, self.sheer = rng.uniform(*recipe.weave), np.radians(recipe.sheer_deg)
         self._speed_law = rng.choice(SPEED_LAWS)
         self._sensors = [self._draw_sensor(sector, rng) for sector in range(sectors)]
         self._sighted = rng.permutation(sectors) >= int(recipe.blind * sectors)
@@ -146,7 +146,7 @@ class World:
 
     def _vessels(self, counts: Ints, purpose: int) -> Vessels:
         tide, rng = self.recipe.tide, self._rng(purpose)
-        return Vessels(self.flows, counts, self._speed_law, self.weave, tide, rng)
+        return Vessels(self.flows, counts, self._speed_law, self.weave, self.sheer, tide, rng)
 
     def _draw_sensor(self, sector: int, rng: np.random.Generator) -> Sensor:
         recipe = self.recipe
