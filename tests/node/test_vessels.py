@@ -89,3 +89,12 @@ def test_a_change_of_the_card_costs_four_bytes_a_vessel():
     assert far.members.cards[1].presence.vessels == set(range(1, 202))
     sizes = [len(step) for *_, step in far.replica.entries[1].log if len(step) > 1]
     assert sizes == [1 + 4 * 200, 1 + 4 * 3]
+
+
+def test_a_craft_knows_how_long_its_liveliest_receiver_has_been_silent():
+    harbour = Harbour()
+    claims = harbour.claims[1]
+    assert claims.receiver_silent_s is None
+    for listener, silent_s in ("a", 900), ("b", 300), ("a", 901):
+        harbour.hosts[1].step(lambda _, h=Heard(listener, 0, [], silent_s): claims.judge(h))  # noqa: B008
+    assert 300 <= claims.receiver_silent_s < 400

@@ -3,6 +3,7 @@
 import asyncio
 import re
 import socket
+import time
 from collections.abc import AsyncIterator, Sequence
 from contextlib import ExitStack, asynccontextmanager, closing, suppress
 from dataclasses import dataclass
@@ -52,6 +53,8 @@ class LiveSource(asyncio.DatagramProtocol):
         self.url = url
         self.skipped = Skipped()
         self.trouble = ""
+        self.heard_s = time.monotonic()
+        """When the last line came, or else the start."""
         self._options = options
         self._joined = senders.joined
         self._named = [network for name in senders.named for network in _networks(name)]
@@ -169,6 +172,8 @@ class LiveSource(asyncio.DatagramProtocol):
         *lines, tail = re.split(r"[\r\n]+", text)
         if len(tail) > nmea.MAX_LINE:
             lines, tail = [*lines, tail], ""
+        if any(lines):
+            self.heard_s = time.monotonic()
         self._decoders[host], self._tails[origin] = decoder, tail
         for recent in self._decoders, self._tails:
             if len(recent) > _MAX_SENDERS:

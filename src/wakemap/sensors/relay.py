@@ -129,6 +129,7 @@ class Relay:
         heard = list(islice(ages, _MAX_VESSELS_IN_CALL))
         listener = f"{backlog.identity} {self._source.url}"[-300:]
         body = {"listener": listener, "backlog": self._tally.waiting, "heard": heard}
+        body["silent_s"] = time.monotonic() - self._source.heard_s
         attempt = await self._endpoint.call("POST", "/v1/vessels", 2.0, msgpack.encode(body))
         self._trouble = ""
         if attempt.status == 200:

@@ -14,6 +14,7 @@ Nothing saved is ever taken back: a wrong verdict costs a few rows, counted twic
 
 import asyncio
 import math
+import time
 from collections.abc import Mapping
 from dataclasses import dataclass
 from itertools import islice
@@ -45,6 +46,7 @@ class Heard(Struct):
         list[tuple[Annotated[int, Meta(ge=0, lt=1 << 30)], Annotated[float, Meta(ge=0, le=1e10)]]],
         Meta(max_length=10_000),
     ]
+    silent_s: Annotated[float, Meta(ge=0, le=1e10, description="Since any line came.")] = 0.0
 
 
 class Verdict(Struct):
@@ -93,6 +95,12 @@ class Claims:
         self._claims: dict[int, _Claim] = {}
         self._watches: dict[tuple[str, int], _Watch] = {}
         self._in_touch_since_s = math.inf
+        self._heard_s: float | None = None
+
+    @property
+    def receiver_silent_s(self) -> float | None:
+        """Since any feed's receiver gave a line. None if no feed has called."""
+        return None if self._heard_s is None else max(time.monotonic() - self._heard_s, 0)
 
     @property
     def backlog_rows(self) -> int:
@@ -102,6 +110,7 @@ class Claims:
         now, me = self._craft.io.now, self._craft.me
         self.expire()
         self._feeds[asked.listener] = now, asked.backlog
+        self._heard_s = max(self._heard_s or -math.inf, time.monotonic() - asked.silent_s)
         living = self._craft.members.others.difference(self._craft.members.silent())
         if not living:  # Cut off, it can save nothing, and the others take its vessels.
             self._claims.clear()
