@@ -71,6 +71,8 @@ class Node:
         air, io = self.air, self.io
         now = io.now = air.clock.now
         call()
+        while fold := self.craft.take_fold():
+            fold.done(self.fold(fold.body, fold.fine))
         for frame in io.take_frames():
             air.send(self, *frame)
         if (records := io.take_commit()) is not None:
@@ -102,7 +104,7 @@ class Node:
             self.later(FOLD_S, self.send_next)
         self.air.clock.after(self.air.clock.random.uniform(0.98, 1.02), self.sense)
 
-    def fold(self, stream, body, fine):
+    def fold(self, body, fine):
         at = self.places[model.measurements(fine)] or self.air.skipped
         (before, _), (coarse, fine) = self.bodies[at], self.bodies[at + 1]
         return Folded(coarse if body in (before, b"") else model.publish(body, fine), fine)
@@ -113,7 +115,7 @@ class Node:
             if self.feed is None:
                 self.craft.open_feed(self.opened)
             else:
-                self.craft.submit(*self.feed, self.fold, self.answered)
+                self.craft.submit(*self.feed, None, self.answered)
 
     def opened(self, feed):
         self.feed = feed and (feed, 1)

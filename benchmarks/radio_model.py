@@ -55,6 +55,8 @@ class Node:
             return
         self.io.now = now = self.air.clock.now
         call()
+        while fold := self.craft.take_fold():
+            fold.done(fold_both(fold.stream, fold.body, fold.fine))
         for to, message in self.io.take_datagrams():
             self.air.kinds[wire.decode(message).__class__.__name__] += len(message) + 47
             self.air.kinds["datagrams a second"] += 1
@@ -90,7 +92,7 @@ class Node:
             if self.feed is None:
                 self.craft.open_feed(self.opened)
             else:
-                self.craft.submit(*self.feed, fold_both, self.answered)
+                self.craft.submit(*self.feed, None, self.answered)
 
     def opened(self, feed):
         self.feed = feed and (feed, 1)

@@ -39,13 +39,8 @@ class Origin:
         self.boot()
 
     def boot(self):
-        craft = SimpleNamespace(
-            me=0,
-            io=SimpleNamespace(write=self.disk.__setitem__),
-            replica=SimpleNamespace(summaries=self.summaries),
-            members=SimpleNamespace(roster=Roster(1, ("a",))),
-        )
-        self.learners = Learners(craft, dict(self.disk))
+        craft = SimpleNamespace(me=0, summaries=self.summaries, roster=Roster(1, ("a",)))
+        self.learners = Learners(craft, dict(self.disk), self.disk.__setitem__)
 
     def save(self, batch, replies=True):
         self.bodies = self.learners.fold(batch, STREAM, *self.bodies)

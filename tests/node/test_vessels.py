@@ -14,7 +14,7 @@ class Harbour(Fleet):
     def __init__(self, *feeds):
         super().__init__(6)
         self.settle()
-        self.claims = [Claims(host.craft) for host in self.hosts]
+        self.claims = [Claims(host.craft.face, host.craft.show_vessels) for host in self.hosts]
         self.held = {feed: [] for feed in feeds}
         self.counted, self.senders, self.second = Counter(), set(), 0
 

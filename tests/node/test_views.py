@@ -24,11 +24,9 @@ A, B = 5 << 16 | 1, 9 << 16 | 1002
 
 class Replica:
     def __init__(self):
-        self.summaries = self.entries = {}
-        self.advanced = set()
+        self.summaries = {}
         roster = Roster(1, (), operator_key_hashes=(key_hash("key"),))
-        members = SimpleNamespace(roster=roster)
-        self.craft = SimpleNamespace(replica=self, members=members, ready=True)
+        self.craft = SimpleNamespace(summaries=self.summaries, roster=roster, ready=True)
         self.views = views.Views(self.craft, Tokens(b"secret"))
 
     def publish(self, counts, epoch=1):
@@ -36,8 +34,7 @@ class Replica:
             self.summaries[stream] = SimpleNamespace(
                 epoch=epoch, n=n, mark=2 * n, body=b"", settled=False
             )
-        self.advanced |= counts.keys()
-        self.views.after_step()
+        self.views.on_advanced(set(counts))
 
 
 @asynccontextmanager

@@ -9,7 +9,7 @@ import time
 
 from wakemap import model
 from wakemap.node import memory
-from wakemap.replication import Craft, owner, stream_name
+from wakemap.replication import Face, owner, stream_name
 
 _MOST_BUSY = 0.05
 """The share of the craft's time that it may take, whatever the rows' times do."""
@@ -18,7 +18,7 @@ log = logging.getLogger(__name__)
 
 
 class Adoption:
-    def __init__(self, craft: Craft) -> None:
+    def __init__(self, craft: Face) -> None:
         self._craft = craft
         self._last_t: float | None = None
         self._rested_at = 0.0
@@ -29,7 +29,7 @@ class Adoption:
         if sector is None or time.monotonic() < self._rested_at:
             return ()
         before, self._last_t = sector.last_t if self._last_t is None else self._last_t, t
-        streams = sum(bool(summary.body) for summary in self._craft.replica.summaries.values())
+        streams = sum(bool(summary.body) for summary in self._craft.summaries.values())
         if not model.adoption_is_due(name, body, before, t, streams):
             return ()
         began_s = time.thread_time()
@@ -43,7 +43,7 @@ class Adoption:
             self._rested_at = time.monotonic() + (time.thread_time() - began_s) / _MOST_BUSY
 
     def _fuse(self) -> model.FleetMap:
-        summaries, roster = self._craft.replica.summaries, self._craft.members.roster
+        summaries, roster = self._craft.summaries, self._craft.roster
         bodies = {stream_name(key): summary.body for key, summary in summaries.items()}
         generations = {stream_name(key): roster.generation(owner(key)) for key in summaries}
         return model.Fuser().fuse(bodies, generations)

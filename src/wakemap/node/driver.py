@@ -11,23 +11,14 @@ from math import inf
 from queue import SimpleQueue
 from random import Random
 from threading import Event, Thread
-from typing import cast
 
 from wakemap import model
 from wakemap.credentials import Bundle
+from wakemap.node.learners import Learners
 from wakemap.node.links.direct import Direct
 from wakemap.node.links.radio import Radio
 from wakemap.node.storage.store import Store
-from wakemap.replication import (
-    ROSTER_KEY,
-    TICK_S,
-    Codec,
-    Craft,
-    Effects,
-    Register,
-    Settings,
-    SignedRoster,
-)
+from wakemap.replication import TICK_S, Codec, Craft, Effects, Register, Settings
 
 _CHECKPOINT_EVERY_S = 15.0
 _RETRY_COMMIT_S = 0.25
@@ -53,9 +44,12 @@ class Driver:
         self._loop = asyncio.get_running_loop()
         self._io = Effects(time.monotonic(), Random())
         self._codec = Codec(model.diff, model.patch, bundle.open_roster)
-        self.craft = Craft(settings, self._io, self._codec, store.records, store.read_checkpoint())
+        self._core = Craft(settings, self._io, self._codec, store.records, store.read_checkpoint())
+        self.craft = self._core.face
+        self.learners = Learners(self.craft, store.records, self._io.write)
+        store.records = {}  # Frees their memory.
         if radio:
-            radio.on_roster = self.craft.offer_roster
+            radio.on_roster = self._core.offer_roster
         self._commits: SimpleQueue[dict[str, bytes] | None] = SimpleQueue()
         self._checkpointer = ThreadPoolExecutor(1, "checkpoint")
         self._stopping = Event()
@@ -63,17 +57,12 @@ class Driver:
         self._timer_at = inf
         self._running = False
         self._failure: asyncio.Future[None] = self._loop.create_future()
-        self.after_step: Callable[[], None] = lambda: None
+        self.on_advanced: Callable[[set[int]], None] = lambda streams: None
         self.disk_errors = 0
         self.why_alone = ""
         """Sentences to end a refusal with, while this craft reaches fewer than two others."""
         self.lag_s = 0.0
         """How late ticks have been of late."""
-
-    def take_records(self) -> dict[str, bytes]:
-        """The ledger as this boot found it. Only once, so that its memory is freed."""
-        records, self._store.records = self._store.records, {}
-        return records
 
     @property
     def overloaded(self) -> bool:
@@ -82,19 +71,22 @@ class Driver:
     def __enter__(self) -> Craft:
         """Every call into the core that may have effects is made inside `with driver`."""
         self._io.now = time.monotonic()
-        return self.craft
+        return self._core
 
     def __exit__(self, *_: object) -> None:
+        while fold := self._core.take_fold():
+            fold.done(self.learners.fold(fold.rows, fold.stream, fold.body, fold.fine))
         self._send()
         if (records := self._io.take_commit()) is not None:
             self._commits.put(records)
-        self.after_step()
+        if advanced := self._core.take_advanced():
+            self.on_advanced(advanced)
         self._set_timer()
 
     def _send(self, farewell: bool = False) -> None:
         io = self._io
         for port in self.ports:
-            port.sessions.retire(self.craft.members.roster.retired)
+            port.sessions.retire(self.craft.roster.retired)
         for address, message in io.take_datagrams():
             if self._direct:
                 self._direct.sessions.send(address, message, io.now, farewell)
@@ -104,7 +96,7 @@ class Driver:
 
     def _set_timer(self) -> None:
         at = max(
-            self.craft.tick_at,
+            self._core.tick_at,
             min(self._io.now, self._timer_at),
         )
         if self.lag_s > _NOTABLE_LAG_S:  # Only ticks measure it, so it must not be left stale.
@@ -127,7 +119,7 @@ class Driver:
         if radio := self._radio:
             listening = self._loop.create_task(radio.listen(partial(self._on_addressed, radio)))
         self._running = True
-        self._advance(self.craft.tick)
+        self._advance(self._core.tick)
         try:
             await self._failure
         finally:
@@ -153,10 +145,10 @@ class Driver:
             self._fail(error)
 
     def _on_datagrams(self, direct: Direct) -> None:
-        craft, now = self.craft, time.monotonic()
+        craft, now = self._core, time.monotonic()
         self._io.now = now
         for sender, address, message in direct.receive(now):
-            if retired := sender in craft.members.roster.retired:
+            if retired := sender in self.craft.roster.retired:
                 self._send()  # Only what answers this message may go to a retired craft.
             try:
                 craft.receive(sender, address, message)
@@ -171,10 +163,9 @@ class Driver:
         self._after_receiving()
 
     def _read_frames(self, radio: Radio) -> None:
-        craft, now = self.craft, time.monotonic()
+        craft, now = self._core, time.monotonic()
         self._io.now = now
-        roster = cast(SignedRoster, craft.replica.entries[ROSTER_KEY].register)
-        for sender, source, frame, vouched in radio.receive(now, roster.signed):
+        for sender, source, frame, vouched in radio.receive(now, self.craft.signed_roster.signed):
             try:
                 craft.receive_frame(sender, source, frame, vouched)
             except Exception as error:
@@ -182,7 +173,7 @@ class Driver:
 
     def _after_receiving(self) -> None:
         self._send()  # Before the chores: another craft is waiting.
-        if self.craft.tick_at <= self._io.now:
+        if self._core.tick_at <= self._io.now:
             self._tick()
         else:
             self.__exit__()
@@ -195,7 +186,7 @@ class Driver:
         self._timer_at = inf
         if self._radio:  # Frames wait for a tick, unless they ring the `bell`.
             self._read_frames(self._radio)
-        self._advance(self.craft.tick)
+        self._advance(self._core.tick)
 
     def _commit_forever(self) -> None:
         try:
@@ -223,7 +214,7 @@ class Driver:
 
     async def checkpoint_regularly(self) -> None:
         while True:
-            every_s = max(_CHECKPOINT_EVERY_S, len(self.craft.replica.summaries) / 10)
+            every_s = max(_CHECKPOINT_EVERY_S, len(self.craft.summaries) / 10)
             await asyncio.sleep(every_s * self._io.random.uniform(0.5, 1.5))
             for port in self.ports:
                 port.sweep(time.monotonic())
@@ -234,7 +225,7 @@ class Driver:
             self._store.write_checkpoint([self._codec.whole(register) for register in registers])
 
         try:
-            await self._loop.run_in_executor(self._checkpointer, write, self.craft.checkpoint())
+            await self._loop.run_in_executor(self._checkpointer, write, self._core.checkpoint())
         except OSError as error:
             self.disk_errors += 1
             log.warning("cannot write the checkpoint: %s", error)

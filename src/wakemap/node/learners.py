@@ -7,8 +7,8 @@ from dataclasses import dataclass
 from wakemap import model
 from wakemap.batch import Batch
 from wakemap.node.adoption import Adoption
-from wakemap.node.storage.batch_log import MOST_BATCHES, BatchLog
-from wakemap.replication import Craft, Folded, stream_name
+from wakemap.node.storage.batch_log import MOST_BATCHES, BatchLog, Write
+from wakemap.replication import Face, Folded, stream_name
 
 _MAX_STREAMS = 3
 
@@ -24,17 +24,17 @@ class _Stream:
 
 
 class Learners:
-    def __init__(self, craft: Craft, records: Mapping[str, bytes]) -> None:
+    def __init__(self, craft: Face, records: Mapping[str, bytes], write: Write) -> None:
         """`records` are the ledger's, as this boot found them."""
-        self._craft, self._adoption = craft, Adoption(craft)
-        logs = BatchLog.found(records, craft.io.write)
+        self._craft, self._write, self._adoption = craft, write, Adoption(craft)
+        logs = BatchLog.found(records, write)
         self._streams = {stream: _Stream(its) for stream, its in logs.items()}
 
     def _hint(self, batch: Batch, key: int, body: bytes) -> model.Hint:
         craft = self._craft
-        stamp = model.fleet_stamp(summary.body for summary in craft.replica.summaries.values())
+        stamp = model.fleet_stamp(summary.body for summary in craft.summaries.values())
         adopted = self._adoption.news(key, body, float(batch.t.max()))
-        return model.Hint(stamp, craft.members.roster.generation(craft.me), adopted)
+        return model.Hint(stamp, craft.roster.generation(craft.me), adopted)
 
     def fold(self, batch: Batch, key: int, body: bytes, fine: bytes) -> Folded | None:
         """Both bodies with the batch added, or None if the model failed."""
@@ -64,7 +64,7 @@ class Learners:
         """Only the few that were used last keep a learner."""
         streams = self._streams
         known = streams.pop(key, None)
-        streams[key] = known or _Stream(BatchLog(key, {}, self._craft.io.write))
+        streams[key] = known or _Stream(BatchLog(key, {}, self._write))
         while len(streams) > _MAX_STREAMS:
             streams.pop(next(iter(streams))).log.clear()
         return streams[key]
@@ -81,7 +81,7 @@ class Learners:
 
     def checkpoint_if_due(self, key: int) -> None:
         """Called after a save, so that the next one need not wait for it."""
-        stream, saved = self._streams.get(key), self._craft.replica.summaries.get(key)
+        stream, saved = self._streams.get(key), self._craft.summaries.get(key)
         if not (stream and stream.learner and saved) or stream.log.length < MOST_BATCHES * 3 // 4:
             return
         if model.measurements(stream.fine) == model.measurements(saved.body):  # None is in flight.

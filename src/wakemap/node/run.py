@@ -24,7 +24,7 @@ from wakemap.node.links import addresses
 from wakemap.node.links.direct import Direct
 from wakemap.node.links.radio import Radio
 from wakemap.node.storage.store import Store
-from wakemap.replication import Craft, Settings
+from wakemap.replication import Face, Settings
 
 _REPORT_EVERY_S = 2.0
 
@@ -169,18 +169,18 @@ async def _report(driver: Driver, troubles: Callable[[], list[str]]) -> None:
     said = ""
     while True:
         await asyncio.sleep(_REPORT_EVERY_S)
-        alone = len(driver.craft.peers.up) < 2 and not driver.craft.retired
+        alone = driver.craft.in_reach < 2 and not driver.craft.retired
         causes = [". It reaches fewer than two craft", *troubles()]
         driver.why_alone = " | ".join(causes) if alone else ""
         if (state := _state(driver.craft)) and state + driver.why_alone != said:
             log.info("%s", said := state + driver.why_alone)
 
 
-def _state(craft: Craft) -> str | None:
+def _state(craft: Face) -> str | None:
     if craft.retired:
         return "retired"
     if craft.ready:
-        silent = [craft.members.roster.name(other) for other in sorted(craft.members.silent())]
+        silent = [craft.roster.name(other) for other in sorted(craft.silent())]
         return f"answering reads; unreachable: {_some(silent)}"
     waiting_for = craft.waiting_for()  # With none, it is ready at its next tick.
     return f"catching up; waiting for: {_some(waiting_for)}" if waiting_for else None

@@ -5,11 +5,12 @@ It does no I/O, and statistics are opaque bytes here. A driver runs one `Craft`,
 """
 
 from wakemap.replication.craft import Craft, Settings
-from wakemap.replication.effects import Effects
+from wakemap.replication.effects import Effects, Fold, Folded
+from wakemap.replication.face import Face
 from wakemap.replication.saving import upgrade
 from wakemap.replication.saving.ledger import provisioned
 from wakemap.replication.saving.origin import FeedId
-from wakemap.replication.saving.writer import OVERLOADED, Folded, Outcome, State
+from wakemap.replication.saving.writer import OVERLOADED, Outcome, State
 from wakemap.replication.spread.pace import TICK_S
 from wakemap.replication.state.registers import (
     ROSTER_KEY,
@@ -25,7 +26,7 @@ from wakemap.replication.state.registers import (
 from wakemap.replication.wire import VERSION
 
 __all__ = [
-    "OVERLOADED", "ROSTER_KEY", "TICK_S", "VERSION", "Codec", "Craft", "Effects", "FeedId",
-    "Folded", "Outcome", "Register", "Settings", "SignedRoster", "State", "Term", "Whole",
+    "OVERLOADED", "ROSTER_KEY", "TICK_S", "VERSION", "Codec", "Craft", "Effects", "Face", "FeedId",
+    "Fold", "Folded", "Outcome", "Register", "Settings", "SignedRoster", "State", "Term", "Whole",
     "owner", "provisioned", "stream_name", "stream_named", "upgrade",
 ]  # fmt: skip

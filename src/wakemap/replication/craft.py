@@ -1,14 +1,16 @@
 """One craft's replication, as its driver sees it.
 
 The driver sets `io.now`, calls a method, and then drains `io` (see `effects`). It calls `tick`
-at `tick_at`. The node and the deterministic simulation are two such drivers.
+at `tick_at`. The node and the deterministic simulation are two such drivers. All else in the node
+sees only `face`.
 """
 
 from collections.abc import Callable, Iterable, Mapping, Sequence
 from dataclasses import dataclass
 
 from wakemap.replication import wire
-from wakemap.replication.effects import Effects
+from wakemap.replication.effects import Effects, Fold
+from wakemap.replication.face import Face
 from wakemap.replication.members.members import Members
 from wakemap.replication.members.overlay import Overlay
 from wakemap.replication.members.peers import Peers
@@ -22,7 +24,7 @@ from wakemap.replication.saving.placement import Placement
 from wakemap.replication.saving.recovery import Recovery
 from wakemap.replication.saving.saves import Saves
 from wakemap.replication.saving.settling import Settling
-from wakemap.replication.saving.writer import Fold, Outcome, Submission
+from wakemap.replication.saving.writer import Outcome, Submission
 from wakemap.replication.spread import Spread
 from wakemap.replication.spread.broadcast import Broadcasting
 from wakemap.replication.spread.pace import TICK_S
@@ -92,6 +94,7 @@ class Craft:
         self._origin = origin = Origin(shared, placement, saves, claims)
         presence = Presence(settings.address if settings.direct else "", settings.machine)
         self._recovery = Recovery(shared, presence, overlay, origin)
+        self.face = Face(shared, overlay, self._recovery)
         self._spreads: list[Spread] = []
         on_exchanged, self._direct = self._recovery.on_pulled, settings.direct
         if settings.direct:
@@ -108,12 +111,11 @@ class Craft:
 
     @property
     def retired(self) -> bool:
-        return self.me in self.members.roster.retired
+        return self.face.retired
 
     @property
     def ready(self) -> bool:
-        """Whether `replica.summaries` may be read."""
-        return self._recovery.ready and not self.retired
+        return self.face.ready
 
     @property
     def tick_at(self) -> float:
@@ -136,19 +138,19 @@ class Craft:
             self._origin.open_feed(done)
 
     def submit(
-        self,
-        feed: FeedId,
-        number: int,
-        fold: Fold,
-        done: Callable[[Outcome], None],
+        self, feed: FeedId, number: int, rows: object, done: Callable[[Outcome], None]
     ) -> None:
         """`feed` is one that this craft handed out, in any boot. `done` is called once."""
         self._recovery.on_feed(feed, number)
-        self._origin.submit(feed, Submission(feed.serial, number, fold, done, self.io.now))
+        self._origin.submit(feed, Submission(feed.serial, number, rows, done, self.io.now))
 
-    def streams(self) -> set[int]:
-        """All that it knows of, published or not."""
-        return {*self.replica.summaries, *self._ledger.own}
+    def take_fold(self) -> Fold | None:
+        return self._origin.take_fold()
+
+    def take_advanced(self) -> set[int]:
+        """The streams whose summaries were replaced since the last call."""
+        advanced, self.replica.advanced = self.replica.advanced, set()
+        return advanced
 
     def lacks(self, token: Mapping[int, int]) -> dict[int, int]:
         """The entries of a reader's version vector that this craft is behind."""
@@ -161,6 +163,9 @@ class Craft:
 
     def offer_roster(self, signed: bytes) -> None:
         self.replica.offer(self._codec.read_roster(signed))
+
+    def show_vessels(self, vessels: frozenset[int] | None) -> None:
+        self.members.show_vessels(vessels)
 
     def tick(self) -> None:
         now, recovery = self.io.now, self._recovery

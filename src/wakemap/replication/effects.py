@@ -1,14 +1,33 @@
-"""All that the core asks of the world: datagrams to send, and records to put on disk.
+"""All that the core asks of the world: batches to fold, datagrams to send, records to put on disk.
 
-The driver drains both after each call. One commit is in flight at a time, and whatever must follow
-an fsync waits in `when_durable`.
+The driver drains them in that order after each call, the folds from `Craft.take_fold`. One commit
+is in flight at a time, and whatever must follow an fsync waits in `when_durable`.
 """
 
 from collections.abc import Callable
 from dataclasses import dataclass, field
 from random import Random
+from typing import Any, NamedTuple
 
 SLOW_DISK_S = 1.0
+
+
+class Folded(NamedTuple):
+    body: bytes
+    fine: bytes
+
+
+class Fold(NamedTuple):
+    """Add `rows` to both bodies, and call `done` before anything else: with None if that failed.
+
+    What the driver writes to `Effects` meanwhile reaches the disk together with the summary.
+    """
+
+    stream: int
+    body: bytes
+    fine: bytes
+    rows: Any
+    done: Callable[[Folded | None], None]
 
 
 @dataclass(slots=True)

@@ -10,8 +10,9 @@ from wakemap.lab.dst.checker import Call, Checker, Place, Violation
 from wakemap.lab.dst.hosts import Host
 from wakemap.lab.dst.world import Clock
 from wakemap.replication.craft import Craft
+from wakemap.replication.effects import Folded
 from wakemap.replication.saving.origin import FeedId
-from wakemap.replication.saving.writer import Folded, Outcome, State
+from wakemap.replication.saving.writer import Outcome, State
 from wakemap.replication.state.registers import FEED_TABLE_SIZE
 
 _TIMEOUT_S = 2.5
@@ -25,7 +26,7 @@ def put(
     """One call to save a batch, under the checker's eyes."""
     call = checker.new_call(batch, place)
 
-    def fold(_: int, body: bytes, fine: bytes) -> Folded:
+    def fold(body: bytes, fine: bytes) -> Folded:
         checker.on_fold(call)
         return toy.fold_both(body, fine, call.id)
 

@@ -115,6 +115,8 @@ class Host:
         craft.io.now = self._local_time()
         was_ready = craft.ready
         call(craft)
+        while fold := craft.take_fold():  # Here a batch is the function that adds it.
+            fold.done(fold.rows(fold.body, fold.fine))
         if craft.ready != was_ready:
             clock.log(f"{self} {'is ready' if craft.ready else 'stops answering'}")
         self._observer.on_step(self, craft)

@@ -8,7 +8,7 @@ from array import array
 import numpy as np
 from msgspec import msgpack
 
-from wakemap.replication.saving.writer import Folded
+from wakemap.replication.effects import Folded
 from wakemap.replication.state.registers import Codec
 from wakemap.roster import Roster
 

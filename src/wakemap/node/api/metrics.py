@@ -72,18 +72,16 @@ class Metrics(Collector):
         ):
             yield CounterMetricFamily(f"wakemap_{name}", meaning, count)
         silent_s = time.monotonic() - self._saved_at
-        heard = (other for other in craft.peers.up if not craft.peers.is_linked(other))
-        neighbours = [*craft.overlay.links, *heard]
-        summaries = craft.replica.summaries.values()
+        neighbours, summaries = craft.neighbours, craft.summaries.values()
         for name, meaning, value in (
             ("ready", "1 while the craft answers reads", craft.ready),
             ("sensor_silent_seconds", "Since this craft saved a batch, or started", silent_s),
             ("streams", "Streams in the replica", len(summaries)),
             ("batches", "Batches counted, fleet-wide", sum(s.n for s in summaries)),
             ("measurements", "Rows counted", sum(model.measurements(s.body) for s in summaries)),
-            ("unreachable_craft", "Craft not heard from lately", len(craft.members.silent())),
+            ("unreachable_craft", "Craft not heard from lately", len(craft.silent())),
             ("neighbours", "Craft that this one pulls from, or hears by radio", len(neighbours)),
-            ("round_trip_seconds", "Typical round trip to a neighbour", craft.peers.rtt_s),
+            ("round_trip_seconds", "Typical round trip to a neighbour", craft.rtt_s),
             ("feed_backlog_rows", "Rows that feeds have yet to save", self._claims.backlog_rows),
             ("loop_lag_seconds", "How late the event loop runs", driver.lag_s),
         ):

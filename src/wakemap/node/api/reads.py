@@ -88,8 +88,11 @@ class Reads:
             self._views.watchers.remove(watcher)
 
     def _lacks(self, tokens: str) -> dict[int, int]:
-        with self._driver as craft:  # A token can show that this craft's disk is old.
-            return craft.lacks(self._tokens.version(tokens, craft.streams()))
+        return self._behind(self._tokens.version(tokens, self._craft.streams()))
+
+    def _behind(self, version: dict[int, int]) -> dict[int, int]:
+        with self._driver as core:  # A token can show that this craft's disk is old.
+            return core.lacks(version)
 
     async def _admit(self, request: web.Request) -> None:
         """Returns once the replica may be read and covers the token. Nothing may yield after."""
@@ -108,14 +111,14 @@ class Reads:
             with self._watching(lambda _: woken.set()):
                 async with asyncio.timeout(_TOKEN_WAIT_S):
                     while lacking:
-                        streams = len(self._craft.replica.summaries)
+                        streams = len(self._craft.summaries)
                         await woken.wait()
                         woken.clear()
                         # A new stream may be one whose name in the token meant nothing so far.
-                        same = streams == len(self._craft.replica.summaries)
-                        lacking = self._craft.lacks(lacking) if same else self._lacks(tokens)
+                        same = streams == len(self._craft.summaries)
+                        lacking = self._behind(lacking) if same else self._lacks(tokens)
         except TimeoutError:
-            names = sorted({self._craft.members.roster.name(owner(stream)) for stream in lacking})
+            names = sorted({self._craft.roster.name(owner(stream)) for stream in lacking})
             why = "this craft is behind the token; retry, or ask another"
             raise Refusal(503, why, waiting_for=names) from None
         self._require_ready()
@@ -157,17 +160,17 @@ class Reads:
     async def status(self, request: web.Request) -> web.Response:
         _query(request, inputs.Query)
         await self._admit(request)
-        snapshot, members = self._views.snapshot(), self._craft.members
-        name = members.roster.name
+        snapshot, craft = self._views.snapshot(), self._craft
+        name = craft.roster.name
         status = shapes.Status(
             **snapshot.fields,
-            craft=name(members.me),
+            craft=name(craft.me),
             batches=sum(snapshot.fields["version"].values()),
             measurements=snapshot.count(),
             streams=len(snapshot.bodies),
             area=self._area,
-            unreachable=list(map(name, sorted(members.silent()))),
-            retired=list(map(name, sorted(members.roster.retired))),
+            unreachable=list(map(name, sorted(craft.silent()))),
+            retired=list(map(name, sorted(craft.roster.retired))),
             holding_back=snapshot.holding_back,
             totals=snapshot.totals,
         )

@@ -2,7 +2,6 @@
 
 import asyncio
 from base64 import b64encode
-from typing import cast
 
 from aiohttp import web
 
@@ -10,7 +9,7 @@ from wakemap.credentials import Bundle
 from wakemap.node.api import inputs
 from wakemap.node.api.http import OPERATOR, Handler, Refusal, bearer, keyed, read_body, reply
 from wakemap.node.driver import Driver
-from wakemap.replication import ROSTER_KEY, SignedRoster
+from wakemap.replication import SignedRoster
 
 
 class Rosters:
@@ -29,7 +28,7 @@ class Rosters:
 
     @property
     def _held(self) -> SignedRoster:
-        return cast(SignedRoster, self._driver.craft.replica.entries[ROSTER_KEY].register)
+        return self._driver.craft.signed_roster
 
     async def get(self, request: web.Request) -> web.Response:
         return reply(request, {"roster": b64encode(self._held.signed).decode()})

@@ -17,7 +17,6 @@ from wakemap.node.api.views import Views
 from wakemap.node.api.writes import Writes
 from wakemap.node.driver import Driver
 from wakemap.node.land import Land
-from wakemap.node.learners import Learners
 
 _NODE = Path(__file__).parents[1]
 _GEOJSON = "application/geo+json"
@@ -59,8 +58,8 @@ def application(
 ) -> web.Application:
     tokens = Tokens(bundle.token_secret)
     views = Views(driver.craft, tokens, Land(bundle.coastline, bundle.area))
-    driver.after_step = views.after_step
-    writes = Writes(bundle, driver, tokens, Learners(driver.craft, driver.take_records()), max_rows)
+    driver.on_advanced = views.on_advanced
+    writes = Writes(bundle, driver, tokens, max_rows)
     reads = Reads(bundle.area, driver, tokens, views)
     rosters = Rosters(bundle, driver)
     vessels = Vessels(driver)
@@ -95,7 +94,7 @@ def application(
     )
     for method, path, kinds, handler in routes:
         if kinds:
-            handler = http.keyed(lambda: driver.craft.members.roster, kinds, handler)
+            handler = http.keyed(lambda: driver.craft.roster, kinds, handler)
         app.router.add_route(method, path, handler)
     app.router.add_static("/static", _NODE / "static")
     app.on_response_prepare.append(_revalidate)

@@ -15,7 +15,7 @@ Nothing saved is ever taken back: a wrong verdict costs a few rows, counted twic
 import asyncio
 import math
 import time
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 from dataclasses import dataclass
 from itertools import islice
 from typing import Annotated, Any, Literal
@@ -25,7 +25,7 @@ from msgspec import Meta, Struct
 
 from wakemap.node.api.http import read_body, reply
 from wakemap.node.driver import Driver
-from wakemap.replication import Craft
+from wakemap.replication import Face
 
 SPREAD_S = 2.5
 """For a card to reach every craft."""
@@ -88,8 +88,8 @@ def _newest(table: dict[Any, Any]) -> dict[Any, Any]:
 class Claims:
     """Without I/O. Call it as the craft itself is called, with its clock set."""
 
-    def __init__(self, craft: Craft) -> None:
-        self._craft = craft
+    def __init__(self, craft: Face, show: Callable[[frozenset[int] | None], None]) -> None:
+        self._craft, self._show = craft, show
         self._feeds: dict[str, tuple[float, int]] = {}
         """When each last asked, and its backlog."""
         self._claims: dict[int, _Claim] = {}
@@ -107,15 +107,15 @@ class Claims:
         return sum(backlog for _, backlog in self._feeds.values())
 
     def judge(self, asked: Heard) -> list[Verdict]:
-        now, me = self._craft.io.now, self._craft.me
+        now, me = self._craft.now, self._craft.me
         self.expire()
         self._feeds[asked.listener] = now, asked.backlog
         self._heard_s = max(self._heard_s or -math.inf, time.monotonic() - asked.silent_s)
-        living = self._craft.members.others.difference(self._craft.members.silent())
+        living = self._craft.others.difference(self._craft.silent())
         if not living:  # Cut off, it can save nothing, and the others take its vessels.
             self._claims.clear()
         self._in_touch_since_s = min(self._in_touch_since_s, now) if living else math.inf
-        cards, ages = self._craft.members.cards, dict(asked.heard)
+        cards, ages = self._craft.cards, dict(asked.heard)
         listed = {c: cards[c].presence.vessels for c in sorted(living & cards.keys(), reverse=True)}
         rivals = {craft: vessels for craft, vessels in listed.items() if vessels is not None}
         holders = {v: craft for craft, its in rivals.items() for v in its if v in ages}
@@ -132,11 +132,11 @@ class Claims:
             for vessel, age_s in ages.items()
         ]
         # The only craft with a feed has nobody to tell.
-        self._craft.members.show_vessels(frozenset(self._claims if rivals else ()))
+        self._show(frozenset(self._claims if rivals else ()))
         return verdicts
 
     def expire(self) -> None:
-        now = self._craft.io.now
+        now = self._craft.now
         feeds = self._feeds = {k: f for k, f in self._feeds.items() if now - f[0] < FEED_GONE_S}
         self._watches = {k: w for k, w in self._watches.items() if now - w.asked_s < 2 * QUIET_S}
         self._claims = {
@@ -147,7 +147,7 @@ class Claims:
         self._watches, self._claims = _newest(self._watches), _newest(self._claims)
         if not feeds:
             self._in_touch_since_s = math.inf
-            self._craft.members.show_vessels(None)
+            self._show(None)
 
     def _judge(
         self,
@@ -158,7 +158,7 @@ class Claims:
         wait_s: float,
         spread_s: float,
     ) -> Verdict:
-        now, me, holder = self._craft.io.now, self._craft.me, holders.get(vessel)
+        now, me, holder = self._craft.now, self._craft.me, holders.get(vessel)
         watch = self._watches.setdefault((listener, vessel), _Watch())
         if now - watch.asked_s > FEED_GONE_S:
             watch.free_since_s = now
@@ -184,16 +184,16 @@ class Claims:
             watch.free_since_s = now
         watch.asked_s = now
         if watch.counted_by is not None:
-            verdict.by = self._craft.members.roster.name(watch.counted_by)
+            verdict.by = self._craft.roster.name(watch.counted_by)
             verdict.counted_until_s_ago = now - watch.counted_until_s
         return verdict
 
     def _counted_until(self, holder: int) -> float:
         """Of a claim that has just ended. In doubt a row is counted twice, and not lost."""
-        now, members = self._craft.io.now, self._craft.members
-        if holder not in members.others or holder in members.silent():
-            return self._craft.replica.heard_at[holder] - 1.5
-        if members.cards[holder].presence.vessels is None:
+        now, craft = self._craft.now, self._craft
+        if holder not in craft.others or holder in craft.silent():
+            return craft.heard_at(holder) - 1.5
+        if craft.cards[holder].presence.vessels is None:
             return now - FEED_GONE_S - SPREAD_S
         return now - QUIET_S + 1
 
@@ -201,17 +201,22 @@ class Claims:
 class Vessels:
     def __init__(self, driver: Driver) -> None:
         self._driver = driver
-        self.claims = Claims(driver.craft)
+        self.claims = Claims(driver.craft, self._show)
         self._timer: asyncio.TimerHandle | None = None
 
     async def judge(self, request: web.Request) -> web.Response:
         asked = await read_body(request, Heard)
-        with self._driver as craft:
-            verdicts = Verdicts(craft.members.roster.name(craft.me), self.claims.judge(asked))
+        craft = self._driver.craft
+        with self._driver:
+            verdicts = Verdicts(craft.roster.name(craft.me), self.claims.judge(asked))
         if self._timer:
             self._timer.cancel()
         self._timer = asyncio.get_running_loop().call_later(FEED_GONE_S + 0.1, self._expire)
         return reply(request, verdicts)
+
+    def _show(self, vessels: frozenset[int] | None) -> None:
+        with self._driver as core:
+            core.show_vessels(vessels)
 
     def _expire(self) -> None:
         with self._driver:

@@ -16,7 +16,7 @@ from msgspec import msgpack
 from wakemap import model
 from wakemap.node import memory
 from wakemap.node.api.tokens import Tokens
-from wakemap.replication import Craft, owner, stream_name
+from wakemap.replication import Face, owner, stream_name
 from wakemap.roster import Roster
 
 _FORGET_AFTER_S = 20.0
@@ -59,7 +59,7 @@ def _hash(data: bytes) -> int:
 
 
 class Views:
-    def __init__(self, craft: Craft, tokens: Tokens, land: Any = None) -> None:
+    def __init__(self, craft: Face, tokens: Tokens, land: Any = None) -> None:
         self._craft = craft
         self._tokens = tokens
         self._land = land
@@ -79,20 +79,13 @@ class Views:
         self.watchers: set[Watcher] = set()
         self.fuse_s = 0.0
 
-    def after_step(self) -> None:
-        if self.watchers:
-            self._announce()
-
-    def _announce(self) -> None:
-        if advanced := self._craft.replica.advanced:
-            for watcher in self.watchers:
-                watcher(advanced)
-            self._unread |= advanced
-            advanced.clear()
+    def on_advanced(self, streams: set[int]) -> None:
+        self._unread |= streams
+        for watcher in self.watchers:
+            watcher(streams)
 
     def _absorb(self) -> None:
-        self._announce()
-        summaries = self._craft.replica.summaries
+        summaries = self._craft.summaries
         for stream in self._unread:
             summary = summaries[stream]
             if summary.n < self._counts.get(stream, 0):  # Only past the promised number of faults.
@@ -112,10 +105,10 @@ class Views:
 
     def snapshot(self) -> Snapshot:
         self._absorb()
-        roster = self._craft.members.roster
+        roster = self._craft.roster
         if self._snapshot is None or self._unhashed or self._snapshot.roster is not roster:
             for stream in self._unhashed:
-                s = self._craft.replica.summaries[stream]
+                s = self._craft.summaries[stream]
                 identity = b"%x %x %x" % (stream, s.mark, zlib.crc32(s.body))
                 self._hashes[stream] = (
                     _hash(identity) if s.n else 0

@@ -9,7 +9,7 @@ from aiohttp import HttpVersion11, web
 
 from wakemap.node.api import http
 from wakemap.node.api.views import name_of
-from wakemap.replication import Craft, stream_named
+from wakemap.replication import Face, stream_named
 
 _KEEP_ALIVE_S = 10.0
 
@@ -20,7 +20,7 @@ class Watch:
     While the caller does not read, it holds only which streams have advanced.
     """
 
-    def __init__(self, request: web.Request, craft: Craft) -> None:
+    def __init__(self, request: web.Request, craft: Face) -> None:
         self._request, self._craft = request, craft
         self._protocol, self._chunked = request.protocol, request.version >= HttpVersion11
         names = ",".join(request.query.getall("stream", ()))
@@ -31,7 +31,7 @@ class Watch:
         """The roster that last accepted the caller's key."""
         self._begun = False
         self._woken = asyncio.Event()
-        self.note(craft.replica.summaries.keys())
+        self.note(craft.summaries.keys())
 
     def note(self, advanced: Set[int]) -> None:
         self._pending.update(advanced if self._streams is None else advanced & self._streams)
@@ -57,15 +57,15 @@ class Watch:
         return response
 
     def _is_allowed(self) -> bool:
-        roster = self._craft.members.roster
+        roster = self._craft.roster
         if roster is not self._checked and http.key_kind(self._request, roster):
             self._checked = roster
         return roster is self._checked and self._craft.ready
 
     def _take_event(self) -> bytes | None:
-        entries, announced, version = self._craft.replica.entries, self._announced, {}
+        summaries, announced, version = self._craft.summaries, self._announced, {}
         for stream in self._pending:
-            if (n := entries[stream].n) and n != announced.get(stream):
+            if (n := summaries[stream].n) and n != announced.get(stream):
                 announced[stream] = version[name_of(stream)] = n
         self._pending.clear()
         return b'data: {"version":%b}\n\n' % msgspec.json.encode(version) if version else None

@@ -2,7 +2,6 @@
 
 import asyncio
 from collections.abc import Callable
-from functools import partial
 from typing import TypeVar
 
 from aiohttp import web
@@ -12,7 +11,6 @@ from wakemap.node.api import inputs
 from wakemap.node.api.http import Refusal, read_body, reply
 from wakemap.node.api.tokens import Tokens
 from wakemap.node.driver import Driver
-from wakemap.node.learners import Learners
 from wakemap.replication import OVERLOADED, Craft, FeedId, Outcome, State, owner, stream_name
 
 _STATUS = {
@@ -26,13 +24,10 @@ _T = TypeVar("_T")
 
 
 class Writes:
-    def __init__(
-        self, bundle: Bundle, driver: Driver, tokens: Tokens, learners: Learners, max_rows: int
-    ) -> None:
+    def __init__(self, bundle: Bundle, driver: Driver, tokens: Tokens, max_rows: int) -> None:
         self._bundle = bundle
         self._driver = driver
         self._tokens = tokens
-        self._learners = learners
         self._max_rows = max_rows
 
     async def _ask(self, call: Callable[[Craft, Callable[[_T], None]], None]) -> _T:
@@ -51,7 +46,7 @@ class Writes:
         craft = self._driver.craft
         if craft.retired:
             why = "this craft is retired; use another"
-        elif craft.io.disk_is_slow:
+        elif craft.disk_is_slow:
             why = "this craft's disk is slow or full; retry later"
         else:
             why = "this craft cannot reach two others that can keep a batch; retry later"
@@ -68,9 +63,8 @@ class Writes:
         except Refusal as refusal:
             refusal.fields["state"] = State.INVALID
             raise
-        fold = partial(self._learners.fold, batch)
         outcome: Outcome = await self._ask(
-            lambda craft, done: craft.submit(feed, number, fold, done)
+            lambda craft, done: craft.submit(feed, number, batch, done)
         )
         if outcome.state != State.SAVED:
             raise Refusal(_STATUS[outcome.state], outcome.why, state=outcome.state)
@@ -80,7 +74,7 @@ class Writes:
 
     def _checkpoint(self, stream: int) -> None:
         with self._driver:
-            self._learners.checkpoint_if_due(stream)
+            self._driver.learners.checkpoint_if_due(stream)
 
     def _place(self, name: str, number: str) -> tuple[FeedId, int]:
         try:
@@ -89,7 +83,7 @@ class Writes:
             raise Refusal(400, "no craft of this fleet made this feed; POST /v1/feeds") from None
         craft = self._driver.craft
         if owner(feed.stream) != craft.me:
-            maker = craft.members.roster.name(owner(feed.stream))
+            maker = craft.roster.name(owner(feed.stream))
             raise Refusal(400, f"this feed belongs to {maker}; send its batches there")
         if not (number.isdecimal() and len(number) < 15 and int(number) > 0):
             raise Refusal(400, "batch numbers run 1, 2, 3 within a feed")

@@ -9,6 +9,7 @@ from collections.abc import Callable
 from dataclasses import dataclass
 from functools import partial
 
+from wakemap.replication.effects import Fold
 from wakemap.replication.part import Part, Shared
 from wakemap.replication.saving.claims import Claims
 from wakemap.replication.saving.placement import Placement
@@ -121,6 +122,9 @@ class Origin(Part):
         else:
             self._undecided.append((feed, batch))
             self._serve()
+
+    def take_fold(self) -> Fold | None:
+        return next(filter(None, map(Writer.take_fold, self._writers.values())), None)
 
     def _verdict(self, feed: FeedId, number: int) -> Outcome | None:
         published = self._replica.summaries.get(feed.stream)

@@ -12,9 +12,9 @@ from collections.abc import Callable
 from dataclasses import dataclass
 from enum import StrEnum
 from functools import partial
-from typing import NamedTuple
 
 from wakemap.replication import wire
+from wakemap.replication.effects import Fold, Folded
 from wakemap.replication.part import Part, Shared
 from wakemap.replication.saving.saves import Saves
 from wakemap.replication.state.registers import Advance, Summary, Term
@@ -51,21 +51,11 @@ _EARLY = Outcome(State.REFUSED, "the batch before this one is still pending; ret
 _NOT_FOLDED = Outcome(State.REFUSED, "the model failed on this batch; see the craft's log")
 
 
-class Folded(NamedTuple):
-    body: bytes
-    fine: bytes
-
-
-Fold = Callable[[int, bytes, bytes], Folded | None]
-"""From a stream, its body and its fine body, to both with the batch; None if that failed. What it
-writes to `Effects` reaches the disk together with the summary."""
-
-
 @dataclass(slots=True)
 class Submission:
     serial: int
     number: int
-    fold: Fold
+    rows: object
     done: Callable[[Outcome], None]
     since: float
 
@@ -133,8 +123,6 @@ class Writer(Part):
             batch.done(outcome)
         elif self._io.disk_is_slow:
             batch.done(_SLOW_DISK)
-        elif not self.busy:
-            self._fold(batch)
         elif len(self._queue) >= MAX_QUEUED:
             batch.done(OVERLOADED)
         else:
@@ -161,9 +149,17 @@ class Writer(Part):
         settled = published and published.settled and published.version == self.tip.version
         return self.tip.settle() if settled else self.tip
 
-    def _fold(self, batch: Submission) -> None:
-        base = self._base()
-        folded = batch.fold(base.key, base.body, base.exact or b"")
+    def take_fold(self) -> Fold | None:
+        if self.busy or not self._queue:
+            return None
+        self._resubmit()  # Verdicts may have changed while they waited.
+        if not self._queue:
+            return None
+        batch, base = self._queue.popleft(), self._base()
+        done = partial(self._on_folded, batch, base)
+        return Fold(base.key, base.body, base.exact or b"", batch.rows, done)
+
+    def _on_folded(self, batch: Submission, base: Summary, folded: Folded | None) -> None:
         if folded is None:
             batch.done(_NOT_FOLDED)
             return
@@ -172,6 +168,7 @@ class Writer(Part):
         self._flight, self._awaiting_flight = batch, [batch]
         self._ledger.put_last(summary.key)
         self._save(summary)
+        self._resubmit()  # A repeat of this batch now waits for it.
 
     def _save(self, summary: Summary) -> None:
         self.tip, self._sent_at = summary, self._io.now
@@ -193,7 +190,6 @@ class Writer(Part):
         for waiting in self._awaiting_flight:
             waiting.done(Outcome(State.SAVED, n=summary.n))
         self._awaiting_flight = []
-        self._resubmit()
 
     def _resubmit(self) -> None:
         queue, self._queue = self._queue, deque()

@@ -1,0 +1,72 @@
+"""What may be read of a craft's core. Nothing here changes it, or has an effect."""
+
+from collections.abc import Callable, Mapping
+from typing import cast
+
+from wakemap.replication.members.overlay import Overlay
+from wakemap.replication.part import Part, Shared
+from wakemap.replication.saving.recovery import Recovery
+from wakemap.replication.state.registers import ROSTER_KEY, Card, SignedRoster, Summary
+from wakemap.roster import Roster
+
+
+class Face(Part):
+    def __init__(self, shared: Shared, overlay: Overlay, recovery: Recovery) -> None:
+        super().__init__(shared)
+        self._overlay, self._recovery = overlay, recovery
+        self.me = shared.members.me
+        self.summaries: Mapping[int, Summary] = shared.replica.summaries
+        self.cards: Mapping[int, Card] = shared.members.cards
+        self.waiting_for: Callable[[], list[str]] = recovery.waiting_for
+        self.silent: Callable[[], list[int]] = shared.members.silent
+        self.sure_of: Callable[[int, bool], bool] = shared.members.sure_of
+
+    @property
+    def now(self) -> float:
+        return self._io.now
+
+    @property
+    def roster(self) -> Roster:
+        return self._members.roster
+
+    @property
+    def signed_roster(self) -> SignedRoster:
+        return cast(SignedRoster, self._replica.entries[ROSTER_KEY].register)
+
+    @property
+    def retired(self) -> bool:
+        return self.me in self._members.roster.retired
+
+    @property
+    def ready(self) -> bool:
+        """Whether answers may be given from `summaries`."""
+        return self._recovery.ready and not self.retired
+
+    @property
+    def disk_is_slow(self) -> bool:
+        return self._io.disk_is_slow
+
+    @property
+    def others(self) -> frozenset[int]:
+        return self._members.others
+
+    @property
+    def in_reach(self) -> int:
+        return len(self._peers.up)
+
+    @property
+    def neighbours(self) -> list[int]:
+        """Those that it pulls from, or hears by radio."""
+        heard = (other for other in self._peers.up if not self._peers.is_linked(other))
+        return [*self._overlay.links, *heard]
+
+    @property
+    def rtt_s(self) -> float:
+        return self._peers.rtt_s
+
+    def heard_at(self, craft: int) -> float:
+        return self._replica.heard_at[craft]
+
+    def streams(self) -> set[int]:
+        """All that it knows of, published or not."""
+        return {*self.summaries, *self._ledger.own}
