@@ -18,7 +18,10 @@ FORMAT = 1
 BUNDLE_FILE = "craft.json"
 API_CERTIFICATE_FILE = "api.pem"
 API_PORT = 7400
-PEER_PORT = 7401
+PEER_PORT = 7403
+"""DDS, and so ROS 2, holds UDP 7400, 7401, and those from 7410 on."""
+FIRST_PEER_PORT = 7401
+"""That of fleets whose files name none: those made by 0.3.0 or earlier."""
 RADIO_PORT = 7402
 SIGNATURE_BYTES = 64
 
@@ -41,6 +44,7 @@ class Bundle(msgspec.Struct, frozen=True):
     host: str | None = None
     seeds: tuple[str, ...] = ()
     packed_coastline: bytes = b""
+    peer_port: int = FIRST_PEER_PORT
 
     @property
     def coastline(self) -> bytes | None:

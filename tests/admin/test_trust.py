@@ -127,7 +127,7 @@ def test_commands_refuse_a_craft_that_never_heard_of_its_retirement(tmp_path):
         lan.sh(
             0,
             "nft 'add table ip t; add chain ip t in { type filter hook input priority 0; };"
-            " add rule ip t in udp dport 7401 drop'",
+            " add rule ip t in udp dport 7403 drop'",
         )
         stolen, sound = (("--api", f"https://{host}:7400") for host in hosts[:2])
 

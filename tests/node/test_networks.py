@@ -1,7 +1,10 @@
 """Fleets form by themselves on awkward networks, and a craft that cannot join says why."""
 
+import json
 import random
 import shutil
+import subprocess
+from pathlib import Path
 
 import pytest
 from calls import eventually
@@ -42,8 +45,8 @@ def test_names_that_resolve_late_and_then_all_change(lan):
     )
     publish(lan, V4, to=(0, 2))
     publish(lan, (V4[0], "127.0.1.1", V4[2]), to=(1,))
-    lan.says(1, "other craft reach it at 10.7.0.2:7401")
-    lan.says(2, "other craft reach it at 10.7.0.3:7401")
+    lan.says(1, "other craft reach it at 10.7.0.2:7403")
+    lan.says(2, "other craft reach it at 10.7.0.3:7403")
     assert lan.joins(*V4) == 15
 
     moved = "10.7.0.11", "10.7.0.12", "10.7.0.13"
@@ -52,7 +55,7 @@ def test_names_that_resolve_late_and_then_all_change(lan):
     assign(lan, moved)
     publish(lan, moved)
     for machine, host in enumerate(moved):
-        lan.says(machine, f"other craft reach it at {host}:7401")
+        lan.says(machine, f"other craft reach it at {host}:7403")
     assert lan.joins(*moved) == 30
 
 
@@ -71,7 +74,7 @@ def test_names_of_one_family_on_machines_that_send_from_another_address(lan, hos
     publish(lan, hosts)
     lan.init(",".join(NAMES))
     lan.start(0)
-    lan.start(1, 2, options=["--peer", "0.0.0.0:7401"] * (hosts is V4))  # Also an IPv4 socket.
+    lan.start(1, 2, options=["--peer", "0.0.0.0:7403"] * (hosts is V4))  # Also an IPv4 socket.
     assert lan.joins(*hosts) == 15
 
 
@@ -108,12 +111,47 @@ def test_a_craft_that_cannot_join_says_why(lan):
     assign(lan, V4)
     lan.init(",".join((*V4[:2], V6[2])))
     lan.start(0)
-    lan.says(0, "10.7.0.2:7401: no answer")
-    lan.says(0, "[fd07::3]:7401: cannot send there: Network is unreachable")
+    lan.says(0, "10.7.0.2:7403: no answer")
+    lan.says(0, "[fd07::3]:7403: cannot send there: Network is unreachable")
 
     lan.fleet = lan.folder / "another"
     lan.init(",".join(V4))
     lan.start(1)
-    lan.says(1, "10.7.0.1:7401: it belongs to another fleet")
+    lan.says(1, "10.7.0.1:7403: it belongs to another fleet")
     refusal = eventually(lambda: lan.at_hub(lambda: lan.caller(V4[1]).write("POST", "/v1/feeds")))
-    assert "10.7.0.3:7401: no answer" in refusal[1]["error"]
+    assert "10.7.0.3:7403: no answer" in refusal[1]["error"]
+
+
+def test_the_defaults_leave_ros_2_its_ports(lan):
+    def start_dds(machine):
+        command = [*lan.inside(machine), "ddsperf", "pong"]
+        dds = lan.enter_context(subprocess.Popen(command, stdout=subprocess.DEVNULL))
+        lan.callback(dds.kill)
+        sockets = Path(f"/proc/{lan.holders[machine]}/net/udp")
+        eventually(lambda: f":{7401:04X} " in sockets.read_text())
+        return dds
+
+    assign(lan, V4)
+    lan.init(",".join(V4))
+    before = start_dds(0)
+    lan.start(0, 1, 2)
+    assert lan.joins(*V4) == 15
+    after = start_dds(1)
+    assert lan.joins(*V4) == 30
+    assert before.poll() is after.poll() is None
+
+
+@pytest.mark.parametrize("released", [False, True], ids=["chosen", "of a released fleet"])
+def test_a_fleet_keeps_its_port(lan, released):
+    port = 7401 if released else 9401
+    assign(lan, V4)
+    lan.init(",".join(V4), "--peer-port", port)
+    for path in [lan.fleet / "fleet.json", *lan.fleet.glob("bundles/*/craft.json")] * released:
+        held = json.loads(path.read_text())
+        del held["peer_port"]
+        path.write_text(json.dumps(held))
+    assert lan.wakemap("move", lan.fleet, "craft-002", V4[2]).returncode == 0  # A new bundle.
+    lan.start(0, 1, 2)
+    for machine, host in enumerate(V4):
+        lan.says(machine, f"other craft reach it at {host}:{port}")
+    assert lan.joins(*V4) == 15

@@ -1,6 +1,8 @@
 """Real craft with `--radio`: they need no route or seed, say why they hear nobody, and retire."""
 
 import socket
+import subprocess
+import time
 
 import pytest
 from calls import eventually, rows
@@ -85,7 +87,7 @@ def test_radios_that_come_late_go_and_have_no_routes(lan):
 def test_a_craft_with_a_radio_and_a_direct_link_joins_the_two(lan):
     fit(lan, 0, 1)
     lan.start(0, options=RADIO)
-    lan.start(1, options=[*RADIO, "--seed", f"{HOSTS[2]}:7401"])
+    lan.start(1, options=[*RADIO, "--seed", f"{HOSTS[2]}:7403"])
     lan.start(2)
     middle = lan.caller(HOSTS[1])  # Only it reaches two others.
     token = lan.at_hub(lambda: middle.save(rows(5)))["token"]
@@ -93,3 +95,88 @@ def test_a_craft_with_a_radio_and_a_direct_link_joins_the_two(lan):
         caller = lan.caller(host)
         assert lan.at_hub(lambda: caller.status(token))["measurements"] == 5  # noqa: B023
         assert eventually(lambda: not lan.at_hub(caller.status)["unreachable"])  # noqa: B023
+
+
+def on_one_subnet(lan, *first, form="10.9.0.{}/16"):
+    """`first` has, for each machine, an address that its radio had before."""
+    for machine in range(3):
+        plug_in(lan, machine)
+        for address in filter(None, (*first[machine : machine + 1], form.format(machine + 1))):
+            lan.sh(machine, f"ip link set air up; ip address add {address} dev air")
+
+
+def filter_sources(lan, mode):
+    for machine in range(3):
+        lan.sh(machine, f"echo {mode} > /proc/sys/net/ipv4/conf/air/rp_filter")
+
+
+def test_radios_that_have_or_gain_a_second_address(lan):
+    on_one_subnet(lan, "192.168.77.5/24")
+    filter_sources(lan, 2)
+    lan.start(0, 1, 2, options=RADIO)
+    assert lan.joins(*HOSTS) == 15
+    lan.sh(1, "ip address add 169.254.20.1/16 scope link dev air")
+    lan.sh(2, "ip address add 172.16.0.1/24 dev air")
+    time.sleep(9)  # Until neighbours would have forgotten the links from before.
+    assert lan.joins(*HOSTS) == 30
+
+
+def test_radios_that_all_have_their_makers_address(lan):
+    on_one_subnet(lan, *["192.168.1.1/24"] * 3)
+    lan.start(0, 1, 2, options=RADIO)
+    assert lan.joins(*HOSTS) == 15
+
+
+def test_radios_that_have_only_a_labelled_address(lan):
+    on_one_subnet(lan, form="169.254.20.{}/16 scope link label air:avahi")
+    lan.start(0, 1, options=RADIO)
+    lan.start(2, options=["--radio", "air:avahi"])
+    assert lan.joins(*HOSTS) == 15
+
+
+def test_a_silent_radio_names_its_source_filter_and_its_bridge(lan):
+    fit(lan, 0, 1, 2)
+    filter_sources(lan, 2)
+    lan.sh(2, "ip link add br0 up type bridge; ip link set air master br0; ip address flush air")
+    lan.sh(2, "ip address add 10.9.2.1/32 dev br0")
+    lan.start(0, 1, 2, options=RADIO)
+    lan.says(0, "set net/ipv4/conf/air/rp_filter to 0")
+    lan.says(2, "radio air: it is a port of br0; give --radio br0")
+    filter_sources(lan, 0)
+    lan.craft[2].kill()
+    lan.craft[2].wait()
+    lan.start(2, options=["--radio", "br0"])
+    assert lan.joins(*HOSTS) == 15
+
+
+def test_cloned_radios_name_their_shared_address(lan):
+    on_one_subnet(lan)
+    lan.sh(2, "ip address flush air; ip address add 10.9.0.2/16 dev air")
+    lan.start(0, 1, 2, options=RADIO)
+    lan.says(0, "share an address? It has 10.9.0.1, and hears 10.9.0.2")
+    for twin in (1, 2):
+        lan.says(twin, "share an address? It has 10.9.0.2")
+
+
+def test_a_second_radio_is_refused(lan):
+    bundle = lan.fleet / "bundles/craft-000"
+    refused = lan.wakemap("node", bundle, "--data", "data", *RADIO, "--radio", "air2")
+    assert refused.returncode == 2 and "a craft has one radio" in refused.stderr
+
+
+def test_an_old_kernel_is_told_which_capability_it_lacks(lan, monkeypatch):
+    old_kernel = """#include <errno.h>
+        #include <sys/socket.h>
+        #include <sys/syscall.h>
+        #include <unistd.h>
+        int setsockopt(int fd, int level, int name, const void *value, socklen_t size) {
+            if (level == SOL_SOCKET && name == SO_BINDTODEVICE) return errno = EPERM, -1;
+            return syscall(SYS_setsockopt, fd, level, name, value, size);
+        }"""
+    library = lan.folder / "old.so"
+    compiler = ["cc", "-shared", "-fPIC", "-o", library, "-xc", "-"]
+    subprocess.run(compiler, input=old_kernel.encode(), check=True)
+    fit(lan, 0)
+    monkeypatch.setenv("LD_PRELOAD", str(library))
+    lan.start(0, options=RADIO)
+    lan.says(0, "before Linux 5.7, --radio needs the capability CAP_NET_RAW")

@@ -71,6 +71,7 @@ class _Secrets(msgspec.Struct):
     added_hosts: dict[str, str] = {}
     ca: str = ""
     packed_coastline: bytes = b""
+    peer_port: int = credentials.FIRST_PEER_PORT
 
 
 @contextmanager
@@ -107,6 +108,7 @@ class Authority:
         area: Area,
         hosts: Sequence[str] = (),
         coastline: bytes | None = None,
+        peer_port: int = PEER_PORT,
     ) -> "Authority":
         if (folder / FLEET_FILE).exists():
             raise WakemapError(f"{folder} already holds a fleet; choose another folder")
@@ -125,6 +127,7 @@ class Authority:
             certificates.new_key(),
             secrets.token_bytes(32),
             {},
+            peer_port=peer_port,
         )
         authority = Authority(folder, held)
         held.keys = {kind: [authority._key_of(kind, held.version)] for kind in KEY_KINDS}
@@ -167,6 +170,10 @@ class Authority:
     @property
     def area(self) -> Area:
         return self._held.area
+
+    @property
+    def peer_port(self) -> int:
+        return self._held.peer_port
 
     @property
     def ca(self) -> Path:
@@ -375,8 +382,9 @@ class Authority:
             credentials.sign_certificate(held.signing_key, craft, private_key),
             self.signed_roster(),
             held.hosts[craft],
-            tuple(join(host, PEER_PORT) for host in hosts if host),
+            tuple(join(host, held.peer_port) for host in hosts if host),
             held.packed_coastline,
+            held.peer_port,
         )
         credentials.make_private_folder(folder)
         write_json(folder / BUNDLE_FILE, bundle)
@@ -424,7 +432,7 @@ class Authority:
         before = {craft.name: craft for craft in self.listed_craft() if not craft.pid}
         for index, name in self.serving().items():
             if (host := self._held.hosts[index]) and name not in known:
-                api, peer = f"https://{join(host, API_PORT)}", join(host, PEER_PORT)
+                api, peer = f"https://{join(host, API_PORT)}", join(host, self.peer_port)
                 known[name] = RunningCraft(name, 0, api, peer, "", [])
                 if name in before and urlsplit(before[name].api).hostname == host.lower():
                     known[name] = before[name]  # Its ports may have been edited.

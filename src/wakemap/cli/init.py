@@ -7,18 +7,27 @@ from wakemap.admin.authority import Authority
 from wakemap.admin.coastline import read as read_coastline
 from wakemap.area import Area
 from wakemap.cli import _fleet
+from wakemap.credentials import PEER_PORT
 
 
 @click.command("init")
 @_fleet.folder
 @click.option("--craft", type=int, help="How many craft.  [default: one for each host, or 3]")
 @click.option("--hosts", metavar="A,B,...", help="Each craft's host name or IP address.")
+@click.option(
+    "--peer-port",
+    type=click.IntRange(1, 65535),
+    default=PEER_PORT,
+    show_default=True,
+    help="The UDP port of direct links between craft.",
+)
 @_fleet.area_options
 @_fleet.coastline
 def command(
     folder: Path,
     craft: int | None,
     hosts: str | None,
+    peer_port: int,
     size_km: str | None,
     centre: str | None,
     coastline: Path | None,
@@ -27,9 +36,8 @@ def command(
     listed = hosts.replace(",", " ").split() if hosts else []
     craft = (len(listed) or 3) if craft is None else craft
     area = _fleet.area(size_km, centre) or Area()
-    Authority.create(
-        folder, craft, area, listed, read_coastline(coastline, area) or shore.find(area)
-    )
+    land = read_coastline(coastline, area) or shore.find(area)
+    Authority.create(folder, craft, area, listed, land, peer_port)
     click.echo(
         f"Made a fleet of {craft} craft in {folder}.\n"
         f"On this machine: wakemap up {folder}\n"

@@ -13,12 +13,15 @@ _FOLDER = click.Path(file_okay=False, path_type=Path)
 @click.argument("bundle", type=_FOLDER)
 @click.option("--data", type=_FOLDER, required=True, help="The folder that this craft writes to.")
 @click.option("--api", metavar="HOST:PORT", help="Where to serve HTTP.  [default: port 7400]")
-@click.option("--peer", metavar="HOST:PORT", help="Where to hear craft.  [default: UDP port 7401]")
+@click.option(
+    "--peer", metavar="HOST:PORT", help="Where to hear craft.  [default: the fleet's port]"
+)
 @click.option("--advertise", metavar="HOST:PORT", help="Where others reach it, if not at --peer.")
 @click.option("--seed", "seeds", metavar="HOST:PORT", multiple=True, help="Any other craft.")
 @click.option(
     "--radio",
     metavar="INTERFACE",
+    multiple=True,
     help="A radio of short range that relays nothing. It is the only link, unless --advertise or"
     " --seed is given.",
 )
@@ -40,10 +43,13 @@ _FOLDER = click.Path(file_okay=False, path_type=Path)
     show_default=True,
     help="The most rows in one batch.",
 )
-def command(**options: Any) -> None:
+def command(radio: tuple[str, ...], **options: Any) -> None:
     """Run one craft from its bundle.
 
     It listens on all interfaces if the bundle names a host, and on loopback if not. Beyond loopback
     the API uses TLS.
     """
-    run(Options(**options))
+    if radio[1:]:
+        why = "a craft has one radio; to join two channels, link two craft directly with --seed"
+        raise click.BadParameter(why, param_hint="--radio")
+    run(Options(radio=radio[0] if radio else None, **options))

@@ -35,7 +35,7 @@ def host(block: int, craft: int) -> str:
     return f"127.{block}.{craft // _HOSTS_PER_OCTET}.{craft % _HOSTS_PER_OCTET + 1}"
 
 
-def _reserve_block(crafts: Iterable[int]) -> tuple[int, socket.socket]:
+def _reserve_block(crafts: Iterable[int], port: int) -> tuple[int, socket.socket]:
     """A free range of addresses, and a socket that keeps other fleets off it."""
     for block in range(1, 255):
         lock = socket.socket(type=socket.SOCK_DGRAM)
@@ -43,22 +43,23 @@ def _reserve_block(crafts: Iterable[int]) -> tuple[int, socket.socket]:
             lock.bind((f"127.{block}.255.254", PEER_PORT))
             for craft in crafts:
                 with socket.socket(type=socket.SOCK_DGRAM) as probe:
-                    probe.bind((host(block, craft), PEER_PORT))
+                    probe.bind((host(block, craft), port))
+                socket.create_server((host(block, craft), API_PORT)).close()
         except OSError as error:
             lock.close()
             cause = error.strerror
         else:
             return block, lock
-    raise WakemapError(f"no 127.x address has port {PEER_PORT} free: {cause}")
+    raise WakemapError(f"no 127.x address has UDP {port} and TCP {API_PORT} free: {cause}")
 
 
 def _describe(authority: Authority, block: int, craft: int) -> RunningCraft:
     serving, data = authority.serving(), str(authority.data_folder(craft))
-    api, peer = (f"{host(block, craft)}:{port}" for port in (API_PORT, PEER_PORT))
+    api, peer = (f"{host(block, craft)}:{port}" for port in (API_PORT, authority.peer_port))
     command = [sys.executable, "-P", "-m", "wakemap", "node", str(authority.bundle_folder(craft))]
     command += ["--data", data, "--api", api, "--peer", peer]
     for seed in seeds_of(craft, list(serving)):
-        command += ["--seed", f"{host(block, seed)}:{PEER_PORT}"]
+        command += ["--seed", f"{host(block, seed)}:{authority.peer_port}"]
     return RunningCraft(serving[craft], 0, f"http://{api}", peer, data, command)
 
 
@@ -123,7 +124,7 @@ class LocalFleet:
         with ExitStack() as cleanup:
             self._forget_last_run()
             serving = self._authority.serving()
-            block, lock = _reserve_block(serving)
+            block, lock = _reserve_block(serving, self._authority.peer_port)
             cleanup.enter_context(lock)
             if signal.getsignal(signal.SIGHUP) == signal.SIG_DFL:  # Craft outlive a hang-up.
                 with suppress(ValueError):  # Not the main thread.

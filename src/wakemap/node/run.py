@@ -15,7 +15,7 @@ from pathlib import Path
 
 import uvloop
 
-from wakemap.credentials import API_CERTIFICATE_FILE, API_PORT, PEER_PORT, Bundle
+from wakemap.credentials import API_CERTIFICATE_FILE, API_PORT, Bundle
 from wakemap.errors import WakemapError
 from wakemap.node.api.routes import application
 from wakemap.node.api.server import listen, serving
@@ -106,7 +106,7 @@ class _Link:
 
     @classmethod
     async def open(cls, options: Options, bundle: Bundle, default_host: str) -> "_Link":
-        peer = await _listening(options.peer, default_host, PEER_PORT)
+        peer = await _listening(options.peer, default_host, bundle.peer_port)
         own = _own_name(options, bundle, peer)
         by_host = addresses.is_any(peer[0]) and not options.advertise
         names = addresses.Names(own, (*options.seeds, *bundle.seeds), by_host)

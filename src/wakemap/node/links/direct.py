@@ -11,11 +11,10 @@ from collections.abc import Iterator
 from wakemap.credentials import Bundle
 from wakemap.errors import WakemapError
 from wakemap.node.links import addresses
-from wakemap.node.links.port import DATAGRAMS_PER_WAKE, Port, header_bytes
+from wakemap.node.links.port import DATAGRAMS_PER_WAKE, IP_PKTINFO, Port, header_bytes
 
 _MOST_REMEMBERED = 4096
 _MAPPED = "::ffff:"  # How an IPv6 socket writes an IPv4 address.
-_IP_PKTINFO = getattr(socket, "IP_PKTINFO", 8)  # Linux's; Python names it from 3.12 on.
 
 _Source = list[tuple[int, int, bytes]]
 
@@ -31,7 +30,7 @@ class Direct(Port):
                 self.socket.setsockopt(socket.IPPROTO_IPV6, socket.IPV6_V6ONLY, 0)
                 self.socket.setsockopt(socket.IPPROTO_IPV6, socket.IPV6_RECVPKTINFO, 1)
             elif self._advertised:
-                self.socket.setsockopt(socket.IPPROTO_IP, _IP_PKTINFO, 1)
+                self.socket.setsockopt(socket.IPPROTO_IP, IP_PKTINFO, 1)
             self.socket.bind((host, port))
         except OSError as error:
             where = addresses.join(host, port)
@@ -62,7 +61,7 @@ class Direct(Port):
         packed = socket.inet_pton(self.socket.family, self._spelled(self._advertised))
         if self._is_ipv6:
             return [(socket.IPPROTO_IPV6, socket.IPV6_PKTINFO, packed + bytes(4))]
-        return [(socket.IPPROTO_IP, _IP_PKTINFO, bytes(4) + packed + bytes(4))]
+        return [(socket.IPPROTO_IP, IP_PKTINFO, bytes(4) + packed + bytes(4))]
 
     def receive(self, now: float) -> Iterator[tuple[int, str, bytes]]:
         """The messages that have arrived, each with its craft and address."""

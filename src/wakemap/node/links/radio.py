@@ -2,21 +2,24 @@
 
 Frames go to the limited broadcast address. Handshakes, keys and a retired craft's farewell go by
 unicast, to where a frame came from. The interface may come late, go, or change its address.
+
+Links are known by their addresses, so both kinds leave from one. Left alone, Linux would choose
+one for broadcasts and another for unicast.
 """
 
 import asyncio
 import errno
-import fcntl
 import socket
+import struct
 import time
 from collections.abc import Callable, Collection, Iterator
 from contextlib import ExitStack, suppress
-from math import inf
+from ipaddress import IPv4Address, IPv4Interface
 
 from wakemap.credentials import RADIO_PORT, Bundle
 from wakemap.errors import WakemapError
-from wakemap.node.links import addresses, bell
-from wakemap.node.links.port import Port, header_bytes
+from wakemap.node.links import addresses, bell, interfaces
+from wakemap.node.links.port import IP_PKTINFO, Port, header_bytes
 from wakemap.node.links.sessions import is_broadcast
 
 _BROADCAST = "255.255.255.255"
@@ -26,7 +29,6 @@ _LONGEST_BYTES = 1 << 16  # A farewell is a whole roster.
 _MOST_AT_ONCE = 512
 _LOOK_EVERY_S = 1.0
 _QUIET_AFTER_S = 5.0
-_SIOCGIFADDR = 0x8915
 
 
 class Radio(Port):
@@ -34,42 +36,60 @@ class Radio(Port):
         if not 0 < len(interface.encode()) < 16 or not hasattr(socket, "SO_BINDTODEVICE"):
             raise WakemapError("--radio takes the name of a Linux network interface, such as wlan0")
         super().__init__(bundle)
-        self.interface = interface
+        self.interface = interface.partition(":")[0]  # The rest is an address's label.
         self.on_roster: Callable[[bytes], None] = lambda signed: None
         self._craft = bundle.craft
         self._socket: socket.socket | None = None
         self._opened = ExitStack()
-        self._bound: tuple[int, str] | None = None
-        """The interface's index and address."""
+        self._index = 0
+        self._own: IPv4Interface | None = None
+        self._host = ""
+        self._source: list[tuple[int, int, bytes]] = []
         self._buffer = memoryview(bytearray(_LONGEST_BYTES))
         self._fault = ""
-        self._heard = -inf, ""
+        self._heard: dict[str, float] = {}
+        """When each host was last heard."""
 
     async def listen(self, on_addressed: Callable[[], None]) -> None:
         """Keeps the socket on the interface, until cancelled. Call `receive` regularly too."""
         try:
             while True:
-                if (found := self._find()) != self._bound:
-                    self._close()
-                    if found:
-                        self._open(found, on_addressed)
+                self._look(on_addressed, time.monotonic())
                 await asyncio.sleep(_LOOK_EVERY_S)
         finally:
             self._close()
 
-    def _find(self) -> tuple[int, str] | None:
+    def _look(self, on_addressed: Callable[[], None], now: float) -> None:
         try:
-            with socket.socket(type=socket.SOCK_DGRAM) as probe:
-                found = fcntl.ioctl(probe, _SIOCGIFADDR, self.interface.encode().ljust(40, b"\0"))
-            return socket.if_nametoindex(self.interface), socket.inet_ntoa(found[20:24])
-        except OSError as error:
-            self._fault = {
-                errno.ENODEV: "there is no such interface; `ip link` lists them",
-                errno.EADDRNOTAVAIL: "it has no IPv4 address; give it one that no other craft has",
-            }.get(error.errno or 0, str(error))
-            return None
+            index = socket.if_nametoindex(self.interface)
+        except OSError:
+            index = 0
+        held = interfaces.addresses(index)
+        self._heard = {host: at for host, at in self._heard.items() if now - at < _QUIET_AFTER_S}
+        if index != self._index or not held:
+            self._close()
+        self._index = index
+        if not index:
+            self._fault = "there is no such interface; `ip link` lists them"
+        elif not held:
+            self._fault = "it has no IPv4 address; give it one that no other craft has"
+        else:
+            own = self._own = self._choose(held, now) if held[1:] else held[0]
+            self._host, described = str(own.ip), struct.pack("I4s4x", index, own.packed)
+            self._source = [(socket.IPPROTO_IP, IP_PKTINFO, described)]
+            if not self._socket:
+                self._open(on_addressed)
 
-    def _open(self, found: tuple[int, str], on_addressed: Callable[[], None]) -> None:
+    def _choose(self, held: list[IPv4Interface], now: float) -> IPv4Interface:
+        """An address in the subnet of craft that it hears. Until it hears any, each in turn: craft
+        drop what comes from an address of their own, such as the radio maker's."""
+        if not self._heard:
+            return held[int(now / _QUIET_AFTER_S) % len(held)]
+        hosts = list(map(IPv4Address, self._heard))
+        near = [own for own in held if any(host in own.network for host in hosts)] or held
+        return self._own if self._own in near else near[0]
+
+    def _open(self, on_addressed: Callable[[], None]) -> None:
         def ring() -> None:
             with suppress(OSError):
                 ringer.recv(1)
@@ -89,20 +109,23 @@ class Radio(Port):
             ringer.bind((_BROADCAST, RADIO_PORT))
         except OSError as error:
             self._fault = f"cannot listen on UDP port {RADIO_PORT}: {error.strerror}"
+            if error.errno == errno.EPERM:
+                self._fault += "; before Linux 5.7, --radio needs the capability CAP_NET_RAW"
             return self._close()
         loop = asyncio.get_running_loop()
         loop.add_reader(ringer, ring)
         self._opened.callback(loop.remove_reader, ringer)
-        self._socket, self._bound, self._fault = main, found, ""
+        self._socket, self._fault = main, ""
 
     def _close(self) -> None:
         self._opened.close()
-        self._socket = self._bound = None
+        self._socket = None
 
     def _emit(self, address: str, packet: bytes) -> None:
         if self._socket and (target := addresses.numeric(address)):
             try:
-                self.sent_bytes += self._socket.sendto(packet, target) + _HEADER_BYTES
+                sent = self._socket.sendmsg([packet], self._source, 0, target)
+                self.sent_bytes += sent + _HEADER_BYTES
                 self._fault = ""
             except OSError as error:  # A lost frame.
                 down = error.errno in (errno.ENETUNREACH, errno.ENETDOWN)
@@ -117,9 +140,9 @@ class Radio(Port):
 
         A retired craft cannot read the frame that says so. It is sent the signed `roster`.
         """
-        if not (self._socket and self._bound):
+        if not self._socket:
             return
-        read, own, sessions = self._socket.recvfrom_into, self._bound[1], self.sessions
+        read, own, sessions = self._socket.recvfrom_into, self._host, self.sessions
         for _ in range(_MOST_AT_ONCE):
             try:
                 size, (host, port) = read(self._buffer)
@@ -129,7 +152,7 @@ class Radio(Port):
                 continue
             address, packet = f"{host}:{port}", bytes(self._buffer[:size])
             self.received_bytes += size + _HEADER_BYTES
-            self._heard = now, address
+            self._heard[host] = now
             try:
                 if not is_broadcast(packet):
                     if farewell := sessions.receive(address, packet, now):
@@ -143,15 +166,29 @@ class Radio(Port):
 
     def trouble(self) -> str:
         """Why it may reach too few craft."""
-        now, (heard_at, address) = time.monotonic(), self._heard
+        try:
+            why = self._cause(time.monotonic())
+        except OSError as error:  # The interface has just gone.
+            why = str(error)
+        return f"radio {self.interface}: {why}"
+
+    def _cause(self, now: float) -> str:
+        if not self._heard and (bridge := interfaces.bridge(self._index)):
+            return f"it is a port of {bridge}; give --radio {bridge}"
         if self._fault:
-            why = self._fault
-        elif now - heard_at > _QUIET_AFTER_S:
+            return self._fault
+        # Linux drops a twin's packets unseen, so a shared address can only be suspected.
+        hosts = sorted(self._heard)
+        other = f"do two craft share an address? It has {self._host}"
+        other += f", and hears {', '.join(hosts[:3])}" * bool(hosts)
+        if filters := " and ".join(interfaces.source_filters(self.interface)):
+            other += f". Or rp_filter drops craft that it has no route to; set {filters} to 0"
+        if not hosts:
             why = f"nothing is heard; is a craft in range, and is UDP port {RADIO_PORT} open?"
         elif self._troubles:
-            why = "{}: {}".format(*min(self._troubles.items()))
-        elif self.sessions.trouble(address, now):
+            return "{}: {}".format(*min(self._troubles.items()))
+        elif self.sessions.trouble(f"{hosts[0]}:{RADIO_PORT}", now):
             why = "craft are heard, but no handshake ends; do they hear it, and does unicast work?"
         else:
-            why = "too few craft are in range"
-        return f"radio {self.interface}: {why}"
+            why = "too few craft are in range."
+        return f"{why} Or {other}"
