@@ -3,8 +3,9 @@
 Every craft sorts the fleet into the same few pseudo-random rings, and takes the next craft that
 answers in each. So each serves as many as it pulls from, and the graph is an expander.
 
-Rings may miss a lone link between two groups. The craft beyond it then fall silent, so the silent
-are probed, and one that answers yet stays silent is pulled from as a guest.
+Rings may miss a lone link between two groups. The craft beyond it then fall silent, so a sweep
+probes each silent craft in turn, and one that answers yet stays silent is pulled from as a guest.
+That takes at most 8 s to fall silent, 12 for the sweep and 3 to be sure, of the 30 s for agreement.
 """
 
 from collections.abc import Iterable, Sequence
@@ -21,7 +22,6 @@ _MAX_GUESTS = 8
 _FIRST_STAY_S = 30.0
 _GUEST_MEMORY_S = 60.0
 _SWEEP_EVERY_S = 12.0
-_SWEEP_PER_REVIEW = 8
 _REVIEW_EVERY_S = 0.5
 _SILENT_THOUGH_UP_S = 3.0
 _HUNT_BURST_TICKS = 14
@@ -42,6 +42,8 @@ class Overlay(Part):
         self._guests: dict[int, _Guest] = {}
         self._silent: set[int] = set()
         self._up_but_silent: dict[int, float] = {}
+        self._swept = 0.0
+        """How far the sweep has come along a ring, in craft."""
         self._reviewed = shared.io.now, -1
         self._hunt_ticks = 0
         self._hunted_at = shared.io.now
@@ -54,7 +56,7 @@ class Overlay(Part):
         reviewed_at, changes = self._reviewed
         due = self._io.now - reviewed_at >= _REVIEW_EVERY_S
         if due and self._io.now - self.backlog_at > _SILENT_THOUGH_UP_S:
-            self._look_for_bridges()
+            self._look_for_bridges(self._io.now - reviewed_at)
         if due or changes != self._peers.changes:
             self._reviewed = self._io.now if due else reviewed_at, self._peers.changes
             self._choose_links()
@@ -126,7 +128,7 @@ class Overlay(Part):
             for seed in sorted(set(self._seeds).difference(known)):
                 self._peers.parcels.send(seed, self._peers.ping())
 
-    def _look_for_bridges(self) -> None:
+    def _look_for_bridges(self, elapsed_s: float) -> None:
         now, peers = self._io.now, self._peers
         silent = self._members.silent()
         self._guests = {c: g for c, g in self._guests.items() if now < g.until + _GUEST_MEMORY_S}
@@ -136,19 +138,22 @@ class Overlay(Part):
                     guest.stay_s *= 4
                     guest.until = now + guest.stay_s
         self._silent = set(silent)
-        self._up_but_silent = {
-            c: self._up_but_silent.get(c, now) for c in silent if peers.can_keep(c)
-        }
+        strangers = (c for c in silent if c in peers.up and c not in self.links)
+        self._up_but_silent = {c: self._up_but_silent.get(c, now) for c in strangers}
         for craft, since in self._up_but_silent.items():
-            if now - since >= _SILENT_THOUGH_UP_S and craft not in self.links:
+            if now - since >= _SILENT_THOUGH_UP_S:
                 self._guests[craft] = _Guest(_FIRST_STAY_S, now + _FIRST_STAY_S)
                 if len(self._guests) > _MAX_GUESTS:
                     del self._guests[min(self._guests, key=lambda c: self._guests[c].until)]
                 break
-        if silent and self.links and len(self._up_but_silent) < 2:
-            self._io.random.shuffle(silent)
-            # Spread over the sweep, so that a craft which returns is not mobbed.
-            share = len(silent) * _REVIEW_EVERY_S / _SWEEP_EVERY_S
-            if most := min(int(share + self._io.random.random()), _SWEEP_PER_REVIEW):
-                self._probe(silent, _SWEEP_EVERY_S / 1.2, most)
+        if silent and len(self._up_but_silent) < 2:  # More answer after a heal, and need no bridge.
+            self._sweep(min(elapsed_s / _SWEEP_EVERY_S, 1))
             self._ping_seeds(_SWEEP_EVERY_S, map(peers.address, self._members.others))
+
+    def _sweep(self, share: float) -> None:
+        """Each craft's ring starts elsewhere, so one that returns is not mobbed."""
+        ring, start = self._members.ring(RINGS), self._swept
+        self._swept += share * len(ring)
+        for place in range(int(start), int(self._swept)):
+            if (craft := ring[place % len(ring)]) in self._silent:
+                self._peers.probe(craft, _REVIEW_EVERY_S)
