@@ -94,8 +94,8 @@ MUTANTS = {
     ),
     "an old feed is absent only after a later claim": Mutant(
         Origin._verdict,
-        "ABSENT if published.since > feed.epoch else None",
-        "ABSENT",
+        "published.since == feed.epoch",
+        "False",
         saves.test_a_tail_that_only_the_origin_holds_is_not_called_absent,
     ),
     "feeds leave the table by rank, not by recency": Mutant(
@@ -183,9 +183,9 @@ MUTANTS = {
         reads.test_reads_await_a_tail_that_an_older_release_may_have_called_saved,
     ),
     "reads await the last stream's keepers": Mutant(
-        Recovery._unheard_keepers,
-        "len(self._keepers_heard) >= QUORUM",
-        "True",
+        Recovery._inquire,
+        "self._unheard_keepers(), self._unheard_others()",
+        "[], []",
         reads.test_an_old_disk_learns_from_its_keepers_what_nobody_has_published,
     ),
     "the floor is on disk before a writer says saved": Mutant(
@@ -274,8 +274,8 @@ MUTANTS = {
     ),
     "keepers out of reach are not awaited": Mutant(
         Recovery._unheard_keepers,
-        "waited and ",
-        "False and ",
+        "waited or enough",
+        "enough",
         terms.test_a_craft_answers_within_3_s_with_all_its_keepers_off,
     ),
     "keepers resign when their craft is off": Mutant(
@@ -376,9 +376,33 @@ MUTANTS = {
     ),
     "another machine is awaited": Mutant(
         Placement.keepers,
-        "self._crowded(chosen) and ",
-        "False and ",
+        "not self._may_share_machine(present)",
+        "False",
         partial(terms.test_no_quorum_lies_on_one_machine_while_another_is_in_reach, 0, 1.5),
+    ),
+    "a craft that was never heard may be elsewhere": Mutant(
+        Placement._may_share_machine,
+        "not members.unplaced()",
+        "True",
+        partial(terms.test_saves_await_a_machine_that_boots_a_minute_late, 6, False),
+    ),
+    "a keeper's own word places it": Mutant(
+        Members.machine,
+        " or said == self.my_machine",
+        "",
+        terms.test_a_card_of_an_earlier_boot_does_not_place_a_keeper_elsewhere,
+    ),
+    "reads await craft that gossip does not lead to": Mutant(
+        Recovery._inquire,
+        "self._unheard_others()",
+        "[]",
+        partial(reads.test_an_old_disk_asks_craft_in_reach_that_gossip_does_not_lead_to, 9),
+    ),
+    "a sensor that is ahead holds up reads": Mutant(
+        Recovery.on_feed,
+        "number > counted.batches + 1",
+        "False",
+        reads.test_a_sensor_that_is_rightly_ahead_of_the_disk_holds_up_reads,
     ),
     "a keeper settles": Mutant(
         Settling.tick,

@@ -101,7 +101,7 @@ def test_a_letter_counts_only_with_its_pairwise_tag(vouched):
     fleet.clock.run(0.1)
     parts = [part for _, frame in heard for part in frames.decode(frame)[3]]
     letters = [wire.decode(part.message) for part in parts if isinstance(part, frames.Letter)]
-    assert (wire.Pong(77, True) in letters) == vouched
+    assert (wire.Pong(77, True, 1) in letters) == vouched
 
 
 def test_damaged_frames_are_refused_or_harmless_to_the_next():

@@ -13,7 +13,7 @@ from wakemap.lab.dst.world import Weather
 from wakemap.replication import wire
 from wakemap.replication.effects import Effects
 from wakemap.replication.members.peers import Peers
-from wakemap.replication.state.registers import FIRST_STREAM_KEY, Summary
+from wakemap.replication.state.registers import FIRST_STREAM_KEY, Bid, Summary
 
 
 def busy_fleet(size, seed=0):
@@ -265,6 +265,7 @@ def test_late_replies_from_a_dead_copy_do_not_hide_the_live_keeper():
 def test_a_keeper_that_returns_just_after_it_was_given_up_costs_no_stream():
     s = Script(30)
     s.partition(s.keepers[:2])
+    s.lose([Bid])  # Or a review of its keepers might move the stream before they are given up.
     assert s.put(s.feed, 2) == "pending"
     s.mend()
     assert s.open(s.origin).stream == s.feed.stream

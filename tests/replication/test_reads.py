@@ -1,5 +1,7 @@
 """When a craft that has booted may answer reads."""
 
+from itertools import product
+
 import pytest
 from msgspec import msgpack
 from replication.script import GOSSIP, Script
@@ -185,13 +187,62 @@ def test_a_disk_that_is_shown_to_be_old_awaits_every_craft_even_after_a_restart(
     s.end(batches=3 if sign == "summary" else 2)
 
 
-def test_a_skipped_number_on_a_settled_feed_is_no_sign_of_an_old_disk():
+@pytest.mark.parametrize("claimed", [False, True])
+def test_a_skipped_number_is_invalid_and_no_sign_of_an_old_disk(claimed):
     s = Script(5)
     s.others[0].crash()
     s.restart(s.origin)
-    s.open(s.origin)
-    assert s.put(s.feed, 9) == "absent"
     assert s.ready(s.origin)
+    if claimed:
+        s.open(s.origin)
+    assert s.decide(s.feed, 9) == "invalid"
+    assert s.ready(s.origin)
+
+
+def test_a_sensor_that_is_rightly_ahead_of_the_disk_holds_up_reads():
+    s = Script(8)
+    backup = s.backup(s.origin)
+    s.partition([s.origin, *s.keepers])
+    assert s.put(s.feed, 2) == "saved"
+    s.restore(s.origin, backup)
+    s.partition(s.keepers)
+    s.boot(s.origin)
+    s.send(s.feed, 3)
+    assert not s.ready(s.origin, within_s=10)
+    s.partition([s.others[0]])
+    s.wait(20)
+    assert s.origin.craft.waiting_for() == [f"craft-{s.others[0].me:03d}"]
+    s.end(batches=2)
+
+
+@pytest.mark.parametrize("size", [9, 48])
+def test_an_old_disk_asks_craft_in_reach_that_gossip_does_not_lead_to(size):
+    s = Script(size)
+    backup = s.backup(s.origin)
+    saved_on_an_island(s)
+    s.restore(s.origin, backup)
+    island, rest = s.others[:2], [*s.keepers, *s.others[2:]]
+    s.cut([*product(island, rest), *product(rest, island)])
+    s.lose([GOSSIP, island])
+    s.wait(3)
+    s.boot(s.origin)
+    assert not s.ready(s.origin, within_s=8)
+    s.end(batches=2)
+    assert not s.checker.excused_reads
+
+
+def test_a_keeper_with_a_full_disk_holds_up_no_reads():
+    s = Script(9)
+    full, off, _ = s.keepers
+    full.disk_full = True
+    assert s.put(s.feed, 2) == "saved"
+    s.wait(2)
+    off.crash()
+    s.restart(s.origin)
+    assert s.ready(s.origin)
+    full.disk_full = False
+    s.boot(off)
+    s.end(batches=2)
 
 
 def test_the_unsolvable_case_loses_nothing():

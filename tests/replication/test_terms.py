@@ -243,19 +243,69 @@ def test_no_quorum_lies_on_one_machine_while_another_is_in_reach(seed, late_s):
             assert sum(keeper // 6 == (key & 0xFFFF) // 6 for keeper in term.keepers) < 2
 
 
-def test_keepers_move_to_a_machine_that_comes_into_reach():
-    fleet = Fleet(12)
+def on_machines(fleet, machine_of):
     stop(*fleet.hosts)
     for host in fleet.hosts:
-        host.settings = replace(host.settings, machine=host.me // 6)
-    for host in fleet.hosts[:6]:
+        host.settings = replace(host.settings, machine=machine_of(host.me))
+
+
+def no_quorum_on_one_machine(fleet):
+    machine = {host.me: host.settings.machine for host in fleet.hosts}
+    return all(
+        sum(machine[keeper] == machine[key & 0xFFFF] for keeper in term.keepers) < 2
+        for key, stream in fleet.checker.streams.items()
+        for term in stream.terms.values()
+    )
+
+
+@pytest.mark.parametrize("there", [1, 6])
+@pytest.mark.parametrize("met_before", [False, True])
+def test_saves_await_a_machine_that_boots_a_minute_late(there, met_before):
+    fleet = Fleet(12)
+    on_machines(fleet, lambda craft: 100 + (craft >= 12 - there))
+    if met_before:
+        for host in fleet.hosts:
+            fleet.boot(host)
+        fleet.clock.run(20)
+        stop(*fleet.hosts)
+    for host in fleet.hosts[:-there]:
         fleet.boot(host)
-    fleet.save(*fleet.hosts[:6], within_s=6)
-    for host in fleet.hosts[6:]:
+        fleet.sensors[host.me].submit()
+    fleet.clock.run(60)
+    assert not any(sensor.saved_at for sensor in fleet.sensors)
+    for host in fleet.hosts[-there:]:
         fleet.boot(host)
+    fleet.save(*fleet.hosts, within_s=15)
+    assert no_quorum_on_one_machine(fleet)
+
+
+def test_a_card_of_an_earlier_boot_does_not_place_a_keeper_elsewhere():
+    fleet = Fleet(12)
+    fleet.clock.run(20)
+    on_machines(fleet, lambda craft: 100 + craft // 6)
+    for host in fleet.hosts:
+        host.fsync_s = 0.8 * (host.me % 3 > 0)
+        fleet.boot(host)
+    fleet.save(*fleet.hosts, within_s=30)
+    assert no_quorum_on_one_machine(fleet)
+
+
+def test_keepers_move_to_a_machine_that_is_added():
+    fleet = Fleet(6)
+    on_machines(fleet, lambda craft: 100)
+    for host in fleet.hosts:
+        fleet.boot(host)
+    fleet.save(*fleet.hosts, within_s=6)
+    added = fleet.add()
+    fleet.announce_roster(fleet.hosts[0])
     fleet.clock.run(10)
+    fleet.save(*fleet.hosts[:6])
     summaries = fleet.hosts[0].craft.replica.summaries.values()
-    assert [min(summary.keepers) >= 6 for summary in summaries] == [True] * 6
+    assert [(added.me in s.keepers, len(s.keepers)) for s in summaries] == [(True, 2)] * 6
+    added.crash()
+    batch = fleet.sensors[0].submit()
+    fleet.clock.run(20)
+    assert batch not in fleet.sensors[0].saved_at
 
 
 def saved_in_a_term_that_gossip_misses(s):

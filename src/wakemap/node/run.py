@@ -126,10 +126,19 @@ async def _serve(options: Options, bundle: Bundle, store: Store) -> bool:
     radio = None if options.radio is None else Radio(bundle, options.radio)
     linked = not radio or options.advertise or options.seeds
     link = await _Link.open(options, bundle, peer_host) if linked else None
-    machine = zlib.crc32((options.machine or socket.gethostname()).encode())
     address, seeds = (link.address, link.names.seeds) if link else ("", [])
+    # Each radio has one craft, and cards that were cloned have one host name.
+    machine = options.machine or socket.gethostname() + f"/{bundle.craft}" * bool(radio)
+    confined = not (options.machine or radio) and addresses.is_loopback(addresses.split(address)[0])
     settings = Settings(
-        bundle.craft, address, machine, bundle.roster, seeds, bool(radio), bool(link)
+        bundle.craft,
+        address,
+        zlib.crc32(machine.encode()),
+        bundle.roster,
+        seeds,
+        bool(radio),
+        bool(link),
+        confined,
     )
     tls = _tls(options, api[0])
     driver = Driver(bundle, settings, link.port if link else None, radio, store)

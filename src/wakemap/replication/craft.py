@@ -32,6 +32,7 @@ from wakemap.replication.spread.pull import Pulling
 from wakemap.replication.state.registers import (
     ROSTER_KEY,
     Answer,
+    Call,
     Card,
     Codec,
     Presence,
@@ -62,6 +63,8 @@ class Settings:
     """It has a radio. Most craft are out of its reach, so only those that it hears are tried."""
     direct: bool = True
     """It has a link at `address`, on which any craft may be sought."""
+    confined: bool = False
+    """Its link reaches no other machine, so the whole fleet is on this one."""
 
 
 class Craft:
@@ -81,7 +84,9 @@ class Craft:
         roster = ledger.roster = max(rosters, key=lambda roster: roster.version)
         self.replica = replica = Replica(me, io, codec)
         self.peers = peers = Peers(io, settings.direct)
-        self.members = members = Members(me, settings.machine, roster, io, replica, peers)
+        self.members = members = Members(
+            me, settings.machine, settings.confined, roster, io, replica, peers
+        )
         self._post = post = Post(io, members, peers, settings.short_range)
         shared = Shared(io, codec, ledger, replica, members, peers, post)
         self.overlay = overlay = Overlay(shared, settings.seeds)
@@ -233,6 +238,8 @@ class Craft:
             case wire.Note(note) if isinstance(note, Reply):
                 self.peers.answered(craft)
                 self._on_reply(craft, note)
+            case wire.Note(note) if isinstance(note, Call):
+                self._post.on_question(craft, address, note)
             case wire.Append() | wire.Keep() | wire.Note() if not able:
                 reply(address, wire.Pong(None, able))
             case wire.Append():
@@ -244,7 +251,7 @@ class Craft:
             case wire.Note(note) if isinstance(note, Question):
                 self._post.on_question(craft, address, note)
             case wire.Ping():
-                reply(address, wire.Pong(message.stamp_ms, able))
+                reply(address, wire.Pong(message.stamp_ms, able, self.members.my_machine))
             case wire.Pong():
                 self.peers.on_pong(craft, message)
             case wire.Fetch():

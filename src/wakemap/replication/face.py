@@ -19,6 +19,7 @@ class Face(Part):
         self.cards: Mapping[int, Card] = shared.members.cards
         self.waiting_for: Callable[[], list[str]] = recovery.waiting_for
         self.silent: Callable[[], list[int]] = shared.members.silent
+        self.away: Callable[[], frozenset[int]] = shared.members.away
         self.sure_of: Callable[[int, bool], bool] = shared.members.sure_of
 
     @property

@@ -49,6 +49,8 @@ class Pong(_Message, tag=1):
     stamp_ms: Stamp | None
     able: bool
     """Whether it can act as a keeper now."""
+    machine: Serial | None = None
+    """Its card may still be that of an earlier boot, on another machine."""
 
 
 class Pull(_Message, tag=2):

@@ -30,6 +30,7 @@ class Members:
         self,
         me: int,
         machine: int,
+        confined: bool,
         roster: SignedRoster,
         io: Effects,
         replica: Replica,
@@ -37,6 +38,8 @@ class Members:
     ) -> None:
         self.me = me
         self.my_machine = machine
+        self._confined = confined
+        self._elsewhere: set[int] = set()
         self._io = io
         self._replica = replica
         self._peers = peers
@@ -61,6 +64,7 @@ class Members:
         self.roster, self._admitted = signed.roster, None
         self._io.when_durable(partial(setattr, self, "_listed", len(self.roster.names)))
         self._list_others()
+        self._elsewhere -= self.roster.retired
         for craft in self.roster.retired:
             self._peers.forget(craft)
 
@@ -72,6 +76,8 @@ class Members:
             self._admitted = None
         if craft == self.me or craft in self.roster.retired:
             return
+        here = self._confined or card.presence.machine == self.my_machine
+        (self._elsewhere.discard if here else self._elsewhere.add)(craft)
         if craft not in self.others:  # Added by a roster that has not come yet.
             self._list_others()
         if before is None or before.epoch != card.epoch:
@@ -120,8 +126,21 @@ class Members:
         return card is not None and card.presence.listed <= self.me
 
     def machine(self, craft: int) -> int | None:
-        card = self.cards.get(craft)
-        return card.presence.machine if card else None
+        """Its card or its last reply may be stale, so it is on this one if either says so."""
+        card, said = self.cards.get(craft), self._peers.machine(craft)
+        return said if card is None or said == self.my_machine else card.presence.machine
+
+    @property
+    def spans_machines(self) -> bool:
+        return bool(self._elsewhere)
+
+    def unplaced(self) -> frozenset[int]:
+        """The craft of which it cannot tell whether they are on this machine."""
+        return frozenset() if self._confined else self.others.difference(self.cards)
+
+    def away(self) -> frozenset[int]:
+        """The craft that are on another machine, or may be."""
+        return self.unplaced().union(self._elsewhere)
 
     def silent_s(self, craft: int) -> float:
         """How long ago the last news of it came, directly or by relay."""

@@ -35,6 +35,7 @@ class _Peer:
     heard_elsewhere: bool = False
     """Its last message came from another address, and so says nothing about this one."""
     able: bool | None = None
+    machine: int | None = None
     rtt_s: float = 0.0
     samples_s: list[float] = field(default_factory=list)
 
@@ -186,7 +187,14 @@ class Peers:
         sent_ms = pong.stamp_ms
         rtt_s = None if sent_ms is None else ((self.ping().stamp_ms - sent_ms) & 0xFFFF) / 1000
         self.answered(craft, rtt_s)
-        self._peers[craft].able, self._peers[craft].ponged_at = pong.able, self._io.now
+        peer = self._peers[craft]
+        peer.able, peer.ponged_at = pong.able, self._io.now
+        if pong.machine is not None:
+            peer.machine = pong.machine
+
+    def machine(self, craft: int) -> int | None:
+        peer = self._peers.get(craft)
+        return peer.machine if peer else None
 
     def watch_a_few(self) -> None:
         """Enough of those that are up to choose keepers from."""

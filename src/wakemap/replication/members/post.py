@@ -2,7 +2,8 @@
 
 A card is replicated, so it crosses any number of hops, and can be read while its craft is off. A
 craft shows its reply for as long as the asker's card shows the question. No reply leaves before
-the disk has what it says.
+the disk has what it says, but for the direct answer to a `Call`. That can only raise a doubt, so a
+craft gives it in any state, and one whose disk is full holds up nobody's reads.
 """
 
 from collections.abc import Callable, Iterator
@@ -13,7 +14,7 @@ from wakemap.replication import wire
 from wakemap.replication.effects import Effects
 from wakemap.replication.members.members import SILENT_AFTER_S, Members
 from wakemap.replication.members.peers import Peers
-from wakemap.replication.state.registers import Asking, Card, Question, Reply
+from wakemap.replication.state.registers import Asking, Call, Card, Question, Reply
 
 LONGEST_RETRY_S = 2.0
 _R = TypeVar("_R", bound=Reply)
@@ -53,14 +54,18 @@ class Post:
         if craft == self._members.me:
             if reply := self.answer(craft, question):
                 self._own.append(reply)
-        elif self.reaches(craft):
+        elif self.reaches(craft) or (isinstance(question, Call) and craft in self._peers.up):
             self._peers.ask(craft, wire.Note(question))
         else:
             self.watch(craft)
 
     def on_question(self, craft: int, address: str, question: Question) -> None:
         if reply := self.answer(craft, question):
-            self._io.when_durable(partial(self._peers.parcels.send, address, wire.Note(reply)))
+            send = partial(self._peers.parcels.send, address, wire.Note(reply))
+            if isinstance(question, Call):
+                send()
+            else:
+                self._io.when_durable(send)
 
     def replies(self, craft: int, kind: type[_R]) -> Iterator[_R]:
         """Those on its card, to anybody."""

@@ -23,6 +23,7 @@ from wakemap.replication.saving.writer import (
     State,
     Submission,
     Writer,
+    skipped,
 )
 from wakemap.replication.state.registers import COUNTS, Summary, Term, new_stream
 
@@ -136,7 +137,9 @@ class Origin(Part):
         if number <= counted.batches:
             sayable = self._ledger.may_say_saved(feed.stream, counted.n)
             return Outcome(State.SAVED, n=counted.n) if sayable else None
-        return ABSENT if published.since > feed.epoch else None
+        if published.since == feed.epoch:
+            return None
+        return ABSENT if number == counted.batches + 1 else skipped(counted.batches)
 
     def tick(self) -> None:
         if review := self._io.now >= self._review_at:
@@ -195,6 +198,7 @@ class Origin(Part):
             keepers -= refused_by
         return (
             len(keepers) >= QUORUM
+            and self._placement.are_safe(tip.keepers)
             and writer.stalled_s < _STALLED_AFTER_S + 16 * self._peers.rtt_s
             and tip.n + 1 < COUNTS
             and self._members.me not in self._members.roster.retired

@@ -1,7 +1,8 @@
-"""Chooses a term's keepers and voters. No rule of safety depends on the choice.
+"""Chooses a term's keepers and voters.
 
 Keepers are craft in reach, off this craft's machine and off each other's where possible. Those of
-the term before stay if they can.
+the term before stay if they can. One rule is for safety: a quorum of them lies on this machine only
+if the whole fleet does.
 
 Voters are many, so that enough of them are up whenever the craft returns. They are drawn from the
 whole fleet; but if a third of them are silent, from those that are heard.
@@ -10,6 +11,7 @@ whole fleet; but if a third of them are silent, from those that are heard.
 from collections import Counter
 from collections.abc import Collection, Iterable
 from itertools import filterfalse
+from math import inf
 
 from wakemap.replication.members.members import SILENT_AFTER_S
 from wakemap.replication.part import Part, Shared
@@ -21,7 +23,6 @@ VOTERS = 21
 """With a quarter of the fleet off, too few of them are up once in 50 times."""
 _RING = 5
 """One that gossip does not use. In a ring, each craft keeps for as many as keep for it."""
-_OTHER_MACHINE_WAIT_S = 10.0
 
 
 def votes_needed(voters: int) -> int:
@@ -53,12 +54,9 @@ class Placement(Part):
         chosen = self._spread(filter(peers.can_keep, order))
         if len(chosen) < KEEPERS:
             peers.watch_a_few()
+        if not self._may_share_machine(present):
+            chosen, hoped = self._uncrowded(chosen), self._uncrowded(hoped)
         wait_s = 0.0 if {*chosen} == {*hoped} else 0.3 + 4 * peers.rtt_s
-        if self._crowded(chosen) and not {*chosen} <= {*present}:
-            if not self._crowded(in_reach) or any(members.machine(c) is None for c in in_reach):
-                wait_s = _OTHER_MACHINE_WAIT_S
-            elif not self._crowded(hoped) or not members.cards.keys() >= members.admitted:
-                wait_s = 1.0
         if len(chosen) < min(KEEPERS, len(order)):
             wait_s = max(wait_s, 1.0, 0.3 + 8 * peers.rtt_s)
         return tuple(sorted(chosen)) if len(chosen) >= QUORUM and waited_s >= wait_s else None
@@ -80,7 +78,7 @@ class Placement(Part):
 
     def can_improve(self, term: Term) -> bool:
         """Voters that seem silent are no reason: a backlog makes them so, and votes deepen it."""
-        keepers = self.keepers(term.keepers, _OTHER_MACHINE_WAIT_S)
+        keepers = self.keepers(term.keepers, inf)
         return keepers is not None and (
             {*keepers} != {*term.keepers}
             or len(term.voters) <= KEEPERS < len(self.voters(term, keepers))
@@ -93,9 +91,23 @@ class Placement(Part):
         """A craft whose card has not come yet may be."""
         return self._members.machine(craft) in (None, self._members.my_machine)
 
+    def are_safe(self, keepers: Iterable[int]) -> bool:
+        """A term's keepers cease to be when a card shows that the fleet has another machine."""
+        return not (self._members.spans_machines and self._crowded(keepers))
+
     def _crowded(self, keepers: Iterable[int]) -> bool:
         """Whether a batch could be saved on this machine alone."""
-        return sum(map(self._is_here, keepers)) >= QUORUM
+        members = self._members
+        return sum(members.machine(craft) == members.my_machine for craft in keepers) >= QUORUM
+
+    def _may_share_machine(self, present: Collection[int]) -> bool:
+        """A craft that was never heard may be elsewhere. That stops no stream that is here."""
+        members = self._members
+        return not members.spans_machines and (not members.unplaced() or self._crowded(present))
+
+    def _uncrowded(self, keepers: tuple[int, ...]) -> tuple[int, ...]:
+        here = [craft for craft in keepers if self._is_here(craft)]
+        return tuple(craft for craft in keepers if craft not in here[QUORUM - 1 :])
 
     def _spread(self, crafts: Iterable[int]) -> tuple[int, ...]:
         """The first few, but off this craft's machine and off each other's where possible."""

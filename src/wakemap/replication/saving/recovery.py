@@ -3,11 +3,12 @@
 It votes (keeps, promises, writes) after one full pull from a craft that has itself caught up, or
 from any craft once it is clear that the whole neighbourhood has just booted.
 
-It answers reads once it has pulled all that was in transit when it went down, and has asked those
-keepers of its last stream that are in reach what they hold. An intact disk needs no more, since its
-floors have every batch that it called saved.
+It answers reads once it has pulled all that was in transit when it went down, and has asked its
+*witnesses* in reach what they hold: the keepers of its last stream, and every craft whose news does
+not come by gossip. An intact disk needs no more, since its floors have every batch that it called
+saved. A sensor that is ahead of the disk may only have miscounted, so that stream is claimed first.
 
-If its disk is missing, or a peer, a sensor or a token has shown it to be old, it also calls the
+If its disk is missing, or a peer, a feed or a token has shown it to be old, it also calls the
 roll: every craft that is not retired must say what it keeps, and all that must be published. The
 call is on disk and on its card, and the answers are on theirs, so they outlast everybody's boots.
 """
@@ -19,6 +20,7 @@ from math import inf
 from msgspec.structs import replace
 
 from wakemap.replication import wire
+from wakemap.replication.members.members import HEARTBEAT_S
 from wakemap.replication.members.overlay import Overlay
 from wakemap.replication.part import Part, Shared
 from wakemap.replication.saving.origin import FeedId, Origin
@@ -42,6 +44,9 @@ _ALL_NEWCOMERS_S = 1.3
 _KEEPERS_WAIT_S = 1.2
 _KEEPERS_WAIT_AFTER_POWER_CUT_S = 8.0
 """While the neighbours have just booted too, a keeper that seems off may only be slower."""
+_ASKED_AT_ONCE = 32
+"""Each question may cost a handshake, so more craft than this first get time to send news."""
+_ASK_EVERY_S = 0.2
 _CLAIM_TAIL_AFTER_S = 3.0
 _NEW_CARD_EVERY_S = 2.0
 
@@ -58,13 +63,20 @@ class Recovery(Part):
         self._booted_at = self._partial_pull_at = self._introduced_at = io.now
         self.caught_up = False
         self.ready = False
-        self._settled = False
+        self._pulled_at = inf
+        """When it had pulled all that was in transit."""
         self._card_due = True
         self._card_at = -inf
         self._inquiry = Call(io.random.getrandbits(32))
         self._keepers = ledger.own[ledger.last].keepers if ledger.last in ledger.own else ()
         self._keepers_wait_s = _KEEPERS_WAIT_S
-        self._keepers_heard: set[int] = set()
+        self._testified: set[int] = set()
+        self._witnesses: list[int] = []
+        """Those that it still awaits."""
+        self._asked_at: dict[int, float] = {}
+        self._inquired = False
+        self._ahead: dict[FeedId, int] = {}
+        """Feeds whose sensors are ahead of this disk, each with its batches here."""
         self._called = False
         """Whether a roll call began in this boot."""
         self._absent: list[int] = []
@@ -74,14 +86,15 @@ class Recovery(Part):
             self._call_roll()
 
     def on_pulled(self, extent: wire.Extent, asked_at: float) -> None:
-        if self._settled or extent == wire.Extent.NEARLY_ALL:
+        if self._pulled_at < inf or extent == wire.Extent.NEARLY_ALL:
             return
         if extent == wire.Extent.ALL_OF_A_NEWCOMER:
             self._keepers_wait_s = _KEEPERS_WAIT_AFTER_POWER_CUT_S
         if extent == wire.Extent.PART:
             self._partial_pull_at = self._io.now
         elif extent == wire.Extent.ALL or asked_at - self._partial_pull_at > _ALL_NEWCOMERS_S:
-            self._settled = asked_at - self._booted_at > _IN_TRANSIT_S
+            if asked_at - self._booted_at > _IN_TRANSIT_S:
+                self._pulled_at = self._io.now
             if not self.caught_up:
                 self.caught_up = True
                 self._origin.start()
@@ -106,6 +119,17 @@ class Recovery(Part):
         elif feed.epoch == own.since and not self._origin.writes(feed):
             counted = own.feed(feed.epoch, feed.serial)
             if counted is not None and number > counted.batches + 1:
+                self._ahead[feed], self.ready = counted.batches, False
+
+    def _check_feeds(self) -> None:
+        for feed, batches in list(self._ahead.items()):
+            published = self._replica.summaries.get(feed.stream)
+            if published is None or published.since <= feed.epoch:
+                self._origin.take_over(feed.stream, feed.term)
+                continue
+            del self._ahead[feed]
+            counted = published.feed(feed.epoch, feed.serial)
+            if counted is None or counted.batches > batches:
                 self._doubt_once(feed.stream)
 
     def on_token(self, stream: int, n: int) -> None:
@@ -114,8 +138,8 @@ class Recovery(Part):
             self._doubt_once(stream)
 
     def on_answer(self, craft: int, answer: Answer) -> None:
-        if answer.nonce == self._inquiry.nonce and craft not in self._keepers_heard:
-            self._keepers_heard.add(craft)
+        if answer.nonce == self._inquiry.nonce and craft not in self._testified:
+            self._testified.add(craft)
             for holding in self._own(answer.holdings):
                 if self._beyond_disk(holding.stream, holding.version):
                     self._doubt_once(holding.stream)
@@ -154,8 +178,9 @@ class Recovery(Part):
             self._introduce(filter(self._members.may_not_know_me, self._overlay.links))
         if self.ready:
             return
-        for keeper in self._unheard_keepers():
-            self._post.ask(keeper, self._inquiry)
+        if not self._inquired:
+            self._inquire()
+        self._check_feeds()
         self._take_stock()
         self.ready = not self.waiting_for()
         if self.ready and state.in_doubt:
@@ -210,13 +235,33 @@ class Recovery(Part):
             (a for a in self._post.replies(craft, Answer) if (a.caller, a.nonce) == call), None
         )
 
+    def _inquire(self) -> None:
+        now, keepers, others = self._io.now, self._unheard_keepers(), self._unheard_others()
+        early = len(others) > _ASKED_AT_ONCE and now - self._pulled_at < HEARTBEAT_S + _IN_TRANSIT_S
+        self._witnesses = [*keepers, *others]
+        self._inquired = self._pulled_at < inf and not self._witnesses
+        for craft in keepers if early and not self._post.short_range else self._witnesses:
+            if now - self._asked_at.get(craft, -inf) > _ASK_EVERY_S + self._peers.timeout_s:
+                self._asked_at[craft] = now
+                self._post.ask(craft, self._inquiry)
+
     def _unheard_keepers(self) -> list[int]:
-        """Any two keepers know every saved batch. Those out of reach are not awaited for long."""
-        unheard = [k for k in self._members.serving(self._keepers) if k not in self._keepers_heard]
+        """Any two know every saved batch. Until two have spoken, the others get time to boot."""
+        unheard = [k for k in self._members.serving(self._keepers) if k not in self._testified]
         waited = self._io.now - self._booted_at > self._keepers_wait_s
-        if len(self._keepers_heard) >= QUORUM or (waited and not any(map(self._in_reach, unheard))):
-            return []
-        return unheard
+        enough = len(self._testified.intersection(self._keepers)) >= QUORUM
+        return list(filter(self._in_reach, unheard)) if waited or enough else unheard
+
+    def _unheard_others(self) -> list[int]:
+        """A disk that is old does not know its last keepers. Pulls bring all that a craft has
+        published along with its news; a radio's frames do not."""
+        silent_s, since_s = self._members.silent_s, self._io.now - self._pulled_at
+        return [
+            craft
+            for craft in self._members.others - self._testified
+            if self._in_reach(craft)
+            and (silent_s(craft) >= since_s or not self._peers.is_linked(craft))
+        ]
 
     def _in_reach(self, craft: int) -> bool:
         return craft in self._peers.up or self._post.reaches(craft)
@@ -225,11 +270,12 @@ class Recovery(Part):
         """What stands between this craft and its first answer, in words."""
         if self.ready:
             return []
-        if not self._settled:
+        if self._pulled_at == inf:
             return ["a full exchange with another craft"]
         name = self._members.roster.name
         streams = {holding.stream: holding.term.keepers for holding in self._needed}
-        return [name(craft) for craft in sorted({*self._absent, *self._unheard_keepers()})] + [
+        streams |= {feed.stream: feed.term.keepers for feed in self._ahead}
+        return [name(craft) for craft in sorted({*self._absent, *self._witnesses})] + [
             f"the keepers of stream {stream_name(stream)} ({', '.join(map(name, keepers))})"
             for stream, keepers in streams.items()
         ]

@@ -67,6 +67,11 @@ class _Feed:
     ended: bool = False
 
 
+def skipped(batches: int) -> Outcome:
+    why = f"batch {batches + 1} of this feed is not saved yet; send it first"
+    return Outcome(State.INVALID, why)
+
+
 class Writer(Part):
     def __init__(
         self, shared: Shared, summary: Summary, saves: Saves, usable: Callable[["Writer"], bool]
@@ -138,8 +143,7 @@ class Writer(Part):
         if batch.number <= feed.batches:
             return Outcome(State.SAVED, n=feed.n)
         if batch.number > feed.batches + 1 and not feed.ended:
-            why = f"batch {feed.batches + 1} of this feed is not saved yet; send it first"
-            return Outcome(State.INVALID, why)
+            return skipped(feed.batches)
         if listed is None or not self._usable(self):
             feed.ended = True
         return ABSENT if feed.ended else None
