@@ -16,6 +16,7 @@ Version = dict[str, int]
 MarkKind = Literal[
     "fault",  # Says what was done, and demands nothing.
     "cut",  # These craft can still reach two others, so they must save.
+    "starved",  # Over this span these craft were short of processor time, and must still save.
     "restart",  # These craft were started in a healthy fleet.
     "recover",  # Nothing now keeps these craft from saving and answering.
     "heal",  # These craft must catch up with all that was saved by now.

@@ -2,11 +2,12 @@
 
 import asyncio
 import itertools
+import os
 import shutil
 import signal
 import sys
 from collections.abc import AsyncIterator, Iterable, Sequence
-from contextlib import asynccontextmanager
+from contextlib import asynccontextmanager, suppress
 from pathlib import Path
 from subprocess import DEVNULL, PIPE, STDOUT
 
@@ -110,6 +111,13 @@ class Stage:
             log = (self.fleet.folder / "logs" / f"{craft.name}.log").read_text(errors="replace")
             if "Traceback (most recent call last)" in log:
                 self.mark("failure", [index], "logged a traceback")
+
+    def confine(self, craft: Craft, cores: Sequence[int]) -> None:
+        """Threads that they start later inherit it."""
+        for index in craft:
+            for thread in psutil.Process(self.fleet.pid(index)).threads():
+                with suppress(ProcessLookupError):
+                    os.sched_setaffinity(thread.id, cores)
 
     def memory_mb(self, craft: Craft) -> list[float]:
         return [psutil.Process(self.fleet.pid(index)).memory_info().rss / 1e6 for index in craft]

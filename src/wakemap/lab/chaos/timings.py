@@ -2,6 +2,7 @@
 
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass
+from itertools import pairwise
 from math import inf, isfinite
 
 from wakemap.lab.chaos.history import History
@@ -38,6 +39,17 @@ def _longest_save(history: History, mark: Mark) -> Waits:
         saves = history.saves_at[craft]
         during = (s for s in saves if s.saved_s >= mark.at_s and s.offer.at_s <= mark.until_s)
         return max((save.saved_s - save.offer.at_s for save in during), default=inf)
+
+    return {craft: longest_s(craft) for craft in mark.craft}
+
+
+def _longest_without_a_save(history: History, mark: Mark) -> Waits:
+    def longest_s(craft: str) -> float:
+        saved = (save.saved_s for save in history.saves_at[craft])
+        times = sorted(
+            [mark.at_s, mark.until_s, *(s for s in saved if mark.at_s < s < mark.until_s)]
+        )
+        return max(later - earlier for earlier, later in pairwise(times))
 
     return {craft: longest_s(craft) for craft in mark.craft}
 
@@ -88,6 +100,7 @@ TIMINGS = (
     Timing("identical after a heal", "reunion", until_identical, 10),
     Timing("longest save beside a death", "death", _longest_save, 0.5),
     Timing("longest save beside a slow craft", "slow", _longest_save, 0.5),
+    Timing("longest without a save, when starved", "starved", _longest_without_a_save, 60),
     Timing("last refusal after an overload", "relief", _until_last_refusal, 5),
     Timing("identical once quiet", "quiet", until_identical, 10),
 )

@@ -1,15 +1,19 @@
 """Too much of everything: batches, sensors and restarts."""
 
 import asyncio
+import os
 import time
 from asyncio import sleep
 from dataclasses import replace
 
+from wakemap.lab.chaos.means import Means
 from wakemap.lab.chaos.scenarios._registry import USUAL_PACE, scenario
 from wakemap.lab.chaos.stage import Craft, Stage
 from wakemap.lab.worker import sleep_until
 
 _TENFOLD = replace(USUAL_PACE, load=10, load_from_s=8, load_until_s=28)
+_STARVED = replace(USUAL_PACE, load=10, load_from_s=20, load_until_s=80)
+_STARVED_CRAFT_PER_CORE = 50
 _FLOODING_SENSORS = 48
 _FLOOD_S = 12
 _FLAT_PERCENT = 10
@@ -35,6 +39,35 @@ async def overload(stage: Stage) -> None:
     stage.mark("relief", stage.living)
     await sleep(8)
     await stage.expect("recover", stage.living)
+
+
+@scenario(Means.strace, pace=_STARVED)
+async def starved(stage: Stage) -> None:
+    """Fifty craft to a core: a minute at ten times the load, then --seconds with other faults."""
+    trial, witness, (crashing, slow, asked) = stage.trial, stage.trial.witness, stage.living[:3]
+    cores = sorted(os.sched_getaffinity(0))[-len(stage.living) // _STARVED_CRAFT_PER_CORE :]
+    stage.confine(stage.living, cores)
+    since_s, began_s = witness.clock(), trial.sim.started_s + _STARVED.load_until_s
+
+    async def ask() -> None:
+        while True:
+            await asyncio.gather(
+                trial.readers.visit(asked, "velocity grid", timeout_s=30), sleep(1)
+            )
+
+    asking, rounds = trial.spawn(ask()), 1 + stage.plan.seconds // 120
+    for number in range(rounds):
+        await sleep_until(began_s + number * stage.plan.seconds / rounds)
+        stage.kill([crashing])
+        stage.start([crashing])
+        stage.confine([crashing], cores)
+        async with stage.tampered_fsync(slow, "delay_enter=2000000"):
+            await sleep(7)
+    await sleep_until(began_s + stage.plan.seconds)
+    asking.cancel()
+    stage.mark("starved", stage.others([crashing]), since_s=since_s)
+    trial.stop_inputs()
+    stage.mark("reunion", stage.living)
 
 
 @scenario()
