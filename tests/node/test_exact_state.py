@@ -40,13 +40,14 @@ class Origin:
 
     def boot(self):
         craft = SimpleNamespace(me=0, summaries=self.summaries, roster=Roster(1, ("a",)))
-        self.learners = Learners(craft, dict(self.disk), self.disk.__setitem__)
+        alone = SimpleNamespace(news=lambda *_: (), after_save=lambda *_: None)
+        self.learners = Learners(craft, dict(self.disk), self.disk.__setitem__, alone)
 
     def save(self, batch, replies=True):
         self.bodies = self.learners.fold(batch, STREAM, *self.bodies)
         self.summaries[STREAM] = SimpleNamespace(body=self.bodies[0])
         if replies:
-            self.learners.checkpoint_if_due(STREAM)
+            self.learners.after_save(STREAM, batch)
 
 
 def state(records, stream, fine):

@@ -11,7 +11,16 @@ from wakemap.model.fuse.pieces import Period
 from wakemap.model.fuse.posterior import Candidates, Parts
 from wakemap.model.learn.stamps import fleet_stamp
 from wakemap.model.learner import Hint, Learner
-from wakemap.model.publish.body import Sector, Totals, diff, measurements, patch, sector, totals
+from wakemap.model.publish.body import (
+    Sector,
+    Totals,
+    components,
+    diff,
+    measurements,
+    patch,
+    sector,
+    totals,
+)
 from wakemap.model.publish.format1 import upgrade
 from wakemap.model.publish.gossip import publish
 
@@ -28,6 +37,7 @@ __all__ = [
     "Sector",
     "Totals",
     "adoption_is_due",
+    "components",
     "diff",
     "fleet_stamp",
     "flow_lines",

@@ -13,12 +13,12 @@ from random import Random
 from threading import Event, Thread
 
 from wakemap import model
+from wakemap.batch import Batch
 from wakemap.credentials import Bundle
-from wakemap.node.learners import Learners
 from wakemap.node.links.direct import Direct
 from wakemap.node.links.radio import Radio
 from wakemap.node.storage.store import Store
-from wakemap.replication import TICK_S, Codec, Craft, Effects, Register, Settings
+from wakemap.replication import TICK_S, Codec, Craft, Effects, Folded, Register, Settings
 
 _CHECKPOINT_EVERY_S = 15.0
 _RETRY_COMMIT_S = 0.25
@@ -46,8 +46,8 @@ class Driver:
         self._codec = Codec(model.diff, model.patch, bundle.open_roster)
         self._core = Craft(settings, self._io, self._codec, store.records, store.read_checkpoint())
         self.craft = self._core.face
-        self.learners = Learners(self.craft, store.records, self._io.write)
-        store.records = {}  # Frees their memory.
+        self.write = self._io.write
+        self.fold: Callable[[Batch, int, bytes, bytes], Folded | None] = lambda *_: None
         if radio:
             radio.on_roster = self._core.offer_roster
         self._commits: SimpleQueue[dict[str, bytes] | None] = SimpleQueue()
@@ -64,6 +64,11 @@ class Driver:
         self.lag_s = 0.0
         """How late ticks have been of late."""
 
+    def take_records(self) -> dict[str, bytes]:
+        """The ledger as this boot found it. Only once, so that its memory is freed."""
+        records, self._store.records = self._store.records, {}
+        return records
+
     @property
     def overloaded(self) -> bool:
         return self.lag_s > _OVERLOADED_LAG_S
@@ -75,7 +80,7 @@ class Driver:
 
     def __exit__(self, *_: object) -> None:
         while fold := self._core.take_fold():
-            fold.done(self.learners.fold(fold.rows, fold.stream, fold.body, fold.fine))
+            fold.done(self.fold(fold.rows, fold.stream, fold.body, fold.fine))
         self._send()
         if (records := self._io.take_commit()) is not None:
             self._commits.put(records)

@@ -24,22 +24,24 @@ class _Stream:
 
 
 class Learners:
-    def __init__(self, craft: Face, records: Mapping[str, bytes], write: Write) -> None:
+    def __init__(
+        self, craft: Face, records: Mapping[str, bytes], write: Write, adoption: Adoption
+    ) -> None:
         """`records` are the ledger's, as this boot found them."""
-        self._craft, self._write, self._adoption = craft, write, Adoption(craft)
+        self._craft, self._write, self._adoption = craft, write, adoption
         logs = BatchLog.found(records, write)
         self._streams = {stream: _Stream(its) for stream, its in logs.items()}
 
-    def _hint(self, batch: Batch, key: int, body: bytes) -> model.Hint:
+    def _hint(self, key: int, body: bytes) -> model.Hint:
         craft = self._craft
         stamp = model.fleet_stamp(summary.body for summary in craft.summaries.values())
-        adopted = self._adoption.news(key, body, float(batch.t.max()))
+        adopted = self._adoption.news(key, body)
         return model.Hint(stamp, craft.roster.generation(craft.me), adopted)
 
     def fold(self, batch: Batch, key: int, body: bytes, fine: bytes) -> Folded | None:
         """Both bodies with the batch added, or None if the model failed."""
         stream = self._stream(key)
-        learner, stream.learner, hint = stream.learner, None, self._hint(batch, key, body)
+        learner, stream.learner, hint = stream.learner, None, self._hint(key, body)
         try:
             if learner is None or stream.fine != fine:
                 learner = stream.log.replay(fine) or self._resume(key, fine)
@@ -79,8 +81,9 @@ class Learners:
         self._streams[key].log.checkpoint(learner, fine)
         return learner
 
-    def checkpoint_if_due(self, key: int) -> None:
-        """Called after a save, so that the next one need not wait for it."""
+    def after_save(self, key: int, batch: Batch) -> None:
+        """The work that no save should wait for: adoption, and the learner's checkpoint."""
+        self._adoption.after_save(key, float(batch.t.max()))
         stream, saved = self._streams.get(key), self._craft.summaries.get(key)
         if not (stream and stream.learner and saved) or stream.log.length < MOST_BATCHES * 3 // 4:
             return

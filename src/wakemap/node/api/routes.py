@@ -5,6 +5,7 @@ from pathlib import Path
 from aiohttp import web
 
 from wakemap.credentials import Bundle
+from wakemap.node.adoption import Adoption
 from wakemap.node.api import http
 from wakemap.node.api.files import Files
 from wakemap.node.api.http import OPERATOR, SENSOR, Handler
@@ -17,6 +18,7 @@ from wakemap.node.api.views import Views
 from wakemap.node.api.writes import Writes
 from wakemap.node.driver import Driver
 from wakemap.node.land import Land
+from wakemap.node.learners import Learners
 
 _NODE = Path(__file__).parents[1]
 _GEOJSON = "application/geo+json"
@@ -58,8 +60,10 @@ def application(
 ) -> web.Application:
     tokens = Tokens(bundle.token_secret)
     views = Views(driver.craft, tokens, Land(bundle.coastline, bundle.area))
-    driver.on_advanced = views.on_advanced
-    writes = Writes(bundle, driver, tokens, max_rows)
+    adoption = Adoption(driver.craft, views)
+    learners = Learners(driver.craft, driver.take_records(), driver.write, adoption)
+    driver.on_advanced, driver.fold = views.on_advanced, learners.fold
+    writes = Writes(bundle, driver, tokens, learners, max_rows)
     reads = Reads(bundle.area, driver, tokens, views)
     rosters = Rosters(bundle, driver)
     vessels = Vessels(driver)

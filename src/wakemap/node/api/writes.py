@@ -6,11 +6,13 @@ from typing import TypeVar
 
 from aiohttp import web
 
+from wakemap.batch import Batch
 from wakemap.credentials import Bundle
 from wakemap.node.api import inputs
 from wakemap.node.api.http import Refusal, read_body, reply
 from wakemap.node.api.tokens import Tokens
 from wakemap.node.driver import Driver
+from wakemap.node.learners import Learners
 from wakemap.replication import OVERLOADED, Craft, FeedId, Outcome, State, owner, stream_name
 
 _STATUS = {
@@ -24,10 +26,13 @@ _T = TypeVar("_T")
 
 
 class Writes:
-    def __init__(self, bundle: Bundle, driver: Driver, tokens: Tokens, max_rows: int) -> None:
+    def __init__(
+        self, bundle: Bundle, driver: Driver, tokens: Tokens, learners: Learners, max_rows: int
+    ) -> None:
         self._bundle = bundle
         self._driver = driver
         self._tokens = tokens
+        self._learners = learners
         self._max_rows = max_rows
 
     async def _ask(self, call: Callable[[Craft, Callable[[_T], None]], None]) -> _T:
@@ -68,13 +73,13 @@ class Writes:
         )
         if outcome.state != State.SAVED:
             raise Refusal(_STATUS[outcome.state], outcome.why, state=outcome.state)
-        asyncio.get_running_loop().call_soon(self._checkpoint, feed.stream)
+        asyncio.get_running_loop().call_soon(self._after_save, feed.stream, batch)
         saved = {"state": outcome.state, "stream": stream_name(feed.stream), "n": outcome.n}
         return reply(request, saved | {"token": self._tokens.token({feed.stream: outcome.n})})
 
-    def _checkpoint(self, stream: int) -> None:
+    def _after_save(self, stream: int, batch: Batch) -> None:
         with self._driver:
-            self._driver.learners.checkpoint_if_due(stream)
+            self._learners.after_save(stream, batch)
 
     def _place(self, name: str, number: str) -> tuple[FeedId, int]:
         try:
