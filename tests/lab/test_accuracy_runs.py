@@ -117,6 +117,7 @@ def test_the_map_and_the_cells_share_the_rule_for_silence(ferries):
         (["lanes", "--set", "lanes"], "NAME=VALUE"),
         (["lanes", "--set", "lanes=-1"], "lanes"),
         (["--real-time"], "needs --fleet"),
+        (["--ahead"], "needs --file"),
         (["--file", __file__], "test_accuracy_runs.py"),
     ],
 )
@@ -140,3 +141,13 @@ def test_real_craft_learn_a_file(ferries):
     found = json.loads(result.stdout)
     assert found["patterns"] >= 2
     assert found["unanswered"] < 0.05
+
+
+def test_the_present_is_scored_against_what_follows(ferries):
+    result = score("--file", ferries, "--ahead", "--step-minutes", 120, "--craft", 3, "--json")
+    steps, total = json.loads(result.stdout).values()
+    assert [step["t"] % 86_400 for step in steps] == [7200, 14_400, 21_600]
+    # One sets out every ten minutes, and sails for a little over eight.
+    assert [step["vessels"] for step in steps] == pytest.approx([0.82] * 3, abs=0.05)
+    assert total["vessels_error"][1] < 0.4
+    assert max(total["speed_error_m_s"]) < 0.5

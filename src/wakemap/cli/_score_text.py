@@ -4,6 +4,8 @@ from collections.abc import Iterator, Sequence
 
 import numpy as np
 
+from wakemap.cli import _ask
+from wakemap.lab.accuracy import ahead
 from wakemap.lab.accuracy.holdout import FLOORS, HoldoutScore
 from wakemap.lab.accuracy.report import Report
 
@@ -57,6 +59,27 @@ def holdout_lines(scores: Sequence[HoldoutScore]) -> str:
     mean = f"{'mean, nats':<27}{columns(scores)}"
     voyages = [line for score in scores for line in _voyage_lines(score)]
     return "\n".join([HOLDOUT_HEADER, *lines, mean, "", _VOYAGE_HEADER, *voyages])
+
+
+def ahead_lines(steps: Sequence[ahead.StepScore]) -> str:
+    lines = [f"{'UTC':<19}  rows  vessels  present  long run  patterns  worse  lost"]
+    lines += [
+        f"{_ask.utc(s.t):<19} {s.rows:>5} {s.vessels:>8.1f} {s.present.vessels:>8.1f}"
+        f" {s.long_run.vessels:>9.1f} {s.present.patterns:>5}/{s.long_run.patterns:<3}"
+        f" {s.worse:>6} {s.lost:>5}"
+        for s in steps
+    ]
+    total = ahead.summary(steps)
+    pairs = {
+        "Error in vessels, RMS": total.vessels_error,
+        "Places, nats a row": total.place_nats,
+        "Velocities, nats a row": total.velocity_nats,
+        "Error in speed, m/s": total.speed_error_m_s,
+    }
+    lines += ["", f"{'':<24} present  long run"]
+    lines += [f"{name:<24}{now:>8.3f}{usual:>10.3f}" for name, (now, usual) in pairs.items()]
+    worse = f"{total.worse:.1%} of rows are {ahead.WORSE_M_S:g} m/s worse in the present"
+    return "\n".join([*lines, f"{worse}, and {total.lost:.1%} lose their flow."])
 
 
 def _voyage_lines(score: HoldoutScore) -> Iterator[str]:

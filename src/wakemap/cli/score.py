@@ -14,7 +14,7 @@ import numpy as np
 
 from wakemap.area import Area
 from wakemap.cli import _ask, _score_text
-from wakemap.lab.accuracy import holdout
+from wakemap.lab.accuracy import ahead, holdout
 from wakemap.lab.accuracy.central import central_rmse
 from wakemap.lab.accuracy.live import learn_live, run_live
 from wakemap.lab.accuracy.trial import run_offline
@@ -45,6 +45,8 @@ class _Options:
     file: Path | None
     centre: tuple[float, float] | None
     daily: bool
+    ahead: bool
+    step_minutes: int | None
     waterways: tuple[tuple[str, tuple[float, float]], ...]
     fleet: bool
     real_time: bool
@@ -69,7 +71,7 @@ class _Options:
     multiple=True,
     help="When to score, in the world's time. Repeatable. [default: 300]",
 )
-@_option("--craft", type=click.IntRange(3, 1000), help="[default: 300; with --fleet, 30]")
+@_option("--craft", type=click.IntRange(3, 1000), help="[default: 300; --fleet 30; --ahead 12]")
 @_option(
     "--size-km",
     type=click.FloatRange(2, 200),
@@ -104,6 +106,12 @@ class _Options:
 )
 @_option("--daily", is_flag=True, help="Feed the file a day at a time, and see whether ids last.")
 @_option(
+    "--ahead",
+    is_flag=True,
+    help="Feed the file in steps, and score the present against the half hour after each.",
+)
+@_option("--step-minutes", type=click.IntRange(1), help="[default: 180; less for a short file]")
+@_option(
     "--waterway",
     "waterways",
     type=(str, _ask.Pair()),
@@ -118,12 +126,16 @@ class _Options:
 @_option("--json", "as_json", is_flag=True, help="One JSON object a run.")
 def command(**given: Any) -> None:
     """Score the map on simulated worlds (by default, one of every kind) or on a file."""
-    given["craft"] = given["craft"] or (30 if given["fleet"] else 300)
+    given["craft"] = given["craft"] or (12 if given["ahead"] else 30 if given["fleet"] else 300)
     options = _Options(**given)
     if options.fleet and options.restart_s:
         raise click.UsageError("--restart does not go with --fleet; `wakemap chaos` restarts craft")
     if options.real_time and not options.fleet:
         raise click.UsageError("--real-time needs --fleet")
+    if options.step_minutes and not options.ahead:
+        raise click.UsageError("--step-minutes needs --ahead")
+    if options.ahead and any((options.daily, options.waterways, options.seeds)):
+        raise click.UsageError("--ahead takes no --daily, --waterway or --seed")
     if options.file:
         if any(
             (options.kinds, options.times_s, options.knobs, options.restart_s, options.real_time)
@@ -131,9 +143,9 @@ def command(**given: Any) -> None:
             raise click.UsageError(
                 "--file takes no KIND, --seconds, --set, --restart or --real-time"
             )
-        _score_file(options.file, options)
-    elif options.centre or options.daily or options.waterways:
-        raise click.UsageError("--centre, --daily or --waterway needs --file")
+        (_score_ahead if options.ahead else _score_file)(options.file, options)
+    elif options.centre or options.daily or options.waterways or options.ahead:
+        raise click.UsageError("--ahead, --centre, --daily or --waterway needs --file")
     else:
         _score_worlds(options)
 
@@ -161,6 +173,20 @@ def _score_worlds(options: _Options) -> None:
                 click.echo(
                     (msgspec.json.encode if options.as_json else _score_text.world_lines)(report)
                 )
+
+
+def _score_ahead(path: Path, options: _Options) -> None:
+    rows, area = holdout.load(path, 1000 * (options.size_km or 40), options.centre)
+    trial = ahead.Trial.of(rows, area, options.step_minutes and 60 * options.step_minutes)
+    if options.fleet:
+        maps = learn_live(trial.files, area, options.craft, ahead.PERIODS)
+    else:
+        maps = holdout.learn_offline(trial.files, options.craft, options.processes, ahead.PERIODS)
+    steps = list(trial.scores(maps))
+    if options.as_json:
+        click.echo(msgspec.json.encode({"steps": steps, "summary": ahead.summary(steps)}))
+    else:
+        click.echo(_score_text.ahead_lines(steps))
 
 
 def _score_file(path: Path, options: _Options) -> None:

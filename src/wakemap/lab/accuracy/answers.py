@@ -1,6 +1,6 @@
 """What a user can ask of a map, whether it is in this process or behind a craft's API."""
 
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import TYPE_CHECKING, Protocol
 
 import numpy as np
@@ -27,6 +27,8 @@ class Answers:
     cov: Floats
     mean_cov: Floats
     parts: Parts | None = None
+    density: Floats = field(default_factory=lambda: np.zeros(0))
+    """For each point."""
 
     def log_densities(self, velocity: Floats) -> Floats:
         """For each candidate, log(weight * the density of its point's velocity)."""
@@ -58,7 +60,7 @@ def from_map(fleet_map: "FleetMap") -> Source:
         found = fleet_map.velocity(xy[:, 0].copy(), xy[:, 1].copy())
         ids = [pattern.id for pattern in fleet_map.patterns]
         columns = found.point, found.pattern, found.weight, found.mean, found.cov, found.mean_cov
-        return Answers(ids, *columns, found.parts)
+        return Answers(ids, *columns, found.parts, found.density)
 
     return ask
 
@@ -80,6 +82,6 @@ def from_operator(operator: "Operator", period: Period = "present") -> Source:
             np.reshape([part["cov"] for _, part in listed], (-1, 2, 2)),
         )
         columns = found.point, pattern, found.weight, mean, found.cov, found.mean_cov
-        return Answers(ids, *columns, parts)
+        return Answers(ids, *columns, parts, found.density)
 
     return ask

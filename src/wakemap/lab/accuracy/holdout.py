@@ -116,8 +116,13 @@ def days(rows: Batch) -> list[Batch]:
     return [take(rows, day == each) for each in np.unique(day)]
 
 
-def learn_offline(files: Sequence[Batch], craft: int, processes: int = 1) -> Iterator[Source]:
-    """The map of all traffic after each file, which is shared out as `wakemap feed` does."""
+def learn_offline(
+    files: Sequence[Batch],
+    craft: int,
+    processes: int = 1,
+    periods: Sequence[model.Period] = ("all",),
+) -> Iterator[Source]:
+    """The map of each period after each file, which is shared out as `wakemap feed` does."""
     shares = [share_out(rows, craft) for rows in files]
 
     def traffic(indices: Sequence[int]) -> Iterator[list[tuple[int, Batch]]]:
@@ -130,7 +135,8 @@ def learn_offline(files: Sequence[Batch], craft: int, processes: int = 1) -> Ite
             for _ in range(max(map(len, share))):
                 fleet.step()
             fleet.settle()
-            yield from_map(model.Fuser().fuse(fleet.bodies).during("all"))
+            fleet_map = model.Fuser().fuse(fleet.bodies)
+            yield from (from_map(fleet_map.during(period)) for period in periods)
 
 
 def score_split(

@@ -21,6 +21,7 @@ from wakemap.lab.launcher import LocalFleet
 from wakemap.lab.oracle import Oracle
 from wakemap.lab.sim import Pace, Simulation
 from wakemap.lab.worlds import World
+from wakemap.model import Period
 from wakemap.sensors import share_out
 
 _PATIENCE_S = 600
@@ -50,14 +51,16 @@ def run_live(world: World, seconds: int, real_time: bool = False) -> Report:
     return Report(world.kind, world.seed, craft, scores, limit_s, birth.listed_after_s)
 
 
-def learn_live(files: Sequence[Batch], area: Area, craft: int) -> Iterator[Source]:
-    """The map of all traffic after each file, which is shared out as `wakemap feed` does."""
+def learn_live(
+    files: Sequence[Batch], area: Area, craft: int, periods: Sequence[Period] = ("all",)
+) -> Iterator[Source]:
+    """The map of each period after each file, which is shared out as `wakemap feed` does."""
     with _fleet(area, craft) as (running, operator):
         for rows in files:
             operator.include(*asyncio.run(_send(running, share_out(rows, craft))))
             while operator.status()["holding_back"]:
                 time.sleep(0.5)
-            yield from_operator(operator, "all")
+            yield from (from_operator(operator, period) for period in periods)
 
 
 @contextlib.contextmanager
