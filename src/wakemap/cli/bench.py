@@ -41,6 +41,15 @@ _option = functools.partial(click.option, show_default=True)
 )
 @_world.options("fields12")
 @_option(
+    "--age",
+    "age_h",
+    type=click.FloatRange(0, 24 * 31),
+    default=0,
+    metavar="HOURS",
+    help="Measure a fleet that has been in service for this long. Ageing takes about 15 s of one"
+    " core for each craft and day, and is kept in ~/.cache/wakemap.",
+)
+@_option(
     "--size-km",
     metavar="W[xH]",
     help="The area's size. [default: 40; with --range-km, as dense as 300 craft in that]",
@@ -150,10 +159,10 @@ def command(
     It fails if any count is wrong, or if any two craft differ.
     """
     _radios.check(options["range_km"], options["loss"])
-    events = "kill", "reach_km", "range_km", "off", "cold_start", "partition_s"
+    events = "age_h", "kill", "reach_km", "range_km", "off", "cold_start", "partition_s"
     if fleet and (craft or size_km or rivals or keep or any(map(options.get, events))):
         raise click.UsageError(
-            "--craft, --size-km, --rivals, --keep, radios and faults need a new fleet:"
+            "--craft, --size-km, --age, --rivals, --keep, radios and faults need a new fleet:"
             " leave out --fleet"
         )
     if keep and keep.exists() and any(keep.iterdir()):

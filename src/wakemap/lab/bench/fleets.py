@@ -18,6 +18,7 @@ from wakemap.lab import rivals
 from wakemap.lab.accuracy.answers import from_operator
 from wakemap.lab.accuracy.scoring import Exam
 from wakemap.lab.air import Air, places_in
+from wakemap.lab.bench import ageing
 from wakemap.lab.bench.figures import Report, Run
 from wakemap.lab.bench.measure import Measurement, Subject
 from wakemap.lab.bench.meters import host
@@ -44,10 +45,17 @@ def bench_local(plan: Plan, area: Area, folder: Path, with_rivals: bool, say: Sa
             " programs `ip` and `nft`, and either root or unprivileged user namespaces."
         )
     world = make_world(plan.world, plan.seed, area, plan.craft)
+    if plan.age_s:
+        say(f"Ageing {plan.craft} craft by {plan.age_h:g} hours, unless that is in the cache.")
+    aged = ageing.age(world, range(plan.craft), plan.age_s) if plan.age_s else {}
 
     def measure(name: str, links: PrivateNetwork | Air | None) -> Report:
         air = links if isinstance(links, Air) else None
-        with LocalFleet(folder / name, plan.craft, area, air=air, idle=plan.cold_start) as fleet:
+        fleet = LocalFleet(folder / name, plan.craft, area, air=air, idle=plan.cold_start)
+        if aged:
+            places = air.places if air else world.sectors.centres
+            ageing.install(fleet.folder, aged, places, plan.seed)
+        with fleet:
             if links and plan.reach_km:
                 links.cut(out_of_reach(list(map(host, fleet.running.craft)), world, plan.reach_km))
             return _report(Subject(fleet.running, links, fleet.pids, fleet), plan, world, say)
@@ -91,7 +99,8 @@ def out_of_reach(hosts: list[str], world: World, reach_km: float) -> list[tuple[
 def _report(subject: Subject, plan: Plan, world: World, say: Say) -> Report:
     measurement = Measurement(subject, plan, world)
     run = uvloop.run(measurement.run(say))
-    if not (measurement.oracle.before["batches"] or run.verdict.problems):
+    other_traffic = measurement.oracle.before["batches"] and not plan.age_s
+    if not (other_traffic or run.verdict.problems):
         running, exam = subject.running, Exam(world, measurement.world_seconds)
         api = running.craft[plan.survivors[0]].api
         with Operator(api, running.operator_key, ca=running.ca) as operator:

@@ -27,6 +27,8 @@ class Plan(msgspec.Struct, frozen=True, kw_only=True):
     ramp_s: int = 0
     world: str = "fields12"
     seed: int = 1
+    age_h: float = 0
+    """How long the fleet has been in service."""
     operators: int = 20
     sample: int | None = None
     """How many craft's batches are followed to every other craft. None fits it to the fleet."""
@@ -53,9 +55,10 @@ class Plan(msgspec.Struct, frozen=True, kw_only=True):
             + (self.reach_km or 0)
             + self.off
             + self.speed_m_s
+            + self.age_h
         ):
             raise WakemapError(
-                "--kill, --restart-after, --reach-km, --off and --speed take numbers."
+                "--kill, --restart-after, --reach-km, --off, --speed and --age take numbers."
             )
         if self.warm_up_s >= self.seconds:
             raise WakemapError(
@@ -63,6 +66,8 @@ class Plan(msgspec.Struct, frozen=True, kw_only=True):
             )
         if self.ramp_s > self.warm_up_s:
             raise WakemapError("The ramp would end after the warm-up: add --warm-up.")
+        if self.age_s and self.cold_start:
+            raise WakemapError("--cold-start is for a new fleet: leave out --age.")
         if self.speed_m_s and not self.range_km:
             raise WakemapError("Only radios notice movement: add --range-km.")
         if self.reach_km and (self.range_km or self.partition_s):
@@ -78,6 +83,10 @@ class Plan(msgspec.Struct, frozen=True, kw_only=True):
                 raise WakemapError("Nothing is killed, so nothing can restart: add --kill.")
             if self.kill_s + self.restart_after_s >= self.seconds:
                 raise WakemapError("The restart would come after the traffic: add --seconds.")
+
+    @property
+    def age_s(self) -> int:
+        return round(self.age_h * 3600)
 
     @property
     def eventful(self) -> bool:

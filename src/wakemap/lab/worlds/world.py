@@ -20,6 +20,7 @@ from wakemap.lab.worlds.vessels import SPEED_LAWS, Vessels, tide_factors
 MIN_VESSELS = 25
 """Even the rarest pattern has this many, so that it deserves to be listed."""
 _PASS_ROWS, _PASS_GAP_S, _PASS_STEP_S = 7, 20, 4
+_LONGEST_STEP_S = 10
 _FLOWS, _SETTING, _VESSELS, _SCANS, _FRESH = range(5)
 
 
@@ -66,18 +67,21 @@ class World:
         self._moorings = self._draw_moorings(vessels.xy[vessels.under_way], rng)
 
     def traffic(
-        self, sector_indices: Iterable[int], start_t: float
+        self, sector_indices: Iterable[int], start_t: float, seconds: Iterable[int] | None = None
     ) -> Iterator[list[tuple[int, Batch, Ints]]]:
         """For ever, each second's (sector, batch, true labels). No batch is empty.
 
-        A sector's batches do not depend on which other sectors are asked for.
+        A sector's batches do not depend on which other sectors are asked for. With rising
+        `seconds`, only those are scanned, and the vessels move in longer steps between them.
         """
         rngs = {s: self._rng(_SCANS, s) for s in sector_indices if self._sighted[s]}
         vessels = self._vessels(self.vessel_counts, _VESSELS)
         resting = np.column_stack([self._moorings, np.zeros_like(self._moorings)])
         resting_ids = -1 - np.arange(len(resting))
         swing = self._rng(_SCANS).uniform((0, 0.005, 0), (0.25, 0.03, 7), (len(resting), 3)).T
-        for second in itertools.count():
+        for second in itertools.count() if seconds is None else seconds:
+            while vessels.now_s < second:
+                vessels.advance(min(second - vessels.now_s, _LONGEST_STEP_S))
             drift = swing[0] * np.exp(1j * (swing[1] * second + swing[2]))  # Swinging at anchor.
             resting[:, 2], resting[:, 3] = drift.real, drift.imag
             moving = vessels.under_way
@@ -96,7 +100,6 @@ class World:
                 if len(batch):
                     scans.append((sector, batch, truth))
             yield scans
-            vessels.advance(1)
 
     def velocity(self, pattern: Ints | int, xy: Floats, at_s: float) -> Floats:
         """The true mean, (n, 2)."""

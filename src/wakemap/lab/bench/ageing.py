@@ -1,0 +1,144 @@
+"""Gives a new fleet the disks of one that has been in service, with the real model's bodies.
+
+A day of batches would take the fleet's cores a day. So until the last two minutes, each vessel is
+measured every ten seconds, and a batch holds a minute. Rows weigh as much as their gaps, so the
+cells get the same vessel time. journal/old-fleets.md compares that with a batch every second.
+"""
+
+import os
+import pickle
+from collections import defaultdict
+from collections.abc import Iterable, Sequence
+from concurrent.futures import ProcessPoolExecutor
+from functools import partial
+from hashlib import blake2b
+from pathlib import Path
+from random import Random
+from typing import Any, NamedTuple
+
+import numpy as np
+from msgspec.structs import replace
+from scipy.spatial.distance import cdist
+
+from wakemap import model
+from wakemap.admin.authority import Authority
+from wakemap.area import Floats
+from wakemap.batch import Batch
+from wakemap.credentials import Bundle
+from wakemap.lab.worker import SPAWN
+from wakemap.lab.worlds import World
+from wakemap.node.storage.batch_log import BatchLog
+from wakemap.node.storage.store import Store
+from wakemap.replication import Codec, Effects, Term, owner, provisioned
+from wakemap.replication.saving.ledger import Ledger
+from wakemap.replication.saving.placement import KEEPERS, VOTERS
+from wakemap.replication.state.registers import Summary, new_stream
+
+START_T = 1_767_600_000.0
+"""When an old fleet began. Its traffic goes on from `START_T` plus its age."""
+_GAP_S = 10
+"""At 20, tracks seem to wander, and bodies come out four times as large."""
+_BATCH_S = 60
+_LAST_S = 120
+_SOURCES = "model/learn/*.py", "model/publish/*.py", "model/learner.py", "model/settings/*.py"
+
+
+class Aged(NamedTuple):
+    """One sector's stream."""
+
+    batches: int
+    coarse: bytes
+    fine: bytes
+    learner: bytes
+
+
+def age(world: World, sectors: Sequence[int], age_s: int) -> dict[int, Aged]:
+    """On every core. The result is kept in the user's cache until the model's code changes."""
+    package = Path(model.__file__).parents[1]
+    code = [path.read_bytes() for pattern in _SOURCES for path in sorted(package.glob(pattern))]
+    given = world.kind, world.seed, world.area, len(world.sectors), [*sectors], age_s, code
+    cache = Path(os.environ.get("XDG_CACHE_HOME") or Path.home() / ".cache", "wakemap")
+    path = cache / f"aged-{blake2b(repr(given).encode(), digest_size=8).hexdigest()}.pickle"
+    if not path.exists():
+        cores = min(len(os.sched_getaffinity(0)), len(sectors))
+        with ProcessPoolExecutor(cores, SPAWN) as pool:
+            shares = pool.map(
+                partial(_age, world, age_s), (sectors[i::cores] for i in range(cores))
+            )
+            aged = {sector: its for share in shares for sector, its in share.items()}
+        cache.mkdir(parents=True, exist_ok=True)
+        (draft := path.with_suffix(f".{os.getpid()}")).write_bytes(pickle.dumps(aged))
+        draft.replace(path)
+    return pickle.loads(path.read_bytes())
+
+
+def _age(world: World, age_s: int, sectors: Sequence[int]) -> dict[int, Aged]:
+    last_s = max(age_s - _LAST_S, 0)
+    seconds = [*range(0, last_s, _GAP_S), *range(last_s, age_s)]
+    learners = defaultdict[int, model.Learner](model.Learner)
+    bodies = defaultdict[int, tuple[bytes, bytes]](lambda: (b"", b""))
+    waiting = defaultdict[int, list[Batch]](list)
+    for second, scans in zip(seconds, world.traffic(sectors, START_T, seconds), strict=True):
+        for sector, batch, _ in scans:
+            waiting[sector].append(batch)
+        while waiting and (second >= last_s or second % _BATCH_S < _GAP_S):
+            sector, batches = waiting.popitem()
+            fine = learners[sector].fold(batches[0] if second > last_s else _thinned(batches))
+            bodies[sector] = model.publish(bodies[sector][0], fine), fine
+    return {sector: Aged(age_s, *both, learners[sector].state()) for sector, both in bodies.items()}
+
+
+def _thinned(scans: list[Batch]) -> Batch:
+    """One row of each track from each scan."""
+    columns = defaultdict[str, list[Any]](list)
+    for scan in scans:
+        rows = slice(None) if scan.track is None else np.unique(scan.track, return_index=True)[1]
+        for name in ("t", "x", "y", "vx", "vy", "track"):
+            if (column := getattr(scan, name)) is not None:
+                columns[name].append(column[rows])
+    return Batch(**{name: np.concatenate(parts) for name, parts in columns.items()})
+
+
+def streams(aged: dict[int, Aged], places: Floats, random: Random) -> dict[int, Summary]:
+    """By craft. The nearest keep and vote for each."""
+    summaries = {}
+    for craft, row in enumerate(np.argsort(cdist(places, places)).tolist()):
+        if its := aged.get(craft):
+            keepers, voters = (tuple(sorted(row[1 : 1 + size])) for size in (KEEPERS, VOTERS))
+            summary = Summary.empty(new_stream(craft, random), Term(0, keepers, voters))
+            summaries[craft] = replace(summary.advanced(1, its.coarse, its.fine), n=its.batches)
+    return summaries
+
+
+def ledger(
+    craft: int, summaries: Iterable[Summary], codec: Codec, learner: bytes
+) -> dict[str, bytes]:
+    """The records of that craft, as the origin of one stream and a keeper of others."""
+    io = Effects(0.0, Random(0))
+    written = Ledger(provisioned(), io, codec)
+    for summary in summaries:
+        if craft in summary.keepers:
+            written.put_kept(summary.key, summary.epoch, summary)
+        elif craft == owner(summary.key):
+            written.put_own(summary)
+            written.put_floor(summary)
+            written.put_last(summary.key)
+            if learner:
+                log = BatchLog(summary.key, {}, io.write)
+                log.checkpoint(model.Learner.restore(learner), summary.exact or b"")
+    return provisioned() | (io.take_commit() or {})
+
+
+def install(folder: Path, aged: dict[int, Aged], places: Floats, seed: int) -> None:
+    """On the disks of a fleet that has never run. It then boots as after a power cut."""
+    authority = Authority(folder)
+    summaries = [*streams(aged, places, Random(seed)).values()]
+    bundle = Bundle.load(authority.bundle_folder(0))
+    codec = Codec(model.diff, model.patch, bundle.open_roster)
+    checkpoint = [codec.whole(summary.public()) for summary in summaries]
+    for craft in authority.serving():
+        with Store(authority.data_folder(craft), f"{bundle.fleet}/{craft}") as store:
+            store.commit(
+                ledger(craft, summaries, codec, aged[craft].learner if craft in aged else b"")
+            )
+            store.write_checkpoint(checkpoint)
