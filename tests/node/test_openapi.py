@@ -160,6 +160,10 @@ async def bad_calls(call):
     await call.expect(422, *PUT_BATCH, BATCH | {"vx": [np.nan]}, feed=feed)
 
 
+async def settling(call):
+    await call.expect(202, "POST", "/v1/settle")
+
+
 async def rosters(call):
     authority = Authority(call.fleet.folder)
     old = authority.signed_roster()
@@ -230,6 +234,8 @@ async def a_lost_disk_and_no_coastline(call):
                 await asyncio.sleep(0.1)
     assert (await call.expect(503, "GET", "/v1/status"))["waiting_for"]
     await call.expect(404, "GET", "/v1/coastline")
+    for method in ("GET", "POST"):
+        await call.expect(503, method, "/v1/settle")
 
 
 def test_the_document_is_valid_and_has_exactly_the_servers_routes():
@@ -250,6 +256,7 @@ def test_the_server_gives_every_documented_reply_and_no_other(tmp_path):
             for part in (
                 good_calls,
                 bad_calls,
+                settling,
                 rosters,
                 a_forgotten_feed,
                 a_craft_alone,

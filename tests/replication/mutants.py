@@ -406,8 +406,8 @@ MUTANTS = {
     ),
     "a keeper settles": Mutant(
         Settling.tick,
-        "if held:",
-        "if False:",
+        "if published and",
+        "if published and not as_keeper and",
         terms.test_a_keeper_settles_for_an_origin_that_is_gone,
     ),
     "a claim fetches the fine body": Mutant(

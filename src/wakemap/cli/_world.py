@@ -23,6 +23,7 @@ yes = click.option("--yes", is_flag=True, help="Do not ask if the fleet holds re
 def ask_first(folder: Path, agreed: bool) -> Oracle:
     """Simulated rows stay in the map. All that no simulation has noted in `folder` are real."""
     oracle, noted = asyncio.run(Oracle.of_fleet(Running.load(folder))), folder / _SIMULATED_FILE
+    oracle.may_hold_back = True  # It may have radios.
     simulated = sum(map(int, noted.read_text().split())) if noted.exists() else 0
     if (real := oracle.measurements - simulated) > 0 and not agreed:
         warning = f"This fleet holds {real:,} real measurements. Simulated ones would mix with them"

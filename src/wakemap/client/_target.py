@@ -2,7 +2,7 @@
 
 import asyncio
 import time
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Iterable, Mapping
 from contextlib import suppress
 from dataclasses import dataclass, field, replace
 from operator import attrgetter
@@ -78,6 +78,12 @@ class Target:
         data = None if body is None else encode(body)
         calls = [Endpoint(http, a, self.key).call(method, path, timeout_s, data) for a in self.apis]
         return dict(zip(self.craft, await asyncio.gather(*calls), strict=True))
+
+    async def order_settling(self, http: aiohttp.ClientSession, craft: Iterable[str]) -> None:
+        """Through the first of these that takes the order. It passes that on to all."""
+        for name in craft:
+            if (await self.endpoint(http, name).call("POST", "/v1/settle", 5)).status == 202:
+                return
 
     async def greet(
         self, http: aiohttp.ClientSession, patience_s: float

@@ -8,11 +8,12 @@ from collections.abc import Awaitable, Callable, Iterable, Mapping, Sequence
 from dataclasses import dataclass, field
 from typing import Any, Self
 
+import aiohttp
 import msgspec
 import numpy as np
 
-from wakemap.client import AsyncOperator, ClientError, session
-from wakemap.fleet import Running
+from wakemap.client import AsyncOperator, ClientError, Target, session
+from wakemap.fleet import Running, RunningCraft
 from wakemap.lab.sim import Outcome
 from wakemap.lab.sums import Expected
 from wakemap.model import Totals
@@ -22,6 +23,9 @@ Reply = dict[str, Any]
 TOLERANCE = 1e-6
 """Replicas' floats may differ by this much, relatively or absolutely."""
 SETTLED_WITHIN_S = 10.0
+AGREED_FOR_S = 33.0
+"""A fleet that may hold back is watched for so long after the last save, then told to settle."""
+ORDER_TAKES_S = 180.0
 _PROBE_POINTS = 200
 _READS_AT_ONCE = 32
 _MAX_PROBLEMS = 10
@@ -33,6 +37,8 @@ class Verdict:
     """Empty if all is well."""
     converged_s: float = math.inf
     """From the last save until all craft were seen to agree: an upper bound."""
+    settled_s: float | None = None
+    """From the order to settle, if it took one, until nothing was held back."""
     craft: int = 0
     patterns: int = 0
     candidates: int = 0
@@ -46,6 +52,10 @@ class Oracle:
         self.before = before or {"version": {}, "batches": 0, "measurements": 0}
         self.expected: Expected | None = None
         """The sums of the saved rows, where the caller has them."""
+        self.may_hold_back = False
+        """As on radios. The fleet is then told to settle once it has kept one digest."""
+        self._ordered_s: float | None = None
+        self._settled_s: float | None = None
         self.states: Counter[str] = Counter()
         self.batches: int = self.before["batches"]
         self.measurements: int = self.before["measurements"]
@@ -125,19 +135,24 @@ class Oracle:
             while True:
                 statuses = await _ask(operators, AsyncOperator.status)
                 problems = self._disagreements(statuses)
-                excused = len(craft) < len(running.craft) and (
-                    time.monotonic() - self._last_input_s > SETTLED_WITHIN_S
-                )
-                if not (problems or excused) and (
-                    held := statuses[craft[0].name].get("holding_back")
-                ):
+                status, now_s = statuses[craft[0].name], time.monotonic()
+                if not (problems or self._ordered_s) and status["digest"] != self._agreed[0]:
+                    self._agreed = status["digest"], now_s
+                held = not problems and status.get("holding_back")
+                if held and self.may_hold_back and timeout_s and not self._ordered_s:
+                    if now_s > self._last_input_s + AGREED_FOR_S:
+                        self._ordered_s, deadline_s = now_s, now_s + ORDER_TAKES_S
+                        await order_settling(http, running, craft)
+                    await asyncio.sleep(0.1)
+                    continue
+                if held and not (len(craft) < len(running.craft) and self._is_at_rest(now_s)):
                     problems = [f"{held} streams have not published all that they saved"]
-                if not problems or time.monotonic() > deadline_s:
+                if not problems or now_s > deadline_s:
                     break
                 await asyncio.sleep(0.1)
             if not problems:
-                if (digest := statuses[craft[0].name]["digest"]) != self._agreed[0]:
-                    self._agreed = digest, time.monotonic()
+                if self._ordered_s:
+                    verdict.settled_s = self._settled_s = self._settled_s or now_s - self._ordered_s
                 verdict.converged_s = max(0, self._agreed[1] - self._last_input_s)
                 if maps:
                     problems = await _compare_maps(operators, verdict)
@@ -145,6 +160,9 @@ class Oracle:
         if len(problems) > _MAX_PROBLEMS:
             verdict.problems.append(f"and {len(problems) - _MAX_PROBLEMS} more")
         return verdict
+
+    def _is_at_rest(self, now_s: float) -> bool:
+        return now_s - (self._ordered_s or self._last_input_s) > SETTLED_WITHIN_S
 
     def _disagreements(self, statuses: Mapping[str, Reply]) -> list[str]:
         problems = _errors(statuses)
@@ -160,6 +178,13 @@ class Oracle:
         for name, status in list(by_digest.values())[:_MAX_PROBLEMS]:
             problems += [f"{name} {problem}" for problem in self.miscounts(status)]
         return problems
+
+
+async def order_settling(
+    http: aiohttp.ClientSession, running: Running, craft: Iterable[RunningCraft]
+) -> None:
+    target = Target({member.name: member.api for member in craft}, running.sensor_key)
+    await target.order_settling(http, target.craft)
 
 
 def missums(expected: Expected, before: Reply | None, totals: Reply) -> list[str]:

@@ -172,6 +172,10 @@ class Craft:
     def show_vessels(self, vessels: frozenset[int] | None) -> None:
         self.members.show_vessels(vessels)
 
+    def settle(self) -> None:
+        """Has the whole fleet publish all that it holds back."""
+        self._settling.order()
+
     def tick(self) -> None:
         now, recovery = self.io.now, self._recovery
         if now >= self._chores_at:
@@ -288,6 +292,7 @@ class Craft:
         elif isinstance(register, Card):
             self.members.on_card(register)
             self._post.on_card(register)
+            self._settling.on_card(register)
             if register.key == self.me:
                 self._recovery.on_own_card(register)
         else:

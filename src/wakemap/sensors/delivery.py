@@ -239,6 +239,8 @@ class FileDelivery:
                     sending.cancel()
             if not (tally.waiting or tally.outcomes["invalid"] or tally.outcomes["unknown"]):
                 await replace(mark, saved=True).exchange(http, fleet)
+            if parcels:
+                await fleet.target.order_settling(http, fleet.reached)
 
     def _plan(
         self, ledger: Ledger, fleet: Fleet, reading: Reading, marked: Mask, tally: Tally

@@ -12,7 +12,7 @@ import numpy as np
 
 from wakemap.fleet import Running
 from wakemap.lab.air import Air
-from wakemap.lab.bench import operators, text
+from wakemap.lab.bench import ageing, operators, text
 from wakemap.lab.bench.cores import Cores
 from wakemap.lab.bench.events import Events
 from wakemap.lab.bench.figures import MB, Latency, Phase, Radio, Run, Usage
@@ -58,6 +58,7 @@ class Measurement:
     async def run(self, say: Callable[[str], None]) -> Run:
         subject, plan, running = self._subject, self._plan, self._subject.running
         self.oracle = oracle = Oracle() if plan.cold_start else await Oracle.of_fleet(running)
+        oracle.may_hold_back = bool(plan.range_km) or subject.fleet is None
         with contextlib.ExitStack() as stack:
             self._freshness = Freshness(
                 running, plan.survivors, plan.sampled, oracle.before["version"]
@@ -78,7 +79,8 @@ class Measurement:
             if born_s is not None:
                 self._meters.count_from(born_s)
                 lead_s = born_s - time.monotonic()
-            self._started_s = sim.start(after_s=lead_s).started_s
+            start_t = ageing.START_T + plan.age_s if plan.age_s else None
+            self._started_s = sim.start(lead_s, start_t).started_s
             for asker in askers:
                 asker.send(self._started_s)
             say(f"Sending {plan.total_s} s of traffic.")

@@ -41,6 +41,7 @@ def headline(report: Report) -> str:
     plan, run = report.plan, report.wakemap
     conditions = [
         f"{plan.craft} craft, world {plan.world} seed {plan.seed}, {plan.operators} operators",
+        *([f"{plan.age_h:g} hours old"] if plan.age_h else []),
         *([f"ramp {plan.ramp_s} s"] if plan.ramp_s else []),
         *([f"reach {plan.reach_km:g} km"] if plan.reach_km else []),
         *([f"range {plan.range_km:g} km, loss {plan.loss:.0%}"] if plan.range_km else []),
@@ -130,6 +131,7 @@ def _check(run: Run, problems: int) -> str:
         f"passed: {run.verdict.craft} craft agree within {run.verdict.converged_s:.1f} s on"
         f" {run.batches.get('saved', 0):,} batches, {run.measurements:,} measurements,"
         f" {run.verdict.patterns} patterns"
+        + (f"; settled {s:.1f} s after the order" if (s := run.verdict.settled_s) else "")
     )
 
 

@@ -20,6 +20,7 @@ MarkKind = Literal[
     "restart",  # These craft were started in a healthy fleet.
     "recover",  # Nothing now keeps these craft from saving and answering.
     "heal",  # These craft must catch up with all that was saved by now.
+    "order",  # The fleet was told to settle, so its digest may change again.
     "reunion",  # A heal just as the inputs stopped: these craft must become identical.
     "death",  # Until `until_s`, these craft went on beside one that had just died...
     "slow",  # ...or was slow.

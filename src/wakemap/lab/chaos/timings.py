@@ -64,8 +64,16 @@ def _until_last_refusal(history: History, mark: Mark) -> Waits:
 
 
 def until_identical(history: History, mark: Mark) -> Waits:
-    """Until each craft showed the digest that all end on. Quiet begins after the last save."""
-    digests = {answer.read.digest for answer in history.last_answers.values()}
+    """Until each craft showed the digest that all keep, up to the end or an order to settle.
+
+    Quiet begins after the last save.
+    """
+    until_s = min((order.at_s for order in history.marked("order")), default=inf)
+    answers = {
+        craft: [answer for answer in history.answers_at[craft] if answer.read.ended_s < until_s]
+        for craft in history.last_answers
+    }
+    digests = {its[-1].read.digest if its else None for its in answers.values()}
     since_s = mark.at_s
     if mark.kind == "quiet" and history.saves:
         since_s = max(since_s, history.saves[-1].saved_s)
@@ -73,7 +81,7 @@ def until_identical(history: History, mark: Mark) -> Waits:
     def wait_s(craft: str) -> float:
         seen_s = inf
         if len(digests) == 1 and craft in history.last_answers:
-            for answer in reversed(history.answers_at[craft]):
+            for answer in reversed(answers[craft]):
                 if answer.read.digest not in digests:
                     break
                 seen_s = min(seen_s, answer.read.ended_s)

@@ -23,7 +23,7 @@ from wakemap.lab.chaos.checker import CONVERGENCE_S, FINAL_CALLS, PROGRESS_S
 from wakemap.lab.chaos.readers import Readers, Reply
 from wakemap.lab.chaos.witness import Witness
 from wakemap.lab.chaos.writers import ExtraSensor, UnevenWorld
-from wakemap.lab.oracle import SETTLED_WITHIN_S
+from wakemap.lab.oracle import AGREED_FOR_S, SETTLED_WITHIN_S, order_settling
 from wakemap.lab.sim import Outcome, Pace, Simulation
 from wakemap.lab.sums import Expected
 from wakemap.lab.worker import background
@@ -166,6 +166,8 @@ class Trial:
         latest: dict[int, Reply] = {}
         polling = self.spawn(self.readers.poll(self.living, latest.__setitem__))
         await asyncio.gather(asyncio.to_thread(self.sim.wait), self.patiently(self._drain()))
+        if self.plan.range_km:
+            await self._order_settling(latest)
         await self.patiently(self._agree(latest), CONVERGENCE_S + PROGRESS_S)
         polling.cancel()
         await self.close()
@@ -175,6 +177,16 @@ class Trial:
         self.witness.add(
             record.Sums({k: np.array(v).tolist() for k, v in asdict(expected).items()})
         )
+
+    async def _order_settling(self, latest: dict[int, Reply]) -> None:
+        """On radios settling may wait. But first the craft must show that they keep one digest."""
+        until_s, running = self.witness.clock() + AGREED_FOR_S, self.witness.running
+        while self.witness.clock() < until_s:
+            await asyncio.sleep(0.2)
+            if all(c in latest and not latest[c]["holding_back"] for c in self.living):
+                return
+        self.witness.mark("order", self.living)
+        await order_settling(self._http, running, [running.craft[c] for c in self.living])
 
     async def _drain(self) -> None:
         for _, extra in self._extras:

@@ -168,7 +168,10 @@ class Fleet:
         return faults
 
     def settle(self, within_s: float = CONVERGE_S, finely: bool = False) -> None:
-        """`finely` also awaits all that the streams held back."""
+        """`finely` also awaits all that the streams held back. On radios that takes an order."""
+        if finely and self.network.in_range:
+            self.settle(within_s)
+            next(host for host in self.serving if host.craft).step(Craft.settle)
         if not self.clock.run_until(lambda: not self.unsettled(finely), within_s):
             raise Violation(f"no progress in {within_s:g} s: " + "; ".join(self.unsettled(finely)))
 

@@ -61,6 +61,18 @@ CALLS = {
         (SENSOR,),
         {201: ("A new feed.", shapes.Feed), 503: ("The craft cannot save now.", shapes.Unsaved)},
     ),
+    "POST /v1/settle": Call(
+        "settle",
+        "Have the whole fleet publish all that its quiet streams hold back",
+        (SENSOR,),
+        {202: ("The order is on its way.", dict), 503: ("The craft is not ready.", shapes.Error)},
+    ),
+    "GET /v1/settle": Call(
+        "holdingBack",
+        "How many streams are not settled",
+        (SENSOR, OPERATOR),
+        {200: ("The answer.", shapes.HeldBack), 503: ("The craft is catching up.", shapes.Behind)},
+    ),
     "PUT /v1/feeds/{feed}/batches/{number}": Call(
         "putBatch",
         "Save a feed's batch 1, 2, 3 and so on. Repeating a call counts nothing twice",

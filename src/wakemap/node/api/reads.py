@@ -157,6 +157,10 @@ class Reads:
             raise Refusal(503, "this craft does not answer reads; /v1/status says why") from None
         return reply(request, {"ready": True})
 
+    async def holding_back(self, request: web.Request) -> web.Response:
+        self._require_ready()
+        return reply(request, shapes.HeldBack(self._views.snapshot().holding_back))
+
     async def status(self, request: web.Request) -> web.Response:
         _query(request, inputs.Query)
         await self._admit(request)

@@ -73,6 +73,8 @@ def application(
         ("POST", "/v1/feeds", (SENSOR,), writes.open_feed),
         ("POST", "/v1/vessels", (SENSOR,), vessels.judge),
         ("POST", "/v1/files", (SENSOR,), Files(data).mark),
+        ("POST", "/v1/settle", (SENSOR,), writes.settle),
+        ("GET", "/v1/settle", (SENSOR, OPERATOR), reads.holding_back),
         ("GET", "/v1/area", (SENSOR, OPERATOR), writes.area),
         ("GET", "/v1/roster", (), rosters.keyed(rosters.get)),
         ("PUT", "/v1/roster", (), rosters.keyed(rosters.put)),

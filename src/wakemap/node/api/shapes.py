@@ -45,6 +45,10 @@ class Saved(Struct):
     token: str
 
 
+class HeldBack(Struct):
+    holding_back: Count
+
+
 class Feed(Struct):
     feed: str
 

@@ -44,6 +44,13 @@ class Writes:
     async def area(self, request: web.Request) -> web.Response:
         return reply(request, {"fleet": self._bundle.fleet, "area": self._bundle.area})
 
+    async def settle(self, request: web.Request) -> web.Response:
+        if not self._driver.craft.ready:
+            raise Refusal(503, "this craft is catching up, or retired; use another")
+        with self._driver as craft:
+            craft.settle()
+        return reply(request, {}, 202)
+
     async def open_feed(self, request: web.Request) -> web.Response:
         feed: FeedId | None = await self._ask(Craft.open_feed)
         if feed is not None:

@@ -4,39 +4,104 @@ Gossip carries a coarse body, which lags behind the fine one that the origin and
 *Settling* replaces the coarse body by the fine one. It needs no agreement: the summary is already
 published, and whoever holds its fine body gets the same bytes. The origin does it first, and the
 keepers a little later, in case that it is gone.
+
+On direct links a stream settles after a few quiet seconds. On radios a whole fleet's settling would
+outlast the 30 s in which craft must agree. There a stream settles only:
+
+1. at its turn, on a clock that runs only while some stream's batches flow;
+2. just after the fleet's last batch, if all streams like it would fit in a few seconds;
+3. by an order, on any craft's card.
 """
 
+from dataclasses import dataclass
 from math import inf
+from random import Random
 
 from wakemap.replication.part import Part, Shared
-from wakemap.replication.state.registers import Summary, Version
+from wakemap.replication.state.registers import Card, Order, Summary
 
 QUIET_S = 6.0
 """Longer than a radar's scan, so that a working sensor never causes it."""
 _KEEPERS_WAIT_S = 1.5
+_PACE_BYTES_S = 400
+"""Of all streams together. The busiest channel carries each byte five times: 16 kbit/s."""
+_TURNS_S = 40.0, 440.0
+"""The first and the last. With two longest gaps, they fit the ten minutes that are promised."""
+_LONGEST_GAP_S = 60.0
+"""Between batches that flow. A keeper's turn comes this much later."""
+_LULL_S = 10.0, 13.0
+_LULL_BYTES = 30_000
+_AGREEING_S = 30.0
+_ORDER_SHOWN_S = 60.0
+_ORDER_SLACK_S = 2.0
+"""A keeper may hear of an order before it hears that the last batch was published."""
+
+
+@dataclass(slots=True)
+class _Quiet:
+    """Since when this craft has held a batch. A tail may be old by the time it is published."""
+
+    since: float
+    flowed_s: float
+    size: int | None = None
+    turn_s: float = inf
 
 
 class Settling(Part):
     def __init__(self, shared: Shared) -> None:
         super().__init__(shared)
-        self._held_since: dict[int, tuple[Version, float]] = {}
-        """A tail may have been quiet for long by the time that it is published."""
+        self._quiet: dict[tuple[int, int], _Quiet] = {}
+        """By stream and count."""
+        self._flowed_s = 0.0
+        self._batch_at = shared.io.now
+        self._orders: dict[int, Order | None] = {}
+        """By craft, the last seen on its card."""
+        self._ordered_at = self._shown_at = -inf
+
+    def order(self) -> None:
+        self._ordered_at = self._shown_at = self._io.now
+        self._members.pin(self, [Order(self._io.random.getrandbits(32))])
+
+    def on_card(self, card: Card) -> None:
+        """An order on a card that is new here may be of any age."""
+        order = next((note for note in card.presence.notes if isinstance(note, Order)), None)
+        if order and order != self._orders.get(card.key, order):
+            self._ordered_at = self._io.now
+        self._orders[card.key] = order
 
     def tick(self) -> None:
-        for summary in (*self._ledger.own.values(), *self._ledger.floors.values()):
-            if summary:
-                self._settle(summary, QUIET_S)
-        for _, held in self._ledger.kept.values():
-            if held:
-                if self._held_since.get(held.key, (None,))[0] != held.version:
-                    self._held_since[held.key] = held.version, self._io.now
-                self._settle(held, QUIET_S + _KEEPERS_WAIT_S, self._held_since[held.key][1])
+        if self._io.now - self._shown_at > _ORDER_SHOWN_S:
+            self._members.pin(self, [])
+        if (batch_at := self._replica.stepped_at) > self._batch_at:
+            self._flowed_s += min(batch_at - self._batch_at, _LONGEST_GAP_S)
+            self._batch_at = batch_at
+        ledger, before, self._quiet = self._ledger, self._quiet, {}
+        own = [(summary, False) for summary in (*ledger.own.values(), *ledger.floors.values())]
+        for summary, as_keeper in (*own, *((held, True) for _, held in ledger.kept.values())):
+            if not summary or not summary.n or summary.exact is None:
+                continue
+            entry = self._replica.entries.get(summary.key)
+            if entry and (entry.epoch, entry.mark) > (summary.epoch, 2 * summary.n):
+                continue
+            batch = summary.key, summary.n
+            quiet = self._quiet[batch] = before.get(batch) or _Quiet(self._io.now, self._flowed_s)
+            published = self._replica.version(summary.key) == summary.version
+            if published and self._is_due(summary, quiet, as_keeper):
+                self._replica.offer(summary.settle())
 
-    def _settle(self, summary: Summary, quiet_s: float, held_since: float = inf) -> None:
-        entry = self._replica.entries.get(summary.key)
-        if entry is None or entry.register.settled or entry.register.version != summary.version:
-            return
-        quiet_since = entry.came_at if entry.advanced_at is None else entry.advanced_at
-        quiet_since = min(quiet_since, held_since)
-        if summary.n and summary.exact is not None and self._io.now - quiet_since > quiet_s:
-            self._replica.offer(summary.settle())
+    def _is_due(self, summary: Summary, quiet: _Quiet, as_keeper: bool) -> bool:
+        now = self._io.now - _KEEPERS_WAIT_S * as_keeper
+        if quiet.since < self._ordered_at + _ORDER_SLACK_S:
+            return now > max(quiet.since + _ORDER_SLACK_S, self._ordered_at)
+        if now - quiet.since <= QUIET_S or not self._post.short_range:
+            return now - quiet.since > QUIET_S
+        if quiet.size is None:
+            step = self._codec.diff(summary.body, summary.exact or b"")
+            quiet.size = len(step) * len(self._replica.summaries)
+            spread_s = min(quiet.size / _PACE_BYTES_S, _TURNS_S[1] - _TURNS_S[0])
+            quiet.turn_s = _TURNS_S[0] + Random(summary.key).random() * spread_s
+        return self._flowed_s - quiet.flowed_s > quiet.turn_s + _LONGEST_GAP_S * as_keeper or (
+            _LULL_S[0] < now - self._batch_at < _LULL_S[1]
+            and quiet.size <= _LULL_BYTES
+            and now - self._replica.leapt_at > _AGREEING_S
+        )

@@ -285,7 +285,13 @@ class Asking(_Note, frozen=True, tag=6):
     """None is every craft."""
 
 
-Pinned = Asking | Reply
+class Order(_Note, frozen=True, tag=15):
+    """To every craft: settle all streams now."""
+
+    nonce: Serial
+
+
+Pinned = Asking | Reply | Order
 
 
 class Presence(Struct, frozen=True, array_like=True):

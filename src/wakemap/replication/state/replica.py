@@ -81,6 +81,8 @@ class Replica:
         """By slot."""
         self.heard_at = array("d")
         """By craft, up to the last that has a register: when its card or count last changed."""
+        self.stepped_at = self.leapt_at = -inf
+        """When any stream's count last rose by a step, and by more than steps could tell."""
         self.advanced: set[int] = set()
         """Streams that changed since the driver last emptied this."""
         self.on_change: Callable[[Register], None] = lambda register: None
@@ -153,6 +155,10 @@ class Replica:
             entry.log.append((entry.epoch, entry.mark, step))
         if register.n > entry.mark >> 1:  # Settling is no sign of life: a keeper may have done it.
             entry.advanced_at = self.heard_at[entry.craft] = self._io.now
+            if entry.is_stream and step is None:
+                self.leapt_at = self._io.now
+            elif entry.is_stream:
+                self.stepped_at = self._io.now
         entry.register, entry.packed = register, None
         entry.epoch = self.epochs[entry.slot] = register.epoch
         entry.mark = self.marks[entry.slot] = register.mark

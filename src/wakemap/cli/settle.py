@@ -1,0 +1,55 @@
+"""`wakemap settle`: has every stream publish what it holds back."""
+
+import asyncio
+import time
+
+import click
+
+from wakemap.cli import _ask
+from wakemap.client import ClientError, Unavailable, session
+
+_ORDER_EVERY_S = 20.0
+"""The craft that took an order may have gone off before it could pass that on."""
+
+
+@click.command()
+@_ask.options("sensor")
+@click.option(
+    "--patience",
+    "patience_s",
+    type=click.FloatRange(0, min_open=True),
+    default=120,
+    show_default=True,
+    metavar="SECONDS",
+    help="Give up after this long without progress.",
+)
+def command(target: _ask.Target, patience_s: float) -> None:
+    """Have every stream publish all that it has saved, and wait until it has.
+
+    On radios, a fleet otherwise leaves that until batches flow again.
+    """
+    count = asyncio.run(_settle(target, patience_s))
+    click.echo(f"Nothing is held back at the {count} craft that answer.")
+
+
+async def _settle(target: _ask.Target, patience_s: float) -> int:
+    async with session(target.ca) as http:
+        least, moved_s, ordered_s = None, time.monotonic(), -_ORDER_EVERY_S
+        while time.monotonic() - moved_s < patience_s:
+            polled = await target.poll(http, "/v1/settle", 5)
+            held = {name: a.reply["holding_back"] for name, a in polled.items() if a.status == 200}
+            if not held:
+                failed = max(polled.values(), key=lambda attempt: attempt.status)
+                raise ClientError(failed.error, failed.status, failed.reply)
+            if not any(held.values()):
+                return len(held)
+            if least is None or sum(held.values()) < least:
+                least, moved_s = sum(held.values()), time.monotonic()
+            if time.monotonic() - ordered_s > _ORDER_EVERY_S:
+                ordered_s = time.monotonic()
+                await target.order_settling(http, [name for name in held if held[name]])
+            await asyncio.sleep(0.5)
+    raise Unavailable(
+        f"{max(held.values())} streams still hold back: their sensors go on sending,"
+        " or their craft and its keepers are all off"
+    )

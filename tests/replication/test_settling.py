@@ -1,0 +1,66 @@
+"""On radios, agreement comes before settling."""
+
+import pytest
+from replication.test_broadcast import chain
+from replication.test_fleet_life import load
+
+from wakemap.replication import Craft
+from wakemap.replication.saving import settling
+
+
+def held_back(host):
+    return sum(not summary.settled for summary in host.craft.replica.summaries.values())
+
+
+@pytest.fixture
+def large(monkeypatch):
+    """Seven craft, with as much to settle as a fleet of hundreds."""
+    monkeypatch.setattr(settling, "_LULL_BYTES", 1)
+    monkeypatch.setattr(settling, "_PACE_BYTES_S", 0.01)
+    return chain(7)
+
+
+def test_a_small_fleet_settles_by_itself_well_inside_the_30_s():
+    fleet = chain(7)
+    fleet.clock.run(15)
+    assert not fleet.unsettled(finely=True)
+
+
+def test_sensors_that_send_every_eight_seconds_are_never_settled():
+    fleet = chain(7)
+    for _ in range(8):
+        load(fleet, 1)
+        fleet.clock.run(7)
+        assert {held_back(host) for host in fleet.hosts} == {7}
+
+
+def test_a_large_fleet_keeps_its_summaries_until_an_order(large):
+    summaries = dict(large.hosts[3].craft.replica.summaries)
+    large.clock.run(120)
+    assert all(host.craft.replica.summaries == summaries for host in large.hosts)
+    large.hosts[0].crash()
+    large.hosts[6].step(Craft.settle)
+    large.clock.run(6)
+    assert not large.unsettled(finely=True)
+
+
+def test_an_old_order_does_nothing_to_later_batches_or_after_a_boot(large):
+    large.hosts[6].step(Craft.settle)
+    large.clock.run(5)
+    large.hosts[6].crash()
+    load(large, 2, large.hosts[:6])
+    for host in large.hosts[:6]:
+        host.write_checkpoint()
+        large.restart(host)
+    large.clock.run(30)
+    assert held_back(large.hosts[0]) == 6
+
+
+def test_one_slow_sensor_has_all_settled_within_ten_minutes_and_a_few_at_a_time(large):
+    large.hosts[0].crash()
+    counts = []
+    for _ in range(12):
+        load(large, 1, large.hosts[6:])
+        large.clock.run(48)
+        counts.append(held_back(large.hosts[3]))
+    assert counts[-1] <= 1 < counts[3]
