@@ -19,6 +19,8 @@ class Stream:
 
     def __init__(self, body=b""):
         self.statistics, self.body, self.coarse = Statistics(body), body, body
+        if body:
+            self.statistics.absorb(body, np.arange(bodies.MAX_COMPONENTS))
 
     def fold(self, rows, component=FIRST, seconds=2.0):
         ids = np.broadcast_to(component, len(rows)).astype(np.int64)

@@ -55,6 +55,7 @@ def any_body(draw):
         place = st.integers(0, 2 ** (15 - level) - 1)
         address = (draw(st.sampled_from(ids)), level, draw(place), draw(place))
         limits = zip(rounding.LEAST.tolist(), rounding.MOST.tolist(), strict=True)
+        limits = [*limits, *[(-rounding.MOST_REMAINDER, rounding.MOST_REMAINDER)] * 3]
         rows[address] = [*address[::-1], *(draw(within(*pair)) for pair in limits)]
     table = np.array([rows[key] for key in sorted(rows)], np.int16).reshape(-1, rounding.COLUMNS)
     head = codec.guess(b"", records["count"].sum(), draw(within(1, 2**40)), draw(within(0, 2**40)))

@@ -1,5 +1,8 @@
 """A learner's state is exact, and a body alone is enough to go on from."""
 
+import os
+
+import learner_fuzz
 import msgspec
 import numpy as np
 import pytest
@@ -9,6 +12,7 @@ from wakemap import model
 from wakemap.batch import Batch
 from wakemap.model.learn import tracks
 from wakemap.model.publish import body as bodies
+from wakemap.model.publish import statistics
 
 
 def story(named):
@@ -78,3 +82,76 @@ def test_a_discard_counts_all_earlier_rows_as_other_and_learning_starts_afresh()
     assert fleet_map.resolve(old.id) is None
     assert rows <= fleet_map.other == model.measurements(body) - new.measurements < rows + 200
     assert bodies.read(body).cells.mean[:, 3].min() > 4
+
+
+def passing(number, vessels, speed=4.0, y=31_000.0):
+    """Whole tracks of 20 rows that are 1 s apart, so that each row weighs exactly 1 s."""
+    vessel, second = np.divmod(np.arange(20 * vessels), 20)
+    x, one = 1200 + speed * second, np.ones(len(second))
+    t = START_T + 30.0 * number + second
+    return Batch(t, x, y + vessel, speed * one, 0 * one, 10 * number + vessel)
+
+
+def resumed(learner, body, batch):
+    learner = model.Learner.resume(body)
+    return learner, learner.fold(batch)
+
+
+def absorbed_by_a_young_one(learner, body, batch):
+    learner = model.Learner()
+    learner.fold(batch)
+    return learner, learner.absorb(body)
+
+
+def absorbing_a_young_one(learner, body, batch):
+    return learner, learner.absorb(model.Learner().fold(batch))
+
+
+@pytest.mark.parametrize("step", [resumed, absorbed_by_a_young_one, absorbing_a_young_one])
+def test_rows_far_below_a_step_of_rounding_add_up_through_any_number_of_breaks(step):
+    learner, breaks = model.Learner(), 1000 if os.environ.get("CI") else 150
+    for number in range(100):
+        body = learner.fold(passing(number, 10), model.Hint(adopted=((2, 77),)))
+    (before,), since_t = bodies.components(body)[2:], bodies.header(body)["since_t"]
+    for number in range(100, 100 + breaks):
+        learner, body = step(learner, body, passing(number, 1, speed=4.25))
+    rows = 20 * np.array([1000, breaks])
+    seconds, east_m, _ = model.totals(body).cells
+    assert model.measurements(body) == rows.sum()
+    assert seconds == pytest.approx(rows.sum(), rel=0.011)
+    assert east_m / seconds == pytest.approx(rows @ [4, 4.25] / rows.sum(), abs=1 / 128)
+    pieces = bodies.components(body)[2:]
+    assert len(pieces) <= 3
+    after = pieces[pieces["count"].argmax()]
+    assert (after["adopted"], after["first_t"]) == (77, before["first_t"])
+    assert bodies.tag(after).startswith(bodies.tag(before)[:10])
+    assert bodies.header(body)["since_t"] == since_t
+
+
+def test_an_absorbed_stream_gives_the_map_of_both_and_a_discarded_one_is_only_counted():
+    both, own = lane((1, 8), (19, 9)), lane((5, 1), (6, 19))
+    old = Fleet(1).watch([both, own], range(60)).bodies["craft-0"]
+    fleet = Fleet(1).watch([both], range(60, 120))
+    young, state = fleet.bodies["craft-0"], fleet.learners["craft-0"].state()
+    apart = fuse({"craft-0": old, "craft-1": young}).during("all")
+    body = model.Learner.restore(state).absorb(old)
+    assert body == fleet.learners["craft-0"].absorb(old)
+    together = fuse({"craft-0": body}).during("all")
+    assert len(together.patterns) == 2
+    assert sorted(p.measurements for p in together.patterns) == sorted(
+        p.measurements for p in apart.patterns
+    )
+    body = model.Learner().absorb(old, model.Hint(generation=1))
+    assert (len(bodies.read(body).cells), model.measurements(body)) == (0, model.measurements(old))
+
+
+def test_atoms_can_move_after_their_neighbours_leaves_were_pooled(monkeypatch):
+    monkeypatch.setattr(statistics, "MAX_LEAVES", 100)
+    stream = learner_fuzz.Stream()
+    for batch, hint in story(named=True):
+        stream.fold(batch, hint)
+
+
+@pytest.mark.parametrize("seed", range(12 if os.environ.get("CI") else 3))
+def test_no_life_of_valid_batches_breaks_the_learner(seed):
+    assert model.measurements(learner_fuzz.live(seed, 120).fine) >= 120

@@ -7,7 +7,6 @@ from wakemap import model
 from wakemap.model.learn import moments
 from wakemap.model.publish import body as bodies
 from wakemap.model.publish import tree
-from wakemap.model.publish.statistics import Statistics
 
 
 def one_row(x, y, vx, vy):
@@ -115,12 +114,11 @@ def test_rows_from_everywhere_stay_within_the_limits(monkeypatch):
 def test_resuming_changes_no_cell_and_keeps_the_moments():
     stream = Stream()
     stream.fold_all(sail(0, 30, 200))
-    resumed = Statistics(stream.body)
-    resumed.add(np.array([FIRST]), np.array([0]), np.zeros((1, moments.CELL_SUMS)))
+    resumed = Stream(stream.body).statistics
     assert bodies.read(resumed.publish()).cell_bytes == bodies.read(stream.body).cell_bytes
     cells = stream.cells
     published = moments.gaussian_sums(cells.seconds, cells.mean, cells.cov).sum(axis=0)
-    held = resumed.cells(FIRST)[1].sum(axis=0)
+    held = resumed.cells(FIRST)[1].sum(axis=0)[: moments.ROUNDED]
     np.testing.assert_allclose(held, [*published, *cells.runs.sum(axis=0)], rtol=1e-9, atol=1e-6)
 
 

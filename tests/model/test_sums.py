@@ -3,6 +3,7 @@
 from itertools import islice
 
 import pytest
+from cell_traffic import Stream
 
 from wakemap import model
 from wakemap.area import Area
@@ -76,7 +77,7 @@ def test_velocities_are_held_as_well_as_weights(monkeypatch):
 
 
 def test_a_batch_that_is_counted_but_never_weighed_is_refused():
-    statistics = Statistics(model.Learner().fold(traffic("mixed", 1)[0]))
+    statistics = Stream(model.Learner().fold(traffic("mixed", 1)[0])).statistics
     next(iter(statistics.components.values())).count += 1
     with pytest.raises(ValueError, match="add up"):
         statistics.publish()

@@ -6,6 +6,22 @@ cdef enum:
 cdef int edited[CELLS]
 
 
+cdef inline int64_t last_value(Cell* cell) noexcept:
+    """That value is one bit. Above it goes the number of high bits that the remainders use."""
+    cdef int used = cell.remainder[0] | cell.remainder[1] | cell.remainder[2]
+    return cell.value[VALUES - 1] + 2 * (16 - bit_length(used & -used) if used else 0)
+
+
+cdef void walk_remainders(Coder* c, int model, Cell* cell, Cell* goal) noexcept:
+    cdef int64_t value = within(c, near(c, model, last_value(cell), last_value(goal)), 0, 31)
+    cdef int bits = value >> 1, shift = 15 - bits
+    cell.value[VALUES - 1] = value & 1
+    for k in range(REMAINDERS):
+        value = cell.remainder[k] >> shift
+        value = near(c, M_COUNT + bits // 2, value, goal.remainder[k] >> shift) if bits else 0
+        cell.remainder[k] = within(c, value, -0x4000 >> shift, 0x4000 >> shift) * (1 << shift)
+
+
 cdef int walk_values(Coder* c, Rules* rules, int kind, int last, Cell* cell, Cell* goal) noexcept:
     """Moves a cell from its guess to the goal, in the coarsest grain that the goal allows."""
     cdef int grain = GRAINS - 1, k = 0, shift
@@ -18,12 +34,13 @@ cdef int walk_values(Coder* c, Rules* rules, int kind, int last, Cell* cell, Cel
     while k < GRAINS - 1 and bit(c, M_GRAIN + 3 * last + kind, k, grain > k):
         k += 1
     grain = k
-    for k in range(VALUES):
+    for k in range(VALUES - 1):
         shift = rules.shift[grain][k]
         value = cell.value[k] + (1 << shift >> 1) >> shift
         value = near(c, M_VALUE + (3 * grain + kind) * VALUES + k, value, goal.value[k] >> shift)
         value = within(c, value, -0x8000, 0x7FFF) * (1 << shift)
         cell.value[k] = within(c, value, rules.value[0][k], rules.value[1][k])
+    walk_remainders(c, M_VALUE + (3 * grain + kind + 1) * VALUES - 1, cell, goal)
     return grain
 
 

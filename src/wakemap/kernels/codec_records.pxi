@@ -1,7 +1,7 @@
 # The records of a body as `model/publish/body.py` lays them out, and the models that code them.
 
 cdef enum:
-    FORMAT = 2
+    FORMAT = 3
     COMPONENTS = 255
     CELLS = 4096
     DEPTH = 15
@@ -11,6 +11,7 @@ cdef enum:
     FIELDS = 11  # Of a component: first those of its life, from PULSE on those of its pulse.
     PULSE = 5
     VALUES = 18  # Of a cell.
+    REMAINDERS = 3
     GRAINS = 8
     SCALES = 16
 
@@ -50,6 +51,7 @@ cdef struct Component:
 cdef struct Cell:
     int16_t column, row, level, component
     int16_t value[VALUES]
+    int16_t remainder[REMAINDERS]
 
 cdef struct Body:
     Header* header

@@ -13,16 +13,18 @@ import numpy as np
 
 from wakemap.batch import Batch
 from wakemap.model import arrays
-from wakemap.model.learn import paths, stamps
+from wakemap.model.learn import moments, paths, stamps
 from wakemap.model.learn.mixture import MAX_TABLES, Mixture
-from wakemap.model.learn.moments import SUMS, Ints
+from wakemap.model.learn.moments import Ints
+from wakemap.model.learn.seating import Seating
 from wakemap.model.learn.tracks import Tracks
+from wakemap.model.publish import body as bodies
 from wakemap.model.publish.body import NOISE_STEP_M_S, REST, STRAY
 from wakemap.model.publish.statistics import Component, Statistics
 
 FIRST_PIECE = 2
 """The component of table 0. Those below it are STRAY and REST."""
-STATE_FORMAT = 1
+STATE_FORMAT = 2
 NAMED_VESSELS = 2
 _RECOUNTING_BATCHES = 64
 _COMPONENTS = FIRST_PIECE + MAX_TABLES
@@ -80,16 +82,24 @@ class Learner:
     def resume(cls, fine: bytes) -> Self:
         """Goes on from a body alone. Its pieces are settled as they stand; no track is known."""
         learner = cls()
-        learner._statistics = statistics = Statistics(fine)
-        tables = np.zeros((MAX_TABLES, SUMS))
-        for key, component in statistics.components.items():
-            sums = statistics.cells(key)[1][:, :SUMS].sum(axis=0)
-            if key >= FIRST_PIECE and sums[0] > 0:
-                tables[key - FIRST_PIECE] = sums * max(component.vessels, 1) / sums[0]
-            learner._memory.settled_vessels[key] = component.vessels
-        learner._memory.mixture.resume(tables)
-        learner._memory.recounting = _RECOUNTING_BATCHES if fine else 0
+        if fine:
+            learner._statistics, learner._memory.recounting = Statistics(fine), _RECOUNTING_BATCHES
+            learner._take(fine)
         return learner
+
+    def absorb(self, fine: bytes, hint: Hint = Hint()) -> bytes:  # noqa: B008
+        """Adds a finished stream of the same craft, and returns the new fine body.
+
+        Its pieces join those here that they fit. If it was discarded, it is only counted.
+        """
+        self._heed(hint)
+        if fine:
+            self._take(fine)
+        return self._statistics.publish(self._movable)
+
+    def succeed(self, other: "Learner") -> None:
+        """Goes on in another's stream, so that rows weigh the time since that one saw their track."""
+        self._statistics.weigh_as(other._statistics)
 
     def fold(self, batch: Batch, hint: Hint = Hint()) -> bytes:  # noqa: B008
         """Counts a batch, and returns the new fine body."""
@@ -111,7 +121,34 @@ class Learner:
         self._settle()
         if changed or not memory.unswept:
             self._describe(max(hint.stamp, stamps.at(t)))
-        return statistics.publish()
+        return statistics.publish(self._movable)
+
+    def _take(self, fine: bytes) -> None:
+        self._heed(Hint(generation=bodies.generation(fine)))
+        homes, memory, summary = np.full(_COMPONENTS, REST), self._memory, bodies.read(fine)
+        if bodies.generation(fine) == self._statistics.generation:
+            cells, records = summary.cells, summary.components
+            sums = moments.gaussian_sums(cells.seconds, cells.mean, cells.cov)
+            sums = moments.totals(sums, cells.component, _COMPONENTS)[records["id"]]
+            pieces = (records["id"] >= FIRST_PIECE) & (sums[:, 0] > 0)
+            ids, vessels, sums = records["id"][pieces], records["vessels"][pieces], sums[pieces]
+            tables = np.c_[sums, sums[:, 0]] * (np.maximum(vessels, 1) / sums[:, 0])[:, None]
+            seating = self._seating(np.flatnonzero(memory.tracks.atoms["component"] >= FIRST_PIECE))
+            seats = memory.mixture.absorb(seating, tables, ids - FIRST_PIECE)
+            homes[STRAY], homes[ids] = STRAY, np.where(seats >= 0, seats + FIRST_PIECE, STRAY)
+            np.add.at(memory.settled_vessels, homes[ids], vessels)
+        self._statistics.absorb(fine, homes)
+
+    def _movable(self) -> paths.Entries:
+        filed = self._memory.tracks.atoms["component"]
+        atom, leaves, sums = self._memory.trails.of(np.ones(len(filed), bool))
+        return filed[atom], leaves, sums
+
+    def _seating(self, which: Ints) -> Seating:
+        tracks = self._memory.tracks
+        seats = np.maximum(tracks.atoms["component"][which] - FIRST_PIECE, -1)
+        vessels = tracks.are_vessels()[which]
+        return self._memory.mixture.seating(tracks.segments(which), vessels, seats)
 
     def _heed(self, hint: Hint) -> None:
         if hint.generation > self._statistics.generation:
@@ -138,8 +175,7 @@ class Learner:
         sweep = memory.unswept >= mixture.patience or memory.news > max(3, len(which) / 10)
         if not len(which) or not (sweep or len(fresh)):
             return home, []
-        seats = np.maximum(filed[which] - FIRST_PIECE, -1)
-        seating = mixture.seating(tracks.segments(which), vessels[which], seats)
+        seating = self._seating(which)
         mixture.seat(seating, fresh)
         splits = []
         if sweep:
@@ -152,14 +188,12 @@ class Learner:
                 memory.unswept, memory.news = 0, 2 * (len(halves) + len(merges))
             for table in mixture.make_room(seating):
                 self._merge(table + FIRST_PIECE, REST)
-        home[which] = np.where(seats >= 0, seats + FIRST_PIECE, STRAY)
+        home[which] = np.where(seating.seats >= 0, seating.seats + FIRST_PIECE, STRAY)
         return home, splits
 
     def _merge(self, source: int, target: int) -> None:
         components, vessels = self._statistics.components, self._memory.settled_vessels
         if source in components:
-            if target >= FIRST_PIECE:
-                _inherit(components.setdefault(target, Component()), components[source])
             self._statistics.merge(source, target)
             filed = self._memory.tracks.atoms["component"]
             filed[filed == source] = target
@@ -188,7 +222,7 @@ class Learner:
             for key in [key for key, component in components.items() if not component.count]:
                 heir = int(np.bincount(home[moved & (filed == key)]).argmax())
                 if heir >= FIRST_PIECE and heir in components:
-                    _inherit(components[heir], components[key])
+                    components[heir].inherit(components[key])
                 statistics.remove(key)
                 self._memory.settled_vessels[key] = 0
         return bool(((filed != home) & (np.maximum(filed, home) >= FIRST_PIECE)).any())
@@ -232,9 +266,3 @@ class Learner:
             component.vessels = steps[key] if key >= FIRST_PIECE else 0
             if not component.tag and component.vessels >= NAMED_VESSELS:
                 component.tag = memory.stamp = stamps.after(memory.stamp, stamp)
-
-
-def _inherit(heir: Component, gone: Component) -> None:
-    heir.tag = stamps.inherit(heir.tag, gone.tag)
-    if gone.adopted and (not heir.adopted or gone.count > heir.count):
-        heir.adopted = gone.adopted

@@ -116,6 +116,9 @@ def adoption_is_due(stream: str, body: bytes, before_t: float, t: float, streams
 
 @lru_cache(maxsize=4096)
 def _hashed(stamp: bytes, stream: str) -> int:
+    """A stream with a round hands its pieces on to the next, so only its craft's name counts."""
+    craft, _, own = stream.rpartition("-")
+    stream = craft if "." in own else stream
     return int.from_bytes(hashlib.blake2s(stamp + stream.encode(), digest_size=_ID_BYTES).digest())
 
 

@@ -40,14 +40,22 @@ class Mixture(msgspec.Struct):
         """Batches from one sweep to the next."""
         return min(4 + self.turn // 2, settings.SWEEP_EVERY)
 
-    def resume(self, tables: Floats) -> None:
-        """Settles these (MAX_TABLES, 15) moments, and fits the base measure to them."""
-        self.settled[:, :POPULARITY] = tables
-        self.age = self.used[:, 1] = float(tables[:, 0].sum())
-        if len(held := self.settled[tables[:, 0] > 0]):
-            self.prior.cover(held / held[:, :1])
+    def absorb(self, seating: Seating, guests: Floats, wanted: Ints) -> Ints:
+        """Settles the tables of another mixture. Returns their seats: with a table that fits, or
+        else at a free one, the `wanted` one first. The smallest get -1 if none is left."""
+        seats, occupied = seating.hosts(_tempered(guests)), seating.occupied
+        at_home = (seats < 0) & ~np.isin(wanted, occupied)
+        seats[at_home] = wanted[at_home]
+        free = np.setdiff1d(np.arange(MAX_TABLES), np.r_[occupied, seats])
+        waiting = np.flatnonzero(seats < 0)
+        waiting = waiting[np.argsort(-guests[waiting, 0], kind="stable")][: len(free)]
+        seats[waiting] = free[: len(waiting)]
+        self.settle(guests, seats)
+        if len(guests) and not len(occupied):
+            self.prior.cover(guests / guests[:, :1])
             for _ in range(_RESUME_STEPS):
-                self.prior.learn(_tempered(held))
+                self.prior.learn(_tempered(guests))
+        return seats
 
     def seating(self, atoms: Floats, vessels: NDArray[np.bool_], seats: Ints) -> Seating:
         """n_k = n WINDOW / (WINDOW + atoms settled anywhere since k began), plus k's `atoms`."""
@@ -88,7 +96,7 @@ class Mixture(msgspec.Struct):
         """Fixes atoms at their tables for good."""
         added = totals(atoms, seats, MAX_TABLES)
         self.used[self.settled[:, 0] == 0] = self.age
-        self.age += len(atoms)
+        self.age += float(atoms[:, 0].sum())
         self.used[added[:, 0] > 0, 1] = self.age
         self.settled += added
 

@@ -15,7 +15,9 @@ Ints = NDArray[np.int64]
 SUMS = 15
 RUN_SUMS = slice(SUMS, SUMS + 2)
 """Two more columns that leaves and cells have: see `tracks`."""
-CELL_SUMS = RUN_SUMS.stop
+ROUNDED = RUN_SUMS.stop
+"""And a last: how much of w was taken over from a body, and so has been rounded before."""
+CELL_SUMS = ROUNDED + 1
 LEAF_M = 128.0
 DEPTH = 15
 """A cell of level k is 2**k leaves wide. The one cell of level DEPTH covers everything."""

@@ -9,7 +9,7 @@ from wakemap.model.learn import moments
 from wakemap.model.learn.moments import Ints
 
 MAX_ENTRIES = 4000
-"""They are most of a learner's state, at 144 B each."""
+"""They are most of a learner's state, at 152 B each."""
 _WAITING = 13
 _ATOM_SHIFT = 2 * moments.DEPTH
 
@@ -21,8 +21,12 @@ def entries(atom: Ints, z: Floats, seconds: Floats, runs: Floats) -> Entries:
     """The sums of (n, 4) rows by atom and leaf: w (1, z, z z') for a weight w, and their runs."""
     leaves = moments.interleave(*moments.leaf_index(z[:, :2].T))
     weight = seconds[:, None]
-    sums = np.hstack([weight, weight * z, weight * moments.outer_sums(z), runs])
+    sums = np.hstack([weight, weight * z, weight * moments.outer_sums(z), runs, 0 * weight])
     return _split(*moments.sum_by(atom << _ATOM_SHIFT | leaves, sums))
+
+
+def no_entries() -> Entries:
+    return _split(np.zeros(0, np.int64), np.zeros((0, moments.CELL_SUMS)))
 
 
 class Paths(msgspec.Struct):
@@ -60,7 +64,7 @@ class Paths(msgspec.Struct):
 
 
 def _joined(parts: list[tuple[Ints, Floats]]) -> tuple[Ints, Floats]:
-    keys, sums = zip(*parts, strict=True)
+    keys, sums = zip(no_entries()[1:], *parts, strict=True)
     return np.concatenate(keys), np.concatenate(sums)
 
 

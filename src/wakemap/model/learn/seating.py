@@ -170,6 +170,18 @@ class Seating:
                 pairs.append((ends[0], ends[1]))
         return pairs
 
+    def hosts(self, guests: Floats) -> Ints:
+        """For the tables of another seating: the one here with which each would merge, or -1."""
+        options = np.column_stack([np.full(len(guests), -1), self._nearest(guests, np.array([-1]))])
+        guest, option = (options >= 0).nonzero()
+        own, other = self.tables[options[guest, option]], guests[guest]
+        gain = self._score(own + other) - self._score(own) - self._score(other)
+        odds = own[:, POPULARITY] / other[:, POPULARITY]
+        claimed = self.prior.claim(self.prior.fit(own), self.prior.fit(other), odds) > 0
+        gains = np.full(options.shape, -np.inf)
+        gains[guest, option] = np.where((gain > 0) | claimed, gain, -np.inf)
+        return options[np.arange(len(guests)), gains.argmax(axis=1)]
+
     def merge(self, source: int, target: int) -> None:
         self.seats[self.seats == source] = target
         for sums in (self.tables, self.settled):

@@ -22,7 +22,7 @@ from wakemap.model.learn.moments import Ints
 from wakemap.model.publish import priors, rounding
 from wakemap.model.settings import publish as settings
 
-FORMAT = 2
+FORMAT = 3
 MAX_COMPONENTS = 255
 MAX_CELLS = 4096
 MAX_TAG_BYTES = 64
@@ -232,6 +232,15 @@ def totals(body: bytes) -> Totals:
     untracked_s, *untracked_m = (float(header(body)[name]) for name in UNTRACKED)
     untracked = untracked_s, untracked_m[0], untracked_m[1]
     return Totals((float(seconds.sum()), east_m, north_m), untracked)
+
+
+def only_counted(body: bytes, count: int) -> bytes:
+    """The next body, with so many more rows in REST. All else stays."""
+    records, (before, step, last_t) = components(body), position(body)
+    counted = np.zeros(len(ids := np.union1d(records["id"], REST)), COMPONENT)
+    counted["id"], counted[ids.searchsorted(records["id"])] = ids, records
+    counted["count"][ids == REST] += count
+    return write(codec.guess(body, before + count, step + 1, last_t), counted, rows(body))
 
 
 def write(like: bytes, records: NDArray[np.void], cells: rounding.Rows, **extras: int) -> bytes:

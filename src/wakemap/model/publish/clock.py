@@ -40,6 +40,18 @@ class Clock(msgspec.Struct):
         span = max(self.span_s, 1) / settings.RECENT_S
         return -math.expm1(-span) / span
 
+    def join(self, other: "Clock") -> None:
+        """Takes in the time that another stream of the craft watched. If that lies too far off to
+        be believed, only its length counts."""
+        if self.now < 0:
+            self.now, self.since = other.now, other.since
+        self.before, self.elapsed_s = self.now, 0
+        if max(other.since - self.now, self.since - other.now) > settings.LONGEST_SILENCE_S:
+            self.since = max(self.since - other.watched_s, 0)
+        else:
+            self.since, self.now = min(self.since, other.since), max(self.now, other.now)
+            self.elapsed_s = self.now - self.before
+
     def tick(self, t: Floats) -> None:
         t = np.sort(t)
         middle = t[(len(t) - 1) // 2]

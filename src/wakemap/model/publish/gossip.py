@@ -160,4 +160,5 @@ def _review(old: rounding.Rows, new: rounding.Rows) -> rounding.Rows:
         send[changed] = stale > band
     values, grain = new[send, rounding.VALUES], significance.grains(cells)[send]
     rows[send, rounding.VALUES] = rounding.to_grain(values, grain, values)
+    rows[send, rounding.REMAINDERS] = 0
     return rows[held | send]

@@ -14,9 +14,9 @@ EMPTY_SECONDS = 1e-4
 class Leaves(msgspec.Struct):
     """Sums by key. Keys are kept sorted, and point into a pool so that inserting moves little."""
 
-    keys: Ints
-    slots: Ints
-    pool: Floats
+    keys: Ints = msgspec.field(default_factory=lambda: np.zeros(0, np.int64))
+    slots: Ints = msgspec.field(default_factory=lambda: np.zeros(0, np.int64))
+    pool: Floats = msgspec.field(default_factory=lambda: np.zeros((0, moments.CELL_SUMS)))
 
     @classmethod
     def of(cls, keys: Ints, sums: Floats) -> "Leaves":
@@ -48,7 +48,7 @@ class Leaves(msgspec.Struct):
         return self.keys[first:last][held], sums[held]
 
     def totals(self, starts: Ints, stops: Ints) -> Floats:
-        """(n, 17): the total of each range of keys."""
+        """The total of each range of keys."""
         first = self.keys.searchsorted(starts)
         lengths = self.keys.searchsorted(stops) - first
         totals = np.zeros((len(starts), moments.CELL_SUMS))

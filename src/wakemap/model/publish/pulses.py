@@ -77,19 +77,38 @@ def longest_s(longest: Floats, last_t: Floats, clock: Clock) -> Floats:
     return np.maximum(faded, silent.clip(0) * (silent <= settings.LONGEST_SILENCE_S))
 
 
+def _merge(gone: Floats, kept: Floats) -> None:
+    if gone[_SECONDS] > 0:
+        between_s = gone[_FIRST_T] - kept[_LAST_T]  # As when a ferry runs again.
+        kept[_FIRST_T] = min(kept[_FIRST_T], gone[_FIRST_T]) if kept[0] else gone[_FIRST_T]
+        if gone[_SECONDS] > kept[_SECONDS]:
+            kept[_SILENCE] = gone[_SILENCE]
+        if kept[_SECONDS] > 0 and between_s <= settings.LONGEST_SILENCE_S:
+            kept[_SILENCE] = max(kept[_SILENCE], between_s)
+        kept[_LAST_T] = max(kept[_LAST_T], gone[_LAST_T])
+        kept[:_FIRST_T] += gone[:_FIRST_T]
+    gone[:] = 0
+
+
 class Pulses(msgspec.Struct):
     table: Floats = msgspec.field(default_factory=lambda: np.zeros((MAX_COMPONENTS, 7)))
     """By id."""
     now_s: float = 1.0
     """The faded time for which the stream has watched."""
 
-    def resume(self, records: NDArray[np.void], seconds: Floats, clock: Clock) -> None:
-        """`seconds` is each component's, by id."""
-        ids, self.now_s = records["id"], min(settings.NOW_S, clock.watched_s)
-        fading = np.column_stack(vessels(records)[:2]) * self._spans_s(clock)
-        drift = seconds[ids] * (records["drift"] * DRIFT_STEP) ** 2
-        times = records["first_t"], records["last_t"], silence_s(records)
-        self.table[ids] = np.column_stack([seconds[ids], fading, drift, *times])
+    def absorb(
+        self, records: NDArray[np.void], seconds: Floats, homes: Ints, its: Clock, clock: Clock
+    ) -> None:
+        """Adds a body's components, each with its `seconds`, to their `homes`."""
+        now_s = min(settings.NOW_S, its.watched_s)
+        fading = np.column_stack(vessels(records)[:2]) * Pulses(now_s=now_s)._spans_s(its)
+        fading *= np.exp(min(its.now - clock.now, 0) / MEMORY_S)
+        drift = seconds * (records["drift"] * DRIFT_STEP) ** 2
+        times = np.minimum([records["first_t"], records["last_t"]], clock.now)
+        rows = np.column_stack([seconds, fading, drift, *times, silence_s(records)])
+        for row, home in zip(rows, homes.tolist(), strict=True):
+            _merge(row, self.table[home])
+        self.now_s = max(self.now_s, now_s)
 
     def fading(self, ids: Ints) -> Floats:
         """(n, 2): the shares of their vessel time that count as now and as recent."""
@@ -147,17 +166,7 @@ class Pulses(msgspec.Struct):
         np.minimum(times, last_t[:, None], out=times, where=last_t[:, None] > 0)
 
     def merge(self, source: int, target: int) -> None:
-        gone, kept = self.table[source], self.table[target]
-        if gone[_SECONDS] > 0:
-            between_s = gone[_FIRST_T] - kept[_LAST_T]  # As when a ferry runs again.
-            kept[_FIRST_T] = min(kept[_FIRST_T], gone[_FIRST_T]) if kept[0] else gone[_FIRST_T]
-            if gone[_SECONDS] > kept[_SECONDS]:
-                kept[_SILENCE] = gone[_SILENCE]
-            if between_s <= settings.LONGEST_SILENCE_S:
-                kept[_SILENCE] = max(kept[_SILENCE], between_s)
-            kept[_LAST_T] = max(kept[_LAST_T], gone[_LAST_T])
-            kept[:_FIRST_T] += gone[:_FIRST_T]
-        gone[:] = 0
+        _merge(self.table[source], self.table[target])
 
     def fill(self, records: NDArray[np.void], speed: Floats, new_s: Floats, clock: Clock) -> None:
         """Rounds into the records. `speed` (n, 2) is as in `speeds`, and `new_s` this batch's."""

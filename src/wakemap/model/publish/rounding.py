@@ -2,6 +2,11 @@
 
 The covariance is kept as its Cholesky factor, so that any integers stand for a valid Gaussian.
 Restoring uses only exact arithmetic, so every machine gets the same bits.
+
+A learner that takes a cell over from a body must not round it as coarsely again: rows worth under
+half a step would be lost each time. So it also states *remainders* of the weight and the velocity,
+finely enough to err only by the usual share of what it has added itself. Those errors add up to no
+more than one rounding of the whole.
 """
 
 import numpy as np
@@ -21,7 +26,8 @@ MEAN = slice(5, 9)
 ROOT = slice(9, 19)
 PRECISION, SLOPE, DORMANT = 19, 20, 21
 VALUES = slice(WEIGHT, DORMANT + 1)
-COLUMNS = VALUES.stop
+REMAINDERS = slice(VALUES.stop, VALUES.stop + 3)
+COLUMNS = REMAINDERS.stop
 
 WEIGHT_STEPS = 32
 """To an octave."""
@@ -30,6 +36,9 @@ POSITION_STEPS = 64
 """Across a cell, for its centroid and its extent."""
 VELOCITY_STEP_M_S = 1 / 128
 SCATTER_STEP_M_S = 1 / 32
+MOST_REMAINDER = 1 << 14
+_REMAINDER_STEPS = np.array([2.0**-20, *[VELOCITY_STEP_M_S / MOST_REMAINDER] * 2])
+"""As a share of the weight, and in m/s. A learner that adds nothing errs by at most half of one."""
 SLOPE_STEP = 1 / 32_000
 """For the change of speed along tracks, in m/s a metre. Its information goes in fourfold steps."""
 _LEAST_INFORMATION = 1 / 256 / SLOPE_STEP**2
@@ -102,6 +111,14 @@ def fill(rows: Rows, sums: Floats) -> None:
     values[:, SLOPE] = telling * moment / information / SLOPE_STEP
     values[:, DORMANT] = rows[:, DORMANT]
     rows[:, VALUES] = to_grain(values[:, VALUES], grains(seconds, mean, size), rows[:, VALUES])
+    rows[:, REMAINDERS] = 0
+    if (taken := sums[:, moments.ROUNDED] > 0).any():
+        own, stated = np.maximum(1 - sums[:, moments.ROUNDED] / seconds, 0), restore(rows)
+        left = np.column_stack([seconds / stated[0] - 1, (mean - stated[1])[:, 2:]])
+        left = np.clip(left / _REMAINDER_STEPS, -MOST_REMAINDER, MOST_REMAINDER)
+        allowed = own * (_OCTAVE[1] - 1) / _REMAINDER_STEPS[0]
+        unit = 2 ** np.floor(np.log2(np.maximum(allowed, 1)))[:, None]
+        rows[taken, REMAINDERS] = (np.rint(left / unit) * unit)[taken]
 
 
 def to_grain(values: Floats | Rows, grain: Ints, old: Rows) -> Floats:
@@ -119,7 +136,9 @@ def restore(rows: Rows) -> tuple[Floats, Floats, Floats]:
     step[:, 2:] = SCATTER_STEP_M_S
     root = np.zeros((len(rows), 4, 4))
     root[:, *moments.LOWER] = rows[:, ROOT] * step[:, _ROOT_ROW]
-    return LEAST_SECONDS * power(rows[:, WEIGHT], WEIGHT_STEPS), mean, root
+    left = rows[:, REMAINDERS] * _REMAINDER_STEPS
+    mean[:, 2:] += left[:, 1:]
+    return LEAST_SECONDS * power(rows[:, WEIGHT], WEIGHT_STEPS) * (1 + left[:, 0]), mean, root
 
 
 def centroids(rows: Rows) -> NDArray[np.complex128]:

@@ -77,9 +77,7 @@ def is_worth_splitting(size_m: Floats, quarters: Floats) -> NDArray[np.bool_]:
     share = parts[:, :, 0] / seconds[:, None]
     entropy = _entropy(part_cov + blur[:, None]) - settings.PLACE_WORTH * np.log(share)
     gain = _entropy(cov + blur) - (held * share * entropy).sum(axis=1)
-    # Taking sums out of leaves that have since been pooled can leave a quarter negative.
-    sound = (quarters[:, :, 0] > -EMPTY_SECONDS).all(axis=1)
-    return sound & (passes * (gain - settings.SPLIT_NATS_A_PASS) > settings.SPLIT_NATS)
+    return passes * (gain - settings.SPLIT_NATS_A_PASS) > settings.SPLIT_NATS
 
 
 def _entropy(cov: Floats) -> Floats:

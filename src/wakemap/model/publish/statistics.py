@@ -3,6 +3,7 @@
 For each batch the learner calls `weigh`, `cover`, `date`, `observe` and `publish`.
 """
 
+from collections.abc import Callable
 from typing import Self
 
 import msgspec
@@ -13,13 +14,14 @@ from wakemap.area import Floats
 from wakemap.batch import Batch
 from wakemap.kernels import codec
 from wakemap.model import arrays
-from wakemap.model.learn import moments
+from wakemap.model.learn import moments, paths, stamps
 from wakemap.model.learn.moments import Ints
+from wakemap.model.learn.paths import Entries
 from wakemap.model.publish import body as bodies
 from wakemap.model.publish import pulses, rounding
 from wakemap.model.publish.body import MAX_COMPONENTS, REST, STRAY
 from wakemap.model.publish.clock import Clock
-from wakemap.model.publish.tree import ID_SHIFT, Tree
+from wakemap.model.publish.tree import ID_SHIFT, MAX_LEAVES, Tree
 from wakemap.model.publish.weights import Weigher
 
 _RECUT_BATCHES = 16
@@ -36,18 +38,28 @@ class Component(msgspec.Struct, array_like=True):
     tag: bytes = b""
     adopted: int = 0
 
+    def inherit(self, gone: "Component") -> None:
+        """Takes on the names of one whose rows it is about to get."""
+        self.tag = stamps.inherit(self.tag, gone.tag)
+        if gone.adopted and (not self.adopted or gone.count > self.count):
+            self.adopted = gone.adopted
+
+
+def _no_box() -> Ints:
+    return np.array([[2**moments.DEPTH - 1] * 2, [0, 0]])
+
 
 class _State(msgspec.Struct):
-    components: dict[int, Component]
-    tree: Tree
     header: bytes
     """Of the last body."""
-    rows: int
-    generation: int
-    box: Ints
+    components: dict[int, Component] = {}
+    tree: Tree = msgspec.field(default_factory=Tree)
+    rows: int = 0
+    generation: int = 0
+    box: Ints = msgspec.field(default_factory=_no_box)
     """(2, 2): the first and last column and row of leaves."""
-    untracked: Floats
-    noise: int
+    untracked: Floats = msgspec.field(default_factory=lambda: np.zeros(3))
+    noise: int = 0
     uncut_m: float = 0.0
     """About how far the fastest vessel has sailed since cells were last split."""
     clock: Clock = msgspec.field(default_factory=Clock)
@@ -58,35 +70,44 @@ class _State(msgspec.Struct):
 class Statistics:
     """The caller keeps `components`, and so the counts."""
 
-    def __init__(self, fine: bytes = b"") -> None:
-        """Goes on from a body, whose cells become the exact sums."""
-        records, head = bodies.components(fine), bodies.header(fine)
-        parts = {
-            key: Component(count, vessels, tag[:size], adopted)
-            for key, count, vessels, adopted, size, tag in records[_LEARNERS].tolist()
-            if count or key > REST
-        }
-        extras = np.array(head[list(_EXTRAS)].item())
-        clock = Clock(int(head["last_t"]), int(head["since_t"])) if fine else Clock()
-        self._state = state = _State(
-            parts,
-            Tree.of(bodies.rows(fine), clock),
-            bodies.write(fine, records[:0], bodies.rows(b"")) if fine else b"",
-            bodies.measurements(fine),
-            bodies.generation(fine),
-            extras[:4].reshape(2, 2) if fine else _no_box(),
-            extras[4:].astype(float),
-            int(head["noise"]),
-            clock=clock,
+    def __init__(self, after: bytes = b"") -> None:
+        """Empty ones, whose steps are numbered on from those of a body."""
+        self._state = _State(
+            after and bodies.write(after, bodies.components(b""), bodies.rows(b""))
         )
         self._observed: list[tuple[Ints, Floats]] = []
         self._moved: list[tuple[Ints, Floats]] = []
         self._dated: tuple[Ints, Floats] = np.zeros(0, np.int64), np.zeros(0)
-        if fine:
-            state.pulse.resume(records, state.tree.seconds(), state.clock)
-            ids = state.tree.ids
-            speeds = pulses.speeds(records)[records["id"].searchsorted(ids)]
-            state.tree.guess_fading(state.pulse.fading(ids), speeds, ids >= 0)
+
+    def absorb(self, fine: bytes, homes: Ints) -> None:
+        """Between batches, adds a body of this generation or an earlier one. Each of its components
+        goes to the one that `homes` has at its id, and its cells are taken for exact sums."""
+        state, head, records = self._state, bodies.header(fine), bodies.components(fine)
+        state.rows += bodies.measurements(fine)
+        state.untracked += np.array(head[bodies.UNTRACKED].item())
+        for key, count, vessels, adopted, size, tag in records[_LEARNERS].tolist():
+            if count:
+                kept = state.components.setdefault(int(homes[key]), Component())
+                if homes[key] > REST:
+                    kept.inherit(Component(count, vessels, tag[:size], adopted))
+                    kept.vessels += vessels
+                kept.count += count
+        its = Clock(int(head["last_t"]), int(head["since_t"]))
+        if bodies.generation(fine) == state.generation:
+            box = np.reshape(head[list(_EXTRAS[:4])].item(), (2, 2))
+            state.box[:] = np.minimum(state.box[0], box[0]), np.maximum(state.box[1], box[1])
+            state.noise = state.noise or int(head["noise"])
+            state.clock.join(its)
+            self._tick()
+        rows, homes = bodies.rows(fine).copy(), homes[records["id"]]
+        at = records["id"].searchsorted(rows[:, rounding.COMPONENT])
+        seconds = np.bincount(at, rounding.restore(rows)[0], len(records)).astype(float)
+        state.pulse.absorb(records, seconds, homes, its, state.clock)
+        rows[:, rounding.COMPONENT], speeds = homes[at], np.zeros((MAX_COMPONENTS, 2))
+        speeds[homes], last_t = pulses.speeds(records), min(its.now, state.clock.now)
+        new = state.tree.absorb(rows, Clock(last_t, last_t + 1 - its.watched_s))
+        self._guess_fading(new, speeds)
+        state.uncut_m = _RECUT_M
 
     def state(self) -> bytes:
         """Exact, between batches."""
@@ -127,6 +148,9 @@ class Statistics:
         """The seconds that each row stands for. Without track ids the learner must tell."""
         return None if batch.track is None else self._state.weigher.weigh(batch.t, batch.track)
 
+    def weigh_as(self, other: "Statistics") -> None:
+        self._state.weigher = other._state.weigher
+
     def cover(self, batch: Batch, seconds: Floats) -> int:
         """Takes note of a batch's place, time and size. Returns the stream's time."""
         state = self._state
@@ -136,9 +160,7 @@ class Statistics:
         self._widen(np.array([batch.x, batch.y]))
         state.pulse.wait(float(batch.t.min()) - state.clock.now, state.clock)
         state.clock.tick(batch.t)
-        fade = np.exp(-state.clock.elapsed_s / pulses.MEMORY_S)
-        state.tree.tick(state.clock, fade)
-        state.pulse.tick(state.clock, fade)
+        self._tick()
         return state.clock.now
 
     def observe(self, ids: Ints, leaves: Ints, sums: Floats) -> None:
@@ -155,8 +177,10 @@ class Statistics:
         self._state.pulse.move(_seconds(keys, sums), self._state.clock)
 
     def merge(self, source: int, target: int) -> None:
-        """Moves all of one component into another, which keeps its tag."""
+        """Moves all of one component into another, which inherits its names."""
         moved, kept = self.components.pop(source), self.components.setdefault(target, Component())
+        if target > REST:
+            kept.inherit(moved)
         kept.count += moved.count
         kept.vessels += moved.vessels
         leaves, sums = self.cells(source)
@@ -176,30 +200,25 @@ class Statistics:
             self.merge(key, REST)
         if self.components:
             self.components[REST].vessels = 0
+        self._file()
         state = self._state
         state.generation, state.box, state.clock = generation, _no_box(), Clock()
 
-    def publish(self) -> bytes:
-        """The next fine body."""
+    def publish(self, movable: Callable[[], Entries] = paths.no_entries) -> bytes:
+        """The next fine body. `movable` gives the ids, leaves and sums that `add` may yet move."""
         state, tree, clock = self._state, self._state.tree, self._state.clock
         # These two come and go with every vessel that enters, which would cost bytes.
         ids = sorted(state.components.keys() | {STRAY, REST})
         parts = [state.components.get(key) or Component() for key in ids]
         if sum(part.count for part in parts) != state.rows:
             raise ValueError("the components' counts do not add up to the rows")
-        fresh = sum(len(keys) for keys, _ in self._observed)
-        keys, sums = map(np.concatenate, zip(*self._observed, *self._moved, strict=True))
-        self._observed, self._moved = [], []
-        state.pulse.observe(new_s := _seconds(keys[:fresh], sums[:fresh]), clock)
-        state.pulse.begin(*self._dated, clock)
-        tree.add(keys, sums, fresh, clock)
-        if len(keys) > fresh:
-            state.pulse.backdate(tree.last_seen())
-        speeds = tree.speeds()
-        state.uncut_m += float(np.abs(sums[:, 3:5]).max())
+        new_s, speeds = self._file(), tree.speeds()
         due = len(tree.waiting) >= _RECUT_BATCHES or state.uncut_m >= _RECUT_M
         if due or len(tree.nodes) > bodies.MAX_CELLS:
             self._recut(speeds)
+            if len(tree.leaves) > MAX_LEAVES:
+                owners, leaves, sums = movable()
+                tree.compact(_keys(owners, leaves), sums)
 
         records = np.zeros(len(ids), bodies.COMPONENT)
         records[_LEARNERS] = [
@@ -208,17 +227,44 @@ class Statistics:
         ]
         state.pulse.fill(records, speeds[ids], new_s[ids], clock)
         step = bodies.position(state.header)[1] + 1
-        state.header = codec.guess(state.header, state.rows, step, clock.now)
+        state.header = codec.guess(state.header, state.rows, step, max(clock.now, 0))
         extras = [*state.box.ravel().tolist(), *map(round, state.untracked.tolist())]
         named = dict(zip(_EXTRAS, extras, strict=True), generation=state.generation)
         named |= {"since_t": clock.since, "noise": state.noise}
         return bodies.write(state.header, records, tree.cells(), **named)
 
+    def _file(self) -> Floats:
+        """Puts what was observed and moved into the cells. Returns the new seconds, by id."""
+        state, clock = self._state, self._state.clock
+        fresh, parts = sum(len(keys) for keys, _ in self._observed), self._observed + self._moved
+        if not parts:
+            return np.zeros(MAX_COMPONENTS)
+        keys, sums = map(np.concatenate, zip(*parts, strict=True))
+        dated, self._dated = self._dated, (keys[:0], np.zeros(0))
+        self._observed, self._moved = [], []
+        state.pulse.observe(new_s := _seconds(keys[:fresh], sums[:fresh]), clock)
+        state.pulse.begin(*dated, clock)
+        state.tree.add(keys, sums, fresh, clock)
+        if len(keys) > fresh:
+            state.pulse.backdate(state.tree.last_seen())
+        state.uncut_m += float(np.abs(sums[:, 3:5]).max(initial=0))
+        return new_s
+
+    def _tick(self) -> None:
+        state = self._state
+        fade = np.exp(-state.clock.elapsed_s / pulses.MEMORY_S)
+        state.tree.tick(state.clock, fade)
+        state.pulse.tick(state.clock, fade)
+
+    def _guess_fading(self, new: NDArray[np.bool_], speeds: Floats) -> None:
+        tree = self._state.tree
+        tree.guess_fading(self._state.pulse.fading(tree.ids[new]), speeds[tree.ids[new]], new)
+
     def _recut(self, speeds: Floats) -> None:
         state, tree = self._state, self._state.tree
         state.uncut_m = 0.0
         if (new := tree.recut(state.clock.now)).any():
-            tree.guess_fading(state.pulse.fading(tree.ids[new]), speeds[tree.ids[new]], new)
+            self._guess_fading(new, speeds)
         overdue = self._overdue()
         overdue[STRAY] = True
         if tree.put_to_sleep(state.clock.now, overdue):
@@ -236,10 +282,6 @@ class Statistics:
     def _widen(self, xy: Floats) -> None:
         box, leaves = self._state.box, moments.leaf_index(np.array([xy.min(1), xy.max(1)]))
         box[:] = np.minimum(box[0], leaves[0]), np.maximum(box[1], leaves[1])
-
-
-def _no_box() -> Ints:
-    return np.array([[2**moments.DEPTH - 1] * 2, [0, 0]])
 
 
 def _keys(ids: Ints | int, leaves: Ints) -> Ints:

@@ -13,6 +13,7 @@ from wakemap.model.learn import moments
 from wakemap.model.learn.moments import Ints
 from wakemap.model.publish import pulses, rounding, significance
 from wakemap.model.publish.body import MAX_CELLS, MAX_COMPONENTS, REST
+from wakemap.model.publish.body import rows as rows_of
 from wakemap.model.publish.clock import Clock
 from wakemap.model.publish.leaves import EMPTY_SECONDS, Leaves
 from wakemap.model.settings import publish as settings
@@ -27,32 +28,18 @@ _RETRY_GROWTH = 1.25
 
 # A cell's columns: its sums; w, w vx and w vy, faded as now and as recently; the seconds with which
 # a split was last tried; when it was last seen, and its longest silence.
-_SUMS, _FADING, _TRIED, _LAST_T, _SILENCE = slice(0, 17), slice(17, 23), 23, 24, 25
+_SUMS, _FADING, _TRIED, _LAST_T, _SILENCE = slice(0, 18), slice(18, 24), 24, 25, 26
 _MOTION = [0, 3, 4, 0, 3, 4]
 
 
 class Tree(msgspec.Struct):
-    leaves: Leaves
-    nodes: Ints
+    leaves: Leaves = msgspec.field(default_factory=Leaves)
+    nodes: Ints = msgspec.field(default_factory=lambda: np.zeros(0, np.int64))
     """Sorted. The next two have a row for each."""
-    table: Floats
-    rows: rounding.Rows
+    table: Floats = msgspec.field(default_factory=lambda: np.zeros((0, _SILENCE + 1)))
+    rows: rounding.Rows = msgspec.field(default_factory=lambda: rows_of(b""))
     waiting: list[tuple[Ints, Floats]] = []
     """What is in the cells, and not yet in the leaves."""
-
-    @classmethod
-    def of(cls, rows: rounding.Rows, clock: Clock) -> "Tree":
-        """The tree whose sums are what these rows stand for."""
-        column, row, level, ids = rows[:, :4].astype(np.int64).T
-        nodes = _node(ids << ID_SHIFT | moments.interleave(column << level, row << level), level)
-        order, leaves = nodes.argsort(), Leaves.of(*_quartered(rows))
-        table = np.zeros((len(rows), _SILENCE + 1))
-        table[:, _SUMS], table[:, _LAST_T] = leaves.totals(*_ranges(nodes[order])), clock.now
-        # A body does not say when a cell was visited, but how often gives its likely silences.
-        passes = np.hypot(*table[:, 3:5].T) / rounding.size_m(rows[order])
-        silence_s = 3 * clock.watched_s / np.maximum(passes, 3)
-        table[:, _SILENCE] = np.minimum(silence_s, settings.LONGEST_SILENCE_S)
-        return cls(leaves, nodes[order], table, rows[order])
 
     @property
     def ids(self) -> Ints:
@@ -85,7 +72,7 @@ class Tree(msgspec.Struct):
         nodes, free = self._nodes_over(keys)
         if free.any():
             new = np.unique(nodes[free])
-            self._replace(new[:0], new, np.zeros((len(new), moments.CELL_SUMS)), clock.now)
+            self._replace(new[:0], new, clock.now)
             if free[fresh:].any():
                 self._inherit(keys[fresh:], nodes[fresh:], free[fresh:], sums[fresh:, 0] < 0)
         added = np.hstack([sums, sums[:, _MOTION]])
@@ -100,7 +87,41 @@ class Tree(msgspec.Struct):
         self.table[at] = own
         self._round(at)
         if (empty := np.abs(own[:, 0]) < EMPTY_SECONDS).any():
-            self._replace(self.nodes[at[empty]], at[:0], added[:0, _SUMS], clock.now)
+            self._replace(self.nodes[at[empty]], at[:0], clock.now)
+
+    def absorb(self, rows: rounding.Rows, clock: Clock) -> NDArray[np.bool_]:
+        """Adds the cells of a body with this clock. Where they meet its own, the finer cut stays.
+
+        Returns which cells are new.
+        """
+        self._flush()
+        before, own = self.nodes, self.leaves.between(0, _NO_KEY)[0]
+        keys, sums = _quartered(rows)
+        self.leaves.add(*moments.sum_by(keys, sums))
+        # A body does not say when a cell was visited, but how often gives its likely silences.
+        rows = rows.repeat(4, axis=0)
+        passes = 4 * np.hypot(*sums[:, 3:5].T) / rounding.size_m(rows)
+        silence_s = (3 * clock.watched_s / np.maximum(passes, 3)).clip(
+            0, settings.LONGEST_SILENCE_S
+        )
+        seen = np.column_stack(
+            [np.full(len(rows), clock.now), silence_s, -rows[:, rounding.DORMANT]]
+        )
+        seen = np.vstack([self._seen()[before.searchsorted(self._nodes_over(own)[0])], seen])
+        levels = np.where(keys >> ID_SHIFT == REST, moments.DEPTH, rows[:, rounding.LEVEL])
+        theirs, keys = _node(keys, levels), np.r_[own, keys]
+        finest = _innermost(np.union1d(before, theirs))
+        self._replace(np.setdiff1d(before, finest), np.setdiff1d(finest, before), 0)
+        nodes, free = self._nodes_over(keys)
+        self._replace(nodes[:0], np.unique(nodes[free]), 0)
+        latest = np.full((len(self.nodes), 3), -1.0)
+        np.maximum.at(latest, self.nodes.searchsorted(nodes), seen)
+        self._fill(np.arange(len(self.nodes)), latest)
+        at = self.nodes.searchsorted(nodes[len(own) :])
+        intact = (self.nodes[at] == theirs) & np.isclose(self.table[at, 0], 4 * sums[:, 0], 1e-12)
+        intact &= rows[:, rounding.COMPONENT] != REST
+        self.rows[at[intact]] = rows[intact]
+        return ~np.isin(self.nodes, before)
 
     def tick(self, clock: Clock, fade: Floats) -> None:
         self.table[:, _FADING] *= fade.repeat(3)
@@ -127,17 +148,26 @@ class Tree(msgspec.Struct):
         self.table[at, _FADING] = fading.reshape(-1, 6)
 
     def recut(self, now: int) -> NDArray[np.bool_]:
-        """Splits cells that deserve it, and keeps to the limits. Returns which cells are new."""
-        keys, sums = map(np.concatenate, zip(*self.waiting, strict=True))
-        self.waiting.clear()
-        self.leaves.add(*moments.sum_by(keys, sums))
+        """Splits cells that deserve it, and keeps to MAX_CELLS. Returns which cells are new."""
+        self._flush()
         before = self.nodes
         self._split(now)
         while len(self.nodes) > (MAX_CELLS if self.nodes is before else _ROOMY_CELLS):
             self._coarsen(now)
-        if len(self.leaves) > MAX_LEAVES:
-            self._compact()
         return np.isin(self.nodes, before, True, True) if self.nodes is not before else before < 0
+
+    def compact(self, keys: Ints, movable: Floats) -> None:
+        """Pools the leaves within each quarter of a cell, at their centroid.
+
+        The `movable` sums may yet be taken out of their leaves, so they stay in them.
+        """
+        self._flush()
+        self.leaves.add(*moments.sum_by(keys, -movable))
+        fixed, sums = self.leaves.between(0, _NO_KEY)
+        levels = np.maximum(_levels(self._nodes_over(fixed)[0]) - 1, 0)
+        quarters, sums = moments.sum_by(_node(fixed, levels), sums)
+        pooled = _leaves_within(quarters, sums[:, 1:3] / sums[:, :1])
+        self.leaves = Leaves.of(np.r_[pooled, keys], np.vstack([sums, movable]))
 
     def put_to_sleep(self, now: int, overdue: NDArray[np.bool_]) -> bool:
         """Marks the water that a component has left. Returns whether there was any.
@@ -161,6 +191,11 @@ class Tree(msgspec.Struct):
         at = at[(together_m >= settings.TELLING_M) & awake[at]]
         self.rows[at, rounding.DORMANT] = 1
         return bool(len(at))
+
+    def _flush(self) -> None:
+        if self.waiting:
+            self.leaves.add(*moments.sum_by(*map(np.concatenate, zip(*self.waiting, strict=True))))
+            self.waiting.clear()
 
     def _nodes_over(self, keys: Ints) -> tuple[Ints, NDArray[np.bool_]]:
         """The cell that holds each key, or else the largest free one, and whether it is free."""
@@ -196,15 +231,15 @@ class Tree(msgspec.Struct):
         rows = self.rows[at]
         rounding.fill(rows, self.table[at, _SUMS])
         if (rest := rows[:, rounding.COMPONENT] == REST).any():
-            rows[rest, rounding.ROOT.start :] = rows[rest, 5:7] = 0
+            rows[rest, rounding.ROOT.start : rounding.VALUES.stop] = rows[rest, 5:7] = 0
         self.rows[at] = rows
 
-    def _replace(self, old: Ints, new: Ints, sums: Floats, now: int) -> None:
-        """Withdraws some nodes, and adds others with their sums."""
+    def _replace(self, old: Ints, new: Ints, now: int) -> None:
+        """Withdraws some nodes, and adds empty ones."""
         kept = np.ones(len(self.nodes), bool)
         kept[self.nodes.searchsorted(old)] = False
         table = np.zeros((len(new), _SILENCE + 1))
-        table[:, _SUMS], table[:, _LAST_T] = sums, now
+        table[:, _LAST_T] = now
         starts, levels = _ranges(new)[0], _levels(new)
         column, row = moments.deinterleave(starts)
         rows = np.zeros((len(new), rounding.COLUMNS), np.int16)
@@ -216,14 +251,20 @@ class Tree(msgspec.Struct):
 
     def _cut(self, old: Ints, new: Ints, now: int) -> None:
         """Puts other nodes over the same leaves. Each was seen whenever one that it meets was."""
-        sums = self.leaves.totals(*_ranges(new))
-        held = np.abs(sums[:, 0]) >= EMPTY_SECONDS
-        (starts, stops), (first, last) = _ranges(self.nodes), _ranges(new[held])
+        new = new[self.leaves.totals(*_ranges(new))[:, 0] >= EMPTY_SECONDS]
+        (starts, stops), (first, last) = _ranges(self.nodes), _ranges(new)
         met = np.column_stack([stops.searchsorted(first, "right"), starts.searchsorted(last)])
-        seen = np.column_stack([self.table[:, _LAST_T:], -self.rows[:, rounding.DORMANT]])
-        seen = np.maximum.reduceat(np.pad(seen, ((0, 1), (0, 0))), met.ravel())[::2]
-        self._replace(old, new[held], sums[held], now)
-        at = self.nodes.searchsorted(new[held])
+        seen = np.maximum.reduceat(np.pad(self._seen(), ((0, 1), (0, 0))), met.ravel())[::2]
+        self._replace(old, new, now)
+        self._fill(self.nodes.searchsorted(new), seen)
+
+    def _seen(self) -> Floats:
+        """(n, 3): when each cell was last seen, its longest silence, and -1 if it is dormant."""
+        return np.column_stack([self.table[:, _LAST_T:], -self.rows[:, rounding.DORMANT]])
+
+    def _fill(self, at: Ints, seen: Floats) -> None:
+        """Gives these cells the sums of their leaves."""
+        self.table[at, _SUMS] = self.leaves.totals(*_ranges(self.nodes[at]))
         self.table[at, _LAST_T:], self.rows[at, rounding.DORMANT] = seen[:, :2], -seen[:, 2]
         self._round(at)
 
@@ -253,12 +294,6 @@ class Tree(msgspec.Struct):
         outermost = nodes[order][stops[order] > reach]
         self._cut(np.setdiff1d(self.nodes, outermost), np.setdiff1d(outermost, self.nodes), now)
 
-    def _compact(self) -> None:
-        """Pools the leaves within each quarter of a cell."""
-        keys, sums = self.leaves.between(0, _NO_KEY)
-        shifts = 2 * np.maximum(_levels(self._nodes_over(keys)[0]) - 1, 0)
-        self.leaves = Leaves.of(keys >> shifts << shifts, sums)
-
 
 def _node(keys: Ints, levels: Ints) -> Ints:
     """The node of each level that holds each key."""
@@ -274,6 +309,21 @@ def _ranges(nodes: Ints) -> tuple[Ints, Ints]:
     return starts, starts + (1 << 2 * _levels(nodes))
 
 
+def _innermost(nodes: Ints) -> Ints:
+    """Of sorted nodes, those that hold no other."""
+    starts, stops = _ranges(nodes)
+    first = np.r_[True, starts[1:] != starts[:-1]][: len(nodes)]
+    return nodes[first][np.r_[starts[first][1:], _NO_KEY][: first.sum()] >= stops[first]]
+
+
+def _leaves_within(nodes: Ints, place: Floats) -> Ints:
+    """The key of each node's leaf that is nearest to each of (n, 2) places."""
+    starts = _ranges(nodes)[0]
+    ids, first = starts >> ID_SHIFT, np.array(moments.deinterleave(starts))
+    leaves = np.clip(moments.leaf_index(place.T), first, first + (1 << _levels(nodes)) - 1)
+    return ids << ID_SHIFT | moments.interleave(*leaves) * (ids != REST)
+
+
 def _quartered(rows: rounding.Rows) -> tuple[Ints, Floats]:
     """Leaves for some cells: four Gaussians each, which add up to the cell's own moments.
 
@@ -284,9 +334,8 @@ def _quartered(rows: rounding.Rows) -> tuple[Ints, Floats]:
     corners = np.tile(_CORNERS, (len(rows) // 4, 1))
     mean += np.sqrt(0.75) * np.einsum("nij,nj->ni", root[:, :, :2], corners)
     root[:, :, :2] *= 0.5
-    level, ids = rows[:, 2:4].astype(np.int64).T
-    first = rows[:, :2].T.astype(np.int64) << level
-    column, row = np.clip(moments.leaf_index(mean[:, :2].T), first, first + (1 << level) - 1)
+    column, row, level, ids = rows[:, :4].astype(np.int64).T
+    nodes = _node(ids << ID_SHIFT | moments.interleave(column << level, row << level), level)
     sums = moments.gaussian_sums(seconds / 4, mean, root @ root.transpose(0, 2, 1))
-    keys = ids << ID_SHIFT | moments.interleave(column, row) * (ids != REST)
-    return keys, np.hstack([sums, rounding.restore_runs(rows) / 4])
+    sums = np.hstack([sums, rounding.restore_runs(rows) / 4, sums[:, :1]])
+    return _leaves_within(nodes, mean[:, :2]), sums
