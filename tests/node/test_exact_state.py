@@ -23,7 +23,7 @@ from wakemap.replication import stream_named
 from wakemap.roster import Roster
 
 AREA = Area(width_m=4000, height_m=4000)
-STREAM = 5 << 16
+STREAM, YOUNG = 5 << 16, 6 << 16
 
 
 def batches(count):
@@ -66,6 +66,46 @@ def test_restarts_change_nothing_and_the_log_stays_short(replies):
     fine = steady.bodies[1]
     assert state(crashing.disk, STREAM, fine) == state(steady.disk, STREAM, fine)
     assert len(crashing.disk) <= MOST_BATCHES + 1
+
+
+def test_a_batch_that_the_model_fails_on_is_counted_and_the_stream_goes_on(monkeypatch, caplog):
+    origin, traffic = Origin(), batches(40)
+    for number, batch in enumerate(traffic):
+        with monkeypatch.context() as patch:
+            if number in (0, 20):
+                patch.setattr(model.Learner, "_settle", lambda _: 1 / 0)
+            before = origin.bodies
+            origin.save(batch)
+        for old, new in zip(before, origin.bodies, strict=True):
+            assert model.measurements(new) == model.measurements(old) + len(batch)
+            assert model.patch(old, model.diff(old, new)) == new
+    assert origin.learners.failures == caplog.text.count("counts as `other`") == 2
+    fleet_map = model.Fuser().fuse({"a": origin.bodies[1]})
+    assert len(traffic[0]) + len(traffic[20]) <= fleet_map.other < sum(map(len, traffic)) / 2
+
+
+@pytest.mark.parametrize("fate", ["", "boot", "lost disk", "failure"])
+def test_a_young_stream_takes_over_a_finished_one(fate, monkeypatch):
+    origin, traffic, young = Origin(), batches(34), (b"", b"")
+    for batch in traffic[:30]:
+        origin.save(batch)
+    for batch in traffic[30:32]:
+        young = origin.learners.fold(batch, YOUNG, *young)
+    if fate == "lost disk":
+        origin.disk.clear()
+    if fate:
+        origin.boot()
+    if fate == "failure":
+        monkeypatch.setattr(model.Learner, "absorb", lambda *_: 1 / 0)
+    both = origin.learners.fold(traffic[32], YOUNG, *young, {STREAM: origin.bodies[1]})
+    assert origin.learners.failures == (fate == "failure")
+    for body in both:
+        assert model.measurements(body) == sum(map(len, traffic[:33]))
+        assert len(model.Fuser().fuse({"a": body}).patterns) == 4
+    disk, after = dict(origin.disk), origin.learners.fold(traffic[33], YOUNG, *both)
+    origin.disk = disk
+    origin.boot()
+    assert origin.learners.fold(traffic[33], YOUNG, *both) == after
 
 
 def test_a_log_of_another_history_is_not_replayed():

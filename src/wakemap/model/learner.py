@@ -98,7 +98,7 @@ class Learner:
         return self._statistics.publish(self._movable)
 
     def succeed(self, other: "Learner") -> None:
-        """Goes on in another's stream, so that rows weigh the time since that one saw their track."""
+        """Goes on in another's stream, whose rows weigh the time since it saw their track."""
         self._statistics.weigh_as(other._statistics)
 
     def fold(self, batch: Batch, hint: Hint = Hint()) -> bytes:  # noqa: B008

@@ -31,6 +31,8 @@ class Learners:
         self._craft, self._write, self._adoption = craft, write, adoption
         logs = BatchLog.found(records, write)
         self._streams = {stream: _Stream(its) for stream, its in logs.items()}
+        self.failures = 0
+        """Batches that the model failed on, and that were only counted."""
 
     def _hint(self, key: int, body: bytes) -> model.Hint:
         craft = self._craft
@@ -38,29 +40,60 @@ class Learners:
         adopted = self._adoption.news(key, body)
         return model.Hint(stamp, craft.roster.generation(craft.me), adopted)
 
-    def fold(self, batch: Batch, key: int, body: bytes, fine: bytes) -> Folded | None:
-        """Both bodies with the batch added, or None if the model failed."""
-        stream = self._stream(key)
-        learner, stream.learner, hint = stream.learner, None, self._hint(key, body)
+    def fold(
+        self, batch: Batch, key: int, body: bytes, fine: bytes, finished: Mapping[int, bytes] = {}
+    ) -> Folded:
+        """Both bodies with the batch added, and the fine bodies of some `finished` streams."""
+        fines = {key: fine, **finished}
+        largest = max(fines, key=lambda stream: model.measurements(fines[stream]))
+        rows = len(batch) + sum(map(model.measurements, fines.values()))
         try:
-            if learner is None or stream.fine != fine:
-                learner = stream.log.replay(fine) or self._resume(key, fine)
-            if stream.log.length == MOST_BATCHES:
-                stream.log.checkpoint(learner, fine)
-            finer = learner.fold(batch, hint)
-            folded = Folded(model.publish(body, finer), finer)
-            for old, new in zip((body, fine), folded, strict=True):
-                if model.measurements(new) != model.measurements(old) + len(batch):
-                    raise ValueError("the count was not conserved")
-                # What peers would reject must never be saved: it would stop the stream for good.
-                if model.patch(old, model.diff(old, new)) != new:
-                    raise ValueError("the difference does not reproduce the statistics")
+            return self._learn(batch, key, body, fines, largest, rows)
         except Exception:
-            log.exception("could not fold a batch into stream %s", stream_name(key))
-            return None
-        stream.log.append(fine, batch, hint)
+            log.exception(
+                "the model failed on a batch of stream %s, which counts as `other`",
+                stream_name(key),
+            )
+            self.failures += 1
+        kept = body if largest == key else fines[largest], fines[largest]
+        return Folded(*(model.only_counted(old, rows - model.measurements(old)) for old in kept))
+
+    def _learn(
+        self, batch: Batch, key: int, body: bytes, fines: dict[int, bytes], largest: int, rows: int
+    ) -> Folded:
+        """The largest stream's learner goes on, since what is absorbed has been rounded."""
+        hint, learner = self._hint(key, body), self._take(key, fines[key])
+        stream = self._streams[key]
+        if largest != key:
+            young, learner = learner, self._take(largest, fines[largest])
+            learner.succeed(young)
+            hint = model.Hint(hint.stamp, hint.generation)
+        elif stream.log.length == MOST_BATCHES:
+            stream.log.checkpoint(learner, fines[key])
+        for absorbed in sorted(fines.keys() - {largest}):
+            learner.absorb(fines[absorbed], hint)
+        finer = learner.fold(batch, hint)
+        folded = Folded(model.publish(body if largest == key else b"", finer), finer)
+        for old, new in zip((body, fines[key]), folded, strict=True):
+            if model.measurements(new) != rows:
+                raise ValueError("the count was not conserved")
+            # What peers would reject must never be saved: it would stop the stream for good.
+            if model.patch(old, model.diff(old, new)) != new:
+                raise ValueError("the difference does not reproduce the statistics")
+        if len(fines) > 1:
+            stream.log.checkpoint(learner, finer)
+        else:
+            stream.log.append(fines[key], batch, hint)
         stream.learner, stream.fine = learner, finer
         return folded
+
+    def _take(self, key: int, fine: bytes) -> model.Learner:
+        """The learner that made this body. Its stream has none until a fold has succeeded."""
+        stream = self._stream(key)
+        learner, stream.learner = stream.learner, None
+        if learner and stream.fine == fine:
+            return learner
+        return stream.log.replay(fine) or self._resume(key, fine)
 
     def _stream(self, key: int) -> _Stream:
         """Only the few that were used last keep a learner."""
@@ -77,7 +110,7 @@ class Learners:
                 "this disk lacks the learner of stream %s; going on from its statistics",
                 stream_name(key),
             )
-        learner = model.Learner.resume(fine) if fine else model.Learner()
+        learner = model.Learner.resume(fine)
         self._streams[key].log.checkpoint(learner, fine)
         return learner
 
