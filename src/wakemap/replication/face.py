@@ -6,7 +6,8 @@ from typing import cast
 from wakemap.replication.members.overlay import Overlay
 from wakemap.replication.part import Part, Shared
 from wakemap.replication.saving.recovery import Recovery
-from wakemap.replication.state.registers import ROSTER_KEY, Card, SignedRoster, Summary
+from wakemap.replication.saving.saves import QUORUM
+from wakemap.replication.state.registers import ROSTER_KEY, Card, SignedRoster, Summary, owner
 from wakemap.roster import Roster
 
 
@@ -19,7 +20,6 @@ class Face(Part):
         self.cards: Mapping[int, Card] = shared.members.cards
         self.waiting_for: Callable[[], list[str]] = recovery.waiting_for
         self.silent: Callable[[], list[int]] = shared.members.silent
-        self.away: Callable[[], frozenset[int]] = shared.members.away
         self.sure_of: Callable[[int, bool], bool] = shared.members.sure_of
 
     @property
@@ -56,6 +56,13 @@ class Face(Part):
         return len(self._peers.up)
 
     @property
+    def awaited_machines(self) -> list[int]:
+        """Craft that may be elsewhere, while all in reach are on this machine."""
+        members = self._members
+        here = [members.machine(craft) == members.my_machine for craft in self._peers.up]
+        return sorted(members.away()) if len(here) >= QUORUM and all(here) else []
+
+    @property
     def neighbours(self) -> list[int]:
         """Those that it pulls from, or hears by radio."""
         heard = (other for other in self._peers.up if not self._peers.is_linked(other))
@@ -67,6 +74,10 @@ class Face(Part):
 
     def heard_at(self, craft: int) -> float:
         return self._replica.heard_at[craft]
+
+    def has_holder(self, stream: int) -> bool:
+        """Whether any craft that could settle it is not retired."""
+        return not self.roster.retired.issuperset((owner(stream), *self.summaries[stream].keepers))
 
     def streams(self) -> set[int]:
         """All that it knows of, published or not."""

@@ -41,7 +41,7 @@ class Snapshot:
     generations: dict[str, int]
     """Of the streams whose craft were discarded."""
     holding_back: int
-    """How many streams are not settled."""
+    """How many streams have yet to be settled."""
 
     @cached_property
     def totals(self) -> model.Totals | None:
@@ -129,8 +129,9 @@ class Views:
             serial = self._snapshot.serial + 1 if self._snapshot else 0
             discarded = self._counts if roster.discards else ()
             generations = {name_of(s): g for s in discarded if (g := roster.generation(owner(s)))}
+            held_back = sum(map(self._craft.has_holder, self._holding_back))
             self._snapshot = Snapshot(
-                serial, fields, self._bodies.copy(), roster, generations, len(self._holding_back)
+                serial, fields, self._bodies.copy(), roster, generations, held_back
             )
         return self._snapshot
 

@@ -60,6 +60,12 @@ class Writes:
             why = "this craft is retired; use another"
         elif craft.disk_is_slow:
             why = "this craft's disk is slow or full; retry later"
+        elif awaited := craft.awaited_machines:
+            why = (
+                "all craft in reach are on this machine, whose loss would lose a batch; start or"
+                f" retire {craft.roster.name(awaited[0])} and {len(awaited) - 1} more, or give"
+                " computers that share a host name each its own --machine"
+            )
         else:
             why = "this craft cannot reach two others that can keep a batch; retry later"
             why += self._driver.why_alone
