@@ -1,6 +1,6 @@
 """Craft that hear the same AIS, each through its own `wakemap feed`, against one receiver.
 
-    python benchmarks/shared_ais.py --receivers 10 [--kill-at 40] [--seconds 90]
+    python benchmarks/shared_ais.py --receivers 10 [--kill-at 40] [--miss 0.2] [--seconds 90]
 
 Eight lanes are broadcast in real time to all receivers, and a ninth, which crosses them, to the
 last alone. With --receivers 1 it gives the map to compare with.
@@ -64,7 +64,8 @@ def radio_bytes(fleet):
 @click.option("--craft", default=10)
 @click.option("--seconds", default=90)
 @click.option("--kill-at", default=-1, help="Kills the first craft and its feed at this second.")
-def main(receivers, craft, seconds, kill_at):
+@click.option("--miss", default=0.0, help="The share of reports that each receiver misses.")
+def main(receivers, craft, seconds, kill_at, miss):
     with tempfile.TemporaryDirectory() as temp, LocalFleet(Path(temp, "f"), craft, AREA) as fleet:
         addresses, feeds = [free_address() for _ in range(receivers)], []
         for member, address in zip(fleet.running.craft, addresses, strict=False):
@@ -84,8 +85,10 @@ def main(receivers, craft, seconds, kill_at):
                 feeds[0].kill()
             behind.append(sent - operator.status()["measurements"])
             for lane, line in sentences(second, random):
-                sent += 1
-                for address in addresses[-1:] if lane == 8 else addresses:
+                in_range = addresses[-1:] if lane == 8 else addresses
+                hearers = [address for address in in_range if random.random() >= miss]
+                sent += bool(hearers)
+                for address in hearers:
                     air.sendto(b"\\c:%d*00\\%b\r\n" % (1_767_600_000 + second, line), address)
         heard_bytes = radio_bytes(fleet) - bytes_before
         for feed in feeds:
@@ -96,7 +99,8 @@ def main(receivers, craft, seconds, kill_at):
         result = {
             "broadcast": sent,
             "counted": operator.status()["measurements"],
-            "patterns": len(operator.patterns()["patterns"]),
+            "patterns": len(patterns := operator.patterns()["patterns"]),
+            "vessels": round(sum(pattern.get("vessels", 0) for pattern in patterns)),
             "margin_m_s": round(float(np.sqrt(np.trace(candidate["mean_cov"]))), 4),
             "saved": [summary.get("saved") for summary in summaries],
             "left": [summary.get("left_to_other_craft") for summary in summaries],

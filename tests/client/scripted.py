@@ -88,9 +88,8 @@ class ScriptedCraft:
         return reply(200, fleet="scripted", area=msgspec.to_builtins(self.area))
 
     async def _vessels(self, request):
-        heard = msgspec.msgpack.decode(await request.read())["heard"]
-        verdicts = [{"vessel": vessel, "verdict": "send", "by": None} for vessel, _ in heard]
-        return reply(200, craft="scripted", vessels=verdicts)
+        held = msgspec.msgpack.decode(await request.read())["held"]
+        return reply(200, verdicts=["send"] * len(held))
 
     async def _open(self, _):
         if not self.can_save:

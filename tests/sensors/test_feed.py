@@ -323,6 +323,73 @@ def test_craft_that_hear_the_same_ais_count_it_once_and_take_over_from_a_dead_on
     assert caller.status()["measurements"] == 21
 
 
+@pytest.mark.parametrize("fault", ["deaf receiver", "feed", "craft", "backlog", "power cut"])
+def test_shared_ais_loses_no_row_and_doubles_at_most_3_s(fault, feed, make_fleet):
+    """Two vessels are heard by both craft. Three more are heard by only one, so their loss in
+    the fault would outweigh what may be doubled."""
+    fleet = make_fleet(4)
+    caller, sent, began_s = Caller(fleet.running, 3), 0, time.monotonic()
+    started = [listening(feed, fleet.folder, "--craft", f"craft-00{i}") for i in range(2)]
+    feeds, addresses = map(list, zip(*started, strict=True))
+
+    def hear(seconds, both, alone):
+        nonlocal sent
+        for _ in range(seconds):
+            second = int(time.monotonic() - began_s)
+            for vessel in range(5):
+                line = vdm(mmsi=367000000 + vessel, lat=53.8 + sent * 1e-5, second=second % 60)
+                hearers = both if vessel < 2 else alone
+                broadcast([tagged(line, T + second).encode()], *(addresses[i] for i in hearers))
+                sent += 1
+                time.sleep(0.2)
+
+    def restart_feed(i):
+        feeds[i], _ = listening(feed, fleet.folder, "--craft", f"craft-00{i}", address=addresses[i])
+
+    hear(10, [0, 1], [0])
+    if fault == "deaf receiver":
+        hear(6, [1], [1])
+    elif fault == "feed":
+        feeds[0].kill()
+        hear(3, [1], [1])
+        restart_feed(0)
+    elif fault == "power cut":
+        time.sleep(1)  # A kill may take a feed's last half second.
+        for i in range(4):
+            fleet.kill(i)
+        for i in range(2):
+            feeds[i].kill()
+        for i in range(4):
+            fleet.start(i)
+        for i in range(2):
+            restart_feed(i)
+    else:
+        away = 0 if fault == "craft" else 1
+        fleet.kill(away, signal.SIGTERM)
+        hear(12, [0, 1], [1])
+        fleet.start(away)
+    hear(4, [0, 1], [0])
+    fleet.wait_ready()
+    time.sleep(2)
+    for process in feeds:
+        process.terminate()
+    summaries = [finish(process) for process in feeds]
+    assert [summary["waiting"] for summary in summaries] == [0, 0]
+    until(lambda: caller.status()["measurements"] >= sent)
+    time.sleep(2)
+    assert caller.status()["measurements"] - sent <= (0 if fault == "deaf receiver" else 3 * 2)
+
+
+def test_a_report_that_comes_again_at_once_is_not_taken_for_its_own_copy(feed, make_fleet):
+    fleet = make_fleet(3)
+    process, address = listening(feed, fleet.folder, "--craft", "craft-000")
+    for minute in range(3):  # A moored vessel, in a log that is replayed fast.
+        broadcast([tagged(vdm(speed=0), T + 60 * minute).encode()], address)
+        time.sleep(4)
+    process.terminate()
+    assert finish(process)["saved"] == 3
+
+
 def test_a_large_file_is_read_in_bounded_memory_and_an_endless_line_is_refused(tmp_path):
     def dry_run(path):
         peak = "atexit.register(lambda: print(open('/proc/self/status').read(), file=sys.stderr))"

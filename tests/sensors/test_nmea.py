@@ -23,7 +23,7 @@ HERE = Area(-4, 53.8, 0, 0)
 def decode(*lines, radar_at=None):
     skipped = Skipped()
     decoder = nmea.Decoder(skipped, Clock(), Radar(at=radar_at), nmea.Heard())
-    rows = [row for line in lines for row in decoder.decode(line)]
+    rows = [row[:6] for line in lines for row in decoder.decode(line)]
     decoder.finish()
     return rows, skipped.counts
 

@@ -15,6 +15,7 @@ from wakemap.replication.spread.pace import TICK_S
 from wakemap.replication.state.registers import (
     ROSTER_KEY,
     Codec,
+    Notice,
     Register,
     SignedRoster,
     Term,
@@ -27,6 +28,6 @@ from wakemap.replication.wire import VERSION
 
 __all__ = [
     "OVERLOADED", "ROSTER_KEY", "TICK_S", "VERSION", "Codec", "Craft", "Effects", "Face", "FeedId",
-    "Fold", "Folded", "Outcome", "Register", "Settings", "SignedRoster", "State", "Term", "Whole",
-    "owner", "provisioned", "stream_name", "stream_named", "upgrade",
+    "Fold", "Folded", "Notice", "Outcome", "Register", "Settings", "SignedRoster", "State",
+    "Term", "Whole", "owner", "provisioned", "stream_name", "stream_named", "upgrade",
 ]  # fmt: skip

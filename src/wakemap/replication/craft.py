@@ -35,6 +35,7 @@ from wakemap.replication.state.registers import (
     Call,
     Card,
     Codec,
+    Notice,
     Presence,
     Question,
     Register,
@@ -169,8 +170,8 @@ class Craft:
     def offer_roster(self, signed: bytes) -> None:
         self.replica.offer(self._codec.read_roster(signed))
 
-    def show_vessels(self, vessels: frozenset[int] | None) -> None:
-        self.members.show_vessels(vessels)
+    def show_notices(self, notices: list[Notice]) -> None:
+        self.members.pin(Notice, [*notices])
 
     def settle(self) -> None:
         """Has the whole fleet publish all that it holds back."""

@@ -5,7 +5,6 @@ has named its fleet, that is a ledger of no fleet.
 """
 
 import time
-from collections import Counter
 from collections.abc import Iterable, Sequence
 from pathlib import Path
 from typing import Any
@@ -16,57 +15,61 @@ from wakemap.sensors.radar import Row
 _SCHEMA = """CREATE TABLE IF NOT EXISTS heard (
         at_ns INTEGER, run TEXT, source TEXT, t, lon, lat, vx, vy, track INTEGER,
         PRIMARY KEY (track, at_ns)) WITHOUT ROWID"""
-_COLUMNS = "at_ns, t, lon, lat, vx, vy, track"
+_COLUMNS = "at_ns, t, lon, lat, vx, vy, track, mark"
+_ALIKE_S = 45.0
+"""Craft take equal marks for one report within 30 s, so a second one in that time gets none."""
+
+Held = tuple[int, Row]
+"""With the nanosecond of this machine's clock at which it was heard."""
 
 
 class Backlog(Ledger):
     def __init__(self, folder: Path, fleet_id: str, source: str) -> None:
         super().__init__(folder, fleet_id, source)
-        self.rows: Counter[int] = Counter()
-        """By track."""
-        self.newest_ns: dict[int, int] = {}
+        self._marked_s: dict[int, float] = {}
         with self.transaction():
             self._db.execute(_SCHEMA)
+            if "mark" not in {name for _, name, *_ in self._db.execute("PRAGMA table_info(heard)")}:
+                self._db.execute("ALTER TABLE heard ADD COLUMN mark DEFAULT 0")  # 0.3.0 had none.
+                self._db.execute("CREATE INDEX in_turn ON heard (run, mark > 0, at_ns)")
             self._bury_dead_runs()
             runs = self._db.execute("SELECT DISTINCT run FROM heard WHERE source = ?", (source,))
             dead = [(self._run, run) for (run,) in runs if not self._lock_path(run).exists()]
             self._db.executemany("UPDATE heard SET run = ? WHERE run = ?", dead)
-        self._count()
+
+    def count(self) -> int:
+        return self._db.execute(
+            "SELECT count(*) FROM heard WHERE run = ?", (self._run,)
+        ).fetchone()[0]
 
     def hold(self, rows: Sequence[Row]) -> None:
-        self._insert((at_ns, *row) for at_ns, row in enumerate(rows, time.time_ns()))
-        self.rows.update(row[5] for row in rows)
-        self.newest_ns |= dict.fromkeys((row[5] for row in rows), time.time_ns())
+        now, held = time.monotonic(), []
+        recent = self._marked_s = {m: s for m, s in self._marked_s.items() if now - s < _ALIKE_S}
+        for at_ns, (*values, mark) in enumerate(rows, time.time_ns()):
+            held.append((at_ns, *values, 0 if mark in recent else mark))
+            recent.setdefault(int(mark), now)
+        self._insert(held)
 
     def hand_to(self, other: "Backlog") -> None:
         """After a crash half way it is done again, and the rows' key keeps each one single."""
         other._insert(self._db.execute(f"SELECT {_COLUMNS} FROM heard WHERE run = ?", (self._run,)))
         with self.transaction():
             self._db.execute("DELETE FROM heard WHERE run = ?", (self._run,))
-        other._count()
 
-    def remove(self, track: int, until_ns: int = 2**63 - 1) -> list[Row]:
-        """Within a transaction."""
-        where, values = (
-            "heard WHERE track = ? AND at_ns <= ? AND run = ?",
-            (track, until_ns, self._run),
+    def oldest(self, count: int, marked: bool) -> list[Held]:
+        query = (
+            f"SELECT {_COLUMNS} FROM heard WHERE run = ? AND mark > 0 = ? ORDER BY at_ns LIMIT ?"
         )
-        rows = [row[1:] for row in self._db.execute(f"SELECT {_COLUMNS} FROM {where}", values)]
-        self._db.execute(f"DELETE FROM {where}", values)
-        self.rows[track] -= len(rows)
-        if self.rows[track] <= 0:
-            del self.rows[track]
-            self.newest_ns.pop(track, None)
-        return rows
+        return [(row[0], row[1:]) for row in self._db.execute(query, (self._run, marked, count))]
+
+    def remove(self, held: Iterable[Held]) -> None:
+        """Within a transaction."""
+        keys = ((row[5], at_ns) for at_ns, row in held)
+        self._db.executemany("DELETE FROM heard WHERE track = ? AND at_ns = ?", keys)
 
     def _insert(self, rows: Iterable[tuple[Any, ...]]) -> None:
         with self.transaction():
             self._db.executemany(
-                f"INSERT OR IGNORE INTO heard (run, source, {_COLUMNS}) VALUES ({'?, ' * 8}?)",
+                f"INSERT OR IGNORE INTO heard (run, source, {_COLUMNS}) VALUES ({'?, ' * 9}?)",
                 ((self._run, self._source, *row) for row in rows),
             )
-
-    def _count(self) -> None:
-        query = "SELECT track, count(*), max(at_ns) FROM heard WHERE run = ? GROUP BY track"
-        for track, count, at_ns in self._db.execute(query, (self._run,)):
-            self.rows[track], self.newest_ns[track] = count, at_ns

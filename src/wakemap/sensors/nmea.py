@@ -20,7 +20,7 @@ from wakemap.sensors import _times, ais
 from wakemap.sensors._clock import Clock, Rank
 from wakemap.sensors.echoes import Echoes
 from wakemap.sensors.radar import NO_OWN, OWN_SENTENCES, Radar, Row, Skip, has_fix
-from wakemap.sensors.reports import NOT_A_VESSEL, REPEATED, Reports, Skipped, velocity
+from wakemap.sensors.reports import NOT_A_VESSEL, REPEATED, Reports, Skipped, track_number, velocity
 
 MAX_LINE = 1024
 NO_TIME = "no time known"
@@ -36,6 +36,7 @@ _SPARE_BITS = 24
 _TAG_TIME = re.compile(r"[\\,]c:(\d{9,10}(?:\.\d+)?|\d{13})[,*\\]")
 _CUT_SHORT = re.compile(r"[!$][A-Z]{2}")
 _ARMOURED = re.compile(rb"[0-W`-w]+")
+_MARKS = 1 << 40
 _MAX_UNFINISHED = 64
 _PARTS_WITHIN_S = 10.0
 
@@ -190,7 +191,8 @@ class Decoder:
         content = (report.mmsi, report.lon, report.lat, speed_kn, report.course, second)
         self._heard.check(content, t, dated=second < 60)
         vx, vy = velocity(speed_kn * KNOT_M_S, report.course)
-        return self._heard.echoes.report((t, report.lon, report.lat, vx, vy, report.mmsi))
+        mark = track_number(str(content)) % _MARKS
+        return self._heard.echoes.report((t, report.lon, report.lat, vx, vy, report.mmsi, mark))
 
     def _base_station(self, its: Any) -> None:
         with suppress(ValueError):  # Each field has a value for "not available".
@@ -238,5 +240,5 @@ class Decoder:
 
 
 def to_reports(rows: Sequence[Row]) -> Reports:
-    t, lon, lat, vx, vy, track = np.array(rows, float).reshape(-1, 6).T
+    t, lon, lat, vx, vy, track, _ = np.array(rows, float).reshape(-1, 7).T
     return Reports(t, lon, lat, vx, vy, track.astype(np.int64))

@@ -22,8 +22,9 @@ OWN_SENTENCES = ("RMC", "GGA", "GNS", "GLL", "VTG", "HDT", "THS", "HDG", "HDM", 
 NO_OWN = "radar target without the craft's own "
 _QUADRANTS = ("NE", "NW", "SE", "SW")
 
-Row = tuple[float, float, float, float, float, int]
-"""Time, longitude, latitude, vx, vy and track."""
+Row = tuple[float, float, float, float, float, int, int]
+"""Time, longitude, latitude, vx, vy, track, and a mark by which other craft know an AIS report.
+A mark of 0 is for a row that they cannot have."""
 
 
 class Skip(Exception):
@@ -171,7 +172,7 @@ class Radar:
             own_vx, own_vy = self._fresh(t, "motion")[1]
             vx, vy = vx + own_vx, vy + own_vy
         lon, lat, _ = _GEOD.fwd(*self._position(t), bearing, distance * unit_m)
-        return t, lon, lat, vx, vy, track_number(f"{self._name} {key} {self._lives.get(key, 0)}")
+        return t, lon, lat, vx, vy, track_number(f"{self._name} {key} {self._lives.get(key, 0)}"), 0
 
     def _position(self, t: float) -> tuple[float, float]:
         if self._at is not None:

@@ -1,14 +1,14 @@
 """Takes a live source's reports to the fleet: to disk, past the craft's verdict, and into batches.
 
-Craft that hear the same AIS agree who counts each vessel (`node/api/vessels.py`). Rows of a
-vessel that another craft counts stay on disk for a while, in case that craft falls silent.
+Craft that hear the same AIS agree who counts each report (`node/api/sharing.py`). A row leaves the
+disk only for a batch, or once another feed has put it in one.
 """
 
 import asyncio
 import time
 from collections.abc import Callable
 from contextlib import suppress
-from itertools import cycle, islice
+from itertools import cycle
 from pathlib import Path
 from typing import Any
 
@@ -17,7 +17,7 @@ from msgspec import msgpack
 
 from wakemap.client import ClientError, Target, Unavailable
 from wakemap.sensors import nmea
-from wakemap.sensors.backlog import Backlog
+from wakemap.sensors.backlog import Backlog, Held
 from wakemap.sensors.delivery import Courier, Fleet, Tally
 from wakemap.sensors.ledger import Parcel
 from wakemap.sensors.live import LiveSource
@@ -26,10 +26,9 @@ from wakemap.sensors.tracks import Tracker
 
 MAX_BACKLOG_ROWS = 1_000_000
 _MAX_BATCHES = 20_000
-_MAX_VESSELS_IN_CALL = 10_000
-_MMSIS = 1 << 30
-_FAREWELL_S = 5.0
-"""How long a stop waits for the last verdicts, and then for the last batches."""
+_ROWS_IN_TURN = 5000
+_LAST_VERDICTS_S, _LAST_BATCHES_S = 15.0, 5.0
+"""How long a stop waits for them."""
 
 
 class Relay:
@@ -46,24 +45,20 @@ class Relay:
         self._source = source
         self._tracker = tracker
         self._tally = tally
-        self._asked: set[str] = set()
-        self._asked_before: set[str] = set()
-        """Craft that this feed asked until they failed. What they count is its own doing."""
-        self._spare: set[int] = set()
-        """The vessels that others count."""
-        self._left = 0
+        self._sent: list[Held] = []
+        """Marked rows that are in batches, of which no craft has been told yet."""
         self._trouble = ""
 
     async def run(self, folder: Path, stop: asyncio.Event, on_tick: Callable[[], Any]) -> None:
         """Delivers until `stop` is set. What is then not saved stays on disk."""
         url = self._source.url
         with Backlog(folder, "unmet", " ".join([url, *self._target.apis])) as early:
-            self._tally.total = early.rows.total()
+            self._tally.total = early.count()
             fleet = await self._holding(early, self._find(stop), on_tick)
             if fleet is not None:
                 with Backlog(folder, fleet.id, url) as backlog:
                     early.hand_to(backlog)
-                    self._tally.total = backlog.rows.total()
+                    self._tally.total = backlog.count()
                     await self._holding(backlog, self._deliver(fleet, backlog, stop), on_tick)
 
     async def _holding(self, backlog: Backlog, work: Any, on_tick: Callable[[], Any]) -> Any:
@@ -104,67 +99,59 @@ class Relay:
         tally.total += sum(map(len, parcels))
         async with Courier(self._http, fleet.target, backlog, tally, 2 * _MAX_BATCHES) as courier:
             await courier.send(parcels)
-            last_s, last = float("inf"), False
+            stopped_ns, last = 0, False
             while not last:
                 await asyncio.sleep(0.2)
                 if await stopped_within(stop, 0.8):
-                    last_s = min(last_s, time.monotonic() + _FAREWELL_S)
+                    stopped_ns = stopped_ns or time.time_ns()
                 self._hold(backlog)
-                verdicts = await self._ask(backlog)
-                undecided = any(v["verdict"] == "wait" for v in verdicts)
-                last = stop.is_set() and (not undecided or time.monotonic() > last_s)
-                if last or courier.unsettled < _MAX_BATCHES:
-                    await courier.send(self._act(fleet, backlog, verdicts, last))
+                room = _ROWS_IN_TURN if courier.unsettled < _MAX_BATCHES else 0
+                judged = await self._ask(backlog, backlog.oldest(room, marked=True))
+                judged += [(held, "send") for held in backlog.oldest(room, marked=False)]
+                await courier.send(self._act(fleet, backlog, judged))
+                if self._sent and not self._trouble:  # Until they know, others may count them too.
+                    await self._ask(backlog, [])
                 courier.check()
                 tally.trouble = tally.trouble or self._trouble
-            last_s = time.monotonic() + _FAREWELL_S
+                undecided = any(at < stopped_ns and its == "wait" for (at, _), its in judged)
+                patient = undecided and 0 < time.time_ns() - stopped_ns < _LAST_VERDICTS_S * 1e9
+                last = bool(stopped_ns) and not patient
+            last_s = time.monotonic() + _LAST_BATCHES_S
             while courier.unsettled and time.monotonic() < last_s:
                 await asyncio.sleep(0.02)
                 courier.check()
 
-    async def _ask(self, backlog: Backlog) -> list[dict[str, Any]]:
-        """Without an answer there is no verdict, and the vessels' rows wait."""
-        self._asked_ns = now_ns = time.time_ns()
-        ages = ((v, max(now_ns - at, 0) / 1e9) for v, at in backlog.newest_ns.items() if v < _MMSIS)
-        heard = list(islice(ages, _MAX_VESSELS_IN_CALL))
-        listener = f"{backlog.identity} {self._source.url}"[-300:]
-        body = {"listener": listener, "backlog": self._tally.waiting, "heard": heard}
-        body["silent_s"] = time.monotonic() - self._source.heard_s
+    async def _ask(self, backlog: Backlog, held: list[Held]) -> list[tuple[Held, str]]:
+        """Without an answer there is no verdict, and the rows wait."""
+        now_ns = time.time_ns()
+        body = {
+            "listener": f"{backlog.identity} {self._source.url}"[-300:],
+            "backlog": self._tally.waiting,
+            "silent_s": time.monotonic() - self._source.heard_s,
+        } | {
+            name: [(row[6], max(now_ns - at_ns, 0) / 1e9) for at_ns, row in rows]
+            for name, rows in (("held", held), ("sent", self._sent))
+        }
         attempt = await self._endpoint.call("POST", "/v1/vessels", 2.0, msgpack.encode(body))
-        self._trouble = ""
         if attempt.status == 200:
-            self._asked.add(attempt.reply["craft"])
-            self._asked_before = self._asked - {attempt.reply["craft"]}
-            return attempt.reply["vessels"]
+            self._trouble, self._sent = "", []
+            return list(zip(held, attempt.reply["verdicts"], strict=True))
         if attempt.denied:
             raise ClientError(attempt.error, attempt.status, attempt.reply)
         self._trouble, self._endpoint = attempt.error, next(self._endpoints)
         return []
 
-    def _act(
-        self, fleet: Fleet, backlog: Backlog, verdicts: list[dict[str, Any]], last: bool
-    ) -> list[Parcel]:
-        send = [track for track in backlog.rows if track >= _MMSIS]
+    def _act(self, fleet: Fleet, backlog: Backlog, judged: list[tuple[Held, str]]) -> list[Parcel]:
+        taken, left = ([held for held, its in judged if its == v] for v in ("send", "leave"))
+        reports = nmea.to_reports(sorted(row for _, row in taken))
+        reports = self._tracker.follow(reports.acceptable(fleet.area, self._source.skipped))
+        rows = reports.in_area(fleet.area)
         with backlog.transaction():
-            for one in verdicts:
-                vessel, theirs = one["vessel"], one["by"] not in (None, *self._asked_before)
-                self._spare.discard(vessel)
-                if theirs:
-                    until_ns = self._asked_ns - int(one["counted_until_s_ago"] * 1e9)
-                    self._left += len(backlog.remove(vessel, until_ns))
-                if theirs and one["verdict"] == "leave":
-                    self._spare.add(vessel)
-                elif one["verdict"] == "send" or last:
-                    send.append(vessel)
-            self._spare &= backlog.rows.keys()
-            for vessel in self._spare if last else ():
-                self._left += len(backlog.remove(vessel))
-            taken = sorted(row for track in send for row in backlog.remove(track))
-            reports = nmea.to_reports(taken).acceptable(fleet.area, self._source.skipped)
-            rows = self._tracker.follow(reports).in_area(fleet.area)
+            backlog.remove(taken + left)
             backlog.plan(parcels := fleet.parcels(rows, self._sectors.share(rows.x, rows.y)))
+        self._sent += [held for held in taken if held[1][6]]
         self._tally.total -= len(taken) - len(rows)
-        self._tally.outcomes["left"] = self._left + sum(backlog.rows[v] for v in self._spare)
+        self._tally.outcomes["left"] += len(left)
         return parcels
 
 

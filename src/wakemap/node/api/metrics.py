@@ -19,7 +19,7 @@ from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily
 from prometheus_client.registry import Collector
 
 from wakemap import model
-from wakemap.node.api.vessels import Claims
+from wakemap.node.api.vessels import Vessels
 from wakemap.node.api.views import Views
 from wakemap.node.driver import Driver
 
@@ -28,10 +28,10 @@ _BUCKETS_S = (0.005, 0.01, 0.025, 0.05, 0.1, 0.25, 0.5, 1, 2.5)
 
 
 class Metrics(Collector):
-    def __init__(self, driver: Driver, views: Views, claims: Claims) -> None:
+    def __init__(self, driver: Driver, views: Views, vessels: Vessels) -> None:
         self._driver = driver
         self._views = views
-        self._claims = claims
+        self._vessels = vessels
         self._registry = registry = CollectorRegistry()
         ProcessCollector(registry=registry)
         self._calls = Counter("wakemap_calls", "HTTP calls", ["route", "status"], registry=registry)
@@ -82,7 +82,7 @@ class Metrics(Collector):
             ("unreachable_craft", "Craft not heard from lately", len(craft.silent())),
             ("neighbours", "Craft that this one pulls from, or hears by radio", len(neighbours)),
             ("round_trip_seconds", "Typical round trip to a neighbour", craft.rtt_s),
-            ("feed_backlog_rows", "Rows that feeds have yet to save", self._claims.backlog_rows),
+            ("feed_backlog_rows", "Rows that feeds have yet to save", self._vessels.backlog_rows),
             ("loop_lag_seconds", "How late the event loop runs", driver.lag_s),
         ):
             yield GaugeMetricFamily(f"wakemap_{name}", meaning, value)

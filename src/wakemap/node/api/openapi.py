@@ -89,7 +89,7 @@ CALLS = {
     ),
     "POST /v1/vessels": Call(
         "judgeVessels",
-        "Ask, once a second, which AIS vessels to send, and which to leave to another craft",
+        "Ask, once a second, which AIS reports to send, and which to leave to another craft",
         (SENSOR,),
         {200: ("A verdict for each.", vessels.Verdicts), **_with_body(shapes.Error)},
         vessels.Heard,

@@ -67,7 +67,7 @@ def application(
     reads = Reads(bundle.area, driver, tokens, views)
     rosters = Rosters(bundle, driver)
     vessels = Vessels(driver)
-    metrics = Metrics(driver, views, vessels.claims)
+    metrics = Metrics(driver, views, vessels)
     routes: list[tuple[str, str, tuple[str, ...], Handler]] = [
         ("PUT", "/v1/feeds/{feed}/batches/{number}", (SENSOR,), writes.put_batch),
         ("POST", "/v1/feeds", (SENSOR,), writes.open_feed),
@@ -104,4 +104,5 @@ def application(
         app.router.add_route(method, path, handler)
     app.router.add_static("/static", _NODE / "static")
     app.on_response_prepare.append(_revalidate)
+    app.on_startup.append(vessels.start)
     return app

@@ -182,11 +182,6 @@ class Members:
         self._replica.offer(self._card)
         return self._card
 
-    def show_vessels(self, vessels: frozenset[int] | None) -> None:
-        card = self._card
-        if card and card is self.cards.get(self.me) and card.presence.vessels != vessels:
-            self.show(card.epoch, replace(card.presence, vessels=vessels))
-
     def pin(self, part: object, notes: list[Pinned]) -> None:
         """Replaces that part's notes on this craft's card."""
         if notes != self._pinned.get(part, []):

@@ -42,7 +42,6 @@ USUAL_STEP = b"\0"
 _NEW_FEED = 65
 _NEW_TERM = 66
 _SETTLE = 67
-_VESSELS = 68
 _NOTES = 69
 
 
@@ -285,13 +284,19 @@ class Asking(_Note, frozen=True, tag=6):
     """None is every craft."""
 
 
+class Notice(_Note, frozen=True, tag=8):
+    """For all craft to read. It means nothing to replication."""
+
+    data: bytes
+
+
 class Order(_Note, frozen=True, tag=15):
     """To every craft: settle all streams now."""
 
     nonce: Serial
 
 
-Pinned = Asking | Reply | Order
+Pinned = Asking | Reply | Order | Notice
 
 
 class Presence(Struct, frozen=True, array_like=True):
@@ -300,8 +305,8 @@ class Presence(Struct, frozen=True, array_like=True):
     machine: Serial
     listed: Serial = 0
     """How many craft the roster on its disk lists."""
-    vessels: frozenset[Serial] | None = None
-    """The MMSIs whose AIS reports it counts for the fleet; None if it has no receiver."""
+    unused: frozenset[Serial] | None = None
+    """The cards in checkpoints of format 2 have AIS vessels here."""
     notes: tuple[Pinned, ...] = ()
 
 
@@ -419,10 +424,8 @@ class Codec:
                 else:
                     return None
             elif isinstance(old, Card) and isinstance(new, Card):
-                before = frozenset(old.presence.vessels or ())
-                if changed := sorted(before.symmetric_difference(new.presence.vessels or ())):
-                    step = struct.pack(f"<B{len(changed)}I", _VESSELS, *changed)
-                elif (was := old.presence.notes) != (now := new.presence.notes):
+                was, now = old.presence.notes, new.presence.notes
+                if was != now:
                     dropped = [i for i, note in enumerate(was) if note not in now]
                     added = now[len(was) - len(dropped) :]
                     step = bytes([_NOTES]) + msgpack.encode((dropped, added))
@@ -438,11 +441,6 @@ class Codec:
             new = self._summary_after(old, step)
         elif isinstance(old, Card) and step == USUAL_STEP:
             new = Card(old.key, old.epoch, old.n + 1, old.presence)
-        elif isinstance(old, Card) and len(step) % 4 == 1 and step[0] == _VESSELS:
-            changed = frozenset(struct.unpack_from(f"<{len(step) // 4}I", step, 1))
-            vessels = changed.symmetric_difference(old.presence.vessels or ())
-            presence = replace(old.presence, vessels=vessels)
-            new = Card(old.key, old.epoch, old.n + 1, presence)
         elif isinstance(old, Card) and step[:1] == bytes([_NOTES]):
             dropped, added = _notes_decoder.decode(step[1:])
             kept = (note for i, note in enumerate(old.presence.notes) if i not in dropped)
