@@ -27,6 +27,7 @@ class Replica:
         self.summaries = {}
         roster = Roster(1, (), operator_key_hashes=(key_hash("key"),))
         self.craft = SimpleNamespace(summaries=self.summaries, roster=roster, ready=True)
+        self.craft.has_holder = lambda stream: True
         self.views = views.Views(self.craft, Tokens(b"secret"))
 
     def publish(self, counts, epoch=1):
