@@ -90,6 +90,10 @@ def until_identical(history: History, mark: Mark) -> Waits:
     return {craft: wait_s(craft) for craft in mark.craft}
 
 
+def _until_identical_afterwards(history: History, mark: Mark) -> Waits:
+    return until_identical(history, Mark(mark.kind, mark.until_s, mark.craft))
+
+
 @dataclass(frozen=True)
 class Timing:
     name: str
@@ -109,6 +113,7 @@ TIMINGS = (
     Timing("longest save beside a death", "death", _longest_save, 0.5),
     Timing("longest save beside a slow craft", "slow", _longest_save, 0.5),
     Timing("longest without a save, when starved", "starved", _longest_without_a_save, 60),
+    Timing("identical after starving", "starved", _until_identical_afterwards, 30),
     Timing("last refusal after an overload", "relief", _until_last_refusal, 5),
     Timing("identical once quiet", "quiet", until_identical, 10),
 )

@@ -12,7 +12,7 @@ from wakemap.lab.chaos.stage import Craft, Stage
 from wakemap.lab.worker import sleep_until
 
 _TENFOLD = replace(USUAL_PACE, load=10, load_from_s=8, load_until_s=28)
-_STARVED = replace(USUAL_PACE, load=10, load_from_s=20, load_until_s=80)
+_STARVED = replace(USUAL_PACE, load=10, load_from_s=20, load_until_s=80, drops_backlog=True)
 _STARVED_CRAFT_PER_CORE = 50
 _FLOODING_SENSORS = 48
 _FLOOD_S = 12
@@ -66,8 +66,6 @@ async def starved(stage: Stage) -> None:
     await sleep_until(began_s + stage.plan.seconds)
     asking.cancel()
     stage.mark("starved", stage.others([crashing]), since_s=since_s)
-    trial.stop_inputs()
-    stage.mark("reunion", stage.living)
 
 
 @scenario()
