@@ -142,8 +142,8 @@ MUTANTS = {
     ),
     "a resignation is on disk": Mutant(
         Ledger.put_kept,
-        "encode((lowest,",
-        "encode((0,",
+        "_Kept(lowest,",
+        "_Kept(0,",
         claims.test_a_promise_shuts_out_the_old_copy_even_after_the_keepers_restart,
     ),
     "epochs carry random bits": Mutant(

@@ -100,7 +100,7 @@ def damaged_datagram(datagram, random):
 def check_nothing_is_malformed(s):
     """Whatever a craft holds, it can pass on and boot from."""
     for host in s.hosts:
-        for register in host.craft.checkpoint():
+        for register in (entry.register for entry in host.craft.replica.entries.values()):
             whole = msgpack.decode(msgpack.encode(CODEC.whole(register)), type=Whole)
             assert CODEC.read(whole) == register
         read_ledger(host.disk.records)

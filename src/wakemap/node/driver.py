@@ -18,9 +18,13 @@ from wakemap.credentials import Bundle
 from wakemap.node.links.direct import Direct
 from wakemap.node.links.radio import Radio
 from wakemap.node.storage.store import Store
-from wakemap.replication import TICK_S, Codec, Craft, Effects, Folded, Register, Settings
+from wakemap.replication import TICK_S, Codec, Craft, Effects, Folded, Settings, Whole
 
 _CHECKPOINT_EVERY_S = 15.0
+_CHECKPOINT_BYTES_S = 2000
+"""Spares the flash. All that an old checkpoint costs is a longer catch-up after a crash."""
+_CHECKPOINT_ON_AIR_BYTES_S = 20_000
+"""After a power cut, that catch-up must fit 30 s of a radio."""
 _RETRY_COMMIT_S = 0.25
 _OVERLOADED_LAG_S = 0.15
 _NOTABLE_LAG_S = 0.01
@@ -51,6 +55,8 @@ class Driver:
         if radio:
             radio.on_roster = self._core.offer_roster
         self._commits: SimpleQueue[dict[str, bytes] | None] = SimpleQueue()
+        self._checkpoint_bytes = 0
+        """Of the last one, less what the time since has paid for."""
         self._checkpointer = ThreadPoolExecutor(1, "checkpoint")
         self._stopping = Event()
         self._timer: asyncio.Handle | None = None
@@ -219,15 +225,18 @@ class Driver:
 
     async def checkpoint_regularly(self) -> None:
         while True:
-            every_s = max(_CHECKPOINT_EVERY_S, len(self.craft.summaries) / 10)
-            await asyncio.sleep(every_s * self._io.random.uniform(0.5, 1.5))
+            await asyncio.sleep(slept_s := _CHECKPOINT_EVERY_S * self._io.random.uniform(0.5, 1.5))
             for port in self.ports:
                 port.sweep(time.monotonic())
-            await self.write_checkpoint()
+            pace = _CHECKPOINT_ON_AIR_BYTES_S if self._radio else _CHECKPOINT_BYTES_S
+            self._checkpoint_bytes -= round(pace * slept_s)
+            if self._checkpoint_bytes <= 0:
+                await self.write_checkpoint()
 
     async def write_checkpoint(self) -> None:
-        def write(registers: list[Register]) -> None:
-            self._store.write_checkpoint([self._codec.whole(register) for register in registers])
+        def write(pack: Callable[[], list[Whole]]) -> None:
+            self._store.write_checkpoint(wholes := pack())
+            self._checkpoint_bytes = sum(len(whole.data) for whole in wholes)
 
         try:
             await self._loop.run_in_executor(self._checkpointer, write, self._core.checkpoint())

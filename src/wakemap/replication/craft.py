@@ -83,7 +83,7 @@ class Craft:
         self._ledger = ledger = Ledger(records, io, codec)
         rosters = filter(None, (codec.read_roster(settings.signed_roster), ledger.roster))
         roster = ledger.roster = max(rosters, key=lambda roster: roster.version)
-        self.replica = replica = Replica(me, io, codec)
+        self.replica = replica = Replica(me, io, codec, settings.short_range)
         self.peers = peers = Peers(io, settings.direct)
         self.members = members = Members(
             me, settings.machine, settings.confined, roster, io, replica, peers
@@ -110,9 +110,7 @@ class Craft:
             self._spreads.append(self._radio)
         replica.offer(roster)
         replica.on_change = self._on_change
-        for whole in checkpoint:
-            replica.offer_whole(whole)
-        replica.forget_hearing()
+        replica.restore(checkpoint, ledger.published.values())
         self._chores_at = io.now
 
     @property
@@ -133,8 +131,8 @@ class Craft:
     def waiting_for(self) -> list[str]:
         return self._recovery.waiting_for()
 
-    def checkpoint(self) -> list[Register]:
-        return [entry.register for entry in self.replica.entries.values()]
+    def checkpoint(self) -> Callable[[], list[Whole]]:
+        return self.replica.checkpoint()
 
     def open_feed(self, done: Callable[[FeedId | None], None]) -> None:
         """`done` gets None if the craft cannot save at present."""

@@ -138,7 +138,7 @@ class Host:
 
     def write_checkpoint(self) -> None:
         if self.craft and not self.disk_full:
-            self.disk.checkpoint = [CODEC.whole(register) for register in self.craft.checkpoint()]
+            self.disk.checkpoint = self.craft.checkpoint()()
 
     def _local_time(self) -> float:
         return self._zero + self._clock.now * self._rate

@@ -6,7 +6,8 @@
     own/S       the newest summary of its own stream S
     floor/S     the newest published one, which holds every batch of S that it has called saved.
                 Empty if an older release left that open
-    kept/S      as a keeper of S: the lowest epoch that it takes, and the summary that it holds
+    kept/S      as a keeper of S: the lowest epoch that it takes, the summary that it holds, and a
+                leap back to the last one that it knows to be published
     bids/S      as a voter of S: the terms that it knows of
     model/...   the learners' logs and checkpoints, which are opaque here
 
@@ -19,6 +20,7 @@ from functools import partial
 from msgspec import Struct, msgpack
 
 from wakemap.replication.effects import Effects
+from wakemap.replication.state.landmarks import after_leap, leap
 from wakemap.replication.state.registers import Codec, SignedRoster, Summary, Term, Whole
 
 
@@ -27,6 +29,12 @@ class State(Struct, frozen=True):
     in_doubt: bool = False
     call: int | None = None
     """The nonce of the roll call that will end the doubt."""
+
+
+class _Kept(Struct, array_like=True):
+    lowest: int
+    held: Whole | None
+    back: bytes = b""
 
 
 def provisioned() -> dict[str, bytes]:
@@ -46,6 +54,8 @@ class Ledger:
         self.own: dict[int, Summary] = {}
         self.floors: dict[int, Summary | None] = {}
         self.kept: dict[int, tuple[int, Summary | None]] = {}
+        self.published: dict[int, Summary] = {}
+        """Of the streams that it keeps. After a power cut, they are newer than the checkpoint."""
         self.bids: dict[int, tuple[Term, ...]] = {}
         self._written: tuple[Summary | None, bytes] = None, b""
         for key, value in sorted(records.items()):
@@ -64,13 +74,18 @@ class Ledger:
                 case ["bids", stream]:
                     self.bids[int(stream)] = msgpack.decode(value, type=tuple[Term, ...])
                 case ["kept", stream]:
-                    lowest, whole = msgpack.decode(value, type=tuple[int, Whole | None])
-                    self.kept[int(stream)] = lowest, codec.read_summary(whole) if whole else None
+                    self._read_kept(int(stream), msgpack.decode(value, type=_Kept))
                 case ["model", *_]:
                     pass
                 case _:
                     raise ValueError(f"an unknown record {key!r}")
         self._synced = {stream: floor.n for stream, floor in self.floors.items() if floor}
+
+    def _read_kept(self, stream: int, kept: _Kept) -> None:
+        held = self._codec.read_summary(kept.held) if kept.held else None
+        self.kept[stream] = kept.lowest, held
+        if held and kept.back and (published := after_leap(self._codec, held.public(), kept.back)):
+            self.published[stream] = published
 
     def put_state(self, state: State) -> None:
         self.state = state
@@ -114,5 +129,11 @@ class Ledger:
             self._io.write(f"bids/{stream}", msgpack.encode(terms))
 
     def put_kept(self, stream: int, lowest: int, held: Summary | None) -> None:
-        self.kept[stream] = lowest, held
-        self._io.write(f"kept/{stream}", msgpack.encode((lowest, held and self._codec.whole(held))))
+        """A term's writer folds a batch only once the one before it is published."""
+        before = self.kept.get(stream, (0, None))[1]
+        if before and held and before.epoch == held.epoch and before.n < held.n:
+            self.published[stream] = before.public()
+        self.kept[stream], published = (lowest, held), self.published.get(stream)
+        back = leap(self._codec, held.public(), published) if held and published else b""
+        record = _Kept(lowest, self._codec.whole(held) if held else None, back)
+        self._io.write(f"kept/{stream}", msgpack.encode(record))

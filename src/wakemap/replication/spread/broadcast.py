@@ -20,6 +20,7 @@ from wakemap.replication.spread.relay import Relay
 from wakemap.replication.spread.shown import Shown
 from wakemap.replication.spread.vectors import Vector
 from wakemap.replication.spread.wants import Wants
+from wakemap.replication.state import landmarks
 from wakemap.replication.state.replica import Entry
 
 FRAME_EVERY_S = 0.25
@@ -252,12 +253,27 @@ class Broadcasting(Part):
             case frames.Entire(whole):
                 replica.offer_whole(whole)
                 if (held := replica.entries.get(whole.key)) and held.epoch == whole.epoch:
-                    self._relay.on_copy(held, (whole.epoch, whole.mark), whole=True)
-                    if held.slot in self._early:
-                        self._take_early(held)
+                    self._on_leapt(held, 0)
+            case frames.Leap() if (known := replica.entries.get(part.key)) and known.is_stream:
+                self._take_leap(neighbour, known, part)
             case frames.Piece():
                 if entire := self._assembly.add((neighbour.address, vouched), part):
                     self._on_part(neighbour, entire, vouched)
+
+    def _take_leap(self, sender: Neighbour, entry: Entry, leap: frames.Leap) -> None:
+        n = leap.base + leap.rise
+        if n > entry.n or (n == entry.n and sender.is_ahead(entry.key, entry)):
+            base = entry.landmarks.at(self._codec, leap.base)
+            if not (goal := base and landmarks.after_leap(self._codec, base, leap.data)):
+                self._wants.on_misfit(sender, entry, leap.base)
+                return
+            self._replica.offer(goal)
+        self._on_leapt(entry, leap.base)
+
+    def _on_leapt(self, entry: Entry, base: int) -> None:
+        self._relay.on_leap(entry, base)
+        if entry.slot in self._early:
+            self._take_early(entry)
 
     def _follow(self, neighbour: Neighbour, fresh: bool = False) -> None:
         """Takes its mirror as far as the held changes lead, with the steps that waited for it."""

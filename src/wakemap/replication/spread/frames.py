@@ -106,7 +106,16 @@ class Ack(_Part, tag=9):
     n: Count
 
 
-Part = Change | Beacon | Snapshot | Lost | Wants | Steps | Entire | Letter | Piece | Ack
+class Leap(_Part, tag=10):
+    """From the stream's landmark of count `base`, to a version `rise` batches later."""
+
+    key: Key
+    base: Count
+    rise: Count
+    data: bytes
+
+
+Part = Change | Beacon | Snapshot | Lost | Wants | Steps | Entire | Letter | Piece | Ack | Leap
 
 encode_part = msgpack.Encoder().encode
 decode_part = msgpack.Decoder(Part).decode

@@ -6,12 +6,14 @@ The few that nobody serves notice, and ask (see `wants`).
 """
 
 from dataclasses import dataclass
+from operator import itemgetter
 
 from wakemap.replication.spread import frames, runs
-from wakemap.replication.spread.neighbours import Neighbours
+from wakemap.replication.spread.neighbours import Neighbour, Neighbours
 from wakemap.replication.spread.vectors import Vector
+from wakemap.replication.state import landmarks
 from wakemap.replication.state.registers import Codec
-from wakemap.replication.state.replica import LOGGED_STEPS, Entry
+from wakemap.replication.state.replica import Entry
 
 WORTH_SENDING = 0.3
 """The least `Neighbours.worth` of those that lack a change: about their share."""
@@ -21,7 +23,9 @@ _SLIGHT_BYTES = 6
 _CREDIT_BYTES = 60
 """Saves can wait for cards and own steps, so a few of those go even on a full channel."""
 _SHORT_BYTES = 300
-_NO_VERSION = (-1, 0)
+_MIRRORS_LAG = 8
+"""In marks: a neighbour that seems no further behind than this may well be up to date."""
+_by_mark = itemgetter(1, 0)
 
 
 @dataclass(slots=True)
@@ -52,15 +56,23 @@ class Relay:
         elif needy:
             self.items[entry.slot] = _Item(entry, (epoch, mark), needy)
 
-    def on_copy(self, entry: Entry, start: tuple[int, int], whole: bool = False) -> None:
+    def on_copy(self, entry: Entry, start: tuple[int, int]) -> None:
         """Another craft has sent all that this one holds of the register, from `start` on."""
-        if (item := self.items.get(entry.slot)) and (whole or start <= item.start):
+        if (item := self.items.get(entry.slot)) and start <= item.start:
             item.needy &= ~self.served
             item.asked &= ~self.served
 
-    def on_asked(self, entry: Entry, start: tuple[int, int] | None, by: int) -> None:
+    def on_leap(self, entry: Entry, base: int) -> None:
+        """The same from the landmark of that count. A whole is a leap from 0."""
+        if item := self.items.get(entry.slot):
+            heard = self._neighbours.among(self.served) if base else ()
+            left = sum(n.bit for n in heard if n.mirror and n.version(entry.key)[1] < 2 * base)
+            item.needy &= ~self.served | left
+            item.asked &= ~self.served | left
+
+    def on_asked(self, entry: Entry, start: tuple[int, int], by: int) -> None:
         item = self.items.setdefault(entry.slot, _Item(entry, (entry.epoch, entry.mark), 0))
-        item.start, item.asked = min(item.start, start or _NO_VERSION), item.asked | by
+        item.start, item.asked = min(item.start, start, key=_by_mark), item.asked | by
 
     def take(self, shown: Vector, ranks: list[int], budget: float) -> tuple[bytes, list[bytes]]:
         """Short steps, which fit a frame, and long parts. What exceeds the budget waits."""
@@ -106,16 +118,26 @@ class Relay:
 
     def _is_needed(self, item: _Item, least_worth: float) -> bool:
         """This craft may only have caught up with the others. One with no mirror cannot read it."""
-        entry, (epoch, mark) = item.entry, item.start
-        close = entry.is_stream and epoch == entry.epoch and entry.mark - mark < 2 * LOGGED_STEPS
-        if close and not (mark & 1 or item.asked or entry.steps_from(epoch, mark)):
-            return False  # Others have the steps. A whole would leave the next craft without, too.
-        key, needy = item.entry.key, self._neighbours.among(item.needy)
-        lagging = sum(n.bit for n in needy if n.mirror and n.version(key) <= item.start)
-        return bool(item.asked) or self._neighbours.worth(lagging) >= least_worth
+        if item.asked:
+            return True
+        return self._neighbours.worth(sum(n.bit for n in self._lagging(item))) >= least_worth
+
+    def _lagging(self, item: _Item) -> list[Neighbour]:
+        entry, behind = item.entry, item.start
+        if item.long:
+            behind = max(behind, (entry.epoch, entry.mark - _MIRRORS_LAG))
+        needy = self._neighbours.among(item.needy)
+        return [n for n in needy if n.mirror and n.version(entry.key) <= behind]
 
     def _part(self, item: _Item, steps: list[bytes] | None) -> bytes:
-        entry, size = item.entry, sum(map(len, steps or ()))
-        if steps and (size <= entry.whole_bytes or size <= len(entry.whole(self._codec).data)):
+        """Steps, which the next craft can pass on as they are; else a leap; else the whole."""
+        entry, codec, size = item.entry, self._codec, sum(map(len, steps or ()))
+        if steps and (size <= entry.whole_bytes or size <= len(entry.whole(codec).data)):
             return frames.encode_part(frames.Steps(entry.key, *item.start, steps))
-        return frames.encode_part(frames.Entire(entry.whole(self._codec)))
+        before, n = entry.landmarks.before, item.start[1] >> 1
+        bases = [before(min(n, other.version(entry.key)[1] >> 1)) for other in self._lagging(item)]
+        if base := entry.landmarks.at(codec, min(filter(None, bases), default=before(n))):
+            data = landmarks.leap(codec, base, entry.register)
+            if len(data) < _SHORT_BYTES or len(data) < len(entry.whole(codec).data):
+                return frames.encode_part(frames.Leap(entry.key, base.n, entry.n - base.n, data))
+        return frames.encode_part(frames.Entire(entry.whole(codec)))

@@ -12,6 +12,7 @@ from wakemap.kernels import rice, scans
 from wakemap.replication.spread import frames
 from wakemap.replication.spread.neighbours import Neighbour, Neighbours
 from wakemap.replication.spread.vectors import Vector
+from wakemap.replication.state.landmarks import EVERY
 from wakemap.replication.state.replica import LOGGED_STEPS, Entry, Replica
 
 PATIENCE_S = 0.15
@@ -22,9 +23,12 @@ _MOST_NEAR = 150
 _MOST_NEAR_WHEN_FULL = 3
 _MOST_FAR = 24
 _STEPS_TRIES = 7
+_LEAP_TRIES = 12
 # Where the asker stands: the low bits of its mark, in the helper's epoch or an earlier one.
 # If the helper lacks the steps from there, another may have them; but not at a third try.
-_LOW, _EARLIER, _INSISTS, _NOWHERE = 255, 256, 512, 1024
+# One that is far behind gives the low bits of a landmark's number instead, or has none.
+_LOW, _EARLIER, _INSISTS, _NOWHERE, _LANDMARK = 255, 256, 512, 1024, 1280
+_NO_EPOCH = -1
 
 
 @dataclass(slots=True)
@@ -33,6 +37,9 @@ class _Lack:
     since: float
     due_at: float
     tries: int = 0
+    helper: int | None = None
+    ceiling: int | None = None
+    """The last count that a leap may start from, once one has not fitted."""
 
 
 class Wants:
@@ -60,6 +67,13 @@ class Wants:
                 version = mirror.epochs[slot], mirror.marks[slot]
                 lacks[keys[slot]] = _Lack(version, now, now + PATIENCE_S)
 
+    def on_misfit(self, sender: Neighbour, entry: Entry, base: int) -> None:
+        """The first such leap may have been for another craft. After that, they lack a landmark."""
+        lack = self.lacks.get(entry.key)
+        if lack and lack.helper == sender.craft and base <= entry.n:
+            lack.ceiling = entry.n if lack.ceiling is None else min(lack.ceiling, base - 1)
+            lack.due_at, lack.helper = 0, None
+
     def due(self, now: float, caught_up: bool, spare: bool) -> list[frames.Wants]:
         asked: defaultdict[int, dict[int, int]] = defaultdict(dict)
         helpers = sorted(self._neighbours.by_bit.values(), key=lambda n: (-len(n.hears), n.craft))
@@ -80,24 +94,28 @@ class Wants:
                 continue
             # A newcomer needs everything, and more than one helper can send.
             helper = able[(lack.tries + (0 if caught_up else key % 251)) % len(able)]
-            place = _place(entry, helper.version(key), lack.tries)
-            is_far = place == _NOWHERE
+            place = _place(entry, helper.version(key), lack)
+            is_far = place >= _NOWHERE
             if not (far if is_far else near) or (is_far and now - lack.since < far_patience_s):
                 continue
             asked[helper.craft][helper.their_slots[key]] = place
             near, far = near - (not is_far), far - is_far
-            lack.tries += 1
+            lack.tries, lack.helper = lack.tries + 1, helper.craft
             lack.due_at = now + (_FAR_RETRY_S if is_far else RETRY_S) * (1 if spare else 3)
         return [frames.Wants(craft, _pack(places)) for craft, places in asked.items()]
 
-    def read(self, wants: frames.Wants) -> list[tuple[Entry, tuple[int, int] | None]]:
-        """What is asked of this craft, each from where. None needs the whole register."""
+    def read(self, wants: frames.Wants) -> list[tuple[Entry, tuple[int, int]]]:
+        """What is asked of this craft, each from where. Without an epoch, steps will not do."""
         gaps, places = rice.unpack(wants.data, 2)
         slots, found = self._replica.slots, []
         for slot, place in zip(accumulate(gaps), places, strict=True):
             if not 0 < slot <= len(slots):  # It asks an earlier boot.
                 continue
             entry = slots[slot - 1]
+            if place >= _NOWHERE:
+                number = _unfolded(place, entry.n // EVERY) * (place >= _LANDMARK)
+                found.append((entry, (_NO_EPOCH, 2 * EVERY * number)))
+                continue
             starts = ((epoch, mark) for epoch, mark, _ in reversed(entry.log))
             fits = (
                 s
@@ -106,17 +124,25 @@ class Wants:
             )
             start = next(fits, None)
             if start or place >= _INSISTS:
-                found.append((entry, start))
+                found.append((entry, start or (_NO_EPOCH, _unfolded(place, entry.mark))))
         return found
 
 
-def _place(entry: Entry | None, theirs: tuple[int, int], tries: int) -> int:
-    epoch, mark = theirs
-    if entry is None or not 0 <= mark - entry.mark <= 2 * LOGGED_STEPS:
+def _unfolded(place: int, most: int) -> int:
+    """The greatest number with those low bits."""
+    return max(most - (most - place & _LOW), 0)
+
+
+def _place(entry: Entry | None, theirs: tuple[int, int], lack: _Lack) -> int:
+    if entry is None:
         return _NOWHERE
-    if entry.epoch != epoch and tries >= _STEPS_TRIES:  # Its low bits may name another epoch's.
-        return _NOWHERE
-    return entry.mark & _LOW | _EARLIER * (entry.epoch != epoch) | _INSISTS * (tries > 1)
+    mark, earlier = theirs[1], entry.epoch != theirs[0]
+    ambiguous = earlier and lack.tries >= _STEPS_TRIES  # Its low bits may name another epoch's.
+    if 0 <= mark - entry.mark <= 2 * LOGGED_STEPS and lack.ceiling is None and not ambiguous:
+        return entry.mark & _LOW | _EARLIER * earlier | _INSISTS * (lack.tries > 1)
+    base = entry.landmarks.before(entry.n if lack.ceiling is None else lack.ceiling)
+    in_sight = base and 0 <= (mark >> 1) - base < _LOW // 2 * EVERY and lack.tries < _LEAP_TRIES
+    return _LANDMARK | base // EVERY & _LOW if in_sight else _NOWHERE
 
 
 def _pack(places: dict[int, int]) -> bytes:

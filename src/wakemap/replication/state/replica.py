@@ -9,8 +9,11 @@ from collections.abc import Callable, Iterable, Sequence
 from math import inf
 from typing import Any, Generic, TypeVar
 
+from msgspec import msgpack
+
 from wakemap.replication import wire
 from wakemap.replication.effects import Effects
+from wakemap.replication.state.landmarks import EVERY, Hops, Landmarks
 from wakemap.replication.state.registers import (
     USUAL_STEP,
     Codec,
@@ -24,13 +27,14 @@ from wakemap.replication.state.registers import (
 LOGGED_STEPS = 64
 _LOGGED_HEARTBEATS = 16
 _NO_VERSION = (-1, 0)
+_NO_LANDMARKS = Landmarks()
 _R = TypeVar("_R", bound=Register)
 
 
 class Entry(Generic[_R]):
     __slots__ = (
-        "advanced_at", "came_at", "craft", "epoch", "is_stream", "key", "log", "mark", "packed",
-        "register", "slot", "whole_bytes",
+        "advanced_at", "came_at", "craft", "epoch", "is_stream", "key", "landmarks", "log",
+        "mark", "packed", "register", "slot", "whole_bytes",
     )  # fmt: skip
 
     def __init__(self, slot: int, register: _R, came_at: float) -> None:
@@ -42,6 +46,7 @@ class Entry(Generic[_R]):
             maxlen=LOGGED_STEPS if self.is_stream else _LOGGED_HEARTBEATS
         )
         """Consecutive steps up to the register, each after the epoch and mark that it leaves."""
+        self.landmarks = _NO_LANDMARKS
         self.advanced_at: float | None = None
         """When its count last rose here. None if it has not since it first came."""
         self.packed: Whole | None = None
@@ -69,7 +74,9 @@ class Entry(Generic[_R]):
 
 
 class Replica:
-    def __init__(self, me: int, io: Effects, codec: Codec) -> None:
+    def __init__(self, me: int, io: Effects, codec: Codec, landmarks: bool = False) -> None:
+        """Only radios need `landmarks`."""
+        self._landmarks = landmarks
         self._me = me
         self._io = io
         self._codec = codec
@@ -93,9 +100,6 @@ class Replica:
     def version(self, key: int) -> Version:
         entry = self.entries.get(key)
         return (entry.epoch, entry.mark >> 1) if entry else _NO_VERSION
-
-    def forget_hearing(self) -> None:
-        self.heard_at[:] = array("d", [-inf]) * len(self.heard_at)
 
     def slots_of(self, keys: Iterable[int]) -> "array[int]":
         return array("i", [entry.slot if entry else 0 for entry in map(self.entries.get, keys)])
@@ -131,6 +135,32 @@ class Replica:
             self._set(entry, self._codec.after(entry.register, step), step)
         return True
 
+    def checkpoint(self) -> Callable[[], list[Whole]]:
+        """Packs the replica as it is now, in any thread. A key's second record is its landmarks."""
+        codec, held = self._codec, [(e.register, e.landmarks) for e in self.entries.values()]
+
+        def pack() -> list[Whole]:
+            return [codec.whole(register) for register, _ in held] + [
+                Whole(summary.key, 0, 0, msgpack.encode(landmarks.hops_from(codec, summary)))
+                for summary, landmarks in held
+                if landmarks.newest
+            ]
+
+        return pack
+
+    def restore(self, checkpoint: Iterable[Whole], published: Iterable[Summary]) -> None:
+        seen = set[int]()
+        for whole in checkpoint:
+            if whole.key not in seen:
+                self.offer_whole(whole)
+            elif self._landmarks and (entry := self.entries.get(whole.key)):
+                hops = msgpack.decode(whole.data, type=Hops)
+                entry.landmarks = Landmarks.of_hops(self._codec, entry.register, hops)
+            seen.add(whole.key)
+        for summary in published:
+            self.offer(summary)
+        self.heard_at[:] = array("d", [-inf]) * len(self.heard_at)
+
     def _add(self, register: Register) -> Entry[Any]:
         entry = Entry(len(self.keys), register, self._io.now)
         if entry.slot >= wire.MAX_REGISTERS:
@@ -165,5 +195,7 @@ class Replica:
         if entry.is_stream:
             self.summaries[entry.key] = register
             self.advanced.add(entry.key)
+            if self._landmarks and not register.n % EVERY:
+                entry.landmarks = entry.landmarks.after(self._codec, register)
         if entry.craft == self._me or not (entry.is_stream or step == USUAL_STEP):
             self.on_change(register)

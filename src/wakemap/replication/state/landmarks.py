@@ -1,0 +1,88 @@
+"""Earlier versions of a stream that most craft hold, so that a difference can stand for a whole.
+
+A *landmark* is a summary whose count is a multiple of 64. A *leap* leads from one to any other
+version of the stream. It ends with a checksum of the result, so a wrong base only wastes it.
+Craft that fell behind at different moments share a landmark, and one broadcast serves them all.
+"""
+
+import zlib
+from dataclasses import dataclass
+
+from msgspec import msgpack
+from msgspec.structs import replace
+
+from wakemap.replication.state.registers import Codec, Summary, Whole
+
+EVERY = 64
+"""As many as the steps that a craft holds: a longer gap always spans a landmark."""
+MOST = 48
+"""50 minutes at full rate, which is longer than a drone recharges."""
+_WINDOW = -12  # Raw deflate over 4 KB, which holds a full table of feeds.
+_MOST_HEAD_BYTES = 1 << 16
+
+Hops = tuple[tuple[int, bytes], ...]
+"""Landmarks from the newest back: each one's count, and the leap to it from the one before."""
+
+
+def _head(codec: Codec, summary: Summary) -> bytes:
+    return msgpack.encode(codec.whole(replace(summary, body=b"")))
+
+
+def _check(head: bytes, body: bytes) -> bytes:
+    return zlib.crc32(body, zlib.crc32(head)).to_bytes(4)
+
+
+def leap(codec: Codec, base: Summary, goal: Summary) -> bytes:
+    head = _head(codec, goal)
+    packer = zlib.compressobj(wbits=_WINDOW, memLevel=4, zdict=_head(codec, base))
+    packed = packer.compress(head) + packer.flush()
+    return packed + codec.diff(base.body, goal.body) + _check(head, goal.body)
+
+
+def after_leap(codec: Codec, base: Summary, data: bytes) -> Summary | None:
+    """None if it was made from another base."""
+    unpacker = zlib.decompressobj(_WINDOW, zdict=_head(codec, base))
+    try:
+        head = unpacker.decompress(data[:-4], _MOST_HEAD_BYTES)
+        body = codec.patch(base.body, unpacker.unused_data)
+    except (zlib.error, ValueError):
+        return None
+    if _check(head, body) != data[-4:]:
+        return None
+    goal = replace(codec.read_summary(msgpack.decode(head, type=Whole)), body=body)
+    return goal if goal.key == base.key else None
+
+
+@dataclass(frozen=True, slots=True)
+class Landmarks:
+    newest: Summary | None = None
+    earlier: Hops = ()
+
+    def after(self, codec: Codec, summary: Summary) -> "Landmarks":
+        """With that later version, if it is a landmark."""
+        if summary.n % EVERY or summary.settled or summary.n <= self.before(summary.n):
+            return self
+        return Landmarks(summary, self.hops_from(codec, summary)[: MOST - 1])
+
+    def before(self, n: int) -> int:
+        """The count of the newest that is no later; 0 if there is none."""
+        if self.newest and self.newest.n <= n:
+            return self.newest.n
+        return next((its for its, _ in self.earlier if its <= n), 0)
+
+    def at(self, codec: Codec, n: int) -> Summary | None:
+        found = self.newest
+        for its, data in self.earlier:
+            if found is None or its < n:
+                break
+            found = after_leap(codec, found, data)
+        return found if found and found.n == n else None
+
+    def hops_from(self, codec: Codec, summary: Summary) -> Hops:
+        newest = self.newest
+        return ((newest.n, leap(codec, summary, newest)), *self.earlier) if newest else ()
+
+    @staticmethod
+    def of_hops(codec: Codec, summary: Summary, hops: Hops) -> "Landmarks":
+        newest = after_leap(codec, summary, hops[0][1]) if hops else None
+        return Landmarks(newest, hops[1:]) if newest else Landmarks()
