@@ -171,6 +171,14 @@ class Craft:
     def show_notices(self, notices: list[Notice]) -> None:
         self.members.pin(Notice, [*notices])
 
+    def hand_over(self) -> list[Whole]:
+        """Settles all that this craft has called saved, and returns it."""
+        floors = filter(None, self._ledger.floors.values())
+        saved = [floor if floor.exact is None else floor.settle() for floor in floors if floor.n]
+        for summary in saved:
+            self.replica.offer(summary)
+        return list(map(self._codec.whole, saved))
+
     def settle(self) -> None:
         """Has the whole fleet publish all that it holds back."""
         self._settling.order()
