@@ -117,6 +117,19 @@ def test_gdal_reads_the_times_and_makes_a_shapefile(folder, tmp_path):
     assert "Feature Count: 2" in described("p.shp")
 
 
+@pytest.mark.skipif(not shutil.which("gdalinfo"), reason="GDAL is not installed")
+def test_gdal_knows_the_grids_system_and_each_bands_pattern(folder, eastbound, tmp_path):
+    export(folder, tmp_path / "grid.nc", "--step-m", 200)
+    command = ["gdalinfo", "-json", "-stats", f"NETCDF:{tmp_path}/grid.nc:pattern_u"]
+    info = json.loads(subprocess.check_output(command))
+    assert info["coordinateSystem"]["wkt"].endswith('ID["EPSG",4326]]')
+    bands = [band["metadata"][""] for band in info["bands"]]
+    by_id = {band[f"pattern_{band['NETCDF_DIM_pattern']}"]: band for band in bands}
+    assert float(by_id[eastbound]["STATISTICS_MEAN"]) == pytest.approx(10 * KNOT_M_S, abs=0.5)
+    with netCDF4.Dataset(tmp_path / "grid.nc") as file:  # QGIS would pair these into arrows.
+        assert not any("ward" in getattr(v, "long_name", "") for v in file.variables.values())
+
+
 def test_the_client_takes_speed_and_course_and_gives_a_frame(operator, eastbound):
     rows = {"t": [0], "x": [0], "y": [0]}
     for motion in (

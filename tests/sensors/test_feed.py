@@ -1,8 +1,10 @@
 """`wakemap feed` as its own process, against a scripted craft and against a real fleet."""
 
 import gzip
+import itertools
 import json
 import os
+import re
 import signal
 import socket
 import sqlite3
@@ -149,6 +151,51 @@ def test_live_reports_outlast_a_craft_out_of_range_and_a_restart_of_the_feed(fee
         process.terminate()
         assert finish(process)["saved"] == 2
     assert craft.rows() == list(range(T, T + 5))
+
+
+def test_each_cause_of_a_refusal_is_printed_as_the_craft_gives_it(feed):
+    with serving(ScriptedCraft()) as craft:
+        craft.can_save = False
+        process, address = listening(feed, craft)
+        broadcast([report(0)], address)
+        assert "no keepers" in process.stderr.readline()
+        craft.can_save, craft.chance = True, lambda: "refused"
+        assert "refused" in process.stderr.readline()
+        craft.chance = lambda: "saved"
+        assert "Going on" in process.stderr.readline()
+
+
+@pytest.mark.skipif(os.geteuid(), reason="only root can mount a small disk")
+def test_a_feed_on_a_full_card_exits_with_the_cause(tmp_path):
+    fill = f"""mount -t tmpfs -o size=1m card {tmp_path}
+        (sleep 5; cat /dev/zero > {tmp_path}/full) & exec "$@" """
+    with serving(ScriptedCraft()) as craft, socket.socket(type=socket.SOCK_DGRAM) as probe:
+        probe.bind(("127.0.0.1", 0))
+        address = probe.getsockname()
+        probe.close()
+        command = [
+            "feed",
+            "udp://{}:{}".format(*address),
+            "--api",
+            craft.api,
+            "--state-dir",
+            tmp_path,
+        ]
+        process = subprocess.Popen(
+            ["unshare", "-m", "sh", "-c", fill, "sh", *WAKEMAP, *command],
+            env=os.environ | {"WAKEMAP_SENSOR_KEY": "key"},
+            stderr=subprocess.PIPE,
+            text=True,
+        )
+        seconds = itertools.count()
+        until(
+            lambda: (
+                broadcast([tagged(vdm(), T + 60 * next(seconds)).encode()], address)
+                or process.poll() is not None
+            )
+        )
+    assert process.returncode == 1
+    assert re.search("is full.*--state-dir", process.communicate()[1])
 
 
 def test_a_tcp_source_is_dialled_again_when_it_hangs_up(feed):

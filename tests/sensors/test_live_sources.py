@@ -4,17 +4,20 @@ import signal
 import socket
 import subprocess
 import sys
+import time
+from pathlib import Path
 
 import pytest
 from machines import Machines
 from sensors.eight_rows import INPUTS, WAKEMAP, assert_the_eight_rows
 
 pytestmark = pytest.mark.skipif(not INPUTS.exists(), reason="the sample inputs are not here")
+FAKETIME = next(Path("/usr/lib").glob("*/faketime/libfaketime.so.1"), None)
 SEND = """import socket, sys
 udp = socket.socket(type=socket.SOCK_DGRAM)
 udp.setsockopt(socket.SOL_SOCKET, socket.SO_BROADCAST, 1)
-for line in open(sys.argv[1]):
-    udp.sendto(line.strip().encode() + b"\\r\\n", (sys.argv[2], int(sys.argv[3])))"""
+for line in sys.stdin:
+    udp.sendto(line.strip().encode() + b"\\r\\n", (sys.argv[1], int(sys.argv[2])))"""
 
 
 def lines(name):
@@ -31,12 +34,13 @@ def net(tmp_path_factory):
 
 
 class Feed(subprocess.Popen):
-    def __init__(self, net, *arguments):
+    def __init__(self, net, *arguments, clock=()):
         command = [
             *net.inside("hub"),
             "timeout",
             "--foreground",
             "60",
+            *clock,
             *WAKEMAP,
             "feed",
             *arguments,
@@ -64,9 +68,9 @@ def udp(net, host, port=0):
     return made
 
 
-def send(net, machine, host, port):
-    command = [sys.executable, "-c", SEND, INPUTS / "ais.nmea", host, str(port)]
-    subprocess.run([*net.inside(machine), *command], check=True)
+def send(net, machine, host, port, part=slice(None)):
+    command = [*net.inside(machine), sys.executable, "-c", SEND, host, str(port)]
+    subprocess.run(command, input=b"".join(lines("ais.nmea")[part]), check=True)
 
 
 @pytest.mark.parametrize(
@@ -135,4 +139,44 @@ def test_gpsd_is_asked_for_its_sentences(net):
             assert line.recv(100).strip() == b'?WATCH={"enable":true,"nmea":true};'
             line.sendall(b'{"class":"WATCH","enable":true}\r\n' + b"".join(lines("ais.nmea")))
             assert_the_eight_rows(feed.rows(8))
-            assert "Skipped" not in feed.stderr.read()
+            said = feed.stderr.read()
+            assert "Skipped" not in said and "gpsd, which drops TTM" in said
+
+
+def heard(net, name, count, **options):
+    """The rows, and all that is said."""
+    with udp(net, "") as air, Feed(net, "udp://127.0.0.1:10110", **options) as feed:
+        for line in lines(name):
+            air.sendto(line, ("127.0.0.1", 10110))
+        said = "" if count else feed.stderr.readline()
+        return feed.rows(count), said + feed.stderr.read()
+
+
+def test_live_json_is_read_for_its_sentences_or_counted_as_skipped(net):
+    assert_the_eight_rows(heard(net, "more/wrapped.jsonl", 8)[0])
+    _, said = heard(net, "more/decoded.jsonl", 0)
+    assert "8  JSON without a sentence" in said and "send NMEA" in said
+
+
+@pytest.mark.skipif(not FAKETIME, reason="libfaketime is not installed")
+def test_an_unset_clock_is_named_and_gives_way_to_a_base_station(net):
+    fake = ["FAKETIME=@1970-01-01 00:00:40", "FAKETIME_DONT_FAKE_MONOTONIC=1"]
+    clock = ["env", f"LD_PRELOAD={FAKETIME}", *fake]
+    assert "clock is unset: set it" in heard(net, "more/no-times.nmea", 8, clock=clock)[1]
+    rows, said = heard(net, "base-station-time.nmea", 8, clock=clock)
+    assert_the_eight_rows(rows)
+    assert "no times" not in said
+
+
+def test_a_group_is_joined_again_wherever_its_route_goes(net):
+    plug = """ip link add usb type veth peer name far netns {}; ip addr add 10.8.0.2/24 dev usb
+        ip link set usb up; ip route add 239.0.0.0/8 dev usb"""
+    far = "ip addr add 10.8.0.1/24 dev far; ip link set far up; ip route add 239.0.0.0/8 dev far"
+    with Feed(net, "udp://239.192.0.2:60002") as feed:
+        for half in slice(4), slice(4, 8):
+            net.sh("hub", plug.format(net.holders[0]))
+            net.sh(0, far)
+            time.sleep(3)
+            send(net, 0, "239.192.0.2", 60002, half)
+            net.sh("hub", "ip link del usb")
+        assert_the_eight_rows(feed.rows(8))

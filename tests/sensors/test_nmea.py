@@ -207,8 +207,8 @@ def zda(second):
     return framed(f"GPZDA,1405{second:02d},31,01,2024,00,00")
 
 
-def base(second):
-    return vdm(type=4, mmsi=2320001, year=2024, month=1, day=31, hour=14, minute=5, second=second)
+def base(second, mmsi=2320001, year=2024, hour=14):
+    return vdm(type=4, mmsi=mmsi, year=year, month=1, day=31, hour=hour, minute=5, second=second)
 
 
 LOGS = {
@@ -223,6 +223,28 @@ LOGS = {
     ],
     "day first": lambda s: [f"31/01/2024 2:05:{s:02d} PM {vdm(second=s)}"],
     "a zone by GMT": lambda s: [f"Wed Jan 31 2024 16:05:{s:02d} GMT+0200,{vdm(second=s)}"],
+    "a zone after a comma's milliseconds": lambda s: [
+        f"2024-01-31 16:05:{s:02d},000 +0200 {vdm(second=s)}"
+    ],
+    "a station's first date is wrong": lambda s: [
+        base(s, year=2024 if s else 2011),
+        base(s, 2320002),
+        vdm(second=s),
+    ],
+    "a station's last date is wrong": lambda s: [
+        base(s, year=2031 if s == 30 else 2024),
+        vdm(second=s),
+    ],
+    "a station on local time is outvoted": lambda s: [
+        base(s, hour=13),
+        base(s, 2320002),
+        base(s, 2320003),
+        vdm(second=s),
+    ],
+    "the craft is heard before its VDO": lambda s: [
+        tagged(vdm(address, mmsi=mmsi, second=s), T + s)
+        for address, mmsi in (("AIVDM", 244000001), ("AIVDO", 244000001), ("AIVDM", 367000001))
+    ],
     "ctime": lambda s: [f"{vdm(second=s)} Wed Jan 31 14:05:{s:02d} 2024"],
     "compact ISO": lambda s: [f"20240131T1405{s:02d}Z {vdm(second=s)}"],
 }
@@ -233,6 +255,14 @@ def test_a_log_is_dated_by_its_best_clock_throughout(tmp_path, lines):
     path = tmp_path / "log.nmea"
     path.write_text("\n".join(line for second in (0, 10, 20, 30) for line in lines(second)))
     assert (read_file(path).reports.t - T).tolist() == [0, 10, 20, 30]
+
+
+def test_a_gap_in_a_log_is_not_taken_for_a_wrong_station(tmp_path):
+    lines = [line for h in (2, 14) for s in (0, 10) for line in (base(s, hour=h), vdm(second=s))]
+    (path := tmp_path / "log.nmea").write_text("\n".join(lines))
+    reading = read_file(path)
+    assert (reading.reports.t - T).tolist() == [-43200, -43190, 0, 10]
+    assert not reading.skipped.notes
 
 
 def test_a_loggers_doubtful_date_is_refused(tmp_path):

@@ -273,3 +273,21 @@ def test_rows_in_any_order_come_out_in_time_order_across_blocks(read):
     assert reading.reports.t.tolist() == list(range(T, T + 75_000))
     assert reading.skipped.counts == {"repeated report": 75_000}
     assert (reading.fingerprints == reading.reports.fingerprints()).all()
+
+
+@pytest.mark.parametrize("unix", ["received", "ts", "rx_time"])
+@pytest.mark.parametrize("utc", [(7, 27), (140507, 140527)])
+def test_a_column_of_the_fixs_second_is_not_taken_for_the_time(tmp_path, unix, utc):
+    rows = [
+        f"{1706709907 + 20 * i},{s},367000001,-4,{53.8 + i / 1080},10,0" for i, s in enumerate(utc)
+    ]
+    (path := tmp_path / "a.csv").write_text("\n".join([f"{unix},utc,mmsi,lon,lat,sog,cog", *rows]))
+    assert read_file(path).reports.t.tolist() == [1706709907, 1706709927]
+
+
+def test_a_column_of_the_fixs_second_is_refused_beside_two_that_could_be_the_time(tmp_path):
+    (path := tmp_path / "a.csv").write_text(
+        "a,b,utc,mmsi,lon,lat,sog,cog\n1706709907,1706709909,7,1,-4,53,1,0"
+    )
+    with pytest.raises(SourceError, match=r"'utc' holds no dates.*--column t=a"):
+        read_file(path)

@@ -1,6 +1,7 @@
 """What `wakemap feed` shows: progress while it runs, the rows of a dry run, and a summary."""
 
 import math
+import re
 import time
 from dataclasses import dataclass, field
 from typing import Self
@@ -123,7 +124,7 @@ class Display:
         self._task = self._bar.add_task("Starting", total=None, figures="")
         self._logged_s = time.monotonic()
         self._well_s = time.monotonic()
-        self._troubled = False
+        self._causes: set[str] = set()
         self._warned: set[str] = set()
 
     def __enter__(self) -> Self:
@@ -175,13 +176,15 @@ class Display:
             self.say(f"{step}: {figures}")
 
     def _watch(self, trouble: str) -> None:
+        """Each cause is said once, until all is well again."""
         if not trouble:
-            if self._troubled:
+            if self._causes:
                 self.say("Going on.")
-            self._well_s, self._troubled = time.monotonic(), False
-        elif not self._troubled and time.monotonic() - self._well_s >= _TROUBLE_AFTER_S:
-            self._troubled = True
-            self.say(f"Waiting: {trouble}")
+            self._well_s, self._causes = time.monotonic(), set()
+        elif time.monotonic() - self._well_s >= _TROUBLE_AFTER_S:
+            if (cause := re.sub(r"\d+", "", trouble)) not in self._causes:
+                self.say(f"Waiting: {trouble}")
+            self._causes.add(cause)
 
 
 def print_header(in_degrees: bool) -> None:

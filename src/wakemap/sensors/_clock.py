@@ -14,6 +14,8 @@ from datetime import time as TimeOfDay
 from datetime import timedelta
 from enum import IntEnum
 
+from wakemap.batch import LATEST_T
+from wakemap.sensors._stations import Stations
 from wakemap.sensors._times import SET_AFTER_T
 
 _DAY_S = 86_400
@@ -23,6 +25,12 @@ _TRUSTED_S = 60.0
 """How long a live stream's last time is carried forward."""
 _MAX_CLOCKS = 64
 _MAX_VESSELS = 100_000
+_MACHINE_SET_T = 1_577_836_800
+"""2020. Without a battery, a computer boots in 1970 or 2000."""
+_NO_TIMES = "The sentences carry no times, so they get this machine's."
+_UNSET = (
+    " But its clock is unset: set it by NTP or gpsd, or have the receiver send RMC or tag blocks."
+)
 
 Rank = IntEnum("Rank", "TAG GNSS RELAYED LOGGER ZDA BASE_STATION OF_DAY RADAR NONE")
 """Best first. `RELAYED` is an `RMC` from a plotter or an instrument."""
@@ -38,6 +46,17 @@ class Findings:
     rolled_s: dict[str, int] = field(default_factory=dict)
     stopped: set[str] = field(default_factory=set)
     notes: dict[str, str] = field(default_factory=dict)
+    stations: Stations = field(default_factory=Stations)
+
+    def after_vote(self, start_t: float | None) -> "Findings":
+        """These, or fresh ones if a base station that is wrong has dated the log."""
+        leader, note = self.stations.judge(start_t)
+        if self.rank != Rank.BASE_STATION or (leader == self.leader and not note):
+            return self
+        notes = {"stations": note or f"Most base stations agree with {leader}, which is used."}
+        return Findings(
+            leader, self.rank if leader else Rank.NONE, notes=notes, stations=self.stations
+        )
 
 
 class Clock:
@@ -63,7 +82,7 @@ class Clock:
             return self._t
         if (age_s := time.monotonic() - self._set_at_s) <= _TRUSTED_S:
             return self._t + int(age_s)
-        self.found.notes["wall"] = "The sentences carry no times, so they get this machine's."
+        self.found.notes["wall"] = _NO_TIMES + _UNSET * (time.time() < _MACHINE_SET_T)
         return time.time()
 
     def knows(self, name: str) -> bool:
@@ -72,13 +91,17 @@ class Clock:
     def read(self, name: str, rank: Rank, t: float) -> None:
         found = self.found
         crowded = len(self._last) >= _MAX_CLOCKS and rank == Rank.BASE_STATION
-        if not t > SET_AFTER_T or name in found.stopped or (crowded and name not in self._last):
+        wrong = name in found.stopped or (name, t) in found.stations.doubted
+        if wrong or not SET_AFTER_T < t < LATEST_T or (crowded and name not in self._last):
             return
         self._mend_rollover(name, t + found.rolled_s.get(name, 0))
-        t += found.rolled_s.get(name, 0)
+        as_read, t = t, t + found.rolled_s.get(name, 0)
         # Among many base stations some are wrong, and a live stream has this machine's clock.
-        if rank == Rank.BASE_STATION and (self._live or found.rank <= Rank.LOGGER):
-            return
+        if rank == Rank.BASE_STATION:
+            if found.rank <= Rank.LOGGER or (self._live and time.time() > _MACHINE_SET_T):
+                return
+            if not self._live:
+                found.stations.heard(name, as_read)
         if rank < found.rank and not (self._live and rank >= Rank.OF_DAY):
             if abs(t - self._last.get(found.leader, t)) > _SLACK_S:
                 found.offsets_s[found.leader] = t - self._last[found.leader]

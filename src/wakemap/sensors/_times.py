@@ -11,16 +11,18 @@ import numpy as np
 from dateutil import parser as dateutil
 
 from wakemap.area import Floats
+from wakemap.batch import LATEST_T
 from wakemap.sensors import _cells
 from wakemap.sensors.reports import SourceError
 
 SET_AFTER_T = 631_152_000
 """1990. A clock that was never set counts from 1970 or 1980."""
+UNIX_UNITS = {"unix": 1, "unix-ms": 1e3, "unix-us": 1e6, "unix-ns": 1e9}
 _LAST_T = 253_402_300_799
 _YEAR_LAST = re.compile(r"(?<![\d./-])(\d\d?)([./-])(\d\d?)\2(?:\d{4}|\d\d)(?![\d./-])")
 _OF_DAY = re.compile(
-    r"(?<![\d:])\d\d?:\d\d:\d\d(\.\d+)?( ?[AP]M)?( ?(Z|UTC|GMT|[A-Z]{1,2}[ESD]T)\b)?"
-    r"( ?[+-]\d\d?(:?\d\d)?\b(?!\.))?"
+    r"(?<![\d:])\d\d?:\d\d:\d\d(\.\d+|,(\d{3}){1,3}(?!\d))?( ?[AP]M)?"
+    r"( ?(Z|UTC|GMT|[A-Z]{1,2}[ESD]T)\b)?( ?[+-]\d\d?(:?\d\d)?\b(?!\.))?"
 )
 _DATE = re.compile(
     r"\d{1,4}([-/.])(\d\d?|[A-Za-z]{3,9})\1\d{1,4}"
@@ -37,13 +39,16 @@ def numeric_format(name: str, sample: Sequence[str]) -> str | None:
     typical, word = np.nanmedian(values), _cells.word(name)
     if 1e11 <= typical < 2.2e13:
         return "unix-ms" if typical < 1.9e13 else "day-first"
+    for unit in "unix-us", "unix-ns":
+        if SET_AFTER_T < typical / UNIX_UNITS[unit] < LATEST_T:
+            return unit
     maybe_days = 30_000 <= typical < 80_000 and word != "t"
     if maybe_days and re.search("date|stamp", word):
         return "spreadsheet"
     if maybe_days or typical >= 1e11:
         raise SourceError(
             f"times like {typical:.15g} in column {name!r} are in no certain unit: "
-            "give --time-format unix, unix-ms or spreadsheet"
+            f"give --time-format {', '.join(UNIX_UNITS)} or spreadsheet"
         )
     return "unix"
 
@@ -72,8 +77,8 @@ def has_year_last(texts: Iterable[str]) -> bool:
 
 def parse(cells: Sequence[str], form: str, thousands: str = ",") -> Floats:
     """Unix seconds; NaN where a cell is no time."""
-    if form in ("unix", "unix-ms"):
-        seconds = _cells.numbers(cells, thousands) / (1 if form == "unix" else 1000)
+    if form in UNIX_UNITS:
+        seconds = _cells.numbers(cells, thousands) / UNIX_UNITS[form]
     elif form == "spreadsheet":  # Days, of which 25,569 had passed in 1970.
         seconds = np.rint((_cells.numbers(cells, thousands) - 25_569) * 86_400)
     else:
@@ -102,6 +107,7 @@ def _written(text: str, form: str) -> datetime:
         return datetime.fromisoformat(text)  # Thirty times as fast.
     text = re.sub(r"(?<=\d[ T])(\d\d?)\.(\d\d)\.(\d\d)", r"\1:\2:\3", _cells.plain(text).upper())
     text = re.sub(r"(UTC|GMT) ?(?=[+-])", "", text)  # dateutil gives UTC+2 the sign of POSIX.
+    text = re.sub(r"(?<= [+-]\d{4}) \S+$", "", text)  # Go writes the offset, and then its name.
     date = _YEAR_LAST.search(text)
     day_first = bool(date) and form == "day-first"
     moment = dateutil.parse(text[:64], default=datetime.min, dayfirst=day_first, tzinfos=_zone)
@@ -125,11 +131,16 @@ def find(text: str) -> str:
     return (digits[1] or digits[0].rstrip("Z")) if digits else ""
 
 
-def parse_within(text: str, form: str | None) -> float:
-    """What `find` finds, or all of the text in a `form` of its own. NaN if it is in doubt."""
+def parse_within(text: str, form: str | None) -> tuple[float, float]:
+    """What `find` finds, or all the text in a `form` of its own; and any second time, in digits."""
     if form and form not in ("day-first", "month-first"):
-        return float(parse([text.strip(' \t\r\n,;"')], form)[0])
-    found = find(text)
+        return float(parse([text.strip(' \t\r\n,;"')], form)[0]), math.nan
+    found, digits = find(text), find(text.replace(":", " "))
+    return _parse_found(found, form), _parse_found(digits * (digits != found), form)
+
+
+def _parse_found(found: str, form: str | None) -> float:
+    """NaN if it is in doubt."""
     if re.fullmatch(r"\d{10}(\.\d+)?|\d{13}", found):
         return float(found) / (1000 if float(found) > 1e11 else 1)
     try:

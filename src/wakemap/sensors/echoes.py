@@ -15,24 +15,24 @@ _SEARCH_EVERY_S = 10.0
 
 class Echoes:
     def __init__(self) -> None:
-        self._reports: dict[int, Row] = {}
+        self.reports: dict[int, Row] = {}
         self._matches: dict[int, tuple[float, int | None]] = {}
         """For each radar track: when it was last matched or searched for, and its vessel."""
         self._swept_t = 0.0
 
     def report(self, row: Row) -> Row:
-        self._reports[row[5]] = row
+        self.reports[row[5]] = row
         return self._sweep(row)
 
     def target(self, row: Row) -> Row:
         t, track = row[0], row[5]
         matched_t, vessel = self._matches.get(track, (-math.inf, None))
         # A match holds in a wider gate than it is made in, so that noise does not cut the track.
-        if vessel in self._reports and _miss(row, self._reports[vessel]) < 3:
+        if vessel in self.reports and _miss(row, self.reports[vessel]) < 3:
             self._matches[track] = t, vessel
         elif vessel is not None or abs(t - matched_t) >= _SEARCH_EVERY_S:
             taken = {v for k, (at, v) in self._matches.items() if k != track and t - at < 10}
-            free = ((_miss(row, r), v) for v, r in self._reports.items() if v not in taken)
+            free = ((_miss(row, r), v) for v, r in self.reports.items() if v not in taken)
             miss, vessel = min(free, default=(math.inf, None))
             self._matches[track] = t, (vessel := vessel if miss < 1 else None)
         return self._sweep(row if vessel is None else (*row[:5], vessel, 0))
@@ -40,7 +40,7 @@ class Echoes:
     def _sweep(self, row: Row) -> Row:
         if abs((t := row[0]) - self._swept_t) > _FORGET_S:
             self._swept_t = t
-            self._reports = {v: r for v, r in self._reports.items() if abs(t - r[0]) < _FORGET_S}
+            self.reports = {v: r for v, r in self.reports.items() if abs(t - r[0]) < _FORGET_S}
             self._matches = {k: m for k, m in self._matches.items() if abs(t - m[0]) < _FORGET_S}
         return row
 

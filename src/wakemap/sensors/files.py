@@ -139,26 +139,31 @@ def _read(blocks: _rows.Blocks, area: Area | None, options: FileOptions) -> Read
         table = Table(blocks, start.split("\n")[:_HEAD_LINES], options.table)
         return _gather(str(table), table.read, area, Motion(table.speed_unit))
 
-    form, found = options.table.time_format, Findings()
+    form, found, own = options.table.time_format, Findings(), set[int]()
     if not form and _times.has_year_last(map(nmea.logged_time, head[:_HEAD_LINES])):
         form = _times.day_order(nmea.logged_time(line) for _, lines in blocks() for line in lines)
 
     def read_log(skipped: Skipped) -> Iterator[Reports]:
         radar = Radar(at=options.radar_at, reference=options.radar_reference)
         clock = Clock(start_t=options.start_t, found=found)
-        decoder = nmea.Decoder(skipped, clock, radar, nmea.Heard(), form)
+        decoder = nmea.Decoder(skipped, clock, radar, nmea.Heard(own), form)
         for _, lines in blocks():
             yield nmea.to_reports([row for line in lines for row in decoder.decode(line)])
         decoder.finish()
 
-    try:
-        reading = _gather("NMEA log", read_log, area, Motion())
-        if not found.notes:
-            return reading
-    except SourceError:
-        if not found.notes:
-            raise
-    return _gather("NMEA log", read_log, area, Motion())  # Knowing which clock to trust.
+    # Each reading may show which clock to trust in the next.
+    for _ in range(3):
+        before, known = found, len(found.notes)
+        try:
+            result: Reading | SourceError = _gather("NMEA log", read_log, area, Motion())
+        except SourceError as error:
+            result = error
+        found = found if known else found.after_vote(options.start_t)
+        if found is before and len(found.notes) == known:
+            break
+    if isinstance(result, SourceError):
+        raise result
+    return result
 
 
 def _gather(

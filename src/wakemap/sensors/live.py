@@ -23,7 +23,9 @@ DEFAULT_PORT = 10110
 _MAX_SENDERS = 256
 _SILENCE_S = 120.0
 """A TCP source that says nothing for this long is dialled again."""
+_GPSD = re.compile(r'\{"class": ?"(VERSION|DEVICES?|WATCH)"')
 _GPSD_WATCH = b'?WATCH={"enable":true,"nmea":true};\n'
+_GPSD_NOTE = "This is gpsd, which drops TTM and tag blocks: a radar needs a feed of its own."
 
 
 def is_live(source: str) -> bool:
@@ -112,15 +114,23 @@ class LiveSource(asyncio.DatagramProtocol):
             udp.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 1 << 22)
             udp.bind(address)
             if host.is_multicast:
-                join = (socket.IPPROTO_IP, socket.IP_ADD_MEMBERSHIP)
-                join = join if host.version == 4 else (socket.IPPROTO_IPV6, socket.IPV6_JOIN_GROUP)
-                udp.setsockopt(*join, host.packed + bytes(4))  # On the interface of its route.
+                stack.callback(asyncio.create_task(self._stay_in(host, _joined(host))).cancel)
         except (OSError, UnicodeError) as error:
             route = " (a multicast group needs a route)" * ("No such device" in str(error))
             raise SourceError(f"cannot listen on {self.url}: {error}{route}") from error
         # What binds, and is not this machine's, is a multicast group or a broadcast address.
         self._admits_all = not (self._named or self._is_own(str(host)))
         return udp
+
+    async def _stay_in(self, group: Any, member: socket.socket) -> None:
+        """A membership ends with its interface, and does not follow its route to another."""
+        while True:
+            with member:
+                await asyncio.sleep(1)
+                try:
+                    member, self.trouble = _joined(group), ""
+                except OSError:
+                    member, self.trouble = socket.socket(), f"{self.url} has lost its route"
 
     def _is_own(self, host: str) -> bool:
         return host in self._own or ip_address(host).is_loopback
@@ -150,6 +160,7 @@ class LiveSource(asyncio.DatagramProtocol):
                     while data := await asyncio.wait_for(reader.read(1 << 14), _SILENCE_S):
                         if re.match(rb'\{"class": ?"VERSION"', data):
                             writer.write(_GPSD_WATCH)
+                            self.skipped.notes["gpsd"] = _GPSD_NOTE
                         self._receive("", "", data)
                         await asyncio.sleep(0)
                 self.trouble = f"{self.url} hung up; dialling again"
@@ -178,7 +189,20 @@ class LiveSource(asyncio.DatagramProtocol):
         for recent in self._decoders, self._tails:
             if len(recent) > _MAX_SENDERS:
                 del recent[next(iter(recent))]
-        self._rows += [row for line in lines if line[:1] != "{" for row in decoder.decode(line)]
+        self._rows += [
+            row for line in lines if not _GPSD.match(line) for row in decoder.decode(line)
+        ]
+
+
+def _joined(group: Any) -> socket.socket:
+    """While it is open, every socket here hears the group, on the interface of its route."""
+    member = socket.socket(
+        socket.AF_INET if group.version == 4 else socket.AF_INET6, socket.SOCK_DGRAM
+    )
+    join = (socket.IPPROTO_IP, socket.IP_ADD_MEMBERSHIP)
+    join = join if group.version == 4 else (socket.IPPROTO_IPV6, socket.IPV6_JOIN_GROUP)
+    member.setsockopt(*join, group.packed + bytes(4))
+    return member
 
 
 def _own_addresses() -> set[str]:

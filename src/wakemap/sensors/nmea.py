@@ -5,7 +5,7 @@ import re
 from collections import OrderedDict
 from collections.abc import Hashable, Sequence
 from contextlib import suppress
-from datetime import UTC, date, datetime
+from datetime import UTC, date, datetime, timedelta
 from datetime import time as TimeOfDay
 from typing import Any
 
@@ -32,8 +32,10 @@ _INCOMPLETE = "part of a message"
 _NO_REPORT = "not a position report"
 _POSITION_BITS = {1: 168, 2: 168, 3: 168, 18: 168, 19: 312, 27: 96}
 _OTHER_STATIONS = (4, 9, 21, 28)
+_NOT_TTM = {"TLL": "has no speed or course", "TTD": "is not read"}
 _SPARE_BITS = 24
 _TAG_TIME = re.compile(r"[\\,]c:(\d{9,10}(?:\.\d+)?|\d{13})[,*\\]")
+_TAG_STATION = re.compile(r"[\\,]s:([^,*\\]+)")
 _CUT_SHORT = re.compile(r"[!$][A-Z]{2}")
 _ARMOURED = re.compile(rb"[0-W`-w]+")
 _MARKS = 1 << 40
@@ -50,16 +52,23 @@ class Heard:
 
     LIMIT = 100_000
 
-    def __init__(self) -> None:
+    def __init__(self, own: set[int] | None = None) -> None:
         self.echoes = Echoes()
-        self._seen: OrderedDict[int, float] = OrderedDict()
+        self.own = set() if own is None else own
+        """The MMSIs in `VDO`. A second receiver hears them as it does any other."""
+        self._seen: OrderedDict[int, tuple[float, str]] = OrderedDict()
 
-    def check(self, report: Hashable, t: float, dated: bool) -> None:
-        """A `dated` report names its own second, so a true new one differs for a minute."""
-        key = hash(report)
-        if abs(t - self._seen.get(key, math.inf)) <= (30.0 if dated else 1.0):
+    def check(self, report: Hashable, t: float, dated: bool, station: str = "") -> None:
+        """A `dated` report names its own second, so a true new one differs for a minute. The
+        `station` that heard it is given for a vessel under way, which never repeats one."""
+        last_t, by = self._seen.get(key := hash(report), (math.inf, station))
+        if abs(t - last_t) <= (30.0 if dated else 1.0):
             raise Skip(REPEATED)
-        self._seen[key] = t
+        if by != station:
+            gap = timedelta(seconds=round(abs(t - last_t)))
+            note = f"The clocks disagree: stations {by} and {station} date one report {gap} apart."
+            raise Skip(REPEATED, note + " Rows that only the wrong one heard are misdated.")
+        self._seen[key] = t, station
         self._seen.move_to_end(key)
         if len(self._seen) > self.LIMIT:
             self._seen.popitem(last=False)
@@ -77,7 +86,7 @@ class Decoder:
         self._clock = clock
         self._heard = heard
         self._time_format = form
-        self._line = 0
+        self._line, self._station = 0, ""
         self._unfinished: dict[Hashable, tuple[float, list[AISSentence]]] = {}
 
     def decode(self, line: str) -> list[Row]:
@@ -85,7 +94,10 @@ class Decoder:
         self._line += 1
         rows = []
         pieces = SENTENCE.split(line[:MAX_LINE])
-        if _CUT_SHORT.search("".join(pieces[::3])) or (len(pieces) == 1 and line.strip()):
+        if len(pieces) == 1 and line.startswith("{"):
+            self._skip("JSON without a sentence")
+            self._skipped.notes["json"] = "The source sends decoded JSON. Have it send NMEA."
+        elif _CUT_SHORT.search("".join(pieces[::3])) or (len(pieces) == 1 and line.strip()):
             self._skip(_DAMAGED, line)
         for at in range(1, len(pieces), 3):
             before, body, check, after = pieces[at - 1 : at + 3]
@@ -97,7 +109,9 @@ class Decoder:
                 if row := self._sentence(body, check):
                     rows.append(row)
             except Skip as skip:
-                self._skip(str(skip), line)
+                self._skip(skip.args[0], line)
+                for note in skip.args[1:]:
+                    self._skipped.notes.setdefault(skip.args[0], note)
             except (AISBaseException, ValueError, TypeError, ArithmeticError):
                 self._skip(_DAMAGED, line)
         self._skipped.notes |= self._clock.found.notes | self.radar.notes
@@ -126,8 +140,8 @@ class Decoder:
             return self._target(pynmea2.parse(f"${body}"), body)
         elif address[0] != "P" and kind in OWN_SENTENCES:
             self._own(pynmea2.parse(f"${body}"), address)
-        elif kind == "TLL":
-            raise Skip("TLL has no speed or course (switch on the radar's TTM)")
+        elif kind in _NOT_TTM:
+            raise Skip(f"{kind} {_NOT_TTM[kind]} (switch on the radar's TTM)")
         else:
             raise Skip(_NO_REPORT)
         return None
@@ -177,6 +191,10 @@ class Decoder:
             self.radar.locate(now, report.lon, report.lat, "AIVDO")
             self.radar.move(now, speed_kn, report.course if ais.is_course(report.course) else -1)
             self.radar.head(now, getattr(report, "heading", 511))
+            if report.mmsi not in self._heard.own and report.mmsi in self._heard.echoes.reports:
+                self._clock.found.notes["own"] = f"{report.mmsi} is the craft itself, by its VDO."
+            self._heard.own.add(report.mmsi)
+        if report.mmsi in self._heard.own:
             raise Skip("the craft's own report")
         if ais.is_other_station(report.mmsi):
             raise Skip(NOT_A_VESSEL)
@@ -189,7 +207,7 @@ class Decoder:
         t = self._now()
         # Not by its payload: a repeater changes some other bits.
         content = (report.mmsi, report.lon, report.lat, speed_kn, report.course, second)
-        self._heard.check(content, t, dated=second < 60)
+        self._heard.check(content, t, second < 60, self._station * (speed_kn > 1))
         vx, vy = velocity(speed_kn * KNOT_M_S, report.course)
         mark = track_number(str(content)) % _MARKS
         return self._heard.echoes.report((t, report.lon, report.lat, vx, vy, report.mmsi, mark))
@@ -227,11 +245,13 @@ class Decoder:
     def _stamp(self, before: str, after: str) -> None:
         """The time in a tag block's `c:`, or that a logger wrote around the sentence."""
         if tagged := _TAG_TIME.search(before):
-            t = float(tagged[1])
+            t, self._station = float(tagged[1]), "".join(_TAG_STATION.findall(before))
             self._clock.read("the tag blocks", Rank.TAG, t / 1000 if t > 1e11 else t)
         elif (around := re.sub(r"\\.*\\", "", before) + " " + after).strip():
-            t = _times.parse_within(around, self._time_format)
-            self._clock.read("the logger", Rank.LOGGER, t)
+            written, digits = _times.parse_within(around, self._time_format)
+            # Digits beside a written time may be anything, but a receiver's `rxtime` is UTC.
+            self._clock.read("the receiver", Rank.TAG if "rxtime" in around else Rank.ZDA, digits)
+            self._clock.read("the logger", Rank.LOGGER, written)
 
     def _now(self) -> float:
         if math.isnan(t := self._clock.now()):

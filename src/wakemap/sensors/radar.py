@@ -28,7 +28,7 @@ A mark of 0 is for a row that they cannot have."""
 
 
 class Skip(Exception):
-    """This sentence gives no measurement, for the reason that it carries."""
+    """This sentence gives no measurement, for the reason that it carries. A warning may follow."""
 
 
 class THS(pynmea2.TalkerSentence):

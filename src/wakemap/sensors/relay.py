@@ -101,10 +101,10 @@ class Relay:
             await courier.send(parcels)
             stopped_ns, last = 0, False
             while not last:
+                stopped = await stopped_within(stop, 0.8)
                 await asyncio.sleep(0.2)
-                if await stopped_within(stop, 0.8):
-                    stopped_ns = stopped_ns or time.time_ns()
                 self._hold(backlog)
+                stopped_ns = stopped_ns or stopped * time.time_ns()
                 room = _ROWS_IN_TURN if courier.unsettled < _MAX_BATCHES else 0
                 judged = await self._ask(backlog, backlog.oldest(room, marked=True))
                 judged += [(held, "send") for held in backlog.oldest(room, marked=False)]

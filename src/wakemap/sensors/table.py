@@ -13,7 +13,7 @@ from wakemap.sensors.motion import SPEED_UNITS_M_S
 from wakemap.sensors.reports import NOT_A_VESSEL, Mask, Reports, Skipped, SourceError, velocity
 
 FIELDS = tuple(_header.NAMES)
-TIME_FORMATS = ("day-first", "month-first", "unix", "unix-ms", "spreadsheet")
+TIME_FORMATS = ("day-first", "month-first", *_times.UNIX_UNITS, "spreadsheet")
 """Besides any `strptime` pattern."""
 NEGATIVE_COURSES = ("ais", "signed", "skip")
 _LABELS = {"t": "time", "lon": "position", "lat": "position", "x": "position", "y": "position"}
@@ -42,8 +42,10 @@ class Table:
         self._blocks = blocks
         self._options = options
         self._header = header = _header.find(head, options.columns)
-        self._index = dict(header.index)
+        self._index = header.index
         first = next(self._chunks(Skipped()), Chunk((), dict.fromkeys(self._index, ())))
+        if not (options.time_format or "t" in options.columns) and self._choose_time(first):
+            first = next(self._chunks(Skipped()))
         sample = first.cells
         if "date" in sample and any(map(_WITH_DATE.search, sample["t"][:20])):
             del self._index["date"]  # The time column has the date too.
@@ -69,18 +71,33 @@ class Table:
                 "(1/600,000 degree, and tenths of a knot and of a degree) give --raw-ais"
             )
 
+    def _choose_time(self, first: Chunk) -> bool:
+        """By the values too: a column with a time's name may hold only the second of the fix."""
+        name, cells = self._header.name("t"), self._header.cells
+        values = _cells.numbers(self._times(first), ",")
+        latest = values[np.isfinite(values)].max(initial=-1)
+        if 2 * np.isfinite(values).sum() <= len(values) or latest >= _times.SET_AFTER_T:
+            return False
+        real = [
+            at
+            for at, cell in enumerate(self._header.first_row[: len(cells)])
+            if at not in self._index.values() and _times.find(cell)
+        ]
+        of_fix = "utc" in name.lower() or (latest < 64 and name.lower() != "t")
+        named = [at for at in real if re.search("time|date|utc", cells[at].lower())]
+        if of_fix and len(named or real) == 1:
+            self._index["t"] = (named or real)[0]
+            return True
+        if named or (latest < 64 and re.search("stamp|utc", name.lower())):
+            other = cells[(named or real)[0]] if real else "NAME"
+            raise SourceError(
+                f"column {name!r} holds no dates, only numbers up to {latest:g}: give --column "
+                f"t={other}, or --time-format unix if they are the times"
+            )
+        return False
+
     def _find_time_format(self, sample: Sequence[str]) -> str:
-        name = self._header.name("t")
-        form = _times.numeric_format(name, sample)
-        if form == "unix" and "t" not in self._options.columns:
-            latest = np.nanmax(_cells.numbers(sample, ","))
-            cells = zip(self._header.cells, self._header.first_row, strict=False)
-            real = [n for n, c in cells if re.search("time|date|utc", n.lower()) and _times.find(c)]
-            if latest < _times.SET_AFTER_T and (real or (latest < 64 and "stamp" in name.lower())):
-                raise SourceError(
-                    f"column {name!r} holds no dates, only numbers up to {latest:g}: give --column "
-                    f"t={(real or ['NAME'])[0]}, or --time-format unix if they are the times"
-                )
+        form = _times.numeric_format(self._header.name("t"), sample)
         danish = "kind" in self._index and all(
             _DANISH.match(t) for t in sample if re.search(r"\d", t)
         )
