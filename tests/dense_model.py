@@ -14,7 +14,7 @@ from wakemap.model.settings import posterior as settings
 class DenseField:
     def __init__(self, cells, spacing_m, age_s):
         mean, root = cells.mean, cells.root
-        steps = [sign * settings.SIGMA_POINT * root[:, :, k] for sign in (1, -1) for k in (0, 1)]
+        steps = [sign * np.sqrt(2) * root[:, :, k] for sign in (1, -1) for k in (0, 1)]
         z = np.concatenate([mean + step for step in steps])
         self.spacing_m, self.first = spacing_m, (z[:, :2] // spacing_m).min(axis=0)
         self.knots = ((z[:, :2] // spacing_m).max(axis=0) - self.first + 3).astype(int)
@@ -31,7 +31,6 @@ class DenseField:
             (np.einsum("ni,nik->nk", axis, root[:, 2:, 2:]) ** 2).sum(axis=1) / own_speed**2
             for axis in (course, course[:, ::-1] * (-1, 1))
         ]
-        along, across = scatter @ seconds
         information, moment = cells.runs.T
         slopes = (
             sum(
@@ -40,31 +39,24 @@ class DenseField:
             (moment / information / own_speed)[:, None],
             own_speed**2 / (1 / information + settings.SLOPE_FLOOR**2),
         )
-        per_s = usual / min(settings.SAME_SPEED_M, 256 + 2 / 3 * usual * age_s)
-        guesses, guess_s = settings.SPEED, 1 / per_s
-        self.speed = self.fit(
-            (phi, np.log(speed)[:, None], w * per_s), slopes, along * per_s, *guesses
-        )
-        self.log_normal = self.speed[3] / (w.sum() * per_s + 1) / 2
-        per_s = usual / settings.SAME_COURSE_M
-        guesses = settings.COURSE
+        same_s = min(settings.SAME_M / usual, age_s + settings.SAME_S)
+        self.speed = self.fit((phi, np.log(speed)[:, None], w), slopes, same_s, *settings.SPEED)
+        self.log_normal = self.speed[3] / (w.sum() + same_s) / 2
         none = phi[:0], np.zeros((0, 2)), w[:0]
-        self.course = self.fit(
-            (phi, z[:, 2:] / speed[:, None], w * per_s), none, across * per_s, *guesses
-        )
+        self.course = self.fit((phi, z[:, 2:] / speed[:, None], w), none, same_s, *settings.COURSE)
 
         # One vessel's spread: the mean square of the rows that each knot touches, and a guess.
         squares = np.transpose(np.tile(scatter, 4)) + np.column_stack(
             [
-                ((y - level - phi @ beta) ** 2).sum(axis=1)
-                for y, (level, beta, *_) in (
+                ((y - level - phi @ beta) ** 2).sum(axis=1) * (1 + min(freedom / len(mean), 1))
+                for y, (level, beta, _, _, freedom) in (
                     (np.log(speed)[:, None], self.speed),
                     (z[:, 2:] / speed[:, None], self.course),
                 )
             ]
         )
         guess = np.array([settings.SPEED.spread, settings.COURSE.spread]) ** 2
-        overall = (w @ squares + guess_s * guess) / (w.sum() + guess_s)
+        overall = (w @ squares + same_s * guess) / (w.sum() + same_s)
         near, trust_s = (phi > 0).T * w, settings.SPREAD_TRUST_S
         self.spread = (near @ squares + trust_s * overall) / (near.sum(axis=1)[:, None] + trust_s)
 
@@ -90,8 +82,9 @@ class DenseField:
                     rows.extend(np.sqrt(weight) * steps)
         return np.transpose(rows) @ rows / self.spacing_m**2
 
-    def fit(self, values, slopes, scatter, spread, roughness, undersmooth):
-        """The level, the weights' mean and covariance, and the values' sum of squared residuals."""
+    def fit(self, values, slopes, same_s, spread, roughness, undersmooth):
+        """The level, the weights' mean and covariance, the values' sum of squared residuals, and
+        the first round's degrees of freedom."""
         level = np.average(values[1], axis=0, weights=values[2])
         phi, y, w = map(np.concatenate, zip(values, slopes, strict=True))
         is_value = np.arange(len(y)) < len(values[1])
@@ -101,17 +94,21 @@ class DenseField:
         )
         key = (row * 2**20 + column).astype(np.int64).astype(np.uint32)[self.used]
         probe = np.where((key * 0x9E3779B1 + 0x85EBCA6B) * key >> 31, 1, -1)
-        spread, roughness, doubt, seen = spread**2, roughness**2, 1, len(slopes[1])
+        noises, roughness, freedoms = [spread**2 * same_s, settings.ALIKE], roughness**2, []
         for _ in range(2):
-            noise, prior = np.where(is_value, spread, doubt) / w, roughness * self.prior
+            noise, prior = np.where(is_value, *noises) / w, roughness * self.prior
             gain = np.linalg.solve(phi @ prior @ phi.T + np.diag(noise), phi @ prior).T
             beta, left = gain @ y, w * ((y - phi @ gain @ y) ** 2).sum(axis=1)
-            found = level, beta, prior - gain @ phi @ prior, left[is_value].sum()
-            freedom = max(probe @ gain @ phi @ probe, 0)
+            freedoms.append(max(probe @ gain @ phi @ probe, 0))
+            found = level, beta, prior - gain @ phi @ prior, left[is_value].sum(), freedoms[0]
             bent = (beta * np.linalg.solve(self.prior, beta)).sum()
-            roughness = (undersmooth * bent + roughness) / (freedom + 1)
-            spread = (left[is_value].sum() + scatter + spread) / (w[is_value].sum() + 1)
-            doubt = (left[~is_value].sum() + 4) / (max(seen - freedom, seen / 4) + 4)
+            roughness = (undersmooth * bent + roughness) / (freedoms[-1] + 1)
+            noises = [
+                (alike * left[kind].sum() + guess) / (kind.sum() + 1)
+                for alike, kind, guess in zip(
+                    (settings.ALIKE, 1), (is_value, ~is_value), noises, strict=True
+                )
+            ]
         return found
 
     def at(self, xy):
@@ -119,6 +116,6 @@ class DenseField:
         those of the estimate, and of one vessel."""
         phi = self.splines(xy)
         log_speed, course = (level + phi @ beta for level, beta, *_ in (self.speed, self.course))
-        doubt = [np.diag(phi @ cov @ phi.T) for _, _, cov, _ in (self.speed, self.course)]
+        doubt = [np.diag(phi @ cov @ phi.T) for _, _, cov, *_ in (self.speed, self.course)]
         course /= np.hypot(*course.T)[:, None]
         return np.exp(log_speed + self.log_normal) * course, np.transpose(doubt), phi @ self.spread

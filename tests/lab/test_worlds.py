@@ -71,7 +71,7 @@ def test_craft_that_see_the_same_vessels_give_them_other_ids():
 @pytest.mark.parametrize("kind", ["narrow", "uneven"])
 def test_traffic_keeps_its_density_through_an_hour(kind):
     flows, rng = make_world(kind, 2, SMALL, 12).flows, np.random.default_rng(0)
-    vessels = Vessels(flows, np.full(len(flows), 400), "normal", 0.02, 0, rng)
+    vessels = Vessels(flows, np.full(len(flows), 400), "normal", 0.02, 0, 0, rng)
     for _ in range(900):
         vessels.advance(4)
     assert (vessels.id >= len(vessels.id)).mean() > 0.8

@@ -9,16 +9,18 @@ from exact_cells import FIRST, STRAY, Exact, bend, posterior, sail
 from wakemap.area import Area
 from wakemap.model.fuse.pieces import NO_PATTERN
 from wakemap.model.fuse.posterior import cells as stored
-from wakemap.model.fuse.posterior.equations import Equations, spacing_m, update, value_rows
+from wakemap.model.fuse.posterior.equations import Equations, update, value_rows
 from wakemap.model.fuse.posterior.field import Field
+from wakemap.model.settings import posterior as settings
 from wakemap.node.land import Land
 
 BOX = (0, 0, 8192, 6144)
+SPACING_M = 724.0
 CHI2_95 = 5.991
 
 
 def fit(equations, pieces):
-    update([equations], [pieces], [stored.joined(pieces)])
+    update([equations], [pieces], [SPACING_M])
     return Field(equations, 120)
 
 
@@ -63,7 +65,7 @@ def test_the_recursive_posterior_equals_a_dense_batch_fit(count):
             pieces[first : first + 5] = stage[first : first + 5]
             field = fit(equations, pieces)
     columns = SimpleNamespace(**{name: cells[name] for name in cells.dtype.names})
-    mean, doubt, spread = DenseField(columns, spacing_m(cells), 120).at(xy := points(count))
+    mean, doubt, spread = DenseField(columns, SPACING_M, 120).at(xy := points(count))
     found = field.at(xy)
     np.testing.assert_allclose(found.speed[:, None] * found.course, mean, atol=1e-5)
     np.testing.assert_allclose(found.doubt, doubt, rtol=1e-4)
@@ -168,13 +170,35 @@ def test_density_is_the_vessels_in_a_square_kilometre(sailed):
     assert posterior([sailed], 300).velocity([30_000], [0]).density.tolist() == [0]
 
 
-def test_the_margin_of_known_water_shrinks_as_traffic_grows():
-    def answered(vessels):
+def test_the_margin_of_known_water_shrinks_as_traffic_grows_and_as_the_map_ages():
+    def answered(vessels, age_s):
         cells = [Exact(lane(500, 5, vessels), 50)]
-        found = posterior(cells, 3600).velocity([2560] * 3, [500, 800, 1500])
-        return found.point.tolist()
+        found = posterior(cells, age_s).velocity([2560] * 4, [500, 800, 1150, 1550])
+        return len(found.point)
 
-    assert (answered(3), answered(3000)) == ([0, 1, 2], [0, 1])
+    assert [answered(3, 120), answered(3, 3600), answered(3000, 3600)] == [4, 3, 2]
+
+
+def test_no_slope_is_followed_beyond_the_measured_speeds():
+    """Boats gather speed from 1 to 10 m/s as they leave, and nothing is known of them after."""
+    x = np.random.default_rng(0).uniform(0, 500, 400)
+    rows = np.column_stack([0 * x, x, 500 + x % 7 * 20, 1 + 9 * x / 500, 0 * x, x])
+    for component in FIRST, STRAY:
+        found = posterior([Exact(rows, 5, component, 256.0)], 120).velocity([250, 1200], [550, 550])
+        speeds = np.hypot(*np.concatenate([found.mean, found.parts.mean]).T)
+        assert set(found.point) == {0, 1}
+        assert 8 < speeds.max() <= 10
+
+
+def test_an_offset_that_each_vessel_keeps_is_not_taken_for_the_field():
+    rng, xy = np.random.default_rng(0), points(2000)
+    rows = np.concatenate(list(sail(4, 60, 300, BOX, noise=0.05)))
+    turned = (rows[:, 3] + 1j * rows[:, 4]) * np.exp(rng.normal(0, 0.05, 999) * 1j)[
+        rows[:, 5].astype(int)
+    ]
+    rows[:, 3], rows[:, 4] = turned.real, turned.imag
+    found = posterior([Exact(rows, 2.0)], 300).velocity(*xy.T)
+    assert inside(bend(xy[found.point]) - found.mean, found.mean_cov) > 0.9
 
 
 def test_land_has_answers_only_where_traffic_was_measured():
@@ -202,7 +226,9 @@ def test_the_present_scales_the_speed_and_adds_its_doubt(sailed):
     before, now = (posterior([sailed], 300, drift=d).velocity(*xy) for d in (None, drift))
     np.testing.assert_allclose(now.mean, 0.85 * before.mean)
     added = 0.03**2 * now.mean[:, :, None] * now.mean[:, None]
-    np.testing.assert_allclose(now.mean_cov, 0.85**2 * before.mean_cov + added, atol=1e-12)
+    bias = settings.BIAS_M_S**2 * np.eye(2)
+    expected = 0.85**2 * (before.mean_cov - bias) + added + bias
+    np.testing.assert_allclose(now.mean_cov, expected, atol=1e-12)
 
 
 def test_only_untidy_water_has_parts_and_they_predict_better(sailed):

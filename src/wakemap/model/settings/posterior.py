@@ -9,17 +9,14 @@ MAX_SQUARES = 450
 """They spread out until the pattern's cells lie in this many squares, which bounds a solve. At
 320, a point among 12 wide fields costs 40% less and has up to 4% more error: see
 journal/recursive-posterior.md."""
-RANGE_M = 10_000.0
+RANGE_M = 5000.0
 """The prior's length scale. Beyond it a field returns to the pattern's mean."""
-SIGMA_POINT = 1.25
-"""How far a cell's four stand-in rows lie from its centre, in standard deviations. The square
-root of two would keep its extent, but would trust its slopes at the very edge."""
 SATURATION_S = 200_000.0
 """No cell weighs more than this much vessel time, since it is only a plane through its rows."""
-SAME_SPEED_M = 2000.0
-"""A vessel that is fast stays fast, so this much track is one observation of speed..."""
-SAME_COURSE_M = 100.0
-"""...and this much one of course."""
+SAME_M, SAME_S = 1000.0, 30.0
+"""At first guess this much track is one observation, or a young pattern's age plus this."""
+ALIKE = 5.0
+"""So many rows share an error: a cell has four, and its vessels sail on into the next."""
 SLOPE_FLOOR = 2.5e-5
 """The least error of a slope within tracks, in m/s a metre."""
 
@@ -35,11 +32,12 @@ class Guess(NamedTuple):
     """Times the learned roughness. Cells on one track share errors, which would flatten speed."""
 
 
-SPEED, COURSE = Guess(0.08, 1.8e-5, 2.5), Guess(0.03, 8e-5, 1.0)
+SPEED, COURSE = Guess(0.06, 3.6e-5, 1.8), Guess(0.03, 8e-5, 1.0)
 SPREAD_TRUST_S = 1000.0
 """The vessel time at which a place's own spread counts as much as the pattern's."""
-UNRESOLVED = 0.015
-"""The share of the spread that stays in `mean_cov`: sensors' bias, and detail within cells."""
+UNRESOLVED, BIAS_M_S = 0.015, 0.05
+"""No traffic takes these from `mean_cov`: a share of the spread for detail within cells, and the
+lasting error of a sensor, which the field follows where that sensor watches alone."""
 
 
 class Footprint(NamedTuple):
@@ -78,10 +76,13 @@ LEAST_SHARE = 1e-4
 # Known water: how far beyond the measured traffic there are answers.
 EXTENT = 2.0
 """Traffic was measured within this many standard deviations of a cell's centroid."""
-NEAR_M, FAR_M = 300.0, 1300.0
-"""The margin beyond that, beside busy water and beside a lone track."""
+NEAR_M = 300.0
+"""The margin beyond that beside busy water."""
+YOUNG_S, LONE_M = (300.0, 900.0), (1300.0, 400.0)
+"""A lone track adds the first while the map is young, since its gaps are chance. Then it adds the
+second, which keeps answers within a kilometre of a measurement."""
 BUSY_M = 200_000.0
-"""Track within reach that halves the far margin. Where many have sailed, a gap is no chance."""
+"""Track within reach that halves what is added. Where many have sailed, a gap is no chance."""
 
 # Untidy water, where vessels manoeuvre and one smooth field describes a pattern poorly.
 TIDY, UNTIDY = 0.12, 0.2

@@ -2,7 +2,7 @@
 
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass
-from functools import partial
+from functools import cached_property, partial
 from itertools import chain, pairwise, starmap
 
 import numpy as np
@@ -12,7 +12,7 @@ from wakemap.area import Floats
 from wakemap.model.fuse.pieces import LEFT_OUT, NO_PATTERN, Labelled
 from wakemap.model.fuse.posterior import cells as stored
 from wakemap.model.fuse.posterior import footprints, mixture, splines
-from wakemap.model.fuse.posterior.equations import Equations, update
+from wakemap.model.fuse.posterior.equations import Equations, spacing_m, update
 from wakemap.model.fuse.posterior.field import Field
 from wakemap.model.fuse.posterior.mixture import Gaussians
 from wakemap.model.learn.moments import Ints
@@ -147,8 +147,26 @@ class Posterior:
             others.append(novel.times(self._novelty / (1 - self._novelty)))
         return self._ranked(fields, doubt, mixture.joined(others), 1e6 * density)
 
+    @cached_property
+    def _fastest(self) -> Floats:
+        """For the strays and each pattern, the highest root mean square speed of a cell. Some row
+        was at least that fast, so no slope is followed beyond it."""
+        mean, root, most = (
+            self._cells["mean"][:, 2:],
+            self._cells["root"][:, 2:],
+            np.zeros(len(self._pieces)),
+        )
+        squares = np.einsum("ni,ni->n", mean, mean) + np.einsum("nij,nij->n", root, root)
+        np.maximum.at(most, self._labels + 1, squares.astype(float))
+        return np.maximum(np.sqrt(most), stored.SLOWEST_M_S)
+
     def _own(self, pattern: int) -> stored.Cells:
         return self._cells[self._bounds[pattern] : self._bounds[pattern + 1]]
+
+    def _breadth(self, pattern: int) -> float:
+        if pattern not in self._breadths:
+            self._breadths[pattern] = footprints.breadth(self._own(pattern))
+        return self._breadths[pattern]
 
     def _near(self, xy: Floats, shape: settings.Footprint, stop: int) -> footprints.Near:
         """Those of the cells up to `stop` that may reach any of the points."""
@@ -156,9 +174,7 @@ class Posterior:
         at = footprints.reaching(xy, place) if len(xy) else self._labels[:0]
         labels, broad = self._labels[at], np.zeros(len(self._pieces))
         for pattern in np.flatnonzero(np.bincount(labels + 1)[1:]).tolist():
-            if pattern not in self._breadths:
-                self._breadths[pattern] = footprints.breadth(self._own(pattern))
-            broad[pattern] = self._breadths[pattern]
+            broad[pattern] = self._breadth(pattern)
         return footprints.Near(self._cells.take(at), labels, self._rates[at], broad[labels])
 
     def _shares(self, xy: Floats) -> tuple[Floats, Floats, tuple[Ints, Ints, Floats]]:
@@ -167,11 +183,12 @@ class Posterior:
         near = self._near(xy, settings.SMOOTH, len(self._cells))
         density, found = np.zeros(len(xy)), [(self._labels[:0], self._labels[:0], self._rates[:0])]
         ashore = self._land(xy) if self._land else np.zeros(len(xy), bool)
+        age_s = max(self._ages_s, default=np.inf)
         for tile in footprints.tiles(xy, near, settings.SMOOTH):
             labels = near.labels[tile.cells]
             starts = np.flatnonzero(np.append(True, labels[1:] != labels[:-1]))
             each = np.add.reduceat(tile.density, starts, axis=1)
-            each *= footprints.known(tile, xy, near.cells, ashore)[:, None]
+            each *= footprints.known(tile, xy, near.cells, ashore, age_s)[:, None]
             density[tile.points] = total = each.sum(axis=1)
             row, column = np.nonzero(each > settings.LEAST_SHARE * total[:, None])
             found.append((tile.points[row], labels[starts][column], each[row, column] / total[row]))
@@ -193,14 +210,14 @@ class Posterior:
         for own in starmap(slice, pairwise([*starts.tolist(), len(pattern)])):
             index, places = int(pattern[own.start]), xy.take(point[own], axis=0)
             speed, course, doubt[own], spread[own], disorder[own] = self._fields[index].at(places)
-            mean[own] = speed[:, None] * course
+            mean[own] = np.minimum(speed, self._fastest[index + 1])[:, None] * course
             if self._drift:
                 log_ratio, variance, drifted = self._drift(index, *places.T)
                 faster[own] = np.exp(log_ratio)
                 doubt[own, 0] += variance
                 spread[own, 0] = np.maximum(spread[own, 0] - drifted, spread[own, 0] / 10)
-        doubt += settings.UNRESOLVED * spread
         mean *= faster[:, None]
+        doubt += settings.UNRESOLVED * spread + settings.BIAS_M_S**2 / (mean * mean).sum(1)[:, None]
         mean_cov, cov = (mixture.oriented(mean, *both.T) for both in (doubt, doubt + spread))
         return Gaussians(point, pattern, share, mean, cov), mean_cov, disorder, faster
 
@@ -210,7 +227,7 @@ class Posterior:
             stored.by_share(self._pieces[index + 1]) if relayed else self._pieces[index + 1]
             for index, (_, _, relayed) in zip(patterns, trust, strict=True)
         ]
-        update(equations, pieces, list(map(self._own, patterns)))
+        update(equations, pieces, [spacing_m(self._own(k), self._breadth(k)) for k in patterns])
         for index, own, (fuller, steadiness, _) in zip(patterns, equations, trust, strict=True):
             self._fields[index] = Field(own, self._ages_s[index], fuller, steadiness)
 
@@ -221,7 +238,9 @@ class Posterior:
             return mixture.joined([]), passes
         near = self._near(xy[points], settings.SHARP, stop)
         found, passes[points] = mixture.pools(xy[points], near)
-        return found._replace(point=points[found.point]), passes
+        too_fast = stored.polar(found.mean)[0] / self._fastest[found.pattern + 1]
+        mean = found.mean / np.maximum(too_fast, 1)[:, None]
+        return found._replace(point=points[found.point], mean=mean), passes
 
     @staticmethod
     def _index(fields: Gaussians, others: Gaussians) -> Ints:

@@ -88,11 +88,12 @@ class Sums(NamedTuple):
         return Sums(table, self.outputs)
 
 
-def spacing_m(cells: Cells) -> float:
-    """The finest of a ladder of knot spacings that the cells deserve and the budget allows."""
+def spacing_m(cells: Cells, breadth: float) -> float:
+    """The finest of a ladder of knot spacings that the cells deserve and the budget allows. A
+    broad field bends less than a lane, and gets knots twice as far apart."""
     seconds, xy = cells["seconds"].astype(float), cells["mean"].T[:2].astype(float, "C").T
     octaves = (seconds * np.log2(settings.KNOT_CELLS * cells["size_m"].astype(float))).sum()
-    rung = round(2 * octaves / seconds.sum())
+    rung = round(2 * octaves / seconds.sum() + 2 * breadth)
     while True:
         spacing = math.sqrt(2**rung)
         excess = len(splines.distinct(splines.square_of(xy, spacing))) / settings.MAX_SQUARES
@@ -105,7 +106,7 @@ def value_rows(cells: Cells, spacing: Floats) -> tuple[Ints, Floats]:
     """Each cell stands in as four rows, at either end of its two axes. Their squares, and
     sqrt(w) [phi, log speed, course, scatter along, scatter across] as (4 n, 14)."""
     mean, root, seconds = cells["mean"], cells["root"], cells["seconds"]
-    axes = settings.SIGMA_POINT * np.moveaxis(root[:, :, :2], 2, 0)
+    axes = math.sqrt(2) * np.moveaxis(root[:, :, :2], 2, 0)
     z = np.concatenate([mean + axes, mean - axes]).reshape(-1, 4)
     speed, course = stored.polar(mean[:, 2:])
     scatter = np.sqrt(stored.along_and_across(course, root[:, 2:, 2:])) / speed
@@ -175,11 +176,11 @@ class Equations:
 
 
 def update(
-    several: Sequence[Equations], pieces: Sequence[Sequence[bytes]], cells: Sequence[Cells]
+    several: Sequence[Equations], pieces: Sequence[Sequence[bytes]], spacings: Sequence[float]
 ) -> None:
-    """Each absorbs those of its pieces that are new, and gives up those that are gone. `cells` are
-    those of its pieces. Few have changed as a rule, so the rows of all are made together."""
-    wanted, spacings = list(map(Counter, pieces)), list(map(spacing_m, cells))
+    """Each absorbs those of its pieces that are new, and gives up those that are gone. Few have
+    changed as a rule, so the rows of all are made together."""
+    wanted = list(map(Counter, pieces))
     changes = list(chain.from_iterable(map(Equations._changes, several, wanted, spacings)))
     changed = stored.joined(some.tobytes() for some in changes)
     owners, gone = np.divmod(np.arange(len(changes)).repeat(list(map(len, changes))), 2)

@@ -7,7 +7,9 @@ Each is f(x) = level + phi(x)^T beta. For rows of noise s^2 / w, and a field of 
     b = sum w phi (y - level) / s^2
     f(x) ~ N(level + phi^T A^-1 b,  phi^T A^-1 phi)
 
-The sums are the pattern's `equations`, so no cell is read here.
+The sums are the pattern's `equations`, so no cell is read here. The noise is learned from how far
+whole cells lie from the field. Scatter within them would not do: some of it averages out in
+seconds, as a radar's noise, and some never, as a vessel's own pace or a sensor's bias.
 """
 
 import math
@@ -22,9 +24,6 @@ from wakemap.model.fuse.posterior import splines
 from wakemap.model.fuse.posterior.equations import Equations
 from wakemap.model.learn.moments import Ints
 from wakemap.model.settings import posterior as settings
-
-_SLOPE_GUESS = 4
-"""That slopes are as precise as their cells say counts as this many observations."""
 
 
 class Velocity(NamedTuple):
@@ -43,7 +42,11 @@ class Observed(NamedTuple):
     gram: Floats  # (entries,): sum w phi phi^T
     moments: Floats  # (k, n): sum w y phi^T
     squares: float  # sum w |y|^2
-    observations: float
+    rows: float
+    noise: float
+    """A first guess at s^2."""
+    alike: float
+    """How many rows share an error."""
 
     def residual(self, beta: Floats, pairs: Floats) -> float:
         """sum w |y - phi^T beta|^2, given `Grid.pairs` of beta (k, n)."""
@@ -53,30 +56,23 @@ class Observed(NamedTuple):
 class Process:
     """The posterior of one Gaussian process, with its scales learned by one of MacKay's updates."""
 
-    def __init__(
-        self, grid: splines.Grid, guess: settings.Guess, values: Observed, slopes: Observed | None
-    ) -> None:
-        def solve(noise: float, slope_noise: float, roughness: float) -> None:
-            precision = values.gram * (1 / noise) + grid.prior * (1 / roughness)
-            b = values.moments / noise
-            if slopes:
-                precision += slopes.gram * (1 / slope_noise)
-                b += slopes.moments / slope_noise
+    def __init__(self, grid: splines.Grid, guess: settings.Guess, *kinds: Observed) -> None:
+        def solve(noises: list[float], roughness: float) -> None:
+            precision, b = grid.prior * (1 / roughness), np.zeros_like(kinds[0].moments)
+            for kind, noise in zip(kinds, noises, strict=True):
+                precision += kind.gram * (1 / noise)
+                b += kind.moments / noise
             self.factor, self.roughness = splines.Cholesky(grid.band(precision)), roughness
             self.beta = self.factor.solve(b)
 
-        solve(guess.spread**2, 1, guess.roughness**2)
+        solve([kind.noise for kind in kinds], guess.roughness**2)
         # The data determine g = tr(I - A^-1 Q / r^2) of the weights, and tr M is about p^T M p for
         # random signs p (Hutchinson). Then r^2 = beta^T Q beta / g, and s^2 = residual / rows.
         held = self.factor.solve(grid.prior_probe) @ grid.probe / self.roughness
-        free, pairs = max(grid.size - float(held), 0), grid.pairs(self.beta)
-        bent = float(grid.prior @ pairs)
-        noise = (values.residual(self.beta, pairs) + guess.spread**2) / (values.observations + 1)
-        slope_noise = 1.0
-        if slopes:
-            left = max(slopes.observations - free, slopes.observations / 4)
-            slope_noise = (slopes.residual(self.beta, pairs) + _SLOPE_GUESS) / (left + _SLOPE_GUESS)
-        solve(noise, slope_noise, (guess.undersmooth * bent + self.roughness) / (free + 1))
+        self.free, pairs = max(grid.size - float(held), 0), grid.pairs(self.beta)
+        noises = [(k.alike * k.residual(self.beta, pairs) + k.noise) / (k.rows + 1) for k in kinds]
+        bent = guess.undersmooth * float(grid.prior @ pairs)
+        solve(noises, (bent + self.roughness) / (self.free + 1))
 
 
 class Field:
@@ -95,39 +91,36 @@ class Field:
         seconds = float(weights.sum())
         level = moments.sum(axis=1) / seconds
         moments -= level[:, None] * weights
-        log_speed, east, north, along, across, _ = values.totals()
-        squares = np.array([log_speed + along, east + across, north]) - seconds * level**2
+        *totals, along, across, rows = values.totals()
+        squares = totals - seconds * level**2
 
-        def observed(outputs: slice, same_s: float) -> Observed:
-            """`same_s` is the vessel time that makes one observation."""
-            w = fuller / same_s
-            return Observed(w * gram, w * moments[outputs], w * squares[outputs].sum(), w * seconds)
-
-        usual_m_s = math.exp(level[0])
-        # In a young pattern no track is long yet.
-        speed_s = min(settings.SAME_SPEED_M, 256 + 2 / 3 * usual_m_s * age_s) / usual_m_s
-        course_s = settings.SAME_COURSE_M / usual_m_s
-        sloped = Observed(
-            steadiness * grid.entries(slopes.gram),
-            steadiness * grid.total(slopes.moments),
-            *(steadiness * total for total in slopes.totals()),
+        # A vessel keeps its error this long, at first guess. A young pattern has no long track.
+        same_s = min(settings.SAME_M / math.exp(level[0]), age_s + settings.SAME_S)
+        guess_s, alike = same_s / fuller, settings.ALIKE
+        speeds, courses = (
+            Observed(gram, moments[k], squares[k].sum(), rows, guess.spread**2 * guess_s, alike)
+            for k, guess in ((slice(0, 1), settings.SPEED), (slice(1, 3), settings.COURSE))
         )
-        speeds, courses = observed(slice(0, 1), speed_s), observed(slice(1, 3), course_s)
+        gram, moments, totals = (
+            grid.entries(slopes.gram),
+            grid.total(slopes.moments),
+            slopes.totals(),
+        )
+        sloped = Observed(gram, moments, totals[0], totals[1], alike / steadiness, 1)
         self._speed = speed = Process(grid, settings.SPEED, speeds, sloped)
-        self._course = course = Process(grid, settings.COURSE, courses, None)
+        self._course = course = Process(grid, settings.COURSE, courses)
         self._beta = np.concatenate([speed.beta, course.beta]).T + level
 
         # How vessels differ from the field in the whole pattern: between cells, and within them.
         left = [
-            max(speeds.residual(speed.beta, grid.pairs(speed.beta)) * speed_s / fuller - along, 0),
-            max(
-                courses.residual(course.beta, grid.pairs(course.beta)) * course_s / fuller - across,
-                0,
-            ),
-            along + speed_s * settings.SPEED.spread**2,
-            across + speed_s * settings.COURSE.spread**2,
+            speeds.residual(speed.beta, grid.pairs(speed.beta)),
+            courses.residual(course.beta, grid.pairs(course.beta)),
+            along + same_s * settings.SPEED.spread**2,
+            across + same_s * settings.COURSE.spread**2,
         ]
-        self._usual = np.array(left) / (seconds + speed_s)
+        self._usual = np.array(left) / (seconds + same_s)
+        self._unbiased = 1 + np.minimum(np.array([speed.free, course.free]) / (rows / 4), 1)
+        """A field lies nearer to its own cells than to the next vessels."""
 
     def _table(self, wanted: Ints) -> Floats:
         """(size, 7): each knot's weights, and then those variances there, shrunk towards the
@@ -163,4 +156,5 @@ class Field:
         )
         speed, course = np.exp(log_speed.clip(-3, 5)), stored.polar(found[:, 1:3])[1]
         disorder = 1000**0.5 * (between[:, 0] * self._course.roughness) ** 0.25
-        return Velocity(speed, course, np.minimum(doubt.T, 1), between + within, disorder)
+        spread = self._unbiased * between + within
+        return Velocity(speed, course, np.minimum(doubt.T, 1), spread, disorder)
