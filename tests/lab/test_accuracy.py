@@ -34,7 +34,8 @@ def misses(score):
 
 
 def only(answers, keep):
-    return Answers(**{k: v if k in ("ids", "parts") else v[keep] for k, v in vars(answers).items()})
+    whole = "ids", "parts", "density"
+    return Answers(**{k: v if k in whole else v[keep] for k, v in vars(answers).items()})
 
 
 def test_the_truth_meets_every_target_under_any_names(exam, truth):
