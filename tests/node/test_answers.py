@@ -33,7 +33,7 @@ def candidates(scale):
 def test_rounded_candidates_stay_valid(scale):
     found = candidates(scale)
     spans = [
-        answers.candidates(found, [p.id for p in PATTERNS], *span)
+        answers.candidates(answers.rounded(found, [p.id for p in PATTERNS], *span))
         for span in ((0, 3), (3, 7), (7, 8))
     ]
     lists = msgspec.to_builtins([listed for span in spans for listed in span])

@@ -1,8 +1,8 @@
 """The model's results in the shapes that the API promises."""
 
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from itertools import pairwise
-from typing import cast
+from typing import Any, NamedTuple
 
 import msgspec
 import numpy as np
@@ -16,6 +16,8 @@ from wakemap.roster import Roster
 
 _STEPS = 1e7
 """Numbers are rounded to seven decimals: each more is 6% of a reply."""
+
+Ints = NDArray[np.integer]
 
 
 class _Two(msgspec.Struct, array_like=True, gc=False):
@@ -83,56 +85,65 @@ class Describer:
         return shapes.Feature(found.id, geometry, properties)
 
 
-def densities(found: model.Candidates) -> list[float]:
-    return _rounded(found.density)
+class Rounded(NamedTuple):
+    """The answers at some points, in whole steps: a fifth of their size as JSON."""
+
+    ids: Sequence[str | None]
+    densities: list[float]
+    bounds: Ints
+    """Each point's first candidate, and then their number."""
+    candidates: Ints
+    """Rows of pattern, weight, vx, vy, and xx, xy, yy of `cov` and of `mean_cov`."""
+    parts: Ints
+    """Rows of candidate, weight, vx, vy, and xx, xy, yy of `cov`."""
 
 
-def candidates(
-    found: model.Candidates, pattern_ids: Sequence[str], first: int, last: int
-) -> list[list[shapes.Candidate]]:
-    """A list for each point from `first` up to `last`. Built by columns: there may be 120,000."""
-    ids = [*pattern_ids, None]
+def rounded(found: model.Candidates, pattern_ids: Sequence[str], first: int, last: int) -> Rounded:
+    """The points from `first` up to `last`."""
     bounds = found.point.searchsorted(np.arange(first, last + 1))
     own = slice(bounds[0], bounds[-1])
     steps = _shares(found.weight[own], found.point[own] - first, np.full(last - first, _STEPS))
-    listed = list(
-        map(
-            shapes.Candidate,
-            map(ids.__getitem__, found.pattern[own].tolist()),
-            (steps / _STEPS).tolist(),
-            *map(_rounded, found.mean[own].T),
-            _matrices(found.cov[own]),
-            _matrices(found.mean_cov[own]),
-        )
-    )
     parts = slice(*found.parts.candidate.searchsorted([own.start, own.stop]))
     owners = found.parts.candidate[parts] - own.start
-    described = map(
-        shapes.Part,
-        (_shares(found.parts.weight[parts], owners, steps) / _STEPS).tolist(),
-        *map(_rounded, found.parts.mean[parts].T),
-        _matrices(found.parts.cov[parts]),
+    shares = _shares(found.parts.weight[parts], owners, steps)
+    return Rounded(
+        [*pattern_ids, None],
+        (np.rint(found.density[first:last] * _STEPS) / _STEPS).tolist(),
+        bounds - own.start,
+        _table(found.pattern[own], steps, found.mean[own], found.cov[own], found.mean_cov[own]),
+        _table(owners, shares, found.parts.mean[parts], found.parts.cov[parts]),
     )
-    every, starts = list(described), np.flatnonzero(np.diff(owners, prepend=-1)).tolist()
+
+
+def _table(index: Ints, steps: Floats, mean: Floats, *covs: Floats) -> Ints:
+    """A diagonal is lifted by more than rounding can take from a matrix's definiteness."""
+    lifted = (cov[:, (0, 0, 1), (0, 1, 1)] * _STEPS + (2, 0, 2) for cov in covs)
+    table = np.rint(np.column_stack([index, steps, mean * _STEPS, *lifted]))
+    return table.astype(np.int32 if np.abs(table).max(initial=0) < 2**31 else np.int64)
+
+
+def candidates(answers: Rounded) -> list[list[shapes.Candidate]]:
+    """A list for each point. Built by columns: a reply may have 120,000."""
+    patterns = map(answers.ids.__getitem__, answers.candidates[:, 0].tolist())
+    listed = list(map(shapes.Candidate, patterns, *_fields(answers.candidates)))
+    every, owners = list(map(shapes.Part, *_fields(answers.parts))), answers.parts[:, 0]
+    starts = np.flatnonzero(np.diff(owners, prepend=-1)).tolist()
     for at, (start, stop) in zip(owners[starts], pairwise([*starts, len(every)]), strict=True):
         listed[at].parts = every[start:stop]
-    return [listed[start:stop] for start, stop in pairwise((bounds - own.start).tolist())]
+    return [listed[start:stop] for start, stop in pairwise(answers.bounds.tolist())]
 
 
-def _shares(weights: Floats, owners: NDArray[np.int64], totals: Floats) -> Floats:
+def _fields(table: Ints) -> Iterator[Iterable[Any]]:
+    columns = (table.T[1:] / _STEPS).tolist()
+    yield from columns[:3]
+    for first in range(3, len(columns), 3):
+        xx, xy, yy = columns[first : first + 3]
+        yield map(_Two, map(_Two, xx, xy), map(_Two, xy, yy))
+
+
+def _shares(weights: Floats, owners: Ints, totals: Floats) -> Floats:
     """Whole steps that sum to each owner's total. Its first, the heaviest, takes the remainder."""
     steps = np.floor(weights * _STEPS)
     first = np.flatnonzero(np.diff(owners, prepend=-1))
     steps[first] += (totals - np.bincount(owners, steps, len(totals)))[owners[first]]
     return steps
-
-
-def _rounded(column: Floats) -> list[float]:
-    return (np.rint(column * _STEPS) / _STEPS).tolist()
-
-
-def _matrices(cov: Floats) -> Iterator[shapes.Matrix]:
-    """The diagonal is lifted by more than rounding can take from a matrix's definiteness."""
-    xx, yy = (_rounded(cov[:, k, k] + 2 / _STEPS) for k in (0, 1))
-    xy = _rounded(cov[:, 0, 1])
-    return cast(Iterator[shapes.Matrix], map(_Two, map(_Two, xx, xy), map(_Two, xy, yy)))

@@ -1,10 +1,11 @@
 """What all HTTP calls share: keys, the two encodings, and errors."""
 
+import asyncio
 import json
 import logging
 import time
 import zlib
-from collections.abc import AsyncIterable, Awaitable, Callable
+from collections.abc import Awaitable, Callable, Iterable
 from typing import Any, TypeVar
 
 import msgspec
@@ -62,10 +63,9 @@ def reply(request: web.Request, content: object, status: int = 200) -> web.Respo
 
 
 async def reply_in_parts(
-    request: web.Request, content: object, name: str, length: int, parts: AsyncIterable[list[Any]]
+    request: web.Request, content: object, name: str, length: int, parts: Iterable[list[Any]]
 ) -> web.StreamResponse:
-    """`content`, with `parts` in place of its empty list `name`: only one is in memory at a time.
-    The fields after that list may be filled in meanwhile."""
+    """`content`, with `parts` in place of its empty list `name`: only one is encoded at a time."""
     if wants_msgpack(request):
         empty, opening, comma, closing = b"\x90", b"\xdd" + length.to_bytes(4), b"", b""
     else:
@@ -73,10 +73,11 @@ async def reply_in_parts(
     key = encode(request, name)
     head, between = encode(request, content).rpartition(key + empty)[0] + key + opening, b""
     response = web.StreamResponse(headers=_headers(request))
-    async for part in parts:
+    for part in parts:
         await response.prepare(request)
         await response.write(head + between + comma.join(map(_encoder(request), part)))
         head, between = b"", comma
+        await asyncio.sleep(0)
     await response.prepare(request)
     await response.write_eof(head + closing + encode(request, content).rpartition(key + empty)[2])
     return response

@@ -2,8 +2,8 @@
 
 import asyncio
 from collections import Counter
-from collections.abc import AsyncGenerator, AsyncIterator, Callable, Iterator
-from contextlib import aclosing, asynccontextmanager, contextmanager
+from collections.abc import AsyncIterator, Callable, Iterator
+from contextlib import asynccontextmanager, contextmanager
 from functools import partial
 from typing import Any, TypeVar
 
@@ -12,8 +12,9 @@ import numpy as np
 from aiohttp import web
 
 from wakemap import gis, model
-from wakemap.area import Area, Floats
+from wakemap.area import Area
 from wakemap.node.api import answers, http, inputs, openapi, overview, shapes
+from wakemap.node.api.downloads import Downloads
 from wakemap.node.api.http import Refusal, read_body, reply
 from wakemap.node.api.tokens import Tokens
 from wakemap.node.api.views import Snapshot, Views, Watcher
@@ -27,9 +28,6 @@ _TOKEN_WAIT_S = 2.0
 _MAX_WAITING = 512
 _MAX_ANSWERING = 64
 _POINTS_IN_PART = 100
-_POINTS_IN_ROWS = 500
-_GAUSSIANS_AT_ONCE, _USUAL_CANDIDATES = 20_000, 12
-_LONGEST_REPLY_S = 600.0
 _NAMED_IN_ERROR = 8
 _GEOJSON = "application/geo+json"
 
@@ -64,6 +62,7 @@ class Reads:
         self._views = views
         self._answering: Counter[web.AbstractRoute] = Counter()
         self._flows: dict[model.Period, tuple[int, shapes.Flows]] = {}
+        self._downloads = Downloads(views)
         self._drawing = asyncio.Lock()
 
     def _require_ready(self) -> None:
@@ -217,59 +216,40 @@ class Reads:
         x, y = inputs.points(point, self._area)
 
         def answer(fields: dict[str, Any], fleet_map: model.FleetMap, _: Roster) -> shapes.Point:
-            found = fleet_map.velocity(x, y)
-            (listed,) = answers.candidates(found, fleet_map.ids, 0, 1)
-            return shapes.Point(**fields, density=answers.densities(found)[0], candidates=listed)
+            found = answers.rounded(fleet_map.velocity(x, y), fleet_map.ids, 0, 1)
+            (listed,) = answers.candidates(found)
+            return shapes.Point(**fields, density=found.densities[0], candidates=listed)
 
         return await self._from_map(request, query.period, answer)
 
     async def velocities(self, request: web.Request) -> web.StreamResponse:
         period = _query(request, inputs.MapQuery).period
         x, y = inputs.points(await read_body(request, inputs.Positions), self._area)
-        densities: list[float] = []
-
-        async def parts(fleet_map: model.FleetMap) -> AsyncGenerator[list[Any], None]:
-            """Solving more points together is faster, but takes memory: as much as the last ones'
-            Gaussians suggest. A part is too little work to hand to another thread."""
-            size = _POINTS_IN_PART
-            while (start := len(densities)) < len(x):
-                some = x[start : start + size], y[start : start + size]
-                found = await self._views.in_worker(partial(fleet_map.velocity, *some))
-                densities.extend(answers.densities(found))
-                for first in range(0, len(some[0]), _POINTS_IN_PART):
-                    last = min(first + _POINTS_IN_PART, len(some[0]))
-                    yield answers.candidates(found, fleet_map.ids, first, last)
-                    await asyncio.sleep(0)
-                room = _GAUSSIANS_AT_ONCE // self._answering[request.match_info.route]
-                each = (len(found.weight) + len(found.parts.weight)) / size
-                size = max(int(room / max(each, _USUAL_CANDIDATES)), _POINTS_IN_PART)
-                del found
-
-        async with self._turn(request), asyncio.timeout(_LONGEST_REPLY_S):
-            snapshot, fleet_map = await self._map(period)
-            whole = shapes.Points(**snapshot.fields, period=period, points=[], densities=densities)
-            async with aclosing(parts(fleet_map)) as lists:
-                return await http.reply_in_parts(request, whole, "points", len(x), lists)
+        solved = self._downloads.solved(period, x, y, _POINTS_IN_PART)
+        async with self._turn(request), solved as (fields, parts):
+            densities = [density for part in parts for density in part.densities]
+            whole = shapes.Points(**fields, period=period, points=[], densities=densities)
+            lists = (answers.candidates(parts.popleft()) for _ in range(len(parts)))
+            return await http.reply_in_parts(request, whole, "points", len(x), lists)
 
     async def grid(self, request: web.Request) -> web.StreamResponse:
-        """`wakemap export`'s CSV, a few parallels at a time."""
+        """`wakemap export`'s CSV, a parallel at a time."""
         period, (lon, lat) = _query(request, inputs.MapQuery).period, gis.axes(self._area)
+        x, y = self._area.to_xy(*np.meshgrid(gis.unwrap(lon, 0), lat))
 
-        def part(fleet_map: model.FleetMap, some: Floats, header: bool) -> bytes:
-            x, y = self._area.to_xy(*np.meshgrid(gis.unwrap(lon, 0), some))
-            found = fleet_map.velocity(x.ravel(), y.ravel())
-            lists = msgspec.to_builtins(answers.candidates(found, fleet_map.ids, 0, x.size))
-            arrays = Velocities.of((len(some), len(lon)), lists, answers.densities(found))
-            return gis.Grid(lon, some, arrays).csv(self._area, header)
+        def csv(row: int, found: answers.Rounded) -> bytes:
+            lists = msgspec.to_builtins(answers.candidates(found))
+            arrays = Velocities.of((1, len(lon)), lists, found.densities)
+            return gis.Grid(lon, lat[row : row + 1], arrays).csv(self._area, header=not row)
 
-        async with self._turn(request), asyncio.timeout(_LONGEST_REPLY_S):
-            _, fleet_map = await self._map(period)
+        solved = self._downloads.solved(period, x.ravel(), y.ravel(), len(lon))
+        async with self._turn(request), solved as (_, parts):
             response = web.StreamResponse(headers={"Content-Type": "text/csv"})
             await response.prepare(request)
-            step = max(_POINTS_IN_ROWS // len(lon), 1)
-            for row in range(0, len(lat), step):
-                work = partial(part, fleet_map, lat[row : row + step], header=not row)
-                await response.write(await self._views.in_worker(work))
+            for row in range(len(lat)):
+                await response.write(
+                    await self._views.in_worker(partial(csv, row, parts.popleft()))
+                )
             return response
 
     async def flows(self, request: web.Request) -> web.Response:

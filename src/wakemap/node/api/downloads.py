@@ -1,0 +1,76 @@
+"""Answers for many points. They are solved before any is sent, so a slow caller holds no map."""
+
+import asyncio
+from collections import deque
+from collections.abc import AsyncIterator
+from contextlib import asynccontextmanager
+from typing import Any
+
+from wakemap import model
+from wakemap.area import Floats
+from wakemap.node.api import answers
+from wakemap.node.api.http import Refusal
+from wakemap.node.api.views import Snapshot, Views
+
+_FEW_POINTS = 500
+"""So many are one job, and wait for no other download."""
+_GAUSSIANS_AT_ONCE = 20_000
+"""Solving more points together is faster, but takes memory."""
+_MOST_UNSENT_BYTES = 48 << 20
+"""Ten answers for 10,000 points of twelve candidates each."""
+_LONGEST_REPLY_S = 600.0
+
+Parts = deque[answers.Rounded]
+Solved = tuple[dict[str, Any], Parts]
+
+
+class Downloads:
+    def __init__(self, views: Views) -> None:
+        self._views = views
+        self._solving = asyncio.Lock()
+        self._unsent: dict[int, Parts] = {}
+
+    @asynccontextmanager
+    async def solved(
+        self, period: model.Period, x: Floats, y: Floats, step: int
+    ) -> AsyncIterator[Solved]:
+        """A read's fields, and parts of `step` points, for the caller to take as it sends them."""
+        parts = Parts()
+
+        def solve_some(snapshot: Snapshot, fused: model.FleetMap) -> dict[str, Any]:
+            fleet_map, start, size = fused.during(period), step * len(parts), _FEW_POINTS
+            if parts:
+                size = _GAUSSIANS_AT_ONCE * start // sum(map(_gaussians, parts))
+            stop = start + step * (size // step + 1)
+            found = fleet_map.velocity(x[start:stop], y[start:stop])
+            for first in range(0, count := len(found.density), step):
+                parts.append(answers.rounded(found, fleet_map.ids, first, min(first + step, count)))
+            return snapshot.fields
+
+        async def solve_many() -> dict[str, Any]:
+            async with self._solving:
+                if sum(map(_bytes, self._unsent.values())) > _MOST_UNSENT_BYTES:
+                    why = "too many large answers are being sent; retry later, or ask another craft"
+                    raise Refusal(429, why)
+                fused = await self._views.with_map(lambda *both: both)
+                while step * len(parts) < len(x):  # Other reads get their turn in between.
+                    await self._views.in_worker(lambda: solve_some(*fused))
+                return fused[0].fields
+
+        try:
+            async with asyncio.timeout(_LONGEST_REPLY_S):
+                few = len(x) <= _FEW_POINTS
+                fields = await (self._views.with_map(solve_some) if few else solve_many())
+                self._unsent[id(parts)] = parts
+                yield fields, parts
+        finally:
+            self._unsent.pop(id(parts), None)
+
+
+def _gaussians(part: answers.Rounded) -> int:
+    """Empty water counts as a few, since the next points may be busy."""
+    return max(len(part.candidates) + len(part.parts), 12 * len(part.densities))
+
+
+def _bytes(parts: Parts) -> int:
+    return sum(part.candidates.nbytes + part.parts.nbytes for part in parts)
