@@ -47,16 +47,6 @@ def test_pulls_keep_their_pace_on_slow_or_lossy_links(fleet, weather):
     assert pulls(fleet, 5) > 5
 
 
-def test_craft_short_of_processor_time_pull_less_often_and_still_agree(fleet):
-    fleet.network.set_weather(Weather(delay_s=0.06))
-    for host in fleet.hosts:
-        host.craft.io.strain_s = 0.06
-    load(fleet, 4)
-    assert 1.5 < pulls(fleet, 5) < 2.5
-    fleet.save(*fleet.hosts)
-    fleet.settle()
-
-
 def test_craft_that_die_hold_nobody_up_for_long(fleet):
     origin = fleet.hosts[0]
     (stream,) = fleet.sensors[0].token

@@ -15,6 +15,7 @@ from threading import Event, Thread
 from wakemap import model
 from wakemap.batch import Batch
 from wakemap.credentials import Bundle
+from wakemap.node.clock import Clock
 from wakemap.node.links.direct import Direct
 from wakemap.node.links.radio import Radio
 from wakemap.node.storage.store import Store
@@ -26,7 +27,6 @@ _CHECKPOINT_BYTES_S = 2000
 _CHECKPOINT_ON_AIR_BYTES_S = 20_000
 """After a power cut, that catch-up must fit 30 s of a radio."""
 _RETRY_COMMIT_S = 0.25
-_OVERLOADED_LAG_S = 0.15
 _NOTABLE_LAG_S = 0.01
 _TIMER_SLACK_S = 0.001  # The loop rounds to milliseconds, and an early tick does nothing.
 
@@ -46,7 +46,8 @@ class Driver:
         self.ports = [port for port in (direct, radio) if port]
         self._store = store
         self._loop = asyncio.get_running_loop()
-        self._io = Effects(time.monotonic(), Random())
+        self.clock = Clock()
+        self._io = Effects(self.clock.now(), Random())
         self._codec = Codec(model.diff, model.patch, bundle.open_roster)
         self._core = Craft(settings, self._io, self._codec, store.records, store.read_checkpoint())
         self.craft = self._core.face
@@ -67,21 +68,15 @@ class Driver:
         self.disk_errors = 0
         self.why_alone = ""
         """Sentences to end a refusal with, while this craft reaches fewer than two others."""
-        self.lag_s = 0.0
-        """How late ticks have been of late."""
 
     def take_records(self) -> dict[str, bytes]:
         """The ledger as this boot found it. Only once, so that its memory is freed."""
         records, self._store.records = self._store.records, {}
         return records
 
-    @property
-    def overloaded(self) -> bool:
-        return self.lag_s > _OVERLOADED_LAG_S
-
     def __enter__(self) -> Craft:
         """Every call into the core that may have effects is made inside `with driver`."""
-        self._io.now = time.monotonic()
+        self._io.now = self.clock.now()
         return self._core
 
     def __exit__(self, *_: object) -> None:
@@ -95,27 +90,28 @@ class Driver:
         self._set_timer()
 
     def _send(self, farewell: bool = False) -> None:
-        io = self._io
+        io, now = self._io, time.monotonic()
         for port in self.ports:
             port.sessions.retire(self.craft.roster.retired)
         for address, message in io.take_datagrams():
             if self._direct:
-                self._direct.sessions.send(address, message, io.now, farewell)
+                self._direct.sessions.send(address, message, now, farewell)
         if self._radio:
             for frame, audience in io.take_frames():
-                self._radio.broadcast(frame, audience, io.now)
+                self._radio.broadcast(frame, audience, now)
 
     def _set_timer(self) -> None:
         at = max(
             self._core.tick_at,
             min(self._io.now, self._timer_at),
         )
-        if self.lag_s > _NOTABLE_LAG_S:  # Only ticks measure it, so it must not be left stale.
+        if self.clock.lag_s > _NOTABLE_LAG_S:  # Only ticks measure it, so it must not go stale.
             at = min(at, self._timer_at, self._io.now + TICK_S)
         if at != self._timer_at and self._running:
             self._cancel_timer()
             self._timer_at = at
-            self._timer = self._loop.call_later(at - time.monotonic() + _TIMER_SLACK_S, self._tick)
+            in_s = (at - self.clock.now()) * self.clock.slowness
+            self._timer = self._loop.call_later(in_s + _TIMER_SLACK_S, self._tick)
 
     def _cancel_timer(self) -> None:
         if self._timer:
@@ -157,7 +153,7 @@ class Driver:
 
     def _on_datagrams(self, direct: Direct) -> None:
         craft, now = self._core, time.monotonic()
-        self._io.now = now
+        self._io.now = self.clock.now()
         for sender, address, message in direct.receive(now):
             if retired := sender in self.craft.roster.retired:
                 self._send()  # Only what answers this message may go to a retired craft.
@@ -175,7 +171,7 @@ class Driver:
 
     def _read_frames(self, radio: Radio) -> None:
         craft, now = self._core, time.monotonic()
-        self._io.now = now
+        self._io.now = self.clock.now()
         for sender, source, frame, vouched in radio.receive(now, self.craft.signed_roster.signed):
             try:
                 craft.receive_frame(sender, source, frame, vouched)
@@ -190,11 +186,8 @@ class Driver:
             self.__exit__()
 
     def _tick(self) -> None:
-        # One long pause is no overload, so a single tick counts only so much.
-        late_s = max(time.monotonic() - self._timer_at, 0.0)
-        self.lag_s += (min(late_s, 0.4) - self.lag_s) * 0.3
-        self._io.strain_s += (min(late_s, _OVERLOADED_LAG_S) - self._io.strain_s) * 0.1
-        self._timer_at = inf
+        self.clock.on_tick(self._timer_at)
+        self._io.slowness, self._timer_at = self.clock.slowness, inf
         if self._radio:  # Frames wait for a tick, unless they ring the `bell`.
             self._read_frames(self._radio)
         self._advance(self._core.tick)

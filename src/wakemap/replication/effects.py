@@ -41,8 +41,8 @@ class Effects:
     def __init__(self, now: float, random: Random) -> None:
         self.now = now
         """Seconds on a clock that never steps."""
-        self.strain_s = 0.0
-        """How late the driver has been for some seconds: the craft is short of processor time."""
+        self.slowness = 1.0
+        """Real seconds in each of those. It is more while the craft is short of processor time."""
         self.random = random
         self.datagrams: list[tuple[str, bytes]] = []
         self.frames: list[tuple[bytes, list[int]]] = []

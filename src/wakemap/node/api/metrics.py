@@ -83,6 +83,6 @@ class Metrics(Collector):
             ("neighbours", "Craft that this one pulls from, or hears by radio", len(neighbours)),
             ("round_trip_seconds", "Typical round trip to a neighbour", craft.rtt_s),
             ("feed_backlog_rows", "Rows that feeds have yet to save", self._vessels.backlog_rows),
-            ("loop_lag_seconds", "How late the event loop runs", driver.lag_s),
+            ("loop_lag_seconds", "How late the event loop runs", driver.clock.lag_s),
         ):
             yield GaugeMetricFamily(f"wakemap_{name}", meaning, value)

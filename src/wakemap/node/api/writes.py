@@ -1,6 +1,7 @@
 """The sensors' calls."""
 
 import asyncio
+import time
 from collections.abc import Callable
 from typing import TypeVar
 
@@ -22,6 +23,9 @@ _STATUS = {
     State.UNKNOWN: 410,
     State.INVALID: 422,
 }
+_OVERLOADED_LAG_S = 0.15
+_SHED_FOR_S = 10.0
+"""After a save. Others may be the cause of the lag, so that no refusal would ever end it."""
 _T = TypeVar("_T")
 
 
@@ -34,6 +38,7 @@ class Writes:
         self._tokens = tokens
         self._learners = learners
         self._max_rows = max_rows
+        self._sheds_until = 0.0
 
     async def _ask(self, call: Callable[[Craft, Callable[[_T], None]], None]) -> _T:
         result: asyncio.Future[_T] = asyncio.get_running_loop().create_future()
@@ -72,7 +77,7 @@ class Writes:
         raise Refusal(503, why, state=State.REFUSED)
 
     async def put_batch(self, request: web.Request) -> web.Response:
-        if self._driver.overloaded:
+        if self._driver.clock.lag_s > _OVERLOADED_LAG_S and time.monotonic() < self._sheds_until:
             raise Refusal(429, OVERLOADED.why, state=OVERLOADED.state)
         try:
             feed, number = self._place(request.match_info["feed"], request.match_info["number"])
@@ -86,6 +91,7 @@ class Writes:
         )
         if outcome.state != State.SAVED:
             raise Refusal(_STATUS[outcome.state], outcome.why, state=outcome.state)
+        self._sheds_until = time.monotonic() + _SHED_FOR_S
         asyncio.get_running_loop().call_soon(self._after_save, feed.stream, batch)
         saved = {"state": outcome.state, "stream": stream_name(feed.stream), "n": outcome.n}
         return reply(request, saved | {"token": self._tokens.token({feed.stream: outcome.n})})

@@ -93,8 +93,9 @@ class Settling(Part):
         now = self._io.now - _KEEPERS_WAIT_S * as_keeper
         if quiet.since < self._ordered_at + _ORDER_SLACK_S:
             return now > max(quiet.since + _ORDER_SLACK_S, self._ordered_at)
-        if now - quiet.since <= QUIET_S or not self._post.short_range:
-            return now - quiet.since > QUIET_S
+        is_quiet = (now - quiet.since) * self._io.slowness > QUIET_S  # In the sensor's seconds.
+        if not (is_quiet and self._post.short_range):
+            return is_quiet
         if quiet.size is None:
             step = self._codec.diff(summary.body, summary.exact or b"")
             quiet.size = len(step) * len(self._replica.summaries)

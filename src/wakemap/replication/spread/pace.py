@@ -6,18 +6,14 @@ from random import Random
 TICK_S = 0.1
 _FRESH_WITHIN_S = 0.9
 _LARGE_FLEET = 400
-_TICK_PER_STRAIN = 10
-_LONGEST_TICK_S = 0.5
 
 
-def pause_s(craft: int, calm: bool, strain_s: float, random: Random) -> float:
+def pause_s(craft: int, calm: bool, random: Random) -> float:
     """Nearly every step reaches all within ln(craft) + 2.3 pulls.
 
-    A large fleet gives up freshness for CPU, up to 1.6 s. So does a craft that is short of
-    processor time, since pulling more often would feed the shortage. Without jitter, the same craft
-    would always be early, and do most of the relaying.
+    A large fleet gives up freshness for CPU, up to 1.6 s. Without jitter, the same craft would
+    always be early, and do most of the relaying.
     """
     fresh_s = _FRESH_WITHIN_S * min(max(craft / _LARGE_FLEET, 1), 1.8)
     period_s = min(fresh_s / (max(log(craft), 4) + 2.3), 0.18) if calm else TICK_S
-    strained_s = min(_TICK_PER_STRAIN * strain_s, _LONGEST_TICK_S)
-    return max(period_s, strained_s) * random.uniform(0.8, 1.2)
+    return period_s * random.uniform(0.8, 1.2)

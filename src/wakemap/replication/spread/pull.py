@@ -64,7 +64,7 @@ class Pulling(Part):
         self._pull_next()
         calm = ready and not peers.worried and peers.rtt_s <= pace.TICK_S / 2
         size = len(self._members.others) + 1
-        self.due_at = io.now + pace.pause_s(size, calm, io.strain_s, io.random)
+        self.due_at = io.now + pace.pause_s(size, calm, io.random)
 
     def receive(self, craft: int, address: str, message: wire.Message, caught_up: bool) -> bool:
         match message:

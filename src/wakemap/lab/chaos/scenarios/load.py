@@ -63,6 +63,7 @@ async def starved(stage: Stage) -> None:
         stage.confine([crashing], cores)
         async with stage.tampered_fsync(slow, "delay_enter=2000000"):
             await sleep(7)
+    await trial.patiently(trial.readers.poll([crashing]), 180)  # Its imports take a minute.
     await sleep_until(began_s + stage.plan.seconds)
     asking.cancel()
     stage.mark("starved", stage.others([crashing]), since_s=since_s)

@@ -1,0 +1,37 @@
+"""The core's clock under a shortage of processor time."""
+
+from types import SimpleNamespace
+
+import pytest
+
+from wakemap.node import clock as clocks
+
+
+@pytest.fixture
+def tick(monkeypatch):
+    """Runs ticks that come so many real seconds late. Returns the clock."""
+    real = SimpleNamespace(s=100.0)
+    monkeypatch.setattr(clocks, "time", SimpleNamespace(monotonic=lambda: real.s))
+    clock = clocks.Clock()
+
+    def run(late_s, ticks):
+        for _ in range(ticks):
+            due_at = clock.now() + 0.1
+            real.s += 0.1 * clock.slowness + late_s
+            before = clock.now()
+            clock.on_tick(due_at)
+            assert clock.now() == before >= due_at
+        return clock
+
+    return run
+
+
+def test_it_keeps_real_time_through_small_delays_and_one_long_pause(tick):
+    tick(0.005, 50)
+    assert tick(60, 1).slowness == 1
+    assert tick(0.005, 50).now() == pytest.approx(100 + 60 + 10.1 + 0.5)
+
+
+def test_it_slows_with_lasting_delays_and_recovers_within_seconds(tick):
+    assert tick(0.3, 30).slowness == pytest.approx(10, rel=0.01)
+    assert tick(0.001, 12).slowness == 1
