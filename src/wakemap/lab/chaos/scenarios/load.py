@@ -6,6 +6,7 @@ import time
 from asyncio import sleep
 from dataclasses import replace
 
+from wakemap.lab.chaos.checker import CONVERGENCE_S
 from wakemap.lab.chaos.means import Means
 from wakemap.lab.chaos.scenarios._registry import USUAL_PACE, scenario
 from wakemap.lab.chaos.stage import Craft, Stage
@@ -45,7 +46,8 @@ async def overload(stage: Stage) -> None:
 async def starved(stage: Stage) -> None:
     """Fifty craft to a core: a minute at ten times the load, then --seconds with other faults."""
     trial, witness, (crashing, slow, asked) = stage.trial, stage.trial.witness, stage.living[:3]
-    cores = sorted(os.sched_getaffinity(0))[-len(stage.living) // _STARVED_CRAFT_PER_CORE :]
+    every_core = sorted(os.sched_getaffinity(0))
+    cores = every_core[-len(stage.living) // _STARVED_CRAFT_PER_CORE :]
     stage.confine(stage.living, cores)
     since_s, began_s = witness.clock(), trial.sim.started_s + _STARVED.load_until_s
 
@@ -67,6 +69,9 @@ async def starved(stage: Stage) -> None:
     await sleep_until(began_s + stage.plan.seconds)
     asking.cancel()
     stage.mark("starved", stage.others([crashing]), since_s=since_s)
+    trial.stop_inputs()
+    await trial.patiently(trial.readers.poll(stage.living, lambda *_: False), CONVERGENCE_S + 2)
+    stage.confine(stage.living, every_core)  # The last check has every craft build its map.
 
 
 @scenario()
