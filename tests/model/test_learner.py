@@ -95,3 +95,19 @@ def test_a_vessel_seen_once_weighs_as_much_as_a_row_of_one_seen_twice():
     summary = bodies.read(model.Learner().fold(Batch(t, x, 500 * one, 6 * one, 0 * one, vessel)))
     assert not summary.components["count"][:FIRST_PIECE].any()
     assert summary.cells.seconds.sum() == pytest.approx(160 * 60, rel=0.02)
+
+
+@pytest.mark.parametrize(("numbers", "vessels"), [(32_768, 30), (100, 30), (100, 0)])
+def test_false_returns_whose_numbers_are_used_again_make_no_piece(numbers, vessels):
+    rng, learner = np.random.default_rng(numbers), model.Learner()
+    start, aside = rng.uniform(0, 2400, vessels), rng.normal(1000, 80, vessels)
+    for second in range(500):
+        lap, along = np.divmod(start + 6 * second, 2400)
+        real = np.column_stack([along, aside, rng.normal((6, 0), 0.3, (vessels, 2))])
+        z = np.vstack([real, rng.uniform((0, 0, -10, -10), (2400, 2400, 10, 10), (4, 4))])
+        ids = np.r_[
+            10**6 + 30 * lap.astype(int) + np.arange(vessels), rng.integers(numbers, size=4)
+        ]
+        body = learner.fold(Batch(np.full(len(z), 1.7e9 + second), *z.T, ids))
+    assert len(model.components(body)[2:]) == bool(vessels)
+    assert len(model.Fuser().fuse({"a": body}).patterns) == bool(vessels)

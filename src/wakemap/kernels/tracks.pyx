@@ -4,7 +4,7 @@
 Each row sees what the one before did to its track, so numpy cannot take a batch at once.
 """
 
-from libc.math cimport M_PI, fabs, floor, hypot, log
+from libc.math cimport INFINITY, M_PI, fabs, floor, hypot, log
 from libc.stdint cimport int64_t
 from libc.string cimport memcpy, memset
 
@@ -23,7 +23,7 @@ cdef packed struct Atom:  # The layout of tracks.ATOM.
 cdef struct Gates:  # The layout of tracks.Gates.
     double position_variance, velocity_variance, interval_s, manoeuvre, steady_s
     double gap_s, patience, least_gain, sure, jump_m, jump_share, jump_m_s
-    double turn_share, turn_noise, block_m
+    double turn_share, turn_noise, block_m, id_gain, id_s
 
 cdef struct Forecast:  # Of a track's next row.
     double error[4]
@@ -43,11 +43,8 @@ cdef inline void forecast(Forecast* f, const Atom* a, const double* row,
     f.pv, f.vv = a.pv + (a.vv + q / 2) * dt, a.vv + q
 
 
-cdef inline double gain(const Atom* a, const double* row, const Gates* g) noexcept nogil:
-    """The log odds that a row continues this track, against its being a false return."""
-    cdef double dt = row[0] - a.last_t
-    if not 0 < dt < min(g.patience * g.interval_s, g.gap_s):
-        return g.least_gain
+cdef inline double fit(const Atom* a, const double* row, const Gates* g) noexcept nogil:
+    """The log of the forecast's density at a row, over that of unrelated rows."""
     cdef Forecast f
     forecast(&f, a, row, g)
     cdef double* e = f.error
@@ -56,9 +53,21 @@ cdef inline double gain(const Atom* a, const double* row, const Gates* g) noexce
     cdef double misfit = (vv * (e[0] * e[0] + e[1] * e[1]) + pp * (e[2] * e[2] + e[3] * e[3])
                           - 2 * f.pv * (e[0] * e[2] + e[1] * e[3]))
     if misfit > 100 * det:  # No odds make up for that, so spare the logarithm.
+        return -INFINITY
+    return -misfit / det / 2 - log(4 * M_PI * M_PI * det) - row[5]
+
+
+cdef inline double gain(const Atom* a, const double* row, const Gates* g) noexcept nogil:
+    """The log odds that a row continues this track, against its being a false return."""
+    cdef double dt = row[0] - a.last_t
+    if not 0 < dt < min(g.patience * g.interval_s, g.gap_s):
         return g.least_gain
-    return (-misfit / det / 2 - log(4 * M_PI * M_PI * det * g.interval_s) - dt / g.interval_s
-            - row[5])
+    return fit(a, row, g) - log(g.interval_s) - dt / g.interval_s
+
+
+cdef inline double named_gain(const Atom* a, const double* row, const Gates* g) noexcept nogil:
+    """The same for a row with the track's id, against the id's having been used again."""
+    return max(fit(a, row, g), g.id_gain if fabs(row[0] - a.last_t) < g.id_s else -INFINITY)
 
 
 cdef Atom* likeliest(Atom* atoms, Py_ssize_t used, const double* row,
@@ -78,7 +87,7 @@ cdef Atom* likeliest(Atom* atoms, Py_ssize_t used, const double* row,
 
 cdef Atom* named(Atom* atoms, Py_ssize_t used, const double* row, int64_t track,
                  const Gates* g) noexcept nogil:
-    """The live atom of this id that lies nearest, within what a vessel could sail."""
+    """The live atom of this id that lies nearest, within what a vessel could and would sail."""
     cdef Atom* found = NULL
     cdef Atom* a
     cdef double dt, u, v, off, best = 1
@@ -89,7 +98,7 @@ cdef Atom* named(Atom* atoms, Py_ssize_t used, const double* row, int64_t track,
             dt, u, v = row[0] - a.last_t, (row[3] + a.last[2]) / 2, (row[4] + a.last[3]) / 2
             off = (hypot(row[1] - a.last[0] - u * dt, row[2] - a.last[1] - v * dt)
                    / (g.jump_m + (g.jump_share * hypot(u, v) + g.jump_m_s) * fabs(dt)))
-            if off < best:
+            if off < best and named_gain(a, row, g) > 0:
                 best, found = off, a
     return found
 
@@ -160,7 +169,7 @@ def follow(Atom[::1] table, Py_ssize_t used, const double[:, ::1] rows, const in
             memcpy(a.state, row + 1, sizeof(a.state))
             a.pp, a.vv = g.position_variance, g.velocity_variance
         else:
-            a.score += gain(a, row, g) if ids is None else g.sure
+            a.score += gain(a, row, g) if ids is None else named_gain(a, row, g)
             update(a, row, g)
             steps[r, 0], a.interval_s = row[0] - a.last_t, fabs(row[0] - a.last_t)
             memcpy(&steps[r, 1], a.last, sizeof(a.last))

@@ -44,7 +44,7 @@ class Paths(msgspec.Struct):
 
     @property
     def is_full(self) -> bool:
-        return len(self.parts) == 1 and len(self.parts[0][0]) > MAX_ENTRIES
+        return bool(self.parts) and len(self.parts[0][0]) > MAX_ENTRIES
 
     def oldest(self, by_age: Ints) -> Ints:
         """Once it is full, the first of these atoms, which leave an eighth of the room free."""

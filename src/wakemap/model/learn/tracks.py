@@ -4,12 +4,17 @@ A track is a Kalman filter of constant velocity. In dt seconds its velocity v ga
 
     q = MANOEUVRE^2 (|v|^2 + 1) dt (1 + dt / STEADY_S)
 
-A row with an id continues that id's track, unless it has jumped. Without ids, a row z gains
+Without ids, a row z gains
 
     log N(z; forecast, P + R) - log T - dt / T - log clutter(z)
 
 for a track whose rows come every T seconds: the log odds against a false return. It goes to the
 track of the greatest gain and score, where a track's *score* is the sum of its gains (Sittler's).
+
+A row with an id continues that id's track, unless it has jumped. But a radar uses its numbers
+again, so after a silence of SLOW_S the row must fit the forecast better than an unrelated one
+would, and gains only that. Where all reports are that far apart, as with AIS, the id is believed.
+
 The noise R and the interval T are learned from successive rows. The loop is `kernels/tracks.pyx`.
 
 One vessel is a few percent faster than the next, which hides the pattern's speed in any average.
@@ -67,6 +72,8 @@ _UNCLIP = np.array([1.58, 1.58, 1, 1])
 """1 / E min(x, 1), for the exponential x that a squared error in the plane is."""
 _CLUTTER_S = 60.0
 _SECTOR_M2 = 5e6
+_LOG_UNRELATED = -np.log(_SECTOR_M2 * np.pi * 15**2)
+"""The density of a row that lies anywhere in a sector, at up to 15 m/s."""
 
 
 class Gates(NamedTuple):
@@ -87,6 +94,8 @@ class Gates(NamedTuple):
     turn_share: float = settings.TURN_SHARE
     turn_noise: float = settings.TURN_NOISE
     block_m: float = _RUN_BLOCK_M
+    id_gain: float = settings.ID_GAIN
+    id_s: float = settings.SLOW_S
 
 
 class Followed(NamedTuple):
@@ -106,6 +115,8 @@ class Tracks(msgspec.Struct):
     sensor_rows: int = 0
     tracked_share: float = 0.0
     """The share of rows in confirmed tracks. It falls slowly: water may be empty for hours."""
+    followed_share: float = 0.0
+    """The share of recent rows that continued a likely track."""
     batches: int = 0
     vessels: int = 0
 
@@ -116,17 +127,24 @@ class Tracks(msgspec.Struct):
         if batch.track is None:
             ids, rows[:, 5] = None, self._log_clutter(rows)
         else:
-            ids = batch.track[order].astype(np.int64)
+            ids, rows[:, 5] = batch.track[order].astype(np.int64), _LOG_UNRELATED
         room = np.frombuffer(bytearray(self.atoms.data) + bytes(size * ATOM.itemsize), ATOM)
         atom, steps = np.zeros(size, np.int64), np.zeros((size, 7))
-        gates, rows = np.array(Gates(*self.sensor[:3].tolist())), np.ascontiguousarray(rows)
+        gates = np.array(
+            Gates(*self.sensor[:3].tolist(), id_s=np.inf if self._slow else settings.SLOW_S)
+        )
+        rows = np.ascontiguousarray(rows)
         used, self.vessels = follow(
             room, len(self.atoms), rows, ids, gates, self.vessels, atom, steps
         )
         self.atoms, self.batches = room[:used], self.batches + 1
         room["touched"][atom] = self.batches
+        likely = room["score"][atom] >= settings.ID_GAIN
+        self.followed_share += (int(likely.sum()) - size * self.followed_share) / (
+            size + _SENSOR_ROWS
+        )
         if self.batches < _SENSOR_ROWS or self.batches % 4 == 0:
-            self._learn(rows[:, 1:5], steps, room["score"][atom] > settings.SURE / 3)
+            self._learn(rows[:, 1:5], steps, likely)
         rise = int(self._confirmed()[atom].sum()) / size - self.tracked_share
         self.tracked_share += rise * (0.1 if rise > 0 else 1 / settings.QUIET_BATCHES)
         seconds = np.where(steps[:, 0] != 0, np.abs(steps[:, 0]), self.interval_s).clip(0.02, 120)
@@ -157,9 +175,9 @@ class Tracks(msgspec.Struct):
 
     def are_vessels(self) -> NDArray[np.bool_]:
         """The confirmed atoms, and those whose id comes too seldom to wait for that."""
-        named = self.atoms["track"] != _NO_ID
-        interval_s = np.maximum(self.atoms["interval_s"], self.interval_s)
-        return self._confirmed() | named & (interval_s >= settings.SLOW_S)
+        atoms = self.atoms
+        seldom = (atoms["interval_s"] >= settings.SLOW_S) & (atoms["score"] >= settings.SURE)
+        return self._confirmed() | (atoms["track"] != _NO_ID) & (self._slow | seldom)
 
     def are_traffic(self, vessels: NDArray[np.bool_]) -> NDArray[np.bool_]:
         """The atoms that make a knot, by a margin that noise is unlikely to give, and are not known
@@ -209,7 +227,8 @@ class Tracks(msgspec.Struct):
 
     @property
     def _slow(self) -> bool:
-        return self.interval_s >= settings.SLOW_S
+        """A few false returns that fit by chance also have long intervals."""
+        return self.interval_s >= settings.SLOW_S and self.followed_share > 0.1
 
     def _in_sight(self) -> NDArray[np.bool_]:
         atoms, age = self.atoms, self.batches - self.atoms["touched"]

@@ -15,6 +15,8 @@ SURE = 10.0
 """Nats of track score that show a vessel, and no chain of false returns."""
 CONFIRMED_HITS = 4
 """Rows that it takes besides."""
+ID_GAIN = 3.34
+"""The least that a row gains by a believed id, so that four confirm a vessel."""
 WORST_NOISE = 100.0, 1.5
 """Metres and m/s. With no vessel in sight, a patch of false returns passes for a noisy one."""
 QUIET_BATCHES = 10_000
