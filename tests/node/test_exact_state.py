@@ -10,10 +10,13 @@ from types import SimpleNamespace
 
 import numpy as np
 import pytest
+import scenes
 from calls import Caller, eventually
+from numpy.random import default_rng
 
 from wakemap import model
 from wakemap.area import Area
+from wakemap.batch import Batch
 from wakemap.credentials import Bundle
 from wakemap.lab.worlds import make_world
 from wakemap.node.learners import Learners
@@ -39,7 +42,8 @@ class Origin:
         self.boot()
 
     def boot(self):
-        craft = SimpleNamespace(me=0, summaries=self.summaries, roster=Roster(1, ("a",)))
+        self.craft = craft = SimpleNamespace(me=0, summaries=self.summaries, now=0.0, silent=list)
+        craft.roster = Roster(1, ("a",))
         alone = SimpleNamespace(news=lambda *_: (), after_save=lambda *_: None)
         self.learners = Learners(craft, dict(self.disk), self.disk.__setitem__, alone)
 
@@ -106,6 +110,27 @@ def test_a_young_stream_takes_over_a_finished_one(fate, monkeypatch):
     origin.disk = disk
     origin.boot()
     assert origin.learners.fold(traffic[33], YOUNG, *both) == after
+
+
+@pytest.mark.parametrize("before", [0, 30])
+def test_a_late_discard_takes_the_rows_from_before_the_command_and_no_others(before):
+    origin, bad, good = Origin(), scenes.lane((1, 3), (19, 3)), scenes.lane((1, 9), (19, 9))
+    origin.craft.silent = lambda: [1]
+    for second in range(before + 102):
+        if second == before + 100:
+            origin.craft.roster = Roster(2, ("a",), discards={"a": 1})
+            origin.craft.discarded_at = before - 0.5
+        z, origin.craft.now = (bad if second < before else good)(default_rng(1), second), second
+        origin.save(
+            Batch(np.full(60, 1.7e9 + second), *z.T, np.arange(60) + 60 * (second < before))
+        )
+    for body in origin.bodies:
+        (pattern,) = model.Fuser().fuse({"a": body}, {"a": 1}).patterns
+        assert pattern.extent[1] > 8000
+        assert pattern.measurements == pytest.approx(60 * 102, rel=0.03)
+        assert model.measurements(body) == 60 * (before + 102)
+    assert model.totals(body).cells[0] == pytest.approx(model.measurements(body), rel=0.011)
+    assert BatchLog.found(origin.disk, print)[STREAM].replay(body)
 
 
 def test_a_log_of_another_history_is_not_replayed():

@@ -23,7 +23,7 @@ cdef packed struct Atom:  # The layout of tracks.ATOM.
 cdef struct Gates:  # The layout of tracks.Gates.
     double position_variance, velocity_variance, interval_s, manoeuvre, steady_s
     double gap_s, patience, least_gain, sure, jump_m, jump_share, jump_m_s
-    double turn_share, turn_noise, block_m, id_gain, id_s
+    double turn_share, turn_noise, block_m, log_unrelated, id_gain, id_s
 
 cdef struct Forecast:  # Of a track's next row.
     double error[4]
@@ -44,7 +44,7 @@ cdef inline void forecast(Forecast* f, const Atom* a, const double* row,
 
 
 cdef inline double fit(const Atom* a, const double* row, const Gates* g) noexcept nogil:
-    """The log of the forecast's density at a row, over that of unrelated rows."""
+    """The log of the forecast's density at a row."""
     cdef Forecast f
     forecast(&f, a, row, g)
     cdef double* e = f.error
@@ -54,7 +54,7 @@ cdef inline double fit(const Atom* a, const double* row, const Gates* g) noexcep
                           - 2 * f.pv * (e[0] * e[2] + e[1] * e[3]))
     if misfit > 100 * det:  # No odds make up for that, so spare the logarithm.
         return -INFINITY
-    return -misfit / det / 2 - log(4 * M_PI * M_PI * det) - row[5]
+    return -misfit / det / 2 - log(4 * M_PI * M_PI * det)
 
 
 cdef inline double gain(const Atom* a, const double* row, const Gates* g) noexcept nogil:
@@ -62,12 +62,13 @@ cdef inline double gain(const Atom* a, const double* row, const Gates* g) noexce
     cdef double dt = row[0] - a.last_t
     if not 0 < dt < min(g.patience * g.interval_s, g.gap_s):
         return g.least_gain
-    return fit(a, row, g) - log(g.interval_s) - dt / g.interval_s
+    return fit(a, row, g) - log(g.interval_s) - dt / g.interval_s - row[5]
 
 
 cdef inline double named_gain(const Atom* a, const double* row, const Gates* g) noexcept nogil:
     """The same for a row with the track's id, against the id's having been used again."""
-    return max(fit(a, row, g), g.id_gain if fabs(row[0] - a.last_t) < g.id_s else -INFINITY)
+    cdef double least = g.id_gain if fabs(row[0] - a.last_t) < g.id_s else -INFINITY
+    return max(fit(a, row, g) - g.log_unrelated, least)
 
 
 cdef Atom* likeliest(Atom* atoms, Py_ssize_t used, const double* row,

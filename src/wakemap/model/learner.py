@@ -97,6 +97,14 @@ class Learner:
             self._take(fine)
         return self._statistics.publish(self._movable)
 
+    def recover(self, fine: bytes) -> bool:
+        """Absorbs a body of rows that a discard took, if this stream counts so many as `other`."""
+        rest = self._statistics.components.get(REST, Component())
+        if able := rest.count >= bodies.measurements(fine) > 0:
+            self._statistics.release(fine)
+            self._take(fine)
+        return able
+
     def succeed(self, other: "Learner") -> None:
         """Goes on in another's stream, whose rows weigh the time since it saw their track."""
         self._statistics.weigh_as(other._statistics)

@@ -19,7 +19,7 @@ from wakemap.node.clock import Clock
 from wakemap.node.links.direct import Direct
 from wakemap.node.links.radio import Radio
 from wakemap.node.storage.store import Store
-from wakemap.replication import TICK_S, Codec, Craft, Effects, Folded, Settings, Whole
+from wakemap.replication import TICK_S, Codec, Craft, Discards, Effects, Folded, Settings, Whole
 
 _CHECKPOINT_EVERY_S = 15.0
 _CHECKPOINT_BYTES_S = 2000
@@ -48,7 +48,7 @@ class Driver:
         self._loop = asyncio.get_running_loop()
         self.clock = Clock()
         self._io = Effects(self.clock.now(), Random())
-        self._codec = Codec(model.diff, model.patch, bundle.open_roster)
+        self._codec = Codec(model.diff, model.patch, bundle.open_roster, Discards(self.clock.now))
         self._core = Craft(settings, self._io, self._codec, store.records, store.read_checkpoint())
         self.craft = self._core.face
         self.write = self._io.write

@@ -7,6 +7,7 @@ from dataclasses import dataclass
 from wakemap import model
 from wakemap.batch import Batch
 from wakemap.node.adoption import Adoption
+from wakemap.node.retained import Retained
 from wakemap.node.storage.batch_log import MOST_BATCHES, BatchLog, Write
 from wakemap.replication import Face, Folded, stream_name
 
@@ -31,6 +32,7 @@ class Learners:
         self._craft, self._write, self._adoption = craft, write, adoption
         logs = BatchLog.found(records, write)
         self._streams = {stream: _Stream(its) for stream, its in logs.items()}
+        self._retained = Retained(craft)
         self.failures = 0
         """Batches that the model failed on, and that were only counted."""
 
@@ -73,14 +75,18 @@ class Learners:
         for absorbed in sorted(fines.keys() - {largest}):
             learner.absorb(fines[absorbed], hint)
         finer = learner.fold(batch, hint)
-        folded = Folded(model.publish(body if largest == key else b"", finer), finer)
+        if recovered := self._retained.follow(key, fines[key], batch, hint, learner):
+            finer = learner.absorb(b"")
+        folded = Folded(
+            model.publish(body if largest == key and not recovered else b"", finer), finer
+        )
         for old, new in zip((body, fines[key]), folded, strict=True):
             if model.measurements(new) != rows:
                 raise ValueError("the count was not conserved")
             # What peers would reject must never be saved: it would stop the stream for good.
             if model.patch(old, model.diff(old, new)) != new:
                 raise ValueError("the difference does not reproduce the statistics")
-        if len(fines) > 1:
+        if len(fines) > 1 or recovered:
             stream.log.checkpoint(learner, finer)
         else:
             stream.log.append(fines[key], batch, hint)

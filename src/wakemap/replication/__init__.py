@@ -12,6 +12,7 @@ from wakemap.replication.saving.ledger import provisioned
 from wakemap.replication.saving.origin import FeedId
 from wakemap.replication.saving.writer import OVERLOADED, Outcome, State
 from wakemap.replication.spread.pace import TICK_S
+from wakemap.replication.state.discards import Discards
 from wakemap.replication.state.registers import (
     ROSTER_KEY,
     Codec,
@@ -27,7 +28,8 @@ from wakemap.replication.state.registers import (
 from wakemap.replication.wire import VERSION
 
 __all__ = [
-    "OVERLOADED", "ROSTER_KEY", "TICK_S", "VERSION", "Codec", "Craft", "Effects", "Face", "FeedId",
+    "OVERLOADED", "ROSTER_KEY", "TICK_S", "VERSION", "Codec", "Craft", "Discards",
+    "Effects", "Face", "FeedId",
     "Fold", "Folded", "Notice", "Outcome", "Register", "Settings", "SignedRoster", "State",
     "Term", "Whole", "owner", "provisioned", "stream_name", "stream_named", "upgrade",
 ]  # fmt: skip

@@ -35,6 +35,11 @@ class Face(Part):
         return cast(SignedRoster, self._replica.entries[ROSTER_KEY].register)
 
     @property
+    def discarded_at(self) -> float:
+        """When its measurements were last discarded, by the clock of `now`. It errs late."""
+        return self._codec.discards.at(self.roster.name(self.me), self.roster.generation(self.me))
+
+    @property
     def retired(self) -> bool:
         return self.me in self._members.roster.retired
 

@@ -94,6 +94,7 @@ class Gates(NamedTuple):
     turn_share: float = settings.TURN_SHARE
     turn_noise: float = settings.TURN_NOISE
     block_m: float = _RUN_BLOCK_M
+    log_unrelated: float = _LOG_UNRELATED
     id_gain: float = settings.ID_GAIN
     id_s: float = settings.SLOW_S
 
@@ -127,12 +128,11 @@ class Tracks(msgspec.Struct):
         if batch.track is None:
             ids, rows[:, 5] = None, self._log_clutter(rows)
         else:
-            ids, rows[:, 5] = batch.track[order].astype(np.int64), _LOG_UNRELATED
+            ids = batch.track[order].astype(np.int64)
         room = np.frombuffer(bytearray(self.atoms.data) + bytes(size * ATOM.itemsize), ATOM)
         atom, steps = np.zeros(size, np.int64), np.zeros((size, 7))
-        gates = np.array(
-            Gates(*self.sensor[:3].tolist(), id_s=np.inf if self._slow else settings.SLOW_S)
-        )
+        sensor = Gates(*self.sensor[:3].tolist())
+        gates = np.array(sensor._replace(id_s=np.inf) if self._slow else sensor)
         rows = np.ascontiguousarray(rows)
         used, self.vessels = follow(
             room, len(self.atoms), rows, ids, gates, self.vessels, atom, steps

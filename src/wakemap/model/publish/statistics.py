@@ -109,6 +109,20 @@ class Statistics:
         self._guess_fading(new, speeds)
         state.uncut_m = _RECUT_M
 
+    def release(self, fine: bytes) -> None:
+        """Takes the rows of a body out of REST, where they have been counted."""
+        state, (leaves, held), totals = self._state, self.cells(REST), bodies.totals(fine)
+        state.rows -= bodies.measurements(fine)
+        state.untracked -= totals.untracked
+        self.components[REST].count -= bodies.measurements(fine)
+        if not self.components[REST].count:
+            del self.components[REST]
+        if len(held) and totals.cells[0] < held[0, 0]:
+            held *= totals.cells[0] / held[0, 0]
+            held[0, 3:5] = totals.cells[1:]
+        self._moved.append((_keys(REST, leaves), -held))
+        self._file()
+
     def state(self) -> bytes:
         """Exact, between batches."""
         return arrays.encode(self._state)
@@ -226,6 +240,7 @@ class Statistics:
             for key, p in zip(ids, parts, strict=True)
         ]
         state.pulse.fill(records, speeds[ids], new_s[ids], clock)
+        records["last_t"] = records["last_t"].clip(0)  # A discard leaves no time.
         step = bodies.position(state.header)[1] + 1
         state.header = codec.guess(state.header, state.rows, step, max(clock.now, 0))
         extras = [*state.box.ravel().tolist(), *map(round, state.untracked.tolist())]

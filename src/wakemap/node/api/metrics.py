@@ -22,14 +22,16 @@ from wakemap import model
 from wakemap.node.api.vessels import Vessels
 from wakemap.node.api.views import Views
 from wakemap.node.driver import Driver
+from wakemap.node.learners import Learners
 
 _RELEASE = version("wakemap")  # Now, since an upgrade changes the files before the restart.
 _BUCKETS_S = (0.005, 0.01, 0.025, 0.05, 0.1, 0.25, 0.5, 1, 2.5)
 
 
 class Metrics(Collector):
-    def __init__(self, driver: Driver, views: Views, vessels: Vessels) -> None:
+    def __init__(self, driver: Driver, views: Views, vessels: Vessels, learners: Learners) -> None:
         self._driver = driver
+        self._learners = learners
         self._views = views
         self._vessels = vessels
         self._registry = registry = CollectorRegistry()
@@ -68,6 +70,7 @@ class Metrics(Collector):
         for name, meaning, count in (
             ("rejected_messages", "Malformed or unauthenticated messages", rejected),
             ("disk_errors", "Writes that failed", driver.disk_errors),
+            ("model_failures", "Batches that were only counted", self._learners.failures),
             ("fuse_seconds", "Time spent fusing", self._views.fuse_s),
         ):
             yield CounterMetricFamily(f"wakemap_{name}", meaning, count)

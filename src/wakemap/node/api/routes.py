@@ -67,7 +67,7 @@ def application(
     reads = Reads(bundle.area, driver, tokens, views)
     rosters = Rosters(bundle, driver)
     vessels = Vessels(driver)
-    metrics = Metrics(driver, views, vessels)
+    metrics = Metrics(driver, views, vessels, learners)
     routes: list[tuple[str, str, tuple[str, ...], Handler]] = [
         ("PUT", "/v1/feeds/{feed}/batches/{number}", (SENSOR,), writes.put_batch),
         ("POST", "/v1/feeds", (SENSOR,), writes.open_feed),

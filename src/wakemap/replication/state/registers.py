@@ -12,13 +12,14 @@ whole, or as steps from an earlier version.
 import struct
 from collections.abc import Callable
 from contextlib import suppress
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from random import Random
 from typing import Annotated, Any, TypeVar
 
 from msgspec import Meta, Struct, msgpack
 from msgspec.structs import replace
 
+from wakemap.replication.state.discards import Discards
 from wakemap.roster import CraftId, Roster
 
 _EPOCHS = 1 << 62
@@ -194,12 +195,14 @@ def _rank(feed: Feed) -> tuple[int, int]:
     return feed.epoch, feed.serial
 
 
-class Whole(Struct, frozen=True, array_like=True):
+class Whole(Struct, frozen=True, array_like=True, omit_defaults=True):
     key: Key
     epoch: Epoch
     n: Count
     data: bytes
     settled: bool = False
+    ages_ms: tuple[Count, ...] = ()
+    """Of a roster's discards, as this was sent."""
 
     @property
     def mark(self) -> int:
@@ -347,6 +350,7 @@ class Codec:
     diff: Callable[[bytes, bytes], bytes]
     patch: Callable[[bytes, bytes], bytes]
     open_roster: Callable[[bytes], Roster]
+    discards: Discards = field(default_factory=Discards)
 
     def whole(self, register: Register) -> Whole:
         if isinstance(register, Summary):
@@ -356,18 +360,23 @@ class Codec:
                 (register.keepers, register.voters, register.since, register.feeds, body, fine)
             )
             return Whole(register.key, register.epoch, register.n, data, register.settled)
-        data = msgpack.encode(register.presence) if isinstance(register, Card) else register.signed
-        return Whole(register.key, register.epoch, register.n, data)
+        if isinstance(register, Card):
+            return Whole(
+                register.key, register.epoch, register.n, msgpack.encode(register.presence)
+            )
+        ages_ms = self.discards.ages_ms(register.roster)
+        return Whole(register.key, register.epoch, register.n, register.signed, ages_ms=ages_ms)
 
     def read(self, whole: Whole) -> Register:
         if whole.key < ROSTER_KEY:
             return Card(whole.key, whole.epoch, whole.n, msgpack.decode(whole.data, type=Presence))
         if whole.key == ROSTER_KEY:
-            return self.read_roster(whole.data)
+            return self.read_roster(whole.data, whole.ages_ms)
         return self.read_summary(whole)
 
-    def read_roster(self, signed: bytes) -> SignedRoster:
+    def read_roster(self, signed: bytes, ages_ms: tuple[int, ...] = ()) -> SignedRoster:
         roster = self.open_roster(signed)
+        self.discards.note(roster, ages_ms)
         return SignedRoster(ROSTER_KEY, roster.version, 0, roster, signed)
 
     def read_summary(self, whole: Whole) -> Summary:

@@ -58,7 +58,7 @@ class Entry(Generic[_R]):
         return self.mark >> 1
 
     def whole(self, codec: Codec) -> Whole:
-        if self.packed is None:
+        if self.packed is None or self.packed.ages_ms:
             self.packed = codec.whole(self.register)
             self.whole_bytes = len(self.packed.data)
         return self.packed
