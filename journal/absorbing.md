@@ -1,0 +1,80 @@
+# Taking over a body without losing weight
+
+A learner takes over a body after a lost disk (a *resume*), and when its craft has finished another
+stream (an *absorb*). Both are now `Learner._take`: a resume absorbs into an empty learner.
+
+## The loss
+
+A fine body holds a cell's weight in steps of 2.2%. A resumed learner took that for the exact sum,
+and rounded again. Rows worth under half a step were lost each time: 39% of the weight after 200
+resumes. Bounded streams make this the usual case, since a young stream absorbs an old one.
+
+| Option | Verdict |
+|---|---|
+| Dithered rounding | Unbiased, but it is Morris's counter: the error of a cell tends to sqrt(0.022 / 2), or 10%. Worked out, not built |
+| Exact totals for each component, and cells rescaled to them | Right in total. But new rows in one cell are credited to all, and every save pays bytes. Not built |
+| Exact sums in every fine step | Some 40 cells change in each batch, for a case that most streams never meet. Not built |
+| **Round only what this learner added** | Chosen |
+
+Each cell knows how much of its weight came from a body. It states remainders of its weight and mean
+velocity, to 1.1% of the *rest*. The errors of all its learners then add up to one rounding of the
+whole. A stream that never took a body over has no remainders, and pays nothing. A remainder has at
+most 15 bits, so a learner that adds nearly nothing may still err by 5e-7: ten thousand resumes in a
+row cost half a percent. A cell's shape has no remainder, so it lags while each learner adds little.
+
+Ten lost disks on real craft: of the last 4,000 s the cells hold 3,995, and the total is off by 0.1%.
+The tests make 1,000 breaks of each kind. The codec states the remainders' length above a cell's
+last value, which had one bit. So differences of format 2 still decode, and no disk needed migrating.
+
+Where the disk still has the larger stream's learner, that one goes on and the smaller is absorbed.
+Then only seconds of traffic are rounded, and the old atoms, cut and silences stay exact.
+
+Where two cuts meet, the finer stays. With the coarser, a young stream's 1 km cells would have
+flattened a week of detail. A piece goes to the table that it would merge with in a sweep, or else
+to a free one, so a thousand absorbs of one lane leave at most three pieces.
+
+## The stream that stopped
+
+Beyond 20,000 leaves, those of each quarter cell were pooled. Atoms that later moved were still
+subtracted from their own leaves, which went negative. A discard then moved the negative leaves, and
+every later fold failed. The sums of atoms that can move now stay in their leaves.
+
+`tests/learner_fuzz.py` runs lives of busy lanes over up to 200 km, with bad clocks, discards, lost
+disks and absorbs. It checks counts, weight, the codec and every bound after each step. It found:
+
+- Trails grew without a bound (27,000 entries for 4,000) while atoms were let go of more often than
+  every 14 batches, since the limit was only looked at in the batch after their pooling.
+- The hidden cell's remainders were cleared with its shape.
+- An absorb straight after a discard wrote a time of -1.
+
+Should a fold still fail, the batch is counted in `other`, and the learner resumes from the body.
+
+## A discard that comes late
+
+A cut-off craft lost what it had measured between the command and the heal.
+
+| Option | Verdict |
+|---|---|
+| The command names the batches that it can see | Keeps the bad rows from between the cut and the command |
+| The command's time, or the fleet's | Needs two clocks to agree |
+| Snapshots of the sums, subtracted | Rounded cells and moved atoms leave garbage, and the cut is only as exact as the snapshots are frequent |
+| **Ages, and the latest batches** | Chosen |
+
+A roster travels with each discard's age, to which each holder adds its own elapsed time. While any
+craft is silent, a craft keeps its last 240,000 rows in memory. It learns those from after the
+command again, 64 batches with each new one, and absorbs them out of `other`. On seven real craft,
+with 4,000 rows on each side of the command, the first lane went and the second kept all 4,000.
+
+Every doubt errs towards discarding: a restart, time on the air, and rows beyond the limit. A body
+changes only with a batch, so the rows are off the map from the heal until the craft's next one.
+
+## Track numbers that are used again
+
+An id was worth 10 nats, and its gate covered a sector after some minutes. So two false returns with
+one number were a vessel that reports slowly. After 10 s, a row must now fit the forecast, unless
+the whole sensor is slow. Twelve real craft list one lane, with 32,768 numbers and with 100.
+
+My first try gave all rows with ids a density of clutter. That woke the rule that finds a lost vessel
+under a new id, which then took a slow sensor's new vessels for old ones: `slow` listed 6 for 7.
+Left: a false return with a number that a vessel has *at that moment* can still end its atom. That
+makes idle pieces, though no pattern.
