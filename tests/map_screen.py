@@ -10,12 +10,13 @@ from matplotlib.image import imread
 from playwright.sync_api import expect
 
 EAST, NORTH = "0(89|90|91)°T", "(359|000|001)°T"
+ANSWERING = re.compile("^(Live|Sensors silent)$")  # A shared fleet is fed only once.
 PHONE = {"width": 390, "height": 800}
 
 
 def open_map(page, fleet, craft=0):
     page.goto(f"{fleet.running.craft[craft].api}/#key={fleet.running.operator_key}")
-    expect(page.locator("#link")).to_have_text("Live")
+    expect(page.locator("#link")).to_have_text(ANSWERING)
 
 
 def on_screen(page, x, y):

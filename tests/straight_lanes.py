@@ -15,7 +15,7 @@ ISLAND = (6500, 1200)
 OPEN_WATER = (1000, 1200)
 
 
-def send_lane(fleet, craft, through, knots, course_deg):
+def send_lane(fleet, craft, through, knots, course_deg, ago_s=200):
     """Sixty vessels on a lane 6 km long. Returns the token of the save."""
     rng = np.random.default_rng(course_deg)
     ahead = 1j * np.exp(-1j * np.radians(course_deg))
@@ -24,9 +24,11 @@ def send_lane(fleet, craft, through, knots, course_deg):
     start = ahead * (rng.uniform(-3000, 2000, 60) + 1j * rng.normal(0, 120, 60))
     at = complex(*through) + start[track] + velocity * second
     vx, vy = rng.normal([velocity.real, velocity.imag], 0.15)
-    rows = {"t": time.time() - 200 + second, "x": at.real, "y": at.imag, "vx": vx, "vy": vy}
+    rows = {"t": time.time() - ago_s + second, "x": at.real, "y": at.imag, "vx": vx, "vy": vy}
     with wakemap.Sensor(fleet.running.craft[craft].api, fleet.running.sensor_key) as sensor:
-        return sensor.send(rows | {"track": track + 1000 * course_deg}).token
+        return sensor.send(
+            rows | {"track": track + 1000 * course_deg + 10**6 * (ago_s - 200)}
+        ).token
 
 
 def island(x, y):

@@ -22,15 +22,20 @@ def fleet(tmp_path_factory):
         yield fleet
 
 
-# Playwright keeps an event loop running in this thread, which must end before other tests run.
 @pytest.fixture(scope="module")
-def browser():
+def chromium():
     names = os.getenv("WAKEMAP_CHROMIUM", "chromium"), "chromium-browser", "google-chrome"
     path = next(filter(None, map(shutil.which, names)), None)
     if path is None:
         pytest.skip("the map's tests need Chromium: put it on the PATH or in WAKEMAP_CHROMIUM")
+    return path
+
+
+# Playwright keeps an event loop running in this thread, which must end before other tests run.
+@pytest.fixture(scope="module")
+def browser(chromium):
     with sync_playwright() as playwright:
-        yield playwright.chromium.launch(executable_path=path)
+        yield playwright.chromium.launch(executable_path=chromium)
 
 
 @pytest.fixture

@@ -8,6 +8,7 @@ import time
 import numpy as np
 import pytest
 from map_screen import (
+    ANSWERING,
     alter,
     on_screen,
     open_map,
@@ -32,7 +33,7 @@ def test_a_craft_that_stops_answering_makes_the_picture_stale(page, fleet):
         expect(page.get_by_role("button", name="Open at craft-000")).to_be_visible()
     finally:
         os.kill(fleet.pid(2), signal.SIGCONT)
-    expect(page.locator("#link")).to_have_text("Live")
+    expect(page.locator("#link")).to_have_text(ANSWERING)
     expect(page.locator("#stale")).to_be_hidden()
     expect(page.locator("#reachable")).to_have_text("3 of 3 within reach")
     expect(page.locator("#events")).not_to_contain_text("out of reach")
@@ -93,11 +94,14 @@ def test_dead_craft_are_never_shown_alive_and_ages_agree(page, tmp_path):
         with Operator(fleet.running.craft[1].api, fleet.running.operator_key) as operator:
             operator.include(token)
         fleet.kill(4)
-        page.get_by_role("button", name="Open at craft-001").click()
-        expect(page.locator("#source")).to_have_text("as seen by craft-001")
-        expect(page.locator("#link")).to_have_text("Live")
-        expect(page.locator("#empty")).to_be_hidden()
-        assert fleet.running.operator_key not in page.url
+        with page.expect_popup() as opened:
+            page.get_by_role("button", name="Open at craft-001").click()
+        with opened.value as tab:
+            expect(tab.locator("#source")).to_have_text("as seen by craft-001")
+            expect(tab.locator("#link")).to_have_text("Live")
+            expect(tab.locator("#empty")).to_be_hidden()
+            assert fleet.running.operator_key not in tab.url
+        page.goto("about:blank")
 
         fleet.start(0)
         fleet.wait_ready([0])
@@ -162,7 +166,7 @@ def test_a_changed_key_is_no_outage(page, fleet):
     expect(page.locator("#stale")).to_be_hidden()
     page.get_by_label("Operator key").fill(fleet.running.operator_key)
     page.keyboard.press("Enter")
-    expect(page.locator("#link")).to_have_text("Live")
+    expect(page.locator("#link")).to_have_text(ANSWERING)
     expect(page.locator("#events")).not_to_contain_text("not live")
 
 

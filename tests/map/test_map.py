@@ -8,6 +8,7 @@ import numpy as np
 import pandas
 import pytest
 from map_screen import (
+    ANSWERING,
     EAST,
     NORTH,
     PHONE,
@@ -100,12 +101,12 @@ def test_it_asks_for_a_key_until_one_works_and_keeps_it_out_of_the_address(page,
         expect(page.locator("#unlock-why")).to_contain_text(reply)
     page.get_by_label("Operator key").fill(f" {fleet.running.operator_key} ")
     page.keyboard.press("Enter")
-    expect(page.locator("#link")).to_have_text("Live")
+    expect(page.locator("#link")).to_have_text(ANSWERING)
     page.reload()
-    expect(page.locator("#link")).to_have_text("Live")
+    expect(page.locator("#link")).to_have_text(ANSWERING)
 
     page.goto(f"{fleet.running.craft[1].api}/#{fleet.running.operator_key}")
-    expect(page.locator("#link")).to_have_text("Live")
+    expect(page.locator("#link")).to_have_text(ANSWERING)
     assert fleet.running.operator_key not in page.url
 
 
@@ -114,7 +115,7 @@ def test_the_night_palette_is_dark_and_remembered(page, fleet):
     assert imread(io.BytesIO(page.screenshot()))[..., :3].mean() > 0.85
     page.get_by_role("button", name="Night").click()
     page.reload()
-    expect(page.locator("#link")).to_have_text("Live")
+    expect(page.locator("#link")).to_have_text(ANSWERING)
     night = imread(io.BytesIO(page.screenshot()))[..., :3]
     assert night.mean() < 0.08
     assert night.mean(axis=2).max() < 0.7
@@ -235,7 +236,7 @@ def test_an_address_gives_a_colleague_the_same_picture_and_never_the_key(page, f
     for fragment in "top", "key=wrong", "view=nonsense&at=1&pattern=gone":
         page.goto("about:blank")
         page.goto(f"{fleet.running.craft[0].api}/#{fragment}")
-        expect(page.locator("#link")).to_have_text("Live")
+        expect(page.locator("#link")).to_have_text(ANSWERING)
     expect(page.locator("#picked")).to_contain_text("gone is not a pattern")
 
 

@@ -24,6 +24,7 @@ let hurry = () => {};
 class View {
   #hasCoastline = false;
   #tracing = null;
+  #ever = {};
   #traced = { ids: null, digest: null, nextMs: 0 };
 
   constructor(area) {
@@ -34,6 +35,14 @@ class View {
     this.fleet = new Fleet(this.map);
     this.probe = new Probe(this.map, session, this.legend);
     this.map.fire("repaint");
+    addEventListener("keydown", (event) => event.key === "Escape" && this.#closeTopmost(event));
+  }
+
+  /** The browser itself closes the menu, and empties the search. */
+  #closeTopmost({ target }) {
+    if (document.querySelector(":popover-open, dialog[open]") || (target === byId("search") && target.value)) return;
+    if (byId("probe").hidden) this.legend.pick(null);
+    else this.probe.close();
   }
 
   async update(fleet) {
@@ -41,12 +50,21 @@ class View {
     const reply = await session.read(`v1/patterns?period=${period()}`);
     const ids = String([reply.period, reply.patterns.map(({ id }) => id).sort()]);
     const due = reply.digest !== this.#traced.digest && performance.now() > this.#traced.nextMs;
-    this.legend.show(reply);
+    this.legend.show(reply, await this.#everListed(reply, ids));
     if (due || ids !== this.#traced.ids) this.#tracing ??= this.#trace(reply.period, ids);
     if (this.#traced.error?.status >= 500) throw this.#traced.error;
     link.answered(this.fleet);
     this.#hasCoastline ||= await this.coastline.load(session);
     await this.probe.refresh();
+  }
+
+  /** Dormant patterns too. They are read again when the present's change, or for a search. */
+  async #everListed(reply, ids) {
+    if (reply.period === "all") return reply.patterns;
+    if (ids !== this.#ever.ids || (reply.digest !== this.#ever.digest && byId("search").value)) {
+      this.#ever = { ...(await session.read("v1/patterns?period=all")), ids };
+    }
+    return this.#ever.patterns;
   }
 
   /** It can take seconds, so clicks and counts do not wait for it. */

@@ -4,9 +4,10 @@ import { boundsOf } from "./chart.js";
 import { button, byId, el, paint, patch } from "./dom.js";
 import { record } from "./events.js";
 import { Sheet, label } from "./sheet.js";
-import { age, moment } from "./units.js";
+import { age, moment, percent } from "./units.js";
 
 const FRESH_S = 60;
+const SILENT_S = 120;
 const DISKS_TO_SAVE = 3;
 const NAMED = 8;
 const COLOUR = { fresh: "--good", old: "--old", checking: "--quiet", retired: "--quiet", lost: "--alarm" };
@@ -35,16 +36,18 @@ export class Fleet {
     };
   }
 
-  show({ craft, served_by: me }) {
+  show({ craft, served_by: me, sensors_silent_s: silentS }) {
     const listed = new Set(this.#craft.map(({ name }) => name));
     this.#craft = craft.map((one) => ({ ...one, reach: this.#reach(one) }));
     this.#heardMs = performance.now();
     const [near, checking, lost] = ["in", "checking", "lost"].map((reach) => this.#having(reach));
     const all = near.length + checking.length + lost.length;
     const canSave = all - lost.length >= DISKS_TO_SAVE;
-    this.state = near.length >= DISKS_TO_SAVE ? "Live" : canSave ? "Checking" : "Cannot save";
-    const ownHost = craft.find(({ name }) => name === me).host;
-    this.others = [...near, ...checking, ...lost].filter(({ host }) => host && host !== ownHost);
+    const silent = silentS >= SILENT_S;
+    this.state = !canSave ? "Cannot save" : near.length < DISKS_TO_SAVE ? "Checking" : silent ? "Sensors silent" : "Live";
+    this.others = [...near, ...checking, ...lost].filter(({ name, api }) => api && name !== me);
+    byId("quiet").hidden = this.state !== "Sensors silent" || craft.every(({ sector }) => !sector);
+    patch(byId("quiet"), el("strong", "", `No sensor has been heard for ${age(silentS)}.`), " This is the traffic as it was.");
 
     const joined = this.#craft.filter(({ name }) => listed.size && !listed.has(name));
     if (joined.length) record(`${names(joined)} joined the fleet`);
@@ -75,7 +78,8 @@ export class Fleet {
     const square = (craft) => Object.assign(el("i", this.#state(craft)), { title: this.#describe(craft) });
     patch(byId("roster"), ...serving.map(square));
     byId("roster").classList.toggle("few", serving.length <= 60);
-    const absent = [...this.#having("lost"), ...this.#having("retired").filter(({ sector }) => sector)];
+    const troubled = this.#having("in").filter((craft) => troubles(craft).length);
+    const absent = [...this.#having("lost"), ...troubled, ...this.#having("retired").filter(({ sector }) => sector)];
     patch(byId("absent"), ...absent.map((craft) => el("li", "", button(craft.name, this.#describe(craft)))));
     this.#sheet.redraw();
   }
@@ -107,7 +111,7 @@ export class Fleet {
 
   #describe(craft) {
     const data = craft.data_age_s === null ? "no data yet" : `data ${this.#age(craft)}`;
-    return `${craft.name}: ${craft.reach === "in" ? "" : `${REACH[craft.reach]}, `}${data}`;
+    return `${craft.name}: ${craft.reach === "in" ? "" : `${REACH[craft.reach]}, `}${[data, ...troubles(craft)].join(", ")}`;
   }
 
   #draw(context, sheet) {
@@ -139,6 +143,9 @@ export class Fleet {
     }
   }
 }
+
+const troubles = ({ link_loss: loss, behind_s: behindS, receiver_silent_s: silentS }) =>
+  [loss && `link loses ${percent(loss)}`, behindS && `${age(behindS)} behind`, silentS && `receiver silent for ${age(silentS)} or more`].filter(Boolean);
 
 function hatch(context, { x: width, y: height }, region, strokeStyle) {
   const lines = new Path2D();

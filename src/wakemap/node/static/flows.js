@@ -1,7 +1,7 @@
 // Flow lines: still lines with arrowheads, and dashes that travel along them at the traffic's speed.
 
 import { boundsOf } from "./chart.js";
-import { byId, paint } from "./dom.js";
+import { paint } from "./dom.js";
 import { Sheet, label } from "./sheet.js";
 
 const FRAME_MS = 40;
@@ -26,10 +26,9 @@ export class Flows {
       new Sheet(map, "flow-water", 210, (context) => this.#drawWater(context)),
       new Sheet(map, "flow-labels", 430, (context, sheet) => this.#drawLabels(context, sheet)),
     ];
-    map.on("pick", () => {
-      const bounds = legend.picked && boundsOf(legend.picked.extent, map.getCenter().lng);
-      const paddingBottomRight = [!byId("probe").hidden && map.getSize().x > 800 ? 410 : 30, 50];
-      if (bounds) map.fitBounds(bounds, { paddingTopLeft: [30, 70], paddingBottomRight, maxZoom: 15, animate: false });
+    map.on("pick", ({ pattern }) => {
+      const bounds = pattern && boundsOf(pattern.extent, map.getCenter().lng);
+      if (bounds) map.fitBounds(bounds, { paddingTopLeft: [30, 70], paddingBottomRight: [30, 50], maxZoom: 15, animate: false });
     });
     let timeS = 0;
     const dashes = new Sheet(map, "flow-dashes", 420, (context) => this.#drawDashes(context, timeS));

@@ -1,20 +1,24 @@
-// The list of patterns. It gives each its colour and title, tells of births and merges, and picks one.
+// The list of patterns. It gives each its title, tells of births and merges, and picks one.
 
 import { address } from "./address.js";
+import { colours } from "./colours.js";
 import { arrow, button, byId, el, patch } from "./dom.js";
-import { announce } from "./events.js";
+import { announce, record } from "./events.js";
 import { count, course, knots, moment, percent } from "./units.js";
 
 const NEW_FOR_MS = 30_000;
 const SETTLING_MS = 5000;
 const REMEMBERED = 2000;
-const HUES = [230, 300, 55, 145]; // North, east, south and west. Red is left to alarms.
+const SPELLED = { æ: "ae", œ: "oe", ß: "ss", ø: "o", ł: "l", đ: "d", ı: "i" };
 
 export class Legend {
   #map;
   #period = null;
   /** By id, in the order of the list. */
   #listed = new Map();
+  /** By id: those that the period leaves out, and only a search shows. */
+  #dormant = new Map();
+  #colours = new Map();
   /** By id, also for patterns that have gone. */
   #bornMs = new Map();
   #viewBefore = null;
@@ -25,7 +29,10 @@ export class Legend {
     byId("legend").onclick = ({ target: { value: id } }) => id && this.pick(id === this.picked?.id ? null : id);
     byId("search").oninput = () => this.#render();
     byId("unpick").onclick = () => this.pick(null);
-    addEventListener("keydown", ({ key }) => key === "Escape" && this.pick(null));
+    byId("search").onkeydown = ({ key, target }) => {
+      const best = byId("legend").querySelector("button");
+      if (key === "Enter" && target.value.trim() && best) this.pick(best.value);
+    };
   }
 
   /** The picked pattern, or the one that it has merged into; undefined if none is listed. */
@@ -37,8 +44,9 @@ export class Legend {
   /** Shows one pattern alone. Null goes back to all of them, and to the view before. */
   pick(id) {
     address.set("pattern", id);
+    if (this.#dormant.has(id)) byId("period").querySelector("[value=all]").click();
     if (id) this.#viewBefore ??= [this.#map.getCenter(), this.#map.getZoom()];
-    if (id) this.#map.fire("pick");
+    if (id) this.#map.fire("pick", { pattern: this.picked ?? this.#dormant.get(id) });
     else if (this.#viewBefore) this.#map.setView(...this.#viewBefore, { animate: false });
     if (!id) this.#viewBefore = null;
     this.#render();
@@ -46,26 +54,33 @@ export class Legend {
 
   /** How a listed pattern is drawn, or undefined. */
   look(id) {
-    const pattern = this.#listed.get(id);
+    const pattern = this.#listed.get(id) ?? this.#dormant.get(id);
     if (!pattern) return undefined;
     return {
       title: titleOf(pattern),
       named: Boolean(pattern.name),
-      colour: colourOf(pattern),
+      colour: this.#colours.get(id),
       dormant: pattern.state === "dormant",
       faded: (this.picked ?? pattern) !== pattern,
       glowing: performance.now() - this.#bornMs.get(id) < NEW_FOR_MS,
     };
   }
 
-  show({ patterns, other, period }) {
+  /** `ever` has the dormant patterns too. */
+  show({ patterns, other, period }, ever) {
     const before = this.#listed;
     const namedThenBusiest = (a, b) => !a.name - !b.name || b.measurements - a.measurements;
     this.#listed = new Map(patterns.toSorted(namedThenBusiest).map((pattern) => [pattern.id, pattern]));
-    const born = patterns.filter((pattern) => this.#enrol(pattern, period === this.#period && before));
+    const asleep = this.#dormant;
+    const dormant = ever.filter(({ id, state }) => state === "dormant" && !this.#listed.has(id));
+    this.#dormant = new Map(dormant.toSorted(namedThenBusiest).map((pattern) => [pattern.id, pattern]));
+    this.#colours = colours([...patterns, ...dormant]);
+    const woken = patterns.filter(({ id, aliases, state }) => state !== "dormant" && !before.has(id) && [id, ...aliases].some((one) => asleep.has(one)));
+    for (const one of woken) record(`${titleOf(one)} runs again`);
+    const born = patterns.filter((pattern) => this.#enrol(pattern, period === this.#period && !woken.includes(pattern) && before));
     this.#period = period;
     if (born.length > 3) announce(`${born.length} new patterns`);
-    else for (const one of born) announce(`New pattern ${titleOf(one)}: ${knots(one.speed)}, ${course(one.course)}`, colourOf(one));
+    else for (const one of born) announce(`New pattern ${titleOf(one)}: ${knots(one.speed)}, ${course(one.course)}`, this.#colours.get(one.id));
     for (const id of this.#bornMs.keys()) {
       if (this.#bornMs.size > REMEMBERED && !this.#listed.has(id)) this.#bornMs.delete(id);
     }
@@ -85,21 +100,22 @@ export class Legend {
     this.#bornMs.set(pattern.id, isNew ? performance.now() : bornMs);
     // The pieces of a newborn pattern find each other within seconds, which is no news.
     const settled = merged.filter((alias) => performance.now() - this.#bornMs.get(alias) > SETTLING_MS);
-    if (settled.length) announce(`${settled.join(", ")} merged into ${titleOf(pattern)}`, colourOf(pattern));
+    if (settled.length) announce(`${settled.join(", ")} merged into ${titleOf(pattern)}`, this.#colours.get(pattern.id));
     return isNew;
   }
 
   #render() {
     const [all, picked, list] = [[...this.#listed.values()], this.picked, byId("legend")];
-    const [wanted, moving] = [byId("search").value.trim().toLowerCase(), total(all)];
-    const found = all.filter(({ id, name, aliases, craft }) => String([id, name, aliases, craft]).toLowerCase().includes(wanted));
+    const [wanted, moving] = [plain(byId("search").value).split(/\s+/).filter(Boolean), total(all)];
+    const found = wanted.length ? search([...all, ...this.#dormant.values()], wanted) : all;
     const focused = list.contains(document.activeElement) && document.activeElement.value;
     patch(list, ...found.map((pattern) => this.#row(pattern, moving, pattern === picked)));
     if (focused) [...list.querySelectorAll("button")].find(({ value }) => value === focused)?.focus({ preventScroll: true });
-    byId("unfound").hidden = !wanted || found.length > 0;
+    byId("unfound").hidden = !wanted.length || found.length > 0;
 
     const id = address.get("pattern");
     byId("picked").hidden = !id;
+    document.body.classList.toggle("picked", Boolean(id));
     patch(byId("picked-what"), picked ? `Only ${titleOf(picked)}.` : `${id} is not a pattern of this period.`);
     const looks = JSON.stringify([picked?.id, all.map((pattern) => this.look(pattern.id))]);
     if (looks !== this.#looks) this.#map.fire("repaint");
@@ -114,7 +130,7 @@ export class Legend {
       el("span", "name", title),
       el("span", "", knots(pattern.speed)),
       el("span", "", course(pattern.course)),
-      el("span", "quiet", percent(pattern.measurements / moving)),
+      el("span", "quiet", this.#dormant.has(pattern.id) ? "" : percent(pattern.measurements / moving)),
     );
     row.className = dormant ? "dormant" : glowing ? "new" : "";
     row.ariaPressed = picked;
@@ -131,13 +147,12 @@ const titleOf = ({ name, id }) => name ?? id;
 
 const total = (patterns) => patterns.reduce((sum, { measurements }) => sum + measurements, 0);
 
-/**
- * A function of the pattern alone, so that all screens agree. The quarter of the compass gives a
- * family of hues, which keeps opposed flows over 100° of hue apart. The id gives the shade.
- * Quarters change at 38°, 128° and so on, where no round course can flicker between two.
- */
-function colourOf({ id, course: deg }) {
-  const hash = [...id].reduce((sum, letter) => Math.imul(sum ^ letter.charCodeAt(0), 16777619) >>> 0, 7) >>> 8;
-  const hue = HUES[Math.floor((deg + 52) / 90) % 4] + (hash % 5) * 12;
-  return `oklch(calc(var(--tone) + ${((hash % 3) - 1) * 0.08}) var(--chroma) ${hue})`;
+/** Lower case, without accents. Some letters do not decompose, and are spelled out. */
+const plain = (text) => text.toLowerCase().normalize("NFKD").replace(/\p{M}/gu, "").replace(/[æœßøłđı]/g, (letter) => SPELLED[letter]);
+
+/** Those that have all the words. The ones that have them in their title come first. */
+function search(patterns, words) {
+  const has = (...texts) => words.every((word) => plain(String(texts)).includes(word));
+  const found = patterns.filter(({ id, name, aliases, craft }) => has(id, name, aliases, craft));
+  return found.sort((a, b) => has(titleOf(b)) - has(titleOf(a)));
 }

@@ -1,15 +1,16 @@
 // Whether the picture is live. Without an answer for a few seconds it turns grey and says why.
 
-import { button, byId, patch } from "./dom.js";
+import { byId, patch } from "./dom.js";
+import { Elsewhere } from "./elsewhere.js";
 import { record } from "./events.js";
 import { age } from "./units.js";
 
 const STALE_AFTER_MS = 5000;
-const OFFERED = 3;
 
 export class Link {
   stale = false;
   #session;
+  #elsewhere;
   #fleet = null;
   #answeredMs = null;
   #why = "";
@@ -18,7 +19,7 @@ export class Link {
   constructor(session) {
     this.#session = session;
     byId("rewind").onclick = () => session.forgetToken();
-    byId("elsewhere").onclick = ({ target }) => target.value && session.moveTo(target.value);
+    this.#elsewhere = new Elsewhere(session);
   }
 
   /** A whole round of reads has succeeded. */
@@ -61,7 +62,7 @@ export class Link {
     byId("stale").hidden = !down;
     patch(byId("stale-title"), never ? "No picture yet." : "This picture is not live.");
     patch(byId("stale-why"), why);
-    const others = this.#fleet?.others.slice(0, OFFERED) ?? [];
-    patch(byId("elsewhere"), ...others.map(({ name, host }) => button(host, `Open at ${name}`)));
+    if (down) this.#elsewhere.look(this.#fleet?.others ?? []);
+    else this.#elsewhere.forget();
   }
 }

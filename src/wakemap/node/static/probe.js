@@ -29,19 +29,19 @@ export class Probe {
       dodge();
       this.refresh();
     };
-    const close = () => {
-      address.set("at", (this.#at = null));
-      this.#pin.remove();
-      byId("probe").hidden = true;
-    };
     map.on("move resize", dodge);
     map.on("click", ({ latlng }) => open(latlng));
     map.on("keydown", ({ originalEvent }) => originalEvent.key === "Enter" && open(map.getCenter()));
-    addEventListener("keydown", ({ key }) => key === "Escape" && close());
-    byId("probe-close").onclick = close;
+    byId("probe-close").onclick = () => this.close();
     byId("probe-body").onclick = ({ target }) => target.value && legend.pick(target.value);
     byId("probe-body").onscroll = hintAtMore;
     if (address.numbers("at", 2)) open(L.latLng(address.numbers("at", 2)));
+  }
+
+  close() {
+    address.set("at", (this.#at = null));
+    this.#pin.remove();
+    byId("probe").hidden = true;
   }
 
   async refresh() {

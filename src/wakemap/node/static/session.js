@@ -9,11 +9,13 @@ import { record } from "./events.js";
 
 const TIMEOUT_MS = 20_000;
 const LONG_TIMEOUT_MS = 120_000;
+const HANDOVER_MS = 3000;
+const HANDOVER = "wakemap: the key, please";
 
 export class Session {
   /** When any part of a good reply last came. A slow link is not a dead one. */
   heardMs = null;
-  #last = Promise.resolve();
+  #last;
   /** A fragment may be anything, so the key that it displaces is kept until it has been tried. */
   #formerKey = sessionStorage.operatorKey;
 
@@ -22,6 +24,7 @@ export class Session {
     if (key) sessionStorage.operatorKey = encodeURI(key);
     if (token) sessionStorage.token = encodeURI(token);
     byId("unlock").addEventListener("cancel", (event) => event.preventDefault());
+    this.#last = sessionStorage.operatorKey || !opener ? Promise.resolve() : takeOver();
   }
 
   /** The JSON reply to a GET, once all earlier reads have ended; null if no longer wanted then. */
@@ -47,19 +50,24 @@ export class Session {
     location.reload();
   }
 
-  /** Opens the same picture at another craft, which is taken to use the same port. */
-  moveTo(host) {
-    const there = new URL(location);
-    there.hostname = host.includes(":") ? `[${host}]` : host;
-    const { operatorKey: key, token = "" } = sessionStorage;
-    there.hash += `&${new URLSearchParams({ key, token })}`;
-    location.assign(there);
+  /** Opens the same picture at another craft, in a new tab. An address would stay in the history,
+   * so the key goes by a message that only a page of that craft can read. */
+  openAt(api) {
+    const tab = open(`${api}/${location.hash}`);
+    addEventListener("message", ({ source, data }) => {
+      const { operatorKey, token = "" } = sessionStorage;
+      if (source === tab && data === HANDOVER) tab.postMessage({ operatorKey, token }, api);
+    });
   }
 
+  /** It gives up only when nothing has come for `timeoutMs`. */
   async #fetch(path, type, timeoutMs) {
     const headers = { Accept: type, Authorization: `Bearer ${sessionStorage.operatorKey}` };
     if (sessionStorage.token) headers["Wakemap-Token"] = sessionStorage.token;
-    const response = await fetch(path, { headers, signal: AbortSignal.timeout(timeoutMs), cache: "no-store" });
+    const call = new AbortController();
+    const wait = () => setTimeout(() => call.abort(new Error("The craft has stopped answering.")), timeoutMs);
+    let timer = wait();
+    const response = await fetch(path, { headers, signal: call.signal, cache: "no-store" });
     const { ok, status, body } = response;
     if (!ok) {
       const { error = `The craft answered ${status}.` } = await response.json().catch(() => ({}));
@@ -67,9 +75,11 @@ export class Session {
     }
     const transform = (chunk, out) => {
       this.heardMs = performance.now();
+      clearTimeout(timer);
+      timer = wait();
       out.enqueue(chunk);
     };
-    return new Response(body.pipeThrough(new TransformStream({ transform })));
+    return new Response(body.pipeThrough(new TransformStream({ transform, flush: () => clearTimeout(timer) })));
   }
 
   async #read(path) {
@@ -109,4 +119,17 @@ export class Session {
       dialog.showModal();
     });
   }
+}
+
+/** The other end of `openAt`. Any other opener does not reply, and the key is then asked for. */
+function takeOver() {
+  return new Promise((resolve) => {
+    onmessage = ({ source, data }) => {
+      if (source !== opener || !data?.operatorKey) return;
+      Object.assign(sessionStorage, { operatorKey: data.operatorKey, token: data.token });
+      resolve();
+    };
+    opener.postMessage(HANDOVER, "*");
+    setTimeout(resolve, HANDOVER_MS);
+  });
 }
