@@ -1,5 +1,5 @@
 # Example Prometheus rules for a job named `wakemap`. Where craft go off to recharge, lengthen
-# CraftDown past a recharge.
+# CraftDown and CraftOutOfReach past a recharge.
 groups:
   - name: wakemap
     rules:
@@ -15,9 +15,17 @@ groups:
         expr: wakemap_batches < scalar(max(wakemap_batches offset 2m))
         for: 2m
         annotations: {summary: "{{ $labels.instance }} is cut off, or its radio is full."}
+      - alert: CraftOutOfReach
+        expr: max(wakemap_unreachable_craft) > 0
+        for: 5m
+        annotations: {summary: "The fleet is split, or a craft is off. `wakemap status` names them."}
+      - alert: LinkLossy
+        expr: wakemap_link_loss_ratio > 0.5
+        for: 5m
+        annotations: {summary: "{{ $labels.instance }} loses most packets. Check its antenna."}
       - alert: SensorSilent
         expr: wakemap_sensor_silent_seconds > 900
-        annotations: {summary: "{{ $labels.instance }} saves nothing: empty water, or a dead sensor."}
+        annotations: {summary: "{{ $labels.instance }} hears no vessel: empty water, or a dead sensor."}
       - alert: FeedBacklog
         expr: wakemap_feed_backlog_rows > 5000
         for: 5m

@@ -240,7 +240,9 @@ async def a_lost_disk_and_no_coastline(call):
 
 def test_the_document_is_valid_and_has_exactly_the_servers_routes():
     validate(SPEC)
-    routes = application(MagicMock(), MagicMock(), 200, None, MagicMock()).router.routes()
+    routes = application(
+        MagicMock(), MagicMock(), MagicMock(), 200, None, MagicMock(), False
+    ).router.routes()
     served = {
         (route.method, re.sub("^/static$", "/static/{file}", route.resource.canonical))
         for route in routes

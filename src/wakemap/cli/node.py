@@ -43,6 +43,11 @@ _FOLDER = click.Path(file_okay=False, path_type=Path)
     show_default=True,
     help="The most rows in one batch.",
 )
+@click.option(
+    "--pattern-metrics",
+    is_flag=True,
+    help="Give each pattern's vessels in /metrics. Each scrape then costs as much as a read.",
+)
 def command(radio: tuple[str, ...], **options: Any) -> None:
     """Run one craft from its bundle.
 

@@ -5,7 +5,7 @@ from typing import Any
 import click
 
 from wakemap.area import KNOT_M_S
-from wakemap.cli import _ask
+from wakemap.cli import _ask, _health
 
 _NAUTICAL_MILE_M = 1852
 _HEADER = (
@@ -32,9 +32,14 @@ def command(pattern_id: str | None, period: str, target: _ask.Target, as_json: b
     """List the traffic patterns, or the one that ID names or was merged into."""
     with target.operator() as operator:
         reply = operator.pattern(pattern_id, period) if pattern_id else operator.patterns(period)
-    if as_json:
-        _ask.print_json(reply)
-        return
+        if as_json:
+            _ask.print_json(reply)
+        else:
+            _print(reply, pattern_id, period)
+        _health.add_doubts(operator, as_json)
+
+
+def _print(reply: dict[str, Any], pattern_id: str | None, period: str) -> None:
     patterns = [reply["pattern"]] if pattern_id else reply["patterns"]
     if patterns:
         by_size = sorted(patterns, key=lambda pattern: -pattern["measurements"])

@@ -7,7 +7,7 @@ from typing import Any
 
 import click
 
-from wakemap.cli import _ask
+from wakemap.cli import _ask, _health
 from wakemap.client import Attempt, Unavailable, session
 
 
@@ -15,7 +15,7 @@ from wakemap.client import Attempt, Unavailable, session
 @_ask.options("operator")
 @_ask.json_option
 def command(target: _ask.Target, as_json: bool) -> None:
-    """Show the fleet's exact counts, and which craft are out of reach.
+    """Show the fleet's exact counts, and how each craft, its link and its receiver fare.
 
     Exits 1 if no craft can answer, and says what a recovering craft waits for.
     """
@@ -26,7 +26,7 @@ def command(target: _ask.Target, as_json: bool) -> None:
     local = {"recovering": recovering, "no_answer": silent}
     try:
         with replace(target, craft=healthy or target.craft).operator(patience_s=0) as operator:
-            status = operator.status()
+            status, members = operator.status(), operator.read("/v1/fleet")["craft"]
     except Unavailable as error:
         if as_json:
             _ask.print_json(error.reply | local)
@@ -34,10 +34,12 @@ def command(target: _ask.Target, as_json: bool) -> None:
             _print(_recovery(recovering))
         raise
     if as_json:
-        _ask.print_json(status | local)
+        _ask.print_json(status | local | {"members": members})
     else:
         _print([*_summary(status).items(), *_recovery(recovering)])
         _print([("No answer", _names(silent))] if silent else [])
+        _print([("Warning", doubt) for doubt in _health.wrong_clocks(members)])
+        _health.print_table(members)
 
 
 async def _poll(target: _ask.Target) -> dict[str, Attempt]:

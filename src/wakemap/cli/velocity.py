@@ -11,7 +11,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from wakemap.area import KNOT_M_S, MARGIN_M, Area
-from wakemap.cli import _ask
+from wakemap.cli import _ask, _health
 from wakemap.client._operator import Period, with_period
 
 _HEADER = ("Point", "Pattern", "Share", "Speed", "Course", "One vessel (95%)", "The average (95%)")
@@ -53,12 +53,18 @@ def command(
         raise click.UsageError("give points as LON,LAT, or one as --lon and --lat, or --x and --y")
     with target.operator() as operator:
         reply = operator.read(with_period("/v1/velocity", period), points)
-        listed = [] if as_json else operator.patterns(period)["patterns"]
         if "lon" in points and not all(reply["points"]):
             _warn_if_swapped(msgspec.convert(operator.status()["area"], Area), **points)
-    if as_json:
-        _ask.print_json(reply)
-        return
+        if as_json:
+            _ask.print_json(reply)
+        else:
+            _print(reply, points, operator.patterns(period)["patterns"])
+        _health.add_doubts(operator, as_json)
+
+
+def _print(
+    reply: dict[str, Any], points: dict[str, list[float]], listed: list[dict[str, Any]]
+) -> None:
     axes = ("x", "y") if "x" in points else ("lon", "lat")
     labels = [f"{a:.8g},{b:.8g}" for a, b in zip(*(points[n] for n in axes), strict=True)]
     names = {pattern["id"]: pattern["name"] for pattern in listed}

@@ -20,6 +20,7 @@ from wakemap.errors import WakemapError
 from wakemap.node.api.routes import application
 from wakemap.node.api.server import listen, serving
 from wakemap.node.driver import Driver
+from wakemap.node.health import Monitor
 from wakemap.node.links import addresses
 from wakemap.node.links.direct import Direct
 from wakemap.node.links.radio import Radio
@@ -44,6 +45,7 @@ class Options:
     tls: Path | None
     coastline: Path | None
     max_rows: int
+    pattern_metrics: bool
 
 
 def run(options: Options) -> None:
@@ -147,18 +149,22 @@ async def _serve(options: Options, bundle: Bundle, store: Store) -> bool:
         of_link = link.names.troubles(link.port.trouble) if link else []
         return [radio.trouble(), *of_link] if radio else of_link
 
-    app = application(bundle, driver, options.max_rows, options.coastline, options.data)
+    scheme, named = ("https", bundle.host or api[0]) if tls else ("http", api[0])
+    monitor = Monitor(driver, f"{scheme}://{addresses.join(named, api[1])}")
+    served = options.max_rows, options.coastline, options.data, options.pattern_metrics
+    app = application(bundle, driver, monitor, *served)
     stop, loop = asyncio.Event(), asyncio.get_running_loop()
     for number in (signal.SIGTERM, signal.SIGINT):
         loop.add_signal_handler(number, stop.set)
     # The kernel also sends this to a paused craft when the shell that started it exits.
     loop.add_signal_handler(signal.SIGHUP, log.info, "ignoring SIGHUP; SIGTERM stops a craft")
-    listener, url = listen(*api), f"{'https' if tls else 'http'}://{addresses.join(*api)}"
+    listener, url = listen(*api), f"{scheme}://{addresses.join(*api)}"
     ways = [f"at {address} (UDP)"] * bool(link) + [f"by radio on {options.radio}"] * bool(radio)
     log.info("serving %s; other craft reach it %s", url, " and ".join(ways))
     gc.freeze()
     async with asyncio.TaskGroup() as group:
-        chores = [driver.run(), driver.checkpoint_regularly(), _report(driver, troubles)]
+        chores = [driver.run(), driver.checkpoint_regularly(), monitor.run()]
+        chores.append(_report(driver, troubles))
         ends: list[asyncio.Task[object]] = [group.create_task(stop.wait())]
         if link:
             chores.append(link.names.follow(lambda: not driver.why_alone))

@@ -16,9 +16,11 @@ from wakemap.replication.state.discards import Discards
 from wakemap.replication.state.registers import (
     ROSTER_KEY,
     Codec,
+    Health,
     Notice,
     Register,
     SignedRoster,
+    Site,
     Term,
     Whole,
     owner,
@@ -28,8 +30,8 @@ from wakemap.replication.state.registers import (
 from wakemap.replication.wire import VERSION
 
 __all__ = [
-    "OVERLOADED", "ROSTER_KEY", "TICK_S", "VERSION", "Codec", "Craft", "Discards",
-    "Effects", "Face", "FeedId",
-    "Fold", "Folded", "Notice", "Outcome", "Register", "Settings", "SignedRoster", "State",
-    "Term", "Whole", "owner", "provisioned", "stream_name", "stream_named", "upgrade",
+    "OVERLOADED", "ROSTER_KEY", "TICK_S", "VERSION", "Codec", "Craft", "Discards", "Effects",
+    "Face", "FeedId", "Fold", "Folded", "Health", "Notice", "Outcome", "Register", "Settings",
+    "SignedRoster", "Site", "State", "Term", "Whole", "owner", "provisioned", "stream_name",
+    "stream_named", "upgrade",
 ]  # fmt: skip

@@ -35,6 +35,7 @@ from wakemap.replication.state.registers import (
     Call,
     Card,
     Codec,
+    Health,
     Notice,
     Presence,
     Question,
@@ -42,6 +43,7 @@ from wakemap.replication.state.registers import (
     Reply,
     Resignation,
     SignedRoster,
+    Site,
     Summary,
     Term,
     Whole,
@@ -102,7 +104,7 @@ class Craft:
         self._recovery = Recovery(shared, presence, overlay, origin)
         self.face = Face(shared, overlay, self._recovery)
         self._spreads: list[Spread] = []
-        on_exchanged, self._direct = self._recovery.on_pulled, settings.direct
+        on_exchanged, self._direct = self._on_exchanged, settings.direct
         if settings.direct:
             self._spreads.append(Pulling(shared, overlay, on_exchanged))
         if settings.short_range:
@@ -183,6 +185,9 @@ class Craft:
         """Has the whole fleet publish all that it holds back."""
         self._settling.order()
 
+    def show_health(self, site: Site, health: Health) -> None:
+        self.members.pin(Health, [site, health])
+
     def tick(self) -> None:
         now, recovery = self.io.now, self._recovery
         if now >= self._chores_at:
@@ -231,6 +236,11 @@ class Craft:
         """Takes a broadcast of an authenticated craft. `vouched`: it has a tag for this one."""
         if craft != self.me and not self.members.roster.retired & {craft, self.me}:
             self._radio.on_frame(craft, wire.ON_AIR + source, frame, vouched)
+
+    def _on_exchanged(self, extent: wire.Extent, asked_at: float) -> None:
+        if extent != wire.Extent.PART:
+            self.face.level_at = max(self.face.level_at, asked_at)
+        self._recovery.on_pulled(extent, asked_at)
 
     def _on_letter(self, craft: int, address: str, message: wire.Message) -> None:
         self.peers.heard(craft, address)

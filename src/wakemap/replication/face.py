@@ -15,7 +15,9 @@ class Face(Part):
     def __init__(self, shared: Shared, overlay: Overlay, recovery: Recovery) -> None:
         super().__init__(shared)
         self._overlay, self._recovery = overlay, recovery
-        self.me = shared.members.me
+        self.me, self.booted_at = shared.members.me, shared.io.now
+        self.level_at = shared.io.now
+        """It holds all that some neighbour had then."""
         self.summaries: Mapping[int, Summary] = shared.replica.summaries
         self.cards: Mapping[int, Card] = shared.members.cards
         self.waiting_for: Callable[[], list[str]] = recovery.waiting_for
@@ -83,6 +85,12 @@ class Face(Part):
     def has_holder(self, stream: int) -> bool:
         """Whether any craft that could settle it is not retired."""
         return not self.roster.retired.issuperset((owner(stream), *self.summaries[stream].keepers))
+
+    def advanced_at(self, stream: int) -> float | None:
+        """When its last batch was counted here. None if that came in a backlog, and may be old."""
+        entry = self._replica.entries[stream]
+        at = entry.advanced_at or entry.came_at
+        return at if self._members.is_fresh(entry.craft, at) else None
 
     def streams(self) -> set[int]:
         """All that it knows of, published or not."""

@@ -2,6 +2,7 @@
 
 import time
 from collections.abc import Iterator
+from functools import partial
 from importlib.metadata import version
 
 from aiohttp import web
@@ -19,18 +20,41 @@ from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily
 from prometheus_client.registry import Collector
 
 from wakemap import model
+from wakemap.area import Area
+from wakemap.node.api.answers import Describer
 from wakemap.node.api.vessels import Vessels
-from wakemap.node.api.views import Views
+from wakemap.node.api.views import Snapshot, Views
 from wakemap.node.driver import Driver
+from wakemap.node.health import Monitor
 from wakemap.node.learners import Learners
 
 _RELEASE = version("wakemap")  # Now, since an upgrade changes the files before the restart.
 _BUCKETS_S = (0.005, 0.01, 0.025, 0.05, 0.1, 0.25, 0.5, 1, 2.5)
 
 
+def _traffic(area: Area, snapshot: Snapshot, fused: model.FleetMap) -> Metric:
+    """A dormant pattern reads 0, so that an hour's mean takes in the time that it was empty."""
+    meaning = "Vessels to expect under way on it now"
+    gauge = GaugeMetricFamily("wakemap_pattern_vessels", meaning, labels=["pattern", "name"])
+    ever, now = fused.during("all"), {p.id: p.vessels for p in fused.during("present").patterns}
+    for pattern in map(Describer(area, snapshot.roster, ever).pattern, ever.patterns):
+        gauge.add_metric([pattern.id, pattern.name or ""], now.get(pattern.id, 0.0))
+    return gauge
+
+
 class Metrics(Collector):
-    def __init__(self, driver: Driver, views: Views, vessels: Vessels, learners: Learners) -> None:
-        self._driver = driver
+    def __init__(
+        self,
+        driver: Driver,
+        monitor: Monitor,
+        views: Views,
+        vessels: Vessels,
+        learners: Learners,
+        area: Area | None,
+    ) -> None:
+        """With an `area`, it describes patterns too."""
+        self._driver, self._monitor, self._area = driver, monitor, area
+        self._patterns: list[Metric] = []
         self._learners = learners
         self._views = views
         self._vessels = vessels
@@ -55,6 +79,8 @@ class Metrics(Collector):
         self._call_s.labels(route).observe(seconds)
 
     async def serve(self, request: web.Request) -> web.Response:
+        area = self._area if self._driver.craft.ready else None
+        self._patterns = [await self._views.with_map(partial(_traffic, area))] if area else []
         headers = {"Content-Type": CONTENT_TYPE_LATEST}
         return web.Response(body=generate_latest(self._registry), headers=headers)
 
@@ -66,6 +92,7 @@ class Metrics(Collector):
         radio.add_metric(["sent"], sum(port.sent_bytes for port in driver.ports))
         radio.add_metric(["received"], sum(port.received_bytes for port in driver.ports))
         yield radio
+        yield from self._patterns
         rejected = sum(port.rejected for port in driver.ports)
         for name, meaning, count in (
             ("rejected_messages", "Malformed or unauthenticated messages", rejected),
@@ -74,16 +101,22 @@ class Metrics(Collector):
             ("fuse_seconds", "Time spent fusing", self._views.fuse_s),
         ):
             yield CounterMetricFamily(f"wakemap_{name}", meaning, count)
-        silent_s = time.monotonic() - self._saved_at
+        silent_s = time.monotonic() - max(self._saved_at, self._vessels.reported_at)
         neighbours, summaries = craft.neighbours, craft.summaries.values()
         for name, meaning, value in (
             ("ready", "1 while the craft answers reads", craft.ready),
-            ("sensor_silent_seconds", "Since this craft saved a batch, or started", silent_s),
+            (
+                "sensor_silent_seconds",
+                "Since it heard a vessel, saved a batch or started",
+                silent_s,
+            ),
             ("streams", "Streams in the replica", len(summaries)),
             ("batches", "Batches counted, fleet-wide", sum(s.n for s in summaries)),
             ("measurements", "Rows counted", sum(model.measurements(s.body) for s in summaries)),
             ("unreachable_craft", "Craft not heard from lately", len(craft.silent())),
             ("neighbours", "Craft that this one pulls from, or hears by radio", len(neighbours)),
+            ("link_loss_ratio", "Packets lost on its median link", self._monitor.loss),
+            ("behind_seconds", "Since it held all that a neighbour did", self._monitor.behind_s),
             ("round_trip_seconds", "Typical round trip to a neighbour", craft.rtt_s),
             ("feed_backlog_rows", "Rows that feeds have yet to save", self._vessels.backlog_rows),
             ("loop_lag_seconds", "How late the event loop runs", driver.clock.lag_s),

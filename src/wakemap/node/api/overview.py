@@ -6,6 +6,7 @@ same at every craft, and right after a restart.
 
 import time
 from collections import defaultdict
+from collections.abc import Iterable
 from typing import Any
 
 import msgspec
@@ -14,16 +15,20 @@ from wakemap import model
 from wakemap.area import Area
 from wakemap.node.api import answers, shapes
 from wakemap.node.links import addresses
-from wakemap.replication import Face, owner
+from wakemap.replication import Face, Health, Site, owner
 
 
 def describe(area: Area, craft: Face) -> dict[str, Any]:
-    sectors = defaultdict(list)
+    sectors, now = defaultdict(list), time.monotonic()
+    saved_at: dict[int, float] = {}
+    silences_s = []
     for stream, summary in craft.summaries.items():
         if sector := model.sector(summary.body):
             sectors[owner(stream)].append(
                 (sector.x0, sector.y0, sector.x1, sector.y1, sector.last_t)
             )
+        if (at := craft.advanced_at(stream)) is not None:
+            saved_at[owner(stream)] = max(at, saved_at.get(owner(stream), at))
     silent, retired, listed = set(craft.silent()), craft.roster.retired, []
     for one in sorted({craft.me, *craft.others, *retired}):
         reachable, card = one not in silent and one not in retired, craft.cards.get(one)
@@ -35,10 +40,32 @@ def describe(area: Area, craft: Face) -> dict[str, Any]:
             confirmed=one == craft.me or one in retired or craft.sure_of(one, not reachable),
             retired=one in retired,
         )
+        if card:
+            member.news_age_s = now - max(craft.heard_at(one), craft.booted_at)
+            _read_notes(member, card.presence.notes)
+        if reachable and member.receiver_silent_s is not None:
+            silences_s.append(member.receiver_silent_s)
         if one in sectors:
             x0, y0, x1, y1, last_t = zip(*sectors[one], strict=True)
             member.sector = answers.box(area, min(x0), min(y0), max(x1), max(y1))
             member.last_t, member.data_age_s = max(last_t), time.time() - max(last_t)
+            member.saved_s_ago = now - saved_at[one] if one in saved_at else None
+            # Clocks may be wrong, so a row's time serves only for a batch from before this boot.
+            silences_s.append(abs(member.saved_s_ago or member.data_age_s))
         listed.append(member)
     whole = msgspec.structs.asdict(area) | answers.box(area, 0, 0, area.width_m, area.height_m)
-    return {"craft": listed, "area": whole, "served_by": craft.roster.name(craft.me)}
+    return {
+        "craft": listed,
+        "area": whole,
+        "served_by": craft.roster.name(craft.me),
+        "sensors_silent_s": min(silences_s, default=now - craft.booted_at),
+    }
+
+
+def _read_notes(member: shapes.Member, notes: Iterable[object]) -> None:
+    for note in notes:
+        if isinstance(note, Site):
+            member.api = note.api
+        elif isinstance(note, Health):
+            member.link_loss, member.behind_s = note.loss_tenths / 10, note.behind_s
+            member.receiver_silent_s = note.receiver_silent_s

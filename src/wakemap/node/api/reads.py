@@ -245,6 +245,7 @@ class Reads:
         solved = self._downloads.solved(period, x.ravel(), y.ravel(), len(lon))
         async with self._turn(request), solved as (_, parts):
             response = web.StreamResponse(headers={"Content-Type": "text/csv"})
+            response.enable_compression()
             await response.prepare(request)
             for row in range(len(lat)):
                 await response.write(

@@ -17,6 +17,7 @@ from wakemap.node.api.vessels import Vessels
 from wakemap.node.api.views import Views
 from wakemap.node.api.writes import Writes
 from wakemap.node.driver import Driver
+from wakemap.node.health import Monitor
 from wakemap.node.land import Land
 from wakemap.node.learners import Learners
 
@@ -51,23 +52,33 @@ def _compressed(handler: Handler) -> Handler:
     return serve
 
 
-async def _revalidate(request: web.Request, response: web.StreamResponse) -> None:
+async def _add_headers(request: web.Request, response: web.StreamResponse) -> None:
     response.headers.setdefault("Cache-Control", "no-cache")
+    if request.path == "/healthz":  # Another craft's map asks, before it offers this one.
+        response.headers["Access-Control-Allow-Origin"] = "*"
 
 
 def application(
-    bundle: Bundle, driver: Driver, max_rows: int, coastline: Path | None, data: Path
+    bundle: Bundle,
+    driver: Driver,
+    monitor: Monitor,
+    max_rows: int,
+    coastline: Path | None,
+    data: Path,
+    pattern_metrics: bool,
 ) -> web.Application:
     tokens = Tokens(bundle.token_secret)
     views = Views(driver.craft, tokens, Land(bundle.coastline, bundle.area))
     adoption = Adoption(driver.craft, views)
     learners = Learners(driver.craft, driver.take_records(), driver.write, adoption)
     driver.on_advanced, driver.fold = views.on_advanced, learners.fold
-    writes = Writes(bundle, driver, tokens, learners, max_rows)
+    writes = Writes(bundle, driver, monitor, tokens, learners, max_rows)
     reads = Reads(bundle.area, driver, tokens, views)
     rosters = Rosters(bundle, driver)
     vessels = Vessels(driver)
-    metrics = Metrics(driver, views, vessels, learners)
+    monitor.receiver_silent_s = lambda: vessels.receiver_silent_s
+    area = bundle.area if pattern_metrics else None
+    metrics = Metrics(driver, monitor, views, vessels, learners, area)
     routes: list[tuple[str, str, tuple[str, ...], Handler]] = [
         ("PUT", "/v1/feeds/{feed}/batches/{number}", (SENSOR,), writes.put_batch),
         ("POST", "/v1/feeds", (SENSOR,), writes.open_feed),
@@ -103,6 +114,6 @@ def application(
             handler = http.keyed(lambda: driver.craft.roster, kinds, handler)
         app.router.add_route(method, path, handler)
     app.router.add_static("/static", _NODE / "static")
-    app.on_response_prepare.append(_revalidate)
+    app.on_response_prepare.append(_add_headers)
     app.on_startup.append(vessels.start)
     return app

@@ -113,7 +113,12 @@ class Member(Struct):
     """A craft. It is `reachable` if news of it came within 8 s, which is not `confirmed` while it
     may be due to a backlog, or to this craft's own absence. `last_t` is its newest measurement,
     `data_age_s` this craft's clock minus that, and `sector` the box around all its measurements;
-    they are null if it has none."""
+    they are null if it has none. `news_age_s` is the time since news of it came, or at most since
+    this craft started, and `api` where browsers find it. As of that news: `link_loss` is the share
+    of packets that its typical link loses, `behind_s` the time since it last held all that a
+    neighbour did, and `receiver_silent_s` the time since its live feed heard anything, if it has
+    one. These three are coarse, and 0 while all is well. `saved_s_ago` is the time since a batch
+    of it was counted here, unless that came in a backlog."""
 
     name: str
     host: str | None
@@ -123,6 +128,12 @@ class Member(Struct):
     last_t: float | None = None
     data_age_s: float | None = None
     sector: Box | None = None
+    news_age_s: float | None = None
+    saved_s_ago: float | None = None
+    api: str | None = None
+    link_loss: Share | None = None
+    behind_s: float | None = None
+    receiver_silent_s: float | None = None
 
 
 class BoxedArea(Box):
@@ -133,9 +144,12 @@ class BoxedArea(Box):
 
 
 class Fleet(Read):
+    """`sensors_silent_s` is the time since a batch was counted, or a receiver heard anything."""
+
     craft: list[Member]
     area: BoxedArea
     served_by: str
+    sensors_silent_s: float
 
 
 class Position(Struct):

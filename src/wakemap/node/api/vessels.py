@@ -41,6 +41,8 @@ class Vessels:
         self._feeds: dict[str, tuple[float, int]] = {}
         """When each last called, and its backlog."""
         self._heard_s: float | None = None
+        self.reported_at = -math.inf
+        """When a feed last heard a vessel's report, whoever counts it."""
 
     @property
     def receiver_silent_s(self) -> float | None:
@@ -55,6 +57,7 @@ class Vessels:
         asked, now = await read_body(request, Heard), time.monotonic()
         self._feeds[asked.listener] = now, asked.backlog
         self._heard_s = max(self._heard_s or -math.inf, now - asked.silent_s)
+        self.reported_at = max([self.reported_at, *(now - age_s for _, age_s in asked.held)])
         with self._driver as core:
             verdicts = self._sharing.judge(asked.listener, asked.held, asked.sent)
             core.show_notices(self._sharing.notices)

@@ -13,6 +13,7 @@ from wakemap.node.api import inputs
 from wakemap.node.api.http import Refusal, read_body, reply
 from wakemap.node.api.tokens import Tokens
 from wakemap.node.driver import Driver
+from wakemap.node.health import Monitor
 from wakemap.node.learners import Learners
 from wakemap.replication import OVERLOADED, Craft, FeedId, Outcome, State, owner, stream_name
 
@@ -31,10 +32,17 @@ _T = TypeVar("_T")
 
 class Writes:
     def __init__(
-        self, bundle: Bundle, driver: Driver, tokens: Tokens, learners: Learners, max_rows: int
+        self,
+        bundle: Bundle,
+        driver: Driver,
+        monitor: Monitor,
+        tokens: Tokens,
+        learners: Learners,
+        max_rows: int,
     ) -> None:
         self._bundle = bundle
         self._driver = driver
+        self._monitor = monitor
         self._tokens = tokens
         self._learners = learners
         self._max_rows = max_rows
@@ -73,7 +81,7 @@ class Writes:
             )
         else:
             why = "this craft cannot reach two others that can keep a batch; retry later"
-            why += self._driver.why_alone
+            why += self._monitor.trouble
         raise Refusal(503, why, state=State.REFUSED)
 
     async def put_batch(self, request: web.Request) -> web.Response:
@@ -90,7 +98,9 @@ class Writes:
             lambda craft, done: craft.submit(feed, number, batch, done)
         )
         if outcome.state != State.SAVED:
-            raise Refusal(_STATUS[outcome.state], outcome.why, state=outcome.state)
+            waits = outcome.state in (State.PENDING, State.REFUSED)
+            why = outcome.why + self._monitor.trouble * waits
+            raise Refusal(_STATUS[outcome.state], why, state=outcome.state)
         self._sheds_until = time.monotonic() + _SHED_FOR_S
         asyncio.get_running_loop().call_soon(self._after_save, feed.stream, batch)
         saved = {"state": outcome.state, "stream": stream_name(feed.stream), "n": outcome.n}

@@ -15,6 +15,8 @@ from hashlib import blake2s
 from cryptography.exceptions import InvalidTag
 from cryptography.hazmat.primitives.ciphers.aead import AESCCM, AESGCM
 
+from wakemap.node.links.losses import LONGEST_GAP, Losses
+
 FRAME, DATA = 64, 128
 TAG_BYTES, DATA_BYTES = 6, 19
 MOST_AUDIENCE = DATA - FRAME - 1
@@ -44,10 +46,11 @@ class Sealer:
 class Opener:
     """Takes each datagram once, and none that is numbered `newest` or lower."""
 
-    __slots__ = ("_cipher", "_newest", "_seen")
+    __slots__ = ("_cipher", "_newest", "_seen", "losses")
 
     def __init__(self, cipher: AESGCM | AESCCM, newest: int = 0) -> None:
         self._cipher, self._newest, self._seen = cipher, newest, _ALL_SEEN
+        self.losses = Losses()
 
     def open(self, packet: bytes) -> bytes | None:
         """None for a forgery, and nothing for a replay."""
@@ -64,18 +67,22 @@ class Opener:
             return b""
         else:
             self._seen |= 1 << -ahead
+        self.losses.taken += 1
+        if ahead <= LONGEST_GAP:
+            self.losses.missed += max(ahead, 0) - 1
         return message
 
 
 class Session:
     """What one handshake gave: a key for each direction, and a mark by which both ends know it."""
 
-    __slots__ = ("craft", "ends_at", "held", "hint", "mark", "open", "renew_at", "seal")
+    __slots__ = ("craft", "ends_at", "held", "hint", "losses", "mark", "open", "renew_at", "seal")
 
     def __init__(self, craft: int, secret: bytes, client: bool, now: float) -> None:
         first, second = AESGCM(secret[:32]), AESGCM(secret[32:64])
         self.seal = Sealer(first if client else second).seal
-        self.open = Opener(second if client else first).open
+        opener = Opener(second if client else first)
+        self.open, self.losses = opener.open, opener.losses
         self.craft, self.mark, self.hint = craft, secret[64:], DATA | secret[64]
         self.ends_at = now + KEY_LIFE_S
         self.renew_at = now + KEY_LIFE_S * (0.7 + secret[65] / 1000)  # Not all links at once.
@@ -105,12 +112,13 @@ class SenderKey:
 class HeldKey:
     """A neighbour's sender key. It opens only the frames that follow its handing over."""
 
-    __slots__ = ("_opener", "_pair_key", "key", "since")
+    __slots__ = ("_opener", "_pair_key", "key", "losses", "since")
 
     def __init__(self, handed: bytes) -> None:
         self.key, self._pair_key = handed[:_KEY_BYTES], handed[_KEY_BYTES : 2 * _KEY_BYTES]
         self.since = int.from_bytes(handed[2 * _KEY_BYTES :])
         self._opener = Opener(AESCCM(self.key, 8), self.since)
+        self.losses = self._opener.losses
 
     def open(self, packet: bytes) -> tuple[bytes, bool] | None:
         """The frame, empty for a replay, and whether it has a tag for this craft."""

@@ -21,7 +21,8 @@ from wakemap.node.links.ciphers import (
 from wakemap.node.links.handshakes import Handshakes
 
 _KEY = FRAME - 1
-_WANTED = b"?"
+_WANTED, _LOST = b"?", b"%"
+_REPORTED_LOSS, _REPORTED_LOSS_ON_AIR = 0.15, 0.7  # The edge of every radio's range is lossy.
 _MAX_LINKS = 1024
 _MAX_WAITING = 6
 _WAIT_S = 1.5
@@ -133,6 +134,22 @@ class Sessions:
             self._handshakes.knock(address, now)  # It may have restarted, or been replaced.
             self._emit(address, session.seal(session.hint, message))
 
+    def losses(self, now: float) -> list[float]:
+        """What each busy link loses, in its worse direction. Call it every few seconds.
+
+        Only the receiver sees a loss, so it tells the sender of a heavy one.
+        """
+        found = []
+        for address, link in self._links.items():
+            for session in link.sessions[:1]:
+                if (inward := (session.held or session).losses.review()) is None:
+                    continue
+                found.append(max(inward, session.losses.outward(now)))
+                least = _REPORTED_LOSS_ON_AIR if session.held else _REPORTED_LOSS
+                if inward >= least and session.craft not in self._retired:
+                    self._emit(address, session.seal(_KEY, _LOST + bytes([round(100 * inward)])))
+        return found
+
     def sweep(self, now: float) -> None:
         links = self._links.items()
         self._links = {a: link.expire(now) for a, link in links if now - link.heard_at < _IDLE_S}
@@ -179,7 +196,7 @@ class Sessions:
                         link.heard_at = now
                         if packet[0] != _KEY:
                             return session.craft, message
-                        self._on_key(address, session, message)
+                        self._on_key(address, session, message, now)
                     return None
         self._handshakes.knock(address, now)
         return None
@@ -188,9 +205,12 @@ class Sessions:
         if self._sender_key and session.craft not in self._retired:
             self._emit(address, session.seal(_KEY, self._sender_key.handed_to(session.craft)))
 
-    def _on_key(self, address: str, session: Session, message: bytes) -> None:
+    def _on_key(self, address: str, session: Session, message: bytes, now: float) -> None:
         if message == _WANTED:
             return self._hand_key(address, session)
+        if message[:-1] == _LOST:
+            session.losses.reported = min(message[-1] / 100, 1.0), now
+            return None
         held, handed = session.held, HeldKey(message)
         if held is None or (handed.key != held.key and handed.since >= held.since):
             session.held = handed

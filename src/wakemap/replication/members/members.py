@@ -161,7 +161,12 @@ class Members:
             return False
         if silent:
             return now - self._listening_since > SILENT_AFTER_S
-        return self._replica.heard_at[craft] > self._back_at.get(craft, now) + _BACKLOG_S
+        return self.is_fresh(craft, self._replica.heard_at[craft])
+
+    def is_fresh(self, craft: int, came_at: float) -> bool:
+        """Whether news of it that came then was made just before, and was no backlog."""
+        back_at = self._listening_since if craft == self.me else self._back_at.get(craft, inf)
+        return came_at > back_at + _BACKLOG_S
 
     def _note_returns(self, now: float) -> None:
         before = self._back_at

@@ -46,6 +46,7 @@ PENDING = Outcome(State.PENDING, "the batch is not saved yet; retry this call")
 ABSENT = Outcome(State.ABSENT, "this feed has ended without the batch; send it on a new feed")
 UNKNOWN = Outcome(State.UNKNOWN, "this feed is too old to tell; do not send the batch again")
 OVERLOADED = Outcome(State.REFUSED, "the craft is overloaded; retry this call later")
+_QUEUED = Outcome(State.REFUSED, "earlier batches still wait for their keepers; retry later")
 _SLOW_DISK = Outcome(State.REFUSED, "the craft's disk is slow or full; retry this call later")
 _EARLY = Outcome(State.REFUSED, "the batch before this one is still pending; retry later")
 _NOT_FOLDED = Outcome(State.REFUSED, "the model failed on this batch; see the craft's log")
@@ -203,7 +204,7 @@ class Writer(Part):
     def tick(self) -> None:
         now = self._io.now
         while self._queue and now - self._queue[0].since > _MAX_QUEUE_S:
-            self._queue.popleft().done(OVERLOADED)
+            self._queue.popleft().done(_QUEUED)
         usable, awaiting = self._usable(self), self._awaiting_flight
         while awaiting and (not usable or now - awaiting[0].since > _MAX_WAIT_S):
             awaiting.pop(0).done(PENDING)

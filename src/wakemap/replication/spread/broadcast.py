@@ -102,7 +102,7 @@ class Broadcasting(Part):
     def tick(self, caught_up: bool, ready: bool) -> None:
         now, random = self._io.now, self._io.random
         self._tick_at = now + TICK_S * 1.3
-        if not ready:
+        if not ready or now >= self._frame_at:  # Once ready, it only tells how far behind it is.
             self._catch_up()
         for (stream, epoch, n), due_at in list(self._spare_acks.items()):
             if self._replica.version(stream) >= (epoch, n):

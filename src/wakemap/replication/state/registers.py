@@ -299,7 +299,22 @@ class Order(_Note, frozen=True, tag=15):
     nonce: Serial
 
 
-Pinned = Asking | Reply | Order | Notice
+class Health(_Note, frozen=True, tag=12):
+    """How a craft fares, for operators. Each figure is 0 while all is well."""
+
+    loss_tenths: Annotated[int, Meta(ge=0, le=10)]
+    behind_s: Count
+    receiver_silent_s: Count | None
+    """None without a live feed."""
+
+
+class Site(_Note, frozen=True, tag=13):
+    """Where browsers find a craft: by the host that its certificate names."""
+
+    api: Annotated[str, Meta(pattern=r"^https?://[A-Za-z0-9.:\[\]-]{3,270}$")]
+
+
+Pinned = Health | Site | Asking | Reply | Order | Notice
 
 
 class Presence(Struct, frozen=True, array_like=True):

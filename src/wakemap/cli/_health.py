@@ -1,0 +1,85 @@
+"""How the craft fare, in words: from `GET /v1/fleet`."""
+
+from collections.abc import Iterator
+from statistics import median
+from typing import Any
+
+import click
+
+from wakemap.cli import _ask
+from wakemap.client import Operator
+
+_HEADER = ("Craft", "Last news", "Link loss", "Behind", "Receiver last heard")
+_LISTED_IN_FULL = 20
+_NAMED = 5
+_SAVING_WITHIN_S = 120
+_WRONG_CLOCK_S = 600  # Well past a feed's wait for its turn, or a short outage's backlog.
+Member = dict[str, Any]
+
+
+def age(seconds: float) -> str:
+    for unit_s, unit in (86_400, "d"), (3600, "h"), (60, "min"):
+        if seconds >= 2 * unit_s:
+            return f"{seconds // unit_s:.0f} {unit}"
+    return f"{seconds:.0f} s"
+
+
+def add_doubts(operator: Operator, as_json: bool) -> None:
+    """Ends an answer with what may be wrong with it. JSON must stay whole, so then on stderr."""
+    fleet = operator.read("/v1/fleet")
+    for doubt in (*_old_news(fleet), *wrong_clocks(fleet["craft"])):
+        click.echo(doubt, err=as_json)
+
+
+def wrong_clocks(members: list[Member]) -> Iterator[str]:
+    """Craft whose rows, as they come, are dated unlike most. The asked one's clock breaks ties."""
+    saving = [c for c in members if 0 < (c.get("saved_s_ago") or 0) < _SAVING_WITHIN_S]
+    lags_s = [craft["data_age_s"] - craft["saved_s_ago"] for craft in saving]
+    usual_s = median(lags_s if len(lags_s) % 2 else [*lags_s, 0])
+    for craft, lag_s in zip(saving, lags_s, strict=True):
+        # While a file is replayed, each craft is at another place in it.
+        live = craft["receiver_silent_s"] is not None or abs(usual_s) < _WRONG_CLOCK_S
+        if live and abs(lag_s - usual_s) > _WRONG_CLOCK_S:
+            way = f"{age(abs(lag_s - usual_s))} {'behind' if lag_s > usual_s else 'ahead of'}"
+            yield f"The rows of {craft['name']} are dated {way} the fleet's. Check its clock."
+
+
+def _old_news(fleet: dict[str, Any]) -> Iterator[str]:
+    others = [c for c in fleet["craft"] if not c["retired"] and c["name"] != fleet["served_by"]]
+    lost = [c for c in others if not c["reachable"] and c.get("news_age_s") is not None]
+    if not lost:
+        return
+    ages_s = sorted(craft["news_age_s"] for craft in lost)
+    span = " to ".join(dict.fromkeys(map(age, (ages_s[0], ages_s[-1]))))
+    names = ", ".join([craft["name"] for craft in lost[:_NAMED]] + ["..."] * (len(lost) > _NAMED))
+    yield (
+        f"{fleet['served_by']} is cut off from {len(lost)} of {len(others)} other craft ({names})."
+        f" Its news of them is at least {span} old."
+    )
+
+
+def print_table(members: list[Member]) -> None:
+    """Of a large fleet, only the craft that are in reach and in trouble."""
+    listed = [craft for craft in members if not craft["retired"] and "news_age_s" in craft]
+    if len(listed) > _LISTED_IN_FULL:
+        troubles = "link_loss", "behind_s", "receiver_silent_s"
+        listed = [craft for craft in listed if craft["reachable"] and any(map(craft.get, troubles))]
+        click.echo(f"{'In trouble':<14}{len(listed) or 'none'} of those in reach; --json has all")
+    if listed:
+        click.echo()
+        _ask.print_table(_HEADER, map(_row, listed), "<>>><")
+
+
+def _row(craft: Member) -> list[str]:
+    news = "never" if craft["news_age_s"] is None else f"{age(craft['news_age_s'])} ago"
+    if not craft["reachable"] or craft["link_loss"] is None:
+        return [craft["name"], news, "?", "?", "?"]
+    silent_s = craft["receiver_silent_s"]
+    heard = f"over {age(silent_s)} ago" if silent_s else "within a minute"
+    return [
+        craft["name"],
+        news,
+        f"{craft['link_loss']:.0%}" if craft["link_loss"] else "low",
+        f"over {age(craft['behind_s'])}" if craft["behind_s"] else "no",
+        "(no live feed)" if silent_s is None else heard,
+    ]

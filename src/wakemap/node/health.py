@@ -1,0 +1,67 @@
+"""How this craft fares, and what it shows of that on its card.
+
+Every craft relays every change of a card. So the figures are coarse, a sound craft's do not change,
+and those of an unsound one change about once a minute at most.
+"""
+
+import asyncio
+import math
+import time
+from collections.abc import Callable
+from statistics import median_low
+
+from wakemap.node.driver import Driver
+from wakemap.replication import Health, Site
+
+_REVIEW_EVERY_S = 5.0
+_NOTABLE_LOSS = 0.2  # Below it, repeats hide the loss.
+_NOTABLE_BEHIND_S = 8  # As long as makes a craft unreachable.
+_NOTABLE_SILENCE_S = 60  # A moving vessel reports at least every 30 s.
+_CHANGE_EVERY_S, _CHANGES_AT_ONCE = 60.0, 6
+
+
+def _doubled(seconds: float, least: int) -> int:
+    """Rounded down to `least` times a power of two, or to 0."""
+    return least << int(math.log2(seconds / least)) if seconds >= least else 0
+
+
+class Monitor:
+    def __init__(self, driver: Driver, api: str) -> None:
+        self._driver, self._site = driver, Site(api)
+        self.receiver_silent_s: Callable[[], float | None] = lambda: None
+        self._shown: Health | None = None
+        self._may_change_at = -math.inf
+        self.loss = 0.0
+        """Of the packets on its typical link, in the worse direction."""
+
+    @property
+    def behind_s(self) -> float:
+        return time.monotonic() - self._driver.craft.level_at
+
+    @property
+    def health(self) -> Health:
+        silent_s = self.receiver_silent_s()
+        return Health(
+            round(10 * self.loss) if self.loss >= _NOTABLE_LOSS else 0,
+            _doubled(self.behind_s, _NOTABLE_BEHIND_S),
+            None if silent_s is None else _doubled(silent_s, _NOTABLE_SILENCE_S),
+        )
+
+    @property
+    def trouble(self) -> str:
+        """Sentences to end a refusal with."""
+        lossy = f". Its links lose {self.loss:.0%} of packets" * (self.loss >= _NOTABLE_LOSS)
+        return lossy + self._driver.why_alone
+
+    async def run(self) -> None:
+        while True:
+            now = time.monotonic()
+            losses = [loss for port in self._driver.ports for loss in port.sessions.losses(now)]
+            self.loss = median_low(losses or [0.0])  # So one bad craft makes no other look bad.
+            if (health := self.health) != self._shown and now >= self._may_change_at:
+                saved_s = (_CHANGES_AT_ONCE - 1) * _CHANGE_EVERY_S
+                self._may_change_at = max(self._may_change_at, now - saved_s) + _CHANGE_EVERY_S
+                self._shown = health
+                with self._driver as core:
+                    core.show_health(self._site, health)
+            await asyncio.sleep(_REVIEW_EVERY_S)
