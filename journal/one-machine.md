@@ -39,3 +39,20 @@ up, and that errs on the unsafe side.
 On real craft, with a second machine 3 s late, or with stale cards and fsyncs of 0.4 s, no feed had two
 keepers on its own machine. In simulation no batch is saved during a minute's wait, and removing any of
 the three rules fails a test.
+
+## Retiring a craft with its keepers
+
+Nobody listens to a retired craft. So when a busy craft and its keepers were retired in one command, nobody
+was left to settle its stream: `totals` stayed null for good. Counting that stream as no longer held back
+ends the wait, but the first run then showed the real loss: two batches counted, and the weight of one. A
+power cut within 15 s would also have lost whole batches, since the other craft had them only in memory.
+
+| Option | Verdict |
+|---|---|
+| Any craft settles such a stream as it stands | No: a holder may have settled it just before, and one version would have two contents |
+| Tell the leaving craft first, and let gossip carry its last summaries | No: the roster outruns them |
+| Retire two at a time | Slow for a quarter of a fleet, and slow for a stolen craft |
+| **The command carries the summaries**, before it signs | Chosen. It also works across a partition |
+
+A leaving craft calls nothing saved for a minute, and returns its settled summaries. Three craft that stay
+put them on disk. A cut-off command thus changes nothing but that minute.

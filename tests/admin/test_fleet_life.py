@@ -96,6 +96,31 @@ def test_add_retire_and_new_keys_on_a_running_fleet(make_fleet, spawn):
     eventually(lambda: added.get("/v1/status")[0] == 401)
 
 
+def test_a_craft_that_retires_with_its_keepers_loses_no_row_to_a_power_cut(make_fleet):
+    fleet = make_fleet(8)
+    leaving, staying = Caller(fleet.running, 0), range(5, 8)
+    fleet.partition([range(5), staying])
+    feed = leaving.feed()
+    while leaving.put(feed, 1, rows(5))[0] != 200:
+        feed = leaving.feed()
+    names = [craft.name for craft in fleet.running.craft[:5]]
+    assert run("retire", fleet.folder, *names).exit_code == 0
+    for craft in range(8):
+        fleet.kill(craft)
+    for craft in staying:
+        fleet.start(craft)
+    for craft in staying:
+        status = Caller(fleet.running, craft).status()
+        assert (status["measurements"], status["holding_back"]) == (5, 0)
+        assert status["totals"]["cells"][0] > 0
+
+
+def test_an_operator_cannot_make_a_craft_leave(fleet):
+    craft = Caller(fleet.running)
+    decree = craft.get("/v1/roster")[1] | {"leaving": [0]}
+    assert call(craft.api, "PUT", "/v1/roster", fleet.running.operator_key, decree)[0] == 403
+
+
 def test_a_retired_craft_is_told_so_by_the_longest_roster(make_fleet):
     fleet, random = make_fleet(4), Random(1)
     with changing(fleet.folder, [fleet.running.craft[1].api]) as authority:

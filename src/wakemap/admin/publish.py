@@ -17,6 +17,7 @@ from wakemap.errors import WakemapError
 
 _AT_ONCE = 256
 _TIMEOUT_S = 4
+_COPIES = 3
 _NOBODY_TOLD = "No craft is known to run. If some do, tell one: wakemap keys %s --api URL"
 
 log = logging.getLogger(__name__)
@@ -30,18 +31,39 @@ def changing(folder: Path, apis: Sequence[str]) -> Iterator[Authority]:
             replies = asyncio.run(_ask_all(authority, apis, "GET", None))
             authority.catch_up(b64decode(reply["roster"]) for reply in replies.values())
             apis = list(replies)
+        before, signed = authority.roster(), authority.signed_roster()
         yield authority
+        if apis and (leaving := authority.roster().retired - before.retired):
+            asyncio.run(_hand_over(authority, apis, signed, sorted(leaving)))
         authority.save()
         if not apis:
             log.warning(_NOBODY_TOLD, folder)
             return
         try:
-            body = msgspec.msgpack.encode({"roster": authority.signed_roster()})
-            asyncio.run(_ask_all(authority, apis, "PUT", body))
+            asyncio.run(_put(authority, apis, roster=authority.signed_roster()))
         except WakemapError as error:
             raise WakemapError(
                 f"the change is recorded in {folder}, but {error}; `wakemap keys` sends it again"
             ) from error
+
+
+async def _hand_over(
+    authority: Authority, apis: Sequence[str], roster: bytes, leaving: list[int]
+) -> None:
+    """Nobody listens to a retired craft, and its keepers may be leaving with it. So what it has
+    saved goes to others first. A craft that is out of reach, or stolen, is retired all the same."""
+    try:
+        replies = await _put(authority, apis, roster=roster, leaving=leaving)
+        staying = [api for api, reply in replies.items() if reply.get("summaries") is None]
+        for reply in replies.values():
+            if staying and (summaries := reply.get("summaries")):
+                await _put(authority, staying[:_COPIES], roster=roster, summaries=summaries)
+    except WakemapError as error:
+        log.warning("Their last batches are left to their keepers: %s", error)
+
+
+async def _put(authority: Authority, apis: Sequence[str], **decree: object) -> dict[str, Any]:
+    return await _ask_all(authority, apis, "PUT", msgspec.msgpack.encode(decree))
 
 
 async def _ask_all(

@@ -24,7 +24,7 @@ from wakemap.replication.saving.placement import Placement
 from wakemap.replication.saving.recovery import Recovery
 from wakemap.replication.saving.saves import Saves
 from wakemap.replication.saving.settling import Settling
-from wakemap.replication.saving.writer import Outcome, Submission
+from wakemap.replication.saving.writer import Outcome, State, Submission
 from wakemap.replication.spread import Spread
 from wakemap.replication.spread.broadcast import Broadcasting
 from wakemap.replication.spread.pace import TICK_S
@@ -53,6 +53,9 @@ from wakemap.replication.state.replica import Replica
 
 _CHORES_APART_S = 0.75 * TICK_S
 """Chores ride on the ticks that spreading needs, which come at least every few tenths."""
+_LEAVING = Outcome(State.PENDING, "this craft is being retired; use another")
+_LEAVING_S = 60.0
+"""The retirement follows within seconds. If that command was cut off, the craft saves again."""
 
 
 @dataclass(frozen=True, slots=True)
@@ -113,7 +116,7 @@ class Craft:
         replica.offer(roster)
         replica.on_change = self._on_change
         replica.restore(checkpoint, ledger.published.values())
-        self._chores_at = io.now
+        self._chores_at = self._leaving_until = io.now
 
     @property
     def retired(self) -> bool:
@@ -147,8 +150,12 @@ class Craft:
         self, feed: FeedId, number: int, rows: object, done: Callable[[Outcome], None]
     ) -> None:
         """`feed` is one that this craft handed out, in any boot. `done` is called once."""
+
+        def tell(outcome: Outcome) -> None:
+            done(_LEAVING if self.io.now < self._leaving_until else outcome)
+
         self._recovery.on_feed(feed, number)
-        self._origin.submit(feed, Submission(feed.serial, number, rows, done, self.io.now))
+        self._origin.submit(feed, Submission(feed.serial, number, rows, tell, self.io.now))
 
     def take_fold(self) -> Fold | None:
         return self._origin.take_fold()
@@ -174,7 +181,8 @@ class Craft:
         self.members.pin(Notice, [*notices])
 
     def hand_over(self) -> list[Whole]:
-        """Settles all that this craft has called saved, and returns it."""
+        """Settles and returns all that it has called saved, and calls nothing more so."""
+        self._leaving_until = self.io.now + _LEAVING_S
         floors = filter(None, self._ledger.floors.values())
         saved = [floor if floor.exact is None else floor.settle() for floor in floors if floor.n]
         for summary in saved:

@@ -38,6 +38,15 @@ class SignedRoster(msgspec.Struct):
     roster: bytes
 
 
+class Decree(SignedRoster):
+    """Only the authority's own key may give more than the roster."""
+
+    leaving: frozenset[int] = frozenset()
+    """Craft that are about to be retired. Each stops saving, and replies with its summaries."""
+    summaries: list[bytes] = []
+    """Those of a craft that is leaving, to keep."""
+
+
 class Positions(msgspec.Struct, kw_only=True):
     """Columns of one length: `lon` and `lat` in WGS 84 degrees, or `x` and `y` in metres east and
     north of the area's south-west corner."""

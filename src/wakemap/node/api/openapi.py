@@ -7,7 +7,7 @@ from typing import Any, NamedTuple
 
 import msgspec
 
-from wakemap.node.api import files, inputs, shapes, vessels
+from wakemap.node.api import files, inputs, rosters, shapes, vessels
 from wakemap.node.api.http import OPERATOR, SENSOR
 
 _REF = "#/components/schemas/{name}"
@@ -159,11 +159,11 @@ CALLS = {
         "Hand the fleet a newer signed roster",
         (OPERATOR,),
         {
-            200: ("The craft holds it durably, and spreads it.", shapes.RosterHeld),
+            200: ("The craft holds it durably, and spreads it.", rosters.RosterHeld),
             **_with_body(shapes.Error),
             409: ("The fleet has a newer roster.", shapes.Error),
         },
-        inputs.SignedRoster,
+        inputs.Decree,
     ),
     "GET /metrics": Call(
         "getMetrics", "Metrics", (OPERATOR,), {200: ("Prometheus.", "text/plain")}

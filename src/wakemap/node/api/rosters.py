@@ -4,12 +4,19 @@ import asyncio
 from base64 import b64encode
 
 from aiohttp import web
+from msgspec import Struct, msgpack
 
 from wakemap.credentials import Bundle
 from wakemap.node.api import inputs
 from wakemap.node.api.http import OPERATOR, Handler, Refusal, bearer, keyed, read_body, reply
 from wakemap.node.driver import Driver
-from wakemap.replication import SignedRoster
+from wakemap.replication import SignedRoster, Whole
+
+
+class RosterHeld(Struct):
+    roster_version: int
+    summaries: list[bytes] | None
+    """Of a craft that is leaving: all that it has called saved."""
 
 
 class Rosters:
@@ -34,18 +41,28 @@ class Rosters:
         return reply(request, {"roster": b64encode(self._held.signed).decode()})
 
     async def put(self, request: web.Request) -> web.Response:
-        signed = (await read_body(request, inputs.SignedRoster)).roster
+        decree = await read_body(request, inputs.Decree)
+        hands_over = decree.leaving or decree.summaries
+        if hands_over and not self._bundle.is_authority_key(bearer(request)):
+            raise Refusal(403, "only `wakemap retire` hands summaries over")
+        summaries, retired = None, self._held.roster.retired
         with self._driver as craft:
             try:
-                craft.offer_roster(signed)
+                craft.offer_roster(decree.roster)
+                for packed in decree.summaries:
+                    craft.replica.offer_whole(msgpack.decode(packed, type=Whole))
             except ValueError as error:
                 raise Refusal(422, str(error)) from None
-        if (held := self._held.roster) != self._bundle.open_roster(signed):
-            raise Refusal(409, "the fleet has a newer roster; `wakemap keys DIR` catches up")
+            if (held := self._held.roster) != self._bundle.open_roster(decree.roster):
+                raise Refusal(409, "the fleet has a newer roster; `wakemap keys DIR` catches up")
+            if craft.me in decree.leaving:
+                summaries = list(map(msgpack.encode, craft.hand_over()))
+        if decree.summaries or held.retired != retired:  # Their other copies are about to go.
+            await self._driver.write_checkpoint()
         durable = asyncio.Event()
         craft.io.when_durable(durable.set)
         await durable.wait()
-        return reply(request, {"roster_version": held.version})
+        return reply(request, RosterHeld(held.version, summaries))
 
     async def ca(self, request: web.Request) -> web.Response:
         return web.Response(text=self._held.roster.ca or "")
