@@ -27,3 +27,13 @@ def test_the_example_alerts_use_metrics_that_exist(fleet):
     assert metrics["wakemap_release_info"].labels == {"version": version("wakemap")}
     rules = (Path(__file__).parents[2] / "deploy/alerts.yml").read_text()
     assert set(re.findall(r"wakemap_\w+", rules)) <= metrics.keys()
+
+
+def test_a_vessel_that_another_craft_counts_ends_a_sensors_silence(fleet):
+    craft, heard = Caller(fleet.running, 4), {"listener": "ais", "backlog": 0, "held": []}
+    before = scrape(craft)["wakemap_sensor_silent_seconds"].value
+    assert craft.write("POST", "/v1/vessels", heard)[0] == 200  # Lines, but no vessel.
+    assert scrape(craft)["wakemap_sensor_silent_seconds"].value > before
+    began = time.monotonic()
+    assert craft.write("POST", "/v1/vessels", heard | {"held": [[7, 0]]})[0] == 200
+    assert scrape(craft)["wakemap_sensor_silent_seconds"].value < time.monotonic() - began

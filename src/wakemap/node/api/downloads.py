@@ -18,9 +18,18 @@ _GAUSSIANS_AT_ONCE = 20_000
 """Solving more points together is faster, but takes memory."""
 _MOST_UNSENT_BYTES = 48 << 20
 """Ten answers for 10,000 points of twelve candidates each."""
-_LONGEST_REPLY_S = 600.0
+_LONGEST_PAUSE_S = 600.0
 
-Parts = deque[answers.Rounded]
+
+class Parts(deque[answers.Rounded]):
+    limit: asyncio.Timeout
+
+    def popleft(self) -> answers.Rounded:
+        """A caller that still takes parts is slow, and not gone."""
+        self.limit.reschedule(asyncio.get_running_loop().time() + _LONGEST_PAUSE_S)
+        return super().popleft()
+
+
 Solved = tuple[dict[str, Any], Parts]
 
 
@@ -58,7 +67,7 @@ class Downloads:
                 return fused[0].fields
 
         try:
-            async with asyncio.timeout(_LONGEST_REPLY_S):
+            async with asyncio.timeout(_LONGEST_PAUSE_S) as parts.limit:
                 few = len(x) <= _FEW_POINTS
                 fields = await (self._views.with_map(solve_some) if few else solve_many())
                 self._unsent[id(parts)] = parts
