@@ -1,13 +1,15 @@
 """Read tokens and feed ids."""
 
+from itertools import pairwise
 from random import Random
 
 import pytest
 from msgspec import msgpack
 
-from wakemap.node.api.tokens import Tokens
+from wakemap.kernels import rice
+from wakemap.node.api.tokens import Tokens, _short
 from wakemap.replication import FeedId, Term, owner
-from wakemap.replication.state.registers import new_stream
+from wakemap.replication.state.streams import LAST_KEY, joined, new_stream, round_of
 
 YEAR_OF_BATCHES = 365 * 86_400
 OLD_TOKEN = "AYZjAEAGAGDEA1mH07n7NzvULg"  # Made by release 0.2.0.
@@ -21,28 +23,45 @@ def write(version):
     return Tokens(b"secret").token(version)
 
 
-def test_a_token_of_300_craft_with_three_streams_and_ten_years_each_fits_8_kb():
+def write_as_0_3_0(version):
+    tokens, streams = Tokens(b"secret"), sorted(version, key=lambda s: (_short(s), s))
+    gaps = [b - a for a, b in pairwise((0, *map(_short, streams)))]
+    packed = rice.pack(gaps, [version[stream] for stream in streams])
+    return tokens._seal(b"short", tokens._check(b"names", msgpack.encode(streams)) + packed)
+
+
+def test_a_token_of_300_craft_with_two_streams_and_ten_years_each_fits_8_kb():
     random = Random(0)
-    streams = [new_stream(craft, random) for craft in range(300) for _ in range(3)]
+    last = [joined(craft, random.randrange(3000), 0) for craft in range(300) for _ in range(2)]
+    streams = [new_stream(owner(stream), stream, random) for stream in last]
     version = {stream: random.randrange(10 * YEAR_OF_BATCHES * 2 // 3) for stream in streams}
     token = write(version)
     assert len(token) < 7200
-    assert read(token, streams) == version
+    assert read(token, []) == version
 
 
-def test_a_stream_that_the_reader_lacks_is_lacking_and_names_its_craft():
-    known, other = (new_stream(craft, Random(craft)) for craft in (3, 7))
-    lacking = read(write({known: 1, other: 0}), [known]).keys() - {known}
-    assert [*map(owner, lacking)] == [7]
+def test_a_token_holds_streams_of_any_round_or_none():
+    version = {joined(3, 0, (1 << 40) - 1): 5, joined(3, 1, 0): 6, LAST_KEY: 7}
+    assert read(write(version), []) == version
+    assert read(write({}), []) == {}
+    assert read(write({LAST_KEY: 7}), []) == {LAST_KEY: 7}
+
+
+def test_a_short_name_that_the_reader_lacks_stands_for_a_stream_of_round_0():
+    """So it is lacking until that round of its craft is finished, and the others still count."""
+    known, other = joined(3, 0, 123 << 20), joined(7, 0, 456 << 20)
+    version = read(write_as_0_3_0({known: 9, other: 1}), [known])
+    assert version.pop(known) == 9
+    assert [(owner(stream), round_of(stream)) for stream in version] == [(7, 0)]
 
 
 @pytest.mark.parametrize("covered", [(0,), (1,), (0, 1), (0, 2)])
 def test_streams_with_one_short_name_are_told_apart(covered):
-    alike, other = [(high << 16 | 5) << 16 | 3 for high in (1, 2, 3)], new_stream(4, Random(0))
+    alike, other = [joined(3, 0, high << 16 | 5) for high in (1, 2, 3)], joined(4, 0, 1 << 30)
     version = {alike[i]: 10 + i for i in covered} | {other: 1}
-    assert read(write(version), [*alike, other]) == version
+    assert read(write_as_0_3_0(version), [*alike, other]) == version
     without = [*alike[: covered[0]], *alike[covered[0] + 1 :], other]
-    assert read(write(version), without).keys() - without
+    assert read(write_as_0_3_0(version), without).keys() - without
 
 
 def test_tokens_and_feeds_of_older_releases_are_read():

@@ -16,7 +16,7 @@ from wakemap.credentials import key_hash
 from wakemap.node.api import server, views
 from wakemap.node.api.tokens import Tokens
 from wakemap.node.api.watch import Watch
-from wakemap.replication import stream_name
+from wakemap.replication import Absorbed, stream_name
 from wakemap.roster import Roster
 
 A, B = 5 << 16 | 1, 9 << 16 | 1002
@@ -26,14 +26,16 @@ class Replica:
     def __init__(self):
         self.summaries = {}
         roster = Roster(1, (), operator_key_hashes=(key_hash("key"),))
-        self.craft = SimpleNamespace(summaries=self.summaries, roster=roster, ready=True)
+        self.craft = SimpleNamespace(
+            summaries=self.summaries, roster=roster, ready=True, absorbed={}
+        )
         self.craft.has_holder = lambda stream: True
         self.views = views.Views(self.craft, Tokens(b"secret"))
 
     def publish(self, counts, epoch=1):
         for stream, n in counts.items():
             self.summaries[stream] = SimpleNamespace(
-                epoch=epoch, n=n, mark=2 * n, body=b"", settled=False
+                key=stream, n=n, mark=2 * n, body=b"", settled=False, absorbed=Absorbed()
             )
         self.views.on_advanced(set(counts))
 

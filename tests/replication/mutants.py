@@ -13,12 +13,14 @@ from typing import NamedTuple
 
 from replication import test_admission as admission
 from replication import test_claims as claims
+from replication import test_finishing as finishing
 from replication import test_reads as reads
 from replication import test_saves as saves
 from replication import test_terms as terms
 
 from wakemap.replication.members.members import Members
 from wakemap.replication.saving.claims import Claims
+from wakemap.replication.saving.finishing import Finishing
 from wakemap.replication.saving.keeper import Keeper
 from wakemap.replication.saving.ledger import Ledger
 from wakemap.replication.saving.origin import Origin
@@ -112,8 +114,8 @@ MUTANTS = {
     ),
     "a boot claims a stream before it writes": Mutant(
         Origin._find_writer,
-        "self._claims.begin(summary.key)",
-        "return self._writers.setdefault(summary.key, self._new_writer(summary))",
+        "self._claims.begin(greatest)",
+        "return self._open(old)",
         claims.test_a_restored_disk_does_not_reuse_numbers,
     ),
     "a claim needs every keeper": Mutant(
@@ -172,7 +174,7 @@ MUTANTS = {
     ),
     "two copies share streams before they make many": Mutant(
         Origin._find_writer,
-        "bool(contested)",
+        "contested and made_lately > 0",
         "False",
         claims.test_a_sensor_that_talks_to_two_copies_does_not_make_streams_without_end,
     ),
@@ -280,8 +282,8 @@ MUTANTS = {
     ),
     "keepers resign when their craft is off": Mutant(
         Keeper._is_left,
-        "self._members.silent_s(craft) > RESIGN_AFTER_S",
-        "False",
+        "self._members.silent_s(owner(stream))",
+        "0",
         terms.test_a_craft_that_was_off_goes_on_with_its_stream_although_its_keepers_are_off,
     ),
     "a keeper resigns from what it has lost": Mutant(
@@ -302,15 +304,9 @@ MUTANTS = {
         "pass",
         terms.test_a_craft_that_long_had_one_neighbour_goes_on_with_its_stream,
     ),
-    "keepers resign from a spare stream": Mutant(
-        Keeper._is_left,
-        "entry.key != stream",
-        "False",
-        terms.test_a_spare_stream_is_ready_for_a_power_cut,
-    ),
     "a resignation acknowledges what it held": Mutant(
         Saves.on_resignation,
-        "resignation.has[:2] == save.summary.version",
+        "resignation.has[:2] == save.summary.version != EMPTY",
         "False",
         terms.test_keepers_out_of_each_others_reach_finish_a_tail,
     ),
@@ -409,6 +405,66 @@ MUTANTS = {
         "if published and",
         "if published and not as_keeper and",
         terms.test_a_keeper_settles_for_an_origin_that_is_gone,
+    ),
+    "only its heir absorbs a stream": Mutant(
+        Finishing.absorb,
+        "closed.heir in (summary.key, *dict(summary.absorbed.listed))",
+        "closed.heir",
+        finishing.test_two_copies_do_not_both_absorb_a_stream,
+    ),
+    "a stream is closed before it is absorbed": Mutant(
+        Finishing.absorb,
+        "closed.heir in (summary.key, *dict(summary.absorbed.listed))",
+        "closed.key < summary.key",
+        finishing.test_a_stream_that_another_copy_still_writes_is_not_absorbed,
+    ),
+    "an heir's heir absorbs what that left": Mutant(
+        Finishing.absorb,
+        ", *dict(summary.absorbed.listed)",
+        ",",
+        finishing.test_a_stream_whose_heir_never_absorbed_it_goes_to_the_next,
+    ),
+    "an heir takes the feeds over": Mutant(
+        Summary.absorbing,
+        "feeds=feeds, ",
+        "",
+        finishing.test_feeds_of_a_finished_stream_are_still_answered_truly,
+    ),
+    "a round is finished only by every card": Mutant(
+        Finishing._before,
+        "min(",
+        "max(",
+        finishing.test_a_round_is_not_finished_without_a_stream_that_only_an_island_knows,
+    ),
+    "only a craft's last open stream finishes rounds": Mutant(
+        Finishing.absorb,
+        " and own.keys() - fines.keys() == {summary.key}",
+        "",
+        finishing.test_a_round_is_not_finished_while_a_stream_of_it_is_open,
+    ),
+    "a card's fence is on disk": Mutant(
+        Ledger.raise_fences,
+        "msgpack.encode(self.fences)",
+        "msgpack.encode({})",
+        finishing.test_no_stream_appears_in_a_round_that_is_finished,
+    ),
+    "what is forgotten is on disk": Mutant(
+        Ledger.forget,
+        "msgpack.encode(self.absorbed[craft])",
+        "msgpack.encode(Absorbed())",
+        finishing.test_craft_that_forgot_a_stream_let_no_old_copy_write_to_it,
+    ),
+    "a new stream needs two keepers": Mutant(
+        Saves._finish,
+        " or summary.version == EMPTY",
+        "",
+        finishing.test_a_new_stream_takes_no_batch_before_two_keepers_hold_it,
+    ),
+    "a writer reads its keepers' cards": Mutant(
+        Origin._resigned,
+        "note.stream == tip.key",
+        "False",
+        finishing.test_no_batch_is_folded_for_keepers_that_have_resigned,
     ),
     "a claim fetches the fine body": Mutant(
         Claims._has,

@@ -12,7 +12,8 @@ from wakemap.lab.dst.flights import sectors
 from wakemap.lab.dst.world import Weather
 from wakemap.replication import wire
 from wakemap.replication.spread import airtime, frames
-from wakemap.replication.state.registers import FIRST_STREAM_KEY, Summary
+from wakemap.replication.state.registers import Summary
+from wakemap.replication.state.streams import FIRST_STREAM_KEY
 
 
 def chain(size, reach=3):

@@ -15,9 +15,9 @@ def saved_on_two_keepers_only(s):
     s.origin.crash()
 
 
-def promised_but_not_saved(s, host):
+def promised_but_not_saved(s, host, *lost):
     """All keepers have promised `host` an epoch. Its save under that epoch is still being lost."""
-    s.lose([wire.Keep])
+    s.lose([wire.Keep], *lost)
     s.boot(host)
     host.step(lambda craft: craft.open_feed(lambda _: None))
     s.wait(0.9)
@@ -52,10 +52,10 @@ def test_a_restored_disk_does_not_reuse_numbers():
 def test_a_promise_shuts_out_the_old_copy_even_after_the_keepers_restart():
     s = Script()
     copy = s.clone(s.origin, s.backup(s.origin))
-    promised_but_not_saved(s, copy)
+    promised_but_not_saved(s, copy, [GOSSIP, None, [s.origin]])
     for keeper in s.keepers:
         s.restart(keeper)
-    s.lose([wire.Keep, [copy]], [Resignation])
+    s.lose([wire.Keep, [copy]], [Resignation], [GOSSIP, None, [s.origin]])
     s.wait(2.5)
     s.send(s.feed, 2)
     s.wait(0.5)

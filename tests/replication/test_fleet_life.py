@@ -13,7 +13,8 @@ from wakemap.lab.dst.world import Weather
 from wakemap.replication import wire
 from wakemap.replication.effects import Effects
 from wakemap.replication.members.peers import Peers
-from wakemap.replication.state.registers import FIRST_STREAM_KEY, Bid, Summary
+from wakemap.replication.state.registers import Bid, Summary
+from wakemap.replication.state.streams import FIRST_STREAM_KEY
 
 
 def busy_fleet(size, seed=0):

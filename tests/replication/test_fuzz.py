@@ -20,8 +20,6 @@ from wakemap.lab.dst.toy import CODEC
 from wakemap.replication import wire
 from wakemap.replication.spread.vectors import Vector
 from wakemap.replication.state.registers import (
-    COUNTS,
-    FIRST_STREAM_KEY,
     ROSTER_KEY,
     Answer,
     Asking,
@@ -34,6 +32,7 @@ from wakemap.replication.state.registers import (
     Summary,
     Whole,
 )
+from wakemap.replication.state.streams import COUNTS, FIRST_STREAM_KEY
 
 LAST_EPOCH = (1 << 62) - 1
 EDGES = [-1, 0, 1, 2, 3, 64, 65535, ROSTER_KEY, FIRST_STREAM_KEY, (1 << 17) - 1, (1 << 32) - 1]

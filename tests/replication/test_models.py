@@ -15,14 +15,23 @@ MODELS = Path(__file__).parent / "models"
 USUAL = "terms TERMS=3 SHAPES=441 BAD=1 BAD_ORIGIN"
 NARROW = "terms TERMS=3 SHAPES=442 BAD=1 BAD_ORIGIN"
 LONG = "terms TERMS=4 SHAPES=4424 BAD=4 BAD_ORIGIN"
-SOUND = ["reads", USUAL, NARROW, "terms TERMS=3 SHAPES=171 BAD=3"]
+ROUNDS = "rounds ROUNDS=123"
+SOUND = [
+    "reads",
+    ROUNDS,
+    "rounds ROUNDS=122",
+    "rounds ROUNDS=112",
+    USUAL,
+    NARROW,
+    "terms TERMS=3 SHAPES=171 BAD=3",
+]
 if os.environ.get("ALL_SHAPES") == "true":
     SOUND += [LONG, "terms TERMS=3 SHAPES=777 BAD=3"]
     SOUND += [f"terms TERMS=3 SHAPES=777 BAD={bad} BAD_ORIGIN" for bad in (1, 4, 8)]
 ELSEWHERE = {"NO_OVERLAP_OF_TWO": NARROW, "NO_PUBLISHED_BEFORE_FORGETTING": LONG}
 REMOVALS = [
     f"{ELSEWHERE.get(rule, run)} {rule}"
-    for run in ("reads", USUAL)
+    for run in ("reads", ROUNDS, USUAL)
     for rule in sorted({*re.findall(r"NO_\w+", (MODELS / f"{run.split()[0]}.pml").read_text())})
 ]
 

@@ -14,16 +14,9 @@ from wakemap.replication import wire
 from wakemap.replication.effects import Effects
 from wakemap.replication.spread import runs
 from wakemap.replication.spread.vectors import Vector
-from wakemap.replication.state.registers import (
-    FIRST_STREAM_KEY,
-    USUAL_STEP,
-    Card,
-    Codec,
-    Presence,
-    Summary,
-    Term,
-)
+from wakemap.replication.state.registers import USUAL_STEP, Card, Codec, Presence, Summary, Term
 from wakemap.replication.state.replica import LOGGED_STEPS, Replica
+from wakemap.replication.state.streams import FIRST_STREAM_KEY
 
 FIRST = Summary(FIRST_STREAM_KEY + 9, 1, 0, (1, 2, 3), (1, 2, 3), 1)
 

@@ -126,23 +126,6 @@ def test_a_feed_outlasts_keepers_that_resigned_during_a_pause():
     s.end(batches=3)
 
 
-def test_a_spare_stream_is_ready_for_a_power_cut():
-    s = Script(16)
-    stop(s.origin, s.keepers[0])
-    s.boot(s.origin)
-    assert s.put(s.feed, 2) == "pending"
-    feed = s.open(s.origin)
-    s.boot(s.keepers[0])
-    for number in range(1, 25):
-        assert s.put(feed, number) == "saved"
-        s.wait(1)
-    streams = s.origin.craft.replica.summaries.values()
-    stop(s.origin, *(s.hosts[summary.keepers[0]] for summary in streams))
-    s.boot(s.origin)
-    save_on_a_new_feed(s)
-    assert len(s.checker.streams) == 2
-
-
 def test_a_stream_that_began_on_an_island_gets_the_fleet_as_voters():
     s = Script(16)
     s.partition([s.origin, *s.others[:3]])

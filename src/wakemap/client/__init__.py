@@ -5,6 +5,7 @@ from wakemap.client._http import Attempt, ClientError, Endpoint, Unavailable, se
 from wakemap.client._operator import AsyncOperator
 from wakemap.client._sensor import AsyncSensor, Receipt
 from wakemap.client._target import Role, Target
+from wakemap.client._versions import is_finished, reflects
 from wakemap.velocities import Velocities
 
 __all__ = [
@@ -22,5 +23,7 @@ __all__ = [
     "Target",
     "Unavailable",
     "Velocities",
+    "is_finished",
+    "reflects",
     "session",
 ]

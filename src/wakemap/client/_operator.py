@@ -11,6 +11,7 @@ import aiohttp
 import msgspec
 
 from wakemap.client._http import Attempt, ClientError, Endpoint, Unavailable, encode, pauses_s
+from wakemap.client._versions import is_finished, reflects
 
 MAX_POINTS = 10_000
 _TOKENS_PER_READ = 32
@@ -114,10 +115,13 @@ class AsyncOperator:
                 if self._on_attempt:
                     self._on_attempt(attempt)
                 if attempt.status == 200:
-                    version = attempt.reply.get("version", {})
-                    if all(version.get(stream, 0) >= n for stream, n in announced.items()):
-                        self.token = attempt.reply.get("token", self.token)
-                        return attempt.reply
+                    reply = attempt.reply
+                    if all(reflects(reply, stream, n) for stream, n in announced.items()):
+                        self.token = reply.get("token", self.token)
+                        for stream in announced:
+                            if is_finished(reply, stream):  # The token covers it from now on.
+                                del self._announced[stream]
+                        return reply
                 elif attempt.denied or (400 <= attempt.status < 500 and attempt.status != 429):
                     raise ClientError(attempt.error, attempt.status, attempt.reply)
                 elif failure is None or attempt.status or not failure.status:

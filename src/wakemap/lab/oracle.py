@@ -12,7 +12,7 @@ import aiohttp
 import msgspec
 import numpy as np
 
-from wakemap.client import AsyncOperator, ClientError, Target, session
+from wakemap.client import AsyncOperator, ClientError, Target, reflects, session
 from wakemap.fleet import Running, RunningCraft
 from wakemap.lab.sim import Outcome
 from wakemap.lab.sums import Expected
@@ -28,6 +28,7 @@ AGREED_FOR_S = 33.0
 ORDER_TAKES_S = 180.0
 _PROBE_POINTS = 200
 _READS_AT_ONCE = 32
+_COUNTS = "version", "finished", "batches", "measurements"
 _MAX_PROBLEMS = 10
 
 
@@ -92,11 +93,11 @@ class Oracle:
     def miscounts(self, status: Reply) -> list[str]:
         """What is wrong with one craft's final status. A batch in doubt may count, or not."""
         problems = [f"two batches were saved as {place}" for place in self._shared_places]
-        version = status["version"]
+        version, finished = status["version"], status.get("finished", {}).values()
         newest = self._newest.copy()  # Another thread may be recording.
-        if behind := [stream for stream, n in newest.items() if version.get(stream, 0) < n]:
+        if behind := [stream for stream, n in newest.items() if not reflects(status, stream, n)]:
             problems.append(f"lacks saved batches of {len(behind)} streams, such as {behind[0]}")
-        if sum(version.values()) != status["batches"]:
+        if sum(version.values()) + sum(its["batches"] for its in finished) != status["batches"]:
             problems.append(f"counts {status['batches']} batches, unlike its version vector")
         doubtful, extra = sorted(self._doubtful_rows), status["batches"] - self.batches
         extra_rows = status["measurements"] - self.measurements
@@ -171,7 +172,7 @@ class Oracle:
             if "error" in status:
                 continue
             first, same = by_digest.setdefault(status["digest"], (name, status))
-            if any(status[key] != same[key] for key in ("version", "batches", "measurements")):
+            if any(status.get(key) != same.get(key) for key in _COUNTS):
                 problems.append(f"{name} has the digest of {first}, but other counts")
         if len(by_digest) > 1:
             problems.append(f"{len(statuses)} craft have {len(by_digest)} different digests")

@@ -13,7 +13,6 @@ from random import Random
 from threading import Event, Thread
 
 from wakemap import model
-from wakemap.batch import Batch
 from wakemap.credentials import Bundle
 from wakemap.node.clock import Clock
 from wakemap.node.links.direct import Direct
@@ -52,7 +51,7 @@ class Driver:
         self._core = Craft(settings, self._io, self._codec, store.records, store.read_checkpoint())
         self.craft = self._core.face
         self.write = self._io.write
-        self.fold: Callable[[Batch, int, bytes, bytes], Folded | None] = lambda *_: None
+        self.fold: Callable[..., Folded | None] = lambda *_: None
         if radio:
             radio.on_roster = self._core.offer_roster
         self._commits: SimpleQueue[dict[str, bytes] | None] = SimpleQueue()
@@ -81,7 +80,7 @@ class Driver:
 
     def __exit__(self, *_: object) -> None:
         while fold := self._core.take_fold():
-            fold.done(self.fold(fold.rows, fold.stream, fold.body, fold.fine))
+            fold.done(self.fold(fold.rows, fold.stream, fold.body, fold.fine, fold.absorbed))
         self._send()
         if (records := self._io.take_commit()) is not None:
             self._commits.put(records)

@@ -23,15 +23,22 @@ from wakemap.replication.state.registers import (
     Site,
     Term,
     Whole,
+)
+from wakemap.replication.state.streams import (
+    Absorbed,
+    craft_name,
+    joined,
     owner,
+    round_of,
+    split,
     stream_name,
     stream_named,
 )
 from wakemap.replication.wire import VERSION
 
 __all__ = [
-    "OVERLOADED", "ROSTER_KEY", "TICK_S", "VERSION", "Codec", "Craft", "Discards", "Effects",
-    "Face", "FeedId", "Fold", "Folded", "Health", "Notice", "Outcome", "Register", "Settings",
-    "SignedRoster", "Site", "State", "Term", "Whole", "owner", "provisioned", "stream_name",
-    "stream_named", "upgrade",
+    "OVERLOADED", "ROSTER_KEY", "TICK_S", "VERSION", "Absorbed", "Codec", "Craft", "Discards",
+    "Effects", "Face", "FeedId", "Fold", "Folded", "Health", "Notice", "Outcome", "Register",
+    "Settings", "SignedRoster", "Site", "State", "Term", "Whole", "craft_name", "joined", "owner",
+    "provisioned", "round_of", "split", "stream_name", "stream_named", "upgrade",
 ]  # fmt: skip

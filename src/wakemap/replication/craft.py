@@ -17,6 +17,7 @@ from wakemap.replication.members.peers import Peers
 from wakemap.replication.members.post import Post
 from wakemap.replication.part import Shared
 from wakemap.replication.saving.claims import Claims
+from wakemap.replication.saving.finishing import Finishing
 from wakemap.replication.saving.keeper import Keeper
 from wakemap.replication.saving.ledger import Ledger
 from wakemap.replication.saving.origin import FeedId, Origin
@@ -47,9 +48,9 @@ from wakemap.replication.state.registers import (
     Summary,
     Term,
     Whole,
-    owner,
 )
 from wakemap.replication.state.replica import Replica
+from wakemap.replication.state.streams import owner
 
 _CHORES_APART_S = 0.75 * TICK_S
 """Chores ride on the ticks that spreading needs, which come at least every few tenths."""
@@ -102,7 +103,8 @@ class Craft:
         self._keeper = Keeper(shared, saves, claims)
         post.answer, post.on_reply = self._keeper.answer, self._on_reply
         self._settling = Settling(shared)
-        self._origin = origin = Origin(shared, placement, saves, claims)
+        self._finishing = Finishing(shared)
+        self._origin = origin = Origin(shared, placement, saves, claims, self._finishing)
         presence = Presence(settings.address if settings.direct else "", settings.machine)
         self._recovery = Recovery(shared, presence, overlay, origin)
         self.face = Face(shared, overlay, self._recovery)
@@ -114,8 +116,8 @@ class Craft:
             self._radio = Broadcasting(shared, on_exchanged, self._on_letter, self._able)
             self._spreads.append(self._radio)
         replica.offer(roster)
-        replica.on_change = self._on_change
-        replica.restore(checkpoint, ledger.published.values())
+        replica.on_change, replica.on_absorbed = self._on_change, self._on_absorbed
+        replica.restore(checkpoint, list(ledger.published.values()))
         self._chores_at = self._leaving_until = io.now
 
     @property
@@ -167,8 +169,12 @@ class Craft:
 
     def lacks(self, token: Mapping[int, int]) -> dict[int, int]:
         """The entries of a reader's version vector that this craft is behind."""
-        summaries = self.replica.summaries
-        lacking = {s: n for s, n in token.items() if s not in summaries or summaries[s].n < n}
+        summaries, absorbed = self.replica.summaries, self.replica.absorbed.cover
+        lacking = {
+            s: n
+            for s, n in token.items()
+            if (summaries[s].n < n if s in summaries else not absorbed(s))
+        }
         for stream, n in lacking.items():
             if owner(stream) == self.me:
                 self._recovery.on_token(stream, n)
@@ -218,6 +224,7 @@ class Craft:
             self._recovery.tick()
             self._settling.tick()
             self._claims.tick()
+            self._finishing.tick()
             self.members.tick()
         self._saves.tick()
         self._origin.tick()
@@ -309,6 +316,11 @@ class Craft:
             self._origin.on_won(best, term)
         else:
             self._keeper.inherit(best.in_term(term, same_writer=False))
+
+    def _on_absorbed(self, craft: int) -> None:
+        self._ledger.forget(craft, self.replica.absorbed[craft])
+        for part in (self._origin, self._keeper, self._claims, self._saves):
+            part.forget()
 
     def _on_change(self, register: Register) -> None:
         if isinstance(register, SignedRoster):

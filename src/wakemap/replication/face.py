@@ -7,7 +7,8 @@ from wakemap.replication.members.overlay import Overlay
 from wakemap.replication.part import Part, Shared
 from wakemap.replication.saving.recovery import Recovery
 from wakemap.replication.saving.saves import QUORUM
-from wakemap.replication.state.registers import ROSTER_KEY, Card, SignedRoster, Summary, owner
+from wakemap.replication.state.registers import ROSTER_KEY, Card, SignedRoster, Summary
+from wakemap.replication.state.streams import Absorbed, owner
 from wakemap.roster import Roster
 
 
@@ -19,6 +20,8 @@ class Face(Part):
         self.level_at = shared.io.now
         """It holds all that some neighbour had then."""
         self.summaries: Mapping[int, Summary] = shared.replica.summaries
+        self.absorbed: Mapping[int, Absorbed] = shared.replica.absorbed
+        """By craft."""
         self.cards: Mapping[int, Card] = shared.members.cards
         self.waiting_for: Callable[[], list[str]] = recovery.waiting_for
         self.silent: Callable[[], list[int]] = shared.members.silent
@@ -93,5 +96,6 @@ class Face(Part):
         return at if self._members.is_fresh(entry.craft, at) else None
 
     def streams(self) -> set[int]:
-        """All that it knows of, published or not."""
-        return {*self.summaries, *self._ledger.own}
+        """All that it knows of, published or not, but for the finished ones."""
+        listed = (stream for absorbed in self.absorbed.values() for stream, _ in absorbed.listed)
+        return {*self.summaries, *self._ledger.own, *listed}

@@ -9,18 +9,10 @@ from typing import Annotated
 
 from msgspec import Meta, Struct, msgpack
 
-from wakemap.replication.state.registers import (
-    Advance,
-    Count,
-    Epoch,
-    Question,
-    Reply,
-    Serial,
-    Stream,
-    Whole,
-)
+from wakemap.replication.state.registers import Advance, Epoch, Question, Reply, Serial, Whole
+from wakemap.replication.state.streams import Count, Stream
 
-VERSION = 2
+VERSION = 3
 ON_AIR = "air "
 """What begins the address of a craft that was heard on a radio of short range."""
 MAX_REGISTERS = 1 << 17

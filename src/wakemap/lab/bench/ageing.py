@@ -32,7 +32,8 @@ from wakemap.node.storage.store import Store
 from wakemap.replication import Codec, Effects, Term, owner, provisioned
 from wakemap.replication.saving.ledger import Ledger
 from wakemap.replication.saving.placement import KEEPERS, VOTERS
-from wakemap.replication.state.registers import Summary, new_stream
+from wakemap.replication.state.registers import Summary
+from wakemap.replication.state.streams import new_stream
 
 START_T = 1_767_600_000.0
 """When an old fleet began. Its traffic goes on from `START_T` plus its age."""
@@ -105,7 +106,7 @@ def streams(aged: dict[int, Aged], places: Floats, random: Random) -> dict[int, 
     for craft, row in enumerate(np.argsort(cdist(places, places)).tolist()):
         if its := aged.get(craft):
             keepers, voters = (tuple(sorted(row[1 : 1 + size])) for size in (KEEPERS, VOTERS))
-            summary = Summary.empty(new_stream(craft, random), Term(0, keepers, voters))
+            summary = Summary.empty(new_stream(craft, 0, random), Term(0, keepers, voters))
             summaries[craft] = replace(summary.advanced(1, its.coarse, its.fine), n=its.batches)
     return summaries
 

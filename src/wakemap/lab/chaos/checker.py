@@ -128,6 +128,9 @@ def _never_backwards(history: History) -> Breaches:
             before, previous[session] = previous.get(session, answer), answer
             if lack := history.shortfall(answer.vector, before.vector):
                 yield f"{answer} has {lack} as {before} had"
+            for craft, its in before.read.finished.items():
+                if answer.read.finished.get(craft, {"before": 0})["before"] < its["before"]:
+                    yield f"{answer} has finished fewer rounds of {craft} than {before} had"
         if answer.read.save and (
             lack := history.shortfall(answer.vector, history.vector(answer.read.save))
         ):

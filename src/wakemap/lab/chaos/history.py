@@ -1,13 +1,19 @@
-"""A record in memory, with version vectors as arrays."""
+"""A record in memory, with version vectors as arrays.
+
+A finished stream gets the greatest count that the record ever names for it. What is then left of
+its craft's finished batches goes into one more entry, which is below 0 if some were lost.
+"""
 
 from collections import defaultdict
 from collections.abc import Iterable, Iterator
 from dataclasses import dataclass, field
-from functools import cached_property
+from functools import cache, cached_property
+from itertools import chain
 
 import numpy as np
 from numpy.typing import NDArray
 
+from wakemap.client import is_finished
 from wakemap.errors import WakemapError
 from wakemap.lab.chaos import record
 from wakemap.lab.chaos.record import Event, Figure, Mark, Offer, Read, Start, Sums, Write
@@ -65,6 +71,8 @@ class History:
         )
         """By batch, then by path."""
         self.answers: list[Answer] = []
+        self._named = dict(start.version)
+        """The greatest count of each stream in a save's reply or an event."""
         self.events: list[Event] = []
         self.marks: list[Mark] = []
         self.figures: list[Figure] = []
@@ -72,8 +80,7 @@ class History:
         for line in lines:
             self._add(line)
         self.answers.sort(key=lambda answer: answer.read.started_s)
-        for answer in self.answers:
-            answer.vector = self._widen(answer.vector)
+        self._unfinish()
         if unoffered := self.calls.keys() - self.offers.keys():
             raise WakemapError(f"the record does not give the size of batch {min(unoffered)}")
 
@@ -84,12 +91,12 @@ class History:
             case Write():
                 self.calls[line.batch][line.call].attempts.append(line)
                 if line.state == "saved":
-                    self._columns([line.stream])
+                    self._name({line.stream: line.n})
             case Read(status=200):
                 self.answers.append(Answer(line, self.vector(line.version)))
                 line.version = {}
             case Event():
-                self._columns(line.version)
+                self._name(line.version)
                 self.events.append(line)
             case Mark():
                 self.marks.append(line)
@@ -100,6 +107,32 @@ class History:
 
     def _columns(self, streams: Iterable[str]) -> list[int]:
         return [self.streams.setdefault(stream, len(self.streams)) for stream in streams]
+
+    def _name(self, version: record.Version) -> None:
+        self._named |= {s: n for s, n in version.items() if n > self._named.get(s, 0)}
+        self._columns(version)
+
+    def _unfinish(self) -> None:
+        start = self.start
+        start.version |= {f"{c}-finished": its["batches"] for c, its in start.finished.items()}
+        streams = list(self.streams)
+        crafts = chain(start.finished, *(answer.read.finished for answer in self.answers))
+        self._columns(f"{craft}-finished" for craft in crafts)
+        last = self.vector(self._named)
+        for answer in self.answers:
+            answer.vector = self._widen(answer.vector)
+            np.maximum(last, answer.vector, out=last)
+
+        @cache
+        def columns(craft: str, before: int) -> list[int]:
+            finished = {"finished": {craft: {"before": before}}}
+            return [self.streams[stream] for stream in streams if is_finished(finished, stream)]
+
+        for answer in self.answers:
+            for craft, its in answer.read.finished.items():
+                at = columns(craft, its["before"])
+                answer.vector[at] += last[at]  # It shows if they are still in its version too.
+                answer.vector[self.streams[f"{craft}-finished"]] = its["batches"] - last[at].sum()
 
     def _widen(self, vector: Vector) -> Vector:
         return np.concatenate([vector, np.zeros(len(self.streams) - len(vector), np.int32)])

@@ -13,6 +13,7 @@ from wakemap.errors import WakemapError
 
 FORMAT = 2
 Version = dict[str, int]
+Finished = dict[str, dict[str, int]]
 MarkKind = Literal[
     "fault",  # Says what was done, and demands nothing.
     "cut",  # These craft can still reach two others, so they must save.
@@ -44,6 +45,7 @@ class Start(_Line):
     version: Version
     measurements: int
     totals: dict[str, Any] | None = None
+    finished: Finished = {}
 
 
 class Sums(_Line):
@@ -90,6 +92,7 @@ class Read(_Line):
     digest: str = ""
     answer: msgspec.Raw = msgspec.Raw(b"{}")
     """The fields that depend on the summaries alone."""
+    finished: Finished = {}
 
 
 class Event(_Line):

@@ -14,7 +14,7 @@ import aiohttp
 import numpy as np
 
 from wakemap.area import Area
-from wakemap.client import AsyncOperator, session
+from wakemap.client import AsyncOperator, reflects, session
 from wakemap.errors import WakemapError
 from wakemap.fleet import Running
 from wakemap.lab.air import area_for
@@ -216,7 +216,7 @@ class Trial:
 
     def covers(self, status: Reply, saved: record.Version | None = None) -> bool:
         saved = self.witness.saved.copy() if saved is None else saved
-        return all(status["version"].get(stream, 0) >= n for stream, n in saved.items())
+        return all(reflects(status, stream, n) for stream, n in saved.items())
 
     async def close(self) -> None:
         for _, extra in self._extras:
@@ -248,9 +248,8 @@ async def recorded(running: Running, plan: Plan, pace: Pace, path: Path) -> Asyn
         http = await stack.enter_async_context(session(running.ca))
         before = await _at_rest(http, running)
         witness = Witness(running, stack.enter_context(record.Recorder(path)))
-        witness.add(
-            record.Start(record.FORMAT, before["version"], before["measurements"], before["totals"])
-        )
+        held = (before[field] for field in ("version", "measurements", "totals", "finished"))
+        witness.add(record.Start(record.FORMAT, *held))
         sim = stack.enter_context(Simulation(running, world, pace, offered, witness.write))
         await asyncio.to_thread(sim.start)
         trial = Trial(plan, witness, sim, http, await stack.enter_async_context(background()))

@@ -7,6 +7,7 @@ from concurrent.futures import ProcessPoolExecutor
 
 import click
 
+from wakemap.lab.dst.cuts import Cuts
 from wakemap.lab.dst.flights import Flights
 from wakemap.lab.dst.storm import Storm, attempt
 
@@ -30,20 +31,43 @@ def _fly(life: Flights, flights: int) -> None:
     click.echo("Every promise held.")
 
 
+def _cut(life: Cuts, cuts: int) -> None:
+    for cut in range(1, cuts + 1):
+        life.cut()
+        if cut * 10 % cuts < 10:
+            click.echo(
+                f"{cut} cuts: " + ", ".join(f"{n} {what}" for what, n in life.sizes().items())
+            )
+    click.echo("Every promise held.")
+
+
 @click.command()
 @click.option("--seed", "seeds", required=True, callback=_seeds, help="N, or FIRST-LAST.")
 @click.option("--messages", is_flag=True, help="With one seed, trace every datagram too.")
 @click.option("--flights", default=0, help="In place of storms, so many flights in each fleet.")
-@click.option("--craft", default=16, show_default=True, help="With --flights.")
+@click.option("--cuts", default=0, help="In place of storms, so many cuts of each fleet.")
+@click.option("--craft", default=16, show_default=True, help="With --flights or --cuts.")
+@click.option("--gone", default=0, help="With --cuts, so many craft are off throughout.")
 @click.option("--off-s", default=1200.0, show_default=True, help="Between a craft's flights.")
 @click.option("--neighbours", default=0, help="With --flights, radios reach about so many.")
 def main(
-    seeds: range, messages: bool, flights: int, craft: int, off_s: float, neighbours: int
+    seeds: range,
+    messages: bool,
+    flights: int,
+    cuts: int,
+    craft: int,
+    gone: int,
+    off_s: float,
+    neighbours: int,
 ) -> None:
     """Run the replication core under simulated faults, and check every promise."""
     if flights:
         for seed in seeds:
             _fly(Flights(craft, off_s, seed, neighbours), flights)
+        return
+    if cuts:
+        for seed in seeds:
+            _cut(Cuts(craft, seed, gone), cuts)
         return
     if len(seeds) == 1:
         storm = Storm(seeds[0], click.echo)

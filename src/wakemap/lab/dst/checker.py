@@ -6,6 +6,7 @@ list calls, so every check is by identity, not by totals.
 
 from collections import defaultdict
 from dataclasses import dataclass, field
+from itertools import chain
 
 from wakemap.lab.dst import toy
 from wakemap.lab.dst.hosts import Disk, Host
@@ -14,11 +15,13 @@ from wakemap.replication.craft import Craft
 from wakemap.replication.saving.ledger import Ledger
 from wakemap.replication.saving.origin import FeedId
 from wakemap.replication.saving.writer import Outcome, State
-from wakemap.replication.state.registers import (
-    FEED_TABLE_SIZE,
-    Summary,
-    Term,
+from wakemap.replication.state.registers import FEED_TABLE_SIZE, Summary, Term
+from wakemap.replication.state.streams import (
+    NONE_ABSORBED,
+    Absorbed,
+    Tombstones,
     owner,
+    round_of,
     stream_name,
 )
 
@@ -66,6 +69,10 @@ class _Stream:
     held_by: defaultdict[int, set[int]] = field(default_factory=lambda: defaultdict(set))
     """The calls that each craft's ledger has ever held."""
     last_held: dict[int, bytes] = field(default_factory=dict)
+    absorbed: Absorbed = NONE_ABSORBED
+    """As of `history`."""
+    taken_by: int | None = None
+    """The stream that absorbed it first."""
 
 
 class Checker:
@@ -80,6 +87,7 @@ class Checker:
         """For each published batch: the call that was folded, and its position in its stream."""
         self.excused_reads = 0
         self._absent: set[Place] = set()
+        self.absorbed = Tombstones()
         self._saved: dict[tuple[int, int], _Saved] = {}
         """By stream and position."""
         self._greatest_saved: defaultdict[int, dict[int, int]] = defaultdict(dict)
@@ -119,7 +127,7 @@ class Checker:
         if host not in self._seen or self._seen[host][0] is not craft:
             self._seen[host] = craft, defaultdict(list)
         replica = craft.replica
-        for key in sorted(replica.advanced):
+        for key in sorted(replica.advanced.intersection(replica.summaries)):
             summary, shown = replica.summaries[key], self._seen[host][1][key]
             if shown and summary.n < shown[-1][0]:
                 raise Violation(f"backwards: {host} went from {shown[-1][0]} to {_name(summary)}")
@@ -139,6 +147,10 @@ class Checker:
             return
         if not body.startswith(stream.history):
             raise Violation(f"lost: {_name(summary)} lacks a batch that was published")
+        if self.absorbed.cover(summary.key):
+            raise Violation(f"lost: {_name(summary)} has a batch that its heir lacks")
+        if summary.absorbed != stream.absorbed:
+            self._on_absorbed(summary)
         ids, known = toy.calls(summary.body), len(toy.calls(stream.history))
         if len(ids) != n:
             raise Violation(f"miscounted: {_name(summary)} holds {len(ids)} batches")
@@ -149,6 +161,26 @@ class Checker:
             if call.place in self._absent:
                 raise Violation(f"absent, yet counted: {call}")
             self.counted[call.batch] = call, position
+
+    def _on_absorbed(self, heir: Summary) -> None:
+        """It must hold exactly the batches of the streams that it names, and no rival may."""
+        craft, stream, absorbed = owner(heir.key), self.streams[heir.key], heir.absorbed
+        taken = {k: s for k, s in self.streams.items() if owner(k) == craft and k in absorbed}
+        calls = {key: toy.calls(its.history) for key, its in taken.items()}
+        if sorted(toy.calls(heir.body, absorbed=True)) != sorted(chain(*calls.values())):
+            raise Violation(f"lost or doubled: {_name(heir)} does not hold what it has absorbed")
+        finished = sum(len(its) for key, its in calls.items() if round_of(key) < absorbed.before)
+        listed = {key: len(its) for key, its in calls.items() if round_of(key) >= absorbed.before}
+        if (finished, listed) != (absorbed.batches, dict(absorbed.listed)):
+            raise Violation(f"miscounted: {_name(heir)} has absorbed {absorbed}")
+        for key, its in taken.items():
+            its.taken_by = its.taken_by or heir.key
+            if calls[key] and its.taken_by not in (heir.key, *taken):
+                raise Violation(f"doubled: {stream_name(key)} is absorbed twice")
+        if absorbed | stream.absorbed != absorbed:
+            raise Violation(f"backwards: {_name(heir)} has absorbed less than before")
+        stream.absorbed = absorbed
+        self.absorbed[craft] |= absorbed
 
     def on_taken(self, call: Call, craft: Craft) -> None:
         call.taken = craft, self._clock.now
@@ -207,15 +239,16 @@ class Checker:
         later = {
             other
             for other in (counted.place[0] for counted, _ in self.counted.values())
-            if other.stream == feed.stream
-            and (other.epoch, other.serial) > (feed.epoch, feed.serial)
+            if owner(other.stream) == owner(feed.stream)
+            and (other.stream == feed.stream or self.absorbed.cover(feed.stream))
+            and (other.stream, other.epoch, other.serial) > (feed.stream, feed.epoch, feed.serial)
         }
         if len(later) < FEED_TABLE_SIZE:
             raise Violation(f"unknown, with only {len(later)} later feeds: {call}")
 
     def _check_own_batches(self, host: Host, craft: Craft) -> None:
         for key, greatest in self._greatest_saved[host.me].items():
-            n = craft.replica.version(key)[1]
+            n = greatest if craft.replica.absorbed.cover(key) else craft.replica.version(key)[1]
             for position in range(n + 1, greatest + 1):
                 if saved := self._saved.get((key, position)):
                     if not self._unsolvable(host, saved):
@@ -246,6 +279,7 @@ class Checker:
             stream_name(key)
             for key, stream in self.streams.items()
             if stream.history != (seen(summaries[key].body) if key in summaries else b"")
+            and not craft.replica.absorbed.cover(key)
         ]
 
 

@@ -10,7 +10,7 @@ from wakemap.lab.dst.checker import Call, Checker, Place, Violation
 from wakemap.lab.dst.hosts import Host
 from wakemap.lab.dst.world import Clock
 from wakemap.replication.craft import Craft
-from wakemap.replication.effects import Folded
+from wakemap.replication.effects import Fold, Folded
 from wakemap.replication.saving.origin import FeedId
 from wakemap.replication.saving.writer import Outcome, State
 from wakemap.replication.state.registers import FEED_TABLE_SIZE
@@ -26,9 +26,9 @@ def put(
     """One call to save a batch, under the checker's eyes."""
     call = checker.new_call(batch, place)
 
-    def fold(body: bytes, fine: bytes) -> Folded:
+    def fold(asked: Fold) -> Folded:
         checker.on_fold(call)
-        return toy.fold_both(body, fine, call.id)
+        return toy.fold_both(asked.body, asked.fine, call.id, asked.absorbed.values())
 
     def answer(outcome: Outcome) -> None:
         checker.on_outcome(host, call, outcome)
@@ -180,7 +180,8 @@ class Reader:
         if craft.lacks(self.token) or not craft.ready:
             return
         version = {key: summary.n for key, summary in craft.replica.summaries.items()}
-        if any(version.get(key, 0) < n for key, n in self.token.items()):
+        absorbed = craft.replica.absorbed.cover
+        if any(version.get(key, 0) < n and not absorbed(key) for key, n in self.token.items()):
             raise Violation(f"backwards: craft {craft.me} answered below a reader's token")
         self.token = version
         self.answers += 1

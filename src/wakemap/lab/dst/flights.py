@@ -12,7 +12,7 @@ from wakemap.lab.dst.checker import Violation
 from wakemap.lab.dst.fleet import CONVERGE_S, Fleet
 from wakemap.lab.dst.hosts import Host
 from wakemap.lab.dst.world import InRange, Trace
-from wakemap.replication.state.registers import owner
+from wakemap.replication.state.streams import owner
 
 _BATCH_EVERY_S = 5.0
 _POWER_CUTS = 0.1
@@ -46,8 +46,9 @@ class Flights:
 
     @property
     def streams(self) -> Counter[int]:
-        """By craft."""
-        return Counter(map(owner, self.fleet.checker.streams))
+        """By craft, those that no other has absorbed."""
+        checker = self.fleet.checker
+        return Counter(owner(key) for key in checker.streams if not checker.absorbed.cover(key))
 
     def _load(self, host: Host) -> None:
         if self._loaded and host.craft:

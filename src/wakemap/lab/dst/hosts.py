@@ -116,7 +116,7 @@ class Host:
         was_ready = craft.ready
         call(craft)
         while fold := craft.take_fold():  # Here a batch is the function that adds it.
-            fold.done(fold.rows(fold.body, fold.fine))
+            fold.done(fold.rows(fold))
         if craft.ready != was_ready:
             clock.log(f"{self} {'is ready' if craft.ready else 'stops answering'}")
         self._observer.on_step(self, craft)
@@ -197,9 +197,9 @@ class Host:
             craft.io.committed()
 
     def _land(self, records: dict[str, bytes], issued_at: float) -> None:
-        ledger, disk = read_ledger(records), self.disk
+        ledger, disk = read_ledger({k: v for k, v in records.items() if v}), self.disk
         if ledger.state.call is not None and ledger.state.call != disk.state.call:
             self._clock.log(f"{self} doubts its disk")
             disk.doubted_at = issued_at
-        disk.records |= records
+        disk.records = {key: value for key, value in (disk.records | records).items() if value}
         self._observer.on_durable(self, ledger)

@@ -21,15 +21,8 @@ from wakemap.lab.dst.world import CALM, InRange, Trace, Weather, is_kind
 from wakemap.replication import wire
 from wakemap.replication.saving.keeper import RESIGN_AFTER_S
 from wakemap.replication.saving.placement import votes_needed
-from wakemap.replication.state.registers import (
-    Answer,
-    Bid,
-    Dismissal,
-    Resignation,
-    Term,
-    Vote,
-    owner,
-)
+from wakemap.replication.state.registers import Answer, Bid, Dismissal, Resignation, Term, Vote
+from wakemap.replication.state.streams import owner
 
 BAD_DISKS = 2
 _MAX_CRAFT = 9

@@ -1,9 +1,11 @@
 """A stand-in for the model: a body lists the calls that were folded into it.
 
-In a coarse body, the calls since it was last settled are marked as rough.
+In a coarse body, the calls since it was last settled are marked as rough. In both, those of
+absorbed streams are marked too.
 """
 
 from array import array
+from collections.abc import Iterable
 
 import numpy as np
 from msgspec import msgpack
@@ -13,19 +15,23 @@ from wakemap.replication.state.registers import Codec
 from wakemap.roster import Roster
 
 _MAX_BODY_BYTES = 1 << 20
-_ROUGH = 1 << 31
+_ROUGH, _ABSORBED = 1 << 31, 1 << 30
 
 
 def fold(body: bytes, call: int) -> bytes:
     return body + array("I", [call]).tobytes()
 
 
-def fold_both(body: bytes, fine: bytes, call: int) -> Folded:
-    return Folded(fold(body, call | _ROUGH), fold(fine, call))
+def fold_both(body: bytes, fine: bytes, call: int, absorbed: Iterable[bytes] = ()) -> Folded:
+    earlier = (np.frombuffer(b"".join(absorbed), np.uint32) | np.uint32(_ABSORBED)).tobytes()
+    return Folded(fold(body + earlier, call | _ROUGH), fold(fine + earlier, call))
 
 
-def calls(body: bytes) -> list[int]:
-    return array("I", smoothed(body)).tolist()
+def calls(body: bytes, absorbed: bool = False) -> list[int]:
+    """Its stream's own, or else those of the streams that it has absorbed."""
+    ids = np.frombuffer(smoothed(body), np.uint32)
+    found: list[int] = (ids[(ids >= _ABSORBED) == absorbed] % _ABSORBED).tolist()
+    return found
 
 
 def smoothed(body: bytes) -> bytes:

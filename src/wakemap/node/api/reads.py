@@ -110,11 +110,11 @@ class Reads:
             with self._watching(lambda _: woken.set()):
                 async with asyncio.timeout(_TOKEN_WAIT_S):
                     while lacking:
-                        streams = len(self._craft.summaries)
+                        streams = set(self._craft.summaries)
                         await woken.wait()
                         woken.clear()
-                        # A new stream may be one whose name in the token meant nothing so far.
-                        same = streams == len(self._craft.summaries)
+                        # A new stream may be one whose short name in a token meant nothing so far.
+                        same = streams == self._craft.summaries.keys()
                         lacking = self._behind(lacking) if same else self._lacks(tokens)
         except TimeoutError:
             names = sorted({self._craft.roster.name(owner(stream)) for stream in lacking})
@@ -168,7 +168,7 @@ class Reads:
         status = shapes.Status(
             **snapshot.fields,
             craft=name(craft.me),
-            batches=sum(snapshot.fields["version"].values()),
+            batches=snapshot.batches(),
             measurements=snapshot.count(),
             streams=len(snapshot.bodies),
             area=self._area,

@@ -68,14 +68,28 @@ class Health(Struct):
     ready: bool
 
 
+class Finished(Struct):
+    """Every saved batch of a craft's streams from rounds before `before` is counted."""
+
+    before: Count
+    batches: Count
+
+
+FinishedByCraft = Annotated[
+    dict[str, Finished], Meta(description="A stream's name is CRAFT-ID.ROUND, or of round 0.")
+]
+
+
 class Event(Struct):
-    """The entries of the version vector that advanced."""
+    """The entries that advanced."""
 
     version: Version
+    finished: FinishedByCraft | UnsetType = UNSET
 
 
 class Read(Struct):
     version: Version
+    finished: FinishedByCraft
     token: Annotated[str, Meta(description="The version, compact and opaque: a Wakemap-Token.")]
     digest: Annotated[str, Meta(description="Equal exactly when craft hold the same summaries.")]
 

@@ -3,20 +3,23 @@
 Both carry a checksum keyed to the fleet. One that proves a craft's disk to be old makes it stop
 answering, so a mistyped one, or one from another fleet, must not pass.
 
-A token of several streams must fit a header, so it gives each a short name: its craft, and 16 of
-its 40 random bits. A checksum of the full names tells the reader whether it has the very same ones.
+A token names the streams that no other has absorbed, since a stream's count covers all that it had
+absorbed by then.
+
+Release 0.3.0 gave each stream a short name: its craft, and 16 of its 40 random bits. A checksum of
+the full names tells whether the reader has the very same ones, until some of them are finished.
 """
 
 import base64
 import hmac
-from collections import defaultdict
-from collections.abc import Collection, Iterable, Iterator, Mapping, Sequence
+from collections.abc import Collection, Iterator, Mapping
+from contextlib import suppress
 from itertools import accumulate, chain, combinations, groupby, islice, pairwise, product
 
 from msgspec import msgpack
 
 from wakemap.kernels import rice
-from wakemap.replication import FeedId, Term, owner
+from wakemap.replication import FeedId, Term, joined, owner, split
 
 _FORMAT = b"\1"
 _CHECK_BYTES = 8
@@ -26,10 +29,6 @@ _NOBODYS_STREAM = (1 << 56) - 1
 
 def _short(stream: int) -> int:
     return owner(stream) << 16 | stream >> 16 & 0xFFFF
-
-
-def _pack(names: Sequence[int], counts: Sequence[int]) -> bytes:
-    return rice.pack([b - a for a, b in pairwise((0, *names))], counts)
 
 
 def _readings(names: list[int], named: Mapping[int, list[int]]) -> Iterator[list[int]]:
@@ -43,7 +42,6 @@ class Tokens:
 
     def __init__(self, secret: bytes) -> None:
         self._secret = secret
-        self._named = 0, dict[int, list[int]]()
 
     def _check(self, purpose: bytes, content: bytes) -> bytes:
         return hmac.digest(self._secret, purpose + content, "sha256")[:_CHECK_BYTES]
@@ -60,11 +58,12 @@ class Tokens:
         return content[1:]
 
     def token(self, version: Mapping[int, int]) -> str:
-        if len(version) <= 1:
-            return self._seal(b"token", _pack([*version], [*version.values()]))
-        named = sorted((_short(stream), stream) for stream in version)
-        packed = _pack([name for name, _ in named], [version[stream] for _, stream in named])
-        return self._seal(b"short", self._names_check(s for _, s in named) + packed)
+        if len(version) == 1:
+            return self._seal(b"token", rice.pack(version.keys(), version.values()))
+        rows = sorted((owner(stream), *split(stream), n) for stream, n in version.items())
+        crafts, *columns = zip(*rows, strict=True) if rows else [()] * 4
+        gaps = [b - a for a, b in pairwise((0, *crafts))]
+        return self._seal(b"rounds", rice.pack(gaps, *columns))
 
     def version(self, tokens: str, known: Collection[int]) -> dict[int, int]:
         """What all of the comma-separated tokens cover. `known` is the reader's streams.
@@ -77,31 +76,28 @@ class Tokens:
             version |= {s: n for s, n in smaller.items() if n > version.get(s, -1)}
         return version
 
-    def _names_check(self, streams: Iterable[int]) -> bytes:
-        return self._check(b"names", msgpack.encode(list(streams)))
-
     def _covered(self, token: str, known: Collection[int]) -> dict[int, int]:
-        try:
-            content = self._open(b"short", token)
-        except ValueError:
+        with suppress(ValueError):
+            gaps, rounds, serials, counts = rice.unpack(self._open(b"rounds", token), 4)
+            return dict(zip(map(joined, accumulate(gaps), rounds, serials), counts, strict=True))
+        with suppress(ValueError):  # Of one stream, or of releases 0.1.0 and 0.2.0.
             gaps, counts = rice.unpack(self._open(b"token", token), 2)
             return dict(zip(accumulate(gaps), counts, strict=True))
+        return self._by_short_names(self._open(b"short", token), known)
+
+    def _by_short_names(self, content: bytes, known: Collection[int]) -> dict[int, int]:
         gaps, counts = rice.unpack(content[_CHECK_BYTES:], 2)
-        names, named = list(accumulate(gaps)), self._by_short_name(known)
-        if unknown := [name for name in names if name not in named]:
-            return {name << 16 & 0xFFFF0000 | name >> 16: 1 for name in unknown}
+        names, named = list(accumulate(gaps)), dict[int, list[int]]()
+        for stream in sorted(stream for stream in known if not split(stream)[0]):
+            named.setdefault(_short(stream), []).append(stream)
+        if not named.keys() >= set(names):
+            made_up = ([joined(name >> 16, 0, 1 << 16 | name & 0xFFFF)] for name in names)
+            streams = [found[0] for found in map(named.get, names, made_up)]
+            return dict(zip(streams, counts, strict=True))
         for streams in islice(_readings(names, named), _MOST_READINGS):
-            if self._names_check(streams) == content[:_CHECK_BYTES]:
+            if self._check(b"names", msgpack.encode(streams)) == content[:_CHECK_BYTES]:
                 return dict(zip(streams, counts, strict=True))
         return {_NOBODYS_STREAM: 1}
-
-    def _by_short_name(self, known: Collection[int]) -> dict[int, list[int]]:
-        if self._named[0] != len(known):  # A craft never forgets a stream.
-            named = defaultdict(list)
-            for stream in sorted(known):
-                named[_short(stream)].append(stream)
-            self._named = len(known), dict(named)
-        return self._named[1]
 
     def feed_name(self, feed: FeedId) -> str:
         term = feed.term

@@ -7,7 +7,7 @@ from collections import deque
 from collections.abc import Callable, Set
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
-from functools import cache, cached_property
+from functools import cached_property, lru_cache
 from hashlib import blake2b
 from typing import Any, TypeVar
 
@@ -16,7 +16,7 @@ from msgspec import msgpack
 from wakemap import model
 from wakemap.node import memory
 from wakemap.node.api.tokens import Tokens
-from wakemap.replication import Face, owner, stream_name
+from wakemap.replication import Absorbed, Face, craft_name, owner, stream_name
 from wakemap.roster import Roster
 
 _FORGET_AFTER_S = 20.0
@@ -27,15 +27,18 @@ Watcher = Callable[[Set[int]], None]
 """It is told the streams whose summaries have been replaced."""
 _T = TypeVar("_T")
 
-name_of = cache(stream_name)
-"""For the replica's streams only, which bounds it."""
+name_of = lru_cache(1 << 14)(stream_name)
+
+
+def finished(absorbed: Absorbed) -> dict[str, int]:
+    return {"before": absorbed.before, "batches": absorbed.batches}
 
 
 @dataclass(frozen=True)
 class Snapshot:
     serial: int
     fields: dict[str, Any]
-    """`version`, `token` and `digest`, which every read returns."""
+    """`version`, `finished`, `token` and `digest`, which every read returns."""
     bodies: dict[str, bytes]
     roster: Roster
     generations: dict[str, int]
@@ -49,6 +52,10 @@ class Snapshot:
         if self.holding_back:
             return None
         return sum(map(model.totals, self.bodies.values()), model.Totals())
+
+    def batches(self) -> int:
+        earlier = (its["batches"] for its in self.fields["finished"].values())
+        return int(sum(self.fields["version"].values()) + sum(earlier))
 
     def count(self) -> int:
         return sum(map(model.measurements, self.bodies.values()))
@@ -68,6 +75,9 @@ class Views:
         self._counts: dict[int, int] = {}
         self._version: dict[str, int] = {}
         self._bodies: dict[str, bytes] = {}
+        self._absorbed: dict[int, Absorbed] = {}
+        self._listed: dict[str, int] = {}
+        self._finished: dict[str, dict[str, int]] = {}
         self._hashes: dict[int, int] = {}
         self._unhashed: set[int] = set()
         self._snapshot: Snapshot | None = None
@@ -84,10 +94,12 @@ class Views:
         for watcher in self.watchers:
             watcher(streams)
 
-    def _absorb(self) -> None:
+    def _catch_up(self) -> None:
         summaries = self._craft.summaries
         for stream in self._unread:
-            summary = summaries[stream]
+            if (summary := summaries.get(stream)) is None:
+                self._drop(stream)
+                continue
             if summary.n < self._counts.get(stream, 0):  # Only past the promised number of faults.
                 self._own_tokens.clear()
             if summary.n:
@@ -98,22 +110,33 @@ class Views:
         self._unhashed |= self._unread
         self._unread.clear()
 
+    def _drop(self, stream: int) -> None:
+        self._holding_back.discard(stream)
+        self._counts.pop(stream, None)
+        self._version.pop(name_of(stream), None)
+        self._bodies.pop(name_of(stream), None)
+
+    def _list_absorbed(self) -> None:
+        absorbed = self._absorbed = dict(self._craft.absorbed)
+        self._listed = {name_of(s): n for its in absorbed.values() for s, n in its.listed if n}
+        self._finished = {craft_name(c): finished(its) for c, its in absorbed.items() if its.before}
+
     def surely_covers(self, token: str) -> bool:
         """True for a token of the last few snapshots, which then need not be decoded."""
-        self._absorb()
+        self._catch_up()
         return token in self._own_tokens
 
     def snapshot(self) -> Snapshot:
-        self._absorb()
+        self._catch_up()
         roster = self._craft.roster
         if self._snapshot is None or self._unhashed or self._snapshot.roster is not roster:
             for stream in self._unhashed:
-                s = self._craft.summaries[stream]
-                identity = b"%x %x %x" % (stream, s.mark, zlib.crc32(s.body))
-                self._hashes[stream] = (
-                    _hash(identity) if s.n else 0
-                )  # New keepers change no answer.
+                self._hashes.pop(stream, None)
+                if (s := self._craft.summaries.get(stream)) and s.n:  # Keepers change no answer.
+                    self._hashes[stream] = _hash(b"%x %x %x" % (stream, s.mark, zlib.crc32(s.body)))
             self._unhashed.clear()
+            if self._absorbed != self._craft.absorbed:
+                self._list_absorbed()
             self._own_tokens.append(token := self._tokens.token(self._counts))
             said = roster.discards or roster.labels  # All else in a roster leaves answers alone.
             decreed = (
@@ -122,7 +145,8 @@ class Views:
                 else 0
             )
             fields = {
-                "version": self._version.copy(),
+                "version": self._listed | self._version,
+                "finished": self._finished,
                 "token": token,
                 "digest": f"{sum(self._hashes.values(), decreed) % (1 << 128):032x}",
             }

@@ -8,8 +8,8 @@ import msgspec
 from aiohttp import HttpVersion11, web
 
 from wakemap.node.api import http
-from wakemap.node.api.views import name_of
-from wakemap.replication import Face, stream_named
+from wakemap.node.api.views import finished, name_of
+from wakemap.replication import Face, craft_name, owner, round_of, stream_named
 
 _KEEP_ALIVE_S = 10.0
 
@@ -24,9 +24,11 @@ class Watch:
         self._request, self._craft = request, craft
         self._protocol, self._chunked = request.protocol, request.version >= HttpVersion11
         names = ",".join(request.query.getall("stream", ()))
-        self._streams = frozenset(map(stream_named, names.split(","))) if names else None
+        self._streams = {stream_named(name) or -1 for name in names.split(",")} if names else None
+        self._owners = set(map(owner, self._streams or ()))
         self._pending: set[int] = set()
         self._announced: dict[int, int] = {}
+        self._before: dict[int, int] = {}
         self._checked: object = None
         """The roster that last accepted the caller's key."""
         self._begun = False
@@ -34,7 +36,9 @@ class Watch:
         self.note(craft.summaries.keys())
 
     def note(self, advanced: Set[int]) -> None:
-        self._pending.update(advanced if self._streams is None else advanced & self._streams)
+        """A stream may also advance by being absorbed into another of its craft."""
+        every, owners = self._streams is None, self._owners
+        self._pending.update(advanced if every else (s for s in advanced if owner(s) in owners))
         if self._pending:
             if not self._begun or self._protocol.writing_paused or not self._is_allowed():
                 self._woken.set()
@@ -63,12 +67,22 @@ class Watch:
         return roster is self._checked and self._craft.ready
 
     def _take_event(self) -> bytes | None:
-        summaries, announced, version = self._craft.summaries, self._announced, {}
-        for stream in self._pending:
-            if (n := summaries[stream].n) and n != announced.get(stream):
-                announced[stream] = version[name_of(stream)] = n
+        announced, version, ended = self._announced, {}, {}
+        for summary in filter(None, map(self._craft.summaries.get, self._pending)):
+            craft, absorbed = owner(summary.key), summary.absorbed
+            for stream, n in (*absorbed.listed, (summary.key, summary.n)):
+                if n > announced.get(stream, 0) and (not self._streams or stream in self._streams):
+                    announced[stream] = version[name_of(stream)] = n
+            if absorbed.before > self._before.get(craft, 0):
+                self._before[craft], ended[craft_name(craft)] = absorbed.before, finished(absorbed)
         self._pending.clear()
-        return b'data: {"version":%b}\n\n' % msgspec.json.encode(version) if version else None
+        event: dict[str, object] = {"version": version}
+        if ended:
+            event["finished"] = ended
+            self._announced = {
+                s: n for s, n in announced.items() if round_of(s) >= self._before.get(owner(s), 0)
+            }
+        return b"data: %b\n\n" % msgspec.json.encode(event) if version or ended else None
 
     def _write(self, event: bytes) -> None:
         transport = self._protocol.transport

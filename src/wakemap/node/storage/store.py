@@ -22,7 +22,7 @@ from wakemap.credentials import make_private_folder, sync, write_private
 from wakemap.errors import WakemapError
 from wakemap.replication import Whole, upgrade
 
-FORMAT = 2
+FORMAT = 3
 _SEAL = "seal"
 _VALUES_IN_STATEMENT = 32
 # "Read-only" for a file that can be written means a damaged header.
@@ -146,19 +146,26 @@ class Store:
         self._format = version
 
     def commit(self, records: Mapping[str, bytes]) -> None:
-        """Writes all or nothing, and returns after the fsync. Repeat it after an I/O error."""
+        """Writes all or nothing, and returns after the fsync. Repeat it after an I/O error.
+
+        An empty record is deleted.
+        """
         self._checksums |= {key: _checksum(key, value) for key, value in records.items()}
+        deleted = [(key,) for key, value in records.items() if not value]
+        for (key,) in deleted:
+            del self._checksums[key]
         seal = _checked((FORMAT, self._holder, sum(self._checksums.values())))
         values = [*chain.from_iterable(records.items()), _SEAL, seal]
         with _noticing_damage():
             # Each call into SQLite gives up the interpreter, and may wait for a fuse to hand it
             # back. So the usual commit is one statement, which is its own transaction.
-            if len(values) <= _VALUES_IN_STATEMENT:
+            if len(values) <= _VALUES_IN_STATEMENT and not deleted:
                 return self._put(values)
             with self._db:
                 self._db.execute("BEGIN")
                 for first in range(0, len(values), _VALUES_IN_STATEMENT):
                     self._put(values[first : first + _VALUES_IN_STATEMENT])
+                self._db.executemany("DELETE FROM records WHERE key = ?", deleted)
 
     def _put(self, keys_and_values: Sequence[object]) -> None:
         rows = ", ".join(["(?, ?)"] * (len(keys_and_values) // 2))
@@ -179,7 +186,7 @@ class Store:
             return []
         if version > FORMAT or holder != self._holder:
             return []
-        return wholes if version == FORMAT else [upgrade.whole(old, _upgraded) for old in wholes]
+        return wholes if version > 1 else [upgrade.whole(old, _upgraded) for old in wholes]
 
     def write_checkpoint(self, wholes: list[Whole]) -> None:
         write_private(self._folder / "checkpoint", _checked((FORMAT, self._holder, wholes)))

@@ -79,6 +79,8 @@ class Claims(Part):
 
     def begin(self, stream: int, term: Term | None = None) -> None:
         """It goes on until it wins. `term` is one that the stream is known to have had."""
+        if self._ledger.absorbed.cover(stream):
+            return
         known = stream in self._claims
         claim = self._claims.setdefault(stream, _Claim(stream, self._io.now, self._io.now))
         if term:
@@ -90,6 +92,9 @@ class Claims(Part):
 
     def drop(self, stream: int) -> None:
         self._claims.pop(stream, None)
+
+    def forget(self) -> None:
+        self._ledger.absorbed.prune(self._claims, self._written)
 
     def may_win_soon(self, stream: int) -> bool:
         claim = self._claims.get(stream)

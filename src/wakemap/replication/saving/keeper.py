@@ -3,11 +3,12 @@
 1. It says nothing before it has caught up, and nothing before its disk has what it says.
 2. It always acknowledges exactly the version that it holds.
 3. It takes a newer version, unless it has resigned from that term or seen a later one.
-4. It resigns when the stream's craft asks, or has left the stream. Its card then says so, with what
+4. It resigns when the stream's craft asks, or has fallen silent. Its card then says so, with what
    it held, so that the craft can come back while this keeper is off or out of reach.
 5. It records every bid, and tells each bidder of the others.
 6. If what it holds stays unpublished, it finishes the save itself, by its card if the others
    are out of range. If that fails and the stream's craft is retired, it claims the stream.
+7. It takes no part in a stream that it has forgotten, nor in a first term below its fence.
 """
 
 from contextlib import suppress
@@ -18,6 +19,7 @@ from wakemap.replication.part import Part, Shared
 from wakemap.replication.saving.claims import NOTHING, Claims
 from wakemap.replication.saving.saves import Saves
 from wakemap.replication.state.registers import (
+    EMPTY,
     Answer,
     Asking,
     Bid,
@@ -31,8 +33,8 @@ from wakemap.replication.state.registers import (
     Summary,
     Tail,
     Vote,
-    owner,
 )
+from wakemap.replication.state.streams import owner
 
 RESIGN_AFTER_S = 15.0
 _TAIL_AFTER_S = 1.0
@@ -40,7 +42,6 @@ _ON_AIR_SLACK_S = 3.0
 """On a full channel the news of a save is slow, and finishing it again would fill it more."""
 _INHERIT_AFTER_S = 3.0
 _REVIEW_EVERY_S = 2.0
-_MAX_STREAMS = 4096
 _MAX_BIDS = 256
 
 
@@ -65,19 +66,16 @@ class Keeper(Part):
 
     def _lowest_epoch(self, stream: int) -> int:
         lowest = self._ledger.kept.get(stream, (0, None))[0]
-        return max([lowest, *(summary.epoch for summary in self._copies(stream))])
+        fenced = stream < self._ledger.fences.get(owner(stream), 0)
+        return max([lowest, int(fenced), *(summary.epoch for summary in self._copies(stream))])
 
     def _speaks_for(self, craft: int, stream: int) -> bool:
-        return craft == owner(stream) or owner(stream) in self._members.roster.retired
+        entitled = craft == owner(stream) or owner(stream) in self._members.roster.retired
+        return entitled and not self._ledger.absorbed.cover(stream)
 
     def _reply(self, address: str | None, message: wire.Message) -> None:
         if address:
             self._io.when_durable(partial(self._peers.parcels.send, address, message))
-
-    def _write(self, stream: int, lowest: int, held: Summary | None) -> None:
-        if stream not in self._ledger.kept and len(self._ledger.kept) >= _MAX_STREAMS:
-            raise ValueError("too many streams to keep")
-        self._ledger.put_kept(stream, lowest, held)
 
     def on_append(self, craft: int, address: str, append: wire.Append) -> None:
         stream, epoch, n = append.stream, append.epoch, append.n
@@ -103,6 +101,8 @@ class Keeper(Part):
     def _is_new(self, address: str | None, stream: int, epoch: int, n: int) -> bool:
         """Whether to take this version. If not, the sender has been told what it needs to know."""
         held, newest = self._held(stream), self._newest(stream)
+        if self._ledger.absorbed.cover(stream):
+            return False
         if held and held.version == (epoch, n):
             self._reply(address, wire.Kept(stream, epoch, n))
             return False
@@ -124,7 +124,7 @@ class Keeper(Part):
             self._reply(address, wire.Kept(stream, *summary.version))
 
     def _hold(self, summary: Summary) -> None:
-        self._write(summary.key, summary.epoch, summary)
+        self._ledger.put_kept(summary.key, summary.epoch, summary)
         if self._finishing.pop(summary.key, None):
             self._saves.drop(summary.key)
         self._unpublished[summary.key] = self._held_at[summary.key] = self._io.now
@@ -146,7 +146,9 @@ class Keeper(Part):
     def answer(self, craft: int, question: Question) -> Reply | None:
         """None for now, if the asker may know of a retirement that this craft does not."""
         if isinstance(question, Call):
-            return Answer(craft, question.nonce, self._holdings(craft))
+            return Answer(
+                craft, question.nonce, self._holdings(craft), self._ledger.absorbed[craft]
+            )
         if isinstance(question, Tail):
             return self._take_tail(craft, question)
         if not self._speaks_for(craft, question.stream):
@@ -165,7 +167,7 @@ class Keeper(Part):
     def _resign(self, dismissal: Dismissal) -> Resignation:
         stream, lowest = dismissal.stream, self._lowest_epoch(dismissal.stream)
         if lowest <= dismissal.epoch:
-            self._write(stream, lowest := dismissal.epoch + 1, self._held(stream))
+            self._ledger.put_kept(stream, lowest := dismissal.epoch + 1, self._held(stream))
         newest = self._newest(stream)
         if newest is None:
             return Resignation(stream, lowest - 1, NOTHING)
@@ -178,7 +180,7 @@ class Keeper(Part):
         if published := self._replica.summaries.get(stream):  # It has all that came before it.
             terms = {epoch: term for epoch, term in terms.items() if epoch > published.epoch}
             terms[published.epoch] = published.term
-        if len(terms) > _MAX_BIDS or (stream not in bids and len(bids) >= _MAX_STREAMS):
+        if len(terms) > _MAX_BIDS:
             return None
         self._ledger.put_bids(stream, tuple(terms[epoch] for epoch in sorted(terms)))
         rivals = (t for t in bids[stream] if t.epoch > bid.after and t.epoch != bid.term.epoch)
@@ -199,9 +201,11 @@ class Keeper(Part):
         for stream, since in list(self._unpublished.items()):
             held, waited_s = self._held(stream), now - since - slack_s
             if held is None or self._replica.version(stream) >= held.version:
-                del self._unpublished[stream]
+                self._unpublished.pop(stream, None)
                 self._finishing.pop(stream, None)
                 self._claims.drop(stream)
+            elif held.version == EMPTY:
+                self._replica.offer(held)
             elif waited_s > _TAIL_AFTER_S and self._finishing.get(stream) is not held:
                 self._finishing[stream], self._review_at = held, now
                 self._io.when_durable(partial(self._saves.start, held))
@@ -211,6 +215,9 @@ class Keeper(Part):
             self._review_at = now + _REVIEW_EVERY_S
             notes = self._resignations() + self._tails()
             self._io.when_durable(partial(self._members.pin, self, notes))
+
+    def forget(self) -> None:
+        self._ledger.absorbed.prune(self._held_at, self._unpublished, self._finishing)
 
     def _tails(self) -> list[Pinned]:
         """A whole summary costs the fleet much, so only where nothing else can finish a save."""
@@ -230,14 +237,9 @@ class Keeper(Part):
         return notes
 
     def _is_left(self, stream: int) -> bool:
-        """Nothing has come for a while, and its craft is silent or writes another stream."""
-        craft, lately = owner(stream), self._io.now - RESIGN_AFTER_S
-        if self._held_at.setdefault(stream, self._io.now) > lately:
-            return False
-        entries = (e for e in self._replica.slots if e.craft == craft and e.is_stream)
-        return self._members.silent_s(craft) > RESIGN_AFTER_S or any(
-            entry.key != stream and (entry.advanced_at or lately) > lately for entry in entries
-        )
+        """Nothing has come for a while, and its craft is silent."""
+        held_s = self._io.now - self._held_at.setdefault(stream, self._io.now)
+        return min(held_s, self._members.silent_s(owner(stream))) > RESIGN_AFTER_S
 
     def _resignations(self) -> list[Pinned]:
         """From the terms that nothing has followed yet."""
@@ -245,8 +247,11 @@ class Keeper(Part):
         named = (key for key, summary in self._replica.summaries.items() if me in summary.keepers)
         for stream in sorted({*kept, *named}):  # Also those that went with a lost disk.
             newest, lowest = self._newest(stream), self._lowest_epoch(stream)
+            closed = newest and newest.heir and stream not in self._unpublished
+            if closed or self._ledger.absorbed.cover(stream):
+                continue
             if newest and lowest == newest.epoch and me in newest.keepers and self._is_left(stream):
-                self._write(stream, lowest := lowest + 1, self._held(stream))
+                self._ledger.put_kept(stream, lowest := lowest + 1, self._held(stream))
             retired = owner(stream) in self._members.roster.retired
             if lowest > (newest.epoch if newest else 0) and (
                 not retired or stream in self._unpublished

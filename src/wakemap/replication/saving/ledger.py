@@ -9,19 +9,24 @@
     kept/S      as a keeper of S: the lowest epoch that it takes, the summary that it holds, and a
                 leap back to the last one that it knows to be published
     bids/S      as a voter of S: the terms that it knows of
+    absorbed/C  the streams of craft C that it has forgotten, and takes no further part in
+    fences      by craft, the stream below which it has resigned from every first term
     model/...   the learners' logs and checkpoints, which are opaque here
 
-A ledger without `state` is a lost disk. Other craft's summaries are in the checkpoint instead.
+An empty record is deleted. A ledger without `state` is a lost disk. Other craft's summaries are in
+the checkpoint instead.
 """
 
 from collections.abc import Mapping
 from functools import partial
+from typing import Any
 
 from msgspec import Struct, msgpack
 
 from wakemap.replication.effects import Effects
 from wakemap.replication.state.landmarks import after_leap, leap
 from wakemap.replication.state.registers import Codec, SignedRoster, Summary, Term, Whole
+from wakemap.replication.state.streams import Absorbed, Tombstones, owner
 
 
 class State(Struct, frozen=True):
@@ -57,6 +62,8 @@ class Ledger:
         self.published: dict[int, Summary] = {}
         """Of the streams that it keeps. After a power cut, they are newer than the checkpoint."""
         self.bids: dict[int, tuple[Term, ...]] = {}
+        self.absorbed = Tombstones()
+        self.fences: dict[int, int] = {}
         self._written: tuple[Summary | None, bytes] = None, b""
         for key, value in sorted(records.items()):
             match key.split("/"):
@@ -75,6 +82,10 @@ class Ledger:
                     self.bids[int(stream)] = msgpack.decode(value, type=tuple[Term, ...])
                 case ["kept", stream]:
                     self._read_kept(int(stream), msgpack.decode(value, type=_Kept))
+                case ["absorbed", craft]:
+                    self.absorbed[int(craft)] = msgpack.decode(value, type=Absorbed)
+                case ["fences"]:
+                    self.fences = msgpack.decode(value, type=dict[int, int])
                 case ["model", *_]:
                     pass
                 case _:
@@ -117,7 +128,11 @@ class Ledger:
         if floor is None or floor.version < published.version:
             floor = self.floors[stream] = own if own.version == published.version else published
             self._put_summary("floor", floor)
-            self._io.when_durable(partial(self._synced.__setitem__, stream, floor.n))
+            self._io.when_durable(partial(self._on_synced, floor))
+
+    def _on_synced(self, floor: Summary) -> None:
+        if floor.key in self.floors:
+            self._synced[floor.key] = floor.n
 
     def may_say_saved(self, stream: int, n: int) -> bool:
         """Whether a boot from this disk would count batch `n` without anybody's help."""
@@ -127,6 +142,26 @@ class Ledger:
         if terms != self.bids.get(stream):
             self.bids[stream] = terms
             self._io.write(f"bids/{stream}", msgpack.encode(terms))
+
+    def raise_fences(self, streams: Mapping[int, int]) -> None:
+        higher = {craft: s for craft, s in streams.items() if s > self.fences.get(craft, 0)}
+        if higher:
+            self.fences |= higher
+            self._io.write("fences", msgpack.encode(self.fences))
+
+    def forget(self, craft: int, absorbed: Absorbed) -> None:
+        """Replaces all records of these streams by one that says so."""
+        if self.absorbed.lack(craft, absorbed):
+            self.absorbed[craft] |= absorbed
+            self._io.write(f"absorbed/{craft}", msgpack.encode(self.absorbed[craft]))
+            tables: dict[str, dict[int, Any]] = {
+                "own": self.own, "floor": self.floors, "kept": self.kept, "bids": self.bids
+            }  # fmt: skip
+            for kind, table in tables.items():
+                for stream in [s for s in table if owner(s) == craft and s in absorbed]:
+                    del table[stream]
+                    self._io.write(f"{kind}/{stream}", b"")
+            self.absorbed.prune(self._synced, self.published)
 
     def put_kept(self, stream: int, lowest: int, held: Summary | None) -> None:
         """A term's writer folds a batch only once the one before it is published."""

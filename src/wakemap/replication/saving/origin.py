@@ -1,17 +1,23 @@
 """A craft's own streams: which one takes a new feed, and the verdict on earlier writers' feeds.
 
-For a new feed it tries, in this order: a stream that this boot writes; one that it can claim; a new
-one. While it writes a stream, it moves that to better keepers whenever there are any.
+For a new feed it tries, in this order: the stream that this boot writes; its greatest, by a claim;
+a new one. While it writes a stream, it moves that to better keepers whenever there are any, and
+claims every other that is left open. A lesser one is then closed, for `finishing` to absorb.
 """
 
 from collections import deque
 from collections.abc import Callable
 from dataclasses import dataclass
 from functools import partial
+from math import inf
+
+from msgspec.structs import replace
 
 from wakemap.replication.effects import Fold
 from wakemap.replication.part import Part, Shared
 from wakemap.replication.saving.claims import Claims
+from wakemap.replication.saving.finishing import Finishing
+from wakemap.replication.saving.keeper import RESIGN_AFTER_S
 from wakemap.replication.saving.placement import Placement
 from wakemap.replication.saving.saves import QUORUM, Saves
 from wakemap.replication.saving.writer import (
@@ -25,7 +31,8 @@ from wakemap.replication.saving.writer import (
     Writer,
     skipped,
 )
-from wakemap.replication.state.registers import COUNTS, Summary, Term, new_stream
+from wakemap.replication.state.registers import EMPTY, Resignation, Summary, Term
+from wakemap.replication.state.streams import COUNTS, new_stream, owner
 
 _OPEN_WAIT_S = 2.0
 _VERDICT_WAIT_S = 1.0
@@ -49,8 +56,16 @@ class FeedId:
 
 
 class Origin(Part):
-    def __init__(self, shared: Shared, placement: Placement, saves: Saves, claims: Claims) -> None:
+    def __init__(
+        self,
+        shared: Shared,
+        placement: Placement,
+        saves: Saves,
+        claims: Claims,
+        finishing: Finishing,
+    ) -> None:
         super().__init__(shared)
+        self._finishing = finishing
         self._placement = placement
         self._saves = saves
         self._claims = claims
@@ -59,6 +74,8 @@ class Origin(Part):
         self._made_streams_at: deque[float] = deque(maxlen=4)
         self._started = False
         self._writers: dict[int, Writer] = {}
+        self._heir = 0
+        """The greatest stream in which this boot has saved an opening."""
         self._opening: list[tuple[float, Callable[[FeedId | None], None]]] = []
         self._wanted = shared.io.now, shared.io.now - _OPEN_WAIT_S
         """Since when, and until when, a stream has been looked for."""
@@ -68,10 +85,10 @@ class Origin(Part):
     def start(self) -> None:
         """Called once this craft has caught up. Whatever it left unpublished is sent again."""
         self._started = True
-        for floor in filter(None, self._ledger.floors.values()):
+        for floor in filter(None, list(self._ledger.floors.values())):
             self._replica.offer(floor)
-        for summary in self._ledger.own.values():
-            if summary.version > (0, 0):
+        for summary in list(self._ledger.own.values()):
+            if summary.version > EMPTY:
                 self._saves.start(summary)
         self._serve()
 
@@ -79,28 +96,41 @@ class Origin(Part):
         """Has the stream claimed, unless this boot has written it since that term."""
         writer = self._writers.get(stream)
         if self._started and (writer is None or writer.tip.epoch < term.epoch):
-            self._close(stream)
+            self._stop(stream)
             self._claims.begin(stream, term)
 
     def on_foreign(self, summary: Summary) -> None:
         """A published summary of an own stream is newer than the one on this disk."""
         self._ledger.put_own(summary)
-        self._close(summary.key)
+        self._stop(summary.key)
 
-    def _close(self, stream: int) -> None:
+    def forget(self) -> None:
+        for stream in self._writers.keys() - self._ledger.own:
+            self._stop(stream)
+        self._ledger.absorbed.prune(self._contested_until)
+
+    def _stop(self, stream: int) -> None:
         if writer := self._writers.pop(stream, None):
             self._contested_until[stream] = self._io.now + _CONTESTED_S
             self._claims.drop(stream)
-            writer.close()
+            writer.stop()
 
     def on_won(self, best: Summary, term: Term) -> None:
         writer = self._writers.get(best.key)
-        if writer and writer.tip.version == best.version:
+        heir = best.heir or (self._heir if best.key < self._heir else 0)
+        if writer and (writer.tip.version, writer.tip.heir) == (best.version, heir):
             writer.move(term)
         else:
-            self._close(best.key)
-            writer = self._writers[best.key] = self._new_writer(best.in_term(term, False))
-            writer.open()
+            self._stop(best.key)
+            self._open(replace(best.in_term(term, False), heir=heir))
+
+    def _open(self, summary: Summary) -> None:
+        writer = self._writers[summary.key] = self._new_writer(summary)
+        writer.open()
+
+    def _in_use(self) -> Writer | None:
+        writer = self._writers.get(max(self._writers, default=0))
+        return writer if writer and not writer.tip.heir else None
 
     def open_feed(self, done: Callable[[FeedId | None], None]) -> None:
         if len(self._opening) >= _MAX_OPENING:
@@ -125,30 +155,59 @@ class Origin(Part):
             self._serve()
 
     def take_fold(self) -> Fold | None:
-        return next(filter(None, map(Writer.take_fold, self._writers.values())), None)
+        return next(
+            filter(None, (w.take_fold(self._finishing) for w in self._writers.values())), None
+        )
 
     def _verdict(self, feed: FeedId, number: int) -> Outcome | None:
-        published = self._replica.summaries.get(feed.stream)
-        if published is None or published.since < feed.epoch:
+        summaries = self._replica.summaries
+        if absorbed := self._replica.absorbed.cover(feed.stream):
+            own = (summaries[key] for key in summaries if owner(key) == self._members.me)
+            published = next((heir for heir in own if feed.stream in heir.absorbed), None)
+        else:
+            published = summaries.get(feed.stream)
+        if published is None or (published.since < feed.epoch and not absorbed):
             return None
-        counted = published.feed(feed.epoch, feed.serial)
+        counted = published.feed(feed.epoch, feed.serial, feed.stream if absorbed else 0)
         if counted is None:
             return UNKNOWN
         if number <= counted.batches:
-            sayable = self._ledger.may_say_saved(feed.stream, counted.n)
+            sayable = self._ledger.may_say_saved(
+                published.key, published.n if absorbed else counted.n
+            )
             return Outcome(State.SAVED, n=counted.n) if sayable else None
-        if published.since == feed.epoch:
+        if published.since == feed.epoch and not absorbed:
             return None
         return ABSENT if number == counted.batches + 1 else skipped(counted.batches)
 
     def tick(self) -> None:
+        in_use = self._in_use()
         if review := self._io.now >= self._review_at:
             self._review_at = self._io.now + _REVIEW_EVERY_S
-        for stream, writer in list(self._writers.items()):
-            if writer.busy or stream == self._ledger.last:
+        for writer in list(self._writers.values()):
+            if writer.busy or writer is in_use:
                 self._tend(writer, review)
             writer.tick()
+        if in_use and in_use.saved and len(self._ledger.own) > 1 and self._usable(in_use):
+            self._claim_others(in_use.saved.key)
         self._serve()
+
+    def _claim_others(self, in_use: int) -> None:
+        """But for one that another copy of this craft still writes.
+
+        An empty stream may never have been kept, and so is claimed only to be closed.
+        """
+        self._heir = max(self._heir, in_use)
+        for stream, own in list(self._ledger.own.items()):
+            writer, entry = self._writers.get(stream), self._replica.entries.get(stream)
+            if writer:
+                due = stream < self._heir and not writer.tip.heir
+            else:
+                quiet_s = self._io.now - (entry.advanced_at or entry.came_at) if entry else inf
+                closed = entry and entry.register.heir
+                due = not closed and quiet_s > RESIGN_AFTER_S
+            if due and (stream < self._heir or own.version > EMPTY):
+                self._claims.begin(stream)
 
     def _tend(self, writer: Writer, review: bool) -> None:
         tip = writer.tip
@@ -158,13 +217,11 @@ class Origin(Part):
             self._post.watch(keeper)
         better = review and writer.stalled_s < _BRIEF_S and self._placement.can_improve(tip.term)
         usable = self._usable(writer)
-        if (
-            self._saves.refused_by(tip.key)
-            or not usable
-            or (better and self._claims.may_vote(tip.term))
+        if (writer.saved or tip.epoch) and (
+            self._resigned(tip) or not usable or (better and self._claims.may_vote(tip.term))
         ):
             self._claims.begin(tip.key)
-        if not (usable or self._opening) and tip.key == self._ledger.last:
+        if not (usable or self._opening) and writer is self._in_use():
             self._find_writer()  # So that the wait is over when the next feed is asked for.
 
     def _serve(self) -> None:
@@ -189,13 +246,20 @@ class Origin(Part):
             feed = FeedId(saved.key, saved.since, writer.open_feed(), saved.term)
             self._io.when_durable(partial(done, feed))
 
+    def _resigned(self, tip: Summary) -> set[int]:
+        """Those that say so on their cards too, so that no batch is folded only to be refused."""
+        return self._saves.refused_by(tip.key).union(
+            keeper
+            for keeper in tip.keepers
+            for note in self._post.replies(keeper, Resignation)
+            if note.stream == tip.key and note.epoch >= tip.epoch
+        )
+
     def _usable(self, writer: Writer) -> bool:
         tip = writer.tip
         keepers = set(filter(self._post.reaches, self._members.serving(tip.keepers)))
-        if (refused_by := self._saves.refused_by(tip.key)) and not self._claims.may_win_soon(
-            tip.key
-        ):
-            keepers -= refused_by
+        if (resigned := self._resigned(tip)) and not self._claims.may_win_soon(tip.key):
+            keepers -= resigned
         return (
             len(keepers) >= QUORUM
             and self._placement.are_safe(tip.keepers)
@@ -207,17 +271,9 @@ class Origin(Part):
     def _find_writer(self) -> Writer | None:
         if self._io.disk_is_slow:
             return None
-        now, last = self._io.now, self._ledger.last
-        candidates = sorted(self._ledger.own.values(), key=lambda s: (s.key != last, -s.n))
-        # A copy of a craft leaves a contested stream to the other copy. But a sensor that talks to
-        # both contests every stream, and streams are for ever: so after one more they take turns.
-        contested = {stream for stream, until in self._contested_until.items() if until > now}
-        made_lately = sum(now - at < _CONTESTED_S for at in self._made_streams_at)
-        take_turns = bool(contested) and made_lately > 0
-        shunned = () if take_turns else contested
-        candidates = [s for s in candidates if s.key not in shunned and s.n + 1 < COUNTS]
-        usable = [w for s in candidates if (w := self._writers.get(s.key)) and self._usable(w)]
-        for writer in usable:
+        now, writer = self._io.now, self._in_use()
+        usable = writer is not None and self._usable(writer)
+        if writer and usable:
             for keeper in writer.tip.keepers:
                 self._post.watch(keeper)
             if writer.saved and sum(map(self._peers.can_keep, writer.tip.keepers)) >= QUORUM:
@@ -229,25 +285,30 @@ class Origin(Part):
         keepers = self._placement.keepers((), waited_s)
         if usable:
             return None
-        for summary in candidates:
-            self._claims.begin(summary.key)
-            if self._claims.may_win_soon(summary.key):
-                return None
-        old_streams_may_do = candidates and (
-            waited_s < _OLD_STREAMS_WAIT_S * (1 + 8 * self._peers.rtt_s)
+        # A copy of a craft leaves a contested stream to the other copy. But a sensor that talks to
+        # both contests every stream: so after one more they take turns.
+        greatest = max(self._ledger.own, default=0)
+        made_lately = sum(now - at < _CONTESTED_S for at in self._made_streams_at)
+        contested = self._contested_until.get(greatest, -inf) > now
+        take_turns = contested and made_lately > 0
+        old = None if contested and not take_turns else self._ledger.own.get(greatest)
+        if old and old.version > EMPTY and not old.heir and old.n + 1 < COUNTS:
+            self._claims.begin(greatest)
+        old_stream_may_do = old and (
+            self._claims.may_win_soon(greatest)
+            or waited_s < _OLD_STREAMS_WAIT_S * (1 + 8 * self._peers.rtt_s)
             or now - self._booted_at < _OLD_STREAMS_WAIT_AT_BOOT_S
             # Taking turns, or a network that keeps changing, would otherwise cost many.
             or (
                 (take_turns or made_lately > 2) and now - self._made_streams_at[-1] < 2**made_lately
             )
         )
-        if keepers is None or old_streams_may_do or not self._opening:
-            return None
-        cut_off = bool(candidates) and not any(self._claims.may_vote(s.term) for s in candidates)
-        term = self._placement.first_term(keepers, cut_off)
-        summary = Summary.empty(new_stream(self._members.me, self._io.random), term)
-        self._made_streams_at.append(now)
-        self._ledger.put_own(summary)
-        self._claims.on_opened(summary.key, 0)
-        writer = self._writers[summary.key] = self._new_writer(summary)
-        return writer
+        if keepers and self._opening and not old_stream_may_do:
+            term = self._placement.first_term(
+                keepers, bool(old and not self._claims.may_vote(old.term))
+            )
+            stream = new_stream(self._members.me, greatest, self._io.random)
+            self._made_streams_at.append(now)
+            self._claims.on_opened(stream, 0)
+            self._open(Summary.empty(stream, term))
+        return None

@@ -35,9 +35,8 @@ from wakemap.replication.state.registers import (
     Summary,
     Version,
     epoch_after,
-    owner,
-    stream_name,
 )
+from wakemap.replication.state.streams import owner, stream_name
 
 _IN_TRANSIT_S = 0.9
 _ALL_NEWCOMERS_S = 1.3
@@ -106,6 +105,8 @@ class Recovery(Part):
             self._call_roll()
 
     def on_own_summary(self, summary: Summary) -> None:
+        if self._ledger.absorbed.cover(summary.key):  # From a checkpoint that is older.
+            return
         if self._beyond_disk(summary.key, summary.version):
             self._doubt(summary.key)
             self._origin.on_foreign(summary)
@@ -114,9 +115,9 @@ class Recovery(Part):
     def on_feed(self, feed: FeedId, number: int) -> None:
         """A sensor sends a batch only after the one before it was saved."""
         own = self._ledger.own.get(feed.stream)
-        if own is None or feed.term.epoch > own.epoch:
+        if self._beyond_disk(feed.stream, (feed.term.epoch, 0)):
             self._doubt_once(feed.stream)
-        elif feed.epoch == own.since and not self._origin.writes(feed):
+        elif own and feed.epoch == own.since and not self._origin.writes(feed):
             counted = own.feed(feed.epoch, feed.serial)
             if counted is not None and number > counted.batches + 1:
                 self._ahead[feed], self.ready = counted.batches, False
@@ -124,6 +125,9 @@ class Recovery(Part):
     def _check_feeds(self) -> None:
         for feed, batches in list(self._ahead.items()):
             published = self._replica.summaries.get(feed.stream)
+            if self._ledger.absorbed.cover(feed.stream):  # Its heir has shown any old disk.
+                del self._ahead[feed]
+                continue
             if published is None or published.since <= feed.epoch:
                 self._origin.take_over(feed.stream, feed.term)
                 continue
@@ -134,7 +138,7 @@ class Recovery(Part):
 
     def on_token(self, stream: int, n: int) -> None:
         own = self._ledger.own.get(stream)
-        if own is None or n > own.n:
+        if n > own.n if own else not self._ledger.absorbed.cover(stream):
             self._doubt_once(stream)
 
     def on_answer(self, craft: int, answer: Answer) -> None:
@@ -145,12 +149,14 @@ class Recovery(Part):
                     self._doubt_once(holding.stream)
 
     def _own(self, holdings: Iterable[Holding]) -> list[Holding]:
-        me = self._members.me
-        return [h for h in holdings if owner(h.stream) == me and h.term.fits(h.stream)]
+        own = (h for h in holdings if owner(h.stream) == self._members.me)
+        return [
+            h for h in own if h.term.fits(h.stream) and not self._ledger.absorbed.cover(h.stream)
+        ]
 
     def _beyond_disk(self, stream: int, version: Version) -> bool:
         own = self._ledger.own.get(stream)
-        return own is None or version > own.version
+        return version > own.version if own else not self._ledger.absorbed.cover(stream)
 
     def _doubt_once(self, stream: int) -> None:
         """A roll call that began in this boot answers this doubt too."""
@@ -231,8 +237,9 @@ class Recovery(Part):
         card = members.cards.get(craft)
         if card is None or card.presence.listed > len(members.roster.names):
             return None  # It knows of craft that are not on this roll yet.
+        answers = (a for a in self._post.replies(craft, Answer) if (a.caller, a.nonce) == call)
         return next(
-            (a for a in self._post.replies(craft, Answer) if (a.caller, a.nonce) == call), None
+            (a for a in answers if not self._ledger.absorbed.lack(members.me, a.absorbed)), None
         )
 
     def _inquire(self) -> None:

@@ -2,15 +2,19 @@
 
 It serves a fresh batch, a term's opening and a tail alike. A tail is a summary that somebody holds
 but that nobody is known to have published; it is sent again unchanged, never refolded.
+
+Anybody may publish a new stream's empty summary. So its writer goes by acknowledgements alone: they
+show that the stream is known, and cannot be left out when its round is finished.
 """
 
+from collections import defaultdict
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field
 
 from wakemap.replication import wire
 from wakemap.replication.members.post import LONGEST_RETRY_S
 from wakemap.replication.part import Part, Shared
-from wakemap.replication.state.registers import Advance, Resignation, Summary, Version
+from wakemap.replication.state.registers import EMPTY, Advance, Resignation, Summary, Version
 
 QUORUM = 2
 
@@ -32,7 +36,7 @@ class Saves(Part):
     def __init__(self, shared: Shared) -> None:
         super().__init__(shared)
         self._saves: dict[int, _Save] = {}
-        self._acknowledged: dict[tuple[int, int], Version] = {}
+        self._acknowledged: defaultdict[int, dict[int, Version]] = defaultdict(dict)
         """By own stream and keeper. One that missed a few batches is sent those, not the whole."""
 
     def refused_by(self, stream: int) -> set[int]:
@@ -58,9 +62,12 @@ class Saves(Part):
     def drop(self, stream: int) -> None:
         self._saves.pop(stream, None)
 
+    def forget(self) -> None:
+        self._ledger.absorbed.prune(self._saves, self._acknowledged)
+
     def on_kept(self, craft: int, kept: wire.Kept) -> None:
         if kept.stream in self._ledger.own:
-            self._acknowledged[kept.stream, craft] = kept.epoch, kept.n
+            self._acknowledged[kept.stream][craft] = kept.epoch, kept.n
         if save := self._current(kept):
             save.kept_by.add(craft)
             self._finish(save)
@@ -74,7 +81,7 @@ class Saves(Part):
     def on_resignation(self, craft: int, resignation: Resignation) -> None:
         save = self._saves.get(resignation.stream)
         if save and craft in save.summary.keepers and resignation.epoch >= save.summary.epoch:
-            kept = resignation.has[:2] == save.summary.version
+            kept = resignation.has[:2] == save.summary.version != EMPTY
             (save.kept_by if kept else save.refused_by).add(craft)
 
     def tick(self) -> None:
@@ -96,7 +103,8 @@ class Saves(Part):
 
     def _message(self, save: _Save, keeper: int) -> wire.Message:
         summary = save.summary
-        epoch, n = self._acknowledged.get((summary.key, keeper), (summary.epoch, summary.n - 1))
+        acknowledged = self._acknowledged.get(summary.key, {})
+        epoch, n = acknowledged.get(keeper, (summary.epoch, summary.n - 1))
         missed = max(summary.n - n, 1) if epoch == summary.epoch else len(save.advances)
         if not save.advances or keeper in save.need_whole:
             return wire.Keep(self._codec.whole(summary))
@@ -116,7 +124,7 @@ class Saves(Part):
 
     def _finish(self, save: _Save) -> bool:
         summary = save.summary
-        if self._replica.version(summary.key) < summary.version:
+        if self._replica.version(summary.key) < summary.version or summary.version == EMPTY:
             keepers = self._members.serving(summary.keepers)
             if len(save.kept_by.intersection(keepers)) < QUORUM:
                 return False

@@ -16,6 +16,7 @@ from functools import partial
 from wakemap.replication import wire
 from wakemap.replication.effects import Fold, Folded
 from wakemap.replication.part import Part, Shared
+from wakemap.replication.saving.finishing import Finishing
 from wakemap.replication.saving.saves import Saves
 from wakemap.replication.state.registers import Advance, Summary, Term
 
@@ -80,8 +81,8 @@ class Writer(Part):
         super().__init__(shared)
         self.tip = summary
         """The newest summary, which is `saved` unless it is on its way to the keepers."""
-        self.saved = None if summary.epoch else summary
-        """None until the writer's first term is published. A new stream's needs no publishing."""
+        self.saved: Summary | None = None
+        """None until the opening of the writer's first term is saved."""
         self._sent_at = shared.io.now
         self._saves = saves
         self._usable = usable
@@ -90,7 +91,7 @@ class Writer(Part):
         self._queue: deque[Submission] = deque()
         self._flight: Submission | None = None
         self._awaiting_flight: list[Submission] = []
-        self._closed = False
+        self._stopped = False
         self._advances: deque[Advance] = deque(maxlen=wire.MAX_ADVANCES)
 
     @property
@@ -154,21 +155,24 @@ class Writer(Part):
         settled = published and published.settled and published.version == self.tip.version
         return self.tip.settle() if settled else self.tip
 
-    def take_fold(self) -> Fold | None:
+    def take_fold(self, finishing: Finishing) -> Fold | None:
         if self.busy or not self._queue:
             return None
         self._resubmit()  # Verdicts may have changed while they waited.
         if not self._queue:
             return None
         batch, base = self._queue.popleft(), self._base()
-        done = partial(self._on_folded, batch, base)
-        return Fold(base.key, base.body, base.exact or b"", batch.rows, done)
+        heir, absorbed = finishing.absorb(base)
+        done = partial(self._on_folded, batch, base, heir)
+        return Fold(base.key, base.body, base.exact or b"", batch.rows, absorbed, done)
 
-    def _on_folded(self, batch: Submission, base: Summary, folded: Folded | None) -> None:
+    def _on_folded(
+        self, batch: Submission, base: Summary, heir: Summary, folded: Folded | None
+    ) -> None:
         if folded is None:
             batch.done(_NOT_FOLDED)
             return
-        summary = base.advanced(batch.serial, *folded)
+        summary = heir.advanced(batch.serial, *folded)
         self._advances.append(self._codec.advance(base, summary))
         self._flight, self._awaiting_flight = batch, [batch]
         self._ledger.put_last(summary.key)
@@ -187,7 +191,7 @@ class Writer(Part):
             self._io.when_durable(partial(self._on_saved, summary))
 
     def _on_saved(self, summary: Summary) -> None:
-        if self._closed or summary is not self.tip:
+        if self._stopped or summary is not self.tip:
             return
         self.saved, batch, self._flight = summary, self._flight, None
         if batch and (feed := self._feeds.get(batch.serial)):
@@ -211,8 +215,8 @@ class Writer(Part):
         if not usable:
             self._resubmit()
 
-    def close(self) -> None:
+    def stop(self) -> None:
         """Another writer has taken the stream. A retry finds out what became of each batch."""
-        self._closed = True
+        self._stopped = True
         for batch in (*self._awaiting_flight, *self._queue):
             batch.done(PENDING)

@@ -67,7 +67,7 @@ class Broadcasting(Part):
         self._asked_for_snapshot_at = self._pinged_at = -inf
         self._spare_acks: dict[tuple[int, int, int], float] = {}
         """By version: when to send the acknowledgement, if it is not published by then."""
-        shared.replica.on_step = self._relay.on_change
+        shared.replica.on_step, shared.replica.on_vacated = self._relay.on_change, self._on_vacated
         shared.peers.parcels.on_air = self._post_letter
 
     @property
@@ -307,11 +307,15 @@ class Broadcasting(Part):
             self._relay.on_copy(entry, (epoch, mark))
             if entry.slot in self._early:
                 self._take_early(entry)
-        elif mark > entry.mark and epoch == entry.epoch:
+        elif mark > entry.mark and epoch == self._replica.epochs[entry.slot]:
             early = self._early.setdefault(entry.slot, {})
             early[epoch, mark] = steps
             if len(early) > _EARLY_RUNS:
                 del early[max(early)]
+
+    def _on_vacated(self, slot: int) -> None:
+        self._relay.items.pop(slot, None)
+        self._early.pop(slot, None)
 
     def _take_early(self, entry: Entry) -> None:
         for (epoch, mark), steps in sorted(self._early.pop(entry.slot).items()):

@@ -15,7 +15,8 @@ from typing import Annotated
 from msgspec import Meta, Raw, Struct, msgpack
 
 from wakemap.replication import wire
-from wakemap.replication.state.registers import Count, Epoch, Key, Serial, Whole
+from wakemap.replication.state.registers import Epoch, Key, Serial, Whole
+from wakemap.replication.state.streams import Count
 from wakemap.roster import CraftId
 
 ROOM_BYTES = 1150

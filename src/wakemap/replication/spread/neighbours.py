@@ -78,10 +78,9 @@ class Neighbour:
             del self.changes[next(iter(self.changes))]
 
     def match(self, replica: Replica, mirror: Vector) -> None:
-        """Pairs its slots with the replica's, if either has gained any."""
-        entries = replica.entries
-        if self.matched[0] is not mirror.keys or self.matched[1] != len(entries):
-            self.matched = mirror.keys, len(entries)
+        """Pairs its slots with the replica's, if either's have changed."""
+        if self.matched[0] is not mirror.keys or self.matched[1] != replica.rekeyed:
+            self.matched = mirror.keys, replica.rekeyed
             self.own_slots = replica.slots_of(mirror.keys)
 
     def version(self, key: int) -> tuple[int, int]:

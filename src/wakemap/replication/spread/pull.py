@@ -144,8 +144,8 @@ class Pulling(Part):
             try:
                 if not slot:
                     raise ValueError("a step for no register")
-                entry = replica.slots[slot - 1]
-                replica.offer_steps(entry, vector.epochs[slot], vector.marks[slot], steps)
+                if entry := replica.entries.get(vector.keys[slot]):
+                    replica.offer_steps(entry, vector.epochs[slot], vector.marks[slot], steps)
             except ValueError as error:
                 misfit = error
         return misfit

@@ -92,7 +92,7 @@ class Relay:
                 not steps
                 or size >= _SHORT_BYTES
                 or slot >= len(ranks)
-                or shown.epochs[slot] != epoch
+                or (shown.keys[slot], shown.epochs[slot]) != (item.entry.key, epoch)
             ):
                 item.long, self.items[slot] = True, item
             elif self._is_needed(

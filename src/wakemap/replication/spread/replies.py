@@ -28,7 +28,7 @@ class _Asker:
 
     vectors: dict[int, Vector] = field(default_factory=dict)
     matched: "tuple[array[int], int] | None" = None
-    """The asker's keys and the size of this replica, for which the next two hold."""
+    """The asker's keys and this replica's `rekeyed`, for which the next two hold."""
     own_slots: "array[int]" = field(default_factory=lambda: array("i"))
     lacking: list[Entry] = field(default_factory=list)
 
@@ -51,10 +51,10 @@ class Replies(Part):
         self._peers.parcels.send(address, self._news(asker, vector, pull.lanes, caught_up))
 
     def _match(self, asker: _Asker, keys: "array[int]") -> None:
-        entries = self._replica.entries
-        if asker.matched and asker.matched[0] is keys and asker.matched[1] == len(entries):
+        entries, rekeyed = self._replica.entries, self._replica.rekeyed
+        if asker.matched and asker.matched[0] is keys and asker.matched[1] == rekeyed:
             return
-        asker.matched = keys, len(entries)
+        asker.matched = keys, rekeyed
         asker.own_slots = self._replica.slots_of(keys)
         asker.lacking = [entries[key] for key in sorted(entries.keys() - keys)]
 

@@ -1,7 +1,7 @@
 """A version vector as two ends of a link share it, and its change from one pull to the next.
 
-The asker numbers its registers by slot, and names a slot once for each epoch. After that a pull
-says only which counts rose. Slots are ranked with the recently changed first, so that dormant
+The asker numbers its registers by slot, and names a slot once for each key and epoch. After that a
+pull says only which counts rose. Slots are ranked with the recently changed first, so that dormant
 streams cost nothing. A vector's tag is a checksum over all the pulls that built it: equal tags mean
 equal vectors, whatever was lost or repeated on the way.
 """
@@ -16,7 +16,7 @@ import msgspec
 
 from wakemap.kernels import rice, scans
 from wakemap.replication import wire
-from wakemap.replication.state.registers import Epoch, Key
+from wakemap.replication.state.registers import VACANT_KEY, Epoch, Key
 
 _DORMANT_AFTER_PULLS = 16
 _Name = tuple[int, int, int]
@@ -28,7 +28,9 @@ def _pack_names(names: list[_Name]) -> bytes:
     if not names:
         return b""
     slots, keys, epochs = zip(*names, strict=True)
-    numbers = [n for key, epoch in zip(keys, epochs, strict=True) for n in (key >> 16, epoch)]
+    numbers = [
+        n for key, epoch in zip(keys, epochs, strict=True) for n in (key >> 16, max(epoch, 0))
+    ]
     sizes = [(number.bit_length() + 7) // 8 for number in numbers]
     gaps = [b - a - 1 for a, b in pairwise((0, *slots))]
     index = rice.pack(gaps, [key & 0xFFFF for key in keys], sizes)
@@ -46,7 +48,8 @@ def _unpack_names(data: bytes) -> list[_Name]:
     slots = accumulate(gap + 1 for gap in gaps)
     keys = (nonce << 16 | craft for nonce, craft in zip(numbers[::2], crafts, strict=True))
     names = list(zip(slots, keys, numbers[1::2], strict=True))
-    return msgspec.convert(names, list[tuple[wire.Slot, Key, Epoch]])
+    names = msgspec.convert(names, list[tuple[wire.Slot, Key, Epoch]])
+    return [(slot, key, -1 if key == VACANT_KEY else epoch) for slot, key, epoch in names]
 
 
 @dataclass(slots=True)
@@ -77,6 +80,9 @@ class Vector:
     ) -> tuple[wire.Pull, "Vector"]:
         """The pull that tells the other end of these versions, and the vector it will then have."""
         names = scans.unnamed(keys, epochs, self.epochs)
+        if keys[: len(self.keys)] != self.keys:  # A slot was used again, perhaps in the same epoch.
+            rekeyed = scans.unnamed(keys, keys, self.keys)
+            names = sorted({*names, *((slot, key, epochs[slot]) for slot, key, _ in rekeyed)})
         vector = self._named(names)
         rises = scans.rises(vector.ranked, vector.marks, marks)
         pull = wire.Pull(self.tag, _pack_names(names), rice.pack(*rises, tight=True), lanes)

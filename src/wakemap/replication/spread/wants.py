@@ -57,7 +57,8 @@ class Wants:
         own_slots = (
             neighbour.own_slots if mirror is neighbour.mirror else replica.slots_of(mirror.keys)
         )
-        return scans.ahead(mirror.epochs, mirror.marks, own_slots, replica.epochs, replica.marks)
+        slots = scans.ahead(mirror.epochs, mirror.marks, own_slots, replica.epochs, replica.marks)
+        return [s for s in slots if own_slots[s] or not replica.absorbed.cover(mirror.keys[s])]
 
     def on_vector(self, neighbour: Neighbour, mirror: Vector, now: float) -> None:
         lacks, keys = self.lacks, mirror.keys
@@ -89,7 +90,8 @@ class Wants:
             if now < lack.due_at or not (near or far):
                 continue
             entry = self._replica.entries.get(key)
-            if not (able := [n for n in helpers if n.is_ahead(key, entry)]):
+            able = [n for n in helpers if n.is_ahead(key, entry)]
+            if not able or (entry is None and self._replica.absorbed.cover(key)):
                 del self.lacks[key]
                 continue
             # A newcomer needs everything, and more than one helper can send.
@@ -109,8 +111,8 @@ class Wants:
         gaps, places = rice.unpack(wants.data, 2)
         slots, found = self._replica.slots, []
         for slot, place in zip(accumulate(gaps), places, strict=True):
-            if not 0 < slot <= len(slots):  # It asks an earlier boot.
-                continue
+            if not 0 < slot <= len(slots) or self._replica.keys[slot] != slots[slot - 1].key:
+                continue  # It asks an earlier boot, or for a stream that has been absorbed.
             entry = slots[slot - 1]
             if place >= _NOWHERE:
                 number = _unfolded(place, entry.n // EVERY) * (place >= _LANDMARK)

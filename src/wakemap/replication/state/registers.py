@@ -20,23 +20,35 @@ from msgspec import Meta, Struct, msgpack
 from msgspec.structs import replace
 
 from wakemap.replication.state.discards import Discards
+from wakemap.replication.state.streams import (
+    COUNTS,
+    FIRST_STREAM_KEY,
+    LAST_KEY,
+    NONE_ABSORBED,
+    Absorbed,
+    Count,
+    Stream,
+    owner,
+)
 from wakemap.roster import CraftId, Roster
 
 _EPOCHS = 1 << 62
-COUNTS = 1 << 48
-Key = Annotated[int, Meta(ge=0, lt=1 << 56)]
+Key = Annotated[int, Meta(ge=0, le=LAST_KEY)]
 Epoch = Annotated[int, Meta(ge=0, lt=_EPOCHS)]
-Count = Annotated[int, Meta(ge=0, lt=COUNTS)]
 Serial = Annotated[int, Meta(ge=0, lt=1 << 32)]
 Keepers = Annotated[tuple[CraftId, ...], Meta(min_length=2, max_length=3)]
 Voters = Annotated[tuple[CraftId, ...], Meta(min_length=2, max_length=64)]
 Version = tuple[int, int]
+EMPTY = 0, 0
+"""The version of a new stream."""
 Worth = tuple[Epoch, Count, bool]
 
 ROSTER_KEY = 1 << 16
-FIRST_STREAM_KEY = 2 << 16
-Stream = Annotated[int, Meta(ge=FIRST_STREAM_KEY, lt=1 << 56)]
+VACANT_KEY = ROSTER_KEY + 1
+"""Stands in a version vector where an absorbed stream was. Its epoch there is -1."""
 FEED_TABLE_SIZE = 64
+_OWN = LAST_KEY + 1
+"""A stream's own feeds rank above those that it has absorbed."""
 
 # The first byte of a step. 1 to 64 name an entry of the feed table.
 USUAL_STEP = b"\0"
@@ -44,28 +56,7 @@ _NEW_FEED = 65
 _NEW_TERM = 66
 _SETTLE = 67
 _NOTES = 69
-
-
-def owner(key: int) -> int:
-    return key & 0xFFFF
-
-
-def new_stream(craft: int, random: Random) -> int:
-    return random.randrange(2, 1 << 40) << 16 | craft
-
-
-def stream_name(stream: int) -> str:
-    return f"{owner(stream):03d}-{stream >> 16:010x}"
-
-
-def stream_named(name: str) -> int | None:
-    """The inverse of `stream_name`, or None for a name that no stream can have."""
-    craft, _, serial = name.partition("-")
-    try:
-        stream = int(serial, 16) << 16 | int(craft)
-    except ValueError:
-        return None
-    return stream if stream_name(stream) == name else None
+_ABSORB = 70
 
 
 def epoch_after(epoch: int, random: Random) -> int | None:
@@ -74,7 +65,7 @@ def epoch_after(epoch: int, random: Random) -> int | None:
     return after if after < _EPOCHS else None
 
 
-class Feed(Struct, frozen=True, array_like=True, gc=False):
+class Feed(Struct, frozen=True, array_like=True, omit_defaults=True, gc=False):
     """The feed's batch number `batches` was the stream's batch number `n`."""
 
     epoch: Epoch
@@ -82,6 +73,8 @@ class Feed(Struct, frozen=True, array_like=True, gc=False):
     serial: Serial
     batches: Count
     n: Count
+    stream: Key = 0
+    """If that is one which the table's stream has absorbed."""
 
 
 class Term(Struct, frozen=True, array_like=True, gc=False):
@@ -124,6 +117,10 @@ class Summary(_Register, frozen=True, gc=False):
     """What has every batch in it. Only the origin and the keepers hold it."""
     settled: bool = False
     """`body` is the fine one, and `fine` is None."""
+    heir: int = 0
+    """If it is *closed*, the stream that is to absorb it. It then never takes another batch."""
+    absorbed: Absorbed = NONE_ABSORBED
+    """Their statistics are in its bodies too, but their batches not in `n`."""
 
     @property
     def mark(self) -> int:
@@ -156,25 +153,25 @@ class Summary(_Register, frozen=True, gc=False):
         return replace(self, body=body, fine=None, settled=True)
 
     def table(self) -> list[Feed]:
-        if not self.feeds:
-            return []
+        if not self.feeds or self.feeds[-1].stream:
+            return list(self.feeds)
         *earlier, last = self.feeds
         return [*earlier, Feed(last.epoch, last.serial, last.batches + self.n - last.n, self.n)]
 
-    def feed(self, epoch: int, serial: int) -> Feed | None:
+    def feed(self, epoch: int, serial: int, stream: int = 0) -> Feed | None:
         """What is counted of a feed; None if it lies below a full table, so that none can tell."""
-        table = self.table()
+        table, unused = self.table(), Feed(epoch, serial, 0, 0, stream)
         for feed in reversed(table):
-            if _rank(feed) == (epoch, serial):
+            if _rank(feed) == _rank(unused):
                 return feed
-        if len(table) == FEED_TABLE_SIZE and (epoch, serial) < min(map(_rank, table)):
+        if len(table) == FEED_TABLE_SIZE and _rank(unused) < min(map(_rank, table)):
             return None
-        return Feed(epoch, serial, 0, 0)
+        return unused
 
     def advanced(self, serial: int, body: bytes, fine: bytes | None = None) -> "Summary":
         """The summary after one more batch, from a feed of its writer."""
         feeds = self.feeds
-        if not feeds or _rank(feeds[-1]) != (self.since, serial):
+        if not feeds or _rank(feeds[-1]) != (_OWN, self.since, serial):
             before = self.feed(self.since, serial)
             if before is None:
                 raise ValueError("the feed has left the table")
@@ -184,6 +181,14 @@ class Summary(_Register, frozen=True, gc=False):
             feeds = (*table, Feed(self.since, serial, before.batches + 1, self.n + 1))
         return replace(self, n=self.n + 1, feeds=feeds, body=body, fine=fine, settled=False)
 
+    def absorbing(self, closed: "Summary") -> "Summary":
+        """With all of `closed` but its bodies, which the next batch's fold must add."""
+        theirs = [replace(feed, stream=feed.stream or closed.key) for feed in closed.table()]
+        newest = sorted([*theirs, *self.feeds], key=_rank)[-FEED_TABLE_SIZE:]
+        feeds = tuple(feed for feed in (*theirs, *self.feeds) if feed in newest)
+        itself = Absorbed(listed=((closed.key, closed.n),))
+        return replace(self, feeds=feeds, absorbed=self.absorbed | closed.absorbed | itself)
+
     def in_term(self, term: Term, same_writer: bool) -> "Summary":
         since = self.since if same_writer else term.epoch
         return replace(
@@ -191,8 +196,8 @@ class Summary(_Register, frozen=True, gc=False):
         )
 
 
-def _rank(feed: Feed) -> tuple[int, int]:
-    return feed.epoch, feed.serial
+def _rank(feed: Feed) -> tuple[int, int, int]:
+    return feed.stream or _OWN, feed.epoch, feed.serial
 
 
 class Whole(Struct, frozen=True, array_like=True, omit_defaults=True):
@@ -269,6 +274,8 @@ class Answer(_Note, frozen=True, tag=5):
     caller: CraftId
     nonce: Serial
     holdings: tuple[Holding, ...]
+    absorbed: Absorbed = NONE_ABSORBED
+    """What it need keep no longer."""
 
 
 class Tail(_Note, frozen=True, tag=7):
@@ -314,7 +321,13 @@ class Site(_Note, frozen=True, tag=13):
     api: Annotated[str, Meta(pattern=r"^https?://[A-Za-z0-9.:\[\]-]{3,270}$")]
 
 
-Pinned = Health | Site | Asking | Reply | Order | Notice
+class Fence(_Note, frozen=True, tag=9):
+    """This craft knew exactly the streams with this digest, and keeps no new one below them."""
+
+    digest: bytes
+
+
+Pinned = Health | Site | Fence | Asking | Reply | Order | Notice
 
 
 class Presence(Struct, frozen=True, array_like=True):
@@ -353,8 +366,22 @@ class Advance(Struct, frozen=True, array_like=True):
 
 
 _Feeds = Annotated[tuple[Feed, ...], Meta(max_length=FEED_TABLE_SIZE)]
-_summary_decoder = msgpack.Decoder(tuple[Keepers, Voters, Epoch, _Feeds, bytes, bytes | None])
-_term_decoder = msgpack.Decoder(tuple[Epoch, Keepers, Voters | None, bool])
+
+
+class _SummaryData(Struct, array_like=True, omit_defaults=True, gc=False):
+    keepers: Keepers
+    voters: Voters
+    since: Epoch
+    feeds: _Feeds
+    body: bytes
+    fine: bytes | None
+    heir: Key = 0
+    absorbed: Absorbed = NONE_ABSORBED
+
+
+_summary_decoder = msgpack.Decoder(_SummaryData)
+_term_decoder = msgpack.Decoder(tuple[Epoch, Keepers, Voters | None, bool, Key])
+_absorb_decoder = msgpack.Decoder(tuple[Absorbed, _Feeds | None, bytes])
 _notes_decoder = msgpack.Decoder(tuple[frozenset[int], tuple[Pinned, ...]])
 
 
@@ -371,9 +398,8 @@ class Codec:
         if isinstance(register, Summary):
             body = self.diff(b"", register.body)
             fine = None if register.fine is None else self.diff(register.body, register.fine)
-            data = msgpack.encode(
-                (register.keepers, register.voters, register.since, register.feeds, body, fine)
-            )
+            head = register.keepers, register.voters, register.since, register.feeds
+            data = msgpack.encode(_SummaryData(*head, body, fine, register.heir, register.absorbed))
             return Whole(register.key, register.epoch, register.n, data, register.settled)
         if isinstance(register, Card):
             return Whole(
@@ -395,25 +421,22 @@ class Codec:
         return SignedRoster(ROSTER_KEY, roster.version, 0, roster, signed)
 
     def read_summary(self, whole: Whole) -> Summary:
-        keepers, voters, since, feeds, delta, fine = _summary_decoder.decode(whole.data)
-        if (
-            whole.key < FIRST_STREAM_KEY
-            or not Term(whole.epoch, keepers, voters).fits(whole.key)
-            or since > whole.epoch
-            or (whole.settled and fine is not None)
-            or len(set(map(_rank, feeds))) != len(feeds)
-            or not all(f.epoch <= since and f.batches <= f.n <= whole.n for f in feeds)
-        ):
-            raise ValueError("an inconsistent summary")
-        body = self.patch(b"", delta)
-        fine = None if fine is None else self.patch(body, fine)
-        rest = keepers, voters, since, feeds, body, fine, whole.settled
-        return Summary(whole.key, whole.epoch, whole.n, *rest)
+        data = _summary_decoder.decode(whole.data)
+        body = self.patch(b"", data.body)
+        fine = None if data.fine is None else self.patch(body, data.fine)
+        head = whole.key, whole.epoch, whole.n, data.keepers, data.voters, data.since, data.feeds
+        return _checked(Summary(*head, body, fine, whole.settled, data.heir, data.absorbed))
 
     def batch_step(self, old: Summary, new: Summary) -> bytes:
+        if new.absorbed != old.absorbed:
+            inherited = [feed for feed in new.feeds if feed.stream]
+            same = set(inherited) <= set(old.feeds)
+            feeds = old.feeds if same else (*inherited, *(f for f in old.feeds if not f.stream))
+            step = self.batch_step(replace(old, feeds=feeds, absorbed=new.absorbed), new)
+            return bytes([_ABSORB]) + msgpack.encode((new.absorbed, None if same else feeds, step))
         ranks, rank = [_rank(feed) for feed in old.feeds], _rank(new.feeds[-1])
         if rank not in ranks:
-            head = struct.pack("<BI", _NEW_FEED, rank[1])
+            head = struct.pack("<BI", _NEW_FEED, rank[2])
         else:
             head = USUAL_STEP if rank == ranks[-1] else bytes([ranks.index(rank) + 1])
         return head + self.diff(old.body, new.body)
@@ -439,7 +462,7 @@ class Codec:
             if isinstance(old, Summary) and isinstance(new, Summary):
                 if new.epoch != old.epoch:
                     voters = None if new.voters == old.voters else new.voters
-                    change = new.epoch, new.keepers, voters, new.since == old.since
+                    change = new.epoch, new.keepers, voters, new.since == old.since, new.heir
                     step = bytes([_NEW_TERM]) + msgpack.encode(change)
                 elif new.mark == old.mark + 1 and new.settled:
                     step = bytes([_SETTLE]) + self.diff(old.body, new.body)
@@ -475,19 +498,49 @@ class Codec:
 
     def _summary_after(self, old: Summary, step: bytes) -> Summary:
         head = step[0]
-        if not head and old.feeds and old.feeds[-1].epoch == old.since:
-            rest = old.keepers, old.voters, old.since, old.feeds, self.patch(old.body, step[1:])
-            return Summary(old.key, old.epoch, old.n + 1, *rest)
         if head == _SETTLE and not old.settled:
             body = self.patch(old.body, step[1:])
             return replace(old, body=body, fine=None, settled=True)
-        if 0 < head <= len(old.feeds) and old.feeds[head - 1].epoch == old.since:
-            return old.advanced(old.feeds[head - 1].serial, self.patch(old.body, step[1:]))
+        if head == _NEW_TERM:
+            epoch, keepers, voters, same_writer, heir = _term_decoder.decode(step[1:])
+            if epoch > old.epoch:
+                term = Term(epoch, keepers, voters or old.voters)
+                return _checked(replace(old.in_term(term, same_writer), heir=heir))
+        if head == _ABSORB:
+            absorbed, feeds, step = _absorb_decoder.decode(step[1:])
+            old = _checked(replace(old, feeds=feeds or old.feeds, absorbed=absorbed))
+        if step and not old.heir:
+            return self._after_batch(old, step)
+        raise ValueError("a malformed step")
+
+    def _after_batch(self, old: Summary, step: bytes) -> Summary:
+        head = step[0]
         if head == _NEW_FEED and len(step) >= 5:
             return old.advanced(int.from_bytes(step[1:5], "little"), self.patch(old.body, step[5:]))
-        if head == _NEW_TERM:
-            epoch, keepers, voters, same_writer = _term_decoder.decode(step[1:])
-            term = Term(epoch, keepers, voters or old.voters)
-            if epoch > old.epoch and term.fits(old.key):
-                return old.in_term(term, same_writer)
-        raise ValueError("a malformed step")
+        feed = old.feeds[head - 1] if old.feeds and head <= len(old.feeds) else None
+        if feed is None or feed.stream or feed.epoch != old.since:
+            raise ValueError("a malformed step")
+        body = self.patch(old.body, step[1:])
+        if head:
+            return old.advanced(feed.serial, body)
+        return replace(old, n=old.n + 1, body=body, fine=None, settled=False)
+
+
+def _checked(summary: Summary) -> Summary:
+    key, feeds, absorbed = summary.key, summary.feeds, summary.absorbed
+    lesser = [stream for stream, _ in absorbed.listed] + [f.stream for f in feeds if f.stream]
+    if (
+        key < FIRST_STREAM_KEY
+        or not summary.term.fits(key)
+        or summary.since > summary.epoch
+        or (summary.settled and summary.fine is not None)
+        or len(set(map(_rank, feeds))) != len(feeds)
+        or not all(
+            f.stream or (f.epoch <= summary.since and f.batches <= f.n <= summary.n) for f in feeds
+        )
+        or not all(stream < key and owner(stream) == owner(key) for stream in lesser)
+        or (summary.heir and (summary.heir <= key or owner(summary.heir) != owner(key)))
+        or key in absorbed
+    ):
+        raise ValueError("an inconsistent summary")
+    return summary

@@ -1,6 +1,7 @@
 """The newest published version of every register, and the last few steps that led to each.
 
 The one merge rule: a register replaces the one that is held if its `(epoch, mark)` is greater.
+A summary also replaces the streams that it has absorbed, and their slots are used again.
 """
 
 from array import array
@@ -16,13 +17,14 @@ from wakemap.replication.effects import Effects
 from wakemap.replication.state.landmarks import EVERY, Hops, Landmarks
 from wakemap.replication.state.registers import (
     USUAL_STEP,
+    VACANT_KEY,
     Codec,
     Register,
     Summary,
     Version,
     Whole,
-    owner,
 )
+from wakemap.replication.state.streams import NONE_ABSORBED, Tombstones, owner
 
 LOGGED_STEPS = 64
 _LOGGED_HEARTBEATS = 16
@@ -80,10 +82,14 @@ class Replica:
         self._me = me
         self._io = io
         self._codec = codec
+        self._vacant: list[int] = []
         self.entries: dict[int, Entry[Any]] = {}
         self.summaries: dict[int, Summary] = {}
         self.slots: list[Entry[Any]] = []
-        """Entries in the order of their coming. Slot 0 stands for "not held", so this lacks it."""
+        """Slot 0 stands for "not held", so this lacks it. A vacant slot has its last entry."""
+        self.rekeyed = 0
+        """How often a slot has been filled or vacated."""
+        self.absorbed = Tombstones()
         self.keys, self.epochs, self.marks = (array("q", [x]) for x in (-1, -1, 0))
         """By slot."""
         self.heard_at = array("d")
@@ -91,11 +97,13 @@ class Replica:
         self.stepped_at = self.leapt_at = -inf
         """When any stream's count last rose by a step, and by more than steps could tell."""
         self.advanced: set[int] = set()
-        """Streams that changed since the driver last emptied this."""
+        """Streams that changed, or were absorbed, since the driver last emptied this."""
         self.on_change: Callable[[Register], None] = lambda register: None
         """Told of each change but other craft's summaries and heartbeats."""
         self.on_step: Callable[[Entry[Any], int, int], None] | None = None
         """Told of every change, with the epoch and mark before it."""
+        self.on_absorbed: Callable[[int], None] = lambda craft: None
+        self.on_vacated: Callable[[int], None] = lambda slot: None
 
     def version(self, key: int) -> Version:
         entry = self.entries.get(key)
@@ -106,7 +114,7 @@ class Replica:
 
     def lacks(self, key: int, epoch: int, mark: int) -> bool:
         entry = self.entries.get(key)
-        return entry is None or (epoch, mark) > (entry.epoch, entry.mark)
+        return (epoch, mark) > (entry.epoch, entry.mark) if entry else not self.absorbed.cover(key)
 
     def offer(self, register: Register) -> None:
         """Takes a published register if it is newer."""
@@ -126,6 +134,8 @@ class Replica:
 
     def offer_steps(self, entry: Entry[Any], epoch: int, mark: int, steps: Sequence[bytes]) -> bool:
         """Takes the steps from `(epoch, mark)` that are new. True if they end at what is held."""
+        if self.keys[entry.slot] != entry.key:
+            return False
         if mark != entry.mark or epoch != entry.epoch:
             known = entry.steps_from(epoch, mark)
             if known is None or known != steps[: len(known)]:
@@ -162,18 +172,33 @@ class Replica:
         self.heard_at[:] = array("d", [-inf]) * len(self.heard_at)
 
     def _add(self, register: Register) -> Entry[Any]:
-        entry = Entry(len(self.keys), register, self._io.now)
+        slot = self._vacant.pop() if self._vacant else len(self.keys)
+        entry = Entry(slot, register, self._io.now)
         if entry.slot >= wire.MAX_REGISTERS:
             raise ValueError("too many streams")
         self.entries[entry.key] = entry
-        self.slots.append(entry)
-        self.keys.append(entry.key)
-        self.epochs.append(entry.epoch)
-        self.marks.append(entry.mark)
+        self.slots[slot - 1 : slot] = [entry]
+        self._fill(slot, entry.key, entry.epoch, entry.mark)
         self.heard_at.extend([-inf] * (entry.craft + 1 - len(self.heard_at)))
         if entry.is_stream:
             self.heard_at[entry.craft] = self._io.now
         return entry
+
+    def _fill(self, slot: int, *values: int) -> None:
+        self.rekeyed += 1
+        for column, value in zip((self.keys, self.epochs, self.marks), values, strict=True):
+            column[slot : slot + 1] = array("q", [value])
+
+    def _drop_absorbed(self, summary: Summary) -> None:
+        craft = owner(summary.key)
+        self.absorbed[craft] |= summary.absorbed
+        for stream in [s for s in self.summaries if owner(s) == craft and self.absorbed.cover(s)]:
+            del self.summaries[stream]
+            self._fill(slot := self.entries.pop(stream).slot, VACANT_KEY, -1, 0)
+            self.advanced.add(stream)
+            self._vacant.append(slot)
+            self.on_vacated(slot)
+        self.on_absorbed(craft)
 
     def _set(self, entry: Entry[Any], register: Any, step: bytes | None) -> None:
         if self.on_step:
@@ -192,6 +217,7 @@ class Replica:
         entry.register, entry.packed = register, None
         entry.epoch = self.epochs[entry.slot] = register.epoch
         entry.mark = self.marks[entry.slot] = register.mark
+        before = self.summaries.get(entry.key)
         if entry.is_stream:
             self.summaries[entry.key] = register
             self.advanced.add(entry.key)
@@ -199,3 +225,5 @@ class Replica:
                 entry.landmarks = entry.landmarks.after(self._codec, register)
         if entry.craft == self._me or not (entry.is_stream or step == USUAL_STEP):
             self.on_change(register)
+        if entry.is_stream and register.absorbed != (before.absorbed if before else NONE_ABSORBED):
+            self._drop_absorbed(register)

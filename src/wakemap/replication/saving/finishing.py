@@ -1,0 +1,92 @@
+"""Bounds a craft's streams: a later one absorbs them, and a roll of the cards finishes them.
+
+1. A stream that its craft has left is *closed*, by a term that names its heir (see `origin`).
+2. The heir *absorbs* it with its next batch, or else whichever stream has absorbed the heir. That
+   stream lists it, and every craft then forgets it.
+3. A lost disk may have left streams that their craft does not know. So each craft shows a digest of
+   the streams that it knows, and from then on keeps no new stream below a craft's greatest.
+4. Once every card has shown streams that the heir has all absorbed, no other can appear below them.
+   Its next batch turns the list into one number: those rounds are *finished*.
+
+Nothing waits for 3 and 4, and a craft that is off only lets the list grow.
+`tests/replication/models/rounds.pml` checks these rules.
+"""
+
+from array import array
+from functools import partial
+from hashlib import blake2b
+
+from msgspec.structs import replace
+
+from wakemap.replication.part import Part, Shared
+from wakemap.replication.state.registers import Fence, Summary
+from wakemap.replication.state.streams import owner, round_of
+
+_REVIEW_EVERY_S = 1.0
+_FENCES_PER_S = 20
+"""In the whole fleet, while its streams keep changing. Each costs every craft about 20 bytes."""
+_DIGESTS = 64
+"""A card that shows an older one is counted when it next changes."""
+
+
+class Finishing(Part):
+    def __init__(self, shared: Shared) -> None:
+        super().__init__(shared)
+        self._review_at = self._show_at = shared.io.now
+        self._shown = b""
+        self._rounds: dict[bytes, int] = {}
+        """By each digest that this craft has had lately, its own greatest round then."""
+        self._fenced: dict[int, int] = {}
+        """By craft, the round below which it keeps no stream that is unknown here."""
+
+    def absorb(self, summary: Summary) -> tuple[Summary, dict[int, bytes]]:
+        """The summary that the next batch follows, and the fine bodies that its fold must add."""
+        own, fines = self._ledger.own, {}
+        for stream in sorted(own, reverse=True):
+            closed = self._replica.summaries.get(stream)
+            if closed and closed.heir in (summary.key, *dict(summary.absorbed.listed)):
+                copies = (c.exact for c in (closed, own[stream]) if c.version == closed.version)
+                if (fine := next((fine for fine in copies if fine is not None), None)) is not None:
+                    summary, fines[stream] = summary.absorbing(closed), fine
+        if summary.absorbed.listed and own.keys() - fines.keys() == {summary.key}:
+            absorbed = summary.absorbed.finished(self._before())
+            if absorbed.listed != summary.absorbed.listed:
+                summary = replace(summary, absorbed=absorbed)
+        return summary, fines
+
+    def _before(self) -> int:
+        return min((self._fenced.get(craft, 0) for craft in self._members.others), default=0)
+
+    def tick(self) -> None:
+        if self._io.now < self._review_at:
+            return
+        self._review_at = self._io.now + _REVIEW_EVERY_S
+        summaries = self._replica.summaries
+        lists = ((key, s.absorbed.listed) for key, s in summaries.items() if s.absorbed.listed)
+        if any(round_of(listed[0][0]) < round_of(key) for key, listed in lists):
+            held = (stream for stream, (_, copy) in self._ledger.kept.items() if copy)
+            streams = sorted({*summaries, *held})
+            digest = blake2b(array("q", streams), digest_size=8).digest()
+            greatest = {owner(stream): stream for stream in streams}
+            self._show(digest, greatest)
+            self._read_cards(digest, round_of(greatest.get(self._members.me, 0)))
+
+    def _show(self, digest: bytes, greatest: dict[int, int]) -> None:
+        if digest != self._shown and self._io.now >= self._show_at:
+            self._shown = digest
+            self._show_at = self._io.now + len(self._members.others) / _FENCES_PER_S
+            self._ledger.raise_fences(greatest)
+            self._io.when_durable(partial(self._members.pin, self, [Fence(digest)]))
+
+    def _read_cards(self, digest: bytes, own_round: int) -> None:
+        rounds, members = self._rounds, self._members
+        rounds.pop(digest, None)
+        rounds[digest] = own_round
+        if len(rounds) > _DIGESTS:
+            del rounds[next(iter(rounds))]
+        for craft, card in members.cards.items():
+            if card.presence.listed <= len(members.roster.names):  # Or the roll lacks some craft.
+                shown = (
+                    rounds.get(n.digest, 0) for n in card.presence.notes if isinstance(n, Fence)
+                )
+                self._fenced[craft] = max([self._fenced.get(craft, 0), *shown])
