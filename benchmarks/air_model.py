@@ -35,14 +35,18 @@ def install(air, apart_s=0, running=(0, 1)):
     """Each side's disks hold its own streams as they are `apart_s` later, if it was running."""
     random, first = Random(air.o["seed"]), air.age_s * (air.tapes is air.young)
     blank = dict.fromkeys(range(len(air.nodes)), ageing.Aged(1, b"", b"", b""))
-    streams = ageing.streams(blank, air.places, random)
+    streams = ageing.streams(blank, air.places, Random(0))
+    parted = ageing.streams(blank, air.places + 1e6 * air.sides[:, None], Random(0))
     starts = [first + random.randrange(EVERY) for _ in air.nodes]
 
     @cache
     def version(craft, at):
         coarse, fine = air.tapes[craft % len(air.tapes)][at]
         n = (air.age_s - first) // EVERY * EVERY + at
-        return replace(streams[craft], n=n, body=coarse, fine=fine)
+        summary, term = replace(streams[craft], n=n, body=coarse, fine=fine), parted[craft].term
+        if at > starts[craft] and term.keepers != summary.keepers:
+            return summary.in_term(replace(term, epoch=1 << 32 | craft), same_writer=True)
+        return summary
 
     for side in set(sides := air.sides.tolist()):
         settings = Settings(len(air.nodes), "", 0, b"", short_range=True, direct=False)
@@ -113,12 +117,12 @@ def phase(air, name, span_s):
 
 
 def agree(air, name, most_s, settled=False):
-    """Until all answer reads and hold the same summaries, and have for 15 s."""
+    """Until all answer reads and hold the same summaries, and have kept them."""
     air.sensing, began, first = False, air.clock.now, len(air.seconds)
     for node in air.nodes:
         del node.backlog[1:]
     since, before, load, behind = None, None, "", []
-    while air.clock.now < (began + most_s if since is None else since + 15 * (not settled)):
+    while air.clock.now < (began + most_s if since is None else since + air.o["stay"]):
         air.clock.run(1)
         up = [node.craft for node in air.nodes if node.craft]
         marks = [{k: s.mark for k, s in craft.replica.summaries.items() if s.n} for craft in up]
@@ -209,6 +213,7 @@ def run(air, scenario, o):
 @click.option("--boot", default=9, help="Seconds before the traffic.")
 @click.option("--warm-up", default=12, help="Seconds of traffic before anything is measured.")
 @click.option("--seconds", default=16, help="That are measured, in `steady` and `cold`.")
+@click.option("--stay", default=15, help="Seconds for which an agreement is watched.")
 @click.option("--seed", default=1)
 @click.option("--cache", type=Path, required=True, help="A folder for the recordings.")
 @click.option("--set", "changes", multiple=True, help="A constant to change: relay.WORTH_SENDING=1")

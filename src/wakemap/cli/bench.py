@@ -16,6 +16,7 @@ from wakemap.errors import WakemapError
 from wakemap.fleet import Running
 from wakemap.lab import bench
 from wakemap.lab.air import area_for
+from wakemap.lab.bench.plan import ENDINGS
 
 _DEFAULT_CRAFT = 30
 _FOLDER = click.Path(file_okay=False, path_type=Path)
@@ -125,6 +126,12 @@ _option = functools.partial(click.option, show_default=True)
     help="Then part west from east for this long, and go on for 40 s.",
 )
 @_option(
+    "--ending",
+    type=click.Choice(ENDINGS),
+    help="As the inputs stop: the --partition heals, all lose power and boot, a quarter land, or"
+    " those that are --off return.",
+)
+@_option(
     "--rivals",
     is_flag=True,
     help="Then send the same traffic raw, by gossip and by NATS; with --range-km, its steps by"
@@ -159,7 +166,7 @@ def command(
     It fails if any count is wrong, or if any two craft differ.
     """
     _radios.check(options["range_km"], options["loss"])
-    events = "age_h", "kill", "reach_km", "range_km", "off", "cold_start", "partition_s"
+    events = "age_h", "ending", "kill", "reach_km", "range_km", "off", "cold_start", "partition_s"
     if fleet and (craft or size_km or rivals or keep or any(map(options.get, events))):
         raise click.UsageError(
             "--craft, --size-km, --age, --rivals, --keep, radios and faults need a new fleet:"

@@ -8,7 +8,7 @@ import socket
 import subprocess
 import sys
 import time
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, nullcontext, suppress
 from pathlib import Path
@@ -183,14 +183,15 @@ class LocalFleet:
     def _command(self, craft: RunningCraft) -> list[str]:
         return self._air.equip(craft.command) if self._air else craft.command
 
-    def start_all(self) -> float:
+    def start_all(self, only: Sequence[int] | None = None) -> float:
         """Returns when the first one started, by `time.monotonic()`."""
 
         def start() -> float:
-            craft = self.running.craft
-            logs = list(map(self._log, range(len(craft))))
-            forked = fork(list(map(self._command, craft)), logs, self._namespaces)
-            for index, process in enumerate(forked):
+            indices = range(len(self.running.craft)) if only is None else only
+            commands = [self._command(self.running.craft[i]) for i in indices]
+            namespaces = [self._namespaces[i] for i in indices if self._namespaces]
+            forked = fork(commands, list(map(self._log, indices)), namespaces)
+            for index, process in zip(indices, forked, strict=True):
                 self._started(index, process)
             return forked[0].started_s
 

@@ -90,6 +90,14 @@ class Oracle:
             places.add(receipt.n)
             self._newest[receipt.stream] = max(receipt.n, self._newest.get(receipt.stream, 0))
 
+    def on_fault_ended(self, at_s: float) -> None:
+        self._last_input_s = max(self._last_input_s, at_s)
+
+    @property
+    def agreed_s(self) -> float:
+        """Since when all craft have had their digest, but for an order to settle."""
+        return self._agreed[1]
+
     def miscounts(self, status: Reply) -> list[str]:
         """What is wrong with one craft's final status. A batch in doubt may count, or not."""
         problems = [f"two batches were saved as {place}" for place in self._shared_places]

@@ -2,6 +2,7 @@
 
 import asyncio
 import itertools
+import time
 from collections import deque
 from collections.abc import Callable, Coroutine, Iterator
 
@@ -32,6 +33,8 @@ class Events:
         self.off: deque[int] = deque()
         self.returns: list[tuple[int, float]] = []
         """Each craft that was started again, and when."""
+        self.ended_s = 0.0
+        """When the ending was complete, if there is one."""
         self.on_started: Callable[[], None] = lambda: None
 
     def planned(self) -> Iterator[Coroutine[None, None, None]]:
@@ -44,6 +47,8 @@ class Events:
             yield self._move(self._network)
         if plan.partition_s and self._network:
             yield self._part(self._network)
+        if plan.ending:
+            yield self._end()
 
     async def _until(self, at_s: float) -> float:
         return await sleep_until(self._sim.started_s + at_s)
@@ -82,6 +87,21 @@ class Events:
             await self._stop([leaving])
         await self._until(self._plan.total_s)
         self._sim.silence(self.off)
+
+    async def _end(self) -> None:
+        """A heal is the partition's own."""
+        plan = self._plan
+        await self._until(plan.total_s)
+        if plan.ending == "landing":
+            self._sim.silence(landing := plan.survivors[1 : 1 + plan.craft // 4])
+            await self._stop(landing)
+        elif plan.ending == "power-cut":
+            await self._stop([craft for craft in range(plan.craft) if craft not in self.off])
+        if plan.ending in ("power-cut", "return"):
+            off = [*self.off]
+            self.off.clear()
+            await asyncio.to_thread(self._fleet.start_all, off)
+        self.ended_s = time.monotonic()
 
     async def _move(self, air: Air) -> None:
         """Each craft heads for a random place in its sector, and then for another."""

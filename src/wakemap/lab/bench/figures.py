@@ -105,6 +105,10 @@ class Run(Struct, kw_only=True):
     """When the last batch that was refused was due."""
     caught_up_s: float | None = None
     """From a partition's end until every craft has all from before it, while traffic goes on."""
+    ended_s: float | None = None
+    """From the plan's ending until all craft were identical, and stayed so."""
+    ending_kbit_s: float | None = None
+    """The busiest craft's worst ten seconds of the 30 after it."""
     returns: Latency | None = None
     """From each restart until the craft has saved a batch."""
     sampled_craft: int

@@ -28,6 +28,7 @@ from wakemap.lab.worker import Worker
 from wakemap.lab.worlds import World
 
 _CONNECT_S_PER_CRAFT = 0.003
+_AGREEING_S = 30.0
 _SLOW_CHECK_CRAFT = 500
 """From here on, building every craft's map takes minutes, so the figures are shown first."""
 
@@ -48,6 +49,7 @@ class Subject:
 class Measurement:
     def __init__(self, subject: Subject, plan: Plan, world: World) -> None:
         self.world_seconds = 0
+        self._ended_s = 0.0
         self._subject, self._plan, self._world = subject, plan, world
         self._outcomes: list[Outcome] = []
         self._queries: list[operators.Query] = []
@@ -87,6 +89,9 @@ class Measurement:
             off, returns = await self._traffic(sim, say)
 
             say("Checking every craft.")
+            ended_s = self._ended_s
+            metering = asyncio.create_task(self._meters.read_kernel(ended_s + _AGREEING_S))
+            oracle.on_fault_ended(ended_s)
             alive = [index for index in range(plan.craft) if index not in off]
             while not sim.done:  # The craft may agree long before a batch in doubt is given up.
                 await oracle.check(running, alive, timeout_s=0, maps=False)
@@ -96,7 +101,8 @@ class Measurement:
                 resumes = int(bool(oracle.before["batches"]))  # Its tracks may be those of before.
                 oracle.expected = sum((s.expected(resumes) for s in sim.sums.values()), Expected())
             self.world_seconds = sim.world_seconds
-            verdict = await oracle.check(running, alive, maps=False)
+            verdict = await oracle.check(running, alive, _AGREEING_S * (1 + bool(ended_s)), False)
+            await metering
             self._freshness.finish()
             for asker in askers:
                 asker.join()
@@ -107,6 +113,8 @@ class Measurement:
             if plan.craft >= _SLOW_CHECK_CRAFT:
                 say(text.before_maps(phases, verdict, loaded_mb))
             verdict = await oracle.check(running, alive)
+        if math.inf > verdict.converged_s > _AGREEING_S and ended_s:
+            verdict.problems.append(f"the craft agreed only after {verdict.converged_s:.1f} s")
         if rejected := [o for o in self._outcomes if o.receipt.state in ("invalid", "denied")]:
             verdict.problems.append(f"{len(rejected)} batches failed: {rejected[0].receipt.error}")
 
@@ -118,7 +126,9 @@ class Measurement:
             batches=dict(oracle.states),
             measurements=oracle.measurements - oracle.before["measurements"],
             last_refusal_s=max(refused_s, default=None),
-            caught_up_s=self._caught_up_s() if plan.partition_s else None,
+            caught_up_s=self._caught_up_s() if "healing" in phases else None,
+            ended_s=max(oracle.agreed_s - ended_s, 0) if ended_s else None,
+            ending_kbit_s=self._worst_kbit_s(ended_s) if ended_s else None,
             returns=Latency.of(starmap(self._until_saved_s, returns)) if returns else None,
             sampled_craft=len(plan.sampled),
             watched_craft=len(plan.survivors),
@@ -167,7 +177,12 @@ class Measurement:
             events.on_started = self._share_cores
             for event in events.planned():
                 group.create_task(event)
+        self._ended_s = events.ended_s
         return events.off, events.returns
+
+    def _worst_kbit_s(self, from_s: float) -> float:
+        radio = Radio.of("kernel", self._meters.kernel, from_s, from_s + _AGREEING_S)
+        return max(radio.sent.worst_10_s_kbit_s, radio.received.worst_10_s_kbit_s)
 
     def _caught_up_s(self) -> float:
         healed_s, freshness = self._started_s + self._plan.healed_s, self._freshness

@@ -13,6 +13,7 @@ OVERLOAD = 10
 RECOVERY_S = 15
 AFTER_KILL_S = 10
 HEALING_S = 40
+ENDINGS = "heal", "power-cut", "landing", "return"
 _BEFORE_PARTING_S = 5
 _WATCHED_UPDATES_PER_S = 30_000
 _PREPARED_BATCHES = 120_000
@@ -47,6 +48,8 @@ class Plan(msgspec.Struct, frozen=True, kw_only=True):
     cold_start: bool = False
     """Times count from the first craft's own start, and nothing waits for the fleet to form."""
     partition_s: int = 0
+    ending: str | None = None
+    """One of `ENDINGS`, which happens as the inputs stop."""
 
     def __post_init__(self) -> None:
         if math.isnan(
@@ -68,6 +71,10 @@ class Plan(msgspec.Struct, frozen=True, kw_only=True):
             raise WakemapError("The ramp would end after the warm-up: add --warm-up.")
         if self.age_s and self.cold_start:
             raise WakemapError("--cold-start is for a new fleet: leave out --age.")
+        if self.ending == "heal" and not self.partition_s:
+            raise WakemapError("Nothing is parted, so nothing can heal: add --partition.")
+        if self.ending == "return" and not self.off:
+            raise WakemapError("No craft is off, so none can return: add --off.")
         if self.speed_m_s and not self.range_km:
             raise WakemapError("Only radios notice movement: add --range-km.")
         if self.reach_km and (self.range_km or self.partition_s):
@@ -91,9 +98,8 @@ class Plan(msgspec.Struct, frozen=True, kw_only=True):
     @property
     def eventful(self) -> bool:
         """Whether it does more to the fleet than send traffic."""
-        return any(
-            (self.kill, self.reach_km, self.speed_m_s, self.off, self.cold_start, self.partition_s)
-        )
+        faults = self.kill, self.reach_km, self.off, self.partition_s, self.ending
+        return any((*faults, self.speed_m_s, self.cold_start))
 
     @property
     def pace(self) -> Pace:
@@ -113,7 +119,7 @@ class Plan(msgspec.Struct, frozen=True, kw_only=True):
     @property
     def parted_s(self) -> int:
         """The batches of the phase before have time to arrive."""
-        return self.recovered_s + (_BEFORE_PARTING_S if self.partition_s else 0)
+        return self.recovered_s + (_BEFORE_PARTING_S if self.partition_s or self.ending else 0)
 
     @property
     def healed_s(self) -> int:
@@ -121,7 +127,7 @@ class Plan(msgspec.Struct, frozen=True, kw_only=True):
 
     @property
     def total_s(self) -> int:
-        return self.healed_s + (HEALING_S if self.partition_s else 0)
+        return self.healed_s + (HEALING_S if self.partition_s and self.ending != "heal" else 0)
 
     @property
     def kill_s(self) -> float:

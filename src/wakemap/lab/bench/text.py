@@ -66,6 +66,9 @@ def headline(report: Report) -> str:
         lines.append(_line("refusals", f"last at {run.last_refusal_s:.1f} s"))
     if run.caught_up_s is not None:
         lines.append(_line("caught up", f"{_number(run.caught_up_s)} s after the partition"))
+    if run.ended_s is not None:
+        took = f"identical after {_number(run.ended_s)} s"
+        lines.append(_line(str(plan.ending), f"{took}, worst 10 s {run.ending_kbit_s:.0f} kbit/s"))
     if run.returns:
         lines.append(_line("returns", f"first save {_latency(run.returns)}"))
     if run.failed_scrapes and run.phases["warm"].radio.source == "metrics":

@@ -54,7 +54,7 @@ class Broadcasting(Part):
         self._on_exchanged, self._deliver, self._able = on_exchanged, deliver, able
         self._neighbours = Neighbours()
         self._relay = Relay(self._neighbours, shared.codec, shared.members.me)
-        self._wants = Wants(self._neighbours, shared.replica)
+        self._wants = Wants(self._neighbours, shared.replica, shared.members.me)
         self._letters = Letters()
         self._airtime = Airtime(now)
         self._assembly = frames.Assembly()

@@ -125,6 +125,7 @@ class Vector:
         if names:
             keys, epochs = keys[:], epochs[:]
             scans.name(names, keys, epochs, marks, quiet)
+            keys = self.keys if keys == self.keys else keys  # So that slots need no new pairing.
         return Vector(0, keys, epochs, marks, quiet, scans.rank(quiet, _DORMANT_AFTER_PULLS))
 
     def _risen(self, pull: wire.Pull, rises: Sequence[list[int]]) -> "Vector":

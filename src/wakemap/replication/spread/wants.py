@@ -43,7 +43,8 @@ class _Lack:
 
 
 class Wants:
-    def __init__(self, neighbours: Neighbours, replica: Replica) -> None:
+    def __init__(self, neighbours: Neighbours, replica: Replica, me: int) -> None:
+        self._me = me
         self._neighbours = neighbours
         self._replica = replica
         self.lacks: dict[int, _Lack] = {}
@@ -63,8 +64,7 @@ class Wants:
     def on_vector(self, neighbour: Neighbour, mirror: Vector, now: float) -> None:
         lacks, keys = self.lacks, mirror.keys
         for slot in self.behind(neighbour, mirror):
-            lack = lacks.get(keys[slot])
-            if lack is None or not self._replica.lacks(keys[slot], *lack.version):
+            if keys[slot] not in lacks:
                 version = mirror.epochs[slot], mirror.marks[slot]
                 lacks[keys[slot]] = _Lack(version, now, now + PATIENCE_S)
 
@@ -77,7 +77,10 @@ class Wants:
 
     def due(self, now: float, caught_up: bool, spare: bool) -> list[frames.Wants]:
         asked: defaultdict[int, dict[int, int]] = defaultdict(dict)
-        helpers = sorted(self._neighbours.by_bit.values(), key=lambda n: (-len(n.hears), n.craft))
+        helpers = sorted(
+            self._neighbours.by_bit.values(),
+            key=lambda n: (self._me not in n.hears, -len(n.hears), n.craft),
+        )
         near, far = (
             _MOST_NEAR if spare else _MOST_NEAR_WHEN_FULL,
             _MOST_FAR * (spare or not caught_up),
@@ -99,6 +102,7 @@ class Wants:
             place = _place(entry, helper.version(key), lack)
             is_far = place >= _NOWHERE
             if not (far if is_far else near) or (is_far and now - lack.since < far_patience_s):
+                lack.due_at = now + _FAR_PATIENCE_S
                 continue
             asked[helper.craft][helper.their_slots[key]] = place
             near, far = near - (not is_far), far - is_far
