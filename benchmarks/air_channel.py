@@ -19,7 +19,7 @@ from wakemap.replication import Codec, Craft, Effects, Folded, Settings, provisi
 from wakemap.replication.spread import airtime, frames, runs, vectors
 from wakemap.roster import Roster
 
-SECTORS, TAPE_S = range(1, 48, 3), 1400
+SECTORS, TAPE_S = range(1, 48, 3), 1500
 FSYNC_S, FOLD_S, TAG_BYTES = 0.002, 0.006, 7
 PREAMBLE_S, BACK_OFF_S, MAC_BYTES = 0.0003, 0.00005, 36
 

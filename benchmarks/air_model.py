@@ -176,12 +176,9 @@ def run(air, scenario, o):
         return [report() for report in reports]
     air.clock.run(o["boot"])
     air.sensing = True
-    if scenario == "cut":  # Each checkpoint is up to 45 s old.
-        for node in nodes:
-            air.clock.after(
-                max(45 - random.uniform(0, random.uniform(15, 45)), 0), node.save_checkpoint
-            )
-    air.clock.run(45 if scenario == "cut" else o["warm_up"])
+    for node in nodes if scenario == "cut" else ():
+        air.clock.after(random.uniform(0, o["warm_up"]), node.save_checkpoint)
+    air.clock.run(o["warm_up"])
     if scenario == "steady":
         if off:
             fly(air, off, 1200 / len(off))

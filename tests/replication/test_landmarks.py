@@ -5,6 +5,7 @@ from random import Random
 import pytest
 from replication.script import Script
 from replication.test_broadcast import chain, overheard, spreads
+from replication.test_fleet_life import load
 
 from wakemap.lab.dst import toy
 from wakemap.replication.spread import frames
@@ -102,3 +103,15 @@ def test_after_a_power_cut_one_keeper_shows_all_but_the_last_batch():
         s.boot(host)
     s.wait(5)
     assert s.counted(s.others[0]) >= 7
+
+
+def test_on_radios_a_craft_boots_with_nearly_all_that_it_had_heard():
+    fleet = chain(7)
+    host = fleet.hosts[3]
+    host.checkpoint_every_s = 1e9
+    load(fleet, 20)
+    host.write_checkpoint()
+    load(fleet, 20)
+    had = {key: summary.n for key, summary in host.craft.replica.summaries.items()}
+    fleet.restart(host)
+    assert all(n - host.craft.replica.summaries[key].n <= 3 for key, n in had.items())

@@ -23,8 +23,8 @@ from wakemap.replication import TICK_S, Codec, Craft, Discards, Effects, Folded,
 _CHECKPOINT_EVERY_S = 15.0
 _CHECKPOINT_BYTES_S = 2000
 """Spares the flash. All that an old checkpoint costs is a longer catch-up after a crash."""
-_CHECKPOINT_ON_AIR_BYTES_S = 20_000
-"""After a power cut, that catch-up must fit 30 s of a radio."""
+_CHECKPOINT_ON_AIR_BYTES_S = 10_000
+"""There the ledger's heard steps must reach back to it."""
 _RETRY_COMMIT_S = 0.25
 _NOTABLE_LAG_S = 0.01
 _TIMER_SLACK_S = 0.001  # The loop rounds to milliseconds, and an early tick does nothing.

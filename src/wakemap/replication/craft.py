@@ -30,6 +30,7 @@ from wakemap.replication.spread import Spread
 from wakemap.replication.spread.broadcast import Broadcasting
 from wakemap.replication.spread.pace import TICK_S
 from wakemap.replication.spread.pull import Pulling
+from wakemap.replication.state.heard import Heard
 from wakemap.replication.state.registers import (
     ROSTER_KEY,
     Answer,
@@ -117,7 +118,9 @@ class Craft:
             self._spreads.append(self._radio)
         replica.offer(roster)
         replica.on_change, replica.on_absorbed = self._on_change, self._on_absorbed
-        replica.restore(checkpoint, list(ledger.published.values()))
+        heard = Heard(io, replica)
+        replica.restore(checkpoint, heard.read(records), [*ledger.published.values()])
+        io.before_commit = heard.ride
         self._chores_at = self._leaving_until = io.now
 
     @property

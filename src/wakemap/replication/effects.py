@@ -49,6 +49,8 @@ class Effects:
         self.datagrams: list[tuple[str, bytes]] = []
         self.frames: list[tuple[bytes, list[int]]] = []
         """To broadcast, each with the craft that need a pairwise tag on it."""
+        self.before_commit: Callable[[], None] = lambda: None
+        """May add records that are not worth a commit of their own."""
         self._next: _Commit | None = None
         self._flight: _Commit | None = None
 
@@ -83,6 +85,7 @@ class Effects:
         """Records to write atomically and fsync, after which the driver calls `committed`."""
         if self._flight is not None or self._next is None:
             return None
+        self.before_commit()
         self._flight, self._next = self._next, None
         return self._flight.records
 

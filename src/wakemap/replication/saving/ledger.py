@@ -11,6 +11,7 @@
     bids/S      as a voter of S: the terms that it knows of
     absorbed/C  the streams of craft C that it has forgotten, and takes no further part in
     fences      by craft, the stream below which it has resigned from every first term
+    heard/I     on radios, other craft's recent steps: see `heard`
     model/...   the learners' logs and checkpoints, which are opaque here
 
 An empty record is deleted. A ledger without `state` is a lost disk. Other craft's summaries are in
@@ -86,7 +87,7 @@ class Ledger:
                     self.absorbed[int(craft)] = msgpack.decode(value, type=Absorbed)
                 case ["fences"]:
                     self.fences = msgpack.decode(value, type=dict[int, int])
-                case ["model", *_]:
+                case ["model" | "heard", *_]:
                     pass
                 case _:
                     raise ValueError(f"an unknown record {key!r}")

@@ -8,7 +8,7 @@ the whole limit falls while much is lost.
 
 from math import exp, sqrt
 
-LIMIT_BYTES_S = 425_000 / 8
+LIMIT_BYTES_S = 450_000 / 8
 """For a channel. A fleet of over 450 craft needs, and takes, more. So does a crowd."""
 USUAL_CROWD = 20
 HEADER_BYTES = 28 + 11

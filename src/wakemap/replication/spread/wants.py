@@ -17,8 +17,8 @@ from wakemap.replication.state.replica import LOGGED_STEPS, Entry, Replica
 
 PATIENCE_S = 0.15
 RETRY_S = 0.6
-_FAR_PATIENCE_S = 1.0
-_FAR_RETRY_S = 2.0
+_FAR_PATIENCE_S = 0.3
+_FAR_RETRY_S = 1.0
 _MOST_NEAR = 150
 _MOST_NEAR_WHEN_FULL = 3
 _MOST_FAR = 24

@@ -28,6 +28,9 @@ from wakemap.replication.state.streams import NONE_ABSORBED, Tombstones, owner
 
 LOGGED_STEPS = 64
 _LOGGED_HEARTBEATS = 16
+_MOST_UNWRITTEN = 4096
+KeyedStep = tuple[int, int, int, bytes]
+"""A key, an epoch and a mark, and the step from there."""
 _NO_VERSION = (-1, 0)
 _NO_LANDMARKS = Landmarks()
 _R = TypeVar("_R", bound=Register)
@@ -76,9 +79,10 @@ class Entry(Generic[_R]):
 
 
 class Replica:
-    def __init__(self, me: int, io: Effects, codec: Codec, landmarks: bool = False) -> None:
-        """Only radios need `landmarks`."""
-        self._landmarks = landmarks
+    def __init__(self, me: int, io: Effects, codec: Codec, on_air: bool = False) -> None:
+        """Only radios need landmarks, and heard steps on disk."""
+        self._on_air = on_air
+        self.unwritten = deque[KeyedStep](maxlen=_MOST_UNWRITTEN)
         self._me = me
         self._io = io
         self._codec = codec
@@ -158,17 +162,25 @@ class Replica:
 
         return pack
 
-    def restore(self, checkpoint: Iterable[Whole], published: Iterable[Summary]) -> None:
+    def restore(
+        self, checkpoint: Iterable[Whole], heard: Iterable[KeyedStep], published: Iterable[Summary]
+    ) -> None:
         seen = set[int]()
         for whole in checkpoint:
             if whole.key not in seen:
                 self.offer_whole(whole)
-            elif self._landmarks and (entry := self.entries.get(whole.key)):
+            elif self._on_air and (entry := self.entries.get(whole.key)):
                 hops = msgpack.decode(whole.data, type=Hops)
                 entry.landmarks = Landmarks.of_hops(self._codec, entry.register, hops)
             seen.add(whole.key)
+        for key, epoch, mark, step in heard:
+            if (entry := self.entries.get(key)) and (entry.epoch, entry.mark) == (epoch, mark):
+                self.offer_steps(entry, epoch, mark, [step])
         for summary in published:
             self.offer(summary)
+        self.unwritten.clear()
+        for entry in self.slots:
+            entry.advanced_at = None
         self.heard_at[:] = array("d", [-inf]) * len(self.heard_at)
 
     def _add(self, register: Register) -> Entry[Any]:
@@ -208,6 +220,8 @@ class Replica:
             entry.log.clear()
         else:
             entry.log.append((entry.epoch, entry.mark, step))
+            if self._on_air and entry.is_stream:
+                self.unwritten.append((entry.key, entry.epoch, entry.mark, step))
         if register.n > entry.mark >> 1:  # Settling is no sign of life: a keeper may have done it.
             entry.advanced_at = self.heard_at[entry.craft] = self._io.now
             if entry.is_stream and step is None:
@@ -221,7 +235,7 @@ class Replica:
         if entry.is_stream:
             self.summaries[entry.key] = register
             self.advanced.add(entry.key)
-            if self._landmarks and not register.n % EVERY:
+            if self._on_air and not register.n % EVERY:
                 entry.landmarks = entry.landmarks.after(self._codec, register)
         if entry.craft == self._me or not (entry.is_stream or step == USUAL_STEP):
             self.on_change(register)
