@@ -28,6 +28,7 @@ class Stream:
             self.statistics.components.setdefault(int(key), Component()).count += int(count)
         seconds = np.full(len(rows), float(seconds))
         self.statistics.cover(Batch(*rows.T[:5]), seconds)
+        self.statistics.date(ids)
         self.statistics.observe(*paths.entries(ids, rows[:, 1:5], seconds, 0 * rows[:, :2]))
         self.body = self.statistics.publish()
         self.coarse = model.publish(self.coarse, self.body)

@@ -149,5 +149,5 @@ def test_the_present_is_scored_against_what_follows(ferries):
     assert [step["t"] % 86_400 for step in steps] == [7200, 14_400, 21_600]
     # One sets out every ten minutes, and sails for a little over eight.
     assert [step["vessels"] for step in steps] == pytest.approx([0.82] * 3, abs=0.05)
-    assert total["vessels_error"][1] < 0.4
+    assert max(total["vessels_error"]) < 0.4
     assert max(total["speed_error_m_s"]) < 0.5

@@ -73,7 +73,7 @@ def test_rounding_and_holding_back_cost_little_accuracy():
         fits = [posterior([Exact(np.vstack(batches), 4.0)], 300)]
         for body in (stream.body, stream.coarse):
             parts = Decoder().parts({"stream": body})
-            present = Present([body], parts.records, parts.sums, np.array([-1, -1, 0]))
+            present = Present([body], parts, np.array([-1, -1, 0]))
             fits.append(posterior([bodies.read(body).cells], 300, trust=present.trust))
         squares += [((fit.velocity(*xy.T).mean - bend(xy)) ** 2).sum() for fit in fits]
     assert np.sqrt(squares / squares[0]).max() < 1.1

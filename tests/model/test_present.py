@@ -1,5 +1,7 @@
 """The map follows the present: lanes slow down, close and open, and clocks and sensors go wrong."""
 
+import os
+from copy import deepcopy
 from dataclasses import replace
 from itertools import islice
 
@@ -17,6 +19,7 @@ from wakemap.model.publish import body as bodies
 
 START_T = 1_767_600_000
 DAY_S = 24 * HOUR_S
+SEEDS = range(12 if os.environ.get("CI") else 2)
 TIME = np.eye(6)[0]
 LANE = Arc(6000 + 6000j, 0.3, vessels_an_hour=120)
 CROSSING = Arc(6000 + 6000j, 2.0, speed_m_s=8, vessels_an_hour=120)
@@ -179,17 +182,88 @@ def test_a_new_lane_in_an_old_map_has_its_share_within_the_hour():
 @pytest.mark.parametrize("off_s", [-START_T + 1000, 365 * DAY_S, 3 * HOUR_S])
 def test_a_wrong_time_is_harmless(off_s, batches):
     sea = Sea().sail([LANE, CROSSING], 2, 300)
-    states, weight = sea.states(), sea.ask(LANE)[1]
+    states, twin = sea.states(), deepcopy(sea)
+    for minutes in (batches, 3):
+        twin.sail([LANE, CROSSING], minutes / 60, 60)
     sea.sail([LANE, CROSSING], batches / 60, 60, lambda rows: rows + off_s * TIME)
     assert sea.states() == states
     sea.sail([LANE, CROSSING], 0.05, 60)
     assert sea.states() == states
-    assert sea.ask(LANE)[1] == pytest.approx(weight, abs=0.1)
+    assert sea.ask(LANE)[1] == pytest.approx(twin.ask(LANE)[1], abs=0.03)
     for pattern in sea.map().patterns:
         assert START_T <= pattern.first_seen < START_T + 900
         assert sea.now - 120 <= pattern.last_seen <= sea.now
     assert not any(bodies.components(body)["silence"].max() > 4 for body in sea.coarse.values())
     assert set(sea.sail([LANE], 2, 300).states().values()) == {"active", "dormant"}
+
+
+def sail_live(sea, lanes, hours, offs_s):
+    """Each craft is fed its own lane, a batch a minute, with its own clock."""
+    every = [arc.voyages(sea.rng, hours * HOUR_S, 30) + sea.now * TIME for arc in lanes]
+    for _ in range(round(60 * hours)):
+        sea.now += 60
+        for craft, (rows, off_s) in enumerate(zip(every, offs_s, strict=True)):
+            if len(due := rows[(sea.now - 60 <= rows[:, 0]) & (rows[:, 0] < sea.now)]):
+                sea.fold(str(craft), due + off_s * TIME)
+    return sea
+
+
+@pytest.mark.parametrize("off_s", [-2 * HOUR_S, 12 * HOUR_S, -3 * DAY_S, 365 * DAY_S])
+@pytest.mark.parametrize("good_hours", [0, 1])
+def test_a_live_feed_with_a_wrong_clock_hides_no_lane_and_is_named(off_s, good_hours):
+    sea, lanes = Sea(), [LANE, CROSSING]
+    if good_hours:
+        sail_live(sea, lanes, good_hours, (0, 0))
+    for hours in (0.5, 1.5):
+        sail_live(sea, lanes, hours, (off_s, 0))
+        assert list(sea.states().values()) == ["active"] * 2
+        assert model.wrong_clocks(sea.coarse, sea.now) == {"0": pytest.approx(off_s, abs=60)}
+    assert sea.ask(CROSSING)[1] == pytest.approx(6 / 14, abs=0.15)
+    sail_live(sea, lanes, 0.1, (0, 0))
+    assert list(sea.states().values()) == ["active"] * 2
+    assert model.wrong_clocks(sea.coarse, sea.now) == {}
+
+
+@pytest.mark.parametrize("gap_s", [3 * HOUR_S, 63 * HOUR_S, 2000 * DAY_S])
+def test_time_that_nobody_watched_changes_nothing(gap_s):
+    ferry, seas = replace(CROSSING, vessels_an_hour=6), [Sea(), Sea()]
+    for sea, skipped_s in zip(seas, (0, gap_s), strict=True):
+        sea.sail([LANE, ferry], 4, 300)
+        sea.now, sea.under_way = sea.now + skipped_s, sea.under_way + skipped_s * TIME
+        sea.names = ["west"]  # The other has yet to come back.
+        sea.sail([LANE], 1 / 6, 60)
+    for period in ("present", "all"):
+        steady, resumed = ([p.vessels for p in sea.map(period).patterns] for sea in seas)
+        assert len(steady) == 2
+        assert resumed == pytest.approx(steady, rel=0.1, abs=0.05)
+
+
+def test_a_batch_dated_next_year_costs_no_accuracy():
+    seas = [Sea().sail([LANE, CROSSING], 1, 300) for _ in range(2)]
+    for sea, off_s in zip(seas, (0, 365 * DAY_S), strict=True):
+        sea.sail([LANE, CROSSING], 1 / 60, 60, lambda rows, off_s=off_s: rows + off_s * TIME)
+    for _ in range(2):
+        good, bad = ([(p.vessels, p.speed_m_s) for p in sea.map().patterns] for sea in seas)
+        assert np.allclose(bad, good, rtol=0.02)
+        for sea in seas:
+            sea.sail([LANE, CROSSING], 1 / 60, 60)
+
+
+def test_the_vessels_follow_a_harbour_that_breathes_and_its_thin_lanes_last_the_night():
+    sea = Sea()
+    for _ in range(2):
+        for an_hour, hours in ((20, 14), (0, 8)):
+            arcs = [replace(arc, vessels_an_hour=an_hour) for arc in (LANE, CROSSING)]
+            now = sum(p.vessels for p in sea.sail(arcs, hours, 600).map().patterns)
+            # They take 667 and 500 s.
+            assert now == pytest.approx(an_hour * 1167 / HOUR_S, rel=0.6, abs=0.5)
+    assert list(sea.states().values()) == ["active"] * 2
+
+
+def test_a_few_slow_vessels_are_no_change_of_speed():
+    thin = replace(LANE, vessels_an_hour=6)
+    sea = Sea().sail([thin], 24, 1200).sail([replace(thin, speed_m_s=5)], 0.5)
+    assert sea.ask(thin)[2] == sea.ask(thin, period="all")[2]
 
 
 def turned(rows):
@@ -206,7 +280,7 @@ def scattered(rows):
 
 
 @pytest.mark.parametrize(
-    ("spoil", "seed"), [(turned, 0), (in_knots, 0), (scattered, 0), (scattered, 2)]
+    ("spoil", "seed"), [(turned, 0), (in_knots, 0), *((scattered, seed) for seed in SEEDS)]
 )
 def test_ten_minutes_of_a_bad_sensor_leave_no_trace_two_hours_later(spoil, seed):
     busy = replace(LANE, vessels_an_hour=600)
@@ -215,8 +289,7 @@ def test_ten_minutes_of_a_bad_sensor_leave_no_trace_two_hours_later(spoil, seed)
         for fault in (lambda rows: rows, spoil)
     )
     assert [p.id for p in bad.map().patterns] == [p.id for p in good.map().patterns]
-    # With seed 2, scattered rows have fallen in cells at the lane's edge that are still in use.
-    assert bad.answered() <= (1.3 if seed else 1.1) * good.answered()
+    assert bad.answered() <= 1.15 * good.answered()
     _, weight, speed, _ = bad.ask(busy, -1000)
     assert (weight, speed) == (pytest.approx(1, abs=0.01), pytest.approx(6, rel=0.01))
 

@@ -1,12 +1,15 @@
 """Real craft follow the present, and agree on it."""
 
+import time
 from dataclasses import replace
 
 import numpy as np
 import pytest
 from calls import Caller, eventually
+from click.testing import CliRunner
 
 from wakemap.area import Area
+from wakemap.cli import _wakemap
 from wakemap.lab.worlds.voyages import HOUR_S, Arc, batches
 
 START_T = 1_767_600_000
@@ -46,3 +49,21 @@ def test_a_lane_slows_and_then_reverses_while_a_clock_errs(make_fleet):
     now = readers[0].get(f"/v1/patterns/{name}")[1]["pattern"]["vessels"]
     assert (usual[name], now) == (pytest.approx(22 * 10 / 12, rel=0.2), 0)
     assert max(p["last_seen"] for p in listed) == int(last_t)
+
+
+def test_status_names_the_craft_whose_live_feed_has_a_wrong_clock(make_fleet):
+    fleet, rng = make_fleet(3, Area(width_m=8000, height_m=8000)), np.random.default_rng(0)
+    origins = [Caller(fleet.running, index) for index in (0, 1)]
+    start_t, feeds = time.time() - 900, [origin.feed() for origin in origins]
+    lanes = [arc.voyages(rng, 900, 30) for arc in (LANE, replace(LANE, course=1.5))]
+    for number in range(1, 16):
+        for origin, feed, lane, off_s in zip(origins, feeds, lanes, (-7200, 0), strict=True):
+            t, *columns, track = lane[lane[:, 0] // 60 == number].T
+            rows = dict(zip(("x", "y", "vx", "vy"), np.array(columns).tolist(), strict=True))
+            rows |= {"t": (start_t + off_s + t).tolist(), "track": track.astype(int).tolist()}
+            token = origin.put(feed, number, rows)[1]["token"]
+            status = origins[0].status(token)
+    assert status["wrong_clocks"] == {"craft-000": pytest.approx(-7200, abs=30)}
+    assert len(origins[0].get("/v1/patterns")[1]["patterns"]) == 2
+    said = CliRunner().invoke(_wakemap, ["status", "--fleet", str(fleet.folder)]).stdout
+    assert "craft-000 dates its rows 2.0 h behind the others" in said

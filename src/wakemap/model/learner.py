@@ -115,7 +115,7 @@ class Learner:
         statistics, memory = self._statistics, self._memory
         rows, seconds = memory.tracks.follow(batch), statistics.weigh(batch)
         seconds = rows.seconds if seconds is None else seconds
-        t = statistics.cover(batch, seconds)
+        t = statistics.cover(batch, seconds, stamps.time(hint.stamp))
 
         filed = memory.tracks.atoms["component"]
         earlier = memory.tracks.atoms["rows"] - np.bincount(rows.atom, minlength=len(filed))
@@ -123,7 +123,7 @@ class Learner:
         self._count(home[rows.atom])
         changed = self._refile(home, earlier, splits)
         atom, leaves, sums = paths.entries(rows.atom, rows.z, seconds, rows.runs)
-        statistics.date(home[rows.atom], batch.t)
+        statistics.date(home[rows.atom])
         statistics.observe(home[atom], leaves, sums)
         memory.trails.add(atom, leaves, sums)
         self._settle()

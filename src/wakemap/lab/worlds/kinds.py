@@ -40,6 +40,8 @@ KINDS: dict[str, Recipe] = {
     "partition": replace(_MIXED, birth_s=100, partition_s=(60, 240)),
     # Time.
     "tide": replace(_MIXED, tide=0.3),
+    "weekend": replace(_MIXED, outage_s=(120, 63 * 3600)),
+    "clock": replace(_MIXED, layouts=("overlapping",), wrong_clock_s=(2 * 3600, 3 * 86_400)),
     # Sensors.
     "noisy": replace(_MIXED, noise_m_s=(0.1, 1.2), noise_m=(5, 50), bias_m_s=0.1, clock_s=120),
     "slow": replace(_MIXED, report_hz=(1 / 60, 1 / 3)),

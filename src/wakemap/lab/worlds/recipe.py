@@ -57,6 +57,10 @@ class Recipe:
     noise_m: Range = (3, 15)
     bias_m_s: _Amount = 0
     clock_s: _Amount = 0
+    wrong_clock_s: Range | None = None
+    """How far the clock of one craft is off besides, either way."""
+    outage_s: tuple[_Amount, _Positive] | None = None
+    """From when, and for how long, no craft watches. The vessels stand still meanwhile."""
     report_hz: tuple[_Rate, _Rate] | None = None
     """Reports per vessel. None is full load: every batch of a sector with vessels is full."""
     tracked: _Fraction = 1
@@ -74,7 +78,11 @@ class Recipe:
 
     def __post_init__(self) -> None:
         for name, value in vars(self).items():
-            if name != "layouts" and isinstance(value, tuple) and value[0] > value[1]:
+            if (
+                name not in ("layouts", "outage_s")
+                and isinstance(value, tuple)
+                and value[0] > value[1]
+            ):
                 raise ValueError(f"`{name}` must run from low to high")
         names = ("fields", "lanes", "forks", "opposed", "overtaking", "ferries")
         for name in names:

@@ -3,7 +3,7 @@
 import itertools
 import zlib
 from collections.abc import Iterable, Iterator
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 import numpy as np
 
@@ -56,6 +56,10 @@ class World:
         self.weave, self.sheer = rng.uniform(*recipe.weave), np.radians(recipe.sheer_deg)
         self._speed_law = rng.choice(SPEED_LAWS)
         self._sensors = [self._draw_sensor(sector, rng) for sector in range(sectors)]
+        if recipe.wrong_clock_s:
+            wrong = rng.integers(sectors)
+            off_s = rng.choice((-1, 1)) * log_uniform(rng, recipe.wrong_clock_s)
+            self._sensors[wrong] = replace(self._sensors[wrong], clock_s=off_s)
         self._sighted = rng.permutation(sectors) >= int(recipe.blind * sectors)
         share = self.flows.share / self.flows.share[self.flows.born_s == 0].sum()
         self.vessel_counts = np.maximum(share * recipe.vessels * sectors, MIN_VESSELS).astype(int)
@@ -79,6 +83,7 @@ class World:
         resting = np.column_stack([self._moorings, np.zeros_like(self._moorings)])
         resting_ids = -1 - np.arange(len(resting))
         swing = self._rng(_SCANS).uniform((0, 0.005, 0), (0.25, 0.03, 7), (len(resting), 3)).T
+        stop_s, outage_s = self.recipe.outage_s or (0, 0)
         for second in itertools.count() if seconds is None else seconds:
             while vessels.now_s < second:
                 vessels.advance(min(second - vessels.now_s, _LONGEST_STEP_S))
@@ -91,11 +96,11 @@ class World:
             point, seen_by = self.sectors.seeing(states[:, :2])
             order = np.argsort(seen_by.astype(np.int16), kind="stable")
             bounds = np.searchsorted(seen_by[order], np.arange(len(self.sectors) + 1))
-            scans = []
+            scans, skipped_s = [], outage_s * (second >= stop_s)
             for sector, rng in rngs.items():
                 mine = point[order[bounds[sector] : bounds[sector + 1]]]
                 batch, truth = self._sensors[sector].scan(
-                    states[mine], ids[mine], labels[mine], second, start_t, rng
+                    states[mine], ids[mine], labels[mine], second, start_t + skipped_s, rng
                 )
                 if len(batch):
                     scans.append((sector, batch, truth))

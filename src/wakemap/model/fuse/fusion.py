@@ -74,7 +74,7 @@ class _Joined:
         self.names = names.Names(parts, self.pieces, np.where(listed[groups], groups, -1))
         self.labels = np.full(len(parts.records), NO_PATTERN)
         self.labels[self.pieces.at] = self.names.labels
-        self.present = Present(list(kept.values()), parts.records, parts.sums, self.labels)
+        self.present = Present(list(kept.values()), parts, self.labels)
         first_t = [
             parts.records["first_t"][self.pieces.at[own]].min() for own in self.names.members
         ]

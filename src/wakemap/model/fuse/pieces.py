@@ -9,6 +9,7 @@ from wakemap.area import Floats
 from wakemap.model.fuse.parts import Parts
 from wakemap.model.learn import process
 from wakemap.model.learn.moments import Ints
+from wakemap.model.publish import clock
 from wakemap.model.publish.body import REST
 from wakemap.model.settings import join as settings
 
@@ -45,7 +46,7 @@ class Pieces(NamedTuple):
     shape: Floats  # (15, n) its moments at weight one
     speed: Floats  # (n,)
     track_m: Floats  # (n,) all that its vessels have sailed in it
-    ago_s: Ints  # (2, n) how long before its stream's latest time it was first, and last, seen
+    ago_s: Ints  # (2, n) how long its stream has watched since it was first, and last, seen
     travel_m: Floats  # (n,) how far one could have sailed since it began, to a power of two
     ripeness: Floats  # (n,) from 0, where only scattered vessels are known, to 1
     length: Floats  # (n,) its standard deviation along the flow
@@ -75,8 +76,8 @@ def of(parts: Parts) -> Pieces:
 
     now = np.zeros(len(parts.keys), np.int64)
     np.maximum.at(now, parts.stream, records["last_t"])
-    ago_s = now[parts.stream[at]] - np.array([records["first_t"][at], records["last_t"][at]])
-    ago_s = np.abs(ago_s)  # A clock may have gone back.
+    watch = np.vstack([now, clock.told(records, parts.stream, len(now))[:2]])[:, parts.stream[at]]
+    ago_s = clock.watched_since(np.array([records["first_t"][at], records["last_t"][at]]), *watch)
     # Water that was only glimpsed is young, whatever the times of the glimpses.
     glimpsed_m = _GLIMPSES * track_m / records["vessels"][at].clip(1)
     travel_m = np.ldexp(0.7, np.frexp(np.minimum(ago_s[0] * speed, glimpsed_m) + 1)[1])

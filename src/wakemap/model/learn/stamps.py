@@ -18,6 +18,10 @@ def at(t: float, measurements: int = 0) -> bytes:
     return (int(min(max(t, 0), top)) << _HALF_BITS | min(measurements, top)).to_bytes(STAMP_BYTES)
 
 
+def time(stamp: bytes) -> int:
+    return int.from_bytes(stamp) >> _HALF_BITS
+
+
 def after(*stamps: bytes) -> bytes:
     return (int.from_bytes(max(stamps)) + 1).to_bytes(STAMP_BYTES)
 

@@ -12,10 +12,13 @@ from wakemap.model.learn.moments import Ints
 from wakemap.model.publish import body as bodies
 from wakemap.model.publish import pulses, rounding, significance
 from wakemap.model.publish.body import FIELDS, REST, Cells
+from wakemap.model.settings import present
 from wakemap.model.settings import publish as settings
 
 _LEAST_BAND = 0.25
 _REVIEW_BATCHES = 64
+_FEW_VESSELS = 8
+"""Up to here each one matters to the listing, and is sent at once."""
 _MOST_PAIRS = 100_000
 _NAMES = ["adopted", "tag_bytes", "tag"]
 _COPIED = "since_t", "generation", "noise", "x0", "y0", "x1", "y1"
@@ -34,7 +37,7 @@ def publish(coarse: bytes, fine: bytes) -> bytes:
         members["id"] = new["id"]
         members[np.isin(new["id"], old["id"])] = old[np.isin(old["id"], new["id"])]
         coarse = bodies.write(coarse or codec.guess(b"", 0, 0, 0), members, old_rows)
-    rows, extras, pulse = old_rows, dict[str, int](), _is_due(was, head, settings.PULSE_S)
+    rows, extras, pulse = old_rows, dict[str, int](), _is_due(was, head, present.PULSE_S)
     if review or pulse or _is_due(was, head, settings.REVIEW_S) or _has_news(rows, new_rows):
         rows, extras = _review(rows, new_rows), {name: int(head[name]) for name in _COPIED}
     if pulse:
@@ -76,15 +79,15 @@ def _records(
     """The fine components, but with what the codec would guess wherever that is near enough."""
     records, now = old.copy(), head["last_t"]
     # One that is new, has been silent, or gets a name is news.
-    due = (new["last_t"] - old["last_t"] > 2 * settings.PULSE_S) | pulse
+    due = (new["last_t"] - old["last_t"] > 2 * present.PULSE_S) | pulse
     due |= (old["usual"] == 0) & (new["usual"] > 0)
     if due.any():
         records[due] = new[due]
-        records["last_t"][due & (new["last_t"] > now - settings.PULSE_S)] = now
-        for name, band in settings.PULSE_BANDS.items():
+        records["last_t"][due & (new["last_t"] > now - present.PULSE_S)] = now
+        for name, band in present.PULSE_BANDS.items():
             near = np.abs(new[name] - old[name]) <= band
             records[name] = np.where(near, old[name], records[name])
-    young = (old["vessels"] < settings.TELLING_VESSELS) | (old["tag_bytes"] == 0)
+    young = (old["vessels"] < _FEW_VESSELS) | (old["tag_bytes"] == 0)
     records["vessels"][young] = new["vessels"][young]
     records[_NAMES] = new[_NAMES]
     records["count"] = _counts(old["count"], new["count"], new["id"] > REST, head["rate"] // 64)

@@ -2,14 +2,16 @@
 
 Cells never fade. Instead a body has a few small integers for each component:
 
-    now           3 sqrt(vessels present), over the last NOW_S
-    usual         8 log2(vessels present over the stream's life / LEAST_VESSELS), rounded down
-    recent        4 log2(vessels present over the last RECENT_S / those over its life)
-    now_speed     log(speed over the last NOW_S / its cells' speed), in SPEED_STEPS
+    now           3 sqrt(vessels present), over the last NOW_S or NOW_REPORTS
+    usual         8 log2(vessels present over the stream's watch / LEAST_VESSELS), rounded down
+    recent        4 log2(vessels present over the last RECENT_S / those over its watch)
+    now_speed     log(speed now / its cells' speed), in SPEED_STEPS
     recent_speed  the same over the last RECENT_S
-    drift         the deviation of that logarithm over the stream's life, in DRIFT_STEP
+    drift         the deviation of that logarithm over the stream's watch, in DRIFT_STEP
     silence       2 log2(1 + the longest silence after which it came back / SILENCE_S)
 """
+
+from typing import Any
 
 import msgspec
 import numpy as np
@@ -18,24 +20,20 @@ from numpy.typing import NDArray
 from wakemap.area import Floats
 from wakemap.model.learn.moments import Ints
 from wakemap.model.publish import rounding
-from wakemap.model.publish.body import MAX_COMPONENTS, PULSE, REST
-from wakemap.model.publish.clock import Clock
+from wakemap.model.publish.body import FIELDS, MAX_COMPONENTS, PULSE, REST, STRAY
+from wakemap.model.publish.clock import WATCH, Clock
 from wakemap.model.publish.leaves import EMPTY_SECONDS
-from wakemap.model.publish.weights import MOST_S
-from wakemap.model.settings import publish as settings
+from wakemap.model.settings import present as settings
 
 LEAST_VESSELS = 2.0**-32
 SPEED_STEPS = {"now_speed": 0.02, "recent_speed": 0.005}
 DRIFT_STEP = 0.03
 SILENCE_S = 300
-MEMORY_S = np.array([settings.NOW_S, settings.RECENT_S])
 
-# A component's columns: its vessel time in all, now and recently; that times the squared drift.
-_SECONDS, _FADING, _DRIFT, _FIRST_T, _LAST_T, _SILENCE = 0, slice(1, 3), 3, 4, 5, 6
-_LEAST = np.array([0, 0, -32, -511, -511, 0])
-_MOST = np.array([255, 511, 255, 511, 511, 63])
-_FORGETTING = 30
-"""So many seconds of traffic take one second off the longest silence."""
+# A component's columns: its vessel time in all, now and recently; that times the squared drift; its
+# first and last time; the last moved along with outages; its longest silence.
+_SECONDS, _FADING, _DRIFT, _FIRST_T, _LAST_T, _SEEN_T, _SILENCE = 0, slice(1, 3), 3, 4, 5, 6, 7
+_LIMITS = np.transpose([FIELDS[name] for name in PULSE])
 
 
 def vessels(records: NDArray[np.void]) -> tuple[Floats, Floats, Floats]:
@@ -54,116 +52,124 @@ def silence_s(records: NDArray[np.void]) -> Floats:
     return SILENCE_S * (rounding.power(records["silence"], 2) - 1)
 
 
-def patience_s(longest_s: Floats, arrivals: Floats | Ints, life_s: Floats | float = 0) -> Floats:
-    """The silence that is far longer than history makes likely. Few arrivals say little, and if
-    they are too far apart for one episode, they may be the first run of a timetable."""
-    doubt_s = 40 * np.maximum(longest_s - settings.EPISODE_S, 0) / np.maximum(arrivals, 1)
-    first_run = (arrivals < settings.RUN_VESSELS) & (life_s > 3 * settings.EPISODE_S)
-    least_s = np.where(first_run, settings.FIRST_PAUSE_S, settings.LEAST_SILENCE_S)
-    return np.maximum(least_s, 2 * longest_s + doubt_s)
+def patience_s(longest_s: Floats, life_s: Floats | Ints, passes: Floats | Ints) -> Floats:
+    """The one rule for silence: traffic is dormant after this much of it, in watched water.
+
+    That is twice its longest, and then the wait w in which MISSED_VESSELS were due at its mean rate
+    so far, passes / (life + w), or else a night. One episode shows no rate.
+    """
+    due = settings.MISSED_VESSELS / np.maximum(passes - settings.MISSED_VESSELS, 1)
+    wait_s = np.clip((life_s - settings.EPISODE_S) * due, 0, settings.QUIET_S)
+    return np.maximum(2 * longest_s + wait_s, settings.LEAST_SILENCE_S)
 
 
-def has_drained(now: Floats, recent: Floats) -> NDArray[np.bool_]:
-    """Whether a stream with so many vessels in all has seen them leave. A sensor that fails does
-    so with its usual number in sight. The root of a Poisson count has a deviation of a half."""
-    return (4 * now < recent) & (2 * (np.sqrt(recent) - np.sqrt(now)) > settings.TRAFFIC_SIGMAS)
-
-
-def longest_s(longest: Floats, last_t: Floats, clock: Clock) -> Floats:
-    """The longest silence of what is seen again now. A pause of the whole stream is none."""
-    paused = (last_t <= clock.paused_t) & (clock.paused_t < clock.before)
-    silent = min(clock.before, clock.now) - last_t - clock.pause_s * paused
-    faded = longest - min(clock.elapsed_s, MOST_S) / _FORGETTING
-    return np.maximum(faded, silent.clip(0) * (silent <= settings.LONGEST_SILENCE_S))
+def longest_s(longest: Floats, silent_s: Floats, busy_s: Any) -> Floats:
+    """The longest silence of what is seen again, and has had traffic for `busy_s` more."""
+    return np.maximum(longest - busy_s / settings.FORGETTING, silent_s).clip(0)
 
 
 def _merge(gone: Floats, kept: Floats) -> None:
-    if gone[_SECONDS] > 0:
-        between_s = gone[_FIRST_T] - kept[_LAST_T]  # As when a ferry runs again.
-        kept[_FIRST_T] = min(kept[_FIRST_T], gone[_FIRST_T]) if kept[0] else gone[_FIRST_T]
-        if gone[_SECONDS] > kept[_SECONDS]:
-            kept[_SILENCE] = gone[_SILENCE]
-        if kept[_SECONDS] > 0 and between_s <= settings.LONGEST_SILENCE_S:
-            kept[_SILENCE] = max(kept[_SILENCE], between_s)
-        kept[_LAST_T] = max(kept[_LAST_T], gone[_LAST_T])
+    if gone[_SECONDS] > 0 >= kept[_SECONDS]:
+        kept[:] = gone
+    elif gone[_SECONDS] > 0:
+        # One may begin where the other left off, as when a ferry runs again.
+        between_s = max(a[_FIRST_T] - b[_SEEN_T] for a, b in ((gone, kept), (kept, gone)))
+        kept[_SILENCE] = max(max(gone, kept, key=lambda row: row[_SECONDS])[_SILENCE], between_s)
+        kept[_FIRST_T] = min(kept[_FIRST_T], gone[_FIRST_T])
+        kept[_LAST_T:_SILENCE] = np.maximum(kept, gone)[_LAST_T:_SILENCE]
         kept[:_FIRST_T] += gone[:_FIRST_T]
     gone[:] = 0
 
 
 class Pulses(msgspec.Struct):
-    table: Floats = msgspec.field(default_factory=lambda: np.zeros((MAX_COMPONENTS, 7)))
+    table: Floats = msgspec.field(default_factory=lambda: np.zeros((MAX_COMPONENTS, 8)))
     """By id."""
-    now_s: float = 1.0
-    """The faded time for which the stream has watched."""
+    memory_s: Floats = msgspec.field(
+        default_factory=lambda: np.array([settings.NOW_S, settings.RECENT_S])
+    )
+    spans_s: Floats = msgspec.field(default_factory=lambda: np.zeros(2))
+    """The time for which the stream has watched, faded as now and as recently."""
+    moving: Floats = msgspec.field(default_factory=lambda: np.zeros(2))
+    """`fading` of the vessel time that was last taken out of its components."""
 
     def absorb(
         self, records: NDArray[np.void], seconds: Floats, homes: Ints, its: Clock, clock: Clock
     ) -> None:
         """Adds a body's components, each with its `seconds`, to their `homes`."""
-        now_s = min(settings.NOW_S, its.watched_s)
-        fading = np.column_stack(vessels(records)[:2]) * Pulses(now_s=now_s)._spans_s(its)
-        fading *= np.exp(min(its.now - clock.now, 0) / MEMORY_S)
+        left = np.exp((clock.shifted(its.now) - clock.now) / self.memory_s)
+        spans_s = -self.memory_s * np.expm1(-its.watched_s / self.memory_s) * left
+        fading = np.column_stack(vessels(records)[:2]) * spans_s
         drift = seconds * (records["drift"] * DRIFT_STEP) ** 2
-        times = np.minimum([records["first_t"], records["last_t"]], clock.now)
+        times = records["first_t"], records["last_t"], clock.shifted(records["last_t"])
         rows = np.column_stack([seconds, fading, drift, *times, silence_s(records)])
         for row, home in zip(rows, homes.tolist(), strict=True):
             _merge(row, self.table[home])
-        self.now_s = max(self.now_s, now_s)
+        self.spans_s = np.minimum(self.spans_s + spans_s, self.memory_s)
 
     def fading(self, ids: Ints) -> Floats:
         """(n, 2): the shares of their vessel time that count as now and as recent."""
         return self.table[ids, _FADING] / np.maximum(self.table[ids, _SECONDS, None], 1e-9)
 
-    def overdue(self, arrivals: Ints, clock: Clock) -> NDArray[np.bool_]:
-        """By id: whether it has been silent for far longer than its history makes likely."""
-        first_t, last_t, longest = self.table[:, _FIRST_T:].T
-        late = clock.now - last_t > patience_s(longest, arrivals, last_t - first_t)
-        return late & (self.table[:, _SECONDS] > 0)
+    def patience_s(self, passes: Ints) -> Floats:
+        """By id. Strays are no flow, and have no history."""
+        first_t, last_t, _, longest = self.table[:, _FIRST_T:].T * (np.arange(len(passes)) != STRAY)
+        return patience_s(longest, last_t - first_t, passes)
 
-    def wait(self, gap_s: float, clock: Clock) -> None:
-        """A gap before the next batch is a silence of the last traffic, if it was seen to go."""
-        if settings.LEAP_S < gap_s <= settings.LONGEST_SILENCE_S:
-            now, recent = self.table[:, _FADING].sum(axis=0) / self._spans_s(clock)
-            last = self.table[:, _LAST_T] > clock.now - settings.RECENT_S
-            last &= has_drained(now, recent)
-            self.table[last, _SILENCE] = self.table[last, _SILENCE].clip(gap_s)
+    def date(self, t: Floats, seconds: Floats, fleet_t: int, clock: Clock) -> Floats:
+        """Moves the clock on by a batch. Returns each row's time, age and seconds, as (3, n)."""
 
-    def tick(self, clock: Clock, fade: Floats) -> None:
-        self.table[:, _FADING] *= fade
-        self.now_s = self.now_s * float(fade[0]) + min(clock.elapsed_s, clock.span_s + MOST_S)
-        if clock.now < clock.before:
-            self.table[:, _LAST_T] = np.minimum(self.table[:, _LAST_T], clock.now)
+        def in_sight(times: Floats, at_t: float) -> Floats:
+            left = np.exp(min(before_t - at_t, 0) / self.memory_s)
+            faded = np.exp((times[times <= at_t, None] - at_t) / self.memory_s)
+            seen_s = self.table[:, _FADING].sum(axis=0) * left + seconds[times <= at_t] @ faded
+            return seen_s / (self.spans_s * left + self.memory_s * (1 - left)).clip(report_s)
 
-    def observe(self, seconds: Floats, clock: Clock) -> None:
-        """Adds new vessel time, by id."""
-        ids = seconds.nonzero()[0]
-        own = self._own(ids, clock)
-        own[:, _SILENCE] = longest_s(own[:, _SILENCE], own[:, _LAST_T], clock)
-        own[:, _LAST_T] = clock.now
-        own[:, :3] += seconds[ids, None] * (1, 1, clock.recent_share)
-        self.table[ids] = own
+        before_t, report_s = clock.now, float(seconds.mean())
+        self.memory_s[0] = max(settings.NOW_S, settings.NOW_REPORTS * report_s)
+        return np.array([*clock.tick(t, report_s, fleet_t, in_sight), seconds])
 
-    def begin(self, ids: Ints, t: Floats, clock: Clock) -> None:
-        """A component that is born in a long batch began with its first row there."""
-        first_t, start_t = self.table[:, _FIRST_T], max(clock.now - clock.span_s, clock.since)
-        born = first_t[ids] <= clock.now  # Or else the clock has gone back.
-        np.minimum.at(first_t, ids[born], t[born].clip(start_t))
+    def tick(self, clock: Clock) -> Floats:
+        """Follows the clock. Returns what is left of now and of recently."""
+        left = np.exp(-clock.elapsed_s / self.memory_s)
+        self.table[:, _FADING] *= left
+        self.table[:, _SEEN_T] += clock.skipped_s
+        self.spans_s = self.spans_s * left + self.memory_s * (1 - left)
+        return left
+
+    def observe(self, ids: Ints, rows: Floats, clock: Clock) -> None:
+        """Adds new rows, as `date` gave them, to their components."""
+        order, table = np.lexsort((-rows[1], ids)), self.table
+        ids, (t, age_s, seconds) = ids[order], rows[:, order]
+        firsts = np.flatnonzero(np.diff(ids, prepend=-1))
+        own, lasts, seen_t = ids[firsts], np.append(firsts[1:], len(ids)) - 1, clock.now - age_s
+        born, before_t = table[own, _SECONDS] <= 0, np.roll(seen_t, 1)
+        before_t[firsts] = np.where(born, clock.now, table[own, _SEEN_T])
+        silent_s = np.maximum.reduceat(seen_t - before_t - seconds, firsts)
+        weights = seconds[:, None] * np.exp(-age_s[:, None] / (np.inf, *self.memory_s))
+        table[own, :_DRIFT] += (added := np.add.reduceat(weights, firsts))
+        busy_s = added[:, 0].clip(0, clock.elapsed_s)
+        table[own, _SILENCE] = longest_s(table[own, _SILENCE], silent_s, busy_s)
+        # One that earlier rows have just begun may have begun sooner, unless the clock went back.
+        young = born | (table[own, _FIRST_T] <= clock.now) & (t[firsts] < table[own, _FIRST_T])
+        table[own[young], _FIRST_T] = t[firsts[young]]
+        table[own, _LAST_T], table[own, _SEEN_T] = t[lasts], seen_t[lasts]
 
     def move(self, seconds: Floats, clock: Clock) -> None:
-        """Adds or takes earlier vessel time. It is as recent as the rest of its component's."""
+        """Takes earlier vessel time out, by id, and then puts it in: as recent as it was."""
         ids = seconds.nonzero()[0]
-        own = self._own(ids, clock)
-        born = own[:, _SECONDS] <= 0
-        own[born, _FIRST_T] = np.maximum(clock.now - seconds[ids[born]].clip(0, 60), clock.since)
-        shares = np.where(born[:, None], (0, 1), self.fading(ids))
-        own[:, _FADING] += seconds[ids, None] * shares
-        own[:, _SECONDS] += seconds[ids]
-        self.table[ids] = own.clip(0)
+        born, shares = ids[self.table[ids, _SECONDS] <= 0], self.moving
+        if seconds.sum() < 0:
+            shares = self.fading(ids)
+            self.moving = seconds[ids] @ shares / seconds.sum()
+        self.table[born, _FIRST_T:_SILENCE] = clock.now
+        self.table[ids, _FADING] += seconds[ids, None] * shares
+        self.table[ids, _SECONDS] += seconds[ids]
+        self.table[ids, :_DRIFT] = self.table[ids, :_DRIFT].clip(0)
 
-    def backdate(self, last_t: Floats) -> None:
+    def backdate(self, seen_t: Floats) -> None:
         """A component that began with earlier rows was not seen later than those, by id."""
-        times = self.table[:, _FIRST_T : _LAST_T + 1]
-        np.minimum(times, last_t[:, None], out=times, where=last_t[:, None] > 0)
+        late = (seen_t > 0) & (seen_t < self.table[:, _SEEN_T])
+        self.table[late, _SEEN_T] = seen_t[late]
 
     def merge(self, source: int, target: int) -> None:
         _merge(self.table[source], self.table[target])
@@ -172,35 +178,26 @@ class Pulses(msgspec.Struct):
         """Rounds into the records. `speed` (n, 2) is as in `speeds`, and `new_s` this batch's."""
         # The noise of the one pulse is nearly independent of the other's, so it drops out.
         self.table[records["id"], _DRIFT] += new_s * speed[:, 0] * speed[:, 1]
-        own = self._own(records["id"], clock)
+        own, rest = self.table[records["id"]], records["id"] == REST
         seconds = np.maximum(own[:, _SECONDS], 1e-9)
-        now, recent = (own[:, _FADING] / self._spans_s(clock)).T
-        usual = seconds / clock.watched_s
+        now, recent = (own[:, _FADING] / self.spans_s.clip(1)).T
+        usual, ago_s = seconds / clock.watched_s, clock.now - own[:, _LAST_T]
         pulse = [
-            np.maximum(3 * np.sqrt(now), new_s > 0),
+            np.maximum(3 * np.sqrt(now), (new_s > 0) & (ago_s < settings.NOW_S)),
             8 * np.log2(usual / LEAST_VESSELS) - 0.5,
             4 * np.log2(np.maximum(recent / usual, 1e-9)),
             speed[:, 0] / SPEED_STEPS["now_speed"] * (now > 0.02),
             speed[:, 1] / SPEED_STEPS["recent_speed"],
             np.sqrt(np.maximum(own[:, _DRIFT], 0) / seconds) / DRIFT_STEP - 0.5,
         ]
-        rounded = np.rint(np.minimum(np.maximum(np.transpose(pulse), _LEAST), _MOST))
-        unused = (own[:, _SECONDS] < EMPTY_SECONDS) | (records["id"] == REST)
-        rounded[unused, 1:], own[unused, _FIRST_T:] = 0, (clock.since, clock.now, 0)
+        rounded = np.rint(np.transpose(pulse).clip(*_LIMITS))
+        unused = (own[:, _SECONDS] < EMPTY_SECONDS) | rest
+        rounded[unused, 1:], own[unused, _FIRST_T:] = 0, (clock.since, clock.now, clock.now, 0)
         for name, column in zip(PULSE, rounded.T, strict=True):
             records[name] = column
-        records["first_t"], records["last_t"] = own[:, _FIRST_T], own[:, _LAST_T]
+        # The codec expects whatever this batch has seen to have its time.
+        fresh = (new_s > 0) & (ago_s < settings.EPISODE_S)
+        last_t = np.where(fresh, clock.now, own[:, _LAST_T:_SILENCE].min(axis=1)).clip(0)
+        records["first_t"], records["last_t"] = own[:, _FIRST_T].clip(0, last_t), last_t
         records["silence"] = np.rint(2 * np.log2(1 + own[:, _SILENCE] / SILENCE_S))
-
-    def _own(self, ids: Ints, clock: Clock) -> Floats:
-        """A copy of these components' rows, in which those that are new begin now."""
-        own = self.table[ids]
-        born = own[:, _SECONDS] <= 0
-        if born.any():
-            own[born, _FIRST_T] = clock.since if clock.watched_s == 1 else clock.now
-            own[born, _LAST_T] = clock.now
-        return own
-
-    def _spans_s(self, clock: Clock) -> Floats:
-        recent_s = -settings.RECENT_S * np.expm1(-clock.watched_s / settings.RECENT_S)
-        return np.array([self.now_s, recent_s])
+        records[WATCH][rest] = clock.told

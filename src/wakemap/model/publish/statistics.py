@@ -20,7 +20,7 @@ from wakemap.model.learn.paths import Entries
 from wakemap.model.publish import body as bodies
 from wakemap.model.publish import pulses, rounding
 from wakemap.model.publish.body import MAX_COMPONENTS, REST, STRAY
-from wakemap.model.publish.clock import Clock
+from wakemap.model.publish.clock import WATCH, Clock
 from wakemap.model.publish.tree import ID_SHIFT, MAX_LEAVES, Tree
 from wakemap.model.publish.weights import Weigher
 
@@ -77,7 +77,7 @@ class Statistics:
         )
         self._observed: list[tuple[Ints, Floats]] = []
         self._moved: list[tuple[Ints, Floats]] = []
-        self._dated: tuple[Ints, Floats] = np.zeros(0, np.int64), np.zeros(0)
+        self._dated = np.zeros((3, 0))
 
     def absorb(self, fine: bytes, homes: Ints) -> None:
         """Between batches, adds a body of this generation or an earlier one. Each of its components
@@ -92,7 +92,8 @@ class Statistics:
                     kept.inherit(Component(count, vessels, tag[:size], adopted))
                     kept.vessels += vessels
                 kept.count += count
-        its = Clock(int(head["last_t"]), int(head["since_t"]))
+        told = records[WATCH][records["id"] == REST].tolist()
+        its = Clock(int(head["last_t"]), int(head["since_t"]), *sum(told, ()))
         if bodies.generation(fine) == state.generation:
             box = np.reshape(head[list(_EXTRAS[:4])].item(), (2, 2))
             state.box[:] = np.minimum(state.box[0], box[0]), np.maximum(state.box[1], box[1])
@@ -104,7 +105,7 @@ class Statistics:
         seconds = np.bincount(at, rounding.restore(rows)[0], len(records)).astype(float)
         state.pulse.absorb(records, seconds, homes, its, state.clock)
         rows[:, rounding.COMPONENT], speeds = homes[at], np.zeros((MAX_COMPONENTS, 2))
-        speeds[homes], last_t = pulses.speeds(records), min(its.now, state.clock.now)
+        speeds[homes], last_t = pulses.speeds(records), int(state.clock.shifted(its.now))
         new = state.tree.absorb(rows, Clock(last_t, last_t + 1 - its.watched_s))
         self._guess_fading(new, speeds)
         state.uncut_m = _RECUT_M
@@ -165,15 +166,14 @@ class Statistics:
     def weigh_as(self, other: "Statistics") -> None:
         self._state.weigher = other._state.weigher
 
-    def cover(self, batch: Batch, seconds: Floats) -> int:
+    def cover(self, batch: Batch, seconds: Floats, fleet_t: int = 0) -> int:
         """Takes note of a batch's place, time and size. Returns the stream's time."""
         state = self._state
         state.rows += len(batch)
         if batch.track is None:
             state.untracked += (seconds * [np.ones(len(batch)), batch.vx, batch.vy]).sum(axis=1)
         self._widen(np.array([batch.x, batch.y]))
-        state.pulse.wait(float(batch.t.min()) - state.clock.now, state.clock)
-        state.clock.tick(batch.t)
+        self._dated = state.pulse.date(batch.t, seconds, fleet_t, state.clock)
         self._tick()
         return state.clock.now
 
@@ -181,9 +181,9 @@ class Statistics:
         """Absorbs the sums of new rows."""
         self._observed.append((_keys(ids, leaves), sums))
 
-    def date(self, ids: Ints, t: Floats) -> None:
-        """Takes note of each new row's component and time."""
-        self._dated = ids, t
+    def date(self, ids: Ints) -> None:
+        """Takes note of each new row's component."""
+        self._state.pulse.observe(ids, self._dated, self._state.clock)
 
     def add(self, ids: Ints, leaves: Ints, sums: Floats) -> None:
         """Absorbs the sums of earlier rows, whose negatives take them out of where they were."""
@@ -245,7 +245,7 @@ class Statistics:
         state.header = codec.guess(state.header, state.rows, step, max(clock.now, 0))
         extras = [*state.box.ravel().tolist(), *map(round, state.untracked.tolist())]
         named = dict(zip(_EXTRAS, extras, strict=True), generation=state.generation)
-        named |= {"since_t": clock.since, "noise": state.noise}
+        named |= {"since_t": max(clock.since, 0), "noise": state.noise}
         return bodies.write(state.header, records, tree.cells(), **named)
 
     def _file(self) -> Floats:
@@ -255,21 +255,16 @@ class Statistics:
         if not parts:
             return np.zeros(MAX_COMPONENTS)
         keys, sums = map(np.concatenate, zip(*parts, strict=True))
-        dated, self._dated = self._dated, (keys[:0], np.zeros(0))
         self._observed, self._moved = [], []
-        state.pulse.observe(new_s := _seconds(keys[:fresh], sums[:fresh]), clock)
-        state.pulse.begin(*dated, clock)
         state.tree.add(keys, sums, fresh, clock)
         if len(keys) > fresh:
             state.pulse.backdate(state.tree.last_seen())
         state.uncut_m += float(np.abs(sums[:, 3:5]).max(initial=0))
-        return new_s
+        return _seconds(keys[:fresh], sums[:fresh])
 
     def _tick(self) -> None:
         state = self._state
-        fade = np.exp(-state.clock.elapsed_s / pulses.MEMORY_S)
-        state.tree.tick(state.clock, fade)
-        state.pulse.tick(state.clock, fade)
+        state.tree.tick(state.clock, state.pulse.tick(state.clock))
 
     def _guess_fading(self, new: NDArray[np.bool_], speeds: Floats) -> None:
         tree = self._state.tree
@@ -280,19 +275,14 @@ class Statistics:
         state.uncut_m = 0.0
         if (new := tree.recut(state.clock.now)).any():
             self._guess_fading(new, speeds)
-        overdue = self._overdue()
-        overdue[STRAY] = True
-        if tree.put_to_sleep(state.clock.now, overdue):
+        vessels = np.zeros(MAX_COMPONENTS, np.int64)
+        vessels[list(self.components)] = [part.vessels for part in self.components.values()]
+        if tree.put_to_sleep(state.clock.now, state.pulse.patience_s(vessels)):
             # A bad sensor may have stretched the box.
             rows = tree.rows[(tree.rows[:, rounding.DORMANT] == 0) & (tree.ids != REST)]
             if len(rows):
                 state.box = _no_box()
                 self._widen(rounding.restore(rows)[1][:, :2].T)
-
-    def _overdue(self) -> NDArray[np.bool_]:
-        arrivals = np.zeros(MAX_COMPONENTS, np.int64)
-        arrivals[list(self.components)] = [part.vessels for part in self.components.values()]
-        return self._state.pulse.overdue(arrivals, self._state.clock)
 
     def _widen(self, xy: Floats) -> None:
         box, leaves = self._state.box, moments.leaf_index(np.array([xy.min(1), xy.max(1)]))

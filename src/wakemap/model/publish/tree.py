@@ -16,6 +16,7 @@ from wakemap.model.publish.body import MAX_CELLS, MAX_COMPONENTS, REST
 from wakemap.model.publish.body import rows as rows_of
 from wakemap.model.publish.clock import Clock
 from wakemap.model.publish.leaves import EMPTY_SECONDS, Leaves
+from wakemap.model.settings import present
 from wakemap.model.settings import publish as settings
 
 ID_SHIFT = 2 * moments.DEPTH
@@ -77,12 +78,12 @@ class Tree(msgspec.Struct):
                 self._inherit(keys[fresh:], nodes[fresh:], free[fresh:], sums[fresh:, 0] < 0)
         added = np.hstack([sums, sums[:, _MOTION]])
         added[fresh:, _FADING] = 0
-        added[:, -3:] *= clock.recent_share
         at, added = moments.sum_by(self.nodes.searchsorted(nodes), added)
         own = self.table[at]
         own[:, : _FADING.stop] += added
         seen = added[:, _FADING.start] > 0
-        own[seen, _SILENCE] = pulses.longest_s(own[seen, _SILENCE], own[seen, _LAST_T], clock)
+        silent_s, busy_s = clock.now - own[seen, _LAST_T], added[seen, 0].clip(0, clock.elapsed_s)
+        own[seen, _SILENCE] = pulses.longest_s(own[seen, _SILENCE], silent_s, busy_s)
         own[seen, _LAST_T], self.rows[at[seen], rounding.DORMANT] = clock.now, 0
         self.table[at] = own
         self._round(at)
@@ -101,9 +102,7 @@ class Tree(msgspec.Struct):
         # A body does not say when a cell was visited, but how often gives its likely silences.
         rows = rows.repeat(4, axis=0)
         passes = 4 * np.hypot(*sums[:, 3:5].T) / rounding.size_m(rows)
-        silence_s = (3 * clock.watched_s / np.maximum(passes, 3)).clip(
-            0, settings.LONGEST_SILENCE_S
-        )
+        silence_s = 3 * clock.watched_s / np.maximum(passes, 3)
         seen = np.column_stack(
             [np.full(len(rows), clock.now), silence_s, -rows[:, rounding.DORMANT]]
         )
@@ -125,8 +124,7 @@ class Tree(msgspec.Struct):
 
     def tick(self, clock: Clock, fade: Floats) -> None:
         self.table[:, _FADING] *= fade.repeat(3)
-        if clock.now < clock.before:
-            self.table[:, _LAST_T] = np.minimum(self.table[:, _LAST_T], clock.now)
+        self.table[:, _LAST_T] += clock.skipped_s
 
     def speeds(self) -> Floats:
         """(ids, 2): the logarithm of the speed now and recently, over that of the cells.
@@ -169,26 +167,29 @@ class Tree(msgspec.Struct):
         pooled = _leaves_within(quarters, sums[:, 1:3] / sums[:, :1])
         self.leaves = Leaves.of(np.r_[pooled, keys], np.vstack([sums, movable]))
 
-    def put_to_sleep(self, now: int, overdue: NDArray[np.bool_]) -> bool:
+    def put_to_sleep(self, now: int, patience_s: Floats) -> bool:
         """Marks the water that a component has left. Returns whether there was any.
 
-        While a component only pauses, so do its cells. `overdue` has, by id, those that do more.
-        One cell's silence says little, so those that fell silent together are judged together.
+        A cell has its component's `patience_s`, by id, and then its own. While the component only
+        pauses, so do its cells. Those that fell silent together must have held much track.
         """
         ids, last_t = self.ids, self.table[:, _LAST_T]
-        latest = np.where(overdue, now, self.last_seen())
+        latest = np.where(now - (seen_t := self.last_seen()) > patience_s, now, seen_t)
         latest[REST] = 0
         track_m, awake = np.hypot(*self.table[:, 3:5].T), self.rows[:, rounding.DORMANT] == 0
         passes = track_m / rounding.size_m(self.rows)
-        silent = latest[ids] - last_t > 2 * pulses.patience_s(self.table[:, _SILENCE], passes)
+        longest_s = self.table[:, _SILENCE]  # A cell has lived for at least as long.
+        silent = (latest - patience_s)[ids] - last_t > pulses.patience_s(
+            longest_s, longest_s, passes
+        )
         if not (silent & awake).any():
             return False
         at = np.flatnonzero(silent)
         at = at[last_t[at].argsort(kind="stable")]
         when, upto_m = last_t[at], np.append(0, track_m[at].cumsum())
-        together_m = upto_m[when.searchsorted(when + settings.EPISODE_S, "right")]
-        together_m -= upto_m[when.searchsorted(when - settings.EPISODE_S)]
-        at = at[(together_m >= settings.TELLING_M) & awake[at]]
+        together_m = upto_m[when.searchsorted(when + present.EPISODE_S, "right")]
+        together_m -= upto_m[when.searchsorted(when - present.EPISODE_S)]
+        at = at[(together_m >= present.TELLING_M) & awake[at]]
         self.rows[at, rounding.DORMANT] = 1
         return bool(len(at))
 

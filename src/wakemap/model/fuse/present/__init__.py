@@ -1,0 +1,186 @@
+"""The present: the long run, corrected by the pulses as far as their vessels make them credible.
+
+    traffic   a hierarchical credibility model (Jewell 1975): harbour, then pattern, then piece
+    speed     a Gaussian process of its change, in `speeds`
+    silence   `pulses.patience_s`, in the time that `watch` counts
+
+No clock is read: time is what the streams have reached.
+"""
+
+from collections.abc import Sequence
+from functools import cached_property
+
+import numpy as np
+from numpy.typing import NDArray
+
+from wakemap.area import Floats
+from wakemap.model.fuse.parts import Parts
+from wakemap.model.fuse.present import speeds
+from wakemap.model.fuse.present.watch import Watch
+from wakemap.model.learn.moments import Ints
+from wakemap.model.publish import pulses
+from wakemap.model.settings import present as settings
+
+
+class Present:
+    """The arrays have a row for each of the c components of `parts`."""
+
+    def __init__(self, held: Sequence[bytes], parts: Parts, labels: Ints) -> None:
+        """`labels` has each component's pattern, or -1."""
+        self._records, self._stream, self._labels = parts.records, parts.stream, labels
+        self._watch, self._cells_s = Watch(held, parts), parts.sums[:, 0]
+        self._changes: dict[int, tuple[Ints, speeds.Change | None]] = {}
+
+        _, x, y, u, v, xx, xy, yy, _, _, uu, _, _, uv, vv = parts.sums.T / self._cells_s.clip(1e-9)
+        speed2 = u * u + v * v + 1e-6
+        along2 = (u * u * xx + 2 * u * v * xy + v * v * yy - (u * x + v * y) ** 2) / speed2
+        self._xy, self._speed = np.column_stack([x, y]), np.sqrt(speed2)
+        self._length_m = np.sqrt(12 * along2.clip(0)) + 200
+        self._spread = ((u * u * uu + 2 * u * v * uv + v * v * vv) / speed2**2 - 1).clip(4e-4, 1)
+
+        records, watch, stream = self._records, self._watch, self._stream
+        self._track_m = self._cells_s * self._speed
+        passes = np.maximum(records["vessels"], self._track_m / self._length_m)
+        life_s = watch.since(stream, records["first_t"]) - watch.since(stream, records["last_t"])
+        self._patience_s = pulses.patience_s(pulses.silence_s(records), life_s, passes)
+        self.last_seen = _latest(labels + 1, records["last_t"])[1:].astype(float)
+        self.dormant = self._are_dormant(labels + 1)[1:]
+
+    def vessels(self, long_run: bool) -> Floats:
+        """(c,): how many to expect under way."""
+        return self._usual if long_run else self._expected
+
+    def rates(self, long_run: bool) -> Floats:
+        """(c,): a cell's seconds times this are the vessels to expect in it."""
+        return self.vessels(long_run) / self._cells_s.clip(1e-9)
+
+    def speed(self, pattern: int, x: Floats, y: Floats) -> tuple[Floats, Floats, float]:
+        """The log of its speed now over the long run's, and the variance of that. Then the variance
+        of log speed that its changes have added to the long run's spread."""
+        at, change = self._change(pattern)
+        if change is None:
+            return np.zeros(len(x)), np.zeros(len(x)), 0.0
+        drift = self._records["drift"][at] * pulses.DRIFT_STEP
+        drifted = np.average(drift**2, weights=self._cells_s[at])
+        return *change.at(np.column_stack([x, y])), float(drifted)
+
+    def faster(self, pattern: int) -> float:
+        """Its mean speed now, over the long run's."""
+        at = self._change(pattern)[0]
+        speed, usual = self._speed[at], self._usual[at]
+        ratio, kept = np.exp(self.speed(pattern, *self._xy[at].T)[0]), usual * ~self._gone[at]
+        return float(np.average(speed * ratio, 0, kept + 1e-12) / np.average(speed, 0, usual))
+
+    def trust(self, pattern: int) -> tuple[float, float, bool]:
+        """Factors on the weight of its cells, and on that of their slopes within tracks. Then
+        whether any of its water was watched by one stream after another.
+
+        Coarse cells' weights lag, and the pulses tell by how much. A change of speed in time looks
+        like a slope. Had it been even, it would be 2 log(speed now / long run's) / age a second.
+        Both are rounded to a quarter of an octave, so that a solved field seldom changes with them.
+        """
+        at, watch = self._change(pattern)[0], self._watch
+        change2, stream = np.mean(self.speed(pattern, *self._xy[at].T)[0] ** 2), self._stream[at]
+        age_s = max(self.last_seen[pattern] - self._records["first_t"][at].min(), 1)
+        fuller = self._usual[at] @ watch.water_s[stream] / self._cells_s[at].sum()
+        steadiness = 1 / (1 + 4 * change2 / (age_s * settings.STEADY_PER_S) ** 2)
+        fuller, steadiness = np.exp2(np.rint(4 * np.log2([fuller, steadiness])) / 4).tolist()
+        others_s = (watch.water_s - watch.own_s)[stream].max()
+        return fuller, steadiness, bool(others_s > settings.RECENT_S)
+
+    def _last_t(self, groups: Ints) -> Ints:
+        """When each one's group was last seen, by its own clock."""
+        behind_s = self._watch.behind_s[self._stream]
+        seen_t = (self._records["last_t"] + behind_s) * (self._cells_s > 0)
+        return _latest(groups, seen_t)[groups] - behind_s
+
+    def _are_dormant(self, groups: Ints) -> NDArray[np.bool_]:
+        """For each group. Those whose water was watched since its last vessel vote, by weight."""
+        watch, stream, last_t = self._watch, self._stream, self._last_t(groups)
+        after_s = watch.after_s[stream] - (last_t - watch.last_t[stream]).clip(0)
+        silent_s = watch.since(stream, last_t) + after_s
+        votes = np.where(silent_s > self._patience_s, 1, -1) * (silent_s > settings.LEAST_SILENCE_S)
+        return np.bincount(groups, votes * self._cells_s, 1) > 0
+
+    @cached_property
+    def _gone(self) -> NDArray[np.bool_]:
+        """A piece is dormant with its pattern or, if it has none, with all its stream's traffic.
+        A large one also by itself, if its pattern goes on without it."""
+        watch, stream, labels = self._watch, self._stream, self._labels
+        beside_s = watch.since(stream, self._last_t(labels + 1))
+        silent_s = watch.since(stream, self._records["last_t"])
+        silent_s = np.where(labels < 0, silent_s + watch.after_s[stream], silent_s - beside_s)
+        gone = np.where(
+            labels < 0, self._are_dormant(stream)[stream], np.r_[self.dormant, 0][labels]
+        )
+        return (gone > 0) | (silent_s > self._patience_s) & (self._track_m >= settings.TELLING_M)
+
+    @cached_property
+    def _usual(self) -> Floats:
+        """Vessels present in the long run, with what coarse cells hold back."""
+        seconds = pulses.vessels(self._records)[2] * self._watch.own_s[self._stream]
+        seconds = np.maximum(seconds, self._cells_s) * (self._cells_s > 0)
+        return seconds / self._watch.water_s[self._stream]
+
+    @cached_property
+    def _seen(self) -> Floats:
+        """(2, c): vessels present now and recently, in all the time that the water was watched."""
+        watch, pulse = self._watch, np.array(pulses.vessels(self._records)[:2])
+        after, own, water = np.exp(
+            -np.array([watch.after_s, watch.own_s, watch.water_s]) / settings.RECENT_S
+        )
+        now = np.exp(-watch.after_s / settings.NOW_LASTS_S)
+        shares = np.array([now, after * (1 - own) / (1 - water)])
+        return pulse * shares[:, self._stream] * (self._cells_s > 0)
+
+    @cached_property
+    def _expected(self) -> Floats:
+        """The usual ones, corrected in turn at each level of CREDIBILITY, for each group there:
+
+        expected <- z seen + (1 - z) expected,    z = n / (n + credible),    n = seen + expected
+        """
+        expected, own = self._usual * ~self._gone, np.arange(len(self._labels))
+        pattern = np.where(self._labels < 0, len(self.dormant) + own, self._labels)
+        levels = {"harbour": 0 * own, "pattern": pattern, "piece": own}
+        seen = dict(zip(("now", "recent"), self._seen, strict=True))
+        for pulse, level, credible in settings.CREDIBILITY:
+            groups = levels[level]
+            new, old = np.bincount(groups, seen[pulse]), np.bincount(groups, expected) + 1e-12
+            expected *= (1 + (new / old - 1) * (new + old) / (new + old + credible))[groups]
+        return expected
+
+    def _change(self, pattern: int) -> tuple[Ints, speeds.Change | None]:
+        """A pattern's components, and how its speed has changed."""
+        if pattern not in self._changes:
+            at = np.flatnonzero(self._labels == pattern)
+            self._changes[pattern] = at, self._fit(at)
+        return self._changes[pattern]
+
+    def _fit(self, at: Ints) -> speeds.Change | None:
+        xy, speed, length_m = self._xy[at], self._speed[at], self._length_m[at]
+        usual, vessels, watch = self._usual[at], self._seen[:, at], self._watch
+        observed = pulses.speeds(self._records[at]).T
+        if (np.abs(vessels[1] - usual) > np.sqrt(usual + vessels[1])).any():
+            # A pulse is against its own piece's long run, and the map's is that of all pieces
+            # there: of a stream that has ended, say.
+            apart2 = ((xy[:, None] - xy) ** 2).sum(axis=2) / (length_m[:, None] * length_m)
+            near = np.exp(-24 * apart2)
+            weights = np.array([usual * ~self._gone[at], vessels[1]]) + 1e-12
+            then, now = (weights * speed) @ near / (weights @ near)
+            observed += np.log(now / then)
+
+        # The same vessels pass through all the pieces, so new ones come only once a transit.
+        stream, memory_s = self._stream[at], 2 * settings.RECENT_S
+        window_s = memory_s * np.tanh(watch.own_s[stream] / memory_s)  # A plain one as noisy.
+        vessels[1] *= np.maximum(1, window_s * speed / (np.hypot(*np.ptp(xy, 0)) + length_m.max()))
+        last_t = (watch.last_t + watch.behind_s)[stream]
+        age_s = (last_t.max() - last_t - settings.PULSE_S - settings.CLOCK_SLACK_S).clip(0)
+        vessels *= np.exp(-age_s / [[settings.NOW_S], [settings.RECENT_S]])
+        spread = float(np.average(self._spread[at], 0, usual))
+        return speeds.fit(xy, observed, vessels, spread, window_s.max())
+
+
+def _latest(groups: Ints, t: Ints) -> Ints:
+    latest = np.zeros(groups.max(initial=0) + 1, np.int64)
+    np.maximum.at(latest, groups, t)
+    return latest

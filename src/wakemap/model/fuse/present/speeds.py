@@ -1,0 +1,87 @@
+"""A pattern's change of log speed from its long run: a Gaussian process, or none.
+
+Each piece's pulse is one observation, y ~ N(change at its middle, spread / vessels).
+"""
+
+from typing import NamedTuple
+
+import numpy as np
+
+from wakemap.area import Floats
+from wakemap.model.settings import present as settings
+
+
+class Change(NamedTuple):
+    """The posterior of the weights of `_features`."""
+
+    knots: Floats
+    mean: Floats  # (f,)
+    cov: Floats  # (f, f)
+    limits: tuple[float, float]
+    """It is no farther from nothing than some pulse is."""
+
+    def at(self, xy: Floats) -> tuple[Floats, Floats]:
+        """Its mean and variance at (n, 2) points."""
+        features = _features(self.knots, xy)
+        mean = (features @ self.mean).clip(*self.limits)
+        return mean, (features @ self.cov * features).sum(axis=1) + (settings.LAG * mean) ** 2
+
+
+def fit(xy: Floats, y: Floats, vessels: Floats, spread: float, window_s: float) -> Change | None:
+    """First as it has been recently, then what now adds. `y` and `vessels` (2, n) are of both.
+
+    `spread` is the variance between vessels, and `window_s` the span of the recent pulse.
+    """
+    features = _features(knots := _knots(xy), xy)
+    slow = _regress(features, y[1], vessels[1], spread, settings.STEADY_NATS)
+    recently = slow[0] if slow else np.zeros(features.shape[1])
+    nats = 1 if slow else settings.STEADY_NATS
+    limits = float(y.min(initial=0)), float(y.max(initial=0))
+    if fast := _regress(features, y[0] - features @ recently, vessels[0], spread, nats):
+        # Both pulses lag. The line through them is carried on to now.
+        lag_s = settings.NOW_S + settings.PULSE_S / 2
+        onward = 1 + lag_s / max(window_s / 2 - lag_s, 4 * lag_s)
+        return Change(knots, recently + onward * fast[0], fast[1], limits)
+    return slow and Change(knots, *slow, limits)
+
+
+def _regress(
+    features: Floats, y: Floats, vessels: Floats, spread: float, nats: float
+) -> tuple[Floats, Floats] | None:
+    """The posterior under the likeliest of the DRIFTS, if that beats no change by `nats`.
+
+    weights ~ N(0, S^2),  A = I + S F' P F S,  b = S F' P y,  P = vessels / spread
+    log evidence over no change = (b' A^-1 b - log det A) / 2
+    """
+    # If nothing has changed, y is itself spread between vessels. By that measure each is worth
+    # half a nat at most, so a few slow tugs cannot pass.
+    weighted = features.T * vessels
+    if ((weighted @ y) ** 2 <= 2 * nats * (weighted * features.T) @ (spread + y * y)).all():
+        return None
+    weighted /= spread
+    scales = np.repeat(settings.DRIFTS, (1, features.shape[1] - 1), axis=1)  # (h, f)
+    outer = scales[:, :, None] * scales[:, None, :]
+    a, b = np.eye(len(weighted)) + outer * (weighted @ features), scales * (weighted @ y)
+    solved = np.linalg.solve(a, b[:, :, None])[:, :, 0]
+    evidence = ((b * solved).sum(axis=1) - np.linalg.slogdet(a)[1]) / 2
+    best = int(evidence.argmax())
+    if evidence[best] <= nats:
+        return None
+    return scales[best] * solved[best], outer[best] * np.linalg.inv(a[best])
+
+
+def _knots(xy: Floats) -> Floats:
+    """(2, 3): the first knot, their spacing and their number, in x and in y."""
+    span = np.ptp(xy, axis=0)
+    step = np.maximum(settings.DRIFT_LENGTH_M, span / (settings.MOST_KNOTS - 2))
+    count = np.floor(span / step + 0.999) + 2
+    return np.column_stack([xy.min(axis=0) + (span - (count - 1) * step) / 2, step, count])
+
+
+def _features(knots: Floats, xy: Floats) -> Floats:
+    """(n, f): 1, and Gaussian bumps on the knots, whose squares add up to about 1."""
+    x, y = (
+        np.exp(-(((at - first) / step - np.arange(count)[:, None]) ** 2)) / 1.12
+        for at, (first, step, count) in zip(xy.T, knots, strict=True)
+    )
+    return np.vstack([np.ones(len(xy)), (x[:, None] * y).reshape(len(x) * len(y), len(xy))]).T

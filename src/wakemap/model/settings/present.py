@@ -1,0 +1,74 @@
+"""The tuned constants of time: watches, pulses, silence, traffic and changes of speed.
+
+Those of traffic were chosen by `wakemap score --ahead`: see journal/the-present.md.
+"""
+
+# A stream's watch.
+
+GAP_S = 300
+"""A stream watches through any gap in its rows up to this long. AIS may be silent for 180 s."""
+QUIET_S = 12 * 3600
+"""Water may lie empty for a night. So long a stream watches on, if it saw its vessels leave."""
+FEW_VESSELS = 2.0
+"""It saw them leave if these were left, and a quarter of its recent ones. A sensor that fails does
+so with its usual number in sight."""
+DOUBTED_S = 8 * 86_400
+"""A batch that is dated farther ahead, or over GAP_S back, waits for a second to confirm it."""
+LIVE_BATCHES = 8
+"""So many batches in a row, none longer than GAP_S, are a live feed. Its time is the fleet's."""
+CLOCK_SLACK_S = 60
+"""By how much a stream may misstate its clock's lag behind the fleet's."""
+
+# Pulses.
+
+NOW_S = 20.0
+"""The least memory of the fast pulse: a vessel tells little more until it is replaced."""
+NOW_REPORTS = 3
+"""It remembers at least so many of a vessel's reports."""
+RECENT_S = 1800.0
+"""That of the slow one. Two hours leave 2% of an old flow, and one shows 86% of a new one."""
+PULSE_S = 32
+"""Seconds between pulses. Half of it adds to the lag of the present."""
+PULSE_BANDS = {"usual": 1, "recent": 1, "recent_speed": 1, "drift": 0}
+"""By how many steps the slow parts of a pulse may be off."""
+
+# Silence.
+
+LEAST_SILENCE_S = 1800
+"""Nothing is dormant sooner."""
+EPISODE_S = 600
+"""What happens within this time may be one event: a convoy, or a sensor's fault."""
+MISSED_VESSELS = 32
+"""So many must fail to come. A flow that has had fewer may be a ferry's first run."""
+TELLING_M = 15_000
+"""A part of a flow is judged by itself only if it has held this much track."""
+FORGETTING = 30
+"""So many seconds of traffic take one second off the longest silence."""
+
+# Traffic.
+
+CREDIBILITY = (
+    ("recent", "harbour", 1.0),
+    ("recent", "pattern", 2.0),
+    ("recent", "piece", 1.0),
+    ("now", "pattern", 12.0),
+    ("now", "harbour", 2.0),
+)
+"""The corrections in their order: a pulse, a level, and the vessels at which it counts by half."""
+NOW_LASTS_S = 60.0
+"""The fast pulse of a stream that has sent nothing since fades with this memory."""
+
+# Speed.
+
+STEADY_NATS = 4.0
+"""The evidence that it takes to believe in any change of speed."""
+DRIFTS = ((0.02, 0.0), (0.15, 0.0), (0.15, 0.03), (0.15, 0.1))
+"""The changes of log speed to choose from: the deviation of a whole pattern's, and of a place's."""
+DRIFT_LENGTH_M = 8000.0
+"""Places this far apart change alike."""
+MOST_KNOTS = 8
+"""Along each side of a pattern. A larger one's changes are smoother."""
+LAG = 0.05
+"""The share of a change of speed that may have passed before the pulses show it."""
+STEADY_PER_S = 3e-6
+"""The change of log speed in a second at which slopes within tracks count half."""
