@@ -57,8 +57,8 @@ def old_disk(sign):
 MUTANTS = {
     "the origin fsyncs before it sends": Mutant(
         Writer._save,
-        "self._io.when_durable(partial(self._saves.start, summary, [*self._advances], done))",
-        "self._saves.start(summary, [*self._advances], done)",
+        "self._io.when_durable(partial(self._saves.start, summary, advances, done))",
+        "self._saves.start(summary, advances, done)",
         saves.test_a_batch_lost_with_its_fsync_was_not_marked_as_seen,
     ),
     "a keeper fsyncs before it answers": Mutant(

@@ -4,6 +4,7 @@ import pytest
 from replication.script import Script
 
 from wakemap.lab.dst.cuts import Cuts
+from wakemap.lab.dst.world import is_kind
 from wakemap.replication import wire
 from wakemap.replication.saving.keeper import RESIGN_AFTER_S
 from wakemap.replication.state.registers import Bid, Dismissal
@@ -168,7 +169,8 @@ def test_a_round_is_not_finished_while_a_stream_of_it_is_open():
     feed = third_stream(s)
     s.mend()
     s.network.drops = lambda source, target, message: (
-        isinstance(message, wire.Keep) and message.whole.key == s.feed.stream
+        is_kind(message, wire.Keep)
+        and (getattr(message, "stream", 0) or message.whole.key) == s.feed.stream
     )
     go_on(s, feed, 2, 6)
     assert len(absorbed(s).listed) == 1

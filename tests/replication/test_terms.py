@@ -9,7 +9,7 @@ from wakemap.lab.dst.fleet import Fleet
 from wakemap.lab.dst.flights import Flights
 from wakemap.replication import wire
 from wakemap.replication.saving.keeper import RESIGN_AFTER_S
-from wakemap.replication.state.registers import Bid, Dismissal, Resignation, Vote
+from wakemap.replication.state.registers import Asking, Bid, Dismissal, Resignation, Vote
 
 
 def keepers_now(s):
@@ -392,6 +392,44 @@ def test_a_retired_craft_and_a_keeper_that_forgot_its_resignation_lose_nothing()
     s.wait(2.5)
     assert s.counted(forgetful) == 1
     s.destroy(copy)
+    s.end(batches=2)
+
+
+def sent(s, kind):
+    """A list that gains each message of exactly this class."""
+    messages = []
+    s.network.drops = lambda _, __, message: type(message) is kind and messages.append(message)
+    return messages
+
+
+def test_a_term_opens_by_a_step_for_old_and_new_keepers():
+    s = Script(16)
+    wholes = sent(s, wire.Keep)
+    s.restart(s.origin)
+    feed = s.open(s.origin)
+    for number, keeper in enumerate(s.keepers, 1):
+        assert s.put(feed, number) == "saved"
+        s.wait(1)
+        keeper.crash()
+        s.wait(4 + 4 * number)  # Before the stream is settled, and after.
+    assert not {*keepers_now(s)} & {*s.keepers}
+    assert not wholes
+    s.end(batches=4)
+
+
+def test_on_radios_a_restart_is_voted_on_by_neighbours_and_puts_nothing_on_cards():
+    s = Script(16, in_range=lambda a, b: min((a - b) % 16, (b - a) % 16) <= 4)
+    s.wait(12)
+    assert {*s.origin.craft.replica.summaries[s.feed.stream].voters} == {1, 2, 3, 4, 12, 13, 14, 15}
+    s.origin.crash()
+    s.wait(8)
+    s.boot(s.origin)
+    s.sensors[0].submit()
+    for _ in range(100):
+        s.wait(0.1)
+        notes = (note for host in s.hosts for note in host.craft.members.notes(host.me))
+        assert not any(isinstance(note, Asking | Resignation | Vote) for note in notes)
+    assert len(s.checker.streams) == 1
     s.end(batches=2)
 
 

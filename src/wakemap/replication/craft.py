@@ -318,7 +318,7 @@ class Craft:
         if owner(best.key) == self.me:
             self._origin.on_won(best, term)
         else:
-            self._keeper.inherit(best.in_term(term, same_writer=False))
+            self._keeper.inherit(best.opening(term, same_writer=False))
 
     def _on_absorbed(self, craft: int) -> None:
         self._ledger.forget(craft, self.replica.absorbed[craft])

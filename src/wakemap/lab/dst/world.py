@@ -19,7 +19,9 @@ Receiver = Callable[[int, str, bytes], None]
 
 
 def is_kind(message: wire.Message, kinds: type | tuple[type, ...]) -> bool:
-    """A question or a reply that goes directly counts as its own kind."""
+    """A question or a reply that goes directly counts as its own kind, and any opening a Keep."""
+    if isinstance(message, wire.Append) and message.advances[0].follows is not None:
+        return issubclass(wire.Keep, kinds)
     return isinstance(message.note if isinstance(message, wire.Note) else message, kinds)
 
 

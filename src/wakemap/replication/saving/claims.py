@@ -39,6 +39,8 @@ NOTHING = 0, 0, False
 _PATIENCE_S = 2.0
 _SHORT_RANGE_PATIENCE_S = 12.0
 _ON_CARD_AFTER_S = 0.5
+_SHORT_RANGE_ON_CARD_AFTER_S = 3.0
+"""Each change of a card costs the whole fleet, and after a power cut neighbours boot late."""
 _PROBE_FOR_S = 2.0
 _PROBE_EVERY_S = 0.15
 _YIELD_S = 1.0
@@ -202,8 +204,7 @@ class Claims(Part):
         ):
             del self._claims[claim.stream]
             self.on_opened(claim.stream, claim.bid.term.epoch)
-            best = claim.best if claim.best.exact is not None else claim.best.settle()
-            self._on_won(best, claim.bid.term)
+            self._on_won(claim.best, claim.bid.term)
             return
         questions = defaultdict[Question, list[int]](list)
         for keeper, epoch in unresigned.items():
@@ -228,14 +229,11 @@ class Claims(Part):
         claim.asked_at = {key: at for key, at in claim.asked_at.items() if key[1] in questions}
         claim.on_card = {q: whom for q, whom in claim.on_card.items() if q in questions}
         claim.asked_since = {q: at for q, at in claim.asked_since.items() if q in questions}
-        on_card_after_s = _ON_CARD_AFTER_S + 4 * peers.rtt_s
+        direct_s = _SHORT_RANGE_ON_CARD_AFTER_S if post.short_range else _ON_CARD_AFTER_S
         for question, crafts in questions.items():
-            late = now - claim.asked_since.setdefault(question, now) > on_card_after_s
-            if post.short_range or late:
-                # Each change of a card costs the whole fleet, so those that reply stay listed.
-                far = (c for c in crafts if late or not post.reaches(c))
-                if whom := {*claim.on_card.get(question, ()), *far}:
-                    claim.on_card[question] = tuple(sorted(whom))
+            waited_s = now - claim.asked_since.setdefault(question, now)
+            if crafts and waited_s > direct_s + 4 * peers.rtt_s:  # Those that reply stay listed.
+                claim.on_card[question] = tuple(sorted({*claim.on_card.get(question, ()), *crafts}))
             for craft in crafts:
                 if (
                     now - claim.began < _PROBE_FOR_S

@@ -13,6 +13,7 @@
 
 from contextlib import suppress
 from functools import partial
+from math import inf
 
 from wakemap.replication import wire
 from wakemap.replication.part import Part, Shared
@@ -42,6 +43,8 @@ _ON_AIR_SLACK_S = 3.0
 """On a full channel the news of a save is slow, and finishing it again would fill it more."""
 _INHERIT_AFTER_S = 3.0
 _REVIEW_EVERY_S = 2.0
+_CLAIM_S = 8.0
+"""A claim is over by then as a rule, so its resignations need never go on a card."""
 _MAX_BIDS = 256
 
 
@@ -53,6 +56,7 @@ class Keeper(Part):
         self._review_at = shared.io.now
         self._unpublished: dict[int, float] = dict.fromkeys(shared.ledger.kept, shared.io.now)
         self._held_at: dict[int, float] = {}
+        self._dismissed_at: dict[int, float] = {}
         self._finishing: dict[int, Summary] = {}
 
     def _held(self, stream: int) -> Summary | None:
@@ -83,14 +87,18 @@ class Keeper(Part):
             raise ValueError("a batch for another craft's stream")
         if not self._is_new(address, stream, epoch, n):
             return
+        advances, follows = append.advances, append.advances[0].follows
         for base in self._copies(stream):
-            if base.epoch == epoch and 0 < n - base.n <= len(append.advances):
-                summary: Summary | None = base
-                for advance in append.advances[base.n - n :]:
-                    summary = summary and self._codec.advanced(summary, advance)
-                if summary:
-                    self._keep(craft, address, summary)
-                    return
+            if follows is None:
+                fits = base.epoch == epoch and 0 < n - base.n <= len(advances)
+            else:
+                fits = base.version == (follows, n)
+            summary = base if fits else None
+            for advance in advances[base.n - n :]:
+                summary = summary and self._codec.advanced(summary, advance)
+            if summary and summary.version == (epoch, n):
+                self._keep(craft, address, summary)
+                return
         self._reply(address, wire.NeedWhole(stream, epoch, n))
 
     def on_keep(self, craft: int, address: str | None, keep: wire.Keep) -> None:
@@ -168,6 +176,7 @@ class Keeper(Part):
         stream, lowest = dismissal.stream, self._lowest_epoch(dismissal.stream)
         if lowest <= dismissal.epoch:
             self._ledger.put_kept(stream, lowest := dismissal.epoch + 1, self._held(stream))
+            self._dismissed_at[stream] = self._io.now
         newest = self._newest(stream)
         if newest is None:
             return Resignation(stream, lowest - 1, NOTHING)
@@ -217,7 +226,9 @@ class Keeper(Part):
             self._io.when_durable(partial(self._members.pin, self, notes))
 
     def forget(self) -> None:
-        self._ledger.absorbed.prune(self._held_at, self._unpublished, self._finishing)
+        self._ledger.absorbed.prune(
+            self._held_at, self._dismissed_at, self._unpublished, self._finishing
+        )
 
     def _tails(self) -> list[Pinned]:
         """A whole summary costs the fleet much, so only where nothing else can finish a save."""
@@ -248,7 +259,8 @@ class Keeper(Part):
         for stream in sorted({*kept, *named}):  # Also those that went with a lost disk.
             newest, lowest = self._newest(stream), self._lowest_epoch(stream)
             closed = newest and newest.heir and stream not in self._unpublished
-            if closed or self._ledger.absorbed.cover(stream):
+            claimed = self._io.now - self._dismissed_at.get(stream, -inf) < _CLAIM_S
+            if closed or claimed or self._ledger.absorbed.cover(stream):
                 continue
             if newest and lowest == newest.epoch and me in newest.keepers and self._is_left(stream):
                 self._ledger.put_kept(stream, lowest := lowest + 1, self._held(stream))

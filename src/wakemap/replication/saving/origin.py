@@ -122,11 +122,11 @@ class Origin(Part):
             writer.move(term)
         else:
             self._stop(best.key)
-            self._open(replace(best.in_term(term, False), heir=heir))
+            self._open(replace(best.opening(term, same_writer=False), heir=heir), best)
 
-    def _open(self, summary: Summary) -> None:
+    def _open(self, summary: Summary, best: Summary | None = None) -> None:
         writer = self._writers[summary.key] = self._new_writer(summary)
-        writer.open()
+        writer.open(best)
 
     def _in_use(self) -> Writer | None:
         writer = self._writers.get(max(self._writers, default=0))

@@ -5,7 +5,8 @@ the term before stay if they can. One rule is for safety: a quorum of them lies 
 if the whole fleet does.
 
 Voters are many, so that enough of them are up whenever the craft returns. They are drawn from the
-whole fleet; but if a third of them are silent, from those that are heard.
+whole fleet, or on radios from the neighbours, whose votes cost nobody else anything. If a third of
+them are silent, only those that are heard stay.
 """
 
 from collections import Counter
@@ -69,6 +70,9 @@ class Placement(Part):
 
     def _choose_voters(self, stay: list[int], keepers: tuple[int, ...]) -> tuple[int, ...]:
         fresh = sorted(self._members.admitted.difference(stay))
+        if self._post.short_range:
+            stay = [craft for craft in stay if craft in self._peers.up or self._silent(craft)]
+            fresh = [craft for craft in fresh if craft in self._peers.up]
         self._io.random.shuffle(fresh)
         wide = [*stay, *fresh][:VOTERS]
         heard = len(wide) - sum(map(self._silent, wide))
@@ -79,10 +83,10 @@ class Placement(Part):
     def can_improve(self, term: Term) -> bool:
         """Voters that seem silent are no reason: a backlog makes them so, and votes deepen it."""
         keepers = self.keepers(term.keepers, inf)
-        return keepers is not None and (
-            {*keepers} != {*term.keepers}
-            or len(term.voters) <= KEEPERS < len(self.voters(term, keepers))
-        )
+        if keepers is None or {*keepers} != {*term.keepers}:
+            return keepers is not None
+        voters = len(self.voters(term, keepers))
+        return len(term.voters) <= max(KEEPERS, voters // 2) < voters
 
     def _silent(self, craft: int) -> bool:
         return self._members.silent_s(craft) >= SILENT_AFTER_S

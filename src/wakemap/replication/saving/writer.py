@@ -102,14 +102,16 @@ class Writer(Part):
     def stalled_s(self) -> float:
         return self._io.now - self._sent_at if self.busy else 0.0
 
-    def open(self) -> None:
-        """Saves the tip as the first summary of its term."""
+    def open(self, best: Summary | None) -> None:
+        """Saves the tip as the first summary of its term, which follows that copy."""
         self._advances.clear()
-        self._save(self.tip)
+        opening = best and self._codec.opening(best, self.tip)
+        self._save(self.tip, [opening] if opening else [])
 
     def move(self, term: Term) -> None:
-        self.tip = self._base().in_term(term, same_writer=True)
-        self.open()
+        best = self._base()
+        self.tip = best.opening(term, same_writer=True)
+        self.open(best)
 
     def open_feed(self) -> int:
         self._serials += 1
@@ -176,14 +178,14 @@ class Writer(Part):
         self._advances.append(self._codec.advance(base, summary))
         self._flight, self._awaiting_flight = batch, [batch]
         self._ledger.put_last(summary.key)
-        self._save(summary)
+        self._save(summary, [*self._advances])
         self._resubmit()  # A repeat of this batch now waits for it.
 
-    def _save(self, summary: Summary) -> None:
+    def _save(self, summary: Summary, advances: list[Advance]) -> None:
         self.tip, self._sent_at = summary, self._io.now
         self._ledger.put_own(summary)
         done = partial(self._on_published, summary)
-        self._io.when_durable(partial(self._saves.start, summary, [*self._advances], done))
+        self._io.when_durable(partial(self._saves.start, summary, advances, done))
 
     def _on_published(self, summary: Summary) -> None:
         """Publishing has written the floor."""

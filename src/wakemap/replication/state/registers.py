@@ -189,6 +189,10 @@ class Summary(_Register, frozen=True, gc=False):
         itself = Absorbed(listed=((closed.key, closed.n),))
         return replace(self, feeds=feeds, absorbed=self.absorbed | closed.absorbed | itself)
 
+    def opening(self, term: Term, same_writer: bool) -> "Summary":
+        """Of a term that follows the best copy."""
+        return (self.settle() if self.exact is None else self).in_term(term, same_writer)
+
     def in_term(self, term: Term, same_writer: bool) -> "Summary":
         since = self.since if same_writer else term.epoch
         return replace(
@@ -356,13 +360,15 @@ Register = Summary | Card | SignedRoster
 _R = TypeVar("_R", bound=Register)
 
 
-class Advance(Struct, frozen=True, array_like=True):
-    """One batch, as a keeper needs it: the steps of both bodies."""
+class Advance(Struct, frozen=True, array_like=True, omit_defaults=True):
+    """One batch or one opening, as a keeper needs it: the steps of both bodies."""
 
     step: bytes
     fine: bytes
     settled: bool
     """Whether `step` starts from the settled summary."""
+    follows: Epoch | None = None
+    """An opening's last term. Its `fine` starts from the coarse body, or is left out."""
 
 
 _Feeds = Annotated[tuple[Feed, ...], Meta(max_length=FEED_TABLE_SIZE)]
@@ -446,14 +452,28 @@ class Codec:
             raise ValueError("a batch without its fine body")
         return Advance(self.batch_step(old, new), self.diff(old.exact, new.fine), old.settled)
 
-    def advanced(self, old: Summary, advance: Advance) -> Summary | None:
-        """None if `old` is not the copy that the batch was folded into, nor leads to it."""
-        if old.exact is None or old.settled > advance.settled:
+    def opening(self, old: Summary, new: Summary) -> Advance | None:
+        """A new keeper has only the copy that gossip carries."""
+        if old.exact is None or (step := self.step_between(old, new)) is None:
             return None
-        new = self.after(old.settle() if advance.settled else old, advance.step)
+        needed = new.fine is not None and not set(new.keepers) <= set(old.keepers)
+        fine = self.diff(new.body, old.exact) if needed else b""
+        return Advance(step, fine, old.settled, old.epoch)
+
+    def advanced(self, old: Summary, advance: Advance) -> Summary | None:
+        """None if `old` is not the copy that this follows, nor leads to it."""
+        if advance.settled and old.exact is not None:
+            old = old.settle()
+        if old.settled != advance.settled:
+            return None
+        new = self.after(old, advance.step)
+        if advance.follows is not None and new.epoch > old.epoch:
+            if advance.fine and not new.settled:
+                new = replace(new, fine=self.patch(new.body, advance.fine))
+            return None if new.exact is None else new
         if new.version != (old.epoch, old.n + 1):
-            raise ValueError("a step that is no batch")
-        return replace(new, fine=self.patch(old.exact, advance.fine))
+            raise ValueError("a step that is neither a batch nor an opening")
+        return None if old.exact is None else replace(new, fine=self.patch(old.exact, advance.fine))
 
     def step_between(self, old: Register, new: Register) -> bytes | None:
         """The one step that leads from `old` to `new`, if there is one."""
