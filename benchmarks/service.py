@@ -72,9 +72,10 @@ class Harbour:
                     self.send(side, own if side else spoil(own))
         return self
 
-    def send(self, side, rows):
+    def send(self, side, rows, sensor=None):
         columns = dict(zip(COLUMNS, rows[rows[:, 0].argsort()].T, strict=True))
-        saved = self.sensors[side].send(columns | {"track": columns["track"].astype(np.int64)})
+        sensor = sensor or self.sensors[side]
+        saved = sensor.send(columns | {"track": columns["track"].astype(np.int64)})
         self.tokens[side], self.rows = saved.token, self.rows + len(rows)
 
     def read(self, reader=None):
@@ -227,6 +228,34 @@ def clocks(sea):
         sea.sail([LANE, CROSSING], 0.1, 60)
 
 
+@recipe
+def wrong_clock(sea):
+    """Live feeds at all craft but one. The first has its own lane, across the others' water."""
+    sensors = [sea.open(Sensor, name) for name in sea.names[:-1]]
+    lanes = [
+        LANE,
+        *(
+            replace(CROSSING, middle=3500 + 6000j + 5000 * k / len(sensors))
+            for k in range(1, len(sensors))
+        ),
+    ]
+    lanes = [replace(lane, speed_m_s=6 + k % 3 * 3) for k, lane in enumerate(lanes)]
+    every = [lane.voyages(sea.rng, 6 * HOUR_S, 30) for lane in lanes]
+    for hour, off_s in enumerate((0, -2 * HOUR_S, 12 * HOUR_S, -3 * DAY_S, 365 * DAY_S, 0)):
+        for step in range(30 * hour, 30 * hour + 30):
+            for side, (sensor, rows) in enumerate(zip(sensors, every, strict=True)):
+                due = rows[rows[:, 0] // 120 == step] + (START_T + off_s * (side == 0)) * TIME
+                if len(due):
+                    sea.send(side, due, sensor)
+        states = Counter(sea.states().values())
+        vessels = sum(pattern["vessels"] for pattern in sea.patterns())
+        true = sum(np.count_nonzero(rows[:, 0] // 120 == step) for rows in every) / 4
+        right = (
+            set(states) == {"active"} and sea.ask(LANE, -2000)[0] and abs(vessels / true - 1) < 0.2
+        )
+        sea.check(right, f"{off_s} s off: {dict(states)}; {vessels:.0f} vessels for {true:.0f}")
+
+
 def bad_sensor(sea, spoil):
     busy = replace(LANE, vessels_an_hour=600)
     names, water = set(sea.sail([busy], 2, 300).states()), sea.answered()
@@ -360,7 +389,7 @@ def run(name, folder, network, seed, options):
     """Returns how many checks failed."""
     if name == "demo":
         return demo(folder, seed)
-    with LocalFleet(folder / "fleet", 5, AREA) as fleet:
+    with LocalFleet(folder / "fleet", options["craft"], AREA) as fleet:
         sea = Harbour(fleet, network, seed, options)
         with sea.exits:
             RECIPES[name](sea)
@@ -371,6 +400,7 @@ def run(name, folder, network, seed, options):
 @click.command(help=__doc__)
 @click.argument("recipes", nargs=-1, type=click.Choice([*RECIPES, "demo"]))
 @click.option("--seed", "seeds", multiple=True, default=[0])
+@click.option("--craft", default=5, help="`new-stream` needs 5, and `wrong-clock` any.")
 @click.option("--days", default=3, help="Of `steady`.")
 @click.option("--changes", default=24, help="Of `turnover`.")
 def main(recipes, seeds, **options):

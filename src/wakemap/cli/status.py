@@ -37,7 +37,6 @@ def command(target: _ask.Target, as_json: bool) -> None:
         _ask.print_json(status | local | {"members": members})
     else:
         _print([*_summary(status).items(), *_recovery(recovering)])
-        _print([("Wrong clock", _clock(*wrong)) for wrong in status["wrong_clocks"].items()])
         _print([("No answer", _names(silent))] if silent else [])
         _print([("Warning", doubt) for doubt in _health.wrong_clocks(members)])
         _health.print_table(members)
@@ -56,11 +55,6 @@ def _recovery(recovering: dict[str, list[str]]) -> list[tuple[str, str]]:
         ("Recovering", f"{name} waits for {_names(waiting)}")
         for name, waiting in recovering.items()
     ]
-
-
-def _clock(name: str, off_s: int) -> str:
-    off = f"{abs(off_s) / 3600:,.1f} h {'ahead of' if off_s > 0 else 'behind'}"
-    return f"{name} dates its rows {off} the others. Set its feed's clock."
 
 
 def _summary(status: dict[str, Any]) -> dict[str, str]:

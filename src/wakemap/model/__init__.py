@@ -9,7 +9,6 @@ from wakemap.model.fuse.fusion import FleetMap, Fuser, Pattern
 from wakemap.model.fuse.names import adoption_is_due
 from wakemap.model.fuse.pieces import Period
 from wakemap.model.fuse.posterior import Candidates, Parts
-from wakemap.model.fuse.present.watch import wrong_clocks
 from wakemap.model.learn.stamps import fleet_stamp
 from wakemap.model.learner import Hint, Learner
 from wakemap.model.publish.body import (
@@ -50,5 +49,4 @@ __all__ = [
     "sector",
     "totals",
     "upgrade",
-    "wrong_clocks",
 ]

@@ -1,7 +1,6 @@
 """The operators' calls. Each passes `_admit`, which holds the promises about reads."""
 
 import asyncio
-import time
 from collections import Counter
 from collections.abc import AsyncIterator, Callable, Iterator
 from contextlib import asynccontextmanager, contextmanager
@@ -21,7 +20,7 @@ from wakemap.node.api.tokens import Tokens
 from wakemap.node.api.views import Snapshot, Views, Watcher
 from wakemap.node.api.watch import Watch
 from wakemap.node.driver import Driver
-from wakemap.replication import owner, stream_named
+from wakemap.replication import owner
 from wakemap.roster import Roster
 from wakemap.velocities import Velocities
 
@@ -175,10 +174,6 @@ class Reads:
             area=self._area,
             unreachable=list(map(name, sorted(craft.silent()))),
             retired=list(map(name, sorted(craft.roster.retired))),
-            wrong_clocks={
-                name(owner(stream_named(stream) or 0)): off_s
-                for stream, off_s in model.wrong_clocks(snapshot.bodies, time.time()).items()
-            },
             holding_back=snapshot.holding_back,
             totals=snapshot.totals,
         )

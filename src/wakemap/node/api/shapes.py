@@ -104,8 +104,6 @@ class Status(Read):
     area: Area
     unreachable: list[str]
     retired: list[str]
-    wrong_clocks: dict[str, int]
-    """Craft whose live rows are dated far from the others', and by how many seconds ahead."""
     holding_back: Count
     """Streams whose newest batches are not yet published in full."""
     totals: model.Totals | None

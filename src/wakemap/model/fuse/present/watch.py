@@ -4,7 +4,7 @@ A stream's water is also watched by the streams whose box holds its middle. One 
 leave has nothing to send, and watches on while the fleet does, for up to QUIET_S.
 """
 
-from collections.abc import Mapping, Sequence
+from collections.abc import Sequence
 from functools import lru_cache
 
 import numpy as np
@@ -57,22 +57,6 @@ class Watch:
         return self.since(
             other, self.last_t[own] + (self.behind_s[own] - self.behind_s[other]).clip(0)
         )
-
-
-def wrong_clocks(held: Mapping[str, bytes], wall_t: float) -> dict[str, int]:
-    """The streams that are as fresh as any, but far ahead of most of those, or behind: by how much.
-
-    The map needs no right clock. This is for people, so the caller's clock has a vote.
-    """
-    times = {
-        stream: (bodies.position(body)[2], int(bodies.components(body)[clock.WATCH[2]][:2].sum()))
-        for stream, body in held.items()
-    }
-    least_t = max(map(sum, times.values()), default=0) - settings.GAP_S
-    fresh = {stream: t for stream, (t, behind_s) in times.items() if t + behind_s > least_t}
-    middle_t = np.median([wall_t, *fresh.values()])
-    usual_t = min(fresh.values(), key=lambda t: abs(t - middle_t), default=0)
-    return {stream: t - usual_t for stream, t in fresh.items() if abs(t - usual_t) > settings.GAP_S}
 
 
 @lru_cache(maxsize=1)
