@@ -7,7 +7,7 @@ from hypothesis import strategies as st
 from scenes import START_T, Fleet, clutter, field, fuse, lane
 
 from wakemap import model
-from wakemap.batch import Batch
+from wakemap.batch import ONLY_COUNTED, Batch
 from wakemap.model.learn import mixture, tracks
 from wakemap.model.learner import FIRST_PIECE
 from wakemap.model.publish import body as bodies
@@ -111,3 +111,16 @@ def test_false_returns_whose_numbers_are_used_again_make_no_piece(numbers, vesse
         body = learner.fold(Batch(np.full(len(z), 1.7e9 + second), *z.T, ids))
     assert len(model.components(body)[2:]) == bool(vessels)
     assert len(model.Fuser().fuse({"a": body}).patterns) == bool(vessels)
+
+
+def test_rows_that_are_only_counted_change_no_cell():
+    def rows(second, track):
+        x = np.full(len(track), 5000.0 + 6 * second)
+        return Batch(x * 0 + START_T + second, x, x * 0, x * 0 + 6, x * 0, np.array(track))
+
+    plain, mixed = model.Learner(), model.Learner()
+    assert model.measurements(model.publish(b"", mixed.fold(rows(0, [ONLY_COUNTED])))) == 1
+    for second in range(20):
+        fines = plain.fold(rows(second, [7])), mixed.fold(rows(second, [ONLY_COUNTED, 7]))
+    assert [model.measurements(fine) for fine in fines] == [20, 41]
+    assert np.array_equal(*map(bodies.rows, fines))

@@ -19,6 +19,7 @@ class Harbour(Fleet):
         self.settle()
         self.sharing, self.held, self.stopped = {}, {feed: [] for feed in feeds}, set()
         self.heard, self.counted, self.senders, self.second = set(), Counter(), set(), 0
+        self.order = []
         self.mark = lambda second, vessel: second * VESSELS + vessel
 
     def run(self, seconds, heard_by=(), chance=lambda: True):
@@ -56,6 +57,7 @@ class Harbour(Fleet):
         if sent := [report for report, verdict in verdicts.items() if verdict == "send"]:
             sharing.judge(feed, [], rows(sent))
             self.counted.update(sent)
+            self.order += [second for second, _ in sent]
             self.senders.add(feed)
 
     def doubled_s(self):
@@ -69,6 +71,7 @@ def test_the_first_craft_counts_what_all_hear_at_once():
     harbour = Harbour("1a", "2a", "4a")
     harbour.run(30, {"1a", "2a", "4a"})
     assert (harbour.senders, harbour.held["1a"]) == ({"1a"}, [])
+    assert harbour.order == sorted(harbour.order)
     assert harbour.doubled_s() == 0
 
 
@@ -122,6 +125,7 @@ def test_a_craft_that_dies_for_good_is_taken_over_within_30_s():
     harbour.hosts[1].crash()
     harbour.run(30, {"2a"})
     assert harbour.counted.keys() == harbour.heard
+    assert harbour.order == sorted(harbour.order)
     assert harbour.doubled_s() <= 3
 
 

@@ -427,6 +427,26 @@ def test_shared_ais_loses_no_row_and_doubles_at_most_3_s(fault, feed, make_fleet
     assert caller.status()["measurements"] - sent <= (0 if fault == "deaf receiver" else 3 * 2)
 
 
+def test_what_one_receiver_misses_is_counted_but_does_not_double_its_vessels(feed, make_fleet):
+    fleet = make_fleet(3)
+    started = [listening(feed, fleet.folder, "--craft", f"craft-00{i}") for i in range(2)]
+    feeds, addresses = zip(*started, strict=True)
+    for step in range(24):
+        for vessel in range(12):
+            place = {"lon": -4 + (vessel * 200 + step * 15.4) / 65_700, "second": step * 3 % 60}
+            line = tagged(vdm(mmsi=367000000 + vessel, **place), T + 3 * step)
+            broadcast([line.encode()], *addresses[(step + vessel) % 4 == 0 :])
+        time.sleep(0.5)
+    for process in feeds:
+        process.terminate()
+    assert [finish(process)["saved"] for process in feeds] == [216, 72]
+    with Operator.of_fleet(fleet.folder) as operator:
+        until(lambda: operator.status()["measurements"] == 288)
+        until(lambda: operator.patterns()["patterns"])
+        assert sum(pattern["vessels"] for pattern in operator.patterns()["patterns"]) < 15
+        assert operator.patterns()["other"] >= 70
+
+
 def test_a_report_that_comes_again_at_once_is_not_taken_for_its_own_copy(feed, make_fleet):
     fleet = make_fleet(3)
     process, address = listening(feed, fleet.folder, "--craft", "craft-000")

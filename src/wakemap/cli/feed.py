@@ -15,7 +15,7 @@ from wakemap.cli._feed_output import Display, Summary, print_header, print_repor
 from wakemap.sensors import FileOptions, Reading, TableOptions, ais, nmea, read_file, table
 from wakemap.sensors.delivery import FileDelivery, Fleet, Tally
 from wakemap.sensors.ledger import default_folder
-from wakemap.sensors.live import LiveSource, Senders, is_live
+from wakemap.sensors.live import LiveSource, is_live
 from wakemap.sensors.motion import SPEED_UNITS_M_S
 from wakemap.sensors.relay import Relay, stopped_within
 from wakemap.sensors.tracks import Tracker
@@ -147,7 +147,7 @@ def command(
     try:
         with Display(summary) as display:
             if is_live(source):
-                live = LiveSource(source, options, Senders(senders, join_senders))
+                live = LiveSource(source, options, senders, join_senders)
                 asyncio.run(_live(live, target, state_dir, display))
             else:
                 delivery = FileDelivery(state_dir, source, again, patience_s)

@@ -11,7 +11,7 @@ from typing import Self
 import msgspec
 import numpy as np
 
-from wakemap.batch import Batch
+from wakemap.batch import ONLY_COUNTED, Batch
 from wakemap.model import arrays
 from wakemap.model.learn import moments, paths, stamps
 from wakemap.model.learn.mixture import MAX_TABLES, Mixture
@@ -113,6 +113,10 @@ class Learner:
         """Counts a batch, and returns the new fine body."""
         self._heed(hint)
         statistics, memory = self._statistics, self._memory
+        if batch.track is not None and (spare := batch.track == ONLY_COUNTED).any():
+            statistics.count(int(spare.sum()))
+            if not len(batch := batch[~spare]):
+                return statistics.publish(self._movable)
         rows, seconds = memory.tracks.follow(batch), statistics.weigh(batch)
         seconds = rows.seconds if seconds is None else seconds
         t = statistics.cover(batch, seconds, stamps.time(hint.stamp))

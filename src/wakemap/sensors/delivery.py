@@ -123,9 +123,10 @@ class Courier:
         await asyncio.gather(*map(self._send_to_one, by_craft.values()))
 
     def check(self) -> None:
-        """Raises what no retry can mend, and notes what holds the delivery up."""
+        """Raises what no retry can mend, records the receipts, and notes what holds things up."""
         if self._failure:
             raise self._failure
+        self._ledger.flush()
         held = [s.trouble for s in self._sensors.values() if s.unsettled and s.trouble]
         others = f" (and {len(held) - 1} more craft)" if len(held) > 1 else ""
         self._tally.trouble = held[0] + others if held else ""

@@ -39,7 +39,6 @@ _SCHEMA = (
     f"PRAGMA user_version = {VERSION}",
 )
 _OPEN = "state IN ('planned', 'sent')"
-_LAZY_FLUSH_S = 0.25
 
 
 class LedgerError(WakemapError):
@@ -91,8 +90,6 @@ class Ledger:
         self._source = source
         self._run = secrets.token_hex(8)
         self._writes: list[tuple[str, tuple[Any, ...]]] = []
-        self._flushed: asyncio.Future[None] | None = None
-        self._flush_by_s = 0.0
         with self._explained():
             folder.mkdir(mode=0o700, parents=True, exist_ok=True)
             self._db = sqlite3.connect(self.path, timeout=60, isolation_level=None)
@@ -116,7 +113,7 @@ class Ledger:
 
     def __exit__(self, *_: object) -> None:
         try:
-            self._write()
+            self.flush()
         finally:
             self._db.close()
             self._lock_path(self._run).unlink(missing_ok=True)
@@ -181,38 +178,18 @@ class Ledger:
         """Returns once the call is on disk. Calls that wait together share one commit."""
         update = "UPDATE batches SET state = 'sent', feed = ?, number = ?, columns = ? WHERE id = ?"
         self._writes.append((update, (feed, number, parcel.encoded(), parcel.id)))
-        await asyncio.shield(self._flush(0))
+        await asyncio.sleep(0)
+        self.flush()
 
     def settled(self, parcel: Parcel, state: str) -> None:
-        """Not urgent: if this is lost, the call is repeated and gives the same answer."""
+        """It waits for a `flush`. If it is lost, the call is repeated, with the same answer."""
         if state in ("saved", "unknown") and parcel.fingerprints is not None:
             update = "UPDATE batches SET state = ?, columns = NULL WHERE id = ?"
             self._writes.append((update, (state, parcel.id)))
         elif state in ("saved", "unknown", "invalid"):
             self._writes.append(("DELETE FROM batches WHERE id = ?", (parcel.id,)))
-        self._flush(_LAZY_FLUSH_S)
 
-    def _flush(self, within_s: float) -> asyncio.Future[None]:
-        loop = asyncio.get_running_loop()
-        if self._flushed is None:
-            self._flushed, self._flush_by_s = loop.create_future(), float("inf")
-        if loop.time() + within_s < self._flush_by_s:
-            self._flush_by_s = loop.time() + within_s
-            loop.call_later(within_s, self._commit, self._flushed)
-        return self._flushed
-
-    def _commit(self, flushed: asyncio.Future[None]) -> None:
-        if flushed.done():
-            return
-        self._flushed = None
-        try:
-            self._write()
-            flushed.set_result(None)
-        except LedgerError as error:
-            flushed.set_exception(error)
-            flushed.exception()  # Nobody may be waiting. The next commit tries these again.
-
-    def _write(self) -> None:
+    def flush(self) -> None:
         """In order, and none dropped: an invalid batch must go before its number is used again."""
         if self._writes:
             with self.transaction():

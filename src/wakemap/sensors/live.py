@@ -6,7 +6,6 @@ import socket
 import time
 from collections.abc import AsyncIterator, Sequence
 from contextlib import ExitStack, asynccontextmanager, closing, suppress
-from dataclasses import dataclass
 from ipaddress import ip_address, ip_network
 from typing import Any
 from urllib.parse import urlsplit
@@ -32,18 +31,13 @@ def is_live(source: str) -> bool:
     return source.lower().startswith(("udp://", "tcp://"))
 
 
-@dataclass(frozen=True, slots=True)
-class Senders:
-    named: Sequence[str] = ()
-    """Hosts or networks that may send by UDP, besides this machine."""
-    joined: bool = False
-    """All are instruments of one craft, so one's time and position serve another's radar."""
-
-
 class LiveSource(asyncio.DatagramProtocol):
     """Decodes what arrives, and holds the reports until they are taken."""
 
-    def __init__(self, url: str, options: FileOptions, senders: Senders) -> None:
+    def __init__(
+        self, url: str, options: FileOptions, senders: Sequence[str], joined: bool
+    ) -> None:
+        """`senders` may send by UDP, besides this machine. If `joined`, all are on one craft."""
         try:
             parts = urlsplit(url)
             self._host, self._port = parts.hostname, parts.port or DEFAULT_PORT
@@ -58,8 +52,8 @@ class LiveSource(asyncio.DatagramProtocol):
         self.heard_s = time.monotonic()
         """When the last line came, or else the start."""
         self._options = options
-        self._joined = senders.joined
-        self._named = [network for name in senders.named for network in _networks(name)]
+        self._joined = joined
+        self._named = [network for name in senders for network in _networks(name)]
         self._admits_all = False
         self._own = _own_addresses()
         self._heard = nmea.Heard()
@@ -114,23 +108,28 @@ class LiveSource(asyncio.DatagramProtocol):
             udp.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 1 << 22)
             udp.bind(address)
             if host.is_multicast:
-                stack.callback(asyncio.create_task(self._stay_in(host, _joined(host))).cancel)
+                stack.callback(asyncio.create_task(self._stay_in(host, family)).cancel)
         except (OSError, UnicodeError) as error:
-            route = " (a multicast group needs a route)" * ("No such device" in str(error))
-            raise SourceError(f"cannot listen on {self.url}: {error}{route}") from error
+            raise SourceError(f"cannot listen on {self.url}: {error}") from error
         # What binds, and is not this machine's, is a multicast group or a broadcast address.
         self._admits_all = not (self._named or self._is_own(str(host)))
         return udp
 
-    async def _stay_in(self, group: Any, member: socket.socket) -> None:
-        """A membership ends with its interface, and does not follow its route to another."""
+    async def _stay_in(self, group: Any, family: int) -> None:
+        """A membership ends with its interface, so it is taken anew, on that of the group's route.
+        That of one socket serves all."""
+        join = (socket.IPPROTO_IP, socket.IP_ADD_MEMBERSHIP)
+        join = join if group.version == 4 else (socket.IPPROTO_IPV6, socket.IPV6_JOIN_GROUP)
         while True:
-            with member:
-                await asyncio.sleep(1)
+            with socket.socket(family, socket.SOCK_DGRAM) as member:
                 try:
-                    member, self.trouble = _joined(group), ""
-                except OSError:
-                    member, self.trouble = socket.socket(), f"{self.url} has lost its route"
+                    member.setsockopt(*join, group.packed + bytes(4))
+                    self.trouble = ""
+                except OSError as error:
+                    self.trouble = f"{self.url}: {error} (a multicast group needs a route)"
+                # The next joins before this leaves, so that nothing is missed.
+                asyncio.get_running_loop().call_later(1.5, member.dup().close)
+            await asyncio.sleep(1)
 
     def _is_own(self, host: str) -> bool:
         return host in self._own or ip_address(host).is_loopback
@@ -192,17 +191,6 @@ class LiveSource(asyncio.DatagramProtocol):
         self._rows += [
             row for line in lines if not _GPSD.match(line) for row in decoder.decode(line)
         ]
-
-
-def _joined(group: Any) -> socket.socket:
-    """While it is open, every socket here hears the group, on the interface of its route."""
-    member = socket.socket(
-        socket.AF_INET if group.version == 4 else socket.AF_INET6, socket.SOCK_DGRAM
-    )
-    join = (socket.IPPROTO_IP, socket.IP_ADD_MEMBERSHIP)
-    join = join if group.version == 4 else (socket.IPPROTO_IPV6, socket.IPV6_JOIN_GROUP)
-    member.setsockopt(*join, group.packed + bytes(4))
-    return member
 
 
 def _own_addresses() -> set[str]:

@@ -6,27 +6,34 @@ disk only for a batch, or once another feed has put it in one.
 
 import asyncio
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Hashable
 from contextlib import suppress
+from dataclasses import replace
 from itertools import cycle
 from pathlib import Path
 from typing import Any
 
 import aiohttp
+import numpy as np
 from msgspec import msgpack
 
+from wakemap.batch import ONLY_COUNTED
 from wakemap.client import ClientError, Target, Unavailable
 from wakemap.sensors import nmea
 from wakemap.sensors.backlog import Backlog, Held
 from wakemap.sensors.delivery import Courier, Fleet, Tally
 from wakemap.sensors.ledger import Parcel
 from wakemap.sensors.live import LiveSource
+from wakemap.sensors.reports import Reports
 from wakemap.sensors.sectors import Sectors
 from wakemap.sensors.tracks import Tracker
 
 MAX_BACKLOG_ROWS = 1_000_000
 _MAX_BATCHES = 20_000
+_MAX_KNOWN = 100_000
 _ROWS_IN_TURN = 5000
+_SLOT_S = 30
+"""A vessel under way reports at least so often."""
 _LAST_VERDICTS_S, _LAST_BATCHES_S = 15.0, 5.0
 """How long a stop waits for them."""
 
@@ -45,6 +52,8 @@ class Relay:
         self._source = source
         self._tracker = tracker
         self._tally = tally
+        self._left_t, self._known = -1.0, set[Hashable]()
+        """The last time of a row that was left; vessels sent, and slots in which one was left."""
         self._sent: list[Held] = []
         """Marked rows that are in batches, of which no craft has been told yet."""
         self._trouble = ""
@@ -144,8 +153,10 @@ class Relay:
     def _act(self, fleet: Fleet, backlog: Backlog, judged: list[tuple[Held, str]]) -> list[Parcel]:
         taken, left = ([held for held, its in judged if its == v] for v in ("send", "leave"))
         reports = nmea.to_reports(sorted(row for _, row in taken))
-        reports = self._tracker.follow(reports.acceptable(fleet.area, self._source.skipped))
-        rows = reports.in_area(fleet.area)
+        reports = reports.acceptable(fleet.area, self._source.skipped)
+        rows = self._tracker.follow(reports).in_area(fleet.area)
+        spare = self._followed_elsewhere(reports, left)
+        rows = replace(rows, track=np.where(spare, ONLY_COUNTED, np.asarray(rows.track)))
         with backlog.transaction():
             backlog.remove(taken + left)
             backlog.plan(parcels := fleet.parcels(rows, self._sectors.share(rows.x, rows.y)))
@@ -153,6 +164,19 @@ class Relay:
         self._tally.total -= len(taken) - len(rows)
         self._tally.outcomes["left"] += len(left)
         return parcels
+
+    def _followed_elsewhere(self, reports: Reports, left: list[Held]) -> list[bool]:
+        """Rows that a vessel's own craft missed: if learned from, they would put it on the map
+        twice. While other craft count, any vessel's first row may be one."""
+        known = self._known = self._known if len(self._known) < _MAX_KNOWN else set()
+        known.update((row[5], row[0] // _SLOT_S + by) for _, row in left for by in (-1, 0, 1))
+        self._left_t, spare = max([self._left_t, *(row[0] for _, row in left)]), []
+        for t, vessel in zip(reports.t.tolist(), np.asarray(reports.track).tolist(), strict=True):
+            spare.append(
+                t <= self._left_t and (vessel not in known or (vessel, t // _SLOT_S) in known)
+            )
+            known.add(vessel)
+        return spare
 
 
 async def stopped_within(stop: asyncio.Event, timeout_s: float) -> bool:

@@ -2,7 +2,6 @@
 
 from collections.abc import Iterator
 from dataclasses import dataclass
-from typing import Any
 
 import numpy as np
 from numpy.typing import NDArray
@@ -67,13 +66,7 @@ def batches(rows: Rows) -> Iterator[Rows]:
         yield rows[start : start + MAX_ROWS]
 
 
-def take(rows: Batch, chosen: Any) -> Batch:
-    track = None if rows.track is None else rows.track[chosen]
-    t, x, y, vx, vy = (column[chosen] for column in (rows.t, rows.x, rows.y, rows.vx, rows.vy))
-    return Batch(t, x, y, vx, vy, track)
-
-
 def share_out(rows: Batch, craft: int) -> list[list[Batch]]:
     """Each craft's batches, as `wakemap feed` sends them. `rows` are in time order."""
     shares = Sectors.balanced(rows, craft).share(rows.x, rows.y)
-    return [[take(rows, chosen) for chosen in batches(share)] for share in shares]
+    return [[rows[chosen] for chosen in batches(share)] for share in shares]

@@ -15,7 +15,6 @@ from wakemap.errors import WakemapError
 from wakemap.lab.accuracy.answers import Answers, Source
 from wakemap.model import Period
 from wakemap.model.publish.weights import Weigher
-from wakemap.sensors.sectors import take
 
 PERIODS: tuple[Period, Period] = "present", "all"
 AHEAD_S = 1800
@@ -95,9 +94,9 @@ class Trial:
                 "No half hour of moving traffic follows a step of this file."
                 " Give a longer file, a shorter --step-minutes, or another --centre."
             )
-        files = [take(rows, (end_t - step_s <= rows.t) & (rows.t < end_t)) for end_t in ends_t]
+        files = [rows[(end_t - step_s <= rows.t) & (rows.t < end_t)] for end_t in ends_t]
         seconds = Weigher().weigh(rows.t, rows.track)[moves]
-        moving = take(rows, moves)
+        moving = rows[moves]
         return cls(files, ends_t.tolist(), moving, seconds, _water(moving, area))
 
     def scores(self, sources: Iterator[Source]) -> Iterator[StepScore]:
@@ -107,7 +106,7 @@ class Trial:
 
     def score(self, t: float, sources: Sequence[Source]) -> StepScore:
         due = (t <= self.moving.t) & (self.moving.t < t + AHEAD_S)
-        rows = take(self.moving, due)
+        rows = self.moving[due]
         xy, velocity = np.column_stack([rows.x, rows.y]), np.column_stack([rows.vx, rows.vy])
         answers = [source(xy) for source in sources]
         now, usual = errors = [_speed_errors(found, velocity) for found in answers]

@@ -24,7 +24,6 @@ from wakemap.lab.accuracy.answers import Answers, Source, from_map
 from wakemap.lab.accuracy.offline import OfflineFleet
 from wakemap.lab.accuracy.voyages import Passage, Voyages, VoyageScore
 from wakemap.sensors import read_file, share_out
-from wakemap.sensors.sectors import take
 
 FLOORS = (0.01, 0.0, 0.1)
 """The first is the headline. Without a floor, a few wild rows can decide the result."""
@@ -65,7 +64,7 @@ class Split:
         ids, vessel = np.unique(rows.track & _VESSEL_BITS, return_inverse=True)
         rank = np.random.default_rng(seed).permutation(len(ids))
         trains = rank[vessel] < round(_TRAINING_SHARE * len(ids))
-        training, test = take(rows, trains), _moving(take(rows, ~trains))
+        training, test = rows[trains], _moving(rows[~trains])
         test, seen = test[area.distance_m(test[:, 0], test[:, 1]) == 0], _moving(training)
         if min(len(seen), len(test)) < _LEAST_ROWS:
             raise WakemapError(
@@ -113,7 +112,7 @@ def load(
 
 def days(rows: Batch) -> list[Batch]:
     day = rows.t // 86_400
-    return [take(rows, day == each) for each in np.unique(day)]
+    return [rows[day == each] for each in np.unique(day)]
 
 
 def learn_offline(

@@ -7,7 +7,6 @@ import numpy as np
 
 from wakemap.area import Floats
 from wakemap.batch import MAX_ROWS, Batch
-from wakemap.sensors.sectors import take
 
 HOUR_S = 3600
 
@@ -66,4 +65,4 @@ def batches(
     t, x, y, vx, vy, vessel = rows[rows[:, 0].argsort()].T
     whole = Batch(start_t + t, x, y, vx, vy, vessel.astype(np.int64))
     for first in range(0, len(t), MAX_ROWS):
-        yield take(whole, np.arange(first, min(first + MAX_ROWS, len(t))))
+        yield whole[first : first + MAX_ROWS]

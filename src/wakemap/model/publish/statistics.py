@@ -177,6 +177,11 @@ class Statistics:
         self._tick()
         return state.clock.now
 
+    def count(self, rows: int) -> None:
+        """Adds rows to REST, with nothing of what they say."""
+        self._state.rows += rows
+        self.components.setdefault(REST, Component()).count += rows
+
     def observe(self, ids: Ints, leaves: Ints, sums: Floats) -> None:
         """Absorbs the sums of new rows."""
         self._observed.append((_keys(ids, leaves), sums))

@@ -8,7 +8,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from wakemap.area import MARGIN_M, MAX_SPEED_M_S, Area, Floats
-from wakemap.batch import LATEST_T, Batch
+from wakemap.batch import LATEST_T, ONLY_COUNTED, Batch
 from wakemap.model import Period
 from wakemap.node.api.http import Refusal
 
@@ -59,7 +59,8 @@ class Positions(msgspec.Struct, kw_only=True):
 
 class Rows(Positions):
     """A batch: positions as x and y or as lon and lat, Unix seconds, and metres a second east and
-    north, in columns of one length. `track` means something only within one craft."""
+    north, in columns of one length. `track` means something only within one craft.
+    A row of track -2^63 is only counted, in `other`."""
 
     t: list[float]
     vx: list[float]
@@ -126,7 +127,7 @@ def batch(body: Rows, area: Area, max_rows: int) -> Batch:
 
 
 def _track_number(track: int | str) -> int:
-    if isinstance(track, int) and 0 <= track < 1 << 62:
+    if isinstance(track, int) and (0 <= track < 1 << 62 or track == ONLY_COUNTED):
         return track
     digest = blake2b(ascii(track).encode(), digest_size=8).digest()
     return 1 << 62 | int.from_bytes(digest) >> 2

@@ -62,6 +62,8 @@ class _Report:
     asked_s: float = -math.inf
     free_since_s: float = 0.0
     offered_s: float = math.inf
+    first: bool = False
+    """No other craft can have got to it yet."""
 
 
 class Sharing:
@@ -85,14 +87,18 @@ class Sharing:
         return [*listening, *(notice for _, notice in self._shown)]
 
     def judge(self, listener: str, held: Iterable[Row], sent: Iterable[Row]) -> list[Verdict]:
-        """`sent` are the rows that the feed has put in batches since its last call."""
+        """`held` are oldest first. `sent` went into batches since the feed's last call."""
         now = self._asked_s = self._craft.now
         self.tick()
         counted = [self._report(mark, now - age_s) for mark, age_s in sent]
         for report in counted:
             report.told_s, report.ours = now, True
         offers: list[_Report] = []
-        verdicts = [self._judge(listener, self._report(m, now - age), offers) for m, age in held]
+        verdicts: list[Verdict] = []
+        behind = False
+        for mark, age_s in held:
+            verdicts.append(self._judge(listener, self._report(mark, now - age_s), offers, behind))
+            behind |= verdicts[-1] == "wait"
         self._name(counted, offers)
         return verdicts
 
@@ -126,23 +132,27 @@ class Sharing:
         if (extra := len(self._reports) - _REMEMBERED) > _REMEMBERED // 10:
             self._reports = dict(islice(self._reports.items(), extra, None))
 
-    def _judge(self, listener: str, report: _Report, offers: list[_Report]) -> Verdict:
+    def _judge(
+        self, listener: str, report: _Report, offers: list[_Report], behind: bool
+    ) -> Verdict:
         now, listened_s = self._craft.now, self._craft.now - self._listening_since_s
         if report.told_s is not None:
             return "leave"
         if now - report.asked_s > min(FEED_GONE_S, listened_s):
             report.listener, report.free_since_s, report.offered_s = listener, now, math.inf
+            fresh = now - report.heard_s < min(SPREAD_S, listened_s - _ANSWER_S)
+            report.first = fresh and not self._rank
         if report.listener != listener:  # Two receivers on this craft.
             return "wait"
-        report.asked_s, age_s = now, now - report.heard_s
+        report.asked_s = now
         if listened_s < SPREAD_S:  # It must first know the other feeds, and they this one.
             return "wait"
         crossed = report.offered_s < math.inf and self._craft.me < report.rival
         if now < report.rival_until_s and not crossed:
-            report.free_since_s, report.offered_s = now, math.inf
+            report.free_since_s, report.offered_s, report.first = now, math.inf, False
             return "wait"
-        first = not self._rank and age_s < min(SPREAD_S, listened_s - _ANSWER_S)
-        if self._alone or first or now - report.offered_s >= _ANSWER_S:
+        # The model weighs a row by the time since its vessel's last, so none may overtake.
+        if self._alone or (report.first and not behind) or now - report.offered_s >= _ANSWER_S:
             return "send"
         # Twice as many craft wait each step longer: 15 s for the last of 1,000.
         turn_s = SPREAD_S * (1 + math.log2(1 + self._rank) / 2) if self._rank else 0
