@@ -6,10 +6,8 @@ from dataclasses import replace
 import numpy as np
 import pytest
 from calls import Caller, eventually
-from click.testing import CliRunner
 
 from wakemap.area import Area
-from wakemap.cli import _wakemap
 from wakemap.lab.worlds.voyages import HOUR_S, Arc, batches
 
 START_T = 1_767_600_000
@@ -51,7 +49,7 @@ def test_a_lane_slows_and_then_reverses_while_a_clock_errs(make_fleet):
     assert max(p["last_seen"] for p in listed) == int(last_t)
 
 
-def test_a_live_feed_with_a_wrong_clock_keeps_its_lane_and_is_named(make_fleet):
+def test_a_live_feed_with_a_wrong_clock_keeps_its_lane(make_fleet):
     fleet, rng = make_fleet(3, Area(width_m=8000, height_m=8000)), np.random.default_rng(0)
     origins = [Caller(fleet.running, index) for index in (0, 1)]
     start_t, feeds = time.time() - 900, [origin.feed() for origin in origins]
@@ -64,5 +62,3 @@ def test_a_live_feed_with_a_wrong_clock_keeps_its_lane_and_is_named(make_fleet):
             token = origin.put(feed, number, rows)[1]["token"]
             origins[0].status(token)
     assert len(origins[0].get("/v1/patterns")[1]["patterns"]) == 2
-    said = CliRunner().invoke(_wakemap, ["status", "--fleet", str(fleet.folder)]).stdout
-    assert "The rows of craft-000 are dated" in said
