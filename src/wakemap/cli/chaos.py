@@ -33,7 +33,7 @@ def _count(
 @_count("--craft", FEWEST_CRAFT, Plan.craft, "The size of each scenario's fleet.")
 @_count("--seconds", 1, Plan.seconds, "Of long-partition, mix, a round, or a --fleet run.")
 @_count("--restarts", 2, Plan.restarts, "How many the scenario `restarts` makes.")
-@_count("--rounds", 1, Plan.rounds, "How often quarter-off replaces the craft that are off.")
+@_count("--rounds", 1, Plan.rounds, "Of quarter-off, or cuts of many-cuts.")
 @_world.options(Plan.world)
 @_radios.options
 @click.option("--jobs", type=click.IntRange(min=1), help="Scenarios at once.  [default: by cores]")

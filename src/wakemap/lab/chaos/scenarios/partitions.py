@@ -44,6 +44,26 @@ async def random_sides(stage: Stage) -> None:
 
 
 @scenario(Means.network)
+async def many_cuts(stage: Stage) -> None:
+    """A random third is cut off, --rounds times. What the new streams cost must level off."""
+    cuts = stage.plan.rounds
+    for cut in range(1, cuts + 1):
+        shuffled = stage.random.sample(stage.living, len(stage.living))
+        third = sides(shuffled, 3, stage.in_range())[0]
+        await _part(stage, third, stage.others(third), length_s=0)
+        await sleep(6)
+        if cut in (cuts // 4, cuts // 2, cuts) and (
+            status := await stage.trial.readers.visit(stage.living[0])
+        ):
+            disks = (sum(f.stat().st_size for f in stage.data(c).iterdir()) for c in stage.living)
+            rounds = sum(its["before"] for its in status["finished"].values())
+            stage.figure(f"rounds finished after {cut} cuts", rounds, "rounds")
+            stage.figure(f"version vector after {cut} cuts", len(status["version"]), "streams")
+            stage.figure(f"token after {cut} cuts", len(status["token"]), "characters", 8000)
+            stage.figure(f"disk after {cut} cuts", max(disks) / 1e6, "MB")
+
+
+@scenario(Means.network)
 async def one_way(stage: Stage) -> None:
     """One half is not heard by the other; then one craft is deaf and another mute."""
     await stage.cut([halves(stage)], "one way")
