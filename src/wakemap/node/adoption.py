@@ -45,7 +45,8 @@ class Adoption:
 
     def after_save(self, stream: int, t: float) -> None:
         summaries = self._craft.summaries
-        if self._last_t is None or self._fusing or time.monotonic() < self._rested_at:
+        resting = self._fusing or time.monotonic() < self._rested_at
+        if self._last_t is None or resting or stream not in summaries:  # Or it is absorbed.
             return
         before, self._last_t = self._last_t, t
         streams = sum(bool(summary.body) for summary in summaries.values())
