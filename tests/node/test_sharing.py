@@ -142,6 +142,14 @@ def test_both_sides_of_a_partition_count_and_then_one_yields():
     assert harbour.doubled_s() <= 45
 
 
+def test_a_source_that_is_faster_than_ais_is_kept_up_with(monkeypatch):
+    monkeypatch.setitem(globals(), "VESSELS", 250)
+    harbour = Harbour("1a", "2a")
+    harbour.run(60, {"2a"})
+    assert len(harbour.held["2a"]) < 15 * VESSELS
+    assert harbour.doubled_s() == 0
+
+
 def test_a_moored_vessel_that_says_the_same_a_minute_later_is_counted_again():
     harbour = Harbour("1a", "2a")
     harbour.mark = lambda second, vessel: second % 60 * VESSELS + vessel

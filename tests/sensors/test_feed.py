@@ -25,6 +25,7 @@ from wakemap import Operator
 from wakemap.cli import patterns, status, velocity
 from wakemap.sensors import read_file
 from wakemap.sensors.delivery import Mark
+from wakemap.sensors.ledger import Ledger
 
 pytestmark = pytest.mark.long
 
@@ -471,3 +472,18 @@ def test_a_large_file_is_read_in_bounded_memory_and_an_endless_line_is_refused(t
     endless = dry_run(tmp_path / "line.csv")
     assert (small[0], large[0], endless[0]) == (0, 0, 1)
     assert max(large[1], endless[1]) < small[1] + 15
+
+
+def test_the_backlog_of_release_0_3_0_is_sent(feed, tmp_path):
+    url = "udp://127.0.0.1:10119"
+    with Ledger(tmp_path / "wakemap", "scripted", url) as old, sqlite3.connect(old.path) as db:
+        db.execute(
+            """CREATE TABLE heard (at_ns INTEGER, run TEXT, source TEXT, t, lon, lat, vx, vy,
+            track INTEGER, PRIMARY KEY (track, at_ns)) WITHOUT ROWID"""
+        )
+        db.execute(
+            "INSERT INTO heard VALUES (1, 'dead', ?, ?, -4, 53.8, 5, 0, 367000001)", (url, T)
+        )
+    with serving(ScriptedCraft()) as craft:
+        feed(url, craft)
+        until(lambda: craft.rows() == [T])

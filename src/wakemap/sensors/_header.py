@@ -40,17 +40,9 @@ _UNITS = {
     **dict.fromkeys(("speed", "vx", "vy"), tuple(_SPEED_WORDS)),
 }
 """What may follow a name. A column in any other unit is not taken for that field."""
-_WANTED = {
-    "t": "the time",
-    "lon": "the longitude",
-    "lat": "the latitude",
-    "x": "x",
-    "y": "y",
-    "speed": "the speed over ground",
-    "course": "the course over ground",
-    "vx": "vx",
-    "vy": "vy",
-}
+_WANTED = {"t": "the time", "lon": "the longitude", "lat": "the latitude"}
+_WANTED |= {name: f"the {name} over ground" for name in ("speed", "course")}
+_WANTED |= {name: name for name in ("x", "y", "vx", "vy")}
 
 
 @dataclass(frozen=True, slots=True)

@@ -37,8 +37,8 @@ _SAME_WITHIN_S = 30
 """A report names its second, so a moored vessel cannot repeat one in under a minute."""
 _AGE_STEP_S = 10
 _SHOWN_S = 8.0
-_OFFERS_IN_CALL = 150
-"""Twice a full AIS channel, so that a backlog drains and does not swamp the radios."""
+_OFFERS_IN_CALL, _OFFERED_IN_CALL_S = 150, 2
+"""A backlog drains at twice a full AIS channel, or twice its own pace, and swamps no radio."""
 _REMEMBERED = 100_000
 _LISTENING = Notice(b"")
 _named = msgpack.Decoder(tuple[bool, Annotated[int, Meta(ge=0, lt=1 << 32)], bytes])
@@ -157,7 +157,10 @@ class Sharing:
         # Twice as many craft wait each step longer: 15 s for the last of 1,000.
         turn_s = SPREAD_S * (1 + math.log2(1 + self._rank) / 2) if self._rank else 0
         due = report.offered_s == math.inf and now - report.free_since_s >= turn_s
-        if due and len(offers) < _OFFERS_IN_CALL:
+        room = (
+            len(offers) < _OFFERS_IN_CALL or report.heard_s < offers[0].heard_s + _OFFERED_IN_CALL_S
+        )
+        if due and room:
             report.offered_s = now
             offers.append(report)
         return "wait"
