@@ -1,6 +1,7 @@
 """What operators are told of lossy links, of craft that are cut off, and of silent receivers."""
 
 import json
+import os
 import re
 import subprocess
 import time
@@ -25,8 +26,8 @@ def lan(tmp_path):
 def lose(lan, machine, percent, hook):
     lan.sh(
         machine,
-        f"nft 'add table inet t; add chain inet t c {{ type filter hook {hook} priority 0; }};"
-        f" add rule inet t c udp dport 7402-7403 numgen random mod 100 <= {percent - 1} drop'",
+        f"nft 'add table t; add chain t {hook}s {{ type filter hook {hook} priority 0; }};"
+        f" add rule t {hook}s udp dport 7402-7403 numgen random mod 100 <= {percent - 1} drop'",
     )
 
 
@@ -38,14 +39,23 @@ def members(lan, craft):
     return lan.at_hub(lambda: lan.caller(HOSTS[craft]).get("/v1/fleet"))[1]["craft"]
 
 
-@pytest.mark.parametrize("options", [[], ["--radio", "lan"]], ids=["direct", "radio"])
-@pytest.mark.parametrize("hook", ["prerouting", "postrouting"], ids=["inward", "outward"])
-def test_a_lossy_link_is_shown_and_given_as_the_cause(lan, options, hook):
+LOSSY = {
+    f"{link}, {way}": (options, hooks)
+    for link, options in (("direct", []), ("radio", ["--radio", "lan"]))
+    for way, hooks in (("in", "input"), ("out", "output"), ("both ways", "input output"))
+    if os.getenv("CI") or (link, way) == ("direct", "out")
+}
+
+
+@pytest.mark.long
+@pytest.mark.parametrize(("options", "hooks"), LOSSY.values(), ids=LOSSY)
+def test_a_lossy_link_is_shown_and_given_as_the_cause(lan, options, hooks):
     lan.start(0, 1, 2, options=options)
     lan.joins(*HOSTS)
     eventually(lambda: all(c["link_loss"] == c["behind_s"] == 0 for c in members(lan, 0)))
-    lose(lan, 2, 85, hook)
-    eventually(lambda: 0.7 <= members(lan, 0)[2]["link_loss"] <= 1, within_s=90)
+    for hook in hooks.split():
+        lose(lan, 2, 85, hook)
+    eventually(lambda: 0.7 <= (members(lan, 0)[2]["link_loss"] or 0) <= 1, within_s=90)
     assert [craft["link_loss"] for craft in members(lan, 0)[:2]] == [0, 0]
     eventually(lambda: re.search(r"craft-002 .* ([7-9]|10)0%", ask(lan, 2, "status").stdout))
 
@@ -101,6 +111,7 @@ def test_a_craft_whose_clock_is_wrong_is_named(lan):
 
 
 @pytest.mark.long
+@pytest.mark.skipif(not os.getenv("CI"), reason="it waits out a silence; set CI=true")
 def test_status_says_when_each_receiver_last_heard_anything(lan):
     lan.start(0, 1, 2)
     lan.joins(*HOSTS)

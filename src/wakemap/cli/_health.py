@@ -50,7 +50,7 @@ def _old_news(fleet: dict[str, Any]) -> Iterator[str]:
     if not lost:
         return
     ages_s = sorted(craft["news_age_s"] for craft in lost)
-    span = " to ".join(dict.fromkeys(map(age, (ages_s[0], ages_s[-1]))))
+    span = age(ages_s[0]) + f" to {age(ages_s[-1])}" * (ages_s[-1] > 2 * ages_s[0])
     names = ", ".join([craft["name"] for craft in lost[:_NAMED]] + ["..."] * (len(lost) > _NAMED))
     yield (
         f"{fleet['served_by']} is cut off from {len(lost)} of {len(others)} other craft ({names})."
@@ -59,12 +59,15 @@ def _old_news(fleet: dict[str, Any]) -> Iterator[str]:
 
 
 def print_table(members: list[Member]) -> None:
-    """Of a large fleet, only the craft that are in reach and in trouble."""
+    """Of a large fleet, only the craft that are in trouble, and not merely off."""
     listed = [craft for craft in members if not craft["retired"] and "news_age_s" in craft]
     if len(listed) > _LISTED_IN_FULL:
-        troubles = "link_loss", "behind_s", "receiver_silent_s"
-        listed = [craft for craft in listed if craft["reachable"] and any(map(craft.get, troubles))]
-        click.echo(f"{'In trouble':<14}{len(listed) or 'none'} of those in reach; --json has all")
+        listed = [
+            c
+            for c in listed
+            if c["link_loss"] or (c["reachable"] and (c["behind_s"] or c["receiver_silent_s"]))
+        ]
+        click.echo(f"{'In trouble':<14}{len(listed) or 'none'}; --json has all craft")
     if listed:
         click.echo()
         _ask.print_table(_HEADER, map(_row, listed), "<>>><")
@@ -72,14 +75,15 @@ def print_table(members: list[Member]) -> None:
 
 def _row(craft: Member) -> list[str]:
     news = "never" if craft["news_age_s"] is None else f"{age(craft['news_age_s'])} ago"
-    if not craft["reachable"] or craft["link_loss"] is None:
-        return [craft["name"], news, "?", "?", "?"]
+    loss = "?" if craft["link_loss"] is None else f"{craft['link_loss']:.0%}"
+    if not craft["reachable"] or loss == "?":
+        return [craft["name"], news, loss, "?", "?"]
     silent_s = craft["receiver_silent_s"]
     heard = f"over {age(silent_s)} ago" if silent_s else "within a minute"
     return [
         craft["name"],
         news,
-        f"{craft['link_loss']:.0%}" if craft["link_loss"] else "low",
+        loss if craft["link_loss"] else "low",
         f"over {age(craft['behind_s'])}" if craft["behind_s"] else "no",
         "(no live feed)" if silent_s is None else heard,
     ]

@@ -20,6 +20,10 @@ _NOTABLE_SILENCE_S = 60  # A moving vessel reports at least every 30 s.
 _CHANGE_EVERY_S, _CHANGES_AT_ONCE = 60.0, 6
 
 
+def _tenths(loss: float) -> int:
+    return round(10 * loss) if loss >= _NOTABLE_LOSS else 0
+
+
 def _doubled(seconds: float, least: int) -> int:
     """Rounded down to `least` times a power of two, or to 0."""
     return least << int(math.log2(seconds / least)) if seconds >= least else 0
@@ -31,8 +35,15 @@ class Monitor:
         self.receiver_silent_s: Callable[[], float | None] = lambda: None
         self._shown: Health | None = None
         self._may_change_at = -math.inf
-        self.loss = 0.0
-        """Of the packets on its typical link, in the worse direction."""
+        self._losses: dict[int, float] = {}
+
+    @property
+    def loss(self) -> float:
+        """On its median link, so that one bad craft makes no other look bad."""
+        return median_low(self._losses.values() or [0.0])
+
+    def loss_with(self, craft: int) -> float:
+        return _tenths(self._losses.get(craft, 0.0)) / 10
 
     @property
     def behind_s(self) -> float:
@@ -42,7 +53,7 @@ class Monitor:
     def health(self) -> Health:
         silent_s = self.receiver_silent_s()
         return Health(
-            round(10 * self.loss) if self.loss >= _NOTABLE_LOSS else 0,
+            _tenths(self.loss),
             _doubled(self.behind_s, _NOTABLE_BEHIND_S),
             None if silent_s is None else _doubled(silent_s, _NOTABLE_SILENCE_S),
         )
@@ -56,8 +67,8 @@ class Monitor:
     async def run(self) -> None:
         while True:
             now = time.monotonic()
-            losses = [loss for port in self._driver.ports for loss in port.sessions.losses(now)]
-            self.loss = median_low(losses or [0.0])  # So one bad craft makes no other look bad.
+            ports = self._driver.ports
+            self._losses = {c: loss for p in ports for c, loss in p.sessions.losses(now).items()}
             if (health := self.health) != self._shown and now >= self._may_change_at:
                 saved_s = (_CHANGES_AT_ONCE - 1) * _CHANGE_EVERY_S
                 self._may_change_at = max(self._may_change_at, now - saved_s) + _CHANGE_EVERY_S

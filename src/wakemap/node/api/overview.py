@@ -6,7 +6,7 @@ same at every craft, and right after a restart.
 
 import time
 from collections import defaultdict
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from typing import Any
 
 import msgspec
@@ -18,7 +18,7 @@ from wakemap.node.links import addresses
 from wakemap.replication import Face, Health, Site, owner
 
 
-def describe(area: Area, craft: Face) -> dict[str, Any]:
+def describe(area: Area, craft: Face, loss_with: Callable[[int], float]) -> dict[str, Any]:
     sectors, now = defaultdict(list), time.monotonic()
     saved_at: dict[int, float] = {}
     silences_s = []
@@ -43,6 +43,8 @@ def describe(area: Area, craft: Face) -> dict[str, Any]:
         if card:
             member.news_age_s = now - max(craft.heard_at(one), craft.booted_at)
             _read_notes(member, card.presence.notes)
+        if not reachable:  # Its card cannot get through, but some of its packets may.
+            member.link_loss = loss_with(one) or None
         if reachable and member.receiver_silent_s is not None:
             silences_s.append(member.receiver_silent_s)
         if one in sectors:

@@ -20,6 +20,7 @@ from wakemap.node.api.tokens import Tokens
 from wakemap.node.api.views import Snapshot, Views, Watcher
 from wakemap.node.api.watch import Watch
 from wakemap.node.driver import Driver
+from wakemap.node.health import Monitor
 from wakemap.replication import owner
 from wakemap.roster import Roster
 from wakemap.velocities import Velocities
@@ -54,10 +55,13 @@ def _query(request: web.Request, kind: type[_Q]) -> _Q:
 
 
 class Reads:
-    def __init__(self, area: Area, driver: Driver, tokens: Tokens, views: Views) -> None:
+    def __init__(
+        self, area: Area, driver: Driver, monitor: Monitor, tokens: Tokens, views: Views
+    ) -> None:
         self._area = area
         self._driver = driver
         self._craft = driver.craft
+        self._loss_with = monitor.loss_with
         self._tokens = tokens
         self._views = views
         self._answering: Counter[web.AbstractRoute] = Counter()
@@ -183,7 +187,7 @@ class Reads:
         _query(request, inputs.Query)
         await self._admit(request)
         fields = self._views.snapshot().fields
-        return reply(request, fields | overview.describe(self._area, self._craft))
+        return reply(request, fields | overview.describe(self._area, self._craft, self._loss_with))
 
     async def patterns(self, request: web.Request) -> web.Response:
         def answer(

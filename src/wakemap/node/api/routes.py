@@ -73,7 +73,7 @@ def application(
     learners = Learners(driver.craft, driver.take_records(), driver.write, adoption)
     driver.on_advanced, driver.fold = views.on_advanced, learners.fold
     writes = Writes(bundle, driver, monitor, tokens, learners, max_rows)
-    reads = Reads(bundle.area, driver, tokens, views)
+    reads = Reads(bundle.area, driver, monitor, tokens, views)
     rosters = Rosters(bundle, driver)
     vessels = Vessels(driver)
     monitor.receiver_silent_s = lambda: vessels.receiver_silent_s

@@ -134,17 +134,17 @@ class Sessions:
             self._handshakes.knock(address, now)  # It may have restarted, or been replaced.
             self._emit(address, session.seal(session.hint, message))
 
-    def losses(self, now: float) -> list[float]:
-        """What each busy link loses, in its worse direction. Call it every few seconds.
+    def losses(self, now: float) -> dict[int, float]:
+        """By craft: what each busy link loses, in its worse direction. Call it every few seconds.
 
         Only the receiver sees a loss, so it tells the sender of a heavy one.
         """
-        found = []
+        found = {}
         for address, link in self._links.items():
             for session in link.sessions[:1]:
                 if (inward := (session.held or session).losses.review()) is None:
                     continue
-                found.append(max(inward, session.losses.outward(now)))
+                found[session.craft] = max(inward, session.losses.outward(now))
                 least = _REPORTED_LOSS_ON_AIR if session.held else _REPORTED_LOSS
                 if inward >= least and session.craft not in self._retired:
                     self._emit(address, session.seal(_KEY, _LOST + bytes([round(100 * inward)])))
