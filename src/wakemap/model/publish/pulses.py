@@ -152,7 +152,9 @@ class Pulses(msgspec.Struct):
         # One that earlier rows have just begun may have begun sooner, unless the clock went back.
         young = born | (table[own, _FIRST_T] <= clock.now) & (t[firsts] < table[own, _FIRST_T])
         table[own[young], _FIRST_T] = t[firsts[young]]
-        table[own, _LAST_T], table[own, _SEEN_T] = t[lasts], seen_t[lasts]
+        # The codec expects whatever a batch has seen to have its time, so only long ones differ.
+        early = age_s[lasts] > settings.EPISODE_S
+        table[own, _LAST_T:_SILENCE] = np.where(early, [t[lasts], seen_t[lasts]], clock.now).T
 
     def move(self, seconds: Floats, clock: Clock) -> None:
         """Takes earlier vessel time out, by id, and then puts it in: as recent as it was."""
@@ -181,9 +183,9 @@ class Pulses(msgspec.Struct):
         own, rest = self.table[records["id"]], records["id"] == REST
         seconds = np.maximum(own[:, _SECONDS], 1e-9)
         now, recent = (own[:, _FADING] / self.spans_s.clip(1)).T
-        usual, ago_s = seconds / clock.watched_s, clock.now - own[:, _LAST_T]
+        usual = seconds / clock.watched_s
         pulse = [
-            np.maximum(3 * np.sqrt(now), (new_s > 0) & (ago_s < settings.NOW_S)),
+            np.maximum(3 * np.sqrt(now), (new_s > 0) & (clock.elapsed_s < settings.NOW_S)),
             8 * np.log2(usual / LEAST_VESSELS) - 0.5,
             4 * np.log2(np.maximum(recent / usual, 1e-9)),
             speed[:, 0] / SPEED_STEPS["now_speed"] * (now > 0.02),
@@ -195,9 +197,7 @@ class Pulses(msgspec.Struct):
         rounded[unused, 1:], own[unused, _FIRST_T:] = 0, (clock.since, clock.now, clock.now, 0)
         for name, column in zip(PULSE, rounded.T, strict=True):
             records[name] = column
-        # The codec expects whatever this batch has seen to have its time.
-        fresh = (new_s > 0) & (ago_s < settings.EPISODE_S)
-        last_t = np.where(fresh, clock.now, own[:, _LAST_T:_SILENCE].min(axis=1)).clip(0)
+        last_t = own[:, _LAST_T:_SILENCE].min(axis=1).clip(0)
         records["first_t"], records["last_t"] = own[:, _FIRST_T].clip(0, last_t), last_t
         records["silence"] = np.rint(2 * np.log2(1 + own[:, _SILENCE] / SILENCE_S))
         records[WATCH][rest] = clock.told

@@ -39,7 +39,7 @@ class Present:
         self._spread = ((u * u * uu + 2 * u * v * uv + v * v * vv) / speed2**2 - 1).clip(4e-4, 1)
 
         records, watch, stream = self._records, self._watch, self._stream
-        self._track_m = self._cells_s * self._speed
+        self._speeds, self._track_m = pulses.speeds(records).T, self._cells_s * self._speed
         passes = np.maximum(records["vessels"], self._track_m / self._length_m)
         life_s = watch.since(stream, records["first_t"]) - watch.since(stream, records["last_t"])
         self._patience_s = pulses.patience_s(pulses.silence_s(records), life_s, passes)
@@ -69,7 +69,8 @@ class Present:
         at = self._change(pattern)[0]
         speed, usual = self._speed[at], self._usual[at]
         ratio, kept = np.exp(self.speed(pattern, *self._xy[at].T)[0]), usual * ~self._gone[at]
-        return float(np.average(speed * ratio, 0, kept + 1e-12) / np.average(speed, 0, usual))
+        kept += 1e-12
+        return float(kept @ (speed * ratio) / kept.sum() * usual.sum() / (usual @ speed))
 
     def trust(self, pattern: int) -> tuple[float, float, bool]:
         """Factors on the weight of its cells, and on that of their slopes within tracks. Then
@@ -159,15 +160,14 @@ class Present:
     def _fit(self, at: Ints) -> speeds.Change | None:
         xy, speed, length_m = self._xy[at], self._speed[at], self._length_m[at]
         usual, vessels, watch = self._usual[at], self._seen[:, at], self._watch
-        observed = pulses.speeds(self._records[at]).T
-        if (np.abs(vessels[1] - usual) > np.sqrt(usual + vessels[1])).any():
+        observed = self._speeds[:, at]
+        if (np.abs(vessels[1] - usual) > (usual + usual.mean()) / 6).any():
             # A pulse is against its own piece's long run, and the map's is that of all pieces
             # there: of a stream that has ended, say.
-            apart2 = ((xy[:, None] - xy) ** 2).sum(axis=2) / (length_m[:, None] * length_m)
-            near = np.exp(-24 * apart2)
             weights = np.array([usual * ~self._gone[at], vessels[1]]) + 1e-12
-            then, now = (weights * speed) @ near / (weights @ near)
-            observed += np.log(now / then)
+            squares = xy * (4 * usual.sum() / (usual @ length_m))
+            sums = speeds.sums_around(squares, np.vstack([weights * speed, weights]))
+            observed += np.log(sums[1] / sums[3] * sums[2] / sums[0])
 
         # The same vessels pass through all the pieces, so new ones come only once a transit.
         stream, memory_s = self._stream[at], 2 * settings.RECENT_S
@@ -176,7 +176,7 @@ class Present:
         last_t = (watch.last_t + watch.behind_s)[stream]
         age_s = (last_t.max() - last_t - settings.PULSE_S - settings.CLOCK_SLACK_S).clip(0)
         vessels *= np.exp(-age_s / [[settings.NOW_S], [settings.RECENT_S]])
-        spread = float(np.average(self._spread[at], 0, usual))
+        spread = float(usual @ self._spread[at] / usual.sum())
         return speeds.fit(xy, observed, vessels, spread, window_s.max())
 
 

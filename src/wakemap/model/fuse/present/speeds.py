@@ -45,6 +45,15 @@ def fit(xy: Floats, y: Floats, vessels: Floats, spread: float, window_s: float) 
     return slow and Change(knots, *slow, limits)
 
 
+def sums_around(xy: Floats, columns: Floats) -> Floats:
+    """(k, n) columns, summed around each of (n, 2) points by way of a unit grid's corners."""
+    corners = np.floor(xy)[:, None] + [[0, 0], [0, 1], [1, 0], [1, 1]]
+    near = (1 - np.abs(corners - xy[:, None])).prod(axis=2).ravel()
+    at = np.unique(corners @ (1 << 24, 1), return_inverse=True)[1].ravel()
+    sums = [np.bincount(at, near * column.repeat(4))[at] * near for column in columns]
+    return np.reshape(sums, (len(columns), -1, 4)).sum(axis=2)
+
+
 def _regress(
     features: Floats, y: Floats, vessels: Floats, spread: float, nats: float
 ) -> tuple[Floats, Floats] | None:
