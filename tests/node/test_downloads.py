@@ -1,9 +1,67 @@
+"""What a caller that reads slowly can hold."""
+
 import asyncio
+import gc
+import weakref
+from contextlib import AsyncExitStack
+from types import SimpleNamespace
 from unittest.mock import AsyncMock
 
+import numpy as np
 import pytest
+import uvloop
 
+from wakemap.model import Candidates, Parts
 from wakemap.node.api import downloads
+from wakemap.node.api.http import Refusal
+
+MAPS = weakref.WeakSet()
+
+
+class Map:
+    ids = ("lane",)
+
+    def during(self, period):
+        return self
+
+    def velocity(self, x, y):
+        point, cov = np.arange(len(x)), np.tile(np.eye(2), (len(x), 1, 1))
+        mean = np.c_[x, y]
+        none = Parts(point[:0], x[:0], mean[:0], cov[:0])
+        return Candidates(point, 0 * point, np.ones(len(x)), mean, cov, cov, none, x)
+
+
+class Views:
+    """Has a new map for every read."""
+
+    async def with_map(self, answer):
+        MAPS.add(fleet_map := Map())
+        return answer(SimpleNamespace(fields={}), fleet_map)
+
+    async def in_worker(self, work):
+        return work()
+
+
+def test_unsent_answers_hold_no_map_and_only_large_ones_are_refused_past_the_limit(monkeypatch):
+    monkeypatch.setattr(downloads, "_MOST_UNSENT_BYTES", 1_000_000)
+    held, x = downloads.Downloads(Views()), np.linspace(0, 99, 10_000)
+
+    async def points(count):
+        async with held.solved("all", x[:count], x[:count], 100) as (_, parts):
+            return [density for part in parts for density in part.densities]
+
+    async def scenario():
+        async with AsyncExitStack() as slow:
+            for _ in range(3):
+                await slow.enter_async_context(held.solved("all", x, x, 100))
+            gc.collect()
+            assert not MAPS
+            with pytest.raises(Refusal):
+                await points(10_000)
+            assert await points(500) == pytest.approx(x[:500], abs=1e-7)
+        assert await points(10_000) == pytest.approx(x, abs=1e-7)
+
+    uvloop.run(scenario())
 
 
 def test_a_download_ends_only_when_its_caller_stops_taking_parts(monkeypatch):

@@ -19,7 +19,9 @@ from wakemap.area import Area
 from wakemap.batch import Batch
 from wakemap.credentials import Bundle
 from wakemap.lab.worlds import make_world
+from wakemap.node import learners
 from wakemap.node.learners import Learners
+from wakemap.node.storage import batch_log
 from wakemap.node.storage.batch_log import MOST_BATCHES, BatchLog
 from wakemap.node.storage.store import Store
 from wakemap.replication import stream_named
@@ -59,9 +61,11 @@ def state(records, stream, fine):
 
 
 @pytest.mark.parametrize("replies", [True, False])
-def test_restarts_change_nothing_and_the_log_stays_short(replies):
+def test_restarts_change_nothing_and_the_log_stays_short(replies, monkeypatch):
+    for module in batch_log, learners:
+        monkeypatch.setattr(module, "MOST_BATCHES", 64)
     steady, crashing, chance = Origin(), Origin(), random.Random(1)
-    for batch in batches(2 * MOST_BATCHES + 10):
+    for batch in batches(2 * 64 + 10):
         steady.save(batch)
         crashing.save(batch, replies)
         if chance.random() < 0.08:
@@ -69,7 +73,7 @@ def test_restarts_change_nothing_and_the_log_stays_short(replies):
         assert crashing.bodies == steady.bodies
     fine = steady.bodies[1]
     assert state(crashing.disk, STREAM, fine) == state(steady.disk, STREAM, fine)
-    assert len(crashing.disk) <= MOST_BATCHES + 1
+    assert len(crashing.disk) <= 64 + 1
 
 
 def test_a_batch_that_the_model_fails_on_is_counted_and_the_stream_goes_on(monkeypatch, caplog):
@@ -166,9 +170,11 @@ def test_kill_9_at_any_moment_leaves_the_state_of_no_crash(make_fleet):
         fleet.kill(0)
         fleet.start(0)
 
-    for number, batch in enumerate(batches(MOST_BATCHES + 6)):
+    for number, batch in enumerate(batches(MOST_BATCHES * 7 // 8 + 20)):
+        batch.t[:] = 1.7e9 + (batch.t - 1.7e9) / 5  # So that they end before the first adoption.
         steady.save(batch)
-        crashing = threading.Timer(chance.uniform(0, 0.01), crash if number % 16 == 15 else int)
+        dies = number % 16 == 15 and not 48 < number < MOST_BATCHES * 7 // 8 - 1
+        crashing = threading.Timer(chance.uniform(0, 0.01), crash if dies else int)
         crashing.start()
         receipt, place = deliver(craft, columns(batch), place)
         crashing.join()

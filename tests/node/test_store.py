@@ -6,6 +6,7 @@ from random import Random
 import pytest
 
 from wakemap.errors import WakemapError
+from wakemap.node.storage import journal
 from wakemap.node.storage import store as module
 from wakemap.node.storage.store import Store
 from wakemap.replication.state.registers import Whole
@@ -68,20 +69,72 @@ def test_what_a_boot_reads_is_on_disk_before_it_is_used(tmp_path, monkeypatch):
     monkeypatch.setattr(os, "fsync", lambda descriptor: synced.add(os.fstat(descriptor).st_ino))
     folder = tmp_path / "new" / "data"
     with Store(folder, "me"):
-        needed = folder / "ledger.db", folder / "ledger.db-wal", folder, folder.parent, tmp_path
+        needed = folder / "ledger.db", folder / "ledger.recent", folder, folder.parent, tmp_path
         assert synced >= {path.stat().st_ino for path in needed}
 
 
 @pytest.mark.parametrize("count", [3, 100])
 def test_a_commit_that_fails_writes_nothing_and_can_be_repeated(folder, count):
-    more = {f"own/{i}": bytes([i]) * 9000 for i in range(count)}
+    more = {f"own/{i}": bytes([i]) * 90_000 for i in range(count)}
     with Store(folder, "me") as store:
         (pages,) = store._db.execute("PRAGMA page_count").fetchone()
         store._db.execute(f"PRAGMA max_page_count = {pages + count}")
         with pytest.raises(sqlite3.OperationalError, match="full"):
             store.commit(more)
-        assert store._read() == RECORDS
+        assert len(store._db.execute("SELECT * FROM records").fetchall()) == len(RECORDS) + 1
         store._db.execute("PRAGMA max_page_count = 100000")
         store.commit(more)
     with Store(folder, "me") as store:
         assert store.records == RECORDS | more
+
+
+def crashed(folder, copy, *commits):
+    """The folder as a power cut after these commits leaves it."""
+    with Store(folder, "me") as store:
+        for records in commits:
+            store.commit(records)
+        return shutil.copytree(folder, copy)
+
+
+def test_a_crash_loses_no_commit_and_revives_none_however_often_the_journal_is_reused(
+    folder, tmp_path, monkeypatch
+):
+    monkeypatch.setattr(journal, "_MOST_BYTES", 40_000)
+    random, expected = Random(2), dict(RECORDS)
+    for life in range(60):
+        sizes = random.choices((0, 10, 4060, 9000, 50_000), (3, 3, 3, 3, 1), k=random.randrange(9))
+        commits = [{f"kept/{random.randrange(6)}": random.randbytes(size)} for size in sizes]
+        folder = crashed(folder, tmp_path / str(life), *commits)
+        for records in commits:
+            expected |= records
+        with Store(shutil.copytree(folder, tmp_path / f"{life}.read"), "me") as store:
+            assert store.records == {key: value for key, value in expected.items() if value}
+        assert (folder / "ledger.recent").stat().st_size <= 40_000
+
+
+@pytest.mark.parametrize("place", [0, 9, 13, 100, 4500])
+def test_a_torn_last_commit_is_dropped_but_an_earlier_one_is_damage(folder, tmp_path, place):
+    first, last = {"own/1": b"1" * 5000}, {"own/2": b"2" * 5000, "kept/0": b""}
+    whole = crashed(folder, tmp_path / "whole", first, last)
+    for start, left in (8192, RECORDS | first), (0, {}):
+        copy = shutil.copytree(whole, tmp_path / str(start))
+        data = bytearray((copy / "ledger.recent").read_bytes())
+        data[start + place] ^= 1
+        (copy / "ledger.recent").write_bytes(data)
+        with Store(crashed(copy, tmp_path / f"{start}.on", {"state": b"on"}), "me") as store:
+            assert store.records == left | {"state": b"on"}
+
+
+def test_a_commit_whose_fsync_failed_is_written_again(folder, tmp_path, monkeypatch):
+    def fail(descriptor):
+        os.ftruncate(descriptor, 0)
+        raise OSError
+
+    with Store(folder, "me") as store:
+        with monkeypatch.context() as patched, pytest.raises(OSError):
+            patched.setattr(os, "fdatasync", fail)
+            store.commit({"state": b"new"})
+        store.commit({"state": b"new"})
+        copy = shutil.copytree(folder, tmp_path / "copy")
+    with Store(copy, "me") as store:
+        assert store.records == RECORDS | {"state": b"new"}

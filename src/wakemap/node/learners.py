@@ -124,7 +124,7 @@ class Learners:
         """The work that no save should wait for: adoption, and the learner's checkpoint."""
         self._adoption.after_save(key, float(batch.t.max()))
         stream, saved = self._streams.get(key), self._craft.summaries.get(key)
-        if not (stream and stream.learner and saved) or stream.log.length < MOST_BATCHES * 3 // 4:
+        if not (stream and stream.learner and saved) or stream.log.length < MOST_BATCHES * 7 // 8:
             return
         if model.measurements(stream.fine) == model.measurements(saved.body):  # None is in flight.
             stream.log.checkpoint(stream.learner, stream.fine)

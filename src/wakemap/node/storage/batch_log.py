@@ -4,10 +4,10 @@
     model/S/I       the I-th batch after that, its hint, and the mark of the fine body before it
 
 Records reach the disk in order, each together with the summary that it led to. A new checkpoint
-starts I again from 0. The marks tell what is left over from before, and what belongs to a history
-that the stream has since left.
+deletes the batches. The marks tell what belongs to a history that the stream has since left.
 """
 
+import zlib
 from collections.abc import Callable, Iterator, Mapping
 from hashlib import blake2b
 
@@ -17,7 +17,8 @@ from msgspec import msgpack
 from wakemap import model
 from wakemap.batch import Batch
 
-MOST_BATCHES = 64
+MOST_BATCHES = 512
+"""A checkpoint takes up to 1.5 MB of the flash, and a restart 2 to 3 ms for each batch since."""
 
 Write = Callable[[str, bytes], None]
 
@@ -47,14 +48,15 @@ class BatchLog:
         self._write(key, value)
 
     def checkpoint(self, learner: model.Learner, fine: bytes) -> None:
+        self.clear()
         self._put("state", msgpack.encode((mark(fine), learner.state())))
-        self.length = 0
 
     def append(self, fine: bytes, batch: Batch, hint: model.Hint) -> None:
         """`fine` is the body before the batch."""
-        columns = np.array([batch.t, batch.x, batch.y, batch.vx, batch.vy], "<f8").tobytes()
-        track = None if batch.track is None else batch.track.astype("<i8").tobytes()
-        self._put(self.length, msgpack.encode((mark(fine), columns, track, hint)))
+        track = [] if batch.track is None else [batch.track.astype("<i8").view("<f8")]
+        columns = np.array([batch.t, batch.x, batch.y, batch.vx, batch.vy, *track], "<f8")
+        packed = zlib.compress(columns.view("u1").reshape(-1, 8).T.tobytes(), 1)  # Like bytes meet.
+        self._put(self.length, msgpack.encode((mark(fine), len(batch), packed, hint)))
         self.length += 1
 
     def replay(self, fine: bytes) -> model.Learner | None:
@@ -78,13 +80,15 @@ class BatchLog:
         for index in range(MOST_BATCHES):
             if not (record := self._records.get(f"{self._prefix}{index}")):
                 return
-            before, columns, track, hint = msgpack.decode(
-                record, type=tuple[bytes, bytes, bytes | None, model.Hint]
+            before, rows, packed, hint = msgpack.decode(
+                record, type=tuple[bytes, int, bytes, model.Hint]
             )
-            t, x, y, vx, vy = np.frombuffer(columns, "<f8").reshape(5, -1).astype(float)
-            ids = None if track is None else np.frombuffer(track, "<i8").astype(np.int64)
+            columns = np.frombuffer(zlib.decompress(packed), "u1").reshape(8, -1).T.copy()
+            t, x, y, vx, vy, *track = columns.view("<f8").reshape(-1, rows)
+            ids = track[0].view("<i8") if track else None
             yield before, Batch(t, x, y, vx, vy, ids), hint
 
     def clear(self) -> None:
         for key in self._records:
             self._write(key, b"")
+        self._records, self.length = {}, 0

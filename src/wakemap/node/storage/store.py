@@ -1,17 +1,16 @@
 """A craft's data folder: the ledger, which must be durable, and the checkpoint, which may be old.
 
-SQLite does not notice every kind of damage, so each commit also seals the ledger with a checksum
-over all its records. A damaged ledger is set aside whole, and the craft goes on as if it had lost
-its disk.
+The ledger is an SQLite database, and a `journal` of the commits since its last transaction. SQLite
+does not notice every kind of damage, so each transaction also seals it with a checksum over all
+its records. A damaged ledger is set aside whole, and the craft goes on as if it had lost its disk.
 """
 
 import logging
 import os
 import sqlite3
 import zlib
-from collections.abc import Iterator, Mapping, Sequence
-from contextlib import contextmanager
-from itertools import chain
+from collections.abc import Iterator, Mapping
+from contextlib import contextmanager, suppress
 from pathlib import Path
 from typing import Self
 
@@ -20,11 +19,11 @@ from msgspec import DecodeError, msgpack
 from wakemap import model
 from wakemap.credentials import make_private_folder, sync, write_private
 from wakemap.errors import WakemapError
+from wakemap.node.storage.journal import Damaged, Journal
 from wakemap.replication import Whole, upgrade
 
 FORMAT = 3
 _SEAL = "seal"
-_VALUES_IN_STATEMENT = 32
 # "Read-only" for a file that can be written means a damaged header.
 _DAMAGE = (
     sqlite3.SQLITE_CORRUPT,
@@ -36,19 +35,15 @@ _DAMAGE = (
 log = logging.getLogger(__name__)
 
 
-class _Damaged(Exception):
-    pass
-
-
 @contextmanager
 def _noticing_damage() -> Iterator[None]:
     try:
         yield
     except UnicodeDecodeError as error:
-        raise _Damaged(error) from error
+        raise Damaged(error) from error
     except sqlite3.Error as error:
         if error.sqlite_errorcode & 0xFF in _DAMAGE:
-            raise _Damaged(error) from error
+            raise Damaged(error) from error
         raise
 
 
@@ -59,7 +54,7 @@ def _checked(content: object) -> bytes:
 
 def _unchecked(data: bytes) -> bytes:
     if data[:4] != zlib.crc32(data[4:]).to_bytes(4):
-        raise _Damaged("a checksum does not match")
+        raise Damaged("a checksum does not match")
     return data[4:]
 
 
@@ -78,22 +73,19 @@ class Store:
         self._folder = folder
         self._holder = holder
         self._format = FORMAT
-        self._path, wal = folder / "ledger.db", folder / "ledger.db-wal"
+        self._path = folder / "ledger.db"
         try:
             make_private_folder(folder)
             try:
                 self.records = self._open()
-            except _Damaged as damage:
+            except Damaged as damage:
                 log.error("the ledger is damaged (%s); catching up from the fleet", damage)
                 # In this order: without its log, the rest could pass for an intact ledger.
                 self._path.replace(folder / "ledger.damaged")
-                wal.unlink(missing_ok=True)
+                for suffix in ("-wal", "-journal"):
+                    (folder / f"ledger.db{suffix}").unlink(missing_ok=True)
                 self.records = self._open()
-            # A craft that was killed between a write and its fsync reads that commit back from the
-            # page cache, and would acknowledge it as kept.
-            sync(wal)
             sync(folder)
-            self._checksums = {key: _checksum(key, value) for key, value in self.records.items()}
             if self._format == 1:
                 self.records = upgrade.records(self.records, _upgraded)
                 self.commit(self.records)
@@ -106,74 +98,82 @@ class Store:
 
     def _open(self) -> dict[str, bytes]:
         os.close(os.open(self._path, os.O_RDWR | os.O_CREAT, 0o600))
-        # A file that was just copied here may be only in the page cache, and commits sync only its
-        # log. This comes before SQLite's lock, which closing any descriptor of the file would drop.
+        # A file that was just copied here may be only in the page cache, and commits may not touch
+        # it. This comes before SQLite's lock, which closing any descriptor of the file would drop.
         sync(self._path)
         self._db = sqlite3.connect(
             self._path, timeout=1.0, isolation_level=None, check_same_thread=False
         )
         self._db.text_factory = bytes
+        self._journal = Journal(self._folder / "ledger.recent")
         try:
             with _noticing_damage():
                 return self._read()
         except Exception:
             self._db.close()
+            self._journal.close()
             raise
 
     def _read(self) -> dict[str, bytes]:
+        # With SQLite's own log, or secure deletion, a learner's checkpoint is written twice.
         self._db.executescript(
-            """PRAGMA locking_mode = EXCLUSIVE; PRAGMA journal_mode = WAL;
-            PRAGMA synchronous = FULL; PRAGMA fullfsync = ON; PRAGMA wal_autocheckpoint = 256;
+            """PRAGMA locking_mode = EXCLUSIVE; PRAGMA journal_mode = TRUNCATE;
+            PRAGMA synchronous = FULL; PRAGMA secure_delete = OFF; PRAGMA cache_size = 64;
             CREATE TABLE IF NOT EXISTS records (key TEXT PRIMARY KEY, value BLOB NOT NULL);
-            DELETE FROM records WHERE 0;"""  # Writes nothing, but fails if writing would.
+            BEGIN EXCLUSIVE; DELETE FROM records WHERE 0; COMMIT;"""  # Fails if writing would.
         )
         if self._db.execute("PRAGMA integrity_check").fetchall() != [(b"ok",)]:
-            raise _Damaged("SQLite's integrity check failed")
+            raise Damaged("SQLite's integrity check failed")
         rows = self._db.execute("SELECT CAST(key AS BLOB), CAST(value AS BLOB) FROM records")
         records = {key.decode(): value for key, value in rows}
-        if records:
-            self._check_seal(records.pop(_SEAL, b""), records)
-        return records
+        seal = records.pop(_SEAL, b"")
+        self._checksums = {key: _checksum(key, value) for key, value in records.items()}
+        self._recent = self._journal.read(self._lap(seal) if seal or records else b"")
+        return {key: value for key, value in (records | self._recent).items() if value}
 
-    def _check_seal(self, seal: bytes, records: Mapping[str, bytes]) -> None:
-        version, holder, checksum = msgpack.decode(_unchecked(seal))[:3]
+    def _lap(self, seal: bytes) -> bytes:
+        """Checks the seal. One of an older release names no lap."""
+        version, holder, checksum, *lap = msgpack.decode(_unchecked(seal))
         if version > FORMAT:
             raise WakemapError(f"{self._folder} was written by a newer wakemap; upgrade this one")
         if holder != self._holder:
             raise WakemapError(f"{self._folder} is another craft's data; use this craft's folder")
-        if checksum != sum(_checksum(key, value) for key, value in records.items()):
-            raise _Damaged("a record does not match the seal")
+        if checksum != sum(self._checksums.values()):
+            raise Damaged("a record does not match the seal")
         self._format = version
+        return lap[0] if lap else b""
 
     def commit(self, records: Mapping[str, bytes]) -> None:
         """Writes all or nothing, and returns after the fsync. Repeat it after an I/O error.
 
         An empty record is deleted.
         """
-        self._checksums |= {key: _checksum(key, value) for key, value in records.items()}
-        deleted = [(key,) for key, value in records.items() if not value]
-        for (key,) in deleted:
-            del self._checksums[key]
-        seal = _checked((FORMAT, self._holder, sum(self._checksums.values())))
-        values = [*chain.from_iterable(records.items()), _SEAL, seal]
-        with _noticing_damage():
-            # Each call into SQLite gives up the interpreter, and may wait for a fuse to hand it
-            # back. So the usual commit is one statement, which is its own transaction.
-            if len(values) <= _VALUES_IN_STATEMENT and not deleted:
-                return self._put(values)
-            with self._db:
-                self._db.execute("BEGIN")
-                for first in range(0, len(values), _VALUES_IN_STATEMENT):
-                    self._put(values[first : first + _VALUES_IN_STATEMENT])
-                self._db.executemany("DELETE FROM records WHERE key = ?", deleted)
+        if self._journal.append(records):
+            self._recent |= records
+        else:
+            self._transact(records)
 
-    def _put(self, keys_and_values: Sequence[object]) -> None:
-        rows = ", ".join(["(?, ?)"] * (len(keys_and_values) // 2))
-        self._db.execute(
-            f"INSERT INTO records VALUES {rows}"
-            " ON CONFLICT (key) DO UPDATE SET value = excluded.value",
-            keys_and_values,
-        )
+    def _transact(self, more: Mapping[str, bytes]) -> None:
+        """Moves the journal's records into the database, with `more`, and begins a new lap."""
+        self._recent |= more
+        if not (records := self._recent):
+            return
+        self._journal.begin(b"")  # After an error, the database may name either lap.
+        kept = {key: value for key, value in records.items() if value}
+        checksums = {key: value for key, value in self._checksums.items() if key not in records}
+        checksums |= {key: _checksum(key, value) for key, value in kept.items()}
+        seal = _checked((FORMAT, self._holder, sum(checksums.values()), lap := os.urandom(8)))
+        with _noticing_damage(), self._db:
+            self._db.execute("BEGIN")
+            self._db.executemany(
+                "INSERT INTO records VALUES (?, ?) "
+                "ON CONFLICT (key) DO UPDATE SET value = excluded.value",
+                [*kept.items(), (_SEAL, seal)],
+            )
+            deleted = records.keys() - kept
+            self._db.executemany("DELETE FROM records WHERE key = ?", zip(deleted))
+        self._checksums, self._recent = checksums, {}
+        self._journal.begin(lap)
 
     def read_checkpoint(self) -> list[Whole]:
         try:
@@ -181,7 +181,7 @@ class Store:
             version, holder, wholes = msgpack.decode(data, type=tuple[int, str, list[Whole]])
         except FileNotFoundError:
             return []
-        except (OSError, _Damaged, DecodeError) as error:
+        except (OSError, Damaged, DecodeError) as error:
             log.warning("ignoring the checkpoint (%s); the fleet has the same", error)
             return []
         if version > FORMAT or holder != self._holder:
@@ -195,4 +195,7 @@ class Store:
         return self
 
     def __exit__(self, *_: object) -> None:
+        with suppress(OSError, sqlite3.Error, Damaged):  # The journal has them too.
+            self._transact({})
         self._db.close()
+        self._journal.close()

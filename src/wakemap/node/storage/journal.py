@@ -1,0 +1,75 @@
+"""The commits that the ledger's database has yet to take, each in whole pages of a reused file.
+
+    lap (8 bytes) | length | checksum | the records as MessagePack | zeros up to a page's end
+
+A usual commit then writes one page, where SQLite writes four. The database names the current lap,
+a random number, which tells its commits from those that earlier laps left behind.
+"""
+
+import os
+import struct
+import zlib
+from collections.abc import Mapping
+from pathlib import Path
+
+from msgspec import msgpack
+
+_PAGE = 4096
+_MOST_BYTES = 16 << 20
+"""It outlasts the batches between two checkpoints of a learner, which never reach the database."""
+_LARGEST_COMMIT = 256 << 10
+"""A larger one is such a checkpoint. It would be written twice."""
+_HEAD = struct.Struct("<8sII")
+
+
+class Damaged(Exception):
+    pass
+
+
+class Journal:
+    def __init__(self, path: Path) -> None:
+        self._file = open(os.open(path, os.O_RDWR | os.O_CREAT, 0o600), "r+b", 0)  # noqa: SIM115
+        self.close = self._file.close
+        self._lap, self._end = b"", 0
+
+    def begin(self, lap: bytes) -> None:
+        """Without a lap it takes no commit."""
+        self._lap, self._end = lap, 0
+
+    def read(self, lap: bytes) -> dict[str, bytes]:
+        """That lap's records. Only its last commit may be torn: each waits for the one before."""
+        self.begin(lap)
+        # A craft that was killed between a write and its fsync reads that commit back from the
+        # page cache, and would acknowledge it as kept.
+        os.fsync(self._file.fileno())
+        data, records = self._file.read(), dict[str, bytes]()
+        # Pages that were read ahead are cached in large blocks, each dirtied as a whole.
+        os.posix_fadvise(self._file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+        for at in range(0, len(data) - _HEAD.size, _PAGE):
+            its_lap, length, checksum = _HEAD.unpack_from(data, at)
+            if its_lap != lap:
+                continue
+            if at != self._end:
+                raise Damaged("a commit in the middle of the journal cannot be read")
+            content = data[at + _HEAD.size : at + _HEAD.size + length]
+            if length and zlib.crc32(content) == checksum:
+                records |= msgpack.decode(content, type=dict[str, bytes])
+                self._end += _padded(length)
+        return records
+
+    def append(self, records: Mapping[str, bytes]) -> bool:
+        """Returns after the fsync, or False if the database must take them."""
+        content = msgpack.encode(records)
+        size = _padded(len(content))
+        if not self._lap or size > min(_LARGEST_COMMIT, _MOST_BYTES - self._end):
+            return False
+        head = _HEAD.pack(self._lap, len(content), zlib.crc32(content))
+        if os.pwrite(self._file.fileno(), (head + content).ljust(size, b"\0"), self._end) < size:
+            raise OSError("the disk is full")
+        os.fdatasync(self._file.fileno())
+        self._end += size
+        return True
+
+
+def _padded(length: int) -> int:
+    return -(-(_HEAD.size + length) // _PAGE) * _PAGE
