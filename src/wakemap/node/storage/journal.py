@@ -35,16 +35,16 @@ class Journal:
     def begin(self, lap: bytes) -> None:
         """Without a lap it takes no commit."""
         self._lap, self._end = lap, 0
+        # The cache holds earlier laps in blocks of several pages, each of which is dirtied whole.
+        os.posix_fadvise(self._file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
 
     def read(self, lap: bytes) -> dict[str, bytes]:
         """That lap's records. Only its last commit may be torn: each waits for the one before."""
-        self.begin(lap)
         # A craft that was killed between a write and its fsync reads that commit back from the
         # page cache, and would acknowledge it as kept.
         os.fsync(self._file.fileno())
         data, records = self._file.read(), dict[str, bytes]()
-        # Pages that were read ahead are cached in large blocks, each dirtied as a whole.
-        os.posix_fadvise(self._file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+        self.begin(lap)
         for at in range(0, len(data) - _HEAD.size, _PAGE):
             its_lap, length, checksum = _HEAD.unpack_from(data, at)
             if its_lap != lap:
