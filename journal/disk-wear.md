@@ -1,0 +1,46 @@
+# What a craft writes to its card
+
+## The problem
+
+A craft wrote 9.5 GB a day when young. The aim is under 3, which is 35 kB a second. Each second has five
+commits: its own batch, that batch's publication, and three batches that it keeps. A commit dirties at
+least one page of 4 KiB, so 1.8 GB is the floor.
+
+| kB a second, 50 minutes old | 0.3.0 | Now |
+|---|---|---|
+| The learner's state, 1.5 MB | 62: every 48 batches, and twice through SQLite's log | 3.5: every 448, once |
+| The five commits | 95 | 28.7: three pages, and four times one |
+| The replica's checkpoint, 300 craft | 18 | 2 |
+
+## Options
+
+From a replay of commits of the real sizes, by the kernel's `write_bytes`, without the replica's
+checkpoint. All but the first have the rare state and compressed batches.
+
+| Option | GB a day |
+|---|---|
+| As 0.3.0 | 13.6 |
+| SQLite's log, pages of 4,096 | 7.8 |
+| Pages of 512 | 6.6 |
+| Pages of 512, and steps in place of whole summaries | 4.5 |
+| Commits padded to sectors (`psow=0`) | 14 to 18 |
+| **A journal of whole pages in front of SQLite**, on real craft | 2.4 at 7 minutes, 2.8 at 50 |
+
+SQLite's frames straddle pages, and each record and the seal take frames of their own, so no setting
+reaches the aim. The journal is 70 lines. SQLite keeps the lock, the seal, the old formats and the
+atomic change of lap; a store made only of logs would have needed all four again. Writing sectors of 512
+bytes past the cache would halve the figure, but not the wear, since flash has larger pages.
+
+The journal also tells a torn last commit from damage in its middle, which SQLite's log does not.
+
+Rows are compressed with the bytes of like rank together: 9.6 to 6.0 kB, in 0.1 ms. Single precision would
+save another page, but the craft would then fold other rows than it was sent.
+
+## The price
+
+After a restart the first save folds up to 448 batches again, not 48: 0.5 s on average here, and 1.2 at most.
+
+## A wrong guess
+
+The first version measured 3.1, not the computed 2.8, from the journal's second lap on. The kernel caches a
+write of three pages in larger blocks, and counts a whole block as dirtied. Each lap now begins with an empty cache.

@@ -1,0 +1,45 @@
+# An overload that did not end
+
+## The problem
+
+With 100 craft on two cores, 0.3.0 saved almost nothing, and went on like that after the inputs had
+stopped. `wakemap chaos starved --craft 100 --world fields12` repeats it: fifty craft to a core, a
+minute at ten times the load, crashes, a slow disk and heavy queries. With the harness on the same two
+cores, the fleet saved 2.5 batches a second, of the 150 that two cores could save with no overhead.
+
+Counting each craft's messages showed why. For one batch in a minute, a craft took 4 pings, 5 pongs and 4
+votes or bids a second, and each vote is an fsync. Every delay was read as a fault: a commit that waited
+a second for the processor was a slow disk, so the keeper said that it could not keep, and a late pong
+was a dead keeper. Each led to a new term, with 21 votes. Those made the delays longer. Refusing batches
+did not help, since batches were 2% of the load, and a craft that was always late never took one.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Add the craft's own lag to each timeout | Not built. There are some thirty, and each new rule would need it too. Periodic work would not shrink |
+| Cheaper refusals, or longer pauses in the client | Not built. A refusal takes about 1 ms, and all of them 6% of a starved craft's time |
+| **Slow the core's clock by the lag** | Chosen. The driver already supplies the time, and no rule of safety depends on it. It replaces [the rule that slowed only the pulls](short-of-processor-time.md) |
+
+The clock slows until ticks are 30 ms late by it, and at most twentyfold. Settling alone counts real
+seconds, since its promise is made to people. Separately, a craft refuses for lag only within 10 s of its
+last save.
+
+| One run each, on a busy machine | Seconds starved | Saved a second | Longest without a save, s | Identical after the stop, s |
+|---|---|---|---|---|
+| Before; harness on the same cores | 130 | 2.5 | 136 | 161 |
+| After; harness on the same cores | 120 | 19 | 22 | Not timed: a restarted craft was still importing |
+| Before; harness on four cores | 170 | 50 | 29 | 33 after the last save |
+| After; harness on four cores | 420 | 75 | 24 | 13 |
+
+## Wrong guesses
+
+- The first version of the run let the sensors drain their queues after the stop, and found 94 s. But
+  6,400 queued batches are over 40 s of two cores at any efficiency. Sensors now drop what they have not sent.
+- The collapse does not appear while the harness has cores of its own and the host is quiet. It needs
+  delays of over a second, and then sustains itself.
+
+## The price
+
+A starved craft is as slow to notice a real fault as its clock is, and others may list it as
+unreachable. A craft that restarts among fifty to a core needs a minute for its imports.
