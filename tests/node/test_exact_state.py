@@ -50,6 +50,8 @@ class Origin:
         self.learners = Learners(craft, dict(self.disk), self.disk.__setitem__, alone)
 
     def save(self, batch, replies=True):
+        for _ in range(5):  # The ticks between two batches.
+            self.learners.relearn()
         self.bodies = self.learners.fold(batch, STREAM, *self.bodies)
         self.summaries[STREAM] = SimpleNamespace(body=self.bodies[0])
         if replies:
@@ -134,6 +136,23 @@ def test_a_late_discard_takes_the_rows_from_before_the_command_and_no_others(bef
         assert pattern.measurements == pytest.approx(60 * 102, rel=0.03)
         assert model.measurements(body) == 60 * (before + 102)
     assert model.totals(body).cells[0] == pytest.approx(model.measurements(body), rel=0.011)
+    assert BatchLog.found(origin.disk, print)[STREAM].replay(body)
+
+
+def test_an_idle_craft_gets_the_rows_back_without_a_batch():
+    origin, lane = Origin(), scenes.lane((1, 9), (19, 9))
+    origin.craft.silent = lambda: [1]
+    for second in range(40):
+        origin.craft.now = second
+        origin.save(
+            Batch(np.full(60, 1.7e9 + second), *lane(default_rng(1), second).T, np.arange(60))
+        )
+    origin.craft.roster, origin.craft.discarded_at = Roster(2, ("a",), discards={"a": 1}), -1
+    assert [origin.learners.relearn() for _ in range(4)] == [False, False, True, False]
+    for body in origin.learners.fold(None, STREAM, *origin.bodies):
+        (pattern,) = model.Fuser().fuse({"a": body}, {"a": 1}).patterns
+        assert pattern.measurements == pytest.approx(60 * 40, rel=0.03)
+        assert model.measurements(body) == 60 * 40
     assert BatchLog.found(origin.disk, print)[STREAM].replay(body)
 
 

@@ -433,6 +433,14 @@ def test_on_radios_a_restart_is_voted_on_by_neighbours_and_puts_nothing_on_cards
     s.end(batches=2)
 
 
+def test_an_amendment_reaches_every_craft_without_a_batch_and_feeds_go_on():
+    s = Script(6)
+    s.origin.step(lambda craft: craft.amend())
+    s.settle(within_s=3, finely=True)  # Sooner than it would settle by itself.
+    assert s.put(s.feed, 2) == "saved"
+    s.end(batches=2)
+
+
 def test_a_keeper_settles_for_an_origin_that_is_gone():
     s = Script(5)
     s.destroy(s.origin)

@@ -52,6 +52,7 @@ class Driver:
         self.craft = self._core.face
         self.write = self._io.write
         self.fold: Callable[..., Folded | None] = lambda *_: None
+        self.has_amendment: Callable[[], bool] = lambda: False
         if radio:
             radio.on_roster = self._core.offer_roster
         self._commits: SimpleQueue[dict[str, bytes] | None] = SimpleQueue()
@@ -189,6 +190,8 @@ class Driver:
         self._io.slowness, self._timer_at = self.clock.slowness, inf
         if self._radio:  # Frames wait for a tick, unless they ring the `bell`.
             self._read_frames(self._radio)
+        if self.has_amendment():
+            self._core.amend()
         self._advance(self._core.tick)
 
     def _commit_forever(self) -> None:

@@ -33,6 +33,7 @@ class Learners:
         logs = BatchLog.found(records, write)
         self._streams = {stream: _Stream(its) for stream, its in logs.items()}
         self._retained = Retained(craft)
+        self.relearn = self._retained.relearn
         self.failures = 0
         """Batches that the model failed on, and that were only counted."""
 
@@ -43,12 +44,20 @@ class Learners:
         return model.Hint(stamp, craft.roster.generation(craft.me), adopted)
 
     def fold(
-        self, batch: Batch, key: int, body: bytes, fine: bytes, finished: Mapping[int, bytes] = {}
+        self,
+        batch: Batch | None,
+        key: int,
+        body: bytes,
+        fine: bytes,
+        finished: Mapping[int, bytes] = {},
     ) -> Folded:
-        """Both bodies with the batch added, and the fine bodies of some `finished` streams."""
+        """Both bodies with the batch added, and the fine bodies of some `finished` streams.
+
+        Without a batch, only with the rows that `relearn` has ready.
+        """
         fines = {key: fine, **finished}
         largest = max(fines, key=lambda stream: model.measurements(fines[stream]))
-        rows = len(batch) + sum(map(model.measurements, fines.values()))
+        rows = len(batch or ()) + sum(map(model.measurements, fines.values()))
         try:
             return self._learn(batch, key, body, fines, largest, rows)
         except Exception:
@@ -61,7 +70,13 @@ class Learners:
         return Folded(*(model.only_counted(old, rows - model.measurements(old)) for old in kept))
 
     def _learn(
-        self, batch: Batch, key: int, body: bytes, fines: dict[int, bytes], largest: int, rows: int
+        self,
+        batch: Batch | None,
+        key: int,
+        body: bytes,
+        fines: dict[int, bytes],
+        largest: int,
+        rows: int,
     ) -> Folded:
         """The largest stream's learner goes on, since what is absorbed has been rounded."""
         hint, learner = self._hint(key, body), self._take(key, fines[key])
@@ -74,8 +89,10 @@ class Learners:
             stream.log.checkpoint(learner, fines[key])
         for absorbed in sorted(fines.keys() - {largest}):
             learner.absorb(fines[absorbed], hint)
-        finer = learner.fold(batch, hint)
-        if recovered := self._retained.follow(key, fines[key], batch, hint, learner):
+        if batch:
+            self._retained.keep(key, fines[key], batch)
+        finer = learner.fold(batch, hint) if batch else learner.absorb(b"", hint)
+        if recovered := self._retained.give_back(learner):
             finer = learner.absorb(b"")
         folded = Folded(
             model.publish(body if largest == key and not recovered else b"", finer), finer
@@ -86,7 +103,7 @@ class Learners:
             # What peers would reject must never be saved: it would stop the stream for good.
             if model.patch(old, model.diff(old, new)) != new:
                 raise ValueError("the difference does not reproduce the statistics")
-        if len(fines) > 1 or recovered:
+        if len(fines) > 1 or recovered or not batch:
             stream.log.checkpoint(learner, finer)
         else:
             stream.log.append(fines[key], batch, hint)

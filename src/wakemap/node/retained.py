@@ -1,7 +1,8 @@
 """A craft's latest batches, for a discard that reaches it late.
 
 Sums cannot be parted by time, so a discard takes them all. The batches that came after the command
-are then learned again, a few with each new one, and their rows move back out of `other`.
+are then learned again, a few at each tick, and their rows move back out of `other`: with the next
+batch, or with a term that is opened for it.
 """
 
 from collections import deque
@@ -17,8 +18,8 @@ _OVERHEAD_ROWS = 20
 """What a batch takes in memory besides its rows."""
 _IN_REACH_S = 60
 """While no craft is silent, a roster arrives within this, and no more is kept."""
-_AT_ONCE = 64
-"""Batches that one save waits for."""
+_AT_ONCE = 16
+"""Batches at a tick: a save waits 40 ms for them, and twenty minutes take ten seconds."""
 
 
 class _Kept(NamedTuple):
@@ -37,18 +38,23 @@ class Retained:
         self._backlog: list[Batch] = []
         self._learner, self._fine = model.Learner(), b""
 
-    def follow(
-        self, stream: int, fine: bytes, batch: Batch, hint: model.Hint, learner: model.Learner
-    ) -> bool:
-        """After `learner` has added a batch to `fine`. Returns whether it got earlier rows back."""
-        if hint.generation != self._generation:
-            self._generation, self._learner, self._fine = hint.generation, model.Learner(), b""
-            since = self._craft.discarded_at
+    def relearn(self) -> bool:
+        """Goes on with the batches since a discard. True once, as it comes to their end."""
+        craft = self._craft
+        if (generation := craft.roster.generation(craft.me)) != self._generation:
+            self._generation, self._learner, self._fine = generation, model.Learner(), b""
+            since = craft.discarded_at
             self._backlog = [k.batch for k in self._kept if k.at > since and self._was_saved(k)]
-        self._keep(_Kept(self._craft.now, stream, model.measurements(fine), batch))
+        if not self._backlog:
+            return False
+        stamp = model.fleet_stamp(summary.body for summary in craft.summaries.values())
         due, self._backlog = self._backlog[:_AT_ONCE], self._backlog[_AT_ONCE:]
         for earlier in due:
-            self._fine = self._learner.fold(earlier, model.Hint(hint.stamp, hint.generation))
+            self._fine = self._learner.fold(earlier, model.Hint(stamp, generation))
+        return not self._backlog
+
+    def give_back(self, learner: model.Learner) -> bool:
+        """Whether `learner`, which has heeded the discard, got earlier rows back."""
         if self._backlog or not (self._fine and learner.recover(self._fine)):
             return False
         self._learner, self._fine = model.Learner(), b""
@@ -58,8 +64,10 @@ class Retained:
         summary = self._craft.summaries.get(kept.stream)
         return summary is None or model.measurements(summary.body) > kept.before
 
-    def _keep(self, new: _Kept) -> None:
-        kept = self._kept
+    def keep(self, stream: int, fine: bytes, batch: Batch) -> None:
+        """A batch that is about to be added to `fine`."""
+        self.relearn()  # So that a discard which has just come leaves this batch out.
+        kept, new = self._kept, _Kept(self._craft.now, stream, model.measurements(fine), batch)
         if kept and kept[-1][1:3] == new[1:3]:  # That one was not saved.
             self._rows -= len(kept.pop().batch) + _OVERHEAD_ROWS
         kept.append(new)

@@ -162,6 +162,10 @@ class Craft:
         self._recovery.on_feed(feed, number)
         self._origin.submit(feed, Submission(feed.serial, number, rows, tell, self.io.now))
 
+    def amend(self) -> None:
+        """Asks for a fold without rows, which may change the bodies but not what they count."""
+        self._origin.amend()
+
     def take_fold(self) -> Fold | None:
         return self._origin.take_fold()
 

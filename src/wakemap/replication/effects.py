@@ -27,6 +27,7 @@ class Fold(NamedTuple):
     body: bytes
     fine: bytes
     rows: Any
+    """None after `Craft.amend`."""
     absorbed: dict[int, bytes]
     """The fine bodies of earlier streams, which are to be added too."""
     done: Callable[[Folded | None], None]

@@ -10,7 +10,7 @@ from typing import Protocol
 from wakemap.lab.dst.toy import CODEC
 from wakemap.lab.dst.world import Clock, Network
 from wakemap.replication.craft import Craft, Settings
-from wakemap.replication.effects import Effects
+from wakemap.replication.effects import Effects, Folded
 from wakemap.replication.saving.ledger import Ledger, State
 from wakemap.replication.state.registers import Whole
 
@@ -116,7 +116,7 @@ class Host:
         was_ready = craft.ready
         call(craft)
         while fold := craft.take_fold():  # Here a batch is the function that adds it.
-            fold.done(fold.rows(fold))
+            fold.done(fold.rows(fold) if fold.rows else Folded(fold.fine, fold.fine))
         if craft.ready != was_ready:
             clock.log(f"{self} {'is ready' if craft.ready else 'stops answering'}")
         self._observer.on_step(self, craft)

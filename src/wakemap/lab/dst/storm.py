@@ -19,6 +19,7 @@ from wakemap.lab.dst.footprint import footprint_bytes
 from wakemap.lab.dst.hosts import Disk, Host
 from wakemap.lab.dst.world import CALM, InRange, Trace, Weather, is_kind
 from wakemap.replication import wire
+from wakemap.replication.craft import Craft
 from wakemap.replication.saving.keeper import RESIGN_AFTER_S
 from wakemap.replication.saving.placement import votes_needed
 from wakemap.replication.state.registers import Answer, Bid, Dismissal, Resignation, Term, Vote
@@ -101,6 +102,7 @@ class Storm:
             self._load(fleet.sensors[host.me])
         self._repeat(0.3, self._read)
         self._repeat(0.5, self._back_up)
+        self._repeat(5.0, lambda: random.choice(fleet.hosts).step(Craft.amend))
         self._clock.run(random.choice((0.0, 3.0, 3.0)))
         # Each seed has its own few kinds of fault, so that rare pairs of them meet often.
         kinds = [

@@ -72,6 +72,7 @@ def application(
     adoption = Adoption(driver.craft, views)
     learners = Learners(driver.craft, driver.take_records(), driver.write, adoption)
     driver.on_advanced, driver.fold = views.on_advanced, learners.fold
+    driver.has_amendment = learners.relearn
     writes = Writes(bundle, driver, monitor, tokens, learners, max_rows)
     reads = Reads(bundle.area, driver, monitor, tokens, views)
     rosters = Rosters(bundle, driver)

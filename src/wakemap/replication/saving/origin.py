@@ -154,6 +154,10 @@ class Origin(Part):
             self._undecided.append((feed, batch))
             self._serve()
 
+    def amend(self) -> None:
+        if (writer := self._in_use()) and writer.tip.n:
+            writer.amending = True
+
     def take_fold(self) -> Fold | None:
         return next(
             filter(None, (w.take_fold(self._finishing) for w in self._writers.values())), None
@@ -218,7 +222,10 @@ class Origin(Part):
         better = review and writer.stalled_s < _BRIEF_S and self._placement.can_improve(tip.term)
         usable = self._usable(writer)
         if (writer.saved or tip.epoch) and (
-            self._resigned(tip) or not usable or (better and self._claims.may_vote(tip.term))
+            self._resigned(tip)
+            or writer.amending
+            or not usable
+            or (better and self._claims.may_vote(tip.term))
         ):
             self._claims.begin(tip.key)
         if not (usable or self._opening) and writer is self._in_use():

@@ -13,6 +13,8 @@ from dataclasses import dataclass
 from enum import StrEnum
 from functools import partial
 
+from msgspec.structs import replace
+
 from wakemap.replication import wire
 from wakemap.replication.effects import Fold, Folded
 from wakemap.replication.part import Part, Shared
@@ -83,6 +85,9 @@ class Writer(Part):
         """The newest summary, which is `saved` unless it is on its way to the keepers."""
         self.saved: Summary | None = None
         """None until the opening of the writer's first term is saved."""
+        self.amending = False
+        """Its bodies are to change without a batch. That takes a new version, and so a term."""
+        self._won = False
         self._sent_at = shared.io.now
         self._saves = saves
         self._usable = usable
@@ -111,7 +116,16 @@ class Writer(Part):
     def move(self, term: Term) -> None:
         best = self._base()
         self.tip = best.opening(term, same_writer=True)
-        self.open(best)
+        if self.amending:
+            self._won = True
+        else:
+            self.open(best)
+
+    def _on_amended(self, folded: Folded | None) -> None:
+        self.amending = self._won = False
+        if folded:
+            self.tip = replace(self.tip, body=folded.body, fine=folded.fine, settled=False)
+        self.open(None)
 
     def open_feed(self) -> int:
         self._serials += 1
@@ -158,6 +172,10 @@ class Writer(Part):
         return self.tip.settle() if settled else self.tip
 
     def take_fold(self, finishing: Finishing) -> Fold | None:
+        if self._won:
+            return Fold(
+                self.tip.key, self.tip.body, self.tip.exact or b"", None, {}, self._on_amended
+            )
         if self.busy or not self._queue:
             return None
         self._resubmit()  # Verdicts may have changed while they waited.
