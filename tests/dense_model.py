@@ -40,25 +40,24 @@ class DenseField:
             own_speed**2 / (1 / information + settings.SLOPE_FLOOR**2),
         )
         same_s = min(settings.SAME_M / usual, age_s + settings.SAME_S)
-        self.speed = self.fit((phi, np.log(speed)[:, None], w), slopes, same_s, *settings.SPEED)
-        self.log_normal = self.speed[3] / (w.sum() + same_s) / 2
-        none = phi[:0], np.zeros((0, 2)), w[:0]
-        self.course = self.fit((phi, z[:, 2:] / speed[:, None], w), none, same_s, *settings.COURSE)
+        guess, hidden = np.square(settings.SPREADS), w.sum() * (settings.BIAS_M_S / usual) ** 2
+        values = phi, np.log(speed)[:, None], w
+        bend = np.sqrt(np.cov(np.log(speed), aweights=w, ddof=0) + guess[0]) / settings.SPEED_BEND_M
+        self.speed = self.fit(values, slopes, same_s * guess[0], hidden, bend)
+        values, none = (phi, z[:, 2:] / speed[:, None], w), (phi[:0], np.zeros((0, 2)), w[:0])
+        bend = settings.COURSE_BEND_M / spacing_m**2
+        self.course = self.fit(values, none, same_s * guess[1], hidden, bend)
 
         # One vessel's spread: the mean square of the rows that each knot touches, and a guess.
-        squares = np.transpose(np.tile(scatter, 4)) + np.column_stack(
-            [
-                ((y - level - phi @ beta) ** 2).sum(axis=1) * (1 + min(freedom / len(mean), 1))
-                for y, (level, beta, _, _, freedom) in (
-                    (np.log(speed)[:, None], self.speed),
-                    (z[:, 2:] / speed[:, None], self.course),
-                )
-            ]
-        )
-        guess = np.array([settings.SPEED.spread, settings.COURSE.spread]) ** 2
-        overall = (w @ squares + same_s * guess) / (w.sum() + same_s)
-        near, trust_s = (phi > 0).T * w, settings.SPREAD_TRUST_S
-        self.spread = (near @ squares + trust_s * overall) / (near.sum(axis=1)[:, None] + trust_s)
+        def around(squares, guess):
+            overall = (w @ squares + same_s * guess) / (w.sum() + same_s)
+            near, trust_s = (phi > 0).T * w, settings.SPREAD_TRUST_S
+            return (near @ squares + trust_s * overall) / (near.sum(axis=1)[:, None] + trust_s)
+
+        between = around(np.column_stack([self.speed[3], self.course[3]]), 0)
+        unbiased = 1 + np.minimum(np.array([self.speed[4], self.course[4]]) / len(mean), 1)
+        self.log_normal = unbiased[0] * between[:, :1] / 2
+        self.spread = unbiased * between + around(np.transpose(np.tile(scatter, 4)), guess)
 
     def splines(self, xy, orders=(0, 0)):
         east, north = (
@@ -82,8 +81,8 @@ class DenseField:
                     rows.extend(np.sqrt(weight) * steps)
         return np.transpose(rows) @ rows / self.spacing_m**2
 
-    def fit(self, values, slopes, same_s, spread, roughness, undersmooth):
-        """The level, the weights' mean and covariance, the values' sum of squared residuals, and
+    def fit(self, values, slopes, guess, hidden, roughness):
+        """The level, the weights' mean and covariance, the values' squared residuals, and
         the first round's degrees of freedom."""
         level = np.average(values[1], axis=0, weights=values[2])
         phi, y, w = map(np.concatenate, zip(values, slopes, strict=True))
@@ -94,21 +93,26 @@ class DenseField:
         )
         key = (row * 2**20 + column).astype(np.int64).astype(np.uint32)[self.used]
         probe = np.where((key * 0x9E3779B1 + 0x85EBCA6B) * key >> 31, 1, -1)
-        noises, roughness, freedoms = [spread**2 * same_s, settings.ALIKE], roughness**2, []
+
+        def learned(left):
+            values = settings.ALIKE * (left[is_value].sum() + hidden) + guess
+            slopes = left[~is_value].sum() + settings.ALIKE
+            return np.array([values / (is_value.sum() + 1), slopes / ((~is_value).sum() + 1)])
+
+        noises, roughness, freedoms = (
+            np.add(learned(0 * w), (guess, settings.ALIKE)),
+            roughness**2,
+            [],
+        )
         for _ in range(2):
             noise, prior = np.where(is_value, *noises) / w, roughness * self.prior
             gain = np.linalg.solve(phi @ prior @ phi.T + np.diag(noise), phi @ prior).T
             beta, left = gain @ y, w * ((y - phi @ gain @ y) ** 2).sum(axis=1)
             freedoms.append(max(probe @ gain @ phi @ probe, 0))
-            found = level, beta, prior - gain @ phi @ prior, left[is_value].sum(), freedoms[0]
+            found = level, beta, prior - gain @ phi @ prior, (left / w)[is_value], freedoms[0]
             bent = (beta * np.linalg.solve(self.prior, beta)).sum()
-            roughness = (undersmooth * bent + roughness) / (freedoms[-1] + 1)
-            noises = [
-                (alike * left[kind].sum() + guess) / (kind.sum() + 1)
-                for alike, kind, guess in zip(
-                    (settings.ALIKE, 1), (is_value, ~is_value), noises, strict=True
-                )
-            ]
+            roughness = (bent + roughness) / (freedoms[-1] + 1)
+            noises = learned(left)
         return found
 
     def at(self, xy):
@@ -118,4 +122,5 @@ class DenseField:
         log_speed, course = (level + phi @ beta for level, beta, *_ in (self.speed, self.course))
         doubt = [np.diag(phi @ cov @ phi.T) for _, _, cov, *_ in (self.speed, self.course)]
         course /= np.hypot(*course.T)[:, None]
-        return np.exp(log_speed + self.log_normal) * course, np.transpose(doubt), phi @ self.spread
+        mean = np.exp(log_speed + phi @ self.log_normal) * course
+        return mean, np.transpose(doubt), phi @ self.spread

@@ -226,7 +226,7 @@ def test_the_present_scales_the_speed_and_adds_its_doubt(sailed):
     before, now = (posterior([sailed], 300, drift=d).velocity(*xy) for d in (None, drift))
     np.testing.assert_allclose(now.mean, 0.85 * before.mean)
     added = 0.03**2 * now.mean[:, :, None] * now.mean[:, None]
-    bias = settings.BIAS_M_S**2 * np.eye(2)
+    bias = settings.UNSURE_M_S**2 * np.eye(2)
     expected = 0.85**2 * (before.mean_cov - bias) + added + bias
     np.testing.assert_allclose(now.mean_cov, expected, atol=1e-12)
 

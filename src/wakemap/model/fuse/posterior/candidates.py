@@ -19,8 +19,6 @@ from wakemap.model.learn.moments import Ints
 from wakemap.model.settings import posterior as settings
 
 _FARTHEST_M = 1e7
-_STRAY_DOUBT = 0.25
-"""Strays share no field, so their mean is given this share of their spread as its own."""
 
 
 @dataclass(frozen=True)
@@ -107,7 +105,7 @@ class Posterior:
         """The first cell of each pattern, and then their number."""
         vessels = self._cells["seconds"] * self._rates
         strays = vessels[: self._bounds[0]].sum() / (vessels.sum() or 1)
-        self._novelty = min(strays, settings.MOST_NOVELTY) * (strays > 10 * settings.LEAST_SHARE)
+        self._novelty = min(strays, settings.MOST_NOVELTY) * (strays > settings.LEAST_PART)
 
     def support(self, pattern: int) -> tuple[Floats, Floats, Floats, Floats]:
         """The centroid, size and passes of each of a pattern's cells."""
@@ -168,9 +166,9 @@ class Posterior:
             self._breadths[pattern] = footprints.breadth(self._own(pattern))
         return self._breadths[pattern]
 
-    def _near(self, xy: Floats, shape: settings.Footprint, stop: int) -> footprints.Near:
+    def _near(self, xy: Floats, stop: int) -> footprints.Near:
         """Those of the cells up to `stop` that may reach any of the points."""
-        place = footprints.places(self._cells[:stop], shape)
+        place = footprints.places(self._cells[:stop])
         at = footprints.reaching(xy, place) if len(xy) else self._labels[:0]
         labels, broad = self._labels[at], np.zeros(len(self._pieces))
         for pattern in np.flatnonzero(np.bincount(labels + 1)[1:]).tolist():
@@ -180,11 +178,11 @@ class Posterior:
     def _shares(self, xy: Floats) -> tuple[Floats, Floats, tuple[Ints, Ints, Floats]]:
         """At each point the vessels a square metre, and the strays' share of them. Then the
         patterns' shares as (point, pattern, share), by pattern."""
-        near = self._near(xy, settings.SMOOTH, len(self._cells))
+        near = self._near(xy, len(self._cells))
         density, found = np.zeros(len(xy)), [(self._labels[:0], self._labels[:0], self._rates[:0])]
         ashore = self._land(xy) if self._land else np.zeros(len(xy), bool)
         age_s = max(self._ages_s, default=np.inf)
-        for tile in footprints.tiles(xy, near, settings.SMOOTH):
+        for tile in footprints.tiles(xy, near):
             labels = near.labels[tile.cells]
             starts = np.flatnonzero(np.append(True, labels[1:] != labels[:-1]))
             each = np.add.reduceat(tile.density, starts, axis=1)
@@ -217,7 +215,9 @@ class Posterior:
                 doubt[own, 0] += variance
                 spread[own, 0] = np.maximum(spread[own, 0] - drifted, spread[own, 0] / 10)
         mean *= faster[:, None]
-        doubt += settings.UNRESOLVED * spread + settings.BIAS_M_S**2 / (mean * mean).sum(1)[:, None]
+        doubt += (
+            settings.UNRESOLVED * spread + settings.UNSURE_M_S**2 / (mean * mean).sum(1)[:, None]
+        )
         mean_cov, cov = (mixture.oriented(mean, *both.T) for both in (doubt, doubt + spread))
         return Gaussians(point, pattern, share, mean, cov), mean_cov, disorder, faster
 
@@ -236,7 +236,7 @@ class Posterior:
         passes = np.zeros(len(xy))
         if not len(points):
             return mixture.joined([]), passes
-        near = self._near(xy[points], settings.SHARP, stop)
+        near = self._near(xy[points], stop)
         found, passes[points] = mixture.pools(xy[points], near)
         too_fast = stored.polar(found.mean)[0] / self._fastest[found.pattern + 1]
         mean = found.mean / np.maximum(too_fast, 1)[:, None]
@@ -258,7 +258,7 @@ class Posterior:
         strays = strays.take(strays.point.argsort(kind="stable"))
         null = mixture.merged(strays, strays.point)
         whole = mixture.joined([fields, null])
-        doubt = np.concatenate([doubt, _STRAY_DOUBT * null.cov])
+        doubt = np.concatenate([doubt, settings.STRAY_DOUBT * null.cov])
         owner = self._index(fields, others)
         own = owner >= 0
         weight = whole.weight + np.bincount(owner[own], others.weight[own], len(whole.weight))
@@ -268,7 +268,7 @@ class Posterior:
         owner[~own] = len(fields.point) + null.point.searchsorted(others.point[~own])
         mixed = np.unique(owner[own])
         parts, owner = mixture.joined([fields.take(mixed), others]), np.append(mixed, owner)
-        kept = parts.weight > settings.LEAST_PART / 4
+        kept = parts.weight > settings.LEAST_PAIR
         kept &= np.bincount(owner, kept)[owner] > 1
         parts, owner = parts.take(kept), owner[kept]
         share = parts.weight / np.bincount(owner, parts.weight)[owner]

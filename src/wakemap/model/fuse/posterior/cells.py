@@ -70,7 +70,9 @@ def records(published: bodies.Cells) -> Cells:
     cells = np.empty(len(published), STORED)
     for name in "mean", "root", "runs", "size_m", "seconds", "passes":
         cells[name] = getattr(published, name)
-    cells["reach_m"] = settings.REACH_M + published.size_m * (1 + 2 / (1 + published.passes))
+    cells["reach_m"] = settings.REACH_M + published.size_m * (
+        1 + settings.REACH_CELLS / (1 + published.passes)
+    )
     return cells
 
 

@@ -47,16 +47,22 @@ class Observed(NamedTuple):
     """A first guess at s^2."""
     alike: float
     """How many rows share an error."""
+    hidden: float
+    """The part of sum w |error|^2 that the field follows, so that no residual shows it."""
 
     def residual(self, beta: Floats, pairs: Floats) -> float:
         """sum w |y - phi^T beta|^2, given `Grid.pairs` of beta (k, n)."""
         return max(float(self.squares - 2 * np.vdot(beta, self.moments) + self.gram @ pairs), 0)
 
+    def learned(self, residual: float) -> float:
+        """s^2, for which the guess counts as one row."""
+        return (self.alike * (residual + self.hidden) + self.noise) / (self.rows + 1)
+
 
 class Process:
     """The posterior of one Gaussian process, with its scales learned by one of MacKay's updates."""
 
-    def __init__(self, grid: splines.Grid, guess: settings.Guess, *kinds: Observed) -> None:
+    def __init__(self, grid: splines.Grid, roughness: float, *kinds: Observed) -> None:
         def solve(noises: list[float], roughness: float) -> None:
             precision, b = grid.prior * (1 / roughness), np.zeros_like(kinds[0].moments)
             for kind, noise in zip(kinds, noises, strict=True):
@@ -65,14 +71,13 @@ class Process:
             self.factor, self.roughness = splines.Cholesky(grid.band(precision)), roughness
             self.beta = self.factor.solve(b)
 
-        solve([kind.noise for kind in kinds], guess.roughness**2)
+        solve([kind.noise + kind.learned(0) for kind in kinds], roughness**2)
         # The data determine g = tr(I - A^-1 Q / r^2) of the weights, and tr M is about p^T M p for
         # random signs p (Hutchinson). Then r^2 = beta^T Q beta / g, and s^2 = residual / rows.
         held = self.factor.solve(grid.prior_probe) @ grid.probe / self.roughness
         self.free, pairs = max(grid.size - float(held), 0), grid.pairs(self.beta)
-        noises = [(k.alike * k.residual(self.beta, pairs) + k.noise) / (k.rows + 1) for k in kinds]
-        bent = guess.undersmooth * float(grid.prior @ pairs)
-        solve(noises, (bent + self.roughness) / (self.free + 1))
+        noises = [kind.learned(kind.residual(self.beta, pairs)) for kind in kinds]
+        solve(noises, (float(grid.prior @ pairs) + self.roughness) / (self.free + 1))
 
 
 class Field:
@@ -95,28 +100,28 @@ class Field:
         squares = totals - seconds * level**2
 
         # A vessel keeps its error this long, at first guess. A young pattern has no long track.
-        same_s = min(settings.SAME_M / math.exp(level[0]), age_s + settings.SAME_S)
-        guess_s, alike = same_s / fuller, settings.ALIKE
+        usual_m_s, alike = math.exp(level[0]), settings.ALIKE
+        same_s = min(settings.SAME_M / usual_m_s, age_s + settings.SAME_S)
+        noises = np.square(settings.SPREADS) * same_s
+        hidden = seconds * (settings.BIAS_M_S / usual_m_s) ** 2
         speeds, courses = (
-            Observed(gram, moments[k], squares[k].sum(), rows, guess.spread**2 * guess_s, alike)
-            for k, guess in ((slice(0, 1), settings.SPEED), (slice(1, 3), settings.COURSE))
+            Observed(gram, moments[k], squares[k].sum(), rows, noise / fuller, alike, hidden)
+            for k, noise in zip((slice(0, 1), slice(1, 3)), noises, strict=True)
         )
-        gram, moments, totals = (
-            grid.entries(slopes.gram),
-            grid.total(slopes.moments),
-            slopes.totals(),
-        )
-        sloped = Observed(gram, moments, totals[0], totals[1], alike / steadiness, 1)
-        self._speed = speed = Process(grid, settings.SPEED, speeds, sloped)
-        self._course = course = Process(grid, settings.COURSE, courses)
+        gram, moments = grid.entries(slopes.gram), grid.total(slopes.moments)
+        square, count = slopes.totals()
+        sloped = Observed(gram, moments, square, count, alike / steadiness, 1, 0)
+        varies = math.sqrt(squares[0] / seconds + settings.SPREADS[0] ** 2)
+        self._speed = speed = Process(grid, varies / settings.SPEED_BEND_M, speeds, sloped)
+        self._course = course = Process(grid, settings.COURSE_BEND_M / grid.spacing_m**2, courses)
         self._beta = np.concatenate([speed.beta, course.beta]).T + level
 
         # How vessels differ from the field in the whole pattern: between cells, and within them.
         left = [
             speeds.residual(speed.beta, grid.pairs(speed.beta)),
             courses.residual(course.beta, grid.pairs(course.beta)),
-            along + same_s * settings.SPEED.spread**2,
-            across + same_s * settings.COURSE.spread**2,
+            along + noises[0],
+            across + noises[1],
         ]
         self._usual = np.array(left) / (seconds + same_s)
         self._unbiased = 1 + np.minimum(np.array([speed.free, course.free]) / (rows / 4), 1)
@@ -148,8 +153,10 @@ class Field:
         own = knots.take(square, axis=0)
         table = self._table(own) if own.size < self._grid.size else self._whole_table
         found = (phi[:, None] @ table.take(own, axis=0))[:, 0]
-        log_speed = found[:, 0] + self._usual[0] / 2  # The mean of a log-normal speed.
         between, within = found[:, 3:5], found[:, 5:]
+        log_speed = (
+            found[:, 0] + self._unbiased[0] * between[:, 0] / 2
+        )  # The mean of a log-normal speed.
         # Beyond its grid a field is taken to stay as it is, with the prior's doubt about that.
         doubt = np.array(
             [p.factor.variances(knots, square, phi) + p.roughness * beyond_m**2 for p in both]

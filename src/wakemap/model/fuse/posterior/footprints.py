@@ -62,27 +62,24 @@ def breadth(cells: Cells) -> float:
     return float(np.interp(max(fine / middle, middle / coarse) / 16, settings.FILLED, (0, 1)))
 
 
-def _shapes(cells: Cells, shape: settings.Footprint, broad: Floats) -> Floats:
+def _shapes(cells: Cells, broad: Floats) -> Floats:
     """(4, n): each footprint's form as xx, xy, yy, and its peak in vessel seconds a square metre.
 
-    Future tracks lie around the past ones: widely if those are few and the pattern is broad, and
-    onward if they are straight.
+    Future tracks lie around the past ones, and widely if those are few or the pattern is broad.
     """
-    size_m, root = cells["size_m"], cells["root"]
-    speed, course = stored.polar(cells["mean"][:, 2:])
-    turning = stored.along_and_across(course, root[:, 2:, :2])[1] / (shape.turn * speed) ** 2
-    onward = (shape.onward * size_m) ** 2 / (1 + turning)
-    sideways_m = (shape.sideways + shape.broad * broad) * size_m / (1 + cells["passes"])
-    blur = sideways_m**2 + settings.BLUR_M**2
-    (east, north), a, b, c = course.T, root[:, 0, 0], root[:, 1, 0], root[:, 1, 1]
-    xx = shape.widen * a * a + onward * east * east + blur
-    xy = shape.widen * a * b + onward * east * north
-    yy = shape.widen * (b * b + c * c) + onward * north * north + blur
-    # The integral of (1 + q)^-2, less about what the fading takes along each axis.
-    det, faded = xx * yy - xy * xy, 0.75 * (shape.reach * cells["reach_m"]) ** 2
+    root, (east, north) = cells["root"], stored.polar(cells["mean"][:, 2:])[1].T
+    unseen_m = cells["size_m"] / (1 + cells["passes"])
+    onward = (settings.ONWARD * unseen_m) ** 2
+    blur = ((settings.SIDEWAYS + settings.BROAD * broad) * unseen_m) ** 2 + settings.BLUR_M**2
+    a, b, c = root[:, 0, 0], root[:, 1, 0], root[:, 1, 1]
+    onward += settings.ALONG * ((a * east + b * north) ** 2 + (c * north) ** 2)
+    xx = a * a + onward * east * east + blur
+    xy = a * b + onward * east * north
+    yy = b * b + c * c + onward * north * north + blur
+    # The integral of (1 + q)^-2, less what a cut in the middle of the fading takes along each axis.
+    det, faded = xx * yy - xy * xy, 0.75 * cells["reach_m"] ** 2
     volume = np.pi * np.sqrt(det / (1 + (xx + yy) / faded + det / faded**2))
-    peak = (cells["seconds"] + shape.unseen_s_per_m * size_m) / volume
-    return np.array([yy / det, -xy / det, xx / det, peak])
+    return np.array([yy / det, -xy / det, xx / det, cells["seconds"] / volume])
 
 
 def reaching(xy: Floats, place: Floats) -> Ints:
@@ -92,19 +89,17 @@ def reaching(xy: Floats, place: Floats) -> Ints:
     return np.flatnonzero(gap[0] + gap[1] < place[2] ** 2)
 
 
-def places(cells: Cells, shape: settings.Footprint) -> Floats:
-    return np.array([*cells["mean"].T[:2], shape.reach * cells["reach_m"]], float)
+def places(cells: Cells) -> Floats:
+    return np.array([*cells["mean"].T[:2], cells["reach_m"]], float)
 
 
-def tiles(xy: Floats, near: Near, shape: settings.Footprint) -> Iterator[Tile]:
+def tiles(xy: Floats, near: Near) -> Iterator[Tile]:
     """Cuts the points into compact groups."""
     shapes = np.empty((4, len(near.cells)))
     for some in (slice(at, at + _CELLS_AT_ONCE) for at in range(0, len(shapes.T), _CELLS_AT_ONCE)):
-        shapes[:, some] = _shapes(stored.widened(near.cells[some]), shape, near.broad[some])
+        shapes[:, some] = _shapes(stored.widened(near.cells[some]), near.broad[some])
     shapes[3] *= near.rates
-    waiting = [(np.arange(len(xy)), np.arange(len(near.cells)), places(near.cells, shape))][
-        : len(xy)
-    ]
+    waiting = [(np.arange(len(xy)), np.arange(len(near.cells)), places(near.cells))][: len(xy)]
     while waiting:
         points, cells, place = waiting.pop()
         own = xy.take(points, axis=0)
@@ -150,14 +145,15 @@ def known(tile: Tile, xy: Floats, cells: Cells, ashore: Mask, age_s: float) -> M
         doubtful, near = np.flatnonzero(~answered), stored.widened(cells.take(tile.cells))
         points, fade, root = tile.points[doubtful], tile.fade[doubtful], near["root"]
         east, north = (xy[points, k, None] - near["mean"][:, k] for k in (0, 1))
-        first, second = standardised(east, north, root, settings.BLUR_M)
+        first, second = standardised(east, north, root)
         deviations = np.sqrt(first * first + second * second) + 1e-9
         beyond_m = np.sqrt(east * east + north * north) * (1 - settings.EXTENT / deviations)
         answered[doubtful] = ((beyond_m <= margin_m[doubtful, None]) & (fade > 0)).any(axis=1)
     return answered
 
 
-def standardised(east: Floats, north: Floats, root: Floats, blur_m: float) -> tuple[Floats, Floats]:
+def standardised(east: Floats, north: Floats, root: Floats) -> tuple[Floats, Floats]:
     """Offsets from the cells' centroids, in standard deviations along their two axes."""
+    blur_m = settings.BLUR_M
     first = east / np.sqrt(root[:, 0, 0] ** 2 + blur_m**2)
     return first, (north - root[:, 1, 0] * first) / np.sqrt(root[:, 1, 1] ** 2 + blur_m**2)

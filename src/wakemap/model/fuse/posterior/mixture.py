@@ -17,8 +17,7 @@ from wakemap.model.fuse.posterior.cells import Cells
 from wakemap.model.learn.moments import Ints
 from wakemap.model.settings import posterior as settings
 
-_LEAST_EXTENT_M = 20.0
-_BEARINGS = 16
+_BEARINGS = 2 * settings.SECTORS
 _ISOTROPIC = np.array([1, 0, 1])
 
 
@@ -84,7 +83,7 @@ def pools(xy: Floats, near: footprints.Near) -> tuple[Gaussians, Floats]:
     kind = near.labels * settings.SECTORS + bearing(near.cells["mean"][:, 2:], settings.SECTORS)
     order, found, passes = kind.argsort(kind="stable"), [], np.zeros(len(xy))
     near, kind = near.take(order), kind[order]
-    for tile in footprints.tiles(xy, near, settings.SHARP):
+    for tile in footprints.tiles(xy, near):
         passes[tile.points] = tile.density @ (near.cells["passes"][tile.cells] / tile.peak)
         total = tile.density.sum(axis=1)
         row, column = np.nonzero(tile.density > settings.LEAST_PAIR * total[:, None])
@@ -104,12 +103,13 @@ def _conditional(xy: Floats, cells: Cells) -> tuple[Floats, Floats]:
     vessels says less about the next one.
     """
     root, (east, north) = cells["root"], (xy - cells["mean"][:, :2]).T
-    first, second = footprints.standardised(east, north, root, _LEAST_EXTENT_M)
+    first, second = footprints.standardised(east, north, root)
     q = (first * first + second * second)[:, None]
     g1, g2, s1, s2 = np.moveaxis(root[:, 2:], 2, 0)
-    shift = (g1 * first[:, None] + g2 * second[:, None]) / (1 + settings.SLOPE_FADE * q)
+    fade = 1 / (1 + settings.SLOPE_FADE * q)
+    shift = (g1 * first[:, None] + g2 * second[:, None]) * fade
     mean, few = cells["mean"][:, 2:] + shift, 1 / (1 + cells["passes"])
-    cov = outer(s1) + outer(s2) + (outer(g1) + outer(g2)) * settings.SLOPE_DOUBT * q / (1 + q / 20)
+    cov = outer(s1) + outer(s2) + (outer(g1) + outer(g2)) * settings.SLOPE_DOUBT * q * fade
     cov += oriented(mean, settings.FEW_ALONG**2 * few, settings.FEW_ACROSS**2 * few)
     return mean, cov + settings.FLOOR_M_S**2 * _ISOTROPIC
 
@@ -119,18 +119,18 @@ def heavy_tailed(pooled: Gaussians, passes: Floats) -> Gaussians:
 
     The more `passes` a point has seen, the less the next vessel can surprise.
     """
-    surprise = (settings.USUAL_PASSES / (passes + 0.3)) ** 0.25
+    surprise = (passes + 1) ** -settings.LEARNING
     back = pooled._replace(pattern=_oncoming(pooled), mean=-pooled.mean)
     odds = settings.REVERSED * surprise[pooled.point]
     both = joined([pooled.times(1 / (1 + odds)), back.times(odds / (1 + odds))])
     speed, course = stored.polar(both.mean)
     across = (both.cov * outer(course)[:, ::-1]) @ (1, -2, 1) / (speed * speed)
-    scale = surprise[both.point] * np.sqrt(settings.USUAL_M_S / speed)
+    scale = surprise[both.point]
     scale /= 1 + scale * sum(tail.odds for tail in settings.TAILS)
     parts, left = [], np.ones(len(speed))
     for tail in settings.TAILS:
         cov = oriented(both.mean, tail.along**2, tail.across * across)
-        cov += tail.floor_m_s**2 * _ISOTROPIC
+        cov += settings.FLOOR_M_S**2 * _ISOTROPIC
         part = both._replace(mean=tail.speed * both.mean, cov=cov).times(tail.odds * scale)
         worth = part.weight > settings.LEAST_PART
         parts.append(part.take(worth))
@@ -157,5 +157,5 @@ def novel(known: Gaussians, count: int) -> Gaussians:
     weight, *sums = (totals(known.point, column, count) for column in (known.weight, *second.T))
     point = np.flatnonzero(weight)
     cov = np.column_stack(sums)[point] / weight[point, None]
-    cov += (0.15 * (cov @ _ISOTROPIC)[:, None] + 0.1) * _ISOTROPIC
+    cov += settings.NOVEL_M_S**2 * _ISOTROPIC
     return Gaussians(point, 0 * point + NO_PATTERN, weight[point], np.zeros((len(point), 2)), cov)
