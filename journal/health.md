@@ -37,7 +37,9 @@ before relaying.
 | 30% loss | 31 | 30% in 95% of looks; else 20 or 40% |
 
 At 85% loss both ways a card never gets out, which the first design missed: others showed only
-"unreachable". They now show what they measure on their own link to it.
+"unreachable". They now show what they measure on their own link to it, once its news is 8 s old. Going by
+"unreachable" failed on radios: any frame that is heard makes a craft reachable, so its old card said
+that all was well. The age of news therefore goes by cards and counts alone.
 
 ## "Live"
 

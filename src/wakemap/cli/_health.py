@@ -12,6 +12,7 @@ from wakemap.client import Operator
 _HEADER = ("Craft", "Last news", "Link loss", "Behind", "Receiver last heard")
 _LISTED_IN_FULL = 20
 _NAMED = 5
+_OLD_NEWS_S = 8  # Two heartbeats have been missed.
 _SAVING_WITHIN_S = 120
 _WRONG_CLOCK_S = 600  # Well past a feed's wait for its turn, or a short outage's backlog.
 Member = dict[str, Any]
@@ -46,7 +47,7 @@ def wrong_clocks(members: list[Member]) -> Iterator[str]:
 
 def _old_news(fleet: dict[str, Any]) -> Iterator[str]:
     others = [c for c in fleet["craft"] if not c["retired"] and c["name"] != fleet["served_by"]]
-    lost = [c for c in others if not c["reachable"] and c.get("news_age_s") is not None]
+    lost = [c for c in others if (c.get("news_age_s") or 0) > _OLD_NEWS_S]
     if not lost:
         return
     ages_s = sorted(craft["news_age_s"] for craft in lost)
@@ -76,7 +77,7 @@ def print_table(members: list[Member]) -> None:
 def _row(craft: Member) -> list[str]:
     news = "never" if craft["news_age_s"] is None else f"{age(craft['news_age_s'])} ago"
     loss = "?" if craft["link_loss"] is None else f"{craft['link_loss']:.0%}"
-    if not craft["reachable"] or loss == "?":
+    if loss == "?" or craft["news_age_s"] > _OLD_NEWS_S:
         return [craft["name"], news, loss, "?", "?"]
     silent_s = craft["receiver_silent_s"]
     heard = f"over {age(silent_s)} ago" if silent_s else "within a minute"

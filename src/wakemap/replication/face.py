@@ -95,6 +95,11 @@ class Face(Part):
         at = entry.advanced_at or entry.came_at
         return at if self._members.is_fresh(entry.craft, at) else None
 
+    def news_at(self) -> dict[int, float]:
+        """By craft: when its card or a count last rose here. A radio may hear it, yet no news."""
+        entries = (entry for entry in self._replica.entries.values() if entry.key != ROSTER_KEY)
+        return dict(sorted((entry.craft, entry.advanced_at or entry.came_at) for entry in entries))
+
     def streams(self) -> set[int]:
         """All that it knows of, published or not, but for the finished ones."""
         listed = (stream for absorbed in self.absorbed.values() for stream, _ in absorbed.listed)

@@ -17,11 +17,13 @@ from wakemap.node.api import answers, shapes
 from wakemap.node.links import addresses
 from wakemap.replication import Face, Health, Site, owner
 
+_STALE_S = 8.0  # Two heartbeats have been missed.
+
 
 def describe(area: Area, craft: Face, loss_with: Callable[[int], float]) -> dict[str, Any]:
     sectors, now = defaultdict(list), time.monotonic()
     saved_at: dict[int, float] = {}
-    silences_s = []
+    news_at, silences_s = craft.news_at(), []
     for stream, summary in craft.summaries.items():
         if sector := model.sector(summary.body):
             sectors[owner(stream)].append(
@@ -41,9 +43,9 @@ def describe(area: Area, craft: Face, loss_with: Callable[[int], float]) -> dict
             retired=one in retired,
         )
         if card:
-            member.news_age_s = now - max(craft.heard_at(one), craft.booted_at)
+            member.news_age_s = now - news_at[one]
             _read_notes(member, card.presence.notes)
-        if not reachable:  # Its card cannot get through, but some of its packets may.
+        if now - news_at.get(one, now) > _STALE_S:  # Its card is stuck, but packets may come.
             member.link_loss = loss_with(one) or None
         if reachable and member.receiver_silent_s is not None:
             silences_s.append(member.receiver_silent_s)
