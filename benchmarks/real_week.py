@@ -13,7 +13,6 @@ import numpy as np
 from wakemap.area import KNOT_M_S
 from wakemap.lab.accuracy import ahead, holdout
 from wakemap.lab.accuracy.live import learn_live
-from wakemap.sensors.sectors import take
 
 HOUR_S, TUESDAY_T = 3600, 1_606_780_800
 FRIDAY_T, MONDAY_T = TUESDAY_T + 94 * HOUR_S, TUESDAY_T + 157 * HOUR_S
@@ -46,7 +45,7 @@ def main(path, loads):
     trial = ahead.Trial.of(rows, area)
 
     def between(start_t, stop_t, later_s=0):
-        some = take(rows, (start_t <= rows.t) & (rows.t < stop_t))
+        some = rows[(start_t <= rows.t) & (rows.t < stop_t)]
         return replace(some, t=some.t + later_s)
 
     later_s = time.time() - RUSH_T - HOUR_S

@@ -211,15 +211,12 @@ def sail_live(sea, lanes, hours, offs_s):
 @pytest.mark.parametrize("off_s", [-2 * HOUR_S, 12 * HOUR_S, -3 * DAY_S, 365 * DAY_S])
 @pytest.mark.parametrize("good_hours", [0, 1])
 def test_a_live_feed_with_a_wrong_clock_hides_no_lane(off_s, good_hours):
-    sea, lanes = Sea(), [LANE, CROSSING]
-    if good_hours:
-        sail_live(sea, lanes, good_hours, (0, 0))
-    for hours in (0.5, 1.5):
-        sail_live(sea, lanes, hours, (off_s, 0))
-        assert list(sea.states().values()) == ["active"] * 2
-    assert sea.ask(CROSSING)[1] == pytest.approx(6 / 14, abs=0.15)
-    sail_live(sea, lanes, 0.1, (0, 0))
-    assert list(sea.states().values()) == ["active"] * 2
+    right, sea, lanes = Sea(), Sea(), [LANE, CROSSING]
+    for hours, wrong_s in [(1, 0)] * good_hours + [(0.5, off_s), (1, off_s), (0.2, 0)]:
+        true = [p.vessels for p in sail_live(right, lanes, hours, (0, 0)).map().patterns]
+        found = [p.vessels for p in sail_live(sea, lanes, hours, (wrong_s, 0)).map().patterns]
+        assert sorted(found) == pytest.approx(sorted(true), rel=0.05)
+        assert len(found) == 2
 
 
 @pytest.mark.parametrize("gap_s", [3 * HOUR_S, 63 * HOUR_S, 2000 * DAY_S])

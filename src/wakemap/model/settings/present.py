@@ -16,8 +16,8 @@ DOUBTED_S = 8 * 86_400
 """A batch that is dated farther ahead, or over GAP_S back, waits for a second to confirm it."""
 LIVE_BATCHES = 8
 """So many batches in a row, none longer than GAP_S, are a live feed. Its time is the fleet's."""
-CLOCK_SLACK_S = 60
-"""By how much a stream may misstate its clock's lag behind the fleet's."""
+CLOCK_SLACK_S = 120
+"""A stream may seem this far behind, by gossip's delay or an unstated lag, and yet be live."""
 
 # Pulses.
 
@@ -49,7 +49,6 @@ FORGETTING = 30
 
 CREDIBILITY = (
     ("recent", "harbour", 1.0),
-    ("recent", "pattern", 2.0),
     ("recent", "piece", 1.0),
     ("now", "pattern", 12.0),
     ("now", "harbour", 2.0),

@@ -138,7 +138,7 @@ class Present:
     def _expected(self) -> Floats:
         """The usual ones, corrected in turn at each level of CREDIBILITY, for each group there:
 
-        expected <- z seen + (1 - z) expected,    z = n / (n + credible),    n = seen + expected
+        expected <- z seen + (1 - z) expected,    z = n / (n + credible),    n = seen + usual
         """
         expected, own = self._usual * ~self._gone, np.arange(len(self._labels))
         pattern = np.where(self._labels < 0, len(self.dormant) + own, self._labels)
@@ -147,7 +147,8 @@ class Present:
         for pulse, level, credible in settings.CREDIBILITY:
             groups = levels[level]
             new, old = np.bincount(groups, seen[pulse]), np.bincount(groups, expected) + 1e-12
-            expected *= (1 + (new / old - 1) * (new + old) / (new + old + credible))[groups]
+            n = new + np.bincount(groups, self._usual)
+            expected *= (1 + (new / old - 1) * n / (n + credible))[groups]
         return expected
 
     def _change(self, pattern: int) -> tuple[Ints, speeds.Change | None]:
@@ -174,7 +175,7 @@ class Present:
         window_s = memory_s * np.tanh(watch.own_s[stream] / memory_s)  # A plain one as noisy.
         vessels[1] *= np.maximum(1, window_s * speed / (np.hypot(*np.ptp(xy, 0)) + length_m.max()))
         last_t = (watch.last_t + watch.behind_s)[stream]
-        age_s = (last_t.max() - last_t - settings.PULSE_S - settings.CLOCK_SLACK_S).clip(0)
+        age_s = (last_t.max() - last_t - settings.CLOCK_SLACK_S).clip(0)
         vessels *= np.exp(-age_s / [[settings.NOW_S], [settings.RECENT_S]])
         spread = float(usual @ self._spread[at] / usual.sum())
         return speeds.fit(xy, observed, vessels, spread, window_s.max())

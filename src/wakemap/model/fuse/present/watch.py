@@ -31,7 +31,7 @@ class Watch:
         own, other = _sharing(boxes.tobytes())
         seconds, reached_s = self._after(own, other), np.zeros(count)
         # The others may have watched side by side, or one after another.
-        np.maximum.at(reached_s, own, seconds)
+        np.maximum.at(reached_s, own, seconds - settings.CLOCK_SLACK_S)
         self.after_s: Floats = np.minimum(
             reached_s, np.bincount(own, np.minimum(seconds, self.own_s[other]), count)
         )
