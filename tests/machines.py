@@ -77,6 +77,7 @@ class Machines(ExitStack):
                 self.fleet / kind / f"craft-00{machine}" for kind in ("bundles", "data")
             )
             command = [*self.inside(machine), *WAKEMAP, "node", bundle, "--data", data, *options]
+            command += ["--machine", f"machine-{machine}"]  # They share a host name.
             with open(self.folder / f"log-{machine}", "ab") as log:
                 self.craft[machine] = craft = subprocess.Popen(command, stderr=log)
             self.callback(craft.wait)
