@@ -82,9 +82,6 @@ class Face(Part):
     def rtt_s(self) -> float:
         return self._peers.rtt_s
 
-    def heard_at(self, craft: int) -> float:
-        return self._replica.heard_at[craft]
-
     def has_holder(self, stream: int) -> bool:
         """Whether any craft that could settle it is not retired."""
         return not self.roster.retired.issuperset((owner(stream), *self.summaries[stream].keepers))
