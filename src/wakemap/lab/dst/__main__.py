@@ -1,5 +1,6 @@
 """`python -m wakemap.lab.dst --seed 7` replays one storm; `--seed 0-999` searches many."""
 
+import gc
 import os
 import sys
 from collections import Counter
@@ -32,6 +33,7 @@ def _fly(life: Flights, flights: int) -> None:
 
 
 def _cut(life: Cuts, cuts: int) -> None:
+    gc.set_threshold(1_000_000)  # With 300 craft, collections would take a third of the time.
     for cut in range(1, cuts + 1):
         life.cut()
         if cut * 10 % cuts < 10:

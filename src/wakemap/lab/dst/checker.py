@@ -20,6 +20,7 @@ from wakemap.replication.state.streams import (
     NONE_ABSORBED,
     Absorbed,
     Tombstones,
+    joined,
     owner,
     round_of,
     stream_name,
@@ -86,6 +87,7 @@ class Checker:
         self.counted: dict[int, tuple[Call, int]] = {}
         """For each published batch: the call that was folded, and its position in its stream."""
         self.excused_reads = 0
+        self._last_published: dict[int, Summary] = {}
         self._absent: set[Place] = set()
         self.absorbed = Tombstones()
         self._saved: dict[tuple[int, int], _Saved] = {}
@@ -127,7 +129,7 @@ class Checker:
         if host not in self._seen or self._seen[host][0] is not craft:
             self._seen[host] = craft, defaultdict(list)
         replica = craft.replica
-        for key in sorted(replica.advanced.intersection(replica.summaries)):
+        for key in sorted(filter(replica.summaries.__contains__, replica.advanced)):
             summary, shown = replica.summaries[key], self._seen[host][1][key]
             if shown and summary.n < shown[-1][0]:
                 raise Violation(f"backwards: {host} went from {shown[-1][0]} to {_name(summary)}")
@@ -136,6 +138,9 @@ class Checker:
         replica.advanced.clear()
 
     def _on_published(self, summary: Summary) -> None:
+        if self._last_published.get(summary.key) == summary:  # As most craft come to hold it.
+            return
+        self._last_published[summary.key] = summary
         stream, (epoch, n) = self._stream(summary), summary.version
         least, most = stream.published.get(epoch, (n, n))
         stream.published[epoch] = min(least, n), max(most, n)
@@ -247,8 +252,11 @@ class Checker:
             raise Violation(f"unknown, with only {len(later)} later feeds: {call}")
 
     def _check_own_batches(self, host: Host, craft: Craft) -> None:
+        finished = joined(host.me, craft.replica.absorbed[host.me].before, 0)
         for key, greatest in self._greatest_saved[host.me].items():
-            n = greatest if craft.replica.absorbed.cover(key) else craft.replica.version(key)[1]
+            if key < finished or craft.replica.absorbed.cover(key):
+                continue
+            n = craft.replica.version(key)[1]
             for position in range(n + 1, greatest + 1):
                 if saved := self._saved.get((key, position)):
                     if not self._unsolvable(host, saved):
