@@ -38,8 +38,8 @@ def test_a_stream_that_was_left_in_a_cut_is_finished_and_forgotten(in_range):
     s.wait(12)
     feed = new_stream_on_an_island(s)
     s.mend()
-    go_on(s, feed, 2, 10)
-    s.end(batches=12)
+    go_on(s, feed, 2, 12)
+    s.end(batches=14)
     for host in s.hosts:
         assert host.craft.replica.summaries.keys() == {feed.stream}
         assert absorbed(s, host) == Absorbed(before=2, batches=1)

@@ -23,12 +23,13 @@ from wakemap.replication.craft import Craft
 from wakemap.replication.saving.keeper import RESIGN_AFTER_S
 from wakemap.replication.saving.placement import votes_needed
 from wakemap.replication.state.registers import Answer, Bid, Dismissal, Resignation, Term, Vote
-from wakemap.replication.state.streams import owner
+from wakemap.replication.state.streams import owner, round_of
 
 BAD_DISKS = 2
 _MAX_CRAFT = 9
 _FRESH_SAVE_S = 5.0
 _ANSWER_S = 2.5
+_FINISH_S = 60
 _STREAMS_PER_ROUND = 10
 _BASE_BYTES = 400_000
 _BYTES_PER_REGISTER = 30_000
@@ -79,6 +80,23 @@ class Storm:
         for _ in range(self._random.choice((1, 1, 2))):
             self._rage(self._random.uniform(8, 25))
             self._heal()
+        if self._random.random() < 0.25:
+            self._finish_streams()
+
+    def _finish_streams(self) -> None:
+        """While batches flow in a healthy fleet, each craft comes down to one round."""
+        fleet = self.fleet
+        for _ in range(_FINISH_S // 3):
+            fleet.save(*fleet.serving, within_s=_FRESH_SAVE_S)
+            self._clock.run(3)
+            rounds = defaultdict[int, list[int]](list)
+            for key in fleet.checker.streams:
+                if round_of(key) >= fleet.checker.absorbed[owner(key)].before:
+                    rounds[owner(key)].append(round_of(key))
+            listing = [host.me for host in fleet.serving if len(set(rounds[host.me])) > 1]
+            if not listing:
+                return
+        raise Violation(f"unbounded: craft {listing} have not finished their streams")
 
     def _after(self, delay_s: float, event: Callable[[], object]) -> None:
         """Healing cancels it."""
@@ -355,6 +373,12 @@ def attempt(seed: int) -> tuple[str | None, Counter[str]]:
         failure = f"at {storm.fleet.clock.now:.3f} s, {type(error).__name__}: {error}"
     checker = storm.fleet.checker
     counts = Counter(str(call.outcome.state) for call in checker.calls if call.outcome)
+    counts.update(
+        streams_absorbed=sum(map(checker.absorbed.cover, checker.streams)),
+        streams_finished=sum(
+            round_of(s) < checker.absorbed[owner(s)].before for s in checker.streams
+        ),
+    )
     counts.update(
         storm.faults, failed=bool(failure), seeds_with_the_unsolvable_case=checker.excused_reads > 0
     )

@@ -23,8 +23,10 @@ from wakemap.replication.state.registers import Fence, Summary
 from wakemap.replication.state.streams import owner, round_of
 
 _REVIEW_EVERY_S = 1.0
-_FENCES_PER_S = 20
+_FENCES_PER_S, _FENCES_PER_S_ON_AIR = 20, 2
 """In the whole fleet, while its streams keep changing. Each costs every craft about 20 bytes."""
+_ABSORPTIONS_PER_S_ON_AIR = 1
+"""If every craft had one due. Each costs as much as a whole summary, and a heal needs the air."""
 _DIGESTS = 64
 """A card that shows an older one is counted when it next changes."""
 
@@ -32,7 +34,7 @@ _DIGESTS = 64
 class Finishing(Part):
     def __init__(self, shared: Shared) -> None:
         super().__init__(shared)
-        self._review_at = self._show_at = shared.io.now
+        self._review_at = self._show_at = self._absorb_at = shared.io.now
         self._shown = b""
         self._rounds: dict[bytes, int] = {}
         """By each digest that this craft has had lately, its own greatest round then."""
@@ -42,7 +44,7 @@ class Finishing(Part):
     def absorb(self, summary: Summary) -> tuple[Summary, dict[int, bytes]]:
         """The summary that the next batch follows, and the fine bodies that its fold must add."""
         own, fines = self._ledger.own, {}
-        for stream in sorted(own, reverse=True):
+        for stream in sorted(own, reverse=True) if self._io.now >= self._absorb_at else ():
             closed = self._replica.summaries.get(stream)
             if closed and closed.heir in (summary.key, *dict(summary.absorbed.listed)):
                 copies = (c.exact for c in (closed, own[stream]) if c.version == closed.version)
@@ -61,7 +63,10 @@ class Finishing(Part):
         if self._io.now < self._review_at:
             return
         self._review_at = self._io.now + _REVIEW_EVERY_S
-        summaries = self._replica.summaries
+        summaries, own = self._replica.summaries, self._ledger.own.values()
+        if self._post.short_range and not any(summary.heir for summary in own):
+            turns_s = len(self._members.others) / _ABSORPTIONS_PER_S_ON_AIR
+            self._absorb_at = self._io.now + turns_s * self._io.random.random()
         lists = ((key, s.absorbed.listed) for key, s in summaries.items() if s.absorbed.listed)
         if any(round_of(listed[0][0]) < round_of(key) for key, listed in lists):
             held = (stream for stream, (_, copy) in self._ledger.kept.items() if copy)
@@ -74,7 +79,8 @@ class Finishing(Part):
     def _show(self, digest: bytes, greatest: dict[int, int]) -> None:
         if digest != self._shown and self._io.now >= self._show_at:
             self._shown = digest
-            self._show_at = self._io.now + len(self._members.others) / _FENCES_PER_S
+            per_s = _FENCES_PER_S_ON_AIR if self._post.short_range else _FENCES_PER_S
+            self._show_at = self._io.now + len(self._members.others) / per_s
             self._ledger.raise_fences(greatest)
             self._io.when_durable(partial(self._members.pin, self, [Fence(digest)]))
 

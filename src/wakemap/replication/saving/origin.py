@@ -129,7 +129,9 @@ class Origin(Part):
         writer.open(best)
 
     def _in_use(self) -> Writer | None:
-        writer = self._writers.get(max(self._writers, default=0))
+        """The greatest that it writes; but none below an empty one, which it could not close."""
+        empty = (stream for stream, own in self._ledger.own.items() if own.version == EMPTY)
+        writer = self._writers.get(max([0, *self._writers, *empty]))
         return writer if writer and not writer.tip.heir else None
 
     def open_feed(self, done: Callable[[FeedId | None], None]) -> None:
