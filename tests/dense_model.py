@@ -39,7 +39,7 @@ class DenseField:
             (moment / information / own_speed)[:, None],
             own_speed**2 / (1 / information + settings.SLOPE_FLOOR**2),
         )
-        same_s = min(settings.SAME_M / usual, age_s + settings.SAME_S)
+        same_s = min(settings.SAME_M / usual, age_s)
         guess, hidden = np.square(settings.SPREADS), w.sum() * (settings.BIAS_M_S / usual) ** 2
         values = phi, np.log(speed)[:, None], w
         bend = np.sqrt(np.cov(np.log(speed), aweights=w, ddof=0) + guess[0]) / settings.SPEED_BEND_M

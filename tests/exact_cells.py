@@ -4,9 +4,8 @@ from types import SimpleNamespace
 
 import numpy as np
 
-from wakemap.model.fuse.posterior import Posterior
-from wakemap.model.fuse.posterior.cells import records
-from wakemap.model.fuse.posterior.equations import Equations
+from wakemap.model.fuse.cells import records
+from wakemap.model.fuse.posterior import Solver, Traffic
 
 STRAY, FIRST = 0, 2
 
@@ -50,7 +49,7 @@ class Exact(SimpleNamespace):
         return len(self.seconds)
 
 
-def posterior(cells, age_s, **options):
+def posterior(cells, age_s, drift=None, land=None):
     """Component FIRST + k is pattern k, and the stray component is in none."""
     count = max([1, *(own.component.max(initial=0) - FIRST + 1 for own in cells)])
     pieces = [[] for _ in range(count + 1)]
@@ -58,5 +57,7 @@ def posterior(cells, age_s, **options):
         for component in np.unique(own.component):
             piece = records(own)[own.component == component].tobytes()
             pieces[max(component - FIRST + 1, 0)].append(piece)
-    rates, equations = [[1 / age_s] * len(own) for own in pieces], [Equations() for _ in pieces]
-    return Posterior(pieces, rates, np.full(count, age_s), equations, **options)
+    strays, *patterns = (
+        Traffic(own, np.full(len(own), 1 / age_s), age_s, drift=drift) for own in pieces
+    )
+    return Solver(land).posterior(strays, dict(enumerate(patterns)))

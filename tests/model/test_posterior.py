@@ -7,8 +7,8 @@ from dense_model import DenseField
 from exact_cells import FIRST, STRAY, Exact, bend, posterior, sail
 
 from wakemap.area import Area
+from wakemap.model.fuse import cells as stored
 from wakemap.model.fuse.pieces import NO_PATTERN
-from wakemap.model.fuse.posterior import cells as stored
 from wakemap.model.fuse.posterior.equations import Equations, update, value_rows
 from wakemap.model.fuse.posterior.field import Field
 from wakemap.model.settings import posterior as settings
@@ -21,7 +21,7 @@ CHI2_95 = 5.991
 
 def fit(equations, pieces):
     update([equations], [pieces], [SPACING_M])
-    return Field(equations, 120)
+    return Field(equations, 120, 1, 1)
 
 
 def growing_pieces():
@@ -219,7 +219,7 @@ def test_land_has_answers_only_where_traffic_was_measured():
 
 
 def test_the_present_scales_the_speed_and_adds_its_doubt(sailed):
-    def drift(pattern, x, y):
+    def drift(x, y):
         return np.full(len(x), np.log(0.85)), np.full(len(x), 0.03**2), 0.0
 
     xy = points(50).T

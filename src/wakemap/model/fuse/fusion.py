@@ -5,8 +5,8 @@ bodies --parts--> pieces --join, grouping--> groups --listing, names--> patterns
 
 import math
 from collections.abc import Mapping
-from functools import cached_property
-from itertools import compress, pairwise
+from functools import cached_property, partial
+from itertools import compress
 from typing import Any, Literal
 
 import msgspec
@@ -18,8 +18,8 @@ from wakemap.area import Floats
 from wakemap.model.fuse import grouping, listing, names, pieces
 from wakemap.model.fuse.join import Joiner
 from wakemap.model.fuse.parts import Decoder, Parts
-from wakemap.model.fuse.pieces import LEFT_OUT, NO_PATTERN, Labelled, Period
-from wakemap.model.fuse.posterior import Candidates, Posterior, Solver
+from wakemap.model.fuse.pieces import NO_PATTERN, Period
+from wakemap.model.fuse.posterior import Candidates, Posterior, Solver, Traffic
 from wakemap.model.fuse.present import Present
 from wakemap.model.publish import body as bodies
 
@@ -167,21 +167,17 @@ class FleetMap:
 
     @cached_property
     def posterior(self) -> Posterior:
-        joined, shown = self._joined, self._shown
-        index = np.r_[np.where(shown, shown.cumsum() - 1, LEFT_OUT), NO_PATTERN][joined.labels]
-        spans = dict(zip(joined.bodies, pairwise(joined.parts.starts.tolist()), strict=True))
-        rate = joined.present.rates(self.period == "all")
-        labels = {stream: index[start:stop] for stream, (start, stop) in spans.items()}
-        rates = {stream: rate[start:stop] for stream, (start, stop) in spans.items()}
-        ages_s = (joined.present.last_seen - joined.first_seen)[shown]
-        among_all = np.flatnonzero(shown).tolist()
+        joined, present, long_run = self._joined, self._joined.present, self.period == "all"
+        rates, ages_s = present.rates(long_run), present.last_seen - joined.first_seen
 
-        def drift(pattern: int, x: Floats, y: Floats) -> tuple[Floats, Floats, float]:
-            return joined.present.speed(among_all[pattern], x, y)
+        def traffic(index: int) -> Traffic:
+            at = np.flatnonzero((joined.labels == index) & (rates > 0))
+            at = np.r_[2 * at, 2 * at + 1] if long_run else 2 * at
+            known = [joined.parts.cells[k] for k in at.tolist()], rates[at // 2]
+            if index == NO_PATTERN:
+                return Traffic(*known)
+            drift = None if long_run else partial(present.speed, index)
+            return Traffic(*known, ages_s[index], partial(present.trust, index), drift)
 
-        def trust(pattern: int) -> tuple[float, float, bool]:
-            return joined.present.trust(among_all[pattern])
-
-        known = self.period, joined.bodies, labels, self.ids, ages_s, rates
-        changes = None if self.period == "all" else drift, trust
-        return joined.solver.posterior(Labelled(*known, *changes))
+        shown = zip(self.ids, np.flatnonzero(self._shown).tolist(), strict=True)
+        return joined.solver.posterior(traffic(NO_PATTERN), {key: traffic(k) for key, k in shown})

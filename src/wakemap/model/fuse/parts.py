@@ -2,6 +2,7 @@
 
 from collections.abc import Mapping, Sequence
 from functools import reduce
+from itertools import chain, pairwise
 from operator import add
 from typing import NamedTuple
 
@@ -9,6 +10,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from wakemap.area import Floats
+from wakemap.model.fuse import cells as stored
 from wakemap.model.learn.moments import LOWER, SUMS, Ints
 from wakemap.model.publish import body as bodies
 from wakemap.model.publish import rounding
@@ -30,6 +32,7 @@ class Parts(NamedTuple):
     noise_m_s: Floats  # (c,) of its sensor's velocities
     shapes: Floats  # (c, 15) as `sums`, but each cell has one more pass of a vessel
     # A young cell's published weight may lag twentyfold, and would pull its piece out of shape.
+    cells: list[bytes]  # (2 c,) for the posterior: each one's that are awake, and its dormant ones
 
 
 class _Decoded(NamedTuple):
@@ -38,8 +41,9 @@ class _Decoded(NamedTuple):
     body: bytes = b""
     records: bytes = b""
     outline: bytes = b""
-    """All that `table` depends on."""
+    """All that the next two depend on."""
     table: bytes = b""
+    cells: Sequence[bytes] = ()
     noise_m_s: float = 0.0
 
 
@@ -56,16 +60,16 @@ class Decoder:
             summary, was = bodies.read(replica[key]), streams[key]
             outline = summary.components["id"].tobytes() + summary.cell_bytes
             records, noise_m_s = summary.components.tobytes(), bodies.noise_m_s(replica[key])
-            streams[key] = _Decoded(replica[key], records, outline, was.table, noise_m_s)
+            streams[key] = _Decoded(replica[key], records, outline, was.table, was.cells, noise_m_s)
             if outline != was.outline:
                 stale.append((key, summary))
         for first in range(0, len(stale), _TOGETHER):
             keys, summaries = zip(*stale[first : first + _TOGETHER], strict=True)
-            for key, table in zip(keys, _tables(summaries), strict=True):
-                streams[key] = streams[key]._replace(table=table.tobytes())
+            for key, table, cells in zip(keys, *_decoded(summaries), strict=True):
+                streams[key] = streams[key]._replace(table=table.tobytes(), cells=cells)
         self._streams = streams
 
-        _, all_records, _, tables, noise = zip(_Decoded(), *streams.values(), strict=True)
+        _, all_records, _, tables, every, noise = zip(_Decoded(), *streams.values(), strict=True)
         starts = np.cumsum([len(each) for each in all_records]) // bodies.COMPONENT.itemsize
         table = np.frombuffer(b"".join(tables)).reshape(-1, _WIDTH)
         return Parts(
@@ -77,11 +81,13 @@ class Decoder:
             table[:, -4:],
             np.repeat(noise[1:], np.diff(starts)),
             table[:, SUMS:-4],
+            list(chain.from_iterable(every)),
         )
 
 
-def _tables(summaries: Sequence[bodies.Summary]) -> list[Floats]:
-    """For each body, its components' sums, shapes and boxes. None depends on the other bodies."""
+def _decoded(summaries: Sequence[bodies.Summary]) -> tuple[list[Floats], list[list[bytes]]]:
+    """For each body, its components' sums, shapes and boxes, and their cells. None depends on the
+    other bodies."""
     starts = np.cumsum([0, *(len(summary.components) for summary in summaries)])
     cells = bodies.Cells.of(np.concatenate([summary.rows for summary in summaries]))
     owners = np.concatenate(
@@ -104,4 +110,9 @@ def _tables(summaries: Sequence[bodies.Summary]) -> list[Floats]:
     for least, column in zip(table[-4:], (*(mean[:2] - half), *(-mean[:2] - half)), strict=True):
         np.minimum.at(least, owners, column)
     table[-2:] *= -1
-    return np.split(table.T, starts[1:-1])
+
+    keys = 2 * owners + cells.dormant
+    data = stored.records(cells).take(keys.argsort(kind="stable")).tobytes()
+    ends = np.bincount(keys, minlength=2 * starts[-1]).cumsum() * stored.STORED.itemsize
+    pieces = [data[start:stop] for start, stop in pairwise([0, *ends.tolist()])]
+    return np.split(table.T, starts[1:-1]), [pieces[a:b] for a, b in pairwise(2 * starts)]

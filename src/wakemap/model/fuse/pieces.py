@@ -1,6 +1,5 @@
 """The fleet's pieces as the join sees them: a process each, and the water that it reaches."""
 
-from collections.abc import Callable, Mapping, Sequence
 from typing import Literal, NamedTuple
 
 import numpy as np
@@ -14,28 +13,9 @@ from wakemap.model.publish.body import REST
 from wakemap.model.settings import join as settings
 
 Period = Literal["present", "all"]
-NO_PATTERN, LEFT_OUT = -1, -2
+NO_PATTERN = -1
 _UU, _VV = 10, 14
 _GLIMPSES = 400
-
-
-class Labelled(NamedTuple):
-    """What the join concluded about one period, as the posterior needs it."""
-
-    period: Period
-    bodies: Mapping[str, bytes]
-    """In the order of their streams' names, without those that were discarded."""
-    labels: Mapping[str, Ints]
-    """For each component of each body: an index into `ids`, NO_PATTERN, or LEFT_OUT if dormant."""
-    ids: Sequence[str]
-    ages_s: Floats
-    """How long each pattern was watched."""
-    rates: Mapping[str, Floats]
-    """For each component of each body: a cell's seconds times this are the vessels to expect."""
-    drift: Callable[[int, Floats, Floats], tuple[Floats, Floats, float]] | None
-    """`Present.speed`, by index into `ids`. The long run has none."""
-    trust: Callable[[int], tuple[float, float, bool]]
-    """`Present.trust`, likewise."""
 
 
 class Pieces(NamedTuple):

@@ -42,9 +42,9 @@ SIDEWAYS, ONWARD, BROAD = 0.3, 1.2, 4.0
 pattern adds the third all round, since the gaps between its tracks are mostly chance."""
 BLUR_M = 26.0
 """The least blur: about a vessel's length."""
-BREADTH_M, FILLED = 1024.0, (0.3, 0.6)
+CELL_M, FILLED = 1024.0, (0.3, 0.6)
 """A lane is in the first share of the squares around it, and a field in the second. They
-have this size, or four times that, since a young field's tracks lie far apart."""
+have the size of a new cell, or four times that, since a young field's tracks lie far apart."""
 REACH_M, REACH_CELLS = 600.0, 4.0
 """Footprints end at this distance plus a cell size, and so many more while tracks are few. A longer
 reach offers a thin pattern at more points, and makes each point weigh more cells."""

@@ -1,6 +1,6 @@
 """From the labelled cells of all streams to the candidates at a point.
 
-- `cells`: the published cells as records, decoded once.
+- `traffic`: each pattern's cells, and the work that is kept from map to map.
 - `footprints`: each pattern's share of the traffic, and where there are answers at all.
 - `equations`: each pattern's sufficient statistics on its `splines`, updated recursively.
 - `field`: its Gaussian processes, from those alone.
@@ -10,5 +10,6 @@
 
 from wakemap.model.fuse.posterior.candidates import Candidates, Parts, Posterior, Solver
 from wakemap.model.fuse.posterior.footprints import Land
+from wakemap.model.fuse.posterior.traffic import Traffic
 
-__all__ = ["Candidates", "Land", "Parts", "Posterior", "Solver"]
+__all__ = ["Candidates", "Land", "Parts", "Posterior", "Solver", "Traffic"]

@@ -1,20 +1,21 @@
 """Each pattern's share of the traffic at a point, and the posterior of its velocity there."""
 
-from collections.abc import Callable, Sequence
+from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
-from functools import cached_property, partial
-from itertools import chain, pairwise, starmap
+from functools import partial
+from itertools import pairwise, starmap
 
 import numpy as np
 from numpy.typing import ArrayLike
 
 from wakemap.area import Floats
-from wakemap.model.fuse.pieces import LEFT_OUT, NO_PATTERN, Labelled
-from wakemap.model.fuse.posterior import cells as stored
+from wakemap.model.fuse import cells as stored
+from wakemap.model.fuse.pieces import NO_PATTERN
 from wakemap.model.fuse.posterior import footprints, mixture, splines
-from wakemap.model.fuse.posterior.equations import Equations, spacing_m, update
+from wakemap.model.fuse.posterior.equations import Equations
 from wakemap.model.fuse.posterior.field import Field
 from wakemap.model.fuse.posterior.mixture import Gaussians
+from wakemap.model.fuse.posterior.traffic import Traffic, Water, solve
 from wakemap.model.learn.moments import Ints
 from wakemap.model.settings import posterior as settings
 
@@ -45,81 +46,47 @@ class Candidates:
     density: Floats  # (points,), moving vessels per square kilometre
 
 
-Pieces = Sequence[Sequence[bytes]]
-"""Of the traffic in no pattern, and then of each pattern."""
-Drift = Callable[[int, Floats, Floats], tuple[Floats, Floats, float]]
-"""For a pattern at some points: the log of its speed now over the long run's, the variance of that,
-and the variance that drift has added to the long run's spread."""
-
-
 class Solver:
-    """`posterior` is a pure function of its argument. This class only remembers earlier work."""
+    """`posterior` is a pure function of its arguments. This class only remembers earlier work."""
 
     def __init__(self, land: footprints.Land | None = None) -> None:
-        self._land, self._decoder = land, stored.Decoder()
-        self._equations: dict[str, Equations] = {}
+        self._land, self._waters = land, dict[str, Water]()
 
-    def posterior(self, labelled: Labelled) -> "Posterior":
-        held, none = self._decoder.pieces(labelled.bodies), np.zeros(0, np.int64)
-        labels = [labelled.labels[stream] for stream in held]
-        firsts = np.cumsum([0, *map(len, labels)])[:-1]
-        at, dormant = np.divmod(np.concatenate([none, *(own.keys for own in held.values())]), 2)
-        at += firsts.repeat([len(own.keys) for own in held.values()])
-        label = np.concatenate([none, *labels])[at]
-        rate = np.concatenate([none, *(labelled.rates[stream] for stream in held)])[at]
-        shown = (label != LEFT_OUT) & (rate > 0) & ((dormant == 0) | (labelled.period == "all"))
-        order = np.flatnonzero(shown)[label[shown].argsort(kind="stable")]
-        each = np.split(order, label[order].searchsorted(np.arange(len(labelled.ids))))
-        every = list(chain.from_iterable(own.records for own in held.values()))
-        pieces = [[every[k] for k in some.tolist()] for some in each]
-        rates = [rate[some] for some in each]
-        self._equations = {key: self._equations.get(key) or Equations() for key in labelled.ids}
-        equations = list(self._equations.values())
-        changes = labelled.drift, self._land, labelled.trust
-        return Posterior(pieces, rates, labelled.ages_s, equations, *changes)
+    def posterior(self, strays: Traffic, patterns: Mapping[str, Traffic]) -> "Posterior":
+        every, earlier, self._waters = {**patterns, "": strays}, self._waters, {}
+        for key, own in every.items():
+            was = earlier.get(key) or Water([], Equations())
+            same = was.pieces == own.pieces
+            self._waters[key] = was if same else Water(own.pieces, was.equations)
+        return Posterior(list(every.values()), list(self._waters.values()), self._land)
 
 
 class Posterior:
     """A pattern's field is solved only once a point in its water is asked for."""
 
     def __init__(
-        self,
-        pieces: Pieces,
-        rates: Sequence[ArrayLike],
-        ages_s: Floats,
-        equations: Sequence[Equations],
-        drift: Drift | None = None,
-        land: footprints.Land | None = None,
-        trust: Callable[[int], tuple[float, float, bool]] = lambda _: (1, 1, False),
+        self, traffic: Sequence[Traffic], waters: Sequence[Water], land: footprints.Land | None
     ) -> None:
-        """A piece's rate turns its cells' seconds into the vessels to expect in them."""
-        self._pieces, self._ages_s, self._equations = pieces, ages_s, equations
-        self._drift, self._land, self._trust = drift, land, trust
-        self._fields, self._breadths = dict[int, Field](), dict[int, float]()
-        every = list(chain.from_iterable(pieces))
-        sizes = np.fromiter(map(len, every), np.int64) // stored.STORED.itemsize
-        self._cells = stored.joined(every)
-        self._rates = np.concatenate(rates, dtype=float).repeat(sizes)
-        self._labels = (np.arange(len(pieces)) - 1).repeat(list(map(len, pieces))).repeat(sizes)
-        self._bounds = self._labels.searchsorted(np.arange(len(pieces))).tolist()
-        """The first cell of each pattern, and then their number."""
-        vessels = self._cells["seconds"] * self._rates
-        strays = vessels[: self._bounds[0]].sum() / (vessels.sum() or 1)
+        """The last of each is in no pattern, so that NO_PATTERN is its index."""
+        self._traffic, self._waters, self._land = traffic, waters, land
+        self._fields: dict[int, Field] = {}
+        vessels = [own.rates @ water.seconds for own, water in zip(traffic, waters, strict=True)]
+        strays = float(vessels[NO_PATTERN] / (sum(vessels) or 1))
         self._novelty = min(strays, settings.MOST_NOVELTY) * (strays > settings.LEAST_PART)
 
     def support(self, pattern: int) -> tuple[Floats, Floats, Floats, Floats]:
         """The centroid, size and passes of each of a pattern's cells."""
-        cells = stored.widened(self._own(pattern))
+        cells = stored.widened(self._waters[pattern].cells)
         return cells["mean"][:, 0], cells["mean"][:, 1], cells["size_m"], cells["passes"]
 
     def fields(self, xy: Floats) -> Gaussians:
         """Only the patterns' own Gaussians at (n, 2) points: far less work in untidy water."""
-        return self._from_fields(xy, *self._shares(xy)[2])[0]
+        return self._from_fields(xy, *self._shares(xy, self._near(xy))[2])[0]
 
     def velocity(self, x: ArrayLike, y: ArrayLike) -> Candidates:
         xy = np.column_stack([np.ravel(x), np.ravel(y)]).astype(float)
         xy = np.nan_to_num(xy, nan=_FARTHEST_M).clip(-_FARTHEST_M, _FARTHEST_M)
-        density, strays, shares = self._shares(xy)
+        density, strays, shares = self._shares(xy, near := self._near(xy))
         fields, doubt, disorder, faster = self._from_fields(xy, *shares)
 
         # Untidy water is told by the fields there. Strays have none, and are always pooled.
@@ -127,13 +94,12 @@ class Posterior:
         disorder = total(fields.weight * disorder) / (total(fields.weight) + 1e-12)
         untidy = np.interp(disorder, (settings.TIDY, settings.UNTIDY), (0, settings.MOST_UNTIDY))
         tidy = np.flatnonzero((untidy == 0) & (strays > 0))
-        tidy_strays, _ = self._pools(xy, tidy, self._bounds[0])
-        pooled, passes = self._pools(xy, np.flatnonzero(untidy), len(self._cells))
+        tidy_strays, _ = self._pools(xy, tidy, near.take(np.flatnonzero(near.labels == NO_PATTERN)))
+        pooled, passes = self._pools(xy, np.flatnonzero(untidy), near)
         owner = self._index(fields, pooled)  # A pattern that is not offered here counts as none.
         pooled.pattern[owner < 0] = NO_PATTERN
-        if self._drift:
-            ratio = np.append(faster, 1)[owner, None]
-            pooled = pooled._replace(mean=pooled.mean * ratio, cov=pooled.cov * ratio**2)
+        ratio = np.append(faster, 1)[owner, None]
+        pooled = pooled._replace(mean=pooled.mean * ratio, cov=pooled.cov * ratio**2)
         fields = fields.times(1 - untidy[fields.point])
         others = [
             tidy_strays.times(strays[tidy_strays.point]),
@@ -145,43 +111,26 @@ class Posterior:
             others.append(novel.times(self._novelty / (1 - self._novelty)))
         return self._ranked(fields, doubt, mixture.joined(others), 1e6 * density)
 
-    @cached_property
-    def _fastest(self) -> Floats:
-        """For the strays and each pattern, the highest root mean square speed of a cell. Some row
-        was at least that fast, so no slope is followed beyond it."""
-        mean, root, most = (
-            self._cells["mean"][:, 2:],
-            self._cells["root"][:, 2:],
-            np.zeros(len(self._pieces)),
-        )
-        squares = np.einsum("ni,ni->n", mean, mean) + np.einsum("nij,nij->n", root, root)
-        np.maximum.at(most, self._labels + 1, squares.astype(float))
-        return np.maximum(np.sqrt(most), stored.SLOWEST_M_S)
+    def _near(self, xy: Floats) -> footprints.Near:
+        """The cells that may reach any of the points."""
+        found, box = [], footprints.box(xy)
+        for label in range(NO_PATTERN, len(self._waters) - 1):
+            own, water = self._traffic[label], self._waters[label]
+            at = footprints.reaching(box, water.places)
+            broad = water.breadth if len(at) and label != NO_PATTERN else 0
+            columns = np.full(len(at), label), own.rates[water.piece[at]], np.full(len(at), broad)
+            found.append((water.cells.take(at).tobytes(), *columns))
+        cells, *others = zip(*found, strict=True)
+        return footprints.Near(stored.joined(cells), *map(np.concatenate, others))
 
-    def _own(self, pattern: int) -> stored.Cells:
-        return self._cells[self._bounds[pattern] : self._bounds[pattern + 1]]
-
-    def _breadth(self, pattern: int) -> float:
-        if pattern not in self._breadths:
-            self._breadths[pattern] = footprints.breadth(self._own(pattern))
-        return self._breadths[pattern]
-
-    def _near(self, xy: Floats, stop: int) -> footprints.Near:
-        """Those of the cells up to `stop` that may reach any of the points."""
-        place = footprints.places(self._cells[:stop])
-        at = footprints.reaching(xy, place) if len(xy) else self._labels[:0]
-        labels, broad = self._labels[at], np.zeros(len(self._pieces))
-        for pattern in np.flatnonzero(np.bincount(labels + 1)[1:]).tolist():
-            broad[pattern] = self._breadth(pattern)
-        return footprints.Near(self._cells.take(at), labels, self._rates[at], broad[labels])
-
-    def _shares(self, xy: Floats) -> tuple[Floats, Floats, tuple[Ints, Ints, Floats]]:
+    def _shares(
+        self, xy: Floats, near: footprints.Near
+    ) -> tuple[Floats, Floats, tuple[Ints, Ints, Floats]]:
         """At each point the vessels a square metre, and the strays' share of them. Then the
         patterns' shares as (point, pattern, share), by pattern."""
-        near = self._near(xy, len(self._cells))
-        density, found = np.zeros(len(xy)), [(self._labels[:0], self._labels[:0], self._rates[:0])]
+        density, found = np.zeros(len(xy)), [(near.labels[:0], near.labels[:0], near.rates[:0])]
         ashore = self._land(xy) if self._land else np.zeros(len(xy), bool)
-        age_s = max(self._ages_s, default=np.inf)
+        age_s = max((own.age_s for own in self._traffic[:NO_PATTERN]), default=np.inf)
         for tile in footprints.tiles(xy, near):
             labels = near.labels[tile.cells]
             starts = np.flatnonzero(np.append(True, labels[1:] != labels[:-1]))
@@ -204,42 +153,32 @@ class Posterior:
         disorder, faster = np.ones((2, len(point)))
         mean, doubt, spread = np.empty((3, len(point), 2))
         starts = splines.starts(pattern)
-        self._solve([index for index in pattern[starts].tolist() if index not in self._fields])
+        if due := [index for index in pattern[starts].tolist() if index not in self._fields]:
+            solved = solve([(self._traffic[index], self._waters[index]) for index in due])
+            self._fields.update(zip(due, solved, strict=True))
         for own in starmap(slice, pairwise([*starts.tolist(), len(pattern)])):
             index, places = int(pattern[own.start]), xy.take(point[own], axis=0)
             speed, course, doubt[own], spread[own], disorder[own] = self._fields[index].at(places)
-            mean[own] = np.minimum(speed, self._fastest[index + 1])[:, None] * course
-            if self._drift:
-                log_ratio, variance, drifted = self._drift(index, *places.T)
+            mean[own] = np.minimum(speed, self._waters[index].fastest)[:, None] * course
+            if drift := self._traffic[index].drift:
+                log_ratio, variance, drifted = drift(*places.T)
                 faster[own] = np.exp(log_ratio)
                 doubt[own, 0] += variance
                 spread[own, 0] = np.maximum(spread[own, 0] - drifted, spread[own, 0] / 10)
         mean *= faster[:, None]
-        doubt += (
-            settings.UNRESOLVED * spread + settings.UNSURE_M_S**2 / (mean * mean).sum(1)[:, None]
-        )
+        doubt += settings.UNRESOLVED * spread
+        doubt += settings.UNSURE_M_S**2 / (mean * mean).sum(axis=1, keepdims=True)
         mean_cov, cov = (mixture.oriented(mean, *both.T) for both in (doubt, doubt + spread))
         return Gaussians(point, pattern, share, mean, cov), mean_cov, disorder, faster
 
-    def _solve(self, patterns: Sequence[int]) -> None:
-        trust, equations = list(map(self._trust, patterns)), [self._equations[k] for k in patterns]
-        pieces = [
-            stored.by_share(self._pieces[index + 1]) if relayed else self._pieces[index + 1]
-            for index, (_, _, relayed) in zip(patterns, trust, strict=True)
-        ]
-        update(equations, pieces, [spacing_m(self._own(k), self._breadth(k)) for k in patterns])
-        for index, own, (fuller, steadiness, _) in zip(patterns, equations, trust, strict=True):
-            self._fields[index] = Field(own, self._ages_s[index], fuller, steadiness)
-
-    def _pools(self, xy: Floats, points: Ints, stop: int) -> tuple[Gaussians, Floats]:
-        """`mixture.pools` at some of the points, from the cells up to `stop`."""
+    def _pools(self, xy: Floats, points: Ints, near: footprints.Near) -> tuple[Gaussians, Floats]:
+        """`mixture.pools` at some of the points. No slope is followed past the measured speeds."""
         passes = np.zeros(len(xy))
         if not len(points):
             return mixture.joined([]), passes
-        near = self._near(xy[points], stop)
         found, passes[points] = mixture.pools(xy[points], near)
-        too_fast = stored.polar(found.mean)[0] / self._fastest[found.pattern + 1]
-        mean = found.mean / np.maximum(too_fast, 1)[:, None]
+        fastest = np.array([water.fastest for water in self._waters])[found.pattern]
+        mean = found.mean * np.minimum(fastest / stored.polar(found.mean)[0], 1)[:, None]
         return found._replace(point=points[found.point], mean=mean), passes
 
     @staticmethod

@@ -15,9 +15,9 @@ from typing import NamedTuple
 import numpy as np
 
 from wakemap.area import Floats
-from wakemap.model.fuse.posterior import cells as stored
+from wakemap.model.fuse import cells as stored
+from wakemap.model.fuse.cells import Cells
 from wakemap.model.fuse.posterior import splines
-from wakemap.model.fuse.posterior.cells import Cells
 from wakemap.model.learn.moments import Ints
 from wakemap.model.settings import posterior as settings
 
@@ -70,9 +70,6 @@ class Sums(NamedTuple):
 
     def totals(self) -> list[float]:
         return (np.ones(len(self.table)) @ self.squares).tolist()
-
-    def take(self, at: Ints) -> "Sums":
-        return Sums(self.table.take(at, axis=0), self.outputs)
 
     def plus(self, at: Ints, sums: Floats) -> "Sums":
         """A copy, since an older map may still read this one."""
@@ -142,15 +139,17 @@ class Equations:
         self._squares = self._occupied = np.zeros(0, np.int64)
         self.values, self.slopes = Sums(np.zeros((0, 78)), 3), Sums(np.zeros((0, 56)), 1)
 
-    def _changes(self, wanted: Counter[bytes], spacing: float) -> list[Cells]:
-        """The cells to absorb, and those to give up."""
-        changed = dict(wanted.items() ^ self._pieces.items())
-        if spacing != self._spacing or len(changed) > len(wanted):
+    def _changes(self, wanted: Counter[bytes], spacing: float) -> list[bytes]:
+        """The cells to absorb, and those to give up. Most of a changed piece's are neither."""
+        if spacing != self._spacing:
             self._reset()
-            changed = wanted
         self._spacing = 0.0  # An update that fails half way must not be built upon.
-        more = [(piece, wanted[piece] - self._pieces[piece]) for piece in changed]
-        return [stored.joined(piece * (sign * n) for piece, n in more) for sign in (1, -1)]
+        changed = dict(wanted.items() ^ self._pieces.items())
+        new, old = (
+            Counter(stored.each(piece * held[piece] for piece in changed))
+            for held in (wanted, self._pieces)
+        )
+        return [b"".join((new - old).elements()), b"".join((old - new).elements())]
 
     def _add(self, squares: Ints, sums: Floats, sloped: bool) -> None:
         at = self._squares.searchsorted(squares)
@@ -178,12 +177,12 @@ class Equations:
 def update(
     several: Sequence[Equations], pieces: Sequence[Sequence[bytes]], spacings: Sequence[float]
 ) -> None:
-    """Each absorbs those of its pieces that are new, and gives up those that are gone. Few have
-    changed as a rule, so the rows of all are made together."""
+    """Each absorbs those of its pieces that are new, and gives up those that are gone."""
     wanted = list(map(Counter, pieces))
     changes = list(chain.from_iterable(map(Equations._changes, several, wanted, spacings)))
-    changed = stored.joined(some.tobytes() for some in changes)
-    owners, gone = np.divmod(np.arange(len(changes)).repeat(list(map(len, changes))), 2)
+    changed = stored.joined(changes)
+    sizes = [len(some) // stored.STORED.itemsize for some in changes]
+    owners, gone = np.divmod(np.arange(len(changes)).repeat(sizes), 2)
     for some in (slice(at, at + _CELLS_AT_ONCE) for at in range(0, len(owners), _CELLS_AT_ONCE)):
         own, owner, sign = stored.widened(changed[some]), owners[some], 1.0 - 2 * gone[some]
         spacing, key = np.take(spacings, owner), owner << _SQUARE_BITS

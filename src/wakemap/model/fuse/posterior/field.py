@@ -13,16 +13,14 @@ seconds, as a radar's noise, and some never, as a vessel's own pace or a sensor'
 """
 
 import math
-from functools import cached_property
 from typing import NamedTuple
 
 import numpy as np
 
 from wakemap.area import Floats
-from wakemap.model.fuse.posterior import cells as stored
+from wakemap.model.fuse import cells as stored
 from wakemap.model.fuse.posterior import splines
 from wakemap.model.fuse.posterior.equations import Equations
-from wakemap.model.learn.moments import Ints
 from wakemap.model.settings import posterior as settings
 
 
@@ -84,24 +82,23 @@ class Field:
     """The posterior, given the normal equations and how long the pattern has been watched."""
 
     def __init__(
-        self, equations: Equations, age_s: float, fuller: float = 1, steadiness: float = 1
+        self, equations: Equations, age_s: float, fuller: float, steadiness: float
     ) -> None:
         """`fuller` scales the cells' weight, and `steadiness` the slopes': see `Present.trust`."""
         self._grid = grid = equations.grid
         values, slopes = equations.values, equations.slopes
-        self._values = values
         # The splines sum to one, so the equations also hold sum w phi, sum w and sum w y.
         gram, moments = grid.entries(values.gram), grid.total(values.moments)
         weights = grid.times(gram, np.ones(grid.size))
         seconds = float(weights.sum())
         level = moments.sum(axis=1) / seconds
         moments -= level[:, None] * weights
-        *totals, along, across, rows = values.totals()
+        *totals, _, _, rows = values.totals()
         squares = totals - seconds * level**2
 
         # A vessel keeps its error this long, at first guess. A young pattern has no long track.
         usual_m_s, alike = math.exp(level[0]), settings.ALIKE
-        same_s = min(settings.SAME_M / usual_m_s, age_s + settings.SAME_S)
+        same_s = min(settings.SAME_M / usual_m_s, age_s)
         noises = np.square(settings.SPREADS) * same_s
         hidden = seconds * (settings.BIAS_M_S / usual_m_s) ** 2
         speeds, courses = (
@@ -114,54 +111,30 @@ class Field:
         varies = math.sqrt(squares[0] / seconds + settings.SPREADS[0] ** 2)
         self._speed = speed = Process(grid, varies / settings.SPEED_BEND_M, speeds, sloped)
         self._course = course = Process(grid, settings.COURSE_BEND_M / grid.spacing_m**2, courses)
-        self._beta = np.concatenate([speed.beta, course.beta]).T + level
+        beta = np.concatenate([speed.beta, course.beta]).T + level
 
-        # How vessels differ from the field in the whole pattern: between cells, and within them.
-        left = [
-            speeds.residual(speed.beta, grid.pairs(speed.beta)),
-            courses.residual(course.beta, grid.pairs(course.beta)),
-            along + noises[0],
-            across + noises[1],
-        ]
-        self._usual = np.array(left) / (seconds + same_s)
-        self._unbiased = 1 + np.minimum(np.array([speed.free, course.free]) / (rows / 4), 1)
-        """A field lies nearer to its own cells than to the next vessels."""
-
-    def _table(self, wanted: Ints) -> Floats:
-        """(size, 7): each knot's weights, and then those variances there, shrunk towards the
-        pattern's own. They come from the squares around, and hold only at the `wanted` knots."""
-        grid, near = self._grid, np.zeros(self._grid.size, bool)
-        near[wanted] = True
-        some = splines.distinct(near.take(grid.knots.ravel()).nonzero()[0] // 9)
-        values, knots = self._values.take(some), grid.knots[some]
-        own = self._beta.take(knots, axis=0)
+        # How vessels differ from the field, between cells and within them. At each knot that is
+        # the mean of the squares around, shrunk towards the whole pattern's.
+        own = beta.take(grid.knots, axis=0)
         explained = (own * (2 * values.moments - splines.unpacked(values.gram) @ own)).sum(axis=1)
         log_speed, east, north = np.maximum(values.squares[:, :3] - explained, 0).T
-        sums = values.gram @ splines.TWICE, log_speed, east + north, *values.squares.T[3:5]
-        at, trust_s = knots.ravel(), settings.SPREAD_TRUST_S
-        local = np.array([np.bincount(at, s.repeat(9), grid.size) for s in sums])
-        spreads = (local[1:] + trust_s * self._usual[:, None]) / (local[0] + trust_s)
-        return np.concatenate([self._beta, spreads.T], axis=1)
-
-    @cached_property
-    def _whole_table(self) -> Floats:
-        return self._table(self._grid.knots)
+        sums = np.array([log_speed, east + north, *values.squares.T[3:5]])
+        usual = (sums.sum(axis=1) + np.r_[0, 0, noises]) / (seconds + same_s)
+        sums = np.vstack([sums, values.gram @ splines.TWICE])
+        local = np.array([np.bincount(grid.knots.ravel(), each.repeat(9)) for each in sums])
+        trust_s = settings.SPREAD_TRUST_S
+        between, within = np.split((local[:4].T + trust_s * usual) / (local[4:].T + trust_s), 2, 1)
+        # A field lies nearer to its own cells than to the next vessels.
+        unseen = between * (1 + np.minimum(np.array([speed.free, course.free]) / (rows / 4), 1))
+        beta[:, 0] += unseen[:, 0] / 2  # The mean of a log-normal speed.
+        self._table = np.column_stack([beta, unseen + within, between[:, 0] * course.roughness])
 
     def at(self, xy: Floats) -> Velocity:
         square, phi, beyond_m = self._grid.locate(xy)
         knots, both = self._grid.knots, (self._speed, self._course)
-        own = knots.take(square, axis=0)
-        table = self._table(own) if own.size < self._grid.size else self._whole_table
-        found = (phi[:, None] @ table.take(own, axis=0))[:, 0]
-        between, within = found[:, 3:5], found[:, 5:]
-        log_speed = (
-            found[:, 0] + self._unbiased[0] * between[:, 0] / 2
-        )  # The mean of a log-normal speed.
+        found = (phi[:, None] @ self._table.take(knots.take(square, axis=0), axis=0))[:, 0]
         # Beyond its grid a field is taken to stay as it is, with the prior's doubt about that.
-        doubt = np.array(
-            [p.factor.variances(knots, square, phi) + p.roughness * beyond_m**2 for p in both]
-        )
-        speed, course = np.exp(log_speed.clip(-3, 5)), stored.polar(found[:, 1:3])[1]
-        disorder = 1000**0.5 * (between[:, 0] * self._course.roughness) ** 0.25
-        spread = self._unbiased * between + within
-        return Velocity(speed, course, np.minimum(doubt.T, 1), spread, disorder)
+        doubt = [p.factor.variances(knots, square, phi) + p.roughness * beyond_m**2 for p in both]
+        speed, course = np.exp(found[:, 0].clip(-3, 5)), stored.polar(found[:, 1:3])[1]
+        disorder = 1000**0.5 * found[:, 5] ** 0.25
+        return Velocity(speed, course, np.minimum(doubt, 1).T, found[:, 3:5], disorder)

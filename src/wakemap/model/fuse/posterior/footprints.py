@@ -15,9 +15,9 @@ import numpy as np
 from numpy.typing import NDArray
 
 from wakemap.area import Floats
-from wakemap.model.fuse.posterior import cells as stored
+from wakemap.model.fuse import cells as stored
+from wakemap.model.fuse.cells import Cells
 from wakemap.model.fuse.posterior import splines
-from wakemap.model.fuse.posterior.cells import Cells
 from wakemap.model.learn.moments import Ints
 from wakemap.model.settings import posterior as settings
 
@@ -54,9 +54,9 @@ class Tile(NamedTuple):
     nearest_m: Floats  # (p,), at least the distance to the nearest centroid
 
 
-def breadth(cells: Cells) -> float:
+def breadth(xy: Floats) -> float:
     """From 0 for a lane to 1 for a broad field, by how well its cells fill large squares."""
-    squares = splines.distinct(splines.square_of(cells["mean"], settings.BREADTH_M))
+    squares = splines.distinct(splines.square_of(xy, settings.CELL_M))
     larger = splines.merged(squares, 4)
     fine, middle, coarse = len(squares), len(larger), len(splines.merged(larger, 16))
     return float(np.interp(max(fine / middle, middle / coarse) / 16, settings.FILLED, (0, 1)))
@@ -82,11 +82,15 @@ def _shapes(cells: Cells, broad: Floats) -> Floats:
     return np.array([yy / det, -xy / det, xx / det, cells["seconds"] / volume])
 
 
-def reaching(xy: Floats, place: Floats) -> Ints:
-    """Which of some cells, given as rows of x, y and reach, reach the box around the points."""
-    low, high = xy.min(axis=0)[:, None], xy.max(axis=0)[:, None]
-    gap = np.maximum(np.maximum(low - place[:2], place[:2] - high), 0) ** 2
-    return np.flatnonzero(gap[0] + gap[1] < place[2] ** 2)
+def box(xy: Floats) -> Floats:
+    """(2, 2, 1): the lowest and the highest of (n, 2) points."""
+    return np.array([xy.min(axis=0, initial=np.inf), xy.max(axis=0, initial=-np.inf)])[:, :, None]
+
+
+def reaching(box: Floats, place: Floats) -> Ints:
+    """Which of some cells, given as rows of x, y and reach, reach a `box`."""
+    gap = np.maximum(np.maximum(box[0] - place[:2], place[:2] - box[1]), 0) ** 2
+    return (gap[0] + gap[1] < place[2] ** 2).nonzero()[0]
 
 
 def places(cells: Cells) -> Floats:
@@ -103,10 +107,10 @@ def tiles(xy: Floats, near: Near) -> Iterator[Tile]:
     while waiting:
         points, cells, place = waiting.pop()
         own = xy.take(points, axis=0)
-        kept = reaching(own, place)
+        kept = reaching(around := box(own), place)
         cells, place = cells[kept], place.take(kept, axis=1)
         if len(points) > 1 and len(points) * len(cells) > _PAIRS_IN_TILE:
-            order, cut = own[:, np.ptp(own, axis=0).argmax()].argsort(), len(points) // 2
+            order, cut = own[:, (around[1] - around[0]).argmax()].argsort(), len(points) // 2
             waiting += [(points[side], cells, place) for side in (order[:cut], order[cut:])]
         elif len(cells):
             x, y = (own - own[0]).T

@@ -10,10 +10,10 @@ from typing import NamedTuple
 import numpy as np
 
 from wakemap.area import Floats
+from wakemap.model.fuse import cells as stored
+from wakemap.model.fuse.cells import Cells
 from wakemap.model.fuse.pieces import NO_PATTERN
-from wakemap.model.fuse.posterior import cells as stored
 from wakemap.model.fuse.posterior import footprints
-from wakemap.model.fuse.posterior.cells import Cells
 from wakemap.model.learn.moments import Ints
 from wakemap.model.settings import posterior as settings
 

@@ -1,0 +1,89 @@
+"""One pattern's traffic on one map, and the work on it that later maps may use again."""
+
+from collections.abc import Callable, Sequence
+from functools import cached_property
+from typing import NamedTuple
+
+import numpy as np
+
+from wakemap.area import Floats
+from wakemap.model.fuse import cells as stored
+from wakemap.model.fuse.posterior import footprints, splines
+from wakemap.model.fuse.posterior.equations import Equations, spacing_m, update
+from wakemap.model.fuse.posterior.field import Field
+from wakemap.model.settings import posterior as settings
+
+
+class Traffic(NamedTuple):
+    """What the join and the present say of a pattern, or of the traffic in none."""
+
+    pieces: Sequence[bytes]
+    rates: Floats
+    """They turn the seconds of each piece's cells into the vessels to expect in them."""
+    age_s: float = 0
+    trust: Callable[[], tuple[float, float, bool]] = lambda: (1, 1, False)
+    """See `Present.trust`."""
+    drift: Callable[[Floats, Floats], tuple[Floats, Floats, float]] | None = None
+    """See `Present.speed`. The long run has none."""
+
+
+class Water:
+    """All that follows from some pieces alone. It serves for as long as they stay the same."""
+
+    def __init__(self, pieces: Sequence[bytes], equations: Equations) -> None:
+        self.pieces, self.equations, self.cells = pieces, equations, stored.joined(pieces)
+        sizes = np.fromiter(map(len, pieces), int) // stored.STORED.itemsize
+        self.piece = np.arange(len(pieces)).repeat(sizes)
+        """Of each cell."""
+        self.seconds = np.bincount(self.piece, self.cells["seconds"], len(pieces))
+        self.places = footprints.places(self.cells)
+        self.solved: tuple[object, Field] | None = None
+        """The last field, and what else it was solved with."""
+
+    @cached_property
+    def breadth(self) -> float:
+        return footprints.breadth(self.places[:2].T)
+
+    @cached_property
+    def fastest(self) -> float:
+        """The highest root mean square speed of a cell. Some row was at least that fast."""
+        mean, root = self.cells["mean"][:, 2:], self.cells["root"][:, 2:]
+        squares = np.einsum("ni,ni->n", mean, mean) + np.einsum("nij,nij->n", root, root)
+        return float(squares.max(initial=stored.SLOWEST_M_S**2)) ** 0.5
+
+    def by_share(self) -> list[bytes]:
+        """Its cells, such that those on the same water saturate together.
+
+        Alone, a cell of s seconds weighs s / (1 + s / S), so a day's would hardly outweigh an
+        hour's. Where all have k times its own piece's seconds, it should weigh s / (1 + k s / S).
+        So does one of s / (1 + (k - 1) s / S) alone. k is rounded, so that cells seldom change.
+        """
+        cells, squares = self.cells.copy(), splines.square_of(self.places[:2].T, settings.CELL_M)
+        seconds, square = cells["seconds"], splines.distinct(squares).searchsorted(squares)
+        _, own = np.unique(square * len(self.pieces) + self.piece, return_inverse=True)
+        k = _rounded(np.bincount(square, seconds)[square] / np.bincount(own, seconds)[own])
+        cells["seconds"] = seconds / (1 + (k - 1) * seconds / settings.SATURATION_S)
+        return [cells.tobytes()]
+
+
+def solve(patterns: Sequence[tuple[Traffic, Water]]) -> list[Field]:
+    """Their fields. Few cells have changed as a rule, so all are absorbed together."""
+    keys = [(float(_rounded(own.age_s + settings.SAME_S)), *own.trust()) for own, _ in patterns]
+    due = [
+        (key, water)
+        for key, (_, water) in zip(keys, patterns, strict=True)
+        if not water.solved or water.solved[0] != key
+    ]
+    update(
+        [water.equations for _, water in due],
+        [water.by_share() if relayed else water.pieces for (*_, relayed), water in due],
+        [spacing_m(water.cells, water.breadth) for _, water in due],
+    )
+    for key, water in due:
+        water.solved = key, Field(water.equations, *key[:3])
+    return [water.solved[1] for _, water in patterns if water.solved]
+
+
+def _rounded(values: Floats | float) -> Floats:
+    """To a quarter of an octave."""
+    return np.exp2(np.rint(4 * np.log2(values)) / 4)
