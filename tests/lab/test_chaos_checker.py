@@ -20,9 +20,10 @@ TOTALS = {"cells": [400, 1200, -800], "untracked": [0, 0, 0]}
 def read(
     craft, at_s, version, measurements, call="status", digest=None, vx=1.0, totals=TOTALS, **fields
 ):
+    finished = fields.get("finished", {})
     answer = {
         "status": {
-            "batches": sum(version.values()),
+            "batches": sum(version.values()) + sum(its["batches"] for its in finished.values()),
             "measurements": measurements,
             "totals": totals,
         },
@@ -39,9 +40,11 @@ def write(batch, call, at_s, state, stream="", n=0):
     return Write(batch, batch[0], call, at_s, at_s + 0.01, state, stream, n)
 
 
-def ending(version=END, measurements=ROWS, at_s=11, totals=TOTALS):
+def ending(version=END, measurements=ROWS, at_s=11, totals=TOTALS, **fields):
     return {
-        f"last {call} {craft}": read(craft, at_s, version, measurements, call, totals=totals)
+        f"last {call} {craft}": read(
+            craft, at_s, version, measurements, call, totals=totals, **fields
+        )
         for craft in "ab"
         for call in checker.FINAL_CALLS
     }
@@ -81,6 +84,15 @@ def history(changes):
 
 IN_DOUBT = {"c1": Offer("c1", "c", 33, 2), "c1 silent": write("c1", "k/1", 2, "")}
 BACKWARDS = {"late": read("b", 9, {"A": 2, "B": 1}, 1017, session="op"), "later event": None}
+
+
+def finishing(batches=3, version={"B": 1}, measurements=ROWS, before=1, at_s=9):  # noqa: B006
+    """A read in which stream A has left the version."""
+    finished = {"A": {"before": before, "batches": batches}}
+    line = read("b", at_s, version, measurements, digest=str(at_s), session="op", finished=finished)
+    return {f"finished at {at_s}": line}
+
+
 OWN_MISSING = {"own": read("a", 4.2, {"A": 1}, 1000)}
 
 HARMLESS = {
@@ -89,6 +101,9 @@ HARMLESS = {
     "a batch in doubt is counted": IN_DOUBT | ending(END | {"C": 1}, ROWS + 33),
     "an old call is told its feed's later place": {"x": write("a1", "f/1", 9, "saved", "A", 3)},
     "an old call is told unknown": {"x": write("a1", "f/1", 9, "unknown")},
+    "a stream is finished": finishing(),
+    "a batch in doubt is finished unseen": IN_DOUBT
+    | ending({"B": 1}, ROWS + 33, finished={"A": {"before": 1, "batches": 4}}),
     "floats differ within tolerance": {"x": read("a", 12, END, 0, "velocity grid", vx=1 + 1e-9)},
     "a retired craft stands still": {
         "x": Mark("retired", 4, ["c"]),
@@ -114,6 +129,11 @@ DOCTORED = [
     ("exact counts", {"x": read("b", 2.5, {"A": 2}, 1009, "patterns")}),
     ("exact statistics", ending(totals=TOTALS | {"cells": [380, 1140, -760]})),  # One in twenty.
     ("exact statistics", ending(totals=TOTALS | {"cells": [400, 1230, -800]})),
+    ("exact counts", finishing(measurements=ROWS + 20)),
+    ("exact counts", finishing(4, measurements=ROWS + 20)),  # A double, with none in doubt.
+    ("exact counts", finishing(version=END)),  # In both.
+    ("never backwards", finishing(2, measurements=ROWS - 20)),
+    ("never backwards", finishing(before=2) | finishing(at_s=9.5)),
     ("exact statistics", ending(totals=None)),
     ("exact statistics", {"sums": None}),
     ("never backwards", BACKWARDS),
