@@ -144,6 +144,8 @@ class Equations:
         if spacing != self._spacing:
             self._reset()
         self._spacing = 0.0  # An update that fails half way must not be built upon.
+        if not self._pieces:
+            return [b"".join(wanted.elements()), b""]
         changed = dict(wanted.items() ^ self._pieces.items())
         new, old = (
             Counter(stored.each(piece * held[piece] for piece in changed))
