@@ -21,6 +21,7 @@ from wakemap.roster import Roster
 
 SECTORS, TAPE_S = range(1, 48, 3), 1500
 FSYNC_S, FOLD_S, TAG_BYTES = 0.002, 0.006, 7
+KINDS = {kind.__struct_config__.tag: kind.__name__ for kind in frames.Part.__args__}
 PREAMBLE_S, BACK_OFF_S, MAC_BYTES = 0.0003, 0.00005, 36
 
 
@@ -227,14 +228,15 @@ class Air:
             return type(wire.decode(part.message)).__name__
         if isinstance(part, frames.Piece):
             if not part.index:
-                self.kinds[part.blob] = "long " + frames.Part.__args__[part.data[1]].__name__
+                self.kinds[part.blob] = "long " + KINDS[part.data[1]]
             return self.kinds[part.blob]
         if isinstance(part, frames.Entire):
             return "Entire" if part.whole.key >> 17 else "card"
         return type(part).__name__
 
     def transmit(self, node):
-        clock, kbit, random, loss = self.clock, self.o["kbit"], self.clock.random, self.o["loss"]
+        clock, random, loss = self.clock, self.clock.random, self.o["loss"]
+        kbit = self.o["kbit"] * (clock.now >= self.o["kbit_from"])
         if kbit and node.busy_until > clock.now:
             wait_s = node.busy_until - clock.now + BACK_OFF_S * random.uniform(1, 32)
             return clock.after(wait_s, partial(self.transmit, node))

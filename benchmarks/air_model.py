@@ -17,6 +17,7 @@ take air time, senders wait for a free channel, and a receiver that hears two at
 import gc
 import importlib
 import time
+from ast import literal_eval
 from functools import cache, partial
 from pathlib import Path
 from random import Random
@@ -35,8 +36,9 @@ def install(air, apart_s=0, running=(0, 1)):
     """Each side's disks hold its own streams as they are `apart_s` later, if it was running."""
     random, first = Random(air.o["seed"]), air.age_s * (air.tapes is air.young)
     blank = dict.fromkeys(range(len(air.nodes)), ageing.Aged(1, b"", b"", b""))
-    streams = ageing.streams(blank, air.places, Random(0))
-    parted = ageing.streams(blank, air.places + 1e6 * air.sides[:, None], Random(0))
+    range_m = air.o["range_km"] * 1e3
+    streams = ageing.streams(blank, air.places, range_m, Random(0))
+    parted = ageing.streams(blank, air.places + 1e6 * air.sides[:, None], range_m, Random(0))
     starts = [first + random.randrange(EVERY) for _ in air.nodes]
 
     @cache
@@ -145,6 +147,25 @@ def agree(air, name, most_s, settled=False):
     click.echo(f"{name}: {took}\n    {len(best)} streams; pairs behind each second: {behind}")
 
 
+def trace(air, every_s):
+    if air.seconds:
+        up = [node.craft for node in air.nodes if node.craft]
+        near = [n for craft in up for n in craft._radio._neighbours.by_bit.values()]
+        lacks = sum(len(craft._radio._wants.lacks) for craft in up) / len(up)
+        streams = {
+            key: s.epoch >> 32 for craft in up[::9] for key, s in craft.replica.summaries.items()
+        }
+        click.echo(
+            f"{air.clock.now:.0f} s: {len(streams)} streams, {sum(streams.values())} terms,"
+            f" {sum(craft.ready for craft in up)} ready, {lacks:.1f} lacks,"
+            f" {np.mean([n.mirror is None for n in near]):.0%} unmirrored,"
+            f" {np.mean([n.lost for n in near]):.0%} lost,"
+            f" loss {np.mean([craft._radio._airtime.loss for craft in up]):.0%};"
+            f" {account(air, -every_s)}"
+        )
+    air.clock.after(every_s, partial(trace, air, every_s))
+
+
 def fly(air, off, every_s):
     """One craft returns, and another loses its power."""
     off.append(air.clock.random.choice([node for node in air.nodes if node.craft]))
@@ -156,6 +177,8 @@ def fly(air, off, every_s):
 
 def run(air, scenario, o):
     nodes, random = air.nodes, air.clock.random
+    if o["trace"]:
+        trace(air, o["trace"])
     quarter = random.sample(nodes, len(nodes) // 4)
     off = quarter if scenario == "back" or o["off"] else []
     if scenario == "heal":
@@ -204,6 +227,7 @@ def run(air, scenario, o):
 @click.option("--range-km", default=5.0)
 @click.option("--loss", default=0.02)
 @click.option("--kbit", default=0, help="The channel's rate. 0 has no air time or collisions.")
+@click.option("--kbit-from", default=0, help="The second from which that holds.")
 @click.option("--speed", default=0.0, help="Of every craft within its sector, m/s.")
 @click.option("--off", is_flag=True, help="A quarter of the craft are off, 20 minutes at a time.")
 @click.option("--every", default=1, help="Seconds between a sensor's batches.")
@@ -211,6 +235,7 @@ def run(air, scenario, o):
 @click.option("--warm-up", default=12, help="Seconds of traffic before anything is measured.")
 @click.option("--seconds", default=16, help="That are measured, in `steady` and `cold`.")
 @click.option("--stay", default=15, help="Seconds for which an agreement is watched.")
+@click.option("--trace", default=0, help="Print the state and the load every so many seconds.")
 @click.option("--seed", default=1)
 @click.option("--cache", type=Path, required=True, help="A folder for the recordings.")
 @click.option("--set", "changes", multiple=True, help="A constant to change: relay.WORTH_SENDING=1")
@@ -218,7 +243,7 @@ def main(scenario, changes, **o):
     for name, value in (change.split("=") for change in changes):
         module, constant = name.split(".")
         module = importlib.import_module(f"wakemap.replication.spread.{module}")
-        setattr(module, constant, type(getattr(module, constant))(value))
+        setattr(module, constant, literal_eval(value))
     share_work()
     gc.disable()
     run(Air(o | {"age": 0} if scenario == "cold" else o), scenario, o)

@@ -84,8 +84,8 @@ def test_a_backlog_does_not_fill_the_channel_or_hold_up_saves():
         fleet.hosts[0].step(lambda craft, long=long: craft.replica.offer(long))
     heard = overheard(fleet)
     for _ in range(10):
-        fleet.save(*fleet.hosts, within_s=0.2)
-        fleet.clock.run(0.95)
+        fleet.save(*fleet.hosts, within_s=0.4)
+        fleet.clock.run(0.75)
     channel = sum(len(frame) + airtime.HEADER_BYTES for craft, frame in heard if craft <= 8)
     assert 0.3 < channel / 10 / airtime.LIMIT_BYTES_S < 1.15
     far = fleet.hosts[9].craft.replica.summaries

@@ -4,10 +4,11 @@ def rank(quiet: bytearray, dormant_after: int) -> array[int]:
     """The slots, with those that changed lately first."""
 
 def rises(
-    ranked: array[int], old: array[int], new: array[int]
-) -> tuple[list[int], list[int], list[int], list[int]]:
-    """From two columns of marks: gaps between the ranks whose count rose; gaps between those that
-    rose by two or more; their excess; and the ranks whose low bit changed."""
+    ranked: array[int], old: array[int], new: array[int], quiet: bytearray
+) -> tuple[list[int], list[int], list[int], list[int], list[int]]:
+    """From two columns of marks: gaps between the ranks whose count missed its guess; gaps between
+    those that did not miss by +1; their misses; the ranks whose low bit changed; and the rise that
+    is guessed for moving counts, unless that is 0 as for all others."""
 
 def rise(
     ranked: array[int],
@@ -18,6 +19,7 @@ def rise(
     leap_gaps: list[int],
     leaps: list[int],
     flips: list[int],
+    paces: list[int],
 ) -> None:
     """Applies what `rises` found, in place."""
 

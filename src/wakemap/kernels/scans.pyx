@@ -6,6 +6,7 @@ Indexing is checked, so a malformed pull raises IndexError at worst.
 from cpython cimport array
 
 cdef array.array SLOTS = array.array("i")
+cdef int MOVING = 2  # A count that rose in one of the last two pulls is expected to keep its pace.
 
 
 def rank(const unsigned char[::1] quiet, int dormant_after):
@@ -20,14 +21,24 @@ def rank(const unsigned char[::1] quiet, int dormant_after):
     return result
 
 
-def rises(const int[::1] ranked, const long long[::1] old, const long long[::1] new):
+def rises(
+    const int[::1] ranked,
+    const long long[::1] old,
+    const long long[::1] new,
+    const unsigned char[::1] quiet,
+):
     cdef list gaps = [], leap_gaps = [], leaps = [], flips = []
-    cdef Py_ssize_t at, gap = 0, leap_gap = 0
+    cdef Py_ssize_t at, gap = 0, leap_gap = 0, usual = 0
     cdef long long rise
+    cdef int[4] votes = [0, 0, 0, 0]
+    for at in range(len(quiet)):
+        votes[max(min((new[at] >> 1) - (old[at] >> 1), 3), 0)] += quiet[at] < MOVING
+    for at in range(4):
+        usual = at if votes[at] > 2 * votes[0] and votes[at] > votes[usual] else usual
     for at in range(len(ranked)):
         if (new[ranked[at]] ^ old[ranked[at]]) & 1:
             flips.append(at)
-        rise = (new[ranked[at]] >> 1) - (old[ranked[at]] >> 1)
+        rise = (new[ranked[at]] >> 1) - (old[ranked[at]] >> 1) - usual * (quiet[ranked[at]] < MOVING)
         if rise == 0:
             gap += 1
             continue
@@ -37,9 +48,9 @@ def rises(const int[::1] ranked, const long long[::1] old, const long long[::1] 
             leap_gap += 1
         else:
             leap_gaps.append(leap_gap)
-            leaps.append(rise - 2)
+            leaps.append(-1 - rise if rise < 0 else rise - 2 + usual)
             leap_gap = 0
-    return gaps, leap_gaps, leaps, flips
+    return gaps, leap_gaps, leaps, flips, [usual] if usual else []
 
 
 def rise(
@@ -51,25 +62,29 @@ def rise(
     list leap_gaps,
     list leaps,
     list flips,
+    list paces,
 ):
-    cdef Py_ssize_t at, gap, leap = 0, until_leap = leap_gaps[0] if leap_gaps else -1
-    for at in range(len(quiet)):
-        quiet[at] += quiet[at] < dormant_after
+    cdef Py_ssize_t at, slot, miss = 0, leap = 0, until_leap = leap_gaps[0] if leap_gaps else -1
+    cdef Py_ssize_t until_miss = gaps[0] if gaps else -1
+    cdef long long rise, code, usual = min(paces[0], 3) if paces else 0
     for at in flips:
         marks[ranked[at]] ^= 1
-    at = -1
-    for gap in gaps:
-        at += gap + 1
-        quiet[ranked[at]] = 0
-        marks[ranked[at]] += 2
-        if until_leap == 0:
-            marks[ranked[at]] += 2 * min(<long long>leaps[leap], 1LL << 49) + 2
-            if marks[ranked[at]] >> 49:
-                raise ValueError("a count is out of range")
-            leap += 1
-            until_leap = leap_gaps[leap] if leap < len(leap_gaps) else -1
-        else:
-            until_leap -= 1
+    for at in range(len(ranked)):
+        slot, until_miss = ranked[at], until_miss - 1
+        rise = usual * (quiet[slot] < MOVING)
+        if until_miss == -1:
+            miss, until_leap, rise = miss + 1, until_leap - 1, rise + 1
+            until_miss = gaps[miss] if miss < len(gaps) else -1
+            if until_leap == -1:
+                code, leap = min(leaps[leap], 1LL << 49), leap + 1
+                rise += -2 - code if code < usual else code + 1 - usual
+                until_leap = leap_gaps[leap] if leap < len(leap_gaps) else -1
+        marks[slot] += 2 * rise
+        quiet[slot] = 0 if rise else min(quiet[slot] + 1, dormant_after)
+        if marks[slot] >> 49:
+            raise ValueError("a count is out of range")
+    if miss < len(gaps):
+        raise IndexError(miss)
 
 
 cdef inline bint follows(long long epoch, long long mark, long long other, long long its) noexcept:

@@ -100,10 +100,13 @@ def _thinned(scans: list[Batch]) -> Batch:
     return Batch(**{name: np.concatenate(parts) for name, parts in columns.items()})
 
 
-def streams(aged: dict[int, Aged], places: Floats, random: Random) -> dict[int, Summary]:
-    """By craft. The nearest keep and vote for each."""
+def streams(
+    aged: dict[int, Aged], places: Floats, range_m: float, random: Random
+) -> dict[int, Summary]:
+    """By craft. The nearest keep each, and those in range vote."""
     summaries = {}
-    for craft, row in enumerate(np.argsort(cdist(places, places)).tolist()):
+    for craft, away_m in enumerate(cdist(places, places)):
+        row = away_m.argsort()[: max((away_m <= range_m).sum(), 3)].tolist()
         if its := aged.get(craft):
             keepers, voters = (tuple(sorted(row[1 : 1 + size])) for size in (KEEPERS, VOTERS))
             summary = Summary.empty(new_stream(craft, 0, random), Term(0, keepers, voters))
@@ -130,10 +133,10 @@ def ledger(
     return provisioned() | (io.take_commit() or {})
 
 
-def install(folder: Path, aged: dict[int, Aged], places: Floats, seed: int) -> None:
+def install(folder: Path, aged: dict[int, Aged], places: Floats, range_m: float, seed: int) -> None:
     """On the disks of a fleet that has never run. It then boots as after a power cut."""
     authority = Authority(folder)
-    summaries = [*streams(aged, places, Random(seed)).values()]
+    summaries = [*streams(aged, places, range_m, Random(seed)).values()]
     bundle = Bundle.load(authority.bundle_folder(0))
     codec = Codec(model.diff, model.patch, bundle.open_roster)
     checkpoint = [codec.whole(summary.public()) for summary in summaries]

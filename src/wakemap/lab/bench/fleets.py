@@ -1,5 +1,6 @@
 """The fleets that a benchmark runs on: new ones on this machine, or one that is already up."""
 
+import math
 import os
 import platform
 from collections.abc import Callable
@@ -54,7 +55,7 @@ def bench_local(plan: Plan, area: Area, folder: Path, with_rivals: bool, say: Sa
         fleet = LocalFleet(folder / name, plan.craft, area, air=air, idle=plan.cold_start)
         if aged:
             places = air.places if air else world.sectors.centres
-            ageing.install(fleet.folder, aged, places, plan.seed)
+            ageing.install(fleet.folder, aged, places, 1e3 * (plan.range_km or math.inf), plan.seed)
         with fleet:
             if links and plan.reach_km:
                 links.cut(out_of_reach(list(map(host, fleet.running.craft)), world, plan.reach_km))

@@ -16,6 +16,8 @@ from wakemap.replication.members.parcels import Parcels
 
 _UP_FOR_S = 6.0
 _CHECK_EVERY_S = 3.0
+_CHECK_ON_AIR_EVERY_S = 2.2
+"""A neighbour sends its vector sooner than that."""
 _DOWN_AFTER_S = 0.7
 _DOWN_ON_AIR_AFTER_S = 1.6
 _DOWN_AFTER_MISSES = 6
@@ -67,13 +69,15 @@ class Peers:
         """Rises whenever a craft comes up or goes down."""
         self.rtt_s = 0.0
         """The typical round trip, which one slow craft does not move."""
+        self.least_timeout_s = 0.06
+        """On radios, a reply may wait for a frame that goes anyway."""
         self._long_rtt_s = 0.0
         self._sampled = False
         self.parcels = _Routes(io, lambda: self.timeout_s)
 
     @property
     def timeout_s(self) -> float:
-        return 0.06 + self.rtt_s / 2 + self._long_rtt_s
+        return self.least_timeout_s + self.rtt_s / 2 + self._long_rtt_s
 
     @property
     def worried(self) -> bool:
@@ -143,9 +147,10 @@ class Peers:
         if peer is None or craft in self._awaited:
             return
         peer.wanted_at = self._io.now
+        check_s = _CHECK_EVERY_S if self.is_linked(craft) else _CHECK_ON_AIR_EVERY_S
         if peer.down:
             self.probe(craft, 1 + 4 * self.rtt_s)
-        elif self._io.now - peer.answered_at > _CHECK_EVERY_S or (
+        elif self._io.now - peer.answered_at > check_s or (
             not peer.able and self._io.now - peer.ponged_at > 0.15 + 4 * self.rtt_s
         ):
             self.ask(craft, self.ping())

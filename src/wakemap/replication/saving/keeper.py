@@ -92,7 +92,7 @@ class Keeper(Part):
             if follows is None:
                 fits = base.epoch == epoch and 0 < n - base.n <= len(advances)
             else:
-                fits = base.version == (follows, n)
+                fits = base.version == (follows, n - (follows == epoch))
             summary = base if fits else None
             for advance in advances[base.n - n :]:
                 summary = summary and self._codec.advanced(summary, advance)

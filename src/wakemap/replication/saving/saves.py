@@ -7,9 +7,11 @@ Anybody may publish a new stream's empty summary. So its writer goes by acknowle
 show that the stream is known, and cannot be left out when its round is finished.
 """
 
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field
+
+from msgspec.structs import replace
 
 from wakemap.replication import wire
 from wakemap.replication.members.post import LONGEST_RETRY_S
@@ -26,7 +28,8 @@ class _Save:
     """The last few batches that led to it, where they are known."""
     done: Callable[[], None]
     kept_by: set[int]
-    need_whole: set[int] = field(default_factory=set)
+    misfits: Counter[int] = field(default_factory=Counter)
+    """By keeper. After one it gets what the coarse body lacks: a round trip, for fewer bytes."""
     refused_by: set[int] = field(default_factory=set)
     sent_at: float = 0.0
     tries: int = 0
@@ -74,8 +77,8 @@ class Saves(Part):
 
     def on_need_whole(self, craft: int, need: wire.NeedWhole) -> None:
         save = self._current(need)
-        if save and craft not in save.need_whole and craft in save.summary.keepers:
-            save.need_whole.add(craft)
+        if save and save.misfits[craft] < 2 and craft in save.summary.keepers:
+            save.misfits[craft] += 1 if self._post.short_range else 2
             self._peers.ask(craft, self._message(save, craft))
 
     def on_resignation(self, craft: int, resignation: Resignation) -> None:
@@ -106,9 +109,13 @@ class Saves(Part):
         acknowledged = self._acknowledged.get(summary.key, {})
         epoch, n = acknowledged.get(keeper, (summary.epoch, summary.n - 1))
         missed = max(summary.n - n, 1) if epoch == summary.epoch else len(save.advances)
-        if not save.advances or keeper in save.need_whole:
+        advances, misfits = list(save.advances[-missed:]), save.misfits[keeper]
+        if advances and misfits == 1 and advances[-1].follows is None and summary.fine:
+            fine = self._codec.diff(summary.body, summary.fine)
+            advances = [replace(advances[-1], fine=fine, follows=summary.epoch)]
+        elif misfits or not advances:
             return wire.Keep(self._codec.whole(summary))
-        return wire.Append(summary.key, *summary.version, list(save.advances[-missed:]))
+        return wire.Append(summary.key, *summary.version, advances)
 
     def _send(self, save: _Save) -> None:
         peers = self._peers

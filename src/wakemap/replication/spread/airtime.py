@@ -15,6 +15,8 @@ HEADER_BYTES = 28 + 11
 MOST_LOSS = 0.24
 LEAST_SHARE = 0.2
 _FADING = 0.8
+_LOSS_OVER_FRAMES = 200
+_BUSY_LOAD = 30
 _OWN_SHARE = 0.55
 _BURST_S = 0.3
 _OWN_BURST_S = 1.0
@@ -25,6 +27,8 @@ class Airtime:
     def __init__(self, now: float) -> None:
         self._heard = self._missed = 0.0
         self.share = 1.0
+        self.loss = 0.0
+        """Of the last few hundred frames."""
         self._limit = LIMIT_BYTES_S
         self._own_bytes_s = self._own = self._common = self._load_bytes_s = 0.0
         self._scale = 0.6
@@ -34,6 +38,10 @@ class Airtime:
     def load(self) -> int:
         """In 50ths of the limit."""
         return min(round(50 * self._load_bytes_s / self._limit), 127)
+
+    @property
+    def busy(self) -> bool:
+        return self.load > _BUSY_LOAD
 
     @property
     def spare(self) -> bool:
@@ -59,6 +67,7 @@ class Airtime:
     def on_heard(self, missed: int) -> None:
         self._heard += 1
         self._missed += missed
+        self.loss += (missed - self.loss * (1 + missed)) / _LOSS_OVER_FRAMES
 
     def review(self, craft: int, crowd: int, worst_load: int) -> None:
         """About once a second. `crowd` is the most senders on any channel that this craft loads."""

@@ -1,7 +1,7 @@
 """Spreading on radios of short range, which relay nothing: each craft talks to all in range.
 
-It has no root, tree, clock or positions. A frame goes out a few times a second, and at once for a
-save. It carries whatever is due: letters, the steps that `relay` picks, `wants`, and about once a
+It has no root, tree, common clock or positions. A frame goes out on each `beat`, and between beats
+for a save. It carries whatever is due: letters, the steps that `relay` picks, `wants`, and once a
 second the change of the sender's vector, which its `neighbours` mirror. `airtime` keeps all but
 letters and vectors from filling the channel.
 """
@@ -13,29 +13,29 @@ from wakemap.replication import wire
 from wakemap.replication.part import Part, Shared
 from wakemap.replication.spread import OnExchanged, frames, runs
 from wakemap.replication.spread.airtime import Airtime
+from wakemap.replication.spread.beat import Beat
 from wakemap.replication.spread.letters import Letters
 from wakemap.replication.spread.neighbours import Neighbour, Neighbours
 from wakemap.replication.spread.pace import TICK_S
 from wakemap.replication.spread.relay import Relay
 from wakemap.replication.spread.shown import Shown
-from wakemap.replication.spread.vectors import Vector
+from wakemap.replication.spread.vectors import COUNTED_TAGS, Vector
 from wakemap.replication.spread.wants import Wants
 from wakemap.replication.state import landmarks
 from wakemap.replication.state.replica import Entry
 
-FRAME_EVERY_S = 0.25
-VECTOR_EVERY_S = 1.3
 ANSWER_WITHIN_S = 0.05
-SPARE_ACK_S = 0.04
-LOSSY_APART_S = 0.3
+BATCH_WITHIN_S = 0.06
+"""With a beat for the acknowledgements, a save stays under 400 ms."""
+REPEAT_AT_MISSES = 0.8
+"""A vector's change goes twice if so many neighbours would miss it: asking would cost more."""
 _PING_EVERY_S = 5.0
 _JUST_HEARD_S = 0.5
-_LIST_EVERY_VECTORS = 4
+_LIST_EVERY_VECTORS = 8
 _EARLY_RUNS = 8
-_USUAL_CROWD = 13
-_MOST_CROWDING = 2.2
-_ASK_EVERY_S = 0.4
-_SNAPSHOT_RETRY_S = 2.0
+_SLIGHT_BYTES = 150
+_ASK_EVERY_S = 0.25
+_SNAPSHOT_RETRY_S = 1.5
 _SNAPSHOTS_APART_S = 0.2, 1.0, 4.0
 """With too few mirrors; with enough; and with enough on a full channel."""
 _ENOUGH_MIRRORS = 3
@@ -63,16 +63,15 @@ class Broadcasting(Part):
         """By slot and start: steps that came before the one that they follow."""
         self._frames = self._vectors = self._lists_due = 0
         self._target: tuple[Neighbour, Vector, bool, float] | None = None
-        self._booted_at = self._sent_at = self._frame_at = self._vector_at = self._tick_at = now
+        self._booted_at = self._tick_at = now
+        self._beat = Beat(now, shared.io.random)
         self._asked_for_snapshot_at = self._pinged_at = -inf
-        self._spare_acks: dict[tuple[int, int, int], float] = {}
-        """By version: when to send the acknowledgement, if it is not published by then."""
         shared.replica.on_step, shared.replica.on_vacated = self._relay.on_change, self._on_vacated
         shared.peers.parcels.on_air = self._post_letter
 
     @property
     def due_at(self) -> float:
-        return min(self._frame_at, self._tick_at, *self._spare_acks.values())
+        return min(self._beat.due_at, self._tick_at)
 
     # Sending.
 
@@ -84,37 +83,25 @@ class Broadcasting(Part):
             if now - self._pinged_at < _PING_EVERY_S:  # Its frames say more; this only times it.
                 return
             self._pinged_at = now
-        # The step itself tells the keepers that it is published.
-        if isinstance(message, wire.Published) or self._letters.post(neighbour.craft, message):
-            self._hurry(0.0)
-        elif isinstance(message, wire.Kept):
-            self._spare_acks[message.stream, message.epoch, message.n] = now + SPARE_ACK_S
+        if self._letters.post(neighbour.craft, message, now):
+            self._beat.hurry(
+                now, now, isinstance(message, wire.Ping | wire.Pong)
+            )  # These are timed.
+        elif isinstance(message, wire.Append):
+            self._beat.hurry(now, now + BATCH_WITHIN_S)
 
-    def _crowding(self) -> float:
-        """Among many, some neighbour's frame is always about to come."""
-        return min(max(len(self._neighbours) / _USUAL_CROWD, 1), _MOST_CROWDING)
-
-    def _hurry(self, within_s: float) -> None:
-        """On a lossy channel frames keep apart, so that there are fewer to collide."""
-        apart_s = LOSSY_APART_S * (1 - self._airtime.share)
-        self._frame_at = min(self._frame_at, max(self._io.now + within_s, self._sent_at + apart_s))
+    def _answer_soon(self) -> None:
+        if self._airtime.spare:
+            self._beat.hurry(self._io.now + ANSWER_WITHIN_S, self._io.now + 2 * ANSWER_WITHIN_S)
 
     def tick(self, caught_up: bool, ready: bool) -> None:
-        now, random = self._io.now, self._io.random
+        now, random, beat = self._io.now, self._io.random, self._beat
         self._tick_at = now + TICK_S * 1.3
-        if not ready or now >= self._frame_at:  # Once ready, it only tells how far behind it is.
+        if not ready:
             self._catch_up()
-        for (stream, epoch, n), due_at in list(self._spare_acks.items()):
-            if self._replica.version(stream) >= (epoch, n):
-                del self._spare_acks[stream, epoch, n]
-            elif now >= due_at:
-                del self._spare_acks[stream, epoch, n]
-                self._hurry(0.0)
-        if now < self._frame_at:
+        if (with_vector := beat.strike(now, len(self._neighbours), self._airtime.loss)) is None:
             return
-        self._spare_acks.clear()
-        self._sent_at = now
-        self._frame_at = now + FRAME_EVERY_S * self._crowding() * random.uniform(0.7, 1.3)
+        self._peers.least_timeout_s = beat.period_s + BATCH_WITHIN_S
         budget, tag = self._airtime.budget(now), self._shown.vector.tag
         parts = self._letters.take(now, self._airtime.share, random.uniform(0.7, 1.3))
         asks: list[frames.Lost | frames.Wants] = [*self._lost(now)]
@@ -126,11 +113,13 @@ class Broadcasting(Part):
             budget -= sum(map(len, repairs))
         steps, long = self._relay.take(self._shown.vector, self._shown.ranks, budget)
         plain += long
-        if now >= self._vector_at - FRAME_EVERY_S / 2 * bool(parts or plain or steps):
+        if with_vector or not caught_up:
             plain += self._next_vector(caught_up)
+        if with_vector and ready:  # Now it only tells how far behind this craft is.
+            self._catch_up()
         self._send(tag, steps, parts + [(part, []) for part in plain])
         if self._relay.backlog and budget > 0:
-            self._hurry(TICK_S * random.uniform(0.5, 1.5))
+            beat.hurry(now + TICK_S * random.uniform(0.5, 1.5), now)
 
     def _send(self, tag: int, steps: bytes, parts: list[tuple[bytes, list[int]]]) -> None:
         filled: list[bytes] = []
@@ -155,19 +144,21 @@ class Broadcasting(Part):
 
     def _next_vector(self, caught_up: bool) -> list[bytes]:
         now, neighbours = self._io.now, self._neighbours
-        pause_s = VECTOR_EVERY_S * self._crowding() if caught_up else FRAME_EVERY_S
-        self._vector_at = now + pause_s * self._io.random.uniform(0.85, 1.15)
         neighbours.expire(now)
         near = neighbours.by_bit.values()
         crowd = 1 + max([len(neighbours), *(len(n.hears) for n in near)])
         worst = max((n.beacon.load for n in near), default=0)
         self._airtime.review(len(self._members.others) + 1, crowd, worst)
+        self._relay.review(crowd, self._airtime.loss)
         self._vectors += 1
         self._lists_due = 2 if neighbours.changed else max(self._lists_due - 1, 0)
         lists = self._lists_due or not self._vectors % _LIST_EVERY_VECTORS
         hears = neighbours.listed() if lists else None
         beacon = frames.Beacon(caught_up, self._able(), self._airtime.load, hears)
-        return [frames.encode_part(beacon), self._shown.advance(self._replica)]
+        change = self._shown.advance(self._replica)
+        if self._airtime.loss * len(neighbours) > REPEAT_AT_MISSES and len(change) < _SLIGHT_BYTES:
+            self._shown.repeat()
+        return [frames.encode_part(beacon), change]
 
     def _lost(self, now: float) -> list[frames.Lost]:
         """Asks for the vectors that it missed. A new mirror is costly, and a few will do."""
@@ -180,14 +171,16 @@ class Broadcasting(Part):
                 continue
             if neighbour.mirror is None:
                 few = sum(not n.lost for n in near) < _ENOUGH_MIRRORS
-                pause_s = _SNAPSHOTS_APART_S[0 if few else 1 if self._airtime.spare else 2]
+                pause_s = _SNAPSHOTS_APART_S[0 if few else 2 if self._airtime.busy else 1]
                 waited_s = now - self._asked_for_snapshot_at
                 if waited_s < pause_s or now - neighbour.asked_at < _SNAPSHOT_RETRY_S:
                     continue
                 self._asked_for_snapshot_at = now
             neighbour.asked_at, neighbour.asks = now, neighbour.asks + 1
             tag = neighbour.mirror.tag if neighbour.mirror else None
-            asks.append(frames.Lost(neighbour.craft, tag))
+            asks.append(
+                frames.Lost(neighbour.craft, tag, self._assembly.held((neighbour.address, False)))
+            )
         return asks
 
     # Receiving.
@@ -208,7 +201,7 @@ class Broadcasting(Part):
             self._peers.answered(craft)
         mirror, self._relay.served = neighbour.mirror, neighbour.reach
         try:
-            if mirror and mirror.tag & frames.TAG_BITS == tag:
+            if mirror and mirror.tag % COUNTED_TAGS == tag:
                 if neighbour.lost or neighbour.held:
                     neighbour.regain()
                 if steps:
@@ -224,7 +217,7 @@ class Broadcasting(Part):
     def _on_part(self, neighbour: Neighbour, part: frames.Part, vouched: bool) -> None:
         me, replica = self._members.me, self._replica
         match part:
-            case frames.Letter() | frames.Ack():
+            case frames.Letter() | frames.Ack() | frames.Batch():
                 if vouched and (message := self._letters.open(me, neighbour.craft, part)):
                     served, self._relay.served = self._relay.served, 0
                     self._deliver(neighbour.craft, neighbour.address, message)
@@ -235,19 +228,20 @@ class Broadcasting(Part):
                     self._deliver(neighbour.craft, neighbour.address, wire.Pong(None, part.able))
             case frames.Change():
                 neighbour.hold(part)
-                if part.base < 0 and neighbour.awaited == part.base & frames.TAG_BITS:
-                    neighbour.follow(Vector.empty(part.base))
+                if part.base < 0 and neighbour.awaited == part.base % COUNTED_TAGS:
+                    neighbour.follow(Vector.empty(part.base, counted=True))
+                    self._neighbours.changed = True  # It has booted, and knows no list.
                 self._follow(neighbour)
             case frames.Snapshot() if neighbour.lost:
                 neighbour.follow(Vector.unpacked(part.tag, part.names, part.columns))
                 self._follow(neighbour, fresh=True)
             case frames.Lost() if part.craft == me:
-                self._shown.on_lost(part.tag)
-                self._hurry(ANSWER_WITHIN_S if self._airtime.spare else FRAME_EVERY_S)
+                self._shown.on_lost(part)
+                self._answer_soon()
             case frames.Wants() if part.craft == me:
                 for entry, start in self._wants.read(part):
                     self._relay.on_asked(entry, start, neighbour.bit)
-                self._hurry(ANSWER_WITHIN_S if self._airtime.spare else FRAME_EVERY_S)
+                self._answer_soon()
             case frames.Steps() if known := replica.entries.get(part.key):
                 self._take_run(known, part.epoch, part.mark, part.steps)
             case frames.Entire(whole):
@@ -257,8 +251,9 @@ class Broadcasting(Part):
             case frames.Leap() if (known := replica.entries.get(part.key)) and known.is_stream:
                 self._take_leap(neighbour, known, part)
             case frames.Piece():
-                if entire := self._assembly.add((neighbour.address, vouched), part):
-                    self._on_part(neighbour, entire, vouched)
+                for trusted in (True, False)[not vouched :]:  # A letter needs a tag on every piece.
+                    if entire := self._assembly.add((neighbour.address, trusted), part):
+                        return self._on_part(neighbour, entire, trusted)
 
     def _take_leap(self, sender: Neighbour, entry: Entry, leap: frames.Leap) -> None:
         n = leap.base + leap.rise
@@ -279,7 +274,7 @@ class Broadcasting(Part):
         """Takes its mirror as far as the held changes lead, with the steps that waited for it."""
         before = neighbour.mirror
         while mirror := neighbour.mirror:
-            tag = mirror.tag & frames.TAG_BITS
+            tag = mirror.tag % COUNTED_TAGS
             for held in [held for held in neighbour.held if held[0] == tag]:
                 neighbour.held.remove(held)
                 if held[1]:
@@ -310,6 +305,7 @@ class Broadcasting(Part):
         elif mark > entry.mark and epoch == self._replica.epochs[entry.slot]:
             early = self._early.setdefault(entry.slot, {})
             early[epoch, mark] = steps
+            self._wants.on_gap(entry, mark, self._io.now)
             if len(early) > _EARLY_RUNS:
                 del early[max(early)]
 

@@ -1,20 +1,22 @@
 """What a craft broadcasts on a radio of short range.
 
-    frame   the tag of the sender's last vector; a serial; short steps, named by that vector; parts
+    frame   4 bytes: the tag of the sender's last vector, and a serial; parts; and after a zero
+            byte, short steps that are named by that vector
+    part    its size and form in a varint; then MessagePack, or one of four forms for what recurs
 
 A part too long for one frame goes as pieces. Nothing asks for a lost piece: the part is asked for
 again, and the pieces of both sendings add up.
 """
 
-import struct
 import zlib
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from dataclasses import dataclass, field
 from typing import Annotated
 
 from msgspec import Meta, Raw, Struct, msgpack
 
 from wakemap.replication import wire
+from wakemap.replication.spread.vectors import COUNTED_TAGS
 from wakemap.replication.state.registers import Epoch, Key, Serial, Whole
 from wakemap.replication.state.streams import Count
 from wakemap.roster import CraftId
@@ -24,14 +26,14 @@ ROOM_BYTES = 1150
 MOST_TAGS = 6
 SERIALS = 32
 """Frames count round to this, so that their loss shows."""
-TAG_BITS = 0xFFFFFFFF
-_PIECE_BYTES = ROOM_BYTES - 20
+_PIECE_BYTES = ROOM_BYTES - 24
 _MOST_BLOBS = 64
 _MOST_BLOB_BYTES = 8 << 20
-_HEAD = struct.Struct("<IH")
+_PACKED, _ACK, _BATCH, _BEACON, _CHANGE = range(5)
+_FORMS = 8
 
 
-class _Part(Struct, array_like=True, gc=False):
+class _Part(Struct, array_like=True, omit_defaults=True, gc=False):
     pass
 
 
@@ -43,11 +45,11 @@ class Change(_Part, tag=0):
     counts: bytes
 
 
-class Beacon(_Part, tag=1):
+class Beacon(_Part):
     caught_up: bool
     able: bool
-    load: Annotated[int, Meta(ge=0, lt=128)]
-    """Of the sender's channel, in 50ths of what it should carry at most."""
+    load: int
+    """Of the sender's channel, in 50ths of what it should carry at most; under 128."""
     hears: bytes | None
     """Its neighbours, now and then."""
 
@@ -65,6 +67,8 @@ class Lost(_Part, tag=3):
 
     craft: CraftId
     tag: wire.Tag | None
+    held: tuple[Serial, list[wire.FragmentIndex]] | None = None
+    """The pieces that it has of an unfinished part, which may be a snapshot."""
 
 
 class Wants(_Part, tag=4):
@@ -99,15 +103,22 @@ class Piece(_Part, tag=8):
     data: bytes
 
 
-class Ack(_Part, tag=9):
+class Ack(_Part):
     """A `Kept`, by the checksum of the version that `to` sent."""
 
-    to: CraftId
-    check: Annotated[bytes, Meta(min_length=4, max_length=4)]
-    n: Count
+    to: int
+    check: bytes
 
 
-class Leap(_Part, tag=10):
+class Batch(_Part):
+    """An `Append` that follows the last, by the checksum of its version. See `letters`."""
+
+    check: bytes
+    steps: list[bytes]
+    """Coarse and fine by turns, each under 256 bytes."""
+
+
+class Leap(_Part, tag=9):
     """From the stream's landmark of count `base`, to a version `rise` batches later."""
 
     key: Key
@@ -116,35 +127,82 @@ class Leap(_Part, tag=10):
     data: bytes
 
 
-Part = Change | Beacon | Snapshot | Lost | Wants | Steps | Entire | Letter | Piece | Ack | Leap
+_Packed = Change | Snapshot | Lost | Wants | Steps | Entire | Letter | Piece | Leap
+Part = _Packed | Ack | Batch | Beacon
 
-encode_part = msgpack.Encoder().encode
-decode_part = msgpack.Decoder(Part).decode
-_decode_parts = msgpack.Decoder(list[Part]).decode
+_pack = msgpack.Encoder().encode
+_unpack = msgpack.Decoder(_Packed).decode
+
+
+def encode_part(part: Part) -> bytes:
+    match part:
+        case Ack():
+            form, data = _ACK, part.check + part.to.to_bytes(2)
+        case Batch():
+            form, data = _BATCH, part.check + b"".join(bytes([len(s)]) + s for s in part.steps)
+        case Beacon():
+            flags = part.caught_up << 7 | part.able << 6 | part.load >> 1
+            form, data = _BEACON, bytes([flags]) + (part.hears or b"")
+        case Change() if part.base >= 0 and not part.names and len(part.counts) < _PIECE_BYTES:
+            form, data = _CHANGE, bytes([part.base & 255]) + part.counts
+        case _:
+            form, data = _PACKED, _pack(part)
+    number, head = len(data) * _FORMS + form, bytearray()
+    while number > 127:
+        head.append(number & 127 | 128)
+        number >>= 7
+    return bytes([*head, number]) + data
+
+
+def _decode_part(form: int, data: bytes, tag: int) -> Part:
+    if form == _ACK and len(data) == 6:
+        return Ack(int.from_bytes(data[4:]), data[:4])
+    if form == _BATCH:
+        steps, at = [], 4
+        while at < len(data):
+            steps.append(data[at + 1 : (at := at + 1 + data[at])])
+        return Batch(data[:4], steps)
+    if form == _BEACON and data:
+        return Beacon(bool(data[0] & 128), bool(data[0] & 64), 2 * (data[0] & 63), data[1:] or None)
+    if form == _CHANGE and data:
+        return Change((tag - (tag - data[0] & 255)) % COUNTED_TAGS, b"", data[1:])
+    return _unpack(data)
+
+
+def _varint(data: bytes, at: int) -> tuple[int, int]:
+    """And where it ends."""
+    number = 0
+    for size, byte in enumerate(data[at : at + 4]):
+        number |= (byte & 127) << 7 * size
+        if byte < 128:
+            return number, at + size + 1
+    raise ValueError("a part without a size")
 
 
 def encode(tag: int, serial: int, steps: bytes, parts: list[bytes]) -> bytes:
-    return (
-        _HEAD.pack(tag & TAG_BITS, len(steps) * SERIALS + serial % SERIALS)
-        + steps
-        + (encode_part([*map(Raw, parts)]) if parts else b"")
-    )
+    head = tag % COUNTED_TAGS * SERIALS + serial % SERIALS
+    return b"".join([head.to_bytes(4), *parts, steps and b"\0" + steps])
 
 
 def decode(frame: bytes) -> tuple[int, int, bytes, list[Part]]:
-    size, serial = divmod(int.from_bytes(frame[4:6], "little"), SERIALS)
-    parts = _decode_parts(frame[6 + size :]) if len(frame) != 6 + size else []
-    return int.from_bytes(frame[:4], "little"), serial, frame[6 : 6 + size], parts
+    (tag, serial), at, parts = divmod(int.from_bytes(frame[:4]), SERIALS), 4, []
+    while at < len(frame) and frame[at]:
+        number, start = _varint(frame, at)
+        at = start + number // _FORMS
+        parts.append(_decode_part(number % _FORMS, frame[start:at], tag))
+    return tag, serial, frame[at + 1 :], parts
 
 
-def pieces(part: bytes) -> Iterator[bytes]:
-    """The encoded part itself if it fits a frame, or else its encoded pieces."""
+def pieces(part: bytes, held: Sequence[tuple[int, list[int]] | None] = (None,)) -> Iterator[bytes]:
+    """The encoded part if it fits a frame, or else those of its pieces that some reader lacks."""
     if len(part) <= ROOM_BYTES:
         yield part
         return
-    blob, last = zlib.crc32(part), (len(part) - 1) // _PIECE_BYTES
+    data = part[_varint(part, 0)[1] :]
+    blob, last = zlib.crc32(data), (len(data) - 1) // _PIECE_BYTES
     for index in range(last + 1):
-        yield encode_part(Piece(blob, index, last, part[index * _PIECE_BYTES :][:_PIECE_BYTES]))
+        if not all(its and its[0] == blob and index in its[1] for its in held):
+            yield encode_part(Piece(blob, index, last, data[index * _PIECE_BYTES :][:_PIECE_BYTES]))
 
 
 @dataclass(slots=True)
@@ -161,12 +219,17 @@ class Assembly:
         held[piece.index] = piece.data
         if len(held) > piece.last:
             data = b"".join(data for _, data in sorted(self._drop(key).items()))
-            if zlib.crc32(data) != piece.blob or isinstance(part := decode_part(data), Piece):
+            if zlib.crc32(data) != piece.blob or isinstance(part := _unpack(data), Piece):
                 raise ValueError("pieces that make no part")
             return part
         while len(self._blobs) > _MOST_BLOBS or self._bytes > _MOST_BLOB_BYTES:
             self._drop(next(iter(self._blobs)))
         return None
+
+    def held(self, sender: object) -> tuple[int, list[int]] | None:
+        """Of that sender's unfinished parts, the one with most pieces among the last two."""
+        its = [(blob, [*held]) for (by, blob), held in self._blobs.items() if by == sender]
+        return max(its[:-3:-1], key=lambda part: len(part[1]), default=None)
 
     def _drop(self, key: tuple[object, int]) -> dict[int, bytes]:
         held = self._blobs.pop(key)

@@ -1,6 +1,8 @@
 """Messages to single neighbours, which ride in the frames that all of them hear.
 
-A message to several, such as a batch to its keepers, is sent once.
+A message to several, such as a batch to its keepers, is sent once. A batch that follows the last,
+from a sensor that is in no hurry, goes in a short form. Its acknowledgements then wait for frames
+that go anyway. Any other batch, or a repeat, names its version in full and is answered at once.
 """
 
 import zlib
@@ -10,8 +12,8 @@ from math import inf
 from msgspec import Raw
 
 from wakemap.replication import wire
-from wakemap.replication.saving.saves import QUORUM
 from wakemap.replication.spread import frames
+from wakemap.replication.state.registers import Advance
 
 _REPEAT_BYTES_S = 5000
 _LONGEST_PAUSE_S = 3.0
@@ -21,55 +23,82 @@ LETTER_BYTES_S = 10_000
 _BURST_S = 2.0
 _USUAL_BYTES = 400
 _SLIGHT_BYTES = 32
+_IN_A_HURRY_S = 0.15
+"""A batch that comes so soon after the last one's save was waiting for it."""
 _REMEMBERED = 64
+_Version = tuple[int, int, int]
+"""A stream, an epoch and a count."""
 
 
-def _check(about: wire.Append | wire.Kept) -> bytes:
-    return zlib.crc32(b"%d %d" % (about.stream, about.epoch)).to_bytes(4)
+def _version(about: wire.Append | wire.Kept) -> _Version:
+    return about.stream, about.epoch, about.n
+
+
+def _check(version: _Version) -> bytes:
+    return zlib.crc32(b"%d %d %d" % version).to_bytes(4)
 
 
 class Letters:
     def __init__(self) -> None:
         self._waiting: dict[bytes, list[int]] = {}
-        self._appends: dict[tuple[int, int, int], dict[int, wire.Append]] = {}
+        self._appends: dict[_Version, dict[int, wire.Append]] = {}
         """By version, then by keeper."""
-        self._owed_until = -inf
-        self._acks: list[frames.Ack] = []
-        self._spares = OrderedDict[tuple[int, bytes, int], None]()
+        self._owed_until = self._published_at = -inf
+        self._hurried = False
+        self._short: list[tuple[frames.Ack | frames.Batch, list[int]]] = []
         self._repeats = OrderedDict[bytes, tuple[float, int]]()
-        self._sent_terms = OrderedDict[bytes, tuple[int, int]]()
-        self._heard_terms = OrderedDict[tuple[int, bytes], tuple[int, int]]()
+        self._sent = OrderedDict[bytes, _Version]()
+        self._acknowledged = OrderedDict[int, _Version]()
+        """By keeper."""
+        self._heard = OrderedDict[int, tuple[_Version, bool]]()
+        """By origin: its last batch for this craft, and whether that came in full."""
 
-    def post(self, craft: int, message: wire.Message) -> bool:
-        """Whether it is urgent. The last keeper's word is needed only if another's fails."""
-        if isinstance(message, wire.Kept):
-            check = _check(message)
-            if self._heard_terms.get((craft, check)) == (message.stream, message.epoch):
-                self._acks.append(frames.Ack(craft, check, message.n))
-                return (craft, check, message.n) not in self._spares
-        elif isinstance(message, wire.Append):
-            _remember(self._sent_terms, _check(message), (message.stream, message.epoch))
-            self._appends.setdefault((message.stream, message.epoch, message.n), {})[craft] = (
-                message
-            )
-            return True
+    def post(self, craft: int, message: wire.Message, now: float) -> bool:
+        """Whether it is urgent."""
+        if isinstance(message, wire.Published):  # The step itself tells the keepers.
+            self._published_at = now
+            return False
+        if isinstance(message, wire.Append):
+            self._hurried = now - self._published_at < _IN_A_HURRY_S
+            self._appends.setdefault(_version(message), {})[craft] = message
+            return self._hurried
+        if isinstance(message, wire.Kept) and craft in self._heard:
+            version, in_full = self._heard[craft]
+            if version == _version(message):
+                self._short.append((frames.Ack(craft, _check(version)), [craft]))
+                return in_full
         if craft not in (to := self._waiting.setdefault(wire.encode(message), [])):
             to.append(craft)
         return True
 
-    def open(self, me: int, craft: int, letter: frames.Letter | frames.Ack) -> wire.Message | None:
+    def open(
+        self, me: int, craft: int, letter: frames.Letter | frames.Ack | frames.Batch
+    ) -> wire.Message | None:
+        if isinstance(letter, frames.Batch):
+            return self._open_batch(craft, letter)
         if isinstance(letter, frames.Ack):
-            term = self._sent_terms.get(letter.check) if letter.to == me else None
-            return term and wire.Kept(*term, letter.n)
+            if version := self._sent.get(letter.check) if letter.to == me else None:
+                _remember(self._acknowledged, craft, version)
+            return version and wire.Kept(*version)
         if me not in letter.to:
             return None
         message = wire.decode(letter.message)
         if isinstance(message, wire.Append):
-            check = _check(message)
-            _remember(self._heard_terms, (craft, check), (message.stream, message.epoch))
-            if letter.to.index(me) >= QUORUM:
-                _remember(self._spares, (craft, check, message.n), None)
+            _remember(self._heard, craft, (_version(message), True))
         return message
+
+    def _open_batch(self, craft: int, batch: frames.Batch) -> wire.Append | None:
+        """One that does not follow is for other keepers. It is not tried again."""
+        if craft not in self._heard:
+            return None
+        (stream, epoch, n), _ = self._heard.pop(craft)
+        pairs = zip(batch.steps[::2], batch.steps[1::2], strict=True)
+        advances = [Advance(step, fine, False) for step, fine in pairs][:_SHARED_ADVANCES]
+        for version in ((stream, epoch, n + 1 + missed) for missed in range(len(advances))):
+            if _check(version) == batch.check:
+                self._heard[craft] = version, False
+                return wire.Append(*version, advances)
+        return None
 
     def take(self, now: float, share: float, chance: float) -> list[tuple[bytes, list[int]]]:
         """Encoded parts, each with those who must be able to tell who sent it.
@@ -78,15 +107,16 @@ class Letters:
         repeats which collided do not collide again. What is not due is dropped, since its sender
         retries as on a direct link.
         """
-        for appends in self._appends.values():
+        for version, appends in self._appends.items():
             self._merge(appends)
-        parts = [(frames.encode_part(ack), [ack.to]) for ack in self._acks]
+            _remember(self._sent, _check(version), version, 8)
+        parts = [(frames.encode_part(part), to) for part, to in self._short]
         for message, everyone in sorted(self._waiting.items(), key=lambda item: len(item[0])):
             if self._is_due(message, now, share, chance):
                 for first in range(0, len(everyone), frames.MOST_TAGS):
                     to = everyone[first : first + frames.MOST_TAGS]
                     parts.append((frames.encode_part(frames.Letter(to, Raw(message))), to))
-        self._waiting, self._appends, self._acks = {}, {}, []
+        self._waiting, self._appends, self._short = {}, {}, []
         return parts
 
     def _merge(self, appends: dict[int, wire.Append]) -> None:
@@ -94,9 +124,27 @@ class Letters:
         ranked = sorted(appends, key=lambda keeper: len(appends[keeper].advances))
         most = max(_SHARED_ADVANCES, len(appends[ranked[0]].advances))
         close = [keeper for keeper in ranked if len(appends[keeper].advances) <= most]
-        self._waiting[wire.encode(appends[close[-1]])] = close
+        if batch := self._shortened(appends[close[-1]], close):
+            self._short.append((batch, close))
+        else:
+            self._waiting[wire.encode(appends[close[-1]])] = close
         for keeper in ranked[len(close) :]:
             self._waiting.setdefault(wire.encode(appends[keeper]), []).append(keeper)
+
+    def _shortened(self, append: wire.Append, keepers: list[int]) -> frames.Batch | None:
+        stream, epoch, n = version = _version(append)
+        bases = [(stream, epoch, n - 1 - missed) for missed in range(len(append.advances))]
+        steps = [step for advance in append.advances for step in (advance.step, advance.fine)]
+        if (
+            self._hurried
+            or _check(version) in self._sent
+            or len(bases) > _SHARED_ADVANCES
+            or any(self._acknowledged.get(keeper) not in bases for keeper in keepers)
+            or any(advance.settled or advance.follows is not None for advance in append.advances)
+            or max(map(len, steps)) > 255
+        ):
+            return None
+        return frames.Batch(_check(version), steps)
 
     def _is_due(self, message: bytes, now: float, share: float, chance: float) -> bool:
         """Each repeat waits longer, and a long letter yields to those of a usual batch."""

@@ -69,7 +69,7 @@ class Neighbour:
 
     def follow(self, mirror: Vector) -> None:
         if not (self.mirror and self.mirror.keys is mirror.keys):
-            self.their_slots = {key: slot for slot, key in enumerate(mirror.keys)}
+            self.their_slots = dict(zip(mirror.keys, count()))
         self.mirror, self.order = mirror, mirror.next_ranks()
 
     def hold(self, change: frames.Change) -> None:

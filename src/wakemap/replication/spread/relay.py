@@ -13,12 +13,15 @@ from wakemap.replication.spread.neighbours import Neighbour, Neighbours
 from wakemap.replication.spread.vectors import Vector
 from wakemap.replication.state import landmarks
 from wakemap.replication.state.registers import Codec
-from wakemap.replication.state.replica import Entry
+from wakemap.replication.state.replica import LOGGED_STEPS, Entry
 
 WORTH_SENDING = 0.3
 """The least `Neighbours.worth` of those that lack a change: about their share."""
 WORTH_SENDING_SLIGHT = 0.25
 """For a step of a few bytes, which costs less than asking for it would."""
+FULL_CROWD = 18
+"""The senders on a busy channel of 300 craft, at 5 km."""
+_WORTH_OF_LOSS, _LEAST_SHARE = 3, 0.4
 _SLIGHT_BYTES = 6
 _CREDIT_BYTES = 60
 """Saves can wait for cards and own steps, so a few of those go even on a full channel."""
@@ -48,6 +51,12 @@ class Relay:
         self.served = 0
         """The neighbours that heard the frame which is being read."""
         self.backlog = False
+        self._slight_worth = WORTH_SENDING_SLIGHT
+
+    def review(self, crowd: int, loss: float) -> None:
+        """Where senders are few, copies cost no channel much. Where frames are lost, they pay."""
+        share = min(crowd / FULL_CROWD, 1) ** 2 * max(1 - _WORTH_OF_LOSS * loss, _LEAST_SHARE)
+        self._slight_worth = WORTH_SENDING_SLIGHT * share
 
     def on_change(self, entry: Entry, epoch: int, mark: int) -> None:
         needy = self._neighbours.all & ~self.served
@@ -80,7 +89,7 @@ class Relay:
         worth, items, self.items = self._neighbours.worth, self.items, {}
         room = min(budget * (0.7 if self.backlog else 1), frames.ROOM_BYTES - _SHORT_BYTES - 100)
         for slot, item in items.items():
-            if not item.asked and worth(item.needy) < WORTH_SENDING_SLIGHT:
+            if not item.asked and worth(item.needy) < self._slight_worth:
                 continue
             pressing = not item.entry.is_stream or item.entry.craft == self._me
             if item.long or room <= -_CREDIT_BYTES * pressing:
@@ -96,7 +105,7 @@ class Relay:
             ):
                 item.long, self.items[slot] = True, item
             elif self._is_needed(
-                item, WORTH_SENDING if size > _SLIGHT_BYTES else WORTH_SENDING_SLIGHT
+                item, WORTH_SENDING if size > _SLIGHT_BYTES else self._slight_worth
             ):
                 short.append((ranks[slot], mark - shown.marks[slot], steps))
                 room, budget = room - size, budget - size
@@ -118,8 +127,12 @@ class Relay:
 
     def _is_needed(self, item: _Item, least_worth: float) -> bool:
         """This craft may only have caught up with the others. One with no mirror cannot read it."""
+        entry, (epoch, mark) = item.entry, item.start
         if item.asked:
             return True
+        close = entry.is_stream and entry.mark - mark < 2 * LOGGED_STEPS and epoch >= 0
+        if item.long and close and not (entry.mark & 1 or entry.steps_from(epoch, mark)):
+            return False  # Others have the steps. A leap would leave the next craft without, too.
         return self._neighbours.worth(sum(n.bit for n in self._lagging(item))) >= least_worth
 
     def _lagging(self, item: _Item) -> list[Neighbour]:

@@ -5,23 +5,24 @@ from math import inf
 from random import Random
 
 from wakemap.replication.spread import frames
-from wakemap.replication.spread.vectors import Vector
+from wakemap.replication.spread.vectors import COUNTED_TAGS, Vector
 from wakemap.replication.state.replica import Replica
 
-_LOGGED_CHANGES = 12
-_SNAPSHOT_LASTS_S = 5.0
+_LOGGED_CHANGES = 24
+_SNAPSHOT_LASTS_S = 10.0
 
 
 class Shown:
     def __init__(self, random: Random) -> None:
-        self.vector = Vector.empty(-1 - random.getrandbits(31))
+        self.vector = Vector.empty(-1 - random.randrange(COUNTED_TAGS), counted=True)
         self.ranks = [0]
         """Of each slot, in the frames that follow the vector."""
         self._changes = OrderedDict[int, tuple[bytes, int]]()
         """By base: each encoded, and the tag that it leads to."""
         self._resend: dict[int, bytes] = {}
         self._snapshot = -inf, b"", 0
-        self._snapshot_wanted = False
+        self._askers: list[tuple[int, list[int]] | None] = []
+        """For each that needs a snapshot, the pieces that it holds."""
 
     def advance(self, replica: Replica) -> bytes:
         """The encoded change up to what the replica holds now."""
@@ -34,20 +35,26 @@ class Shown:
             self._changes.popitem(last=False)
         return change
 
-    def on_lost(self, tag: int | None) -> None:
-        self._resend |= (changes := self._since(tag))
-        self._snapshot_wanted |= not changes and tag != self.vector.tag
+    def repeat(self) -> None:
+        """The newest change, unasked."""
+        self._resend |= self._since((self.vector.tag - 1) % COUNTED_TAGS)
+
+    def on_lost(self, lost: frames.Lost) -> None:
+        self._resend |= (changes := self._since(lost.tag))
+        if not changes and lost.tag != self.vector.tag:
+            self._askers = [*self._askers[-15:], lost.held]
 
     def take_repairs(self, now: float) -> list[bytes]:
         """One snapshot serves for a while, so that the pieces of several sendings add up."""
         parts, self._resend = [*self._resend.values()], {}
-        if self._snapshot_wanted:
+        if self._askers:
             made_at, _, tag = self._snapshot
             if now - made_at > _SNAPSHOT_LASTS_S or tag not in (self.vector.tag, *self._changes):
                 snapshot = frames.Snapshot(self.vector.tag, *self.vector.packed())
                 self._snapshot = now, frames.encode_part(snapshot), snapshot.tag
-            parts += [self._snapshot[1], *self._since(self._snapshot[2]).values()]
-            self._snapshot_wanted = False
+            parts += frames.pieces(self._snapshot[1], self._askers)
+            parts += self._since(self._snapshot[2]).values()
+            self._askers = []
         return parts
 
     def _since(self, tag: int | None) -> dict[int, bytes]:

@@ -1,9 +1,10 @@
 """A version vector as two ends of a link share it, and its change from one pull to the next.
 
 The asker numbers its registers by slot, and names a slot once for each key and epoch. After that a
-pull says only which counts rose. Slots are ranked with the recently changed first, so that dormant
-streams cost nothing. A vector's tag is a checksum over all the pulls that built it: equal tags mean
-equal vectors, whatever was lost or repeated on the way.
+pull says only which counts left their pace. Slots are ranked with the recently changed first, so
+that dormant streams cost nothing. A vector's tag is a checksum over all the pulls that built it:
+equal tags mean equal vectors, whatever was lost or repeated on the way. A broadcast chain never
+forks, so there the tags just count on from a random start.
 """
 
 import zlib
@@ -19,6 +20,7 @@ from wakemap.replication import wire
 from wakemap.replication.state.registers import VACANT_KEY, Epoch, Key
 
 _DORMANT_AFTER_PULLS = 16
+COUNTED_TAGS = 1 << 27
 _Name = tuple[int, int, int]
 """A slot, its key and its epoch."""
 
@@ -64,12 +66,13 @@ class Vector:
     """Pulls since each count last rose."""
     ranked: "array[int]"
     """Slots in the order that the pull which made this vector, and its reply, refer to."""
+    counted: bool = False
 
     @staticmethod
-    def empty(tag: int) -> "Vector":
+    def empty(tag: int, counted: bool = False) -> "Vector":
         """A negative tag stands for it. Slot 0 is never used."""
         none = array("q", [-1])
-        return Vector(tag, none, none, array("q", [0]), bytearray(1), array("i", [0]))
+        return Vector(tag, none, none, array("q", [0]), bytearray(1), array("i", [0]), counted)
 
     def pull_to(
         self,
@@ -84,14 +87,14 @@ class Vector:
             rekeyed = scans.unnamed(keys, keys, self.keys)
             names = sorted({*names, *((slot, key, epochs[slot]) for slot, key, _ in rekeyed)})
         vector = self._named(names)
-        rises = scans.rises(vector.ranked, vector.marks, marks)
+        rises = scans.rises(vector.ranked, vector.marks, marks, vector.quiet)
         pull = wire.Pull(self.tag, _pack_names(names), rice.pack(*rises, tight=True), lanes)
         return pull, vector._risen(pull, rises)
 
     def after(self, pull: wire.Pull) -> "Vector":
         try:
             return self._named(_unpack_names(pull.names))._risen(
-                pull, rice.unpack(pull.counts, 4, tight=True)
+                pull, rice.unpack(pull.counts, 5, tight=True)
             )
         except IndexError:
             raise ValueError("a pull refers to slots that it never named") from None
@@ -113,7 +116,7 @@ class Vector:
     def unpacked(tag: int, names: bytes, columns: bytes) -> "Vector":
         marks, quiet = rice.unpack(columns, 2, tight=True)
         try:
-            vector = Vector.empty(tag)._named(_unpack_names(names))
+            vector = Vector.empty(tag, counted=True)._named(_unpack_names(names))
         except IndexError:
             raise ValueError("a vector with a gap in its slots") from None
         if not len(marks) == len(quiet) == len(vector.keys) or max(marks) >> 49:
@@ -126,9 +129,10 @@ class Vector:
             keys, epochs = keys[:], epochs[:]
             scans.name(names, keys, epochs, marks, quiet)
             keys = self.keys if keys == self.keys else keys  # So that slots need no new pairing.
-        return Vector(0, keys, epochs, marks, quiet, scans.rank(quiet, _DORMANT_AFTER_PULLS))
+        ranked = scans.rank(quiet, _DORMANT_AFTER_PULLS)
+        return Vector(0, keys, epochs, marks, quiet, ranked, self.counted)
 
     def _risen(self, pull: wire.Pull, rises: Sequence[list[int]]) -> "Vector":
         scans.rise(self.ranked, self.marks, self.quiet, _DORMANT_AFTER_PULLS, *rises)
-        self.tag = zlib.crc32(wire.encode(pull))
+        self.tag = (pull.base + 1) % COUNTED_TAGS if self.counted else zlib.crc32(wire.encode(pull))
         return self

@@ -16,16 +16,15 @@ from wakemap.replication.state.landmarks import EVERY
 from wakemap.replication.state.replica import LOGGED_STEPS, Entry, Replica
 
 PATIENCE_S = 0.15
-RETRY_S = 0.6
+RETRY_S = 0.3
 _FAR_PATIENCE_S = 0.3
 _FAR_RETRY_S = 1.0
 _MOST_NEAR = 150
 _MOST_NEAR_WHEN_FULL = 3
 _MOST_FAR = 24
 _STEPS_TRIES = 7
-_LEAP_TRIES = 12
 # Where the asker stands: the low bits of its mark, in the helper's epoch or an earlier one.
-# If the helper lacks the steps from there, another may have them; but not at a third try.
+# If the helper lacks the steps from there, another may have them; but not at a fourth try.
 # One that is far behind gives the low bits of a landmark's number instead, or has none.
 _LOW, _EARLIER, _INSISTS, _NOWHERE, _LANDMARK = 255, 256, 512, 1024, 1280
 _NO_EPOCH = -1
@@ -67,6 +66,9 @@ class Wants:
             if keys[slot] not in lacks:
                 version = mirror.epochs[slot], mirror.marks[slot]
                 lacks[keys[slot]] = _Lack(version, now, now + PATIENCE_S)
+
+    def on_gap(self, entry: Entry, mark: int, now: float) -> None:
+        self.lacks.setdefault(entry.key, _Lack((entry.epoch, mark), now, now))
 
     def on_misfit(self, sender: Neighbour, entry: Entry, base: int) -> None:
         """The first such leap may have been for another craft. After that, they lack a landmark."""
@@ -145,9 +147,9 @@ def _place(entry: Entry | None, theirs: tuple[int, int], lack: _Lack) -> int:
     mark, earlier = theirs[1], entry.epoch != theirs[0]
     ambiguous = earlier and lack.tries >= _STEPS_TRIES  # Its low bits may name another epoch's.
     if 0 <= mark - entry.mark <= 2 * LOGGED_STEPS and lack.ceiling is None and not ambiguous:
-        return entry.mark & _LOW | _EARLIER * earlier | _INSISTS * (lack.tries > 1)
+        return entry.mark & _LOW | _EARLIER * earlier | _INSISTS * (lack.tries > 2)
     base = entry.landmarks.before(entry.n if lack.ceiling is None else lack.ceiling)
-    in_sight = base and 0 <= (mark >> 1) - base < _LOW // 2 * EVERY and lack.tries < _LEAP_TRIES
+    in_sight = base and 0 <= (mark >> 1) - base < _LOW // 2 * EVERY
     return _LANDMARK | base // EVERY & _LOW if in_sight else _NOWHERE
 
 

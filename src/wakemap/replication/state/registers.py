@@ -368,7 +368,7 @@ class Advance(Struct, frozen=True, array_like=True, omit_defaults=True):
     settled: bool
     """Whether `step` starts from the settled summary."""
     follows: Epoch | None = None
-    """An opening's last term. Its `fine` starts from the coarse body, or is left out."""
+    """The epoch of a copy that may be coarse only. `fine` then starts from the new coarse body."""
 
 
 _Feeds = Annotated[tuple[Feed, ...], Meta(max_length=FEED_TABLE_SIZE)]
@@ -467,7 +467,7 @@ class Codec:
         if old.settled != advance.settled:
             return None
         new = self.after(old, advance.step)
-        if advance.follows is not None and new.epoch > old.epoch:
+        if advance.follows is not None:
             if advance.fine and not new.settled:
                 new = replace(new, fine=self.patch(new.body, advance.fine))
             return None if new.exact is None else new

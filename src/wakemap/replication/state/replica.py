@@ -7,6 +7,7 @@ A summary also replaces the streams that it has absorbed, and their slots are us
 from array import array
 from collections import deque
 from collections.abc import Callable, Iterable, Sequence
+from itertools import repeat
 from math import inf
 from typing import Any, Generic, TypeVar
 
@@ -93,6 +94,7 @@ class Replica:
         """Slot 0 stands for "not held", so this lacks it. A vacant slot has its last entry."""
         self.rekeyed = 0
         """How often a slot has been filled or vacated."""
+        self._slot_of = 0, dict[int, int]()
         self.absorbed = Tombstones()
         self.keys, self.epochs, self.marks = (array("q", [x]) for x in (-1, -1, 0))
         """By slot."""
@@ -114,7 +116,9 @@ class Replica:
         return (entry.epoch, entry.mark >> 1) if entry else _NO_VERSION
 
     def slots_of(self, keys: Iterable[int]) -> "array[int]":
-        return array("i", [entry.slot if entry else 0 for entry in map(self.entries.get, keys)])
+        if self._slot_of[0] != self.rekeyed:
+            self._slot_of = self.rekeyed, {key: entry.slot for key, entry in self.entries.items()}
+        return array("i", map(self._slot_of[1].get, keys, repeat(0)))
 
     def lacks(self, key: int, epoch: int, mark: int) -> bool:
         entry = self.entries.get(key)
