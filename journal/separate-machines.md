@@ -302,3 +302,20 @@ its map; `grouping.group` was 63%, and `join.links` within it 37%. That is the n
 craft took about 43 ms of CPU a second, and held about 126 MB.
 
 Not run in this round: systemd, slow links, partitions, and radios.
+
+## The fourth round: late machines, and a power cut during `retire`
+
+At `d1009a1`, from a wheel. 36 craft ran six to a machine, with TLS and packets of 1,500 bytes. A client on a
+further machine offered each craft two batches a second, and recorded every reply. It was one run, in this order.
+
+| Step, with a quarter of the craft off | Result |
+|---|---|
+| One machine boots; the next 60 s later | Nothing was saved in that minute. Each refusal named the cause |
+| The first is destroyed, some 15 s after the others boot | Its craft had saved 125 batches. All 22 running craft counted them |
+| It is replaced, with empty disks, and the quarter starts | All 36 answered, and counted all 7,076 saved batches |
+| Another quarter goes off, and a second machine is destroyed. Its craft and six busy ones are retired in one command. The power of all, and of the administrator, is cut before the roster is signed | Nobody was retired, and the fleet went on |
+| The command again, with the power cut about 0.5 s after the signing | The 18 running craft lacked 3 of 12,022 saved batches, which craft that were off held |
+| The quarter returns | All 24 were identical, and counted all 12,984 saved batches, and 9 of the 34 that were left in doubt |
+
+The second cut was meant to fall between the signing and the delivery of the roster, but the command had just
+ended. The client compared counts and places, not the rows' weights.
