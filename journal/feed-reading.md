@@ -37,6 +37,14 @@ twice, so that the rows before the discovery are right too. Wrong guesses on the
 | Letting a known offset apply to any reading | A stopped `GGA` then dated the log's start by its end |
 | Advancing by every report's second, as 0.2.0 did | Vessels with stray clocks push the time on without bound. Each vessel is now compared only with itself |
 
+**Base stations vote** (`sensors/_stations.py`), between two readings of a log. A median over all stations' readings was
+rejected on paper: of two stations it picks each in turn. So the station with most allies leads, and a reading needs a near one
+among its own four neighbours. That tells a stray date from a gap in the log. Two `s:` stations are not given a clock each,
+since satellites deliver late with a true time: one moving report under two times is a repeat, with a warning.
+
+**A multicast group is joined again each second,** on a fresh socket. Joining again on the listening one would leave a dead
+membership for each reset of an adapter, and Linux allows twenty.
+
 ## Which library
 
 | Job | Handed to | Tried, and not taken |

@@ -3,56 +3,85 @@
 **Problem.** AIS is a broadcast. With the documented set-up on every craft, each report was counted by each craft
 in range. The counts were ten times too high, and the margins too tight.
 
-Constraints: craft cannot reach one another's API, a saved row is never taken back, and every byte a second
-that all craft publish costs about 14 kbit/s on the busiest channel.
+Constraints: craft cannot reach one another's API, a saved row is never taken back, clocks need not agree, and every
+byte a second that all craft publish costs about 14 kbit/s on the busiest channel.
 
 | Design | Why not, or why |
 |---|---|
-| Readers down-weight streams that cover the same water | The counts stay tenfold, ten streams still step, and two radars over one lane look the same as one AIS heard twice |
-| Each craft owns the water of its published cells | Free on the radio. But a vessel that only one craft hears, in water that another owns, is lost, and a weak class B sender is just that |
-| Each craft owns the MMSIs that hash to it | Free too, and loses every vessel that its owner cannot hear |
-| **A card lists the vessels that its craft counts** | Right for each vessel. Costs 4 bytes to claim one and 4 to release it, once in the fleet |
+| Readers down-weight streams that cover the same water | The counts stay tenfold, and two radars over one lane look the same as one AIS heard twice |
+| Each craft owns the water of its cells, or the MMSIs that hash to it | Free on the radio, but loses every vessel that its owner cannot hear |
+| A card lists the vessels that its craft counts (0.3.0) | Nearly free. But a claim says nothing of what its craft heard: 18% of the rows were lost when receivers missed a fifth, and a restart doubled up to 55 s |
+| Claims with spans of time | A gap is known only by a vessel's usual interval, which changes as it turns. Each miss costs bytes, and the spans need one clock |
+| A digest of each vessel's rows | Equal only if both heard exactly the same, which is rare |
+| **A card names each report that its craft counts** | One rule: a row is dropped only on word that this very report is in a batch |
 
-The first three were rejected on paper. Two choices within the last:
+Only 0.3.0's and the last were built. Naming every report sounds too dear, but AIS has 4,500 slots a minute, whatever the
+fleet's size. At five bytes that is 375 bytes a second in all.
 
-- **The lowest-numbered craft takes all that it hears.** Spreading vessels over craft would make ten overlapping
-  streams of one lane, which is not the map of one receiver. Past 500 vessels a craft ranks last, which bounds its card.
-- **The others keep their rows for 55 s.** So a takeover has no gap: the new craft sends what it heard since the old
-  one's last sign of life. A margin of 1.5 s makes the error a few doubled rows, and not lost ones.
+## The choices within it
 
-A change travels as a step with the MMSIs that changed. As a whole card, 200 vessels would be 1 KB for each change. A
-craft that has the fleet's only feed lists nothing.
+The rules are at the top of `node/api/sharing.py`.
+
+- **Five bytes.** With four, a full channel would take one report in a million for another.
+- **An age beside the hash.** A moored vessel repeats a report bit for bit after a minute or three. Ages need no common clock.
+  What a card shows at first sight is ignored, since its age is unknown.
+- **Ask, and keep cards short.** A card shows 8 s of notices. A craft that returns offers its backlog, and whoever counted
+  it says so again. Keeping a minute on each card would make it 24 kB, and still not cover a longer outage.
+- **Witnesses.** In a rolling restart, the craft that counted a backlog is the next to go down, and forgets. So the first
+  three living craft remember too.
+- **The first craft does not wait.** No other can have counted a report that is a second old. So most rows are as fresh as
+  with one receiver, and cost five bytes and not ten.
+- **Notices are opaque to replication,** and travel as the card's other notes do. The step for vessels is gone.
 
 ## Measured
 
-`python benchmarks/shared_ais.py`: ten real craft on loopback, each with its own `feed`. For 90 s, 192 vessels in eight
-lanes are broadcast to all, and 24 in a ninth lane, which crosses them, to the last alone. Single runs on a shared machine.
+`python benchmarks/shared_ais.py --craft 5 --receivers 4`: real craft on loopback, each with its own `feed`. For 90 s, 192
+vessels in eight lanes are broadcast to all, and 24 in a ninth to the last alone: 72 reports a second, a full channel.
+Single runs on a busy machine.
 
-| Release | Receivers | Counted, of 6,480 | Patterns, of 9 | Margin of one mean, m/s | Radio bytes a second to the last craft |
-|---|---|---|---|---|---|
-| 0.2.0 | 1 | 6,480 | 9 | 0.075 | 660 |
-| 0.2.0 | 10 | 58,320 | 9 | 0.035 | 1,165 |
-| Now (73aac47) | 1 | 6,480 | 9 | 0.061 | 1,130 |
-| Now | 10 | 6,480 | 9 | 0.061 | 1,247 |
-| Now, first craft and its feed killed at 30 s | 10 | 6,480 | 9 | 0.062 | 1,011 |
+| Release | Case | Heard | Counted | Patterns, of 9 | Vessels, of 216 | Bytes a second to the last craft |
+|---|---|---|---|---|---|---|
+| 0.3.0 | All hear all | 6,480 | 6,480 | 9 | | 1,017 |
+| 0.3.0 | Each misses 20% | 6,320 | 5,187 | 9 | | 1,036 |
+| Now | One receiver | 6,480 | 6,480 | 9 | 210 | 1,011 |
+| Now | All hear all | 6,480 | 6,480 | 9 | 212 | 1,482 |
+| Now | Each misses 20% | 6,320 | 6,320 | 9 | 225 | 1,749 |
+| Now | Each misses 40% | 6,062 | 6,062 | 2 | 212 | 1,821 |
+| Now | The first craft and its feed killed at 30 s | 6,480 | 6,480 | 9 | 207 | 1,660 |
 
-After the kill the count had caught up within 15 s. An earlier run of 75 s counted 123 rows twice at the takeover,
-under two seconds' worth. The radio figures include a fleet's first seconds, and do not isolate the cards' share.
+Six restarts of the counting craft doubled 1.1, 0, 0, 0, 1.0 and 0 s of traffic.
 
-A wrong guess: that the wait for one's turn could run while a new feed listens for cards. When ten feeds started together,
-the second craft claimed first in one run, and the lanes were split over two streams. The two waits now add.
+`python benchmarks/shared_ais_air.py`: the same rules on 300 modelled radios of 5 km, a day old, beside full traffic.
+Every report was counted once in each run.
+
+| Feeds | Reports a second | Busiest channel, kbit/s | A row's wait, p50 and p99 |
+|---|---|---|---|
+| None, or one | | 101 | |
+| 10 that hear all | 25 | 112 | 0.5 s, 1 s |
+| 10 that hear all | 75 | 114 | 0.5 s, 1 s |
+| 300 that hear 20 km, and miss 20% | 25 | 148 | 13 s, 18 s |
+
+## Wrong guesses
+
+- **That a right count makes a right map.** A row weighs the time since its track's last. So a second craft that got every
+  fifth row of a vessel added the whole vessel again: 395 vessels for 216. Such rows now have a reserved track, and are
+  only counted. A row is taken for one if a row of its vessel was left to others within 30 to 60 s, and others still count.
+  Without that last condition a takeover learned nothing for 45 s, and showed 154 vessels.
+- **That order does not matter.** Fresh rows overtook offered ones, and both were weighed by the wrong gap: 261 vessels.
+- **That a few stray rows are harmless.** Ten lone rows in a second stream joined eight parallel lanes into one pattern.
+  So a vessel's first row is only counted too, while others count. That mends a loss of 20%, and not one of 40%.
+- **That 150 offers a second suffice.** A source on the internet can be faster than a channel, and never caught up.
 
 ## Not solved
 
-- A card does not say since when it has counted a vessel. So a craft that returns from an outage leaves all its backlog
-  of a vessel that another now counts, even the part that nobody else heard, and sends that of vessels that have gone,
-  even if others counted them.
-- A craft that hears a vessel poorly keeps it, as long as a report comes every 45 s.
-- The timers are wall time. A log replayed faster than that, to receivers of different ranges, hands over late.
-- Not run: 300 craft, or radios of short range.
+- Where every craft has a feed, most notices name one or two reports, and craft of nearly equal rank offer the same ones.
+- What is heard while the first craft's receiver is deaf for under two minutes is learned by the next, and its gap is
+  weighed by the first as well.
+- A craft remembers in memory. If the counting craft and all three witnesses restart before a backlog is offered, it counts twice.
+- A crash just as a backlog drains can double the 150 rows of that second.
 
 ## A vessel on AIS and radar
 
 A target joins the AIS vessel that is within 150 m and 1.5 m/s of it, carried forward from its last report, and stays
 within three times that. The gates are judgements: there was no recording with both sensors to fit them on. The target's
-rows then carry the MMSI, so they are also left to the craft that counts the vessel.
+rows then carry the MMSI, so they are only counted while another craft follows the vessel.

@@ -64,7 +64,7 @@ class Heard:
         last_t, by = self._seen.get(key := hash(report), (math.inf, station))
         if abs(t - last_t) <= (30.0 if dated else 1.0):
             raise Skip(REPEATED)
-        if by != station:
+        if dated and by != station:
             gap = timedelta(seconds=round(abs(t - last_t)))
             note = f"The clocks disagree: stations {by} and {station} date one report {gap} apart."
             raise Skip(REPEATED, note + " Rows that only the wrong one heard are misdated.")
