@@ -1,0 +1,89 @@
+# Bounded streams
+
+## The problem
+
+An island must name a new stream, since it cannot know what other copies of its craft did. In 0.3.0 a name
+was for ever. Cutting off a random third of 24 craft made six streams a cut: 509 after 79 cuts, with cards
+of 2 kB. Tokens passed 8 KB after some 380 cuts, and craft crashed at 4,096 kept streams.
+
+Reusing old streams slowed that by a quarter, and had a fault of its own: a spare's keepers had resigned, yet
+it took the next feed's batch, which then stayed `pending` until the heal.
+
+## The choice
+
+Three steps, each of which only adds to some state. `saving/finishing.py` has the rules.
+
+| Step | What makes it safe | What it frees |
+|---|---|---|
+| A stream is *closed* by a term that names its heir | The claim that opens any term. So two copies cannot name two heirs | Its keepers' notes on cards |
+| The heir *absorbs* it, with a batch | A stream's history is one line, so it does that once. If it is closed first, its own heir does | Its slot in gossip, its body, its records, its place in tokens |
+| Its round is *finished* | Every card has shown that its craft knows no other stream, and will keep no new one below | Its entry in `version`, and 12 bytes in the heir |
+
+- **Absorbing rides on a batch.** A digest may change only with a batch, a command or a fault, and a roll of all
+  cards ends whenever it ends. A token, which names only `n`, then also covers what was absorbed.
+- **The round is in the key.** So a craft can tell from a name alone that a stream is finished, in a neighbour's
+  vector or in a token, with no list.
+- **The heir takes the feed table over.** Otherwise an idle feed's next batch would get `unknown`, and its sensor
+  would drop a batch that nobody had counted.
+- **A craft forgets a stream only together with a record that says so.** All its keepers and voters forget it at
+  once, which would be far more than two bad disks if an old copy of the craft came back to it.
+- **A new stream is kept by two craft before it takes a batch.** That costs one round trip for each stream. In
+  return the fence need only refuse *first* terms, which is a resignation like any other. Claims, tails and
+  verdicts go on as before for every stream that exists.
+- **Only the greatest stream is written.** There are no spares.
+
+## Options
+
+The first six fell to arguments.
+
+| Option | Why it lost |
+|---|---|
+| One step: call the roll, fence all earlier streams, absorb them | A batch that was pending in the cut would wait for the last craft, 20 minutes or for ever. And one craft in the workshop would stop all collection |
+| Finish rounds without the craft that are off | A copy of the origin and any two craft can make a stream. With one of the two bad, the other is the only witness |
+| The lost disk's roll call, with an answer from each craft to each caller | 100 callers after a cut of 300 craft are 30,000 answers, 360 kB for every craft. One digest a card serves all callers: 6 kB |
+| A fence that lets streams pass which another keeper vouches for | That keeper may be the bad one |
+| A separate stream as each craft's archive | Twice the bodies to fuse, and the stream in use would stay young, with a young stream's steps |
+| Rounds made unique by random bits | It saves nothing: two streams of one round are just listed until the next |
+| Tokens with 16 bits of each name and a checksum of the full ones, as in 0.3.0 | The checksum cannot be tested once a name is finished. A new stream has 24 random bits, and a token has them all. They need only differ within one round of one craft |
+
+Not built: the absorbing step as a difference from the closed stream's body, which every craft holds. It would
+be about a tenth of the 3 kB, but a step would depend on two registers. On radios absorptions are spread over
+a second for each craft in the fleet instead.
+
+## The price
+
+- While a craft stays off and is not retired, no round is finished. `version` and the heir's list then grow by an
+  entry for each new stream. Tokens, cards, slots and the number of records do not.
+- An idle craft absorbs nothing, and a retired one keeps the streams that it had.
+- A token of 0.3.0 is matched by its short names alone once some of its streams are finished. It could then pass
+  on the wrong stream if two of one craft share 16 bits.
+- An added craft has no fence until it shows its card. Until it has heard of a craft's greatest stream, it counts
+  as a lost disk for that craft's earlier rounds.
+- Two streams with one name would fork. That takes a lost disk or a copy which has not heard of the round in use,
+  and then happens once in 17 million times.
+
+## What the checks found
+
+| Found by | Fault | Mend |
+|---|---|---|
+| Writing out the roll call | A keeper that has forgotten a stream answers that it holds nothing, while the caller has yet to hear of the heir | An answer says what was forgotten, and counts once the caller knows as much |
+| A scenario with two copies | A stream that had just come looked quiet for ever, and the other copy closed it | Quiet counts from its coming |
+| Storms 1073 and 1092 | An old feed's stream was claimed at boot and stayed in use, below an empty one that it could never close | No stream is used below an empty one |
+| `chaos many-cuts` | A pending batch was told `saved` after its stream was absorbed, and adoption looked that up | It skips such a stream |
+
+## The model
+
+`tests/replication/models/rounds.pml` has three streams with a writer each, two good craft and a bad one. It was
+written before the code, and each of its seven rules failed when removed. But the search of the whole model had
+not ended when the code was written: it took three reductions to get from over nine million states to these.
+
+| Rounds of the three streams | States | Result |
+|---|---|---|
+| 1, 2, 3 | 330,753 | Holds |
+| 1, 2, 2 | 257,259 | Holds |
+| 1, 1, 2 | 92,139 | Holds |
+
+It takes a stream's history to be one line, as `terms.pml` shows, and leaves out forgetting, added craft and all progress.
+
+## Results
+
