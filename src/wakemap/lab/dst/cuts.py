@@ -1,6 +1,7 @@
 """A fleet that is cut again and again. Each cut makes streams, and what they cost must level off.
 
-A random third is cut off, and every craft saves on its own side. After the heal all save again.
+A random third is cut off, and every craft saves on its own side. The next cut follows the heal
+so soon that a stream can be absorbed only in that.
 """
 
 from wakemap.lab.dst.checker import Violation
@@ -9,8 +10,7 @@ from wakemap.lab.dst.footprint import footprint_bytes
 from wakemap.lab.dst.toy import CODEC
 from wakemap.node.api.tokens import Tokens
 
-_WHOLE_S = 4.0
-"""Between a heal and the next cut. Too short for a large fleet's cards, which must catch up."""
+_APART_S, _WHOLE_S = 1.5, 2.5
 
 
 class Cuts:
@@ -40,16 +40,15 @@ class Cuts:
         """Raises Violation."""
         fleet = self.fleet
         fleet.partition(fleet.clock.random.sample(self._running, len(self._running) // 3))
-        fleet.clock.run(2)
+        fleet.clock.run(_APART_S)
         self._save()
         fleet.mend()
         fleet.clock.run(_WHOLE_S)
-        self._save()
-        fleet.settle()
 
     def sizes(self) -> dict[str, int]:
         """Of all that streams cost, at one craft or the worst. Bodies grow here, unlike the
-        model's, so they are left out."""
+        model's, so only memory includes them."""
+        self.fleet.settle()
         craft = self._running[0].craft
         if craft is None:
             raise Violation("a craft has died")
