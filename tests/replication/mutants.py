@@ -68,7 +68,7 @@ MUTANTS = {
         saves.test_a_save_waits_for_every_disk_that_it_counts,
     ),
     "a save needs two keepers": Mutant(
-        Saves._finish, "< QUORUM", "< 1", saves.test_one_keeper_is_not_enough
+        Saves._publish, "< QUORUM", "< 1", saves.test_one_keeper_is_not_enough
     ),
     "a saved number is not folded again": Mutant(
         Writer._outcome_without_folding,
@@ -455,7 +455,7 @@ MUTANTS = {
         finishing.test_craft_that_forgot_a_stream_let_no_old_copy_write_to_it,
     ),
     "a new stream needs two keepers": Mutant(
-        Saves._finish,
+        Saves._publish,
         " or summary.version == EMPTY",
         "",
         finishing.test_a_new_stream_takes_no_batch_before_two_keepers_hold_it,

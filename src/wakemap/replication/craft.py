@@ -17,7 +17,6 @@ from wakemap.replication.members.peers import Peers
 from wakemap.replication.members.post import Post
 from wakemap.replication.part import Shared
 from wakemap.replication.saving.claims import Claims
-from wakemap.replication.saving.finishing import Finishing
 from wakemap.replication.saving.keeper import Keeper
 from wakemap.replication.saving.ledger import Ledger
 from wakemap.replication.saving.origin import FeedId, Origin
@@ -104,8 +103,7 @@ class Craft:
         self._keeper = Keeper(shared, saves, claims)
         post.answer, post.on_reply = self._keeper.answer, self._on_reply
         self._settling = Settling(shared)
-        self._finishing = Finishing(shared)
-        self._origin = origin = Origin(shared, placement, saves, claims, self._finishing)
+        self._origin = origin = Origin(shared, placement, saves, claims)
         presence = Presence(settings.address if settings.direct else "", settings.machine)
         self._recovery = Recovery(shared, presence, overlay, origin)
         self.face = Face(shared, overlay, self._recovery)
@@ -231,7 +229,7 @@ class Craft:
             self._recovery.tick()
             self._settling.tick()
             self._claims.tick()
-            self._finishing.tick()
+            self._origin.finishing.tick()
             self.members.tick()
         self._saves.tick()
         self._origin.tick()
@@ -326,8 +324,7 @@ class Craft:
 
     def _on_absorbed(self, craft: int) -> None:
         self._ledger.forget(craft, self.replica.absorbed[craft])
-        for part in (self._origin, self._keeper, self._claims, self._saves):
-            part.forget()
+        self._origin.on_absorbed()
 
     def _on_change(self, register: Register) -> None:
         if isinstance(register, SignedRoster):

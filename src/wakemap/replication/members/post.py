@@ -31,7 +31,7 @@ class Post:
         self._asked: dict[int, dict[Question, Reply | None]] = {}
         """By craft: what its card asks of this one, and the reply."""
         self._own: list[Reply] = []
-        """To its own questions, as the heir of a retired craft's stream."""
+        """To its own questions, as it claims a retired craft's stream."""
         self._due = False
 
     def reaches(self, craft: int) -> bool:

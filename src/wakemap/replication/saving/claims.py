@@ -75,6 +75,7 @@ class Claims(Part):
         self._claims: dict[int, _Claim] = {}
         self._written: dict[int, int] = {}
         """By stream, the epoch of the last term that this process opened."""
+        shared.ledger.by_stream += self._claims, self._written
 
     def on_opened(self, stream: int, epoch: int) -> None:
         self._written[stream] = epoch
@@ -94,9 +95,6 @@ class Claims(Part):
 
     def drop(self, stream: int) -> None:
         self._claims.pop(stream, None)
-
-    def forget(self) -> None:
-        self._ledger.absorbed.prune(self._claims, self._written)
 
     def may_win_soon(self, stream: int) -> bool:
         claim = self._claims.get(stream)

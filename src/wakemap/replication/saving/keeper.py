@@ -57,7 +57,8 @@ class Keeper(Part):
         self._unpublished: dict[int, float] = dict.fromkeys(shared.ledger.kept, shared.io.now)
         self._held_at: dict[int, float] = {}
         self._dismissed_at: dict[int, float] = {}
-        self._finishing: dict[int, Summary] = {}
+        self._resent: dict[int, Summary] = {}
+        shared.ledger.by_stream += self._held_at, self._dismissed_at
 
     def _held(self, stream: int) -> Summary | None:
         return self._ledger.kept.get(stream, (0, None))[1]
@@ -133,7 +134,7 @@ class Keeper(Part):
 
     def _hold(self, summary: Summary) -> None:
         self._ledger.put_kept(summary.key, summary.epoch, summary)
-        if self._finishing.pop(summary.key, None):
+        if self._resent.pop(summary.key, None):
             self._saves.drop(summary.key)
         self._unpublished[summary.key] = self._held_at[summary.key] = self._io.now
 
@@ -211,12 +212,12 @@ class Keeper(Part):
             held, waited_s = self._held(stream), now - since - slack_s
             if held is None or self._replica.version(stream) >= held.version:
                 self._unpublished.pop(stream, None)
-                self._finishing.pop(stream, None)
+                self._resent.pop(stream, None)
                 self._claims.drop(stream)
             elif held.version == EMPTY:
                 self._replica.offer(held)
-            elif waited_s > _TAIL_AFTER_S and self._finishing.get(stream) is not held:
-                self._finishing[stream], self._review_at = held, now
+            elif waited_s > _TAIL_AFTER_S and self._resent.get(stream) is not held:
+                self._resent[stream], self._review_at = held, now
                 self._io.when_durable(partial(self._saves.start, held))
             elif waited_s > _INHERIT_AFTER_S and owner(stream) in self._members.roster.retired:
                 self._claims.begin(stream)
@@ -225,15 +226,10 @@ class Keeper(Part):
             notes = self._resignations() + self._tails()
             self._io.when_durable(partial(self._members.pin, self, notes))
 
-    def forget(self) -> None:
-        self._ledger.absorbed.prune(
-            self._held_at, self._dismissed_at, self._unpublished, self._finishing
-        )
-
     def _tails(self) -> list[Pinned]:
         """A whole summary costs the fleet much, so only where nothing else can finish a save."""
         members, post, notes = self._members, self._post, list[Pinned]()
-        for stream, held in self._finishing.items() if post.short_range else ():
+        for stream, held in self._resent.items() if post.short_range else ():
             others = [keeper for keeper in members.serving(held.keepers) if keeper != members.me]
             if owner(stream) not in self._peers.up and any(
                 post.may_reply(keeper)

@@ -20,6 +20,7 @@ the checkpoint instead.
 
 from collections.abc import Mapping
 from functools import partial
+from itertools import chain
 from typing import Any
 
 from msgspec import Struct, msgpack
@@ -27,7 +28,7 @@ from msgspec import Struct, msgpack
 from wakemap.replication.effects import Effects
 from wakemap.replication.state.landmarks import after_leap, leap
 from wakemap.replication.state.registers import Codec, SignedRoster, Summary, Term, Whole
-from wakemap.replication.state.streams import Absorbed, Tombstones, owner
+from wakemap.replication.state.streams import Absorbed, Tombstones
 
 
 class State(Struct, frozen=True):
@@ -92,6 +93,9 @@ class Ledger:
                 case _:
                     raise ValueError(f"an unknown record {key!r}")
         self._synced = {stream: floor.n for stream, floor in self.floors.items() if floor}
+        self.by_stream: list[dict[int, Any]] = [self.own, self.floors, self.kept, self.bids]
+        """The tables that `forget` clears. Other parts add theirs."""
+        self.by_stream += self.published, self._synced
 
     def _read_kept(self, stream: int, kept: _Kept) -> None:
         held = self._codec.read_summary(kept.held) if kept.held else None
@@ -155,14 +159,11 @@ class Ledger:
         if self.absorbed.lack(craft, absorbed):
             self.absorbed[craft] |= absorbed
             self._io.write(f"absorbed/{craft}", msgpack.encode(self.absorbed[craft]))
-            tables: dict[str, dict[int, Any]] = {
-                "own": self.own, "floor": self.floors, "kept": self.kept, "bids": self.bids
-            }  # fmt: skip
-            for kind, table in tables.items():
-                for stream in [s for s in table if owner(s) == craft and s in absorbed]:
-                    del table[stream]
+            for stream in filter(self.absorbed.cover, sorted({*chain(*self.by_stream)})):
+                for table in self.by_stream:
+                    table.pop(stream, None)
+                for kind in ("own", "floor", "kept", "bids"):
                     self._io.write(f"{kind}/{stream}", b"")
-            self.absorbed.prune(self._synced, self.published)
 
     def put_kept(self, stream: int, lowest: int, held: Summary | None) -> None:
         """A term's writer folds a batch only once the one before it is published."""

@@ -56,20 +56,13 @@ class FeedId:
 
 
 class Origin(Part):
-    def __init__(
-        self,
-        shared: Shared,
-        placement: Placement,
-        saves: Saves,
-        claims: Claims,
-        finishing: Finishing,
-    ) -> None:
+    def __init__(self, shared: Shared, placement: Placement, saves: Saves, claims: Claims) -> None:
         super().__init__(shared)
-        self._finishing = finishing
+        self.finishing = Finishing(shared)
         self._placement = placement
         self._saves = saves
         self._claims = claims
-        self._new_writer = partial(Writer, shared, saves=saves, usable=self._usable)
+        self._new_writer = partial(Writer, shared, saves, self.finishing, self._usable)
         self._booted_at = self._review_at = shared.io.now
         self._made_streams_at: deque[float] = deque(maxlen=4)
         self._started = False
@@ -81,6 +74,7 @@ class Origin(Part):
         """Since when, and until when, a stream has been looked for."""
         self._undecided: list[tuple[FeedId, Submission]] = []
         self._contested_until: dict[int, float] = {}
+        shared.ledger.by_stream.append(self._contested_until)
 
     def start(self) -> None:
         """Called once this craft has caught up. Whatever it left unpublished is sent again."""
@@ -104,10 +98,9 @@ class Origin(Part):
         self._ledger.put_own(summary)
         self._stop(summary.key)
 
-    def forget(self) -> None:
+    def on_absorbed(self) -> None:
         for stream in self._writers.keys() - self._ledger.own:
-            self._stop(stream)
-        self._ledger.absorbed.prune(self._contested_until)
+            self._writers.pop(stream).stop()
 
     def _stop(self, stream: int) -> None:
         if writer := self._writers.pop(stream, None):
@@ -161,9 +154,7 @@ class Origin(Part):
             writer.amending = True
 
     def take_fold(self) -> Fold | None:
-        return next(
-            filter(None, (w.take_fold(self._finishing) for w in self._writers.values())), None
-        )
+        return next(filter(None, map(Writer.take_fold, self._writers.values())), None)
 
     def _verdict(self, feed: FeedId, number: int) -> Outcome | None:
         summaries = self._replica.summaries
@@ -178,9 +169,8 @@ class Origin(Part):
         if counted is None:
             return UNKNOWN
         if number <= counted.batches:
-            sayable = self._ledger.may_say_saved(
-                published.key, published.n if absorbed else counted.n
-            )
+            n = published.n if absorbed else counted.n
+            sayable = self._ledger.may_say_saved(published.key, n)
             return Outcome(State.SAVED, n=counted.n) if sayable else None
         if published.since == feed.epoch and not absorbed:
             return None
@@ -313,9 +303,8 @@ class Origin(Part):
             )
         )
         if keepers and self._opening and not old_stream_may_do:
-            term = self._placement.first_term(
-                keepers, bool(old and not self._claims.may_vote(old.term))
-            )
+            cut_off = old is not None and not self._claims.may_vote(old.term)
+            term = self._placement.first_term(keepers, cut_off)
             stream = new_stream(self._members.me, greatest, self._io.random)
             self._made_streams_at.append(now)
             self._claims.on_opened(stream, 0)

@@ -26,6 +26,7 @@ from wakemap.replication.part import Part, Shared
 from wakemap.replication.saving.origin import FeedId, Origin
 from wakemap.replication.saving.saves import QUORUM
 from wakemap.replication.state.registers import (
+    EMPTY,
     Answer,
     Asking,
     Call,
@@ -127,14 +128,13 @@ class Recovery(Part):
             published = self._replica.summaries.get(feed.stream)
             if self._ledger.absorbed.cover(feed.stream):  # Its heir has shown any old disk.
                 del self._ahead[feed]
-                continue
-            if published is None or published.since <= feed.epoch:
+            elif published is None or published.since <= feed.epoch:
                 self._origin.take_over(feed.stream, feed.term)
-                continue
-            del self._ahead[feed]
-            counted = published.feed(feed.epoch, feed.serial)
-            if counted is None or counted.batches > batches:
-                self._doubt_once(feed.stream)
+            else:
+                del self._ahead[feed]
+                counted = published.feed(feed.epoch, feed.serial)
+                if counted is None or counted.batches > batches:
+                    self._doubt_once(feed.stream)
 
     def on_token(self, stream: int, n: int) -> None:
         own = self._ledger.own.get(stream)
@@ -226,7 +226,7 @@ class Recovery(Part):
         self._needed = {
             holding: self._needed.get(holding, now)
             for holding in held
-            if holding.version > max(self._replica.version(holding.stream), (0, 0))
+            if holding.version > max(self._replica.version(holding.stream), EMPTY)
         }
         for holding, since in self._needed.items():
             if now - since > _CLAIM_TAIL_AFTER_S:

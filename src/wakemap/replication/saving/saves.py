@@ -41,6 +41,7 @@ class Saves(Part):
         self._saves: dict[int, _Save] = {}
         self._acknowledged: defaultdict[int, dict[int, Version]] = defaultdict(dict)
         """By own stream and keeper. One that missed a few batches is sent those, not the whole."""
+        shared.ledger.by_stream += self._saves, self._acknowledged
 
     def refused_by(self, stream: int) -> set[int]:
         """The keepers that have resigned without the summary that is being saved."""
@@ -59,21 +60,18 @@ class Saves(Part):
         """
         save = _Save(summary, advances, done, {self._members.me})
         self._saves[summary.key] = save
-        if not self._finish(save):
+        if not self._publish(save):
             self._send(save)
 
     def drop(self, stream: int) -> None:
         self._saves.pop(stream, None)
-
-    def forget(self) -> None:
-        self._ledger.absorbed.prune(self._saves, self._acknowledged)
 
     def on_kept(self, craft: int, kept: wire.Kept) -> None:
         if kept.stream in self._ledger.own:
             self._acknowledged[kept.stream][craft] = kept.epoch, kept.n
         if save := self._current(kept):
             save.kept_by.add(craft)
-            self._finish(save)
+            self._publish(save)
 
     def on_need_whole(self, craft: int, need: wire.NeedWhole) -> None:
         save = self._current(need)
@@ -94,7 +92,7 @@ class Saves(Part):
                 # Keepers that are out of each other's reach finish a tail this way.
                 for resignation in self._post.replies(keeper, Resignation):
                     self.on_resignation(keeper, resignation)
-            if self._finish(save):
+            if self._publish(save):
                 continue
             retry_s = min(self._peers.timeout_s * (1 + save.tries / 4), LONGEST_RETRY_S)
             if self._io.now - save.sent_at > retry_s:
@@ -129,7 +127,7 @@ class Saves(Part):
         save.sent_at = self._io.now
         save.tries += 1
 
-    def _finish(self, save: _Save) -> bool:
+    def _publish(self, save: _Save) -> bool:
         summary = save.summary
         if self._replica.version(summary.key) < summary.version or summary.version == EMPTY:
             keepers = self._members.serving(summary.keepers)

@@ -78,7 +78,12 @@ def skipped(batches: int) -> Outcome:
 
 class Writer(Part):
     def __init__(
-        self, shared: Shared, summary: Summary, saves: Saves, usable: Callable[["Writer"], bool]
+        self,
+        shared: Shared,
+        saves: Saves,
+        finishing: Finishing,
+        usable: Callable[["Writer"], bool],
+        summary: Summary,
     ) -> None:
         super().__init__(shared)
         self.tip = summary
@@ -88,9 +93,9 @@ class Writer(Part):
         self.amending = False
         """Its bodies are to change without a batch. That takes a new version, and so a term."""
         self._won = False
+        """It has that term, whose opening awaits the fold."""
         self._sent_at = shared.io.now
-        self._saves = saves
-        self._usable = usable
+        self._saves, self._finishing, self._usable = saves, finishing, usable
         self._feeds: dict[int, _Feed] = {}
         self._serials = 0
         self._queue: deque[Submission] = deque()
@@ -171,18 +176,17 @@ class Writer(Part):
         settled = published and published.settled and published.version == self.tip.version
         return self.tip.settle() if settled else self.tip
 
-    def take_fold(self, finishing: Finishing) -> Fold | None:
+    def take_fold(self) -> Fold | None:
         if self._won:
-            return Fold(
-                self.tip.key, self.tip.body, self.tip.exact or b"", None, {}, self._on_amended
-            )
+            tip = self.tip
+            return Fold(tip.key, tip.body, tip.exact or b"", None, {}, self._on_amended)
         if self.busy or not self._queue:
             return None
         self._resubmit()  # Verdicts may have changed while they waited.
         if not self._queue:
             return None
         batch, base = self._queue.popleft(), self._base()
-        heir, absorbed = finishing.absorb(base)
+        heir, absorbed = self._finishing.absorb(base)
         done = partial(self._on_folded, batch, base, heir)
         return Fold(base.key, base.body, base.exact or b"", batch.rows, absorbed, done)
 

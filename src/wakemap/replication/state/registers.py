@@ -161,10 +161,11 @@ class Summary(_Register, frozen=True, gc=False):
     def feed(self, epoch: int, serial: int, stream: int = 0) -> Feed | None:
         """What is counted of a feed; None if it lies below a full table, so that none can tell."""
         table, unused = self.table(), Feed(epoch, serial, 0, 0, stream)
+        rank = _rank(unused)
         for feed in reversed(table):
-            if _rank(feed) == _rank(unused):
+            if _rank(feed) == rank:
                 return feed
-        if len(table) == FEED_TABLE_SIZE and _rank(unused) < min(map(_rank, table)):
+        if len(table) == FEED_TABLE_SIZE and rank < min(map(_rank, table)):
             return None
         return unused
 

@@ -9,7 +9,7 @@ absorbs a lesser.
 """
 
 from random import Random
-from typing import Annotated, Any
+from typing import Annotated
 
 from msgspec import Meta, Struct
 
@@ -102,11 +102,6 @@ class Tombstones(dict[int, Absorbed]):
 
     def cover(self, key: int) -> bool:
         return key >= FIRST_STREAM_KEY and owner(key) in self and key in self[owner(key)]
-
-    def prune(self, *tables: dict[int, Any]) -> None:
-        for table in tables:
-            for stream in list(filter(self.cover, table)):
-                del table[stream]
 
     def lack(self, craft: int, absorbed: Absorbed) -> bool:
         return self[craft] | absorbed != self[craft]
