@@ -23,7 +23,6 @@ _FIELDS = {
 }
 STORED = np.dtype([(name, "f4", shape) for name, shape in _FIELDS.items()])
 _WIDE = np.dtype([(name, "f8", shape) for name, shape in _FIELDS.items()])
-SLOWEST_M_S = 0.1
 
 Cells = NDArray[np.void]
 
@@ -45,7 +44,7 @@ def polar(velocity: Floats) -> tuple[Floats, Floats]:
     """Speeds (...,) and courses as unit vectors (..., 2). Without motion, the course is east."""
     speed = np.sqrt(velocity[..., 0] ** 2 + velocity[..., 1] ** 2)[..., None]
     course = np.where(speed > 0, velocity, (1, 0)) / np.where(speed > 0, speed, 1)
-    return np.maximum(speed[..., 0], SLOWEST_M_S), course
+    return np.maximum(speed[..., 0], settings.SLOWEST_M_S), course
 
 
 def along_and_across(course: Floats, root: Floats) -> tuple[Floats, Floats]:

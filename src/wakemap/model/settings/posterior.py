@@ -24,6 +24,10 @@ UNRESOLVED, UNSURE_M_S = 0.015, 0.04
 is left of that bias."""
 SPREAD_TRUST_S = 1000.0
 """The vessel time at which a place's own spread counts as much as the pattern's."""
+MOST_DRIFTED = 0.9
+"""The present takes at most this much from the spread of speeds, as the work of past changes."""
+SLOWEST_M_S, MOST_SCATTER = 0.1, 2.0
+"""A cell that hardly moves would have any log speed, and any scatter as a share of its speed."""
 
 # First guesses at the scales that a pattern then learns. Each is worth one observation.
 SPREADS = 0.06, 0.03

@@ -164,7 +164,7 @@ class Posterior:
                 log_ratio, variance, drifted = drift(*places.T)
                 faster[own] = np.exp(log_ratio)
                 doubt[own, 0] += variance
-                spread[own, 0] = np.maximum(spread[own, 0] - drifted, spread[own, 0] / 10)
+                spread[own, 0] -= np.minimum(drifted, settings.MOST_DRIFTED * spread[own, 0])
         mean *= faster[:, None]
         doubt += settings.UNRESOLVED * spread
         doubt += settings.UNSURE_M_S**2 / (mean * mean).sum(axis=1, keepdims=True)

@@ -110,7 +110,8 @@ def value_rows(cells: Cells, spacing: Floats) -> tuple[Ints, Floats]:
     speed, course = stored.polar(z[:, 2:])
     place = z[:, :2] / np.tile(spacing, 4)[:, None]
     phi = splines.basis(place - np.floor(place))
-    rows = np.column_stack([phi, np.log(speed), course, np.tile(scatter.clip(max=2), 4).T])
+    scatter = np.tile(scatter.clip(max=settings.MOST_SCATTER), 4)
+    rows = np.column_stack([phi, np.log(speed), course, scatter.T])
     w = np.tile(seconds / (1 + seconds / settings.SATURATION_S) / 4, 4)
     return splines.square_of(place, 1), np.sqrt(w)[:, None] * rows
 

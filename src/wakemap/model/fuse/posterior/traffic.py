@@ -49,7 +49,7 @@ class Water:
         """The highest root mean square speed of a cell. Some row was at least that fast."""
         mean, root = self.cells["mean"][:, 2:], self.cells["root"][:, 2:]
         squares = np.einsum("ni,ni->n", mean, mean) + np.einsum("nij,nij->n", root, root)
-        return float(squares.max(initial=stored.SLOWEST_M_S**2)) ** 0.5
+        return float(squares.max(initial=settings.SLOWEST_M_S**2)) ** 0.5
 
     def by_share(self) -> list[bytes]:
         """Its cells, such that those on the same water saturate together.
