@@ -27,7 +27,7 @@ class Replica:
         self.summaries = {}
         roster = Roster(1, (), operator_key_hashes=(key_hash("key"),))
         self.craft = SimpleNamespace(
-            summaries=self.summaries, roster=roster, ready=True, absorbed={}
+            summaries=self.summaries, roster=roster, ready=True, absorbed={}, me=1
         )
         self.craft.has_holder = lambda stream: True
         self.views = views.Views(self.craft, Tokens(b"secret"))
@@ -47,7 +47,9 @@ async def watching(replica, query="", http="1.1"):
 
     async def handler(request):
         transports.append(request.transport)
-        replica.views.watchers.add((watch := Watch(request, replica.craft)).note)
+        replica.views.watchers.add(
+            (watch := Watch(request, replica.craft, replica.views.expire)).note
+        )
         return await watch.serve()
 
     app, listener = web.Application(), server.listen("127.0.0.1", 0)
@@ -146,5 +148,80 @@ def test_a_map_that_nobody_reads_is_dropped_and_built_again(monkeypatch):
             while first():
                 await asyncio.sleep(0.01)
         assert isinstance(await replica.views.with_map(lambda _, fleet_map: fleet_map), Fuser)
+
+    uvloop.run(scenario())
+
+
+@pytest.fixture
+def fused(monkeypatch):
+    """Counts fuses. A map is nothing but its number."""
+    maps = []
+    fuser = SimpleNamespace(fuse=lambda *_: maps.append(len(maps)) or maps[-1])
+    monkeypatch.setattr(model, "Fuser", lambda land: fuser)
+    return maps
+
+
+async def read(replica, kind=None):
+    version = await replica.views.with_map(lambda snapshot, _: snapshot.fields["version"], kind)
+    return version[stream_name(A)], version[stream_name(B)]
+
+
+@pytest.mark.parametrize("cause", ["own batch", "status", "event", "roster", "token", "a second"])
+def test_reads_share_a_map_until_they_must_reflect_more(fused, cause):
+    async def scenario():
+        replica = Replica()
+        replica.publish({A: 1, B: 1})
+        assert await read(replica) == (1, 1)
+        replica.publish({B: 2})
+        assert await read(replica) == (1, 1) and len(fused) == 1
+        match cause:
+            case "own batch":
+                replica.publish({A: 2})
+            case "status":
+                replica.views.snapshot()
+            case "event":
+                async with watching(replica) as (reader, _):
+                    await next_event(reader)
+            case "roster":
+                replica.craft.roster = Roster(2, ())
+            case "token":
+                replica.views.expire()
+            case "a second":
+                await asyncio.sleep(1.01)
+        assert await read(replica) == (1 + (cause == "own batch"), 2)
+
+    uvloop.run(scenario())
+
+
+def test_nothing_from_before_a_craft_was_ready_is_shared(fused):
+    async def scenario():
+        replica = Replica()
+        replica.craft.ready = False
+        replica.publish({A: 1, B: 1})
+        await read(replica)
+        replica.publish({B: 2})
+        replica.craft.ready = True
+        assert await read(replica) == (1, 2)
+
+    uvloop.run(scenario())
+
+
+def test_maps_are_fused_ahead_only_while_reads_keep_coming(fused, monkeypatch):
+    monkeypatch.setattr(views, "_AHEAD_APART_S", 0)
+    monkeypatch.setattr(views, "_AHEAD_FOR_S", 60)
+
+    async def scenario():
+        replica = Replica()
+        for n, reads, maps in (1, 1, 1), (2, 0, 1), (3, 1, 2), (4, 0, 3):
+            replica.publish({A: n, B: 1})
+            for _ in range(reads):
+                await read(replica, "point")
+            await asyncio.sleep(0.05)
+            await replica.views.in_worker(int)
+            assert len(fused) == maps
+        monkeypatch.setattr(views, "_AHEAD_FOR_S", 0)
+        replica.publish({A: 5})
+        await asyncio.sleep(0.05)
+        assert len(fused) == 3
 
     uvloop.run(scenario())

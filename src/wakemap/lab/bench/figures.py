@@ -88,6 +88,8 @@ class Phase(Struct, kw_only=True):
     radio: Radio
     radio_cross_check: Radio | None
     freshness: Latency
+    read_freshness: Latency
+    """Until the last operator had an answer that reflects the batch, its 0.2 s of pause included."""
     save: Latency
     queries: dict[str, Latency]
     usage: Usage

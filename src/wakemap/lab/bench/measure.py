@@ -16,7 +16,7 @@ from wakemap.lab.bench import ageing, operators, text
 from wakemap.lab.bench.cores import Cores
 from wakemap.lab.bench.events import Events
 from wakemap.lab.bench.figures import MB, Latency, Phase, Radio, Run, Usage
-from wakemap.lab.bench.freshness import Freshness
+from wakemap.lab.bench.freshness import Freshness, Place
 from wakemap.lab.bench.meters import Meters
 from wakemap.lab.bench.plan import Plan
 from wakemap.lab.launcher import LocalFleet
@@ -29,6 +29,8 @@ from wakemap.lab.worlds import World
 
 _CONNECT_S_PER_CRAFT = 0.003
 _AGREEING_S = 30.0
+_LAST_READ_S = 5.0
+"""Operators stop with the traffic, so nobody reads its last batches."""
 _SLOW_CHECK_CRAFT = 500
 """From here on, building every craft's map takes minutes, so the figures are shown first."""
 
@@ -53,6 +55,7 @@ class Measurement:
         self._subject, self._plan, self._world = subject, plan, world
         self._outcomes: list[Outcome] = []
         self._queries: list[operators.Query] = []
+        self._read_at_s: dict[Place, float] = {}
         self._cores = Cores(plan.craft if subject.fleet else len(subject.pids()))
         self._asked: list[int] = np.resize(plan.survivors[::-1], plan.operators + 1).tolist()
         """Each operator has a craft of its own while they last; then the next takes the survey."""
@@ -146,11 +149,18 @@ class Measurement:
     def _askers(self, stack: contextlib.ExitStack) -> list[Worker]:
         if self._subject.rival:
             return []
-        plan, running, record = self._plan, self._subject.running, self._queries.append
+        plan, running, before = self._plan, self._subject.running, self.oracle.before["version"]
+
+        def record(message: operators.Query | dict[Place, float]) -> None:
+            if isinstance(message, dict):
+                self._read_at_s = message
+            else:
+                self._queries.append(message)
+
         *craft, spare = self._asked
         survey = running, spare, plan.warm_up_s, plan.seconds
         workers = [
-            Worker(operators.operate, running, craft, plan.total_s, on_message=record),
+            Worker(operators.operate, running, craft, plan.total_s, before, on_message=record),
             Worker(operators.survey, *survey, on_message=record),
         ]
         for worker in workers:
@@ -216,6 +226,11 @@ class Measurement:
             radio=radios[0] if radios else Radio.of("metrics", meters.reported, *span),
             radio_cross_check=radios[1] if len(radios) > 1 else None,
             freshness=Latency.of(freshness.of(o) for o in due if o.craft in freshness.sampled),
+            read_freshness=Latency.of(
+                self._read_at_s.get((o.receipt.stream, o.receipt.n), math.inf) - o.due_s
+                for o in due
+                if self._read_at_s and o.due_s < self._started_s + self._plan.total_s - _LAST_READ_S
+            ),
             save=Latency.of(
                 o.settled_s - o.due_s if o.receipt.state == "saved" else math.inf for o in due
             ),

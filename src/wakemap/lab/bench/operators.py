@@ -4,15 +4,16 @@ import asyncio
 import contextlib
 import math
 import time
-from collections.abc import Awaitable, Sequence
+from collections.abc import Awaitable, Mapping, Sequence
 from dataclasses import dataclass
 
 import aiohttp
 import msgspec
 import numpy as np
 
-from wakemap.client import AsyncOperator, ClientError, session
+from wakemap.client import AsyncOperator, Attempt, ClientError, session
 from wakemap.fleet import Running
+from wakemap.lab.bench.freshness import Arrivals
 from wakemap.lab.worker import Link, sleep_until
 
 QUERIES_PER_S = 5
@@ -31,16 +32,25 @@ class Query:
     """Infinite if it failed."""
 
 
-async def operate(link: Link, running: Running, craft: Sequence[int], seconds: int) -> None:
+async def operate(
+    link: Link, running: Running, craft: Sequence[int], seconds: int, before: Mapping[str, int]
+) -> None:
     """One operator at each of `craft`, who asks for the patterns and for a point in turn.
 
     Each query carries the token of the one before, so it waits for it. That wait is counted.
+    The last message tells when each batch had been in an answer to every operator.
     """
-    rng = np.random.default_rng(0)
+    rng, arrivals = np.random.default_rng(0), Arrivals(len(craft), before)
 
     async def operator(number: int) -> None:
         api = running.craft[craft[number]].api
-        client = AsyncOperator(http, api, running.operator_key, timeout_s=_TIMEOUT_S, patience_s=0)
+
+        def note(attempt: Attempt) -> None:
+            arrivals.advance(number, attempt.reply.get("version", {}), attempt.ended_s)
+
+        client = AsyncOperator(
+            http, api, running.operator_key, timeout_s=_TIMEOUT_S, patience_s=0, on_attempt=note
+        )
         for turn in range(seconds * QUERIES_PER_S):
             due_s = await sleep_until(started_s + (turn + number / len(craft)) / QUERIES_PER_S)
             kind = "patterns" if (turn + number) % 2 else "point"
@@ -55,6 +65,7 @@ async def operate(link: Link, running: Running, craft: Sequence[int], seconds: i
     async with session(running.ca) as http:
         started_s = await link.ready()
         await asyncio.gather(*map(operator, range(len(craft))))
+    link.send(arrivals.at_all_s)
 
 
 async def survey(link: Link, running: Running, craft: int, from_s: int, until_s: int) -> None:

@@ -94,6 +94,7 @@ def _phase(phase: Phase) -> list[str]:
         "channel" if radio.source == "air" else "radio in": _direction(radio.received),
         "counted by": radio.source + _cross_check(phase.radio_cross_check),
         "freshness": _latency(phase.freshness),
+        **({"as read": _latency(phase.read_freshness)} if phase.read_freshness.count else {}),
         "save": _latency(phase.save),
         **{
             t: _latency(phase.queries[kind])

@@ -51,7 +51,8 @@ def _query(request: web.Request, kind: type[_Q]) -> _Q:
     try:
         return msgspec.convert(given, kind)
     except msgspec.ValidationError:
-        raise Refusal(400, "`period` is `present` or `all`") from None
+        why = "`of` is `reads` or `replica`" if "of" in given else "`period` is `present` or `all`"
+        raise Refusal(400, why) from None
 
 
 class Reads:
@@ -108,7 +109,7 @@ class Reads:
             raise Refusal(400, "Wakemap-Token is not a token of this fleet; drop it") from None
         self._require_ready()
         if not lacking:
-            return
+            return self._views.expire()
         woken = asyncio.Event()
         try:
             with self._watching(lambda _: woken.set()):
@@ -125,6 +126,7 @@ class Reads:
             why = "this craft is behind the token; retry, or ask another"
             raise Refusal(503, why, waiting_for=names) from None
         self._require_ready()
+        self._views.expire()
 
     @asynccontextmanager
     async def _turn(self, request: web.Request) -> AsyncIterator[None]:
@@ -151,7 +153,8 @@ class Reads:
             return http.encode(request, answer(fields, fused.during(period), snapshot.roster))
 
         async with self._turn(request):
-            return reply(request, await self._views.with_map(work))
+            kind = request.match_info.route, period
+            return reply(request, await self._views.with_map(work, kind))
 
     async def health(self, request: web.Request) -> web.Response:
         try:
@@ -260,7 +263,7 @@ class Reads:
     async def flows(self, request: web.Request) -> web.Response:
         period = _query(request, inputs.MapQuery).period
         async with self._turn(request):
-            needed = self._views.snapshot().serial
+            needed = self._views.shared().serial
             async with self._drawing:  # Callers that wait behind one drawing share the next.
                 if period not in self._flows or self._flows[period][0] < needed:
                     snapshot, fleet_map = await self._map(period)
@@ -284,9 +287,9 @@ class Reads:
         )
 
     async def watch(self, request: web.Request) -> web.StreamResponse:
-        _query(request, inputs.WatchQuery)
+        binding = _query(request, inputs.WatchQuery).of == "reads"
         await self._admit(request)
-        watch = Watch(request, self._craft)
+        watch = Watch(request, self._craft, self._views.expire if binding else lambda: None)
         with self._watching(watch.note):
             return await watch.serve()
 

@@ -1,14 +1,22 @@
-"""The replica as readers see it: consistent snapshots, the maps fused from them, and changes."""
+"""The replica as readers see it: consistent snapshots, the maps fused from them, and changes.
+
+A fuse costs twenty times as much as an answer, so reads share a snapshot until it expires: a second
+after the replica first went beyond it, or at once when a read must reflect more. That is so after
+the craft's own batch, a new roster, an event, and a token from elsewhere. While reads keep coming,
+the next map is fused without waiting for one.
+"""
 
 import asyncio
 import time
 import zlib
 from collections import deque
-from collections.abc import Callable, Set
+from collections.abc import Callable, Hashable, Set
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 from dataclasses import dataclass
 from functools import cached_property, lru_cache
 from hashlib import blake2b
+from math import inf
 from typing import Any, TypeVar
 
 from msgspec import msgpack
@@ -22,10 +30,16 @@ from wakemap.roster import Roster
 _FORGET_AFTER_S = 20.0
 """Under load so much has changed by then that fusing from nothing is no slower."""
 _TOKENS_REMEMBERED = 4
+_MOST_BEHIND_S = 1.0
+_AHEAD_FOR_S = 1.0
+"""For reads that come closer together than this. Rarer ones would leave maps unused."""
+_AHEAD_APART_S = 0.5
+"""A file's batches come far faster than reads."""
 
 Watcher = Callable[[Set[int]], None]
 """It is told the streams whose summaries have been replaced."""
 _T = TypeVar("_T")
+Answer = Callable[["Snapshot", model.FleetMap], _T]
 
 name_of = lru_cache(1 << 14)(stream_name)
 
@@ -81,6 +95,11 @@ class Views:
         self._hashes: dict[int, int] = {}
         self._unhashed: set[int] = set()
         self._snapshot: Snapshot | None = None
+        self._expires_at = self._read_at = -inf
+        self._expiring = asyncio.Event()
+        self._asked: dict[Hashable, tuple[float, Answer[object]]] = {}
+        """The last read of each kind, and when it came."""
+        self._ahead: asyncio.Task[None] | None = None
         self._own_tokens: deque[str] = deque(maxlen=_TOKENS_REMEMBERED)
         self._forgetting: asyncio.TimerHandle | None = None
         self._fuser = model.Fuser(self._land)
@@ -91,8 +110,19 @@ class Views:
 
     def on_advanced(self, streams: set[int]) -> None:
         self._unread |= streams
+        self._expire(0 if self._craft.me in map(owner, streams) else _MOST_BEHIND_S)
         for watcher in self.watchers:
             watcher(streams)
+
+    def expire(self) -> None:
+        """For an event or a token. More will follow, and outdate any map that is fused ahead."""
+        self._asked.clear()
+        self._expire(0)
+
+    def _expire(self, in_s: float) -> None:
+        if (at := time.monotonic() + in_s) < self._expires_at:
+            self._expires_at = at
+            self._expiring.set()
 
     def _catch_up(self) -> None:
         summaries = self._craft.summaries
@@ -126,9 +156,17 @@ class Views:
         self._catch_up()
         return token in self._own_tokens
 
+    def shared(self) -> Snapshot:
+        """The last snapshot, unless it has expired. So no read goes back behind another."""
+        last = self._snapshot
+        if last and time.monotonic() < self._expires_at and last.roster is self._craft.roster:
+            return last
+        return self.snapshot()
+
     def snapshot(self) -> Snapshot:
+        """Of the replica as it is now."""
         self._catch_up()
-        roster = self._craft.roster
+        roster, self._expires_at = self._craft.roster, inf if self._craft.ready else -inf
         if self._snapshot is None or self._unhashed or self._snapshot.roster is not roster:
             for stream in self._unhashed:
                 self._hashes.pop(stream, None)
@@ -159,9 +197,15 @@ class Views:
             )
         return self._snapshot
 
-    async def with_map(self, answer: Callable[[Snapshot, "model.FleetMap"], _T]) -> _T:
-        """Calls `answer` in the fusing thread, on a map at least as new as the replica is now."""
-        needed = self.snapshot()
+    async def with_map(self, answer: Answer[_T], kind: Hashable = None) -> _T:
+        """Calls `answer` in the fusing thread. With a `kind`, it is also called on the next few
+        maps, which solves the parts of them that such reads need."""
+        needed = self.shared()
+        if kind:
+            before, self._read_at = self._read_at, time.monotonic()
+            if self._read_at - before < _AHEAD_FOR_S:
+                self._asked[kind] = self._read_at, answer
+                self._ahead = self._ahead or asyncio.create_task(self._fuse_ahead())
 
         def work() -> _T:
             if self._fused is None or self._fused[0].serial < needed.serial:
@@ -178,6 +222,20 @@ class Views:
             _FORGET_AFTER_S, self.in_worker, self._forget
         )
         return await self.in_worker(work)
+
+    async def _fuse_ahead(self) -> None:
+        while self._asked:
+            await asyncio.sleep(_AHEAD_APART_S)
+            while (in_s := self._expires_at - time.monotonic()) > 0:
+                self._expiring.clear()
+                with suppress(TimeoutError):
+                    await asyncio.wait_for(self._expiring.wait(), min(in_s, _FORGET_AFTER_S))
+            since = time.monotonic() - _AHEAD_FOR_S
+            self._asked = {kind: last for kind, last in self._asked.items() if last[0] > since}
+            for _, answer in list(self._asked.values()):
+                with suppress(Exception):  # The next such read reports it.
+                    await self.with_map(answer)
+        self._ahead = None
 
     def _forget(self) -> None:
         self._fuser, self._fused = model.Fuser(self._land), None

@@ -1,7 +1,7 @@
 """One caller's stream of server-sent events."""
 
 import asyncio
-from collections.abc import Set
+from collections.abc import Callable, Set
 from contextlib import suppress
 
 import msgspec
@@ -20,8 +20,8 @@ class Watch:
     While the caller does not read, it holds only which streams have advanced.
     """
 
-    def __init__(self, request: web.Request, craft: Face) -> None:
-        self._request, self._craft = request, craft
+    def __init__(self, request: web.Request, craft: Face, on_event: Callable[[], None]) -> None:
+        self._request, self._craft, self._on_event = request, craft, on_event
         self._protocol, self._chunked = request.protocol, request.version >= HttpVersion11
         names = ",".join(request.query.getall("stream", ()))
         self._streams = {stream_named(name) or -1 for name in names.split(",")} if names else None
@@ -82,7 +82,10 @@ class Watch:
             self._announced = {
                 s: n for s, n in announced.items() if round_of(s) >= self._before.get(owner(s), 0)
             }
-        return b"data: %b\n\n" % msgspec.json.encode(event) if version or ended else None
+        if not (version or ended):
+            return None
+        self._on_event()
+        return b"data: %b\n\n" % msgspec.json.encode(event)
 
     def _write(self, event: bytes) -> None:
         transport = self._protocol.transport
