@@ -48,7 +48,7 @@ async def watching(replica, query="", http="1.1"):
     async def handler(request):
         transports.append(request.transport)
         replica.views.watchers.add(
-            (watch := Watch(request, replica.craft, replica.views.expire)).note
+            (watch := Watch(request, replica.craft, replica.views.on_event)).note
         )
         return await watch.serve()
 
@@ -223,5 +223,26 @@ def test_maps_are_fused_ahead_only_while_reads_keep_coming(fused, monkeypatch):
         replica.publish({A: 5})
         await asyncio.sleep(0.05)
         assert len(fused) == 3
+
+    uvloop.run(scenario())
+
+
+def test_after_an_event_a_read_takes_in_only_the_craft_that_it_named(fused):
+    async def scenario():
+        replica = Replica()
+        replica.craft.me = 7
+        replica.publish({A: 1, B: 1})
+        async with watching(replica, f"?stream={stream_name(B)}") as (reader, _):
+            await next_event(reader)
+            assert await read(replica) == (1, 1)
+            replica.publish({A: 2, B: 2})
+            await next_event(reader)
+            assert await read(replica) == (1, 2)
+            mixed = replica.views.shared().fields
+            replica.views.expire()
+            assert await read(replica) == (2, 2)
+        other = Replica()
+        other.publish({A: 1, B: 2})
+        assert other.views.snapshot().fields == mixed
 
     uvloop.run(scenario())

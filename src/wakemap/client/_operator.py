@@ -135,13 +135,9 @@ class AsyncOperator:
             raise Unavailable("every craft is behind what this session has seen; try again")
         raise Unavailable(failure.error, failure.status, failure.reply)
 
-    async def watch(
-        self, streams: Iterable[str] = (), binding: bool = True
-    ) -> AsyncGenerator[dict[str, int], None]:
-        """Yields `{stream: batches}` for the streams that advanced. Later reads reflect each.
-        If it is not `binding`, they may trail it by a second, and are faster."""
+    async def watch(self, streams: Iterable[str] = ()) -> AsyncGenerator[dict[str, int], None]:
+        """Yields `{stream: batches}` for the streams that advanced. Later reads reflect each."""
         query = {"stream": names} if (names := ",".join(streams)) else {}
-        query |= {} if binding else {"of": "replica"}
         seen: dict[str, int] = {}
         started_s, pauses, tries = time.monotonic(), pauses_s(), 0
         while True:
@@ -151,7 +147,7 @@ class AsyncOperator:
                     started_s, pauses, tries = time.monotonic(), pauses_s(), 0
                     if news := {s: n for s, n in version.items() if n > seen.get(s, 0)}:
                         seen |= news
-                        for stream, n in news.items() if binding else ():
+                        for stream, n in news.items():
                             self._announced[stream] = max(n, self._announced.get(stream, 0))
                         yield news
                 cause = "the stream of events ended"

@@ -89,7 +89,7 @@ class Phase(Struct, kw_only=True):
     radio_cross_check: Radio | None
     freshness: Latency
     read_freshness: Latency
-    """Until the last operator had an answer that reflects the batch, its 0.2 s of pause included."""
+    """Until every operator had an answer that reflects the batch. They ask every 0.2 s."""
     save: Latency
     queries: dict[str, Latency]
     usage: Usage

@@ -109,7 +109,7 @@ async def _watch(
     async def follow(craft: int, chosen: Sequence[str]) -> None:
         api = running.craft[indices[craft]].api
         operator = AsyncOperator(http, api, running.operator_key, patience_s=math.inf)
-        async for version in operator.watch(chosen, binding=False):
+        async for version in operator.watch(chosen):
             arrivals.advance(craft, version, time.monotonic())
 
     async def follow_all(chosen: Sequence[str]) -> None:

@@ -1,7 +1,7 @@
 """Checks what callers send: positions, and batches. Rows are numbered from 0, as in the arrays."""
 
 from hashlib import blake2b
-from typing import Annotated, Literal
+from typing import Annotated
 
 import msgspec
 import numpy as np
@@ -21,10 +21,6 @@ class Query(msgspec.Struct):
 
 class WatchQuery(Query):
     stream: Annotated[str, msgspec.Meta(description="Only these, joined by commas.")] = ""
-    of: Annotated[
-        Literal["reads", "replica"],
-        msgspec.Meta(description="Reads may trail `replica`'s events by a second, and are faster."),
-    ] = "reads"
 
 
 class MapQuery(Query):

@@ -51,8 +51,7 @@ def _query(request: web.Request, kind: type[_Q]) -> _Q:
     try:
         return msgspec.convert(given, kind)
     except msgspec.ValidationError:
-        why = "`of` is `reads` or `replica`" if "of" in given else "`period` is `present` or `all`"
-        raise Refusal(400, why) from None
+        raise Refusal(400, "`period` is `present` or `all`") from None
 
 
 class Reads:
@@ -287,9 +286,9 @@ class Reads:
         )
 
     async def watch(self, request: web.Request) -> web.StreamResponse:
-        binding = _query(request, inputs.WatchQuery).of == "reads"
+        _query(request, inputs.WatchQuery)
         await self._admit(request)
-        watch = Watch(request, self._craft, self._views.expire if binding else lambda: None)
+        watch = Watch(request, self._craft, self._views.on_event)
         with self._watching(watch.note):
             return await watch.serve()
 

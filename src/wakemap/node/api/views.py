@@ -1,16 +1,16 @@
 """The replica as readers see it: consistent snapshots, the maps fused from them, and changes.
 
 A fuse costs twenty times as much as an answer, so reads share a snapshot until it expires: a second
-after the replica first went beyond it, or at once when a read must reflect more. That is so after
-the craft's own batch, a new roster, an event, and a token from elsewhere. While reads keep coming,
-the next map is fused without waiting for one.
+after the replica first went beyond it, or at once after the craft's own batch, a new roster, or a
+token from elsewhere. Until then it takes in only the craft that events have named, since a fuse
+costs less the less has changed. While reads keep coming, the next map is fused ahead of them.
 """
 
 import asyncio
 import time
 import zlib
 from collections import deque
-from collections.abc import Callable, Hashable, Set
+from collections.abc import Callable, Hashable, Iterable, Set
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from dataclasses import dataclass
@@ -35,6 +35,8 @@ _AHEAD_FOR_S = 1.0
 """For reads that come closer together than this. Rarer ones would leave maps unused."""
 _AHEAD_APART_S = 0.5
 """A file's batches come far faster than reads."""
+_FEW_NAMED = 4
+"""With more craft named between two reads, a map that was fused ahead saves the next read little."""
 
 Watcher = Callable[[Set[int]], None]
 """It is told the streams whose summaries have been replaced."""
@@ -86,6 +88,8 @@ class Views:
         self._land = land
         self._holding_back: set[int] = set()
         self._unread: set[int] = set()
+        self._named: set[int] = set()
+        """The craft whose streams were in an event since the last snapshot."""
         self._counts: dict[int, int] = {}
         self._version: dict[str, int] = {}
         self._bodies: dict[str, bytes] = {}
@@ -93,7 +97,6 @@ class Views:
         self._listed: dict[str, int] = {}
         self._finished: dict[str, dict[str, int]] = {}
         self._hashes: dict[int, int] = {}
-        self._unhashed: set[int] = set()
         self._snapshot: Snapshot | None = None
         self._expires_at = self._read_at = -inf
         self._expiring = asyncio.Event()
@@ -110,35 +113,34 @@ class Views:
 
     def on_advanced(self, streams: set[int]) -> None:
         self._unread |= streams
-        self._expire(0 if self._craft.me in map(owner, streams) else _MOST_BEHIND_S)
+        self.expire(0 if self._craft.me in map(owner, streams) else _MOST_BEHIND_S)
         for watcher in self.watchers:
             watcher(streams)
 
-    def expire(self) -> None:
-        """For an event or a token. More will follow, and outdate any map that is fused ahead."""
-        self._asked.clear()
-        self._expire(0)
+    def on_event(self, streams: Iterable[int]) -> None:
+        self._named.update(map(owner, streams))
+        if len(self._named) > _FEW_NAMED:
+            self._asked.clear()
 
-    def _expire(self, in_s: float) -> None:
+    def expire(self, in_s: float = 0) -> None:
         if (at := time.monotonic() + in_s) < self._expires_at:
             self._expires_at = at
             self._expiring.set()
 
-    def _catch_up(self) -> None:
+    def _take_in(self, streams: set[int]) -> None:
         summaries = self._craft.summaries
-        for stream in self._unread:
+        for stream in streams:
+            self._hashes.pop(stream, None)
             if (summary := summaries.get(stream)) is None:
                 self._drop(stream)
                 continue
-            if summary.n < self._counts.get(stream, 0):  # Only past the promised number of faults.
-                self._own_tokens.clear()
-            if summary.n:
-                name = name_of(stream)
+            if summary.n:  # Keepers change no answer.
+                name, crc = name_of(stream), zlib.crc32(summary.body)
+                self._hashes[stream] = _hash(b"%x %x %x" % (stream, summary.mark, crc))
                 self._bodies[name] = summary.body
                 self._counts[stream] = self._version[name] = summary.n
                 (self._holding_back.discard if summary.settled else self._holding_back.add)(stream)
-        self._unhashed |= self._unread
-        self._unread.clear()
+        self._unread -= streams
 
     def _drop(self, stream: int) -> None:
         self._holding_back.discard(stream)
@@ -153,48 +155,55 @@ class Views:
 
     def surely_covers(self, token: str) -> bool:
         """True for a token of the last few snapshots, which then need not be decoded."""
-        self._catch_up()
+        self._notice_falls()
         return token in self._own_tokens
 
+    def _notice_falls(self) -> None:
+        """A count falls only past the promised number of faults."""
+        unread = filter(None, map(self._craft.summaries.get, self._unread))
+        if any(summary.n < self._counts.get(summary.key, 0) for summary in unread):
+            self._own_tokens.clear()
+
     def shared(self) -> Snapshot:
-        """The last snapshot, unless it has expired. So no read goes back behind another."""
-        last = self._snapshot
-        if last and time.monotonic() < self._expires_at and last.roster is self._craft.roster:
-            return last
-        return self.snapshot()
+        """The last snapshot, with as little more as a read must reflect."""
+        last, craft = self._snapshot, self._craft
+        if not last or time.monotonic() >= self._expires_at or last.roster is not craft.roster:
+            return self.snapshot()
+        if self._named and self._absorbed != craft.absorbed:
+            return self.snapshot()
+        named = self._named and {s for s in self._unread if owner(s) in self._named}
+        return self._advance(named) if named else last
 
     def snapshot(self) -> Snapshot:
-        """Of the replica as it is now."""
-        self._catch_up()
-        roster, self._expires_at = self._craft.roster, inf if self._craft.ready else -inf
-        if self._snapshot is None or self._unhashed or self._snapshot.roster is not roster:
-            for stream in self._unhashed:
-                self._hashes.pop(stream, None)
-                if (s := self._craft.summaries.get(stream)) and s.n:  # Keepers change no answer.
-                    self._hashes[stream] = _hash(b"%x %x %x" % (stream, s.mark, zlib.crc32(s.body)))
-            self._unhashed.clear()
-            if self._absorbed != self._craft.absorbed:
-                self._list_absorbed()
-            self._own_tokens.append(token := self._tokens.token(self._counts))
-            said = roster.discards or roster.labels  # All else in a roster leaves answers alone.
-            decreed = (
-                _hash(msgpack.encode((roster.discards or {}, roster.pattern_names), order="sorted"))
-                if said
-                else 0
-            )
-            fields = {
-                "version": self._listed | self._version,
-                "finished": self._finished,
-                "token": token,
-                "digest": f"{sum(self._hashes.values(), decreed) % (1 << 128):032x}",
-            }
-            serial = self._snapshot.serial + 1 if self._snapshot else 0
-            discarded = self._counts if roster.discards else ()
-            generations = {name_of(s): g for s in discarded if (g := roster.generation(owner(s)))}
-            held_back = sum(map(self._craft.has_holder, self._holding_back))
-            self._snapshot = Snapshot(
-                serial, fields, self._bodies.copy(), roster, generations, held_back
-            )
+        """Of the replica as it is now. Later reads share it, so none goes back behind it."""
+        last, self._expires_at = self._snapshot, inf if self._craft.ready else -inf
+        if last and not self._unread and last.roster is self._craft.roster:
+            return last
+        if self._absorbed != self._craft.absorbed:
+            self._list_absorbed()
+        return self._advance(self._unread.copy())
+
+    def _advance(self, streams: set[int]) -> Snapshot:
+        self._notice_falls()
+        self._take_in(streams)
+        self._named.clear()
+        self._own_tokens.append(token := self._tokens.token(self._counts))
+        roster, digest = self._craft.roster, sum(self._hashes.values())
+        if roster.discards or roster.labels:  # All else in a roster leaves answers alone.
+            decreed = roster.discards or {}, roster.pattern_names
+            digest += _hash(msgpack.encode(decreed, order="sorted"))
+        fields = {
+            "version": self._listed | self._version,
+            "finished": self._finished,
+            "token": token,
+            "digest": f"{digest % (1 << 128):032x}",
+        }
+        serial = self._snapshot.serial + 1 if self._snapshot else 0
+        discarded = self._counts if roster.discards else ()
+        generations = {name_of(s): g for s in discarded if (g := roster.generation(owner(s)))}
+        held_back = sum(map(self._craft.has_holder, self._holding_back))
+        bodies = self._bodies.copy()
+        self._snapshot = Snapshot(serial, fields, bodies, roster, generations, held_back)
         return self._snapshot
 
     async def with_map(self, answer: Answer[_T], kind: Hashable = None) -> _T:

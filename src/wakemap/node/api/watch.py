@@ -20,7 +20,9 @@ class Watch:
     While the caller does not read, it holds only which streams have advanced.
     """
 
-    def __init__(self, request: web.Request, craft: Face, on_event: Callable[[], None]) -> None:
+    def __init__(
+        self, request: web.Request, craft: Face, on_event: Callable[[Set[int]], None]
+    ) -> None:
         self._request, self._craft, self._on_event = request, craft, on_event
         self._protocol, self._chunked = request.protocol, request.version >= HttpVersion11
         names = ",".join(request.query.getall("stream", ()))
@@ -75,6 +77,7 @@ class Watch:
                     announced[stream] = version[name_of(stream)] = n
             if absorbed.before > self._before.get(craft, 0):
                 self._before[craft], ended[craft_name(craft)] = absorbed.before, finished(absorbed)
+        self._on_event(self._pending)
         self._pending.clear()
         event: dict[str, object] = {"version": version}
         if ended:
@@ -82,10 +85,7 @@ class Watch:
             self._announced = {
                 s: n for s, n in announced.items() if round_of(s) >= self._before.get(owner(s), 0)
             }
-        if not (version or ended):
-            return None
-        self._on_event()
-        return b"data: %b\n\n" % msgspec.json.encode(event)
+        return b"data: %b\n\n" % msgspec.json.encode(event) if version or ended else None
 
     def _write(self, event: bytes) -> None:
         transport = self._protocol.transport
