@@ -1,6 +1,7 @@
 """The model's results in the shapes that the API promises."""
 
 from collections.abc import Iterable, Iterator, Sequence
+from functools import lru_cache
 from itertools import pairwise
 from typing import Any, NamedTuple
 
@@ -38,6 +39,11 @@ def box(area: Area, x0: float, y0: float, x1: float, y1: float) -> shapes.Box:
     return shapes.Box(x0=x0, y0=y0, x1=x1, y1=y1, west=west, south=south, east=east, north=north)
 
 
+@lru_cache(1 << 14)
+def _owner_of(stream: str) -> int:
+    return owner(stream_named(stream) or 0)
+
+
 class Describer:
     """Describes one map's patterns, with the names that the roster has for them and their craft."""
 
@@ -52,7 +58,7 @@ class Describer:
         x0, y0, x1, y1 = found.extent
         x, y = (x0 + x1) / 2, (y0 + y1) / 2
         lon, lat = (round(float(degrees), 6) for degrees in self._area.to_lonlat(x, y))
-        craft = sorted({owner(stream_named(stream) or 0) for stream in found.streams})
+        craft = sorted(set(map(_owner_of, found.streams)))
         return shapes.Pattern(
             id=found.id,
             name=self._names.get(found.id),

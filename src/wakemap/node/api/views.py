@@ -36,7 +36,7 @@ _AHEAD_FOR_S = 1.0
 _AHEAD_APART_S = 0.5
 """A file's batches come far faster than reads."""
 _FEW_NAMED = 4
-"""With more craft named between two reads, a map that was fused ahead saves the next read little."""
+"""With more craft named between two reads, a map fused ahead saves the next read little."""
 
 Watcher = Callable[[Set[int]], None]
 """It is told the streams whose summaries have been replaced."""
