@@ -143,8 +143,10 @@ def test_real_craft_learn_a_file(ferries):
     assert found["unanswered"] < 0.05
 
 
-def test_the_present_is_scored_against_what_follows(ferries):
-    result = score("--file", ferries, "--ahead", "--step-minutes", 120, "--craft", 3, "--json")
+@pytest.mark.parametrize("where", [(), ("--fleet",)], ids=["offline", "real craft"])
+def test_the_present_is_scored_against_what_follows(ferries, where):
+    options = "--ahead", "--step-minutes", 120, "--craft", 3, "--json", *where
+    result = score("--file", ferries, *options)
     steps, total = json.loads(result.stdout).values()
     assert [step["t"] % 86_400 for step in steps] == [7200, 14_400, 21_600]
     # One sets out every ten minutes, and sails for a little over eight.

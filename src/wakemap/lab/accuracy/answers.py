@@ -82,6 +82,8 @@ def from_operator(operator: "Operator", period: Period = "present") -> Source:
             np.reshape([part["cov"] for _, part in listed], (-1, 2, 2)),
         )
         columns = found.point, pattern, found.weight, mean, found.cov, found.mean_cov
-        return Answers(ids, *columns, parts, found.density)
+        density = np.zeros(len(xy))
+        density[found.point] = found.density
+        return Answers(ids, *columns, parts, density)
 
     return ask

@@ -73,7 +73,8 @@ def _merge(gone: Floats, kept: Floats) -> None:
         kept[:] = gone
     elif gone[_SECONDS] > 0:
         # One may begin where the other left off, as when a ferry runs again.
-        between_s = max(a[_FIRST_T] - b[_SEEN_T] for a, b in ((gone, kept), (kept, gone)))
+        early, late = sorted((gone, kept), key=lambda row: row[_SEEN_T])
+        between_s = late[_FIRST_T:_SILENCE].min() - early[_SEEN_T]
         kept[_SILENCE] = max(max(gone, kept, key=lambda row: row[_SECONDS])[_SILENCE], between_s)
         kept[_FIRST_T] = min(kept[_FIRST_T], gone[_FIRST_T])
         kept[_LAST_T:_SILENCE] = np.maximum(kept, gone)[_LAST_T:_SILENCE]
