@@ -17,8 +17,6 @@ from wakemap.model.settings import publish as settings
 
 _LEAST_BAND = 0.25
 _REVIEW_BATCHES = 64
-_FEW_VESSELS = 8
-"""Up to here each one matters to the listing, and is sent at once."""
 _MOST_PAIRS = 100_000
 _NAMES = ["adopted", "tag_bytes", "tag"]
 _COPIED = "since_t", "generation", "noise", "x0", "y0", "x1", "y1"
@@ -87,7 +85,7 @@ def _records(
         for name, band in present.PULSE_BANDS.items():
             near = np.abs(new[name] - old[name]) <= band
             records[name] = np.where(near, old[name], records[name])
-    young = (old["vessels"] < _FEW_VESSELS) | (old["tag_bytes"] == 0)
+    young = (old["vessels"] < settings.PROMPT_VESSELS) | (old["tag_bytes"] == 0)
     records["vessels"][young] = new["vessels"][young]
     records[_NAMES] = new[_NAMES]
     records["count"] = _counts(old["count"], new["count"], new["id"] > REST, head["rate"] // 64)

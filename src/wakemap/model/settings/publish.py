@@ -35,5 +35,7 @@ ROUGHNESS = 0.025
 """The coarsest step of velocity in a cell with one pass, as a share of its speed."""
 LEAN = 0.3
 """A cell's shape stays as it was rounded until it is this many steps past the middle."""
+PROMPT_VESSELS = 8
+"""A component's first vessels each matter to the listing, and are sent at once."""
 COUNT_SLACK = 0.1
 """The share by which a component's count may be off."""
