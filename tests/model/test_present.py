@@ -233,6 +233,17 @@ def test_time_that_nobody_watched_changes_nothing(gap_s):
         assert resumed == pytest.approx(steady, rel=0.1, abs=0.05)
 
 
+def test_vessels_that_another_craft_takes_over_are_counted_once():
+    sea, busy = Sea(), replace(LANE, vessels_an_hour=600)
+    rows = busy.voyages(sea.rng, 1000, 2)
+    for second in range(900, 990):
+        due = rows[rows[:, 0] // 1 == second]
+        sea.fold("first" if second < 930 else "second", due + START_T * TIME)
+    for period in ("present", "all"):
+        vessels = sum(pattern.vessels for pattern in sea.map(period).patterns)
+        assert vessels == pytest.approx(2 * len(due), rel=0.2)
+
+
 def test_a_batch_dated_next_year_costs_no_accuracy():
     seas = [Sea().sail([LANE, CROSSING], 1, 300) for _ in range(2)]
     for sea, off_s in zip(seas, (0, 365 * DAY_S), strict=True):

@@ -102,7 +102,7 @@ class Clock(msgspec.Struct):
         live = last - first <= settings.GAP_S
         self.unproven = max(self.unproven - 1, 0) if live else settings.LIVE_BATCHES
         behind_s = min(max(fleet_t - self.now, 0), self.behind_s if self.unproven else MAX_TIME_S)
-        if abs(behind_s - self.behind_s) > settings.CLOCK_SLACK_S / 2:
+        if abs(behind_s - self.behind_s) > settings.LAG_STEP_S:
             self.behind_s = behind_s
         return t, np.maximum(self.now - shifted, 0)
 

@@ -52,15 +52,15 @@ def silence_s(records: NDArray[np.void]) -> Floats:
     return SILENCE_S * (rounding.power(records["silence"], 2) - 1)
 
 
-def patience_s(longest_s: Floats, life_s: Floats | Ints, passes: Floats | Ints) -> Floats:
+def patience_s(longest_s: Floats, life_s: Any, passes: Any, most_s: float = np.inf) -> Floats:
     """The one rule for silence: traffic is dormant after this much of it, in watched water.
 
-    That is twice its longest, and then the wait w in which MISSED_VESSELS were due at its mean rate
-    so far, passes / (life + w), or else a night. One episode shows no rate.
+    That is twice its longest. One that has outlasted an episode with few passes may be a ferry's
+    first run, and gets many lives more, up to `most_s`.
     """
-    due = settings.MISSED_VESSELS / np.maximum(passes - settings.MISSED_VESSELS, 1)
-    wait_s = np.clip((life_s - settings.EPISODE_S) * due, 0, settings.QUIET_S)
-    return np.maximum(2 * longest_s + wait_s, settings.LEAST_SILENCE_S)
+    wait_s = np.clip((life_s - settings.EPISODE_S) * settings.RUN_PAUSE, 0, most_s)
+    young = passes < settings.RUN_PASSES
+    return np.maximum(2 * longest_s + wait_s * young, settings.LEAST_SILENCE_S)
 
 
 def longest_s(longest: Floats, silent_s: Floats, busy_s: Any) -> Floats:

@@ -73,7 +73,7 @@ class Tree(msgspec.Struct):
         nodes, free = self._nodes_over(keys)
         if free.any():
             new = np.unique(nodes[free])
-            self._replace(new[:0], new, clock.now)
+            self._replace(new[:0], new, clock.now - clock.elapsed_s)
             if free[fresh:].any():
                 self._inherit(keys[fresh:], nodes[fresh:], free[fresh:], sums[fresh:, 0] < 0)
         added = np.hstack([sums, sums[:, _MOTION]])

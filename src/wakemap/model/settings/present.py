@@ -16,8 +16,8 @@ DOUBTED_S = 8 * 86_400
 """A batch that is dated farther ahead, or over GAP_S back, waits for a second to confirm it."""
 LIVE_BATCHES = 8
 """So many batches in a row, none longer than GAP_S, are a live feed. Its time is the fleet's."""
-CLOCK_SLACK_S = 120
-"""A stream may seem this far behind, by gossip's delay or an unstated lag, and yet be live."""
+LAG_STEP_S = 10
+"""It states its clock's lag behind the fleet's anew once that is off by this."""
 
 # Pulses.
 
@@ -38,8 +38,8 @@ LEAST_SILENCE_S = 1800
 """Nothing is dormant sooner."""
 EPISODE_S = 600
 """What happens within this time may be one event: a convoy, or a sensor's fault."""
-MISSED_VESSELS = 32
-"""So many must fail to come. A flow that has had fewer may be a ferry's first run."""
+RUN_PASSES, RUN_PAUSE = 32, 32
+"""With fewer passes a flow has yet to show its timetable, and may pause for this many lives."""
 TELLING_M = 15_000
 """A part of a flow is judged by itself only if it has held this much track."""
 FORGETTING = 30
@@ -49,13 +49,12 @@ FORGETTING = 30
 
 CREDIBILITY = (
     ("recent", "harbour", 1.0),
+    ("recent", "pattern", 3.0),
     ("recent", "piece", 1.0),
-    ("now", "pattern", 12.0),
-    ("now", "harbour", 2.0),
+    ("now", "pattern", 40.0),
+    ("now", "harbour", 8.0),
 )
 """The corrections in their order: a pulse, a level, and the vessels at which it counts by half."""
-NOW_LASTS_S = 60.0
-"""The fast pulse of a stream that has sent nothing since fades with this memory."""
 
 # Speed.
 

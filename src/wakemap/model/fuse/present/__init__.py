@@ -42,7 +42,7 @@ class Present:
         self._speeds, self._track_m = pulses.speeds(records).T, self._cells_s * self._speed
         passes = np.maximum(records["vessels"], self._track_m / self._length_m)
         life_s = watch.since(stream, records["first_t"]) - watch.since(stream, records["last_t"])
-        self._patience_s = pulses.patience_s(pulses.silence_s(records), life_s, passes)
+        self._history = pulses.silence_s(records), life_s, passes
         self.last_seen = _latest(labels + 1, records["last_t"])[1:].astype(float)
         self.dormant = self._are_dormant(labels + 1)[1:]
 
@@ -100,7 +100,8 @@ class Present:
         watch, stream, last_t = self._watch, self._stream, self._last_t(groups)
         after_s = watch.after_s[stream] - (last_t - watch.last_t[stream]).clip(0)
         silent_s = watch.since(stream, last_t) + after_s
-        votes = np.where(silent_s > self._patience_s, 1, -1) * (silent_s > settings.LEAST_SILENCE_S)
+        late = silent_s > pulses.patience_s(*self._history, settings.QUIET_S)
+        votes = np.where(late, 1, -1) * (silent_s > settings.LEAST_SILENCE_S)
         return np.bincount(groups, votes * self._cells_s, 1) > 0
 
     @cached_property
@@ -114,7 +115,8 @@ class Present:
         gone = np.where(
             labels < 0, self._are_dormant(stream)[stream], np.r_[self.dormant, 0][labels]
         )
-        return (gone > 0) | (silent_s > self._patience_s) & (self._track_m >= settings.TELLING_M)
+        late = silent_s > pulses.patience_s(*self._history)
+        return (gone > 0) | late & (self._track_m >= settings.TELLING_M)
 
     @cached_property
     def _usual(self) -> Floats:
@@ -130,7 +132,7 @@ class Present:
         after, own, water = np.exp(
             -np.array([watch.after_s, watch.own_s, watch.water_s]) / settings.RECENT_S
         )
-        now = np.exp(-watch.after_s / settings.NOW_LASTS_S)
+        now = np.exp(-watch.after_s / settings.NOW_S)
         shares = np.array([now, after * (1 - own) / (1 - water)])
         return pulse * shares[:, self._stream] * (self._cells_s > 0)
 
@@ -138,7 +140,8 @@ class Present:
     def _expected(self) -> Floats:
         """The usual ones, corrected in turn at each level of CREDIBILITY, for each group there:
 
-        expected <- z seen + (1 - z) expected,    z = n / (n + credible),    n = seen + usual
+        expected <- z seen + (1 - z) expected
+        z = n / (n + credible),    n = seen + max(expected, usual)
         """
         expected, own = self._usual * ~self._gone, np.arange(len(self._labels))
         pattern = np.where(self._labels < 0, len(self.dormant) + own, self._labels)
@@ -147,7 +150,7 @@ class Present:
         for pulse, level, credible in settings.CREDIBILITY:
             groups = levels[level]
             new, old = np.bincount(groups, seen[pulse]), np.bincount(groups, expected) + 1e-12
-            n = new + np.bincount(groups, self._usual)
+            n = new + np.maximum(old, np.bincount(groups, self._usual))
             expected *= (1 + (new / old - 1) * n / (n + credible))[groups]
         return expected
 
@@ -175,7 +178,7 @@ class Present:
         window_s = memory_s * np.tanh(watch.own_s[stream] / memory_s)  # A plain one as noisy.
         vessels[1] *= np.maximum(1, window_s * speed / (np.hypot(*np.ptp(xy, 0)) + length_m.max()))
         last_t = (watch.last_t + watch.behind_s)[stream]
-        age_s = (last_t.max() - last_t - settings.CLOCK_SLACK_S).clip(0)
+        age_s = (last_t.max() - last_t - settings.PULSE_S).clip(0)
         vessels *= np.exp(-age_s / [[settings.NOW_S], [settings.RECENT_S]])
         spread = float(usual @ self._spread[at] / usual.sum())
         return speeds.fit(xy, observed, vessels, spread, window_s.max())

@@ -30,8 +30,10 @@ class Watch:
         boxes = np.array([heads[edge] for edge in ("x0", "y0", "x1", "y1")], np.int32)
         own, other = _sharing(boxes.tobytes())
         seconds, reached_s = self._after(own, other), np.zeros(count)
+        # A live stream may seem two of its batches behind.
+        slack_s = (2 * self.own_s / heads["step"].clip(1)).clip(settings.LAG_STEP_S, settings.GAP_S)
         # The others may have watched side by side, or one after another.
-        np.maximum.at(reached_s, own, seconds - settings.CLOCK_SLACK_S)
+        np.maximum.at(reached_s, own, seconds - slack_s[own])
         self.after_s: Floats = np.minimum(
             reached_s, np.bincount(own, np.minimum(seconds, self.own_s[other]), count)
         )
