@@ -73,7 +73,8 @@ class Finishing(Part):
             streams = sorted({*summaries, *held})
             digest = blake2b(array("q", streams), digest_size=8).digest()
             greatest = {owner(stream): stream for stream in streams}
-            self._show(digest, greatest)
+            if digest in self._rounds:  # Others may never have one that lasts only a moment.
+                self._show(digest, greatest)
             self._read_cards(digest, round_of(greatest.get(self._members.me, 0)))
 
     def _show(self, digest: bytes, greatest: dict[int, int]) -> None:
