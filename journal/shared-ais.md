@@ -43,12 +43,13 @@ Single runs on a busy machine.
 |---|---|---|---|---|---|---|
 | 0.3.0 | All hear all | 6,480 | 6,480 | 9 | | 1,017 |
 | 0.3.0 | Each misses 20% | 6,320 | 5,187 | 9 | | 1,036 |
-| Now | One receiver | 6,480 | 6,480 | 9 | 210 | 1,011 |
-| Now | All hear all | 6,480 | 6,480 | 9 | 212 | 1,482 |
+| Now | One receiver | 6,480 | 6,480 | 9 | 225 | 1,010 |
+| Now | All hear all | 6,480 | 6,480 | 9 | 225 | 1,479 |
 | Now | Each misses 20% | 6,320 | 6,320 | 9 | 225 | 1,749 |
 | Now | Each misses 40% | 6,062 | 6,062 | 2 | 212 | 1,821 |
-| Now | The first craft and its feed killed at 30 s | 6,480 | 6,480 | 9 | 207 | 1,660 |
+| Now | The first craft and its feed killed at 30 s | 6,480 | 6,480 | 9 | 425 | 1,652 |
 
+After the kill, the present still expects the dead craft's vessels beside the new one's. An earlier model of it gave 207.
 Six restarts of the counting craft doubled 1.1, 0, 0, 0, 1.0 and 0 s of traffic.
 
 `python benchmarks/shared_ais_air.py`: the same rules on 300 modelled radios of 5 km, a day old, beside full traffic.
@@ -56,10 +57,13 @@ Every report was counted once in each run.
 
 | Feeds | Reports a second | Busiest channel, kbit/s | A row's wait, p50 and p99 |
 |---|---|---|---|
-| None, or one | | 101 | |
+| None | | 101 | |
 | 10 that hear all | 25 | 112 | 0.5 s, 1 s |
 | 10 that hear all | 75 | 114 | 0.5 s, 1 s |
-| 300 that hear 20 km, and miss 20% | 25 | 148 | 13 s, 18 s |
+| 300 that hear 20 km, and miss 20% | 25 | 137 | 16 s, 26 s |
+
+In the last row, a craft waits 2.5 s longer for each doubling of its rank. With 1.25 s it was 148 kbit/s, and 13 and 18 s.
+With 3.75 s it was 138 kbit/s, and 19 and 34 s. The other runs on this page had 1.25 s, which matters only for rows that the first craft misses.
 
 ## Wrong guesses
 

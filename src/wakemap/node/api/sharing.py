@@ -154,8 +154,8 @@ class Sharing:
         # The model weighs a row by the time since its vessel's last, so none may overtake.
         if self._alone or (report.first and not behind) or now - report.offered_s >= _ANSWER_S:
             return "send"
-        # Twice as many craft wait each step longer: 15 s for the last of 1,000.
-        turn_s = SPREAD_S * (1 + math.log2(1 + self._rank) / 2) if self._rank else 0
+        # Twice as many craft wait each step longer: 26 s for the last of 1,000.
+        turn_s = SPREAD_S * (0.5 + math.log2(1 + self._rank)) if self._rank else 0
         due = report.offered_s == math.inf and now - report.free_since_s >= turn_s
         room = (
             len(offers) < _OFFERS_IN_CALL or report.heard_s < offers[0].heard_s + _OFFERED_IN_CALL_S
