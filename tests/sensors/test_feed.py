@@ -398,6 +398,7 @@ def test_shared_ais_loses_no_row_and_doubles_at_most_3_s(fault, feed, make_fleet
     if fault == "deaf receiver":
         hear(6, [1], [1])
     elif fault == "feed":
+        hear(1, [0, 1], [1])  # A kill takes what the feed has heard in its last half second.
         feeds[0].kill()
         hear(3, [1], [1])
         restart_feed(0)
@@ -418,12 +419,11 @@ def test_shared_ais_loses_no_row_and_doubles_at_most_3_s(fault, feed, make_fleet
         fleet.start(away)
     hear(4, [0, 1], [0])
     fleet.wait_ready()
-    time.sleep(2)
+    until(lambda: caller.status()["measurements"] >= sent)
     for process in feeds:
         process.terminate()
     summaries = [finish(process) for process in feeds]
     assert [summary["waiting"] for summary in summaries] == [0, 0]
-    until(lambda: caller.status()["measurements"] >= sent)
     time.sleep(2)
     assert caller.status()["measurements"] - sent <= (0 if fault == "deaf receiver" else 3 * 2)
 
