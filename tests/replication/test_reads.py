@@ -59,7 +59,8 @@ def test_reads_await_a_tail_that_an_older_release_may_have_called_saved():
     s.lose([GOSSIP])
     assert s.put(s.feed, 2) == "saved"
     s.origin.crash()
-    s.origin.disk.records[f"floor/{s.feed.stream}"] = msgpack.encode(None)
+    records = {k: v for k, v in s.origin.disk.records.items() if not k.startswith("floor/")}
+    s.origin.disk.records = records | {f"floor/{s.feed.stream}": msgpack.encode(None)}
     s.boot(s.origin)
     s.lose([(wire.Keep, Dismissal)])
     assert not s.ready(s.origin)

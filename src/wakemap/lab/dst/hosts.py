@@ -2,7 +2,7 @@
 
 from collections.abc import Callable
 from dataclasses import dataclass, field
-from functools import partial
+from functools import lru_cache, partial
 from math import inf
 from random import Random
 from typing import Protocol
@@ -20,6 +20,12 @@ _RETRY_COMMIT_S = 0.25
 
 def read_ledger(records: dict[str, bytes]) -> Ledger:
     return Ledger(records, Effects(0.0, Random(0)), CODEC)
+
+
+@lru_cache(1 << 14)
+def _family(key: str) -> str:
+    """A summary's record, for the batches that follow it too."""
+    return "/".join(key.split("/")[:2])
 
 
 @dataclass(eq=False, slots=True)
@@ -197,9 +203,11 @@ class Host:
             craft.io.committed()
 
     def _land(self, records: dict[str, bytes], issued_at: float) -> None:
-        ledger, disk = read_ledger({k: v for k, v in records.items() if v}), self.disk
+        disk, touched = self.disk, set(map(_family, records))
+        after = {key: value for key, value in (disk.records | records).items() if value}
+        ledger = read_ledger({k: v for k, v in after.items() if _family(k) in touched})
         if ledger.state.call is not None and ledger.state.call != disk.state.call:
             self._clock.log(f"{self} doubts its disk")
             disk.doubted_at = issued_at
-        disk.records = {key: value for key, value in (disk.records | records).items() if value}
+        disk.records = after
         self._observer.on_durable(self, ledger)

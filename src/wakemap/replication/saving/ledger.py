@@ -8,6 +8,7 @@
                 Empty if an older release left that open
     kept/S      as a keeper of S: the lowest epoch that it takes, the summary that it holds, and a
                 leap back to the last one that it knows to be published
+    .../S/I     the I-th batch after the summary in one of those three, as an `Advance`
     bids/S      as a voter of S: the terms that it knows of
     absorbed/C  the streams of craft C that it has forgotten, and takes no further part in
     fences      by craft, the stream below which it has resigned from every first term
@@ -18,7 +19,9 @@ An empty record is deleted. A ledger without `state` is a lost disk. Other craft
 the checkpoint instead.
 """
 
+from collections import Counter
 from collections.abc import Mapping
+from contextlib import suppress
 from functools import partial
 from itertools import chain
 from typing import Any
@@ -27,8 +30,11 @@ from msgspec import Struct, msgpack
 
 from wakemap.replication.effects import Effects
 from wakemap.replication.state.landmarks import after_leap, leap
-from wakemap.replication.state.registers import Codec, SignedRoster, Summary, Term, Whole
+from wakemap.replication.state.registers import Advance, Codec, SignedRoster, Summary, Term, Whole
 from wakemap.replication.state.streams import Absorbed, Tombstones
+
+_MOST_ADVANCES = 32
+"""Between two whole summaries on disk. A whole is 30 times the bytes, and 3 times the work."""
 
 
 class State(Struct, frozen=True):
@@ -49,6 +55,15 @@ def provisioned() -> dict[str, bytes]:
     return {"state": msgpack.encode(State())}
 
 
+def _advance(codec: Codec, old: Summary, new: Summary) -> bytes:
+    """Empty unless one batch leads exactly to `new`."""
+    with suppress(ValueError):
+        if new.feeds and new.version == (old.epoch, old.n + 1):
+            advance = codec.advance(old, new)
+            return msgpack.encode(advance) if codec.advanced(old, advance) == new else b""
+    return b""
+
+
 class Ledger:
     """The attributes show each write at once; `Effects.when_durable` tells when it is safe."""
 
@@ -66,7 +81,9 @@ class Ledger:
         self.bids: dict[int, tuple[Term, ...]] = {}
         self.absorbed = Tombstones()
         self.fences: dict[int, int] = {}
-        self._written: tuple[Summary | None, bytes] = None, b""
+        self._advances = Counter[str]()
+        """By a summary's record, how many follow it."""
+        self._last: tuple[Summary | None, Summary | None, bytes] = None, None, b""
         for key, value in sorted(records.items()):
             match key.split("/"):
                 case ["state"]:
@@ -84,6 +101,8 @@ class Ledger:
                     self.bids[int(stream)] = msgpack.decode(value, type=tuple[Term, ...])
                 case ["kept", stream]:
                     self._read_kept(int(stream), msgpack.decode(value, type=_Kept))
+                case ["own" | "floor" | "kept" as kind, stream, _]:
+                    self._read_advance(kind, int(stream), msgpack.decode(value, type=Advance))
                 case ["absorbed", craft]:
                     self.absorbed[int(craft)] = msgpack.decode(value, type=Absorbed)
                 case ["fences"]:
@@ -103,6 +122,19 @@ class Ledger:
         if held and kept.back and (published := after_leap(self._codec, held.public(), kept.back)):
             self.published[stream] = published
 
+    def _read_advance(self, kind: str, stream: int, advance: Advance) -> None:
+        self._advances[f"{kind}/{stream}"] += 1
+        if kind == "kept":
+            lowest, old = self.kept[stream]
+        else:
+            old = (self.own if kind == "own" else self.floors)[stream]
+        if not (old and (new := self._codec.advanced(old, advance))):
+            raise ValueError(f"a batch that does not follow {kind}/{stream}")
+        if kind == "kept":
+            self.kept[stream], self.published[stream] = (lowest, new), old.public()
+        else:
+            (self.own if kind == "own" else self.floors)[stream] = new
+
     def put_state(self, state: State) -> None:
         self.state = state
         self._io.write("state", msgpack.encode(state))
@@ -116,14 +148,29 @@ class Ledger:
             self.last = stream
             self._io.write("last", msgpack.encode(stream))
 
-    def _put_summary(self, kind: str, summary: Summary) -> None:
-        if self._written[0] is not summary:  # Each batch is written twice in a row.
-            self._written = summary, msgpack.encode(self._codec.whole(summary))
-        self._io.write(f"{kind}/{summary.key}", self._written[1])
+    def _replace(self, key: str, value: bytes) -> None:
+        self._io.write(key, value)
+        for index in range(self._advances.pop(key, 0)):
+            self._io.write(f"{key}/{index:02}", b"")
+
+    def _append(self, key: str, old: Summary | None, new: Summary) -> bool:
+        """Writes only the batch between them, if there is one."""
+        if not old or self._advances[key] == _MOST_ADVANCES:
+            return False
+        if self._last[:2] != (old, new):  # An own batch is written twice.
+            self._last = old, new, _advance(self._codec, old, new)
+        if record := self._last[2]:
+            self._io.write(f"{key}/{self._advances[key]:02}", record)
+            self._advances[key] += 1
+        return bool(record)
+
+    def _put_summary(self, kind: str, old: Summary | None, new: Summary) -> None:
+        if not self._append(key := f"{kind}/{new.key}", old, new):
+            self._replace(key, msgpack.encode(self._codec.whole(new)))
 
     def put_own(self, summary: Summary) -> None:
+        self._put_summary("own", self.own.get(summary.key), summary)
         self.own[summary.key] = summary
-        self._put_summary("own", summary)
 
     def put_floor(self, published: Summary) -> None:
         stream = published.key
@@ -131,9 +178,9 @@ class Ledger:
         if floor is None and stream in self.floors and published.version < own.version:
             return
         if floor is None or floor.version < published.version:
-            floor = self.floors[stream] = own if own.version == published.version else published
-            self._put_summary("floor", floor)
-            self._io.when_durable(partial(self._on_synced, floor))
+            new = self.floors[stream] = own if own.version == published.version else published
+            self._put_summary("floor", floor, new)
+            self._io.when_durable(partial(self._on_synced, new))
 
     def _on_synced(self, floor: Summary) -> None:
         if floor.key in self.floors:
@@ -163,14 +210,16 @@ class Ledger:
                 for table in self.by_stream:
                     table.pop(stream, None)
                 for kind in ("own", "floor", "kept", "bids"):
-                    self._io.write(f"{kind}/{stream}", b"")
+                    self._replace(f"{kind}/{stream}", b"")
 
     def put_kept(self, stream: int, lowest: int, held: Summary | None) -> None:
         """A term's writer folds a batch only once the one before it is published."""
-        before = self.kept.get(stream, (0, None))[1]
+        was, before = self.kept.get(stream, (0, None))
         if before and held and before.epoch == held.epoch and before.n < held.n:
             self.published[stream] = before.public()
         self.kept[stream], published = (lowest, held), self.published.get(stream)
+        if held and was == lowest and self._append(f"kept/{stream}", before, held):
+            return
         back = leap(self._codec, held.public(), published) if held and published else b""
         record = _Kept(lowest, self._codec.whole(held) if held else None, back)
-        self._io.write(f"kept/{stream}", msgpack.encode(record))
+        self._replace(f"kept/{stream}", msgpack.encode(record))
