@@ -20,7 +20,12 @@ from setproctitle import setproctitle, setthreadtitle
 from wakemap import cli
 from wakemap.lab.network import CLONE_NEWNET, call_kernel
 
-_LOADED_ON_FIRST_USE = ("pyproj", "numpy.ma", "cryptography.hazmat.backends.openssl")
+_LOADED_ON_FIRST_USE = (
+    "pyproj",
+    "scipy.linalg",
+    "numpy.ma",
+    "cryptography.hazmat.backends.openssl",
+)
 # Sent to the whole process group, these are for the craft. This process ends when they all have.
 _HELD_SIGNALS = {signal.SIGINT, signal.SIGTERM, signal.SIGHUP}
 

@@ -5,7 +5,6 @@ A *table* is a piece's fifteen moments, and then its popularity n_k. Atoms are t
 
 import msgspec
 import numpy as np
-from scipy.special import gammaln
 
 from wakemap.area import Floats
 from wakemap.model.learn import process
@@ -25,7 +24,7 @@ def log_partition(popularity: Floats) -> Floats:
 
     So an atom joins table k with odds n_k, and opens a new one with odds alpha.
     """
-    return settings.LOG_CONCENTRATION + gammaln(np.maximum(popularity, 1))
+    return settings.LOG_CONCENTRATION + process.gammaln(np.maximum(popularity, 1))
 
 
 def log_weight(distance2: Floats) -> Floats:
