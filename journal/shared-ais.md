@@ -47,9 +47,8 @@ Single runs on a busy machine.
 | Now | All hear all | 6,480 | 6,480 | 9 | 225 | 1,479 |
 | Now | Each misses 20% | 6,320 | 6,320 | 9 | 225 | 1,749 |
 | Now | Each misses 40% | 6,062 | 6,062 | 2 | 212 | 1,821 |
-| Now | The first craft and its feed killed at 30 s | 6,480 | 6,480 | 9 | 425 | 1,652 |
+| Now | The first craft and its feed killed at 30 s | 6,480 | 6,480 | 9 | 241 | 1,647 |
 
-After the kill, the present still expects the dead craft's vessels beside the new one's. An earlier model of it gave 207.
 Six restarts of the counting craft doubled 1.1, 0, 0, 0, 1.0 and 0 s of traffic.
 
 `python benchmarks/shared_ais_air.py`: the same rules on 300 modelled radios of 5 km, a day old, beside full traffic.

@@ -119,6 +119,15 @@ def test_craft_that_restart_one_after_another_while_their_feeds_listen(turns, aw
     assert harbour.doubled_s() <= 3
 
 
+def test_a_feed_that_stops_for_good_is_taken_over_within_20_s():
+    harbour = Harbour("1a", "2a")
+    harbour.run(20, {"1a", "2a"})
+    harbour.stopped = {"1a"}
+    harbour.run(20, {"2a"})
+    assert harbour.counted.keys() == harbour.heard
+    assert harbour.doubled_s() <= 3
+
+
 def test_a_craft_that_dies_for_good_is_taken_over_within_30_s():
     harbour = Harbour("1a", "2a")
     harbour.run(20, {"1a", "2a"})
