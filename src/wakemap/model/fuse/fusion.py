@@ -82,28 +82,31 @@ class _Joined:
 
     @cached_property
     def patterns(self) -> list[Pattern]:
-        return [self._describe(index) for index in range(len(self.names.ids))]
-
-    def _describe(self, index: int) -> Pattern:
-        parts, at = self.parts, self.pieces.at[self.names.members[index]]
-        records, boxes = parts.records, parts.boxes[at]
+        parts, at, members = self.parts, self.pieces.at, self.names.members
+        counts, vessels = parts.records["count"][at], self.present.vessels(long_run=True)[at]
         # By rows, since the weights of coarse cells lag.
-        own, rows = self.names.members[index], records["count"][at] + 1.0
-        columns = 1, self.pieces.speed[own], *self.pieces.flow.velocity[:, own]
-        total, speed, east, north = (math.fsum((rows * column).tolist()) for column in columns)
-        return Pattern(
-            id=names.text(self.names.ids[index]),
-            measurements=sum(records["count"][at].tolist()),
-            vessels=round(float(self.present.vessels(long_run=True)[at].sum()), 3),
-            aliases=tuple(map(names.text, self.names.aliases(index))),
-            extent=tuple(np.r_[boxes[:, :2].min(0), boxes[:, 2:].max(0)].round().tolist()),
-            speed_m_s=round(speed / total, 2),
-            course_deg=round(math.degrees(math.atan2(east, north)) % 360, 1) % 360,
-            first_seen=float(self.first_seen[index]),
-            last_seen=float(self.present.last_seen[index]),
-            state="dormant" if self.present.dormant[index] else "active",
-            streams=tuple(parts.keys[s] for s in sorted(set(parts.stream[at].tolist()))),
+        motion = (counts + 1.0) * np.vstack(
+            [np.ones(len(at)), self.pieces.speed, self.pieces.flow.velocity]
         )
+        boxes, streams, described = parts.boxes[at].T.round(), parts.stream[at], []
+        for index, own in enumerate(members):
+            total, speed, east, north = map(math.fsum, motion.take(own, axis=1).tolist())
+            corners = boxes.take(own, axis=1)
+            pattern = Pattern(
+                id=names.text(self.names.ids[index]),
+                measurements=sum(counts[own].tolist()),
+                vessels=round(float(vessels[own].sum()), 3),
+                aliases=tuple(map(names.text, self.names.aliases(index))),
+                extent=(*corners[:2].min(axis=1).tolist(), *corners[2:].max(axis=1).tolist()),
+                speed_m_s=round(speed / total, 2),
+                course_deg=round(math.degrees(math.atan2(east, north)) % 360, 1) % 360,
+                first_seen=float(self.first_seen[index]),
+                last_seen=float(self.present.last_seen[index]),
+                state="dormant" if self.present.dormant[index] else "active",
+                streams=tuple(map(parts.keys.__getitem__, sorted(set(streams[own].tolist())))),
+            )
+            described.append(pattern)
+        return described
 
 
 class FleetMap:
