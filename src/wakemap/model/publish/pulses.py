@@ -164,7 +164,9 @@ class Pulses(msgspec.Struct):
         if seconds.sum() < 0:
             shares = self.fading(ids)
             self.moving = seconds[ids] @ shares / seconds.sum()
-        self.table[born, _FIRST_T:_SILENCE] = clock.now
+        self.table[born, _LAST_T:_SILENCE] = clock.now
+        # The join trusts young pieces less, and such a one is as old as its rows.
+        self.table[born, _FIRST_T] = (clock.now - seconds[born].clip(0, 60)).clip(clock.since)
         self.table[ids, _FADING] += seconds[ids, None] * shares
         self.table[ids, _SECONDS] += seconds[ids]
         self.table[ids, :_DRIFT] = self.table[ids, :_DRIFT].clip(0)

@@ -62,10 +62,10 @@ def _regress(
     weights ~ N(0, S^2),  A = I + S F' P F S,  b = S F' P y,  P = vessels / spread
     log evidence over no change = (b' A^-1 b - log det A) / 2
     """
-    # If nothing has changed, y is itself spread between vessels. By that measure each is worth
-    # half a nat at most, so a few slow tugs cannot pass.
+    # If nothing has changed, y is itself spread between vessels. By that measure each vessel
+    # adds at most one to the squared score, so fewer than `nats` slow tugs cannot pass.
     weighted = features.T * vessels
-    if ((weighted @ y) ** 2 <= 2 * nats * (weighted * features.T) @ (spread + y * y)).all():
+    if ((weighted @ y) ** 2 <= nats * (weighted * features.T) @ (spread + y * y)).all():
         return None
     weighted /= spread
     scales = np.repeat(settings.DRIFTS, (1, features.shape[1] - 1), axis=1)  # (h, f)
