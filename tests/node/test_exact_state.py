@@ -1,5 +1,6 @@
 """Whatever happens to a craft, the model gets each of its saved batches exactly once."""
 
+import itertools
 import random
 import shutil
 import subprocess
@@ -154,6 +155,14 @@ def test_an_idle_craft_gets_the_rows_back_without_a_batch():
         assert pattern.measurements == pytest.approx(60 * 40, rel=0.03)
         assert model.measurements(body) == 60 * 40
     assert BatchLog.found(origin.disk, print)[STREAM].replay(body)
+
+
+def test_slow_folds_bring_the_checkpoint_forward(monkeypatch):
+    monkeypatch.setattr(learners, "time", SimpleNamespace(thread_time=itertools.count().__next__))
+    origin = Origin()
+    for batch in batches(20):
+        origin.save(batch)
+        assert sum(map(bool, origin.disk.values())) <= 1 + 3
 
 
 def test_a_log_of_another_history_is_not_replayed():

@@ -1,6 +1,7 @@
 """The model's learner for each stream that this craft writes, and its way through a restart."""
 
 import logging
+import time
 from collections.abc import Mapping
 from dataclasses import dataclass
 
@@ -12,6 +13,8 @@ from wakemap.node.storage.batch_log import MOST_BATCHES, BatchLog, Write
 from wakemap.replication import Face, Folded, stream_name
 
 _MAX_STREAMS = 3
+_LONGEST_REPLAY_S = 3.0
+"""Where folds are slow, a checkpoint comes early: a restart matters more than the flash."""
 
 log = logging.getLogger(__name__)
 
@@ -22,6 +25,8 @@ class _Stream:
     learner: model.Learner | None = None
     fine: bytes = b""
     """What the learner last made."""
+    replay_s: float = 0.0
+    """The processor time of its folds since the last checkpoint."""
 
 
 class Learners:
@@ -91,7 +96,9 @@ class Learners:
             learner.absorb(fines[absorbed], hint)
         if batch:
             self._retained.keep(key, fines[key], batch)
+        began_s = time.thread_time()
         finer = learner.fold(batch, hint) if batch else learner.absorb(b"", hint)
+        stream.replay_s += time.thread_time() - began_s
         if recovered := self._retained.give_back(learner):
             finer = learner.absorb(b"")
         folded = Folded(
@@ -141,7 +148,10 @@ class Learners:
         """The work that no save should wait for: adoption, and the learner's checkpoint."""
         self._adoption.after_save(key, float(batch.t.max()))
         stream, saved = self._streams.get(key), self._craft.summaries.get(key)
-        if not (stream and stream.learner and saved) or stream.log.length < MOST_BATCHES * 7 // 8:
+        if not (stream and stream.learner and saved):
             return
-        if model.measurements(stream.fine) == model.measurements(saved.body):  # None is in flight.
+        due = stream.log.length >= MOST_BATCHES * 7 // 8 or stream.replay_s > _LONGEST_REPLAY_S
+        none_in_flight = model.measurements(stream.fine) == model.measurements(saved.body)
+        if due and none_in_flight:
             stream.log.checkpoint(stream.learner, stream.fine)
+            stream.replay_s = 0.0
