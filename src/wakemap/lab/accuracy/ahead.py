@@ -21,7 +21,7 @@ AHEAD_S = 1800
 STEP_S = 3 * 3600
 WORSE_M_S = 2.0
 _FEWEST_STEPS = 8
-_GRID_M = 250.0
+_GRID_M = 200.0
 _REACH_M = 1000.0
 """Density is summed this far around all of the file's traffic."""
 _SAME_WAY = np.pi / 4
