@@ -52,6 +52,7 @@ def test_a_restored_disk_does_not_reuse_numbers():
 def test_a_promise_shuts_out_the_old_copy_even_after_the_keepers_restart():
     s = Script()
     copy = s.clone(s.origin, s.backup(s.origin))
+    # With gossip it would read the keepers' cards, and never put them to the test.
     promised_but_not_saved(s, copy, [GOSSIP, None, [s.origin]])
     for keeper in s.keepers:
         s.restart(keeper)

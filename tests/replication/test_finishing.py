@@ -246,6 +246,26 @@ def test_a_new_stream_takes_no_batch_before_two_keepers_hold_it():
     assert len(s.origin.craft.replica.summaries) > 1
 
 
+def test_a_craft_that_is_behind_offers_an_absorbed_stream_only_once():
+    """Sent with every reply, it kept the links so busy that the craft itself never pulled."""
+    s = Script(9)
+    behind, offers = s.others[-1], []
+    feed = new_stream_on_an_island(s)
+    s.mend()
+    s.wait(3)
+
+    def drops(source, target, message):
+        if isinstance(message, wire.News) and source == behind.address:
+            offers.extend(target for whole in message.wholes if whole.key == s.feed.stream)
+        return isinstance(message, wire.News) and target == behind.address
+
+    s.network.drops = drops
+    go_on(s, feed, 2, 4)
+    assert s.feed.stream in behind.craft.replica.summaries
+    assert 0 < len(offers) == len(set(offers))
+    s.end(batches=6)
+
+
 def test_no_batch_is_folded_for_keepers_that_have_resigned():
     s = Script(12)
     s.partition([s.origin])
@@ -276,5 +296,5 @@ def test_what_streams_cost_levels_off(gone):
     assert sizes["streams made"] > 45
     assert sizes["slots"] < 40
     assert sizes["characters of token"] < 200
-    assert sizes["records in a ledger"] < 50
+    assert sizes["records in a ledger"] < 70  # 7 for each craft; a stream would leave 2 for good.
     assert gone or sizes["in the version"] < 25

@@ -80,7 +80,8 @@ class Storm:
         for _ in range(self._random.choice((1, 1, 2))):
             self._rage(self._random.uniform(8, 25))
             self._heal()
-        if self._random.random() < 0.25:
+        made = Counter(map(owner, self.fleet.checker.streams))
+        if self._random.random() < 0.25 or max(made.values()) > _STREAMS_PER_ROUND:
             self._finish_streams()
 
     def _finish_streams(self) -> None:
@@ -90,8 +91,8 @@ class Storm:
             fleet.save(*fleet.serving, within_s=_FRESH_SAVE_S)
             self._clock.run(3)
             rounds = defaultdict[int, list[int]](list)
-            for key in fleet.checker.streams:
-                if round_of(key) >= fleet.checker.absorbed[owner(key)].before:
+            for key, stream in fleet.checker.streams.items():
+                if stream.published and round_of(key) >= fleet.checker.absorbed[owner(key)].before:
                     rounds[owner(key)].append(round_of(key))
             listing = [host.me for host in fleet.serving if len(set(rounds[host.me])) > 1]
             if not listing:
@@ -357,7 +358,7 @@ class Storm:
                 size = footprint_bytes(craft)
                 if size > _BASE_BYTES + _BYTES_PER_REGISTER * len(craft.replica.entries):
                     raise Violation(f"unbounded: {host} holds {size} bytes")
-        made = Counter(map(owner, fleet.checker.streams))
+        made = Counter(owner(key) for key, its in fleet.checker.streams.items() if its.history)
         if max(made.values()) > _STREAMS_PER_ROUND * self._round:
             raise Violation(f"unbounded: streams by craft are {dict(made)}")
         self._bad.clear()

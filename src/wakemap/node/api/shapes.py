@@ -37,7 +37,7 @@ class Unsaved(Error):
 
 
 class Saved(Struct):
-    """`n` is the batch's place in its stream. A read that is given `token` reflects the batch."""
+    """`n` is its place in the stream, or for a repeat a later one. `token` covers the batch."""
 
     state: Literal["saved"]
     stream: str

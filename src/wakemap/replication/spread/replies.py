@@ -31,6 +31,9 @@ class _Asker:
     """The asker's keys and this replica's `rekeyed`, for which the next two hold."""
     own_slots: "array[int]" = field(default_factory=lambda: array("i"))
     lacking: list[Entry] = field(default_factory=list)
+    given: dict[int, set[int]] = field(default_factory=dict)
+    """By vector, the keys that it lacks and has been sent. One that it still lacks with the next
+    pull is absorbed, which this craft would never hear while it kept the link busy with it."""
 
 
 class Replies(Part):
@@ -48,7 +51,13 @@ class Replies(Part):
         put_newest(asker.vectors, base.tag, base, _KEPT_VECTORS)
         vector = base.after(pull)
         put_newest(asker.vectors, vector.tag, vector, _KEPT_VECTORS)
-        self._peers.parcels.send(address, self._news(asker, vector, pull.lanes, caught_up))
+        given = asker.given.get(base.tag, set())
+        news = self._news(asker, vector, pull.lanes, caught_up, given)
+        if asker.lacking:
+            sent = given.union(whole.key for whole in news.wholes)
+            sent &= asker.given.get(vector.tag, {entry.key for entry in asker.lacking})
+            asker.given = {base.tag: given, vector.tag: sent}
+        self._peers.parcels.send(address, news)
 
     def _match(self, asker: _Asker, keys: "array[int]") -> None:
         entries, rekeyed = self._replica.entries, self._replica.rekeyed
@@ -58,12 +67,14 @@ class Replies(Part):
         asker.own_slots = self._replica.slots_of(keys)
         asker.lacking = [entries[key] for key in sorted(entries.keys() - keys)]
 
-    def _news(self, asker: _Asker, vector: Vector, lanes: int, caught_up: bool) -> wire.News:
+    def _news(
+        self, asker: _Asker, vector: Vector, lanes: int, caught_up: bool, given: set[int]
+    ) -> wire.News:
         self._match(asker, vector.keys)
         replica, extent = self._replica, wire.Extent.ALL
         if not caught_up:
             extent = wire.Extent.ALL_OF_A_NEWCOMER
-        far = [entry for entry in asker.lacking if lanes >> entry.key % wire.LANES & 1]
+        far = [e for e in asker.lacking if lanes >> e.key % wire.LANES & 1 and e.key not in given]
         short: list[runs.Run] = []
         long: list[tuple[int, Entry]] = []
         theirs = vector.ranked, vector.epochs, vector.marks
