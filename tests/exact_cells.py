@@ -49,7 +49,7 @@ class Exact(SimpleNamespace):
         return len(self.seconds)
 
 
-def posterior(cells, age_s, drift=None, land=None):
+def posterior(cells, age_s, land=None, **present):
     """Component FIRST + k is pattern k, and the stray component is in none."""
     count = max([1, *(own.component.max(initial=0) - FIRST + 1 for own in cells)])
     pieces = [[] for _ in range(count + 1)]
@@ -58,6 +58,6 @@ def posterior(cells, age_s, drift=None, land=None):
             piece = records(own)[own.component == component].tobytes()
             pieces[max(component - FIRST + 1, 0)].append(piece)
     strays, *patterns = (
-        Traffic(own, np.full(len(own), 1 / age_s), age_s, drift=drift) for own in pieces
+        Traffic(own, np.full(len(own), 1 / age_s), age_s, **present) for own in pieces
     )
     return Solver(land).posterior(strays, dict(enumerate(patterns)))

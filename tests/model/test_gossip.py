@@ -1,5 +1,7 @@
 """What a coarse body may hold back, and what it may not."""
 
+from functools import partial
+
 import numpy as np
 import pytest
 from cell_traffic import Stream
@@ -74,6 +76,6 @@ def test_rounding_and_holding_back_cost_little_accuracy():
         for body in (stream.body, stream.coarse):
             parts = Decoder().parts({"stream": body})
             present = Present([body], parts, np.array([-1, -1, 0]))
-            fits.append(posterior([bodies.read(body).cells], 300, trust=present.trust))
+            fits.append(posterior([bodies.read(body).cells], 300, trust=partial(present.trust, 0)))
         squares += [((fit.velocity(*xy.T).mean - bend(xy)) ** 2).sum() for fit in fits]
     assert np.sqrt(squares / squares[0]).max() < 1.1

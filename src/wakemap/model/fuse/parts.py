@@ -32,7 +32,7 @@ class Parts(NamedTuple):
     noise_m_s: Floats  # (c,) of its sensor's velocities
     shapes: Floats  # (c, 15) as `sums`, but each cell has one more pass of a vessel
     # A young cell's published weight may lag twentyfold, and would pull its piece out of shape.
-    cells: list[bytes]  # (2 c,) for the posterior: each one's that are awake, and its dormant ones
+    cells: Sequence[bytes] = ()  # (2 c,) for the posterior: each one's awake and its dormant cells
 
 
 class _Decoded(NamedTuple):
