@@ -25,7 +25,8 @@ def send_lane(fleet, craft, through, knots, course_deg, ago_s=200):
     at = complex(*through) + start[track] + velocity * second
     vx, vy = rng.normal([velocity.real, velocity.imag], 0.15)
     rows = {"t": time.time() - ago_s + second, "x": at.real, "y": at.imag, "vx": vx, "vy": vy}
-    with wakemap.Sensor(fleet.running.craft[craft].api, fleet.running.sensor_key) as sensor:
+    running = fleet.running
+    with wakemap.Sensor(running.craft[craft].api, running.sensor_key, ca=running.ca) as sensor:
         return sensor.send(
             rows | {"track": track + 1000 * course_deg + 10**6 * (ago_s - 200)}
         ).token

@@ -6,24 +6,50 @@ import re
 import subprocess
 import threading
 import time
+from contextlib import ExitStack
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
 import numpy as np
 import pytest
-from calls import Caller, call, eventually
-from map_screen import EAST, NORTH, alter, colour_of, legend_row, on_screen, open_map, wakemap
+from calls import call, eventually
+from map_screen import EAST, NORTH, colour_of, legend_row, on_screen, open_map, wakemap
 from playwright.sync_api import expect
-from straight_lanes import AREA, send_lane
+from secured import caller, secure, trusting
+from straight_lanes import AREA, crossing_lanes, send_lane
 
 from wakemap.lab.launcher import LocalFleet
 
 
+@pytest.fixture(scope="module")
+def lanes(tmp_path_factory):
+    with crossing_lanes(tmp_path_factory.mktemp("lanes")) as fleet:
+        yield secure(fleet)
+
+
+@pytest.fixture
+def page_of(browser, chromium, tmp_path_factory):
+    """Over TLS, with certificates checked. Fails the test if a script throws."""
+    errors = []
+
+    def open_page(fleet):
+        home = tmp_path_factory.mktemp("home")
+        page = stack.enter_context(trusting(fleet.running.ca, home, browser, chromium)).new_page()
+        page.on("pageerror", lambda error: errors.append(error))
+        stack.callback(page.unroute_all, behavior="ignoreErrors")
+        return page
+
+    with ExitStack() as stack:
+        yield open_page
+    assert not errors
+
+
 def listed(fleet, period="all"):
-    return Caller(fleet.running).get(f"/v1/patterns?period={period}")[1]["patterns"]
+    return caller(fleet).get(f"/v1/patterns?period={period}")[1]["patterns"]
 
 
-def test_a_dormant_route_is_found_by_any_words_and_wakes_as_no_news(page, tmp_path):
+def test_a_dormant_route_is_found_by_any_words_and_wakes_as_no_news(page_of, tmp_path):
     with LocalFleet(tmp_path, 3, AREA) as fleet:
+        page = page_of(secure(fleet))
         for ago_s in range(14_400, -1, -200):  # The eastward lane closes three hours ago.
             for knots, course in [(10, 90), (6, 0)][ago_s < 10_800 :]:
                 send_lane(fleet, 0, (4000, 4000), knots, course, ago_s + 200)
@@ -54,7 +80,7 @@ def test_a_name_needs_a_known_id_and_goes_by_the_id_that_is_shown(tmp_path):
     with LocalFleet(tmp_path, 3, AREA) as fleet:
         for craft in (0, 1):  # Each knows the lane by an id of its own.
             token = send_lane(fleet, craft, (4000, 4000), 10, 90)
-        Caller(fleet.running).status(token)
+        caller(fleet).status(token)
         (pattern,) = eventually(lambda: [p for p in listed(fleet) if p["aliases"]])
         with pytest.raises(subprocess.CalledProcessError):
             wakemap("name", fleet.folder, "abcd2345", "Nowhere")
@@ -65,8 +91,8 @@ def test_a_name_needs_a_known_id_and_goes_by_the_id_that_is_shown(tmp_path):
         assert listed(fleet)[0]["name"] is None
 
 
-def test_the_panel_leaves_a_picked_pattern_in_view_and_escape_closes_one_thing(page, fleet):
-    open_map(page, fleet)
+def test_the_panel_leaves_a_picked_pattern_in_view_and_escape_closes_one_thing(page_of, lanes):
+    open_map(page := page_of(lanes), lanes)
     page.mouse.click(*on_screen(page, 7500, 4000))
     legend_row(page, EAST).click()
     panel, picked, menu = map(page.locator, ("#probe", "#picked", "#files"))
@@ -84,13 +110,12 @@ def test_the_panel_leaves_a_picked_pattern_in_view_and_escape_closes_one_thing(p
         page.keyboard.press("Escape")
 
 
-def test_flows_that_share_water_and_a_heading_differ_in_colour(page, fleet):
-    def crowded(reply):
-        one = reply["patterns"][0] | {"name": None}
-        reply["patterns"] = [one | {"id": f"p{n * 15}", "course": 60 + 15 * n} for n in range(4)]
-
-    alter(page, "patterns", crowded)
-    open_map(page, fleet)
+def test_flows_that_share_water_and_a_heading_differ_in_colour(page_of, lanes):
+    reply, page = caller(lanes).get("/v1/patterns")[1], page_of(lanes)
+    one = reply["patterns"][0] | {"name": None}
+    reply["patterns"] = [one | {"id": f"p{n * 15}", "course": 60 + 15 * n} for n in range(4)]
+    page.route(re.compile("/v1/patterns"), lambda route: route.fulfill(json=reply))
+    open_map(page, lanes)
     expect(page.locator("#legend li")).to_have_count(4)
     colours = map(colour_of, page.locator("#legend button").all())
     assert min(np.linalg.norm(a - b) for a, b in itertools.combinations(colours, 2)) > 50
@@ -138,23 +163,23 @@ def test_a_download_lasts_for_as_long_as_data_arrives(page, fleet):
     assert download.value.path().read_bytes() == b"row\n" * 5000
 
 
-def test_a_map_whose_sensors_are_silent_is_not_live(page, tmp_path):
+def test_a_map_whose_sensors_are_silent_is_not_live(page_of, tmp_path):
     with LocalFleet(tmp_path, 3, AREA) as fleet:
-        open_map(page, fleet)
+        open_map(page := page_of(secure(fleet)), fleet)
         token = send_lane(fleet, 0, (4000, 4000), 6, 0, ago_s=800)
         expect(legend_row(page, NORTH)).to_be_visible()
         expect(page.locator("#link")).to_have_text("Live")  # Old rows, but they came just now.
-        eventually(lambda: not Caller(fleet.running).status(token)["holding_back"])
+        eventually(lambda: not caller(fleet).status(token)["holding_back"])
     with LocalFleet(tmp_path) as fleet:
         page.goto("about:blank")
-        open_map(page, fleet)
+        open_map(page, secure(fleet))
         expect(page.locator("#link")).to_have_text("Sensors silent")
         expect(page.locator("#quiet")).to_contain_text(re.compile(r"heard for 1\d min"))
         expect(legend_row(page, NORTH)).to_be_visible()
         send_lane(fleet, 1, (4000, 4000), 10, 90, ago_s=800)
         expect(page.locator("#link")).to_have_text("Live")
         expect(page.locator("#quiet")).to_be_hidden()
-        silent_s = lambda: Caller(fleet.running).get("/v1/fleet")[1]["sensors_silent_s"]  # noqa: E731
+        silent_s = lambda: caller(fleet).get("/v1/fleet")[1]["sensors_silent_s"]  # noqa: E731
         before_s = silent_s()
         time.sleep(1)
         assert silent_s() >= before_s + 1

@@ -1,34 +1,19 @@
 """The map of a fleet with host names, in a browser that checks certificates."""
 
 import re
-import shlex
 import sqlite3
-import subprocess
 import time
 
 import pytest
 from calls import rows
 from machines import Machines
 from playwright.sync_api import Error, expect
+from secured import trusting
 
 from wakemap.fleet import Running
 
 NAMES = "boat-a", "boat-b", "boat-c"
 HOSTS = "10.7.0.1", "10.7.0.2", "10.7.0.3"
-
-
-def browser_at_hub(lan, browser, chromium):
-    """Its home is new, and trusts the fleet alone."""
-    home = lan.folder / "home"
-    (store := home / ".pki/nssdb").mkdir(parents=True)
-    trust = "-A", "-n", "fleet", "-t", "C,,", "-i", lan.fleet / "browser.pem"
-    for words in ("-N", "--empty-password"), trust:
-        subprocess.run(["certutil", "-d", f"sql:{store}", *words], check=True)
-    script = lan.folder / "chromium"
-    command = [*lan.inside("hub"), "env", f"HOME={home}", chromium, "--no-proxy-server"]
-    script.write_text(f'#!/bin/sh\nexec {shlex.join(command)} "$@"\n')
-    script.chmod(0o700)
-    return browser.browser_type.launch_persistent_context(home / "profile", executable_path=script)
 
 
 def test_open_at_goes_by_name_to_a_craft_that_answers_and_leaves_no_key(
@@ -45,7 +30,8 @@ def test_open_at_goes_by_name_to_a_craft_that_answers_and_leaves_no_key(
         lan.at_hub(lambda: lan.caller(HOSTS[0]).save(rows(t=[time.time()] * 3)))
         key = Running.load(lan.fleet).operator_key
 
-        with browser_at_hub(lan, browser, chromium) as context:
+        pem, home = lan.fleet / "browser.pem", lan.folder / "home"
+        with trusting(pem, home, browser, chromium, lan.inside("hub")) as context:
             addresses = []
             context.on("request", lambda request: addresses.append(request.url))
             with context.new_page() as bare, pytest.raises(Error, match="ERR_CERT"):
