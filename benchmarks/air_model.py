@@ -29,6 +29,7 @@ from msgspec.structs import replace
 
 from wakemap.lab.bench import ageing
 from wakemap.replication import Craft, Effects, Settings, provisioned
+from wakemap.replication.spread import airtime
 from wakemap.replication.state.landmarks import EVERY
 
 
@@ -244,6 +245,8 @@ def main(scenario, changes, **o):
         module, constant = name.split(".")
         module = importlib.import_module(f"wakemap.replication.spread.{module}")
         setattr(module, constant, literal_eval(value))
+    if scenario in ("heal", "land", "stop"):  # These craft stand for ones that booted long ago.
+        airtime.FORMING_S = 0
     share_work()
     gc.disable()
     run(Air(o | {"age": 0} if scenario == "cold" else o), scenario, o)

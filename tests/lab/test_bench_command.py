@@ -54,6 +54,15 @@ def test_a_cold_start_of_moving_craft_of_which_one_is_always_off():
     assert run["phases"]["warm"]["freshness"]["misses"] == 0
 
 
+@pytest.mark.long
+def test_an_old_fleet_goes_on_from_its_bodies_and_ends_with_a_power_cut(tmp_path, monkeypatch):
+    monkeypatch.setenv("XDG_CACHE_HOME", str(tmp_path))
+    events = "--age", 0.1, "--seconds", 3, "--ending", "power-cut"
+    run = report_of(*SHORT, "--craft", 4, *events)[0]["wakemap"]
+    assert run["batches"] == {"saved": 32} and run["ended_s"] < 30
+    assert len([*tmp_path.glob("wakemap/aged-*")]) == 1
+
+
 @pytest.mark.parametrize(
     ("options", "why"),
     [

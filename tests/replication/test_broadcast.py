@@ -13,7 +13,7 @@ from wakemap.lab.dst.world import Weather
 from wakemap.replication import wire
 from wakemap.replication.spread import airtime, frames
 from wakemap.replication.state.registers import Summary
-from wakemap.replication.state.streams import FIRST_STREAM_KEY
+from wakemap.replication.state.streams import FIRST_STREAM_KEY, owner
 
 
 def chain(size, reach=3):
@@ -77,6 +77,7 @@ def test_a_newcomer_gets_long_summaries_in_pieces_through_loss():
 
 def test_a_backlog_does_not_fill_the_channel_or_hold_up_saves():
     fleet = chain(10, reach=4)
+    fleet.clock.run(airtime.FORMING_S)
     fleet.checker.on_step = lambda *_: None
     fleet.checker.on_outcome = lambda _, call, outcome: setattr(call, "outcome", outcome)
     for nonce in range(2, 402):
@@ -137,3 +138,55 @@ def test_a_gap_that_grows_past_the_log_and_into_another_term_is_repaired():
     wants.due, deaf.craft.replica.offer_steps = due, offer
     deaf.craft.replica.offer_whole = offer_whole
     assert spreads(fleet, 8)
+
+
+def parts_of(heard):
+    return [part for _, frame in heard for part in frames.decode(frame)[3]]
+
+
+def letters_of(heard):
+    return [wire.decode(p.message) for p in parts_of(heard) if isinstance(p, frames.Letter)]
+
+
+def test_steady_batches_go_short_and_their_acknowledgements_add_no_frames():
+    fleet = chain(7, reach=6)
+    load(fleet, 2)
+    heard = overheard(fleet)
+    load(fleet, 10)
+    assert sum(isinstance(part, frames.Batch) for part in parts_of(heard)) == 70
+    assert not any(isinstance(message, wire.Append) for message in letters_of(heard))
+    assert len(heard) < 70 * 5
+
+
+def test_a_sensor_with_a_backlog_is_answered_at_once():
+    fleet = chain(4)
+    batches = [fleet.sensors[0].submit() for _ in range(50)]
+    assert fleet.clock.run_until(lambda: batches[-1] in fleet.sensors[0].saved_at, 2)
+
+
+def test_a_keeper_that_fell_far_behind_is_not_sent_the_whole():
+    fleet = chain(6, reach=5)
+    origin = fleet.hosts[0]
+    (stream,) = (s for key, s in origin.craft.replica.summaries.items() if owner(key) == 0)
+    keeper = fleet.hosts[stream.keepers[0]]
+    fleet.network.drops = lambda _, to, sent: to == keeper.address and isinstance(sent, wire.Append)
+    keeper.craft._radio._letters._heard.clear()
+    load(fleet, wire.MAX_ADVANCES + 2, [origin])
+    fleet.network.drops, heard = None, overheard(fleet)
+    load(fleet, 6, [origin])
+    assert any(isinstance(message, wire.NeedWhole) for message in letters_of(heard))
+    assert not any(isinstance(message, wire.Keep) for message in letters_of(heard))
+    _, held = keeper.craft._ledger.kept[stream.key]
+    assert held == origin.craft._ledger.own[stream.key]
+
+
+def test_only_the_pieces_that_some_reader_lacks_are_sent_again():
+    part = frames.encode_part(frames.Snapshot(1, Random(1).randbytes(5000), b""))
+    pieces = frames.decode(frames.encode(0, 0, b"", [*frames.pieces(part)]))[3]
+    readers = frames.Assembly(), frames.Assembly()
+    for reader, lost in zip(readers, (1, 3), strict=True):
+        assert not any(reader.add("a", piece) for piece in pieces if piece.index != lost)
+    again = [*frames.pieces(part, [reader.held("a") for reader in readers])]
+    again = frames.decode(frames.encode(0, 0, b"", again))[3]
+    assert [piece.index for piece in again] == [1, 3]
+    assert frames.encode_part(readers[0].add("a", again[0])) == part

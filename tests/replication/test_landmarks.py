@@ -52,12 +52,13 @@ def save(fleet, batches):
 
 
 def catching_up(fleet):
-    """The kinds of part by which streams travel until all have everything."""
+    """The kinds of part by which the long stream travels until all have everything."""
     heard = overheard(fleet)
     assert spreads(fleet, 12)
     parts = [part for _, frame in heard for part in frames.decode(frame)[3]]
-    cards = [p for p in parts if isinstance(p, frames.Entire) and p.whole.key < FIRST_STREAM_KEY]
-    return {type(part) for part in parts if part not in cards} & {frames.Leap, frames.Entire}
+    wholes = [p for p in parts if isinstance(p, frames.Entire) and p.whole.n > 2 * EVERY]
+    wholes = [p for p in wholes if p.whole.key >= FIRST_STREAM_KEY]
+    return {type(p) for p in parts if p in wholes or isinstance(p, frames.Leap | frames.Piece)}
 
 
 def test_craft_that_went_off_at_different_times_catch_up_without_a_whole():
@@ -90,7 +91,7 @@ def test_a_craft_without_its_helpers_landmarks_still_catches_up(kept):
             first = entry.landmarks.at(toy.CODEC, earlier[-1][0])
             entry.landmarks = Landmarks(first).after(toy.CODEC, newest)
     fleet.mend()
-    assert frames.Entire in catching_up(fleet)
+    assert catching_up(fleet) & {frames.Entire, frames.Piece}
 
 
 def test_after_a_power_cut_one_keeper_shows_all_but_the_last_batch():

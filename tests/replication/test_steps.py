@@ -110,6 +110,20 @@ def test_what_one_craft_packs_another_takes():
     assert replica.summaries[FIRST.key] == summaries[-1]
 
 
+@pytest.mark.parametrize("pace", [1, 2])
+def test_counts_that_keep_their_pace_cost_almost_nothing(pace):
+    random, keys, epochs = Random(3), array("q", range(-1, 300)), array("q", [-1] + [7] * 300)
+    ours, theirs, sizes = Vector.empty(-1), Vector.empty(-1), []
+    for second in range(1, 20):
+        late = random.sample(range(1, 301), 10)
+        marks = array("q", [0, *(2 * (pace * second - (s in late)) for s in range(1, 301))])
+        pull, ours = ours.pull_to(keys, epochs, marks)
+        theirs = theirs.after(pull)
+        sizes.append(len(pull.counts))
+        assert (theirs.marks, theirs.quiet) == (marks, ours.quiet)
+    assert max(sizes[2:]) < 30
+
+
 def test_a_vector_follows_counts_and_settlings():
     random, keys, epochs = Random(2), array("q", range(-1, 40)), array("q", [-1] + [7] * 40)
     marks, ours = array("q", [0] * 41), Vector.empty(-1)

@@ -118,7 +118,8 @@ class Oracle:
             problems.append(
                 f"counts {status['measurements']} measurements; {self.measurements} were saved"
             )
-        if self.expected and status["totals"]:
+        known = self.before.get("totals") or not self.before["batches"]  # Else some was held back.
+        if self.expected and status["totals"] and known:
             problems += missums(self.expected, self.before.get("totals"), status["totals"])
         return problems
 

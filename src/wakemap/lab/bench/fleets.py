@@ -11,6 +11,7 @@ import psutil
 import uvloop
 from scipy.spatial.distance import cdist
 
+from wakemap import model
 from wakemap.area import Area
 from wakemap.client import Operator
 from wakemap.errors import WakemapError
@@ -59,7 +60,9 @@ def bench_local(plan: Plan, area: Area, folder: Path, with_rivals: bool, say: Sa
         with fleet:
             if links and plan.reach_km:
                 links.cut(out_of_reach(list(map(host, fleet.running.craft)), world, plan.reach_km))
-            return _report(Subject(fleet.running, links, fleet.pids, fleet), plan, world, say)
+            totals = sum((model.totals(its.fine) for its in aged.values()), model.Totals())
+            subject = Subject(fleet.running, links, fleet.pids, fleet, totals)
+            return _report(subject, plan, world, say)
 
     say(f"Starting {plan.craft} craft.")
     if network and plan.range_km:

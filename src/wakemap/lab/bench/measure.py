@@ -8,6 +8,7 @@ from collections.abc import Callable, Collection, Mapping
 from dataclasses import dataclass
 from itertools import starmap
 
+import msgspec
 import numpy as np
 
 from wakemap.fleet import Running
@@ -26,12 +27,13 @@ from wakemap.lab.sim import Outcome, Simulation
 from wakemap.lab.sums import Expected
 from wakemap.lab.worker import Worker
 from wakemap.lab.worlds import World
+from wakemap.model import Totals
 
 _CONNECT_S_PER_CRAFT = 0.003
 _AGREEING_S = 30.0
 _LAST_READ_S = 5.0
 """Operators stop with the traffic, so nobody reads its last batches."""
-_SLOW_CHECK_CRAFT = 500
+_SLOW_CHECK_CRAFT = 300
 """From here on, building every craft's map takes minutes, so the figures are shown first."""
 
 
@@ -44,6 +46,8 @@ class Subject:
     pids: Callable[[], Mapping[str, int]] = dict
     fleet: LocalFleet | None = None
     """Where its craft can be started and killed from here."""
+    totals: Totals | None = None
+    """Of all that it has saved so far, where it may hold some back."""
     rival: bool = False
     """It has no map to ask for, and no `/metrics`."""
 
@@ -63,6 +67,8 @@ class Measurement:
     async def run(self, say: Callable[[str], None]) -> Run:
         subject, plan, running = self._subject, self._plan, self._subject.running
         self.oracle = oracle = Oracle() if plan.cold_start else await Oracle.of_fleet(running)
+        if subject.totals:
+            oracle.before["totals"] = msgspec.to_builtins(subject.totals)
         oracle.may_hold_back = bool(plan.range_km) or subject.fleet is None
         with contextlib.ExitStack() as stack:
             self._freshness = Freshness(

@@ -8,13 +8,19 @@ the whole limit falls while much is lost.
 
 from math import exp, sqrt
 
+from numpy import interp
+
 LIMIT_BYTES_S = 450_000 / 8
 """For a channel. A fleet of over 450 craft needs, and takes, more. So does a crowd."""
 USUAL_CROWD = 20
 HEADER_BYTES = 28 + 11
-MOST_LOSS = 0.24
-LEAST_SHARE = 0.2
-_FADING = 0.8
+LOSSES, SHARES = (0.17, 0.27, 0.5), (1, 0.7, 0.3)
+"""Of the limit. At 500 kbit/s, hidden senders spoil a sixth of the frames of a steady fleet."""
+FORMING_S, FORMING_SHARE = 25.0, 1.4
+"""For so long after craft have booted nearby, the limit is higher: all that they lack must cross
+the channel, on top of the traffic."""
+HANDSHAKES_S, HANDSHAKES_SHARE = 6.0, 0.6
+"""Just after its own boot it is lower. The channel is full of handshakes, which none overhears."""
 _LOSS_OVER_FRAMES = 200
 _BUSY_LOAD = 30
 _OWN_SHARE = 0.55
@@ -25,14 +31,12 @@ _LOAD_OVER_S = 1.5
 
 class Airtime:
     def __init__(self, now: float) -> None:
-        self._heard = self._missed = 0.0
         self.share = 1.0
         self.loss = 0.0
-        """Of the last few hundred frames."""
         self._limit = LIMIT_BYTES_S
         self._own_bytes_s = self._own = self._common = self._load_bytes_s = 0.0
         self._scale = 0.6
-        self._at = now
+        self._at = self._booted_at = self.newcomer_at = now
 
     @property
     def load(self) -> int:
@@ -57,30 +61,29 @@ class Airtime:
         self._load_bytes_s *= exp(-span_s / _LOAD_OVER_S)
         return max(self._own, 0) + max(self._common, 0) / 2
 
-    def on_frame(self, size: int, own: bool = False) -> None:
-        size += HEADER_BYTES
+    def on_sent(self, size: int) -> None:
+        self._count(size := size + HEADER_BYTES)
+        self._own = max(self._own - size, -self._own_bytes_s * (self._common <= 0))
+
+    def on_heard(self, size: int, missed: int) -> None:
+        """The sender's frames that were missed took their time on the air too."""
+        self._count((size + HEADER_BYTES) * (1 + missed))
+        self.loss += (missed - self.loss * (1 + missed)) / _LOSS_OVER_FRAMES
+
+    def _count(self, size: int) -> None:
         self._common -= size
         self._load_bytes_s += size / _LOAD_OVER_S
-        if own:
-            self._own = max(self._own - size, -self._own_bytes_s * (self._common <= 0))
-
-    def on_heard(self, missed: int) -> None:
-        self._heard += 1
-        self._missed += missed
-        self.loss += (missed - self.loss * (1 + missed)) / _LOSS_OVER_FRAMES
 
     def review(self, craft: int, crowd: int, worst_load: int) -> None:
         """About once a second. `crowd` is the most senders on any channel that this craft loads."""
-        # A quiet channel gives few samples, but must not stay slow for that.
-        clear = self._heard >= 6 and self._missed <= MOST_LOSS / 3 * self._heard
-        lossy = self._missed > MOST_LOSS * (self._heard + self._missed)
-        if self._heard > 80 or (self.share < 1 and (clear or (self._heard > 20 and not lossy))):
-            factor = 1.6 if clear else 0.7 if lossy else 1.1
-            self.share = min(max(self.share * factor, LEAST_SHARE), 1)
-            self._heard = self._missed = 0
-        else:
-            self._heard, self._missed = self._heard * _FADING, self._missed * _FADING
-        self._limit = LIMIT_BYTES_S * sqrt(max(craft / 450, crowd / USUAL_CROWD, 1)) * self.share
+        self.share = float(interp(self.loss, LOSSES, SHARES))
+        if self._at - self._booted_at < HANDSHAKES_S:
+            self.share = min(self.share, HANDSHAKES_SHARE)
+        forming = (
+            FORMING_SHARE if self._at - self.newcomer_at < FORMING_S and self.share == 1 else 1
+        )
+        size = max(sqrt(max(craft / 450, crowd / USUAL_CROWD)), forming)
+        self._limit = LIMIT_BYTES_S * size * self.share
         self._own_bytes_s = _OWN_SHARE * self._limit / crowd
         excess = max(worst_load, self.load, 40) / 50
         self._scale = min(max(self._scale / excess, 0.1), 0.8)

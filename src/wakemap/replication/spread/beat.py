@@ -24,11 +24,11 @@ class Beat:
         self.due_at = self._beat_at = self._grid_at = now + random.random() * self.period_s
         self._added_at = -inf
         self._beats = 0
-        self._lossy = False
+        self.lossy = False
 
     def hurry(self, at: float, unless_by: float, even_if_lossy: bool = False) -> None:
         """Adds a frame, unless a beat comes by then."""
-        if self._beat_at <= unless_by or (self._lossy and not even_if_lossy):
+        if self._beat_at <= unless_by or (self.lossy and not even_if_lossy):
             self._added_at = -inf
         else:
             self.due_at = min(self.due_at, at)
@@ -40,9 +40,9 @@ class Beat:
         if now < self._beat_at:
             self.due_at, self._added_at = self._beat_at, now
             return False
-        self._lossy = loss > LOSSY_FROM
+        self.lossy = loss > LOSSY_FROM
         self.period_s, beats = (
-            CROWDED if neighbours >= CROWDED_FROM else LOSSY if self._lossy else USUAL
+            CROWDED if neighbours >= CROWDED_FROM else LOSSY if self.lossy else USUAL
         )
         self._grid_at = max(self._grid_at + self.period_s, now)
         self.due_at = self._beat_at = self._grid_at + STRAY * self.period_s * self._random.random()

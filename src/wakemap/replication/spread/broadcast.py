@@ -32,6 +32,8 @@ REPEAT_AT_MISSES = 0.8
 _PING_EVERY_S = 5.0
 _JUST_HEARD_S = 0.5
 _LIST_EVERY_VECTORS = 8
+LOSSY_BEAT_BYTES = 860
+"""A burst of frames would collide with every hidden sender's beat."""
 _EARLY_RUNS = 8
 _SLIGHT_BYTES = 150
 _ASK_EVERY_S = 0.25
@@ -39,6 +41,8 @@ _SNAPSHOT_RETRY_S = 1.5
 _SNAPSHOTS_APART_S = 0.2, 1.0, 4.0
 """With too few mirrors; with enough; and with enough on a full channel."""
 _ENOUGH_MIRRORS = 3
+_FAR_BEHIND = 20
+"""Lacks. On a busy channel, they come before any further mirror."""
 _NEWCOMERS_WAIT_S = 3.0
 _TARGET_LASTS_S = 60.0
 
@@ -107,18 +111,17 @@ class Broadcasting(Part):
         asks: list[frames.Lost | frames.Wants] = [*self._lost(now)]
         asks += self._wants.due(now, caught_up, self._airtime.spare)
         parts += [(frames.encode_part(ask), [ask.craft]) for ask in asks]  # A tag wakes its reader.
-        plain: list[bytes] = []
-        if budget > 0:
-            plain += (repairs := self._shown.take_repairs(now))
-            budget -= sum(map(len, repairs))
-        steps, long = self._relay.take(self._shown.vector, self._shown.ranks, budget)
-        plain += long
+        if beat.lossy:
+            budget = min(budget, LOSSY_BEAT_BYTES)
+        steps, budget = self._relay.take_short(self._shown.vector, self._shown.ranks, budget)
+        plain = self._shown.take_repairs(now, budget)
+        plain += self._relay.take_long(budget - sum(map(len, plain)))
         if with_vector or not caught_up:
             plain += self._next_vector(caught_up)
         if with_vector and ready:  # Now it only tells how far behind this craft is.
             self._catch_up()
         self._send(tag, steps, parts + [(part, []) for part in plain])
-        if self._relay.backlog and budget > 0:
+        if (self._relay.backlog or self._shown.pieces) and budget > 0:
             beat.hurry(now + TICK_S * random.uniform(0.5, 1.5), now)
 
     def _send(self, tag: int, steps: bytes, parts: list[tuple[bytes, list[int]]]) -> None:
@@ -139,7 +142,7 @@ class Broadcasting(Part):
     def _emit(self, tag: int, steps: bytes, parts: list[bytes], audience: set[int]) -> None:
         self._frames += 1
         frame = frames.encode(tag, self._frames, steps, parts)
-        self._airtime.on_frame(len(frame), own=True)
+        self._airtime.on_sent(len(frame))
         self._io.frames.append((frame, sorted(audience)))
 
     def _next_vector(self, caught_up: bool) -> list[bytes]:
@@ -173,14 +176,15 @@ class Broadcasting(Part):
                 few = sum(not n.lost for n in near) < _ENOUGH_MIRRORS
                 pause_s = _SNAPSHOTS_APART_S[0 if few else 2 if self._airtime.busy else 1]
                 waited_s = now - self._asked_for_snapshot_at
+                if not few and len(self._wants.lacks) > _FAR_BEHIND and self._airtime.busy:
+                    continue
                 if waited_s < pause_s or now - neighbour.asked_at < _SNAPSHOT_RETRY_S:
                     continue
                 self._asked_for_snapshot_at = now
             neighbour.asked_at, neighbour.asks = now, neighbour.asks + 1
             tag = neighbour.mirror.tag if neighbour.mirror else None
-            asks.append(
-                frames.Lost(neighbour.craft, tag, self._assembly.held((neighbour.address, False)))
-            )
+            held, gap = self._assembly.held((neighbour.address, False)), neighbour.gap()
+            asks.append(frames.Lost(neighbour.craft, tag, gap, held))
         return asks
 
     # Receiving.
@@ -190,10 +194,9 @@ class Broadcasting(Part):
 
     def on_frame(self, craft: int, address: str, frame: bytes, vouched: bool) -> None:
         """`vouched` says that the frame has a pairwise tag for this craft."""
-        self._airtime.on_frame(len(frame))
         tag, serial, steps, parts = frames.decode(frame)
         neighbour = self._neighbours.heard(craft, address, self._io.now)
-        self._airtime.on_heard(neighbour.missed_before(serial))
+        self._airtime.on_heard(len(frame), neighbour.missed_before(serial))
         if craft < len(self._replica.heard_at):  # On a full channel, its news may be slow to come.
             self._replica.heard_at[craft] = self._io.now
         if vouched or self._members.me in neighbour.hears:
@@ -224,6 +227,8 @@ class Broadcasting(Part):
                     self._relay.served = served
             case frames.Beacon():
                 self._neighbours.on_beacon(neighbour, part)
+                if not part.caught_up:
+                    self._airtime.newcomer_at = self._io.now
                 if me in neighbour.hears:
                     self._deliver(neighbour.craft, neighbour.address, wire.Pong(None, part.able))
             case frames.Change():

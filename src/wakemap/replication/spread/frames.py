@@ -67,6 +67,8 @@ class Lost(_Part, tag=3):
 
     craft: CraftId
     tag: wire.Tag | None
+    gap: Serial
+    """How many changes from there on it lacks, at most."""
     held: tuple[Serial, list[wire.FragmentIndex]] | None = None
     """The pieces that it has of an unfinished part, which may be a snapshot."""
 

@@ -13,7 +13,7 @@ from math import inf
 
 from wakemap.kernels import rice
 from wakemap.replication.spread import frames
-from wakemap.replication.spread.vectors import Vector
+from wakemap.replication.spread.vectors import COUNTED_TAGS, Vector
 from wakemap.replication.state.replica import Entry, Replica
 
 GONE_AFTER_S = 7.0
@@ -76,6 +76,11 @@ class Neighbour:
         self.changes[change.base] = change
         if len(self.changes) > _HELD_FRAMES:
             del self.changes[next(iter(self.changes))]
+
+    def gap(self) -> int:
+        """From its mirror to the first change that is held."""
+        tag = self.mirror.tag if self.mirror else 0
+        return min([_HELD_FRAMES, *((base - tag) % COUNTED_TAGS for base in self.changes)])
 
     def match(self, replica: Replica, mirror: Vector) -> None:
         """Pairs its slots with the replica's, if either's have changed."""

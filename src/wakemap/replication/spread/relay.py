@@ -83,8 +83,8 @@ class Relay:
         item = self.items.setdefault(entry.slot, _Item(entry, (entry.epoch, entry.mark), 0))
         item.start, item.asked = min(item.start, start, key=_by_mark), item.asked | by
 
-    def take(self, shown: Vector, ranks: list[int], budget: float) -> tuple[bytes, list[bytes]]:
-        """Short steps, which fit a frame, and long parts. What exceeds the budget waits."""
+    def take_short(self, shown: Vector, ranks: list[int], budget: float) -> tuple[bytes, float]:
+        """Steps that fit a frame, and what is left of the budget. What exceeds it waits."""
         short: list[tuple[int, int, list[bytes]]] = []
         worth, items, self.items = self._neighbours.worth, self.items, {}
         room = min(budget * (0.7 if self.backlog else 1), frames.ROOM_BYTES - _SHORT_BYTES - 100)
@@ -109,9 +109,9 @@ class Relay:
             ):
                 short.append((ranks[slot], mark - shown.marks[slot], steps))
                 room, budget = room - size, budget - size
-        return runs.pack_from(sorted(short)), self._take_long(budget)
+        return runs.pack_from(sorted(short)), budget
 
-    def _take_long(self, budget: float) -> list[bytes]:
+    def take_long(self, budget: float) -> list[bytes]:
         """Those that serve the most go first, so that the others are served meanwhile."""
         worth, parts = self._neighbours.worth, []
         long = [item for item in self.items.values() if item.long]

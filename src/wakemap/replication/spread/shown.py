@@ -1,6 +1,7 @@
 """This craft's version vector as its neighbours mirror it: a chain of changes, and its repair."""
 
 from collections import OrderedDict
+from itertools import islice
 from math import inf
 from random import Random
 
@@ -8,8 +9,10 @@ from wakemap.replication.spread import frames
 from wakemap.replication.spread.vectors import COUNTED_TAGS, Vector
 from wakemap.replication.state.replica import Replica
 
+_CREDIT_BYTES = 200
+"""A mirror that falls far behind would cost a snapshot."""
 _LOGGED_CHANGES = 24
-_SNAPSHOT_LASTS_S = 10.0
+_SNAPSHOT_LASTS_S = 15.0
 
 
 class Shown:
@@ -21,6 +24,8 @@ class Shown:
         """By base: each encoded, and the tag that it leads to."""
         self._resend: dict[int, bytes] = {}
         self._snapshot = -inf, b"", 0
+        self.pieces: list[bytes] = []
+        """Of the snapshot, yet to be sent."""
         self._askers: list[tuple[int, list[int]] | None] = []
         """For each that needs a snapshot, the pieces that it holds."""
 
@@ -40,21 +45,28 @@ class Shown:
         self._resend |= self._since((self.vector.tag - 1) % COUNTED_TAGS)
 
     def on_lost(self, lost: frames.Lost) -> None:
-        self._resend |= (changes := self._since(lost.tag))
+        changes = self._since(lost.tag)
+        self._resend.update(islice(changes.items(), lost.gap))
         if not changes and lost.tag != self.vector.tag:
             self._askers = [*self._askers[-15:], lost.held]
 
-    def take_repairs(self, now: float) -> list[bytes]:
+    def take_repairs(self, now: float, budget: float) -> list[bytes]:
         """One snapshot serves for a while, so that the pieces of several sendings add up."""
-        parts, self._resend = [*self._resend.values()], {}
-        if self._askers:
+        parts: list[bytes] = []
+        if self._askers and not self.pieces:
             made_at, _, tag = self._snapshot
             if now - made_at > _SNAPSHOT_LASTS_S or tag not in (self.vector.tag, *self._changes):
                 snapshot = frames.Snapshot(self.vector.tag, *self.vector.packed())
                 self._snapshot = now, frames.encode_part(snapshot), snapshot.tag
-            parts += frames.pieces(self._snapshot[1], self._askers)
-            parts += self._since(self._snapshot[2]).values()
-            self._askers = []
+            self.pieces += frames.pieces(self._snapshot[1], self._askers)
+        while self._resend and budget > -_CREDIT_BYTES:
+            parts.append(self._resend.pop(next(iter(self._resend))))
+            budget -= len(parts[-1])
+        while self.pieces and budget > 0:
+            parts.append(self.pieces.pop(0))
+            budget, self._askers = budget - len(parts[-1]), []
+            if not self.pieces:
+                self._resend |= self._since(self._snapshot[2])
         return parts
 
     def _since(self, tag: int | None) -> dict[int, bytes]:

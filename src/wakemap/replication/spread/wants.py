@@ -101,7 +101,7 @@ class Wants:
                 continue
             # A newcomer needs everything, and more than one helper can send.
             helper = able[(lack.tries + (0 if caught_up else key % 251)) % len(able)]
-            place = _place(entry, helper.version(key), lack)
+            place = _place(entry, helper.version(key), lack, lack.tries > 2 or not caught_up)
             is_far = place >= _NOWHERE
             if not (far if is_far else near) or (is_far and now - lack.since < far_patience_s):
                 lack.due_at = now + _FAR_PATIENCE_S
@@ -141,13 +141,13 @@ def _unfolded(place: int, most: int) -> int:
     return max(most - (most - place & _LOW), 0)
 
 
-def _place(entry: Entry | None, theirs: tuple[int, int], lack: _Lack) -> int:
+def _place(entry: Entry | None, theirs: tuple[int, int], lack: _Lack, insists: bool) -> int:
     if entry is None:
         return _NOWHERE
     mark, earlier = theirs[1], entry.epoch != theirs[0]
     ambiguous = earlier and lack.tries >= _STEPS_TRIES  # Its low bits may name another epoch's.
     if 0 <= mark - entry.mark <= 2 * LOGGED_STEPS and lack.ceiling is None and not ambiguous:
-        return entry.mark & _LOW | _EARLIER * earlier | _INSISTS * (lack.tries > 2)
+        return entry.mark & _LOW | _EARLIER * earlier | _INSISTS * insists
     base = entry.landmarks.before(entry.n if lack.ceiling is None else lack.ceiling)
     in_sight = base and 0 <= (mark >> 1) - base < _LOW // 2 * EVERY
     return _LANDMARK | base // EVERY & _LOW if in_sight else _NOWHERE
