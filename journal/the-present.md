@@ -1,5 +1,7 @@
 # The present
 
+The pulses, as of 0.3.0. [Scoring it ahead](scoring-the-present-ahead.md) replaced the rules that read them.
+
 **Problem.** Cells never fade, so 0.2.0 gave the mean of all history: a day after a lane slowed by
 15% it gave the old speed, and a reversed lane kept its weight. Fading the cells had been tried in a
 prototype. It lost a ferry that runs one hour in twelve, and still erred by 0.32 m/s in a tide.

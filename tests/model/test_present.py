@@ -295,7 +295,7 @@ def test_ten_minutes_of_a_bad_sensor_leave_no_trace_two_hours_later(spoil, seed)
         for fault in (lambda rows: rows, spoil)
     )
     assert [p.id for p in bad.map().patterns] == [p.id for p in good.map().patterns]
-    assert bad.answered() <= 1.15 * good.answered()
+    assert bad.answered() <= 1.1 * good.answered()
     _, weight, speed, _ = bad.ask(busy, -1000)
     assert (weight, speed) == (pytest.approx(1, abs=0.01), pytest.approx(6, rel=0.01))
 

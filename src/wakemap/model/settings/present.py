@@ -1,6 +1,6 @@
 """The tuned constants of time: watches, pulses, silence, traffic and changes of speed.
 
-Those of traffic were chosen by `wakemap score --ahead`: see journal/the-present.md.
+Those of traffic were chosen by `wakemap score --ahead`: see journal/scoring-the-present-ahead.md.
 """
 
 # A stream's watch.
