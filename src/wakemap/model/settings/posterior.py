@@ -39,9 +39,9 @@ SPEED_BEND_M, COURSE_BEND_M = 2500.0, 140.0
 second over the square of the knots' spacing, since narrow water bends sharply."""
 
 # Footprints: where the next vessels of a cell will be.
-ALONG = 6.0
+ALONG = 3.0
 """Times the variance of its positions along its course, added so that a lane's cells blend."""
-SIDEWAYS, ONWARD, BROAD = 0.3, 1.2, 4.0
+SIDEWAYS, ONWARD, BROAD = 0.3, 0.9, 4.0
 """Blurs across and along its course, in cell sizes, which shrink as tracks accumulate. A broad
 pattern adds the third all round, since the gaps between its tracks are mostly chance."""
 BLUR_M = 26.0
@@ -75,7 +75,7 @@ MOST_UNTIDY = 0.95
 """The field always keeps the rest, so that a pattern with no cell close by has a weight."""
 SECTORS = 8
 """Cells are pooled by pattern and by this many sectors of course. More only make more parts."""
-LEAST_PAIR, LEAST_PART = 7e-4, 0.003
+LEAST_PAIR, LEAST_PART = 5e-4, 0.003
 """A cell or a pool with less of a point's traffic is not worth its work, nor a tail its bytes."""
 SLOPE_FADE, SLOPE_DOUBT = 0.05, 0.25
 """For each unit of q: how a cell's slopes fade, and the share of their variance that is added."""
@@ -83,11 +83,11 @@ FEW_ALONG, FEW_ACROSS = 0.35, 0.1
 """The spread of speed and course, as shares of the speed, that a cell of no passes is given."""
 FLOOR_M_S = 0.06
 """No part is narrower, since AIS gives speeds to a tenth of a knot."""
-LEARNING = 0.25
+LEARNING = 0.33
 """The odds below fall with this power of the passes that a point has seen."""
 REVERSED = 0.5
 """Vessels come back the way they went: the odds of meeting one on the opposite course."""
-CORE = 0.65
+CORE = 0.7
 """The core of a pool has this share of its covariance, and its tails have the rest."""
 
 

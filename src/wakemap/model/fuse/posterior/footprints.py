@@ -70,7 +70,7 @@ def _shapes(cells: Cells, broad: Floats) -> Floats:
     root, (east, north) = cells["root"], stored.polar(cells["mean"][:, 2:])[1].T
     unseen_m = cells["size_m"] / (1 + cells["passes"])
     onward = (settings.ONWARD * unseen_m) ** 2
-    blur = ((settings.SIDEWAYS + settings.BROAD * broad) * unseen_m) ** 2 + settings.BLUR_M**2
+    blur = ((settings.SIDEWAYS + settings.BROAD * broad**2) * unseen_m) ** 2 + settings.BLUR_M**2
     a, b, c = root[:, 0, 0], root[:, 1, 0], root[:, 1, 1]
     onward += settings.ALONG * ((a * east + b * north) ** 2 + (c * north) ** 2)
     xx = a * a + onward * east * east + blur
