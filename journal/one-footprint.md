@@ -31,7 +31,10 @@ leaves a cell of one row sharp.
 | The hour | -4.46, -4.50 | -4.40, -4.34 |
 | Parts a point in the week, at 30 and 300 craft | 31, 48 | 25, 39 |
 
-The week lost 0.01 to 0.03, for half the constants. The widest tail was once needed in Virginia Beach. One
+That looked like a loss of 0.01 to 0.03 in the week. But five other splits (301 to 305), through the whole
+system, had lost 0.02 at 30 craft and 0.07 at 300. Half as much drawing out, and a blur that grows with the
+*square* of a pattern's breadth, took that to 0.006 and 0.047; two of those splits were in view by then.
+That is the price of half the constants and a narrower margin. The widest tail was once needed in Virginia Beach. One
 wide tail remains, but that harbour was not run again.
 
 ## Known water
