@@ -5,9 +5,9 @@
     python scripts/fit_join.py fit DIR AHEAD_M CLOSE ... --seconds 600
 
 A recording is KIND:SEED:CRAFT. The kind is one of `wakemap score`, a scene of tests/scenes.py,
-`estuary`, or a file of real traffic, which is shown but never fitted to. A world is
-recorded young, or from seed 50 to 99 of each hundred, old. Rows are given to their
-likeliest component when they are recorded, so that scoring a map needs no posterior.
+`crowd`, `twelve`, or the file of the New York week. A world is recorded young, or from seed 50 to
+99 of each hundred, old. The file is fed at once, or with an odd seed by days. Rows are given to
+their likeliest component when they are recorded, so that scoring a map needs no posterior.
 """
 
 import math
@@ -16,12 +16,15 @@ import pickle
 import sys
 import time
 from collections import defaultdict
+from itertools import pairwise
 from pathlib import Path
 
 import click
 import numpy as np
 from scipy.optimize import linear_sum_assignment
 from scipy.spatial import KDTree
+from scipy.special import xlogy
+from sklearn.metrics import adjusted_rand_score
 
 from wakemap import model
 from wakemap.area import Area
@@ -29,15 +32,16 @@ from wakemap.lab.accuracy import holdout
 from wakemap.lab.accuracy.scoring import MATCH, Exam
 from wakemap.lab.accuracy.voyages import Voyages
 from wakemap.lab.worlds import KINDS, make_world
-from wakemap.lab.worlds.estuary import START_T, Estuary
 from wakemap.model.fuse import grouping, listing, pieces
 from wakemap.model.fuse.parts import Decoder
 from wakemap.model.publish import body as bodies
 from wakemap.model.settings import join as settings
 from wakemap.sensors import share_out
 
-sys.path.append(str(Path(__file__).parents[1] / "tests"))
+sys.path += [str(Path(__file__).parents[1] / name) for name in ("tests", "benchmarks")]
+import routes
 import scenes
+from scenes import START_T
 
 DEFAULTS = {name: value for name, value in vars(settings).items() if name.isupper()}
 MAPS = []
@@ -84,7 +88,7 @@ def with_truth(replica, rows, patterns):
     patterns = np.unique(patterns, return_inverse=True)[1]
     truth = np.zeros((patterns.max() + 1, len(parts.records)), np.float32)
     np.add.at(truth, (patterns, owners), 1)
-    return parts, truth
+    return dict(replica), truth
 
 
 def world_maps(kind, seed, craft):
@@ -115,70 +119,100 @@ def scene_maps(kind, seed, across):
         yield stop, "scene", *with_truth(fleet.bodies, np.vstack(rows), patterns)
 
 
+def story_maps(kind, seed, across):
+    fleet = Fleet(across, seed=seed)
+    for hours, rows, patterns in scenes.STORIES[kind](fleet, np.random.default_rng(seed)):
+        yield hours, kind, *with_truth(fleet.bodies, rows, patterns)
+
+
 def harbour_maps(kind, seed, craft):
-    made_up, fleet = kind == "estuary", Fleet()
-    rows = Estuary(seed).reports(4) if made_up else holdout.load(Path(kind), 40_000)[0]
-    for index, share in enumerate(share_out(rows, craft)):
-        for batch in share:
-            fleet.fold(f"craft-{index:04}", batch)
-    voyages = Voyages(rows)
-    parts, owners = components_of(fleet.bodies, np.hstack([voyages.xy, voyages.velocity]))
-    yield 0, "estuary" if made_up else "real", parts, (voyages, owners)
+    (rows, area), fleet = holdout.load(Path(kind), 40_000), Fleet()
+    for part in holdout.days(rows) if seed % 2 else [rows]:
+        for index, share in enumerate(share_out(part, craft)):
+            for batch in share:
+                fleet.fold(f"craft-{index:04}", batch)
+    voyages, settled = Voyages(rows), {key: it.absorb(b"") for key, it in fleet.learners.items()}
+    owners = components_of(settled, np.hstack([voyages.xy, voyages.velocity]))[1]
+    columns = owners, routes.waterways(voyages, area), voyages.voyage, voyages.track_m
+    yield 0, "harbour", settled, tuple(column[::5] for column in columns)
 
 
 def record_one(folder, spec):
     kind, seed, craft = spec.split(":")
     name = f"{Path(kind).name}-{seed}-{craft}"
-    maps = world_maps if kind in KINDS else scene_maps if kind in scenes.SCENES else harbour_maps
+    kinds = (KINDS, world_maps), (scenes.SCENES, scene_maps), (scenes.STORIES, story_maps)
+    maps = next((maps for names, maps in kinds if kind in names), harbour_maps)
     found = [(f"{name}@{t}", *rest) for t, *rest in maps(kind, int(seed), int(craft))]
     (folder / f"{name}.pickle").write_bytes(pickle.dumps(found))
 
 
-def score(index, changes):
-    """Exact set, mean overlap and extra patterns; or patterns and the figures of `VoyageScore`."""
-    _, _, parts, truth = MAPS[index]
+def labels_of(parts, changes):
+    """Each component's pattern, or -1."""
     vars(settings).update(DEFAULTS | changes)
     found = pieces.of(parts)
     groups = grouping.group(found)
-    listed, labels = listing.is_pattern(parts, found, groups), np.zeros(len(parts.records), int)
-    labels[found.at], count = (listed.cumsum() * listed)[groups], listed.sum()
-    if isinstance(truth, tuple):
-        figures = truth[0].score(labels[truth[1]] - 1)
-        return count, figures.listed, figures.stays, figures.sails, figures.apart
-    table = np.array([np.bincount(labels, row, count + 1) for row in truth])
-    shared = (table / np.maximum(table.sum(axis=1)[:, None], table.sum(axis=0)))[:, 1:]
-    overlap = shared[linear_sum_assignment(shared, maximize=True)]
-    exact = count == len(truth) == (overlap >= MATCH).sum()
-    return exact, overlap.sum() / len(truth), count - len(truth)
+    listed, labels = listing.is_pattern(parts, found, groups), np.full(len(parts.records), -1)
+    labels[found.at] = (listed.cumsum() * listed - 1)[groups]
+    return labels
+
+
+def log_likelihood(table):
+    """log p(pattern | flow) + log p(flow | pattern) for a row of a random true flow.
+
+    `table` is (flows, 1 + patterns), with the unlisted first. Such a row costs 2.5 nats.
+    """
+    table = table / table.sum(axis=1, keepdims=True)
+    listed = table[:, 1:]
+    both = xlogy(listed, listed * listed / np.maximum(listed.sum(axis=0), 1e-9))
+    return (both.sum() - 2.5 * table[:, 0].sum()) / len(table)
+
+
+def judge(indices, changes):
+    """By sort: each map's log posterior, and whether it is exact, or its ways that are their own.
+
+    A harbour's has the likelihood of voyages too, and its agreement with the other loads.
+    """
+    by_sort, loads = defaultdict(list), []
+    for _, sort, parts, truth in (MAPS[index] for index in indices):
+        labels = labels_of(parts, changes)
+        count = labels.max() + 1
+        if sort == "harbour":
+            owners, ways, voyage, track_m = truth
+            loads.append(rows := labels[owners])
+            table, stay = routes.shares(ways, rows, track_m), voyage * (count + 1) + rows + 1
+            same = np.bincount(stay, track_m + 1)[stay] / np.bincount(voyage, track_m + 1)[voyage]
+            fit = log_likelihood(table) + 0.4 * np.average(np.log(same), weights=track_m)
+            own = 1 - len(routes.not_their_own(table)) / routes.WAYS
+            by_sort[sort].append((fit - 0.004 * max(count - 37, 0), own))
+        else:
+            table = np.array([np.bincount(labels + 1, row, count + 1) for row in truth])
+            shared = (table / np.maximum(table.sum(axis=1)[:, None], table.sum(axis=0)))[:, 1:]
+            overlap = shared[linear_sum_assignment(shared, maximize=True)]
+            exact = count == len(truth) == (overlap >= MATCH).sum()
+            prior = -0.25 * (not exact) - 0.04 * min(abs(count - len(truth)), 4)
+            by_sort[sort].append((max(log_likelihood(table), -1.5) + prior, exact))
+    for first, second in pairwise(loads):
+        by_sort["agreement"].append((1.5 * (index := adjusted_rand_score(first, second)), index))
+    return by_sort
 
 
 def merit(indices, changes):
-    worlds, harbours = [], [0.0]
-    for index in indices:
-        match score(index, changes):
-            case exact, overlap, extra:
-                worlds.append(0.5 * exact + 2 * overlap - 0.08 * min(abs(extra), 4))
-            case count, listed, stays, sails, apart:
-                harbours.append(stays + 0.5 * sails + 0.2 * listed - 3 * apart - 0.002 * count)
-    return np.mean(worlds) + 0.6 * np.mean(harbours)
+    by_sort = judge(indices, changes)
+    real = [np.mean(by_sort.pop(sort, [[0]]), axis=0)[0] for sort in ("harbour", "agreement")]
+    return 4 * np.mean([fit for maps in by_sort.values() for fit, _ in maps] or 0) + sum(real)
 
 
-def summary(pool, changes):
-    by_sort = defaultdict(list)
-    results = pool.starmap(score, [(index, changes) for index in range(len(MAPS))])
-    for (_, sort, _, _), result in zip(MAPS, results, strict=True):
-        by_sort[sort].append(result)
+def summary(changes):
     return " | ".join(
-        f"{sort} {np.sum(rows, 0)[0]:.0f}/{len(rows)} {np.mean(rows, 0)[1]:.3f}"
-        if len(rows[0]) == 3
-        else f"{sort} " + " ".join(f"{value:.3g}" for value in np.mean(rows, 0))
-        for sort, rows in sorted(by_sort.items())
+        f"{sort} ({len(maps)}) {np.mean(maps, 0)[0]:.3f} {np.mean(maps, 0)[1]:.2f}"
+        for sort, maps in sorted(judge(range(len(MAPS)), changes).items())
     )
 
 
 def load(folder):
     for path in sorted(folder.glob("*.pickle")):
-        MAPS.extend(pickle.loads(path.read_bytes()))
+        for name, sort, replica, truth in pickle.loads(path.read_bytes()):
+            MAPS.append((name, sort, Decoder().parts(replica), truth))
 
 
 @main.command()
@@ -198,10 +232,11 @@ def record(folder, specs, processes):
 def show(folder, variants, processes):
     """One line for each variant: NAME=VALUE,NAME=VALUE..."""
     load(folder)
+    pairs = [[pair.split("=") for pair in variant.split(",") if pair] for variant in variants]
+    changes = [{name: float(value) for name, value in each} for each in pairs]
     with forked.Pool(processes) as pool:
-        for variant in variants:
-            pairs = (pair.split("=") for pair in variant.split(",") if pair)
-            print(f"{variant:24}", summary(pool, {name: float(value) for name, value in pairs}))
+        for variant, line in zip(variants, pool.imap(summary, changes), strict=True):
+            print(f"{variant:24}", line)
 
 
 @main.command()
@@ -215,7 +250,9 @@ def fit(folder, names, seconds, step, processes):
     load(folder)
     rng, end_s = np.random.default_rng(0), time.monotonic() + seconds
     path, steps = [np.log([DEFAULTS[name] for name in names])], np.full(len(names), step)
-    chances = [(sort != "real") / (2 + len(parts.records) / 800) for _, sort, parts, _ in MAPS]
+    chances = [
+        0.4 if sort == "harbour" else 1 / (2 + len(p.records) / 300) for _, sort, p, _ in MAPS
+    ]
     ranks = np.maximum(np.log(10.5 / np.arange(1, 21)), 0)
     ranks /= ranks.sum()
     with forked.Pool(processes) as pool:
@@ -231,7 +268,7 @@ def fit(folder, names, seconds, step, processes):
         values = (float(f"{value:.2g}") for value in np.exp(np.mean(path[-5:], axis=0)))
         best = dict(zip(names, values, strict=True))
         print(len(path), "generations:", ",".join(f"{k}={v:g}" for k, v in best.items()))
-        print(summary(pool, best))
+        print(summary(best))
 
 
 if __name__ == "__main__":

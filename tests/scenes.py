@@ -75,11 +75,67 @@ SCENES = {
     "shallow crossing": [EAST, lane((1, 4), (19, 14))],
     "parallel": [lane((1, 3), (19, 3)), lane((1, 7), (19, 7))],
     "two speeds": [EAST, lane((1, 8), (19, 9), speed=12)],
+    "two at a corner": [lane((2, 9), (10, 9), speed=8), lane((10.2, 9.2), (11, 18), speed=10.6)],
     "fork": [lane((1, 9), (9, 9), (19, 9)), lane((1, 9), (9, 9), (18, 16))],
     "wide fork": [lane((1, 9), (9, 9), (18, 3)), lane((1, 9), (9, 9), (18, 15))],
     "currents": [field(course) for course in (0, 80, 170, 260)],
     "lane across a field": [NORTH, field(100)],
 }
+
+
+def twelve_lanes(fleet, rng, hours=12):
+    """They cross in 12 km, and the oldest is replaced every two hours. Yields, every four hours,
+    rows along all the lanes that there have been, and their numbers."""
+    ends = rng.uniform(500, 11_500, (999, 2, 2)) @ [1, 1j]
+    start, end = ends[abs(ends[:, 0] - ends[:, 1]) > 7000][: 12 + hours // 2].T[:, :, None]
+    length, speed = abs(end - start), rng.uniform(4, 12, start.shape)
+    way, shape = (end - start) / length, (len(start), 5)
+    run, (own, aside, ids), gone = (
+        length * rng.random(shape),
+        np.zeros((3, *shape)),
+        np.ones(shape, bool),
+    )
+    for second in range(20, hours * 3600 + 1, 20):
+        draws = (
+            rng.normal(1, 0.06, shape),
+            rng.normal(0, 80, shape),
+            rng.integers(1 << 40, size=shape),
+        )
+        own, aside, ids = np.where(gone, draws, (own, aside, ids))
+        first = (second - 1) // 7200
+        z = _rows(start + way * (run + 1j * aside), way * speed * own)[5 * first :][:60]
+        fleet.see(z, ids.ravel()[5 * first :][:60].astype(int), second)
+        run += 20 * speed * own
+        run[gone := run > length] = 0
+        if second % 14_400 == 0:
+            z = _rows(start + way * length * np.linspace(0, 1, 30), way * speed)[
+                : 30 * (first + 12)
+            ]
+            yield second // 3600, z, np.arange(len(z)) // 30
+
+
+def crowd(fleet, rng, hours=6):
+    """One lane, among vessels that each sail for half an hour on a course of their own."""
+    real, count, seed = lane((1, 8), (19, 9), vessels=20), rng.choice([10, 60]), rng.integers(99)
+    z, ids, gone = np.zeros((count, 4)), np.zeros(count, int), np.ones(count, bool)
+    for second in range(0, hours * 3600, 60):
+        velocity = rng.uniform(2, 10, count) * np.exp(2j * np.pi * rng.random(count))
+        z[gone] = _rows(rng.uniform(0, 20_000, (count, 2)) @ [1, 1j], velocity)[gone]
+        ids[gone] = rng.integers(20, 1 << 40, gone.sum())
+        fleet.see(
+            np.vstack([real(np.random.default_rng(seed), second), z]), np.r_[:20, ids], second
+        )
+        z[:, :2] += 60 * z[:, 2:]
+        gone = (abs(z[:, :2] - 10_000) > 10_000).any(axis=1) | (rng.random(count) < 1 / 30)
+    yield hours, real(np.random.default_rng(seed), 0), np.zeros(20, int)
+
+
+def _rows(place, velocity):
+    place, velocity = (each.ravel() for each in np.broadcast_arrays(place, velocity))
+    return np.column_stack([place.real, place.imag, velocity.real, velocity.imag])
+
+
+STORIES = {"twelve": twelve_lanes, "crowd": crowd}
 
 
 class Fleet:
@@ -97,18 +153,19 @@ class Fleet:
                     for k, flow in enumerate(flows)
                 ]
             )
-            z += np.random.default_rng([self.seed, 99, second]).normal(
-                0, (5, 5, 0.15, 0.15), z.shape
-            )
-            square = np.clip(z[:, :2] * self.across // AREA.width_m, 0, self.across - 1)
-            craft = (square @ (self.across, 1)).astype(int)
-            for index in np.unique(craft):
-                rows = np.flatnonzero(craft == index)[:200]
-                t = np.full(len(rows), START_T + second)
-                self.fold(
-                    f"{self.name}-{index}", Batch(t, *z[rows].T, rows if self.tracks else None)
-                )
+            self.see(z, np.arange(len(z)), second)
         return self
+
+    def see(self, z, ids, second):
+        z = z + np.random.default_rng([self.seed, 99, second]).normal(
+            0, (5, 5, 0.15, 0.15), z.shape
+        )
+        square = np.clip(z[:, :2] * self.across // AREA.width_m, 0, self.across - 1)
+        craft = (square @ (self.across, 1)).astype(int)
+        for index in np.unique(craft):
+            rows = np.flatnonzero(craft == index)[:200]
+            t, track = np.full(len(rows), START_T + second), ids[rows] if self.tracks else None
+            self.fold(f"{self.name}-{index}", Batch(t, *z[rows].T, track))
 
     def fold(self, stream, batch):
         if stream not in self.learners:

@@ -14,7 +14,7 @@ from wakemap.model.settings import join as settings
 
 FIELDS, ACROSS = 12, 17
 DAY_S = 86_400
-SPLIT_SEEDS = (1, 2, 47)
+SPLIT_SEEDS = (2, 3, 6)
 """Worlds in which merging alone leaves a field in two."""
 
 
@@ -31,7 +31,7 @@ def groups(sums, age_s=10, joiner=None, **fields):
         records[name] = values
     seconds, boxes, noise = sums * min(age_s, 300), np.zeros((count, 4)), np.zeros(count)
     parts = Parts(
-        ["a"], np.array([0, count]), records, np.zeros(count, int), seconds, boxes, noise, sums
+        ["a"], np.array([0, count]), records, np.zeros(count, int), seconds, boxes, noise, sums, []
     )
     return grouping.group(pieces.of(parts), joiner).tolist()
 
@@ -105,13 +105,15 @@ def test_the_wasserstein_distance_parts_two_speeds_on_one_water(monkeypatch):
 def test_the_concentration_decides_how_readily_a_piece_stands_alone(monkeypatch):
     assert len(set(groups(line()))) == 1
     monkeypatch.setattr(settings, "CONCENTRATION", 1e6)
+    monkeypatch.setattr(settings, "CORNER", 0)
+    monkeypatch.setattr(settings, "ALPHA", 1)
     assert len(set(groups(line()))) == 4
 
 
 def test_the_prior_seats_a_busy_lanes_odd_vessels_with_it(monkeypatch):
     both = line(vessels=256) + line(vessels=12, veer_deg=8)
     assert len(set(groups(both, DAY_S))) == 1
-    monkeypatch.setattr(settings, "SEAT_CONCENTRATION", 1e3)
+    monkeypatch.setattr(settings, "ALPHA", 1)
     assert len(set(groups(both, DAY_S))) == 2
 
 
@@ -147,11 +149,20 @@ def test_the_native_neighbours_are_those_of_a_dense_search():
     assert room[:, :found].T.tolist() == expected.tolist()
 
 
-def test_pieces_that_adopted_one_id_long_ago_stay_together():
+def test_the_ids_that_pieces_have_adopted_never_change_their_groups():
     both = line() + line(speed=9)
-    assert len(set(groups(both, DAY_S))) == 2
-    assert len(set(groups(both, DAY_S, adopted=7))) == 1
-    assert len(set(groups(both, 60, adopted=7))) == 2
+    assert groups(both, DAY_S, adopted=7) == groups(both, DAY_S) == [0] * 4 + [1] * 4
+
+
+def test_a_piece_between_two_flows_is_seated_at_the_more_popular():
+    def joins_the_first(first, second):
+        flows = line(vessels=first, veer_deg=7) + line(vessels=second, veer_deg=-7)
+        found = groups([*flows, stretch((2, 0), (4, 0), vessels=8)], DAY_S)
+        assert len(set(found)) == 2
+        return found[-1] == found[0]
+
+    assert joins_the_first(2000, 300)
+    assert not joins_the_first(300, 2000)
 
 
 def test_a_lane_that_opens_where_a_closed_one_ended_is_another():

@@ -2,6 +2,7 @@
 
 import numpy as np
 import pytest
+import scenes
 from scenes import EAST, NORTH, SCENES, START_T, WEST, Fleet, clutter, fuse, lane, wanderers
 
 
@@ -33,6 +34,12 @@ def test_noise_is_no_pattern_and_hides_none(noise):
     assert (fuse(alone.bodies).patterns, fuse(alone.bodies).other) == ([], alone.rows)
     (pattern,) = fuse(Fleet(tracks=False).watch([EAST, noise], range(60)).bodies).patterns
     assert pattern.measurements == pytest.approx(60 * 60, rel=0.05)
+
+
+def test_twelve_crossing_lanes_in_one_sector_are_listed_as_the_oldest_are_replaced():
+    fleet = Fleet(1)
+    next(scenes.twelve_lanes(fleet, np.random.default_rng(7)))
+    assert 11 <= len(fuse(fleet.bodies).patterns) <= 13
 
 
 def test_a_pattern_tells_where_when_and_how_fast():

@@ -1,9 +1,9 @@
-"""From links to groups, in two steps that each apply the Dirichlet process's rule.
+"""From pairs to groups, by one rule of merging that is applied twice.
 
 1. Neighbours merge, the surest first, for as long as the summed log odds of their links are
-   positive. Then each piece moves to the group that it agrees with most.
-2. A group on the water of a busier one is seated there if that is likelier than a table of its
-   own. The rich get richer, so a lane keeps the odd vessels that it gathers over the years.
+   positive. That decides a young map, where a piece is a few vessels.
+2. Groups are seated by the Dirichlet process, in which the rich get richer. That decides a harbour,
+   and lets a lane keep the odd vessels that it gathers over the years.
 """
 
 import math
@@ -17,9 +17,9 @@ from wakemap.model.fuse.pieces import Pieces
 from wakemap.model.learn.moments import Ints
 from wakemap.model.settings import join as settings
 
-_LEVELS = (3.5, 3.0, 2.5, 2.0, 1.5, 1.25, 1.0, 0.75, 0.5, 0.25, *[0.0] * 12)
+_LEVELS = np.array([3.5, 3.0, 2.5, 2.0, 1.5, 1.25, 1.0, 0.75, 0.5, 0.25, *[0.0] * 12])
 """Mean odds above which groups merge, in one sweep each."""
-_SEATINGS = _TRIALS = 3
+_TRIALS = 3
 _MOST_PUSH = 5
 
 _Edges = tuple[Ints, Ints, Floats]
@@ -31,25 +31,40 @@ def group(pieces: Pieces, joiner: join.Joiner | None = None) -> Ints:
     if not len(pieces.at):
         return pieces.at
     links, shared = (joiner or join.Joiner()).links(pieces)
-    each = np.arange(len(pieces.at))
-    order, values = _stable_order(links.ends.ravel()), np.c_[links.score, links.say]
-    starts = np.r_[0, np.bincount(links.ends.ravel(), minlength=len(each)).cumsum()]
-    edges = starts, links.ends[::-1].ravel()[order], np.tile(values, (2, 1)).take(order, 0)
-    return _seated(pieces, *shared, _mended(links, edges, _merged(edges, each)))
+    each, values = np.arange(len(pieces.at)), np.tile([links.score, links.say], 2)
+    edges = _edges(len(each), links.ends.ravel(), links.ends[::-1].ravel(), values)
+    return _seated(pieces, *shared, _mended(links, edges, _linked(edges, each)))
 
 
-def _merged(fine: _Edges, groups: Ints) -> Ints:
-    """Average linkage from these groups on, and then single moves."""
-    count, groups = len(groups), _renumbered(groups)
+def _edges(count: int, source: Ints, target: Ints, values: Floats) -> _Edges:
+    order = _stable_order(source)
+    starts = np.r_[0, np.bincount(source, minlength=count).cumsum()]
+    return starts, target[order], values.T.take(order, 0)
+
+
+def _merged(fine: _Edges, groups: Ints, doubt: Floats, levels: Floats, least: float = 0) -> Ints:
+    """In one sweep for each level, a group joins the one with which it has the best
+
+        sum of scores / (sum of weights + `least` + sum of its pieces' doubts)
+
+    if that is above the level."""
+    groups = _renumbered(groups)
     edges = graph.contract(*fine, groups, _stable_order(groups))
-    for level in _LEVELS:
-        sizes = np.bincount(groups)
-        seats, doubt = np.arange(len(sizes)), settings.DOUBT + settings.BREADTH * (sizes - 1)
-        if graph.reseat(*edges, seats, _stable_order(sizes), doubt, level):
+    for level in levels.tolist():
+        doubts = np.bincount(groups, doubt).astype(float)
+        seats = np.arange(len(doubts))
+        if graph.reseat(*edges, seats, doubts.argsort(kind="stable"), least + doubts, level):
             seats = _renumbered(seats)
             groups, edges = seats[groups], graph.contract(*edges, seats, _stable_order(seats))
-        elif not level:
+        elif level == levels[-1]:
             break
+    return groups
+
+
+def _linked(fine: _Edges, groups: Ints) -> Ints:
+    """Average linkage from these groups on, and then single moves."""
+    count = len(groups)
+    groups = _merged(fine, groups, np.full(count, settings.BREADTH), _LEVELS, settings.DOUBT)
     # With this much doubt, a mean is the plain sum.
     graph.reseat(*fine, groups, np.arange(count), np.full(count, 1e6), 0)
     return _renumbered(groups)
@@ -75,7 +90,7 @@ def _mended(links: join.Links, edges: _Edges, groups: Ints) -> Ints:
         between = pair == each
         welcome = np.bincount(ends[:, between].ravel(), np.tile(scores[between], 2), count)
         trial = np.where(groups == second, first, groups)
-        trial = _merged(edges, np.where(welcome < 0, count + np.arange(count), trial))
+        trial = _linked(edges, np.where(welcome < 0, count + np.arange(count), trial))
         best = _cut(edges, groups) if best is None else best
         if (cut := _cut(edges, trial)) < best:
             groups, best = trial, cut
@@ -88,33 +103,20 @@ def _cut(edges: _Edges, groups: Ints) -> float:
 
 
 def _seated(pieces: Pieces, ends: Ints, likeness: Floats, groups: Ints) -> Ints:
-    """Piece a of a group is seated at a busier group k with probability
+    """A vessel of piece a sits at group k with the probability
 
-        p = pull / (pull + alpha m_a),     pull = sum over b in k of m_b w(a, b)
+        sum over b in k of m_b w(a, b)  /  sum over all b of m_b w(a, b)
 
-    where m is traffic on a's water, and w falls to nothing with the Wasserstein distance between
-    their vessels and with how far apart they are. A group goes where most of its traffic would.
+    where the popularity m is the track sailed, and w is the likeness, 1 for a itself. A group joins
+    the one at which the largest share of its own track would sit, if that is more than alpha.
     """
-    near, track_m = np.flatnonzero(np.not_equal(*groups[ends])), pieces.track_m
-    ends, weight = ends[:, near], np.tile(likeness[near], 2)
-    a, b = ends.ravel(), ends[::-1].ravel()
-    pulls = weight * track_m[b] * 2 * pieces.area[a] / (pieces.area[a] + pieces.area[b])
-    for _ in range(_SEATINGS):
-        traffic = np.bincount(groups, track_m)
-        busier = traffic[groups[b]] > settings.BUSIER * traffic[groups[a]]
-        piece, host, pull = sum_by_pair(a[busier], groups[b[busier]], pulls[busier])
-        seated = track_m[piece] * pull / (pull + settings.SEAT_CONCENTRATION * track_m[piece])
-        guest, host, seated = sum_by_pair(groups[piece], host, seated)
-        rising = np.argsort(seated, kind="stable")
-        rising = rising[2 * seated[rising] > traffic[guest[rising]]]
-        if not len(rising):
-            break
-        homes = np.arange(len(traffic))
-        homes[guest[rising]] = host[rising]  # The last, and so the best, stands.
-        while (homes != homes[homes]).any():
-            homes = homes[homes]
-        groups = _renumbered(homes[groups])
-    return groups
+    a, b, track_m = ends.ravel(), ends[::-1].ravel(), pieces.track_m
+    pull = np.tile(likeness, 2) * track_m[b]
+    seated = pull * (track_m / (np.bincount(a, pull, len(groups)) + track_m))[a]
+    away = groups[a] != groups[b]
+    edges = _edges(len(groups), a[away], b[away], np.outer([1, 0], seated[away]))
+    alpha = settings.ALPHA + (settings.ALPHA_IN_DISORDER - settings.ALPHA) * pieces.disorder
+    return _merged(edges, groups, alpha * track_m, 1 + _LEVELS)
 
 
 def sum_by_pair(first: Ints, second: Ints, values: Floats) -> tuple[Ints, Ints, Floats]:

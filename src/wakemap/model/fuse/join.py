@@ -1,12 +1,15 @@
-"""The odds that two pieces are one flow: a Dirichlet-process prior, weighted by their distance.
+"""How likely two neighbouring pieces are to be one flow, by the Wasserstein distance W.
 
-Piece a joins its neighbour b in proportion to  v_a v_b det(A + B)^-1/2 exp(-lambda W^2),  and
-starts a pattern of its own in proportion to alpha. W is the Wasserstein distance between their
-processes N(., A) and N(., B) where they meet, and the factor before it is how much rarer such a
-match is between strangers. Neighbours with positive log odds are *friends*.
+Their *odds* are  v_a v_b det(A + B)^-1/2 exp(-lambda W^2) / alpha,  where W is between their mean
+velocities N(., A) and N(., B) where they meet, and the factor before it is how much rarer such a
+match is between strangers. Neighbours with positive log odds are *friends*. In a harbour some
+piece always matches by chance, so disorder takes from the odds.
 
-Vessels neither vanish nor branch. So where a piece has no friend on one of its four sides, that
-side is *open*: open ends that face each other count for, and open flanks against.
+Their *likeness* is the weight with which a vessel of one could be the other's: it falls with W
+between their vessels' velocities, with their distance, and with the difference in their sizes.
+
+A piece's side is *open* if it has no friend there. Pieces with open sides are also compared over a
+gap. Vessels do not vanish, so open ends that face each other may be a corner.
 
 The arithmetic is + - * / and sqrt in a fixed order, so every processor makes the same choices.
 """
@@ -33,9 +36,11 @@ _ANY_SPEED = 2.0
 _BUSY = 16
 """Vessels, beyond which a gap grows no less likely: nobody may be watching it."""
 _FAINT = 0.01
+_HALF = 3**0.5
+"""Of an even stretch, in its standard deviations."""
 _AHEAD, _ASTERN, _PORT, _STARBOARD = 1, 2, 4, 8
 """A set of sides is a sum of these. A pair's is its first piece's, plus 16 times the second's."""
-_ENDS, _FLANKS = 17 * (_AHEAD | _ASTERN), 17 * (_PORT | _STARBOARD)
+_ENDS = 17 * (_AHEAD | _ASTERN)
 
 
 class _Pairs(NamedTuple):
@@ -59,31 +64,29 @@ class Joiner:
 
     def links(self, pieces: Pieces) -> tuple[Links, tuple[Ints, Floats]]:
         """All the links. Then the (2, m) pairs that could share a table, and their weights."""
-        alike = np.full(len(pieces.at), settings.ALIKE)
+        alike = _alike(pieces)
         ends, facts = self._close.pairs(pieces, alike, settings.CLOSE)
         apart, odds, say, closes, likeness = facts.T
-        closed = _closed(len(alike), ends, closes)
-        near = np.flatnonzero(likeness > 0)
-        found, shared = (
-            [_links(pieces, ends, apart, odds, say)],
-            (ends.take(near, 1), likeness[near]),
-        )
+        closed, near = _closed(len(alike), ends, closes), np.flatnonzero(likeness > 0)
+        close, shared = _links(pieces, ends, apart, odds, say), (ends[:, near], likeness[near])
 
         # One open side is only a field's edge, which is compared with what is like it.
         sides = 4 - np.bitwise_count(closed)
         alike = np.where(sides > 1, _ANY_SPEED, alike * sides)
         ends, facts = self._far.pairs(pieces, alike, settings.FAR)
-        apart, odds, say, closes, faces, corner, corner_say, branch_say = facts.T
-        closed |= _closed(len(alike), ends, closes) & _ENDS
-        maybe = np.flatnonzero((corner > odds) | (branch_say > 0))
-        blocked = (closed[ends[0, maybe]] + 16 * closed[ends[1, maybe]]) & faces[maybe].astype(int)
-        turning = maybe[(corner[maybe] > odds[maybe]) & (blocked & _ENDS == 0)]
-        odds, say = odds.copy(), say.copy()
-        odds[turning], say[turning] = corner[turning], corner_say[turning]
-        found.append(_links(pieces, ends, apart, odds, say))
-        forks = maybe[(branch_say[maybe] > 0) & (blocked & _FLANKS == 0)]
-        found.append(Links(ends[:, forks], -settings.BRANCH * branch_say[forks], branch_say[forks]))
-        return Links._make(np.concatenate(each, -1) for each in zip(*found, strict=True)), shared
+        apart, odds, say, closes, faces, corner, corner_say = facts.T
+        closed |= _closed(len(alike), ends, closes)
+        blocked = (closed[ends[0]] + 16 * closed[ends[1]]) & faces.astype(int) & _ENDS
+        turning = (corner > odds) & (blocked == 0)
+        odds, say = np.where(turning, (corner, corner_say), (odds, say))
+        far = _links(pieces, ends, apart, odds, say)
+        return Links._make(
+            np.concatenate(each, -1) for each in zip(close, far, strict=True)
+        ), shared
+
+
+def _alike(pieces: Pieces) -> Floats:
+    return settings.ALIKE + settings.ALIKE_IN_DISORDER * pieces.disorder
 
 
 def _closed(count: int, ends: Ints, closes: Floats) -> Ints:
@@ -124,51 +127,52 @@ def _close(pieces: Pieces, pairs: _Pairs) -> list[Floats]:
     odds = _log_odds(pieces, pairs) * ~opposed
     closes = _sides(pieces, pairs)[1] * (odds > 0)
     odds[(odds < 0) & _head_to_tail(pieces, pairs)] = 0  # A turn is no conflict.
-    ids, travel2 = pieces.adopted[pairs.ends], pieces.travel_m[pairs.ends].min(axis=0) ** 2
-    loyalty = settings.LOYALTY * travel2 / (travel2 + settings.LOYAL_M**2)
-    odds += loyalty * ((ids[0] == ids[1]) & (ids[0] > 0))
     odds[opposed] = -settings.WORST * (2 * pairs.apart[opposed] < settings.OVERLAP)
     distance2 = process.wasserstein2(
         *(process.Normals(*pieces.vessels.take(e, 1)) for e in pairs.ends)
     )
-    likeness = (1 - distance2 / settings.SEAT_DISTANCE).clip(0) * (1 - pairs.apart / settings.CLOSE)
-    return [odds, _say(pieces, pairs.ends, odds > 0, pairs.apart), closes, likeness**2 * ~opposed]
+    area = pieces.area[pairs.ends]
+    likeness = (1 - distance2 / settings.UNLIKE).clip(0) / (1 + distance2 / 2)
+    likeness *= (
+        (1 - pairs.apart / settings.CLOSE) * 2 * np.sqrt(area.prod(axis=0)) / area.sum(axis=0)
+    )
+    return [odds, _say(pieces, pairs.ends, odds > 0), closes, likeness * ~opposed]
 
 
 def _far(pieces: Pieces, pairs: _Pairs) -> list[Floats]:
     """Odds over a gap, say, and the sides that they close and face. Then, should those be open, the
-    odds and say of a corner, and the say against a fork."""
+    odds and say of a corner."""
     ends, odds, turns = pairs.ends, _log_odds(pieces, pairs), _head_to_tail(pieces, pairs)
     odds[_is_close(pieces, pairs) | turns & (odds < 0)] = 0
     vessels = np.maximum(pieces.flow.n[ends], _BUSY * pieces.ripeness[ends]).min(axis=0)
     empty = settings.EMPTINESS * vessels.clip(max=_BUSY) * (pairs.apart - settings.CLOSE).clip(0)
     odds -= odds.clip(0, empty)
-    corner = settings.CORNER / settings.CONCENTRATION * _cosine(pieces, pairs) - empty
+    corner = np.where(turns, _corner(pieces, pairs) - empty, odds)
     faces, closes = _sides(pieces, pairs)
-    say, corner_say = (_say(pieces, ends, friends, pairs.apart) for friends in (odds > 0, turns))
-    against = _say(pieces, ends, np.False_, 0 * odds) * _abreast(pieces, pairs)
-    return [
-        odds,
-        say,
-        closes * (odds > 0),
-        faces,
-        np.where(turns, corner, odds),
-        corner_say,
-        against,
-    ]
+    say, corner_say = (_say(pieces, ends, friends) for friends in (odds > 0, turns))
+    return [odds, say, closes * (odds > 0), faces, corner, corner_say]
 
 
-def _say(
-    pieces: Pieces, ends: Ints, friends: NDArray[np.bool_] | np.bool_, apart: Floats
-) -> Floats:
+def _corner(pieces: Pieces, pairs: _Pairs) -> Floats:
+    """Vessels that turn keep their speed, and begin the one leg where they end the other."""
+    ends, speed = pairs.ends, pieces.speed[pairs.ends]
+    change2 = (speed[0] - speed[1]) ** 2 / pieces.flow.variance[0, ends].sum(axis=0)
+    arms = _HALF * (pieces.flow.heading * pieces.length).take(ends, 1).sum(axis=1)
+    gap2 = np.minimum(*(np.square(pairs.offset + way * arms).sum(axis=0) for way in (1, -1)))
+    gap2 /= (pieces.size2.sum(axis=0) - pieces.length**2)[ends].sum(axis=0)
+    fit = (1 - change2 / settings.CORNER_SPEED).clip(0) * (1 - gap2 / settings.CORNER_GAP).clip(0)
+    odds = settings.CORNER * fit * (_cosine(pieces, pairs) - _OPPOSED)
+    return odds - settings.CHANCE_MATCH * pieces.disorder[ends].max(axis=0)
+
+
+def _say(pieces: Pieces, ends: Ints, friends: NDArray[np.bool_]) -> Floats:
     n, few = pieces.flow.n[ends], np.where(friends, settings.FRIEND_VESSELS, settings.FOE_VESSELS)
-    gap = settings.GAP * pieces.ripeness[ends].min(axis=0) * ((apart / settings.CLOSE) ** 2) ** 2
-    return (n / (n + few)).prod(axis=0) / (1 + gap)
+    return (n / (n + few)).prod(axis=0)
 
 
 def _is_close(pieces: Pieces, pairs: _Pairs) -> NDArray[np.bool_]:
     (du, dv), speed = np.diff(pieces.flow.velocity[:, pairs.ends], axis=1), pieces.speed[pairs.ends]
-    alike = (du * du + dv * dv)[0] < settings.ALIKE * (speed * speed).sum(axis=0)
+    alike = (du * du + dv * dv)[0] < (_alike(pieces)[pairs.ends] * speed * speed).sum(axis=0)
     return pairs.apart < np.where(alike, settings.CLOSE, settings.OVERLAP)
 
 
@@ -184,7 +188,9 @@ def _log_odds(pieces: Pieces, pairs: _Pairs) -> Floats:
     odds = soft_log(rarity) - settings.WASSERSTEIN * process.wasserstein2(a, b)
     first, second = np.sqrt(pieces.flow.n[ends] / pieces.area[ends])
     odds -= settings.DENSITY * (first - second) ** 2 / (first**2 + second**2)
-    return np.maximum(odds - soft_log(np.array(settings.CONCENTRATION)), -settings.WORST)
+    odds -= soft_log(np.array(settings.CONCENTRATION))
+    odds -= odds.clip(0, settings.CHANCE_MATCH * pieces.disorder[ends].max(axis=0))
+    return np.maximum(odds, -settings.WORST)
 
 
 def _at(flow: process.Pieces, place: Floats) -> process.Normals:
@@ -218,7 +224,7 @@ def _sides(pieces: Pieces, pairs: _Pairs) -> tuple[Floats, Floats]:
     """The end and the flank that each turns to the other, and those that a friend there closes."""
     (along, across), ends = _bearings(pieces, pairs), pairs.ends
     length2, width2 = pieces.size2.take(ends, 1)
-    onward = np.abs(along) > settings.ONWARD * pieces.length[ends]
+    onward = np.abs(along) > pieces.length[ends]
     abeam = across * across > width2 * np.maximum(along * along / length2, 1)
     abeam &= along * along < 4 * length2
     end, flank = np.where(along < 0, _ASTERN, _AHEAD), np.where(across < 0, _STARBOARD, _PORT)
@@ -227,23 +233,7 @@ def _sides(pieces: Pieces, pairs: _Pairs) -> tuple[Floats, Floats]:
 
 
 def _head_to_tail(pieces: Pieces, pairs: _Pairs) -> NDArray[np.bool_]:
-    """Whether one ends where the other begins, at much the same speed, as a lane's legs do."""
-    (along, _), cosine = _bearings(pieces, pairs), _cosine(pieces, pairs)
-    speed, length = pieces.speed[pairs.ends], pieces.length[pairs.ends]
-    clear = (np.abs(along) > settings.ONWARD * (length + cosine * length[::-1])).all(axis=0)
-    in_line = -7 * along[0] * along[1] > (pairs.offset * pairs.offset).sum(axis=0)
-    steady = np.abs(speed[0] - speed[1]) < settings.CORNER_SPEED * (speed[0] + speed[1])
-    return clear & in_line & steady
-
-
-def _abreast(pieces: Pieces, pairs: _Pairs) -> NDArray[np.bool_]:
-    """Whether they run side by side and alike, with water between, as a fork's arms do."""
-    (length2, width2), speed = pieces.size2.take(pairs.ends, 1), pieces.speed[pairs.ends]
-    course = (pieces.flow.heading.take(pairs.ends, 1) * length2).sum(axis=1)
-    (along, across), norm2 = process.turned(pairs.offset, *course), (course * course).sum(axis=0)
-    return (
-        (along * along < 2 * length2.sum(axis=0) * norm2)
-        & (across * across > settings.BRANCH_GAP * width2.sum(axis=0) * norm2)
-        & (np.abs(speed[0] - speed[1]) < 0.2 * (speed[0] + speed[1]))
-        & (_cosine(pieces, pairs) > 0.25)
-    )
+    """Whether one ends where the other begins, as a lane's legs do."""
+    (along, _), length = _bearings(pieces, pairs), pieces.length[pairs.ends]
+    clear = (np.abs(along) > length + _cosine(pieces, pairs) * length[::-1]).all(axis=0)
+    return clear & (-7 * along[0] * along[1] > (pairs.offset * pairs.offset).sum(axis=0))

@@ -4,7 +4,7 @@ Any crowd of unrelated vessels can be cut into pieces. A real flow is much dense
 velocity together, than the traffic around it that no pattern explains. If E vessels of that crowd
 would fall in the volume of a piece of n, a group's evidence is
 
-    sum over its pieces of (n - founder) log(n / (chance E))
+    sum over its pieces of (n - 1) log(n / (chance E))
 """
 
 import numpy as np
@@ -15,11 +15,10 @@ from wakemap.model.fuse.join import soft_log
 from wakemap.model.fuse.parts import Parts
 from wakemap.model.fuse.pieces import Pieces
 from wakemap.model.learn.moments import Ints
-from wakemap.model.publish import pulses
 from wakemap.model.publish.body import STRAY
 from wakemap.model.settings import join as settings
 
-_ROUNDS = _FEWEST_PASSES = 4
+_ROUNDS = 4
 _MOST_VESSELS = 128
 _MAX_SIDEWAYS = 0.25
 """A piece whose variance across its course is more of its squared speed than this has no course."""
@@ -40,34 +39,30 @@ def is_pattern(parts: Parts, pieces: Pieces, groups: Ints) -> NDArray[np.bool_]:
     share = volume / (_area(*water, settings.VAGUE_M**2) * np.pi * (usual2 + speed2 + 0.01))
     strays = n * volume * _stray_density(parts, pieces, area)
 
-    able, counted = _is_sailed(parts, pieces, groups), (n - settings.FOUNDER) * has_course
-    listed = np.zeros(len(able), bool)
+    able, counted = _is_sailed(pieces, groups), (n - 1) * has_course
+    listed, chance = (
+        np.zeros(len(able), bool),
+        1 + settings.CHANCE * pieces.disorder,
+    )
     for _ in range(_ROUNDS):
-        crowd = n * np.where(listed, settings.EXPLAINED, 1.0)[groups]
+        crowd = n * ~listed[groups]
         expected = (np.bincount(stream, crowd)[stream] - crowd + 0.01) * share + strays
-        excess = (n / (settings.CHANCE * expected)).clip(0.01, settings.SUREST)
-        listed = able & (np.bincount(groups, counted * soft_log(excess)) > settings.EVIDENCE)
+        listed = able & (
+            np.bincount(groups, counted * soft_log(n / (chance * expected))) > settings.EVIDENCE
+        )
     return listed
 
 
-def _is_sailed(parts: Parts, pieces: Pieces, groups: Ints) -> NDArray[np.bool_]:
-    """For each group, whether it is a way of some length that is busy, or was often sailed.
-
-    Over days, a crowded harbour's vessels repeat one another by chance. So the passes that it needs
-    grow with its life and with the other traffic, but not while it lies silent.
-    """
+def _is_sailed(pieces: Pieces, groups: Ints) -> NDArray[np.bool_]:
+    """For each group, whether it is a way of some length that is busy, or was often sailed."""
     _, x, y, _, _, xx, _, yy = pieces.shape[:8]
-    n, stream, records = pieces.flow.n, parts.stream[pieces.at], parts.records[pieces.at]
-    life_m = (pieces.ago_s[0] - pieces.ago_s[1] - pulses.silence_s(records)) * pieces.speed
-    chance = np.minimum(life_m / settings.HEADWAY_M, (np.bincount(stream, n)[stream] - n) / 4)
-    needed = np.minimum(
-        pieces.travel_m / settings.HEADWAY_M, chance.clip(_FEWEST_PASSES, settings.PASSES)
-    )
+    n, most = pieces.flow.n, settings.PASSES * (1 + pieces.disorder)
+    needed = np.minimum(pieces.travel_m / settings.HEADWAY_M, most)
     x, y, squares, needed, n = _means(groups, n, x, y, xx + yy, needed, n)
     length_m = np.sqrt(12 * np.maximum(squares - x * x - y * y, 0))
     # Half a pass is allowed for what coarse cells hold back.
     passes = np.bincount(groups, pieces.track_m) / (length_m + 1) + 0.5
-    often = (passes > needed) | (n > 2 * needed.clip(8))
+    often = (passes > needed) | (n > 4 * settings.PASSES)
     return often & (length_m > settings.SHORTEST_M)
 
 

@@ -29,6 +29,7 @@ class Pieces(NamedTuple):
     ago_s: Ints  # (2, n) how long its stream has watched since it was first, and last, seen
     travel_m: Floats  # (n,) how far one could have sailed since it began, to a power of two
     ripeness: Floats  # (n,) from 0, where only scattered vessels are known, to 1
+    disorder: Floats  # (n,) from 0, where its stream's vessels sail alike, to 1
     length: Floats  # (n,) its standard deviation along the flow
     reach: Floats  # (3, n) the covariance of its positions, padded for the traffic not yet seen
     size2: Floats  # (2, n) the same along and across the flow
@@ -63,9 +64,12 @@ def of(parts: Parts) -> Pieces:
     travel_m = np.ldexp(0.7, np.frexp(np.minimum(ago_s[0] * speed, glimpsed_m) + 1)[1])
     ripeness = travel_m**2 / (travel_m**2 + settings.RIPE_M**2)
 
-    scales = np.empty((4, len(at)))
-    scales.T[:] = settings.SPREAD_ALONG, settings.SPREAD_ACROSS, 0, settings.BEND_ACROSS
-    scales[2] = np.sqrt(settings.BEND_ALONG**2 + ripeness * settings.BEND_RIPE**2 / (along2 + 1e4))
+    moments = shape * n
+    moments[[_UU, _VV]] -= n * parts.noise_m_s[at] ** 2  # A sensor's error is no vessel's spread.
+    scales = settings.SPREAD_ALONG, settings.SPREAD_ACROSS, settings.BEND, settings.BEND
+    flow = process.fit(moments.T, np.array(scales)[:, None])
+    disorder = _disorder(parts.stream[at], flow, track_m, ripeness)
+
     unseen = 1 - ripeness * (1 - settings.RIPE_REACH)
     ahead = unseen * settings.AHEAD_M**2 / np.sqrt(n) + along2 / 16
     aside = unseen * settings.ASIDE_M**2 / (n * n) + settings.BLUR_M**2
@@ -75,15 +79,25 @@ def of(parts: Parts) -> Pieces:
     )
     size2 = np.array([along2 + ahead, (xx + yy - along2 + aside) * (1 + 1 / n)])
     area = np.sqrt(reach[0] * reach[2] - reach[1] * reach[1])
-    moments = shape * n
-    moments[[_UU, _VV]] -= n * parts.noise_m_s[at] ** 2  # A sensor's error is no vessel's spread.
-    flow = process.fit(moments.T, scales)
     vessels = np.array(process.predict(flow, flow.place))
-    vessels[[2, 4]] += settings.RESOLUTION**2 * flow.pace2
+    resolution2 = settings.RESOLUTION**2 + disorder * settings.RESOLUTION_IN_DISORDER**2
+    vessels[[2, 4]] += resolution2 * flow.pace2
     adopted = records["adopted"][at]
     key = np.array([hash(key) >> 8 << 8 for key in parts.keys], np.int64)[parts.stream[at]]
-    content = np.vstack([shape, n, travel_m, parts.noise_m_s[at], adopted]).T.copy()
+    content = np.vstack([shape, n, travel_m, parts.noise_m_s[at], disorder]).T.copy()
     return Pieces(
-        *(at, flow, shape, speed, track_m, ago_s, travel_m, ripeness),
+        *(at, flow, shape, speed, track_m, ago_s, travel_m, ripeness, disorder),
         *(np.sqrt(along2), reach, size2, area, vessels, adopted, key + records["id"][at], content),
     )
+
+
+def _disorder(stream: Ints, flow: process.Pieces, track_m: Floats, ripeness: Floats) -> Floats:
+    """How far each piece's stream shows a harbour, whose vessels wind, stop and turn.
+
+    It goes by their courses, since speeds also differ in tidy lanes and with the tide.
+    It moves in steps, so that few changes of a stream touch all its pieces.
+    """
+    spread = np.sqrt(flow.variance[1] / flow.pace2) / settings.DISORDER
+    spread = np.bincount(stream, spread * track_m)[stream] / np.bincount(stream, track_m)[stream]
+    odds = np.square(spread * spread)
+    return np.floor(8 * ripeness * odds / (1 + odds) + 0.25) / 8
