@@ -16,7 +16,7 @@ than was known. 0.3.0 expected 12 vessels at night and 14 at rush hour, and in i
 
 The two long runs differ because the posterior and the learner changed too.
 
-Through 12 real craft (`benchmarks/real_week.py`), seven loads of the week all offered both directions of
+Through 12 real craft the error in vessels was 3.9 for 9.5. In `benchmarks/real_week.py`, seven loads of the week all offered both directions of
 the East River at five places, and 24 to 26 kn for the Rockaway ferry. After the weekend's gap, under 1% of
 rows were worse or lost. Ten minutes after going live, 1.6% were worse and 0.1% lost.
 
