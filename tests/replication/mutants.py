@@ -454,6 +454,12 @@ MUTANTS = {
         "msgpack.encode(Absorbed())",
         finishing.test_craft_that_forgot_a_stream_let_no_old_copy_write_to_it,
     ),
+    "a witness that has forgotten a stream shows an old disk": Mutant(
+        Recovery.on_answer,
+        "self._check_absorbed(answer.absorbed)",
+        "pass",
+        finishing.test_an_old_disk_believes_keepers_that_have_forgotten_its_stream,
+    ),
     "a new stream needs two keepers": Mutant(
         Saves._publish,
         " or summary.version == EMPTY",

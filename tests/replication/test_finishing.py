@@ -298,3 +298,25 @@ def test_what_streams_cost_levels_off(gone):
     assert sizes["characters of token"] < 200
     assert sizes["records in a ledger"] < 70  # 7 for each craft; a stream would leave 2 for good.
     assert gone or sizes["in the version"] < 25
+
+
+def test_an_old_disk_believes_keepers_that_have_forgotten_its_stream():
+    s = Script(9)
+    for host in s.hosts:
+        host.write_checkpoint()
+    checkpoints = {host: host.disk.checkpoint for host in s.hosts}
+    backup = s.backup(s.origin)
+    feed = new_stream_on_an_island(s, island=s.others[:3])
+    s.mend()
+    go_on(s, feed, 2, 3)
+    s.wait(1)
+    s.partition([s.origin, *s.keepers])
+    s.restore(s.origin, backup)
+    for host in s.keepers:
+        host.crash()
+        host.disk.checkpoint = checkpoints[host]
+    for host in (s.origin, *s.keepers):
+        s.boot(host)
+    assert not s.ready(s.origin, within_s=12)
+    s.end(batches=5)
+    assert not s.checker.excused_reads

@@ -37,7 +37,7 @@ from wakemap.replication.state.registers import (
     Version,
     epoch_after,
 )
-from wakemap.replication.state.streams import owner, stream_name
+from wakemap.replication.state.streams import Absorbed, owner, stream_name
 
 _IN_TRANSIT_S = 0.9
 _ALL_NEWCOMERS_S = 1.3
@@ -147,6 +147,15 @@ class Recovery(Part):
             for holding in self._own(answer.holdings):
                 if self._beyond_disk(holding.stream, holding.version):
                     self._doubt_once(holding.stream)
+            self._check_absorbed(answer.absorbed)
+
+    def _check_absorbed(self, forgotten: Absorbed) -> None:
+        """A witness that has forgotten a stream holds none of it, and may have lost the heir."""
+        own = self._ledger.own
+        known = [self._ledger.absorbed[self._members.me], *(s.absorbed for s in own.values())]
+        for stream in (*own, *dict(forgotten.listed)):
+            if stream in forgotten and not any(stream in absorbed for absorbed in known):
+                self._doubt_once(stream)
 
     def _own(self, holdings: Iterable[Holding]) -> list[Holding]:
         own = (h for h in holdings if owner(h.stream) == self._members.me)
