@@ -54,7 +54,7 @@ from wakemap.replication.state.streams import owner
 
 _CHORES_APART_S = 0.75 * TICK_S
 """Chores ride on the ticks that spreading needs, which come at least every few tenths."""
-_LEAVING = Outcome(State.PENDING, "this craft is being retired; use another")
+_LEAVING = Outcome(State.PENDING, "this craft is being retired, and cannot tell; do not resend")
 _LEAVING_S = 60.0
 """The retirement follows within seconds. If that command was cut off, the craft saves again."""
 
@@ -119,7 +119,9 @@ class Craft:
         heard = Heard(io, replica)
         replica.restore(checkpoint, heard.read(records), [*ledger.published.values()])
         io.before_commit = heard.ride
-        self._chores_at = self._leaving_until = io.now
+        self._chores_at = io.now
+        self._handed_over: dict[int, int] | None = None
+        """By stream, the batches that it has."""
 
     @property
     def retired(self) -> bool:
@@ -144,10 +146,7 @@ class Craft:
 
     def open_feed(self, done: Callable[[FeedId | None], None]) -> None:
         """`done` gets None if the craft cannot save at present."""
-        if self.retired:
-            done(None)
-        else:
-            self._origin.open_feed(done)
+        self._origin.open_feed(done)
 
     def submit(
         self, feed: FeedId, number: int, rows: object, done: Callable[[Outcome], None]
@@ -155,7 +154,9 @@ class Craft:
         """`feed` is one that this craft handed out, in any boot. `done` is called once."""
 
         def tell(outcome: Outcome) -> None:
-            done(_LEAVING if self.io.now < self._leaving_until else outcome)
+            handed = self._handed_over if self.members.leaving else None
+            beyond = handed is not None and outcome.n > handed.get(feed.stream, 0)
+            done(_LEAVING if beyond else outcome)
 
         self._recovery.on_feed(feed, number)
         self._origin.submit(feed, Submission(feed.serial, number, rows, tell, self.io.now))
@@ -193,9 +194,10 @@ class Craft:
 
     def hand_over(self) -> list[Whole]:
         """Settles and returns all that it has called saved, and calls nothing more so."""
-        self._leaving_until = self.io.now + _LEAVING_S
+        self.members.leaving_until = self.io.now + _LEAVING_S
         floors = filter(None, self._ledger.floors.values())
         saved = [floor if floor.exact is None else floor.settle() for floor in floors if floor.n]
+        self._handed_over = {summary.key: summary.n for summary in saved}
         for summary in saved:
             self.replica.offer(summary)
         return list(map(self._codec.whole, saved))

@@ -57,7 +57,14 @@ class Members:
         """As of each one's last change other than a heartbeat, but for this craft's own."""
         self.others: frozenset[int] = frozenset()
         """Every other craft that is not retired."""
+        self.leaving_until = -inf
+        """It has handed over what it saved, and awaits its retirement."""
         self.on_roster(roster)
+
+    @property
+    def leaving(self) -> bool:
+        """Whether this craft is retired, or about to be. It then folds no batch."""
+        return self.me in self.roster.retired or self._io.now < self.leaving_until
 
     def on_roster(self, signed: SignedRoster) -> None:
         """Called after the ledger has been told of it."""

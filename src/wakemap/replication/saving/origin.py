@@ -128,7 +128,7 @@ class Origin(Part):
         return writer if writer and not writer.tip.heir else None
 
     def open_feed(self, done: Callable[[FeedId | None], None]) -> None:
-        if len(self._opening) >= _MAX_OPENING:
+        if self._members.leaving or len(self._opening) >= _MAX_OPENING:
             done(None)
         else:
             self._opening.append((self._io.now, done))
@@ -207,7 +207,7 @@ class Origin(Part):
 
     def _tend(self, writer: Writer, review: bool) -> None:
         tip = writer.tip
-        if self._members.me in self._members.roster.retired or self._io.disk_is_slow:
+        if self._members.leaving or self._io.disk_is_slow:
             return  # No keeper would mend that.
         for keeper in tip.keepers:
             self._post.watch(keeper)
@@ -264,7 +264,7 @@ class Origin(Part):
             and self._placement.are_safe(tip.keepers)
             and writer.stalled_s < _STALLED_AFTER_S + 16 * self._peers.rtt_s
             and tip.n + 1 < COUNTS
-            and self._members.me not in self._members.roster.retired
+            and not self._members.leaving
         )
 
     def _find_writer(self) -> Writer | None:
