@@ -79,10 +79,7 @@ class Script(Fleet):
         return self.clock.run_until(lambda: host.craft.ready, within_s)
 
     def counted(self, host):
-        return sum(
-            summary.n + summary.absorbed.batches + sum(n for _, n in summary.absorbed.listed)
-            for summary in host.craft.replica.summaries.values()
-        )
+        return sum(summary.all_batches for summary in host.craft.replica.summaries.values())
 
     def end(self, batches):
         """Heals everything. Every craft must come to count this many batches."""

@@ -111,7 +111,7 @@ class Metrics(Collector):
                 silent_s,
             ),
             ("streams", "Streams in the replica", len(summaries)),
-            ("batches", "Batches counted, fleet-wide", sum(s.n for s in summaries)),
+            ("batches", "Batches counted, fleet-wide", sum(s.all_batches for s in summaries)),
             ("measurements", "Rows counted", sum(model.measurements(s.body) for s in summaries)),
             ("unreachable_craft", "Craft not heard from lately", len(craft.silent())),
             ("neighbours", "Craft that this one pulls from, or hears by radio", len(neighbours)),

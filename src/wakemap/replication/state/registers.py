@@ -130,6 +130,11 @@ class Summary(_Register, frozen=True, gc=False):
     def term(self) -> Term:
         return Term(self.epoch, self.keepers, self.voters)
 
+    @property
+    def all_batches(self) -> int:
+        """With those of the streams that it has absorbed."""
+        return self.n + self.absorbed.batches + sum(n for _, n in self.absorbed.listed)
+
     @classmethod
     def empty(cls, stream: int, term: Term) -> "Summary":
         return cls(stream, term.epoch, 0, term.keepers, term.voters, term.epoch)
