@@ -45,7 +45,9 @@ class Origin:
         self.boot()
 
     def boot(self):
-        self.craft = craft = SimpleNamespace(me=0, summaries=self.summaries, now=0.0, silent=list)
+        self.craft = craft = SimpleNamespace(
+            me=0, summaries=self.summaries, real_now=0.0, silent=list
+        )
         craft.roster = Roster(1, ("a",))
         alone = SimpleNamespace(news=lambda *_: (), after_save=lambda *_: None)
         self.learners = Learners(craft, dict(self.disk), self.disk.__setitem__, alone)
@@ -127,7 +129,10 @@ def test_a_late_discard_takes_the_rows_from_before_the_command_and_no_others(bef
         if second == before + 100:
             origin.craft.roster = Roster(2, ("a",), discards={"a": 1})
             origin.craft.discarded_at = before - 0.5
-        z, origin.craft.now = (bad if second < before else good)(default_rng(1), second), second
+        z, origin.craft.real_now = (
+            (bad if second < before else good)(default_rng(1), second),
+            second,
+        )
         origin.save(
             Batch(np.full(60, 1.7e9 + second), *z.T, np.arange(60) + 60 * (second < before))
         )
@@ -144,7 +149,7 @@ def test_an_idle_craft_gets_the_rows_back_without_a_batch():
     origin, lane = Origin(), scenes.lane((1, 9), (19, 9))
     origin.craft.silent = lambda: [1]
     for second in range(40):
-        origin.craft.now = second
+        origin.craft.real_now = second
         origin.save(
             Batch(np.full(60, 1.7e9 + second), *lane(default_rng(1), second).T, np.arange(60))
         )

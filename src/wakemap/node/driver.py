@@ -47,8 +47,9 @@ class Driver:
         self._loop = asyncio.get_running_loop()
         self.clock = Clock()
         self._io = Effects(self.clock.now(), Random())
-        self._codec = Codec(model.diff, model.patch, bundle.open_roster, Discards(self.clock.now))
-        self._core = Craft(settings, self._io, self._codec, store.records, store.read_checkpoint())
+        discards = Discards(partial(time.clock_gettime, time.CLOCK_BOOTTIME))
+        codec = Codec(model.diff, model.patch, bundle.open_roster, discards)
+        self._core = Craft(settings, self._io, codec, store.records, store.read_checkpoint())
         self.craft = self._core.face
         self.write = self._io.write
         self.fold: Callable[..., Folded | None] = lambda *_: None
@@ -190,9 +191,12 @@ class Driver:
         self._io.slowness, self._timer_at = self.clock.slowness, inf
         if self._radio:  # Frames wait for a tick, unless they ring the `bell`.
             self._read_frames(self._radio)
+        self._advance(self._amend_and_tick)
+
+    def _amend_and_tick(self) -> None:
         if self.has_amendment():
             self._core.amend()
-        self._advance(self._core.tick)
+        self._core.tick()
 
     def _commit_forever(self) -> None:
         try:

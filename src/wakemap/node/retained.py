@@ -34,7 +34,7 @@ class Retained:
     def __init__(self, craft: Face) -> None:
         self._craft, self._generation = craft, craft.roster.generation(craft.me)
         self._kept: deque[_Kept] = deque()
-        self._rows, self._apart_at = 0, craft.now
+        self._rows, self._apart_at = 0, craft.real_now
         self._backlog: list[Batch] = []
         self._learner, self._fine = model.Learner(), b""
 
@@ -67,7 +67,7 @@ class Retained:
     def keep(self, stream: int, fine: bytes, batch: Batch) -> None:
         """A batch that is about to be added to `fine`."""
         self.relearn()  # So that a discard which has just come leaves this batch out.
-        kept, new = self._kept, _Kept(self._craft.now, stream, model.measurements(fine), batch)
+        kept, new = self._kept, _Kept(self._craft.real_now, stream, model.measurements(fine), batch)
         if kept and kept[-1][1:3] == new[1:3]:  # That one was not saved.
             self._rows -= len(kept.pop().batch) + _OVERHEAD_ROWS
         kept.append(new)

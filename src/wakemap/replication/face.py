@@ -32,6 +32,11 @@ class Face(Part):
         return self._io.now
 
     @property
+    def real_now(self) -> float:
+        """Unlike `now`, it keeps pace with other craft's while this one is starved or suspended."""
+        return self._codec.discards.clock()
+
+    @property
     def roster(self) -> Roster:
         return self._members.roster
 
@@ -41,7 +46,7 @@ class Face(Part):
 
     @property
     def discarded_at(self) -> float:
-        """When its measurements were last discarded, by the clock of `now`. It errs late."""
+        """When its measurements were last discarded, by `real_now`. It errs late."""
         return self._codec.discards.at(self.roster.name(self.me), self.roster.generation(self.me))
 
     @property

@@ -21,7 +21,7 @@ _STALE_S = 8.0  # Two heartbeats have been missed.
 
 
 def describe(area: Area, craft: Face, loss_with: Callable[[int], float]) -> dict[str, Any]:
-    sectors, now = defaultdict(list), time.monotonic()
+    sectors, now = defaultdict(list), craft.now
     saved_at: dict[int, float] = {}
     news_at, silences_s = craft.news_at(), []
     for stream, summary in craft.summaries.items():
@@ -55,7 +55,7 @@ def describe(area: Area, craft: Face, loss_with: Callable[[int], float]) -> dict
             member.last_t, member.data_age_s = max(last_t), time.time() - max(last_t)
             member.saved_s_ago = now - saved_at[one] if one in saved_at else None
             # Clocks may be wrong, so a row's time serves only for a batch from before this boot.
-            silences_s.append(abs(member.saved_s_ago or member.data_age_s))
+            silences_s.append(now - saved_at[one] if one in saved_at else abs(member.data_age_s))
         listed.append(member)
     whole = msgspec.structs.asdict(area) | answers.box(area, 0, 0, area.width_m, area.height_m)
     return {
