@@ -150,7 +150,7 @@ def labels_of(parts, changes):
     """Each component's pattern, or -1."""
     vars(settings).update(DEFAULTS | changes)
     found = pieces.of(parts)
-    groups = grouping.group(found)
+    groups = grouping.Grouper().group(found)
     listed, labels = listing.is_pattern(parts, found, groups), np.full(len(parts.records), -1)
     labels[found.at] = (listed.cumsum() * listed - 1)[groups]
     return labels

@@ -6,7 +6,6 @@ import pytest
 from wakemap.kernels import graph
 from wakemap.lab.worlds import make_world
 from wakemap.model.fuse import grouping, pieces
-from wakemap.model.fuse.join import Joiner
 from wakemap.model.fuse.parts import Parts
 from wakemap.model.learn import moments
 from wakemap.model.publish.body import COMPONENT
@@ -22,7 +21,7 @@ def products(z):
     return np.column_stack([np.ones(len(z)), z, z[:, moments.LOWER[0]] * z[:, moments.LOWER[1]]])
 
 
-def groups(sums, age_s=10, joiner=None, **fields):
+def groups(sums, age_s=10, grouper=None, **fields):
     """Of pieces whose moments are weighted by their vessels."""
     sums, count = np.array(sums), len(sums)
     records = np.zeros(count, COMPONENT)
@@ -33,7 +32,7 @@ def groups(sums, age_s=10, joiner=None, **fields):
     parts = Parts(
         ["a"], np.array([0, count]), records, np.zeros(count, int), seconds, boxes, noise, sums, []
     )
-    return grouping.group(pieces.of(parts), joiner).tolist()
+    return (grouper or grouping.Grouper()).group(pieces.of(parts)).tolist()
 
 
 def stretch(start_km, end_km, vessels=8, speed=6, veer_deg=0):
@@ -80,11 +79,11 @@ def test_a_field_that_greedy_merging_leaves_in_two_is_mended(seed, monkeypatch):
 
 @pytest.mark.parametrize("seed", SPLIT_SEEDS)
 def test_mending_does_not_depend_on_the_order_in_which_links_were_made(seed):
-    sums, joiner = drawn(seed), Joiner()
+    sums, grouper = drawn(seed), grouping.Grouper()
     arrival = np.random.default_rng(0).integers(4, size=len(sums))
     for step in range(4):
         present = np.flatnonzero(arrival <= step)
-        warm = groups(sums[present], joiner=joiner, id=2 + present)
+        warm = groups(sums[present], grouper=grouper, id=2 + present)
     assert warm == groups(sums, id=2 + present)
 
 

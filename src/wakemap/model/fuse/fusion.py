@@ -15,8 +15,8 @@ from msgspec.structs import replace
 from numpy.typing import ArrayLike
 
 from wakemap.area import Floats
-from wakemap.model.fuse import grouping, listing, names, pieces
-from wakemap.model.fuse.join import Joiner
+from wakemap.model.fuse import listing, names, pieces
+from wakemap.model.fuse.grouping import Grouper
 from wakemap.model.fuse.parts import Decoder, Parts
 from wakemap.model.fuse.pieces import NO_PATTERN, Period
 from wakemap.model.fuse.posterior import Candidates, Posterior, Solver, Traffic
@@ -46,7 +46,7 @@ class Fuser:
     """`fuse` is a pure function of its arguments. This class only remembers earlier work."""
 
     def __init__(self, land: Any = None) -> None:
-        self._decoder, self._joiner, self._solver = Decoder(), Joiner(), Solver(land)
+        self._decoder, self._grouper, self._solver = Decoder(), Grouper(), Solver(land)
 
     def fuse(
         self, replica: Mapping[str, bytes], generations: Mapping[str, int] | None = None
@@ -57,7 +57,7 @@ class Fuser:
             if generation and stream in kept and bodies.generation(kept[stream]) < generation:
                 del kept[stream]
         total = sum(map(bodies.measurements, replica.values()))
-        joined = _Joined(kept, self._decoder.parts(kept), total, self._joiner, self._solver)
+        joined = _Joined(kept, self._decoder.parts(kept), total, self._grouper, self._solver)
         return FleetMap(joined, "present")
 
 
@@ -65,11 +65,11 @@ class _Joined:
     """What the maps of both periods share: every pattern, dormant or not."""
 
     def __init__(
-        self, kept: dict[str, bytes], parts: Parts, total: int, joiner: Joiner, solver: Solver
+        self, kept: dict[str, bytes], parts: Parts, total: int, grouper: Grouper, solver: Solver
     ) -> None:
         self.bodies, self.parts, self.total, self.solver = kept, parts, total, solver
         self.pieces = pieces.of(parts)
-        groups = grouping.group(self.pieces, joiner)
+        groups = grouper.group(self.pieces)
         listed = listing.is_pattern(parts, self.pieces, groups)
         self.names = names.Names(parts, self.pieces, np.where(listed[groups], groups, -1))
         self.labels = np.full(len(parts.records), NO_PATTERN)

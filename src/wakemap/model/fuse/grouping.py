@@ -26,14 +26,25 @@ _Edges = tuple[Ints, Ints, Floats]
 """As `kernels.graph` holds them."""
 
 
-def group(pieces: Pieces, joiner: join.Joiner | None = None) -> Ints:
-    """Each piece's group: 0, 1, 2... with no gaps."""
-    if not len(pieces.at):
-        return pieces.at
-    links, shared = (joiner or join.Joiner()).links(pieces)
-    each, values = np.arange(len(pieces.at)), np.tile([links.score, links.say], 2)
-    edges = _edges(len(each), links.ends.ravel(), links.ends[::-1].ravel(), values)
-    return _seated(pieces, *shared, _mended(links, edges, _linked(edges, each)))
+class Grouper:
+    """`group` is a pure function of the pieces. This class only remembers earlier work."""
+
+    def __init__(self) -> None:
+        self._joiner, self._groups = join.Joiner(), np.zeros(0, np.int64)
+        self._grounds: list[bytes] = []
+
+    def group(self, pieces: Pieces) -> Ints:
+        """Each piece's group: 0, 1, 2... with no gaps."""
+        if not len(pieces.at):
+            return pieces.at
+        links, shared = self._joiner.links(pieces)
+        grounds = [each.tobytes() for each in (*links, *shared, pieces.track_m, pieces.disorder)]
+        if grounds != self._grounds:  # In an old fleet, most steps only count.
+            each, values = np.arange(len(pieces.at)), np.tile([links.score, links.say], 2)
+            edges = _edges(len(each), links.ends.ravel(), links.ends[::-1].ravel(), values)
+            groups = _seated(pieces, *shared, _mended(links, edges, _linked(edges, each)))
+            self._groups, self._grounds = groups, grounds
+        return self._groups
 
 
 def _edges(count: int, source: Ints, target: Ints, values: Floats) -> _Edges:

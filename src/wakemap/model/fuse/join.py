@@ -79,10 +79,8 @@ class Joiner:
         blocked = (closed[ends[0]] + 16 * closed[ends[1]]) & faces.astype(int) & _ENDS
         turning = (corner > odds) & (blocked == 0)
         odds, say = np.where(turning, (corner, corner_say), (odds, say))
-        far = _links(pieces, ends, apart, odds, say)
-        return Links._make(
-            np.concatenate(each, -1) for each in zip(close, far, strict=True)
-        ), shared
+        both = zip(close, _links(pieces, ends, apart, odds, say), strict=True)
+        return Links._make(np.concatenate(each, -1) for each in both), shared
 
 
 def _alike(pieces: Pieces) -> Floats:
