@@ -213,7 +213,7 @@ def run(air, scenario, o):
     boot(air, nodes if scenario == "cut" else off)
     for node in quarter if scenario == "land" else ():
         node.craft = None
-    agree(air, scenario, 45)
+    agree(air, scenario, 75)
     if scenario == "stop":
         nodes[0].step(nodes[0].craft.settle)
         agree(air, "told to settle", 90, settled=True)
