@@ -14,7 +14,7 @@ LIMIT_BYTES_S = 450_000 / 8
 """For a channel. A fleet of over 450 craft needs, and takes, more. So does a crowd."""
 USUAL_CROWD = 20
 HEADER_BYTES = 28 + 11
-LOSSES, SHARES = (0.17, 0.27, 0.5), (1, 0.7, 0.3)
+LOSSES, SHARES = (0.17, 0.27, 0.5), (1, 0.85, 0.4)
 """Of the limit. At 500 kbit/s, hidden senders spoil a sixth of the frames of a steady fleet."""
 FORMING_S, FORMING_SHARE = 25.0, 1.4
 """For so long after craft have booted nearby, the limit is higher: all that they lack must cross

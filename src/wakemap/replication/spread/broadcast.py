@@ -18,7 +18,7 @@ from wakemap.replication.spread.letters import Letters
 from wakemap.replication.spread.neighbours import Neighbour, Neighbours
 from wakemap.replication.spread.pace import TICK_S
 from wakemap.replication.spread.relay import Relay
-from wakemap.replication.spread.shown import Shown
+from wakemap.replication.spread.shown import LOGGED_CHANGES, Shown
 from wakemap.replication.spread.vectors import COUNTED_TAGS, Vector
 from wakemap.replication.spread.wants import Wants
 from wakemap.replication.state import landmarks
@@ -38,8 +38,8 @@ _EARLY_RUNS = 8
 _SLIGHT_BYTES = 150
 _ASK_EVERY_S = 0.25
 _SNAPSHOT_RETRY_S = 1.5
-_SNAPSHOTS_APART_S = 0.2, 1.0, 4.0
-"""With too few mirrors; with enough; and with enough on a full channel."""
+_SNAPSHOTS_APART_S = 0.2, 1.0, 4.0, 10.0
+"""With too few mirrors; with enough; with enough on a full channel; and on a lossy one."""
 _ENOUGH_MIRRORS = 3
 _FAR_BEHIND = 20
 """Lacks. On a busy channel, they come before any further mirror."""
@@ -69,7 +69,9 @@ class Broadcasting(Part):
         self._target: tuple[Neighbour, Vector, bool, float] | None = None
         self._booted_at = self._tick_at = now
         self._beat = Beat(now, shared.io.random)
-        self._asked_for_snapshot_at = self._pinged_at = -inf
+        self._pinged_at = -inf
+        self._fetching: tuple[Neighbour | None, float] = None, -inf
+        """Whose snapshot it asks for, and since when."""
         shared.replica.on_step, shared.replica.on_vacated = self._relay.on_change, self._on_vacated
         shared.peers.parcels.on_air = self._post_letter
 
@@ -165,27 +167,28 @@ class Broadcasting(Part):
 
     def _lost(self, now: float) -> list[frames.Lost]:
         """Asks for the vectors that it missed. A new mirror is costly, and a few will do."""
-        near = self._neighbours.by_bit.values()
         asks = []
-        for neighbour in near:
-            if not neighbour.lost or now - neighbour.asked_at < _ASK_EVERY_S * 1.5 ** min(
-                neighbour.asks, 6
-            ):
+        for neighbour in self._neighbours.by_bit.values():
+            pause_s = _ASK_EVERY_S * 1.5 ** min(neighbour.asks, 6)
+            if not neighbour.lost or now - neighbour.asked_at < pause_s:
                 continue
-            if neighbour.mirror is None:
-                few = sum(not n.lost for n in near) < _ENOUGH_MIRRORS
-                pause_s = _SNAPSHOTS_APART_S[0 if few else 2 if self._airtime.busy else 1]
-                waited_s = now - self._asked_for_snapshot_at
-                if not few and len(self._wants.lacks) > _FAR_BEHIND and self._airtime.busy:
-                    continue
-                if waited_s < pause_s or now - neighbour.asked_at < _SNAPSHOT_RETRY_S:
-                    continue
-                self._asked_for_snapshot_at = now
-            neighbour.asked_at, neighbour.asks = now, neighbour.asks + 1
-            tag = neighbour.mirror.tag if neighbour.mirror else None
-            held, gap = self._assembly.held((neighbour.address, False)), neighbour.gap()
-            asks.append(frames.Lost(neighbour.craft, tag, gap, held))
+            held = self._assembly.held((neighbour.address, False))
+            if neighbour.behind() <= LOGGED_CHANGES or self._may_ask_for_snapshot(neighbour, now):
+                neighbour.asked_at, neighbour.asks = now, neighbour.asks + 1
+                tag = neighbour.mirror.tag if neighbour.mirror else None
+                asks.append(frames.Lost(neighbour.craft, tag, neighbour.later(), held))
         return asks
+
+    def _may_ask_for_snapshot(self, neighbour: Neighbour, now: float) -> bool:
+        if now - neighbour.asked_at < _SNAPSHOT_RETRY_S:
+            return False
+        few = sum(not n.lost for n in self._neighbours.by_bit.values()) < _ENOUGH_MIRRORS
+        busy, (last, began) = self._airtime.busy, self._fetching
+        if not few and busy and len(self._wants.lacks) > _FAR_BEHIND:
+            return False
+        if now - began > _SNAPSHOTS_APART_S[0 if few else 3 if self._beat.lossy else 1 + busy]:
+            self._fetching = last, began = neighbour, now
+        return neighbour is last
 
     # Receiving.
 

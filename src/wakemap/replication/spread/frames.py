@@ -67,8 +67,8 @@ class Lost(_Part, tag=3):
 
     craft: CraftId
     tag: wire.Tag | None
-    gap: Serial
-    """How many changes from there on it lacks, at most."""
+    later: Serial
+    """A bit for each change from there on that it holds."""
     held: tuple[Serial, list[wire.FragmentIndex]] | None = None
     """The pieces that it has of an unfinished part, which may be a snapshot."""
 

@@ -70,17 +70,22 @@ class Neighbour:
     def follow(self, mirror: Vector) -> None:
         if not (self.mirror and self.mirror.keys is mirror.keys):
             self.their_slots = dict(zip(mirror.keys, count()))
-        self.mirror, self.order = mirror, mirror.next_ranks()
+        self.mirror, self.order, self.asks = mirror, mirror.next_ranks(), 0
 
     def hold(self, change: frames.Change) -> None:
         self.changes[change.base] = change
         if len(self.changes) > _HELD_FRAMES:
             del self.changes[next(iter(self.changes))]
 
-    def gap(self) -> int:
-        """From its mirror to the first change that is held."""
+    def behind(self) -> float:
+        """How many changes its mirror lacks."""
+        return ((self.awaited or 0) - self.mirror.tag) % COUNTED_TAGS if self.mirror else inf
+
+    def later(self) -> int:
+        """A bit for each change after its mirror that is held."""
         tag = self.mirror.tag if self.mirror else 0
-        return min([_HELD_FRAMES, *((base - tag) % COUNTED_TAGS for base in self.changes)])
+        places = {(base - tag) % COUNTED_TAGS for base in self.changes}
+        return sum(1 << place for place in places if place < _HELD_FRAMES)
 
     def match(self, replica: Replica, mirror: Vector) -> None:
         """Pairs its slots with the replica's, if either's have changed."""

@@ -1,7 +1,6 @@
 """This craft's version vector as its neighbours mirror it: a chain of changes, and its repair."""
 
 from collections import OrderedDict
-from itertools import islice
 from math import inf
 from random import Random
 
@@ -11,7 +10,7 @@ from wakemap.replication.state.replica import Replica
 
 _CREDIT_BYTES = 200
 """A mirror that falls far behind would cost a snapshot."""
-_LOGGED_CHANGES = 24
+LOGGED_CHANGES = 24
 _SNAPSHOT_LASTS_S = 15.0
 
 
@@ -36,7 +35,7 @@ class Shown:
         self.ranks = self.vector.next_places()
         change = frames.encode_part(frames.Change(base, pull.names, pull.counts))
         self._changes[base] = change, self.vector.tag
-        if len(self._changes) > _LOGGED_CHANGES:
+        if len(self._changes) > LOGGED_CHANGES:
             self._changes.popitem(last=False)
         return change
 
@@ -46,7 +45,9 @@ class Shown:
 
     def on_lost(self, lost: frames.Lost) -> None:
         changes = self._since(lost.tag)
-        self._resend.update(islice(changes.items(), lost.gap))
+        self._resend.update(
+            item for i, item in enumerate(changes.items()) if not lost.later >> i & 1
+        )
         if not changes and lost.tag != self.vector.tag:
             self._askers = [*self._askers[-15:], lost.held]
 
