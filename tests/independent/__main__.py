@@ -13,7 +13,7 @@ def parse():
     commands = parser.add_subparsers(dest="command", required=True)
     commands.add_parser("check").add_argument("out", type=Path)
     option = commands.add_parser("run").add_argument
-    option("scenario", help="tour, storm, islands, trickle, upgrade or brief")
+    option("scenario", help="a method of `scenarios.Run`, from `tour` on")
     option("out", type=Path, help="a new folder for the fleet and its record")
     option("--craft", type=int, default=24)
     option("--seed", type=int, default=1, help="of the faults")
@@ -27,6 +27,7 @@ def parse():
     option("--age-h", type=float, default=0, help="with --world")
     option("--bodies", type=Path, help="a pickle of `ageing.age` for that world and age")
     option("--old-python", type=Path, help="the fleet is made and started by this one's release")
+    option("--no-check", action="store_true", help="only record")
     return parser.parse_args()
 
 
@@ -67,6 +68,8 @@ def main():
                 asyncio.run(run(plan, bed, record))
         finally:
             record.close()
+        if plan.no_check:
+            return 0
     verdict = check(load(path))
     print(verdict)
     return bool(verdict.broken)

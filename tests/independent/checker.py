@@ -150,7 +150,7 @@ class _Judge:
                 continue
             if call["kind"] == "put":
                 allowed = reply.get("state") in _STATES.get(status, ())
-                allowed &= (reply.get("state") == "invalid") == (call["batch"] is None)
+                allowed &= reply.get("state") != ("invalid" if call["batch"] else "saved")
             else:
                 allowed = status in (200, 201, 429, 503)
             if not allowed or (status >= 400 and not reply.get("error")):
@@ -286,12 +286,8 @@ class _Judge:
         return not off and not cut
 
     def rule_never_backwards(self):
-        """No entry and no round falls between two reads of one kind at a running craft."""
-
-        def key(read):
-            return read["craft"], read["boot"], read["path"] == "/v1/status"
-
-        for read, lacking in self._behind(self.reads, key):
+        """No entry and no round falls between two reads at a running craft."""
+        for read, lacking in self._behind(self.reads, lambda read: (read["craft"], read["boot"])):
             self.fail(read, f"fell: {lacking}")
 
     def rule_events(self):
@@ -441,15 +437,17 @@ class _Judge:
         discarded = self._commanded("discard")
         tainted = {
             put["craft"]
-            for put in self.saves
-            if put["batch"] in wrong and put["craft"] not in discarded
+            for batch, put in self.first_saves.items()
+            if batch in wrong and put["sent"] > discarded.get(put["craft"], {"sent": 0})["sent"]
         }
+        self.figures["craft that saved wrong rows after their discard"] = sorted(tainted)
         for read in (read for read in self.reads if "speeds" in read):
             points = zip(read["speeds"], read["reply"]["points"], strict=True)
             for craft, (speed, candidates) in enumerate(points):
                 near = sum(c["weight"] for c in candidates if abs(c["vx"] - speed) < 0.15)
                 backwards = any(c["vx"] < 0 for c in candidates)
-                if craft not in tainted and (near < 0.5 or backwards):
+                emptied = craft in discarded and craft in self.retired
+                if craft not in tainted and (backwards or (near < 0.5 and not emptied)):
                     answer = [(c["weight"], c["vx"]) for c in candidates]
                     self.fail(read, f"craft {craft}'s lane runs at {speed}, not {answer}")
 

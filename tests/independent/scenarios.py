@@ -261,6 +261,54 @@ class Run:
             await self.recover()
         await self.end()
 
+    async def races(self):
+        """Quick restarts just after each heal, as streams close. The old disks are rounds old."""
+        bed, random = self.bed, self.random
+        for craft in bed.all:
+            bed.back_up(craft)
+        for _ in range(self.plan.rounds):
+            self.load()
+            until = self.record.now() + self.plan.seconds
+            while self.record.now() < until:
+                await bed.cut(side := self.a_side())
+                await sleep(random.uniform(3, 12 if bed.radio else 6))
+                bed.back_up(*self.some(1, side))
+                await bed.cut(())
+                for _ in range(random.randint(1, 4)):
+                    await sleep(random.uniform(0, 2))
+                    victims = random.choice([self.some(1, side), side, self.some(2), bed.all])
+                    await self.restart(victims, 0)
+            await self.spoil({craft: "old" for craft in self.some(2, side)})
+            await self.recover()
+        await self.end()
+
+    async def discards(self):
+        """Wrong sensors fill several streams. Their craft are discarded while near, cut off, off
+        and retired, and the streams are absorbed afterwards."""
+        bed, clients = self.bed, self.clients
+        side = self.a_side()
+        wrong = self.random.sample(sorted(side - set(self.ais.craft)), 5)
+        near, cut_off, off, sunk, restored = wrong
+        await sleep(5)
+        clients.wrong = set(wrong)
+        for _ in range(2):
+            await bed.cut(side)
+            await sleep(14)
+            await bed.cut(())
+            await sleep(1)
+        clients.wrong = set()
+        await bed.cut(side - {near})
+        await sleep(12)
+        bed.back_up(restored)
+        await bed.kill([off])
+        await self._sink(sunk)
+        await bed.command("discard", wrong)
+        await sleep(10)
+        await self.restart([cut_off])
+        await self.recover()
+        await self.spoil({restored: "old"})
+        await self.end()
+
     async def trickle(self):
         """On radios, what was held back is settled within ten minutes of one craft's batches."""
         await sleep(self.plan.seconds)
