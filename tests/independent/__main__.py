@@ -19,6 +19,7 @@ def parse():
     option("--seed", type=int, default=1, help="of the faults")
     option("--rounds", type=int, default=2)
     option("--seconds", type=float, default=80, help="of faults in each round")
+    option("--calm-s", type=float, default=30, help="the least that each calm lasts")
     option("--radio", action="store_true", help="of 5 km range")
     option("--loss", type=float, default=0.1, help="on radios")
     option("--ais", type=int, default=3, help="how many craft have a live feed of the same vessels")

@@ -371,7 +371,7 @@ class _Judge:
                 self.fail(
                     last, f"{took_s:.0f} s into `{calm['name']}`: {said}; {len(late)} late: {late}"
                 )
-            asked = {r["craft"] for r in polls if r["sent"] > began + calm.get("watched_s", 30)}
+            asked = {r["craft"] for r in polls if r["sent"] > began + calm["watched_s"]}
             if unasked := set(calm["running"]) - may_refuse - asked:
                 self.fail(calm, f"the record has no late read of {unasked}")
 
@@ -440,12 +440,13 @@ class _Judge:
             for batch, put in self.first_saves.items()
             if batch in wrong and put["sent"] > discarded.get(put["craft"], {"sent": 0})["sent"]
         }
+        spill = 0.001 if tainted else 0  # A young map answers over a kilometre from any row.
         self.figures["craft that saved wrong rows after their discard"] = sorted(tainted)
         for read in (read for read in self.reads if "speeds" in read):
             points = zip(read["speeds"], read["reply"]["points"], strict=True)
             for craft, (speed, candidates) in enumerate(points):
                 near = sum(c["weight"] for c in candidates if abs(c["vx"] - speed) < 0.15)
-                backwards = any(c["vx"] < 0 for c in candidates)
+                backwards = sum(c["weight"] for c in candidates if c["vx"] < 0) > spill
                 emptied = craft in discarded and craft in self.retired
                 if craft not in tainted and (backwards or (near < 0.5 and not emptied)):
                     answer = [(c["weight"], c["vx"]) for c in candidates]

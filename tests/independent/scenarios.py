@@ -6,9 +6,8 @@ from asyncio import sleep
 
 import msgspec
 
-AGREEMENT_S = 30
 _STAYING_S = 6
-_LONGEST_CALM_S = 120
+_LATE_S = 90
 _DRAIN_S = 60
 
 
@@ -16,7 +15,7 @@ class Run:
     def __init__(self, plan, bed, clients, ais):
         self.plan, self.bed, self.clients, self.ais = plan, bed, clients, ais
         self.random, self.record = clients.random, clients.record
-        self._watched_s, self._recovering_s = AGREEMENT_S, 12
+        self._watched_s, self._recovering_s = plan.calm_s, 12
 
     def say(self, text):
         print(f"{self.record.now():5.0f} s  {text}", flush=True)
@@ -89,7 +88,7 @@ class Run:
         await self.start(disks)
 
     async def calm(self, name):
-        """No input and no fault, until 30 s are over and the craft have agreed for a while."""
+        """No input and no fault, for `--calm-s` and until the craft have agreed for a while."""
         clients, running = self.clients, sorted(self.bed.up - self.bed.retired)
         clients.sensing = set()
         clients.writing.clear()
@@ -97,7 +96,7 @@ class Run:
             await sleep(0.05)
         sent = agreed = self.record.now()
         seen = None
-        least, most = sent + self._watched_s, sent + _LONGEST_CALM_S
+        least, most = sent + self._watched_s, sent + self._watched_s + _LATE_S
         while self.record.now() < min(max(least, agreed) + _STAYING_S, most):
             replies, _ = await asyncio.gather(self._poll(running), sleep(1))
             digests = {reply.get("digest") for reply in replies if "digest" in reply}
