@@ -210,8 +210,8 @@ MUTANTS = {
     ),
     "a lost disk calls the roll": Mutant(
         Ledger.__init__,
-        "State(in_doubt=True)",
-        "State()",
+        "Standing(in_doubt=True)",
+        "Standing()",
         reads.test_a_lost_disk_awaits_every_craft_although_none_in_reach_has_heard_of_it,
     ),
     "only answers to this roll call count": Mutant(
@@ -226,19 +226,19 @@ MUTANTS = {
         "len(roster.names)",
         partial(admission.test_no_batch_is_kept_by_craft_that_a_roll_call_would_miss, 0),
     ),
-    "two witnesses are too few": Mutant(
+    "two sponsors are too few": Mutant(
         Members._first_unadmitted,
-        "[-_WITNESSES]",
+        "[-_SPONSORS]",
         "[-2]",
         partial(admission.test_no_batch_is_kept_by_craft_that_a_roll_call_would_miss, 1),
     ),
-    "witnesses are admitted themselves": Mutant(
+    "sponsors are admitted themselves": Mutant(
         Members._first_unadmitted,
         "c < known and ",
         "",
         partial(admission.test_no_batch_is_kept_by_craft_that_a_roll_call_would_miss, 0),
     ),
-    "a witness has the roster on disk": Mutant(
+    "a sponsor has the roster on disk": Mutant(
         Members.on_roster,
         'self._io.when_durable(partial(setattr, self, "_listed", len(self.roster.names)))',
         "self._listed = len(self.roster.names)",
@@ -253,7 +253,7 @@ MUTANTS = {
     "doubt is on disk": Mutant(
         Ledger.put_state,
         "msgpack.encode(state)",
-        "msgpack.encode(State(state.card_epoch))",
+        "msgpack.encode(Standing(state.card_epoch))",
         old_disk("token"),
     ),
     "a token shows an old disk": Mutant(

@@ -5,7 +5,7 @@ from wakemap.lab.dst.fleet import Fleet
 from wakemap.lab.dst.world import is_kind
 from wakemap.replication import wire
 
-GOSSIP = (wire.News, wire.Notice, wire.Published, wire.Fragment)
+GOSSIP = (wire.News, wire.Push, wire.Published, wire.Fragment)
 """Every way by which a craft hears that something is published."""
 
 

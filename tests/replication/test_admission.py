@@ -86,7 +86,7 @@ def test_a_roster_that_is_not_on_disk_admits_nobody():
 
 def test_an_added_craft_whose_first_notices_are_lost_is_still_found():
     s = Script(6)
-    s.lose([wire.Notice])
+    s.lose([wire.Push])
     added = s.add()
     s.wait(5)
     s.mend()

@@ -212,7 +212,7 @@ def test_a_craft_cannot_claim_or_write_anothers_stream():
     append = wire.Append(forged.key, *forged.version, [CODEC.advance(published.settle(), forged)])
     records = dict(keeper.disk.records)
     for sender in (intruder, s.keepers[1]):
-        for message in (append, wire.Keep(CODEC.whole(posing)), wire.Notice(CODEC.whole(forged))):
+        for message in (append, wire.Keep(CODEC.whole(posing)), wire.Push(CODEC.whole(forged))):
             with pytest.raises(ValueError, match=r"another craft's|changes its term"):
                 deliver(sender, keeper, message)
         opening = replace(forged, epoch=1 << 40, keepers=(keeper.me, sender.me))

@@ -203,7 +203,7 @@ class Craft:
         return list(map(self._codec.whole, saved))
 
     def settle(self) -> None:
-        """Has the whole fleet publish all that it holds back."""
+        """Has the whole fleet settle all its streams now."""
         self._settling.order()
 
     def show_health(self, site: Site, health: Health) -> None:
@@ -244,7 +244,7 @@ class Craft:
         if craft in self.members.roster.retired:
             if isinstance(message, wire.Ping):
                 roster = self.replica.entries[ROSTER_KEY].whole(self._codec)
-                self.peers.parcels.send(address, wire.Notice(roster))
+                self.peers.parcels.send(address, wire.Push(roster))
             return
         self.peers.heard(craft, address)
         if isinstance(message, wire.Fragment):
@@ -299,9 +299,9 @@ class Craft:
                 self.peers.on_pong(craft, message)
             case wire.Fetch():
                 self.peers.parcels.on_fetch(address, message)
-            case wire.Notice():
+            case wire.Push():
                 if message.whole.key not in (craft, ROSTER_KEY):
-                    raise ValueError("a notice of another craft's register")
+                    raise ValueError("a push of another craft's register")
                 self.replica.offer_whole(message.whole)
             case wire.Kept():
                 self.peers.answered(craft)

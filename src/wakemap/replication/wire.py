@@ -78,7 +78,7 @@ class Forgotten(_Message, tag=4):
     base: Tag
 
 
-class Notice(_Message, tag=5):
+class Push(_Message, tag=5):
     """A register, unasked: a new card for a neighbour, or the roster for a retired craft."""
 
     whole: Whole
@@ -130,7 +130,7 @@ class Fetch(_Message, tag=17):
 
 
 Message = (
-    Ping | Pong | Pull | News | Forgotten | Notice
+    Ping | Pong | Pull | News | Forgotten | Push
     | Append | Keep | Kept | NeedWhole | Published | Note | Fragment | Fetch
 )  # fmt: skip
 

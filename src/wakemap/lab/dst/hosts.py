@@ -11,7 +11,7 @@ from wakemap.lab.dst.toy import CODEC
 from wakemap.lab.dst.world import Clock, Network
 from wakemap.replication.craft import Craft, Settings
 from wakemap.replication.effects import Effects, Folded
-from wakemap.replication.saving.ledger import Ledger, State
+from wakemap.replication.saving.ledger import Ledger, Standing
 from wakemap.replication.state.registers import Whole
 
 _MAX_HELD_EVENTS = 256
@@ -38,7 +38,7 @@ class Disk:
     """When its last roll call began."""
 
     @property
-    def state(self) -> State:
+    def state(self) -> Standing:
         return read_ledger({k: v for k, v in self.records.items() if k == "state"}).state
 
     def copy(self, now: float) -> "Disk":

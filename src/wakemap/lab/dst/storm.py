@@ -49,7 +49,7 @@ _KINDS: list[tuple[type, ...]] = [
     (Bid,),
     (Vote,),
     (Answer,),
-    (wire.Fetch, wire.Notice),
+    (wire.Fetch, wire.Push),
 ]
 
 

@@ -1,8 +1,8 @@
 """Who is in the fleet, who has been heard from, and this craft's own card.
 
 A craft that lost its disk can call the roll only of craft that it hears of. So an added craft is
-*admitted* as a keeper only once three admitted craft have a roster on disk that lists it: with two
-bad disks, one of them still tells the caller.
+*admitted* as a keeper only once three admitted craft, its *sponsors*, have a roster on disk that
+lists it: with two bad disks, one of them still tells the caller.
 """
 
 from collections.abc import Iterable
@@ -20,7 +20,7 @@ from wakemap.replication.state.replica import Replica
 HEARTBEAT_S = 3.0
 SILENT_AFTER_S = 8.0
 _NOTES_EVERY_S = 0.3
-_WITNESSES = 3
+_SPONSORS = 3
 _BACKLOG_S = 1.5
 _PAUSE_S = 4.0
 
@@ -117,10 +117,10 @@ class Members:
         roster, cards = self.roster, self.cards
         serving = self.serving(range(len(roster.names)))
         # A roster that lacks one of the three oldest relies on a craft that has since been retired.
-        known = max([roster.founders or len(roster.names), *(c + 1 for c in serving[:_WITNESSES])])
+        known = max([roster.founders or len(roster.names), *(c + 1 for c in serving[:_SPONSORS])])
         while True:
             listed = [cards[c].presence.listed for c in serving if c < known and c in cards]
-            vouched = sorted([0] * _WITNESSES + listed)[-_WITNESSES]
+            vouched = sorted([0] * _SPONSORS + listed)[-_SPONSORS]
             if vouched <= known:
                 return known
             known = vouched

@@ -12,7 +12,7 @@ from wakemap.replication import wire
 from wakemap.replication.effects import Effects
 
 _WINDOW = 4
-_NOTICE_WINDOW = 24
+_PUSH_WINDOW = 24
 _MAX_PARCELS = 48
 _MAX_BYTES = 8 << 20
 _MAX_FETCHES = 8
@@ -56,8 +56,8 @@ class Parcels:
             len(outgoing) > _MAX_PARCELS or sum(len(p.data) for p in outgoing.values()) > _MAX_BYTES
         ):
             del outgoing[min(outgoing, key=lambda key: outgoing[key].active_at)]
-        # A notice may be for a retired craft, whose fetches are ignored.
-        window = _NOTICE_WINDOW if isinstance(message, wire.Notice) else self._window()
+        # A push may be for a retired craft, whose fetches are ignored.
+        window = _PUSH_WINDOW if isinstance(message, wire.Push) else self._window()
         self.on_fetch(address, wire.Fetch(parcel, list(range(window))))
 
     def _window(self) -> int:

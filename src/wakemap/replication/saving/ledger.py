@@ -37,7 +37,7 @@ _MOST_ADVANCES = 32
 """Between two whole summaries on disk. A whole is 30 times the bytes, and 3 times the work."""
 
 
-class State(Struct, frozen=True):
+class Standing(Struct, frozen=True):
     card_epoch: int = 0
     in_doubt: bool = False
     call: int | None = None
@@ -52,7 +52,7 @@ class _Kept(Struct, array_like=True):
 
 def provisioned() -> dict[str, bytes]:
     """The records of a craft that has never run."""
-    return {"state": msgpack.encode(State())}
+    return {"state": msgpack.encode(Standing())}
 
 
 def _advance(codec: Codec, old: Summary, new: Summary) -> bytes:
@@ -70,7 +70,7 @@ class Ledger:
     def __init__(self, records: Mapping[str, bytes], io: Effects, codec: Codec) -> None:
         self._io = io
         self._codec = codec
-        self.state = State(in_doubt=True)
+        self.state = Standing(in_doubt=True)
         self.roster: SignedRoster | None = None
         self.last: int | None = None
         self.own: dict[int, Summary] = {}
@@ -87,7 +87,7 @@ class Ledger:
         for key, value in sorted(records.items()):
             match key.split("/"):
                 case ["state"]:
-                    self.state = msgpack.decode(value, type=State)
+                    self.state = msgpack.decode(value, type=Standing)
                 case ["roster"]:
                     self.roster = codec.read_roster(value)
                 case ["last"]:
@@ -135,7 +135,7 @@ class Ledger:
         else:
             (self.own if kind == "own" else self.floors)[stream] = new
 
-    def put_state(self, state: State) -> None:
+    def put_state(self, state: Standing) -> None:
         self.state = state
         self._io.write("state", msgpack.encode(state))
 

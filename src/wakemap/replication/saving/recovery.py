@@ -219,7 +219,7 @@ class Recovery(Part):
         self._introduced_at = self._io.now
         if card := self._members.cards.get(self._members.me):
             for craft in crafts:
-                self._peers.tell(craft, wire.Notice(self._codec.whole(card)))
+                self._peers.tell(craft, wire.Push(self._codec.whole(card)))
 
     def _take_stock(self) -> None:
         """Who has yet to answer the roll call, and which own summaries have yet to be published."""

@@ -1,4 +1,4 @@
-"""Publishes what a stream held back, once it has fallen quiet.
+"""Releases what a stream held back, once it has fallen quiet.
 
 Gossip carries a coarse body, which lags behind the fine one that the origin and the keepers hold.
 *Settling* replaces the coarse body by the fine one. It needs no agreement: the summary is already

@@ -34,7 +34,7 @@ class _Source:
 
 
 @dataclass(slots=True)
-class _Round:
+class _Exchange:
     lanes: int = 0
     extent: wire.Extent = wire.Extent.ALL
     began: float = inf
@@ -53,7 +53,7 @@ class Pulling(Part):
         self._due = False
         self._reply_s = 0.0
         self._lane = 0
-        self._round = _Round()
+        self._exchange = _Exchange()
 
     def tick(self, caught_up: bool, ready: bool) -> None:
         io, peers = self._io, self._peers
@@ -160,12 +160,12 @@ class Pulling(Part):
 
     def _count_reply(self, source: _Source, extent: wire.Extent) -> None:
         """Reports once every lane has had a reply: the worst extent, and the earliest pull."""
-        seen = self._round
+        seen = self._exchange
         if source.lanes == wire.ALL_LANES:
             seen.lanes, seen.extent, seen.began = source.lanes, extent, source.sent_at
         else:
             seen.lanes |= source.lanes
             seen.extent, seen.began = max(seen.extent, extent), min(seen.began, source.sent_at)
         if seen.lanes == wire.ALL_LANES:
-            self._round = _Round()
+            self._exchange = _Exchange()
             self._on_exchanged(seen.extent, seen.began)
