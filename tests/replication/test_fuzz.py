@@ -48,7 +48,7 @@ SUMMARY = Summary(
     bytes(20),
 )
 NOTES = Asking(Bid(FIRST_STREAM_KEY, 0, SUMMARY.term), (2,)), Answer(0, 3, ())
-CARD = Card(1, 7, 5, Presence("10.0.0.1:1", 1, 4, None, NOTES))
+CARD = Card(1, 7, 5, Presence("10.0.0.1:1", 1, 4, NOTES))
 
 
 def seeded(examples):

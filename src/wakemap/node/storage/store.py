@@ -186,7 +186,7 @@ class Store:
             return []
         if version > FORMAT or holder != self._holder:
             return []
-        return wholes if version > 1 else [upgrade.whole(old, _upgraded) for old in wholes]
+        return [upgrade.whole(old, _upgraded, version) for old in wholes]
 
     def write_checkpoint(self, wholes: list[Whole]) -> None:
         write_private(self._folder / "checkpoint", _checked((FORMAT, self._holder, wholes)))

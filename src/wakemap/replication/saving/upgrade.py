@@ -1,6 +1,7 @@
-"""Brings what releases 0.1.0 and 0.2.0 stored (format 1) to the present format.
+"""Brings what earlier releases stored to the present format.
 
-They had one body for each summary, so each becomes a settled one. Its keepers were its voters.
+Format 1 (0.1.0 and 0.2.0) had one body for each summary, so each becomes a settled one. Its keepers
+were its voters. In format 2 (0.3.0) only cards differ: they had a field for AIS vessels.
 """
 
 from collections.abc import Callable, Mapping
@@ -13,8 +14,11 @@ Redo = Callable[[bytes], bytes]
 """From a stored body of format 1 to a stored body of today."""
 
 
-def whole(old: Whole, redo: Redo) -> Whole:
-    if old.key == ROSTER_KEY:
+def whole(old: Whole, redo: Redo, version: int = 1) -> Whole:
+    if old.key < ROSTER_KEY and version == 2:
+        fields = msgpack.decode(old.data)
+        return Whole(old.key, old.epoch, old.n, msgpack.encode(fields[:3] + fields[4:]))
+    if old.key == ROSTER_KEY or version > 1:
         return old
     if old.key < ROSTER_KEY:
         address, machine, _, _, *listed = msgpack.decode(old.data)

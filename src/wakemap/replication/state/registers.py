@@ -346,8 +346,6 @@ class Presence(Struct, frozen=True, array_like=True):
     machine: Serial
     listed: Serial = 0
     """How many craft the roster on its disk lists."""
-    unused: frozenset[Serial] | None = None
-    """The cards in checkpoints of format 2 have AIS vessels here."""
     notes: tuple[Pinned, ...] = ()
 
 
