@@ -468,7 +468,7 @@ MUTANTS = {
     ),
     "a writer reads its keepers' cards": Mutant(
         Origin._resigned,
-        "note.stream == tip.key",
+        "self._post.has_resigned(k, tip.key, tip.epoch)",
         "False",
         finishing.test_no_batch_is_folded_for_keepers_that_have_resigned,
     ),

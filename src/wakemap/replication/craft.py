@@ -110,7 +110,8 @@ class Craft:
         self._spreads: list[Spread] = []
         on_exchanged, self._direct = self._on_exchanged, settings.direct
         if settings.direct:
-            self._spreads.append(Pulling(shared, overlay, on_exchanged))
+            self._pulling = Pulling(shared, overlay, on_exchanged)
+            self._spreads.append(self._pulling)
         if settings.short_range:
             self._radio = Broadcasting(shared, on_exchanged, self._on_letter, self._able)
             self._spreads.append(self._radio)
@@ -272,19 +273,21 @@ class Craft:
         return self._recovery.caught_up and not self.io.disk_is_slow and not self.retired
 
     def _dispatch(self, craft: int, address: str, message: wire.Message) -> None:
-        for spread in self._spreads:
-            if spread.receive(craft, address, message, self._recovery.caught_up):
-                return
-        able = self._able()
         reply = self.peers.parcels.send
         match message:
+            case wire.Pull() if self._direct:
+                self._pulling.replies.on_pull(address, message, self._recovery.caught_up)
+            case wire.News() if self._direct:
+                self._pulling.on_news(craft, message)
+            case wire.Forgotten() if self._direct:
+                self._pulling.on_forgotten(craft, message)
             case wire.Note(note) if isinstance(note, Reply):
                 self.peers.answered(craft)
                 self._on_reply(craft, note)
             case wire.Note(note) if isinstance(note, Call):
                 self._post.on_question(craft, address, note)
-            case wire.Append() | wire.Keep() | wire.Note() if not able:
-                reply(address, wire.Pong(None, able))
+            case wire.Append() | wire.Keep() | wire.Note() if not self._able():
+                reply(address, wire.Pong(None, False))
             case wire.Append():
                 self._keeper.on_append(craft, address, message)
             case wire.Published():
@@ -294,7 +297,7 @@ class Craft:
             case wire.Note(note) if isinstance(note, Question):
                 self._post.on_question(craft, address, note)
             case wire.Ping():
-                reply(address, wire.Pong(message.stamp_ms, able, self.members.my_machine))
+                reply(address, wire.Pong(message.stamp_ms, self._able(), self.members.my_machine))
             case wire.Pong():
                 self.peers.on_pong(craft, message)
             case wire.Fetch():

@@ -154,8 +154,11 @@ class Members:
         heard_at = self._replica.heard_at
         return self._io.now - heard_at[craft] if craft < len(heard_at) else inf
 
+    def is_silent(self, craft: int) -> bool:
+        return self.silent_s(craft) >= SILENT_AFTER_S
+
     def silent(self) -> list[int]:
-        """Craft of which nothing new has come lately, directly or by relay."""
+        """All that `is_silent`, without two calls for each."""
         since, heard_at = self._io.now - SILENT_AFTER_S, self._replica.heard_at
         known = len(heard_at)
         return [craft for craft in self.others if craft >= known or heard_at[craft] <= since]

@@ -42,8 +42,12 @@ class Parcels:
         self._outgoing: dict[tuple[str, int], _Outgoing] = {}
         self._incoming: dict[tuple[str, int], _Incoming] = {}
         self._boot = io.random.getrandbits(16) << 16
+        self.on_air: Callable[[str, wire.Message], None] | None = None
+        """What is for a craft that was heard on the radio goes in its frames instead."""
 
     def send(self, address: str, message: wire.Message) -> None:
+        if self.on_air and address.startswith(wire.ON_AIR):
+            return self.on_air(address, message)
         data = wire.encode(message)
         if len(data) <= wire.FRAGMENT_BYTES:
             self._io.datagrams.append((address, data))

@@ -4,7 +4,6 @@ Only a reply counts as a sign of life, so a link that works one way is down. No 
 depends on these judgements: a wrong one costs time.
 """
 
-from collections.abc import Callable
 from dataclasses import dataclass, field
 from itertools import islice
 from math import inf
@@ -42,18 +41,6 @@ class _Peer:
     samples_s: list[float] = field(default_factory=list)
 
 
-class _Routes(Parcels):
-    """What is for a craft that was heard on the radio goes in its frames, not in parcels."""
-
-    on_air: Callable[[str, wire.Message], None] | None = None
-
-    def send(self, address: str, message: wire.Message) -> None:
-        if self.on_air and address.startswith(wire.ON_AIR):
-            self.on_air(address, message)
-        else:
-            super().send(address, message)
-
-
 class Peers:
     def __init__(self, io: Effects, direct: bool = True) -> None:
         """Without a `direct` link, it reaches only those that it hears."""
@@ -73,7 +60,7 @@ class Peers:
         """On radios, a reply may wait for a frame that goes anyway."""
         self._long_rtt_s = 0.0
         self._sampled = False
-        self.parcels = _Routes(io, lambda: self.timeout_s)
+        self.parcels = Parcels(io, lambda: self.timeout_s)
 
     @property
     def timeout_s(self) -> float:

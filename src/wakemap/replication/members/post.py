@@ -12,9 +12,9 @@ from typing import TypeVar
 
 from wakemap.replication import wire
 from wakemap.replication.effects import Effects
-from wakemap.replication.members.members import SILENT_AFTER_S, Members
+from wakemap.replication.members.members import Members
 from wakemap.replication.members.peers import Peers
-from wakemap.replication.state.registers import Asking, Call, Card, Question, Reply
+from wakemap.replication.state.registers import Asking, Call, Card, Question, Reply, Resignation
 
 LONGEST_RETRY_S = 2.0
 _R = TypeVar("_R", bound=Reply)
@@ -41,7 +41,7 @@ class Post:
 
     def may_reply(self, craft: int) -> bool:
         """Whether a reply can be hoped for within seconds."""
-        if self.short_range and self._members.silent_s(craft) < SILENT_AFTER_S:
+        if self.short_range and not self._members.is_silent(craft):
             return True
         return craft == self._members.me or self.reaches(craft)
 
@@ -70,6 +70,11 @@ class Post:
     def replies(self, craft: int, kind: type[_R]) -> Iterator[_R]:
         """Those on its card, to anybody."""
         return (note for note in self._members.notes(craft) if isinstance(note, kind))
+
+    def has_resigned(self, keeper: int, stream: int, epoch: int) -> bool:
+        """By its card."""
+        notes = self.replies(keeper, Resignation)
+        return any(note.stream == stream and note.epoch >= epoch for note in notes)
 
     def on_card(self, card: Card) -> None:
         me, before = self._members.me, self._asked.pop(card.key, {})

@@ -19,6 +19,7 @@ from hashlib import blake2b
 from msgspec.structs import replace
 
 from wakemap.replication.part import Part, Shared
+from wakemap.replication.recent import remember
 from wakemap.replication.state.registers import Fence, Summary
 from wakemap.replication.state.streams import owner, round_of
 
@@ -87,10 +88,7 @@ class Finishing(Part):
 
     def _read_cards(self, digest: bytes, own_round: int) -> None:
         rounds, members = self._rounds, self._members
-        rounds.pop(digest, None)
-        rounds[digest] = own_round
-        if len(rounds) > _DIGESTS:
-            del rounds[next(iter(rounds))]
+        remember(rounds, digest, own_round, _DIGESTS)
         for craft, card in members.cards.items():
             if card.presence.listed <= len(members.roster.names):  # Or the roll lacks some craft.
                 shown = (

@@ -234,10 +234,7 @@ class Keeper(Part):
             if owner(stream) not in self._peers.up and any(
                 post.may_reply(keeper)
                 and not post.reaches(keeper)
-                and not any(
-                    r.stream == stream and r.epoch >= held.epoch
-                    for r in post.replies(keeper, Resignation)
-                )
+                and not post.has_resigned(keeper, stream, held.epoch)
                 for keeper in others
             ):
                 notes.append(Asking(Tail(self._codec.whole(held)), tuple(others)))

@@ -31,7 +31,7 @@ from wakemap.replication.saving.writer import (
     Writer,
     skipped,
 )
-from wakemap.replication.state.registers import EMPTY, Resignation, Summary, Term
+from wakemap.replication.state.registers import EMPTY, Summary, Term
 from wakemap.replication.state.streams import COUNTS, new_stream, owner
 
 _OPEN_WAIT_S = 2.0
@@ -247,12 +247,8 @@ class Origin(Part):
 
     def _resigned(self, tip: Summary) -> set[int]:
         """Those that say so on their cards too, so that no batch is folded only to be refused."""
-        return self._saves.refused_by(tip.key).union(
-            keeper
-            for keeper in tip.keepers
-            for note in self._post.replies(keeper, Resignation)
-            if note.stream == tip.key and note.epoch >= tip.epoch
-        )
+        by_card = (k for k in tip.keepers if self._post.has_resigned(k, tip.key, tip.epoch))
+        return self._saves.refused_by(tip.key).union(by_card)
 
     def _usable(self, writer: Writer) -> bool:
         tip = writer.tip

@@ -34,6 +34,7 @@ def votes_needed(voters: int) -> int:
 class Placement(Part):
     def __init__(self, shared: Shared) -> None:
         super().__init__(shared)
+        self._silent = shared.members.is_silent
         self._unsure_at = shared.io.now
         """For a while after a boot or a cut, craft that are out of touch are not yet silent."""
 
@@ -87,9 +88,6 @@ class Placement(Part):
             return keepers is not None
         voters = len(self.voters(term, keepers))
         return len(term.voters) <= max(KEEPERS, voters // 2) < voters
-
-    def _silent(self, craft: int) -> bool:
-        return self._members.silent_s(craft) >= SILENT_AFTER_S
 
     def _is_here(self, craft: int) -> bool:
         """A craft whose card has not come yet may be."""

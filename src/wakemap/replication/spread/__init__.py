@@ -15,6 +15,3 @@ class Spread(Protocol):
         """When `tick` is next needed."""
 
     def tick(self, caught_up: bool, ready: bool) -> None: ...
-
-    def receive(self, craft: int, address: str, message: wire.Message, caught_up: bool) -> bool:
-        """Whether the message was one of this way's."""

@@ -192,9 +192,6 @@ class Broadcasting(Part):
 
     # Receiving.
 
-    def receive(self, craft: int, address: str, message: wire.Message, caught_up: bool) -> bool:
-        return False
-
     def on_frame(self, craft: int, address: str, frame: bytes, vouched: bool) -> None:
         """`vouched` says that the frame has a pairwise tag for this craft."""
         tag, serial, steps, parts = frames.decode(frame)

@@ -6,12 +6,12 @@ that go anyway. Any other batch, or a repeat, names its version in full and is a
 """
 
 import zlib
-from collections import OrderedDict
 from math import inf
 
 from msgspec import Raw
 
 from wakemap.replication import wire
+from wakemap.replication.recent import remember
 from wakemap.replication.spread import frames
 from wakemap.replication.state.registers import Advance
 
@@ -25,7 +25,8 @@ _USUAL_BYTES = 400
 _SLIGHT_BYTES = 32
 _IN_A_HURRY_S = 0.15
 """A batch that comes so soon after the last one's save was waiting for it."""
-_REMEMBERED = 64
+_CORRESPONDENTS = 64  # Far more than a craft keeps for.
+_SENT = 8  # One batch is in flight at a time, and a few questions.
 _Version = tuple[int, int, int]
 """A stream, an epoch and a count."""
 
@@ -46,11 +47,11 @@ class Letters:
         self._owed_until = self._published_at = -inf
         self._hurried = False
         self._short: list[tuple[frames.Ack | frames.Batch, list[int]]] = []
-        self._repeats = OrderedDict[bytes, tuple[float, int]]()
-        self._sent = OrderedDict[bytes, _Version]()
-        self._acknowledged = OrderedDict[int, _Version]()
+        self._repeats = dict[bytes, tuple[float, int]]()
+        self._sent = dict[bytes, _Version]()
+        self._acknowledged = dict[int, _Version]()
         """By keeper."""
-        self._heard = OrderedDict[int, tuple[_Version, bool]]()
+        self._heard = dict[int, tuple[_Version, bool]]()
         """By origin: its last batch for this craft, and whether that came in full."""
 
     def post(self, craft: int, message: wire.Message, now: float) -> bool:
@@ -78,13 +79,13 @@ class Letters:
             return self._open_batch(craft, letter)
         if isinstance(letter, frames.Ack):
             if version := self._sent.get(letter.check) if letter.to == me else None:
-                _remember(self._acknowledged, craft, version)
+                remember(self._acknowledged, craft, version, _CORRESPONDENTS)
             return version and wire.Kept(*version)
         if me not in letter.to:
             return None
         message = wire.decode(letter.message)
         if isinstance(message, wire.Append):
-            _remember(self._heard, craft, (_version(message), True))
+            remember(self._heard, craft, (_version(message), True), _CORRESPONDENTS)
         return message
 
     def _open_batch(self, craft: int, batch: frames.Batch) -> wire.Append | None:
@@ -109,7 +110,7 @@ class Letters:
         """
         for version, appends in self._appends.items():
             self._merge(appends)
-            _remember(self._sent, _check(version), version, 8)
+            remember(self._sent, _check(version), version, _SENT)
         parts = [(frames.encode_part(part), to) for part, to in self._short]
         for message, everyone in sorted(self._waiting.items(), key=lambda item: len(item[0])):
             if self._is_due(message, now, share, chance):
@@ -156,12 +157,5 @@ class Letters:
         self._owed_until = max(self._owed_until, now) + cost_s
         tries *= now < due_at + _LONGEST_PAUSE_S
         pause_s = min(len(message) / (_REPEAT_BYTES_S * share) * 1.5**tries, _LONGEST_PAUSE_S)
-        _remember(self._repeats, message, (now + pause_s * chance, min(tries + 1, 16)), 8)
+        remember(self._repeats, message, (now + pause_s * chance, min(tries + 1, 16)), _SENT)
         return True
-
-
-def _remember(table: OrderedDict, key: object, value: object, most: int = _REMEMBERED) -> None:
-    table[key] = value
-    table.move_to_end(key)
-    if len(table) > most:
-        table.popitem(last=False)

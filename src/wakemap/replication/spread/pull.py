@@ -14,8 +14,9 @@ from math import inf
 from wakemap.replication import wire
 from wakemap.replication.members.overlay import Overlay
 from wakemap.replication.part import Part, Shared
+from wakemap.replication.recent import remember
 from wakemap.replication.spread import OnExchanged, pace, runs
-from wakemap.replication.spread.replies import Replies, put_newest
+from wakemap.replication.spread.replies import MAX_LINKS, Replies
 from wakemap.replication.spread.vectors import Vector
 
 _SLOW_REPLY_S = 0.25
@@ -45,7 +46,7 @@ class Pulling(Part):
         super().__init__(shared)
         self._overlay = overlay
         self._on_exchanged = on_exchanged
-        self._replies = Replies(shared)
+        self.replies = Replies(shared)
         self.due_at = shared.io.now
         self._sources: dict[int, _Source] = {}
         self._turn = 0
@@ -66,18 +67,6 @@ class Pulling(Part):
         size = len(self._members.others) + 1
         self.due_at = io.now + pace.pause_s(size, calm, io.random)
 
-    def receive(self, craft: int, address: str, message: wire.Message, caught_up: bool) -> bool:
-        match message:
-            case wire.Pull():
-                self._replies.on_pull(address, message, caught_up)
-            case wire.News():
-                self._on_news(craft, message)
-            case wire.Forgotten():
-                self._on_forgotten(craft, message)
-            case _:
-                return False
-        return True
-
     def _pull_next(self) -> None:
         lanes, slow = wire.ALL_LANES, self._reply_s > _SLOW_REPLY_S
         for awaited in self._awaited.values():
@@ -92,8 +81,8 @@ class Pulling(Part):
         for _ in links:
             self._turn += 1
             craft = links[self._turn % len(links)]
-            source = self._sources.pop(craft, None) or _Source(self._empty_vector())
-            put_newest(self._sources, craft, source)
+            source = self._sources.get(craft) or _Source(self._empty_vector())
+            remember(self._sources, craft, source, MAX_LINKS)
             back_off_s = timeout_s + min(timeout_s * source.unanswered, _LONGEST_BACK_OFF_S)
             if source.sent is None or (
                 self._io.now - source.sent_at > back_off_s and not self._peers.busy(craft)
@@ -113,13 +102,13 @@ class Pulling(Part):
         self._awaited[craft], self._due = source, False
         self._peers.ask(craft, pull)
 
-    def _on_forgotten(self, craft: int, message: wire.Forgotten) -> None:
+    def on_forgotten(self, craft: int, message: wire.Forgotten) -> None:
         self._peers.answered(craft)
         source = self._sources.get(craft)
         if source is not None and source.agreed.tag == message.base:
             del self._sources[craft]
 
-    def _on_news(self, craft: int, news: wire.News) -> None:
+    def on_news(self, craft: int, news: wire.News) -> None:
         source = self._sources.get(craft)
         if source is None or source.sent is None or source.sent.tag != news.tag:
             self._peers.answered(craft)
@@ -160,12 +149,9 @@ class Pulling(Part):
 
     def _count_reply(self, source: _Source, extent: wire.Extent) -> None:
         """Reports once every lane has had a reply: the worst extent, and the earliest pull."""
-        seen = self._exchange
-        if source.lanes == wire.ALL_LANES:
-            seen.lanes, seen.extent, seen.began = source.lanes, extent, source.sent_at
-        else:
-            seen.lanes |= source.lanes
-            seen.extent, seen.began = max(seen.extent, extent), min(seen.began, source.sent_at)
+        seen = _Exchange() if source.lanes == wire.ALL_LANES else self._exchange
+        seen.lanes |= source.lanes
+        seen.extent, seen.began = max(seen.extent, extent), min(seen.began, source.sent_at)
         if seen.lanes == wire.ALL_LANES:
             self._exchange = _Exchange()
             self._on_exchanged(seen.extent, seen.began)

@@ -8,6 +8,7 @@ from typing import TypeVar
 from wakemap.kernels import scans
 from wakemap.replication import wire
 from wakemap.replication.part import Part, Shared
+from wakemap.replication.recent import remember
 from wakemap.replication.spread import runs
 from wakemap.replication.spread.vectors import Vector
 from wakemap.replication.state.registers import Whole
@@ -42,15 +43,15 @@ class Replies(Part):
         self._askers: dict[str, _Asker] = {}
 
     def on_pull(self, address: str, pull: wire.Pull, caught_up: bool) -> None:
-        asker = self._askers.pop(address, None) or _Asker()
-        put_newest(self._askers, address, asker)
-        base = Vector.empty(pull.base) if pull.base < 0 else asker.vectors.pop(pull.base, None)
+        asker = self._askers.get(address) or _Asker()
+        remember(self._askers, address, asker, MAX_LINKS)
+        base = Vector.empty(pull.base) if pull.base < 0 else asker.vectors.get(pull.base)
         if base is None:
             self._peers.parcels.send(address, wire.Forgotten(pull.base))
             return
-        put_newest(asker.vectors, base.tag, base, _KEPT_VECTORS)
+        remember(asker.vectors, base.tag, base, _KEPT_VECTORS)
         vector = base.after(pull)
-        put_newest(asker.vectors, vector.tag, vector, _KEPT_VECTORS)
+        remember(asker.vectors, vector.tag, vector, _KEPT_VECTORS)
         given = asker.given.get(base.tag, set())
         news = self._news(asker, vector, pull.lanes, caught_up, given)
         if asker.lacking:
@@ -147,9 +148,3 @@ def _others_have_steps(entry: Entry, vector: Vector, slot: int) -> bool:
     """
     close_behind = entry.mark - vector.marks[slot] <= 2 * LOGGED_STEPS
     return entry.is_stream and close_behind and vector.quiet[slot] < _STUCK_AFTER_PULLS
-
-
-def put_newest(table: dict, key: object, value: object, most: int = MAX_LINKS) -> None:
-    table[key] = value
-    if len(table) > most:
-        del table[next(iter(table))]

@@ -1,0 +1,8 @@
+"""Tables that keep only their newest entries."""
+
+
+def remember(table: dict, key: object, value: object, most: int) -> None:
+    table.pop(key, None)
+    table[key] = value
+    if len(table) > most:
+        del table[next(iter(table))]
