@@ -9,7 +9,7 @@ from dataclasses import dataclass, field
 from random import Random
 from typing import Any, NamedTuple
 
-SLOW_DISK_S = 1.0
+SLOW_DISK_S = 1.0  # An fsync takes milliseconds, and a sensor sends a batch a second.
 
 
 class Folded(NamedTuple):

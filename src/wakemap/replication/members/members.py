@@ -17,12 +17,12 @@ from wakemap.replication.members.peers import Peers
 from wakemap.replication.state.registers import Card, Pinned, Presence, SignedRoster
 from wakemap.replication.state.replica import Replica
 
-HEARTBEAT_S = 3.0
-SILENT_AFTER_S = 8.0
-_NOTES_EVERY_S = 0.3
-_SPONSORS = 3
-_BACKLOG_S = 1.5
-_PAUSE_S = 4.0
+HEARTBEAT_S = 3.0  # Over a sensor's period, so a working craft's batches stand in for it.
+SILENT_AFTER_S = 8.0  # Two heartbeats missed, and their time to spread.
+_NOTES_EVERY_S = 0.3  # Each change of a card costs the whole fleet, so changes share one.
+_SPONSORS = 3  # One more than the bad disks that are survived.
+_BACKLOG_S = 1.5  # What comes within this of a silence's end may have waited on the way.
+_PAUSE_S = 4.0  # It looks every second, so a gap this long means that it did not run.
 
 
 class Members:

@@ -15,16 +15,16 @@ from math import inf
 
 from wakemap.replication.part import Part, Shared
 
-RINGS = 5
-_FEWEST_LINKS = 3
+RINGS = 5  # With a quarter of the links dead, hardly any craft loses all five.
+_FEWEST_LINKS = 3  # Two to save with, and one to spare.
 _SMALL_FLEET = 40
-_MAX_GUESTS = 8
-_FIRST_STAY_S = 30.0
-_GUEST_MEMORY_S = 60.0
-_SWEEP_EVERY_S = 12.0
+_MAX_GUESTS = 8  # Each takes a turn of the pulls from the rings.
+_FIRST_STAY_S = 30.0  # As long as agreement may take.
+_GUEST_MEMORY_S = 60.0  # Well over the 8 s in which its leaving would show.
+_SWEEP_EVERY_S = 12.0  # What the sum above leaves.
 _REVIEW_EVERY_S = 0.5
-_SILENT_THOUGH_UP_S = 3.0
-_HUNT_BURST_TICKS = 14
+_SILENT_THOUGH_UP_S = 3.0  # A heartbeat: by then gossip would have brought its news.
+_HUNT_BURST_TICKS = 14  # Doubling from 2 to 96 a tick, about 900 pings.
 
 
 @dataclass(slots=True)

@@ -11,13 +11,13 @@ from dataclasses import dataclass, field
 from wakemap.replication import wire
 from wakemap.replication.effects import Effects
 
-_WINDOW = 4
+_WINDOW = 4  # 5 KB: a save waits 40 ms behind it at 1 Mbit/s.
 _PUSH_WINDOW = 24
-_MAX_PARCELS = 48
-_MAX_BYTES = 8 << 20
-_MAX_FETCHES = 8
-_PATIENT_FETCHES = 2
-_KEEP_S = 8.0
+_MAX_PARCELS = 48  # One each way for the 24 links that a craft serves.
+_MAX_BYTES = 8 << 20  # Three of the longest messages.
+_MAX_FETCHES = 8  # Fruitless ones, ever further apart. Then the sender is taken to be gone.
+_PATIENT_FETCHES = 2  # After so many fruitless ones, it holds up no other request.
+_KEEP_S = 8.0  # Longer than a receiver pauses between fetches, as a rule.
 
 
 @dataclass(slots=True)

@@ -13,14 +13,14 @@ from wakemap.replication import wire
 from wakemap.replication.effects import Effects
 from wakemap.replication.members.parcels import Parcels
 
-_UP_FOR_S = 6.0
-_CHECK_EVERY_S = 3.0
+_UP_FOR_S = 6.0  # Two checks.
+_CHECK_EVERY_S = 3.0  # Only for a craft that is watched, and has answered nothing else.
 _CHECK_ON_AIR_EVERY_S = 2.2
 """A neighbour sends its vector sooner than that."""
-_DOWN_AFTER_S = 0.7
-_DOWN_ON_AIR_AFTER_S = 1.6
-_DOWN_AFTER_MISSES = 6
-_ALARM_AT_MISSES = 3
+_DOWN_AFTER_S = 0.7  # Short, so that a keeper is replaced within a save's 2 s.
+_DOWN_ON_AIR_AFTER_S = 1.6  # There a ping and its reply may each wait for a frame.
+_DOWN_AFTER_MISSES = 6  # With a tenth lost each way, seven in a row are 1 in 100,000.
+_ALARM_AT_MISSES = 3  # Halfway to down.
 
 
 @dataclass(slots=True)

@@ -16,7 +16,7 @@ from wakemap.replication.members.members import Members
 from wakemap.replication.members.peers import Peers
 from wakemap.replication.state.registers import Asking, Call, Card, Question, Reply, Resignation
 
-LONGEST_RETRY_S = 2.0
+LONGEST_RETRY_S = 2.0  # A reply that a heal allows then comes within a call's wait.
 _R = TypeVar("_R", bound=Reply)
 
 

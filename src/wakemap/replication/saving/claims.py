@@ -43,7 +43,7 @@ _SHORT_RANGE_ON_CARD_AFTER_S = 3.0
 """Each change of a card costs the whole fleet, and after a power cut neighbours boot late."""
 _PROBE_FOR_S = 2.0
 _PROBE_EVERY_S = 0.15
-_YIELD_S = 1.0
+_YIELD_S = 1.0  # At most, and at random, so that two rivals do not bid in step.
 
 
 @dataclass(slots=True)

@@ -19,7 +19,7 @@ from wakemap.replication.part import Part, Shared
 from wakemap.replication.saving.saves import QUORUM
 from wakemap.replication.state.registers import Term
 
-KEEPERS = 3
+KEEPERS = 3  # One more than a quorum, so that no save waits for the slowest.
 VOTERS = 21
 """With a quarter of the fleet off, too few of them are up once in 50 times."""
 _RING = 5

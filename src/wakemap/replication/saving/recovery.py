@@ -39,7 +39,7 @@ from wakemap.replication.state.registers import (
 )
 from wakemap.replication.state.streams import Absorbed, owner, stream_name
 
-_IN_TRANSIT_S = 0.9
+_IN_TRANSIT_S = 0.9  # The time in which gossip reaches every craft: see `pace`.
 _ALL_NEWCOMERS_S = 1.3
 _KEEPERS_WAIT_S = 1.2
 _KEEPERS_WAIT_AFTER_POWER_CUT_S = 8.0
@@ -48,7 +48,7 @@ _ASKED_AT_ONCE = 32
 """Each question may cost a handshake, so more craft than this first get time to send news."""
 _ASK_EVERY_S = 0.2
 _CLAIM_TAIL_AFTER_S = 3.0
-_NEW_CARD_EVERY_S = 2.0
+_NEW_CARD_EVERY_S = 2.0  # Two copies of a craft would otherwise outbid each other at once.
 
 
 class Recovery(Part):

@@ -18,7 +18,7 @@ from wakemap.replication.members.post import LONGEST_RETRY_S
 from wakemap.replication.part import Part, Shared
 from wakemap.replication.state.registers import EMPTY, Advance, Resignation, Summary, Version
 
-QUORUM = 2
+QUORUM = 2  # With the origin's, three disks: any two may be lost.
 
 
 @dataclass(slots=True)

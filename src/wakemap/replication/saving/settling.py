@@ -22,7 +22,7 @@ from wakemap.replication.state.registers import Card, Order, Summary
 
 QUIET_S = 6.0
 """Longer than a radar's scan, so that a working sensor never causes it."""
-_KEEPERS_WAIT_S = 1.5
+_KEEPERS_WAIT_S = 1.5  # The origin's settling reaches them sooner.
 _PACE_BYTES_S = 400
 """Of all streams together. The busiest channel carries each byte five times: 16 kbit/s."""
 _TURNS_S = 40.0, 440.0
@@ -31,7 +31,7 @@ _LONGEST_GAP_S = 60.0
 """Between batches that flow. A keeper's turn comes this much later."""
 _LULL_S = 10.0, 13.0
 _LULL_BYTES = 30_000
-_AGREEING_S = 30.0
+_AGREEING_S = 30.0  # The time that is promised for agreement, which comes first.
 _ORDER_SHOWN_S = 60.0
 _ORDER_SLACK_S = 2.0
 """A keeper may hear of an order before it hears that the last batch was published."""

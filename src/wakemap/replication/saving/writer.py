@@ -24,8 +24,8 @@ from wakemap.replication.state.registers import Advance, Summary, Term
 
 MAX_QUEUED = 32
 _MAX_FEEDS = 4096
-_MAX_QUEUE_S = 1.0
-_MAX_WAIT_S = 2.0
+_MAX_QUEUE_S = 1.0  # A sensor's next batch is due by then.
+_MAX_WAIT_S = 2.0  # A call is answered within this, if only by `pending`.
 
 
 class State(StrEnum):

@@ -3,8 +3,8 @@
 from math import log
 from random import Random
 
-TICK_S = 0.1
-_FRESH_WITHIN_S = 0.9
+TICK_S = 0.1  # The resolution of every timeout.
+_FRESH_WITHIN_S = 0.9  # A batch should reach all craft within a second.
 _LARGE_FLEET = 400
 
 

@@ -19,8 +19,8 @@ from wakemap.replication.spread import OnExchanged, pace, runs
 from wakemap.replication.spread.replies import MAX_LINKS, Replies
 from wakemap.replication.spread.vectors import Vector
 
-_SLOW_REPLY_S = 0.25
-_LONGEST_BACK_OFF_S = 2.0
+_SLOW_REPLY_S = 0.25  # Two pulls' time: waiting for each then halves the pace.
+_LONGEST_BACK_OFF_S = 2.0  # A neighbour that is back is pulled from this soon.
 
 
 @dataclass(slots=True)

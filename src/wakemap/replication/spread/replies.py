@@ -14,11 +14,11 @@ from wakemap.replication.spread.vectors import Vector
 from wakemap.replication.state.registers import Whole
 from wakemap.replication.state.replica import LOGGED_STEPS, Entry
 
-MAX_LINKS = 24
-_REPLY_BYTES = 16_000
-_KEPT_VECTORS = 3
-_SHORT_GAP = 4
-_STUCK_AFTER_PULLS = 4
+MAX_LINKS = 24  # Five rings and eight guests, with room for a changeover.
+_REPLY_BYTES = 16_000  # An eighth of a second at 1 Mbit/s.
+_KEPT_VECTORS = 3  # The base, and two successors whose replies may be lost.
+_SHORT_GAP = 4  # So few steps are smaller than a whole, without packing it to see.
+_STUCK_AFTER_PULLS = 4  # By then no other neighbour has had the steps either.
 _WHOLE_HEAD_BYTES = 24
 _T = TypeVar("_T")
 
