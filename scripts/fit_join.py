@@ -33,7 +33,7 @@ from wakemap.lab.accuracy.scoring import MATCH, Exam
 from wakemap.lab.accuracy.voyages import Voyages
 from wakemap.lab.worlds import KINDS, make_world
 from wakemap.model.fuse import grouping, listing, pieces
-from wakemap.model.fuse.parts import Decoder
+from wakemap.model.fuse.census import Decoder
 from wakemap.model.publish import body as bodies
 from wakemap.model.settings import join as settings
 from wakemap.sensors import share_out
@@ -45,7 +45,7 @@ from scenes import START_T
 
 DEFAULTS = {name: value for name, value in vars(settings).items() if name.isupper()}
 MAPS = []
-"""(name, sort, parts, truth). Workers inherit them."""
+"""(name, sort, census, truth). Workers inherit them."""
 forked = multiprocessing.get_context("fork")
 main = click.Group(help=__doc__)
 folder_argument = click.argument("folder", type=Path)
@@ -64,11 +64,11 @@ class Fleet(scenes.Fleet):
 
 def components_of(replica, rows):
     """The likeliest component of each of (n, 4) rows, by the cells near it."""
-    parts = Decoder().parts(replica)
-    read = [bodies.read(replica[key]) for key in parts.keys]
+    census = Decoder().census(replica)
+    read = [bodies.read(replica[key]) for key in census.keys]
     cells = bodies.Cells.of(np.concatenate([summary.rows for summary in read]))
     owners = [s.components["id"].searchsorted(s.cells.component) for s in read]
-    owners = np.concatenate([own + start for own, start in zip(owners, parts.starts, strict=False)])
+    owners = np.concatenate([own + at for own, at in zip(owners, census.starts, strict=False)])
     place = (0.15 * cells.size_m) ** 2 + (300 / (1 + cells.passes)) ** 2
     pace = 0.05 + 0.005 * (cells.mean[:, 2:] ** 2).sum(axis=1)
     cov = cells.cov + np.c_[place, place, pace, pace][:, None] * np.eye(4)
@@ -80,13 +80,13 @@ def components_of(replica, rows):
         error = rows - cells.mean[cell]
         misfit = np.einsum("ni,nij,nj->n", error, precision[cell], error)
         fits.append(height[cell] - 6 * np.log1p(misfit / 8))
-    return parts, owners[near[np.arange(len(rows)), np.argmax(fits, axis=0)]]
+    return census, owners[near[np.arange(len(rows)), np.argmax(fits, axis=0)]]
 
 
 def with_truth(replica, rows, patterns):
-    parts, owners = components_of(replica, rows)
+    census, owners = components_of(replica, rows)
     patterns = np.unique(patterns, return_inverse=True)[1]
-    truth = np.zeros((patterns.max() + 1, len(parts.records)), np.float32)
+    truth = np.zeros((patterns.max() + 1, len(census.records)), np.float32)
     np.add.at(truth, (patterns, owners), 1)
     return dict(replica), truth
 
@@ -146,12 +146,12 @@ def record_one(folder, spec):
     (folder / f"{name}.pickle").write_bytes(pickle.dumps(found))
 
 
-def labels_of(parts, changes):
+def labels_of(census, changes):
     """Each component's pattern, or -1."""
     vars(settings).update(DEFAULTS | changes)
-    found = pieces.of(parts)
+    found = pieces.of(census)
     groups = grouping.Grouper().group(found)
-    listed, labels = listing.is_pattern(parts, found, groups), np.full(len(parts.records), -1)
+    listed, labels = listing.is_pattern(census, found, groups), np.full(len(census.records), -1)
     labels[found.at] = (listed.cumsum() * listed - 1)[groups]
     return labels
 
@@ -173,8 +173,8 @@ def judge(indices, changes):
     A harbour's has the likelihood of voyages too, and its agreement with the other loads.
     """
     by_sort, loads = defaultdict(list), []
-    for _, sort, parts, truth in (MAPS[index] for index in indices):
-        labels = labels_of(parts, changes)
+    for _, sort, census, truth in (MAPS[index] for index in indices):
+        labels = labels_of(census, changes)
         count = labels.max() + 1
         if sort == "harbour":
             owners, ways, voyage, track_m = truth
@@ -212,7 +212,7 @@ def summary(changes):
 def load(folder):
     for path in sorted(folder.glob("*.pickle")):
         for name, sort, replica, truth in pickle.loads(path.read_bytes()):
-            MAPS.append((name, sort, Decoder().parts(replica), truth))
+            MAPS.append((name, sort, Decoder().census(replica), truth))
 
 
 @main.command()

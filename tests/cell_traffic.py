@@ -30,7 +30,7 @@ class Stream:
         self.statistics.cover(Batch(*rows.T[:5]), seconds)
         self.statistics.date(ids)
         self.statistics.observe(*paths.entries(ids, rows[:, 1:5], seconds, 0 * rows[:, :2]))
-        self.body = self.statistics.publish()
+        self.body = self.statistics.body()
         self.coarse = model.publish(self.coarse, self.body)
         return self.body
 

@@ -8,7 +8,7 @@ from cell_traffic import Stream
 from exact_cells import FIRST, Exact, bend, posterior, sail
 
 from wakemap import model
-from wakemap.model.fuse.parts import Decoder
+from wakemap.model.fuse.census import Decoder
 from wakemap.model.fuse.present import Present
 from wakemap.model.publish import body as bodies
 
@@ -74,8 +74,8 @@ def test_rounding_and_holding_back_cost_little_accuracy():
         stream.fold_all(batches, seconds=4)
         fits = [posterior([Exact(np.vstack(batches), 4.0)], 300)]
         for body in (stream.body, stream.coarse):
-            parts = Decoder().parts({"stream": body})
-            present = Present([body], parts, np.array([-1, -1, 0]))
+            census = Decoder().census({"stream": body})
+            present = Present([body], census, np.array([-1, -1, 0]))
             fits.append(posterior([bodies.read(body).cells], 300, trust=partial(present.trust, 0)))
         squares += [((fit.velocity(*xy.T).mean - bend(xy)) ** 2).sum() for fit in fits]
     assert np.sqrt(squares / squares[0]).max() < 1.1

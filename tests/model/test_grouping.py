@@ -6,7 +6,7 @@ import pytest
 from wakemap.kernels import graph
 from wakemap.lab.worlds import make_world
 from wakemap.model.fuse import grouping, pieces
-from wakemap.model.fuse.parts import Parts
+from wakemap.model.fuse.census import Census
 from wakemap.model.learn import moments
 from wakemap.model.publish.body import COMPONENT
 from wakemap.model.settings import join as settings
@@ -29,10 +29,10 @@ def groups(sums, age_s=10, grouper=None, **fields):
     for name, values in fields.items():
         records[name] = values
     seconds, boxes, noise = sums * min(age_s, 300), np.zeros((count, 4)), np.zeros(count)
-    parts = Parts(
+    census = Census(
         ["a"], np.array([0, count]), records, np.zeros(count, int), seconds, boxes, noise, sums, []
     )
-    return (grouper or grouping.Grouper()).group(pieces.of(parts)).tolist()
+    return (grouper or grouping.Grouper()).group(pieces.of(census)).tolist()
 
 
 def stretch(start_km, end_km, vessels=8, speed=6, veer_deg=0):

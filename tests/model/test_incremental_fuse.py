@@ -6,8 +6,8 @@ from scenes import Fleet, clutter, field, fuse, lane, wanderers
 
 from wakemap import model
 from wakemap.model.fuse import pieces
+from wakemap.model.fuse.census import Decoder
 from wakemap.model.fuse.join import Joiner
-from wakemap.model.fuse.parts import Decoder
 
 FORK = [lane((1, 9), (9, 9), (18, 3)), lane((1, 9), (9, 9), (18, 15))]
 PARALLEL = [lane((1, y), (19, y), vessels=30) for y in (2, 4, 17, 19)]
@@ -22,7 +22,7 @@ def check(replicas):
     """Every link is compared too, since a wrong one seldom changes a pattern."""
     fuser, decoder, joiner, listed = model.Fuser(), Decoder(), Joiner(), set()
     for replica in replicas:
-        found = pieces.of(decoder.parts({key: body for key, body in replica.items() if body}))
+        found = pieces.of(decoder.census({key: body for key, body in replica.items() if body}))
         if len(found.at):
             np.testing.assert_equal(joiner.links(found), Joiner().links(found))
         warm, cold = fuser.fuse(replica), fuse(replica)

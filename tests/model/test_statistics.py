@@ -44,7 +44,7 @@ def test_sums_that_are_taken_out_again_leave_no_cell():
     stream.fold_all(sail(0, 5, 60))
     keys, sums = stream.statistics.cells(FIRST)
     stream.statistics.add(np.full(len(keys), FIRST), keys, -sums)
-    assert len(bodies.rows(stream.statistics.publish())) == 0
+    assert len(bodies.rows(stream.statistics.body())) == 0
 
 
 def test_a_merge_conserves_counts_and_sums():
@@ -52,7 +52,7 @@ def test_a_merge_conserves_counts_and_sums():
     stream.fold_all(sail(0, 10, 60), component=FIRST + np.arange(10) % 2)
     before = sum(stream.statistics.cells(key)[1].sum(axis=0) for key in (FIRST, FIRST + 1))
     stream.statistics.merge(FIRST + 1, FIRST)
-    summary = bodies.read(stream.statistics.publish())
+    summary = bodies.read(stream.statistics.body())
     np.testing.assert_allclose(stream.statistics.cells(FIRST)[1].sum(axis=0), before)
     assert summary.components[["id", "count"]].tolist() == [(0, 0), (1, 0), (FIRST, 300)]
     assert set(summary.cells.component) == {FIRST}
@@ -115,7 +115,7 @@ def test_resuming_changes_no_cell_and_keeps_the_moments():
     stream = Stream()
     stream.fold_all(sail(0, 30, 200))
     resumed = Stream(stream.body).statistics
-    assert bodies.read(resumed.publish()).cell_bytes == bodies.read(stream.body).cell_bytes
+    assert bodies.read(resumed.body()).cell_bytes == bodies.read(stream.body).cell_bytes
     cells = stream.cells
     published = moments.gaussian_sums(cells.seconds, cells.mean, cells.cov).sum(axis=0)
     held = resumed.cells(FIRST)[1].sum(axis=0)[: moments.ROUNDED]

@@ -80,4 +80,4 @@ def test_a_batch_that_is_counted_but_never_weighed_is_refused():
     statistics = Stream(model.Learner().fold(traffic("mixed", 1)[0])).statistics
     next(iter(statistics.components.values())).count += 1
     with pytest.raises(ValueError, match="add up"):
-        statistics.publish()
+        statistics.body()

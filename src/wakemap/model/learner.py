@@ -65,8 +65,7 @@ class Learner:
 
     def state(self) -> bytes:
         """Exact: after `restore`, the same batches and hints give the same bodies."""
-        parts = self._memory, self._statistics.state()
-        return bytes([STATE_FORMAT]) + arrays.encode(parts)
+        return bytes([STATE_FORMAT]) + arrays.encode((self._memory, self._statistics.state()))
 
     @classmethod
     def restore(cls, state: bytes) -> Self:
@@ -95,7 +94,7 @@ class Learner:
         self._heed(hint)
         if fine:
             self._take(fine)
-        return self._statistics.publish(self._movable)
+        return self._statistics.body(self._movable)
 
     def recover(self, fine: bytes) -> bool:
         """Absorbs a body of rows that a discard took, if this stream counts so many as `other`."""
@@ -116,7 +115,7 @@ class Learner:
         if batch.track is not None and (spare := batch.track == ONLY_COUNTED).any():
             statistics.count(int(spare.sum()))
             if not len(batch := batch[~spare]):
-                return statistics.publish(self._movable)
+                return statistics.body(self._movable)
         rows, seconds = memory.tracks.follow(batch), statistics.weigh(batch)
         seconds = rows.seconds if seconds is None else seconds
         t = statistics.cover(batch, seconds, stamps.time(hint.stamp))
@@ -133,13 +132,13 @@ class Learner:
         self._settle()
         if changed or not memory.unswept:
             self._describe(max(hint.stamp, stamps.at(t)))
-        return statistics.publish(self._movable)
+        return statistics.body(self._movable)
 
     def _take(self, fine: bytes) -> None:
         self._heed(Hint(generation=bodies.generation(fine)))
-        homes, memory, summary = np.full(_COMPONENTS, REST), self._memory, bodies.read(fine)
+        homes, memory = np.full(_COMPONENTS, REST), self._memory
         if bodies.generation(fine) == self._statistics.generation:
-            cells, records = summary.cells, summary.components
+            cells, records = bodies.read(fine).cells, bodies.components(fine)
             sums = moments.gaussian_sums(cells.seconds, cells.mean, cells.cov)
             sums = moments.totals(sums, cells.component, _COMPONENTS)[records["id"]]
             pieces = (records["id"] >= FIRST_PIECE) & (sums[:, 0] > 0)

@@ -16,7 +16,7 @@ from wakemap.lab.accuracy.scoring import Exam
 from wakemap.lab.worlds import World
 
 START_T = 1_767_600_000.0
-_CENSUS_S = 10
+_COUNT_EVERY_S = 10
 
 
 def run_offline(
@@ -47,7 +47,7 @@ def run_offline(
                     samples[name] += values
             if birth.due(now_s) and birth.is_listed(from_map(fuser.fuse(fleet.bodies))):
                 birth.note_listed(now_s)
-            if now_s % _CENSUS_S == 0:
+            if now_s % _COUNT_EVERY_S == 0:
                 fleet_map = fuser.fuse(fleet.bodies)
                 report.pattern_counts.append(len(fleet_map.patterns))
                 report.lost_ids += sum(fleet_map.resolve(name) is None for name in ids)

@@ -78,9 +78,9 @@ def flow_lines(fleet_map: FleetMap, area: Area) -> Iterator[list[FlowLine]]:
         share = 0.1 / len(covers) + 0.9 * len(covers[index]) / covered
         lines = tracer.lines(_seeds(supports[index], step_m), int(MAX_VERTICES * share))
         yield [
-            FlowLine(part, tracer.mean_speed_m_s(line))
+            FlowLine(cut, tracer.mean_speed_m_s(line))
             for line in lines
-            for part in _in_degrees(np.array(line) * step_m, area)
+            for cut in _in_degrees(np.array(line) * step_m, area)
         ]
 
 
@@ -148,13 +148,13 @@ def _seeds(support: _Support, step_m: float) -> list[complex]:
 def _in_degrees(line_m: Nodes, area: Area) -> list[Floats]:
     """The line's longitudes and latitudes, cut wherever it crosses 180 degrees (RFC 7946)."""
     line = np.column_stack(area.to_lonlat(line_m.real, line_m.imag))
-    parts = np.split(line, np.flatnonzero(np.abs(np.diff(line[:, 0])) > 180) + 1)
-    for at in range(1, len(parts)):
-        (lon0, lat0), (lon1, lat1) = parts[at - 1][-1], parts[at][0]
+    lines = np.split(line, np.flatnonzero(np.abs(np.diff(line[:, 0])) > 180) + 1)
+    for at in range(1, len(lines)):
+        (lon0, lat0), (lon1, lat1) = lines[at - 1][-1], lines[at][0]
         lat = np.interp(0, [abs(lon0) - 180, 180 - abs(lon1)], [lat0, lat1])
-        parts[at - 1] = np.vstack([parts[at - 1], (math.copysign(180, lon0), lat)])
-        parts[at] = np.vstack([(math.copysign(180, lon1), lat), parts[at]])
-    return parts
+        lines[at - 1] = np.vstack([lines[at - 1], (math.copysign(180, lon0), lat)])
+        lines[at] = np.vstack([(math.copysign(180, lon1), lat), lines[at]])
+    return lines
 
 
 class _Tracer:

@@ -1,6 +1,6 @@
 """The reader's side of the model: from the newest body of each stream to one map.
 
-bodies --parts--> pieces --join, grouping--> groups --listing, names--> patterns --> posterior
+bodies --census--> pieces --join, grouping--> groups --listing, names--> patterns --> posterior
 """
 
 import math
@@ -16,8 +16,8 @@ from numpy.typing import ArrayLike
 
 from wakemap.area import Floats
 from wakemap.model.fuse import listing, names, pieces
+from wakemap.model.fuse.census import Census, Decoder
 from wakemap.model.fuse.grouping import Grouper
-from wakemap.model.fuse.parts import Decoder, Parts
 from wakemap.model.fuse.pieces import NO_PATTERN, Period
 from wakemap.model.fuse.posterior import Candidates, Posterior, Solver, Traffic
 from wakemap.model.fuse.present import Present
@@ -57,7 +57,7 @@ class Fuser:
             if generation and stream in kept and bodies.generation(kept[stream]) < generation:
                 del kept[stream]
         total = sum(map(bodies.measurements, replica.values()))
-        joined = _Joined(kept, self._decoder.parts(kept), total, self._grouper, self._solver)
+        joined = _Joined(kept, self._decoder.census(kept), total, self._grouper, self._solver)
         return FleetMap(joined, "present")
 
 
@@ -65,30 +65,30 @@ class _Joined:
     """What the maps of both periods share: every pattern, dormant or not."""
 
     def __init__(
-        self, kept: dict[str, bytes], parts: Parts, total: int, grouper: Grouper, solver: Solver
+        self, kept: dict[str, bytes], census: Census, total: int, grouper: Grouper, solver: Solver
     ) -> None:
-        self.bodies, self.parts, self.total, self.solver = kept, parts, total, solver
-        self.pieces = pieces.of(parts)
+        self.bodies, self.census, self.total, self.solver = kept, census, total, solver
+        self.pieces = pieces.of(census)
         groups = grouper.group(self.pieces)
-        listed = listing.is_pattern(parts, self.pieces, groups)
-        self.names = names.Names(parts, self.pieces, np.where(listed[groups], groups, -1))
-        self.labels = np.full(len(parts.records), NO_PATTERN)
+        listed = listing.is_pattern(census, self.pieces, groups)
+        self.names = names.Names(census, self.pieces, np.where(listed[groups], groups, -1))
+        self.labels = np.full(len(census.records), NO_PATTERN)
         self.labels[self.pieces.at] = self.names.labels
-        self.present = Present(list(kept.values()), parts, self.labels)
+        self.present = Present(list(kept.values()), census, self.labels)
         first_t = [
-            parts.records["first_t"][self.pieces.at[own]].min() for own in self.names.members
+            census.records["first_t"][self.pieces.at[own]].min() for own in self.names.members
         ]
         self.first_seen = np.minimum(first_t, self.present.last_seen)
 
     @cached_property
     def patterns(self) -> list[Pattern]:
-        parts, at, members = self.parts, self.pieces.at, self.names.members
-        counts, vessels = parts.records["count"][at], self.present.vessels(long_run=True)[at]
+        census, at, members = self.census, self.pieces.at, self.names.members
+        counts, vessels = census.records["count"][at], self.present.vessels(long_run=True)[at]
         # By rows, since the weights of coarse cells lag.
         motion = (counts + 1.0) * np.vstack(
             [np.ones(len(at)), self.pieces.speed, self.pieces.flow.velocity]
         )
-        boxes, streams, described = parts.boxes[at].T.round(), parts.stream[at], []
+        boxes, streams, described = census.boxes[at].T.round(), census.stream[at], []
         for index, own in enumerate(members):
             total, speed, east, north = map(math.fsum, motion.take(own, axis=1).tolist())
             corners = boxes.take(own, axis=1)
@@ -103,7 +103,7 @@ class _Joined:
                 first_seen=float(self.first_seen[index]),
                 last_seen=float(self.present.last_seen[index]),
                 state="dormant" if self.present.dormant[index] else "active",
-                streams=tuple(map(parts.keys.__getitem__, sorted(set(streams[own].tolist())))),
+                streams=tuple(map(census.keys.__getitem__, sorted(set(streams[own].tolist())))),
             )
             described.append(pattern)
         return described
@@ -152,13 +152,13 @@ class FleetMap:
 
     def adoptions(self, stream: str) -> tuple[tuple[int, int], ...]:
         """For `Hint.adopted`: the stream's pieces whose pattern's id is not the one they carry."""
-        joined, parts = self._joined, self._joined.parts
+        joined, census = self._joined, self._joined.census
         if stream not in joined.bodies:
             return ()
-        own = parts.stream[joined.pieces.at] == parts.keys.index(stream)
+        own = census.stream[joined.pieces.at] == census.keys.index(stream)
         ids = np.array([*joined.names.ids, 0])[joined.names.labels]
         news = own & (ids > 0) & (ids != joined.pieces.adopted)
-        components = parts.records["id"][joined.pieces.at[news]]
+        components = census.records["id"][joined.pieces.at[news]]
         return tuple(zip(components.tolist(), ids[news].tolist(), strict=True))
 
     def support(self, pattern_index: int) -> tuple[Floats, Floats, Floats, Floats]:
@@ -176,7 +176,7 @@ class FleetMap:
         def traffic(index: int) -> Traffic:
             at = np.flatnonzero((joined.labels == index) & (rates > 0))
             at = np.r_[2 * at, 2 * at + 1] if long_run else 2 * at
-            known = [joined.parts.cells[k] for k in at.tolist()], rates[at // 2]
+            known = [joined.census.cells[k] for k in at.tolist()], rates[at // 2]
             if index == NO_PATTERN:
                 return Traffic(*known)
             drift = None if long_run else partial(present.speed, index)

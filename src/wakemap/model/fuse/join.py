@@ -191,7 +191,7 @@ def _log_odds(pieces: Pieces, pairs: _Pairs) -> Floats:
     return np.maximum(odds, -settings.WORST)
 
 
-def _at(flow: process.Pieces, place: Floats) -> process.Normals:
+def _at(flow: process.Fits, place: Floats) -> process.Normals:
     """The posterior of the mean velocity, with slack for the curvature that a plane leaves out."""
     u, v, uu, uv, vv = process.predict(flow, place, vessel=0.0)
     change2 = (u - flow.velocity[0]) ** 2 + (v - flow.velocity[1]) ** 2

@@ -11,8 +11,8 @@ import numpy as np
 from numpy.typing import NDArray
 
 from wakemap.area import Floats
+from wakemap.model.fuse.census import Census
 from wakemap.model.fuse.join import soft_log
-from wakemap.model.fuse.parts import Parts
 from wakemap.model.fuse.pieces import Pieces
 from wakemap.model.learn.moments import Ints
 from wakemap.model.publish.body import STRAY
@@ -24,9 +24,9 @@ _MAX_SIDEWAYS = 0.25
 """A piece whose variance across its course is more of its squared speed than this has no course."""
 
 
-def is_pattern(parts: Parts, pieces: Pieces, groups: Ints) -> NDArray[np.bool_]:
+def is_pattern(census: Census, pieces: Pieces, groups: Ints) -> NDArray[np.bool_]:
     """For each group, whether it is listed."""
-    n, stream = np.minimum(pieces.flow.n, _MOST_VESSELS), parts.stream[pieces.at]
+    n, stream = np.minimum(pieces.flow.n, _MOST_VESSELS), census.stream[pieces.at]
     _, x, y, u, v, xx, xy, yy, _, _, uu, _, _, uv, vv = pieces.shape
     speed2 = u * u + v * v
     has_course = v * v * uu - 2 * u * v * uv + u * u * vv < _MAX_SIDEWAYS * speed2 * speed2
@@ -37,7 +37,7 @@ def is_pattern(parts: Parts, pieces: Pieces, groups: Ints) -> NDArray[np.bool_]:
     # The crowd fills its stream's water, times a disc of velocities.
     *water, usual2 = (mean[stream] for mean in _means(stream, n, x, y, xx, xy, yy, speed2))
     share = volume / (_area(*water, settings.VAGUE_M**2) * np.pi * (usual2 + speed2 + 0.01))
-    strays = n * volume * _stray_density(parts, pieces, area)
+    strays = n * volume * _stray_density(census, pieces, area)
 
     able, counted = _is_sailed(pieces, groups), (n - 1) * has_course
     listed, chance = (
@@ -66,11 +66,11 @@ def _is_sailed(pieces: Pieces, groups: Ints) -> NDArray[np.bool_]:
     return often & (length_m > settings.SHORTEST_M)
 
 
-def _stray_density(parts: Parts, pieces: Pieces, area: Floats) -> Floats:
+def _stray_density(census: Census, pieces: Pieces, area: Floats) -> Floats:
     """Of each piece's stream's stray rows in place and velocity, for one row of the piece."""
-    records, at = parts.records, pieces.at
-    first = parts.starts[parts.stream[at]]  # The stray component, if there is one.
-    sums = parts.sums[first].T * (records["id"][first] == STRAY)
+    records, at = census.records, pieces.at
+    first = census.starts[census.stream[at]]  # The stray component, if there is one.
+    sums = census.sums[first].T * (records["id"][first] == STRAY)
     exist, x, y, _, _, xx, xy, yy, _, _, uu, _, _, _, vv = sums / np.maximum(sums[0], 1e-9)
     volume = np.maximum(_area(x, y, xx, xy, yy, 2500), area) * np.pi * (uu + vv + 0.01)
     rows = records["count"] + 1.0

@@ -13,8 +13,8 @@ from itertools import islice
 
 import numpy as np
 
+from wakemap.model.fuse.census import Census
 from wakemap.model.fuse.grouping import sum_by_pair
-from wakemap.model.fuse.parts import Parts
 from wakemap.model.fuse.pieces import Pieces
 from wakemap.model.learn import stamps
 from wakemap.model.learn.moments import Ints
@@ -33,11 +33,11 @@ _SENIORITY = 3
 class Names:
     """Numbers the listed groups, oldest first, and names them. Here an id is a 40-bit integer."""
 
-    def __init__(self, parts: Parts, pieces: Pieces, groups: Ints) -> None:
+    def __init__(self, census: Census, pieces: Pieces, groups: Ints) -> None:
         """`groups` is each piece's listed group, or -1."""
-        self._parts = parts
+        self._parts = census
         listed = np.flatnonzero(groups >= 0)
-        records = parts.records[["tag", "tag_bytes"]]
+        records = census.records[["tag", "tag_bytes"]]
         high, low = np.ascontiguousarray(records["tag"]).view(">u8").reshape(-1, 8).T[:2]
         at = pieces.at[listed]
         listed = listed[np.lexsort((low[at], high[at], records["tag_bytes"][at] == 0))]
@@ -52,52 +52,52 @@ class Names:
         """Each pattern's pieces, oldest first."""
         self._components = [pieces.at[own] for own in self.members]
 
-        adopted, votes = pieces.adopted[by_age], parts.records["count"][pieces.at[by_age]] + 1.0
+        adopted, votes = pieces.adopted[by_age], census.records["count"][pieces.at[by_age]] + 1.0
         own = np.array([next(self._given(k)) for k in range(len(found))], np.int64)
         choice = np.where(adopted > 0, adopted, own[self.labels[by_age]])
         votes = np.where(adopted > 0, votes, _NEWCOMERS * votes)
         patterns, names, votes = sum_by_pair(self.labels[by_age], choice, votes)
         ballots = np.c_[patterns, names]
-        self._claims: dict[int, int] = {}
+        self._holders: dict[int, int] = {}
         """Each id that was voted for, and the pattern that voted for it most."""
         for pattern, name in ballots[np.argsort(-votes, kind="stable")].tolist():
-            self._claims.setdefault(name, pattern)
+            self._holders.setdefault(name, pattern)
         self.ids = [0] * len(found)
         votes *= np.where(names == own[patterns], _SENIORITY, 1)
         for pattern, name in ballots[np.argsort(-votes, kind="stable")].tolist():
-            if self._claims[name] == pattern and not self.ids[pattern]:
+            if self._holders[name] == pattern and not self.ids[pattern]:
                 self.ids[pattern] = name
         for pattern in [k for k, name in enumerate(self.ids) if not name]:  # The lesser of a split.
-            self.ids[pattern] = next(n for n in self._given(pattern) if n not in self._claims)
-            self._claims[self.ids[pattern]] = pattern
+            self.ids[pattern] = next(n for n in self._given(pattern) if n not in self._holders)
+            self._holders[self.ids[pattern]] = pattern
 
     def aliases(self, pattern: int) -> list[int]:
         """Some of the other ids that resolve to it: those that were adopted, then the oldest."""
-        adopted = [name for name, k in self._claims.items() if k == pattern]
+        adopted = [name for name, k in self._holders.items() if k == pattern]
         stamped = islice(self._stamped(pattern), MAX_ALIASES + 1)
-        every = adopted + [name for name in stamped if name not in self._claims]
+        every = adopted + [name for name in stamped if name not in self._holders]
         return [name for name in every if name != self.ids[pattern]][:MAX_ALIASES]
 
     def resolve(self, name: int) -> int | None:
-        return self._claims[name] if name in self._claims else self._by_stamp.get(name)
+        return self._holders[name] if name in self._holders else self._by_stamp.get(name)
 
     @cached_property
     def _by_stamp(self) -> dict[int, int]:
         return {name: k for k in range(len(self.ids)) for name in self._stamped(k)}
 
     def _stamped(self, pattern: int) -> Iterator[int]:
-        parts = self._parts
+        census = self._parts
         for at in self._components[pattern]:
-            for stamp in stamps.split(bodies.tag(parts.records[at])):
-                yield _hashed(stamp, parts.keys[parts.stream[at]])
+            for stamp in stamps.split(bodies.tag(census.records[at])):
+                yield _hashed(stamp, census.keys[census.stream[at]])
 
     def _given(self, pattern: int) -> Iterator[int]:
         """Ids that a pattern may take, without end. A lone ferry's pieces have no stamp."""
         yield from self._stamped(pattern)
-        parts, at = self._parts, self._components[pattern][0]
-        name = int(parts.records["id"][at])
+        census, at = self._parts, self._components[pattern][0]
+        name = int(census.records["id"][at])
         while True:
-            yield (name := _hashed(name.to_bytes(_ID_BYTES), parts.keys[parts.stream[at]]))
+            yield (name := _hashed(name.to_bytes(_ID_BYTES), census.keys[census.stream[at]]))
 
 
 def adoption_is_due(stream: str, body: bytes, before_t: float, t: float, streams: int = 1) -> bool:

@@ -5,7 +5,7 @@ from typing import Literal, NamedTuple
 import numpy as np
 
 from wakemap.area import Floats
-from wakemap.model.fuse.parts import Parts
+from wakemap.model.fuse.census import Census
 from wakemap.model.learn import process
 from wakemap.model.learn.moments import Ints
 from wakemap.model.publish import clock
@@ -19,10 +19,10 @@ _GLIMPSES = 400
 
 
 class Pieces(NamedTuple):
-    """The components that are parts of flows. The last axis runs over the n pieces."""
+    """The components that belong to flows. The last axis runs over the n pieces."""
 
     at: Ints  # (n,) its component
-    flow: process.Pieces
+    flow: process.Fits
     shape: Floats  # (15, n) its moments at weight one
     speed: Floats  # (n,)
     track_m: Floats  # (n,) all that its vessels have sailed in it
@@ -40,24 +40,24 @@ class Pieces(NamedTuple):
     content: Floats  # (n, k) all that a pair's odds depend on
 
 
-def of(parts: Parts) -> Pieces:
-    records = parts.records
-    at = np.flatnonzero((records["id"] > REST) & (parts.sums[:, 0] > 0))
-    shape = np.ascontiguousarray(parts.shapes[at].T)
+def of(census: Census) -> Pieces:
+    records = census.records
+    at = np.flatnonzero((records["id"] > REST) & (census.sums[:, 0] > 0))
+    shape = np.ascontiguousarray(census.shapes[at].T)
     shape /= shape[0]
     _, x, y, u, v, xx, xy, yy = shape[:8]
     xx, xy, yy = xx - x * x, xy - x * y, yy - y * y
     speed = np.sqrt(u * u + v * v) + 1e-9
     cos, sin = u / speed, v / speed
     along2 = np.maximum(cos * cos * xx + 2 * cos * sin * xy + sin * sin * yy, 0)
-    track_m = parts.sums[at, 0] * speed
+    track_m = census.sums[at, 0] * speed
     # A ferry is one vessel, however often it passes.
     passes = track_m / (np.sqrt(12 * along2) + 200)
     n = np.maximum(records["vessels"][at], passes).clip(1, settings.MOST_VESSELS)
 
-    now = np.zeros(len(parts.keys), np.int64)
-    np.maximum.at(now, parts.stream, records["last_t"])
-    watch = np.vstack([now, clock.told(records, parts.stream, len(now))[:2]])[:, parts.stream[at]]
+    now = np.zeros(len(census.keys), np.int64)
+    np.maximum.at(now, census.stream, records["last_t"])
+    watch = np.vstack([now, clock.told(records, census.stream, len(now))[:2]])[:, census.stream[at]]
     ago_s = clock.watched_since(np.array([records["first_t"][at], records["last_t"][at]]), *watch)
     # Water that was only glimpsed is young, whatever the times of the glimpses.
     glimpsed_m = _GLIMPSES * track_m / records["vessels"][at].clip(1)
@@ -65,10 +65,10 @@ def of(parts: Parts) -> Pieces:
     ripeness = travel_m**2 / (travel_m**2 + settings.RIPE_M**2)
 
     moments = shape * n
-    moments[[_UU, _VV]] -= n * parts.noise_m_s[at] ** 2  # A sensor's error is no vessel's spread.
+    moments[[_UU, _VV]] -= n * census.noise_m_s[at] ** 2  # A sensor's error is no vessel's spread.
     scales = settings.SPREAD_ALONG, settings.SPREAD_ACROSS, settings.BEND, settings.BEND
     flow = process.fit(moments.T, np.array(scales)[:, None])
-    disorder = _disorder(parts.stream[at], flow, track_m, ripeness)
+    disorder = _disorder(census.stream[at], flow, track_m, ripeness)
 
     unseen = 1 - ripeness * (1 - settings.RIPE_REACH)
     ahead = unseen * settings.AHEAD_M**2 / np.sqrt(n) + along2 / 16
@@ -83,15 +83,15 @@ def of(parts: Parts) -> Pieces:
     resolution2 = settings.RESOLUTION**2 + disorder * settings.RESOLUTION_IN_DISORDER**2
     vessels[[2, 4]] += resolution2 * flow.pace2
     adopted = records["adopted"][at]
-    key = np.array([hash(key) >> 8 << 8 for key in parts.keys], np.int64)[parts.stream[at]]
-    content = np.vstack([shape, n, travel_m, parts.noise_m_s[at], disorder]).T.copy()
+    key = np.array([hash(key) >> 8 << 8 for key in census.keys], np.int64)[census.stream[at]]
+    content = np.vstack([shape, n, travel_m, census.noise_m_s[at], disorder]).T.copy()
     return Pieces(
         *(at, flow, shape, speed, track_m, ago_s, travel_m, ripeness, disorder),
         *(np.sqrt(along2), reach, size2, area, vessels, adopted, key + records["id"][at], content),
     )
 
 
-def _disorder(stream: Ints, flow: process.Pieces, track_m: Floats, ripeness: Floats) -> Floats:
+def _disorder(stream: Ints, flow: process.Fits, track_m: Floats, ripeness: Floats) -> Floats:
     """How far each piece's stream shows a harbour, whose vessels wind, stop and turn.
 
     It goes by their courses, since speeds also differ in tidy lanes and with the tide.

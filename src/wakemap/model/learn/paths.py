@@ -30,13 +30,13 @@ def no_entries() -> Entries:
 
 
 class Paths(msgspec.Struct):
-    parts: list[tuple[Ints, Floats]] = []
+    chunks: list[tuple[Ints, Floats]] = []
     """Keys, atom << _ATOM_SHIFT | leaf, with their sums: the pooled ones, then each batch's."""
 
     def add(self, atom: Ints, leaves: Ints, sums: Floats) -> None:
-        self.parts.append((atom << _ATOM_SHIFT | leaves, sums))
-        if len(self.parts) > _WAITING:
-            self.parts = [moments.sum_by(*_joined(self.parts))]
+        self.chunks.append((atom << _ATOM_SHIFT | leaves, sums))
+        if len(self.chunks) > _WAITING:
+            self.chunks = [moments.sum_by(*_joined(self.chunks))]
 
     def of(self, chosen: NDArray[np.bool_]) -> Entries:
         """The entries of the chosen atoms."""
@@ -44,11 +44,11 @@ class Paths(msgspec.Struct):
 
     @property
     def is_full(self) -> bool:
-        return bool(self.parts) and len(self.parts[0][0]) > MAX_ENTRIES
+        return bool(self.chunks) and len(self.chunks[0][0]) > MAX_ENTRIES
 
     def oldest(self, by_age: Ints) -> Ints:
         """Once it is full, the first of these atoms, which leave an eighth of the room free."""
-        keys = self.parts[0][0]
+        keys = self.chunks[0][0]
         held = np.bincount(keys >> _ATOM_SHIFT, minlength=len(by_age))[by_age]
         return by_age[np.cumsum(held) - held < len(keys) - MAX_ENTRIES * 7 // 8]
 
@@ -56,15 +56,15 @@ class Paths(msgspec.Struct):
         """Forgets the other atoms, and numbers these afresh."""
         keys, sums = self._of(kept)
         keys -= np.cumsum(~kept)[keys >> _ATOM_SHIFT] << _ATOM_SHIFT
-        self.parts = [moments.sum_by(keys, sums)]
+        self.chunks = [moments.sum_by(keys, sums)]
 
     def _of(self, chosen: NDArray[np.bool_]) -> tuple[Ints, Floats]:
-        wanted = [(keys, sums, chosen[keys >> _ATOM_SHIFT]) for keys, sums in self.parts]
+        wanted = [(keys, sums, chosen[keys >> _ATOM_SHIFT]) for keys, sums in self.chunks]
         return _joined([(keys[at], sums[at]) for keys, sums, at in wanted])
 
 
-def _joined(parts: list[tuple[Ints, Floats]]) -> tuple[Ints, Floats]:
-    keys, sums = zip(no_entries()[1:], *parts, strict=True)
+def _joined(chunks: list[tuple[Ints, Floats]]) -> tuple[Ints, Floats]:
+    keys, sums = zip(no_entries()[1:], *chunks, strict=True)
     return np.concatenate(keys), np.concatenate(sums)
 
 

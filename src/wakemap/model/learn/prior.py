@@ -9,7 +9,7 @@ import numpy as np
 from wakemap.area import Floats
 from wakemap.model.learn import process
 from wakemap.model.learn.moments import SUMS
-from wakemap.model.learn.process import Pieces
+from wakemap.model.learn.process import Fits
 from wakemap.model.settings import learn as settings
 
 POPULARITY = SUMS
@@ -44,15 +44,15 @@ class Prior(msgspec.Struct):
     area_m2: float = 1.0
     turn: int = 0
 
-    def fit(self, tables: Floats) -> Pieces:
+    def fit(self, tables: Floats) -> Fits:
         return process.fit(tables, self.scales)
 
-    def score(self, tables: Floats, pieces: Pieces | None = None) -> Floats:
+    def score(self, tables: Floats, pieces: Fits | None = None) -> Floats:
         """(n,) each table's term in the log posterior of a seating: log alpha (n_k - 1)! L(k)."""
         evidence = process.log_evidence(pieces or self.fit(tables), self.scales, self.area_m2)
         return log_partition(tables[:, POPULARITY]) + evidence
 
-    def claim(self, hosts: Pieces, guests: Pieces, odds: Floats) -> Floats:
+    def tail(self, hosts: Fits, guests: Fits, odds: Floats) -> Floats:
         """(n,) log [n_k w(W^2 + D^2) / n_b], where `odds` is n_k / n_b.
 
         W is the distance between host k's and guest b's processes at the guest's centre, and D is

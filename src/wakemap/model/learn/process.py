@@ -23,7 +23,7 @@ from wakemap.model.learn.moments import LOWER, SUMS, Ints
 from wakemap.model.settings import learn as settings
 
 
-class Pieces(NamedTuple):
+class Fits(NamedTuple):
     """Posteriors. A leading 2 is x, y, or along, across; a leading 3 is a symmetric 2 x 2."""
 
     n: Floats  # (n,) vessels
@@ -38,10 +38,10 @@ class Pieces(NamedTuple):
     gradient_cov: Floats  # (3, 2, n) (S + R)^-1
     stiffness: Floats  # (2, n) det(S + R) / det R
 
-    def take(self, which: Ints | slice) -> "Pieces":
+    def take(self, which: Ints | slice) -> "Fits":
         if isinstance(which, slice):
-            return Pieces._make([column[..., which] for column in self])
-        return Pieces._make([column.take(which, -1) for column in self])
+            return Fits._make([column[..., which] for column in self])
+        return Fits._make([column.take(which, -1) for column in self])
 
 
 class Normals(NamedTuple):
@@ -60,7 +60,7 @@ def turned(vectors: Floats, cos: Floats, sin: Floats) -> tuple[Floats, Floats]:
     return cos * x + sin * y, cos * y - sin * x
 
 
-def fit(moments: Floats, scales: Floats) -> Pieces:
+def fit(moments: Floats, scales: Floats) -> Fits:
     """From (n, 15) moments of positive weight. `scales` is (6, 1) or (6, n): see TYPICAL."""
     sums = np.ascontiguousarray(moments[:, :SUMS].T)
     n, mean = sums[0], sums[1:5] / sums[0]
@@ -86,13 +86,13 @@ def fit(moments: Floats, scales: Floats) -> Pieces:
     residual = np.maximum(ww - gradient[0] * aw - gradient[1] * cw, 0)
     variance = (settings.SPREAD_DOF * prior_variance + residual) / (settings.SPREAD_DOF - 1 + n)
     scatter = np.array([aa, ac, cc])
-    return Pieces(
+    return Fits(
         *(n, mean[:2], mean[2:], heading, pace2, scatter),
         *(prior_variance, variance, gradient, inverse, det / ridge),
     )
 
 
-def predict(pieces: Pieces, place: Floats, vessel: Floats | float = 1.0) -> Normals:
+def predict(pieces: Fits, place: Floats, vessel: Floats | float = 1.0) -> Normals:
     """At (2, n) places, the posterior of the mean velocity plus `vessel` times a vessel's spread.
 
     mean = c + g'p,   variance = s^2 (vessel + 1 / n + p' (S + R)^-1 p)
@@ -133,7 +133,7 @@ def gammaln(x: Floats | float) -> Floats:
     return np.asarray(_lgamma(x), float)
 
 
-def log_evidence(pieces: Pieces, scales: Floats, area_m2: float) -> Floats:
+def log_evidence(pieces: Fits, scales: Floats, area_m2: float) -> Floats:
     """(n,) log L: the marginal likelihood of each piece's velocities and positions."""
     n, more = pieces.n, pieces.n - 1
     # Each w is a multivariate Student's t. The vague mean is spread over the plausible velocities.
@@ -153,7 +153,7 @@ def log_evidence(pieces: Pieces, scales: Floats, area_m2: float) -> Floats:
     return velocity + np.maximum(patch, even) - np.log(area_m2)
 
 
-def footing(pieces: Pieces, place: Floats, scales: Floats) -> tuple[Floats, Floats]:
+def footing(pieces: Fits, place: Floats, scales: Floats) -> tuple[Floats, Floats]:
     """Of each piece's patch: the squared Mahalanobis distance of (2, n) places, and its area."""
     a, c = turned(place - pieces.place, *pieces.heading)
     aa, ac, cc = pieces.scatter

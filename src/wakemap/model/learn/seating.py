@@ -1,6 +1,6 @@
 """The moves that improve a seating of atoms at tables: reseat, found, split and merge.
 
-Each raises the posterior, the sum of `Prior.score` over the tables, and heeds `Prior.claim`. Each
+Each raises the posterior, the sum of `Prior.score` over the tables, and heeds `Prior.tail`. Each
 takes all its atoms or tables at once, since numpy's cost is by the call. An atom at no table is
 *loose*: as far as is known, a false return.
 """
@@ -55,7 +55,7 @@ class Seating:
 
     def reseat(self, who: Ints) -> Ints:
         """Gives atom a the table k of greatest n_k L(k + a) / L(k), or a new one if alpha L(a) is
-        greater still and no table has a claim on it. Returns the atoms that moved."""
+        greater still and it is in no table's tail. Returns the atoms that moved."""
         atoms, was, vessel = self.atoms[who], self.seats[who], self.vessels[who]
         each, options = np.arange(len(who)), np.column_stack([was, self._nearest(atoms, was)])
         others = self.tables[options]
@@ -75,9 +75,9 @@ class Seating:
         leaves = scores.max(axis=1) < alone
         if len(pair := np.flatnonzero((leaves & vessel)[atom])):
             guests = pieces.take(2 * pairs + atom[pair])
-            claims = self.prior.claim(pieces.take(pair), guests, hosts[pair, POPULARITY])
-            scores[atom[pair], option[pair]] = claims + settings.STAY * (option[pair] == 0)
-            leaves[atom[pair[claims > 0]]] = False
+            tails = self.prior.tail(pieces.take(pair), guests, hosts[pair, POPULARITY])
+            scores[atom[pair], option[pair]] = tails + settings.STAY * (option[pair] == 0)
+            leaves[atom[pair[tails > 0]]] = False
         seats = np.where(leaves, -1, options[each, scores.argmax(axis=1)])
         seats = np.where(leaves & vessel & by_itself, was, seats)
         founders = np.flatnonzero((seats < 0) & vessel)
@@ -141,13 +141,13 @@ class Seating:
             both, popularity = np.array([at, at + size]), halves[:, POPULARITY]
             hosts, guests = np.where(popularity[at] > popularity[at + size], both, both[::-1])
             pieces = self.prior.fit(halves[hosts]), self.prior.fit(halves[guests])
-            good[at] = self.prior.claim(*pieces, popularity[hosts] / popularity[guests]) <= 0
+            good[at] = self.prior.tail(*pieces, popularity[hosts] / popularity[guests]) <= 0
             self.seats[who[good[owner]]] = np.r_[chosen, free, -1][seats[good[owner]]]
             self.tables = self._tables()
         return list(zip(chosen[good].tolist(), free[good].tolist(), strict=True))
 
     def merges(self) -> list[tuple[int, int]]:
-        """Pairs (source, target) that score more as one, or of which one claims the other."""
+        """Pairs (source, target) that score more as one, or of which one is in the other's tail."""
         occupied = self.occupied
         if len(occupied) < 2:
             return []
@@ -160,8 +160,8 @@ class Seating:
         scores, popularity = self.prior.score(tables, pieces), tables[:, POPULARITY]
         gain = scores[len(occupied) :] - scores[guest] - scores[host]
         odds = popularity[host] / (popularity[guest] + self.idle[occupied[guest]])
-        claim = self.prior.claim(pieces.take(host), pieces.take(guest), odds)
-        good = np.flatnonzero((gain > 0) | (claim > 0) & (odds >= 1) & ~self.asleep[occupied[host]])
+        tail = self.prior.tail(pieces.take(host), pieces.take(guest), odds)
+        good = np.flatnonzero((gain > 0) | (tail > 0) & (odds >= 1) & ~self.asleep[occupied[host]])
         pairs, used = [], set[int]()
         for pair in good[np.argsort(-gain[good], kind="stable")]:
             ends = sorted(occupied[[guest[pair], host[pair]]].tolist(), key=self.tables[:, 0].item)
@@ -177,9 +177,9 @@ class Seating:
         own, other = self.tables[options[guest, option]], guests[guest]
         gain = self._score(own + other) - self._score(own) - self._score(other)
         odds = own[:, POPULARITY] / other[:, POPULARITY]
-        claimed = self.prior.claim(self.prior.fit(own), self.prior.fit(other), odds) > 0
+        in_tail = self.prior.tail(self.prior.fit(own), self.prior.fit(other), odds) > 0
         gains = np.full(options.shape, -np.inf)
-        gains[guest, option] = np.where((gain > 0) | claimed, gain, -np.inf)
+        gains[guest, option] = np.where((gain > 0) | in_tail, gain, -np.inf)
         return options[np.arange(len(guests)), gains.argmax(axis=1)]
 
     def merge(self, source: int, target: int) -> None:

@@ -152,7 +152,7 @@ class Cells:
 
 
 @dataclass(frozen=True)
-class Summary:
+class Contents:
     components: NDArray[np.void]
     cell_bytes: bytes
 
@@ -184,9 +184,9 @@ def rows(body: bytes) -> rounding.Rows:
     return np.frombuffer(body, "<i2", offset=len(body) - size).reshape(-1, rounding.COLUMNS)
 
 
-def read(body: bytes) -> Summary:
+def read(body: bytes) -> Contents:
     records = components(body)
-    return Summary(records, body[HEADER.itemsize + records.nbytes :])
+    return Contents(records, body[HEADER.itemsize + records.nbytes :])
 
 
 def tag(record: np.void) -> bytes:

@@ -72,10 +72,10 @@ def is_worth_splitting(size_m: Floats, quarters: Floats) -> NDArray[np.bool_]:
         * (settings.OWN_SPEED / (1 + passes / 8))[:, None, None]
     )
     held = quarters[:, :, 0] >= EMPTY_SECONDS
-    parts = np.where(held[:, :, None], quarters, whole[:, None])
-    part_cov = moments.gaussians(parts.reshape(-1, moments.CELL_SUMS))[2].reshape(-1, 4, 4, 4)
-    share = parts[:, :, 0] / seconds[:, None]
-    entropy = _entropy(part_cov + blur[:, None]) - settings.PLACE_WORTH * np.log(share)
+    filled = np.where(held[:, :, None], quarters, whole[:, None])
+    quarter_cov = moments.gaussians(filled.reshape(-1, moments.CELL_SUMS))[2].reshape(-1, 4, 4, 4)
+    share = filled[:, :, 0] / seconds[:, None]
+    entropy = _entropy(quarter_cov + blur[:, None]) - settings.PLACE_WORTH * np.log(share)
     gain = _entropy(cov + blur) - (held * share * entropy).sum(axis=1)
     return passes * (gain - settings.SPLIT_NATS_A_PASS) > settings.SPLIT_NATS
 

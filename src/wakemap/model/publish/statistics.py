@@ -1,6 +1,6 @@
 """A stream's recursively updated statistics, and the fine body that has all of them.
 
-For each batch the learner calls `weigh`, `cover`, `date`, `observe` and `publish`.
+For each batch the learner calls `weigh`, `cover`, `date`, `observe` and `body`.
 """
 
 from collections.abc import Callable
@@ -223,13 +223,13 @@ class Statistics:
         state = self._state
         state.generation, state.box, state.clock = generation, _no_box(), Clock()
 
-    def publish(self, movable: Callable[[], Entries] = paths.no_entries) -> bytes:
+    def body(self, movable: Callable[[], Entries] = paths.no_entries) -> bytes:
         """The next fine body. `movable` gives the ids, leaves and sums that `add` may yet move."""
         state, tree, clock = self._state, self._state.tree, self._state.clock
         # These two come and go with every vessel that enters, which would cost bytes.
         ids = sorted(state.components.keys() | {STRAY, REST})
-        parts = [state.components.get(key) or Component() for key in ids]
-        if sum(part.count for part in parts) != state.rows:
+        held = [state.components.get(key) or Component() for key in ids]
+        if sum(own.count for own in held) != state.rows:
             raise ValueError("the components' counts do not add up to the rows")
         new_s, speeds = self._file(), tree.speeds()
         due = len(tree.waiting) >= _RECUT_BATCHES or state.uncut_m >= _RECUT_M
@@ -242,7 +242,7 @@ class Statistics:
         records = np.zeros(len(ids), bodies.COMPONENT)
         records[_LEARNERS] = [
             (key, p.count, p.vessels, p.adopted, len(p.tag), p.tag)
-            for key, p in zip(ids, parts, strict=True)
+            for key, p in zip(ids, held, strict=True)
         ]
         state.pulse.fill(records, speeds[ids], new_s[ids], clock)
         records["last_t"] = records["last_t"].clip(0)  # A discard leaves no time.
@@ -256,10 +256,10 @@ class Statistics:
     def _file(self) -> Floats:
         """Puts what was observed and moved into the cells. Returns the new seconds, by id."""
         state, clock = self._state, self._state.clock
-        fresh, parts = sum(len(keys) for keys, _ in self._observed), self._observed + self._moved
-        if not parts:
+        fresh, due = sum(len(keys) for keys, _ in self._observed), self._observed + self._moved
+        if not due:
             return np.zeros(MAX_COMPONENTS)
-        keys, sums = map(np.concatenate, zip(*parts, strict=True))
+        keys, sums = map(np.concatenate, zip(*due, strict=True))
         self._observed, self._moved = [], []
         state.tree.add(keys, sums, fresh, clock)
         if len(keys) > fresh:
@@ -281,7 +281,7 @@ class Statistics:
         if (new := tree.recut(state.clock.now)).any():
             self._guess_fading(new, speeds)
         vessels = np.zeros(MAX_COMPONENTS, np.int64)
-        vessels[list(self.components)] = [part.vessels for part in self.components.values()]
+        vessels[list(self.components)] = [own.vessels for own in self.components.values()]
         if tree.put_to_sleep(state.clock.now, state.pulse.patience_s(vessels)):
             # A bad sensor may have stretched the box.
             rows = tree.rows[(tree.rows[:, rounding.DORMANT] == 0) & (tree.ids != REST)]

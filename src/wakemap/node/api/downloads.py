@@ -21,39 +21,41 @@ _MOST_UNSENT_BYTES = 48 << 20
 _LONGEST_PAUSE_S = 600.0
 
 
-class Parts(deque[answers.Rounded]):
+class Portions(deque[answers.Rounded]):
     limit: asyncio.Timeout
 
     def popleft(self) -> answers.Rounded:
-        """A caller that still takes parts is slow, and not gone."""
+        """A caller that still takes portions is slow, and not gone."""
         self.limit.reschedule(asyncio.get_running_loop().time() + _LONGEST_PAUSE_S)
         return super().popleft()
 
 
-Solved = tuple[dict[str, Any], Parts]
+Solved = tuple[dict[str, Any], Portions]
 
 
 class Downloads:
     def __init__(self, views: Views) -> None:
         self._views = views
         self._solving = asyncio.Lock()
-        self._unsent: dict[int, Parts] = {}
+        self._unsent: dict[int, Portions] = {}
 
     @asynccontextmanager
     async def solved(
         self, period: model.Period, x: Floats, y: Floats, step: int
     ) -> AsyncIterator[Solved]:
-        """A read's fields, and parts of `step` points, for the caller to take as it sends them."""
-        parts = Parts()
+        """A read's fields, and portions of `step` points, which the caller takes as it sends."""
+        portions = Portions()
 
         def solve_some(snapshot: Snapshot, fused: model.FleetMap) -> dict[str, Any]:
-            fleet_map, start, size = fused.during(period), step * len(parts), _FEW_POINTS
-            if parts:
-                size = _GAUSSIANS_AT_ONCE * start // sum(map(_gaussians, parts))
+            fleet_map, start, size = fused.during(period), step * len(portions), _FEW_POINTS
+            if portions:
+                size = _GAUSSIANS_AT_ONCE * start // sum(map(_gaussians, portions))
             stop = start + step * (size // step + 1)
             found = fleet_map.velocity(x[start:stop], y[start:stop])
             for first in range(0, count := len(found.density), step):
-                parts.append(answers.rounded(found, fleet_map.ids, first, min(first + step, count)))
+                portions.append(
+                    answers.rounded(found, fleet_map.ids, first, min(first + step, count))
+                )
             return snapshot.fields
 
         async def solve_many() -> dict[str, Any]:
@@ -62,24 +64,24 @@ class Downloads:
                     why = "too many large answers are being sent; retry later, or ask another craft"
                     raise Refusal(429, why)
                 fused = await self._views.with_map(lambda *both: both)
-                while step * len(parts) < len(x):  # Other reads get their turn in between.
+                while step * len(portions) < len(x):  # Other reads get their turn in between.
                     await self._views.in_worker(lambda: solve_some(*fused))
                 return fused[0].fields
 
         try:
-            async with asyncio.timeout(_LONGEST_PAUSE_S) as parts.limit:
+            async with asyncio.timeout(_LONGEST_PAUSE_S) as portions.limit:
                 few = len(x) <= _FEW_POINTS
                 fields = await (self._views.with_map(solve_some) if few else solve_many())
-                self._unsent[id(parts)] = parts
-                yield fields, parts
+                self._unsent[id(portions)] = portions
+                yield fields, portions
         finally:
-            self._unsent.pop(id(parts), None)
+            self._unsent.pop(id(portions), None)
 
 
-def _gaussians(part: answers.Rounded) -> int:
+def _gaussians(each: answers.Rounded) -> int:
     """Empty water counts as a few, since the next points may be busy."""
-    return max(len(part.candidates) + len(part.parts), 12 * len(part.densities))
+    return max(len(each.candidates) + len(each.parts), 12 * len(each.densities))
 
 
-def _bytes(parts: Parts) -> int:
-    return sum(part.candidates.nbytes + part.parts.nbytes for part in parts)
+def _bytes(portions: Portions) -> int:
+    return sum(each.candidates.nbytes + each.parts.nbytes for each in portions)

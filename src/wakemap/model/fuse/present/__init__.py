@@ -14,7 +14,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from wakemap.area import Floats
-from wakemap.model.fuse.parts import Parts
+from wakemap.model.fuse.census import Census
 from wakemap.model.fuse.present import speeds
 from wakemap.model.fuse.present.watch import Watch
 from wakemap.model.learn.moments import Ints
@@ -23,15 +23,15 @@ from wakemap.model.settings import present as settings
 
 
 class Present:
-    """The arrays have a row for each of the c components of `parts`."""
+    """The arrays have a row for each of the c components of `census`."""
 
-    def __init__(self, held: Sequence[bytes], parts: Parts, labels: Ints) -> None:
+    def __init__(self, held: Sequence[bytes], census: Census, labels: Ints) -> None:
         """`labels` has each component's pattern, or -1."""
-        self._records, self._stream, self._labels = parts.records, parts.stream, labels
-        self._watch, self._cells_s = Watch(held, parts), parts.sums[:, 0]
+        self._records, self._stream, self._labels = census.records, census.stream, labels
+        self._watch, self._cells_s = Watch(held, census), census.sums[:, 0]
         self._changes: dict[int, tuple[Ints, speeds.Change | None]] = {}
 
-        _, x, y, u, v, xx, xy, yy, _, _, uu, _, _, uv, vv = parts.sums.T / self._cells_s.clip(1e-9)
+        _, x, y, u, v, xx, xy, yy, _, _, uu, _, _, uv, vv = census.sums.T / self._cells_s.clip(1e-9)
         speed2 = u * u + v * v + 1e-6
         along2 = (u * u * xx + 2 * u * v * xy + v * v * yy - (u * x + v * y) ** 2) / speed2
         self._xy, self._speed = np.column_stack([x, y]), np.sqrt(speed2)

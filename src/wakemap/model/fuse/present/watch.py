@@ -10,7 +10,7 @@ from functools import lru_cache
 import numpy as np
 
 from wakemap.area import Floats
-from wakemap.model.fuse.parts import Parts
+from wakemap.model.fuse.census import Census
 from wakemap.model.learn.moments import Ints
 from wakemap.model.publish import body as bodies
 from wakemap.model.publish import clock, pulses
@@ -20,11 +20,11 @@ from wakemap.model.settings import present as settings
 class Watch:
     """The arrays have a row for each stream."""
 
-    def __init__(self, held: Sequence[bytes], parts: Parts) -> None:
+    def __init__(self, held: Sequence[bytes], census: Census) -> None:
         heads = np.frombuffer(b"".join([b[: bodies.HEADER.itemsize] for b in held]), bodies.HEADER)
         count, self.last_t = len(heads), heads["last_t"]
         self.own_s = (self.last_t - heads["since_t"]).clip(0) + 1
-        told = clock.told(parts.records, parts.stream, count)
+        told = clock.told(census.records, census.stream, count)
         self._resumed_t, self._outage_s, self.behind_s = told
 
         boxes = np.array([heads[edge] for edge in ("x0", "y0", "x1", "y1")], np.int32)
@@ -39,7 +39,7 @@ class Watch:
         )
         """Since its last row."""
         now, recent, _ = (
-            np.bincount(parts.stream, n, count) for n in pulses.vessels(parts.records)
+            np.bincount(census.stream, n, count) for n in pulses.vessels(census.records)
         )
         quiet = np.flatnonzero(clock.saw_them_leave(now, recent))
         seconds = np.minimum(self._after(quiet[:, None], np.arange(count)), self.own_s)

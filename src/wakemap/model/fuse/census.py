@@ -20,7 +20,7 @@ _TOGETHER = 32
 _WIDTH = 2 * SUMS + 4
 
 
-class Parts(NamedTuple):
+class Census(NamedTuple):
     """Streams are in the order of their names. The arrays have a row for each of c components."""
 
     keys: Sequence[str]
@@ -48,31 +48,31 @@ class _Decoded(NamedTuple):
 
 
 class Decoder:
-    """`parts` is a pure function of the bodies."""
+    """`census` is a pure function of the bodies."""
 
     def __init__(self) -> None:
         self._streams: dict[str, _Decoded] = {}
 
-    def parts(self, replica: Mapping[str, bytes]) -> Parts:
+    def census(self, replica: Mapping[str, bytes]) -> Census:
         streams = {key: self._streams.get(key, _Decoded()) for key in sorted(replica)}
         stale = []
         for key in [key for key, was in streams.items() if was.body is not replica[key]]:
-            summary, was = bodies.read(replica[key]), streams[key]
-            outline = summary.components["id"].tobytes() + summary.cell_bytes
-            records, noise_m_s = summary.components.tobytes(), bodies.noise_m_s(replica[key])
+            contents, was = bodies.read(replica[key]), streams[key]
+            outline = contents.components["id"].tobytes() + contents.cell_bytes
+            records, noise_m_s = contents.components.tobytes(), bodies.noise_m_s(replica[key])
             streams[key] = _Decoded(replica[key], records, outline, was.table, was.cells, noise_m_s)
             if outline != was.outline:
-                stale.append((key, summary))
+                stale.append((key, contents))
         for first in range(0, len(stale), _TOGETHER):
-            keys, summaries = zip(*stale[first : first + _TOGETHER], strict=True)
-            for key, table, cells in zip(keys, *_decoded(summaries), strict=True):
+            keys, several = zip(*stale[first : first + _TOGETHER], strict=True)
+            for key, table, cells in zip(keys, *_decoded(several), strict=True):
                 streams[key] = streams[key]._replace(table=table.tobytes(), cells=cells)
         self._streams = streams
 
         _, all_records, _, tables, every, noise = zip(_Decoded(), *streams.values(), strict=True)
         starts = np.cumsum([len(each) for each in all_records]) // bodies.COMPONENT.itemsize
         table = np.frombuffer(b"".join(tables)).reshape(-1, _WIDTH)
-        return Parts(
+        return Census(
             list(streams),
             starts,
             np.frombuffer(b"".join(all_records), bodies.COMPONENT),
@@ -85,15 +85,15 @@ class Decoder:
         )
 
 
-def _decoded(summaries: Sequence[bodies.Summary]) -> tuple[list[Floats], list[list[bytes]]]:
+def _decoded(several: Sequence[bodies.Contents]) -> tuple[list[Floats], list[list[bytes]]]:
     """For each body, its components' sums, shapes and boxes, and their cells. None depends on the
     other bodies."""
-    starts = np.cumsum([0, *(len(summary.components) for summary in summaries)])
-    cells = bodies.Cells.of(np.concatenate([summary.rows for summary in summaries]))
+    starts = np.cumsum([0, *(len(contents.components) for contents in several)])
+    cells = bodies.Cells.of(np.concatenate([contents.rows for contents in several]))
     owners = np.concatenate(
         [
-            start + summary.components["id"].searchsorted(summary.rows[:, rounding.COMPONENT])
-            for start, summary in zip(starts, summaries, strict=False)
+            start + contents.components["id"].searchsorted(contents.rows[:, rounding.COMPONENT])
+            for start, contents in zip(starts, several, strict=False)
         ]
     )
     # By columns, and with no matrix product, whose rounding depends on the processor.
@@ -114,5 +114,5 @@ def _decoded(summaries: Sequence[bodies.Summary]) -> tuple[list[Floats], list[li
     keys = 2 * owners + cells.dormant
     data = stored.records(cells).take(keys.argsort(kind="stable")).tobytes()
     ends = np.bincount(keys, minlength=2 * starts[-1]).cumsum() * stored.STORED.itemsize
-    pieces = [data[start:stop] for start, stop in pairwise([0, *ends.tolist()])]
-    return np.split(table.T, starts[1:-1]), [pieces[a:b] for a, b in pairwise(2 * starts)]
+    each = [data[start:stop] for start, stop in pairwise([0, *ends.tolist()])]
+    return np.split(table.T, starts[1:-1]), [each[a:b] for a, b in pairwise(2 * starts)]
