@@ -8,6 +8,7 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from wakemap import model
+from wakemap.batch import ONLY_COUNTED, Batch
 from wakemap.kernels import codec
 from wakemap.model.publish import body as bodies
 from wakemap.model.publish import rounding
@@ -142,6 +143,12 @@ def test_the_sector_holds_every_row():
     sector = model.sector(Stream().fold(rows))
     assert model.sector(b"") is None
     assert sector == (-90_112, 0, 256, 130_048, 7)
+
+
+def test_a_stream_that_has_only_counted_has_no_sector():
+    spare = Batch(*np.ones((5, 1)), np.array([ONLY_COUNTED]))
+    assert model.sector(model.Learner().fold(spare)) is None
+    assert model.sector(model.only_counted(b"", 5)) is None
 
 
 def test_a_warm_stream_sends_a_few_bytes_a_batch():

@@ -233,6 +233,36 @@ def test_time_that_nobody_watched_changes_nothing(gap_s):
         assert resumed == pytest.approx(steady, rel=0.1, abs=0.05)
 
 
+@pytest.mark.parametrize("off_s", [2 * HOUR_S, -3 * DAY_S])
+def test_a_wrong_clock_does_not_age_a_young_map(off_s):
+    seas, rows = [Sea(), Sea()], LANE.voyages(np.random.default_rng(0), 1200, 10)
+    for sea, wrong_s in zip(seas, (0, off_s), strict=True):
+        for step in range(100, 110):
+            due = rows[rows[:, 0] // 10 == step] + START_T * TIME
+            sea.fold("west", due[due[:, 1] < 6000] + wrong_s * TIME)
+            sea.fold("east", due[due[:, 1] >= 6000])
+    assert seas[1].answered() == seas[0].answered()
+    assert seas[1].ask(LANE)[1:] == pytest.approx(seas[0].ask(LANE)[1:])
+
+
+def test_an_outage_does_not_age_a_young_map():
+    seas, busy = [Sea(), Sea()], replace(LANE, vessels_an_hour=600)
+    for sea, skipped_s in zip(seas, (0, 63 * HOUR_S), strict=True):
+        sea.sail([busy], 1 / 30, 30)
+        sea.now, sea.under_way = sea.now + skipped_s, sea.under_way + skipped_s * TIME
+        sea.sail([busy], 1 / 30, 30)
+    assert seas[1].answered() == pytest.approx(seas[0].answered(), rel=0.05)
+
+
+def test_a_map_whose_old_lanes_are_dormant_is_not_young_again():
+    sea = Sea().sail([LANE], 1, 300).sail([], 2, 600)
+    sea.sail([replace(CROSSING, vessels_an_hour=600)], 1 / 15, 30)
+    assert sorted(sea.states().values()) == ["active", "dormant"]
+    x, y = np.mgrid[0:12_000:200, 0:12_000:200].reshape(2, -1)
+    now, ever = (set(sea.map(period).velocity(x, y).point) for period in ("present", "all"))
+    assert len(now - ever) < 0.02 * len(now)
+
+
 def test_vessels_that_another_craft_takes_over_are_counted_once():
     sea, busy = Sea(), replace(LANE, vessels_an_hour=600)
     rows = busy.voyages(sea.rng, 1000, 2)

@@ -75,15 +75,12 @@ class _Joined:
         self.labels = np.full(len(census.records), NO_PATTERN)
         self.labels[self.pieces.at] = self.names.labels
         self.present = Present(list(kept.values()), census, self.labels)
-        first_t = [
-            census.records["first_t"][self.pieces.at[own]].min() for own in self.names.members
-        ]
-        self.first_seen = np.minimum(first_t, self.present.last_seen)
 
     @cached_property
     def patterns(self) -> list[Pattern]:
         census, at, members = self.census, self.pieces.at, self.names.members
         counts, vessels = census.records["count"][at], self.present.vessels(long_run=True)[at]
+        first_t = census.records["first_t"][at]
         # By rows, since the weights of coarse cells lag.
         motion = (counts + 1.0) * np.vstack(
             [np.ones(len(at)), self.pieces.speed, self.pieces.flow.velocity]
@@ -100,7 +97,7 @@ class _Joined:
                 extent=(*corners[:2].min(axis=1).tolist(), *corners[2:].max(axis=1).tolist()),
                 speed_m_s=round(speed / total, 2),
                 course_deg=round(math.degrees(math.atan2(east, north)) % 360, 1) % 360,
-                first_seen=float(self.first_seen[index]),
+                first_seen=float(first_t[own].min(initial=self.present.last_seen[index])),
                 last_seen=float(self.present.last_seen[index]),
                 state="dormant" if self.present.dormant[index] else "active",
                 streams=tuple(map(census.keys.__getitem__, sorted(set(streams[own].tolist())))),
@@ -171,14 +168,14 @@ class FleetMap:
     @cached_property
     def posterior(self) -> Posterior:
         joined, present, long_run = self._joined, self._joined.present, self.period == "all"
-        rates, ages_s = present.rates(long_run), present.last_seen - joined.first_seen
+        rates, ages_s = present.rates(long_run), present.age_s.tolist()
 
         def traffic(index: int) -> Traffic:
             at = np.flatnonzero((joined.labels == index) & (rates > 0))
             at = np.r_[2 * at, 2 * at + 1] if long_run else 2 * at
             known = [joined.census.cells[k] for k in at.tolist()], rates[at // 2]
             if index == NO_PATTERN:
-                return Traffic(*known)
+                return Traffic(*known, max(ages_s, default=math.inf))
             drift = None if long_run else partial(present.speed, index)
             return Traffic(*known, ages_s[index], partial(present.trust, index), drift)
 

@@ -219,9 +219,9 @@ def noise_m_s(body: bytes) -> float:
 
 
 def sector(body: bytes) -> Sector | None:
-    if not body:
-        return None
     x0, y0, x1, y1, last_t = header(body)[["x0", "y0", "x1", "y1", "last_t"]].item()
+    if not x1:  # No valid position lies in the first column, so it has measured none.
+        return None
     edges = (moments.ORIGIN_M + moments.LEAF_M * leaf for leaf in (x0, y0, x1 + 1, y1 + 1))
     return Sector._make([*edges, float(last_t)])
 

@@ -130,7 +130,7 @@ class Posterior:
         patterns' shares as (point, pattern, share), by pattern."""
         density, found = np.zeros(len(xy)), [(near.labels[:0], near.labels[:0], near.rates[:0])]
         ashore = self._land(xy) if self._land else np.zeros(len(xy), bool)
-        age_s = max((own.age_s for own in self._traffic[:NO_PATTERN]), default=np.inf)
+        age_s = self._traffic[NO_PATTERN].age_s
         for tile in footprints.tiles(xy, near):
             labels = near.labels[tile.cells]
             starts = np.flatnonzero(np.append(True, labels[1:] != labels[:-1]))

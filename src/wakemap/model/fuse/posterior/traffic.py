@@ -20,7 +20,8 @@ class Traffic(NamedTuple):
     pieces: Sequence[bytes]
     rates: Floats
     """They turn the seconds of each piece's cells into the vessels to expect in them."""
-    age_s: float = 0
+    age_s: float
+    """In watched time. The traffic in no pattern has the map's."""
     trust: Callable[[], tuple[float, float, bool]] = lambda: (1, 1, False)
     """See `Present.trust`."""
     drift: Callable[[Floats, Floats], tuple[Floats, Floats, float]] | None = None
@@ -68,7 +69,7 @@ class Water:
 
 def solve(patterns: Sequence[tuple[Traffic, Water]]) -> list[Field]:
     """Their fields. Few cells have changed as a rule, so all are absorbed together."""
-    keys = [(float(_rounded(own.age_s + settings.SAME_S)), *own.trust()) for own, _ in patterns]
+    keys = [_conditions(own) for own, _ in patterns]
     due = [
         (key, water)
         for key, (_, water) in zip(keys, patterns, strict=True)
@@ -84,6 +85,12 @@ def solve(patterns: Sequence[tuple[Traffic, Water]]) -> list[Field]:
     return [water.solved[1] for _, water in patterns if water.solved]
 
 
-def _rounded(values: Floats | float) -> Floats:
-    """To a quarter of an octave."""
+def _conditions(own: Traffic) -> tuple[float, float, float, bool]:
+    *factors, relayed = own.trust()
+    age_s, fuller, steadiness = _rounded(np.array([own.age_s + settings.SAME_S, *factors])).tolist()
+    return age_s, fuller, steadiness, relayed
+
+
+def _rounded(values: Floats) -> Floats:
+    """To a quarter of an octave, so that a solved field seldom changes with them."""
     return np.exp2(np.rint(4 * np.log2(values)) / 4)

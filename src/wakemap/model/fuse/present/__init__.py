@@ -41,9 +41,12 @@ class Present:
         records, watch, stream = self._records, self._watch, self._stream
         self._speeds, self._track_m = pulses.speeds(records).T, self._cells_s * self._speed
         passes = np.maximum(records["vessels"], self._track_m / self._length_m)
-        life_s = watch.since(stream, records["first_t"]) - watch.since(stream, records["last_t"])
+        began_s = watch.since(stream, records["first_t"])
+        life_s = began_s - watch.since(stream, records["last_t"])
         self._history = pulses.silence_s(records), life_s, passes
         self.last_seen = _latest(labels + 1, records["last_t"])[1:].astype(float)
+        self.age_s = _latest(labels + 1, began_s + watch.after_s[stream].astype(np.int64))[1:]
+        """For how long each pattern's water has been watched since it began."""
         self.dormant = self._are_dormant(labels + 1)[1:]
 
     def vessels(self, long_run: bool) -> Floats:
@@ -78,14 +81,12 @@ class Present:
 
         Coarse cells' weights lag, and the pulses tell by how much. A change of speed in time looks
         like a slope. Had it been even, it would be 2 log(speed now / long run's) / age a second.
-        Both are rounded to a quarter of an octave, so that a solved field seldom changes with them.
         """
         at, watch = self._change(pattern)[0], self._watch
         change2, stream = np.mean(self.speed(pattern, *self._xy[at].T)[0] ** 2), self._stream[at]
-        age_s = max(self.last_seen[pattern] - self._records["first_t"][at].min(), 1)
+        age_s = max(self.age_s[pattern], 1)
         fuller = self._usual[at] @ watch.water_s[stream] / self._cells_s[at].sum()
         steadiness = 1 / (1 + 4 * change2 / (age_s * settings.STEADY_PER_S) ** 2)
-        fuller, steadiness = np.exp2(np.rint(4 * np.log2([fuller, steadiness])) / 4).tolist()
         others_s = (watch.water_s - watch.own_s)[stream].max()
         return fuller, steadiness, bool(others_s > settings.RECENT_S)
 
