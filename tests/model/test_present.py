@@ -259,8 +259,9 @@ def test_a_map_whose_old_lanes_are_dormant_is_not_young_again():
     sea.sail([replace(CROSSING, vessels_an_hour=600)], 1 / 15, 30)
     assert sorted(sea.states().values()) == ["active", "dormant"]
     x, y = np.mgrid[0:12_000:200, 0:12_000:200].reshape(2, -1)
-    now, ever = (set(sea.map(period).velocity(x, y).point) for period in ("present", "all"))
-    assert len(now - ever) < 0.02 * len(now)
+    answered = (x + 1j * y)[sea.map().velocity(x, y).point]
+    lane = CROSSING.at(np.linspace(-2000, 2000, 100))[0]
+    assert np.abs(answered[:, None] - lane).min(axis=1).max() < 1000
 
 
 def test_vessels_that_another_craft_takes_over_are_counted_once():
