@@ -1,8 +1,16 @@
-"""Hands freed memory back to the system, which glibc's allocator does only from the heap's top."""
+"""When glibc's allocator hands freed memory back to the system."""
 
 import ctypes
 
 _libc = ctypes.CDLL(None)
+_TRIM_THRESHOLD, _MMAP_THRESHOLD = -1, -3
+
+
+def keep_for_reuse() -> None:
+    """Each fuse would otherwise give its scratch arrays back, and fault 1,000 pages in again."""
+    if hasattr(_libc, "mallopt"):
+        _libc.mallopt(_MMAP_THRESHOLD, 8 << 20)
+        _libc.mallopt(_TRIM_THRESHOLD, 32 << 20)
 
 
 def give_back() -> None:

@@ -17,6 +17,7 @@ import uvloop
 
 from wakemap.credentials import API_CERTIFICATE_FILE, API_PORT, Bundle
 from wakemap.errors import WakemapError
+from wakemap.node import memory
 from wakemap.node.api.routes import application
 from wakemap.node.api.server import listen, serving
 from wakemap.node.driver import Driver
@@ -162,6 +163,7 @@ async def _serve(options: Options, bundle: Bundle, store: Store) -> bool:
     ways = [f"at {address} (UDP)"] * bool(link) + [f"by radio on {options.radio}"] * bool(radio)
     log.info("serving %s; other craft reach it %s", url, " and ".join(ways))
     gc.freeze()
+    memory.keep_for_reuse()
     async with asyncio.TaskGroup() as group:
         chores = [driver.run(), driver.checkpoint_regularly(), monitor.run()]
         chores.append(_report(driver, troubles))
