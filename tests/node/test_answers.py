@@ -1,5 +1,6 @@
 """The model's columns as the API's shapes."""
 
+import json
 from types import SimpleNamespace
 
 import msgspec
@@ -9,7 +10,7 @@ import pytest
 from wakemap.area import Area
 from wakemap.model import Candidates
 from wakemap.model.fuse.posterior import Parts
-from wakemap.node.api import answers
+from wakemap.node.api import answers, columns
 from wakemap.roster import Roster
 
 PATTERNS = [SimpleNamespace(id=str(index)) for index in range(300)]
@@ -78,3 +79,11 @@ def test_a_pattern_on_the_date_line_has_its_centre_there():
     assert (found.extent["west"], found.extent["east"]) == pytest.approx(
         (179.953, -179.953), abs=1e-3
     )
+
+
+@pytest.mark.parametrize("scale", [1e-9, 1e-3, 1, 8, 1e4])
+@pytest.mark.parametrize("span", [(0, 8), (0, 1), (1, 2), (3, 5)])
+def test_json_from_columns_is_that_of_the_shapes(scale, span):
+    found = answers.rounded(candidates(scale), [p.id for p in PATTERNS], *span)
+    expected = msgspec.json.decode(msgspec.json.encode(answers.candidates(found)))
+    assert json.loads(b"[%b]" % columns.json_lists(found)) == expected

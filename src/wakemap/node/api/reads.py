@@ -13,7 +13,7 @@ from aiohttp import web
 
 from wakemap import gis, model
 from wakemap.area import Area
-from wakemap.node.api import answers, http, inputs, openapi, overview, shapes
+from wakemap.node.api import answers, columns, http, inputs, openapi, overview, shapes
 from wakemap.node.api.downloads import Downloads
 from wakemap.node.api.http import Refusal, read_body, reply
 from wakemap.node.api.tokens import Tokens
@@ -231,11 +231,17 @@ class Reads:
     async def velocities(self, request: web.Request) -> web.StreamResponse:
         period = _query(request, inputs.MapQuery).period
         x, y = inputs.points(await read_body(request, inputs.Positions), self._area)
+
+        def listed(part: answers.Rounded) -> list[Any]:
+            if http.wants_msgpack(request):
+                return answers.candidates(part)
+            return [msgspec.Raw(columns.json_lists(part))]
+
         solved = self._downloads.solved(period, x, y, _POINTS_IN_PART)
         async with self._turn(request), solved as (fields, parts):
             densities = [density for part in parts for density in part.densities]
             whole = shapes.Points(**fields, period=period, points=[], densities=densities)
-            lists = (answers.candidates(parts.popleft()) for _ in range(len(parts)))
+            lists = (listed(parts.popleft()) for _ in range(len(parts)))
             return await http.reply_in_parts(request, whole, "points", len(x), lists)
 
     async def grid(self, request: web.Request) -> web.StreamResponse:
