@@ -10,6 +10,9 @@ from numpy.typing import NDArray
 from wakemap.area import KNOT_M_S, Floats
 from wakemap.errors import WakemapError
 
+MAX_POINTS = 10_000
+"""In one call."""
+
 
 @dataclass(frozen=True, slots=True)
 class Velocities:

@@ -87,6 +87,9 @@ def test_a_name_needs_a_known_id_and_goes_by_the_id_that_is_shown(tmp_path):
         assert "No pattern has a name" in wakemap("name", fleet.folder)
         wakemap("name", fleet.folder, pattern["aliases"][0], "Ferry")
         assert [(p["id"], p["name"]) for p in listed(fleet)] == [(pattern["id"], "Ferry")]
+        wakemap("name", fleet.folder, pattern["id"], "Old ferry")
+        wakemap("name", fleet.folder, pattern["aliases"][0], "New ferry")
+        assert listed(fleet)[0]["name"] == "New ferry"
         assert "No pattern has a name" in wakemap("name", fleet.folder, pattern["id"], "--remove")
         assert listed(fleet)[0]["name"] is None
 

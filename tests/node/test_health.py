@@ -11,6 +11,8 @@ import pytest
 from calls import eventually, rows
 from machines import WAKEMAP, Machines
 
+from wakemap.cli._health import print_table
+
 HOSTS = "10.7.0.1", "10.7.0.2", "10.7.0.3"
 
 
@@ -123,3 +125,8 @@ def test_status_says_when_each_receiver_last_heard_anything(lan):
     assert re.search(r"craft-000 .* \(no live feed\)\ncraft-001 .* over 60 s ago", table)
     lan.sh(1, "bash -c 'echo noise > /dev/udp/127.0.0.1/10110'")
     eventually(lambda: re.search("craft-001 .* within a minute", ask(lan, 0, "status").stdout))
+
+
+def test_a_craft_whose_packets_come_but_no_news_of_it_has_a_row(capsys):
+    print_table([{"name": "craft-001", "retired": False, "news_age_s": None, "link_loss": 0.8}])
+    assert capsys.readouterr().out.split()[-5:] == ["craft-001", "never", "80%", "?", "?"]

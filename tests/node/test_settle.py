@@ -13,3 +13,10 @@ def test_the_command_returns_once_nothing_is_held_back(tmp_path):
         result = CliRunner().invoke(command, ["--fleet", str(tmp_path), "--craft", "craft-001"])
         assert "Nothing is held back" in result.output
         assert craft.status()["holding_back"] == 0
+        hasty = CliRunner().invoke(command, ["--fleet", str(tmp_path), "--patience", "1e-9"])
+        assert hasty.exit_code == 0 or "still hold back" in str(hasty.exception)
+
+
+def test_a_patience_that_is_no_number_is_refused(tmp_path):
+    result = CliRunner().invoke(command, ["--fleet", str(tmp_path), "--patience", "nan"])
+    assert result.exit_code == 2 and "'nan' is not a number" in result.output

@@ -1,7 +1,6 @@
 """The options by which a command finds its craft, and the ways that answers are printed."""
 
 import functools
-import math
 import os
 from collections.abc import Callable, Iterable, Sequence
 from dataclasses import replace
@@ -13,10 +12,8 @@ import click
 import msgspec
 
 from wakemap import client
+from wakemap.cli._types import FILE, FOLDER, Command
 from wakemap.client import Operator, Role
-
-Command = Callable[..., Any]
-_FILE = click.Path(exists=True, dir_okay=False, path_type=Path)
 
 
 class Target(client.Target):
@@ -35,7 +32,7 @@ def options(role: Role, required: bool = True) -> Callable[[Command], Command]:
     declared = [
         click.option(
             "--fleet",
-            type=click.Path(file_okay=False, path_type=Path),
+            type=FOLDER,
             metavar="DIR",
             help="The folder of a fleet that `wakemap up` runs. [env: WAKEMAP_FLEET]",
         ),
@@ -46,7 +43,7 @@ def options(role: Role, required: bool = True) -> Callable[[Command], Command]:
             metavar="URL",
             help="A craft's address, in place of --fleet. May be repeated. [env: WAKEMAP_API]",
         ),
-        click.option("--key-file", type=_FILE, help=f"A file with the {role} key."),
+        click.option("--key-file", type=FILE, help=f"A file with the {role} key."),
         click.option(
             "--key",
             help=f"The {role} key itself; other users of this machine can see it. "
@@ -54,7 +51,7 @@ def options(role: Role, required: bool = True) -> Callable[[Command], Command]:
         ),
         click.option(
             "--ca",
-            type=_FILE,
+            type=FILE,
             envvar="WAKEMAP_CA",
             help="The fleet's CA certificate, for https. [env: WAKEMAP_CA]",
         ),
@@ -135,18 +132,3 @@ def utc(t: float) -> str:
         return f"{datetime.fromtimestamp(t, UTC):%Y-%m-%d %H:%M:%S}"
     except (ValueError, OverflowError, OSError):
         return f"{t:g} s"  # A sensor may give any finite time.
-
-
-class Pair(click.ParamType):
-    """Two numbers with a comma between them."""
-
-    name = "pair"
-
-    def convert(self, value: Any, param: Any, ctx: Any) -> tuple[float, float]:
-        try:
-            first, second = map(float, value.split(","))
-        except ValueError:
-            first = second = math.nan
-        if not (math.isfinite(first) and math.isfinite(second)):
-            self.fail(f"{value!r} is not two numbers with a comma between them", param, ctx)
-        return first, second

@@ -1,16 +1,13 @@
 """Options that describe a fleet."""
 
-from collections.abc import Callable
-from pathlib import Path
-from typing import Any
-
 import click
 
 from wakemap.area import Area
+from wakemap.cli._types import FILE, FOLDER, Command
 
 _MAX_SIDE_KM = 400
 
-folder = click.argument("folder", metavar="DIR", type=click.Path(file_okay=False, path_type=Path))
+folder = click.argument("folder", metavar="DIR", type=FOLDER)
 
 
 def _pair(text: str, separator: str) -> tuple[float, float]:
@@ -40,7 +37,7 @@ def area(size_km: str | None, centre: str | None) -> Area | None:
     return Area(lon, lat, width * 1e3, height * 1e3)
 
 
-def area_options(command: Callable[..., Any]) -> Callable[..., Any]:
+def area_options(command: Command) -> Command:
     size = click.option("--size-km", metavar="W[xH]", help="The area's size.  [default: 40]")
     centre = click.option("--centre", "--center", metavar="LON,LAT", help="The area's centre.")
     return size(centre(command))
@@ -48,7 +45,7 @@ def area_options(command: Callable[..., Any]) -> Callable[..., Any]:
 
 coastline = click.option(
     "--coastline",
-    type=click.Path(exists=True, dir_okay=False, path_type=Path),
+    type=FILE,
     help="The fleet's land, as GeoJSON. It is drawn, and answers only where traffic was seen."
     "  [default: a rough shoreline, only drawn]",
 )

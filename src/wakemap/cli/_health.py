@@ -77,7 +77,7 @@ def print_table(members: list[Member]) -> None:
 def _row(craft: Member) -> list[str]:
     news = "never" if craft["news_age_s"] is None else f"{age(craft['news_age_s'])} ago"
     loss = "?" if craft["link_loss"] is None else f"{craft['link_loss']:.0%}"
-    if loss == "?" or craft["news_age_s"] > _OLD_NEWS_S:
+    if loss == "?" or news == "never" or craft["news_age_s"] > _OLD_NEWS_S:
         return [craft["name"], news, loss, "?", "?"]
     silent_s = craft["receiver_silent_s"]
     heard = f"over {age(silent_s)} ago" if silent_s else "within a minute"

@@ -4,16 +4,14 @@ import asyncio
 from collections.abc import Callable
 from contextlib import suppress
 from pathlib import Path
-from typing import Any
 
 import click
 
+from wakemap.cli._types import Command
 from wakemap.errors import WakemapError
 from wakemap.fleet import Running
 from wakemap.lab.oracle import Oracle
 from wakemap.lab.worlds import KINDS
-
-Command = Callable[..., Any]
 
 _SIMULATED_FILE = "simulated.txt"
 

@@ -12,6 +12,7 @@ import msgspec
 
 from wakemap.area import Area
 from wakemap.cli import _fleet, _radios, _world
+from wakemap.cli._types import FOLDER, Number
 from wakemap.errors import WakemapError
 from wakemap.fleet import Running
 from wakemap.lab import bench
@@ -19,7 +20,6 @@ from wakemap.lab.air import area_for
 from wakemap.lab.bench.plan import ENDINGS
 
 _DEFAULT_CRAFT = 30
-_FOLDER = click.Path(file_okay=False, path_type=Path)
 _option = functools.partial(click.option, show_default=True)
 
 
@@ -44,7 +44,7 @@ _option = functools.partial(click.option, show_default=True)
 @_option(
     "--age",
     "age_h",
-    type=click.FloatRange(0, 24 * 31),
+    type=Number(0, 24 * 31),
     default=0,
     metavar="HOURS",
     help="Measure a fleet that has been in service for this long. Ageing takes about 15 s of one"
@@ -65,7 +65,7 @@ _option = functools.partial(click.option, show_default=True)
 )
 @_option(
     "--kill",
-    type=click.FloatRange(0, 1, max_open=True),
+    type=Number(0, 1, max_open=True),
     default=0,
     metavar="SHARE",
     help="Kill this share of the craft halfway through the warm phase.",
@@ -73,13 +73,13 @@ _option = functools.partial(click.option, show_default=True)
 @_option(
     "--restart-after",
     "restart_after_s",
-    type=click.FloatRange(min=0),
+    type=Number(min=0),
     metavar="SECONDS",
     help="Start the killed craft again.",
 )
 @_option(
     "--reach-km",
-    type=click.FloatRange(0, 1000, min_open=True),
+    type=Number(0, 1000, min_open=True),
     help="A craft reaches only those this near.",
 )
 @_option(
@@ -94,14 +94,14 @@ _option = functools.partial(click.option, show_default=True)
 @_option(
     "--speed",
     "speed_m_s",
-    type=click.FloatRange(0, 100),
+    type=Number(0, 100),
     default=0,
     metavar="M/S",
     help="With --range-km: every craft moves about its sector.",
 )
 @_option(
     "--off",
-    type=click.FloatRange(0, 1, max_open=True),
+    type=Number(0, 1, max_open=True),
     default=0,
     metavar="SHARE",
     help="Keep this share of the craft off, from halfway through the warm-up.",
@@ -137,8 +137,8 @@ _option = functools.partial(click.option, show_default=True)
     help="Then send the same traffic raw, by gossip and by NATS; with --range-km, its steps by"
     " flooding and by pull over routed unicast.",
 )
-@_option("--fleet", type=_FOLDER, metavar="DIR", help="Measure this running fleet, not a new one.")
-@_option("--keep", type=_FOLDER, metavar="DIR", help="Keep the craft's data and logs in a new DIR.")
+@_option("--fleet", type=FOLDER, metavar="DIR", help="Measure this running fleet, not a new one.")
+@_option("--keep", type=FOLDER, metavar="DIR", help="Keep the craft's data and logs in a new DIR.")
 @_option(
     "--json",
     "json_file",

@@ -2,18 +2,18 @@ import os
 import tempfile
 from collections.abc import Callable, Iterable
 from pathlib import Path
+from typing import Any
 
 import click
 import msgspec
 
 from wakemap.cli import _radios, _world
+from wakemap.cli._types import FILE, FOLDER, Command
 from wakemap.errors import WakemapError
 from wakemap.fleet import Running
 from wakemap.lab.chaos import runs, text
 from wakemap.lab.chaos.scenarios import FEWEST_CRAFT, SCENARIOS
 from wakemap.lab.chaos.trial import Plan
-
-_FOLDER = click.Path(file_okay=False, path_type=Path)
 
 
 def _listing() -> str:
@@ -21,9 +21,7 @@ def _listing() -> str:
     return "\b\nScenarios:\n" + "\n".join(f"  {n:<23}{line}" for n, line in first_lines.items())
 
 
-def _count(
-    name: str, least: int, default: int, meaning: str
-) -> Callable[[_world.Command], _world.Command]:
+def _count(name: str, least: int, default: int, meaning: str) -> Callable[[Command], Command]:
     kind = click.IntRange(min=least)
     return click.option(name, type=kind, default=default, show_default=True, help=meaning)
 
@@ -37,31 +35,22 @@ def _count(
 @_world.options(Plan.world)
 @_radios.options
 @click.option("--jobs", type=click.IntRange(min=1), help="Scenarios at once.  [default: by cores]")
-@click.option(
-    "--out", type=_FOLDER, help="A new folder for records and logs.  [default: temporary]"
-)
-@click.option("--fleet", type=_FOLDER, help="Load this running fleet, while you make the faults.")
+@click.option("--out", type=FOLDER, help="A new folder for records and logs.  [default: temporary]")
+@click.option("--fleet", type=FOLDER, help="Load this running fleet, while you make the faults.")
 @_count("--lost", 0, 0, "With --fleet: how many craft may be gone at the end, unretired.")
 @click.option(
     "--check",
-    type=click.Path(exists=True, dir_okay=False, path_type=Path),
+    type=FILE,
     help="Only judge this record.",
 )
 def command(
     names: tuple[str, ...],
-    craft: int,
-    seconds: int,
-    restarts: int,
-    rounds: int,
-    world: str,
-    seed: int,
-    range_km: float | None,
-    loss: float,
     jobs: int | None,
     out: Path | None,
     fleet: Path | None,
     lost: int,
     check: Path | None,
+    **options: Any,
 ) -> None:
     """Inject faults into real craft under load, and hold what clients saw against each promise.
 
@@ -70,17 +59,17 @@ def command(
     """
     if sum(map(bool, (names, fleet, check))) > 1:
         raise click.UsageError("give scenarios, --fleet or --check, but only one of them")
-    _radios.check(range_km, loss)
-    if range_km and (fleet or check):
+    plan = Plan(**options)
+    _radios.check(plan.range_km, plan.loss)
+    if plan.range_km and (fleet or check):
         raise click.UsageError("--range-km needs a new fleet: leave out --fleet and --check")
-    plan = Plan(craft, seed, world, seconds, restarts, rounds, range_km, loss)
     if check:
         return _report([runs.judge(check.parent.name, check)], None)
     running = Running.load(fleet) if fleet else None
     folder = _new_folder(out)
     click.echo(f"Records and logs go to {folder}")
     if running:
-        begun = f"Under load for {seconds} s, or until `kill -USR1 {os.getpid()}`."
+        begun = f"Under load for {plan.seconds} s, or until `kill -USR1 {os.getpid()}`."
         path = folder / runs.RECORD_FILE
         return _report([runs.observe(running, plan, path, lost, lambda: click.echo(begun))], folder)
     _report(runs.play(list(dict.fromkeys(names or SCENARIOS)), plan, folder, jobs), folder)

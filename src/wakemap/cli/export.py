@@ -7,6 +7,7 @@ from pathlib import Path
 import click
 
 from wakemap.cli import _ask
+from wakemap.cli._types import Number
 from wakemap.export import FORMATS, export
 
 
@@ -20,7 +21,7 @@ from wakemap.export import FORMATS, export
 )
 @click.option(
     "--step-m",
-    type=click.FloatRange(1),
+    type=Number(1, math.inf, max_open=True),
     help="Metres between grid points. By default 250 for an area of 40 km, and in proportion.",
 )
 @click.option("--pattern", multiple=True, metavar="ID", help="Only this pattern. May be repeated.")
@@ -44,8 +45,6 @@ def command(
     .csv      the velocity grid, as a table
     .png      a picture of the patterns
     """
-    if step_m is not None and not math.isfinite(step_m):
-        raise click.BadParameter("must be a finite number of metres", param_hint="--step-m")
     with target.operator() as operator:
         if str(file) == "-":
             with tempfile.TemporaryDirectory() as folder:

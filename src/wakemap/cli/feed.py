@@ -12,6 +12,7 @@ import click
 from wakemap import client
 from wakemap.cli import _ask
 from wakemap.cli._feed_output import Display, Summary, print_header, print_reports
+from wakemap.cli._types import FOLDER, Number, Pair
 from wakemap.sensors import FileOptions, Reading, TableOptions, ais, nmea, read_file, table
 from wakemap.sensors.delivery import FileDelivery, Fleet, Tally
 from wakemap.sensors.ledger import default_folder
@@ -82,7 +83,7 @@ def _place(_ctx: Any, _param: Any, place: tuple[float, float] | None) -> Any:
 )
 @click.option(
     "--radar-at",
-    type=_ask.Pair(),
+    type=Pair(),
     metavar="LON,LAT",
     callback=_place,
     help="Where a radar stands that does not move.",
@@ -104,7 +105,7 @@ def _place(_ctx: Any, _param: Any, place: tuple[float, float] | None) -> Any:
 @click.option(
     "--patience",
     "patience_s",
-    type=click.FloatRange(0, min_open=True),
+    type=Number(0, min_open=True),
     default=900,
     show_default=True,
     metavar="SECONDS",
@@ -112,7 +113,7 @@ def _place(_ctx: Any, _param: Any, place: tuple[float, float] | None) -> Any:
 )
 @click.option(
     "--state-dir",
-    type=click.Path(file_okay=False, path_type=Path),
+    type=FOLDER,
     default=default_folder,
     help="Where the record of what was sent is kept. [default: ~/.local/state/wakemap]",
 )

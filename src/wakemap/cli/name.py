@@ -46,9 +46,9 @@ def _meant(authority: Authority, apis: tuple[str, ...], given: str, remove: bool
                 return None
 
         found = shown(given)
-        if remove:
-            named = authority.roster().pattern_names
-            return [id_ for id_ in named if found and shown(id_) == found] or [given]
+        named = [id_ for id_ in authority.roster().pattern_names if found and shown(id_) == found]
+    if remove:
+        return named or [given]
     if found is None:
         raise WakemapError(f"no pattern has the id {given!r}; `wakemap patterns` lists them")
-    return [given]
+    return [given] if given == found else [given, *named]  # Another's name would hide an alias's.

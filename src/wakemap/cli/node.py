@@ -1,17 +1,15 @@
-from pathlib import Path
 from typing import Any
 
 import click
 
 from wakemap.batch import MAX_ROWS
+from wakemap.cli._types import FILE, FOLDER
 from wakemap.node.run import Options, run
-
-_FOLDER = click.Path(file_okay=False, path_type=Path)
 
 
 @click.command("node")
-@click.argument("bundle", type=_FOLDER)
-@click.option("--data", type=_FOLDER, required=True, help="The folder that this craft writes to.")
+@click.argument("bundle", type=FOLDER)
+@click.option("--data", type=FOLDER, required=True, help="The folder that this craft writes to.")
 @click.option("--api", metavar="HOST:PORT", help="Where to serve HTTP.  [default: port 7400]")
 @click.option(
     "--peer", metavar="HOST:PORT", help="Where to hear craft.  [default: the fleet's port]"
@@ -28,12 +26,12 @@ _FOLDER = click.Path(file_okay=False, path_type=Path)
 @click.option("--machine", help="Craft on one machine share this name.  [default: the host name]")
 @click.option(
     "--tls",
-    type=click.Path(exists=True, dir_okay=False, path_type=Path),
+    type=FILE,
     help="A PEM file with the API's key and certificate.  [default: the bundle's]",
 )
 @click.option(
     "--coastline",
-    type=click.Path(exists=True, dir_okay=False, path_type=Path),
+    type=FILE,
     help="GeoJSON that this craft's map draws. No answer changes.  [default: the fleet's]",
 )
 @click.option(

@@ -13,7 +13,8 @@ import msgspec
 import numpy as np
 
 from wakemap.area import Area
-from wakemap.cli import _ask, _score_text
+from wakemap.cli import _score_text
+from wakemap.cli._types import FILE, Number, Pair
 from wakemap.lab.accuracy import ahead, holdout
 from wakemap.lab.accuracy.central import central_rmse
 from wakemap.lab.accuracy.live import learn_live, run_live
@@ -74,7 +75,7 @@ class _Options:
 @_option("--craft", type=click.IntRange(3, 1000), help="[default: 300; --fleet 30; --ahead 12]")
 @_option(
     "--size-km",
-    type=click.FloatRange(2, 200),
+    type=Number(2, 200),
     help="[default: 40 for a file or 300 craft, and the same sector size for other fleets]",
 )
 @_option(
@@ -95,12 +96,12 @@ class _Options:
 )
 @_option(
     "--file",
-    type=click.Path(exists=True, dir_okay=False, path_type=Path),
+    type=FILE,
     help="Real traffic instead: learn from 70% of its vessels, and predict the rest.",
 )
 @_option(
     "--centre",
-    type=_ask.Pair(),
+    type=Pair(),
     metavar="LON,LAT",
     help="[default: the middle of the file's traffic]",
 )
@@ -114,7 +115,7 @@ class _Options:
 @_option(
     "--waterway",
     "waterways",
-    type=(str, _ask.Pair()),
+    type=(str, Pair()),
     multiple=True,
     metavar="NAME LON,LAT",
     help="Give the main pattern of each direction of the file's traffic there. Repeatable.",

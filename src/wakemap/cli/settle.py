@@ -2,10 +2,12 @@
 
 import asyncio
 import time
+from math import inf
 
 import click
 
 from wakemap.cli import _ask
+from wakemap.cli._types import Number
 from wakemap.client import ClientError, Unavailable, session
 
 _ORDER_EVERY_S = 20.0
@@ -17,7 +19,7 @@ _ORDER_EVERY_S = 20.0
 @click.option(
     "--patience",
     "patience_s",
-    type=click.FloatRange(0, min_open=True),
+    type=Number(0, min_open=True),
     default=120,
     show_default=True,
     metavar="SECONDS",
@@ -34,8 +36,8 @@ def command(target: _ask.Target, patience_s: float) -> None:
 
 async def _settle(target: _ask.Target, patience_s: float) -> int:
     async with session(target.ca) as http:
-        least, moved_s, ordered_s = None, time.monotonic(), -_ORDER_EVERY_S
-        while time.monotonic() - moved_s < patience_s:
+        least, moved_s, ordered_s = inf, -inf, -inf
+        while True:
             polled = await target.poll(http, "/v1/settle", 5)
             held = {name: a.reply["holding_back"] for name, a in polled.items() if a.status == 200}
             if not held:
@@ -43,13 +45,14 @@ async def _settle(target: _ask.Target, patience_s: float) -> int:
                 raise ClientError(failed.error, failed.status, failed.reply)
             if not any(held.values()):
                 return len(held)
-            if least is None or sum(held.values()) < least:
+            if sum(held.values()) < least:
                 least, moved_s = sum(held.values()), time.monotonic()
+            elif time.monotonic() - moved_s > patience_s:
+                raise Unavailable(
+                    f"{max(held.values())} streams still hold back: their sensors go on sending,"
+                    " or their craft and its keepers are all off"
+                )
             if time.monotonic() - ordered_s > _ORDER_EVERY_S:
                 ordered_s = time.monotonic()
                 await target.order_settling(http, [name for name in held if held[name]])
             await asyncio.sleep(0.5)
-    raise Unavailable(
-        f"{max(held.values())} streams still hold back: their sensors go on sending,"
-        " or their craft and its keepers are all off"
-    )

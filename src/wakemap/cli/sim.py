@@ -8,6 +8,7 @@ from pathlib import Path
 import click
 
 from wakemap.cli import _world
+from wakemap.cli._types import FOLDER
 from wakemap.errors import WakemapError
 from wakemap.fleet import Running
 from wakemap.lab.oracle import Oracle
@@ -20,7 +21,7 @@ _REPORT_GAP_S = 5
 @click.command()
 @click.option(
     "--fleet",
-    type=click.Path(file_okay=False, path_type=Path),
+    type=FOLDER,
     required=True,
     envvar="WAKEMAP_FLEET",
     metavar="DIR",

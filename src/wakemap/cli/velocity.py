@@ -12,6 +12,7 @@ from numpy.typing import NDArray
 
 from wakemap.area import KNOT_M_S, MARGIN_M, Area
 from wakemap.cli import _ask, _health
+from wakemap.cli._types import Pair
 from wakemap.client._operator import Period, with_period
 
 _HEADER = ("Point", "Pattern", "Share", "Speed", "Course", "One vessel (95%)", "The average (95%)")
@@ -92,7 +93,7 @@ def _degrees(words: Sequence[str], context: click.Context) -> list[Point]:
         return f" {lon},{lat} "
 
     pairs = re.sub(r"\s*,\s*", ",", _AS_PRINTED.sub(decimal, " ".join(words))).split()
-    return [_ask.Pair().convert(pair, None, context) for pair in pairs]
+    return [Pair().convert(pair, None, context) for pair in pairs]
 
 
 def _rows(

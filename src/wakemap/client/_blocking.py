@@ -18,10 +18,10 @@ from numpy.typing import ArrayLike, NDArray
 from wakemap.batch import MAX_ROWS
 from wakemap.client._arrays import Columns, split, to_columns
 from wakemap.client._http import ClientError, session
-from wakemap.client._operator import MAX_POINTS, AsyncOperator, Period, Reply
+from wakemap.client._operator import AsyncOperator, Period, Reply
 from wakemap.client._sensor import AsyncSensor, Receipt
 from wakemap.client._target import Target
-from wakemap.velocities import Velocities
+from wakemap.velocities import MAX_POINTS, Velocities
 
 T = TypeVar("T")
 FilePath = str | PathLike[str]

@@ -13,7 +13,6 @@ import msgspec
 from wakemap.client._http import Attempt, ClientError, Endpoint, Unavailable, encode, pauses_s
 from wakemap.client._versions import is_finished, reflects
 
-MAX_POINTS = 10_000
 _TOKENS_PER_READ = 32
 _MAX_EVENT_BYTES = 1 << 22
 

@@ -11,8 +11,7 @@ from wakemap.area import MARGIN_M, MAX_SPEED_M_S, Area, Floats
 from wakemap.batch import LATEST_T, ONLY_COUNTED, Batch
 from wakemap.model import Period
 from wakemap.node.api.http import Refusal
-
-MAX_POINTS = 10_000
+from wakemap.velocities import MAX_POINTS
 
 
 class Query(msgspec.Struct):

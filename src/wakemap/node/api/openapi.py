@@ -7,7 +7,7 @@ from typing import Any, NamedTuple
 
 import msgspec
 
-from wakemap.node.api import files, inputs, rosters, shapes, vessels
+from wakemap.node.api import files, inputs, shapes, vessels
 from wakemap.node.api.http import OPERATOR, SENSOR
 
 _REF = "#/components/schemas/{name}"
@@ -159,7 +159,7 @@ CALLS = {
         "Hand the fleet a newer signed roster",
         (OPERATOR,),
         {
-            200: ("The craft holds it durably, and spreads it.", rosters.RosterHeld),
+            200: ("The craft holds it durably, and spreads it.", shapes.RosterHeld),
             **_with_body(shapes.Error),
             409: ("The fleet has a newer roster.", shapes.Error),
         },

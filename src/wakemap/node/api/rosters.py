@@ -4,19 +4,13 @@ import asyncio
 from base64 import b64encode
 
 from aiohttp import web
-from msgspec import Struct, msgpack
+from msgspec import msgpack
 
 from wakemap.credentials import Bundle
-from wakemap.node.api import inputs
+from wakemap.node.api import inputs, shapes
 from wakemap.node.api.http import OPERATOR, Handler, Refusal, bearer, keyed, read_body, reply
 from wakemap.node.driver import Driver
 from wakemap.replication import SignedRoster, Whole
-
-
-class RosterHeld(Struct):
-    roster_version: int
-    summaries: list[bytes] | None
-    """Of a craft that is leaving: all that it has called saved."""
 
 
 class Rosters:
@@ -62,7 +56,7 @@ class Rosters:
         durable = asyncio.Event()
         craft.io.when_durable(durable.set)
         await durable.wait()
-        return reply(request, RosterHeld(held.version, summaries))
+        return reply(request, shapes.RosterHeld(held.version, summaries))
 
     async def ca(self, request: web.Request) -> web.Response:
         return web.Response(text=self._held.roster.ca or "")

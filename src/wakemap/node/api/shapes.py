@@ -62,6 +62,8 @@ class Place(Struct):
 
 class RosterHeld(Struct):
     roster_version: Count
+    summaries: list[bytes] | None
+    """Of a craft that is leaving: all that it has called saved."""
 
 
 class Health(Struct):
