@@ -20,8 +20,8 @@ class ExactMap:
     def __init__(self, *fields):
         self.fields = fields
         self.points_asked = 0
-        self.posterior = SimpleNamespace(fields=self.velocity)
-        self.patterns = fields
+        self.posterior = SimpleNamespace(fields=self.velocity, support=self.support)
+        self.patterns = self.ids = fields
 
     def support(self, index):
         _, cells, size_m = self.fields[index]
@@ -74,7 +74,7 @@ def test_opposed_flows_in_a_narrow_channel_stay_in_it_and_run_their_own_way():
 
 def test_a_few_heavy_cells_do_not_hide_the_rest_of_a_lane():
     fleet_map = ExactMap((uniform(4), cells(np.arange(0, 20_000, 500), [9_000]), 500))
-    x, y, size_m, weight = fleet_map.support(0)
+    x, y, size_m, weight = fleet_map.posterior.support(0)
     weight[:3] = 200
     fleet_map.support = lambda _: (x, y, size_m, weight)
     (line,) = lines_m(next(flow_lines(fleet_map, AREA)))

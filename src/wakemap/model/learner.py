@@ -18,15 +18,17 @@ from wakemap.model.learn.mixture import MAX_TABLES, Mixture
 from wakemap.model.learn.moments import Ints
 from wakemap.model.learn.seating import Seating
 from wakemap.model.learn.tracks import Tracks
+from wakemap.model.learn.weights import Weigher
 from wakemap.model.publish import body as bodies
-from wakemap.model.publish.body import NOISE_STEP_M_S, REST, STRAY
+from wakemap.model.publish.body import REST, STRAY
 from wakemap.model.publish.statistics import Component, Statistics
+from wakemap.model.settings import learn as settings
 
 FIRST_PIECE = 2
 """The component of table 0. Those below it are STRAY and REST."""
 STATE_FORMAT = 2
-NAMED_VESSELS = 2
-_RECOUNTING_BATCHES = 64
+NAMED_VESSELS = 2  # A stamp costs radio bytes, and most pieces of one vessel are soon merged.
+_RECOUNTING_BATCHES = 64  # By then a resumed learner has confirmed the vessels in sight.
 _COMPONENTS = FIRST_PIECE + MAX_TABLES
 _VESSEL_STEPS = np.array([0, 1, 2, 3, 4, 6, 8, 10, 12, 16, 24, *2 ** np.arange(5, 31)])
 """A component's vessels are published in these steps, so that few updates change them."""
@@ -47,6 +49,7 @@ class _Memory(msgspec.Struct):
     """What a learner knows besides its statistics."""
 
     tracks: Tracks = msgspec.field(default_factory=Tracks)
+    weigher: Weigher = msgspec.field(default_factory=Weigher)
     trails: paths.Paths = msgspec.field(default_factory=paths.Paths)
     mixture: Mixture = msgspec.field(default_factory=Mixture)
     settled_vessels: Ints = msgspec.field(default_factory=lambda: np.zeros(_COMPONENTS, np.int64))
@@ -106,7 +109,7 @@ class Learner:
 
     def succeed(self, other: "Learner") -> None:
         """Goes on in another's stream, whose rows weigh the time since it saw their track."""
-        self._statistics.weigh_as(other._statistics)
+        self._memory.weigher = other._memory.weigher
 
     def fold(self, batch: Batch, hint: Hint = Hint()) -> bytes:  # noqa: B008
         """Counts a batch, and returns the new fine body."""
@@ -116,8 +119,8 @@ class Learner:
             statistics.count(int(spare.sum()))
             if not len(batch := batch[~spare]):
                 return statistics.body(self._movable)
-        rows, seconds = memory.tracks.follow(batch), statistics.weigh(batch)
-        seconds = rows.seconds if seconds is None else seconds
+        rows, ids = memory.tracks.follow(batch), batch.track
+        seconds = rows.seconds if ids is None else memory.weigher.weigh(batch.t, ids)
         t = statistics.cover(batch, seconds, stamps.time(hint.stamp))
 
         filed = memory.tracks.atoms["component"]
@@ -164,7 +167,7 @@ class Learner:
     def _heed(self, hint: Hint) -> None:
         if hint.generation > self._statistics.generation:
             self._statistics.discard(hint.generation)
-            self._memory = _Memory(stamp=self._memory.stamp)
+            self._memory = _Memory(weigher=self._memory.weigher, stamp=self._memory.stamp)
         for key, adopted in hint.adopted:
             if key >= FIRST_PIECE and key in self._statistics.components:
                 self._statistics.components[key].adopted = adopted
@@ -183,7 +186,8 @@ class Learner:
         fresh = np.flatnonzero(((filed < 0) | (filed == REST) | confirmed_now)[which])
         memory.unswept += 1
         memory.news += len(fresh)
-        sweep = memory.unswept >= mixture.patience or memory.news > max(3, len(which) / 10)
+        much_news = memory.news > max(settings.FEW_NEWS, settings.NEWS_SHARE * len(which))
+        sweep = memory.unswept >= mixture.patience or much_news
         if not len(which) or not (sweep or len(fresh)):
             return home, []
         seating = self._seating(which)
@@ -270,9 +274,7 @@ class Learner:
                 settled[key] = min(settled[key], max(component.vessels - kept[key], 0))
         vessels = settled + kept
         steps = _VESSEL_STEPS[np.searchsorted(_VESSEL_STEPS, vessels, "right") - 1].tolist()
-        noise = memory.tracks.noise_m_s / NOISE_STEP_M_S
-        if abs(noise - self._statistics.noise) > 1 + noise / 10:
-            self._statistics.noise = round(noise)
+        self._statistics.note_noise(memory.tracks.noise_m_s)
         for key, component in sorted(self._statistics.components.items()):
             component.vessels = steps[key] if key >= FIRST_PIECE else 0
             if not component.tag and component.vessels >= NAMED_VESSELS:

@@ -14,7 +14,7 @@ from wakemap.batch import Batch
 from wakemap.errors import WakemapError
 from wakemap.lab.accuracy.answers import Answers, Source
 from wakemap.model import Period
-from wakemap.model.publish.weights import Weigher
+from wakemap.model.learn.weights import Weigher
 
 PERIODS: tuple[Period, Period] = "present", "all"
 AHEAD_S = 1800

@@ -25,20 +25,20 @@ MAX_NODES = 10_000
 MAX_VERTICES = 10_000
 """Vertices of all lines together."""
 
-_NODES_AT_ONCE = 1000
-_FINEST_STEP_M = 50.0
-_MIN_SPACING_STEPS = 2
-_MIN_LINE_VERTICES = 4
-_MAX_REACH_STEPS = 5
+_NODES_AT_ONCE = 1000  # Bounds the posterior's scratch memory.
+_FINEST_STEP_M = 50.0  # Under half of the smallest cell.
+_MIN_SPACING_STEPS = 2  # Nearer lines would only repeat the same nodes.
+_MIN_LINE_VERTICES = 4  # A shorter line is a speck on the map.
+_MAX_REACH_STEPS = 5  # Bounds the nodes that one cell covers.
 _BRIDGE_CELLS = 1.1
 """A line goes on this far from the centre of a cell with data, in cell sizes..."""
 _END_CELLS = 0.4
 """...and is cut back to its last point that lies this near to one."""
 _FAINT = 0.1
 """A cell with less than this share of its pattern's median traffic is left out."""
-_SHARPEST_TURN_COS = 0.5
-_HALF_DIAGONAL = 0.71
-_KEY_ROW = 2.0**26
+_SHARPEST_TURN_COS = 0.5  # 60 degrees in half a step is a seam in the field, and no bend.
+_HALF_DIAGONAL = 0.71  # Every point has a node this near.
+_KEY_ROW = 2.0**26  # Two coordinates fit a float exactly.
 
 Nodes = NDArray[np.complex128]
 """Positions as x + iy, in lattice steps."""
@@ -52,9 +52,7 @@ class FlowLine(NamedTuple):
 
 def flow_lines(fleet_map: FleetMap, area: Area) -> Iterator[list[FlowLine]]:
     """The lines of each pattern in turn."""
-    supports = [
-        _without_faint(*fleet_map.support(index)) for index in range(len(fleet_map.patterns))
-    ]
+    supports = [_without_faint(*fleet_map.posterior.support(k)) for k in range(len(fleet_map.ids))]
     if not supports:
         return
     step_m, covers, nodes = _lattice(supports)

@@ -14,7 +14,6 @@ import numpy as np
 from msgspec.structs import replace
 from numpy.typing import ArrayLike
 
-from wakemap.area import Floats
 from wakemap.model.fuse import listing, names, pieces
 from wakemap.model.fuse.census import Census, Decoder
 from wakemap.model.fuse.grouping import Grouper
@@ -158,12 +157,8 @@ class FleetMap:
         components = census.records["id"][joined.pieces.at[news]]
         return tuple(zip(components.tolist(), ids[news].tolist(), strict=True))
 
-    def support(self, pattern_index: int) -> tuple[Floats, Floats, Floats, Floats]:
-        """Where a pattern has data: x, y, size in metres and weight."""
-        return self.posterior.support(pattern_index)
-
     def velocity(self, x: ArrayLike, y: ArrayLike) -> Candidates:
-        return self.posterior.velocity(np.asarray(x, float), np.asarray(y, float))
+        return self.posterior.velocity(x, y)
 
     @cached_property
     def posterior(self) -> Posterior:

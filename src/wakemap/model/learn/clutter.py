@@ -9,13 +9,13 @@ from numpy.typing import NDArray
 
 from wakemap.area import Floats
 from wakemap.model.learn.moments import Ints
+from wakemap.model.settings import learn as settings
 
-_SPEED_EDGES = 0.5 * np.sqrt(2.0) ** np.arange(17)
+_SPEED_EDGES = 0.5 * np.sqrt(2.0) ** np.arange(17)  # From a knot to past the fastest valid row.
 _RING_AREAS = np.pi * _SPEED_EDGES**2 / 2
-_PATCHES_M = np.array([[64], [256], [1024]])
-_BUCKETS = 4093
-_AXES = 4
-_CHANCE_ROWS = 20
+_PATCHES_M = np.array([[64], [256], [1024]])  # From a buoy's echo to a rain shower.
+_BUCKETS = 4093  # A prime, into which patches are hashed.
+_AXES = 4  # Of course, 45 degrees apart.
 
 
 def log_intensity(rows: Floats, false: Floats, area_m2: float) -> Floats:
@@ -40,4 +40,4 @@ def on_a_common_course(vx: Floats, vy: Floats) -> NDArray[np.bool_]:
     """The rows in those octants of course that hold far more than the usual one."""
     octant = np.floor(np.arctan2(vy, vx) * 4 / np.pi).astype(int) % 8
     counts = np.bincount(octant, minlength=8)
-    return counts[octant] > 2 * np.sort(counts)[3] + _CHANCE_ROWS
+    return counts[octant] > 2 * np.sort(counts)[3] + settings.CHANCE_ROWS

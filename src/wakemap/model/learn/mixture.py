@@ -17,11 +17,11 @@ from wakemap.model.learn.prior import COLUMNS, POPULARITY, Prior
 from wakemap.model.learn.seating import Seating
 from wakemap.model.settings import learn as settings
 
-MAX_TABLES = 200
-FREE_TABLES = 20
-_ROUNDS = 4
-_SPLIT_TABLES = 6
-_RESUME_STEPS = 30
+MAX_TABLES = 200  # Within a body's 255 components.
+FREE_TABLES = 20  # For the flows that begin before the next sweep.
+_ROUNDS = 4  # Bounds a fold's time. What is left waits for the next sweep.
+_SPLIT_TABLES = 6  # Tried in one sweep, for the same reason.
+_RESUME_STEPS = 30  # Five for each of the prior's scales, which a body does not hold.
 
 Pairs = list[tuple[int, int]]
 

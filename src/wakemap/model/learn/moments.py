@@ -11,6 +11,8 @@ from numpy.typing import NDArray
 from wakemap.area import Floats
 
 Ints = NDArray[np.int64]
+Keyed = tuple[Ints, Floats]
+"""Keys, each with a row of sums."""
 
 SUMS = 15
 RUN_SUMS = slice(SUMS, SUMS + 2)
@@ -46,14 +48,23 @@ def deinterleave(keys: Ints) -> tuple[Ints, Ints]:
     return (pairs & 1) @ (1 << _BITS), (pairs >> 1 & 1) @ (1 << _BITS)
 
 
-def sum_by(keys: Ints, sums: Floats) -> tuple[Ints, Floats]:
+def starts(keys: Ints) -> Ints:
+    """Where each run of equal keys begins."""
+    first = np.ones(len(keys), bool)
+    np.not_equal(keys[1:], keys[:-1], out=first[1:])
+    return first.nonzero()[0]
+
+
+def sum_by(keys: Ints, sums: Floats) -> Keyed:
     """The distinct keys in order, each with the total of its rows."""
-    if not len(keys):
-        return keys, sums
     order = np.argsort(keys, kind="stable")
-    keys = keys[order]
-    starts = np.flatnonzero(np.concatenate([[True], keys[1:] != keys[:-1]]))
-    return keys[starts], np.add.reduceat(sums[order], starts)
+    firsts = starts(keys[order])
+    return keys[order[firsts]], np.add.reduceat(sums[order], firsts)
+
+
+def joined(several: list[Keyed]) -> Keyed:
+    keys, sums = zip((np.zeros(0, np.int64), np.zeros((0, CELL_SUMS))), *several, strict=True)
+    return np.concatenate(keys), np.concatenate(sums)
 
 
 def totals(rows: Floats, owners: Ints, count: int) -> Floats:
@@ -87,7 +98,7 @@ def passes(seconds: Floats, mean: Floats, size_m: Floats) -> Floats:
     return seconds * np.sqrt(mean[:, 2] * mean[:, 2] + mean[:, 3] * mean[:, 3]) / size_m
 
 
-def runs(starts: Ints, lengths: Ints) -> Ints:
-    """The ranges start, start + 1, ... of the given lengths, end to end."""
+def runs(firsts: Ints, lengths: Ints) -> Ints:
+    """The ranges first, first + 1, ... of the given lengths, end to end."""
     offsets = np.cumsum(lengths) - lengths
-    return np.repeat(starts - offsets, lengths) + np.arange(lengths.sum())
+    return np.repeat(firsts - offsets, lengths) + np.arange(lengths.sum())

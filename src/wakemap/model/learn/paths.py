@@ -10,7 +10,7 @@ from wakemap.model.learn.moments import Ints
 
 MAX_ENTRIES = 4000
 """They are most of a learner's state, at 152 B each."""
-_WAITING = 13
+_WAITING = 13  # Batches between poolings. It is prime, so that few coincide with a sweep.
 _ATOM_SHIFT = 2 * moments.DEPTH
 
 Entries = tuple[Ints, Ints, Floats]
@@ -26,17 +26,17 @@ def entries(atom: Ints, z: Floats, seconds: Floats, runs: Floats) -> Entries:
 
 
 def no_entries() -> Entries:
-    return _split(np.zeros(0, np.int64), np.zeros((0, moments.CELL_SUMS)))
+    return _split(*moments.joined([]))
 
 
 class Paths(msgspec.Struct):
-    chunks: list[tuple[Ints, Floats]] = []
+    chunks: list[moments.Keyed] = []
     """Keys, atom << _ATOM_SHIFT | leaf, with their sums: the pooled ones, then each batch's."""
 
     def add(self, atom: Ints, leaves: Ints, sums: Floats) -> None:
         self.chunks.append((atom << _ATOM_SHIFT | leaves, sums))
         if len(self.chunks) > _WAITING:
-            self.chunks = [moments.sum_by(*_joined(self.chunks))]
+            self.chunks = [moments.sum_by(*moments.joined(self.chunks))]
 
     def of(self, chosen: NDArray[np.bool_]) -> Entries:
         """The entries of the chosen atoms."""
@@ -58,14 +58,9 @@ class Paths(msgspec.Struct):
         keys -= np.cumsum(~kept)[keys >> _ATOM_SHIFT] << _ATOM_SHIFT
         self.chunks = [moments.sum_by(keys, sums)]
 
-    def _of(self, chosen: NDArray[np.bool_]) -> tuple[Ints, Floats]:
+    def _of(self, chosen: NDArray[np.bool_]) -> moments.Keyed:
         wanted = [(keys, sums, chosen[keys >> _ATOM_SHIFT]) for keys, sums in self.chunks]
-        return _joined([(keys[at], sums[at]) for keys, sums, at in wanted])
-
-
-def _joined(chunks: list[tuple[Ints, Floats]]) -> tuple[Ints, Floats]:
-    keys, sums = zip(no_entries()[1:], *chunks, strict=True)
-    return np.concatenate(keys), np.concatenate(sums)
+        return moments.joined([(keys[at], sums[at]) for keys, sums, at in wanted])
 
 
 def _split(keys: Ints, sums: Floats) -> Entries:

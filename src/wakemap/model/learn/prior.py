@@ -15,8 +15,8 @@ from wakemap.model.settings import learn as settings
 POPULARITY = SUMS
 COLUMNS = SUMS + 1
 _VELOCITY_SQUARES = [10, 13, 14]
-_STEP = 1.25
-_SMALLEST_SECTOR_M = 100.0
+_STEP = 1.25  # Five of these cover a scale's DOUBT twice.
+_SMALLEST_SECTOR_M = 100.0  # One vessel's first rows cover no area.
 
 
 def log_partition(popularity: Floats) -> Floats:

@@ -16,9 +16,9 @@ from wakemap.model.settings import learn as settings
 
 _NEAREST = 4
 """Only so many tables are scored for an atom, or for a merge."""
-_CROWD, _SEEDS = 8, 24
-_REFINEMENTS = 3
-_CUTS = np.array([[0.0], [0.8], [-0.8]])
+_CROWD, _SEEDS = 8, 24  # Loose atoms that begin a table, and places at which to look for them.
+_REFINEMENTS = 3  # Bounds the rounds of reseating within one trial.
+_CUTS = np.array([[0.0], [0.8], [-0.8]])  # In deviations: halves, or a fifth from either side.
 
 
 class Seating:

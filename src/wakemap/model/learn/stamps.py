@@ -9,8 +9,8 @@ from collections.abc import Iterable
 from wakemap.model.publish import body as bodies
 
 STAMP_BYTES = 10
-_KEPT_STAMPS = 6
-_HALF_BITS = 40
+_KEPT_STAMPS = bodies.MAX_TAG_BYTES // STAMP_BYTES
+_HALF_BITS = 4 * STAMP_BYTES
 
 
 def at(t: float, measurements: int = 0) -> bytes:

@@ -34,6 +34,7 @@ from wakemap.batch import Batch
 from wakemap.kernels.tracks import follow
 from wakemap.model.learn import clutter, moments
 from wakemap.model.learn.moments import Ints
+from wakemap.model.learn.weights import LEAST_S, MOST_S
 from wakemap.model.settings import learn as settings
 
 ATOM = np.dtype(
@@ -58,20 +59,20 @@ MAX_ATOMS = 400
 _NO_ID = -1
 _ENDING = 2
 """`live` is 1 for the atom that a track continues, and this if it is to end at the next row."""
-_IN_SIGHT_BATCHES = 30
-_SLACK = 100
-_RUN_BLOCK_M = 8 * moments.LEAF_M
-_LATEST_T = 1e12
+_IN_SIGHT_BATCHES = 30  # A track that has missed more has left, whatever the rows' times say.
+_SLACK = 100  # Atoms are let go of so many at a time, since that renumbers all their paths.
+_RUN_BLOCK_M = 8 * moments.LEAF_M  # A new cell's size.
+_LATEST_T = 1e12  # Keeps the powers of a wait finite.
 _SENSOR_ROWS = 100
 """How many rows the estimates of the sensor remember."""
-_PRIOR_ROWS = np.array([10, 10, 0, 10])
+_PRIOR_ROWS = np.array([10, 10, 0, 10])  # What the first guesses are worth. No interval is usual.
 _CLIP = np.array([1, 1, 4, 9])
 """Samples count for at most so many times their estimate. Rows of two vessels that were taken for
 one would widen the gates, which would then take more for one."""
 _UNCLIP = np.array([1.58, 1.58, 1, 1])
 """1 / E min(x, 1), for the exponential x that a squared error in the plane is."""
-_CLUTTER_S = 60.0
-_SECTOR_M2 = 5e6
+_CLUTTER_S = 60.0  # Enough false returns to count, before their patches have moved.
+_SECTOR_M2 = 5e6  # A 300th of the estuary.
 _LOG_UNRELATED = -np.log(_SECTOR_M2 * np.pi * 15**2)
 """The density of a row that lies anywhere in a sector, at up to 15 m/s."""
 
@@ -147,8 +148,8 @@ class Tracks(msgspec.Struct):
             self._learn(rows[:, 1:5], steps, likely)
         rise = int(self._confirmed()[atom].sum()) / size - self.tracked_share
         self.tracked_share += rise * (0.1 if rise > 0 else 1 / settings.QUIET_BATCHES)
-        seconds = np.where(steps[:, 0] != 0, np.abs(steps[:, 0]), self.interval_s).clip(0.02, 120)
-        back = order.argsort()
+        seconds = np.where(steps[:, 0] != 0, np.abs(steps[:, 0]), self.interval_s)
+        seconds, back = seconds.clip(LEAST_S, MOST_S), order.argsort()
         return Followed(
             atom[back], rows[back, 1:5], seconds[back], steps[back, 5:] / self.sensor[3]
         )

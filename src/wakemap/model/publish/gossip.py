@@ -15,9 +15,8 @@ from wakemap.model.publish.body import FIELDS, REST, Cells
 from wakemap.model.settings import present
 from wakemap.model.settings import publish as settings
 
-_LEAST_BAND = 0.25
-_REVIEW_BATCHES = 64
-_MOST_PAIRS = 100_000
+_REVIEW_BATCHES = 64  # Between reviews, while the rows' time stands still.
+_MOST_PAIRS = 100_000  # Bounds the search for neighbours. Beyond it, every new cell is news.
 _NAMES = ["adopted", "tag_bytes", "tag"]
 _COPIED = "since_t", "generation", "noise", "x0", "y0", "x1", "y1"
 
@@ -156,7 +155,7 @@ def _review(old: rounding.Rows, new: rounding.Rows) -> rounding.Rows:
         send |= moving & ~held & (cells.passes >= settings.LEAST_PASSES)
     changed = moving & (rows != new).any(axis=1)
     if changed.any():
-        band = min(max(len(new) / settings.FULL_BAND_CELLS, _LEAST_BAND), 1)
+        band = min(max(len(new) / settings.FULL_BAND_CELLS, settings.LEAST_BAND), 1)
         stale = significance.staleness(Cells.of(rows[changed]), Cells.of(new[changed]))
         send[changed] = stale > band
     values, grain = new[send, rounding.VALUES], significance.grains(cells)[send]

@@ -18,7 +18,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from wakemap.area import Floats
-from wakemap.model.learn.moments import Ints
+from wakemap.model.learn.moments import Ints, starts
 from wakemap.model.publish import rounding
 from wakemap.model.publish.body import FIELDS, MAX_COMPONENTS, PULSE, REST, STRAY
 from wakemap.model.publish.clock import WATCH, Clock
@@ -141,7 +141,7 @@ class Pulses(msgspec.Struct):
         """Adds new rows, as `date` gave them, to their components."""
         order, table = np.lexsort((-rows[1], ids)), self.table
         ids, (t, age_s, seconds) = ids[order], rows[:, order]
-        firsts = np.flatnonzero(np.diff(ids, prepend=-1))
+        firsts = starts(ids)
         own, lasts, seen_t = ids[firsts], np.append(firsts[1:], len(ids)) - 1, clock.now - age_s
         born, before_t = table[own, _SECONDS] <= 0, np.roll(seen_t, 1)
         before_t[firsts] = np.where(born, clock.now, table[own, _SEEN_T])

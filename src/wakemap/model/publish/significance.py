@@ -11,9 +11,6 @@ from wakemap.model.publish.body import Cells
 from wakemap.model.publish.leaves import EMPTY_SECONDS
 from wakemap.model.settings import publish as settings
 
-_LEAST_PASSES = 0.25
-_SPLIT_PASSES = 0.5
-
 
 def grains(cells: Cells) -> Ints:
     """Their grains in a coarse body."""
@@ -36,7 +33,7 @@ def staleness(old: Cells, new: Cells) -> Floats:
     shape = np.einsum("ni,nij,nj->n", shift, inverse, shift) / 2
     shape += np.einsum("nij,nji->n", excess, excess) / 4
     band = settings.FULL_NATS + settings.YOUNG_NATS / (1 + passes / 20)
-    shape *= np.maximum(passes, _LEAST_PASSES) / band
+    shape *= np.maximum(passes, settings.LEAST_PASSES) / band
 
     # Rounding alone leaves up to a quarter of an octave, which sending again would not mend.
     growth = np.clip(np.abs(np.log(new.seconds / old.seconds)) - 0.18, 0, 1.5)
@@ -49,11 +46,6 @@ def staleness(old: Cells, new: Cells) -> Floats:
     moved = np.minimum(known[1], 1) * (slopes[1] - slopes[0]) ** 2
     runs = np.where(gained > 0.5, np.rint(gained), moved) / settings.RUN_NATS
     return np.where(old.dormant == new.dormant, shape + amount + runs, np.inf)
-
-
-def may_split(size_m: Floats, sums: Floats) -> NDArray[np.bool_]:
-    """Whether each cell has been sailed through enough for a split to be worth the trial."""
-    return np.hypot(sums[:, 3], sums[:, 4]) >= _SPLIT_PASSES * size_m
 
 
 def is_worth_splitting(size_m: Floats, quarters: Floats) -> NDArray[np.bool_]:

@@ -1,6 +1,6 @@
 """A stream's recursively updated statistics, and the fine body that has all of them.
 
-For each batch the learner calls `weigh`, `cover`, `date`, `observe` and `body`.
+For each batch the learner calls `cover`, `date`, `observe` and `body`.
 """
 
 from collections.abc import Callable
@@ -8,7 +8,6 @@ from typing import Self
 
 import msgspec
 import numpy as np
-from numpy.typing import NDArray
 
 from wakemap.area import Floats
 from wakemap.batch import Batch
@@ -22,10 +21,8 @@ from wakemap.model.publish import pulses, rounding
 from wakemap.model.publish.body import MAX_COMPONENTS, REST, STRAY
 from wakemap.model.publish.clock import WATCH, Clock
 from wakemap.model.publish.tree import ID_SHIFT, MAX_LEAVES, Tree
-from wakemap.model.publish.weights import Weigher
 
-_RECUT_BATCHES = 16
-_RECUT_M = 200.0
+_RECUT_BATCHES, _RECUT_M = 16, 200.0  # Sooner than either, little can have changed in a cell.
 _LEARNERS = ["id", "count", "vessels", "adopted", "tag_bytes", "tag"]
 _EXTRAS = "x0", "y0", "x1", "y1", *bodies.UNTRACKED
 
@@ -63,7 +60,6 @@ class _State(msgspec.Struct):
     uncut_m: float = 0.0
     """About how far the fastest vessel has sailed since cells were last split."""
     clock: Clock = msgspec.field(default_factory=Clock)
-    weigher: Weigher = msgspec.field(default_factory=Weigher)
     pulse: pulses.Pulses = msgspec.field(default_factory=pulses.Pulses)
 
 
@@ -75,8 +71,8 @@ class Statistics:
         self._state = _State(
             after and bodies.write(after, bodies.components(b""), bodies.rows(b""))
         )
-        self._observed: list[tuple[Ints, Floats]] = []
-        self._moved: list[tuple[Ints, Floats]] = []
+        self._observed: list[moments.Keyed] = []
+        self._moved: list[moments.Keyed] = []
         self._dated = np.zeros((3, 0))
 
     def absorb(self, fine: bytes, homes: Ints) -> None:
@@ -107,7 +103,7 @@ class Statistics:
         rows[:, rounding.COMPONENT], speeds = homes[at], np.zeros((MAX_COMPONENTS, 2))
         speeds[homes], last_t = pulses.speeds(records), int(state.clock.shifted(its.now))
         new = state.tree.absorb(rows, Clock(last_t, last_t + 1 - its.watched_s))
-        self._guess_fading(new, speeds)
+        state.tree.guess_fading(state.pulse, speeds, new)
         state.uncut_m = _RECUT_M
 
     def release(self, fine: bytes) -> None:
@@ -142,29 +138,15 @@ class Statistics:
     def generation(self) -> int:
         return self._state.generation
 
-    @property
-    def noise(self) -> int:
-        """The sensor's, in `body.NOISE_STEP_M_S`. The learner sets it."""
-        return self._state.noise
-
-    @noise.setter
-    def noise(self, steps: int) -> None:
-        self._state.noise = min(int(steps), bodies.EXTRAS["noise"][1])
+    def note_noise(self, m_s: float) -> None:
+        """The sensor's is stated anew only if it is well off, since a change costs bytes."""
+        steps = m_s / bodies.NOISE_STEP_M_S
+        if abs(steps - self._state.noise) > 1 + steps / 10:
+            self._state.noise = min(round(steps), bodies.EXTRAS["noise"][1])
 
     def cells(self, component: int) -> tuple[Ints, Floats]:
         """A component's leaf keys and exact sums."""
-        keys, sums = self._state.tree.leaves_of(component)
-        own = keys + (component << ID_SHIFT), sums
-        keys, sums = map(np.concatenate, zip(own, *self._observed, *self._moved, strict=True))
-        mine = keys >> ID_SHIFT == component
-        return moments.sum_by(keys[mine] - (component << ID_SHIFT), sums[mine])
-
-    def weigh(self, batch: Batch) -> Floats | None:
-        """The seconds that each row stands for. Without track ids the learner must tell."""
-        return None if batch.track is None else self._state.weigher.weigh(batch.t, batch.track)
-
-    def weigh_as(self, other: "Statistics") -> None:
-        self._state.weigher = other._state.weigher
+        return self._state.tree.leaves_of(component, self._observed + self._moved)
 
     def cover(self, batch: Batch, seconds: Floats, fleet_t: int = 0) -> int:
         """Takes note of a batch's place, time and size. Returns the stream's time."""
@@ -255,13 +237,13 @@ class Statistics:
 
     def _file(self) -> Floats:
         """Puts what was observed and moved into the cells. Returns the new seconds, by id."""
-        state, clock = self._state, self._state.clock
+        state = self._state
         fresh, due = sum(len(keys) for keys, _ in self._observed), self._observed + self._moved
         if not due:
             return np.zeros(MAX_COMPONENTS)
-        keys, sums = map(np.concatenate, zip(*due, strict=True))
+        keys, sums = moments.joined(due)
         self._observed, self._moved = [], []
-        state.tree.add(keys, sums, fresh, clock)
+        state.tree.add(keys, sums, fresh, state.clock)
         if len(keys) > fresh:
             state.pulse.backdate(state.tree.last_seen())
         state.uncut_m += float(np.abs(sums[:, 3:5]).max(initial=0))
@@ -271,15 +253,11 @@ class Statistics:
         state = self._state
         state.tree.tick(state.clock, state.pulse.tick(state.clock))
 
-    def _guess_fading(self, new: NDArray[np.bool_], speeds: Floats) -> None:
-        tree = self._state.tree
-        tree.guess_fading(self._state.pulse.fading(tree.ids[new]), speeds[tree.ids[new]], new)
-
     def _recut(self, speeds: Floats) -> None:
         state, tree = self._state, self._state.tree
         state.uncut_m = 0.0
         if (new := tree.recut(state.clock.now)).any():
-            self._guess_fading(new, speeds)
+            tree.guess_fading(state.pulse, speeds, new)
         vessels = np.zeros(MAX_COMPONENTS, np.int64)
         vessels[list(self.components)] = [own.vessels for own in self.components.values()]
         if tree.put_to_sleep(state.clock.now, state.pulse.patience_s(vessels)):

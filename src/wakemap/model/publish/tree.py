@@ -20,12 +20,11 @@ from wakemap.model.settings import present
 from wakemap.model.settings import publish as settings
 
 ID_SHIFT = 2 * moments.DEPTH
-MAX_LEAVES = 20_000
-_ROOMY_CELLS = MAX_CELLS * 3 // 4
+MAX_LEAVES = 20_000  # 3 MB of a learner's state.
+_ROOMY_CELLS = MAX_CELLS * 3 // 4  # Splits stop here, so that they and merges do not alternate.
 _LEVEL_BITS = 4
 _NO_KEY = 1 << 62
 _CORNERS = np.array([[-1, -1], [1, -1], [-1, 1], [1, 1]])
-_RETRY_GROWTH = 1.25
 
 # A cell's columns: its sums; w, w vx and w vy, faded as now and as recently; the seconds with which
 # a split was last tried; when it was last seen, and its longest silence.
@@ -39,16 +38,12 @@ class Tree(msgspec.Struct):
     """Sorted. The next two have a row for each."""
     table: Floats = msgspec.field(default_factory=lambda: np.zeros((0, _SILENCE + 1)))
     rows: rounding.Rows = msgspec.field(default_factory=lambda: rows_of(b""))
-    waiting: list[tuple[Ints, Floats]] = []
+    waiting: list[moments.Keyed] = []
     """What is in the cells, and not yet in the leaves."""
 
     @property
     def ids(self) -> Ints:
         return self.nodes >> ID_SHIFT + _LEVEL_BITS
-
-    def seconds(self) -> Floats:
-        """By id."""
-        return np.bincount(self.ids, self.table[:, 0], MAX_COMPONENTS).astype(float)
 
     def last_seen(self) -> Floats:
         """By id."""
@@ -61,9 +56,9 @@ class Tree(msgspec.Struct):
         rows = self.rows[self.table[:, 0] > 0]
         return rows[rounding.addresses(rows).argsort()]
 
-    def leaves_of(self, component: int) -> tuple[Ints, Floats]:
+    def leaves_of(self, component: int, unfiled: list[moments.Keyed]) -> moments.Keyed:
         leaves = self.leaves.between(component << ID_SHIFT, component + 1 << ID_SHIFT)
-        keys, sums = map(np.concatenate, zip(leaves, *self.waiting, strict=True))
+        keys, sums = moments.joined([leaves, *self.waiting, *unfiled])
         own = keys >> ID_SHIFT == component
         return moments.sum_by(keys[own] - (component << ID_SHIFT), sums[own])
 
@@ -139,11 +134,11 @@ class Tree(msgspec.Struct):
         sums = np.maximum(sums, 0) + 1e-3
         return np.log(sums[:2] / sums[2:]).T
 
-    def guess_fading(self, shares: Floats, speeds: Floats, at: NDArray[np.bool_]) -> None:
-        """Gives these cells their components' pulses: (n, 2) as in `Pulses.fading` and above."""
-        fading = self.table[at][:, _MOTION].reshape(-1, 2, 3) * shares[:, :, None]
-        fading[:, :, 1:] *= np.exp(speeds)[:, :, None]
-        self.table[at, _FADING] = fading.reshape(-1, 6)
+    def guess_fading(self, pulse: pulses.Pulses, speeds: Floats, at: NDArray[np.bool_]) -> None:
+        """Gives these cells their components' pulses. `speeds` are by id, as above."""
+        faded = pulse.fading(self.ids[at])[..., None] * self.table[at][:, _MOTION].reshape(-1, 2, 3)
+        faded[:, :, 1:] *= np.exp(speeds[self.ids[at]])[..., None]
+        self.table[at, _FADING] = faded.reshape(-1, 6)
 
     def recut(self, now: int) -> NDArray[np.bool_]:
         """Splits cells that deserve it, and keeps to MAX_CELLS. Returns which cells are new."""
@@ -195,7 +190,7 @@ class Tree(msgspec.Struct):
 
     def _flush(self) -> None:
         if self.waiting:
-            self.leaves.add(*moments.sum_by(*map(np.concatenate, zip(*self.waiting, strict=True))))
+            self.leaves.add(*moments.sum_by(*moments.joined(self.waiting)))
             self.waiting.clear()
 
     def _nodes_over(self, keys: Ints) -> tuple[Ints, NDArray[np.bool_]]:
@@ -271,12 +266,12 @@ class Tree(msgspec.Struct):
 
     def _split(self, now: int) -> None:
         size_m, table = rounding.size_m(self.rows), self.table
-        able = significance.may_split(size_m, table) & (table[:, 0] > table[:, _TRIED])
-        able &= (size_m > moments.LEAF_M) & (self.ids != REST)
+        able = np.hypot(table[:, 3], table[:, 4]) >= settings.SPLIT_PASSES * size_m
+        able &= (table[:, 0] > table[:, _TRIED]) & (size_m > moments.LEAF_M) & (self.ids != REST)
         at = np.flatnonzero(able)[: max(0, _ROOMY_CELLS - len(self.nodes)) // 3]
         if not len(at):
             return
-        table[at, _TRIED] = _RETRY_GROWTH * table[at, 0]
+        table[at, _TRIED] = settings.RETRY_GROWTH * table[at, 0]
         below = _levels(self.nodes[at])[:, None] - 1
         quarters = _node(_ranges(self.nodes[at])[0][:, None] + (np.arange(4) << 2 * below), below)
         sums = self.leaves.totals(*_ranges(quarters.ravel())).reshape(-1, 4, moments.CELL_SUMS)

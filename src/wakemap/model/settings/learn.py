@@ -27,6 +27,8 @@ SLOW_NOISE = 0.15
 """m/s. What such a sensor's rows differ by beyond this is manoeuvres, so it moors no vessel."""
 JUMP_M, JUMP_SHARE, JUMP_M_S = 400.0, 0.7, 3.0
 """An id is another vessel's if it is off by JUMP_M + (JUMP_SHARE speed + JUMP_M_S) wait."""
+CHANCE_ROWS = 20
+"""Unconfirmed rows are traffic if their course has twice the usual number, and this many more."""
 TURN_SHARE, TURN_NOISE = 0.2, 30.0
 """An atom ends when its velocity changes by this share, and this many variances of noise."""
 MOVING_M_S = 0.5
@@ -55,6 +57,8 @@ BIRTH_GAIN = 8.0
 """Nats over false returns that a crowd of untracked rows needs to open a piece."""
 SWEEP_EVERY = 16
 """Batches between reseating all atoms, while few are new. A young mixture sweeps more often."""
+FEW_NEWS, NEWS_SHARE = 3, 0.1
+"""So does one with more new atoms than both: a lane that opens must be listed within seconds."""
 
 # The base measure. Each scale is learned, under a log-normal prior and between bounds:
 # the spread of vessels along and across the flow (shares of the speed), the change of velocity

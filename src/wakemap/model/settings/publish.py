@@ -8,6 +8,8 @@ SPLIT_NATS = 1.0
 """What four Gaussians must gain over one, in all,"""
 SPLIT_NATS_A_PASS = 0.15
 """and for each pass, so that a cell which is good enough is not split however full it gets."""
+SPLIT_PASSES, RETRY_GROWTH = 0.5, 1.25
+"""Trials cost time, so one waits for so many passes, and the next until the cell has grown so."""
 PLACE_WORTH = 0.2
 """What a nat on where vessels are is worth, against one on how they move."""
 OWN_SPEED = 0.03
@@ -27,6 +29,8 @@ RUN_NATS = 2.0
 """and that of its slope within tracks."""
 FULL_BAND_CELLS = 48
 """With fewer cells the dead-band narrows: they cost few bytes, and each matters more."""
+LEAST_BAND = 0.25
+"""It narrows to this share at most, or a lone cell would be sent at every review."""
 BESIDE_M = 900.0
 """A new cell this near to a published one of its component is no news,"""
 LEAST_PASSES = 0.25

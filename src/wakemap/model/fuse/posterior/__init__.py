@@ -9,7 +9,6 @@
 """
 
 from wakemap.model.fuse.posterior.candidates import Candidates, Parts, Posterior, Solver
-from wakemap.model.fuse.posterior.footprints import Land
 from wakemap.model.fuse.posterior.traffic import Traffic
 
-__all__ = ["Candidates", "Land", "Parts", "Posterior", "Solver", "Traffic"]
+__all__ = ["Candidates", "Parts", "Posterior", "Solver", "Traffic"]

@@ -11,15 +11,16 @@ from numpy.typing import ArrayLike
 from wakemap.area import Floats
 from wakemap.model.fuse import cells as stored
 from wakemap.model.fuse.pieces import NO_PATTERN
-from wakemap.model.fuse.posterior import footprints, mixture, splines
+from wakemap.model.fuse.posterior import footprints, mixture
 from wakemap.model.fuse.posterior.equations import Equations
 from wakemap.model.fuse.posterior.field import Field
 from wakemap.model.fuse.posterior.mixture import Gaussians
 from wakemap.model.fuse.posterior.traffic import Traffic, Water, solve
+from wakemap.model.learn import moments
 from wakemap.model.learn.moments import Ints
 from wakemap.model.settings import posterior as settings
 
-_FARTHEST_M = 1e7
+_FARTHEST_M = 1e7  # Any point beyond it is as empty, and its squares stay finite.
 
 
 @dataclass(frozen=True)
@@ -133,7 +134,7 @@ class Posterior:
         age_s = self._traffic[NO_PATTERN].age_s
         for tile in footprints.tiles(xy, near):
             labels = near.labels[tile.cells]
-            starts = np.flatnonzero(np.append(True, labels[1:] != labels[:-1]))
+            starts = moments.starts(labels)
             each = np.add.reduceat(tile.density, starts, axis=1)
             each *= footprints.known(tile, xy, near.cells, ashore, age_s)[:, None]
             density[tile.points] = total = each.sum(axis=1)
@@ -152,7 +153,7 @@ class Posterior:
         factor on their speeds."""
         disorder, faster = np.ones((2, len(point)))
         mean, doubt, spread = np.empty((3, len(point), 2))
-        starts = splines.starts(pattern)
+        starts = moments.starts(pattern)
         if due := [index for index in pattern[starts].tolist() if index not in self._fields]:
             solved = solve([(self._traffic[index], self._waters[index]) for index in due])
             self._fields.update(zip(due, solved, strict=True))

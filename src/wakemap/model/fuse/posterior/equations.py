@@ -18,14 +18,14 @@ from wakemap.area import Floats
 from wakemap.model.fuse import cells as stored
 from wakemap.model.fuse.cells import Cells
 from wakemap.model.fuse.posterior import splines
-from wakemap.model.learn.moments import Ints
+from wakemap.model.learn.moments import Ints, starts
 from wakemap.model.settings import posterior as settings
 
 _QUANTUM = 2.0**-16
 """Rows are rounded to this, so sums of their products are exact, and the same in any order."""
 _CELLS_AT_ONCE = 300
 """The products of their rows stay in the processor's cache."""
-_SQUARE_BITS = 40
+_SQUARE_BITS = 40  # See `splines.square_of`.
 
 
 @cache
@@ -43,8 +43,8 @@ def products(key: Ints, rows: Floats, sign: Floats, outputs: int) -> tuple[Ints,
     first, second = _factors(outputs, rows.shape[1] - 9 - outputs)
     each = (columns * sign[order])[first]
     each *= columns[second]
-    starts = splines.starts(key[order])
-    return key[order[starts]], np.add.reduceat(each, starts, axis=1).T
+    firsts = starts(key[order])
+    return key[order[firsts]], np.add.reduceat(each, firsts, axis=1).T
 
 
 class Sums(NamedTuple):
@@ -196,7 +196,7 @@ def update(
         slopes = products(key[at] | square, rows, sign[at], 1)
         for sloped, (keys, sums) in (False, values), (True, slopes):
             owner, square = np.divmod(keys, 1 << _SQUARE_BITS)
-            for start, stop in pairwise([*splines.starts(owner).tolist(), len(owner)]):
+            for start, stop in pairwise([*starts(owner).tolist(), len(owner)]):
                 several[owner[start]]._add(square[start:stop], sums[start:stop], sloped)
     for equations, own_pieces, own_spacing in zip(several, wanted, spacings, strict=True):
         equations._settle(own_pieces, own_spacing)

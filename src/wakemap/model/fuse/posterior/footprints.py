@@ -25,7 +25,7 @@ Mask = NDArray[np.bool_]
 Land = Callable[[Floats], Mask]
 """Whether each of (n, 2) points is ashore."""
 
-_CELLS_AT_ONCE = 4000
+_CELLS_AT_ONCE = 4000  # A megabyte of scratch memory.
 _PAIRS_IN_TILE = 60_000
 """Of points and cells. Fewer would leave numpy's overhead, and more the processor's cache."""
 

@@ -14,7 +14,7 @@ from wakemap.model.fuse import cells as stored
 from wakemap.model.fuse.cells import Cells
 from wakemap.model.fuse.pieces import NO_PATTERN
 from wakemap.model.fuse.posterior import footprints
-from wakemap.model.learn.moments import Ints
+from wakemap.model.learn.moments import Ints, starts
 from wakemap.model.settings import posterior as settings
 
 _BEARINGS = 2 * settings.SECTORS
@@ -65,11 +65,11 @@ def oriented(mean: Floats, along: Floats | float, across: Floats | float) -> Flo
 
 def merged(parts: Gaussians, keys: Ints) -> Gaussians:
     """One Gaussian with the moments of each run of equal keys."""
-    starts = np.flatnonzero(np.diff(keys, prepend=keys[:1] - 1))
+    first = starts(keys)
     moments = np.column_stack([parts.mean, parts.cov + outer(parts.mean)]) * parts.weight[:, None]
-    weight = np.add.reduceat(parts.weight, starts)
-    mean, second = np.split(np.add.reduceat(moments, starts) / weight[:, None], [2], axis=1)
-    return Gaussians(parts.point[starts], parts.pattern[starts], weight, mean, second - outer(mean))
+    weight = np.add.reduceat(parts.weight, first)
+    mean, second = np.split(np.add.reduceat(moments, first) / weight[:, None], [2], axis=1)
+    return Gaussians(parts.point[first], parts.pattern[first], weight, mean, second - outer(mean))
 
 
 def bearing(velocity: Floats, sectors: int) -> Ints:

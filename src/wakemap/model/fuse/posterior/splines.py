@@ -12,9 +12,9 @@ from typing import Any
 import numpy as np
 
 from wakemap.area import Floats
-from wakemap.model.learn.moments import Ints
+from wakemap.model.learn.moments import Ints, starts
 
-_ROW = 1 << 20
+_ROW = 1 << 20  # A key is row * _ROW + column.
 _EDGE = _ROW // 2 - 3
 """Squares beyond it fall together, so that their knots' keys stay within 40 bits."""
 _NINE = (np.arange(3)[:, None] * _ROW + np.arange(3)).ravel()
@@ -24,7 +24,7 @@ TWICE = np.where(PAIRS[0] == PAIRS[1], 1.0, 2.0)
 """...of which all but the diagonal stand for two."""
 _ENTRY = np.zeros((9, 9), int)
 _ENTRY[PAIRS] = _ENTRY.T[PAIRS] = range(45)
-_SEARCH_AT_ONCE = 1 << 18
+_SEARCH_AT_ONCE = 1 << 18  # Pairs of a point and a square: 2 MB an array.
 
 
 def square_of(xy: Floats, spacing_m: float) -> Ints:
@@ -43,13 +43,6 @@ def distinct(keys: Ints) -> Ints:
 def merged(squares: Ints, side: int) -> Ints:
     """The first of each block of side x side squares that holds any, for a power of two."""
     return distinct(squares & ~((side - 1) * (_ROW + 1)))
-
-
-def starts(keys: Ints) -> Ints:
-    """Where each run of equal keys begins."""
-    first = np.ones(len(keys), bool)
-    np.not_equal(keys[1:], keys[:-1], out=first[1:])
-    return first.nonzero()[0]
 
 
 def basis(within: Floats, along: Floats | None = None) -> Floats:

@@ -11,11 +11,12 @@ import numpy as np
 
 from wakemap.area import Floats
 from wakemap.model.learn.moments import Ints
+from wakemap.model.settings.learn import GAP_S
 
-LEAST_S, MOST_S, GAP_S = 0.02, 120.0, 600.0
+LEAST_S, MOST_S = 0.02, 120.0  # A repeated row keeps some weight, and none stands for kilometres.
 FIRST_S = 1.0
 """Until there is such a batch."""
-MAX_TRACKS = 8192
+MAX_TRACKS = 8192  # Forty full batches of ids that all differ.
 
 
 class Weigher(msgspec.Struct):
