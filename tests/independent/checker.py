@@ -405,7 +405,8 @@ class _Judge:
             if (read["reply"]["totals"] is None) != (read["reply"].get("holding_back", 0) > 0):
                 self.fail(read, "`totals` and `holding_back` contradict each other")
         if trickled := [read for read in self.reads if "trickled_s" in read]:
-            self.figures["settled by a trickle after, s"] = round(trickled[-1]["trickled_s"])
+            self.figures["held back before a trickle"] = trickled[0]["reply"]["holding_back"]
+            self.figures["settled by it after, s"] = round(trickled[-1]["trickled_s"])
             if trickled[-1]["trickled_s"] > 600:
                 self.fail(trickled[-1], "quiet streams are still held back after ten minutes")
         for command in self.of["command"]:

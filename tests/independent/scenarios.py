@@ -310,13 +310,16 @@ class Run:
 
     async def trickle(self):
         """On radios, what was held back is settled within ten minutes of one craft's batches."""
+        await self.bed.cut(self.a_side())  # After a heal even a small fleet holds back.
         await sleep(self.plan.seconds)
-        await self.calm("stop")
+        await self.bed.kill(self.some(2, self.bed.up - set(self.ais.craft)))
+        await self.bed.cut(())
+        await self.calm("heal")
         self.load()
         self.clients.sensing, sent = self.some(1), self.record.now()
         while self.record.now() < sent + 610:
             read = await self.clients.read(*self.some(1), trickled_s=self.record.now() - sent)
-            if read["reply"].get("holding_back", 9) <= 1 + len(self.ais.craft):
+            if read["reply"].get("holding_back", 9) <= 1 + bool(self.ais.craft):
                 break
             await sleep(2)
         await self.end()
