@@ -493,6 +493,15 @@ class _Judge:
             if all(abs(at - entry["at"]) > AGREEMENT_S for at in troubled):
                 self.fail(entry, "a report was counted twice, far from any fault")
 
+    def rule_saving(self):
+        """With a quarter off, each craft that reaches others saves."""
+        for span in self.of["resumed"]:
+            savers = {put["craft"] for put in self.saves if span["sent"] < put["at"] <= span["at"]}
+            if idle := set(span["running"]) - savers:
+                self.fail(
+                    span, f"{sorted(idle)} saved nothing in {span['at'] - span['sent']:.0f} s"
+                )
+
     def rule_progress(self):
         """Once all are up, each batch gets its answer. No craft ends or fails, and no command."""
         unknown = {put["batch"] for put in self.of["put"] if put["status"] == 410}

@@ -14,7 +14,7 @@ from independent import traffic
 from independent.bed import wakemap
 
 _PATIENCE_S = 8
-_OPEN_BATCHES = 4
+_OPEN_BATCHES = 12
 _AIS_VESSELS = 10
 
 
@@ -26,6 +26,7 @@ class Clients:
         self.bed, self.record, self.http, self.random = bed, record, http, random
         self.sensing, self.wrong, self.writing = set(), set(), asyncio.Event()
         self.open, self.in_flight = defaultdict(int), 0
+        self.saved_at = defaultdict(float)
         self.queried = random.sample(sorted(bed.all), 4)
         self.tokens = []
         """The id and token of replies, oldest first."""
@@ -112,11 +113,14 @@ class Clients:
             if put["status"] == 409:
                 feed, number = await self._take_feed(craft)
             elif put["status"] in (0, 429, 503):
-                await asyncio.sleep(0.5)
+                if put["reply"].get("state") == "pending" and number > 1:
+                    self._free[craft].clear()  # Fresh batches go on a new feed.
+                await asyncio.sleep(0.5 + self.open[craft] / 8)
             else:
                 break
         self.open[craft] -= 1
         if put["status"] == 200:
+            self.saved_at[craft] = put["at"]
             await self._after_save(put, call)
 
     def note_batch(self, craft, columns, **fields):

@@ -11,6 +11,7 @@
 | fault | what, craft |
 | command | word, craft, sent, status, said |
 | calm | name, sent, running, whole, watched_s. From `sent` on, no write and no fault |
+| resumed | sent, running: after a calm, until each of these had saved, or for 20 s |
 | heard | reports: what all the live feeds were sent |
 | trouble | what: a traceback, or a craft that ended by itself |
 """

@@ -9,6 +9,7 @@ import msgspec
 _STAYING_S = 6
 _LATE_S = 90
 _DRAIN_S = 60
+_SAVING_S = 20
 
 
 class Run:
@@ -108,6 +109,16 @@ class Run:
         self.record.note("calm", name=name, sent=sent, **fields)
         self.say(f"calm `{name}`: those that answer agreed after {agreed - sent:.0f} s")
 
+    async def resume(self):
+        """After a calm, until each running craft has saved again."""
+        self.load()
+        sent, running = self.record.now(), sorted(self.bed.up - self.bed.retired)
+        while min(self.clients.saved_at[craft] for craft in running) < sent:
+            if self.record.now() > sent + _SAVING_S:
+                break
+            await sleep(0.2)
+        self.record.note("resumed", sent=sent, running=running)
+
     async def _poll(self, craft):
         async def one(at):
             await sleep(at / 200)
@@ -165,8 +176,8 @@ class Run:
         await sleep(20)
         await bed.cut(())
         await self.calm("heal")
-        self.load()
-        await sleep(8)
+        await self.resume()
+        await sleep(5)
         await self.spoil({lost: "lost", old: "old"})
         await bed.starve(self.some(len(bed.all) // 10), 10)
         await self.shift()
@@ -174,6 +185,7 @@ class Run:
         await self.power_cut()
         await sleep(10)
         await self.calm("power cut")
+        await self.resume()
         await self.recover()
         self.load()
         await sleep(3)
@@ -211,6 +223,7 @@ class Run:
             if not bed.is_joined(bed.up - bed.retired):
                 await self.shift()
             await self.calm(f"round {lap}")
+            await self.resume()
             await self.recover()
         await self.end()
 

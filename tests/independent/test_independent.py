@@ -142,6 +142,9 @@ class Doctor:
     def a_good_batch_called_invalid(self):
         self._add(self.saves[0], status=422, reply={"state": "invalid", "error": "row 0"})
 
+    def a_craft_that_cannot_save(self):
+        self._add({"kind": "resumed", "sent": 1000, "at": 1020, "running": [0]})
+
     def a_batch_that_stays_pending(self):
         batch = self._add(self._all("batch")[0])["id"]
         self._add(self.saves[0], batch=batch, feed="another", status=0, reply={})
@@ -172,6 +175,7 @@ CAUGHT_BY = {
     "an_ais_report_dropped": "shared ais",
     "a_refusal_without_retry_after": "replies",
     "a_good_batch_called_invalid": "replies",
+    "a_craft_that_cannot_save": "saving",
     "a_batch_that_stays_pending": "progress",
 }
 
