@@ -4,7 +4,11 @@ from types import SimpleNamespace
 
 import pytest
 
+from wakemap.area import Area
+from wakemap.lab.dst.fleet import Fleet
 from wakemap.node import clock as clocks
+from wakemap.node.api import overview
+from wakemap.node.health import Monitor
 
 
 @pytest.fixture
@@ -35,3 +39,15 @@ def test_it_keeps_real_time_through_small_delays_and_one_long_pause(tick):
 def test_it_slows_with_lasting_delays_and_recovers_within_seconds(tick):
     assert tick(0.3, 30).slowness == pytest.approx(10, rel=0.01)
     assert tick(0.001, 12).slowness == 1
+
+
+def test_ages_that_operators_see_are_right_however_far_the_clock_has_fallen_behind():
+    fleet = Fleet(4)  # Each craft's clock starts anywhere.
+    fleet.settle()
+    fleet.clock.run(10)
+    face = fleet.hosts[0].craft.face
+    described = overview.describe(Area(width_m=4000, height_m=4000), face, lambda _: 0.0)
+    assert all(0 <= member.news_age_s < 4 for member in described["craft"])
+    assert 10 < described["sensors_silent_s"] < 20
+    driver = SimpleNamespace(craft=face, clock=SimpleNamespace(now=lambda: face.now))
+    assert 0 <= Monitor(driver, "https://a:1").behind_s < 1
