@@ -55,7 +55,7 @@ def test_admitted_craft_keep_for_an_island_and_are_awaited_after_a_lost_disk():
     saved_with_admitted_craft_and_wiped(s)
     s.boot(s.origin)
     assert not s.ready(s.origin, 10)
-    assert s.origin.craft.waiting_for() == ["craft-006", "craft-007"]
+    assert s.origin.craft.face.waiting_for() == ["craft-006", "craft-007"]
     s.end(batches=2)
 
 

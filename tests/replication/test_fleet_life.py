@@ -239,7 +239,7 @@ def test_craft_come_go_and_move():
     s.save(s.keepers[0])
     s.retire(s.keepers[0].me, told=added)
     s.wait(5)
-    assert s.keepers[0].craft.retired
+    assert s.keepers[0].craft.face.retired
     s.save(s.origin)
     s.end(batches=5)
 

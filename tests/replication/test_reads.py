@@ -64,7 +64,7 @@ def test_reads_await_a_tail_that_an_older_release_may_have_called_saved():
     s.boot(s.origin)
     s.lose([(wire.Keep, Dismissal)])
     assert not s.ready(s.origin)
-    assert "the keepers of stream" in s.origin.craft.waiting_for()[0]
+    assert "the keepers of stream" in s.origin.craft.face.waiting_for()[0]
     s.end(batches=2)
 
 
@@ -129,7 +129,7 @@ def test_a_lost_disk_awaits_every_craft_until_they_are_retired():
     s.wipe(s.origin)
     s.boot(s.origin)
     assert not s.ready(s.origin, within_s=5)
-    assert s.origin.craft.waiting_for() == [f"craft-{host.me:03d}" for host in s.others]
+    assert s.origin.craft.face.waiting_for() == [f"craft-{host.me:03d}" for host in s.others]
     s.save(s.origin)
     s.destroy(s.others[0])
     s.retire(s.others[0].me, told=s.origin)
@@ -212,7 +212,7 @@ def test_a_sensor_that_is_rightly_ahead_of_the_disk_holds_up_reads():
     assert not s.ready(s.origin, within_s=10)
     s.partition([s.others[0]])
     s.wait(20)
-    assert s.origin.craft.waiting_for() == [f"craft-{s.others[0].me:03d}"]
+    assert s.origin.craft.face.waiting_for() == [f"craft-{s.others[0].me:03d}"]
     s.end(batches=2)
 
 

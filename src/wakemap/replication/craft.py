@@ -125,22 +125,15 @@ class Craft:
         """By stream, the batches that it has."""
 
     @property
-    def retired(self) -> bool:
-        return self.face.retired
-
-    @property
     def ready(self) -> bool:
         return self.face.ready
 
     @property
     def tick_at(self) -> float:
         """When `tick` is next needed. Any call may move it, and a tick before then does no harm."""
-        if self.retired:
+        if self.face.retired:
             return self._chores_at
         return min(spread.due_at for spread in self._spreads)
-
-    def waiting_for(self) -> list[str]:
-        return self._recovery.waiting_for()
 
     def checkpoint(self) -> Callable[[], list[Whole]]:
         return self.replica.checkpoint()
@@ -215,12 +208,12 @@ class Craft:
         if now >= self._chores_at:
             self._chores_at = now + _CHORES_APART_S
             self._do_chores()
-        for spread in () if self.retired else self._spreads:
+        for spread in () if self.face.retired else self._spreads:
             if now >= spread.due_at:
                 spread.tick(recovery.caught_up, recovery.ready)
 
     def _do_chores(self) -> None:
-        if self.retired:
+        if self.face.retired:
             self._origin.tick()
             return
         self.peers.tick()
@@ -270,7 +263,7 @@ class Craft:
         self._dispatch(craft, address, message)
 
     def _able(self) -> bool:
-        return self._recovery.caught_up and not self.io.disk_is_slow and not self.retired
+        return self._recovery.caught_up and not self.io.disk_is_slow and not self.face.retired
 
     def _dispatch(self, craft: int, address: str, message: wire.Message) -> None:
         reply = self.peers.parcels.send

@@ -21,7 +21,7 @@ FRAGMENT_BYTES = 1196
 MAX_FRAGMENTS = 2048
 LANES = 3
 ALL_LANES = (1 << LANES) - 1
-MAX_ADVANCES = 16
+MAX_ADVANCES = 16  # A keeper that missed more gets the whole summary.
 
 Stamp = Annotated[int, Meta(ge=0, lt=1 << 16)]
 Slot = Annotated[int, Meta(ge=1, lt=MAX_REGISTERS)]

@@ -160,7 +160,7 @@ class Fleet:
         ]
         for host, craft in running:
             if not craft.ready:
-                faults.append(f"{host} waits for {craft.waiting_for()}")
+                faults.append(f"{host} waits for {craft.face.waiting_for()}")
             elif missing := self.checker.missing(craft, finely):
                 faults.append(f"{host} lacks published batches of {missing}")
             elif craft.replica.summaries != running[0][1].replica.summaries:

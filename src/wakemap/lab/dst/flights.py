@@ -103,7 +103,7 @@ class Flights:
                 other for _, other in running if other is not craft and near(host.me, other.me)
             ]
             if others and not craft.ready and not host.disk.state.in_doubt:
-                faults.append(f"{host} waits for {craft.waiting_for()}")
+                faults.append(f"{host} waits for {craft.face.waiting_for()}")
             elif any(other.replica.summaries != craft.replica.summaries for other in others):
                 faults.append(f"{host} differs from a neighbour")
         return faults

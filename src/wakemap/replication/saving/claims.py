@@ -36,12 +36,12 @@ from wakemap.replication.state.registers import (
 
 NOTHING = 0, 0, False
 """The worth of no copy at all."""
-_PATIENCE_S = 2.0
-_SHORT_RANGE_PATIENCE_S = 12.0
-_ON_CARD_AFTER_S = 0.5
+_PATIENCE_S = 2.0  # One call for a feed. After it, a new stream is made.
+_SHORT_RANGE_PATIENCE_S = 12.0  # There a question and its reply may cross the fleet on cards.
+_ON_CARD_AFTER_S = 0.5  # Several direct tries come first.
 _SHORT_RANGE_ON_CARD_AFTER_S = 3.0
 """Each change of a card costs the whole fleet, and after a power cut neighbours boot late."""
-_PROBE_FOR_S = 2.0
+_PROBE_FOR_S = 2.0  # About as long as a restart takes.
 _PROBE_EVERY_S = 0.15
 _YIELD_S = 1.0  # At most, and at random, so that two rivals do not bid in step.
 
@@ -171,7 +171,7 @@ class Claims(Part):
 
     def _gather(self, claim: _Claim) -> None:
         stream = claim.stream
-        held = self._ledger.own.get(stream) or self._ledger.kept.get(stream, (0, None))[1]
+        held = self._ledger.own.get(stream) or self._ledger.held(stream)
         for copy in (held, self._replica.summaries.get(stream)):
             self._consider(claim, copy)
         for keeper in self._unresigned(claim):

@@ -52,16 +52,13 @@ class Keeper(Part):
     def __init__(self, shared: Shared, saves: Saves, claims: Claims) -> None:
         super().__init__(shared)
         self._saves = saves
-        self._claims = claims
+        self._claims, self._held = claims, shared.ledger.held
         self._review_at = shared.io.now
         self._unpublished: dict[int, float] = dict.fromkeys(shared.ledger.kept, shared.io.now)
         self._held_at: dict[int, float] = {}
         self._dismissed_at: dict[int, float] = {}
         self._resent: dict[int, Summary] = {}
         shared.ledger.by_stream += self._held_at, self._dismissed_at
-
-    def _held(self, stream: int) -> Summary | None:
-        return self._ledger.kept.get(stream, (0, None))[1]
 
     def _copies(self, stream: int) -> list[Summary]:
         return [s for s in (self._held(stream), self._replica.summaries.get(stream)) if s]

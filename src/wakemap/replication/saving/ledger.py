@@ -135,6 +135,9 @@ class Ledger:
         else:
             (self.own if kind == "own" else self.floors)[stream] = new
 
+    def held(self, stream: int) -> Summary | None:
+        return self.kept.get(stream, (0, None))[1]
+
     def put_state(self, state: Standing) -> None:
         self.state = state
         self._io.write("state", msgpack.encode(state))

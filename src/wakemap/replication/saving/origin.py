@@ -34,12 +34,12 @@ from wakemap.replication.saving.writer import (
 from wakemap.replication.state.registers import EMPTY, Summary, Term
 from wakemap.replication.state.streams import COUNTS, new_stream, owner
 
-_OPEN_WAIT_S = 2.0
-_VERDICT_WAIT_S = 1.0
-_OLD_STREAMS_WAIT_S = 0.4
-_OLD_STREAMS_WAIT_AT_BOOT_S = 1.9
-_BRIEF_S = 0.5
-_STALLED_AFTER_S = 4.0
+_OPEN_WAIT_S = 2.0  # A call is answered within this, if only by a refusal.
+_VERDICT_WAIT_S = 1.0  # A claim among craft in reach is over by then, as a rule.
+_OLD_STREAMS_WAIT_S = 0.4  # For a claim to look hopeful: a new stream costs every craft.
+_OLD_STREAMS_WAIT_AT_BOOT_S = 1.9  # Its keepers may be booting too. Just within a call.
+_BRIEF_S = 0.5  # A longer save is in trouble, and a needless vote would add to it.
+_STALLED_AFTER_S = 4.0  # Two calls have been told `pending` by then.
 _CONTESTED_S = 30.0
 _REVIEW_EVERY_S = 2.0
 _MAX_OPENING = 256

@@ -47,7 +47,7 @@ _KEEPERS_WAIT_AFTER_POWER_CUT_S = 8.0
 _ASKED_AT_ONCE = 32
 """Each question may cost a handshake, so more craft than this first get time to send news."""
 _ASK_EVERY_S = 0.2
-_CLAIM_TAIL_AFTER_S = 3.0
+_CLAIM_TAIL_AFTER_S = 3.0  # Its keepers get time to publish it themselves.
 _NEW_CARD_EVERY_S = 2.0  # Two copies of a craft would otherwise outbid each other at once.
 
 

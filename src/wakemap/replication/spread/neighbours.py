@@ -12,6 +12,7 @@ from itertools import accumulate, count, pairwise
 from math import inf
 
 from wakemap.kernels import rice
+from wakemap.replication.recent import remember
 from wakemap.replication.spread import frames
 from wakemap.replication.spread.vectors import COUNTED_TAGS, Vector
 from wakemap.replication.state.replica import Entry, Replica
@@ -73,9 +74,7 @@ class Neighbour:
         self.mirror, self.order, self.asks = mirror, mirror.next_ranks(), 0
 
     def hold(self, change: frames.Change) -> None:
-        self.changes[change.base] = change
-        if len(self.changes) > _HELD_FRAMES:
-            del self.changes[next(iter(self.changes))]
+        remember(self.changes, change.base, change, _HELD_FRAMES)
 
     def behind(self) -> float:
         """How many changes its mirror lacks."""

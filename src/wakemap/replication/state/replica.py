@@ -27,8 +27,8 @@ from wakemap.replication.state.registers import (
 )
 from wakemap.replication.state.streams import NONE_ABSORBED, Tombstones, owner
 
-LOGGED_STEPS = 64
-_LOGGED_HEARTBEATS = 16
+LOGGED_STEPS = 64  # A minute of batches.
+_LOGGED_HEARTBEATS = 16  # 48 s of them. Beyond that, a whole card costs little.
 _MOST_UNWRITTEN = 4096
 KeyedStep = tuple[int, int, int, bytes]
 """A key, an epoch and a mark, and the step from there."""
