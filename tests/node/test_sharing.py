@@ -173,3 +173,18 @@ def test_a_report_costs_five_bytes_and_nothing_at_the_only_feed(feeds, step_byte
     harbour.run(60, feeds)
     logs = [harbour.hosts[5].craft.replica.entries[craft].log for craft in (1, 2)]
     assert [max(len(step) for *_, step in list(log)[-8:]) - 1 for log in logs] == [step_bytes, 0]
+
+
+@pytest.mark.parametrize("slowness", [3, 8])
+def test_craft_that_are_all_starved_count_each_report_once(slowness):
+    harbour = Harbour("1a", "2a")
+    for host in harbour.hosts:
+        host.crash()
+        host._rate = 1 / slowness
+        host.boot()
+        host.craft.io.real_clock = lambda: harbour.clock.now
+    harbour.run(15 * slowness)
+    harbour.run(20, {"1a", "2a"})
+    harbour.run(20, {"2a"})
+    harbour.run(15 * slowness)
+    assert harbour.doubled_s() == 0

@@ -33,8 +33,7 @@ class Face(Part):
 
     @property
     def real_now(self) -> float:
-        """Unlike `now`, it keeps pace with other craft's while this one is starved or suspended."""
-        return self._codec.discards.clock()
+        return self._io.real_clock()
 
     @property
     def roster(self) -> Roster:

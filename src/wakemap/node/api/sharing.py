@@ -52,6 +52,7 @@ Verdict = Literal["send", "wait", "leave"]
 class _Report:
     mark: int
     heard_s: float
+    """By `real_now`, since ages are real seconds. The other times stretch with the core's."""
     told_s: float | None = None
     """When it was last named as counted."""
     ours: bool = False
@@ -90,14 +91,14 @@ class Sharing:
         """`held` are oldest first. `sent` went into batches since the feed's last call."""
         now = self._asked_s = self._craft.now
         self.tick()
-        counted = [self._report(mark, now - age_s) for mark, age_s in sent]
+        counted = [self._report(mark, age_s) for mark, age_s in sent]
         for report in counted:
             report.told_s, report.ours = now, True
         offers: list[_Report] = []
         verdicts: list[Verdict] = []
         behind = False
         for mark, age_s in held:
-            verdicts.append(self._judge(listener, self._report(mark, now - age_s), offers, behind))
+            verdicts.append(self._judge(listener, self._report(mark, age_s), offers, behind))
             behind |= verdicts[-1] == "wait"
         self._name(counted, offers)
         return verdicts
@@ -140,7 +141,7 @@ class Sharing:
             return "leave"
         if now - report.asked_s > min(FEED_GONE_S, listened_s):
             report.listener, report.free_since_s, report.offered_s = listener, now, math.inf
-            fresh = now - report.heard_s < min(SPREAD_S, listened_s - _ANSWER_S)
+            fresh = self._craft.real_now - report.heard_s < min(SPREAD_S, listened_s - _ANSWER_S)
             report.first = fresh and not self._rank
         if report.listener != listener:  # Two receivers on this craft.
             return "wait"
@@ -165,7 +166,8 @@ class Sharing:
             offers.append(report)
         return "wait"
 
-    def _report(self, mark: int, heard_s: float) -> _Report:
+    def _report(self, mark: int, age_s: float) -> _Report:
+        heard_s = self._craft.real_now - age_s
         key = mark + (int(heard_s // _SAME_WITHIN_S) << 8 * MARK_BYTES)
         for step in 0, -1, 1:
             known = self._reports.get(key + (step << 8 * MARK_BYTES))
@@ -179,7 +181,7 @@ class Sharing:
             counted, age, marks = _named.decode(notice.data)
             for at in range(0, len(marks), MARK_BYTES):
                 mark = int.from_bytes(marks[at : at + MARK_BYTES])
-                report = self._report(mark, now - (age + 0.5) * _AGE_STEP_S)
+                report = self._report(mark, (age + 0.5) * _AGE_STEP_S)
                 if counted:
                     report.told_s = now
                 elif report.told_s is None:
@@ -193,7 +195,7 @@ class Sharing:
         marks = defaultdict(list)
         for kind, reports in (True, counted), (False, offered):
             for report in () if self._alone else reports:
-                age = int((now - report.heard_s) // _AGE_STEP_S)
+                age = int((self._craft.real_now - report.heard_s) // _AGE_STEP_S)
                 marks[kind, age].append(report.mark.to_bytes(MARK_BYTES))
         # Old notices leave when new ones come, or all together, so that they cost few steps.
         if marks or (shown and now - shown[-1][0] > _SHOWN_S):

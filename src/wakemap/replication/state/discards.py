@@ -13,20 +13,20 @@ from wakemap.roster import Roster
 
 class Discards:
     def __init__(self, clock: Callable[[], float] = lambda: 0.0) -> None:
-        self.clock = clock
+        self._clock = clock
         self._at: dict[tuple[str, int], float] = {}
 
     def at(self, name: str, generation: int) -> float:
-        return self._at.get((name, generation), self.clock())
+        return self._at.get((name, generation), self._clock())
 
     def ages_ms(self, roster: Roster) -> tuple[int, ...]:
-        now = self.clock()
+        now = self._clock()
         return tuple(max(int(1000 * (now - self.at(*each))), 0) for each in _listed(roster))
 
     def note(self, roster: Roster, ages_ms: tuple[int, ...]) -> None:
         """A roster without ages is taken to be new."""
         for each, age_ms in zip(_listed(roster), chain(ages_ms, repeat(0)), strict=False):
-            self._at[each] = min(self.at(*each), self.clock() - age_ms / 1000)
+            self._at[each] = min(self.at(*each), self._clock() - age_ms / 1000)
 
 
 def _listed(roster: Roster) -> list[tuple[str, int]]:
