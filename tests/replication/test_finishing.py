@@ -211,7 +211,7 @@ def test_no_stream_appears_in_a_round_that_is_finished():
     s.end(batches=7)
 
 
-def test_craft_that_forgot_a_stream_let_no_old_copy_write_to_it():
+def absorbed_since_the_backups():
     s = Script(9)
     for host in s.hosts:
         host.write_checkpoint()
@@ -221,6 +221,11 @@ def test_craft_that_forgot_a_stream_let_no_old_copy_write_to_it():
     s.mend()
     go_on(s, feed, 2, 3)
     s.wait(1)
+    return s, checkpoints, backup
+
+
+def test_craft_that_forgot_a_stream_let_no_old_copy_write_to_it():
+    s, checkpoints, backup = absorbed_since_the_backups()
     rest = s.keepers + s.others[3:]
     s.partition([s.origin, *rest])
     for host in (s.origin, *rest):
@@ -301,15 +306,7 @@ def test_what_streams_cost_levels_off(gone):
 
 
 def test_an_old_disk_believes_keepers_that_have_forgotten_its_stream():
-    s = Script(9)
-    for host in s.hosts:
-        host.write_checkpoint()
-    checkpoints = {host: host.disk.checkpoint for host in s.hosts}
-    backup = s.backup(s.origin)
-    feed = new_stream_on_an_island(s, island=s.others[:3])
-    s.mend()
-    go_on(s, feed, 2, 3)
-    s.wait(1)
+    s, checkpoints, backup = absorbed_since_the_backups()
     s.partition([s.origin, *s.keepers])
     s.restore(s.origin, backup)
     for host in s.keepers:
