@@ -13,6 +13,7 @@ No fault was found within one mechanism. Each lay where two meet.
 |---|---|---|---|
 | Witnesses and absorbing | A keeper that has forgotten a stream holds none of it, and from an old checkpoint it lacks the heir too. Its answer raised no doubt, so a restored craft answered reads without its saved batches, in reach of craft that knew better | The inquiry reads the answer's tombstones, as the roll call did | `test_an_old_disk_believes_keepers_that_have_forgotten_its_stream` |
 | Hand-over and retirement | Later batches were still folded, and told `pending`, with "use another". A minute later the retired craft called them saved, though only its retired keepers had them | A leaving craft folds nothing, so they are `absent`. The one in flight stays `pending` | `test_hand_over.py` |
+| Finishing and a second copy | A craft that learned of a greater, empty stream of its own finished and amended nothing for as long as its feed lasted. It looked too rare to mend, until one of 800 ordinary storms met it | After 15 s its feeds end, and the next opens a stream above | `test_a_feed_does_not_go_on_for_ever_below_an_empty_stream_that_a_copy_left` |
 | The slowed clock and shared AIS | A report's real age was subtracted from the slowed clock. At an eighth of real speed a waiting report kept turning into a new one, and was not counted | Reports are placed in real time; waits still stretch | `test_craft_that_are_all_starved_count_each_report_once` |
 | The slowed clock and discards | The same with a discard's age: it reached too far back, and discarded rows could be learned again | Both use a clock that also runs through a suspend | Reading only |
 | The slowed clock and health | Ages were taken between the two clocks. After any starvation a craft showed itself behind, and all others stale, until it restarted | One clock | Reading; `test_clock.py` holds it |
@@ -27,8 +28,7 @@ that comes from elsewhere belongs with `Face.real_now`.
 
 | Finding | Why it stays |
 |---|---|
-| A craft that learns of a greater, empty stream of its own finishes and amends nothing until its next feed opens. One long storm met it | It takes an old disk or a second copy, loses nothing, and the list cannot grow meanwhile |
-| A retired craft's stream gets no new keepers. A long storm lost batches by retiring it and a keeper, wiping another keeper, and rolling all checkpoints back | That is three bad disks of one stream. In a real fleet, every craft in reach writes its checkpoint at a retirement |
+| A retired craft's stream gets no new keepers. Two long storms lost batches: they retired it and a keeper, wiped or retired another keeper, and rolled checkpoints back | That is three bad disks of one stream. In a real fleet, every craft in reach writes its checkpoint at a retirement |
 | If an heir is lost with its origin and keepers, and from all checkpoints, a roll call never ends, even after retirements | Three bad disks again, and any answer would be wrong |
 | A batch in flight when a discard arrives is not relearned | It is one batch, and stays counted |
 | If the model fails on the batch that absorbs streams, the smaller streams' rows are only counted | Refusing the batch would repeat the failure for ever |
@@ -41,7 +41,7 @@ absorptions, fences, landmarks, reused slots, partial snapshots, tokens, and the
 
 ## Size
 
-The aim was 500 lines fewer. Tidying removed about 40, and the mends added about 30. No name is unused,
+The aim was 500 lines fewer. Tidying removed about 40, and the mends added about 35. No name is unused,
 and no run of four lines is repeated to the letter. Some 70 rules of saving each have a scenario that fails without
 them (`mutants.py`), so the rest could shrink only by giving up behaviour:
 

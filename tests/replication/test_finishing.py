@@ -317,3 +317,25 @@ def test_an_old_disk_believes_keepers_that_have_forgotten_its_stream():
     assert not s.ready(s.origin, within_s=12)
     s.end(batches=5)
     assert not s.checker.excused_reads
+
+
+def test_a_feed_does_not_go_on_for_ever_below_an_empty_stream_that_a_copy_left():
+    s = Script(9)
+    copy = s.clone(s.origin, s.backup(s.origin))
+    s.partition([copy, *s.others[:2]])
+    s.wait(3)
+    assert s.open(copy, within_s=30).stream > s.feed.stream
+    s.destroy(copy)
+    for _ in range(3):  # So that its card replaces the copy's, which dismisses its keepers.
+        s.restart(s.origin)
+        s.wait(4)
+    feed = s.open(s.origin)
+    assert feed.stream == s.feed.stream
+    s.mend()
+    s.wait(5)
+    assert s.put(feed, 1) == "saved"
+    s.wait(RESIGN_AFTER_S)
+    assert s.put(feed, 2) == "absent"
+    go_on(s, s.open(s.origin), 1, 8)
+    assert absorbed(s) == Absorbed(before=3, batches=2)
+    s.end(batches=10)

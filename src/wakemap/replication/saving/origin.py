@@ -62,7 +62,7 @@ class Origin(Part):
         self._placement = placement
         self._saves = saves
         self._claims = claims
-        self._new_writer = partial(Writer, shared, saves, self.finishing, self._usable)
+        self._new_writer = partial(Writer, shared, saves, self.finishing, self._takes_batches)
         self._booted_at = self._review_at = shared.io.now
         self._made_streams_at: deque[float] = deque(maxlen=4)
         self._started = False
@@ -262,6 +262,13 @@ class Origin(Part):
             and tip.n + 1 < COUNTS
             and not self._members.leaving
         )
+
+    def _takes_batches(self, writer: Writer) -> bool:
+        """Below an empty stream that a copy has left, nothing is finished until a new feed."""
+        entries, since = self._replica.entries, self._io.now - RESIGN_AFTER_S
+        above = (key for key in self._ledger.own if key > max(self._writers, default=0))
+        left = (entries[key] for key in above if self._replica.version(key) == EMPTY)
+        return self._usable(writer) and not any(entry.came_at < since for entry in left)
 
     def _find_writer(self) -> Writer | None:
         if self._io.disk_is_slow:
