@@ -80,8 +80,10 @@ class Storm:
         for _ in range(self._random.choice((1, 1, 2))):
             self._rage(self._random.uniform(8, 25))
             self._heal()
-        made = Counter(map(owner, self.fleet.checker.streams))
-        if self._random.random() < 0.25 or max(made.values()) > _STREAMS_PER_ROUND:
+            made = Counter(map(owner, self.fleet.checker.streams))
+            if max(made.values()) > _STREAMS_PER_ROUND * self._round:  # With the empty ones.
+                self._finish_streams()
+        if self._random.random() < 0.25:
             self._finish_streams()
 
     def _finish_streams(self) -> None:
@@ -91,8 +93,10 @@ class Storm:
             fleet.save(*fleet.serving, within_s=_FRESH_SAVE_S)
             self._clock.run(3)
             rounds = defaultdict[int, list[int]](list)
+            records = {name for host in fleet.serving for name in host.disk.records}
             for key, stream in fleet.checker.streams.items():
-                if stream.published and round_of(key) >= fleet.checker.absorbed[owner(key)].before:
+                exists = stream.published or {f"own/{key}", f"kept/{key}"} & records
+                if exists and round_of(key) >= fleet.checker.absorbed[owner(key)].before:
                     rounds[owner(key)].append(round_of(key))
             listing = [host.me for host in fleet.serving if len(set(rounds[host.me])) > 1]
             if not listing:
