@@ -1,0 +1,76 @@
+# Routes that stay the same from load to load
+
+**Problem.** Two identical loads of the New York week agreed with an adjusted Rand index of 0.52.
+Ferries shared patterns with channels, thin traffic was hardly listed, and the join's Dirichlet
+process had no popularity term.
+
+## Method
+
+`scripts/fit_join.py` scores a join on recorded bodies in seconds: some 570 maps of every kind of
+world, scenes, crowds and twelve crossing lanes, and 17 loads of New York on 5 to 100 craft. The
+search is an evolution strategy, on the log likelihood of a row's pattern given its true flow and of
+the reverse, with a prior on the count. For New York the flows are seven model-labelled waterways,
+both ways; the likelihood of voyages and the agreement between loads are added. Most of the search ran
+in a throw-away harness with the same objective. The last constants are a blend of two fits, pulled
+back by hand towards 0.3.0's where fields split.
+
+The loads of 12 craft, 30 craft and 12 by days were never in the objective. But they are the same
+week, and I looked at their pictures throughout. Virginia Beach was first scored with the constants
+final. `benchmarks/routes.py` measures through the posterior, or through real craft.
+
+## Why identical loads differed
+
+Pieces that had adopted one id gained up to 60 nats, and adoption depends on timing. With that
+*loyalty* gone, the groups are a function of the statistics. But the bare join was chaotic: 0.35
+between loads, and 0.69 of the rows kept their pattern overnight. Loyalty had been hiding that.
+
+In a harbour, 200 of 1,070 pieces hold 90% of the track, yet each piece had nearly the same say. Some
+small piece always matches by chance and bridges two routes, while a bend outvotes a busy chain.
+
+## Designs
+
+Index: mean over loads, against 12 craft or between all pairs. Ways: of 14, those that are a pattern of
+their own. The sets of maps grew as I went, so exact sets are shares.
+
+| Design | Index | Ways | Kept overnight | Exact: 150 to 300 s, 30 s |
+|---|---|---|---|---|
+| 0.3.0 without loyalty | 0.35 | 8 | 0.69 | 0.82, 0.63 |
+| A say in proportion to traffic | 0.35 | 8 | 0.71 | As those |
+| That, with vessels' spread in W, a likelihood for turns and a floor by flux | 0.40 | 9 | 0.71 to 0.77 | 0.79, 0.60 |
+| Transport alone: a piece's outflow is shared among those at its head, and groups merge if it is a quarter of their flux | 0.53 | 9 | 0.80 | 0.23, 0 |
+| Transport added to the odds, and fitted | 0.43 | 10 | 0.78 | 0.83, 0.59 |
+| Transport between cells | 0.59 | 10 | 0.88 | Not run: it needs a search over all cells |
+| **Links, then seating by popularity, blended by disorder** | 0.55 | 11 to 12 | 0.86 | 0.82, 0.60 |
+
+I expected conservation of flux to be the answer. The fit on cells showed otherwise: it drove the
+flux test out, and merged a group once 5% of its own traffic leaked to one neighbour. That cuts at
+bottlenecks, which do not move with the sectors. It is the restaurant's rule with a small alpha, and it
+works as well on pieces. The fit then flattened my kernel in position to almost nothing.
+
+**One setting could not serve both.** With that alpha, simulated lanes that cross at a shallow angle
+merge. With a young map's odds, a harbour is chaotic. So a stream's *disorder* moves between them.
+Taken from all of the velocity's spread it was a little better in New York (0.59), but a tide or a wide
+spread of speeds would have passed for a harbour. Courses part them: medians of 0.12 to 0.19 rad in
+harbours, and at most 0.05 in old worlds. So it is one rule of merging in two passes, and not the one
+model that was the aim.
+
+## What went
+
+| Removed, each alone | Effect on the recorded maps |
+|---|---|
+| Forks' rule against pieces abreast | None after the refit; before it, 3 of 106 exact sets |
+| A ripe piece's extra bend; a lesser say over ripe gaps | Restoring either loses 4 of 168 |
+| Listing's founder share, ceiling and explained share; "only at a busier group" | None |
+| Listing's passes that grew to 18 with a piece's life | Thin traffic: 0.43 of rows listed, now 0.77 |
+
+Kept, since they paid: trials of seams (15 of 60 drawn worlds have a split field without, 2 with),
+density (8 of 106 exact sets), and "a turn is no conflict" (34). There are 43 constants for 49.
+
+A corner now needs speeds that agree within the vessels' spread, and ends that meet. Lanes of 8 and
+10.6 m/s at 85 degrees are two in 24 maps of 24 (4 before), and twelve crossing lanes are exact in 18
+of 18 (12). Those maps were in the fit. Crowds on random courses still give a wrong list in 2 of 12
+maps, as before.
+
+## Result
+
+RESULT
