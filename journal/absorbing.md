@@ -47,6 +47,8 @@ disks and absorbs. It checks counts, weight, the codec and every bound after eac
 - The hidden cell's remainders were cleared with its shape.
 - An absorb straight after a discard wrote a time of -1.
 
+After those, 100 lives of 500 batches passed.
+
 Should a fold still fail, the batch is counted in `other`, and the learner resumes from the body.
 
 ## A discard that comes late

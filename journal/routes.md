@@ -73,4 +73,45 @@ maps, as before.
 
 ## Result
 
-RESULT
+`python benchmarks/routes.py FILE --fleet`, on real craft. 0.3.0 is offline, where loads cannot differ.
+
+| | 0.3.0 | Now | Aim |
+|---|---|---|---|
+| Three identical loads on 12 craft: index | 0.52 on real craft | 1.00 | 0.9 |
+| 12 craft against 30; against feeding by days | 0.48, 0.34 | **0.53, 0.63** | 0.7 |
+| Ways that are their own pattern, of 14: 12 craft, 30, by days | 8, 7, 10 | 14, **12, 12** | 14 |
+| Track apart | 0.003 to 0.021 | 0.003 at most | 0.03 |
+| Ids kept, days 2 to 7 | 0.76, then 0.89 to 0.98 | **0.61**, then 0.81 to 0.94 | 0.8 |
+| Thin traffic: patterns, and unseen rows in them | 11, 0.60 | 19, 0.74 | |
+| Patterns | 19 to 36 | 34 to 52 | |
+
+**The misses.** Even if each piece of one load is given the pattern that suits the other load best, the
+index is only 0.80: pieces straddle the cuts. The rest is where a route is cut. At 30 craft the East
+River is in several patterns, since it bends and its ferries stop. By days, Ambrose Channel inbound and the
+Sandy Hook ferry northbound fail. Ids last less well than with loyalty, most of all after the first day.
+Knowing which piece a vessel sails into next would settle the cuts, but costs radio bytes, and
+stops at a sector's edge.
+
+**What it cost.** Against the commit before, "Seat a harbour's pieces by their popularity, and drop loyalty":
+
+| | Before | Now |
+|---|---|---|
+| 27 kinds on fresh seeds 7101 to 7103, 30 craft: exact of 81; RMSE, m/s | 60, 0.175 (0.3.0: 60, 0.180) | 63, 0.164 |
+| `narrow` and `opposed` among those: exact of 6 | 6 | **3** |
+| Recorded worlds, mostly fitted on: exact of 168 at 150 to 300 s; at 30 s | 139, 103 | 137, 100 |
+| New York's unseen vessels, splits 811 to 814, nats | -4.084 | -4.076 |
+| The join of `fields12`, 300 craft, ms: cold, warm | 49, 16 | 46, 13 |
+
+Thin curved lanes do lose: 19 exact for 22 on 24 further worlds of them. Restoring the removed rules lost more
+elsewhere. A further fit gained 0.03 of index but split 10 of 60 drawn worlds for 2, and was dropped. Steps
+cannot change, but for adopted ids.
+
+**Virginia Beach,** three days, centred on Hampton Roads, with velocities derived as for New York
+(Tracktable's example data, Sandia National Laboratories). Offline, one run.
+
+| | Before | Now |
+|---|---|---|
+| 12 craft: patterns, track listed, apart | 3, 0.32, 0.32 | 18, 0.58, 0.009 |
+| Index against 30 craft; by days | 0.27, 0.29 | 0.43, 0.42 |
+| Ids kept | 0.42, 0.68 | 0.86, 0.74 |
+| Unseen vessels, three splits, nats | -4.51 | -4.48 |
