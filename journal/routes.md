@@ -64,7 +64,8 @@ model that was the aim.
 | Listing's passes that grew to 18 with a piece's life | Thin traffic: 0.43 of rows listed, now 0.77 |
 
 Kept, since they paid: trials of seams (15 of 60 drawn worlds have a split field without, 2 with),
-density (8 of 106 exact sets), and "a turn is no conflict" (34). There are 43 constants for 49.
+density (8 of 106 exact sets), and "a turn is no conflict" (34). Of 49 constants 43 were left; six that stood
+in the code have since joined them in the settings.
 
 A corner now needs speeds that agree within the vessels' spread, and ends that meet. Lanes of 8 and
 10.6 m/s at 85 degrees are two in 24 maps of 24 (4 before), and twelve crossing lanes are exact in 18
@@ -82,7 +83,7 @@ maps, as before.
 | Ways that are their own pattern, of 14: 12 craft, 30, by days | 8, 7, 10 | 14, **12, 12** | 14 |
 | Track apart | 0.003 to 0.021 | 0.003 at most | 0.03 |
 | Ids kept, days 2 to 7 | 0.76, then 0.89 to 0.98 | **0.61**, then 0.81 to 0.94 | 0.8 |
-| Thin traffic: patterns, and unseen rows in them | 11, 0.60 | 19, 0.74 | |
+| Thin traffic: patterns, and unseen rows in them | 11, 0.60 | 19, 0.74 | 0.2.0: 38, 0.62 |
 | Patterns | 19 to 36 | 34 to 52 | |
 
 **The misses.** Even if each piece of one load is given the pattern that suits the other load best, the

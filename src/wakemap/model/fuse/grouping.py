@@ -20,7 +20,7 @@ from wakemap.model.settings import join as settings
 _LEVELS = np.array([3.5, 3.0, 2.5, 2.0, 1.5, 1.25, 1.0, 0.75, 0.5, 0.25, *[0.0] * 12])
 """Mean odds above which groups merge, in one sweep each."""
 _TRIALS = 3
-_MOST_PUSH = 5
+"""Of seams, in one fuse. Each costs about half a linkage."""
 
 _Edges = tuple[Ints, Ints, Floats]
 """As `kernels.graph` holds them."""
@@ -94,7 +94,7 @@ def _mended(links: join.Links, edges: _Edges, groups: Ints) -> Ints:
     among = np.flatnonzero(np.isin(pair, codes))
     ends, scores, pair = ends[:, among], scores[among], codes.searchsorted(pair[among])
     pull, push = (np.bincount(pair, (sign * scores).clip(0)) for sign in (1, -1))
-    tried = np.flatnonzero((pull > settings.SEAM) & (push < _MOST_PUSH * pull))
+    tried = np.flatnonzero((pull > settings.SEAM) & (push < settings.MOST_PUSH * pull))
     best = None
     for each in tried[np.argsort(push[tried] / pull[tried], kind="stable")[:_TRIALS]]:
         first, second = groups[members[list(divmod(codes[each], len(members)))]]

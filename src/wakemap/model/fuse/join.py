@@ -33,8 +33,6 @@ _AT_ONCE = 4096
 _OPPOSED = -0.3
 """A cosine. Such courses conflict on the same water, and elsewhere say nothing."""
 _ANY_SPEED = 2.0
-_BUSY = 16
-"""Vessels, beyond which a gap grows no less likely: nobody may be watching it."""
 _FAINT = 0.01
 _HALF = 3**0.5
 """Of an even stretch, in its standard deviations."""
@@ -142,8 +140,12 @@ def _far(pieces: Pieces, pairs: _Pairs) -> list[Floats]:
     odds and say of a corner."""
     ends, odds, turns = pairs.ends, _log_odds(pieces, pairs), _head_to_tail(pieces, pairs)
     odds[_is_close(pieces, pairs) | turns & (odds < 0)] = 0
-    vessels = np.maximum(pieces.flow.n[ends], _BUSY * pieces.ripeness[ends]).min(axis=0)
-    empty = settings.EMPTINESS * vessels.clip(max=_BUSY) * (pairs.apart - settings.CLOSE).clip(0)
+    vessels = np.maximum(pieces.flow.n[ends], settings.BUSY * pieces.ripeness[ends]).min(axis=0)
+    empty = (
+        settings.EMPTINESS
+        * vessels.clip(max=settings.BUSY)
+        * (pairs.apart - settings.CLOSE).clip(0)
+    )
     odds -= odds.clip(0, empty)
     corner = np.where(turns, _corner(pieces, pairs) - empty, odds)
     faces, closes = _sides(pieces, pairs)

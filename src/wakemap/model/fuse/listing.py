@@ -19,14 +19,13 @@ from wakemap.model.publish.body import STRAY
 from wakemap.model.settings import join as settings
 
 _ROUNDS = 4
-_MOST_VESSELS = 128
 _MAX_SIDEWAYS = 0.25
 """A piece whose variance across its course is more of its squared speed than this has no course."""
 
 
 def is_pattern(census: Census, pieces: Pieces, groups: Ints) -> NDArray[np.bool_]:
     """For each group, whether it is listed."""
-    n, stream = np.minimum(pieces.flow.n, _MOST_VESSELS), census.stream[pieces.at]
+    n, stream = np.minimum(pieces.flow.n, settings.TELLING_VESSELS), census.stream[pieces.at]
     _, x, y, u, v, xx, xy, yy, _, _, uu, _, _, uv, vv = pieces.shape
     speed2 = u * u + v * v
     has_course = v * v * uu - 2 * u * v * uv + u * u * vv < _MAX_SIDEWAYS * speed2 * speed2

@@ -19,15 +19,12 @@ from wakemap.model.fuse.pieces import Pieces
 from wakemap.model.learn import stamps
 from wakemap.model.learn.moments import Ints
 from wakemap.model.publish import body as bodies
+from wakemap.model.settings import join as settings
 
 MAX_ALIASES = 8
 ADOPT_EVERY_S, _YOUNG_S, _EARLY_S = 600, 120, 6
 _FEW_STREAMS = 48
 _ID_BYTES = 5
-_NEWCOMERS = 0.03
-"""The vote, for their pattern's oldest stamp, of pieces that have adopted no id."""
-_SENIORITY = 3
-"""The weight of that stamp among a pattern's ids: of two like sides, the older keeps its id."""
 
 
 class Names:
@@ -55,7 +52,7 @@ class Names:
         adopted, votes = pieces.adopted[by_age], census.records["count"][pieces.at[by_age]] + 1.0
         own = np.array([next(self._given(k)) for k in range(len(found))], np.int64)
         choice = np.where(adopted > 0, adopted, own[self.labels[by_age]])
-        votes = np.where(adopted > 0, votes, _NEWCOMERS * votes)
+        votes = np.where(adopted > 0, votes, settings.NEWCOMERS * votes)
         patterns, names, votes = sum_by_pair(self.labels[by_age], choice, votes)
         ballots = np.c_[patterns, names]
         self._holders: dict[int, int] = {}
@@ -63,7 +60,7 @@ class Names:
         for pattern, name in ballots[np.argsort(-votes, kind="stable")].tolist():
             self._holders.setdefault(name, pattern)
         self.ids = [0] * len(found)
-        votes *= np.where(names == own[patterns], _SENIORITY, 1)
+        votes *= np.where(names == own[patterns], settings.SENIORITY, 1)
         for pattern, name in ballots[np.argsort(-votes, kind="stable")].tolist():
             if self._holders[name] == pattern and not self.ids[pattern]:
                 self.ids[pattern] = name

@@ -15,7 +15,6 @@ from wakemap.model.settings import join as settings
 Period = Literal["present", "all"]
 NO_PATTERN = -1
 _UU, _VV = 10, 14
-_GLIMPSES = 400
 
 
 class Pieces(NamedTuple):
@@ -60,7 +59,7 @@ def of(census: Census) -> Pieces:
     watch = np.vstack([now, clock.told(records, census.stream, len(now))[:2]])[:, census.stream[at]]
     ago_s = clock.watched_since(np.array([records["first_t"][at], records["last_t"][at]]), *watch)
     # Water that was only glimpsed is young, whatever the times of the glimpses.
-    glimpsed_m = _GLIMPSES * track_m / records["vessels"][at].clip(1)
+    glimpsed_m = settings.GLIMPSES * track_m / records["vessels"][at].clip(1)
     travel_m = np.ldexp(0.7, np.frexp(np.minimum(ago_s[0] * speed, glimpsed_m) + 1)[1])
     ripeness = travel_m**2 / (travel_m**2 + settings.RIPE_M**2)
 

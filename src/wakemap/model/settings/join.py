@@ -21,6 +21,8 @@ ASIDE_M = 180
 """How far unseen traffic may lie from one vessel. Both shrink as a piece gains vessels."""
 RIPE_M = 2000
 """A piece is half *ripe* when a vessel has had time to sail this far. Its gaps are then real."""
+GLIMPSES = 400
+"""But it is no riper than if each of its vessels had sailed so many times as far as was seen."""
 RIPE_REACH = 0.3
 """The share of the squared reach that a ripe piece keeps."""
 BLUR_M = 32
@@ -55,6 +57,8 @@ FOE_VESSELS = 7
 """A piece of this many vessels has half a say for, or against."""
 EMPTINESS = 0.038
 """Odds lost for each vessel and each unit beyond close: busy lanes have no gaps."""
+BUSY = 16
+"""Vessels, beyond which a gap grows no less likely: nobody may be watching it."""
 CLOSED_S = 3600
 """A piece that fell silent this long before another began is its friend only where they overlap."""
 
@@ -71,6 +75,8 @@ BREADTH = 0.1
 """Weight added to every mean of odds, and for each piece: faint contacts come last."""
 SEAM = 6
 """Nats by which two groups must pull towards each other, to be tried as one."""
+MOST_PUSH = 5
+"""They are not, if they also repel each other so many times as much."""
 
 # Seating.
 ALPHA = 0.35
@@ -88,6 +94,8 @@ EVIDENCE = 22
 """Nats that list a group. In otherwise empty water, that takes a handful of vessels."""
 CHANCE = 1.5
 """Seating gathers chance pieces, so disorder adds this many times the crowd's density."""
+TELLING_VESSELS = 128
+"""More in one piece add no evidence."""
 VAGUE_M = 950
 VAGUE_SPREAD = 0.38
 """A piece of few vessels is taken to be this large, in space and as a share of its speed."""
@@ -96,3 +104,9 @@ SHORTEST_M = 1000
 PASSES = 4
 HEADWAY_M = 8000
 """A pattern needs so many passes, twice that in disorder, or a vessel in every so many metres."""
+
+# Ids.
+NEWCOMERS = 0.03
+"""The vote, for their pattern's oldest stamp, of pieces that have adopted no id."""
+SENIORITY = 3
+"""The weight of that stamp among a pattern's ids: of two like sides, the older keeps its id."""
