@@ -1,15 +1,167 @@
 # An independent check of the promises
 
+`wakemap chaos` comes from the product's authors, and may share their blind spots. So a model that
+wrote none of the product wrote a second recorder and checker, and ran them against real craft. They
+are in `tests/independent/`. This page has the check of 0.4.0, and then [that of 0.3.0](#the-check-of-030).
+
+```sh
+export PYTHONPATH=tests
+python -m independent run tour OUT --craft 300 --radio --world fields12 --age-h 24
+python -m independent run upgrade OUT --ais 0 --old-python OLD/.venv/bin/python
+python -m independent check OUT      # judge a record again
+```
+
+## What is promised, and the rule that holds it
+
+| Promise, from the brief, the interface and the manual | Rule | The check |
+|---|---|---|
+| A saved batch is never lost | never lost | With all up, each craft covers every earlier `saved` reply, read and event |
+| It counts once; an `absent`, `refused` or `invalid` one never does | saved once | No call is both `saved` and `absent`. No batch is saved on two feeds, and no place `(stream, n)` has two batches |
+| Counts are exact at every version, with `finished` | exact counts | Every read's `measurements` equals the rows at its places. A place that no reply named must fit a batch in doubt of that craft. A finished round has each batch ever seen in it, and none of its streams is in `version`. The two sum to `batches`, and `patterns` with `other` to the count |
+| A read has its craft's own saved batches | own batches | Every read of any kind, from the moment that a craft starts. The one exception is counted apart |
+| A read reflects its tokens, and every earlier token works | tokens | Tokens of reads and saves, singly and joined. At the end, 100 of all ages must get 200 |
+| No entry and no round falls | never backwards | Between any two reads in one boot, also from a status to a map that was fused ahead |
+| A read reflects earlier events | events | That; each event's entries advance; in a calm the watch has told all |
+| Equal digests mean equal answers | equal digests | Versions, totals, patterns and candidates, to 1e-6, in both periods. Weights sum to 1 |
+| From 30 s after the last batch or fault, one digest, which stays | agreement | Every running craft is polled for at least 36 s. Only one with a bad disk may refuse, while others are off |
+| Settling: 10 s on direct links; ten minutes of batches on radios; at once by `settle` | settling | `holding_back`, with all up. `totals` is there exactly when it is 0 |
+| The settled statistics hold each row once | statistics | The cells' weight against the rows', within the stated 1.1% |
+| The map answers what was measured | velocities | On each craft's stretch of lane, within 0.15 m/s. A discarded sensor's reversed lane is gone |
+| Discarded rows count in `other` | discard | All that were saved before the command |
+| A retired craft saves nothing more | retirement | No batch made 30 s after the command is saved; the status names the craft |
+| Shared AIS loses no report | shared ais | Each is in a saved batch. None is in two, unless a fault is within 30 s |
+| A craft that reaches two others saves | saving | Each, within 20 s after a calm with a quarter off |
+| Refusals are explicit | replies | Status and `state` fit, errors have a text, 429 and 503 have `Retry-After`, and no token of the fleet gets 400 |
+| Nothing stays `pending` once all are up | progress | That; and no craft ends or logs a traceback, and no command fails |
+
+## Method
+
+Sensors and operators speak plain HTTP, and the checker reads only the record. The lab supplies the
+test bed: processes, the firewall, radios of 5 km with 10% loss, worlds and aged bodies. Each craft is
+told that it is a machine of its own.
+
+- **Traffic** is a batch a second from each craft. `lanes` has whole tracks with rows 1 s apart, so each
+  row weighs 1 s in any order, and the checker needs no copy of the learner. `fields12` has the real
+  sizes of bodies, and no check of weights or velocities. "A day old" is `fields12` too.
+- **Sensors** retry, resend what is `absent`, and repeat calls of any age. Some calls go twice at once,
+  hang up after 8 ms, or hold an invalid row.
+- **Live feeds** are three `wakemap feed` processes that hear the same ten vessels. Each calls its craft
+  through a relay that records, so counts stay exact with them.
+
+| Scenario | Faults |
+|---|---|
+| tour | A quarter off; a discard, kills, pauses, a flapping cut and one of 20 s; a calm from the heal. A lost and an old disk, starved craft, another quarter off, a power cut; a calm. All come up, and one is retired; a calm |
+| storm | The same faults at random, with one-way cuts and damaged disks. A sunk craft is retired |
+| islands | All are up, so streams finish. Cuts of a third, restarts, and disks from before the cuts |
+| races | Restarts of one craft, a side or all, within seconds of each heal. Disks that are many rounds old |
+| discards | Wrong sensors fill several streams. Their craft are discarded while near, cut off, off and retired |
+| trickle | After a heal on radios, one craft alone sends batches |
+| upgrade | From 0.3.0, a sixth at a time. Halfway, two old and two new craft are killed |
+
+The test doctors a small fleet's record in 26 ways, and the right rule catches each.
+
+## Runs
+
+"Streams" are all that were made, and those in the last version. "Agreed" is the last disagreement in
+the slowest calm, in seconds; polls are 1 to 3 s apart. Digits and letters refer to the next two sections.
+
+### Before the final code
+
+On a shared 32-core machine, at load averages of 35 to 260.
+
+| Scenario | Seed | Commit | Craft | Links | Traffic | Saved | Reads | Kills | Bad disks | Cuts | Streams | Agreed | Found |
+|---|---|---|---|---|---|---|---|---|---|---|---|---|---|
+| tour | 1 | a295bc2 | 24 | direct | lanes | 3,125 | 5,392 | 35 | 2 | 4 | 51, 24 | 7 | a |
+| tour | 2 | a295bc2 | 24 | radio | lanes | 2,876 | 6,269 | 34 | 2 | 4 | 41, 41 | 37 | a, b |
+| upgrade | 3 | 1775b93 | 24 | direct | lanes | 4,490 | 3,589 | 28 | 0 | 2 | 60, 29 | 6 | 2, c |
+| storm | 11 | 1775b93 | 30 | radio | lanes | 3,999 | 6,110 | 93 | 2 | 13 | 65, 31 | 12 | 1, d |
+| islands | 12 | 1775b93 | 24 | direct | lanes | 8,847 | 5,755 | 45 | 6 | 17 | 123, 24 | 7 | d |
+| tour | 21 | 123a30c | 36 | radio | a day old | 4,290 | 5,841 | 47 | 2 | 4 | 54, 36 | 10 |  |
+| storm | 22 | 123a30c | 24 | direct | lanes | 4,990 | 7,359 | 132 | 4 | 17 | 136, 24 | 6 | e |
+| tour | 31 | 123a30c | 300 | radio | a day old | 19,920 | 14,912 | 362 | 2 | 4 | 429, 429 | 51 | Cut short; see below |
+| islands | 41 | 123a30c | 30 | radio | lanes | 9,671 | 4,921 | 33 | 6 | 20 | 97, 30 | 14 | e |
+| races | 51 | b973597 | 10 | direct | lanes | 2,330 | 3,554 | 357 | 8 | 27 | 176, 10 | 6 |  |
+| discards | 52 | b973597 | 24 | direct | lanes | 2,061 | 2,389 | 4 | 1 | 3 | 31, 24 | 7 |  |
+| discards | 53 | b973597 | 24 | radio | lanes | 1,865 | 2,286 | 4 | 1 | 3 | 34, 26 | 0 | f |
+| races | 54 | b973597 | 12 | radio | lanes | 1,580 | 2,805 | 215 | 6 | 16 | 47, 12 | 12 |  |
+| trickle | 61 | b973597 | 60 | radio | fields12 | 3,164 | 6,468 | 0 | 0 | 0 | 60, 60 | 12 |  |
+| storm | 71 | 14477b5 | 40 | radio | fields12 | 6,308 | 18,473 | 122 | 2 | 8 | 85, 53 | 10 |  |
+| storm | 72 | 14477b5 | 36 | direct | a day old | 5,456 | 17,692 | 109 | 2 | 7 | 118, 37 | 7 |  |
+| upgrade | 73 | 14477b5 | 24 | radio | lanes | 4,016 | 3,464 | 28 | 0 | 2 | 53, 35 | 1 | 2, g |
+| trickle | 62 | 14477b5 | 60 | radio | fields12 | 6,257 | 7,527 | 2 | 0 | 1 | 60, 60 | 16 |  |
+| tour | 81 | 65db5bb | 48 | radio | lanes | 6,229 | 7,661 | 64 | 2 | 4 | 87, 59 | 12 |  |
+| upgrade | 73 | 65db5bb | 24 | radio | lanes | 4,574 | 3,557 | 28 | 0 | 2 | 51, 30 | 15 | 2 |
+| storm | 82 | 65db5bb | 24 | direct | lanes | 5,710 | 6,534 | 82 | 2 | 16 | 109, 25 | 6 |  |
+
+The storms with seeds 71 and 72 had calms of two minutes, in which no digest changed after 11 s. The
+first trickle had no heal before it, and nothing was held back. In the second, 11 streams were, for 88 s.
+One start failed before any craft ran, on a changed signature in the lab.
+
+The run of 300 craft was to size the later ones. It had seven cores at a load average of 260, and was
+stopped after eight minutes, before its recovery. The rules of safety held. Agreement took 22 s after the
+heal and **51 s** after the power cut, and the AIS reports of the first second were doubled.
+
+## Findings
+
+| | What was seen | What became of it |
+|---|---|---|
+| 1 | A craft is off while its feed listens, and a power cut of the fleet comes before it returns. Its whole backlog is then counted again: 33 s and 41 s of traffic, where the manual said 3 s. The checker's rule passes it; it showed in the figure of doubled reports | Not mended |
+| 2 | In a mixed fleet, old craft answer a new craft's token with 400, "not a token of this fleet" | 0.3.0 cannot be changed. See [the upgrade](#the-upgrade-from-030) |
+| 3 | A live `feed` of 0.3.0 saves nothing at a new craft, and the manual's upgrade did not restart it | Reported |
+| 4 | A repeat of batch 1, after batch 2 is saved, names batch 2's place as `n`. `/openapi.json` said that it is the batch's own. 0.3.0 does the same | The description now says so |
+
+### The check's own mistakes
+
+| | What went wrong |
+|---|---|
+| a | The bed listed no running craft, so `discard`, `retire` and `settle` reached none |
+| b | The source changed under a running fleet, and six restarted craft died on a stale kernel. Later runs used a frozen copy |
+| c | AIS reports were noted as heard with no feed running |
+| d | The checker took finding 4 for two batches at one place. It now allows a later place of the same feed |
+| e | It wanted `invalid` for an invalid batch at an overloaded craft. `refused` is as true |
+| f | It saw a wrong lane at 0.04% beside a craft that had saved wrong rows after its discard. They had been held up by a cut |
+| g | After a restart, each idle feed of a sensor trapped a fresh batch as `pending`, until the sensor had no room. So five craft seemed unable to save for 22 to 88 s. The sensor now opens a new feed, as the interface says, and the rule `saving` was added |
+
+With d to f mended, those records hold every promise.
+
+## The upgrade from 0.3.0
+
+In three runs of 24 craft, nothing was lost or doubled, and all agreed within 15 s of the last batch.
+While the fleet is mixed:
+
+- The two releases act as a partition. Each side saves and answers, also craft that crash meanwhile. A
+  restarted craft answers reads within 8 s. It saves within 4 s on direct links, and 12 s on radios.
+- A batch that is in flight, or next on an old feed, may stay `pending` until most of the fleet is
+  upgraded: up to 99 s here. Fresh batches go on new feeds.
+- Old craft answer new tokens with 400. New craft answer old tokens, or 503 while they are behind them.
+
+A fleet that 0.3.0 had fed was then opened by the new code. The old token was accepted, a saved call
+answered `saved` again, and `feed` sent no row of the same file twice. The commands and client calls of
+0.3.0's README and its pages on the API, client, deployment, export and sensors worked, on the new package
+and with 0.3.0's own client against new craft. No path, option or metric is gone. Only the body of
+`POST /v1/vessels` has changed, which is finding 3.
+
+## Not checked
+
+- Unsynced writes: a kill keeps the page cache, so the ledger's new journal met crashes but no torn write.
+- Separate machines, delay, collisions, full or slow disks, clock steps, and outages of 20 minutes.
+- Two copies of one craft, `add` and key changes under faults, MessagePack and TLS.
+- Weights and velocities in `fields12`. In `lanes`, the rounding hides one batch in 90.
+- The ten minutes of settling in a fleet of over 60 craft.
+- `score`, `bench`, `chaos` and `demo` from 0.3.0's docs, beyond that their options still exist.
+
+## The check of 0.3.0
+
 The saving protocol, settling and the links were all rewritten for 0.3.0. `wakemap chaos` comes from
 the same authors, and may share their blind spots. So a model that wrote none of the product wrote a
-second recorder and checker, and ran them against real craft. They were made for this check alone, and
-are not in the repository.
+second recorder and checker, and ran them against real craft. They were made for that check alone, and
+were not kept.
 
 In 29 runs of 6 to 300 craft, with 145,068 saved batches and 195,240 answered reads, no batch was lost
 or doubled and no count was wrong. **The 30 s promise broke at 300 craft on radios**, after many craft
-landed or started at once: agreement took 49 to 66 s. That and seven smaller findings are [below](#findings).
+landed or started at once: agreement took 49 to 66 s. That and seven smaller findings are [below](#findings-1).
 
-## The promises, and how each was held
+### The promises, and how each was held
 
 | Promise | The check |
 |---|---|
@@ -24,7 +176,7 @@ landed or started at once: agreement took 49 to 66 s. That and seven smaller fin
 | All running craft agree within 30 s | The time until each shows the final digest for good. Only a craft with a bad disk may refuse |
 | Progress | Nothing is `pending` or held back once all are up. No craft ends or logs a traceback. Errors have the stated shape |
 
-## Method
+### Method
 
 Sensors and operators speak plain HTTP, and the checker reads only the record. The product supplied
 the test bed (`wakemap up`, namespaces, the firewall, the radios), and the decoder for bodies on disk.
@@ -53,7 +205,7 @@ the test bed (`wakemap up`, namespaces, the firewall, the radios), and the decod
 many, a lost batch, a counted `absent`, a read behind its token, a velocity off by 1e-5, one batch in
 50 missing from the statistics or added twice, and one batch missing from one stream.
 
-## Runs
+### Runs
 
 On a shared 32-core machine, at load averages of 25 to 360 for the small runs. "Agreed" is the slowest
 pause, in seconds, with up to 2 s of polling in it. The last column refers to the findings.
@@ -92,7 +244,7 @@ Four more runs repeated finding 6's sequence alone, and found nothing. The first
 reported a dead craft. That was the recorder's fault: it had started the craft twice, and the second
 copy rightly refused.
 
-### At 300 craft
+#### At 300 craft
 
 The machine did little else, and its load average was 8 to 19. Seconds until all running craft agreed:
 
@@ -108,7 +260,7 @@ The machine did little else, and its load average was 8 to 19. Seconds until all
 With all up, the published weight was within 0.02% of the rows' on both links. Each lane's answered
 velocity was within 0.03 m/s at every pause. The longest token had 1,930 characters, for 475 streams.
 
-## Findings
+### Findings
 
 | | What was seen | What became of it |
 |---|---|---|
@@ -129,7 +281,7 @@ Costs that break no promise:
 - Streams are never removed. Flights levelled off at 28 for 16 craft, but 17 cuts and three power cuts
   left 9 craft with 78.
 
-## Not checked
+### Not checked
 
 - Any commit after 183cfe6. Each run at 300 craft was made once, at about 135 rows a batch, and with
   fewer than one batch a second from some craft.
@@ -140,3 +292,4 @@ Costs that break no promise:
 - That a restarted learner's state is exact, byte for byte. Only its sums were seen.
 - One batch missing from the statistics of a stream of over about 90: the rounding hides it. The
   recipes keep streams short for that reason.
+
