@@ -9,7 +9,7 @@ least one page of 4 KiB, so 1.8 GB is the floor.
 | kB a second, 50 minutes old | 0.3.0 | Now |
 |---|---|---|
 | The learner's state, 1.5 MB | 62: every 48 batches, and twice through SQLite's log | 3.5: every 448, once |
-| The five commits | 95 | 28.7: three pages, and four times one |
+| The five commits | 95 | 24.6: two pages, and four times one |
 | The replica's checkpoint, 300 craft | 18 | 2 |
 
 ## Options
@@ -25,6 +25,14 @@ checkpoint. All but the first have the rare state and compressed batches.
 | Pages of 512, and steps in place of whole summaries | 4.5 |
 | Commits padded to sectors (`psow=0`) | 14 to 18 |
 | **A journal of whole pages in front of SQLite**, on real craft | 2.4 at 7 minutes, 2.8 at 50 |
+| **And each batch as its advance, with a whole summary every 33rd** | 2.35 at 7 minutes, 2.47 at an hour |
+
+Those two are four real craft at fifteen times the pace, by the batch. A fleet of 300 adds 0.17 for its
+checkpoint. On radios that is 0.86, and the heard steps come on top; that sum was not measured.
+
+Advances matter most in a real harbour, whose summaries take tens of kilobytes: encoding five a batch was 22% of
+the craft's time while the New York week was fed. The ledger applies each advance before it trusts it,
+and writes a whole if the result differs.
 
 SQLite's frames straddle pages, and each record and the seal take frames of their own, so no setting
 reaches the aim. The journal is 70 lines. SQLite keeps the lock, the seal, the old formats and the
@@ -34,11 +42,13 @@ bytes past the cache would halve the figure, but not the wear, since flash has l
 The journal also tells a torn last commit from damage in its middle, which SQLite's log does not.
 
 Rows are compressed with the bytes of like rank together: 9.6 to 6.0 kB, in 0.1 ms. Single precision would
-save another page, but the craft would then fold other rows than it was sent.
+take less still, but the craft would then fold other rows than it was sent.
 
 ## The price
 
 After a restart the first save folds up to 448 batches again, not 48: 0.5 s on average here, and 1.2 at most.
+New York's batches take 20 ms each, so a checkpoint also comes after 3 s of folding. A slow processor
+therefore writes more: at 13 ms a batch, 0.3 GB a day.
 
 ## A wrong guess
 
