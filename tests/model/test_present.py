@@ -104,6 +104,15 @@ def test_a_lane_that_slows_is_followed_within_its_own_margin(new_streams):
     assert [p.speed_m_s for p in sea.map().patterns] == [pytest.approx(5.1, rel=0.03)]
 
 
+def test_a_slowed_lane_stays_slow_when_its_craft_begin_new_streams():
+    slow = replace(LANE, speed_m_s=5.1)
+    sea = Sea().sail([LANE], 6, 600).sail([slow], 2, 300)
+    sea.names = ["west again", "east again"]
+    sea.sail([slow], 1 / 12, 60)  # A stream has not ended until it is two of its batches behind.
+    for _ in range(8):
+        assert sea.sail([slow], 1 / 30, 60).ask(LANE)[2] == pytest.approx(5.1, rel=0.03)
+
+
 def test_a_lane_that_reverses_goes_dormant_and_reopens_under_its_id():
     sea, back = Sea().sail([LANE], 12, 600), replace(LANE, course=LANE.course + np.pi)
     name = sea.ask(LANE)[0]

@@ -43,6 +43,7 @@ class Present:
         passes = np.maximum(records["vessels"], self._track_m / self._length_m)
         began_s = watch.since(stream, records["first_t"])
         life_s = began_s - watch.since(stream, records["last_t"])
+        self._vessels = np.array(pulses.vessels(records))
         self._history = pulses.silence_s(records), life_s, passes
         self.last_seen = _latest(labels + 1, records["last_t"])[1:].astype(float)
         self.age_s = _latest(labels + 1, began_s + watch.after_s[stream].astype(np.int64))[1:]
@@ -122,20 +123,20 @@ class Present:
     @cached_property
     def _usual(self) -> Floats:
         """Vessels present in the long run, with what coarse cells hold back."""
-        seconds = pulses.vessels(self._records)[2] * self._watch.own_s[self._stream]
+        seconds = self._vessels[2] * self._watch.own_s[self._stream]
         seconds = np.maximum(seconds, self._cells_s) * (self._cells_s > 0)
         return seconds / self._watch.water_s[self._stream]
 
     @cached_property
-    def _seen(self) -> Floats:
-        """(2, c): vessels present now and recently, in all the time that the water was watched."""
-        watch, pulse = self._watch, np.array(pulses.vessels(self._records)[:2])
+    def _shares(self) -> Floats:
+        """(2, c): how much of the watch over its water was its own stream's, now and recently."""
+        watch = self._watch
         after, own, water = np.exp(
             -np.array([watch.after_s, watch.own_s, watch.water_s]) / settings.RECENT_S
         )
         now = np.exp(-watch.after_s / settings.NOW_S)
         shares = np.array([now, after * (1 - own) / (1 - water)])
-        return pulse * shares[:, self._stream] * (self._cells_s > 0)
+        return shares[:, self._stream] * (self._cells_s > 0)
 
     @cached_property
     def _expected(self) -> Floats:
@@ -147,7 +148,7 @@ class Present:
         expected, own = self._usual * ~self._gone, np.arange(len(self._labels))
         pattern = np.where(self._labels < 0, len(self.dormant) + own, self._labels)
         levels = {"harbour": 0 * own, "pattern": pattern, "piece": own}
-        seen = dict(zip(("now", "recent"), self._seen, strict=True))
+        seen = dict(zip(("now", "recent"), self._vessels[:2] * self._shares, strict=True))
         for pulse, level, credible in settings.CREDIBILITY:
             groups = levels[level]
             new, old = np.bincount(groups, seen[pulse]), np.bincount(groups, expected) + 1e-12
@@ -164,15 +165,17 @@ class Present:
 
     def _fit(self, at: Ints) -> speeds.Change | None:
         xy, speed, length_m = self._xy[at], self._speed[at], self._length_m[at]
-        usual, vessels, watch = self._usual[at], self._seen[:, at], self._watch
+        usual, watch, shares = self._usual[at], self._watch, self._shares[:, at]
+        vessels, lately = self._vessels[:2, at] * shares, self._vessels[1, at] * shares
         observed = self._speeds[:, at]
-        if (np.abs(vessels[1] - usual) > (usual + usual.mean()) / 6).any():
+        if (np.abs(lately - usual) > (usual + usual.mean()) / 6).any():
             # A pulse is against its own piece's long run, and the map's is that of all pieces
             # there: of a stream that has ended, say.
-            weights = np.array([usual * ~self._gone[at], vessels[1]]) + 1e-12
+            weights = np.vstack([usual * ~self._gone[at], lately]) + 1e-12
             squares = xy * (4 * usual.sum() / (usual @ length_m))
             sums = speeds.sums_around(squares, np.vstack([weights * speed, weights]))
-            observed += np.log(sums[1] / sums[3] * sums[2] / sums[0])
+            means = sums[:3] / sums[3:]
+            observed += np.log(means[1:] / means[0])
 
         # The same vessels pass through all the pieces, so new ones come only once a transit.
         stream, memory_s = self._stream[at], 2 * settings.RECENT_S
