@@ -72,3 +72,16 @@ def test_an_older_map_is_unchanged_by_later_fuses():
     assert older.resolve(alias) == expected.resolve(alias) == expected.patterns[0]
     got, wanted = (m.velocity([5000.0], [9000.0]) for m in (older, expected))
     np.testing.assert_array_equal(got.mean, wanted.mean)
+
+
+def test_velocities_do_not_depend_on_which_maps_and_periods_were_asked_before():
+    fleet, rng, fuser, maps = Fleet(3), np.random.default_rng(0), model.Fuser(), []
+    seconds = [*range(0, 60, 6), *range(60, 3000, 280)]
+    history = [dict(fleet.watch([*SCENES["both"], wanderers()], [t]).bodies) for t in seconds]
+    for replica in [*history, *wander(history, rng, 20)]:
+        maps = [*maps[-2:], (replica, fuser.fuse(replica))]
+        (bodies, warm), period = maps[rng.integers(len(maps))], rng.choice(["present", "all"])
+        points = rng.uniform(0, 20_000, (2, rng.choice([1, 5, 200])))
+        got, wanted = (m.during(period).velocity(*points) for m in (warm, fuse(bodies)))
+        for column in ("pattern", "weight", "mean", "cov", "mean_cov", "density"):
+            np.testing.assert_allclose(getattr(got, column), getattr(wanted, column), atol=1e-9)
