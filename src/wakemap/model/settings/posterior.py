@@ -69,7 +69,7 @@ BUSY_M = 200_000.0
 # Untidy water, where vessels manoeuvre and one smooth field describes a pattern poorly. These were
 # fitted to the log density of real vessels that the map had not seen.
 TIDY, UNTIDY = 0.12, 0.2
-"""The disorder at which parts begin, and take over. It is the geometric mean of how far cells' log
+"""The misfit at which parts begin, and take over. It is the geometric mean of how far cells' log
 speeds lie from their field, and how many radians its course bends in a kilometre."""
 MOST_UNTIDY = 0.95
 """The field always keeps the rest, so that a pattern with no cell close by has a weight."""

@@ -88,12 +88,12 @@ class Posterior:
         xy = np.column_stack([np.ravel(x), np.ravel(y)]).astype(float)
         xy = np.nan_to_num(xy, nan=_FARTHEST_M).clip(-_FARTHEST_M, _FARTHEST_M)
         density, strays, shares = self._shares(xy, near := self._near(xy))
-        fields, doubt, disorder, faster = self._from_fields(xy, *shares)
+        fields, doubt, misfit, faster = self._from_fields(xy, *shares)
 
         # Untidy water is told by the fields there. Strays have none, and are always pooled.
         total = partial(mixture.totals, fields.point, count=len(xy))
-        disorder = total(fields.weight * disorder) / (total(fields.weight) + 1e-12)
-        untidy = np.interp(disorder, (settings.TIDY, settings.UNTIDY), (0, settings.MOST_UNTIDY))
+        misfit = total(fields.weight * misfit) / (total(fields.weight) + 1e-12)
+        untidy = np.interp(misfit, (settings.TIDY, settings.UNTIDY), (0, settings.MOST_UNTIDY))
         tidy = np.flatnonzero((untidy == 0) & (strays > 0))
         tidy_strays, _ = self._pools(xy, tidy, near.take(np.flatnonzero(near.labels == NO_PATTERN)))
         pooled, passes = self._pools(xy, np.flatnonzero(untidy), near)
@@ -149,9 +149,9 @@ class Posterior:
     def _from_fields(
         self, xy: Floats, point: Ints, pattern: Ints, share: Floats
     ) -> tuple[Gaussians, Floats, Floats, Floats]:
-        """The patterns' Gaussians, their means' covariances, their disorder, and the present's
+        """The patterns' Gaussians, their means' covariances, their misfit, and the present's
         factor on their speeds."""
-        disorder, faster = np.ones((2, len(point)))
+        misfit, faster = np.ones((2, len(point)))
         mean, doubt, spread = np.empty((3, len(point), 2))
         starts = moments.starts(pattern)
         if due := [index for index in pattern[starts].tolist() if index not in self._fields]:
@@ -159,7 +159,7 @@ class Posterior:
             self._fields.update(zip(due, solved, strict=True))
         for own in starmap(slice, pairwise([*starts.tolist(), len(pattern)])):
             index, places = int(pattern[own.start]), xy.take(point[own], axis=0)
-            speed, course, doubt[own], spread[own], disorder[own] = self._fields[index].at(places)
+            speed, course, doubt[own], spread[own], misfit[own] = self._fields[index].at(places)
             mean[own] = np.minimum(speed, self._waters[index].fastest)[:, None] * course
             if drift := self._traffic[index].drift:
                 log_ratio, variance, drifted = drift(*places.T)
@@ -170,7 +170,7 @@ class Posterior:
         doubt += settings.UNRESOLVED * spread
         doubt += settings.UNSURE_M_S**2 / (mean * mean).sum(axis=1, keepdims=True)
         mean_cov, cov = (mixture.oriented(mean, *both.T) for both in (doubt, doubt + spread))
-        return Gaussians(point, pattern, share, mean, cov), mean_cov, disorder, faster
+        return Gaussians(point, pattern, share, mean, cov), mean_cov, misfit, faster
 
     def _pools(self, xy: Floats, points: Ints, near: footprints.Near) -> tuple[Gaussians, Floats]:
         """`mixture.pools` at some of the points. No slope is followed past the measured speeds."""

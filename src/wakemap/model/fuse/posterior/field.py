@@ -31,7 +31,7 @@ class Velocity(NamedTuple):
     course: Floats  # (n, 2)
     doubt: Floats  # (n, 2), the variance of the estimate
     spread: Floats  # (n, 2), that of one vessel about the field
-    disorder: Floats  # (n,), as in `settings.TIDY`
+    misfit: Floats  # (n,), as in `settings.TIDY`
 
 
 class Observed(NamedTuple):
@@ -136,5 +136,5 @@ class Field:
         # Beyond its grid a field is taken to stay as it is, with the prior's doubt about that.
         doubt = [p.factor.variances(knots, square, phi) + p.roughness * beyond_m**2 for p in both]
         speed, course = np.exp(found[:, 0].clip(-3, 5)), stored.polar(found[:, 1:3])[1]
-        disorder = 1000**0.5 * found[:, 5] ** 0.25
-        return Velocity(speed, course, np.minimum(doubt, 1).T, found[:, 3:5], disorder)
+        misfit = 1000**0.5 * found[:, 5] ** 0.25
+        return Velocity(speed, course, np.minimum(doubt, 1).T, found[:, 3:5], misfit)
