@@ -23,7 +23,7 @@ most 15 bits, so a learner that adds nearly nothing may still err by 5e-7: ten t
 row cost half a percent. A cell's shape has no remainder, so it lags while each learner adds little.
 
 Ten lost disks on real craft: of the last 4,000 s the cells hold 3,995, and the total is off by 0.1%.
-The tests make 1,000 breaks of each kind. The codec states the remainders' length above a cell's
+The tests make 150 breaks of each kind, and 1,000 in CI. The codec states the remainders' length above a cell's
 last value, which had one bit. So differences of format 2 still decode, and no disk needed migrating.
 
 Where the disk still has the larger stream's learner, that one goes on and the smaller is absorbed.
