@@ -176,8 +176,9 @@ class Seating:
         guest, option = (options >= 0).nonzero()
         own, other = self.tables[options[guest, option]], guests[guest]
         gain = self._score(own + other) - self._score(own) - self._score(other)
-        odds = own[:, POPULARITY] / other[:, POPULARITY]
-        in_tail = self.prior.tail(self.prior.fit(own), self.prior.fit(other), odds) > 0
+        more, less = np.where((own > other)[:, POPULARITY, None], (own, other), (other, own))
+        odds = more[:, POPULARITY] / less[:, POPULARITY]
+        in_tail = self.prior.tail(self.prior.fit(more), self.prior.fit(less), odds) > 0
         gains = np.full(options.shape, -np.inf)
         gains[guest, option] = np.where((gain > 0) | in_tail, gain, -np.inf)
         return options[np.arange(len(guests)), gains.argmax(axis=1)]
