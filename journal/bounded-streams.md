@@ -54,6 +54,7 @@ a second for each craft in the fleet instead.
 
 - While a craft stays off and is not retired, no round is finished. `version` and the heir's list then grow by an
   entry for each new stream. Tokens, cards, slots and the number of records do not.
+- A craft that hears of a greater empty stream of its own, from a copy, absorbs nothing until its next new feed.
 - An idle craft absorbs nothing, and a retired one keeps the streams that it had.
 - A token of 0.3.0 is matched by its short names alone once some of its streams are finished. It could then pass
   on the wrong stream if two of one craft share 16 bits.
@@ -69,6 +70,9 @@ a second for each craft in the fleet instead.
 | Writing out the roll call | A keeper that has forgotten a stream answers that it holds nothing, while the caller has yet to hear of the heir | An answer says what was forgotten, and counts once the caller knows as much |
 | A scenario with two copies | A stream that had just come looked quiet for ever, and the other copy closed it | Quiet counts from its coming |
 | Storms 1073 and 1092 | An old feed's stream was claimed at boot and stayed in use, below an empty one that it could never close | No stream is used below an empty one |
+| 300 craft, cut every 8 s | Few rounds seemed to be finished. Cards could show a passing digest that no other craft had had | A digest is shown only once it has lasted a second. The gain was not measured by itself |
+| Storm 200397 | A craft that had yet to hear of an absorption sent the old stream with every reply. That kept its links busy, so it never pulled | A whole that was acknowledged and is still lacking is not sent again |
+| Storms 200486 and 200886 | With no spares, a craft made 11 streams in one round of faults, where the storms allowed 10. Of those, 3 and 1 were empty | The limit now counts streams with a batch. If the empty ones take it past 10, all must be finished at once |
 | `chaos many-cuts` | A pending batch was told `saved` after its stream was absorbed, and adoption looked that up | It skips such a stream |
 
 ## The model
@@ -87,3 +91,25 @@ It takes a stream's history to be one line, as `terms.pml` shows, and leaves out
 
 ## Results
 
+`python -m wakemap.lab.dst --seed S --cuts N --craft C` cuts a random third off, has every craft save, and heals for
+2.5 s. Sizes are taken at each tenth of the run, before the last cut's streams are absorbed; the table has their range.
+
+| Craft, seed | Cuts | Streams made | In `version` | Token, characters | Largest card, B | Records in a ledger | Slots |
+|---|---|---|---|---|---|---|---|
+| 24, 3 | 1,000 | 8,029 | 37 to 49 | 227 to 279 | 29 to 91 | 57 to 68 | 77 to 84 |
+| 100, 4 | 100 | 3,327 | 208 to 300 | 792 to 1,004 | 29 to 218 | 145 to 171 | 271 to 291 |
+| 300, 2 | 30 | 3,126 | 961 to 1,042 | 2,408 to 2,598 | 34 | 344 to 351 | 793 to 832 |
+| 24, 5, with `--gone 1` | 200 | 1,429 | All 1,429 | 228 at the end | 71 at the end | 69 at the end | 76 |
+
+The run of 300 craft was meant to make 100 cuts. Each took 95 s on a crowded machine, so it was stopped at 30. There a
+card changes at most every 15 s, which is why more streams wait in `version`.
+
+| On real craft | Result |
+|---|---|
+| `wakemap chaos many-cuts --craft 12 --rounds 100` | Every promise held over 20,620 batches. After 25, 50 and 100 cuts: 12 streams in `version` each time, tokens of 98, 100 and 102 characters, and 14.7, 18.7 and 20.0 MB on the fullest disk, where `ledger.recent` may take 16 MiB. `before` summed to 390 |
+| The same on radios, 14 craft, 3 cuts | Every promise held |
+| 9 craft of release 0.3.0 after 6 cuts, then upgraded | Their 25 streams were 9 within 22 batches. After 4 more cuts, a token of 0.3.0 still worked, and the counts were exact |
+| An island of three, after eight cuts | It saves at once; in 0.3.0 after 40 s |
+
+Storms 300000 to 301999 ran at 21df6e6, and none failed. In the last 700, 2,800 streams were absorbed and 1,827 finished.
+Not measured: what absorbing costs on the air with 300 craft.
