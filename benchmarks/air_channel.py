@@ -100,7 +100,7 @@ class Node:
         for frame in io.take_frames():
             air.send(self, *frame)
         if (records := io.take_commit()) is not None:
-            self.records |= records
+            self.records = {key: data for key, data in (self.records | records).items() if data}
             self.later(FSYNC_S, io.committed)
         if craft.replica.advanced:
             air.changed_at = now

@@ -141,7 +141,7 @@ class LocalFleet:
                 self.wait_ready()
                 patience_s = (40 if self._air else 10) + len(serving) / 5
                 self._wait(self._knows_all, None, patience_s, "hear from all the others")
-                self._wait(self._can_save, None, 30, "save")
+                self._wait(self._can_save, None, max(patience_s, 30), "save")
             cleanup.callback(self._unlist)
             self.running.save(self.folder)
             self._cleanup = cleanup.pop_all()

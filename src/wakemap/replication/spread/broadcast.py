@@ -182,7 +182,8 @@ class Broadcasting(Part):
     def _may_ask_for_snapshot(self, neighbour: Neighbour, now: float) -> bool:
         if now - neighbour.asked_at < _SNAPSHOT_RETRY_S:
             return False
-        few = sum(not n.lost for n in self._neighbours.by_bit.values()) < _ENOUGH_MIRRORS
+        near = self._neighbours.by_bit.values()
+        few = sum(not n.lost or n.behind() <= LOGGED_CHANGES for n in near) < _ENOUGH_MIRRORS
         busy, (last, began) = self._airtime.busy, self._fetching
         if not few and busy and len(self._wants.lacks) > _FAR_BEHIND:
             return False
