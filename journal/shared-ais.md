@@ -88,3 +88,12 @@ With 3.75 s it was 138 kbit/s, and 19 and 34 s. The other runs on this page had 
 A target joins the AIS vessel that is within 150 m and 1.5 m/s of it, carried forward from its last report, and stays
 within three times that. The gates are judgements: there was no recording with both sensors to fit them on. The target's
 rows then carry the MMSI, so they are only counted while another craft follows the vessel.
+
+## A backlog that meets a power cut
+
+The independent check found 33 to 41 s doubled. One craft was off while its feed listened, and another
+counted those reports. Then all lost power, and with it every memory of the marks. The counting feed now
+keeps its last 50,000 marks in the transaction that plans their batch, and tells them again to a craft that
+has booted. A backlog waits 10 s for that. The craft's own ledger would also have served, but it
+does not know when a row is safely in a batch. Marks are aged by the feed's wall clock, so one that lost
+over 30 s in the cut still doubles the backlog.

@@ -371,7 +371,9 @@ def test_craft_that_hear_the_same_ais_count_it_once_and_take_over_from_a_dead_on
     assert caller.status()["measurements"] == 21
 
 
-@pytest.mark.parametrize("fault", ["deaf receiver", "feed", "craft", "backlog", "power cut"])
+@pytest.mark.parametrize(
+    "fault", ["deaf receiver", "feed", "craft", "backlog", "power cut", "backlog and power cut"]
+)
 def test_shared_ais_loses_no_row_and_doubles_at_most_3_s(fault, feed, make_fleet):
     """Two vessels are heard by both craft. Three more are heard by only one, so their loss in
     the fault would outweigh what may be doubled."""
@@ -402,7 +404,10 @@ def test_shared_ais_loses_no_row_and_doubles_at_most_3_s(fault, feed, make_fleet
         feeds[0].kill()
         hear(3, [1], [1])
         restart_feed(0)
-    elif fault == "power cut":
+    elif fault.endswith("power cut"):
+        if "backlog" in fault:
+            fleet.kill(1)
+            hear(20, [0, 1], [1])
         time.sleep(1)  # A kill may take a feed's last half second.
         for i in range(4):
             fleet.kill(i)
@@ -410,7 +415,7 @@ def test_shared_ais_loses_no_row_and_doubles_at_most_3_s(fault, feed, make_fleet
             feeds[i].kill()
         for i in range(4):
             fleet.start(i)
-        for i in range(2):
+        for i in (1, 0) if "backlog" in fault else (0, 1):
             restart_feed(i)
     else:
         away = 0 if fault == "craft" else 1

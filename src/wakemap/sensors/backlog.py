@@ -16,11 +16,16 @@ _SCHEMA = """CREATE TABLE IF NOT EXISTS heard (
         at_ns INTEGER, run TEXT, source TEXT, t, lon, lat, vx, vy, track INTEGER,
         PRIMARY KEY (track, at_ns)) WITHOUT ROWID"""
 _COLUMNS = "at_ns, t, lon, lat, vx, vy, track, mark"
+_COUNTED_SCHEMA = "CREATE TABLE IF NOT EXISTS counted (source TEXT, at_ns INTEGER, mark INTEGER)"
+_COUNTED = 50_000
+"""Marks that are kept for a craft that boots: eleven minutes of a full AIS channel."""
 _ALIKE_S = 45.0
 """Craft take equal marks for one report within 30 s, so a second one in that time gets none."""
 
 Held = tuple[int, Row]
 """With the nanosecond of this machine's clock at which it was heard."""
+Marked = tuple[int, int]
+"""That nanosecond, and a report's mark."""
 
 
 class Backlog(Ledger):
@@ -29,6 +34,7 @@ class Backlog(Ledger):
         self._marked_s: dict[int, float] = {}
         with self.transaction():
             self._db.execute(_SCHEMA)
+            self._db.execute(_COUNTED_SCHEMA)
             if "mark" not in {name for _, name, *_ in self._db.execute("PRAGMA table_info(heard)")}:
                 self._db.execute("ALTER TABLE heard ADD COLUMN mark DEFAULT 0")  # 0.3.0 had none.
                 self._db.execute("CREATE INDEX in_turn ON heard (run, mark > 0, at_ns)")
@@ -66,6 +72,18 @@ class Backlog(Ledger):
         """Within a transaction."""
         keys = ((row[5], at_ns) for at_ns, row in held)
         self._db.executemany("DELETE FROM heard WHERE track = ? AND at_ns = ?", keys)
+
+    def note_counted(self, marks: Iterable[Marked]) -> None:
+        """Within a transaction."""
+        rows = ((self._source, *marked) for marked in marks)
+        self._db.executemany("INSERT INTO counted VALUES (?, ?, ?)", rows)
+        self._db.execute(
+            "DELETE FROM counted WHERE rowid <= (SELECT max(rowid) FROM counted) - ?", (_COUNTED,)
+        )
+
+    def counted(self) -> list[Marked]:
+        query = "SELECT at_ns, mark FROM counted WHERE source = ? ORDER BY rowid"
+        return self._db.execute(query, (self._source,)).fetchall()
 
     def _insert(self, rows: Iterable[tuple[Any, ...]]) -> None:
         with self.transaction():

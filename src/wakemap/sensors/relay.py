@@ -20,7 +20,7 @@ from msgspec import msgpack
 from wakemap.batch import ONLY_COUNTED
 from wakemap.client import ClientError, Target, Unavailable
 from wakemap.sensors import nmea
-from wakemap.sensors.backlog import Backlog, Held
+from wakemap.sensors.backlog import Backlog, Held, Marked
 from wakemap.sensors.delivery import Courier, Fleet, Tally
 from wakemap.sensors.ledger import Parcel
 from wakemap.sensors.live import LiveSource
@@ -32,6 +32,7 @@ MAX_BACKLOG_ROWS = 1_000_000
 _MAX_BATCHES = 20_000
 _MAX_KNOWN = 100_000
 _ROWS_IN_TURN = 5000
+_MARKS_IN_CALL = 10_000
 _SLOT_S = 30
 """A vessel under way reports at least so often."""
 _LAST_VERDICTS_S, _LAST_BATCHES_S = 15.0, 5.0
@@ -54,8 +55,11 @@ class Relay:
         self._tally = tally
         self._left_t, self._known = -1.0, set[Hashable]()
         """The last time of a row that was left; vessels sent, and slots in which one was left."""
-        self._sent: list[Held] = []
+        self._sent: list[Marked] = []
         """Marked rows that are in batches, of which no craft has been told yet."""
+        self._earlier: list[Marked] = []
+        """Those that the craft knew of before its boot, and has yet to be reminded of."""
+        self._boot = 0
         self._trouble = ""
 
     async def run(self, folder: Path, stop: asyncio.Event, on_tick: Callable[[], Any]) -> None:
@@ -132,18 +136,20 @@ class Relay:
 
     async def _ask(self, backlog: Backlog, held: list[Held]) -> list[tuple[Held, str]]:
         """Without an answer there is no verdict, and the rows wait."""
-        now_ns = time.time_ns()
+        now_ns, earlier = time.time_ns(), self._earlier[:_MARKS_IN_CALL]
         body = {
             "listener": f"{backlog.identity} {self._source.url}"[-300:],
             "backlog": self._tally.waiting,
             "silent_s": time.monotonic() - self._source.heard_s,
         } | {
-            name: [(row[6], max(now_ns - at_ns, 0) / 1e9) for at_ns, row in rows]
-            for name, rows in (("held", held), ("sent", self._sent))
+            name: [(mark, max(now_ns - at_ns, 0) / 1e9) for at_ns, mark in marks]
+            for name, marks in (("held", _marks(held)), ("sent", self._sent), ("earlier", earlier))
         }
         attempt = await self._endpoint.call("POST", "/v1/vessels", 2.0, msgpack.encode(body))
         if attempt.status == 200:
-            self._trouble, self._sent = "", []
+            self._trouble, self._sent, self._earlier = "", [], self._earlier[len(earlier) :]
+            if attempt.reply["boot"] != self._boot:
+                self._boot, self._earlier = attempt.reply["boot"], backlog.counted()
             return list(zip(held, attempt.reply["verdicts"], strict=True))
         if attempt.denied:
             raise ClientError(attempt.error, attempt.status, attempt.reply)
@@ -159,8 +165,9 @@ class Relay:
         rows = replace(rows, track=np.where(spare, ONLY_COUNTED, np.asarray(rows.track)))
         with backlog.transaction():
             backlog.remove(taken + left)
+            backlog.note_counted(marks := _marks(taken))
             backlog.plan(parcels := fleet.parcels(rows, self._sectors.share(rows.x, rows.y)))
-        self._sent += [held for held in taken if held[1][6]]
+        self._sent += marks
         self._tally.total -= len(taken) - len(rows)
         self._tally.outcomes["left"] += len(left)
         return parcels
@@ -177,6 +184,10 @@ class Relay:
             )
             known.add(vessel)
         return spare
+
+
+def _marks(held: list[Held]) -> list[Marked]:
+    return [(at_ns, row[6]) for at_ns, row in held if row[6]]
 
 
 async def stopped_within(stop: asyncio.Event, timeout_s: float) -> bool:

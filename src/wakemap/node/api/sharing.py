@@ -8,6 +8,7 @@ Craft name reports in notices on their cards, as offered or as counted.
    wait that grows with the craft's rank, and is counted if nobody answers.
 3. An offer waits for an earlier one to lapse. Of two that cross, the lower craft's stands.
 4. Whoever counted an offered report says so again. If it does not, a witness does.
+5. A feed keeps on its disk what it has counted, and reminds a craft that has booted.
 
 So a fault can have a report counted twice, but not lost. No two clocks are compared.
 """
@@ -40,6 +41,8 @@ _SHOWN_S = 8.0
 _OFFERS_IN_CALL, _OFFERED_IN_CALL_S = 150, 2
 """A backlog drains at twice a full AIS channel, or twice its own pace, and swamps no radio."""
 _REMEMBERED = 100_000
+_REMINDED_S = 10.0
+"""After a power cut, a backlog waits this long for other feeds to start, and remind their craft."""
 _LISTENING = Notice(b"")
 _named = msgpack.Decoder(tuple[bool, Annotated[int, Meta(ge=0, lt=1 << 32)], bytes])
 
@@ -103,6 +106,14 @@ class Sharing:
         self._name(counted, offers)
         return verdicts
 
+    def recall(self, earlier: Iterable[Row]) -> None:
+        """What a feed put in batches before this boot."""
+        for report in (self._report(mark, age_s) for mark, age_s in earlier):
+            if report.told_s is None:
+                report.told_s, report.ours = -math.inf, True
+                if self._craft.now < report.rival_until_s:
+                    self._to_answer.append((self._craft.now, report))
+
     def tick(self) -> None:
         """At least twice a second."""
         craft, now = self._craft, self._craft.now
@@ -147,6 +158,11 @@ class Sharing:
             return "wait"
         report.asked_s = now
         if listened_s < SPREAD_S:  # It must first know the other feeds, and they this one.
+            return "wait"
+        if (
+            listened_s < _REMINDED_S
+            and self._craft.real_now - report.heard_s > listened_s + _ANSWER_S
+        ):
             return "wait"
         crossed = report.offered_s < math.inf and self._craft.me < report.rival
         if now < report.rival_until_s and not crossed:

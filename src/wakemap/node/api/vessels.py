@@ -2,6 +2,7 @@
 
 import asyncio
 import math
+import secrets
 import time
 from typing import Annotated
 
@@ -19,12 +20,14 @@ _Rows = Annotated[list[tuple[_Mark, _Seconds]], Meta(max_length=10_000)]
 
 class Heard(Struct):
     """A row is a hash of its report, and its age in seconds. `held` wait for a verdict, and `sent`
-    went into batches since the last call. `silent_s` is since the receiver gave any line."""
+    went into batches since the last call, and `earlier` before this `boot` of the craft.
+    `silent_s` is since the receiver gave any line."""
 
     listener: Annotated[str, Meta(max_length=300, description="The same after a restart.")]
     backlog: Annotated[int, Meta(ge=0, lt=1 << 48, description="Rows that wait to be saved.")]
     held: _Rows
     sent: _Rows = []
+    earlier: _Rows = []
     silent_s: _Seconds = 0.0
 
 
@@ -32,6 +35,7 @@ class Verdicts(Struct):
     """One for each row of `held`. `leave` means that it is counted already."""
 
     verdicts: list[Verdict]
+    boot: int
 
 
 class Vessels:
@@ -40,6 +44,7 @@ class Vessels:
         self._sharing = Sharing(driver.craft)
         self._feeds: dict[str, tuple[float, int]] = {}
         """When each last called, and its backlog."""
+        self._boot = secrets.randbits(48)
         self._heard_s: float | None = None
         self.reported_at = -math.inf
         """When a feed last heard a vessel's report, whoever counts it."""
@@ -59,9 +64,10 @@ class Vessels:
         self._heard_s = max(self._heard_s or -math.inf, now - asked.silent_s)
         self.reported_at = max([self.reported_at, *(now - age_s for _, age_s in asked.held)])
         with self._driver as core:
+            self._sharing.recall(asked.earlier)
             verdicts = self._sharing.judge(asked.listener, asked.held, asked.sent)
             core.show_notices(self._sharing.notices)
-        return reply(request, Verdicts(verdicts))
+        return reply(request, Verdicts(verdicts, self._boot))
 
     async def start(self, _: web.Application) -> None:
         self._tick()
