@@ -41,6 +41,14 @@ def test_it_slows_with_lasting_delays_and_recovers_within_seconds(tick):
     assert tick(0.001, 12).slowness == 1
 
 
+def test_an_age_is_in_real_seconds_through_a_shortage(tick):
+    clock = tick(0.3, 30)
+    at, real = clock.now(), clocks.time.monotonic()
+    tick(0.3, 60)
+    assert clock.now() - at < 10
+    assert clock.age_s(at) == pytest.approx(clocks.time.monotonic() - real, abs=1)
+
+
 def test_ages_that_operators_see_are_right_however_far_the_clock_has_fallen_behind():
     fleet = Fleet(4)  # Each craft's clock starts anywhere.
     fleet.settle()
@@ -49,5 +57,5 @@ def test_ages_that_operators_see_are_right_however_far_the_clock_has_fallen_behi
     described = overview.describe(Area(width_m=4000, height_m=4000), face, lambda _: 0.0)
     assert all(0 <= member.news_age_s < 4 for member in described["craft"])
     assert 10 < described["sensors_silent_s"] < 20
-    driver = SimpleNamespace(craft=face, clock=SimpleNamespace(now=lambda: face.now))
+    driver = SimpleNamespace(craft=face)
     assert 0 <= Monitor(driver, "https://a:1").behind_s < 1

@@ -6,16 +6,22 @@ grows with the delays, and all periodic work shrinks. No rule of safety depends 
 """
 
 import time
+from bisect import bisect
+from collections import deque
+from math import inf
 
 _HARMLESS_LAG_S = 0.03
 """A third of the shortest timeouts. The clock slows until ticks are only this late by it."""
 _SLOWEST = 20.0
+_AGES_WITHIN_S = 0.25
 
 
 class Clock:
     def __init__(self) -> None:
         self._real = self._now = time.monotonic()
         self._strain_s = 0.0
+        self._lost = deque([(self._now, 0.0)], maxlen=10_000)
+        """At some of its own times, how far it had fallen behind."""
         self.slowness = 1.0
         """Real seconds in each of its own."""
         self.lag_s = 0.0
@@ -24,9 +30,15 @@ class Clock:
     def now(self) -> float:
         return self._now + (time.monotonic() - self._real) / self.slowness
 
+    def age_s(self, at: float) -> float:
+        """The real seconds since one of its own times."""
+        return time.monotonic() - at - self._lost[max(bisect(self._lost, (at, inf)) - 1, 0)][1]
+
     def on_tick(self, due_at: float) -> None:
         """One long pause is no shortage, so a single tick counts only so much."""
         self._now, self._real = self.now(), time.monotonic()
+        if (lost_s := self._real - self._now) > self._lost[-1][1] + _AGES_WITHIN_S:
+            self._lost.append((self._now, lost_s))
         late_s = max(self._now - due_at, 0.0) * self.slowness
         self.lag_s += (min(late_s, 0.4) - self.lag_s) * 0.3
         self._strain_s += (min(late_s, 3 * _HARMLESS_LAG_S * self.slowness) - self._strain_s) * 0.2

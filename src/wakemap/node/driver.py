@@ -47,6 +47,7 @@ class Driver:
         self._loop = asyncio.get_running_loop()
         self.clock = Clock()
         self._io = Effects(self.clock.now(), Random())
+        self._io.age_s = self.clock.age_s
         self._io.real_clock = partial(time.clock_gettime, time.CLOCK_BOOTTIME)
         codec = Codec(model.diff, model.patch, bundle.open_roster, Discards(self._io.real_clock))
         self._core = Craft(settings, self._io, codec, store.records, store.read_checkpoint())

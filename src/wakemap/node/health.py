@@ -47,7 +47,7 @@ class Monitor:
 
     @property
     def behind_s(self) -> float:
-        return self._driver.clock.now() - self._driver.craft.level_at
+        return self._driver.craft.age_s(self._driver.craft.level_at)
 
     @property
     def health(self) -> Health:

@@ -46,6 +46,8 @@ class Effects:
         """Seconds on a clock that never steps."""
         self.slowness = 1.0
         """Real seconds in each of those. It is more while the craft is short of processor time."""
+        self.age_s: Callable[[float], float] = lambda at: self.now - at
+        """The real seconds since one of those times."""
         self.real_clock: Callable[[], float] = lambda: self.now
         """For ages that come from elsewhere. It goes on while the craft is starved or suspended."""
         self.random = random

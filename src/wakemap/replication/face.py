@@ -35,6 +35,9 @@ class Face(Part):
     def real_now(self) -> float:
         return self._io.real_clock()
 
+    def age_s(self, at: float) -> float:
+        return self._io.age_s(at)
+
     @property
     def roster(self) -> Roster:
         return self._members.roster

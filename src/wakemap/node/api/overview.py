@@ -21,7 +21,7 @@ _STALE_S = 8.0  # Two heartbeats have been missed.
 
 
 def describe(area: Area, craft: Face, loss_with: Callable[[int], float]) -> dict[str, Any]:
-    sectors, now = defaultdict(list), craft.now
+    sectors, age_s = defaultdict(list), craft.age_s
     saved_at: dict[int, float] = {}
     news_at, silences_s = craft.news_at(), []
     for stream, summary in craft.summaries.items():
@@ -43,9 +43,9 @@ def describe(area: Area, craft: Face, loss_with: Callable[[int], float]) -> dict
             retired=one in retired,
         )
         if card:
-            member.news_age_s = now - news_at[one]
+            member.news_age_s = age_s(news_at[one])
             _read_notes(member, card.presence.notes)
-        if now - news_at.get(one, now) > _STALE_S:  # Its card is stuck, but packets may come.
+        if one in news_at and age_s(news_at[one]) > _STALE_S:  # Its packets may still come.
             member.link_loss = loss_with(one) or None
         if reachable and member.receiver_silent_s is not None:
             silences_s.append(member.receiver_silent_s)
@@ -53,16 +53,16 @@ def describe(area: Area, craft: Face, loss_with: Callable[[int], float]) -> dict
             x0, y0, x1, y1, last_t = zip(*sectors[one], strict=True)
             member.sector = answers.box(area, min(x0), min(y0), max(x1), max(y1))
             member.last_t, member.data_age_s = max(last_t), time.time() - max(last_t)
-            member.saved_s_ago = now - saved_at[one] if one in saved_at else None
+            member.saved_s_ago = age_s(saved_at[one]) if one in saved_at else None
             # Clocks may be wrong, so a row's time serves only for a batch from before this boot.
-            silences_s.append(now - saved_at[one] if one in saved_at else abs(member.data_age_s))
+            silences_s.append(age_s(saved_at[one]) if one in saved_at else abs(member.data_age_s))
         listed.append(member)
     whole = msgspec.structs.asdict(area) | answers.box(area, 0, 0, area.width_m, area.height_m)
     return {
         "craft": listed,
         "area": whole,
         "served_by": craft.roster.name(craft.me),
-        "sensors_silent_s": min(silences_s, default=now - craft.booted_at),
+        "sensors_silent_s": min(silences_s, default=age_s(craft.booted_at)),
     }
 
 
