@@ -2,6 +2,7 @@ import os
 from contextlib import ExitStack
 
 import pytest
+from sizes import FULL
 
 from wakemap.cli import use_one_blas_thread
 
@@ -18,8 +19,9 @@ def pytest_configure():
 
 
 def pytest_xdist_auto_num_workers():
-    """A fleet under test keeps up to three cores busy, and with fewer it falls behind."""
-    return len(os.sched_getaffinity(0)) // 4
+    """A long test's fleet needs up to three cores, or it falls behind. The others mostly wait."""
+    cores = len(os.sched_getaffinity(0))
+    return cores // 4 if FULL else max(cores // 4, min(cores, 2))
 
 
 @pytest.hookimpl(tryfirst=True)
@@ -28,6 +30,8 @@ def pytest_collection_modifyitems(items):
     for item in items:
         if not item.get_closest_marker("long"):
             item.add_marker(pytest.mark.xdist_group(f"{item.path.parent.name}.{item.path.stem}"))
+        elif not FULL:
+            item.add_marker(pytest.mark.skip(reason="long; set CI=true"))
 
 
 @pytest.fixture(scope="session")

@@ -4,7 +4,6 @@ With CI=true, every scenario runs on 30 craft, and some on their radios too. Oth
 the smallest fleet.
 """
 
-import os
 import threading
 from dataclasses import replace
 
@@ -14,25 +13,28 @@ from wakemap.lab.chaos import runs, text
 from wakemap.lab.chaos.scenarios import FEWEST_CRAFT, SCENARIOS
 from wakemap.lab.chaos.trial import Plan
 
-FULL = os.environ.get("CI") == "true"
-NAMES = list(SCENARIOS) if FULL else ["lost-origin", "old-disk"]
-PLAN = Plan(30, restarts=60) if FULL else Plan(FEWEST_CRAFT)
-ON_RADIOS = ["bridged", "lost-origin", "retire", "bad-disks-in-power-cut", "mix"] if FULL else []
+PLAN = Plan(30, restarts=60)
+ON_RADIOS = "bridged", "lost-origin", "retire", "bad-disks-in-power-cut", "mix"
 RADIOS = replace(PLAN, range_km=5, loss=0.02)
-CASES = [pytest.param(name, PLAN, id=name) for name in NAMES[::-1]]  # The longest are last.
-CASES += [pytest.param(name, RADIOS, id=f"{name}-on-radios") for name in ON_RADIOS]
+LONG = {name: (name, PLAN) for name in reversed(SCENARIOS)}  # The longest are last.
+LONG |= {f"{name}-on-radios": (name, RADIOS) for name in ON_RADIOS}
+CASES = [pytest.param(*case, id=id_, marks=pytest.mark.long) for id_, case in LONG.items()]
+CASES += [
+    pytest.param("lost-origin", Plan(FEWEST_CRAFT), id="small-lost-origin", marks=pytest.mark.long),
+    pytest.param("old-disk", Plan(FEWEST_CRAFT), id="small-old-disk"),
+]
 
 
-@pytest.mark.long
 @pytest.mark.parametrize(("name", "plan"), CASES)
 def test_no_promise_is_broken(name, plan, tmp_path):
     (result,) = runs.play([name], plan, tmp_path, jobs=1)
     if result.not_run:
         pytest.skip(f"{name} {result.not_run}")
     assert not result.broken, "\n".join(text.details(result))
-    assert result.saved > PLAN.craft and result.reads > PLAN.craft
+    assert result.saved > plan.craft and result.reads > plan.craft
 
 
+@pytest.mark.long
 def test_a_fleet_whose_faults_someone_else_makes(make_fleet, tmp_path):
     """Two runs, so that the second starts from a fleet that holds data, and loses a craft."""
     fleet = make_fleet(5)

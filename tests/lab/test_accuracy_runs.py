@@ -127,6 +127,7 @@ def test_bad_options_are_named(arguments, cause):
     assert cause in result.stderr
 
 
+@pytest.mark.long
 def test_real_craft_are_scored_through_their_api():
     result = score("fields4", "--craft", 3, "--seconds", 30, "--fleet", "--no-central", "--json")
     (found,) = json.loads(result.stdout)["scores"]
@@ -143,6 +144,7 @@ def test_real_craft_learn_a_file(ferries):
     assert found["unanswered"] < 0.05
 
 
+@pytest.mark.long
 @pytest.mark.parametrize("where", [(), ("--fleet",)], ids=["offline", "real craft"])
 def test_the_present_is_scored_against_what_follows(ferries, where):
     options = "--ahead", "--step-minutes", 120, "--craft", 3, "--json", *where

@@ -23,6 +23,7 @@ def report_of(*arguments):
     return json.loads(done.stdout), done.stderr
 
 
+@pytest.mark.long
 def test_measures_a_fleet_and_its_rivals_on_the_same_traffic():
     report, text = report_of(*SHORT, "--craft", 4, "--seconds", 3, "--sample", 2, "--rivals")
     for run in (report["wakemap"], *report["rivals"].values()):
@@ -83,6 +84,7 @@ def test_counts_stay_exact_through_a_kill_and_a_restart():
     assert (run["watched_craft"], run["verdict"]["craft"]) == (4, 5)
 
 
+@pytest.mark.long
 def test_a_ramp_spares_the_warm_phase_nothing():
     ramp = ("--seconds", 5, "--warm-up", 3, "--ramp", 3)
     phases = report_of(*SHORT, "--craft", 4, *ramp)[0]["wakemap"]["phases"]
@@ -90,6 +92,7 @@ def test_a_ramp_spares_the_warm_phase_nothing():
     assert phases["warm"]["save"]["count"] == 8
 
 
+@pytest.mark.long
 def test_sim_then_bench_on_a_running_fleet(make_fleet):
     folder = make_fleet(3).folder
     sent = wakemap("sim", "--fleet", folder, "--seconds", 5, "--fast", "--check")
@@ -105,6 +108,7 @@ def test_sim_then_bench_on_a_running_fleet(make_fleet):
     assert run["accuracy"] is None
 
 
+@pytest.mark.long
 def test_simulated_traffic_is_sent_to_a_fleet_with_real_data_only_on_a_yes(make_fleet):
     fleet = make_fleet(3)
     sim = ["sim", "--fleet", str(fleet.folder), "--seconds", "1", "--fast"]

@@ -8,8 +8,10 @@ from pathlib import Path
 from urllib.request import urlopen
 
 import psutil
+import pytest
 
 
+@pytest.mark.long
 def test_the_demo_tells_its_story_serves_its_map_and_leaves_nothing_behind():
     command = [
         sys.executable,

@@ -47,6 +47,7 @@ def listed(fleet, period="all"):
     return caller(fleet).get(f"/v1/patterns?period={period}")[1]["patterns"]
 
 
+@pytest.mark.long
 def test_a_dormant_route_is_found_by_any_words_and_wakes_as_no_news(page_of, tmp_path):
     with LocalFleet(tmp_path, 3, AREA) as fleet:
         page = page_of(secure(fleet))
@@ -94,6 +95,7 @@ def test_a_name_needs_a_known_id_and_goes_by_the_id_that_is_shown(tmp_path):
         assert listed(fleet)[0]["name"] is None
 
 
+@pytest.mark.long
 def test_the_panel_leaves_a_picked_pattern_in_view_and_escape_closes_one_thing(page_of, lanes):
     open_map(page := page_of(lanes), lanes)
     page.mouse.click(*on_screen(page, 7500, 4000))
@@ -166,6 +168,7 @@ def test_a_download_lasts_for_as_long_as_data_arrives(page, fleet):
     assert download.value.path().read_bytes() == b"row\n" * 5000
 
 
+@pytest.mark.long
 def test_a_map_whose_sensors_are_silent_is_not_live(page_of, tmp_path):
     with LocalFleet(tmp_path, 3, AREA) as fleet:
         open_map(page := page_of(secure(fleet)), fleet)

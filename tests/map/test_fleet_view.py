@@ -22,6 +22,7 @@ from wakemap import Operator, Sensor
 from wakemap.lab.launcher import LocalFleet
 
 
+@pytest.mark.long
 def test_a_craft_that_stops_answering_makes_the_picture_stale(page, fleet):
     open_map(page, fleet, craft=2)
     os.kill(fleet.pid(2), signal.SIGSTOP)
@@ -39,6 +40,7 @@ def test_a_craft_that_stops_answering_makes_the_picture_stale(page, fleet):
     expect(page.locator("#events")).not_to_contain_text("out of reach")
 
 
+@pytest.mark.long
 def test_a_partition_a_new_lane_and_a_screen_that_never_goes_backwards(page, tmp_path):
     with crossing_lanes(tmp_path, craft=6, cuttable=True) as fleet:
         open_map(page, fleet)
@@ -79,6 +81,7 @@ def members(fleet, craft):
         return operator.read("/v1/fleet")["craft"]
 
 
+@pytest.mark.long
 def test_dead_craft_are_never_shown_alive_and_ages_agree(page, tmp_path):
     with LocalFleet(tmp_path, 5, AREA) as fleet:
         open_map(page, fleet)
@@ -170,6 +173,7 @@ def test_a_changed_key_is_no_outage(page, fleet):
     expect(page.locator("#events")).not_to_contain_text("not live")
 
 
+@pytest.mark.long
 def test_a_slow_link_is_no_outage(page, fleet):
     open_map(page, fleet)
     page.mouse.click(*on_screen(page, 4000, 4000))

@@ -16,6 +16,7 @@ NAMES = "boat-a", "boat-b", "boat-c"
 HOSTS = "10.7.0.1", "10.7.0.2", "10.7.0.3"
 
 
+@pytest.mark.long
 def test_open_at_goes_by_name_to_a_craft_that_answers_and_leaves_no_key(
     browser, chromium, tmp_path
 ):

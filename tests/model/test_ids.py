@@ -97,6 +97,7 @@ def test_only_a_small_fleet_adopts_often_while_it_is_young():
     assert (small > 10, large) == (True, 0)
 
 
+@pytest.mark.long
 def test_an_estuary_fed_a_day_at_a_time_has_few_whole_and_lasting_patterns():
     rows = Estuary(100).reports(3)
     voyages, given = Voyages(rows), []

@@ -1,12 +1,12 @@
 """The map follows the present: lanes slow down, close and open, and clocks and sensors go wrong."""
 
-import os
 from copy import deepcopy
 from dataclasses import replace
 from itertools import islice
 
 import numpy as np
 import pytest
+from sizes import FULL
 
 from wakemap import model
 from wakemap.area import Area
@@ -19,7 +19,7 @@ from wakemap.model.publish import body as bodies
 
 START_T = 1_767_600_000
 DAY_S = 24 * HOUR_S
-SEEDS = range(12 if os.environ.get("CI") else 2)
+SEEDS = range(12 if FULL else 2)
 TIME = np.eye(6)[0]
 LANE = Arc(6000 + 6000j, 0.3, vessels_an_hour=120)
 CROSSING = Arc(6000 + 6000j, 2.0, speed_m_s=8, vessels_an_hour=120)
@@ -217,6 +217,7 @@ def sail_live(sea, lanes, hours, offs_s):
     return sea
 
 
+@pytest.mark.long
 @pytest.mark.parametrize("off_s", [-2 * HOUR_S, 12 * HOUR_S, -3 * DAY_S, 365 * DAY_S])
 @pytest.mark.parametrize("good_hours", [0, 1])
 def test_a_live_feed_with_a_wrong_clock_hides_no_lane(off_s, good_hours):
@@ -325,6 +326,7 @@ def scattered(rows):
     return rows + rng.normal(0, (0, 6000, 6000, 0, 0, 0), rows.shape)
 
 
+@pytest.mark.long
 @pytest.mark.parametrize(
     ("spoil", "seed"), [(turned, 0), (in_knots, 0), *((scattered, seed) for seed in SEEDS)]
 )

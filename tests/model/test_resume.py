@@ -1,12 +1,11 @@
 """A learner's state is exact, and a body alone is enough to go on from."""
 
-import os
-
 import learner_fuzz
 import msgspec
 import numpy as np
 import pytest
 from scenes import START_T, Fleet, clutter, field, fuse, lane, wanderers
+from sizes import FULL
 
 from wakemap import model
 from wakemap.batch import Batch
@@ -109,7 +108,7 @@ def absorbing_a_young_one(learner, body, batch):
 
 @pytest.mark.parametrize("step", [resumed, absorbed_by_a_young_one, absorbing_a_young_one])
 def test_rows_far_below_a_step_of_rounding_add_up_through_any_number_of_breaks(step):
-    learner, breaks = model.Learner(), 1000 if os.environ.get("CI") else 150
+    learner, breaks = model.Learner(), 1000 if FULL else 150
     for number in range(100):
         body = learner.fold(passing(number, 10), model.Hint(adopted=((2, 77),)))
     (before,), since_t = bodies.components(body)[2:], bodies.header(body)["since_t"]
@@ -152,6 +151,6 @@ def test_atoms_can_move_after_their_neighbours_leaves_were_pooled(monkeypatch):
         stream.fold(batch, hint)
 
 
-@pytest.mark.parametrize("seed", range(12 if os.environ.get("CI") else 3))
+@pytest.mark.parametrize("seed", range(12 if FULL else 3))
 def test_no_life_of_valid_batches_breaks_the_learner(seed):
     assert model.measurements(learner_fuzz.live(seed, 120).fine) >= 120

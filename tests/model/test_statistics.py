@@ -122,6 +122,7 @@ def test_resuming_changes_no_cell_and_keeps_the_moments():
     np.testing.assert_allclose(held, [*published, *cells.runs.sum(axis=0)], rtol=1e-9, atol=1e-6)
 
 
+@pytest.mark.long
 def test_a_stream_resumed_from_its_body_goes_on_as_accurately():
     steady, resumed = [], []
     for seed in range(16):

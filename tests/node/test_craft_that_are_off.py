@@ -64,6 +64,7 @@ def test_a_craft_answers_with_all_its_keepers_off(h):
     assert h.at(0).status()["version"][saved["stream"]] == saved["n"]
 
 
+@pytest.mark.long
 def test_an_old_feed_is_settled_without_all_keepers_at_once(h):
     feed, _ = h.save(1)
     first, *others = h.keepers(feed)
@@ -77,6 +78,7 @@ def test_an_old_feed_is_settled_without_all_keepers_at_once(h):
     assert h.at(1).put(feed, 2, rows())[1]["state"] == "absent"
 
 
+@pytest.mark.long
 def test_a_feed_goes_on_while_its_keepers_go_off(h):
     feed, saved = h.save(2)
     for number, keeper in enumerate(h.keepers(feed), 2):
@@ -85,6 +87,7 @@ def test_a_feed_goes_on_while_its_keepers_go_off(h):
         assert h.at(2).put(feed, number, rows())[1]["n"] == saved["n"] + number - 1
 
 
+@pytest.mark.long
 def test_a_roll_call_ends_although_two_craft_are_never_up_together(h):
     _, saved = h.save(3)
     h.stop(3, 4)
@@ -104,6 +107,7 @@ def test_a_batch_saved_just_before_a_power_cut_is_counted_without_two_keepers(h)
         assert h.at(craft).status(saved["token"])["version"][saved["stream"]] == saved["n"]
 
 
+@pytest.mark.long
 def test_no_quorum_lies_on_one_machine_when_a_fleet_starts_on_several(h):
     h.stop(*h.everyone)
     for craft in h.everyone:

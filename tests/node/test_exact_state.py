@@ -231,6 +231,7 @@ def lane(number, speed):
     }
 
 
+@pytest.mark.long
 @pytest.mark.parametrize("fate", ["quiet", "crash", "lost disk", "sunk"])
 def test_the_last_batches_move_every_map_by_their_share(make_fleet, fate):
     fleet, place = make_fleet(5, AREA), None

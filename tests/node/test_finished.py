@@ -2,7 +2,6 @@
 
 from itertools import count
 
-import pytest
 from calls import Caller, eventually, rows
 
 from wakemap.client import Operator, is_finished, reflects
@@ -10,7 +9,6 @@ from wakemap.credentials import Bundle
 from wakemap.node.api.tokens import Tokens
 
 
-@pytest.mark.long
 def test_a_finished_stream_keeps_its_batches_tokens_and_feeds(make_fleet):
     fleet = make_fleet(6)
     origin, old_feed = Caller(fleet.running), Caller(fleet.running).feed()

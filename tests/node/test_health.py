@@ -1,7 +1,6 @@
 """What operators are told of lossy links, of craft that are cut off, and of silent receivers."""
 
 import json
-import os
 import re
 import subprocess
 import time
@@ -45,7 +44,6 @@ LOSSY = {
     f"{link}, {way}": (options, hooks)
     for link, options in (("direct", []), ("radio", ["--radio", "lan"]))
     for way, hooks in (("in", "input"), ("out", "output"), ("both ways", "input output"))
-    if os.getenv("CI") or (link, way) == ("direct", "out")
 }
 
 
@@ -78,6 +76,7 @@ def test_a_lossy_link_is_shown_and_given_as_the_cause(lan, options, hooks):
     eventually(lambda: all(c["link_loss"] == c["behind_s"] == 0 for c in members(lan, 0)), 120)
 
 
+@pytest.mark.long
 def test_a_craft_that_is_cut_off_says_how_old_its_news_is(lan):
     lan.start(0, 1, 2)
     lan.joins(*HOSTS)
@@ -93,6 +92,7 @@ def test_a_craft_that_is_cut_off_says_how_old_its_news_is(lan):
     assert re.search(r"craft-002 .* over \d+ s", ask(lan, 2, "status").stdout)
 
 
+@pytest.mark.long
 def test_a_craft_whose_clock_is_wrong_is_named(lan):
     def save(craft, ago_s):
         batch = rows(t=[time.time() - ago_s] * 3)
@@ -113,7 +113,6 @@ def test_a_craft_whose_clock_is_wrong_is_named(lan):
 
 
 @pytest.mark.long
-@pytest.mark.skipif(not os.getenv("CI"), reason="it waits out a silence; set CI=true")
 def test_status_says_when_each_receiver_last_heard_anything(lan):
     lan.start(0, 1, 2)
     lan.joins(*HOSTS)

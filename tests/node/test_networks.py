@@ -31,6 +31,7 @@ def assign(lan, *families):
         lan.address(machine, *hosts)
 
 
+@pytest.mark.long
 def test_names_that_resolve_late_and_then_all_change(lan):
     assign(lan, V4)
     lan.names(0, "10.7.0.1 boat-a")
@@ -67,6 +68,7 @@ def test_both_families(lan):
     assert lan.joins(*hosts) == 15
 
 
+@pytest.mark.long
 @pytest.mark.parametrize("hosts", [V4, V6], ids=["IPv4", "IPv6"])
 def test_names_of_one_family_on_machines_that_send_from_another_address(lan, hosts):
     others = [f"{host[:-1]}10{host[-1]}" for host in hosts]
@@ -107,6 +109,7 @@ def test_a_path_that_silently_drops_packets_over_1280_bytes(lan):
     assert lan.joins(*hosts) == 4015
 
 
+@pytest.mark.long
 def test_a_craft_that_cannot_join_says_why(lan):
     assign(lan, V4)
     lan.init(",".join((*V4[:2], V6[2])))
@@ -141,6 +144,7 @@ def test_the_defaults_leave_ros_2_its_ports(lan):
     assert before.poll() is after.poll() is None
 
 
+@pytest.mark.long
 @pytest.mark.parametrize("released", [False, True], ids=["chosen", "of a released fleet"])
 def test_a_fleet_keeps_its_port(lan, released):
     port = 7401 if released else 9401

@@ -15,6 +15,7 @@ from straight_lanes import crossing_lanes
 DEPLOY = Path(__file__).parents[2] / "deploy"
 
 
+@pytest.mark.long
 def test_every_query_of_the_dashboard_and_every_alert_finds_data(tmp_path, request):
     with crossing_lanes(tmp_path) as fleet, socket.socket() as spare:
         fleet.kill(0)

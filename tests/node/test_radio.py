@@ -55,6 +55,7 @@ def test_the_bell_rings_only_for_its_craft(audience):
     assert rang == (263 in audience)
 
 
+@pytest.mark.long
 def test_radios_that_come_late_go_and_have_no_routes(lan):
     lan.start(0, 1, 2, options=RADIO)
     lan.says(0, "radio air: there is no such interface")
@@ -110,6 +111,7 @@ def filter_sources(lan, mode):
         lan.sh(machine, f"echo {mode} > /proc/sys/net/ipv4/conf/air/rp_filter")
 
 
+@pytest.mark.long
 def test_radios_that_have_or_gain_a_second_address(lan):
     on_one_subnet(lan, "192.168.77.5/24")
     filter_sources(lan, 2)
@@ -121,12 +123,14 @@ def test_radios_that_have_or_gain_a_second_address(lan):
     assert lan.joins(*HOSTS) == 30
 
 
+@pytest.mark.long
 def test_radios_that_all_have_their_makers_address(lan):
     on_one_subnet(lan, *["192.168.1.1/24"] * 3)
     lan.start(0, 1, 2, options=RADIO)
     assert lan.joins(*HOSTS) == 15
 
 
+@pytest.mark.long
 def test_radios_that_have_only_a_labelled_address(lan):
     on_one_subnet(lan, form="169.254.20.{}/16 scope link label air:avahi")
     lan.start(0, 1, options=RADIO)
@@ -134,6 +138,7 @@ def test_radios_that_have_only_a_labelled_address(lan):
     assert lan.joins(*HOSTS) == 15
 
 
+@pytest.mark.long
 def test_a_silent_radio_names_its_source_filter_and_its_bridge(lan):
     fit(lan, 0, 1, 2)
     filter_sources(lan, 2)

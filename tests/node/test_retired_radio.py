@@ -50,6 +50,7 @@ def play(fleet):
     eventually(lambda: "INFO retired" in (fleet.folder / "logs/craft-003.log").read_text())
 
 
+@pytest.mark.long
 def test_it_reads_nothing_writes_nothing_and_is_told_why(tmp_path):
     done = subprocess.run(
         [sys.executable, __file__, tmp_path],

@@ -14,6 +14,7 @@ START_T = 1_767_600_000
 LANE = Arc(4000 + 4000j, 0, vessels_an_hour=120)
 
 
+@pytest.mark.long
 def test_a_lane_slows_and_then_reverses_while_a_clock_errs(make_fleet):
     fleet, rng = make_fleet(4, Area(width_m=8000, height_m=8000)), np.random.default_rng(0)
     origin, readers = Caller(fleet.running), [Caller(fleet.running, index) for index in (1, 3)]

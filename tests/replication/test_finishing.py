@@ -292,6 +292,7 @@ def test_an_island_saves_at_once_after_many_cuts():
         s.wait(RESIGN_AFTER_S + 5)
 
 
+@pytest.mark.long
 @pytest.mark.parametrize("gone", [0, 1])
 def test_what_streams_cost_levels_off(gone):
     life = Cuts(10, seed=1, gone=gone)

@@ -101,6 +101,7 @@ def test_one_link_between_two_groups_is_found():
     )
 
 
+@pytest.mark.long
 @pytest.mark.usefixtures("unchecked")
 def test_the_bytes_that_heal_a_partition_do_not_grow_with_its_length(monkeypatch):
     monkeypatch.setattr(toy, "fold", lambda body, call: call.to_bytes(4, "little") * 50)
@@ -125,6 +126,7 @@ def test_the_bytes_that_heal_a_partition_do_not_grow_with_its_length(monkeypatch
     assert bytes_to_heal(100) < 1.3 * bytes_to_heal(10)
 
 
+@pytest.mark.long
 @pytest.mark.usefixtures("unchecked")
 def test_a_thousand_restarts_level_off(monkeypatch):
     monkeypatch.setattr(toy, "fold", lambda body, call: call.to_bytes(4, "little"))

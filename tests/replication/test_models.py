@@ -52,6 +52,7 @@ def explore(run, folder):
     return said
 
 
+@pytest.mark.long
 @pytest.mark.parametrize("run", SOUND)
 def test_the_rules_hold_in_every_state(run, tmp_path):
     said = explore(run, tmp_path)
@@ -60,6 +61,7 @@ def test_the_rules_hold_in_every_state(run, tmp_path):
     assert float(re.search(r"(\S+) states, stored", said)[1]) > 10_000
 
 
+@pytest.mark.long
 @pytest.mark.parametrize("run", REMOVALS)
 def test_removing_a_rule_breaks_the_model(run, tmp_path):
     assert "assertion violated" in explore(run, tmp_path)

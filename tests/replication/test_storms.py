@@ -4,9 +4,9 @@ import os
 import subprocess
 import sys
 
-import pytest
+from sizes import FULL
 
-SEEDS = 400 if os.environ.get("CI") == "true" else 24
+SEEDS = 400 if FULL else 24
 
 
 def simulate(seeds, **environment):
@@ -14,7 +14,6 @@ def simulate(seeds, **environment):
     return subprocess.run(command, capture_output=True, text=True, env=os.environ | environment)
 
 
-@pytest.mark.long
 def test_every_promise_holds_in_every_storm():
     result = simulate(f"0-{SEEDS - 1}")
     assert result.returncode == 0, result.stdout + result.stderr

@@ -457,6 +457,7 @@ def test_a_claim_fetches_the_fine_body():
     s.settle(finely=True)
 
 
+@pytest.mark.long
 @pytest.mark.parametrize(("size", "neighbours"), [(8, 0), (16, 12)])
 def test_streams_level_off_with_a_quarter_always_off(size, neighbours):
     life = Flights(size, off_s=40, seed=1, neighbours=neighbours)

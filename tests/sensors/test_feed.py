@@ -27,8 +27,6 @@ from wakemap.sensors import read_file
 from wakemap.sensors.delivery import Mark
 from wakemap.sensors.ledger import Ledger
 
-pytestmark = pytest.mark.long
-
 
 def write_table(path, rows):
     """Vessels that sail east at 5 m/s. Row i has the time T + i."""
@@ -297,6 +295,7 @@ def test_reports_heard_before_any_craft_answers_survive_a_kill(feed, tmp_path):
     assert craft.rows() == list(range(T, T + 5))
 
 
+@pytest.mark.long
 def test_a_live_feed_outlasts_a_rotation_of_its_key(feed, make_fleet, tmp_path):
     fleet, key_file = make_fleet(3), tmp_path / "sensor.key"
     key_file.write_text(fleet.running.sensor_key)
@@ -315,6 +314,7 @@ def test_a_live_feed_outlasts_a_rotation_of_its_key(feed, make_fleet, tmp_path):
     assert finish(process)["saved"] == 3
 
 
+@pytest.mark.long
 def test_another_account_is_told_that_a_file_was_fed(feed, make_fleet, tmp_path):
     fleet, table = make_fleet(3), tmp_path / "a.csv"
 
@@ -338,6 +338,7 @@ def test_another_account_is_told_that_a_file_was_fed(feed, make_fleet, tmp_path)
     assert "boat-a:/home/eve" in finish(feed(table, fleet.folder), code=1)["stderr"]
 
 
+@pytest.mark.long
 def test_craft_that_hear_the_same_ais_count_it_once_and_take_over_from_a_dead_one(feed, make_fleet):
     fleet = make_fleet(4)
     caller = Caller(fleet.running, 3)
@@ -371,6 +372,7 @@ def test_craft_that_hear_the_same_ais_count_it_once_and_take_over_from_a_dead_on
     assert caller.status()["measurements"] == 21
 
 
+@pytest.mark.long
 @pytest.mark.parametrize(
     "fault", ["deaf receiver", "feed", "craft", "backlog", "power cut", "backlog and power cut"]
 )
@@ -433,6 +435,7 @@ def test_shared_ais_loses_no_row_and_doubles_at_most_3_s(fault, feed, make_fleet
     assert caller.status()["measurements"] - sent <= (0 if fault == "deaf receiver" else 3 * 2)
 
 
+@pytest.mark.long
 def test_what_one_receiver_misses_is_counted_but_does_not_double_its_vessels(feed, make_fleet):
     fleet = make_fleet(3)
     started = [listening(feed, fleet.folder, "--craft", f"craft-00{i}") for i in range(2)]
@@ -453,6 +456,7 @@ def test_what_one_receiver_misses_is_counted_but_does_not_double_its_vessels(fee
         assert operator.patterns()["other"] >= 70
 
 
+@pytest.mark.long
 def test_a_report_that_comes_again_at_once_is_not_taken_for_its_own_copy(feed, make_fleet):
     fleet = make_fleet(3)
     process, address = listening(feed, fleet.folder, "--craft", "craft-000")
@@ -463,6 +467,7 @@ def test_a_report_that_comes_again_at_once_is_not_taken_for_its_own_copy(feed, m
     assert finish(process)["saved"] == 3
 
 
+@pytest.mark.long
 def test_a_large_file_is_read_in_bounded_memory_and_an_endless_line_is_refused(tmp_path):
     def dry_run(path):
         peak = "atexit.register(lambda: print(open('/proc/self/status').read(), file=sys.stderr))"
