@@ -1,0 +1,119 @@
+# A day-old fleet on 70 kbit/s
+
+**Problem.** With steps of 0.6 B, the busiest channel still carried 100 kbit/s, and four fifths of that
+was not steps. At 500 kbit/s with hidden senders, a day-old fleet saved 43% of its batches, and no map
+was ever fresh.
+
+Model figures are from `benchmarks/air_model.py`: 300 craft, 5 km, 2% loss, one run each.
+
+## Roofline, and what each change gained
+
+Kbit/s on a channel of 19 senders, a day old. Each change touches its own kind of bytes, so the rows
+separate them; they were not switched off one at a time.
+
+| Kind | Least | Why | Before | After | Change |
+|---|---|---|---|---|---|
+| Headers | 26 | Four frames a second of 43 B, for saves under 400 ms. IP and UDP are 17 of it | 43.2 | 31.4 | Acknowledgements wait for a beat: 118 frames a second became 89 |
+| Steps and names | 12 | A backbone has five relays in range: 0.6 B, and 0.4 B to name each | 20.4 | 18.0 | None meant |
+| Vectors | 3 | Half a bit a stream each second | 14.0 | 6.4 | Guessed from the pace, once in each whole second |
+| Batches | 2 | The fine step | 8.4 | 3.2 | Named by a checksum, if it follows the last |
+| Acknowledgements | 2 | | 7.1 | 3.0 | Seven bytes |
+| Pairwise tags | 5 | Five a batch | 6.4 | 6.2 | |
+| **All** | **50** | | **100** | **69** | Freshness p99 1.47 to 1.35 s; save p99 53 to 293 ms |
+
+So 50 needs a perfect backbone too, or frames without IP.
+
+| Tried | Kbit/s | p99, s | |
+|---|---|---|---|
+| A beat of 0.25 s | 68 | 1.78 | |
+| The same, relaying more where senders are few | 69 | 1.35 | Kept: the busiest channel does not pay for it |
+| A beat of 0.2 s, without that | 72 | 1.55 | Kept only for lossy channels |
+| Vectors every 2 s, and a threshold of 0.33 | 63 | 1.81 | Real craft add 0.3 s, which would miss 2 s |
+
+A sensor with a backlog is answered at once, or a file would feed at five batches a second.
+
+**Short names were not built.** A 3-byte print for each name takes a snapshot from 7 kB to 3.3, but needs
+a second round for names that the reader lacks. Snapshots are 41 of 117 kbit/s when craft move, and a
+quarter of a power cut's bytes. It is the next thing to do.
+
+**Flooding** now has the same frames, so only relaying differs. In the model it takes 357 kbit/s against
+136 in a new fleet, and 108 against 69 in one a day old. We are not three times lighter at either age.
+
+## Loss
+
+At 15% loss and 120 craft, each on top of the last:
+
+| | Kbit/s | p99, s |
+|---|---|---|
+| Repairs asked again after 0.6 s | 79 | 3.55 |
+| After 0.3 s | 78 | 2.21 |
+| More relaying where senders are few | 77 | 2.15 |
+| And as loss rises | 79 | 1.77 |
+
+A keeper that missed an opening was sent the whole, in four pieces, with each batch until one arrived
+entire: 100 kbit/s and more. It now gets the fine body as it differs from the coarse one that it has.
+
+## Slow radios: no slots, and a miss
+
+**Wrong guess: exact beats.** With no jitter, a few pairs of hidden senders always collide and the rest
+never do. We took a dead link for cheaper than random loss. But links that were dead one way lost keepers
+and mirrors, whose repair killed more links: 220 kbit/s, and never fresh. With a jitter of a quarter of the
+beat it was 102 kbit/s, and 71 with no frames between beats (120 craft).
+
+At 300 craft on 500 kbit/s, a sixth of all frames collide. In steady service that takes 106 to 108 kbit/s,
+and every batch is saved. Freshness p99 was 2.4 s on one seed and 3.8 s on another, against a target of 2.5.
+The slow batches there are those whose saves took 3 to 5 s. These runs boot on a fast channel. When all
+300 boot on the slow one, they answer within 40 s, but 38% of the mirrors are still missing after a minute.
+
+**A heal misses 30 s.** About 95% of what is lacking has arrived after 22 s, and all after 51 to 55.
+
+| Step | The heal |
+|---|---|
+| The limit reacts over several seconds, and counts only frames that it hears | 740 kbit/s offered; stuck for good |
+| Lost frames count; the limit follows the loss; a snapshot goes piece by piece | Not within 45 s |
+| Only the first gap in a mirror is asked for | Worse: steady freshness rose to 9.5 s |
+| All gaps by a mask; one snapshot at a time | 52 s |
+| The same with snapshots asked for every 4 s, one in 30 s | 43 s. Not kept: a craft that moves needs them sooner |
+| Pieces of 370 B | 53 s, and over 75 with other settings |
+| Vectors every 2 s, none repeated unasked | 54 s |
+
+Of 1.5 MB, leaps are a fifth. Snapshots and vector changes are over half, since each must reach all of 14
+neighbours through 30% loss, and goes four times. The last craft are those between two such senders.
+Slots reached 17 s in a prototype with an oracle, and need arrival times and a common cycle. They were not
+built; short names would help too.
+
+| A ten-minute partition heals | 500 kbit/s | 1 Mbit/s | 2 Mbit/s | No collisions |
+|---|---|---|---|---|
+| 100 craft, a day old | 19 s | | | |
+| 300 craft, a day old | 51, 55 s | 23 s | | 12, 14 s |
+| 300 craft, new | | 53 s | 34 s | 22, 26 s |
+
+## A cold start
+
+Craft that were not caught up asked four times for steps that nobody had. They now insist at once. With
+the higher limit while craft boot, the last refusal came at 13 s and not 31, and freshness p99 from 30 to 40 s
+was 1.6 s and not 12.9. Real craft showed 1,096 kbit/s in their worst ten seconds, since nobody overhears
+the handshakes of others. So the limit is now lower in a craft's first 6 s.
+
+At 8 km, before these changes, the model had 750 kbit/s, a refusal at 43 s, and 9.3 s of freshness.
+
+## Real craft
+
+300 craft, 20 operators, 32 cores: `wakemap bench --craft 300 --range-km 5 --loss 0.02` and the options shown.
+Single runs. The day-old ones add `--age 24 --seconds 60 --warm-up 30 --seed 7111`, at b3c12ad.
+
+| Options | Kbit/s | Freshness p99, s | Save p99, ms | Identical after |
+|---|---|---|---|---|
+| A day old, `--ending power-cut` | 70.7 | 1.63 | 315 | 14.4 s, with 847 kbit/s in the worst ten |
+| The same, `--speed 10` | 118 | 1.82 | 308 | 1.8 s |
+| The same, `--off 0.25 --ending return` | 113 | 12.3 | 450 | 19.9 s from the last save |
+| New, `--cold-start --seconds 80 --warm-up 30 --seed 7102`, before the lower first limit | 1,096 in the worst ten | 5.9 from 30 s | 335 | 2.1 s |
+
+With a quarter off, one of the hundred timed craft had a single neighbour left, and could not save until the
+others returned. Its batches are 1% of the sample. They were off for 50 s, not 20 minutes; the model took 17 s
+for those, and 25 s in a new fleet. A first run at 15% loss ended before its traffic: the harness gave all 300
+claims 30 s, sixteen at a time.
+
+Thirty craft that held the New York week agreed 3.2 s after a ten-minute partition, in which ten minutes of it
+were fed. An empty disk then filled in 8 s. All 39 `chaos` scenarios kept every promise on radios (30 craft, seed 23,
+`--restarts 30`), just before 28b6f73.
