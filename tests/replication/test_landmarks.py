@@ -116,3 +116,14 @@ def test_on_radios_a_craft_boots_with_nearly_all_that_it_had_heard():
     had = {key: summary.n for key, summary in host.craft.replica.summaries.items()}
     fleet.restart(host)
     assert all(n - host.craft.replica.summaries[key].n <= 3 for key, n in had.items())
+
+
+def test_once_inputs_stop_a_small_leap_crosses_many_hops_unasked():
+    fleet = chain(19)
+    fleet.checker.on_step = lambda *_: None
+    fleet.clock.run(3)
+    first, last = fleet.hosts[0], fleet.hosts[-1]
+    held = next(iter(first.craft.replica.summaries.values()))
+    ahead = held.advanced(1, toy.fold(held.body, 1)).advanced(1, toy.fold(held.body, 2))
+    first.step(lambda craft: craft.replica.offer(ahead))
+    assert fleet.clock.run_until(lambda: last.craft.replica.summaries[held.key].n == ahead.n, 2)

@@ -154,7 +154,7 @@ class Broadcasting(Part):
         crowd = 1 + max([len(neighbours), *(len(n.hears) for n in near)])
         worst = max((n.beacon.load for n in near), default=0)
         self._airtime.review(len(self._members.others) + 1, crowd, worst)
-        self._relay.review(crowd, self._airtime.loss)
+        self._relay.review(crowd, self._airtime.loss, now - self._replica.stepped_at < 1)
         self._vectors += 1
         self._lists_due = 2 if neighbours.changed else max(self._lists_due - 1, 0)
         lists = self._lists_due or not self._vectors % _LIST_EVERY_VECTORS

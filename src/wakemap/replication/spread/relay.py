@@ -51,12 +51,12 @@ class Relay:
         self.served = 0
         """The neighbours that heard the frame which is being read."""
         self.backlog = False
-        self._slight_worth = WORTH_SENDING_SLIGHT
+        self._slight_worth, self._flowing = WORTH_SENDING_SLIGHT, True
 
-    def review(self, crowd: int, loss: float) -> None:
+    def review(self, crowd: int, loss: float, flowing: bool) -> None:
         """Where senders are few, copies cost no channel much. Where frames are lost, they pay."""
         share = min(crowd / FULL_CROWD, 1) ** 2 * max(1 - _WORTH_OF_LOSS * loss, _LEAST_SHARE)
-        self._slight_worth = WORTH_SENDING_SLIGHT * share
+        self._slight_worth, self._flowing = WORTH_SENDING_SLIGHT * share, flowing
 
     def on_change(self, entry: Entry, epoch: int, mark: int) -> None:
         needy = self._neighbours.all & ~self.served
@@ -131,7 +131,12 @@ class Relay:
         if item.asked:
             return True
         close = entry.is_stream and entry.mark - mark < 2 * LOGGED_STEPS and epoch >= 0
-        if item.long and close and not (entry.mark & 1 or entry.steps_from(epoch, mark)):
+        if (
+            item.long
+            and close
+            and self._flowing
+            and not (entry.mark & 1 or entry.steps_from(epoch, mark))
+        ):
             return False  # Others have the steps. A leap would leave the next craft without, too.
         return self._neighbours.worth(sum(n.bit for n in self._lagging(item))) >= least_worth
 
