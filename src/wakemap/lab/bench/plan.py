@@ -1,6 +1,7 @@
 """What a benchmark does, and when."""
 
 import itertools
+import math
 import random
 
 import msgspec
@@ -51,6 +52,17 @@ class Plan(msgspec.Struct, frozen=True, kw_only=True):
     """One of `ENDINGS`, which happens as the inputs stop."""
 
     def __post_init__(self) -> None:
+        if math.isnan(
+            self.kill
+            + (self.restart_after_s or 0)
+            + (self.reach_km or 0)
+            + self.off
+            + self.speed_m_s
+            + self.age_h
+        ):
+            raise WakemapError(
+                "--kill, --restart-after, --reach-km, --off, --speed and --age take numbers."
+            )
         if self.warm_up_s >= self.seconds:
             raise WakemapError(
                 f"A warm-up of {self.warm_up_s} s leaves nothing of {self.seconds} s to measure."
