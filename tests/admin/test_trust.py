@@ -115,6 +115,7 @@ def test_a_session_leaves_a_craft_that_is_retired_meanwhile_and_believes_no_forg
     asyncio.run(scenario())
 
 
+@pytest.mark.long
 def test_commands_refuse_a_craft_that_never_heard_of_its_retirement(tmp_path):
     hosts = "10.7.0.1", "10.7.0.2", "10.7.0.3"
     with Machines(tmp_path) as lan:

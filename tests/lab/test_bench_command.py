@@ -77,6 +77,7 @@ def test_radios_that_could_not_work_are_refused(options, why):
     assert done.returncode and (why in done.stderr or "private network:" in done.stderr)
 
 
+@pytest.mark.long
 def test_counts_stay_exact_through_a_kill_and_a_restart():
     kill = ("--kill", 0.2, "--restart-after", 0.5)
     run = report_of(*SHORT, "--craft", 5, "--seconds", 4, *kill)[0]["wakemap"]

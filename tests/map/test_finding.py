@@ -134,6 +134,7 @@ def test_the_grid_is_compressed(fleet):
     assert len(packed) < len(plain) / 2
 
 
+@pytest.mark.long
 def test_a_download_lasts_for_as_long_as_data_arrives(page, fleet):
     more = threading.Semaphore(0)
 

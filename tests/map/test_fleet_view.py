@@ -146,6 +146,7 @@ def test_a_sector_covers_all_of_a_crafts_streams(tmp_path):
         assert sector["x0"] <= 1000 < 7000 <= sector["x1"]
 
 
+@pytest.mark.long
 @pytest.mark.parametrize("gone", [{}, {"retired": True}], ids=["lost", "retired"])
 def test_the_water_of_an_absent_craft_is_hatched(page, fleet, gone):
     def absent(reply):

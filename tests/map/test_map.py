@@ -205,6 +205,7 @@ def test_a_course_that_is_not_known_is_not_given(page, fleet, speed):
     assert row[4:] == ["unknown", "±7.6 kn", "±7.6 kn"]
 
 
+@pytest.mark.long
 def test_an_address_gives_a_colleague_the_same_picture_and_never_the_key(page, fleet, browser):
     open_map(page, fleet)
     page.mouse.click(*on_screen(page, 4000, 4000))
@@ -240,6 +241,7 @@ def test_an_address_gives_a_colleague_the_same_picture_and_never_the_key(page, f
     expect(page.locator("#picked")).to_contain_text("gone is not a pattern")
 
 
+@pytest.mark.long
 @pytest.mark.parametrize("ending", ["geojson", "csv"])
 def test_a_download_is_what_export_writes(page, fleet, tmp_path, ending):
     open_map(page, fleet)

@@ -66,6 +66,7 @@ def test_a_settled_stream_goes_on_with_small_steps_and_keeps_its_fine_values(war
     assert np.mean([row.tobytes() in kept for row in bodies.rows(warm.coarse)]) > 0.9
 
 
+@pytest.mark.long
 def test_rounding_and_holding_back_cost_little_accuracy():
     xy = np.random.default_rng(0).uniform((1000, 1500), (7000, 5000), (500, 2))
     squares = np.zeros(3)

@@ -48,6 +48,7 @@ def wander(history, rng, steps):
         yield dict(replica)
 
 
+@pytest.mark.long
 @pytest.mark.parametrize("scene", SCENES)
 def test_the_history_of_calls_changes_nothing(scene):
     fleet = Fleet(5)

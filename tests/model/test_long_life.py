@@ -56,6 +56,7 @@ def test_a_faster_flow_on_a_busy_lanes_water_gets_a_piece_of_its_own():
     assert [flows(body) for body in maps([(0, 4, [LANE]), (4, 0.5, [LANE, fast])])] == [1, 2]
 
 
+@pytest.mark.long
 def test_new_lanes_find_room_when_old_ones_have_filled_it(monkeypatch):
     monkeypatch.setattr(mixture, "FREE_TABLES", mixture.MAX_TABLES - 30)
     rng = np.random.default_rng(0)

@@ -161,6 +161,7 @@ def test_a_lane_stays_where_no_craft_watches_any_more():
     assert sea.ask(LANE)[1] > 0.9
 
 
+@pytest.mark.long
 @pytest.mark.parametrize("vessels", [12, 7])
 def test_a_ferry_that_runs_one_hour_in_twelve_stays_listed_and_offered(vessels):
     sea, ferry = Sea(), replace(CROSSING, vessels_an_hour=vessels)
@@ -180,6 +181,7 @@ def test_a_thin_lane_is_not_dormant_between_its_vessels():
         assert sea.sail([thin], 1, 1200).ask(thin)[1] > 0.5
 
 
+@pytest.mark.long
 def test_a_new_lane_in_an_old_map_has_its_share_within_the_hour():
     sea = Sea().age([LANE], 60).sail([LANE], 2).sail([LANE, CROSSING], 1)
     # The faster lane's vessels are there for less time.
@@ -349,6 +351,7 @@ def test_a_discard_empties_the_map_keeps_the_count_and_learning_goes_on():
     assert sea.sail([CROSSING], 1, 300).ask(CROSSING, period="all")[1] > 0.99
 
 
+@pytest.mark.long
 def test_speeds_are_followed_through_a_tide():
     world = make_world(
         "tide", 5, Area(width_m=8000, height_m=8000), 6, fields=0, lanes=2, opposed=0

@@ -46,6 +46,7 @@ def spoil(monkeypatch, factor):
     monkeypatch.setattr(Statistics, "observe", spoilt)
 
 
+@pytest.mark.long
 @pytest.mark.parametrize("kind", KINDS)
 def test_the_fine_body_has_every_batch_once_and_the_oracle_tells(kind, monkeypatch):
     batches = traffic(kind)

@@ -99,6 +99,7 @@ def test_a_roll_call_ends_although_two_craft_are_never_up_together(h):
     assert h.at(3).status()["version"][saved["stream"]] == saved["n"]
 
 
+@pytest.mark.long
 def test_a_batch_saved_just_before_a_power_cut_is_counted_without_two_keepers(h):
     feed, saved = h.save(6)
     h.stop(6, *h.keepers(feed), *(c for c in h.everyone if c != 6 and c not in h.keepers(feed)))

@@ -65,6 +65,7 @@ def state(records, stream, fine):
     return BatchLog.found(records, print)[stream].replay(fine).state()
 
 
+@pytest.mark.long
 @pytest.mark.parametrize("replies", [True, False])
 def test_restarts_change_nothing_and_the_log_stays_short(replies, monkeypatch):
     for module in batch_log, learners:

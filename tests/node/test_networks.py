@@ -80,6 +80,7 @@ def test_names_of_one_family_on_machines_that_send_from_another_address(lan, hos
     assert lan.joins(*hosts) == 15
 
 
+@pytest.mark.long
 def test_a_path_that_silently_drops_packets_over_1280_bytes(lan):
     hosts = V6  # Its headers are the longer.
     assign(lan, hosts)

@@ -102,6 +102,7 @@ def test_a_feed_that_restarts(feed, away_s):
     assert harbour.doubled_s() == 0
 
 
+@pytest.mark.long
 @pytest.mark.parametrize("away_s", [2, 10, 100])
 @pytest.mark.parametrize("turns", [[[1]], [[2]], [range(6)], [[1], [2]], [[n] for n in range(6)]])
 def test_craft_that_restart_one_after_another_while_their_feeds_listen(turns, away_s):

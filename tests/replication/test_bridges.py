@@ -6,6 +6,7 @@ import pytest
 from replication.script import Script
 
 
+@pytest.mark.long
 @pytest.mark.parametrize(("size", "beyond"), [(30, 1), (30, 15), (45, 3)])
 @pytest.mark.parametrize("linked_after_s", [0, 7, 13.5])
 def test_a_lone_link_is_found_within_one_sweep(size, beyond, linked_after_s):

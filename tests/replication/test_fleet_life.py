@@ -51,6 +51,7 @@ def unchecked(monkeypatch):
     monkeypatch.setattr("wakemap.lab.dst.checker.Checker.on_outcome", lambda *_: None)
 
 
+@pytest.mark.long
 @pytest.mark.parametrize(("size", "side"), [(6, 3), (7, 3), (12, 3), (12, 6), (24, 3), (24, 9)])
 @pytest.mark.parametrize("seed", range(2))
 def test_both_sides_of_a_partition_save_within_3_s(size, side, seed):

@@ -6,7 +6,7 @@ import sys
 
 from sizes import FULL
 
-SEEDS = 400 if FULL else 24
+SEEDS = 400 if FULL else 8
 
 
 def simulate(seeds, **environment):

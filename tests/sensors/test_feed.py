@@ -275,6 +275,7 @@ def test_a_second_live_feed_neither_takes_nor_doubles_the_rows_of_the_first(feed
         until(lambda: craft.rows() == [T])
 
 
+@pytest.mark.long
 def test_reports_heard_before_any_craft_answers_survive_a_kill(feed, tmp_path):
     with serving(ScriptedCraft()) as craft:
         craft.run(craft.stop())

@@ -73,6 +73,7 @@ def send(net, machine, host, port, part=slice(None)):
     subprocess.run(command, input=b"".join(lines("ais.nmea")[part]), check=True)
 
 
+@pytest.mark.long
 @pytest.mark.parametrize(
     ("source", "machine", "to"),
     [
@@ -168,6 +169,7 @@ def test_an_unset_clock_is_named_and_gives_way_to_a_base_station(net):
     assert "no times" not in said
 
 
+@pytest.mark.long
 def test_a_group_is_joined_again_wherever_its_route_goes(net):
     plug = """ip link add usb type veth peer name far netns {}; ip addr add 10.8.0.2/24 dev usb
         ip link set usb up; ip route add 239.0.0.0/8 dev usb"""

@@ -138,6 +138,7 @@ def test_a_lane_across_the_date_line_is_whole(make_fleet):
     )
 
 
+@pytest.mark.long
 def test_a_lane_far_from_the_centre_runs_true_north(make_fleet):
     *_, lines = fed(make_fleet, "far-north.csv", Area(15, 78, 400_000, 60_000))
     longest = max(lines, key=len)
