@@ -1,6 +1,6 @@
 # Accuracy on unseen seeds: every run
 
-The current figures are [at the end](#after-the-work-on-speed-commit-b48edfe). The runs before them are of commit 9f5691b, after the model's tuning ended, on a shared 32-core AMD EPYC. No run was
+The current figures are [at the end](#release-040-beside-030-and-020). The first runs are of commit 9f5691b, after the model's tuning ended, on a shared 32-core AMD EPYC. No run was
 dropped or repeated for a better score. [docs/accuracy.md](../docs/accuracy.md) has the method and the
 summary. Bold is a miss, with the adjusted Rand index held to a flat 0.95. *Right* counts the true
 patterns that have a partner at 80% recall and precision.
@@ -339,3 +339,72 @@ time to list a new lane through real craft.
 | `clutter` | 603 | 8, 8, 8 | 0.988 (0.990) | 0.081 | 1.25 | 0.977 | 0.99 | 4.4 |
 | `ragged` | 603 | 6, 6, 6 | 0.956 (0.997) | 0.077 | 1.35 | 0.953 | 0.99 | 3.2 |
 | `harbour` | 603 | 9, 9, 9 | 0.998 (1.000) | 0.193 | 0.93 | 0.948 | 0.87 | 3.1 |
+
+# Release 0.4.0, beside 0.3.0 and 0.2.0
+
+Commit 26d88a5, on seeds 8101 to 8103; one later change to the model touches only absorbing, which these runs do
+not use. The old releases ran with today's worlds and scoring copied in. No run was dropped or repeated. Seeds
+8101 to 8104 had served a few runs of `tide` on 12 craft; nothing else had seen them.
+
+**In total it is better than both,** and its regions hold the true mean as 0.2.0's did, with 0.3.0's bytes. Ids that
+later resolved to nothing: 4, for 8 and 33.
+
+**Kind by kind it misses.** `hub` and `gradual` have twice and 1.6 times the better release's error. In two `hub` worlds a
+lane is split, and in one of `gradual` two lanes are swapped. `narrow` and `forks` have 15 to 17% more, also where the set is
+exact, so that is not the join alone. `spread` has 5% more, and one `offsets` world lists a pattern too many.
+[The review's](review-of-the-model.md) changes are not the cause: the first four kinds score the same without them.
+
+`python benchmarks/kinds.py now.jsonl --seed 8101 --seed 8102 --seed 8103`: 30 craft, 200 s. Each cell is
+0.4.0 / 0.3.0 / 0.2.0.
+
+| Kind | Exact sets of 3 | RMSE, m/s | cov | mean | Step, B |
+|---|---|---|---|---|---|
+| `lanes` | 3 / 3 / 3 | 0.112 / 0.112 / 0.119 | 0.97 / 0.95 / 0.96 | 0.99 / 0.98 / 0.99 | 1.2 / 1.2 / 2.8 |
+| `fields` | 3 / 3 / 3 | 0.102 / 0.116 / 0.111 | 0.96 / 0.94 / 0.96 | 1.00 / 0.99 / 1.00 | 3.2 / 3.2 / 6.4 |
+| `fields4` | 3 / 3 / 3 | 0.081 / 0.086 / 0.089 | 0.96 / 0.95 / 0.96 | 1.00 / 1.00 / 1.00 | 2.2 / 2.2 / 4.5 |
+| `fields12` | 3 / 2 / 1 | 0.176 / 0.282 / 0.276 | 0.96 / 0.94 / 0.96 | 0.98 / 0.96 / 0.99 | 5.1 / 5.1 / 9.9 |
+| `narrow` | 2 / 2 / 2 | 0.256 / 0.218 / 0.222 | 0.97 / 0.95 / 0.96 | 0.95 / 0.91 / 0.98 | 1.8 / 1.8 / 2.4 |
+| `hub` | 1 / 2 / 3 | 0.298 / 0.179 / 0.134 | 0.95 / 0.94 / 0.96 | 0.97 / 0.96 / 1.00 | 2.7 / 2.6 / 4.0 |
+| `forks` | 2 / 2 / 1 | 0.249 / 0.220 / 0.216 | 0.97 / 0.95 / 0.96 | 0.99 / 0.95 / 0.98 | 2.3 / 2.3 / 3.3 |
+| `opposed` | 3 / 3 / 3 | 0.090 / 0.090 / 0.097 | 0.97 / 0.96 / 0.97 | 1.00 / 1.00 / 0.99 | 2.3 / 2.3 / 3.4 |
+| `overtaking` | 2 / 0 / 2 | 0.178 / 0.188 / 0.215 | 0.97 / 0.95 / 0.97 | 0.97 / 0.95 / 0.97 | 2.4 / 2.5 / 3.7 |
+| `mixed` | 3 / 2 / 2 | 0.100 / 0.109 / 0.109 | 0.96 / 0.95 / 0.96 | 0.99 / 0.98 / 0.99 | 2.8 / 2.8 / 4.7 |
+| `rare` | 3 / 3 / 3 | 0.122 / 0.124 / 0.136 | 0.96 / 0.94 / 0.95 | 1.00 / 0.99 / 1.00 | 2.0 / 2.0 / 2.7 |
+| `uneven` | 3 / 3 / 3 | 0.113 / 0.114 / 0.146 | 0.98 / 0.96 / 0.97 | 0.99 / 0.98 / 0.99 | 2.8 / 2.8 / 4.4 |
+| `spread` | 3 / 3 / 2 | 0.107 / 0.102 / 0.141 | 0.97 / 0.96 / 0.96 | 1.00 / 0.99 / 0.99 | 2.4 / 2.4 / 3.6 |
+| `many` | 0 / 0 / 0 | 0.199 / 0.291 / 0.303 | 0.97 / 0.95 / 0.96 | 0.98 / 0.95 / 0.91 | 2.8 / 2.8 / 4.5 |
+| `offsets` | 2 / 3 / 3 | 0.216 / 0.294 / 0.217 | 0.95 / 0.88 / 0.94 | 0.98 / 0.76 / 0.97 | 4.1 / 4.1 / 8.2 |
+| `birth` | 3 / 3 / 3 | 0.102 / 0.107 / 0.141 | 0.96 / 0.95 / 0.96 | 0.99 / 0.98 / 1.00 | 3.2 / 3.2 / 4.9 |
+| `gradual` | 0 / 1 / 1 | 0.243 / 0.148 / 0.221 | 0.95 / 0.95 / 0.95 | 0.96 / 0.97 / 0.97 | 2.8 / 2.8 / 4.6 |
+| `partition` | 3 / 3 / 3 | 0.136 / 0.139 / 0.137 | 0.97 / 0.95 / 0.96 | 0.99 / 0.98 / 0.99 | 3.1 / 3.1 / 4.6 |
+| `tide` | 2 / 2 / 2 | 0.277 / 0.369 / 0.344 | 0.96 / 0.94 / 0.96 | 0.83 / 0.71 / 0.81 | 3.0 / 3.0 / 5.0 |
+| `weekend` | 2 | 0.127 | 0.96 | 0.96 | 2.8 |
+| `clock` | 3 | 0.075 | 0.96 | 1.00 | 3.1 |
+| `noisy` | 3 / 3 / 3 | 0.156 / 0.163 / 0.168 | 0.95 / 0.95 / 0.95 | 0.98 / 0.90 / 0.95 | 2.6 / 2.6 / 4.5 |
+| `slow` | 3 / 3 / 3 | 0.178 / 0.200 / 0.183 | 0.97 / 0.93 / 0.95 | 0.98 / 0.94 / 0.98 | 3.9 / 3.9 / 5.4 |
+| `untracked` | 3 / 3 / 3 | 0.097 / 0.130 / 0.113 | 0.96 / 0.95 / 0.96 | 1.00 / 0.96 / 1.00 | 2.8 / 2.8 / 4.4 |
+| `clutter` | 3 / 3 / 3 | 0.123 / 0.136 / 0.139 | 0.97 / 0.95 / 0.96 | 0.99 / 0.97 / 0.99 | 3.3 / 3.3 / 7.0 |
+| `radar` | 3 / 1 / 0 | 0.145 / 0.184 / 0.598 | 0.95 / 0.96 / 0.98 | 1.00 / 1.00 / 0.94 | 3.2 / 3.2 / 17.8 |
+| `ragged` | 3 / 3 / 3 | 0.106 / 0.112 / 0.115 | 0.96 / 0.95 / 0.96 | 0.99 / 0.98 / 0.99 | 2.8 / 2.8 / 4.7 |
+| `biased` | 3 / 3 / 3 | 0.135 / 0.144 / 0.139 | 0.97 / 0.95 / 0.96 | 0.99 / 0.78 / 0.95 | 3.8 / 3.8 / 6.7 |
+| `harbour` | 1 / 1 / 1 | 0.401 / 0.455 / 0.646 | 0.95 / 0.93 / 0.95 | 0.94 / 0.88 / 0.94 | 3.0 / 3.0 / 5.5 |
+| **All 27** | 66 / 63 / 62 | 0.152 / 0.161 / 0.175 | 0.96 / 0.95 / 0.96 | 0.98 / 0.94 / 0.97 | 2.9 / 2.9 / 5.3 |
+
+At 300 craft for 300 s, on seed 8101, all sets are exact:
+
+| Kind | RMSE, m/s | Central | mean |
+|---|---|---|---|
+| `offsets` | 0.181 / 0.209 / 0.185 | 0.126 | 0.98 / 0.70 / 0.97 |
+| `biased` | 0.105 / 0.110 / 0.107 | 0.080 | 0.97 / 0.77 / 0.87 |
+
+**New York is worse at 300 craft,** by 0.06 nats, and the same at 30. The yardstick was tuned again, and gave the
+-4.556 of the first runs. Against that, 0.3.0 scores 0.42 and 0.48, and not the 0.44 and 0.49 that its manual had.
+Its runs are from earlier in the same round, and 0.2.0's are those above. Two of these splits were in view when the
+footprints were set.
+
+| Craft | Nats, seeds 301 to 305 | Above the yardstick | Unanswered | Patterns |
+|---|---|---|---|---|
+| 30 | -4.059, -4.114, -4.292, -4.063, -4.190 | 0.41 / 0.42 / 0.15 | 0.6 to 2.0% | 44 to 49 |
+| 300 | -4.075, -4.135, -4.252, -4.034, -4.199 | 0.42 / 0.48 / -0.07 | 0.5 to 2.0% | 63 to 127 |
+
+**Not run:** any of this through real craft; an hour of any kind; other harbours.

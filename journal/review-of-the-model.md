@@ -75,9 +75,9 @@ one is a float literal other than 0, 1 or 2 outside those. Both were counted fro
 |---|---|---|---|---|
 | 0.3.0 | 6,589 | 159 | 218 | 133 |
 | Before this review | 6,906 | 176 | 210 | 126 |
-| After it, and the join's rewrite | 6,890 | 182 | 195 | 122 |
+| After it, and the join's rewrite | 6,891 | 182 | 195 | 122 |
 
-So it is 301 lines over, with as many named constants as 0.3.0 and 11 fewer inline. The growth is what 0.4.0 does and
+So it is 302 lines over, with as many named constants as 0.3.0 and 11 fewer inline. The growth is what 0.4.0 does and
 0.3.0 did not: watched time, absorbing, recovering after a discard, and remainders. Moving `flowlines.py` out
 would have won 249 lines and removed nothing, so it stayed.
 
