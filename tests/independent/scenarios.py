@@ -321,6 +321,18 @@ class Run:
         await self.spoil({restored: "old"})
         await self.end()
 
+    async def backlog(self):
+        """A craft is off while its live feed listens, and a power cut comes before it returns."""
+        away = {min(self.ais.craft)}
+        await sleep(25)
+        await self.bed.kill(away)
+        await sleep(self.plan.seconds)
+        await self.restart(self.bed.all - away)
+        await sleep(25)
+        await self.start(away)
+        await sleep(25)
+        await self.end()
+
     async def trickle(self):
         """On radios, what was held back is settled within ten minutes of one craft's batches."""
         await self.bed.cut(self.a_side())  # After a heal even a small fleet holds back.

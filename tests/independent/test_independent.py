@@ -64,7 +64,7 @@ class Doctor:
 
     def a_counted_batch_called_absent(self):
         for put in self._all("put", batch=self.saves[0]["batch"]):
-            put.update(status=409, reply={"state": "absent", "error": "ended"})
+            put.update(status=409, reply=put["reply"] | {"state": "absent", "error": "ended"})
 
     def a_finished_round_that_lacks_a_batch(self):
         reply = self.last["reply"]
