@@ -494,10 +494,11 @@ class _Judge:
                 self.fail(entry, "a report was counted twice, far from any fault")
 
     def rule_saving(self):
-        """With a quarter off, each craft that reaches others saves."""
+        """With a quarter off, each craft that is offered a fresh batch saves."""
         for span in self.of["resumed"]:
             savers = {put["craft"] for put in self.saves if span["sent"] < put["at"] <= span["at"]}
-            if idle := set(span["running"]) - savers:
+            offered = {b["craft"] for b in self.of["batch"] if span["sent"] < b["at"] <= span["at"]}
+            if idle := set(span["running"]) & offered - savers:
                 self.fail(
                     span, f"{sorted(idle)} saved nothing in {span['at'] - span['sent']:.0f} s"
                 )

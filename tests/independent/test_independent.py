@@ -143,6 +143,7 @@ class Doctor:
         self._add(self.saves[0], status=422, reply={"state": "invalid", "error": "row 0"})
 
     def a_craft_that_cannot_save(self):
+        self._add(self._all("batch", craft=0)[0], at=1001)
         self._add({"kind": "resumed", "sent": 1000, "at": 1020, "running": [0]})
 
     def a_batch_that_stays_pending(self):
