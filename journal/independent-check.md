@@ -4,6 +4,11 @@
 wrote none of the product wrote a second recorder and checker, and ran them against real craft. They
 are in `tests/independent/`. This page has the check of 0.4.0, and then [that of 0.3.0](#the-check-of-030).
 
+In 28 runs of 8 to 300 craft, with 311,836 saved batches and 283,764 answered reads, no batch was lost
+or doubled, and no count was wrong. **At 300 craft on radios, agreement after a power cut takes 34 to
+38 s, not 30.** After a heal it takes 13 s in an old fleet, and 30 s in a new one. That and six other
+findings are [below](#findings).
+
 ```sh
 export PYTHONPATH=tests
 python -m independent run tour OUT --craft 300 --radio --world fields12 --age-h 24
@@ -30,7 +35,7 @@ python -m independent check OUT      # judge a record again
 | Discarded rows count in `other` | discard | All that were saved before the command |
 | A retired craft saves nothing more | retirement | No batch made 30 s after the command is saved; the status names the craft |
 | Shared AIS loses no report | shared ais | Each is in a saved batch. None is in two, unless a fault is within 30 s |
-| A craft that reaches two others saves | saving | Each, within 20 s after a calm with a quarter off |
+| A craft that reaches two others saves | saving | Each that is offered a fresh batch, within 20 s after a calm with a quarter off |
 | Refusals are explicit | replies | Status and `state` fit, errors have a text, 429 and 503 have `Retry-After`, and no token of the fleet gets 400 |
 | Nothing stays `pending` once all are up | progress | That; and no craft ends or logs a traceback, and no command fails |
 
@@ -55,6 +60,7 @@ told that it is a machine of its own.
 | islands | All are up, so streams finish. Cuts of a third, restarts, and disks from before the cuts |
 | races | Restarts of one craft, a side or all, within seconds of each heal. Disks that are many rounds old |
 | discards | Wrong sensors fill several streams. Their craft are discarded while near, cut off, off and retired |
+| backlog | A craft is off while its live feed listens, and a power cut comes before it returns |
 | trickle | After a heal on radios, one craft alone sends batches |
 | upgrade | From 0.3.0, a sixth at a time. Halfway, two old and two new craft are killed |
 
@@ -64,6 +70,38 @@ The test doctors a small fleet's record in 26 ways, and the right rule catches e
 
 "Streams" are all that were made, and those in the last version. "Agreed" is the last disagreement in
 the slowest calm, in seconds; polls are 1 to 3 s apart. Digits and letters refer to the next two sections.
+
+### The final code
+
+| Scenario | Seed | Commit | Craft | Links | Traffic | Saved | Reads | Kills | Bad disks | Cuts | Streams | Agreed | Found |
+|---|---|---|---|---|---|---|---|---|---|---|---|---|---|
+| tour | 101 | 1dc37da | 300 | radio | a day old | 43,672 | 32,430 | 361 | 2 | 4 | 533, 533 | 61 | 5, 6, h |
+| tour | 101 | b7fd79c | 300 | radio | a day old | 38,146 | 25,328 | 366 | 2 | 4 | 476, 476 | 38 | 6 |
+| tour | 102 | b7fd79c | 300 | radio | fields12 | 36,906 | 25,103 | 363 | 2 | 4 | 509, 509 | 34 | 6 |
+| tour | 104 | b7fd79c | 300 | direct | lanes | 38,933 | 26,265 | 356 | 2 | 4 | 610, 342 | 8 | 7 |
+| tour | 103 | b7fd79c | 300 | direct | a day old | 37,950 | 26,228 | 365 | 2 | 4 | 665, 303 | 7 |  |
+| backlog | 91 | 1dc37da | 8 | direct | lanes | 963 | 2,786 | 8 | 0 | 0 | 8, 8 | 6 |  |
+| upgrade | 74 | b7fd79c | 24 | direct | lanes | 3,508 | 3,066 | 28 | 0 | 2 | 58, 29 | 7 | 2 |
+
+Each tour has about three minutes of load, and was run once. The first had 32 cores nearly to itself
+(load average about 20 at its two misses). The others ran in pairs, one on radios and one direct, at
+load averages of 40 to 80, and up to 156 with all up. The aged bodies were made at a295bc2.
+
+| Last disagreement at 300 craft, s | The heal, 75 off | The power cut, 75 off | All up, after a retirement | `settle` took |
+|---|---|---|---|---|
+| Direct, new | 7.2 | 7.2 | 7.5 | 0.8 |
+| Direct, a day old | 6.9 | 7.0 | 7.0 | 1.7 |
+| Radios, new | **30.0** | **33.5** | 3.4 | 23 |
+| Radios, a day old | 13.0 | **37.5** | 1.8 | 25 |
+| The same before b7fd79c | **39.4** | **60.9** | 9.6 | 20 |
+
+After the power cut, input goes on for 12 s from the boot, and the figure counts from its end. The
+checker passes 30.0, but polls were 2 s apart, so that one is at the limit or just past it.
+
+On direct links the cells weighed 2,795,611 s, within the bounds of 2,793,337 to 2,797,433 that the rows
+give, and nothing was held back after 7.5 s. On radios no stream was finished within a run: absorbing
+there waits up to five minutes. The longest token had 3,818 characters. Five batches ended as
+`unknown`; the one that was looked into had 86 later feeds.
 
 ### Before the final code
 
@@ -105,10 +143,13 @@ heal and **51 s** after the power cut, and the AIS reports of the first second w
 
 | | What was seen | What became of it |
 |---|---|---|
-| 1 | A craft is off while its feed listens, and a power cut of the fleet comes before it returns. Its whole backlog is then counted again: 33 s and 41 s of traffic, where the manual said 3 s. The checker's rule passes it; it showed in the figure of doubled reports | Not mended |
+| 1 | A craft is off while its feed listens, and a power cut of the fleet comes before it returns. Its whole backlog is then counted again: 33 s and 41 s of traffic, where the manual said 3 s. The checker's rule passes it; it showed in the figure of doubled reports | Mended by a4f5cde. `backlog` then doubled 1 s of a 30 s backlog |
 | 2 | In a mixed fleet, old craft answer a new craft's token with 400, "not a token of this fleet" | 0.3.0 cannot be changed. See [the upgrade](#the-upgrade-from-030) |
-| 3 | A live `feed` of 0.3.0 saves nothing at a new craft, and the manual's upgrade did not restart it | Reported |
+| 3 | A live `feed` of 0.3.0 saves nothing at a new craft, and the manual's upgrade did not restart it | The manual's upgrade now restarts it |
 | 4 | A repeat of batch 1, after batch 2 is saved, names batch 2's place as `n`. `/openapi.json` said that it is the batch's own. 0.3.0 does the same | The description now says so |
+| 5 | On radios, a batch that had been pending in a cut or a power cut crawled through the fleet: one took 21 s to reach 223 craft on an idle channel. Agreement took 39 s after the heal | Mended by b7fd79c, which relays a small leap unasked. The same seed then took 13 s |
+| 6 | On radios, 300 craft miss 30 s after a power cut with a quarter off. In the old fleet the median craft was 950 batches behind when input stopped, and the last intact one answered some 40 s after the boot. In the new one, two craft were late | **Not mended.** What is left is the bulk of catching up |
+| 7 | A saved batch was on no running craft's map, with no power cut: its origin was killed at once after the save, with 74 others. The manual stated that only for power cuts | Nothing was lost: it appeared when they returned. Reported, for [promises.md](../docs/promises.md#progress) |
 
 ### The check's own mistakes
 
@@ -121,13 +162,14 @@ heal and **51 s** after the power cut, and the AIS reports of the first second w
 | e | It wanted `invalid` for an invalid batch at an overloaded craft. `refused` is as true |
 | f | It saw a wrong lane at 0.04% beside a craft that had saved wrong rows after its discard. They had been held up by a cut |
 | g | After a restart, each idle feed of a sensor trapped a fresh batch as `pending`, until the sensor had no room. So five craft seemed unable to save for 22 to 88 s. The sensor now opens a new feed, as the interface says, and the rule `saving` was added |
+| h | A sensor with 12 batches `pending` offered no fresh one, so its craft seemed unable to save. The rule now judges only craft that were offered one |
 
-With d to f mended, those records hold every promise.
+With d to f and h mended, those records no longer break these rules.
 
 ## The upgrade from 0.3.0
 
-In three runs of 24 craft, nothing was lost or doubled, and all agreed within 15 s of the last batch.
-While the fleet is mixed:
+In four runs of 24 craft, nothing was lost or doubled, and all agreed within 15 s of the last batch.
+While the fleet is mixed, with timings from the first three:
 
 - The two releases act as a partition. Each side saves and answers, also craft that crash meanwhile. A
   restarted craft answers reads within 8 s. It saves within 4 s on direct links, and 12 s on radios.
@@ -147,7 +189,7 @@ and with 0.3.0's own client against new craft. No path, option or metric is gone
 - Separate machines, delay, collisions, full or slow disks, clock steps, and outages of 20 minutes.
 - Two copies of one craft, `add` and key changes under faults, MessagePack and TLS.
 - Weights and velocities in `fields12`. In `lanes`, the rounding hides one batch in 90.
-- The ten minutes of settling in a fleet of over 60 craft.
+- On radios, the ten minutes of settling and the finishing of streams, in a fleet of over 60 craft.
 - `score`, `bench`, `chaos` and `demo` from 0.3.0's docs, beyond that their options still exist.
 
 ## The check of 0.3.0
