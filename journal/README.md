@@ -9,6 +9,7 @@ has today's.
 - [The job and its number](the-job.md)
 - [The baseline](baseline.md)
 - [How the benchmark measures](benchmark-method.md)
+- [Measuring a fleet that is already old](old-fleets.md)
 - [Every measured run](results.md)
 - [Ablations](ablations.md)
 - [Many craft on one machine](many-craft-on-one-machine.md)
@@ -22,10 +23,12 @@ has today's.
 - [A learner in Python that stays right for years](learning.md)
 - [A fold that does little](fold-cost.md)
 - [Going on from the body alone](resuming.md)
+- [Taking over a body without losing weight](absorbing.md)
 - [Saved means in the model](three-resolutions.md)
 - [The fine body, and an oracle for weights](fine-bodies.md)
 - [A few bytes a batch](summary-size.md)
 - [The present](the-present.md)
+- [Scoring the present ahead](scoring-the-present-ahead.md)
 - [The posterior: local nodes, and the slope of speed within tracks](speed-within-tracks.md)
 
 ## Patterns and answers
@@ -41,11 +44,24 @@ has today's.
 - [Flow lines](flow-lines.md)
 - [Years of service, on real craft](rows-on-real-craft.md)
 - [The join in Python, on real harbours, with ids that last](the-join-in-python.md)
+- [Routes that stay the same from load to load](routes.md)
+- [Errors that last: learning a field's noise between cells](lasting-errors.md)
+- [One footprint, two tails, and a kilometre of known water](one-footprint.md)
+- [Keeping a pattern's work from map to map](keeping-fields.md)
+- [Reads that share a map, and the watch that defeats them](shared-maps.md)
+- [A review of the model, by a reader who wrote none of it](review-of-the-model.md)
 
 ## Saving
 
 - [Replicate summaries through fixed keepers](replication.md)
 - [Terms: a stream that outlives its keepers](terms.md)
+- [Bounded streams](bounded-streams.md)
+- [Neighbours as voters](neighbours-as-voters.md)
+- [No quorum on one machine](one-machine.md)
+- [Whom a craft asks before its first answer](witnesses-at-boot.md)
+- [What a craft writes to its card](disk-wear.md)
+- [A core that calls nobody, and a save that waits for no fuse](one-way-core.md)
+- [Reviewing replication](review-of-replication.md)
 - [When an added craft may keep batches](admission.md)
 - [Near or random keepers](near-keepers.md)
 - [How the client retries](client-retries.md)
@@ -61,11 +77,15 @@ has today's.
 - [TLS 1.3 for the handshake, and sender keys for broadcast](handshake.md)
 - [Fleets on awkward networks](forming-fleets.md)
 - [Real craft on radios of short range](real-radios.md)
+- [Agreeing within 30 s on radios](agreement-on-radios.md)
+- [A day-old fleet on 70 kbit/s](radio-load.md)
+- [Which address a radio sends from, and which port a fleet uses](a-radios-address.md)
 
 ## Faults
 
 - [Deterministic simulation of the replication core](simulation.md)
 - [Checking the promises on real processes](chaos.md)
+- [An overload that did not end](starved-fleets.md)
 - [An independent check of the promises](independent-check.md)
 - [Timings under faults, in releases 0.1.0 and 0.2.0](fault-timings.md)
 
@@ -73,11 +93,14 @@ has today's.
 
 - [Reading real files](feed-reading.md)
 - [Feeding a file again without counting it twice](feed-ledger.md)
+- [Layers that both xarray and GDAL can tell apart](netcdf-layers.md)
 - [Counting a vessel once when many craft hear it](shared-ais.md)
 - [The map and the demo](map-and-demo.md)
 - [What the map says about the fleet, and how it is shared](what-the-map-says.md)
+- [What a craft says of its own health](health.md)
 - [What HTTP and the ledger cost](http-and-ledger-costs.md)
 - [What a careless caller costs a craft](callers-costs.md)
+- [Slow downloads, and craft that roam](slow-downloads.md)
 - [What clients trust, and an authority that forgets](trust-and-restoring.md)
 - [Reviewing the node and the fleet's commands](review-of-the-node.md)
 - [A review of 0.3.0 by someone who wrote none of it](review.md)

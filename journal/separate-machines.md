@@ -319,3 +319,28 @@ further machine offered each craft two batches a second, and recorded every repl
 
 The second cut was meant to fall between the signing and the delivery of the roster, but the command had just
 ended. The client compared counts and places, not the rows' weights.
+
+### 1,000 craft in 0.4.0
+
+At `d9be34a`, on sixteen machines of eight cores, with the harness on a seventeenth and 20 operators. Each fleet was
+new, and its sensors all started 45 to 50 s after its craft. Times are p50 and p99, in ms. 0.3.0 was not rerun beside it.
+
+| | Seed 9611, 30 streams watched | Seed 9612, `--sample 1` |
+|---|---|---|
+| Freshness in the second minute | 1,521, 1,728 | 1,592, **5,107** |
+| As read | 3,259, 5,904 | 2,823, 3,869 |
+| Busiest craft, kbit/s | 65.5 | **298** |
+| Save | 39, 175 | 38, 565 |
+| Queries, unqueued | 268, 1,146 | 36, 814 |
+| Never answered, at five a second | **41%** | **4.5%** |
+| 10,000 points, p50 | 2,026 | 1,616 |
+| Cores; largest craft, MB | 68.7; 374 | 64.6; 364 |
+| The start: worst 10 s, kbit/s | 605 | **3,738** |
+| The last refusal, s | 11 | **108** |
+| All agree on the right counts, s after the load | 11.8 | 13.0 |
+
+Both passed the whole check, with 12 of 12 fields. A query is a third quicker than in 0.3.0's runs, but still slower than
+the 200 ms between two, so the queue grows. A narrow watch nearly mends that.
+
+The second start was far worse than any of 0.3.0's, and the cause was not found. The watch cannot explain it. A guess,
+not checked: late craft made their neighbours open new streams, and absorbing each sends a whole summary, which only radios pace.
