@@ -154,6 +154,17 @@ def test_a_silent_radio_names_its_source_filter_and_its_bridge(lan):
     assert lan.joins(*HOSTS) == 15
 
 
+@pytest.mark.long
+def test_a_strict_source_filter_is_named_when_another_interface_has_the_subnet(lan):
+    on_one_subnet(lan)
+    lan.sh(0, "ip address add 10.9.0.200/24 dev lan")
+    filter_sources(lan, 1)
+    lan.start(0, 1, 2, options=RADIO)
+    lan.says(0, "set net/ipv4/conf/air/rp_filter to 0")
+    filter_sources(lan, 2)
+    assert lan.joins(*HOSTS) == 15
+
+
 def test_cloned_radios_name_their_shared_address(lan):
     on_one_subnet(lan)
     lan.sh(2, "ip address flush air; ip address add 10.9.0.2/16 dev air")
