@@ -60,3 +60,16 @@ cores, and memory grew by 2.4% in the second half. With 48 sensors flooding one 
 3,896 calls, and none once they had stopped. Sensors queue what a craft cannot take, so where
 processors are short, refusals go on until their queues are empty. In one run of release 0.1.0 that
 took 43 s, at 300 craft with a load average of 90 to 250, against a target of 5 s.
+
+## Release 0.3.0
+
+The worst craft's, on a shared 32-core AMD EPYC at load averages of 30 to 100. Restarts include starting the process.
+
+| Timing | Measured | Run |
+|---|---|---|
+| Both sides of a partition save | 2.5 s | `wakemap chaos`, 12 craft |
+| Saves resume after a cut on radios | About 9 s; 20 s if one way | `wakemap chaos --range-km 5 --loss 0.02`, 30 craft |
+| A restarted craft saves on radios | 5 to 8 s | The same |
+| A craft answers with its keepers off | 2.5 to 2.9 s | 16 craft |
+| All agree, with a quarter off for 20 minutes | 9.3 s | `wakemap chaos quarter-off --craft 100 --seconds 1200 --rounds 1 --world fields` |
+| The same, after a power cut | 9.7 s | The same |
