@@ -116,3 +116,13 @@ cannot change, but for adopted ids.
 | Index against 30 craft; by days | 0.27, 0.29 | 0.43, 0.42 |
 | Ids kept | 0.42, 0.68 | 0.86, 0.74 |
 | Unseen vessels, three splits, nats | -4.51 | -4.48 |
+
+## A regression that the kinds of world did not show
+
+`wakemap demo --craft 12`, which is the default on two cores, now ends with 5 of 7 lanes matched, where 0.3.0 matched all.
+Two lanes that cross at 30 degrees, at nearly one speed, have their halves swapped. With 24 craft it is right.
+
+That seed is on a knife's edge: moving `CONCENTRATION` or `CURVATURE` either way mends it. But the loss is real. On 72
+fresh seeds of the demo's world at 12 craft and 60 s, offline, 47 sets are exact, and 0.3.0 has 54. Twenty-one changes of
+one constant each gave 36 to 48, so no constant was changed, and the demo keeps its seed. Only `CORNER` mattered (36
+without it). Not tried: restoring the rule on forks, a looser gate on corners, and adding such young, sparse maps to the fit.
