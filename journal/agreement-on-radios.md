@@ -49,6 +49,10 @@ ten seconds of about 500. Thresholds of 0.2 and 0.4 for relaying gave 21 and 23 
 At 15% loss the fleet then never caught up: a craft that leaps has no steps to pass on, so its neighbours
 need leaps too. Falling back to the whole after twelve asks fed the same loop. Both are gone.
 
+That went too far. A tail that is published late has no steps anywhere, so it crawled from ask to ask, at
+2 to 3 s a hop. A small leap is now relayed once no batches flow. After a quarter landed, agreement went from
+24 s to 8; among 300 real craft with a quarter off and 10% loss, a heal from 39 s to 14.
+
 ## After a power cut
 
 From checkpoints up to 45 s old, a new fleet took 33 s: every stream crossed again, stale copies first.

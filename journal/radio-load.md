@@ -107,12 +107,15 @@ Single runs. The day-old ones add `--age 24 --seconds 60 --warm-up 30 --seed 711
 | A day old, `--ending power-cut` | 70.7 | 1.63 | 315 | 14.4 s, with 847 kbit/s in the worst ten |
 | The same, `--speed 10` | 118 | 1.82 | 308 | 1.8 s |
 | The same, `--off 0.25 --ending return` | 113 | 12.3 | 450 | 19.9 s from the last save |
+| New, `--seconds 80 --warm-up 55 --seed 7121 --partition 600 --ending heal`, at b7fd79c | 146 | 1.93 | 381 | 24.4 s, with 498 kbit/s in the worst ten |
 | New, `--cold-start --seconds 80 --warm-up 30 --seed 7102`, before the lower first limit | 1,096 in the worst ten | 5.9 from 30 s | 335 | 2.1 s |
 
 With a quarter off, one of the hundred timed craft had a single neighbour left, and could not save until the
 others returned. Its batches are 1% of the sample. They were off for 50 s, not 20 minutes; the model took 17 s
 for those, and 25 s in a new fleet. A first run at 15% loss ended before its traffic: the harness gave all 300
-claims 30 s, sixteen at a time.
+claims 30 s, sixteen at a time. It was not repeated. The model gave 98 kbit/s and 2.5 s there, and later 157
+and 2.1 s while the boot's snapshots still went. At 8 km it gave 124 and 1.3 s, and later 188 and 1.7 s likewise.
+New, with sensors that send every 8 s, it gave 122 and 132 kbit/s, against 136 and 147 at full rate.
 
 Thirty craft that held the New York week agreed 3.2 s after a ten-minute partition, in which ten minutes of it
 were fed. An empty disk then filled in 8 s. All 39 `chaos` scenarios kept every promise on radios (30 craft, seed 23,
