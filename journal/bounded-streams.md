@@ -113,3 +113,8 @@ card changes at most every 15 s, which is why more streams wait in `version`.
 
 Storms 300000 to 301999 ran at 21df6e6, and none failed. In the last 700, 2,800 streams were absorbed and 1,827 finished.
 Not measured: what absorbing costs on the air with 300 craft.
+
+On the release's code, storms 700000 to 701999 had one failure, 701280, and the check was wrong. A second copy of a craft
+made an empty stream, which only a second copy of its keeper saw. Both were destroyed, so no disk or replica had it, yet the
+check awaited its finishing. It now awaits a stream that has a batch, or that any disk or replica holds.
+A second try at 100 cuts of 300 craft took 86 s a cut, and was stopped after ten.

@@ -94,8 +94,10 @@ class Storm:
             self._clock.run(3)
             rounds = defaultdict[int, list[int]](list)
             records = {name for host in fleet.serving for name in host.disk.records}
+            known = {key for h in fleet.serving if h.craft for key in h.craft.replica.summaries}
             for key, stream in fleet.checker.streams.items():
-                exists = stream.published or {f"own/{key}", f"kept/{key}"} & records
+                # An empty stream may have gone with the only copies of craft that knew it.
+                exists = stream.history or key in known or {f"own/{key}", f"kept/{key}"} & records
                 if exists and round_of(key) >= fleet.checker.absorbed[owner(key)].before:
                     rounds[owner(key)].append(round_of(key))
             listing = [host.me for host in fleet.serving if len(set(rounds[host.me])) > 1]
