@@ -544,3 +544,13 @@ about 3,000 in the first run at 8 km, 7 to 80 in the second, and 35 to 112 after
 have come later was not measured. The host was busy in both runs at 8 km, and the second refused 294 batches.
 The partition came before the cold start's backlog had cleared. With a quarter off, a returning craft's first save
 took 17 and 13 s. Runs that passed took 15 to 20 s to agree.
+
+## Release 0.4.0
+
+[Reads that share a map](shared-maps.md) has the runs on direct links beside 0.3.0, and [the radio's load](radio-load.md#real-craft)
+those on radios. `baseline` was not run again: it had 69.8 kbit/s, 831 ms of freshness, saves of 29.7 ms, points of 113 ms,
+18.5 cores and 239 MB. On the release's code and another machine, `--craft 300 --seconds 65 --warm-up 30 --seed 9701` gave:
+
+| kbit/s | Fresh, ms | As read, ms | Save, ms | Point p50, p99, ms | 10,000 points, p50, ms | Cores | MB | Right of 12 |
+|---|---|---|---|---|---|---|---|---|
+| 38.7 | 910 | 1,916 | 24.2 | 102, 142 | 685 | 18.8 | 183 | 12 |
