@@ -95,9 +95,12 @@ class Storm:
             rounds = defaultdict[int, list[int]](list)
             records = {name for host in fleet.serving for name in host.disk.records}
             known = {key for h in fleet.serving if h.craft for key in h.craft.replica.summaries}
+            known |= {whole.key for host in fleet.serving for whole in host.disk.checkpoint}
+            known |= {key for its in fleet.checker.absorbed.values() for key, _ in its.listed}
             for key, stream in fleet.checker.streams.items():
                 # An empty stream may have gone with the only copies of craft that knew it.
-                exists = stream.history or key in known or {f"own/{key}", f"kept/{key}"} & records
+                names = {f"{kind}/{key}" for kind in ("own", "floor", "kept", "bids")}
+                exists = stream.history or key in known or names & records
                 if exists and round_of(key) >= fleet.checker.absorbed[owner(key)].before:
                     rounds[owner(key)].append(round_of(key))
             listing = [host.me for host in fleet.serving if len(set(rounds[host.me])) > 1]
