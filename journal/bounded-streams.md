@@ -117,5 +117,5 @@ Not measured: what absorbing costs on the air with 300 craft.
 On the release's code, storms 700000 to 701999 had one failure, 701280, and the check was wrong. A second copy of a craft
 made an empty stream, which only a second copy of its keeper saw. Both were destroyed, so no disk or replica had it, yet the
 check awaited its finishing. It now awaits a stream that has a batch, or that any disk, replica or heir's list holds.
-A review showed that our first version, without those lists, was weaker than the old check.
+A review showed that our first version, without those lists, was weaker than the old check. With the mended check, all 2,000 pass.
 A second try at 100 cuts of 300 craft took 86 s a cut, and was stopped after ten.
