@@ -107,7 +107,7 @@ Single runs. The day-old ones add `--age 24 --seconds 60 --warm-up 30 --seed 711
 | A day old, `--ending power-cut` | 70.7 | 1.63 | 315 | 14.4 s, with 847 kbit/s in the worst ten |
 | The same, `--speed 10` | 118 | 1.82 | 308 | 1.8 s |
 | The same, `--off 0.25 --ending return` | 113 | 12.3 | 450 | 19.9 s from the last save |
-| The same with that limit, `--seed 9702`, on the release's code | 929 in the worst ten | 5.2 from 30 s | 298 | 1.9 s |
+| New, `--cold-start --seconds 80 --warm-up 30 --seed 9702`, with the lower first limit | 929 in the worst ten | 5.2 from 30 s | 298 | 1.9 s |
 | New, `--seconds 80 --warm-up 55 --seed 7121 --partition 600 --ending heal`, at b7fd79c | 146 | 1.93 | 381 | 24.4 s, with 498 kbit/s in the worst ten |
 | New, `--cold-start --seconds 80 --warm-up 30 --seed 7102`, before the lower first limit | 1,096 in the worst ten | 5.9 from 30 s | 335 | 2.1 s |
 
