@@ -23,7 +23,7 @@ class Feeds:
         self.fed = air.rng.choice(len(air.nodes), o["feeds"], replace=False)
         self.held, self.heard, self.waits_s = {me: {} for me in self.fed.tolist()}, 0, []
         for node in air.nodes:
-            sharing = Sharing(node.craft.face)
+            sharing = Sharing(node.craft.face, (), lambda row: None)
             air.clock.after(air.rng.random(), partial(self.turn, node, sharing, True))
         self.report()
 

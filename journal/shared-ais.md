@@ -80,7 +80,6 @@ With 3.75 s it was 138 kbit/s, and 19 and 34 s. The other runs on this page had 
 - Where every craft has a feed, most notices name one or two reports, and craft of nearly equal rank offer the same ones.
 - What is heard while the first craft's receiver is deaf for under two minutes is learned by the next, and its gap is
   weighed by the first as well.
-- A craft remembers in memory. If the counting craft and all three witnesses restart before a backlog is offered, it counts twice.
 - A crash just as a backlog drains can double the 150 rows of that second.
 
 ## A vessel on AIS and radar
@@ -92,8 +91,18 @@ rows then carry the MMSI, so they are only counted while another craft follows t
 ## A backlog that meets a power cut
 
 The independent check found 33 to 41 s doubled. One craft was off while its feed listened, and another
-counted those reports. Then all lost power, and with it every memory of the marks. The counting feed now
-keeps its last 50,000 marks in the transaction that plans their batch, and tells them again to a craft that
-has booted. A backlog waits 10 s for that. The craft's own ledger would also have served, but it
-does not know when a row is safely in a batch. Marks are aged by the feed's wall clock, so one that lost
-over 30 s in the cut still doubles the backlog.
+counted those reports. Then all lost power, and with it every memory of the marks.
+
+| Who keeps the marks on disk | Result |
+|---|---|
+| The counting feed, in the transaction that plans their batch; it reminds a craft that has booted (0.4.0) | No window at all. But the whole backlog doubles if that one craft stays off, as a quarter of a fleet does |
+| **The counting craft and the three witnesses, in their ledgers** | Any one of four suffices. The feed's table, the reminders and the boot's number are gone. Marks ride the ledger's commits, a page a second at most |
+
+A backlog waits 10 s for them to boot. Marks are aged by the wall clock, so a craft that lost over 30 s
+in the cut still doubles the backlog.
+
+## A killed feed's last half second
+
+Reports were committed twice a second, and a kill took what had been read since. A commit for each report writes
+two pages: by arithmetic 50 GB a day on a full channel. So reports are appended to a spool as they are read, with no sync, and
+each commit empties it. The kernel keeps it through a kill. The two pauses that the fault test had for that half second are gone.

@@ -89,7 +89,7 @@ class ScriptedCraft:
 
     async def _vessels(self, request):
         held = msgspec.msgpack.decode(await request.read())["held"]
-        return reply(200, verdicts=["send"] * len(held), boot=1)
+        return reply(200, verdicts=["send"] * len(held))
 
     async def _open(self, _):
         if not self.can_save:

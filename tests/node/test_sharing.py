@@ -1,6 +1,6 @@
 """Who counts an AIS report, on the simulated fleet's clock and radio."""
 
-from collections import Counter
+from collections import Counter, defaultdict
 from random import Random
 
 import pytest
@@ -19,7 +19,7 @@ class Harbour(Fleet):
         self.settle()
         self.sharing, self.held, self.stopped = {}, {feed: [] for feed in feeds}, set()
         self.heard, self.counted, self.senders, self.second = set(), Counter(), set(), 0
-        self.order = []
+        self.order, self.disks = [], defaultdict(list)
         self.mark = lambda second, vessel: second * VESSELS + vessel
 
     def run(self, seconds, heard_by=(), chance=lambda: True):
@@ -39,7 +39,11 @@ class Harbour(Fleet):
     def at(self, number, call):
         def step(craft):
             if craft not in self.sharing:
-                self.sharing[craft] = Sharing(craft.face)
+                disk = self.disks[number]
+                kept = [(mark, self.clock.now - heard_s) for mark, heard_s in disk]
+                self.sharing[craft] = Sharing(
+                    craft.face, kept, lambda row: disk.append((row[0], self.clock.now - row[1]))
+                )
             call(self.sharing[craft])
             craft.show_notices(self.sharing[craft].notices)
 
@@ -117,6 +121,22 @@ def test_craft_that_restart_one_after_another_while_their_feeds_listen(turns, aw
         for number in turn:
             harbour.hosts[number].boot()
         harbour.run(2, {"1a", "2a"})
+    assert harbour.doubled_s() <= 3
+
+
+@pytest.mark.parametrize("stay_off", [[], [1], [0, 1], [1, 2]])
+def test_a_backlog_is_not_doubled_by_a_power_cut_while_one_who_knew_returns(stay_off):
+    harbour = Harbour("1a", "4a")
+    harbour.run(20, {"1a", "4a"})
+    harbour.hosts[4].crash()
+    harbour.run(40, {"1a", "4a"})
+    for host in harbour.hosts[:4] + harbour.hosts[5:]:
+        host.crash()
+    harbour.held["1a"].clear()
+    harbour.run(5)
+    for number in set(range(6)).difference(stay_off):
+        harbour.hosts[number].boot()
+    harbour.run(20, {"4a"})
     assert harbour.doubled_s() <= 3
 
 

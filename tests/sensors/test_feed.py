@@ -375,7 +375,16 @@ def test_craft_that_hear_the_same_ais_count_it_once_and_take_over_from_a_dead_on
 
 @pytest.mark.long
 @pytest.mark.parametrize(
-    "fault", ["deaf receiver", "feed", "craft", "backlog", "power cut", "backlog and power cut"]
+    "fault",
+    [
+        "deaf receiver",
+        "feed",
+        "craft",
+        "backlog",
+        "power cut",
+        "backlog and power cut",
+        "backlog, and its counter stays off after a power cut",
+    ],
 )
 def test_shared_ais_loses_no_row_and_doubles_at_most_3_s(fault, feed, make_fleet):
     """Two vessels are heard by both craft. Three more are heard by only one, so their loss in
@@ -403,7 +412,6 @@ def test_shared_ais_loses_no_row_and_doubles_at_most_3_s(fault, feed, make_fleet
     if fault == "deaf receiver":
         hear(6, [1], [1])
     elif fault == "feed":
-        hear(1, [0, 1], [1])  # A kill takes what the feed has heard in its last half second.
         feeds[0].kill()
         hear(3, [1], [1])
         restart_feed(0)
@@ -411,14 +419,17 @@ def test_shared_ais_loses_no_row_and_doubles_at_most_3_s(fault, feed, make_fleet
         if "backlog" in fault:
             fleet.kill(1)
             hear(20, [0, 1], [1])
-        time.sleep(1)  # A kill may take a feed's last half second.
         for i in range(4):
             fleet.kill(i)
         for i in range(2):
             feeds[i].kill()
-        for i in range(4):
+        for i in range("stays off" in fault, 4):
             fleet.start(i)
-        for i in (1, 0) if "backlog" in fault else (0, 1):
+        if "stays off" in fault:
+            restart_feed(1)
+            hear(30, [1], [1])
+            fleet.start(0)
+        for i in (0,) if "stays off" in fault else (1, 0) if "backlog" in fault else (0, 1):
             restart_feed(i)
     else:
         away = 0 if fault == "craft" else 1

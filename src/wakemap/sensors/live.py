@@ -4,7 +4,7 @@ import asyncio
 import re
 import socket
 import time
-from collections.abc import AsyncIterator, Sequence
+from collections.abc import AsyncIterator, Callable, Sequence
 from contextlib import ExitStack, asynccontextmanager, closing, suppress
 from ipaddress import ip_address, ip_network
 from typing import Any
@@ -32,7 +32,7 @@ def is_live(source: str) -> bool:
 
 
 class LiveSource(asyncio.DatagramProtocol):
-    """Decodes what arrives, and holds the reports until they are taken."""
+    """Decodes what arrives, and holds the reports until they are taken, unless `on_rows` is set."""
 
     def __init__(
         self, url: str, options: FileOptions, senders: Sequence[str], joined: bool
@@ -60,6 +60,7 @@ class LiveSource(asyncio.DatagramProtocol):
         self._decoders: dict[str, nmea.Decoder] = {}
         self._tails: dict[Any, str] = {}
         self._rows: list[Row] = []
+        self.on_rows: Callable[[list[Row]], None] | None = None
 
     def take(self) -> list[Row]:
         self._own = _own_addresses() if self._udp else self._own
@@ -188,9 +189,8 @@ class LiveSource(asyncio.DatagramProtocol):
         for recent in self._decoders, self._tails:
             if len(recent) > _MAX_SENDERS:
                 del recent[next(iter(recent))]
-        self._rows += [
-            row for line in lines if not _GPSD.match(line) for row in decoder.decode(line)
-        ]
+        rows = [row for line in lines if not _GPSD.match(line) for row in decoder.decode(line)]
+        (self.on_rows or self._rows.extend)(rows)
 
 
 def _own_addresses() -> set[str]:

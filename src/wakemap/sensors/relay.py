@@ -9,6 +9,7 @@ import time
 from collections.abc import Callable, Hashable
 from contextlib import suppress
 from dataclasses import replace
+from functools import partial
 from itertools import cycle
 from pathlib import Path
 from typing import Any
@@ -20,10 +21,11 @@ from msgspec import msgpack
 from wakemap.batch import ONLY_COUNTED
 from wakemap.client import ClientError, Target, Unavailable
 from wakemap.sensors import nmea
-from wakemap.sensors.backlog import Backlog, Held, Marked
+from wakemap.sensors.backlog import Backlog, Held
 from wakemap.sensors.delivery import Courier, Fleet, Tally
 from wakemap.sensors.ledger import Parcel
 from wakemap.sensors.live import LiveSource
+from wakemap.sensors.radar import Row
 from wakemap.sensors.reports import Reports
 from wakemap.sensors.sectors import Sectors
 from wakemap.sensors.tracks import Tracker
@@ -32,7 +34,6 @@ MAX_BACKLOG_ROWS = 1_000_000
 _MAX_BATCHES = 20_000
 _MAX_KNOWN = 100_000
 _ROWS_IN_TURN = 5000
-_MARKS_IN_CALL = 10_000
 _SLOT_S = 30
 """A vessel under way reports at least so often."""
 _LAST_VERDICTS_S, _LAST_BATCHES_S = 15.0, 5.0
@@ -55,11 +56,8 @@ class Relay:
         self._tally = tally
         self._left_t, self._known = -1.0, set[Hashable]()
         """The last time of a row that was left; vessels sent, and slots in which one was left."""
-        self._sent: list[Marked] = []
+        self._sent: list[Held] = []
         """Marked rows that are in batches, of which no craft has been told yet."""
-        self._earlier: list[Marked] = []
-        """Those that the craft knew of before its boot, and has yet to be reminded of."""
-        self._boot = 0
         self._trouble = ""
 
     async def run(self, folder: Path, stop: asyncio.Event, on_tick: Callable[[], Any]) -> None:
@@ -75,8 +73,10 @@ class Relay:
                     await self._holding(backlog, self._deliver(fleet, backlog, stop), on_tick)
 
     async def _holding(self, backlog: Backlog, work: Any, on_tick: Callable[[], Any]) -> Any:
-        """Writes what is heard to disk twice a second, whatever `work` is waiting for."""
+        """Commits what is heard twice a second, whatever `work` is waiting for."""
         task = asyncio.create_task(work)
+        self._hold(backlog)
+        self._source.on_rows = partial(self._hear, backlog)
         try:
             while not task.done():
                 await asyncio.wait([task], timeout=0.5)
@@ -84,14 +84,19 @@ class Relay:
                 on_tick()
             return task.result()
         finally:
+            self._source.on_rows = None
             task.cancel()
 
     def _hold(self, backlog: Backlog) -> None:
-        rows, room = self._source.take(), max(MAX_BACKLOG_ROWS - self._tally.waiting, 0)
+        self._hear(backlog, self._source.take())
+        backlog.hold()
+
+    def _hear(self, backlog: Backlog, rows: list[Row]) -> None:
+        room = max(MAX_BACKLOG_ROWS - self._tally.waiting, 0)
         if len(rows) > room:
             self._source.skipped.add("backlog full", count=len(rows) - room)
         if rows := rows[:room]:
-            backlog.hold(rows)
+            backlog.hear(rows)
             self._tally.total += len(rows)
 
     async def _find(self, stop: asyncio.Event) -> Fleet | None:
@@ -136,20 +141,18 @@ class Relay:
 
     async def _ask(self, backlog: Backlog, held: list[Held]) -> list[tuple[Held, str]]:
         """Without an answer there is no verdict, and the rows wait."""
-        now_ns, earlier = time.time_ns(), self._earlier[:_MARKS_IN_CALL]
+        now_ns = time.time_ns()
         body = {
             "listener": f"{backlog.identity} {self._source.url}"[-300:],
             "backlog": self._tally.waiting,
             "silent_s": time.monotonic() - self._source.heard_s,
         } | {
-            name: [(mark, max(now_ns - at_ns, 0) / 1e9) for at_ns, mark in marks]
-            for name, marks in (("held", _marks(held)), ("sent", self._sent), ("earlier", earlier))
+            name: [(row[6], max(now_ns - at_ns, 0) / 1e9) for at_ns, row in rows]
+            for name, rows in (("held", held), ("sent", self._sent))
         }
         attempt = await self._endpoint.call("POST", "/v1/vessels", 2.0, msgpack.encode(body))
         if attempt.status == 200:
-            self._trouble, self._sent, self._earlier = "", [], self._earlier[len(earlier) :]
-            if attempt.reply["boot"] != self._boot:
-                self._boot, self._earlier = attempt.reply["boot"], backlog.counted()
+            self._trouble, self._sent = "", []
             return list(zip(held, attempt.reply["verdicts"], strict=True))
         if attempt.denied:
             raise ClientError(attempt.error, attempt.status, attempt.reply)
@@ -165,9 +168,8 @@ class Relay:
         rows = replace(rows, track=np.where(spare, ONLY_COUNTED, np.asarray(rows.track)))
         with backlog.transaction():
             backlog.remove(taken + left)
-            backlog.note_counted(marks := _marks(taken))
             backlog.plan(parcels := fleet.parcels(rows, self._sectors.share(rows.x, rows.y)))
-        self._sent += marks
+        self._sent += [held for held in taken if held[1][6]]
         self._tally.total -= len(taken) - len(rows)
         self._tally.outcomes["left"] += len(left)
         return parcels
@@ -184,10 +186,6 @@ class Relay:
             )
             known.add(vessel)
         return spare
-
-
-def _marks(held: list[Held]) -> list[Marked]:
-    return [(at_ns, row[6]) for at_ns, row in held if row[6]]
 
 
 async def stopped_within(stop: asyncio.Event, timeout_s: float) -> bool:

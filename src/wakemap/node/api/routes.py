@@ -70,13 +70,14 @@ def application(
     tokens = Tokens(bundle.token_secret)
     views = Views(driver.craft, tokens, Land(bundle.coastline, bundle.area))
     adoption = Adoption(driver.craft, views)
-    learners = Learners(driver.craft, driver.take_records(), driver.write, adoption)
+    records = driver.take_records()
+    learners = Learners(driver.craft, records, driver.write, adoption)
     driver.on_advanced, driver.fold = views.on_advanced, learners.fold
     driver.has_amendment = learners.relearn
     writes = Writes(bundle, driver, monitor, tokens, learners, max_rows)
     reads = Reads(bundle.area, driver, monitor, tokens, views)
     rosters = Rosters(bundle, driver)
-    vessels = Vessels(driver)
+    vessels = Vessels(driver, records)
     monitor.receiver_silent_s = lambda: vessels.receiver_silent_s
     area = bundle.area if pattern_metrics else None
     metrics = Metrics(driver, monitor, views, vessels, learners, area)

@@ -8,17 +8,17 @@ Craft name reports in notices on their cards, as offered or as counted.
    wait that grows with the craft's rank, and is counted if nobody answers.
 3. An offer waits for an earlier one to lapse. Of two that cross, the lower craft's stands.
 4. Whoever counted an offered report says so again. If it does not, a witness does.
-5. A feed keeps on its disk what it has counted, and reminds a craft that has booted.
+5. The counting craft and the witnesses keep on their disks what is counted.
 
 So a fault can have a report counted twice, but not lost. No two clocks are compared.
 """
 
 import math
 from collections import defaultdict, deque
-from collections.abc import Iterable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from contextlib import suppress
 from dataclasses import dataclass
-from itertools import islice
+from itertools import islice, starmap
 from typing import Annotated, Literal
 
 from msgspec import DecodeError, Meta, msgpack
@@ -41,8 +41,8 @@ _SHOWN_S = 8.0
 _OFFERS_IN_CALL, _OFFERED_IN_CALL_S = 150, 2
 """A backlog drains at twice a full AIS channel, or twice its own pace, and swamps no radio."""
 _REMEMBERED = 100_000
-_REMINDED_S = 10.0
-"""After a power cut, a backlog waits this long for other feeds to start, and remind their craft."""
+_OTHERS_BOOT_S = 10.0
+"""After a power cut, a backlog waits this long for the craft that remember it."""
 _LISTENING = Notice(b"")
 _named = msgpack.Decoder(tuple[bool, Annotated[int, Meta(ge=0, lt=1 << 32)], bytes])
 
@@ -59,6 +59,8 @@ class _Report:
     told_s: float | None = None
     """When it was last named as counted."""
     ours: bool = False
+    kept: bool = False
+    """It is on this disk, and this craft answers for it."""
     rival: int = 0
     rival_until_s: float = -math.inf
     listener: str = ""
@@ -73,8 +75,9 @@ class _Report:
 class Sharing:
     """Without I/O. Call it as the craft itself is called, with its clock set."""
 
-    def __init__(self, craft: Face) -> None:
-        self._craft = craft
+    def __init__(self, craft: Face, kept: Iterable[Row], keep: Callable[[Row], None]) -> None:
+        """`kept` is what earlier boots gave to `keep`, with the ages of now."""
+        self._craft, self._keep_on_disk = craft, keep
         self._reports: dict[int, _Report] = {}
         self._read: dict[int, Sequence[object]] = {}
         """The notes of each living craft, when last read."""
@@ -83,6 +86,8 @@ class Sharing:
         self._asked_s, self._listening_since_s = -math.inf, math.inf
         self._rank, self._alone = 0, True
         """Alone, it has seen no other craft with a feed, and has nobody to tell."""
+        for report in starmap(self._report, kept):
+            report.told_s, report.kept = -math.inf, True
 
     @property
     def notices(self) -> list[Notice]:
@@ -97,6 +102,7 @@ class Sharing:
         counted = [self._report(mark, age_s) for mark, age_s in sent]
         for report in counted:
             report.told_s, report.ours = now, True
+            self._keep(report)
         offers: list[_Report] = []
         verdicts: list[Verdict] = []
         behind = False
@@ -105,14 +111,6 @@ class Sharing:
             behind |= verdicts[-1] == "wait"
         self._name(counted, offers)
         return verdicts
-
-    def recall(self, earlier: Iterable[Row]) -> None:
-        """What a feed put in batches before this boot."""
-        for report in (self._report(mark, age_s) for mark, age_s in earlier):
-            if report.told_s is None:
-                report.told_s, report.ours = -math.inf, True
-                if self._craft.now < report.rival_until_s:
-                    self._to_answer.append((self._craft.now, report))
 
     def tick(self) -> None:
         """At least twice a second."""
@@ -123,7 +121,7 @@ class Sharing:
         self._listening_since_s = min(self._listening_since_s, now) if able else math.inf
         witness = sum(other < craft.me for other in living) < _WITNESSES
         before, self._read = self._read, {}
-        for other in living if witness or self._asked_s > -math.inf else ():
+        for other in living if witness or self._asked_s > -math.inf or self._reports else ():
             notes = self._read[other] = craft.cards[other].presence.notes
             # What a card shows at first sight may be of any age.
             for note in notes if notes is not before.get(other, notes) else ():
@@ -160,7 +158,7 @@ class Sharing:
         if listened_s < SPREAD_S:  # It must first know the other feeds, and they this one.
             return "wait"
         if (
-            listened_s < _REMINDED_S
+            listened_s < _OTHERS_BOOT_S
             and self._craft.real_now - report.heard_s > listened_s + _ANSWER_S
         ):
             return "wait"
@@ -191,6 +189,11 @@ class Sharing:
                 return known
         return self._reports.setdefault(key, _Report(mark, heard_s))
 
+    def _keep(self, report: _Report) -> None:
+        if not report.kept:
+            report.kept = True
+            self._keep_on_disk((report.mark, self._craft.real_now - report.heard_s))
+
     def _hear(self, other: int, notice: Notice, witness: bool) -> None:
         now = self._craft.now
         with suppress(DecodeError):
@@ -200,10 +203,12 @@ class Sharing:
                 report = self._report(mark, (age + 0.5) * _AGE_STEP_S)
                 if counted:
                     report.told_s = now
+                    if witness:
+                        self._keep(report)
                 elif report.told_s is None:
                     if now >= report.rival_until_s or other <= report.rival:
                         report.rival, report.rival_until_s = other, now + 2 * _ANSWER_S
-                elif report.ours or witness:
+                elif report.kept or witness:
                     self._to_answer.append((now, report))
 
     def _name(self, counted: list[_Report], offered: list[_Report]) -> None:

@@ -2,8 +2,8 @@
 
 import asyncio
 import math
-import secrets
 import time
+from collections.abc import Mapping
 from typing import Annotated
 
 from aiohttp import web
@@ -12,6 +12,7 @@ from msgspec import Meta, Struct
 from wakemap.node.api.http import read_body, reply
 from wakemap.node.api.sharing import FEED_GONE_S, MARK_BYTES, Sharing, Verdict
 from wakemap.node.driver import Driver
+from wakemap.node.storage.marks import Marks
 
 _Seconds = Annotated[float, Meta(ge=0, le=1e10)]
 _Mark = Annotated[int, Meta(ge=0, lt=1 << 8 * MARK_BYTES)]
@@ -20,14 +21,12 @@ _Rows = Annotated[list[tuple[_Mark, _Seconds]], Meta(max_length=10_000)]
 
 class Heard(Struct):
     """A row is a hash of its report, and its age in seconds. `held` wait for a verdict, and `sent`
-    went into batches since the last call, and `earlier` before this `boot` of the craft.
-    `silent_s` is since the receiver gave any line."""
+    went into batches since the last call. `silent_s` is since the receiver gave any line."""
 
     listener: Annotated[str, Meta(max_length=300, description="The same after a restart.")]
     backlog: Annotated[int, Meta(ge=0, lt=1 << 48, description="Rows that wait to be saved.")]
     held: _Rows
     sent: _Rows = []
-    earlier: _Rows = []
     silent_s: _Seconds = 0.0
 
 
@@ -35,16 +34,14 @@ class Verdicts(Struct):
     """One for each row of `held`. `leave` means that it is counted already."""
 
     verdicts: list[Verdict]
-    boot: int
 
 
 class Vessels:
-    def __init__(self, driver: Driver) -> None:
-        self._driver = driver
-        self._sharing = Sharing(driver.craft)
+    def __init__(self, driver: Driver, records: Mapping[str, bytes]) -> None:
+        self._driver, marks = driver, Marks(records, driver.write)
+        self._sharing = Sharing(driver.craft, marks.take_found(), marks.keep)
         self._feeds: dict[str, tuple[float, int]] = {}
         """When each last called, and its backlog."""
-        self._boot = secrets.randbits(48)
         self._heard_s: float | None = None
         self.reported_at = -math.inf
         """When a feed last heard a vessel's report, whoever counts it."""
@@ -64,10 +61,9 @@ class Vessels:
         self._heard_s = max(self._heard_s or -math.inf, now - asked.silent_s)
         self.reported_at = max([self.reported_at, *(now - age_s for _, age_s in asked.held)])
         with self._driver as core:
-            self._sharing.recall(asked.earlier)
             verdicts = self._sharing.judge(asked.listener, asked.held, asked.sent)
             core.show_notices(self._sharing.notices)
-        return reply(request, Verdicts(verdicts, self._boot))
+        return reply(request, Verdicts(verdicts))
 
     async def start(self, _: web.Application) -> None:
         self._tick()

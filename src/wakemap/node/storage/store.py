@@ -22,7 +22,7 @@ from wakemap.errors import WakemapError
 from wakemap.node.storage.journal import Damaged, Journal
 from wakemap.replication import Whole, upgrade
 
-FORMAT = 3
+FORMAT = 4
 _SEAL = "seal"
 # "Read-only" for a file that can be written means a damaged header.
 _DAMAGE = (
@@ -86,6 +86,8 @@ class Store:
                     (folder / f"ledger.db{suffix}").unlink(missing_ok=True)
                 self.records = self._open()
             sync(folder)
+            if self._format < FORMAT:  # The next commit then seals the database with today's.
+                self._journal.begin(b"")
             if self._format == 1:
                 self.records = upgrade.records(self.records, _upgraded)
                 self.commit(self.records)
