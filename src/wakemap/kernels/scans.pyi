@@ -53,3 +53,6 @@ def name(
     quiet: bytearray,
 ) -> None:
     """Applies what `unnamed` found, in place. The four columns are of one length."""
+
+def paired(theirs: array[int], ours: array[int], vacant: int) -> tuple[array[int], list[int]]:
+    """Our slot for each of their keys, or 0; and our slots whose keys they lack."""

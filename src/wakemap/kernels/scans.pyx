@@ -146,3 +146,25 @@ def name(list names, array.array keys, array.array epochs, array.array marks, by
                 array.extend_buffer(column, <char*>&zero, 1)
         keys.data.as_longlongs[slot], epochs.data.as_longlongs[slot] = key, epoch
         marks.data.as_longlongs[slot] = quiet[slot] = 0
+
+
+def paired(const long long[::1] theirs, const long long[::1] ours, long long vacant):
+    cdef Py_ssize_t slot, size = 4 * len(ours)
+    cdef int[::1] table = array.clone(SLOTS, size, True), met = array.clone(SLOTS, len(ours), True)
+    cdef array.array result = array.clone(SLOTS, len(theirs), True)
+    cdef int[::1] slots = result
+    for slot in range(1, len(ours)):
+        met[slot] = ours[slot] == vacant
+        if not met[slot]:
+            table[place(table, ours, ours[slot])] = slot
+    for slot in range(1, len(theirs)):
+        slots[slot] = table[place(table, ours, theirs[slot])]
+        met[slots[slot]] = True
+    return result, [slot for slot in range(1, len(ours)) if not met[slot]]
+
+
+cdef Py_ssize_t place(int[::1] table, const long long[::1] keys, long long key):
+    cdef Py_ssize_t at = (<unsigned long long>key * 0x9E3779B97F4A7C15ULL >> 32) % len(table)
+    while table[at] and keys[table[at]] != key:
+        at = (at + 1) % len(table)
+    return at

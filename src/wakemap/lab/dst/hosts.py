@@ -2,7 +2,8 @@
 
 from collections.abc import Callable
 from dataclasses import dataclass, field
-from functools import lru_cache, partial
+from functools import partial
+from itertools import filterfalse
 from math import inf
 from random import Random
 from typing import Protocol
@@ -22,7 +23,6 @@ def read_ledger(records: dict[str, bytes]) -> Ledger:
     return Ledger(records, Effects(0.0, Random(0)), CODEC)
 
 
-@lru_cache(1 << 14)
 def _family(key: str) -> str:
     """A summary's record, for the batches that follow it too."""
     return "/".join(key.split("/")[:2])
@@ -39,7 +39,7 @@ class Disk:
 
     @property
     def state(self) -> Standing:
-        return read_ledger({k: v for k, v in self.records.items() if k == "state"}).state
+        return read_ledger({k: self.records[k] for k in self.records.keys() & {"state"}}).state
 
     def copy(self, now: float) -> "Disk":
         return Disk(dict(self.records), self.checkpoint, self.doubted_at if self.records else now)
@@ -203,9 +203,11 @@ class Host:
             craft.io.committed()
 
     def _land(self, records: dict[str, bytes], issued_at: float) -> None:
-        disk, touched = self.disk, set(map(_family, records))
-        after = {key: value for key, value in (disk.records | records).items() if value}
-        ledger = read_ledger({k: v for k, v in after.items() if _family(k) in touched})
+        disk, touched = self.disk, tuple(set(map(_family, records)))
+        after = disk.records | records
+        for key in filterfalse(records.get, records):
+            del after[key]
+        ledger = read_ledger({k: v for k, v in after.items() if k.startswith(touched)})
         if ledger.state.call is not None and ledger.state.call != disk.state.call:
             self._clock.log(f"{self} doubts its disk")
             disk.doubted_at = issued_at

@@ -90,7 +90,7 @@ class Neighbour:
         """Pairs its slots with the replica's, if either's have changed."""
         if self.matched[0] is not mirror.keys or self.matched[1] != replica.rekeyed:
             self.matched = mirror.keys, replica.rekeyed
-            self.own_slots = replica.slots_of(mirror.keys)
+            self.own_slots = replica.paired(mirror.keys)[0]
 
     def version(self, key: int) -> tuple[int, int]:
         """Its epoch and mark of a register, as last shown."""

@@ -61,12 +61,11 @@ class Replies(Part):
         self._peers.parcels.send(address, news)
 
     def _match(self, asker: _Asker, keys: "array[int]") -> None:
-        entries, rekeyed = self._replica.entries, self._replica.rekeyed
+        rekeyed = self._replica.rekeyed
         if asker.matched and asker.matched[0] is keys and asker.matched[1] == rekeyed:
             return
         asker.matched = keys, rekeyed
-        asker.own_slots = self._replica.slots_of(keys)
-        asker.lacking = [entries[key] for key in sorted(entries.keys() - keys)]
+        asker.own_slots, asker.lacking = self._replica.paired(keys)
 
     def _news(
         self, asker: _Asker, vector: Vector, lanes: int, caught_up: bool, given: set[int]

@@ -55,7 +55,7 @@ class Wants:
         if mirror is neighbour.mirror:
             neighbour.match(replica, mirror)
         own_slots = (
-            neighbour.own_slots if mirror is neighbour.mirror else replica.slots_of(mirror.keys)
+            neighbour.own_slots if mirror is neighbour.mirror else replica.paired(mirror.keys)[0]
         )
         slots = scans.ahead(mirror.epochs, mirror.marks, own_slots, replica.epochs, replica.marks)
         return [s for s in slots if own_slots[s] or not replica.absorbed.cover(mirror.keys[s])]

@@ -7,12 +7,13 @@ A summary also replaces the streams that it has absorbed, and their slots are us
 from array import array
 from collections import deque
 from collections.abc import Callable, Iterable, Sequence
-from itertools import repeat
 from math import inf
+from operator import attrgetter
 from typing import Any, Generic, TypeVar
 
 from msgspec import msgpack
 
+from wakemap.kernels import scans
 from wakemap.replication import wire
 from wakemap.replication.effects import Effects
 from wakemap.replication.state.landmarks import EVERY, Hops, Landmarks
@@ -94,7 +95,6 @@ class Replica:
         """Slot 0 stands for "not held", so this lacks it. A vacant slot has its last entry."""
         self.rekeyed = 0
         """How often a slot has been filled or vacated."""
-        self._slot_of = 0, dict[int, int]()
         self.absorbed = Tombstones()
         self.keys, self.epochs, self.marks = (array("q", [x]) for x in (-1, -1, 0))
         """By slot."""
@@ -115,10 +115,10 @@ class Replica:
         entry = self.entries.get(key)
         return (entry.epoch, entry.mark >> 1) if entry else _NO_VERSION
 
-    def slots_of(self, keys: Iterable[int]) -> "array[int]":
-        if self._slot_of[0] != self.rekeyed:
-            self._slot_of = self.rekeyed, {key: entry.slot for key, entry in self.entries.items()}
-        return array("i", map(self._slot_of[1].get, keys, repeat(0)))
+    def paired(self, keys: "array[int]") -> tuple["array[int]", list[Entry[Any]]]:
+        """The slot here of each of another craft's keys, or 0; and the entries that it lacks."""
+        slots, lacking = scans.paired(keys, self.keys, VACANT_KEY)
+        return slots, sorted((self.slots[slot - 1] for slot in lacking), key=attrgetter("key"))
 
     def lacks(self, key: int, epoch: int, mark: int) -> bool:
         entry = self.entries.get(key)
