@@ -8,6 +8,7 @@ heal    they stop as a ten-minute partition heals
 cut     they stop with a power cut, and all boot again
 land    they stop as a quarter of the craft go off
 back    they stop as a quarter return from 20 minutes off
+shift   a quarter is off, then another; 20 s later the power is cut, and a third stays off
 
 The statistics are the real model's, recorded from a few sectors and reused. Time apart is put on
 the disks, not run. Encryption is counted at its size; handshakes are left out. With --kbit, frames
@@ -26,6 +27,7 @@ import click
 import numpy as np
 from air_channel import Air, share_work
 from msgspec.structs import replace
+from scipy.sparse.csgraph import connected_components
 
 from wakemap.lab.bench import ageing
 from wakemap.replication import Craft, Effects, Settings, provisioned
@@ -176,18 +178,30 @@ def fly(air, off, every_s):
     air.clock.after(every_s, partial(fly, air, off, every_s))
 
 
+def shift(air, cut, span_s):
+    """Another quarter is off, such that the rest are joined."""
+    while True:
+        on = np.sort(air.rng.permutation(len(air.nodes))[len(air.nodes) // 4 :])
+        if connected_components(air.hears[on][:, on])[0] == 1:
+            break
+    for node in air.nodes:
+        node.craft = None if cut or node.me not in on else node.craft
+    boot(air, [air.nodes[i] for i in on if not air.nodes[i].craft])
+    air.clock.run(span_s)
+
+
 def run(air, scenario, o):
     nodes, random = air.nodes, air.clock.random
     if o["trace"]:
         trace(air, o["trace"])
     quarter = random.sample(nodes, len(nodes) // 4)
-    off = quarter if scenario == "back" or o["off"] else []
+    off = quarter if scenario in ("back", "shift") or o["off"] else []
     if scenario == "heal":
         air.part((air.places[:, 0] < np.median(air.places[:, 0])).astype(int))
         install(air, 600)
     elif off:
         air.part(np.array([node in off for node in nodes], int))
-        install(air, 1200, running=(0,))
+        install(air, o["off_s"], running=(0,))
         air.part(0 * air.sides)
     elif scenario != "cold":
         install(air)
@@ -209,6 +223,10 @@ def run(air, scenario, o):
         report = phase(air, "steady", o["seconds"])
         air.clock.run(4)
         return report()
+    if scenario == "shift":
+        shift(air, cut=False, span_s=20)
+        shift(air, cut=True, span_s=o["after"])
+        return agree(air, scenario, 75)
     air.part(0 * air.sides)
     boot(air, nodes if scenario == "cut" else off)
     for node in quarter if scenario == "land" else ():
@@ -221,7 +239,8 @@ def run(air, scenario, o):
 
 @click.command(help=__doc__)
 @click.argument(
-    "scenario", type=click.Choice(["steady", "cold", "stop", "heal", "cut", "land", "back"])
+    "scenario",
+    type=click.Choice(["steady", "cold", "stop", "heal", "cut", "land", "back", "shift"]),
 )
 @click.option("--age", default=24.0, help="Hours in service, but for `cold`.")
 @click.option("--craft", default=300)
@@ -231,6 +250,8 @@ def run(air, scenario, o):
 @click.option("--kbit-from", default=0, help="The second from which that holds.")
 @click.option("--speed", default=0.0, help="Of every craft within its sector, m/s.")
 @click.option("--off", is_flag=True, help="A quarter of the craft are off, 20 minutes at a time.")
+@click.option("--off-s", default=1200, help="For which the first quarter has been off.")
+@click.option("--after", default=12, help="Seconds of traffic after the power cut of `shift`.")
 @click.option("--every", default=1, help="Seconds between a sensor's batches.")
 @click.option("--boot", default=9, help="Seconds before the traffic.")
 @click.option("--warm-up", default=12, help="Seconds of traffic before anything is measured.")

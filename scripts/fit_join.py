@@ -5,9 +5,9 @@
     python scripts/fit_join.py fit DIR AHEAD_M CLOSE ... --seconds 600
 
 A recording is KIND:SEED:CRAFT. The kind is one of `wakemap score`, a scene of tests/scenes.py,
-`crowd`, `twelve`, or the file of the New York week. A world is recorded young, or from seed 50 to
-99 of each hundred, old. The file is fed at once, or with an odd seed by days. Rows are given to
-their likeliest component when they are recorded, so that scoring a map needs no posterior.
+`demo`, `crowd`, `twelve`, or the file of the New York week. A world is recorded young, or from seed
+50 to 99 of each hundred, old. The file is fed at once, or with an odd seed by days. Rows are given
+to their likeliest component when they are recorded, so that scoring a map needs no posterior.
 """
 
 import math
@@ -31,6 +31,7 @@ from wakemap.area import Area
 from wakemap.lab.accuracy import holdout
 from wakemap.lab.accuracy.scoring import MATCH, Exam
 from wakemap.lab.accuracy.voyages import Voyages
+from wakemap.lab.demo import demo_world
 from wakemap.lab.worlds import KINDS, make_world
 from wakemap.model.fuse import grouping, listing, pieces
 from wakemap.model.fuse.census import Decoder
@@ -93,8 +94,11 @@ def with_truth(replica, rows, patterns):
 
 def world_maps(kind, seed, craft):
     size_m, fleet = 40_000 * math.sqrt(craft / 300), Fleet()
-    world = make_world(kind, seed, Area(width_m=size_m, height_m=size_m), craft)
-    times_s = {30: "young", 150 if craft > 100 else 300: "world"}
+    if kind == "demo":
+        world, times_s = demo_world(craft, seed), {60: "sparse"}
+    else:
+        world = make_world(kind, seed, Area(width_m=size_m, height_m=size_m), craft)
+        times_s = {30: "young", 150 if craft > 100 else 300: "world"}
     if seed % 100 >= 50:
         times_s = {600: "old", 2400: "old"}
     for now_s, scans in enumerate(world.traffic(range(craft), START_T), 1):
@@ -140,7 +144,8 @@ def harbour_maps(kind, seed, craft):
 def record_one(folder, spec):
     kind, seed, craft = spec.split(":")
     name = f"{Path(kind).name}-{seed}-{craft}"
-    kinds = (KINDS, world_maps), (scenes.SCENES, scene_maps), (scenes.STORIES, story_maps)
+    worlds = [*KINDS, "demo"]
+    kinds = (worlds, world_maps), (scenes.SCENES, scene_maps), (scenes.STORIES, story_maps)
     maps = next((maps for names, maps in kinds if kind in names), harbour_maps)
     found = [(f"{name}@{t}", *rest) for t, *rest in maps(kind, int(seed), int(craft))]
     (folder / f"{name}.pickle").write_bytes(pickle.dumps(found))

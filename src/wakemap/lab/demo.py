@@ -21,7 +21,7 @@ from wakemap.lab.demo_shore import land
 from wakemap.lab.launcher import LocalFleet
 from wakemap.lab.oracle import Oracle, Verdict
 from wakemap.lab.sim import Pace, Simulation
-from wakemap.lab.worlds import make_world
+from wakemap.lab.worlds import World, make_world
 
 MIN_CRAFT = 6
 """Each side of the partition needs three to go on saving."""
@@ -49,24 +49,28 @@ class Result:
     lane_joined: tuple[str | None, str | None]
 
 
+def demo_world(craft: int, seed: int) -> World:
+    return make_world(
+        "birth",
+        seed,
+        _AREA,
+        craft,
+        fields=0,
+        lanes=4,
+        opposed=1,
+        lane_sigma_m=(180, 380),
+        vessels=max(25, 500 / craft),
+        birth_s=_BIRTH_S,
+    )
+
+
 class Demo:
     """As a context manager, it runs the fleet. `say` gets each step of the story."""
 
     def __init__(self, folder: Path, craft: int, seed: int, say: Callable[[str], None]) -> None:
         self._say = say
         self._old: set[str] = set()
-        self._world = make_world(
-            "birth",
-            seed,
-            _AREA,
-            craft,
-            fields=0,
-            lanes=4,
-            opposed=1,
-            lane_sigma_m=(180, 380),
-            vessels=max(25, 500 / craft),
-            birth_s=_BIRTH_S,
-        )
+        self._world = demo_world(craft, seed)
         west_to_east = np.argsort(self._world.sectors.centres[:, 0], kind="stable")
         west = self._world.sectors.centres[west_to_east, 0] < _AREA.width_m * 0.499
         cut = int(np.clip(west.sum(), MIN_CRAFT // 2, craft - MIN_CRAFT // 2))
