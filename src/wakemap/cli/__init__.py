@@ -1,4 +1,5 @@
-"""The `wakemap` command. Each subcommand is the `command` of the module of its name.
+"""The `wakemap` command. Each subcommand is the `command` of the module of its name, but for those
+that change a fleet's folder, which are in `_admin`.
 
 Modules load on demand, so a craft pays for none of the other commands' imports.
 """
@@ -12,15 +13,19 @@ import click
 
 from wakemap.errors import WakemapError
 
+_ADMIN = "add", "discard", "keys", "move", "name", "retire"
+
 
 class _Commands(click.Group):
     def list_commands(self, ctx: click.Context) -> list[str]:
-        return [m.name for m in pkgutil.iter_modules(__path__) if not m.name.startswith("_")]
+        modules = [m.name for m in pkgutil.iter_modules(__path__) if not m.name.startswith("_")]
+        return sorted([*modules, *_ADMIN])
 
     def get_command(self, ctx: click.Context, cmd_name: str) -> click.Command | None:
         if cmd_name not in self.list_commands(ctx):
             return None
-        return importlib.import_module(f"{__name__}.{cmd_name}").command
+        module, name = ("_admin", cmd_name) if cmd_name in _ADMIN else (cmd_name, "command")
+        return getattr(importlib.import_module(f"{__name__}.{module}"), name)
 
     def invoke(self, ctx: click.Context) -> Any:
         try:
@@ -29,7 +34,7 @@ class _Commands(click.Group):
             raise click.ClickException(str(error)) from error
 
 
-@click.group(cls=_Commands)
+@click.group(cls=_Commands, context_settings={"show_default": True})
 @click.version_option(package_name="wakemap")
 def _wakemap() -> None:
     """One shared map of vessel traffic, learned by a fleet with no central collector."""

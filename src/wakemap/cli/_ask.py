@@ -2,7 +2,7 @@
 
 import functools
 import os
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Iterable, Sequence
 from dataclasses import replace
 from datetime import UTC, datetime
 from pathlib import Path
@@ -12,7 +12,7 @@ import click
 import msgspec
 
 from wakemap import client
-from wakemap.cli._types import FILE, FOLDER, Command
+from wakemap.cli._options import FILE, FOLDER, Command, Decorator
 from wakemap.client import Operator, Role
 
 
@@ -26,7 +26,7 @@ def _read_key(path: Path) -> str:
     return path.read_text(encoding="utf-8-sig", errors="replace").strip()
 
 
-def options(role: Role, required: bool = True) -> Callable[[Command], Command]:
+def options(role: Role, required: bool = True) -> Decorator:
     """Adds the options, and passes the command one `target`; None if optional and not given."""
     variable = f"WAKEMAP_{role.upper()}_KEY"
     declared = [
@@ -102,7 +102,7 @@ period_option = click.option(
     "--period",
     type=click.Choice(["present", "all"]),
     default="present",
-    help="The traffic that runs now (the default), or all that was ever counted.",
+    help="The traffic that runs now, or all that was ever counted.",
 )
 
 

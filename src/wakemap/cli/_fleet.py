@@ -3,7 +3,7 @@
 import click
 
 from wakemap.area import Area
-from wakemap.cli._types import FILE, FOLDER, Command
+from wakemap.cli._options import FILE, FOLDER, Command
 
 _MAX_SIDE_KM = 400
 
@@ -48,12 +48,4 @@ coastline = click.option(
     type=FILE,
     help="The fleet's land, as GeoJSON. It is drawn, and answers only where traffic was seen."
     "  [default: a rough shoreline, only drawn]",
-)
-
-apis = click.option(
-    "--api",
-    "apis",
-    metavar="URL",
-    multiple=True,
-    help="A running craft to tell.  [default: those in DIR/running.json]",
 )

@@ -1,13 +1,12 @@
-"""The options that choose a simulated world, and the guard that keeps it out of a real map."""
+"""The options of a simulated world and its radios, and the guard that keeps it from a real map."""
 
 import asyncio
-from collections.abc import Callable
 from contextlib import suppress
 from pathlib import Path
 
 import click
 
-from wakemap.cli._types import Command
+from wakemap.cli._options import Command, Decorator, Number, count, share
 from wakemap.errors import WakemapError
 from wakemap.fleet import Running
 from wakemap.lab.oracle import Oracle
@@ -37,21 +36,30 @@ def note_simulated(folder: Path, rows: int) -> None:
         print(rows, file=file)
 
 
-def options(default_kind: str) -> Callable[[Command], Command]:
+def options(default_kind: str) -> Decorator:
     """Adds `--world` and `--seed`."""
     world = click.option(
         "--world",
         type=click.Choice(list(KINDS)),
         default=default_kind,
-        show_default=True,
         metavar="KIND",
         help=f"The kind of traffic: {', '.join(KINDS)}.",
     )
-    seed = click.option(
-        "--seed",
-        type=click.IntRange(min=0),
-        default=1,
-        show_default=True,
-        help="Draws the world within its kind.",
-    )
+    seed = count("--seed", 0, None, "Draws the world within its kind.", default=1)
     return lambda command: world(seed(command))
+
+
+def radios(command: Command) -> Command:
+    range_km = click.option(
+        "--range-km",
+        type=Number(0, 1000, min_open=True),
+        metavar="R",
+        help="Give each craft only a radio of this range, at a random place in its sector.",
+    )
+    loss = share("--loss", "Of the frames that each radio should hear, such as 0.02.")
+    return range_km(loss(command))
+
+
+def check_radios(range_km: float | None, loss: float) -> None:
+    if loss and not range_km:
+        raise click.UsageError("--loss is that of radios: add --range-km")

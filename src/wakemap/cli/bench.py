@@ -9,10 +9,11 @@ from typing import Any
 
 import click
 import msgspec
+from click import IntRange
 
 from wakemap.area import Area
-from wakemap.cli import _fleet, _radios, _world
-from wakemap.cli._types import FOLDER, Number
+from wakemap.cli import _fleet, _world
+from wakemap.cli._options import FOLDER, Number, count, duration, share
 from wakemap.errors import WakemapError
 from wakemap.fleet import Running
 from wakemap.lab import bench
@@ -20,28 +21,17 @@ from wakemap.lab.air import area_for
 from wakemap.lab.bench.plan import ENDINGS
 
 _DEFAULT_CRAFT = 30
-_option = functools.partial(click.option, show_default=True)
 
 
 @click.command()
-@_option("--craft", type=click.IntRange(3, 5000), help=f"[default: {_DEFAULT_CRAFT}]")
-@_option("--seconds", type=click.IntRange(2, 86_400), default=60, help="Of traffic, with warm-up.")
-@_option(
-    "--warm-up",
-    "warm_up_s",
-    type=click.IntRange(min=0),
-    help="Seconds reported as the cold start. [default: a third, at most 60]",
+@count("--craft", 3, 5000, f"[default: {_DEFAULT_CRAFT}]")
+@count("--seconds", 2, 86_400, "Of traffic, with warm-up.", default=60)
+@duration(
+    "--warm-up", IntRange(0), "Reported as the cold start. [default: a third, at most 60]", None
 )
-@_option(
-    "--ramp",
-    "ramp_s",
-    type=click.IntRange(min=0),
-    default=0,
-    metavar="SECONDS",
-    help="Switch the sensors on one by one over this part of the warm-up.",
-)
+@duration("--ramp", IntRange(0), "Switch the sensors on one by one over this part of the warm-up.")
 @_world.options("fields12")
-@_option(
+@click.option(
     "--age",
     "age_h",
     type=Number(0, 24 * 31),
@@ -50,48 +40,27 @@ _option = functools.partial(click.option, show_default=True)
     help="Measure a fleet that has been in service for this long. Ageing takes about 15 s of one"
     " core for each craft and day, and is kept in ~/.cache/wakemap.",
 )
-@_option(
+@click.option(
     "--size-km",
     metavar="W[xH]",
     help="The area's size. [default: 40; with --range-km, as dense as 300 craft in that]",
 )
-@_option(
-    "--operators", type=click.IntRange(0, 1000), default=20, help="Each asks 5 times a second."
-)
-@_option(
-    "--sample",
-    type=click.IntRange(1, 200),
-    help="Craft whose batches are timed to all others. [default: 30,000 / craft]",
-)
-@_option(
-    "--kill",
-    type=Number(0, 1, max_open=True),
-    default=0,
-    metavar="SHARE",
-    help="Kill this share of the craft halfway through the warm phase.",
-)
-@_option(
-    "--restart-after",
-    "restart_after_s",
-    type=Number(min=0),
-    metavar="SECONDS",
-    help="Start the killed craft again.",
-)
-@_option(
+@count("--operators", 0, 1000, "Each asks 5 times a second.", default=20)
+@count("--sample", 1, 200, "Craft whose batches are timed to all others. [default: 30,000 / craft]")
+@share("--kill", "Kill this share of the craft halfway through the warm phase.")
+@duration("--restart-after", Number(0), "Start the killed craft again.", None)
+@click.option(
     "--reach-km",
     type=Number(0, 1000, min_open=True),
     help="A craft reaches only those this near.",
 )
-@_option(
+@duration(
     "--overload",
-    "overload_s",
-    type=click.IntRange(0, 3600),
-    default=0,
-    metavar="SECONDS",
-    help="Then send ten times the load for this long, and the usual load for 15 s.",
+    IntRange(0, 3600),
+    "Then send ten times the load for this long, and the usual load for 15 s.",
 )
-@_radios.options
-@_option(
+@_world.radios
+@click.option(
     "--speed",
     "speed_m_s",
     type=Number(0, 100),
@@ -99,47 +68,35 @@ _option = functools.partial(click.option, show_default=True)
     metavar="M/S",
     help="With --range-km: every craft moves about its sector.",
 )
-@_option(
-    "--off",
-    type=Number(0, 1, max_open=True),
-    default=0,
-    metavar="SHARE",
-    help="Keep this share of the craft off, from halfway through the warm-up.",
-)
-@_option(
-    "--swap-every",
-    "swap_every_s",
-    type=click.IntRange(min=1),
-    default=16,
-    metavar="SECONDS",
-    help="With --off: one craft returns, and another goes.",
-)
-@_option(
+@share("--off", "Keep this share of the craft off, from halfway through the warm-up.")
+@duration("--swap-every", IntRange(1), "With --off: one craft returns, and another goes.", 16)
+@click.option(
     "--cold-start", is_flag=True, help="Start the traffic and the clock with the craft themselves."
 )
-@_option(
+@duration(
     "--partition",
-    "partition_s",
-    type=click.IntRange(0, 86_400),
-    default=0,
-    metavar="SECONDS",
-    help="Then part west from east for this long, and go on for 40 s.",
+    IntRange(0, 86_400),
+    "Then part west from east for this long, and go on for 40 s.",
 )
-@_option(
+@click.option(
     "--ending",
     type=click.Choice(ENDINGS),
     help="As the inputs stop: the --partition heals, all lose power and boot, a quarter land, or"
     " those that are --off return.",
 )
-@_option(
+@click.option(
     "--rivals",
     is_flag=True,
     help="Then send the same traffic raw, by gossip and by NATS; with --range-km, its steps by"
     " flooding and by pull over routed unicast.",
 )
-@_option("--fleet", type=FOLDER, metavar="DIR", help="Measure this running fleet, not a new one.")
-@_option("--keep", type=FOLDER, metavar="DIR", help="Keep the craft's data and logs in a new DIR.")
-@_option(
+@click.option(
+    "--fleet", type=FOLDER, metavar="DIR", help="Measure this running fleet, not a new one."
+)
+@click.option(
+    "--keep", type=FOLDER, metavar="DIR", help="Keep the craft's data and logs in a new DIR."
+)
+@click.option(
     "--json",
     "json_file",
     type=click.Path(dir_okay=False, writable=True, allow_dash=True, path_type=Path),
@@ -165,7 +122,7 @@ def command(
 
     It fails if any count is wrong, or if any two craft differ.
     """
-    _radios.check(options["range_km"], options["loss"])
+    _world.check_radios(options["range_km"], options["loss"])
     events = "age_h", "ending", "kill", "reach_km", "range_km", "off", "cold_start", "partition_s"
     if fleet and (craft or size_km or rivals or keep or any(map(options.get, events))):
         raise click.UsageError(

@@ -1,14 +1,14 @@
 import os
 import tempfile
-from collections.abc import Callable, Iterable
+from collections.abc import Iterable
 from pathlib import Path
 from typing import Any
 
 import click
 import msgspec
 
-from wakemap.cli import _radios, _world
-from wakemap.cli._types import FILE, FOLDER, Command
+from wakemap.cli import _world
+from wakemap.cli._options import FILE, FOLDER, count
 from wakemap.errors import WakemapError
 from wakemap.fleet import Running
 from wakemap.lab.chaos import runs, text
@@ -21,23 +21,22 @@ def _listing() -> str:
     return "\b\nScenarios:\n" + "\n".join(f"  {n:<23}{line}" for n, line in first_lines.items())
 
 
-def _count(name: str, least: int, default: int, meaning: str) -> Callable[[Command], Command]:
-    kind = click.IntRange(min=least)
-    return click.option(name, type=kind, default=default, show_default=True, help=meaning)
-
-
 @click.command("chaos", epilog=_listing())
 @click.argument("names", metavar="[SCENARIO]...", nargs=-1, type=click.Choice(list(SCENARIOS)))
-@_count("--craft", FEWEST_CRAFT, Plan.craft, "The size of each scenario's fleet.")
-@_count("--seconds", 1, Plan.seconds, "Of long-partition, mix, a round, or a --fleet run.")
-@_count("--restarts", 2, Plan.restarts, "How many the scenario `restarts` makes.")
-@_count("--rounds", 1, Plan.rounds, "Of quarter-off, or cuts of many-cuts.")
+@count("--craft", FEWEST_CRAFT, None, "The size of each scenario's fleet.", default=Plan.craft)
+@count(
+    "--seconds", 1, None, "Of long-partition, mix, a round, or a --fleet run.", default=Plan.seconds
+)
+@count("--restarts", 2, None, "How many the scenario `restarts` makes.", default=Plan.restarts)
+@count("--rounds", 1, None, "Of quarter-off, or cuts of many-cuts.", default=Plan.rounds)
 @_world.options(Plan.world)
-@_radios.options
-@click.option("--jobs", type=click.IntRange(min=1), help="Scenarios at once.  [default: by cores]")
+@_world.radios
+@count("--jobs", 1, None, "Scenarios at once.  [default: by cores]")
 @click.option("--out", type=FOLDER, help="A new folder for records and logs.  [default: temporary]")
 @click.option("--fleet", type=FOLDER, help="Load this running fleet, while you make the faults.")
-@_count("--lost", 0, 0, "With --fleet: how many craft may be gone at the end, unretired.")
+@count(
+    "--lost", 0, None, "With --fleet: how many craft may be gone at the end, unretired.", default=0
+)
 @click.option(
     "--check",
     type=FILE,
@@ -60,7 +59,7 @@ def command(
     if sum(map(bool, (names, fleet, check))) > 1:
         raise click.UsageError("give scenarios, --fleet or --check, but only one of them")
     plan = Plan(**options)
-    _radios.check(plan.range_km, plan.loss)
+    _world.check_radios(plan.range_km, plan.loss)
     if plan.range_km and (fleet or check):
         raise click.UsageError("--range-km needs a new fleet: leave out --fleet and --check")
     if check:

@@ -12,18 +12,14 @@ from pathlib import Path
 import click
 
 from wakemap.area import KNOT_M_S
+from wakemap.cli._options import count
 from wakemap.errors import WakemapError
 from wakemap.lab.demo import MIN_CRAFT, SEED, Demo, Result, craft_for_this_machine
 
 
 @click.command()
-@click.option(
-    "--craft",
-    type=click.IntRange(MIN_CRAFT, 1000),
-    default=craft_for_this_machine,
-    help="How many craft to run. By default, as many as suit this machine.",
-)
-@click.option("--seed", type=click.IntRange(0), default=SEED, help="Another estuary.")
+@count("--craft", MIN_CRAFT, 1000, "How many craft to run.  [default: as suits this machine]")
+@count("--seed", 0, None, "Another estuary.", default=SEED)
 @click.option(
     "--open/--no-open",
     "open_map",
@@ -33,17 +29,18 @@ from wakemap.lab.demo import MIN_CRAFT, SEED, Demo, Result, craft_for_this_machi
 @click.option(
     "--stay/--exit",
     default=lambda: sys.stdout.isatty(),
-    help="After the verdict, keep the map live until Ctrl-C. By default, only at a terminal.",
+    show_default="only at a terminal",
+    help="After the verdict, keep the map live until Ctrl-C.",
 )
-@click.option("--speed", type=click.IntRange(1, 6), default=1, help="Play this many times as fast.")
-def command(craft: int, seed: int, open_map: bool, stay: bool, speed: int) -> None:
+@count("--speed", 1, 6, "Play this many times as fast.", default=1)
+def command(craft: int | None, seed: int, open_map: bool, stay: bool, speed: int) -> None:
     """Run a fleet on simulated vessels, through a partition, a new lane and the merge.
 
     Exits 1 if the oracle finds a miscount or craft that disagree.
     """
     for ending in signal.SIGTERM, signal.SIGHUP:
         signal.signal(ending, signal.default_int_handler)
-    started_s = time.monotonic()
+    craft, started_s = craft or craft_for_this_machine(), time.monotonic()
 
     def say(text: str) -> None:
         click.echo(click.style(f"{time.monotonic() - started_s:4.0f} s  ", dim=True) + text)

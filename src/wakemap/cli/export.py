@@ -7,7 +7,7 @@ from pathlib import Path
 import click
 
 from wakemap.cli import _ask
-from wakemap.cli._types import Number
+from wakemap.cli._options import Number
 from wakemap.export import FORMATS, export
 
 

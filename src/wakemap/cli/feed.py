@@ -12,7 +12,7 @@ import click
 from wakemap import client
 from wakemap.cli import _ask
 from wakemap.cli._feed_output import Display, Summary, print_header, print_reports
-from wakemap.cli._types import FOLDER, Number, Pair
+from wakemap.cli._options import FOLDER, POSITIVE, Pair, duration
 from wakemap.sensors import FileOptions, Reading, TableOptions, ais, nmea, read_file, table
 from wakemap.sensors.delivery import FileDelivery, Fleet, Tally
 from wakemap.sensors.ledger import default_folder
@@ -102,20 +102,13 @@ def _place(_ctx: Any, _param: Any, place: tuple[float, float] | None) -> Any:
 )
 @click.option("--join-senders", is_flag=True, help="All UDP senders are on one craft.")
 @click.option("--again", is_flag=True, help="Count rows once more that were saved before.")
-@click.option(
-    "--patience",
-    "patience_s",
-    type=Number(0, min_open=True),
-    default=900,
-    show_default=True,
-    metavar="SECONDS",
-    help="Give up on a file after this long without a save.",
-)
+@duration("--patience", POSITIVE, "Give up on a file after this long without a save.", 900)
 @click.option(
     "--state-dir",
     type=FOLDER,
     default=default_folder,
-    help="Where the record of what was sent is kept. [default: ~/.local/state/wakemap]",
+    show_default="~/.local/state/wakemap",
+    help="Where the record of what was sent is kept.",
 )
 @click.option("--json", "as_json", is_flag=True, help="Print the summary as JSON.")
 def command(

@@ -7,6 +7,7 @@ from wakemap.admin.authority import Authority
 from wakemap.admin.coastline import read as read_coastline
 from wakemap.area import Area
 from wakemap.cli import _fleet
+from wakemap.cli._options import count
 from wakemap.credentials import PEER_PORT
 
 
@@ -14,13 +15,7 @@ from wakemap.credentials import PEER_PORT
 @_fleet.folder
 @click.option("--craft", type=int, help="How many craft.  [default: one for each host, or 3]")
 @click.option("--hosts", metavar="A,B,...", help="Each craft's host name or IP address.")
-@click.option(
-    "--peer-port",
-    type=click.IntRange(1, 65535),
-    default=PEER_PORT,
-    show_default=True,
-    help="The UDP port of direct links between craft.",
-)
+@count("--peer-port", 1, 65535, "The UDP port of direct links between craft.", default=PEER_PORT)
 @_fleet.area_options
 @_fleet.coastline
 def command(

@@ -3,7 +3,7 @@ from typing import Any
 import click
 
 from wakemap.batch import MAX_ROWS
-from wakemap.cli._types import FILE, FOLDER
+from wakemap.cli._options import FILE, FOLDER, count
 from wakemap.node.run import Options, run
 
 
@@ -34,13 +34,7 @@ from wakemap.node.run import Options, run
     type=FILE,
     help="GeoJSON that this craft's map draws. No answer changes.  [default: the fleet's]",
 )
-@click.option(
-    "--max-rows",
-    type=click.IntRange(1, 2000),
-    default=MAX_ROWS,
-    show_default=True,
-    help="The most rows in one batch.",
-)
+@count("--max-rows", 1, 2000, "The most rows in one batch.", default=MAX_ROWS)
 @click.option(
     "--pattern-metrics",
     is_flag=True,

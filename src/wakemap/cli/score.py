@@ -4,7 +4,6 @@ import ast
 import math
 import os
 from dataclasses import dataclass
-from functools import partial
 from pathlib import Path
 from typing import Any
 
@@ -14,14 +13,13 @@ import numpy as np
 
 from wakemap.area import Area
 from wakemap.cli import _score_text
-from wakemap.cli._types import FILE, Number, Pair
+from wakemap.cli._options import FILE, Number, Pair, count, duration
 from wakemap.lab.accuracy import ahead, holdout
 from wakemap.lab.accuracy.central import central_rmse
 from wakemap.lab.accuracy.live import learn_live, run_live
 from wakemap.lab.accuracy.trial import run_offline
 from wakemap.lab.worlds import KINDS, make_world
 
-_option = partial(click.option, show_default=True)
 _CORES = len(os.sched_getaffinity(0)) if hasattr(os, "sched_getaffinity") else os.cpu_count()
 
 
@@ -58,27 +56,27 @@ class _Options:
 
 @click.command(epilog=f"Kinds: {', '.join(KINDS)}.")
 @click.argument("kinds", nargs=-1, type=click.Choice(list(KINDS)), metavar="[KIND]...")
-@_option(
+@click.option(
     "--seed",
     "seeds",
     type=click.IntRange(0),
     multiple=True,
     help="Repeatable. [default: 0; with --file, 0 to 4]",
 )
-@_option(
+@click.option(
     "--seconds",
     "times_s",
     type=click.IntRange(10, 86_400),
     multiple=True,
     help="When to score, in the world's time. Repeatable. [default: 300]",
 )
-@_option("--craft", type=click.IntRange(3, 1000), help="[default: 300; --fleet 30; --ahead 12]")
-@_option(
+@count("--craft", 3, 1000, "[default: 300; --fleet 30; --ahead 12]")
+@click.option(
     "--size-km",
     type=Number(2, 200),
     help="[default: 40 for a file or 300 craft, and the same sector size for other fleets]",
 )
-@_option(
+@click.option(
     "--set",
     "knobs",
     multiple=True,
@@ -86,33 +84,30 @@ class _Options:
     metavar="NAME=VALUE",
     help="Change a setting of the world. Repeatable.",
 )
-@_option(
-    "--restart",
-    "restart_s",
-    type=click.IntRange(0),
-    default=0,
-    metavar="SECONDS",
-    help="Restart each learner from its published summary this often.",
+@duration(
+    "--restart", click.IntRange(0), "Restart each learner from its published summary this often."
 )
-@_option(
+@click.option(
     "--file",
     type=FILE,
     help="Real traffic instead: learn from 70% of its vessels, and predict the rest.",
 )
-@_option(
+@click.option(
     "--centre",
     type=Pair(),
     metavar="LON,LAT",
     help="[default: the middle of the file's traffic]",
 )
-@_option("--daily", is_flag=True, help="Feed the file a day at a time, and see whether ids last.")
-@_option(
+@click.option(
+    "--daily", is_flag=True, help="Feed the file a day at a time, and see whether ids last."
+)
+@click.option(
     "--ahead",
     is_flag=True,
     help="Feed the file in steps, and score the present against the half hour after each.",
 )
-@_option("--step-minutes", type=click.IntRange(1), help="[default: 180; less for a short file]")
-@_option(
+@count("--step-minutes", 1, None, "[default: 180; less for a short file]")
+@click.option(
     "--waterway",
     "waterways",
     type=(str, Pair()),
@@ -120,11 +115,13 @@ class _Options:
     metavar="NAME LON,LAT",
     help="Give the main pattern of each direction of the file's traffic there. Repeatable.",
 )
-@_option("--fleet", is_flag=True, help="Start real craft on this machine, and ask through the API.")
-@_option("--real-time", is_flag=True, help="With --fleet: one second of traffic a second.")
-@_option("--central/--no-central", default=True, help="Also fit the central yardstick.")
-@_option("--processes", type=click.IntRange(1, 256), default=_CORES)
-@_option("--json", "as_json", is_flag=True, help="One JSON object a run.")
+@click.option(
+    "--fleet", is_flag=True, help="Start real craft on this machine, and ask through the API."
+)
+@click.option("--real-time", is_flag=True, help="With --fleet: one second of traffic a second.")
+@click.option("--central/--no-central", default=True, help="Also fit the central yardstick.")
+@count("--processes", 1, 256, default=_CORES)
+@click.option("--json", "as_json", is_flag=True, help="One JSON object a run.")
 def command(**given: Any) -> None:
     """Score the map on simulated worlds (by default, one of every kind) or on a file."""
     given["craft"] = given["craft"] or (12 if given["ahead"] else 30 if given["fleet"] else 300)

@@ -7,7 +7,7 @@ from math import inf
 import click
 
 from wakemap.cli import _ask
-from wakemap.cli._types import Number
+from wakemap.cli._options import POSITIVE, duration
 from wakemap.client import ClientError, Unavailable, session
 
 _ORDER_EVERY_S = 20.0
@@ -16,15 +16,7 @@ _ORDER_EVERY_S = 20.0
 
 @click.command()
 @_ask.options("sensor")
-@click.option(
-    "--patience",
-    "patience_s",
-    type=Number(0, min_open=True),
-    default=120,
-    show_default=True,
-    metavar="SECONDS",
-    help="Give up after this long without progress.",
-)
+@duration("--patience", POSITIVE, "Give up after this long without progress.", 120)
 def command(target: _ask.Target, patience_s: float) -> None:
     """Have every stream publish all that it has saved, and wait until it has.
 

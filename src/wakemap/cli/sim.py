@@ -8,7 +8,7 @@ from pathlib import Path
 import click
 
 from wakemap.cli import _world
-from wakemap.cli._types import FOLDER
+from wakemap.cli._options import FOLDER, count
 from wakemap.errors import WakemapError
 from wakemap.fleet import Running
 from wakemap.lab.oracle import Oracle
@@ -28,10 +28,8 @@ _REPORT_GAP_S = 5
     help="The folder of a fleet that `wakemap up` runs. [env: WAKEMAP_FLEET]",
 )
 @_world.options("lanes")
-@click.option("--seconds", type=click.IntRange(min=1), help="By default, until Ctrl-C.")
-@click.option(
-    "--load", type=click.IntRange(1, 100), default=1, help="Batches a second from each sensor."
-)
+@count("--seconds", 1, None, "By default, until Ctrl-C.")
+@count("--load", 1, 100, "Batches a second from each sensor.", default=1)
 @click.option("--fast", is_flag=True, help="Send as fast as the fleet saves.")
 @click.option(
     "--check",
@@ -89,6 +87,6 @@ def _follow(sim: Simulation, oracle: Oracle) -> None:
 
 
 def _progress(sim: Simulation, oracle: Oracle) -> str:
-    states = ", ".join(f"{count:,} {state}" for state, count in dict(oracle.states).items())
+    states = ", ".join(f"{n:,} {state}" for state, n in dict(oracle.states).items())
     rows = oracle.measurements - oracle.before["measurements"]
     return f"{sim.world_seconds} s of traffic, {rows:,} measurements; batches: {states or 'none'}"

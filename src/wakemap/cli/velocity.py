@@ -12,7 +12,7 @@ from numpy.typing import NDArray
 
 from wakemap.area import KNOT_M_S, MARGIN_M, Area
 from wakemap.cli import _ask, _health
-from wakemap.cli._types import Pair
+from wakemap.cli._options import Pair
 from wakemap.client._operator import Period, with_period
 
 _HEADER = ("Point", "Pattern", "Share", "Speed", "Course", "One vessel (95%)", "The average (95%)")

@@ -232,6 +232,15 @@ class Operator(_Threaded):
     def pattern(self, pattern_id: str, period: Period = "present") -> Reply:
         return self._run(self._operator.pattern(pattern_id, period))
 
+    def resolve(self, pattern_id: str) -> str | None:
+        """The id under which a pattern is shown now; None if no pattern has, or had, this one."""
+        try:
+            return self.pattern(pattern_id, "all")["pattern"]["id"]
+        except ClientError as error:
+            if error.status != 404:
+                raise
+            return None
+
     def flows(self, period: Period = "present") -> Reply:
         return self._run(self._operator.flows(period))
 

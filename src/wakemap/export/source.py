@@ -26,14 +26,9 @@ class Source:
         self._chosen = set(map(self._resolve, pattern_ids))
 
     def _resolve(self, name: str) -> str:
-        try:
-            return self._operator.pattern(name, self.period)["pattern"]["id"]
-        except ClientError as error:
-            if error.status == 404:
-                raise WakemapError(
-                    f"there is no pattern {name!r}; see `wakemap patterns`"
-                ) from None
-            raise
+        if (found := self._operator.resolve(name)) is None:
+            raise WakemapError(f"there is no pattern {name!r}; see `wakemap patterns`")
+        return found
 
     @property
     def credit(self) -> str:

@@ -1,4 +1,4 @@
-"""The kinds of value that several commands take."""
+"""The kinds of value, and of option, that several commands take."""
 
 import math
 from collections.abc import Callable
@@ -8,6 +8,7 @@ from typing import Any
 import click
 
 Command = Callable[..., Any]
+Decorator = Callable[[Command], Command]
 FILE = click.Path(exists=True, dir_okay=False, path_type=Path)
 FOLDER = click.Path(file_okay=False, path_type=Path)
 
@@ -19,6 +20,9 @@ class Number(click.FloatRange):
         if math.isnan(number := super().convert(value, param, ctx)):
             self.fail(f"{value!r} is not a number", param, ctx)
         return number
+
+
+POSITIVE = Number(0, min_open=True)
 
 
 class Pair(click.ParamType):
@@ -34,3 +38,20 @@ class Pair(click.ParamType):
         if not (math.isfinite(first) and math.isfinite(second)):
             self.fail(f"{value!r} is not two numbers with a comma between them", param, ctx)
         return first, second
+
+
+def count(name: str, least: int, most: int | None, meaning: str = "", **more: Any) -> Decorator:
+    return click.option(name, type=click.IntRange(least, most), help=meaning, **more)
+
+
+def share(name: str, meaning: str) -> Decorator:
+    kind = Number(0, 1, max_open=True)
+    return click.option(name, type=kind, default=0, metavar="SHARE", help=meaning)
+
+
+def duration(name: str, kind: click.ParamType, meaning: str, default: int | None = 0) -> Decorator:
+    """Its parameter has the unit: `--warm-up` is `warm_up_s`."""
+    parameter = f"{name.lstrip('-').replace('-', '_')}_s"
+    return click.option(
+        name, parameter, type=kind, default=default, metavar="SECONDS", help=meaning
+    )

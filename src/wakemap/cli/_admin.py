@@ -1,0 +1,131 @@
+"""The commands that change a fleet's folder, and tell the running craft."""
+
+import shlex
+from pathlib import Path
+
+import click
+
+from wakemap.admin.authority import KEY_KINDS, Authority
+from wakemap.admin.publish import changing
+from wakemap.cli import _fleet
+from wakemap.cli._options import Command
+from wakemap.client import Operator
+from wakemap.errors import WakemapError
+from wakemap.lab.launcher import command_to_join
+
+_craft_names = click.argument("names", metavar="NAME...", nargs=-1, required=True)
+
+
+def _change(function: Command) -> click.Command:
+    """A command that takes DIR first, and `--api`."""
+    meaning = "A running craft to tell.  [default: those in DIR/running.json]"
+    apis = click.option("--api", "apis", metavar="URL", multiple=True, help=meaning)
+    return apis(click.command()(_fleet.folder(function)))
+
+
+@_change
+@click.option("--name", help="The new craft's name.  [default: the next craft-NNN]")
+@click.option("--host", help="Its host name or IP address, if it runs on another machine.")
+def add(folder: Path, name: str | None, host: str | None, apis: tuple[str, ...]) -> None:
+    """Add a craft to a fleet, with no restart of the others."""
+    with changing(folder, apis) as authority:
+        craft = authority.add(name, host)
+        authority.provision(craft)
+    bundle, data = authority.bundle_folder(craft), authority.data_folder(craft)
+    click.echo(f"Added {authority.serving()[craft]}, with its bundle in {bundle}.")
+    if host is None and (start := command_to_join(authority, craft)):
+        click.echo(f"Start it with:\n{shlex.join(start)}")
+    else:
+        click.echo(f"Copy that and {data} to the craft, and run `wakemap node` there.")
+        click.echo("docs/deployment.md has the steps.")
+
+
+@_change
+@_craft_names
+def retire(folder: Path, names: tuple[str, ...], apis: tuple[str, ...]) -> None:
+    """Take craft out of a fleet for good. Their batches stay counted."""
+    with changing(folder, apis) as authority:
+        for name in names:
+            authority.retire(authority.find(name))
+    click.echo(f"Retired {', '.join(names)}. The fleet has {len(authority.serving())} craft.")
+
+
+@_change
+@_craft_names
+def discard(folder: Path, names: tuple[str, ...], apis: tuple[str, ...]) -> None:
+    """Take all that these craft have measured so far out of the map, for good.
+
+    It stays counted, in `other`. They go on learning afresh, so mend the sensor first.
+    """
+    with changing(folder, apis) as authority:
+        authority.discard(set(map(authority.find, names)))
+    click.echo(f"Discarded what {', '.join(names)} measured so far. It now counts as `other`.")
+
+
+@_change
+@click.option("--new", type=click.Choice(KEY_KINDS), help="Make a key. Older ones still work.")
+@click.option("--drop-old", type=click.Choice(KEY_KINDS), help="Revoke all but the newest key.")
+def keys(folder: Path, new: str | None, drop_old: str | None, apis: tuple[str, ...]) -> None:
+    """Change the API keys, without restarting a craft.
+
+    With no option, it brings DIR and the fleet up to date with each other.
+    """
+    with changing(folder, apis) as authority:
+        if new:
+            authority.add_key(new)
+        if drop_old:
+            authority.drop_old_keys(drop_old)
+    for kind in KEY_KINDS:
+        count = authority.count_keys(kind)
+        click.echo(f"{kind} keys that work: {count}; the newest is in {folder / kind}.key")
+
+
+@click.command()
+@_fleet.folder
+@click.argument("name")
+@click.argument("host")
+def move(folder: Path, name: str, host: str) -> None:
+    """Write a craft's bundle anew, with an API certificate for another host."""
+    with Authority.editing(folder) as authority:
+        craft = authority.find(name)
+        if craft not in authority.serving():
+            raise WakemapError(f"{name} is retired; `wakemap add` makes a new craft")
+        authority.move(craft, host)
+        authority.write_bundle(craft)
+        authority.save()
+    click.echo(f"Copy {authority.bundle_folder(craft)} to {host}, and restart the craft there.")
+
+
+@_change
+@click.argument("pattern", metavar="[ID]", required=False)
+@click.argument("name", required=False)
+@click.option("--remove", is_flag=True, help="Take the pattern's name away.")
+def name(
+    folder: Path, pattern: str | None, name: str | None, remove: bool, apis: tuple[str, ...]
+) -> None:
+    """Name a pattern for the whole fleet, and list the names. `wakemap patterns` has the ids."""
+    if (name is not None) + remove != (pattern is not None):
+        raise click.UsageError("give ID and NAME, or ID and --remove, or neither to list the names")
+    with changing(folder, apis) as authority:
+        if pattern is not None:
+            for each in _meant(authority, apis, pattern, remove):
+                authority.name_pattern(each, name)
+    lines = [f"{id_}  {text}" for id_, text in authority.roster().pattern_names.items()]
+    click.echo("\n".join(lines) or "No pattern has a name.")
+
+
+def _meant(authority: Authority, apis: tuple[str, ...], given: str, remove: bool) -> list[str]:
+    """The ids to change. A name stays under the id that it was given to, whatever that merges into.
+    With no craft running, nothing can be checked."""
+    urls = apis or [craft.api for craft in authority.listed_craft()]
+    if not urls:
+        return [given]
+    with Operator(urls, authority.key("operator"), ca=authority.ca, patience_s=3) as operator:
+        found = operator.resolve(given)
+        ids = authority.roster().pattern_names
+        named = [id_ for id_ in ids if found and operator.resolve(id_) == found]
+    if remove:
+        return named or [given]
+    if found is None:
+        raise WakemapError(f"no pattern has the id {given!r}; `wakemap patterns` lists them")
+    return [given] if given == found else [given, *named]  # Another's name would hide an alias's.
