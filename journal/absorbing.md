@@ -63,12 +63,25 @@ A cut-off craft lost what it had measured between the command and the heal.
 | **Ages, and the latest batches** | Chosen |
 
 A roster travels with each discard's age, to which each holder adds its own elapsed time. While any
-craft is silent, a craft keeps its last 240,000 rows in memory. It learns those from after the
+craft is silent, a craft keeps its last 240,000 rows. It learns those from after the
 command again, 64 batches with each new one, and absorbs them out of `other`. On seven real craft,
 with 4,000 rows on each side of the command, the first lane went and the second kept all 4,000.
 
-Every doubt errs towards discarding: a restart, time on the air, and rows beyond the limit. A body
+Every doubt errs towards discarding: time on the air, and rows beyond the limit. A body
 changes only with a batch, so the rows are off the map from the heal until the craft's next one.
+
+The batches were at first only in memory, so a restart in the cut lost them from the map. They are now
+ledger records, written with their summaries, and one more record says what is still to be given back.
+
+| Question | Answer | Rejected |
+|---|---|---|
+| Which batches go to disk? | All: a second copy of each packed batch | Only while a craft is silent: a cut shows after 8 s. The learner's log: a checkpoint clears it, and it has no times |
+| How old is one after a restart? | By the kernel's uptime, which goes on | |
+| And after a reboot? | By the wall clock, if the kernel says that a time source steered it both times. Otherwise it is discarded | Any wall clock: a board without a battery resumes where it stopped, so bad rows would seem later than the command |
+| What if the disk is old? | A learner that must resume from its statistics drops all that the disk retained | Trusting it: the rows would come back twice |
+
+Still discarded: the later rows of a craft that loses its disk, or that dies in the one tick between
+storing the roster and noting its debt.
 
 ## Track numbers that are used again
 

@@ -20,7 +20,7 @@ from wakemap.area import Area
 from wakemap.batch import Batch
 from wakemap.credentials import Bundle
 from wakemap.lab.worlds import make_world
-from wakemap.node import learners
+from wakemap.node import learners, moments
 from wakemap.node.learners import Learners
 from wakemap.node.storage import batch_log
 from wakemap.node.storage.batch_log import MOST_BATCHES, BatchLog
@@ -44,11 +44,11 @@ class Origin:
         self.disk, self.bodies, self.summaries = {}, (b"", b""), {}
         self.boot()
 
-    def boot(self):
+    def boot(self, discards=None):
         self.craft = craft = SimpleNamespace(
-            me=0, summaries=self.summaries, real_now=0.0, silent=list
+            me=0, summaries=self.summaries, real_now=0.0, silent=list, ready=True
         )
-        craft.roster = Roster(1, ("a",))
+        craft.roster = Roster(1, ("a",), discards=discards or {})
         alone = SimpleNamespace(news=lambda *_: (), after_save=lambda *_: None)
         self.learners = Learners(craft, dict(self.disk), self.disk.__setitem__, alone)
 
@@ -79,7 +79,7 @@ def test_restarts_change_nothing_and_the_log_stays_short(replies, monkeypatch):
         assert crashing.bodies == steady.bodies
     fine = steady.bodies[1]
     assert state(crashing.disk, STREAM, fine) == state(steady.disk, STREAM, fine)
-    assert len(crashing.disk) <= 64 + 1
+    assert sum(key.startswith("model/") for key in crashing.disk) <= 64 + 1
 
 
 def test_a_batch_that_the_model_fails_on_is_counted_and_the_stream_goes_on(monkeypatch, caplog):
@@ -163,12 +163,81 @@ def test_an_idle_craft_gets_the_rows_back_without_a_batch():
     assert BatchLog.found(origin.disk, print)[STREAM].replay(body)
 
 
+def cut_off_across_a_discard():
+    """It has saved 20 batches of a bad lane before the command, and 40 of a good one after it."""
+    origin, bad, good = Origin(), scenes.lane((1, 3), (19, 3)), scenes.lane((1, 9), (19, 9))
+    origin.craft.silent = lambda: [1]
+    for second in range(60):
+        origin.craft.real_now, z = second, (bad if second < 20 else good)(default_rng(1), second)
+        origin.save(Batch(np.full(60, 1.7e9 + second), *z.T, np.arange(60) + 60 * (second < 20)))
+    return origin
+
+
+def hear_discard(origin, at):
+    origin.craft.roster, origin.craft.discarded_at = Roster(2, ("a",), discards={"a": 1}), at
+    origin.learners.relearn()
+
+
+def rows_on_the_map(origin):
+    for _ in range(5):
+        origin.learners.relearn()
+    origin.bodies = origin.learners.fold(None, STREAM, *origin.bodies)
+    patterns = model.Fuser().fuse({"a": origin.bodies[1]}, {"a": 1}).patterns
+    assert all(pattern.extent[1] > 8000 for pattern in patterns)
+    return sum(pattern.measurements for pattern in patterns)
+
+
+@pytest.mark.parametrize("restart", ["before it hears", "as it relearns", "afterwards"])
+def test_the_rows_after_a_late_discard_outlast_a_restart(restart):
+    origin = cut_off_across_a_discard()
+    if restart == "before it hears":
+        origin.boot()
+    hear_discard(origin, 19.5)
+    if restart == "afterwards":
+        rows_on_the_map(origin)
+    if restart != "before it hears":
+        origin.boot({"a": 1})
+    assert rows_on_the_map(origin) == pytest.approx(60 * 40, rel=0.03)
+
+
+@pytest.mark.parametrize(
+    ("first", "second", "batches"), [(5e3, 6e3, 40), (None, 6e3, 0), (5e3, None, 0)]
+)
+def test_only_a_steered_clock_dates_rows_across_a_reboot(first, second, batches, monkeypatch):
+    monkeypatch.setattr(moments, "_booted_at", lambda: first)
+    origin = cut_off_across_a_discard()
+    monkeypatch.setattr(moments, "_booted_at", lambda: second)
+    monkeypatch.setattr(moments, "_BOOT", "the next")
+    origin.boot()
+    hear_discard(origin, 19.5 - 1000)
+    assert rows_on_the_map(origin) == pytest.approx(60 * batches, rel=0.03)
+
+
+def test_an_old_disk_does_not_give_rows_back_twice():
+    origin = cut_off_across_a_discard()
+    backup = dict(origin.disk)
+    hear_discard(origin, 19.5)
+    rows = rows_on_the_map(origin)
+    origin.disk = backup
+    origin.boot()
+    hear_discard(origin, 19.5)
+    assert rows_on_the_map(origin) == pytest.approx(rows, rel=0.03)
+
+
+def test_a_craft_in_reach_of_all_retains_a_minute_of_batches():
+    origin = Origin()
+    for number, batch in enumerate(batches(20)):
+        origin.craft.real_now = 25 * number
+        origin.save(batch)
+    assert sum(bool(v) for k, v in origin.disk.items() if k.startswith("retained/")) == 3 + 1
+
+
 def test_slow_folds_bring_the_checkpoint_forward(monkeypatch):
     monkeypatch.setattr(learners, "time", SimpleNamespace(thread_time=itertools.count().__next__))
     origin = Origin()
     for batch in batches(20):
         origin.save(batch)
-        assert sum(map(bool, origin.disk.values())) <= 1 + 3
+        assert sum(bool(v) for k, v in origin.disk.items() if k.startswith("model/")) <= 1 + 3
 
 
 def test_a_log_of_another_history_is_not_replayed():

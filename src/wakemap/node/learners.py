@@ -9,7 +9,7 @@ from wakemap import model
 from wakemap.batch import Batch
 from wakemap.node.adoption import Adoption
 from wakemap.node.retained import Retained
-from wakemap.node.storage.batch_log import MOST_BATCHES, BatchLog, Write
+from wakemap.node.storage.batch_log import MOST_BATCHES, BatchLog, Packed, Write
 from wakemap.replication import Face, Folded, stream_name
 
 _MAX_STREAMS = 3
@@ -37,7 +37,7 @@ class Learners:
         self._craft, self._write, self._adoption = craft, write, adoption
         logs = BatchLog.found(records, write)
         self._streams = {stream: _Stream(its) for stream, its in logs.items()}
-        self._retained = Retained(craft)
+        self._retained = Retained(craft, records, write)
         self.relearn = self._retained.relearn
         self.failures = 0
         """Batches that the model failed on, and that were only counted."""
@@ -94,8 +94,8 @@ class Learners:
             stream.log.checkpoint(learner, fines[key])
         for absorbed in sorted(fines.keys() - {largest}):
             learner.absorb(fines[absorbed], hint)
-        if batch:
-            self._retained.keep(key, fines[key], batch)
+        if packed := Packed.of(batch) if batch else None:
+            self._retained.keep(key, fines[key], packed)
         began_s = time.thread_time()
         finer = learner.fold(batch, hint) if batch else learner.absorb(b"", hint)
         stream.replay_s += time.thread_time() - began_s
@@ -110,10 +110,10 @@ class Learners:
             # What peers would reject must never be saved: it would stop the stream for good.
             if model.patch(old, model.diff(old, new)) != new:
                 raise ValueError("the difference does not reproduce the statistics")
-        if len(fines) > 1 or recovered or not batch:
+        if len(fines) > 1 or recovered or not packed:
             stream.log.checkpoint(learner, finer)
         else:
-            stream.log.append(fines[key], batch, hint)
+            stream.log.append(fines[key], packed, hint)
         stream.learner, stream.fine = learner, finer
         return folded
 
@@ -136,6 +136,7 @@ class Learners:
 
     def _resume(self, key: int, fine: bytes) -> model.Learner:
         if fine:
+            self._retained.doubt_disk()
             log.info(
                 "this disk lacks the learner of stream %s; going on from its statistics",
                 stream_name(key),

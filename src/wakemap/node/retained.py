@@ -2,14 +2,21 @@
 
 Sums cannot be parted by time, so a discard takes them all. The batches that came after the command
 are then learned again, a few at each tick, and their rows move back out of `other`: with the next
-batch, or with a term that is opened for it.
+batch, or with a term that is opened for it. They are in the ledger, and so outlast a restart:
+
+    retained/I      a batch, in the same commit as its summary
+    retained/debt   the last discard that it heard of, and the first batch still to be given back
 """
 
 from collections import deque
+from collections.abc import Mapping
 from typing import NamedTuple
 
+from msgspec import msgpack
+
 from wakemap import model
-from wakemap.batch import Batch
+from wakemap.node.moments import Moment
+from wakemap.node.storage.batch_log import Packed, Write
 from wakemap.replication import Face
 
 _MOST_ROWS = 240_000
@@ -20,59 +27,92 @@ _IN_REACH_S = 60
 """While no craft is silent, a roster arrives within this, and no more is kept."""
 _AT_ONCE = 16
 """Batches at a tick: a save waits 40 ms for them, and twenty minutes take ten seconds."""
+_DEBT = "retained/debt"
 
 
 class _Kept(NamedTuple):
-    at: float
+    number: int
+    at: Moment
+    generation: int
     stream: int
     before: int
     """The stream's measurements."""
-    batch: Batch
+    batch: Packed
 
 
 class Retained:
-    def __init__(self, craft: Face) -> None:
-        self._craft, self._generation = craft, craft.roster.generation(craft.me)
-        self._kept: deque[_Kept] = deque()
-        self._rows, self._apart_at = 0, craft.real_now
-        self._backlog: list[Batch] = []
+    def __init__(self, craft: Face, records: Mapping[str, bytes], write: Write) -> None:
+        self._craft, self._write = craft, write
+        found = {key: its for key, its in records.items() if key.startswith("retained/") and its}
+        self._generation, self._owed_from = craft.roster.generation(craft.me), None
+        if debt := found.pop(_DEBT, None):
+            self._generation, self._owed_from = msgpack.decode(debt, type=tuple[int, int | None])
+        self._kept = deque(sorted(msgpack.decode(its, type=_Kept) for its in found.values()))
+        self._found, self._apart_at = bool(found), craft.real_now
+        self._rows = sum(kept.batch.rows + _OVERHEAD_ROWS for kept in self._kept)
+        self._backlog: list[Packed] | None = None
         self._learner, self._fine = model.Learner(), b""
+
+    def _owe(self, first: int | None) -> None:
+        self._owed_from, self._backlog = first, None
+        self._learner, self._fine = model.Learner(), b""
+        self._write(_DEBT, msgpack.encode((self._generation, first)))
 
     def relearn(self) -> bool:
         """Goes on with the batches since a discard. True once, as it comes to their end."""
         craft = self._craft
         if (generation := craft.roster.generation(craft.me)) != self._generation:
-            self._generation, self._learner, self._fine = generation, model.Learner(), b""
-            since = craft.discarded_at
-            self._backlog = [k.batch for k in self._kept if k.at > since and self._was_saved(k)]
+            self._generation, since = generation, craft.discarded_at
+            self._owe(next((k.number for k in self._kept if k.at.uptime() > since), None))
+        if self._backlog is None and self._owed_from is not None and craft.ready:
+            later = (kept for kept in self._kept if kept.number >= self._owed_from)
+            self._backlog = [kept.batch for kept in later if self._was_discarded(kept)]
         if not self._backlog:
             return False
         stamp = model.fleet_stamp(summary.body for summary in craft.summaries.values())
         due, self._backlog = self._backlog[:_AT_ONCE], self._backlog[_AT_ONCE:]
         for earlier in due:
-            self._fine = self._learner.fold(earlier, model.Hint(stamp, generation))
+            self._fine = self._learner.fold(earlier.batch(), model.Hint(stamp, generation))
         return not self._backlog
 
     def give_back(self, learner: model.Learner) -> bool:
         """Whether `learner`, which has heeded the discard, got earlier rows back."""
         if self._backlog or not (self._fine and learner.recover(self._fine)):
             return False
-        self._learner, self._fine = model.Learner(), b""
+        self._owe(None)
         return True
 
-    def _was_saved(self, kept: _Kept) -> bool:
-        summary = self._craft.summaries.get(kept.stream)
-        return summary is None or model.measurements(summary.body) > kept.before
+    def doubt_disk(self) -> None:
+        """A stream has gone on without this disk, and may have had its rows back already."""
+        if self._found:
+            self._found = False
+            self._owe(None)
+            while self._kept:
+                self._drop(self._kept.pop())
 
-    def keep(self, stream: int, fine: bytes, batch: Batch) -> None:
+    def _was_discarded(self, kept: _Kept) -> bool:
+        summary = self._craft.summaries.get(kept.stream)
+        saved = summary is None or model.measurements(summary.body) > kept.before
+        return saved and kept.generation < self._generation
+
+    def keep(self, stream: int, fine: bytes, batch: Packed) -> None:
         """A batch that is about to be added to `fine`."""
         self.relearn()  # So that a discard which has just come leaves this batch out.
-        kept, new = self._kept, _Kept(self._craft.real_now, stream, model.measurements(fine), batch)
-        if kept and kept[-1][1:3] == new[1:3]:  # That one was not saved.
-            self._rows -= len(kept.pop().batch) + _OVERHEAD_ROWS
-        kept.append(new)
-        self._rows += len(new.batch) + _OVERHEAD_ROWS
+        kept, now, before = self._kept, self._craft.real_now, model.measurements(fine)
+        number = kept[-1].number + 1 if kept else 0
+        if not kept:
+            self._owe(None)  # So that the next boot knows which discards are news.
+        elif (kept[-1].stream, kept[-1].before) == (stream, before):  # That one was not saved.
+            self._drop(kept.pop())
+        kept.append(_Kept(number, Moment.at(now), self._generation, stream, before, batch))
+        self._write(f"retained/{number}", msgpack.encode(kept[-1]))
+        self._rows += batch.rows + _OVERHEAD_ROWS
         if self._craft.silent():
-            self._apart_at = new.at
-        while self._rows > _MOST_ROWS or max(kept[0].at, self._apart_at) < new.at - _IN_REACH_S:
-            self._rows -= len(kept.popleft().batch) + _OVERHEAD_ROWS
+            self._apart_at = now
+        since = now - _IN_REACH_S
+        while self._rows > _MOST_ROWS or (self._apart_at < since and kept[0].at.uptime() < since):
+            self._drop(kept.popleft())
+
+    def _drop(self, kept: _Kept) -> None:
+        self._rows -= kept.batch.rows + _OVERHEAD_ROWS
+        self._write(f"retained/{kept.number}", b"")

@@ -10,6 +10,7 @@ deletes the batches. The marks tell what belongs to a history that the stream ha
 import zlib
 from collections.abc import Callable, Iterator, Mapping
 from hashlib import blake2b
+from typing import NamedTuple
 
 import numpy as np
 from msgspec import msgpack
@@ -25,6 +26,23 @@ Write = Callable[[str, bytes], None]
 
 def mark(fine: bytes) -> bytes:
     return blake2b(fine, digest_size=12).digest()
+
+
+class Packed(NamedTuple):
+    rows: int
+    data: bytes
+
+    @classmethod
+    def of(cls, batch: Batch) -> "Packed":
+        track = [] if batch.track is None else [batch.track.astype("<i8").view("<f8")]
+        columns = np.array([batch.t, batch.x, batch.y, batch.vx, batch.vy, *track], "<f8")
+        alike = columns.view("u1").reshape(-1, 8).T  # Like bytes meet.
+        return cls(len(batch), zlib.compress(alike.tobytes(), 1))
+
+    def batch(self) -> Batch:
+        columns = np.frombuffer(zlib.decompress(self.data), "u1").reshape(8, -1).T.copy()
+        t, x, y, vx, vy, *track = columns.view("<f8").reshape(-1, self.rows)
+        return Batch(t, x, y, vx, vy, track[0].view("<i8") if track else None)
 
 
 class BatchLog:
@@ -51,12 +69,9 @@ class BatchLog:
         self.clear()
         self._put("state", msgpack.encode((mark(fine), learner.state())))
 
-    def append(self, fine: bytes, batch: Batch, hint: model.Hint) -> None:
+    def append(self, fine: bytes, batch: Packed, hint: model.Hint) -> None:
         """`fine` is the body before the batch."""
-        track = [] if batch.track is None else [batch.track.astype("<i8").view("<f8")]
-        columns = np.array([batch.t, batch.x, batch.y, batch.vx, batch.vy, *track], "<f8")
-        packed = zlib.compress(columns.view("u1").reshape(-1, 8).T.tobytes(), 1)  # Like bytes meet.
-        self._put(self.length, msgpack.encode((mark(fine), len(batch), packed, hint)))
+        self._put(self.length, msgpack.encode((mark(fine), *batch, hint)))
         self.length += 1
 
     def replay(self, fine: bytes) -> model.Learner | None:
@@ -83,10 +98,7 @@ class BatchLog:
             before, rows, packed, hint = msgpack.decode(
                 record, type=tuple[bytes, int, bytes, model.Hint]
             )
-            columns = np.frombuffer(zlib.decompress(packed), "u1").reshape(8, -1).T.copy()
-            t, x, y, vx, vy, *track = columns.view("<f8").reshape(-1, rows)
-            ids = track[0].view("<i8") if track else None
-            yield before, Batch(t, x, y, vx, vy, ids), hint
+            yield before, Packed(rows, packed).batch(), hint
 
     def clear(self) -> None:
         for key in self._records:

@@ -14,6 +14,7 @@
     fences      by craft, the stream below which it has resigned from every first term
     heard/I     on radios, other craft's recent steps: see `heard`
     model/...   the learners' logs and checkpoints, which are opaque here
+    retained/I  its latest batches, for a late discard, likewise
     marks/I     the AIS reports that it knows to be counted, likewise
 
 An empty record is deleted. A ledger without `state` is a lost disk. Other craft's summaries are in
@@ -108,7 +109,7 @@ class Ledger:
                     self.absorbed[int(craft)] = msgpack.decode(value, type=Absorbed)
                 case ["fences"]:
                     self.fences = msgpack.decode(value, type=dict[int, int])
-                case ["model" | "heard" | "marks", *_]:
+                case ["model" | "retained" | "heard" | "marks", *_]:
                     pass
                 case _:
                     raise ValueError(f"an unknown record {key!r}")
