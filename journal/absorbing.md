@@ -80,8 +80,11 @@ ledger records, written with their summaries, and one more record says what is s
 | And after a reboot? | By the wall clock, if the kernel says that a time source steered it both times. Otherwise it is discarded | Any wall clock: a board without a battery resumes where it stopped, so bad rows would seem later than the command |
 | What if the disk is old? | A learner that must resume from its statistics drops all that the disk retained | Trusting it: the rows would come back twice |
 
-Still discarded: the later rows of a craft that loses its disk, or that dies in the one tick between
-storing the roster and noting its debt.
+On real craft the disk alone was not enough: a craft that was idle since its boot had no writer, so the
+amendment was dropped. It now claims its stream for it.
+
+Still discarded: the later rows of a craft that loses its disk, that dies in the one tick between
+storing the roster and noting its debt, or that first reads of the discard in its bundle, which has no ages.
 
 ## Track numbers that are used again
 

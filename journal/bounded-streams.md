@@ -54,7 +54,7 @@ a second for each craft in the fleet instead.
 
 - While a craft stays off and is not retired, no round is finished. `version` and the heir's list then grow by an
   entry for each new stream. Tokens, cards, slots and the number of records do not.
-- A craft that hears of a greater empty stream of its own, from a copy, absorbs nothing until its next new feed.
+- A craft that hears of a greater empty stream of its own, from a copy, absorbs nothing for 15 s. Then its feeds end.
 - An idle craft absorbs nothing, and a retired one keeps the streams that it had.
 - A token of 0.3.0 is matched by its short names alone once some of its streams are finished. It could then pass
   on the wrong stream if two of one craft share 16 bits.
@@ -62,6 +62,38 @@ a second for each craft in the fleet instead.
   as a lost disk for that craft's earlier rounds.
 - Two streams with one name would fork. That takes a lost disk or a copy which has not heard of the round in use,
   and then happens once in 17 million times.
+
+## A craft that is off
+
+No rule can bound `version` while one craft stays off, unless a promise goes. Take craft X, off since
+every craft's round was r, and two histories.
+
+1. X is simply off.
+2. X was up on an island with craft A and K. There A made a stream of round r + 1, and saved a batch. X went
+   off again. A and K came back with the disks that they had before the island.
+
+In the second, two disks are bad, so the batch must still be counted when X returns. No craft that is up has a
+byte that differs between the two. So each read is the same in both, and in the second `before` may not
+pass r + 1: it would claim every saved batch of that round, and the sensor would take its batch for
+counted. A stream may leave `version` only below `before`. So every later stream of A stays, in both.
+
+| Way out | Why not |
+|---|---|
+| Name the hidden stream with a late round, and the others with early ones | An island cannot tell whether its stream will be hidden |
+| A craft stops keeping once it has been away for a set time | Islands could not save for longer than that, and safety would rest on a clock |
+| `finished` with a list of exceptions | Nobody knows the hidden name, and the interface has one number |
+| Make no new streams | An island could not save |
+
+The true condition is milder than "while any craft is off". Cards count one at a time, so the craft need never
+be up together. `version` holds the streams made since the craft that has been away longest was last up.
+A harbour whose craft take turns has a level `version`; only one craft that never returns makes it grow.
+
+## Tokens of three streams a craft
+
+Release 0.3.0 fitted 900 streams of ten years into 7,200 characters, or 48 bits each. A count of that size
+takes 27.6 bits and a serial 24, so whole names cannot fit, even without their rounds. Its 16-bit names relied on a
+checksum that finishing makes untestable. We keep whole names: a token that passes on the wrong stream is a
+wrong answer, and a long one is still accepted. Tokens of 300 craft in cuts have stayed under 2,700 characters.
 
 ## What the checks found
 
@@ -72,7 +104,7 @@ a second for each craft in the fleet instead.
 | Storms 1073 and 1092 | An old feed's stream was claimed at boot and stayed in use, below an empty one that it could never close | No stream is used below an empty one |
 | 300 craft, cut every 8 s | Few rounds seemed to be finished. Cards could show a passing digest that no other craft had had | A digest is shown only once it has lasted a second. The gain was not measured by itself |
 | Storm 200397 | A craft that had yet to hear of an absorption sent the old stream with every reply. That kept its links busy, so it never pulled | A whole that was acknowledged and is still lacking is not sent again |
-| Storms 200486 and 200886 | With no spares, a craft made 11 streams in one round of faults, where the storms allowed 10. Of those, 3 and 1 were empty | The limit now counts streams with a batch. If the empty ones take it past 10, all must be finished at once |
+| Storms 200486 and 200886 | With no spares, a craft made 11 streams in one round of faults, where the storms allowed 10. Of those, 3 and 1 were empty | At first the limit was eased. The cause was two copies of the craft, each with its own allowance of new streams. A copy now counts the other's too, and the limit is 10 again |
 | `chaos many-cuts` | A pending batch was told `saved` after its stream was absorbed, and adoption looked that up | It skips such a stream |
 
 ## The model

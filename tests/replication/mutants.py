@@ -460,6 +460,30 @@ MUTANTS = {
         "pass",
         finishing.test_an_old_disk_believes_keepers_that_have_forgotten_its_stream,
     ),
+    "an answer says what was forgotten": Mutant(
+        Keeper.answer,
+        "self._ledger.absorbed[craft]",
+        "self._ledger.absorbed[-1]",
+        finishing.test_an_old_disk_believes_keepers_that_have_forgotten_its_stream,
+    ),
+    "an answer counts once the caller knows what was forgotten": Mutant(
+        Recovery._answer,
+        " if not self._ledger.absorbed.lack(members.me, a.absorbed)",
+        "",
+        finishing.test_a_roll_call_does_not_end_on_the_word_of_craft_that_have_forgotten_a_stream,
+    ),
+    "an empty stream is claimed only to be closed": Mutant(
+        Origin._find_writer,
+        "old.version > EMPTY and ",
+        "",
+        finishing.test_an_empty_stream_that_nobody_kept_never_takes_a_batch,
+    ),
+    "an idle craft claims its stream to amend it": Mutant(
+        Origin._amend,
+        "self._claims.begin(last.key)",
+        "pass",
+        terms.test_a_craft_that_is_idle_since_its_boot_claims_its_stream_to_amend_it,
+    ),
     "a new stream needs two keepers": Mutant(
         Saves._publish,
         " or summary.version == EMPTY",

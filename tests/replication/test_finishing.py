@@ -251,6 +251,26 @@ def test_a_new_stream_takes_no_batch_before_two_keepers_hold_it():
     assert len(s.origin.craft.replica.summaries) > 1
 
 
+def test_an_empty_stream_that_nobody_kept_never_takes_a_batch():
+    """A fence refuses only first terms, so a claim would slip such a stream past it."""
+    s = Script(9)
+    s.lose([wire.Keep])
+    s.partition([s.origin, *s.others[:2]])
+    s.wait(3)
+    s.origin.step(lambda craft: craft.open_feed(lambda _: None))
+    s.wait(3)
+    empty = max(s.origin.craft._ledger.own)
+    assert empty > s.feed.stream
+    s.origin.crash()
+    s.mend()
+    s.boot(s.origin)
+    feed = s.open(s.origin, within_s=20)
+    assert feed.stream > empty
+    go_on(s, feed, 1, 12)
+    assert absorbed(s) == Absorbed(before=3, batches=1)
+    s.end(batches=13)
+
+
 def test_a_craft_that_is_behind_offers_an_absorbed_stream_only_once():
     """Sent with every reply, it kept the links so busy that the craft itself never pulled."""
     s = Script(9)
@@ -302,7 +322,11 @@ def test_what_streams_cost_levels_off(gone):
     assert sizes["streams made"] > 45
     assert sizes["slots"] < 40
     assert sizes["characters of token"] < 200
-    assert sizes["records in a ledger"] < 70  # 7 for each craft; a stream would leave 2 for good.
+    for host in life.fleet.hosts[gone:]:
+        keys = [key.split("/") for key in host.disk.records]
+        assert sum(len(key) < 3 for key in keys) < 50  # The rest are batches, up to 32 a summary.
+        named = {int(key[1]) for key in keys if key[0] in ("own", "floor", "kept", "bids")}
+        assert not any(map(host.craft.replica.absorbed.cover, named))
     assert gone or sizes["in the version"] < 25
 
 
@@ -318,6 +342,21 @@ def test_an_old_disk_believes_keepers_that_have_forgotten_its_stream():
     assert not s.ready(s.origin, within_s=12)
     s.end(batches=5)
     assert not s.checker.excused_reads
+
+
+def test_a_roll_call_does_not_end_on_the_word_of_craft_that_have_forgotten_a_stream():
+    """All copies of the heir are gone. That is beyond the promise, but no reason to answer."""
+    s, _, _ = absorbed_since_the_backups()
+    (heir,) = s.origin.craft.replica.summaries
+    holders = [host for host in s.hosts if f"kept/{heir}" in host.disk.records]
+    for host in s.hosts:
+        host.crash()
+        host.disk.checkpoint = []
+    for host in (s.origin, *holders):
+        s.wipe(host)
+    for host in s.hosts:
+        s.boot(host)
+    assert not s.ready(s.origin, within_s=20)
 
 
 def test_a_feed_does_not_go_on_for_ever_below_an_empty_stream_that_a_copy_left():

@@ -441,6 +441,17 @@ def test_an_amendment_reaches_every_craft_without_a_batch_and_feeds_go_on():
     s.end(batches=2)
 
 
+def test_a_craft_that_is_idle_since_its_boot_claims_its_stream_to_amend_it():
+    s = Script(6)
+    s.restart(s.origin)
+    s.wait(RESIGN_AFTER_S)
+    before = s.origin.craft.replica.version(s.feed.stream)
+    s.origin.step(lambda craft: craft.amend())
+    s.wait(3)
+    assert s.others[0].craft.replica.version(s.feed.stream) > before
+    s.end(batches=1)
+
+
 def test_a_keeper_settles_for_an_origin_that_is_gone():
     s = Script(5)
     s.destroy(s.origin)

@@ -80,9 +80,6 @@ class Storm:
         for _ in range(self._random.choice((1, 1, 2))):
             self._rage(self._random.uniform(8, 25))
             self._heal()
-            made = Counter(map(owner, self.fleet.checker.streams))
-            if max(made.values()) > _STREAMS_PER_ROUND * self._round:  # With the empty ones.
-                self._finish_streams()
         if self._random.random() < 0.25:
             self._finish_streams()
 
@@ -367,7 +364,7 @@ class Storm:
                 size = footprint_bytes(craft)
                 if size > _BASE_BYTES + _BYTES_PER_REGISTER * len(craft.replica.entries):
                     raise Violation(f"unbounded: {host} holds {size} bytes")
-        made = Counter(owner(key) for key, its in fleet.checker.streams.items() if its.history)
+        made = Counter(map(owner, fleet.checker.streams))
         if max(made.values()) > _STREAMS_PER_ROUND * self._round:
             raise Violation(f"unbounded: streams by craft are {dict(made)}")
         self._bad.clear()

@@ -65,7 +65,7 @@ class Origin(Part):
         self._new_writer = partial(Writer, shared, saves, self.finishing, self._takes_batches)
         self._booted_at = self._review_at = shared.io.now
         self._made_streams_at: deque[float] = deque(maxlen=4)
-        self._started = False
+        self._started = self._amending = False
         self._writers: dict[int, Writer] = {}
         self._heir = 0
         """The greatest stream in which this boot has saved an opening."""
@@ -95,6 +95,8 @@ class Origin(Part):
 
     def on_foreign(self, summary: Summary) -> None:
         """A published summary of an own stream is newer than the one on this disk."""
+        if summary.version == EMPTY:  # A copy has just made it, and copies share one allowance.
+            self._made_streams_at.append(self._io.now)
         self._ledger.put_own(summary)
         self._stop(summary.key)
 
@@ -122,7 +124,10 @@ class Origin(Part):
         writer.open(best)
 
     def _in_use(self) -> Writer | None:
-        """The greatest that it writes; but none below an empty one, which it could not close."""
+        """The greatest that it writes; but none below an empty one, which it could not close.
+
+        An empty stream may never have been kept, and so is claimed only to be closed.
+        """
         empty = (stream for stream, own in self._ledger.own.items() if own.version == EMPTY)
         writer = self._writers.get(max([0, *self._writers, *empty]))
         return writer if writer and not writer.tip.heir else None
@@ -150,8 +155,17 @@ class Origin(Part):
             self._serve()
 
     def amend(self) -> None:
-        if (writer := self._in_use()) and writer.tip.n:
-            writer.amending = True
+        self._amending = True
+
+    def _amend(self, in_use: Writer | None) -> None:
+        """A craft that has been idle since its boot must claim its stream first."""
+        last = self._ledger.own.get(max(self._ledger.own, default=0))
+        if in_use:
+            in_use.amending, self._amending = in_use.tip.n > 0, False
+        elif not (last and last.n) or last.heir or self._members.leaving:
+            self._amending = False
+        elif self._started:
+            self._claims.begin(last.key)
 
     def take_fold(self) -> Fold | None:
         return next(filter(None, map(Writer.take_fold, self._writers.values())), None)
@@ -178,6 +192,8 @@ class Origin(Part):
 
     def tick(self) -> None:
         in_use = self._in_use()
+        if self._amending:
+            self._amend(in_use)
         if review := self._io.now >= self._review_at:
             self._review_at = self._io.now + _REVIEW_EVERY_S
         for writer in list(self._writers.values()):
@@ -189,12 +205,9 @@ class Origin(Part):
         self._serve()
 
     def _claim_others(self, in_use: int) -> None:
-        """But for one that another copy of this craft still writes.
-
-        An empty stream may never have been kept, and so is claimed only to be closed.
-        """
+        """But for one that another copy of this craft still writes."""
         self._heir = max(self._heir, in_use)
-        for stream, own in list(self._ledger.own.items()):
+        for stream in list(self._ledger.own):
             writer, entry = self._writers.get(stream), self._replica.entries.get(stream)
             if writer:
                 due = stream < self._heir and not writer.tip.heir
@@ -202,7 +215,7 @@ class Origin(Part):
                 quiet_s = self._io.now - (entry.advanced_at or entry.came_at) if entry else inf
                 closed = entry and entry.register.heir
                 due = not closed and quiet_s > RESIGN_AFTER_S
-            if due and (stream < self._heir or own.version > EMPTY):
+            if due:
                 self._claims.begin(stream)
 
     def _tend(self, writer: Writer, review: bool) -> None:
