@@ -1,7 +1,4 @@
-"""The fleet's map as files for other tools. Each format is the `write` of the module of its name.
-
-Modules load on demand: a CSV does not wait for the plotting library.
-"""
+"""The fleet's map as files for other tools."""
 
 import importlib
 import tempfile
@@ -10,6 +7,7 @@ from pathlib import Path
 from wakemap.client import Operator
 from wakemap.errors import WakemapError
 from wakemap.export.source import Source
+from wakemap.gis import geojson
 
 SUFFIXES = {
     ".geojson": "geojson",
@@ -38,11 +36,15 @@ def export(
         )
     if path.exists() and not path.is_file():
         raise WakemapError(f"{path} is not a plain file; give a file's name, or - for the terminal")
-    write = importlib.import_module(f"{__name__}.{file_format}").write
     try:
         with tempfile.TemporaryDirectory(dir=path.resolve().parent, prefix=".wakemap-") as folder:
             source, draft = Source(operator, step_m, pattern_ids, period), Path(folder, "draft")
-            write(source, draft)
+            if file_format == "csv":
+                draft.write_bytes(source.grid().csv(source.area))
+            elif file_format == "geojson":
+                draft.write_bytes(geojson(source.flows()))
+            else:  # Loaded on demand: a CSV does not wait for the plotting library.
+                importlib.import_module(f"{__name__}.{file_format}").write(source, draft)
             draft.replace(path.resolve())
     except OSError as error:
         raise WakemapError(f"cannot write {path}: {error.strerror or error}") from error
