@@ -20,7 +20,7 @@ import shutil
 import unicodedata
 import zlib
 from collections.abc import Iterable, Iterator, Sequence, Set
-from contextlib import contextmanager
+from contextlib import ExitStack, contextmanager
 from pathlib import Path
 from urllib.parse import urlsplit
 
@@ -76,21 +76,15 @@ class _Secrets(msgspec.Struct):
 
 @contextmanager
 def _writing(folder: Path) -> Iterator[None]:
+    """Two editors at once would give two craft one identity, or two rosters one version."""
     try:
-        yield
+        credentials.make_private_folder(folder)
+        with ExitStack() as stack:
+            stack.callback(os.close, lock := os.open(folder, os.O_RDONLY))
+            fcntl.flock(lock, fcntl.LOCK_EX)
+            yield
     except OSError as error:
         raise WakemapError(f"cannot write the fleet to {folder}: {error}") from error
-
-
-@contextmanager
-def _locked(folder: Path) -> Iterator[None]:
-    """Two editors at once would give two craft one identity, or two rosters one version."""
-    descriptor = os.open(folder, os.O_RDONLY)
-    try:
-        fcntl.flock(descriptor, fcntl.LOCK_EX)
-        yield
-    finally:
-        os.close(descriptor)
 
 
 class Authority:
@@ -136,9 +130,7 @@ class Authority:
         for index in range(craft):
             authority._enrol(None, hosts[index] if hosts else None)
         with _writing(folder):
-            credentials.make_private_folder(folder)
-            with _locked(folder):
-                authority._write_first_files()
+            authority._write_first_files()
         return authority
 
     def _write_first_files(self) -> None:
@@ -160,7 +152,7 @@ class Authority:
     def editing(folder: Path) -> Iterator["Authority"]:
         """One editor at a time. It first finishes a `save` that was interrupted."""
         Authority(folder)  # A folder without a fleet is told so.
-        with _writing(folder), _locked(folder):
+        with _writing(folder):
             authority = Authority(folder)
             bundles = filter(Path.exists, map(authority.bundle_folder, authority.serving()))
             authority.catch_up(Bundle.load(bundle).roster for bundle in bundles)

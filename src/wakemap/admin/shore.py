@@ -11,6 +11,7 @@ import numpy as np
 import shapely
 
 from wakemap.area import Area
+from wakemap.gis import unwrap
 
 _CREDIT = "Shoreline: GSHHG (Wessel and Smith, LGPL). It omits some rivers"
 _BEYOND = 0.5
@@ -48,5 +49,5 @@ def find(area: Area) -> bytes | None:
 def _bounds(area: Area, beyond: float) -> tuple[float, float, float, float]:
     edge = np.linspace(-beyond, 1 + beyond, 9)
     lon, lat = area.to_lonlat(*np.meshgrid(edge * area.width_m, edge * area.height_m))
-    lon -= 360 * np.round((lon - area.lon) / 360)
+    lon = unwrap(lon, area.lon)
     return lon.min(), lat.min(), lon.max(), lat.max()

@@ -4,7 +4,6 @@ import math
 import re
 import time
 from dataclasses import dataclass, field
-from typing import Self
 
 import click
 import numpy as np
@@ -126,15 +125,9 @@ class Display:
         self._well_s = time.monotonic()
         self._causes: set[str] = set()
         self._warned: set[str] = set()
-
-    def __enter__(self) -> Self:
         self._bar.start()
-        return self
 
-    def __exit__(self, *_: object) -> None:
-        self.stop()
-
-    def stop(self) -> None:
+    def close(self) -> None:
         if self._bar.live.is_started:
             self._bar.stop()
 

@@ -3,6 +3,7 @@
 import asyncio
 import signal
 from collections.abc import Sequence
+from contextlib import closing
 from datetime import UTC, datetime
 from pathlib import Path
 from typing import Any
@@ -139,7 +140,7 @@ def command(
     options = FileOptions(TableOptions(**table_options), start_time, radar_at, radar_reference)
     summary = Summary(source, None if dry_run else Tally())
     try:
-        with Display(summary) as display:
+        with closing(Display(summary)) as display:
             if is_live(source):
                 live = LiveSource(source, options, senders, join_senders)
                 asyncio.run(_live(live, target, state_dir, display))
@@ -178,7 +179,7 @@ def _file(
     reading = read_file(path, fleet.area if fleet else None, options, display.reading)
     summary.format, summary.skipped = reading.format, reading.skipped
     if fleet is None or summary.tally is None:
-        display.stop()
+        display.close()
         for part in reading.parts():
             if not summary.measurements:
                 print_header(part.in_degrees)
@@ -210,7 +211,7 @@ async def _live(
                 await relay.run(state_dir, stop, lambda: display.listening(source))
             summary.measurements, summary.track_breaks = summary.tally.total, tracker.breaks
         else:
-            display.stop()
+            display.close()
             print_header(in_degrees=True)
             while not stop.is_set():
                 await stopped_within(stop, 0.5)

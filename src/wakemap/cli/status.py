@@ -2,7 +2,6 @@
 
 import asyncio
 from collections.abc import Sequence
-from dataclasses import replace
 from typing import Any
 
 import click
@@ -22,10 +21,10 @@ def command(target: _ask.Target, as_json: bool) -> None:
     health = asyncio.run(_poll(target))
     recovering = {n: who for n, a in health.items() if (who := a.reply.get("waiting_for"))}
     silent = [name for name, attempt in health.items() if not attempt.status]
-    healthy = {name: a.api for name, a in health.items() if a.status == 200}
+    healthy = [name for name, attempt in health.items() if attempt.status == 200]
     local = {"recovering": recovering, "no_answer": silent}
     try:
-        with replace(target, craft=healthy or target.craft).operator(patience_s=0) as operator:
+        with target.only(healthy or health).operator(patience_s=0) as operator:
             status, members = operator.status(), operator.read("/v1/fleet")["craft"]
     except Unavailable as error:
         if as_json:
@@ -46,8 +45,8 @@ async def _poll(target: _ask.Target) -> dict[str, Attempt]:
     async with session(target.ca) as http:
         health = await target.poll(http, "/healthz", timeout_s=2)
         # Only the status says why a craft is not ready.
-        unready = {name: attempt.api for name, attempt in health.items() if attempt.status == 503}
-        return health | await replace(target, craft=unready).poll(http, "/v1/status", timeout_s=2)
+        unready = target.only(name for name, attempt in health.items() if attempt.status == 503)
+        return health | await unready.poll(http, "/v1/status", timeout_s=2)
 
 
 def _recovery(recovering: dict[str, list[str]]) -> list[tuple[str, str]]:

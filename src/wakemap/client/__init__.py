@@ -2,10 +2,9 @@
 
 from wakemap.client._blocking import NotSaved, Operator, Saved, Sensor
 from wakemap.client._http import Attempt, ClientError, Endpoint, Unavailable, session
-from wakemap.client._operator import AsyncOperator
+from wakemap.client._operator import AsyncOperator, is_finished, reflects
 from wakemap.client._sensor import AsyncSensor, Receipt
 from wakemap.client._target import Role, Target
-from wakemap.client._versions import is_finished, reflects
 from wakemap.velocities import Velocities
 
 __all__ = [

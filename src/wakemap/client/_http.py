@@ -142,16 +142,14 @@ class Endpoint:
                 reply = _decode(await response.read(), response)
                 status, denied = response.status, response.status in (401, 403)
         except aiohttp.ClientConnectorCertificateError as error:
-            cause = getattr(error.certificate_error, "verify_message", error.certificate_error)
+            fault = error.certificate_error
+            connected, denied = False, getattr(fault, "verify_code", 0) != _EXCLUDED
+            cause: object = getattr(fault, "verify_message", fault)
             fix = (
                 "use the host that it names" if "mismatch" in str(cause) else "give the fleet's CA"
             )
-            reply = {"error": f"its certificate is not trusted ({cause}); {fix}"}
-            connected, denied = (
-                False,
-                getattr(error.certificate_error, "verify_code", 0) != _EXCLUDED,
-            )
-            reply = reply if denied else {"error": str(Retired())}
+            why = f"its certificate is not trusted ({cause}); {fix}" if denied else str(Retired())
+            reply = {"error": why}
         except Retired as error:
             reply, connected = {"error": str(error)}, False
         except aiohttp.ClientConnectorError as error:

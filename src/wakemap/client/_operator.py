@@ -11,7 +11,6 @@ import aiohttp
 import msgspec
 
 from wakemap.client._http import Attempt, ClientError, Endpoint, Unavailable, encode, pauses_s
-from wakemap.client._versions import is_finished, reflects
 
 _TOKENS_PER_READ = 32
 _MAX_EVENT_BYTES = 1 << 22
@@ -24,6 +23,17 @@ Period = str | None
 def with_period(path: str, period: Period, query: Mapping[str, Any] | None = None) -> str:
     query = {**(query or {}), **({} if period in (None, "present") else {"period": period})}
     return f"{path}?{urlencode(query)}" if query else path
+
+
+def is_finished(reply: Mapping[str, Any], stream: str) -> bool:
+    """Whether the read counts every saved batch of the stream, which has left its `version`."""
+    craft, round_ = stream.partition("-")[0], int(stream.partition(".")[2] or 0)
+    return bool(round_ < reply.get("finished", {}).get(craft, {"before": 0})["before"])
+
+
+def reflects(reply: Mapping[str, Any], stream: str, n: int) -> bool:
+    """Whether the read counts the batch that was saved as number `n` of this stream."""
+    return bool(reply.get("version", {}).get(stream, 0) >= n) or is_finished(reply, stream)
 
 
 class _Event(msgspec.Struct):

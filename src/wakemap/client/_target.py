@@ -15,6 +15,7 @@ import msgspec
 from wakemap.area import Area
 from wakemap.client._http import Attempt, ClientError, Endpoint, Unavailable, encode
 from wakemap.errors import WakemapError
+from wakemap.fleet import Running
 
 Role = Literal["sensor", "operator"]
 
@@ -42,20 +43,19 @@ class Target:
     @classmethod
     def of_fleet(cls, folder: Path, role: Role, craft: str | None = None) -> Self:
         """All the craft, or the one named, of the fleet that runs in `folder`."""
-        from wakemap.fleet import Running
-
         running = Running.load(folder)
-        apis = {member.name: member.api for member in running.craft}
-        if craft is not None:
-            if craft not in apis:
-                raise ClientError(
-                    f"{folder} has no {craft}, or has retired it; its running.json lists the craft"
-                )
-            apis = {craft: apis[craft]}
+        apis = {one.name: one.api for one in running.craft if craft in (None, one.name)}
+        if craft is not None and not apis:
+            raise ClientError(
+                f"{folder} has no {craft}, or has retired it; its running.json lists the craft"
+            )
         key_of, ca = attrgetter(f"{role}_key"), Path(running.ca) if running.ca else None
         return cls(
             apis, key_of(running), ca, folder, running.area, lambda: key_of(Running.load(folder))
         )
+
+    def only(self, names: Iterable[str]) -> Self:
+        return replace(self, craft={name: self.craft[name] for name in names})
 
     def endpoint(self, http: aiohttp.ClientSession, craft: str) -> Endpoint:
         return Endpoint(http, self.craft[craft], self.key, self.reread_key)

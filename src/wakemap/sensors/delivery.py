@@ -15,8 +15,9 @@ import numpy as np
 from wakemap.area import Area
 from wakemap.batch import Batch
 from wakemap.client import AsyncSensor, ClientError, Receipt, Target
+from wakemap.errors import WakemapError
 from wakemap.sensors.files import Reading
-from wakemap.sensors.ledger import Fingerprints, Ledger, LedgerError, Parcel
+from wakemap.sensors.ledger import Fingerprints, Ledger, Parcel
 from wakemap.sensors.reports import Mask
 from wakemap.sensors.sectors import Rows, Sectors, batches
 
@@ -38,8 +39,7 @@ class Fleet:
     async def find(cls, http: aiohttp.ClientSession, target: Target, patience_s: float) -> Self:
         fleet_id, area, reached = await target.greet(http, patience_s)
         if len(reached) > 1:
-            answering = replace(target, craft={name: target.craft[name] for name in reached})
-            opened = await answering.poll(http, "/v1/feeds", timeout_s=5, method="POST")
+            opened = await target.only(reached).poll(http, "/v1/feeds", timeout_s=5, method="POST")
             reached = [name for name in reached if opened[name].status == 201] or reached
         return cls(fleet_id, area, target, reached)
 
@@ -179,8 +179,7 @@ class Mark:
 
     async def exchange(self, http: aiohttp.ClientSession, fleet: Fleet) -> list["Mark"]:
         """Leaves this at each craft, and gives the marks that they hold of the same hours."""
-        craft = {name: fleet.target.craft[name] for name in fleet.reached}
-        target = replace(fleet.target.renewed(), craft=craft)
+        target = fleet.target.renewed().only(fleet.reached)
         replies = await target.poll(http, "/v1/files", 5, "POST", asdict(self))
         held = [Mark(**m) for one in replies.values() for m in one.reply.get("files", ())]
         return list({m.digest: m for m in sorted(held[::-1], key=lambda m: m.saved)}.values())
@@ -194,7 +193,7 @@ class Mark:
             if int(reading.fingerprints[its].sum()) >> 11 != mark.digest or saved[its].all():
                 continue
             if not mark.saved and mark.sender != self.sender:
-                raise LedgerError(
+                raise WakemapError(
                     f"another `wakemap feed` has begun to send these rows, with the ledger "
                     f"{mark.sender}: finish it there, or give --again to count them all once more"
                 )

@@ -41,10 +41,6 @@ _SCHEMA = (
 _OPEN = "state IN ('planned', 'sent')"
 
 
-class LedgerError(WakemapError):
-    pass
-
-
 @dataclass(slots=True, eq=False)
 class Parcel:
     """One batch for one craft. `feed` and `number` are set if it may already have been sent."""
@@ -84,7 +80,7 @@ class Ledger:
 
     def __init__(self, folder: Path, fleet_id: str, source: str) -> None:
         if not fleet_id.replace("-", "").replace("_", "").isalnum():
-            raise LedgerError(f"{fleet_id!r} is not the id of a fleet")
+            raise WakemapError(f"{fleet_id!r} is not the id of a fleet")
         self.path = folder / f"feed-{fleet_id}.sqlite"
         self.identity = f"{socket.gethostname()}:{folder.resolve()}"[-300:]
         self._source = source
@@ -101,7 +97,7 @@ class Ledger:
         with self.transaction():
             version = self._db.execute("PRAGMA user_version").fetchone()[0]
             if version not in (0, VERSION):
-                raise LedgerError(f"{self.path} has format {version}: upgrade wakemap")
+                raise WakemapError(f"{self.path} has format {version}: upgrade wakemap")
             for statement in _SCHEMA if version == 0 else ():
                 self._db.execute(statement)
             # Within a transaction, so that no other run sees the file before it is locked.
@@ -144,7 +140,7 @@ class Ledger:
             if not len(held):
                 continue
             if run and state in ("planned", "sent"):
-                raise LedgerError("another `wakemap feed` is sending these rows: let it finish")
+                raise WakemapError("another `wakemap feed` is sending these rows: let it finish")
             found[state].append(held)
             adopted += [batch] if state == "sent" else []
         saved, unknown, in_doubt = (
@@ -236,7 +232,7 @@ class Ledger:
         try:
             yield
         except (sqlite3.Error, OSError) as error:
-            raise LedgerError(
+            raise WakemapError(
                 f"cannot keep the record of what was sent in {self.path} ({error}); "
                 "mend that, or choose another folder with --state-dir"
             ) from error
