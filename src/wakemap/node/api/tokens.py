@@ -22,8 +22,8 @@ from wakemap.kernels import rice
 from wakemap.replication import FeedId, Term, joined, owner, split
 
 _FORMAT = b"\1"
-_CHECK_BYTES = 8
-_MOST_READINGS = 64
+_CHECK_BYTES = 8  # No typing error passes, and no guess.
+_MOST_READINGS = 64  # Enough for six short names that are each shared by two streams.
 _NOBODYS_STREAM = (1 << 56) - 1
 
 

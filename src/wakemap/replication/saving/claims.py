@@ -42,7 +42,7 @@ _ON_CARD_AFTER_S = 0.5  # Several direct tries come first.
 _SHORT_RANGE_ON_CARD_AFTER_S = 3.0
 """Each change of a card costs the whole fleet, and after a power cut neighbours boot late."""
 _PROBE_FOR_S = 2.0  # About as long as a restart takes.
-_PROBE_EVERY_S = 0.15
+_PROBE_EVERY_S = 0.15  # At every other tick, so that a restarted keeper is found at once.
 _YIELD_S = 1.0  # At most, and at random, so that two rivals do not bid in step.
 
 

@@ -23,7 +23,7 @@ from wakemap.replication.recent import remember
 from wakemap.replication.state.registers import Fence, Summary
 from wakemap.replication.state.streams import owner, round_of
 
-_REVIEW_EVERY_S = 1.0
+_REVIEW_EVERY_S = 1.0  # A digest that lasts this long has reached the other craft too.
 _FENCES_PER_S, _FENCES_PER_S_ON_AIR = 20, 2
 """In the whole fleet, while its streams keep changing. Each costs every craft about 20 bytes."""
 _ABSORPTIONS_PER_S_ON_AIR = 1

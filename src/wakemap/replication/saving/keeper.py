@@ -42,7 +42,7 @@ _TAIL_AFTER_S = 1.0  # By then a living origin has published it.
 _ON_AIR_SLACK_S = 3.0
 """On a full channel the news of a save is slow, and finishing it again would fill it more."""
 _INHERIT_AFTER_S = 3.0  # By then sending it again has failed.
-_REVIEW_EVERY_S = 2.0
+_REVIEW_EVERY_S = 2.0  # It reads every summary, and is little beside RESIGN_AFTER_S.
 _CLAIM_S = 8.0
 """A claim is over by then as a rule, so its resignations need never go on a card."""
 _MAX_BIDS = 256  # They pile up only while no term of the stream is published.

@@ -40,9 +40,9 @@ _OLD_STREAMS_WAIT_S = 0.4  # For a claim to look hopeful: a new stream costs eve
 _OLD_STREAMS_WAIT_AT_BOOT_S = 1.9  # Its keepers may be booting too. Just within a call.
 _BRIEF_S = 0.5  # A longer save is in trouble, and a needless vote would add to it.
 _STALLED_AFTER_S = 4.0  # Two calls have been told `pending` by then.
-_CONTESTED_S = 30.0
-_REVIEW_EVERY_S = 2.0
-_MAX_OPENING = 256
+_CONTESTED_S = 30.0  # Longer than the longest turn of two copies, 16 s.
+_REVIEW_EVERY_S = 2.0  # Choosing keepers goes through the whole fleet.
+_MAX_OPENING = 256  # Only a bound on memory: a craft has a few sensors.
 
 
 @dataclass(frozen=True, slots=True)

@@ -40,13 +40,13 @@ from wakemap.replication.state.registers import (
 from wakemap.replication.state.streams import Absorbed, owner, stream_name
 
 _IN_TRANSIT_S = 0.9  # The time in which gossip reaches every craft: see `pace`.
-_ALL_NEWCOMERS_S = 1.3
-_KEEPERS_WAIT_S = 1.2
+_ALL_NEWCOMERS_S = 1.3  # Longer than gossip takes, so no neighbour still has more to send.
+_KEEPERS_WAIT_S = 1.2  # A keeper that is up has answered several questions by then.
 _KEEPERS_WAIT_AFTER_POWER_CUT_S = 8.0
 """While the neighbours have just booted too, a keeper that seems off may only be slower."""
 _ASKED_AT_ONCE = 32
 """Each question may cost a handshake, so more craft than this first get time to send news."""
-_ASK_EVERY_S = 0.2
+_ASK_EVERY_S = 0.2  # Two ticks: reads wait for these answers.
 _CLAIM_TAIL_AFTER_S = 3.0  # Its keepers get time to publish it themselves.
 _NEW_CARD_EVERY_S = 2.0  # Two copies of a craft would otherwise outbid each other at once.
 

@@ -22,8 +22,8 @@ from wakemap.replication.saving.finishing import Finishing
 from wakemap.replication.saving.saves import Saves
 from wakemap.replication.state.registers import Advance, Summary, Term
 
-MAX_QUEUED = 32
-_MAX_FEEDS = 4096
+MAX_QUEUED = 32  # More would not be saved within _MAX_QUEUE_S.
+_MAX_FEEDS = 4096  # Only a bound on memory: older feeds get `unknown`.
 _MAX_QUEUE_S = 1.0  # A sensor's next batch is due by then.
 _MAX_WAIT_S = 2.0  # A call is answered within this, if only by `pending`.
 
