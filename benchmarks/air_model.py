@@ -31,7 +31,6 @@ from scipy.sparse.csgraph import connected_components
 
 from wakemap.lab.bench import ageing
 from wakemap.replication import Craft, Effects, Settings, provisioned
-from wakemap.replication.spread import airtime
 from wakemap.replication.state.landmarks import EVERY
 
 
@@ -223,6 +222,8 @@ def run(air, scenario, o):
         report = phase(air, "steady", o["seconds"])
         air.clock.run(4)
         return report()
+    for node in nodes if scenario in ("heal", "land", "stop") else ():
+        node.craft._radio._airtime.newcomer_at = -np.inf  # They stand for craft long in service.
     if scenario == "shift":
         shift(air, cut=False, span_s=20)
         shift(air, cut=True, span_s=o["after"])
@@ -266,8 +267,6 @@ def main(scenario, changes, **o):
         module, constant = name.split(".")
         module = importlib.import_module(f"wakemap.replication.spread.{module}")
         setattr(module, constant, literal_eval(value))
-    if scenario in ("heal", "land", "stop"):  # These craft stand for ones that booted long ago.
-        airtime.FORMING_S = 0
     share_work()
     gc.disable()
     run(Air(o | {"age": 0} if scenario == "cold" else o), scenario, o)

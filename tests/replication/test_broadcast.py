@@ -77,7 +77,7 @@ def test_a_newcomer_gets_long_summaries_in_pieces_through_loss():
 
 def test_a_backlog_does_not_fill_the_channel_or_hold_up_saves():
     fleet = chain(10, reach=4)
-    fleet.clock.run(airtime.FORMING_S)
+    fleet.clock.run(25)
     fleet.checker.on_step = lambda *_: None
     fleet.checker.on_outcome = lambda _, call, outcome: setattr(call, "outcome", outcome)
     for nonce in range(2, 402):

@@ -42,11 +42,18 @@ def ahead(
 ) -> list[int]:
     """The slots in which another craft's vector is ahead of this one's."""
 
-def unnamed(keys: array[int], epochs: array[int], named: array[int]) -> list[tuple[int, int, int]]:
-    """The slot, key and epoch wherever `named` lacks the slot, or has another epoch."""
+def unnamed(
+    keys: array[int],
+    epochs: array[int],
+    marks: array[int],
+    old_keys: array[int],
+    old_epochs: array[int],
+    old_marks: array[int],
+) -> list[tuple[int, int, int, bool]]:
+    """Each slot with a new key or epoch, those two, and whether its count goes on."""
 
 def name(
-    names: list[tuple[int, int, int]],
+    names: list[tuple[int, int, int, bool]],
     keys: array[int],
     epochs: array[int],
     marks: array[int],

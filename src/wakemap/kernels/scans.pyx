@@ -124,12 +124,22 @@ def ahead(
     ]
 
 
-def unnamed(const long long[::1] keys, const long long[::1] epochs, const long long[::1] named):
+def unnamed(
+    const long long[::1] keys,
+    const long long[::1] epochs,
+    const long long[::1] marks,
+    const long long[::1] old_keys,
+    const long long[::1] old_epochs,
+    const long long[::1] old_marks,
+):
     cdef list names = []
     cdef Py_ssize_t slot
+    cdef bint same
     for slot in range(len(epochs)):
-        if slot >= len(named) or epochs[slot] != named[slot]:
-            names.append((slot, keys[slot], epochs[slot]))
+        same = slot < len(old_keys) and keys[slot] == old_keys[slot]
+        if not same or epochs[slot] != old_epochs[slot]:
+            same = same and epochs[slot] > old_epochs[slot] >= 0 and marks[slot] >= old_marks[slot]
+            names.append((slot, keys[slot], epochs[slot], same))
     return names
 
 
@@ -137,7 +147,7 @@ def name(list names, array.array keys, array.array epochs, array.array marks, by
     cdef Py_ssize_t slot
     cdef long long key, epoch, zero = 0
     cdef array.array column
-    for slot, key, epoch in names:
+    for slot, key, epoch, goes_on in names:
         if not 0 < slot <= len(quiet):
             raise IndexError(slot)
         if slot == len(quiet):
@@ -145,7 +155,9 @@ def name(list names, array.array keys, array.array epochs, array.array marks, by
             for column in (keys, epochs, marks):
                 array.extend_buffer(column, <char*>&zero, 1)
         keys.data.as_longlongs[slot], epochs.data.as_longlongs[slot] = key, epoch
-        marks.data.as_longlongs[slot] = quiet[slot] = 0
+        quiet[slot] = 0
+        if not goes_on:
+            marks.data.as_longlongs[slot] = 0
 
 
 def paired(const long long[::1] theirs, const long long[::1] ours, long long vacant):

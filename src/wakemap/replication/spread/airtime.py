@@ -16,9 +16,10 @@ USUAL_CROWD = 20
 HEADER_BYTES = 28 + 11
 LOSSES, SHARES = (0.17, 0.27, 0.5), (1, 0.85, 0.4)
 """Of the limit. At 500 kbit/s, hidden senders spoil a sixth of the frames of a steady fleet."""
-FORMING_S, FORMING_SHARE = 25.0, 1.4
-"""For so long after craft have booted nearby, the limit is higher: all that they lack must cross
-the channel, on top of the traffic."""
+LATE_AFTER_S = 20.0
+"""A channel is *late* once it has been full for so long, or has heard a boot in that time."""
+LATE_SHARE, LATE_SHARE_AT_REST = 1.4, 3.0
+"""Of the limit. Once batches have stopped, the 30 s for agreement run, and only loss bounds it."""
 HANDSHAKES_S, HANDSHAKES_SHARE = 6.0, 0.6
 """Just after its own boot it is lower. The channel is full of handshakes, which none overhears."""
 _LOSS_OVER_FRAMES = 200
@@ -36,7 +37,7 @@ class Airtime:
         self._limit = LIMIT_BYTES_S
         self._own_bytes_s = self._own = self._common = self._load_bytes_s = 0.0
         self._scale = 0.6
-        self._at = self._booted_at = self.newcomer_at = now
+        self._at = self._booted_at = self._roomy_at = self.newcomer_at = now
 
     @property
     def load(self) -> int:
@@ -74,15 +75,19 @@ class Airtime:
         self._common -= size
         self._load_bytes_s += size / _LOAD_OVER_S
 
-    def review(self, craft: int, crowd: int, worst_load: int) -> None:
+    def review(self, craft: int, crowd: int, worst_load: int, flowing: bool) -> None:
         """About once a second. `crowd` is the most senders on any channel that this craft loads."""
         self.share = float(interp(self.loss, LOSSES, SHARES))
         if self._at - self._booted_at < HANDSHAKES_S:
             self.share = min(self.share, HANDSHAKES_SHARE)
-        forming = (
-            FORMING_SHARE if self._at - self.newcomer_at < FORMING_S and self.share == 1 else 1
+        size = sqrt(max(craft / 450, crowd / USUAL_CROWD, 1))
+        if max(worst_load, self.load) * self._limit < _BUSY_LOAD * LIMIT_BYTES_S * size:
+            self._roomy_at = self._at
+        late = (
+            self._at - self._roomy_at > LATE_AFTER_S or self._at - self.newcomer_at < LATE_AFTER_S
         )
-        size = max(sqrt(max(craft / 450, crowd / USUAL_CROWD)), forming)
+        if late and self.share == 1:
+            size = max(size, LATE_SHARE if flowing else LATE_SHARE_AT_REST)
         self._limit = LIMIT_BYTES_S * size * self.share
         self._own_bytes_s = _OWN_SHARE * self._limit / crowd
         excess = max(worst_load, self.load, 40) / 50

@@ -29,6 +29,8 @@ BATCH_WITHIN_S = 0.06
 """With a beat for the acknowledgements, a save stays under 400 ms."""
 REPEAT_AT_MISSES = 0.8
 """A vector's change goes twice if so many neighbours would miss it: asking would cost more."""
+FLOWING_S = 2.0
+"""Batches flow if this craft or a neighbour saved one so lately. Steps may be of a backlog."""
 _PING_EVERY_S = 5.0
 _JUST_HEARD_S = 0.5
 _LIST_EVERY_VECTORS = 8
@@ -69,7 +71,7 @@ class Broadcasting(Part):
         self._target: tuple[Neighbour, Vector, bool, float] | None = None
         self._booted_at = self._tick_at = now
         self._beat = Beat(now, shared.io.random)
-        self._pinged_at = -inf
+        self._pinged_at = self._saved_at = -inf
         self._fetching: tuple[Neighbour | None, float] = None, -inf
         """Whose snapshot it asks for, and since when."""
         shared.replica.on_step, shared.replica.on_vacated = self._relay.on_change, self._on_vacated
@@ -89,6 +91,8 @@ class Broadcasting(Part):
             if now - self._pinged_at < _PING_EVERY_S:  # Its frames say more; this only times it.
                 return
             self._pinged_at = now
+        if isinstance(message, wire.Published):
+            self._saved_at = now
         if self._letters.post(neighbour.craft, message, now):
             self._beat.hurry(
                 now, now, isinstance(message, wire.Ping | wire.Pong)
@@ -153,7 +157,8 @@ class Broadcasting(Part):
         near = neighbours.by_bit.values()
         crowd = 1 + max([len(neighbours), *(len(n.hears) for n in near)])
         worst = max((n.beacon.load for n in near), default=0)
-        self._airtime.review(len(self._members.others) + 1, crowd, worst)
+        flowing = now - self._saved_at < FLOWING_S
+        self._airtime.review(len(self._members.others) + 1, crowd, worst, flowing)
         self._relay.review(crowd, self._airtime.loss, now - self._replica.stepped_at < 1)
         self._vectors += 1
         self._lists_due = 2 if neighbours.changed else max(self._lists_due - 1, 0)
@@ -220,6 +225,8 @@ class Broadcasting(Part):
 
     def _on_part(self, neighbour: Neighbour, part: frames.Part, vouched: bool) -> None:
         me, replica = self._members.me, self._replica
+        if isinstance(part, frames.Batch):
+            self._saved_at = self._io.now
         match part:
             case frames.Letter() | frames.Ack() | frames.Batch():
                 if vouched and (message := self._letters.open(me, neighbour.craft, part)):

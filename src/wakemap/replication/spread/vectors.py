@@ -11,47 +11,15 @@ import zlib
 from array import array
 from collections.abc import Sequence
 from dataclasses import dataclass, replace
-from itertools import accumulate, count, pairwise
-
-import msgspec
+from itertools import compress, count, repeat
 
 from wakemap.kernels import rice, scans
 from wakemap.replication import wire
-from wakemap.replication.state.registers import VACANT_KEY, Epoch, Key
+from wakemap.replication.spread import names as naming
+from wakemap.replication.state.streams import FIRST_STREAM_KEY
 
 _DORMANT_AFTER_PULLS = 16
 COUNTED_TAGS = 1 << 27
-_Name = tuple[int, int, int]
-"""A slot, its key and its epoch."""
-
-
-def _pack_names(names: list[_Name]) -> bytes:
-    """By columns, and each number in only as many bytes as it has."""
-    if not names:
-        return b""
-    slots, keys, epochs = zip(*names, strict=True)
-    numbers = [
-        n for key, epoch in zip(keys, epochs, strict=True) for n in (key >> 16, max(epoch, 0))
-    ]
-    sizes = [(number.bit_length() + 7) // 8 for number in numbers]
-    gaps = [b - a - 1 for a, b in pairwise((0, *slots))]
-    index = rice.pack(gaps, [key & 0xFFFF for key in keys], sizes)
-    return index + b"".join(map(int.to_bytes, numbers, sizes))[::-1]  # Read from the end.
-
-
-def _unpack_names(data: bytes) -> list[_Name]:
-    if not data:
-        return []
-    gaps, crafts, sizes = rice.unpack(data, 3)
-    if max(sizes, default=0) > 8:
-        raise ValueError("a name is out of range")
-    ends, tail = accumulate(sizes, initial=0), data[::-1]
-    numbers = [int.from_bytes(tail[start:end]) for start, end in pairwise(ends)]
-    slots = accumulate(gap + 1 for gap in gaps)
-    keys = (nonce << 16 | craft for nonce, craft in zip(numbers[::2], crafts, strict=True))
-    names = list(zip(slots, keys, numbers[1::2], strict=True))
-    names = msgspec.convert(names, list[tuple[wire.Slot, Key, Epoch]])
-    return [(slot, key, -1 if key == VACANT_KEY else epoch) for slot, key, epoch in names]
 
 
 @dataclass(slots=True)
@@ -82,20 +50,17 @@ class Vector:
         lanes: int = wire.ALL_LANES,
     ) -> tuple[wire.Pull, "Vector"]:
         """The pull that tells the other end of these versions, and the vector it will then have."""
-        names = scans.unnamed(keys, epochs, self.epochs)
-        if keys[: len(self.keys)] != self.keys:  # A slot was used again, perhaps in the same epoch.
-            rekeyed = scans.unnamed(keys, keys, self.keys)
-            names = sorted({*names, *((slot, key, epochs[slot]) for slot, key, _ in rekeyed)})
+        names = scans.unnamed(keys, epochs, marks, self.keys, self.epochs, self.marks)
         vector = self._named(names)
         rises = scans.rises(vector.ranked, vector.marks, marks, vector.quiet)
-        pull = wire.Pull(self.tag, _pack_names(names), rice.pack(*rises, tight=True), lanes)
+        packed = naming.pack(names, self.keys, self.epochs)
+        pull = wire.Pull(self.tag, packed, rice.pack(*rises, tight=True), lanes)
         return pull, vector._risen(pull, rises)
 
     def after(self, pull: wire.Pull) -> "Vector":
         try:
-            return self._named(_unpack_names(pull.names))._risen(
-                pull, rice.unpack(pull.counts, 5, tight=True)
-            )
+            names = naming.unpack(pull.names, self.keys, self.epochs)
+            return self._named(names)._risen(pull, rice.unpack(pull.counts, 5, tight=True))
         except IndexError:
             raise ValueError("a pull refers to slots that it never named") from None
 
@@ -109,21 +74,25 @@ class Vector:
         return sorted(range(len(ranks)), key=ranks.__getitem__)
 
     def packed(self) -> tuple[bytes, bytes]:
-        names = _pack_names(list(zip(count(), self.keys, self.epochs))[1:])
-        return names, rice.pack(self.marks, self.quiet, tight=True)
+        """Cards' marks stand apart from streams', which are far greater."""
+        names = naming.pack(list(zip(count(), self.keys, self.epochs, repeat(False)))[1:], (), ())
+        kinds = ([(key >= FIRST_STREAM_KEY) == kind for key in self.keys] for kind in (0, 1))
+        marks = (list(compress(self.marks, kind)) for kind in kinds)
+        return names, rice.pack(*marks, self.quiet, tight=True)
 
     @staticmethod
     def unpacked(tag: int, names: bytes, columns: bytes) -> "Vector":
-        marks, quiet = rice.unpack(columns, 2, tight=True)
+        *kinds, quiet = rice.unpack(columns, 3, tight=True)
         try:
-            vector = Vector.empty(tag, counted=True)._named(_unpack_names(names))
+            vector = Vector.empty(tag, counted=True)._named(naming.unpack(names, (), ()))
+            marks = [kinds[key >= FIRST_STREAM_KEY].pop() for key in reversed(vector.keys)][::-1]
         except IndexError:
             raise ValueError("a vector with a gap in its slots") from None
-        if not len(marks) == len(quiet) == len(vector.keys) or max(marks) >> 49:
+        if len(marks) != len(quiet) or max(marks) >> 49:
             raise ValueError("a vector whose columns do not fit")
         return replace(vector, tag=tag, marks=array("q", marks), quiet=bytearray(quiet))
 
-    def _named(self, names: list[_Name]) -> "Vector":
+    def _named(self, names: list[naming.Name]) -> "Vector":
         keys, epochs, marks, quiet = self.keys, self.epochs, self.marks[:], self.quiet[:]
         if names:
             keys, epochs = keys[:], epochs[:]
