@@ -78,3 +78,26 @@ def test_a_download_ends_only_when_its_caller_stops_taking_parts(monkeypatch):
     with pytest.raises(TimeoutError):
         asyncio.run(take())
     assert taken == [0.2] * 8 + [60]
+
+
+def test_callers_that_trickle_give_way_and_one_that_keeps_pace_does_not(monkeypatch):
+    monkeypatch.setattr(downloads, "_MOST_UNSENT_BYTES", 1_000_000)
+    monkeypatch.setattr(downloads, "_FAIR_S", 20.0)  # A fifth of a second for each part.
+    held, x = downloads.Downloads(Views()), np.linspace(0, 99, 10_000)
+
+    async def take(at_once):
+        async with held.solved("all", x, x, 100) as (_, parts):
+            for _ in range(at_once):
+                parts.popleft()
+            await asyncio.sleep(60)
+
+    async def scenario():
+        callers = [asyncio.create_task(take(at_once)) for at_once in (30, 1, 0)]
+        await asyncio.sleep(0.6)
+        async with held.solved("all", x, x, 100) as (_, parts):
+            assert len(parts) == 100
+        await asyncio.sleep(0.05)
+        assert not callers[0].done()
+        assert isinstance(callers[2].exception(), TimeoutError)
+
+    uvloop.run(scenario())

@@ -19,14 +19,20 @@ _GAUSSIANS_AT_ONCE = 20_000
 _MOST_UNSENT_BYTES = 48 << 20
 """Ten answers for 10,000 points of twelve candidates each."""
 _LONGEST_PAUSE_S = 600.0
+_FAIR_S = 600.0
+"""A download that is too slow to end within this gives way, when another needs the room."""
 
 
 class Portions(deque[answers.Rounded]):
     limit: asyncio.Timeout
+    due_at = 0.0
+    """When the next must be taken, to end within `_FAIR_S`."""
+    share_s = 0.0
 
     def popleft(self) -> answers.Rounded:
         """A caller that still takes portions is slow, and not gone."""
         self.limit.reschedule(asyncio.get_running_loop().time() + _LONGEST_PAUSE_S)
+        self.due_at += self.share_s
         return super().popleft()
 
 
@@ -60,9 +66,7 @@ class Downloads:
 
         async def solve_many() -> dict[str, Any]:
             async with self._solving:
-                if sum(map(_bytes, self._unsent.values())) > _MOST_UNSENT_BYTES:
-                    why = "too many large answers are being sent; retry later, or ask another craft"
-                    raise Refusal(429, why)
+                self._make_room()
                 fused = await self._views.with_map(lambda *both: both)
                 while step * len(portions) < len(x):  # Other reads get their turn in between.
                     await self._views.in_worker(lambda: solve_some(*fused))
@@ -72,10 +76,21 @@ class Downloads:
             async with asyncio.timeout(_LONGEST_PAUSE_S) as portions.limit:
                 few = len(x) <= _FEW_POINTS
                 fields = await (self._views.with_map(solve_some) if few else solve_many())
+                portions.share_s = _FAIR_S / (len(portions) + 1)
+                portions.due_at = asyncio.get_running_loop().time() + portions.share_s
                 self._unsent[id(portions)] = portions
                 yield fields, portions
         finally:
             self._unsent.pop(id(portions), None)
+
+    def _make_room(self) -> None:
+        while sum(map(_bytes, self._unsent.values())) > _MOST_UNSENT_BYTES:
+            slowest = min(self._unsent.values(), key=lambda portions: portions.due_at)
+            if slowest.due_at > asyncio.get_running_loop().time():
+                why = "too many large answers are being sent; retry later, or ask another craft"
+                raise Refusal(429, why)
+            if not self._unsent.pop(id(slowest)).limit.expired():
+                slowest.limit.reschedule(0)
 
 
 def _gaussians(each: answers.Rounded) -> int:
