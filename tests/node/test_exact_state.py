@@ -1,5 +1,6 @@
 """Whatever happens to a craft, the model gets each of its saved batches exactly once."""
 
+import asyncio
 import itertools
 import random
 import shutil
@@ -80,6 +81,32 @@ def test_restarts_change_nothing_and_the_log_stays_short(replies, monkeypatch):
     fine = steady.bodies[1]
     assert state(crashing.disk, STREAM, fine) == state(steady.disk, STREAM, fine)
     assert sum(key.startswith("model/") for key in crashing.disk) <= 64 + 1
+
+
+@pytest.mark.parametrize("turns", [0, 5, 100])
+def test_a_restart_refolds_a_batch_at_a_time_and_a_fold_may_cut_in(turns, monkeypatch):
+    steady, crashing, (*earlier, last), folds = Origin(), Origin(), batches(21), []
+    for batch, origin in itertools.product(earlier, (steady, crashing)):
+        origin.save(batch)
+    steady.save(last)
+    crashing.boot()
+    fold = model.Learner.fold
+    monkeypatch.setattr(model.Learner, "fold", lambda *given: folds.append(1) or fold(*given))
+
+    async def scenario():
+        restoring = asyncio.create_task(crashing.learners.restore())
+        for turn in range(turns):
+            await asyncio.sleep(0)
+            assert len(folds) <= turn + 1
+        folds.clear()
+        crashing.save(last)
+        assert len(folds) == (1 if turns == 100 else 21)
+        await restoring
+
+    asyncio.run(scenario())
+    assert crashing.bodies == steady.bodies
+    fine = steady.bodies[1]
+    assert state(crashing.disk, STREAM, fine) == state(steady.disk, STREAM, fine)
 
 
 def test_a_batch_that_the_model_fails_on_is_counted_and_the_stream_goes_on(monkeypatch, caplog):

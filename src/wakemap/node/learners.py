@@ -1,8 +1,10 @@
 """The model's learner for each stream that this craft writes, and its way through a restart."""
 
+import asyncio
 import logging
 import time
 from collections.abc import Mapping
+from contextlib import suppress
 from dataclasses import dataclass
 
 from wakemap import model
@@ -41,6 +43,20 @@ class Learners:
         self.relearn = self._retained.relearn
         self.failures = 0
         """Batches that the model failed on, and that were only counted."""
+
+    async def restore(self) -> None:
+        """Folds each log again, a batch at a time, so that the craft serves others meanwhile.
+
+        A fold that cannot wait for this replays the log by itself.
+        """
+        with suppress(Exception):  # The next fold meets the same error, and reports it.
+            for key in self._streams.keys() & self._craft.summaries.keys():
+                stream = self._streams[key]
+                for stage in stream.log.refolds():
+                    stream.learner, stream.fine = stage
+                    await asyncio.sleep(0)
+                    if (stream.learner, stream.fine) != stage:
+                        break
 
     def _hint(self, key: int, body: bytes) -> model.Hint:
         craft = self._craft

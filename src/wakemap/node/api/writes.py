@@ -47,6 +47,7 @@ class Writes:
         self._learners = learners
         self._max_rows = max_rows
         self._sheds_until = 0.0
+        self._restoring = asyncio.create_task(learners.restore())
 
     async def _ask(self, call: Callable[[Craft, Callable[[_T], None]], None]) -> _T:
         result: asyncio.Future[_T] = asyncio.get_running_loop().create_future()
@@ -67,6 +68,7 @@ class Writes:
     async def open_feed(self, request: web.Request) -> web.Response:
         feed: FeedId | None = await self._ask(Craft.open_feed)
         if feed is not None:
+            await asyncio.shield(self._restoring)  # Or its first batch would hold up the loop.
             return reply(request, {"feed": self._tokens.feed_name(feed)}, 201)
         craft = self._driver.craft
         if craft.retired:

@@ -76,20 +76,29 @@ class BatchLog:
 
     def replay(self, fine: bytes) -> model.Learner | None:
         """The learner as it was when it made `fine`. None if this disk never had it."""
+        wanted = mark(fine)
+        return next((learner for learner, reached, _ in self._stages() if reached == wanted), None)
+
+    def refolds(self) -> Iterator[tuple[model.Learner, bytes]]:
+        """The learner and its fine body, after each batch since the checkpoint."""
+        return ((learner, fine) for learner, _, fine in self._stages() if fine)
+
+    def _stages(self) -> Iterator[tuple[model.Learner, bytes, bytes]]:
         if not (record := self._records.get(f"{self._prefix}state")):
-            return None
+            return
         reached, state = msgpack.decode(record, type=tuple[bytes, bytes])
         try:
             learner = model.Learner.restore(state)
         except ValueError:  # Of another release.
-            return None
-        wanted, self.length = mark(fine), 0
+            return
+        self.length = 0
+        yield learner, reached, b""
         for before, batch, hint in self._batches():
-            if reached == wanted or before != reached:
-                break
-            reached = mark(learner.fold(batch, hint))
+            if before != reached:
+                return
+            reached = mark(fine := learner.fold(batch, hint))
             self.length += 1
-        return learner if reached == wanted else None
+            yield learner, reached, fine
 
     def _batches(self) -> Iterator[tuple[bytes, Batch, model.Hint]]:
         for index in range(MOST_BATCHES):
