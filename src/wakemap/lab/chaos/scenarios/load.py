@@ -65,10 +65,9 @@ async def starved(stage: Stage) -> None:
         stage.confine([crashing], cores)
         async with stage.tampered_fsync(slow, "delay_enter=2000000"):
             await sleep(7)
-    await trial.patiently(trial.readers.poll([crashing]), 180)  # Its imports take a minute.
     await sleep_until(began_s + stage.plan.seconds)
     asking.cancel()
-    stage.mark("starved", stage.others([crashing]), since_s=since_s)
+    stage.mark("starved", stage.living, since_s=since_s)
     trial.stop_inputs()
     await trial.patiently(trial.readers.poll(stage.living, lambda *_: False), CONVERGENCE_S + 2)
     stage.confine(stage.living, every_core)  # The last check has every craft build its map.
