@@ -56,9 +56,11 @@ class Writes:
         return await result
 
     async def area(self, request: web.Request) -> web.Response:
+        """The fleet's area."""
         return reply(request, {"fleet": self._bundle.fleet, "area": self._bundle.area})
 
     async def settle(self, request: web.Request) -> web.Response:
+        """Have the whole fleet publish all that its quiet streams hold back."""
         if not self._driver.craft.ready:
             raise Refusal(503, "this craft is catching up, or retired; use another")
         with self._driver as craft:
@@ -66,6 +68,7 @@ class Writes:
         return reply(request, {}, 202)
 
     async def open_feed(self, request: web.Request) -> web.Response:
+        """Open a feed."""
         feed: FeedId | None = await self._ask(Craft.open_feed)
         if feed is not None:
             await asyncio.shield(self._restoring)  # Or its first batch would hold up the loop.
@@ -87,6 +90,7 @@ class Writes:
         raise Refusal(503, why, state=State.REFUSED)
 
     async def put_batch(self, request: web.Request) -> web.Response:
+        """Save a feed's batch 1, 2, 3 and so on. Repeating a call counts nothing twice."""
         if self._driver.clock.lag_s > _OVERLOADED_LAG_S and time.monotonic() < self._sheds_until:
             raise Refusal(429, OVERLOADED.why, state=OVERLOADED.state)
         try:
