@@ -2,13 +2,11 @@
 
 import os
 import shutil
-import time
 
 import pytest
+from calls import Caller, eventually
 from playwright.sync_api import expect, sync_playwright
 from straight_lanes import crossing_lanes
-
-from wakemap import Operator
 
 expect.set_options(timeout=30_000)
 
@@ -16,9 +14,9 @@ expect.set_options(timeout=30_000)
 @pytest.fixture(scope="package")
 def fleet(tmp_path_factory):
     with crossing_lanes(tmp_path_factory.mktemp("map")) as fleet:
-        with Operator(fleet.running.craft[0].api, fleet.running.operator_key) as operator:
-            while operator.status()["holding_back"]:  # Tests compare figures from two reads.
-                time.sleep(0.2)
+        craft = Caller(fleet.running)  # Tests compare figures from two reads, so nothing may move.
+        assert craft.write("POST", "/v1/settle")[0] == 202
+        eventually(lambda: not craft.status()["holding_back"])
         yield fleet
 
 

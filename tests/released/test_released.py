@@ -38,13 +38,14 @@ def test_its_craft_give_the_same_answers_and_go_on(folder, checkpoints):
         assert craft.put(said["feed"], 1, rows()) == (200, said["saved"])
         token = ",".join(Caller(fleet.running, i).save(rows(5))["token"] for i in range(4))
         assert craft.status(token)["measurements"] == status["measurements"] + 20
+        if checkpoints:
+            assert_its_authority_adds_a_craft(folder, craft)
     for log in folder.glob("logs/*"):
         assert "ERROR" not in log.read_text()
         assert "checkpoint" not in log.read_text()
 
 
-def test_its_authority_still_adds_a_craft(folder):
-    with LocalFleet(folder) as fleet:
-        before = len(Caller(fleet.running).get("/v1/fleet")[1]["craft"])
-        subprocess.run([sys.executable, "-m", "wakemap", "add", folder], check=True)
-        assert len(Caller(fleet.running).get("/v1/fleet")[1]["craft"]) == before + 1
+def assert_its_authority_adds_a_craft(folder, craft):
+    before = len(craft.get("/v1/fleet")[1]["craft"])
+    subprocess.run([sys.executable, "-m", "wakemap", "add", folder], check=True)
+    assert len(craft.get("/v1/fleet")[1]["craft"]) == before + 1

@@ -10,7 +10,7 @@ from pathlib import Path
 
 from wakemap.area import Area
 from wakemap.batch import Batch
-from wakemap.client import AsyncSensor, Operator, session
+from wakemap.client import AsyncSensor, Endpoint, Operator, session
 from wakemap.errors import WakemapError
 from wakemap.fleet import Running
 from wakemap.lab.accuracy.answers import Source, from_operator
@@ -75,7 +75,7 @@ def _fleet(area: Area, craft: int) -> Iterator[tuple[Running, Operator]]:
 
 
 async def _send(running: Running, shares: list[list[Batch]]) -> list[str]:
-    """Returns the newest token of each stream."""
+    """Ends with the order to settle, as `feed` does. Returns the newest token of each stream."""
     tokens: dict[str, str] = {}
 
     async def send_share(api: str, batches: list[Batch]) -> None:
@@ -88,4 +88,5 @@ async def _send(running: Running, shares: list[list[Batch]]) -> list[str]:
 
     async with session(running.ca) as http:
         await asyncio.gather(*map(send_share, (craft.api for craft in running.craft), shares))
+        await Endpoint(http, running.craft[0].api, running.sensor_key).call("POST", "/v1/settle", 5)
     return list(tokens.values())
