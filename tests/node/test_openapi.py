@@ -23,7 +23,13 @@ from wakemap.client import session
 from wakemap.node.api.openapi import document
 from wakemap.node.api.routes import application
 
-SPEC = json.loads(document())
+
+async def unserved():
+    return application(MagicMock(), MagicMock(), MagicMock(), 200, None, MagicMock(), False)
+
+
+APP = asyncio.run(unserved())
+SPEC = json.loads(document(APP))
 OPERATIONS = {
     (method.upper(), path): operation
     for path, methods in SPEC["paths"].items()
@@ -240,12 +246,9 @@ async def a_lost_disk_and_no_coastline(call):
 
 def test_the_document_is_valid_and_has_exactly_the_servers_routes():
     validate(SPEC)
-    routes = application(
-        MagicMock(), MagicMock(), MagicMock(), 200, None, MagicMock(), False
-    ).router.routes()
     served = {
         (route.method, re.sub("^/static$", "/static/{file}", route.resource.canonical))
-        for route in routes
+        for route in APP.router.routes()
         if route.method != "HEAD"
     }
     assert served == OPERATIONS.keys()

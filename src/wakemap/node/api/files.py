@@ -39,6 +39,7 @@ class Files:
         self._turn = asyncio.Lock()
 
     async def mark(self, request: web.Request) -> web.Response:
+        """Note that a file is being fed, or has been. Gives the files noted within its hours."""
         mark = await read_body(request, Mark)
         async with self._turn:
             marks = await asyncio.to_thread(self._keep, mark)

@@ -79,6 +79,7 @@ class Metrics(Collector):
         self._call_s.labels(route).observe(seconds)
 
     async def serve(self, request: web.Request) -> web.Response:
+        """Metrics for Prometheus."""
         area = self._area if self._driver.craft.ready else None
         self._patterns = [await self._views.with_map(partial(_traffic, area))] if area else []
         headers = {"Content-Type": CONTENT_TYPE_LATEST}

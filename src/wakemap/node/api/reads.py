@@ -13,7 +13,7 @@ from aiohttp import web
 
 from wakemap import gis, model
 from wakemap.area import Area
-from wakemap.node.api import answers, columns, http, inputs, openapi, overview, shapes
+from wakemap.node.api import answers, columns, http, inputs, overview, shapes
 from wakemap.node.api.downloads import Downloads
 from wakemap.node.api.http import Refusal, read_body, reply
 from wakemap.node.api.tokens import Tokens
@@ -156,6 +156,7 @@ class Reads:
             return reply(request, await self._views.with_map(work, kind))
 
     async def health(self, request: web.Request) -> web.Response:
+        """Whether the craft answers reads."""
         try:
             self._require_ready()
         except Refusal:  # This call needs no key, so it names no craft.
@@ -163,10 +164,12 @@ class Reads:
         return reply(request, {"ready": True})
 
     async def holding_back(self, request: web.Request) -> web.Response:
+        """How many streams are not settled."""
         self._require_ready()
         return reply(request, shapes.HeldBack(self._views.snapshot().holding_back))
 
     async def status(self, request: web.Request) -> web.Response:
+        """Exact counts, and who is out of reach."""
         _query(request, inputs.Query)
         await self._admit(request)
         snapshot, craft = self._views.snapshot(), self._craft
@@ -186,12 +189,15 @@ class Reads:
         return reply(request, status)
 
     async def fleet(self, request: web.Request) -> web.Response:
+        """Each craft's reach, sector and data."""
         _query(request, inputs.Query)
         await self._admit(request)
         fields = self._views.snapshot().fields
         return reply(request, fields | overview.describe(self._area, self._craft, self._loss_with))
 
     async def patterns(self, request: web.Request) -> web.Response:
+        """The patterns."""
+
         def answer(
             fields: dict[str, Any], fleet_map: model.FleetMap, roster: Roster
         ) -> shapes.Patterns:
@@ -204,6 +210,8 @@ class Reads:
         return await self._from_map(request, _query(request, inputs.MapQuery).period, answer)
 
     async def pattern(self, request: web.Request) -> web.Response:
+        """One pattern, also by an id that was merged into it."""
+
         def answer(
             fields: dict[str, Any], fleet_map: model.FleetMap, roster: Roster
         ) -> shapes.OnePattern:
@@ -216,6 +224,7 @@ class Reads:
         return await self._from_map(request, _query(request, inputs.MapQuery).period, answer)
 
     async def velocity(self, request: web.Request) -> web.Response:
+        """The traffic at x and y, or at lon and lat."""
         query = _query(request, inputs.PointQuery)
         given = {name: getattr(query, name) for name in inputs.Positions.__struct_fields__}
         point = inputs.Positions(**{k: [v] for k, v in given.items() if v is not None})
@@ -229,6 +238,7 @@ class Reads:
         return await self._from_map(request, query.period, answer)
 
     async def velocities(self, request: web.Request) -> web.StreamResponse:
+        """The traffic at up to 10,000 points."""
         period = _query(request, inputs.MapQuery).period
         x, y = inputs.points(await read_body(request, inputs.Positions), self._area)
 
@@ -245,7 +255,7 @@ class Reads:
             return await http.reply_in_parts(request, whole, "points", len(x), lists)
 
     async def grid(self, request: web.Request) -> web.StreamResponse:
-        """`wakemap export`'s CSV, a parallel at a time."""
+        """The velocity grid: `wakemap export`'s CSV, a parallel at a time."""
         period, (lon, lat) = _query(request, inputs.MapQuery).period, gis.axes(self._area)
         x, y = self._area.to_xy(*np.meshgrid(gis.unwrap(lon, 0), lat))
 
@@ -266,6 +276,7 @@ class Reads:
             return response
 
     async def flows(self, request: web.Request) -> web.Response:
+        """Each pattern's flow lines; a bare file with `Accept: application/geo+json`."""
         period = _query(request, inputs.MapQuery).period
         async with self._turn(request):
             needed = self._views.shared().serial
@@ -292,11 +303,9 @@ class Reads:
         )
 
     async def watch(self, request: web.Request) -> web.StreamResponse:
+        """Server-sent events as streams advance."""
         _query(request, inputs.WatchQuery)
         await self._admit(request)
         watch = Watch(request, self._craft, self._views.on_event)
         with self._watching(watch.note):
             return await watch.serve()
-
-    async def openapi(self, request: web.Request) -> web.Response:
-        return web.Response(body=openapi.document(), content_type="application/json")

@@ -32,9 +32,11 @@ class Rosters:
         return self._driver.craft.signed_roster
 
     async def get(self, request: web.Request) -> web.Response:
+        """The signed roster, in base 64."""
         return reply(request, {"roster": b64encode(self._held.signed).decode()})
 
     async def put(self, request: web.Request) -> web.Response:
+        """Hand the fleet a newer signed roster. The craft holds it durably, and spreads it."""
         decree = await read_body(request, inputs.Decree)
         hands_over = decree.leaving or decree.summaries
         if hands_over and not self._bundle.is_authority_key(bearer(request)):
@@ -59,4 +61,5 @@ class Rosters:
         return reply(request, shapes.RosterHeld(held.version, summaries))
 
     async def ca(self, request: web.Request) -> web.Response:
+        """The authority's newest certificate, which excludes retired craft; empty if none is."""
         return web.Response(text=self._held.roster.ca or "")

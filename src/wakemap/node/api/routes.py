@@ -1,19 +1,22 @@
-"""The HTTP routes, and which key each needs."""
+"""The HTTP calls: each one's handler, keys and types. `/openapi.json` is made from this table."""
 
+from functools import wraps
 from pathlib import Path
 
 from aiohttp import web
 
 from wakemap.credentials import Bundle
 from wakemap.node.adoption import Adoption
-from wakemap.node.api import http
-from wakemap.node.api.files import Files
+from wakemap.node.api import http, inputs, openapi, shapes
+from wakemap.node.api.files import Files, Mark, Marks
 from wakemap.node.api.http import OPERATOR, SENSOR, Handler
+from wakemap.node.api.inputs import Decree, MapQuery, PointQuery, Query, Rows
 from wakemap.node.api.metrics import Metrics
+from wakemap.node.api.openapi import Call
 from wakemap.node.api.reads import Reads
 from wakemap.node.api.rosters import Rosters
 from wakemap.node.api.tokens import Tokens
-from wakemap.node.api.vessels import Vessels
+from wakemap.node.api.vessels import Heard, Verdicts, Vessels
 from wakemap.node.api.views import Views
 from wakemap.node.api.writes import Writes
 from wakemap.node.driver import Driver
@@ -21,29 +24,33 @@ from wakemap.node.health import Monitor
 from wakemap.node.land import Land
 from wakemap.node.learners import Learners
 
-_NODE = Path(__file__).parents[1]
+_STATIC = Path(__file__).parents[1] / "static"
 _GEOJSON = "application/geo+json"
+_WRITE, _READ, _EITHER = (SENSOR,), (OPERATOR,), (SENSOR, OPERATOR)
 
 
-def _file(path: Path, content_type: str) -> Handler:
-    async def serve(request: web.Request) -> web.StreamResponse:
-        return web.FileResponse(path, headers={"Content-Type": content_type})
-
-    return serve
+async def _map(request: web.Request) -> web.StreamResponse:
+    """The map, or one of its files."""
+    headers = {"Content-Type": "text/html; charset=utf-8"}
+    return web.FileResponse(_STATIC / "index.html", headers=headers)
 
 
 def _coastline(bundle: Bundle, drawn_here: Path | None) -> Handler:
     async def serve(request: web.Request) -> web.StreamResponse:
+        """The coastline."""
+        if drawn_here:
+            return web.FileResponse(drawn_here, headers={"Content-Type": _GEOJSON})
         if (land := bundle.coastline) is None:
             raise http.Refusal(404, "this fleet has no coastline; see `wakemap init --coastline`")
         return web.Response(body=land, content_type=_GEOJSON)
 
-    return _file(drawn_here, _GEOJSON) if drawn_here else serve
+    return serve
 
 
 def _compressed(handler: Handler) -> Handler:
     """For the large replies that every open map keeps asking for."""
 
+    @wraps(handler)
     async def serve(request: web.Request) -> web.StreamResponse:
         response = await handler(request)
         response.enable_compression()
@@ -81,41 +88,55 @@ def application(
     monitor.receiver_silent_s = lambda: vessels.receiver_silent_s
     area = bundle.area if pattern_metrics else None
     metrics = Metrics(driver, monitor, views, vessels, learners, area)
-    routes: list[tuple[str, str, tuple[str, ...], Handler]] = [
-        ("PUT", "/v1/feeds/{feed}/batches/{number}", (SENSOR,), writes.put_batch),
-        ("POST", "/v1/feeds", (SENSOR,), writes.open_feed),
-        ("POST", "/v1/vessels", (SENSOR,), vessels.judge),
-        ("POST", "/v1/files", (SENSOR,), Files(data).mark),
-        ("POST", "/v1/settle", (SENSOR,), writes.settle),
-        ("GET", "/v1/settle", (SENSOR, OPERATOR), reads.holding_back),
-        ("GET", "/v1/area", (SENSOR, OPERATOR), writes.area),
-        ("GET", "/v1/roster", (), rosters.keyed(rosters.get)),
-        ("PUT", "/v1/roster", (), rosters.keyed(rosters.put)),
-        ("GET", "/ca.pem", (), rosters.ca),
-        ("GET", "/v1/status", (OPERATOR,), reads.status),
-        ("GET", "/v1/fleet", (OPERATOR,), _compressed(reads.fleet)),
-        ("GET", "/v1/patterns", (OPERATOR,), _compressed(reads.patterns)),
-        ("GET", "/v1/patterns/{id}", (OPERATOR,), reads.pattern),
-        ("GET", "/v1/velocity", (OPERATOR,), reads.velocity),
-        ("POST", "/v1/velocity", (OPERATOR,), reads.velocities),
-        ("GET", "/v1/flows", (OPERATOR,), _compressed(reads.flows)),
-        ("GET", "/v1/grid.csv", (OPERATOR,), reads.grid),
-        ("GET", "/v1/watch", (OPERATOR,), reads.watch),
-        ("GET", "/v1/coastline", (OPERATOR,), _coastline(bundle, coastline)),
-        ("GET", "/metrics", (OPERATOR,), metrics.serve),
-        ("GET", "/openapi.json", (SENSOR, OPERATOR), reads.openapi),
-        ("GET", "/healthz", (), reads.health),
-        ("HEAD", "/healthz", (), reads.health),
-        ("GET", "/", (), _file(_NODE / "static" / "index.html", "text/html; charset=utf-8")),
+    fleet, patterns, flows = map(_compressed, (reads.fleet, reads.patterns, reads.flows))
+    batch, pattern = "/v1/feeds/{feed}/batches/{number}", "/v1/patterns/{id}"
+    calls = [
+        Call(f"PUT {batch}", "putBatch", writes.put_batch, _WRITE, shapes.Saved, body=Rows),
+        Call("POST /v1/feeds", "openFeed", writes.open_feed, _WRITE),
+        Call("POST /v1/vessels", "judgeVessels", vessels.judge, _WRITE, Verdicts, body=Heard),
+        Call("POST /v1/files", "markFile", Files(data).mark, _WRITE, Marks, body=Mark),
+        Call("POST /v1/settle", "settle", writes.settle, _WRITE),
+        Call("GET /v1/settle", "holdingBack", reads.holding_back, _EITHER, shapes.HeldBack),
+        Call("GET /v1/area", "getArea", writes.area, _EITHER, shapes.Place),
+        Call("GET /v1/roster", "getRoster", rosters.get, _READ, inputs.SignedRoster),
+        Call("PUT /v1/roster", "putRoster", rosters.put, _READ, shapes.RosterHeld, body=Decree),
+        Call("GET /ca.pem", "getCa", rosters.ca, (), "text/plain"),
+        Call("GET /v1/status", "getStatus", reads.status, _READ, shapes.Status, Query),
+        Call("GET /v1/fleet", "getFleet", fleet, _READ, shapes.Fleet, Query),
+        Call("GET /v1/patterns", "getPatterns", patterns, _READ, shapes.Patterns, MapQuery),
+        Call(f"GET {pattern}", "getPattern", reads.pattern, _READ, shapes.OnePattern, MapQuery),
+        Call("GET /v1/velocity", "getVelocity", reads.velocity, _READ, shapes.Point, PointQuery),
+        Call(
+            "POST /v1/velocity",
+            "getVelocities",
+            reads.velocities,
+            _READ,
+            shapes.Points,
+            MapQuery,
+            inputs.Positions,
+        ),
+        Call("GET /v1/flows", "getFlows", flows, _READ, shapes.Flows, MapQuery),
+        Call("GET /v1/grid.csv", "getGrid", reads.grid, _READ, "text/csv", MapQuery),
+        Call("GET /v1/watch", "watch", reads.watch, _READ, "text/event-stream", inputs.WatchQuery),
+        Call("GET /v1/coastline", "getCoastline", _coastline(bundle, coastline), _READ, _GEOJSON),
+        Call("GET /metrics", "getMetrics", metrics.serve, _READ, "text/plain"),
+        Call("GET /openapi.json", "getOpenApi", openapi.serve, _EITHER, "application/json"),
+        Call("GET /healthz", "getHealth", reads.health, (), shapes.Health),
+        Call("GET /", "getMap", _map, (), "text/html"),
     ]
     app = web.Application(
         middlewares=[http.errors_and_timing(metrics.observe)], client_max_size=http.MAX_BODY_BYTES
     )
-    for method, path, kinds, handler in routes:
-        if kinds:
-            handler = http.keyed(lambda: driver.craft.roster, kinds, handler)
+    for call in calls:
+        (method, path), handler = call.line.split(), call.handler
+        if path == "/v1/roster":
+            handler = rosters.keyed(handler)
+        elif call.keys:
+            handler = http.keyed(lambda: driver.craft.roster, call.keys, handler)
         app.router.add_route(method, path, handler)
-    app.router.add_static("/static", _NODE / "static")
+    app.router.add_head("/healthz", reads.health)
+    app.router.add_static("/static", _STATIC)
+    app[openapi.CALLS] = [*calls, Call("GET /static/{file}", "getStatic", _map, (), "*/*")]
     app.on_response_prepare.append(_add_headers)
     app.on_startup.append(vessels.start)
     return app

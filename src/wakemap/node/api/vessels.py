@@ -56,6 +56,7 @@ class Vessels:
         return sum(backlog for _, backlog in self._feeds.values())
 
     async def judge(self, request: web.Request) -> web.Response:
+        """Ask, once a second, which AIS reports to send, and which to leave to another craft."""
         asked, now = await read_body(request, Heard), time.monotonic()
         self._feeds[asked.listener] = now, asked.backlog
         self._heard_s = max(self._heard_s or -math.inf, now - asked.silent_s)
