@@ -286,6 +286,10 @@ def test_a_craft_that_is_behind_offers_an_absorbed_stream_only_once():
 
     s.network.drops = drops
     go_on(s, feed, 2, 4)
+    assert not offers  # Each link saw its asker drop the stream.
+    for host in s.hosts:
+        host.craft._pulling._sources.clear()  # A new link cannot tell.
+    s.wait(4)
     assert s.feed.stream in behind.craft.replica.summaries
     assert 0 < len(offers) == len(set(offers))
     s.end(batches=6)

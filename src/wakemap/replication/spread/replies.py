@@ -53,6 +53,8 @@ class Replies(Part):
         vector = base.after(pull)
         remember(asker.vectors, vector.tag, vector, _KEPT_VECTORS)
         given = asker.given.get(base.tag, set())
+        if vector.keys is not base.keys:  # What it has dropped is absorbed.
+            given = given | {*base.keys} - {*vector.keys}
         news = self._news(asker, vector, pull.lanes, caught_up, given)
         if asker.lacking:
             sent = given.union(whole.key for whole in news.wholes)
