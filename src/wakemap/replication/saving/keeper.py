@@ -178,7 +178,11 @@ class Keeper(Part):
         newest = self._newest(stream)
         if newest is None:
             return Resignation(stream, lowest - 1, NOTHING)
-        better = self._codec.whole(newest) if newest.worth > dismissal.has else None
+        # A later term reaches the asker by gossip. On a card, the copy would go to every craft.
+        needed = (
+            newest.worth > dismissal.has and self._replica.version(stream)[0] <= dismissal.epoch
+        )
+        better = self._codec.whole(newest) if needed else None
         return Resignation(stream, lowest - 1, newest.worth, better)
 
     def _vote(self, bid: Bid) -> Vote | None:
