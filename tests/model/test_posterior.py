@@ -170,13 +170,14 @@ def test_density_is_the_vessels_in_a_square_kilometre(sailed):
     assert posterior([sailed], 300).velocity([30_000], [0]).density.tolist() == [0]
 
 
-def test_the_margin_of_known_water_shrinks_as_traffic_grows_and_as_the_map_ages():
-    def answered(vessels, age_s):
+@pytest.mark.parametrize("age_s", [60, 3600])
+def test_the_margin_of_known_water_is_under_a_kilometre_and_shrinks_as_traffic_grows(age_s):
+    def answered(vessels):
         cells = [Exact(lane(500, 5, vessels), 50)]
         found = posterior(cells, age_s).velocity([2560] * 4, [500, 800, 1150, 1550])
         return len(found.point)
 
-    assert [answered(3, 120), answered(3, 3600), answered(3000, 3600)] == [4, 3, 2]
+    assert [answered(3), answered(3000)] == [3, 2]
 
 
 def test_no_slope_is_followed_beyond_the_measured_speeds():

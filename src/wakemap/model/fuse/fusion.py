@@ -170,7 +170,7 @@ class FleetMap:
             at = np.r_[2 * at, 2 * at + 1] if long_run else 2 * at
             known = [joined.census.cells[k] for k in at.tolist()], rates[at // 2]
             if index == NO_PATTERN:
-                return Traffic(*known, max(ages_s, default=math.inf))
+                return Traffic(*known)
             drift = None if long_run else partial(present.speed, index)
             return Traffic(*known, ages_s[index], partial(present.trust, index), drift)
 

@@ -60,9 +60,8 @@ EXTENT = 2.0
 """Traffic was measured within this many standard deviations of a cell's centroid."""
 NEAR_M = 300.0
 """The margin beyond that beside busy water."""
-YOUNG_S, LONE_M = (300.0, 900.0), (1300.0, 400.0)
-"""A lone track adds the first while the map is young, since its gaps are chance. Then it adds the
-second, which keeps answers within a kilometre of a measurement."""
+LONE_M = 400.0
+"""What a lone track adds. It keeps answers within a kilometre of a measurement."""
 BUSY_M = 200_000.0
 """Track within reach that halves what is added. Where many have sailed, a gap is no chance."""
 

@@ -131,12 +131,11 @@ class Posterior:
         patterns' shares as (point, pattern, share), by pattern."""
         density, found = np.zeros(len(xy)), [(near.labels[:0], near.labels[:0], near.rates[:0])]
         ashore = self._land(xy) if self._land else np.zeros(len(xy), bool)
-        age_s = self._traffic[NO_PATTERN].age_s
         for tile in footprints.tiles(xy, near):
             labels = near.labels[tile.cells]
             starts = moments.starts(labels)
             each = np.add.reduceat(tile.density, starts, axis=1)
-            each *= footprints.known(tile, xy, near.cells, ashore, age_s)[:, None]
+            each *= footprints.known(tile, xy, near.cells, ashore)[:, None]
             density[tile.points] = total = each.sum(axis=1)
             row, column = np.nonzero(each > settings.LEAST_SHARE * total[:, None])
             found.append((tile.points[row], labels[starts][column], each[row, column] / total[row]))

@@ -134,15 +134,14 @@ def _quadratic(centre: Floats, xx: Floats, xy: Floats, yy: Floats) -> Floats:
     return np.array([xx, 2 * xy, yy, -2 * east, -2 * north, constant])
 
 
-def known(tile: Tile, xy: Floats, cells: Cells, ashore: Mask, age_s: float) -> Mask:
+def known(tile: Tile, xy: Floats, cells: Cells, ashore: Mask) -> Mask:
     """Whether each point of a tile is near enough to measured traffic to have an answer.
 
-    Beside a first track, the next may well lie a kilometre off. What none has touched for long, or
-    beside thousands, is probably no water. So the margin shrinks with both, and is nil ashore.
+    Beside a first track, the next may well lie some way off. What none of thousands has touched is
+    probably no water. So the margin shrinks as they pass, and is nil ashore.
     """
     track_m = tile.fade @ (cells["passes"][tile.cells] * cells["size_m"][tile.cells]).astype(float)
-    lone_m = np.interp(age_s, settings.YOUNG_S, settings.LONE_M)
-    margin_m = settings.NEAR_M + lone_m / (1 + track_m / settings.BUSY_M)
+    margin_m = settings.NEAR_M + settings.LONE_M / (1 + track_m / settings.BUSY_M)
     margin_m[ashore[tile.points]] = 0
     answered = (tile.nearest_m < margin_m) & (track_m > 0)  # That settles most points cheaply.
     if not answered.all():

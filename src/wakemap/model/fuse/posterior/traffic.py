@@ -20,8 +20,8 @@ class Traffic(NamedTuple):
     pieces: Sequence[bytes]
     rates: Floats
     """They turn the seconds of each piece's cells into the vessels to expect in them."""
-    age_s: float
-    """In watched time. The traffic in no pattern has the map's."""
+    age_s: float = 0.0
+    """In watched time."""
     trust: Callable[[], tuple[float, float, bool]] = lambda: (1, 1, False)
     """See `Present.trust`."""
     drift: Callable[[Floats, Floats], tuple[Floats, Floats, float]] | None = None
