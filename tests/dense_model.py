@@ -9,6 +9,7 @@ import numpy as np
 from scipy.interpolate import BSpline
 
 from wakemap.model.settings import posterior as settings
+from wakemap.model.settings.present import STEADY_NATS
 
 
 class DenseField:
@@ -43,10 +44,11 @@ class DenseField:
         guess, hidden = np.square(settings.SPREADS), w.sum() * (settings.BIAS_M_S / usual) ** 2
         values = phi, np.log(speed)[:, None], w
         bend = np.sqrt(np.cov(np.log(speed), aweights=w, ddof=0) + guess[0]) / settings.SPEED_BEND_M
-        self.speed = self.fit(values, slopes, same_s * guess[0], hidden, bend)
+        haste = np.r_[0 * w, settings.HASTE_PER_S / own_speed]
+        self.speed = self.fit(values, slopes, same_s * guess[0], hidden, bend, haste)
         values, none = (phi, z[:, 2:] / speed[:, None], w), (phi[:0], np.zeros((0, 2)), w[:0])
         bend = settings.COURSE_BEND_M / spacing_m**2
-        self.course = self.fit(values, none, same_s * guess[1], hidden, bend)
+        self.course = self.fit(values, none, same_s * guess[1], hidden, bend, 0 * w)
 
         # One vessel's spread: the mean square of the rows that each knot touches, and a guess.
         def around(squares, guess):
@@ -81,7 +83,7 @@ class DenseField:
                     rows.extend(np.sqrt(weight) * steps)
         return np.transpose(rows) @ rows / self.spacing_m**2
 
-    def fit(self, values, slopes, guess, hidden, roughness):
+    def fit(self, values, slopes, guess, hidden, roughness, haste):
         """The level, the weights' mean and covariance, the values' squared residuals, and
         the first round's degrees of freedom."""
         level = np.average(values[1], axis=0, weights=values[2])
@@ -104,9 +106,14 @@ class DenseField:
             roughness**2,
             [],
         )
-        for _ in range(2):
+        for first in (True, False):
             noise, prior = np.where(is_value, *noises) / w, roughness * self.prior
-            gain = np.linalg.solve(phi @ prior @ phi.T + np.diag(noise), phi @ prior).T
+            marginal = phi @ prior @ phi.T + np.diag(noise)
+            gain, told = np.linalg.solve(marginal, phi @ prior).T, np.linalg.solve(marginal, haste)
+            precision = 1 + told @ haste
+            a = told @ y[:, 0] / precision
+            if first and a * a * precision - np.log(precision) >= 2 * STEADY_NATS:
+                y = y - a * haste[:, None]
             beta, left = gain @ y, w * ((y - phi @ gain @ y) ** 2).sum(axis=1)
             freedoms.append(max(probe @ gain @ phi @ probe, 0))
             found = level, beta, prior - gain @ phi @ prior, (left / w)[is_value], freedoms[0]

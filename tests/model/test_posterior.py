@@ -21,7 +21,7 @@ CHI2_95 = 5.991
 
 def fit(equations, pieces):
     update([equations], [pieces], [SPACING_M])
-    return Field(equations, 120, 1, 1)
+    return Field(equations, 120, 1)
 
 
 def growing_pieces():

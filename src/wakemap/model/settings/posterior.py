@@ -15,6 +15,8 @@ SATURATION_S = 200_000.0
 """No cell weighs more than this much vessel time, since it is only a plane through its rows."""
 SLOPE_FLOOR = 2.5e-5
 """The least error of a slope within tracks, in m/s a metre: about the step of its rounding."""
+HASTE_PER_S = 2e-4
+"""How fast a tide may change the log of all speeds."""
 ALIKE = 5.0
 """So many rows share an error: a cell has four, and its vessels sail on into the next."""
 BIAS_M_S = 0.12

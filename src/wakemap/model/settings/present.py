@@ -68,5 +68,3 @@ MOST_KNOTS = 8
 """Along each side of a pattern. A larger one's changes are smoother."""
 LAG = 0.05
 """The share of a change of speed that may have passed before the pulses show it."""
-STEADY_PER_S = 3e-6
-"""The change of log speed in a second at which slopes within tracks count half."""

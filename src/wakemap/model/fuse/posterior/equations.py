@@ -118,12 +118,14 @@ def value_rows(cells: Cells, spacing: Floats) -> tuple[Ints, Floats]:
 
 def slope_rows(cells: Cells, spacing: Floats) -> tuple[Ints, Floats]:
     """The slope of speed within tracks, which no vessel's own pace disturbs, observes the field's
-    derivative along the course. The squares, and sqrt(w) [d phi, slope] as (n, 10)."""
+    derivative along the course. It also holds h for each HASTE_PER_S by which all gathered speed.
+    The squares, and sqrt(w) [d phi, slope, h, slope + h] as (n, 12)."""
     place, (information, moment) = cells["mean"][:, :2] / spacing[:, None], cells["runs"].T
     speed, course = stored.polar(cells["mean"][:, 2:])
     phi = splines.basis(place - np.floor(place), course / spacing[:, None])
     root_w = speed / np.sqrt(1 / information + settings.SLOPE_FLOOR**2)
-    rows = root_w[:, None] * np.column_stack([phi, moment / information / speed])
+    slope, haste = moment / information / speed, settings.HASTE_PER_S / speed
+    rows = root_w[:, None] * np.column_stack([phi, slope, haste, slope + haste])
     return splines.square_of(place, 1), rows
 
 
@@ -138,7 +140,7 @@ class Equations:
     def _reset(self) -> None:
         self._spacing, self._pieces = 0.0, Counter[bytes]()
         self._squares = self._occupied = np.zeros(0, np.int64)
-        self.values, self.slopes = Sums(np.zeros((0, 78)), 3), Sums(np.zeros((0, 56)), 1)
+        self.values, self.slopes = Sums(np.zeros((0, 78)), 3), Sums(np.zeros((0, 67)), 2)
 
     def _changes(self, wanted: Counter[bytes], spacing: float) -> list[bytes]:
         """The cells to absorb, and those to give up. Most of a changed piece's are neither."""
@@ -193,7 +195,7 @@ def update(
         values = products(np.tile(key, 4) | square, rows, np.tile(sign, 4), 3)
         at = np.flatnonzero(own["runs"][:, 0] > 0)
         square, rows = slope_rows(own.take(at), spacing[at])
-        slopes = products(key[at] | square, rows, sign[at], 1)
+        slopes = products(key[at] | square, rows, sign[at], 2)
         for sloped, (keys, sums) in (False, values), (True, slopes):
             owner, square = np.divmod(keys, 1 << _SQUARE_BITS)
             for start, stop in pairwise([*starts(owner).tolist(), len(owner)]):

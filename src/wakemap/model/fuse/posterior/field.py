@@ -22,6 +22,7 @@ from wakemap.model.fuse import cells as stored
 from wakemap.model.fuse.posterior import splines
 from wakemap.model.fuse.posterior.equations import Equations
 from wakemap.model.settings import posterior as settings
+from wakemap.model.settings.present import STEADY_NATS
 
 
 class Velocity(NamedTuple):
@@ -57,10 +58,20 @@ class Observed(NamedTuple):
         return (self.alike * (residual + self.hidden) + self.noise) / (self.rows + 1)
 
 
+class Haste(NamedTuple):
+    """The sums of w h d phi, w h^2 and w h y over the `slope_rows`."""
+
+    moments: Floats
+    squares: float
+    products: float
+
+
 class Process:
     """The posterior of one Gaussian process, with its scales learned by one of MacKay's updates."""
 
-    def __init__(self, grid: splines.Grid, roughness: float, *kinds: Observed) -> None:
+    def __init__(
+        self, grid: splines.Grid, roughness: float, *kinds: Observed, haste: Haste | None = None
+    ) -> None:
         def solve(noises: list[float], roughness: float) -> None:
             precision, b = grid.prior * (1 / roughness), np.zeros_like(kinds[0].moments)
             for kind, noise in zip(kinds, noises, strict=True):
@@ -70,6 +81,8 @@ class Process:
             self.beta = self.factor.solve(b)
 
         solve([kind.noise + kind.learned(0) for kind in kinds], roughness**2)
+        if haste:
+            kinds = kinds[0], self._steadied(kinds[1], haste)
         # The data determine g = tr(I - A^-1 Q / r^2) of the weights, and tr M is about p^T M p for
         # random signs p (Hutchinson). Then r^2 = beta^T Q beta / g, and s^2 = residual / rows.
         held = self.factor.solve(grid.prior_probe) @ grid.probe / self.roughness
@@ -77,14 +90,26 @@ class Process:
         noises = [kind.learned(kind.residual(self.beta, pairs)) for kind in kinds]
         solve(noises, (float(grid.prior @ pairs) + self.roughness) / (self.free + 1))
 
+    def _steadied(self, slopes: Observed, haste: Haste) -> Observed:
+        """In a tide all vessels gather speed, which within a track looks like a slope of the field.
+        The values tell the two apart. So slopes are y = d phi^T beta + a h, where a ~ N(0, 1) if
+        that gains STEADY_NATS, and else a = 0. Takes a out of them, and out of the weights."""
+        noise = slopes.noise + slopes.learned(0)
+        tilt = self.factor.solve(haste.moments / noise)
+        precision = 1 + max(haste.squares - np.vdot(haste.moments, tilt), 0) / noise
+        a = (haste.products - np.vdot(haste.moments, self.beta)) / noise / precision
+        if a * a * precision - math.log(precision) < 2 * STEADY_NATS:
+            return slopes
+        self.beta -= a * tilt
+        squares = slopes.squares + a * (a * haste.squares - 2 * haste.products)
+        return slopes._replace(moments=slopes.moments - a * haste.moments, squares=squares)
+
 
 class Field:
     """The posterior, given the normal equations and how long the pattern has been watched."""
 
-    def __init__(
-        self, equations: Equations, age_s: float, fuller: float, steadiness: float
-    ) -> None:
-        """`fuller` scales the cells' weight, and `steadiness` the slopes': see `Present.trust`."""
+    def __init__(self, equations: Equations, age_s: float, fuller: float) -> None:
+        """`fuller` scales the cells' weight: see `Present.trust`."""
         self._grid = grid = equations.grid
         values, slopes = equations.values, equations.slopes
         # The splines sum to one, so the equations also hold sum w phi, sum w and sum w y.
@@ -106,10 +131,11 @@ class Field:
             for k, noise in zip((slice(0, 1), slice(1, 3)), noises, strict=True)
         )
         gram, moments = grid.entries(slopes.gram), grid.total(slopes.moments)
-        square, count = slopes.totals()
-        sloped = Observed(gram, moments, square, count, alike / steadiness, 1, 0)
-        varies = math.sqrt(squares[0] / seconds + settings.SPREADS[0] ** 2)
-        self._speed = speed = Process(grid, varies / settings.SPEED_BEND_M, speeds, sloped)
+        square, hasty, both, count = slopes.totals()
+        sloped = Observed(gram, moments[:1], square, count, alike, 1, 0)
+        haste = Haste(moments[1:], hasty, (both - square - hasty) / 2)
+        bend = math.sqrt(squares[0] / seconds + settings.SPREADS[0] ** 2) / settings.SPEED_BEND_M
+        self._speed = speed = Process(grid, bend, speeds, sloped, haste=haste)
         self._course = course = Process(grid, settings.COURSE_BEND_M / grid.spacing_m**2, courses)
         beta = np.concatenate([speed.beta, course.beta]).T + level
 

@@ -22,7 +22,7 @@ class Traffic(NamedTuple):
     """They turn the seconds of each piece's cells into the vessels to expect in them."""
     age_s: float = 0.0
     """In watched time."""
-    trust: Callable[[], tuple[float, float, bool]] = lambda: (1, 1, False)
+    trust: Callable[[], tuple[float, bool]] = lambda: (1, False)
     """See `Present.trust`."""
     drift: Callable[[Floats, Floats], tuple[Floats, Floats, float]] | None = None
     """See `Present.speed`. The long run has none."""
@@ -81,14 +81,14 @@ def solve(patterns: Sequence[tuple[Traffic, Water]]) -> list[Field]:
         [spacing_m(water.cells, water.breadth) for _, water in due],
     )
     for key, water in due:
-        water.solved = key, Field(water.equations, *key[:3])
+        water.solved = key, Field(water.equations, *key[:2])
     return [water.solved[1] for _, water in patterns if water.solved]
 
 
-def _conditions(own: Traffic) -> tuple[float, float, float, bool]:
-    *factors, relayed = own.trust()
-    age_s, fuller, steadiness = _rounded(np.array([own.age_s + settings.SAME_S, *factors])).tolist()
-    return age_s, fuller, steadiness, relayed
+def _conditions(own: Traffic) -> tuple[float, float, bool]:
+    fuller, relayed = own.trust()
+    age_s, fuller = _rounded(np.array([own.age_s + settings.SAME_S, fuller])).tolist()
+    return age_s, fuller, relayed
 
 
 def _rounded(values: Floats) -> Floats:

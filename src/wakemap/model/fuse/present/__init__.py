@@ -76,20 +76,13 @@ class Present:
         kept += 1e-12
         return float(kept @ (speed * ratio) / kept.sum() * usual.sum() / (usual @ speed))
 
-    def trust(self, pattern: int) -> tuple[float, float, bool]:
-        """Factors on the weight of its cells, and on that of their slopes within tracks. Then
-        whether any of its water was watched by one stream after another.
-
-        Coarse cells' weights lag, and the pulses tell by how much. A change of speed in time looks
-        like a slope. Had it been even, it would be 2 log(speed now / long run's) / age a second.
-        """
-        at, watch = self._change(pattern)[0], self._watch
-        change2, stream = np.mean(self.speed(pattern, *self._xy[at].T)[0] ** 2), self._stream[at]
-        age_s = max(self.age_s[pattern], 1)
-        fuller = self._usual[at] @ watch.water_s[stream] / self._cells_s[at].sum()
-        steadiness = 1 / (1 + 4 * change2 / (age_s * settings.STEADY_PER_S) ** 2)
-        others_s = (watch.water_s - watch.own_s)[stream].max()
-        return fuller, steadiness, bool(others_s > settings.RECENT_S)
+    def trust(self, pattern: int) -> tuple[float, bool]:
+        """A factor on the weight of its cells, which lag the pulses while they are coarse. Then
+        whether any of its water was watched by one stream after another."""
+        at, watch = np.flatnonzero(self._labels == pattern), self._watch
+        fuller = self._usual[at] @ watch.water_s[self._stream[at]] / self._cells_s[at].sum()
+        others_s = (watch.water_s - watch.own_s)[self._stream[at]].max()
+        return fuller, bool(others_s > settings.RECENT_S)
 
     def _last_t(self, groups: Ints) -> Ints:
         """When each one's group was last seen, by its own clock."""
