@@ -334,6 +334,23 @@ def new_stream(sea):
 
 
 @recipe
+def clock_reset(sea):
+    """A craft restarts in a partition, so in a new stream, and its clock is three days behind."""
+    sea.sail([LANE], 3, 300)
+    time.sleep(10)
+    sea.cut(0, 1, 2)
+    sea.fleet.kill(0)
+    sea.fleet.start(0)
+    sea.sensors[0], sea.reader = sea.open(Sensor, sea.names[0]), sea.readers[1]
+    for healed in (False, True):
+        sea.sail([LANE], 1, 120, lambda rows: rows - 3 * DAY_S * TIME)
+        vessels = sum(pattern["vessels"] for pattern in sea.patterns())
+        true = np.count_nonzero(sea.under_way[:, 0] < sea.now + sea.every_s)
+        sea.check(abs(vessels / true - 1) < 0.3, f"{vessels:.0f} vessels for {true}; {healed=}")
+        sea.cut()
+
+
+@recipe
 def steady(sea):
     sea.border_m, sea.moored, sea.every_s = 2 * SIZE_M, (), 90
     days = [

@@ -4,6 +4,7 @@ from copy import deepcopy
 from dataclasses import replace
 from itertools import islice
 
+import msgspec
 import numpy as np
 import pytest
 from sizes import FULL
@@ -31,7 +32,7 @@ class Sea:
     def __init__(self, seed=0):
         self.rng, self.now, self.under_way = np.random.default_rng(seed), START_T, np.zeros((0, 6))
         self.learners, self.coarse, self.names = {}, {}, ["west", "east"]
-        self.generation = 0
+        self.generation, self.earlier_t = 0, {}
 
     def sail(self, arcs, hours, step_s=120, spoil=lambda rows: rows):
         """A batch every `step_s`. `spoil` is what the western sensor makes of its rows."""
@@ -53,6 +54,7 @@ class Sea:
         for part in np.array_split(rows[rows[:, 0].argsort()], -(-len(rows) // MAX_ROWS)):
             batch = Batch(*np.ascontiguousarray(part.T[:5]), part[:, 5].astype(np.int64))
             hint = model.Hint(model.fleet_stamp(self.coarse.values()), self.generation)
+            hint = msgspec.structs.replace(hint, craft_t=self.earlier_t.pop(name, 0))
             fine = learner.fold(batch, hint)
             self.coarse[name] = model.publish(self.coarse.get(name, b""), fine)
 
@@ -287,6 +289,27 @@ def test_vessels_that_another_craft_takes_over_are_counted_once():
         assert vessels == pytest.approx(2 * len(due), rel=0.2)
 
 
+@pytest.mark.parametrize("off_s", [-2 * HOUR_S, -3 * DAY_S, 1000 - START_T])
+def test_a_new_stream_whose_clock_is_behind_counts_the_vessels_once(off_s):
+    seas = [Sea().sail([LANE, CROSSING], 2, 300) for _ in range(2)]
+    for sea in seas:
+        sea.names[0], sea.earlier_t["west again"] = "west again", sea.now - 1
+    for hours in (0.2, 1, 2):
+        for sea, wrong_s in zip(seas, (0, off_s), strict=True):
+            sea.sail([LANE, CROSSING], hours, 120, lambda rows, s=wrong_s: rows + s * TIME)
+        for period in ("present", "all"):
+            right, found = (sorted(p.vessels for p in sea.map(period).patterns) for sea in seas)
+            assert found == pytest.approx(right, rel=0.05)
+
+
+def test_past_changes_of_speed_are_mostly_taken_out_of_a_vessels_spread():
+    sea = Sea()
+    for speed_m_s in (6, 4.5, 7.5, 6):
+        sea.sail([replace(LANE, speed_m_s=speed_m_s)], 3, 300)
+    now, ever = (sea.map(period).velocity([6000], [6000]).cov[0] for period in ("present", "all"))
+    assert 0.05 * 6 < np.sqrt(np.trace(now)) < 0.12 * 6 < 0.17 * 6 < np.sqrt(np.trace(ever))
+
+
 def test_a_batch_dated_next_year_costs_no_accuracy():
     seas = [Sea().sail([LANE, CROSSING], 1, 300) for _ in range(2)]
     for sea, off_s in zip(seas, (0, 365 * DAY_S), strict=True):
@@ -352,19 +375,21 @@ def test_a_discard_empties_the_map_keeps_the_count_and_learning_goes_on():
 
 
 @pytest.mark.long
-def test_speeds_are_followed_through_a_tide():
+@pytest.mark.parametrize("seconds", [200, 600])
+def test_speeds_are_followed_through_a_tide(seconds):
     world = make_world(
         "tide", 5, Area(width_m=8000, height_m=8000), 6, fields=0, lanes=2, opposed=0
     )
     learners, coarse = {}, {}
-    for scans in islice(world.traffic(range(6), START_T), 600):
+    for scans in islice(world.traffic(range(6), START_T), seconds):
         for sector, batch, _ in scans:
             fine = learners.setdefault(sector, model.Learner()).fold(batch)
             coarse[str(sector)] = model.publish(coarse.get(str(sector), b""), fine)
-    exam, fleet_map = Exam(world, 600, world.fresh(600)), model.Fuser().fuse(coarse)
+    exam, fleet_map = Exam(world, seconds), model.Fuser().fuse(coarse)
     now, long_run = (exam.score(from_map(fleet_map.during(p))) for p in ("present", "all"))
-    # `central_rmse` gives 0.119 here, and takes half a minute.
-    assert now.rmse_m_s < 1.5 * 0.119 < long_run.rmse_m_s
+    # `central_rmse` gives 0.119 at 600 s, and takes half a minute.
+    assert now.rmse_m_s < 1.5 * 0.119
+    assert seconds < 600 or long_run.rmse_m_s > 1.5 * 0.119
     assert now.mean_coverage > 0.85
 
 

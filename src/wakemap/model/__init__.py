@@ -19,6 +19,7 @@ from wakemap.model.publish.body import (
     measurements,
     only_counted,
     patch,
+    progress,
     sector,
     totals,
 )
@@ -45,6 +46,7 @@ __all__ = [
     "measurements",
     "only_counted",
     "patch",
+    "progress",
     "publish",
     "sector",
     "totals",

@@ -43,6 +43,8 @@ class Hint(msgspec.Struct, frozen=True, array_like=True):
     """How often the craft's measurements have been discarded."""
     adopted: tuple[tuple[int, int], ...] = ()
     """Components, each with the id that the fleet's map gives it."""
+    craft_t: int = 0
+    """For a stream's first batch: the latest time of its craft's other streams."""
 
 
 class _Memory(msgspec.Struct):
@@ -121,7 +123,7 @@ class Learner:
                 return statistics.body(self._movable)
         rows, ids = memory.tracks.follow(batch), batch.track
         seconds = rows.seconds if ids is None else memory.weigher.weigh(batch.t, ids)
-        t = statistics.cover(batch, seconds, stamps.time(hint.stamp))
+        t = statistics.cover(batch, seconds, (stamps.time(hint.stamp), hint.craft_t))
 
         filed = memory.tracks.atoms["component"]
         earlier = memory.tracks.atoms["rows"] - np.bincount(rows.atom, minlength=len(filed))

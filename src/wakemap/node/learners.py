@@ -12,7 +12,7 @@ from wakemap.batch import Batch
 from wakemap.node.adoption import Adoption
 from wakemap.node.retained import Retained
 from wakemap.node.storage.batch_log import MOST_BATCHES, BatchLog, Packed, Write
-from wakemap.replication import Face, Folded, stream_name
+from wakemap.replication import Face, Folded, owner, stream_name
 
 _MAX_STREAMS = 3
 _LONGEST_REPLAY_S = 3.0
@@ -62,7 +62,9 @@ class Learners:
         craft = self._craft
         stamp = model.fleet_stamp(summary.body for summary in craft.summaries.values())
         adopted = self._adoption.news(key, body)
-        return model.Hint(stamp, craft.roster.generation(craft.me), adopted)
+        own = () if body else (s.body for k, s in craft.summaries.items() if owner(k) == craft.me)
+        craft_t = model.progress(own)[0]
+        return model.Hint(stamp, craft.roster.generation(craft.me), adopted, craft_t)
 
     def fold(
         self,

@@ -45,7 +45,11 @@ class Clock(msgspec.Struct):
     """Moved along with each outage."""
     resumed_t: int = 0
     outage_s: int = 0
-    """The end and length of the last outage. Those within QUIET_S of each other add up."""
+    """The end and length of the last outage. Those within QUIET_S of each other add up.
+
+    A stream that begins far behind its craft's last one tells that one's last time, and one second.
+    By their clocks alone, no reader could tell which of the two has ended.
+    """
     behind_s: int = 0
     """By how much its live feed's clock lags the foremost in the fleet."""
     elapsed_s: int = 0
@@ -69,17 +73,25 @@ class Clock(msgspec.Struct):
         return self.now - watched_since(t, self.now, *self.told[:2])
 
     def tick(
-        self, t: Floats, report_s: float, fleet_t: int, in_sight: Callable[[Floats, float], Floats]
+        self,
+        t: Floats,
+        report_s: float,
+        others: tuple[int, int],
+        in_sight: Callable[[Floats, float], Floats],
     ) -> tuple[Floats, Floats]:
         """Returns the rows' times as it believes them, and how long it has watched since each.
 
+        `others` are the latest times of the fleet's streams, and of the craft's own.
         `in_sight` gives the vessels now and recently at a time, from the rows' times.
         """
         middle = np.partition(t, (len(t) - 1) // 2)[(len(t) - 1) // 2]
         t = np.where(np.abs(t - middle) < settings.DOUBTED_S, t, middle).clip(0, MAX_TIME_S)
         first, last, step_s = int(t.min()), int(t.max()), math.ceil(report_s)
+        fleet_t, craft_t = others
         if self.now < 0:
             self.now, self.since = first - step_s, first - step_s + 1
+            if craft_t - last > settings.GAP_S:
+                self.resumed_t, self.outage_s = craft_t, 1
         side = (last - self.now > settings.DOUBTED_S) - (last - self.now < -settings.GAP_S)
         self.doubted, self.elapsed_s, self.skipped_s = side * (side != self.doubted), 0, 0
         if self.doubted:  # It is taken to follow on.

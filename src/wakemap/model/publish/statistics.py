@@ -148,14 +148,14 @@ class Statistics:
         """A component's leaf keys and exact sums."""
         return self._state.tree.leaves_of(component, self._observed + self._moved)
 
-    def cover(self, batch: Batch, seconds: Floats, fleet_t: int = 0) -> int:
+    def cover(self, batch: Batch, seconds: Floats, others: tuple[int, int] = (0, 0)) -> int:
         """Takes note of a batch's place, time and size. Returns the stream's time."""
         state = self._state
         state.rows += len(batch)
         if batch.track is None:
             state.untracked += (seconds * [np.ones(len(batch)), batch.vx, batch.vy]).sum(axis=1)
         self._widen(np.array([batch.x, batch.y]))
-        self._dated = state.pulse.date(batch.t, seconds, fleet_t, state.clock)
+        self._dated = state.pulse.date(batch.t, seconds, others, state.clock)
         self._tick()
         return state.clock.now
 

@@ -62,11 +62,11 @@ class Present:
         """The log of its speed now over the long run's, and the variance of that. Then the variance
         of log speed that its changes have added to the long run's spread."""
         at, change = self._change(pattern)
-        if change is None:
-            return np.zeros(len(x)), np.zeros(len(x)), 0.0
-        drift = self._records["drift"][at] * pulses.DRIFT_STEP
+        steps = self._records["drift"][at]
+        drift = (steps + (steps > 0) / 2) * pulses.DRIFT_STEP  # It was rounded down.
         drifted = np.average(drift**2, weights=self._cells_s[at])
-        return *change.at(np.column_stack([x, y])), float(drifted)
+        mean, variance = change.at(np.column_stack([x, y])) if change else np.zeros((2, len(x)))
+        return mean, variance, float(drifted)
 
     def faster(self, pattern: int) -> float:
         """Its mean speed now, over the long run's."""

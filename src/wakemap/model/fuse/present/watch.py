@@ -55,10 +55,14 @@ class Watch:
         return clock.watched_since(t, self.last_t[stream], *outage)
 
     def _after(self, own: Ints, other: Ints) -> Ints:
-        """From one stream's last row to another's. Where clocks differ, the shorter reading."""
-        return self.since(
-            other, self.last_t[own] + (self.behind_s[own] - self.behind_s[other]).clip(0)
+        """From one stream's last row to another's. Where clocks differ, the shorter reading,
+        unless one stream says that it followed the other: see `Clock.outage_s`."""
+        last_t, followed_t = self.last_t, np.where(self._outage_s == 1, self._resumed_t, -1)
+        seconds = self.since(
+            other, last_t[own] + (self.behind_s[own] - self.behind_s[other]).clip(0)
         )
+        seconds = np.where(followed_t[other] == last_t[own], self.own_s[other], seconds)
+        return seconds * (followed_t[own] != last_t[other])
 
 
 @lru_cache(maxsize=1)
