@@ -117,7 +117,7 @@ class Craft:
             self._spreads.append(self._radio)
         replica.offer(roster)
         replica.on_change, replica.on_absorbed = self._on_change, self._on_absorbed
-        heard = Heard(io, replica)
+        self._heard = heard = Heard(io, replica, codec)
         replica.restore(checkpoint, heard.read(records), [*ledger.published.values()])
         io.before_commit = heard.ride
         self._chores_at = io.now
@@ -217,6 +217,7 @@ class Craft:
             self._origin.tick()
             return
         self.peers.tick()
+        self._heard.tick()
         if self._direct:
             self.overlay.tick()
         if self._recovery.caught_up:

@@ -275,7 +275,8 @@ class Broadcasting(Part):
             if not (goal := base and landmarks.after_leap(self._codec, base, leap.data)):
                 self._wants.on_misfit(sender, entry, leap.base)
                 return
-            self._replica.offer(goal)
+            steps = [step for _, run in runs.unpack(leap.steps, 1) for step in run]
+            self._replica.offer_chain(goal, steps)
         self._on_leapt(entry, leap.base)
 
     def _on_leapt(self, entry: Entry, base: int) -> None:

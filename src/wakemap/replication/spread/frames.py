@@ -127,6 +127,8 @@ class Leap(_Part, tag=9):
     base: Count
     rise: Count
     data: bytes
+    steps: bytes = b""
+    """One run. With it, `data` leads only to a later landmark, and these go on from there."""
 
 
 _Packed = Change | Snapshot | Lost | Wants | Steps | Entire | Letter | Piece | Leap

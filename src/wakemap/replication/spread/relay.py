@@ -26,6 +26,8 @@ _SLIGHT_BYTES = 6
 _CREDIT_BYTES = 60
 """Saves can wait for cards and own steps, so a few of those go even on a full channel."""
 _SHORT_BYTES = 300
+_FOLLOWING_BYTES = 600
+"""Of steps after a leap. More than that, and one of them is a settling: a leap spans it for less."""
 _MIRRORS_LAG = 8
 """In marks: a neighbour that seems no further behind than this may well be up to date."""
 _by_mark = itemgetter(1, 0)
@@ -38,6 +40,8 @@ class _Item:
     """The epoch and mark from which the neighbours are taken to need it."""
     needy: int
     asked: int = 0
+    asked_from: tuple[int, int] = (0, 0)
+    """The earliest version of those that have asked."""
     long: bool = False
 
 
@@ -67,9 +71,11 @@ class Relay:
 
     def on_copy(self, entry: Entry, start: tuple[int, int]) -> None:
         """Another craft has sent all that this one holds of the register, from `start` on."""
-        if (item := self.items.get(entry.slot)) and start <= item.start:
-            item.needy &= ~self.served
-            item.asked &= ~self.served
+        if item := self.items.get(entry.slot):
+            if start <= item.start:
+                item.needy &= ~self.served
+            if item.asked and (start <= item.start or start <= item.asked_from):
+                item.asked &= ~self.served
 
     def on_leap(self, entry: Entry, base: int) -> None:
         """The same from the landmark of that count. A whole is a leap from 0."""
@@ -81,6 +87,7 @@ class Relay:
 
     def on_asked(self, entry: Entry, start: tuple[int, int], by: int) -> None:
         item = self.items.setdefault(entry.slot, _Item(entry, (entry.epoch, entry.mark), 0))
+        item.asked_from = min(item.asked_from, start, key=_by_mark) if item.asked else start
         item.start, item.asked = min(item.start, start, key=_by_mark), item.asked | by
 
     def take_short(self, shown: Vector, ranks: list[int], budget: float) -> tuple[bytes, float]:
@@ -120,7 +127,7 @@ class Relay:
         while long and budget > 0:
             item = self.items.pop(long.pop().entry.slot)
             if self._is_needed(item, WORTH_SENDING):
-                parts.append(self._part(item, item.entry.steps_from(*item.start)))
+                parts.append(self._part(item))
                 budget -= len(parts[-1])
         self.backlog = bool(long)
         return parts
@@ -147,15 +154,37 @@ class Relay:
         needy = self._neighbours.among(item.needy)
         return [n for n in needy if n.mirror and n.version(entry.key) <= behind]
 
-    def _part(self, item: _Item, steps: list[bytes] | None) -> bytes:
-        """Steps, which the next craft can pass on as they are; else a leap; else the whole."""
-        entry, codec, size = item.entry, self._codec, sum(map(len, steps or ()))
+    def _needed_from(self, item: _Item) -> tuple[int, int]:
+        """This craft may have been further behind than any that it is worth serving."""
+        starts, bits, key = [item.asked_from] * bool(item.asked), 0, item.entry.key
+        for neighbour in sorted(self._lagging(item), key=lambda n: n.version(key)):
+            if self._neighbours.worth(bits := bits | neighbour.bit) >= WORTH_SENDING:
+                starts.append(neighbour.version(key))
+                break
+        return min(starts, key=_by_mark, default=item.start)
+
+    def _part(self, item: _Item) -> bytes:
+        """Steps; else a leap; else the whole.
+
+        A leap ends at the newest landmark if steps can follow it. Its readers can then serve all
+        that are less far behind with steps, and will need only steps themselves.
+        """
+        entry, codec, start = item.entry, self._codec, item.start
+        steps = entry.steps_from(*start) or entry.steps_from(*(start := self._needed_from(item)))
+        size = sum(map(len, steps or ()))
         if steps and (size <= entry.whole_bytes or size <= len(entry.whole(codec).data)):
-            return frames.encode_part(frames.Steps(entry.key, *item.start, steps))
-        before, n = entry.landmarks.before, item.start[1] >> 1
+            return frames.encode_part(frames.Steps(entry.key, *start, steps))
+        before, n = entry.landmarks.before, start[1] >> 1
         bases = [before(min(n, other.version(entry.key)[1] >> 1)) for other in self._lagging(item)]
-        if base := entry.landmarks.at(codec, min(filter(None, bases), default=before(n))):
-            data = landmarks.leap(codec, base, entry.register)
-            if len(data) < _SHORT_BYTES or len(data) < len(entry.whole(codec).data):
-                return frames.encode_part(frames.Leap(entry.key, base.n, entry.n - base.n, data))
+        base = entry.landmarks.at(codec, min(filter(None, bases), default=before(n)))
+        if base:
+            goal, steps = entry.landmarks.newest, [step for *_, step in entry.since_landmark()]
+            if not goal or goal.n == base.n or not 0 < sum(map(len, steps)) < _FOLLOWING_BYTES:
+                goal, steps = entry.register, []
+            data = landmarks.leap(codec, base, goal)
+            if steps or len(data) < _SHORT_BYTES or len(data) < len(entry.whole(codec).data):
+                rest = runs.pack([(0, steps)])
+                return frames.encode_part(
+                    frames.Leap(entry.key, base.n, entry.n - base.n, data, rest)
+                )
         return frames.encode_part(frames.Entire(entry.whole(codec)))

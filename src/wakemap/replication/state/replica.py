@@ -18,6 +18,7 @@ from wakemap.replication import wire
 from wakemap.replication.effects import Effects
 from wakemap.replication.state.landmarks import EVERY, Hops, Landmarks
 from wakemap.replication.state.registers import (
+    ROSTER_KEY,
     USUAL_STEP,
     VACANT_KEY,
     Codec,
@@ -33,6 +34,7 @@ _LOGGED_HEARTBEATS = 16  # 48 s of them. Beyond that, a whole card costs little.
 _MOST_UNWRITTEN = 4096
 KeyedStep = tuple[int, int, int, bytes]
 """A key, an epoch and a mark, and the step from there."""
+Log = list[tuple[int, int, bytes]]
 _NO_VERSION = (-1, 0)
 _NO_LANDMARKS = Landmarks()
 _R = TypeVar("_R", bound=Register)
@@ -70,6 +72,12 @@ class Entry(Generic[_R]):
             self.whole_bytes = len(self.packed.data)
         return self.packed
 
+    def since_landmark(self) -> Log:
+        """The log from the newest landmark on; nothing if it does not reach back to there."""
+        newest = self.landmarks.newest
+        steps = newest and self.steps_from(newest.epoch, newest.mark)
+        return [*self.log][-len(steps) :] if steps else []
+
     def steps_from(self, epoch: int, mark: int) -> list[bytes] | None:
         """None if the log does not reach back to there."""
         steps = []
@@ -84,7 +92,7 @@ class Replica:
     def __init__(self, me: int, io: Effects, codec: Codec, on_air: bool = False) -> None:
         """Only radios need landmarks, and heard steps on disk."""
         self._on_air = on_air
-        self.unwritten = deque[KeyedStep](maxlen=_MOST_UNWRITTEN)
+        self.unwritten = deque[KeyedStep | Register](maxlen=_MOST_UNWRITTEN)
         self._me = me
         self._io = io
         self._codec = codec
@@ -153,33 +161,61 @@ class Replica:
             self._set(entry, self._codec.after(entry.register, step), step)
         return True
 
+    def offer_chain(self, summary: Summary, steps: Sequence[bytes]) -> None:
+        """Takes what is newer of a summary, and of those to which the steps lead from it."""
+        self.offer(summary)
+        for done, step in enumerate(steps):
+            entry = self.entries.get(summary.key)
+            if not entry or self.offer_steps(entry, summary.epoch, summary.mark, steps[done:]):
+                return
+            self.offer(summary := self._codec.after(summary, step))
+
     def checkpoint(self) -> Callable[[], list[Whole]]:
-        """Packs the replica as it is now, in any thread. A key's second record is its landmarks."""
-        codec, held = self._codec, [(e.register, e.landmarks) for e in self.entries.values()]
+        """Packs the replica as it is now, in any thread.
+
+        A key's second record is its landmarks. Its third is the steps since the newest of them.
+        """
+        codec, registers = self._codec, [entry.register for entry in self.entries.values()]
+        pasts = [
+            (entry.register, entry.landmarks, entry.since_landmark())
+            for entry in self.entries.values()
+            if entry.landmarks.newest
+        ]
 
         def pack() -> list[Whole]:
-            return [codec.whole(register) for register, _ in held] + [
-                Whole(summary.key, 0, 0, msgpack.encode(landmarks.hops_from(codec, summary)))
-                for summary, landmarks in held
-                if landmarks.newest
+            return [*map(codec.whole, registers)] + [
+                Whole(summary.key, 0, kind, msgpack.encode(past))
+                for summary, landmarks, log in pasts
+                for kind, past in enumerate((landmarks.hops_from(codec, summary), log))
             ]
 
         return pack
 
     def restore(
-        self, checkpoint: Iterable[Whole], heard: Iterable[KeyedStep], published: Iterable[Summary]
+        self,
+        checkpoint: Iterable[Whole],
+        heard: Iterable[KeyedStep | Whole],
+        published: Iterable[Summary],
     ) -> None:
         seen = set[int]()
         for whole in checkpoint:
             if whole.key not in seen:
                 self.offer_whole(whole)
             elif self._on_air and (entry := self.entries.get(whole.key)):
-                hops = msgpack.decode(whole.data, type=Hops)
-                entry.landmarks = Landmarks.of_hops(self._codec, entry.register, hops)
+                if whole.n:
+                    entry.log.extend(msgpack.decode(whole.data, type=Log))
+                else:
+                    hops = msgpack.decode(whole.data, type=Hops)
+                    entry.landmarks = Landmarks.of_hops(self._codec, entry.register, hops)
             seen.add(whole.key)
-        for key, epoch, mark, step in heard:
-            if (entry := self.entries.get(key)) and (entry.epoch, entry.mark) == (epoch, mark):
-                self.offer_steps(entry, epoch, mark, [step])
+        for change in heard:
+            if isinstance(change, Whole):
+                self.offer_whole(change)
+            elif (entry := self.entries.get(change[0])) and change[1:3] == (
+                entry.epoch,
+                entry.mark,
+            ):
+                self.offer_steps(entry, entry.epoch, entry.mark, change[3:])
         for summary in published:
             self.offer(summary)
         self.unwritten.clear()
@@ -224,8 +260,8 @@ class Replica:
             entry.log.clear()
         else:
             entry.log.append((entry.epoch, entry.mark, step))
-            if self._on_air and entry.is_stream:
-                self.unwritten.append((entry.key, entry.epoch, entry.mark, step))
+        if self._on_air and entry.key != ROSTER_KEY:
+            self.unwritten.append((entry.key, entry.epoch, entry.mark, step) if step else register)
         if register.n > entry.mark >> 1:  # Settling is no sign of life: a keeper may have done it.
             entry.advanced_at = self.heard_at[entry.craft] = self._io.now
             if entry.is_stream and step is None:
