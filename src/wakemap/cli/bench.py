@@ -84,6 +84,18 @@ _DEFAULT_CRAFT = 30
     help="As the inputs stop: the --partition heals, all lose power and boot, a quarter land, or"
     " those that are --off return.",
 )
+@duration(
+    "--apart",
+    IntRange(0, 3000),
+    "With --age: the halves that heal, or the craft that are --off, start with the disks of so long"
+    " apart. That saves the wait.",
+)
+@duration("--every", IntRange(1, 60), "Between a sensor's batches.", 1)
+@click.option(
+    "--maps/--no-maps",
+    default=True,
+    help="Once counts and digests agree, also settle, compare the maps and score them.",
+)
 @click.option(
     "--rivals",
     is_flag=True,

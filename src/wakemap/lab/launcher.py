@@ -137,15 +137,20 @@ class LocalFleet:
             self.running = self._authority.running([self._describe(block, c) for c in serving])
             self._namespaces = self._seat(self.running.craft)
             if not self._idle:
-                self.start_all()
-                self.wait_ready()
-                patience_s = (40 if self._air else 10) + len(serving) / 5
-                self._wait(self._knows_all, None, patience_s, "hear from all the others")
-                self._wait(self._can_save, None, max(patience_s, 30), "save")
+                self.form()
             cleanup.callback(self._unlist)
             self.running.save(self.folder)
             self._cleanup = cleanup.pop_all()
         return self
+
+    def form(self, only: Sequence[int] | None = None) -> None:
+        """Starts the craft, and waits until they save. `only` need not hear from the others."""
+        self.start_all(only)
+        self.wait_ready()
+        patience_s = (40 if self._air else 10) + len(self.running.craft) / 5
+        if only is None:
+            self._wait(self._knows_all, None, patience_s, "hear from all the others")
+        self._wait(self._can_save, None, max(patience_s, 30), "save")
 
     def __exit__(self, *_: object) -> None:
         self._cleanup.close()

@@ -55,6 +55,8 @@ class Oracle:
         """The sums of the saved rows, where the caller has them."""
         self.may_hold_back = False
         """As on radios. The fleet is then told to settle once it has kept one digest."""
+        self.watched_s, self.settles = AGREED_FOR_S, True
+        """Unless it `settles`, what such a fleet holds back after that time stays unchecked."""
         self._ordered_s: float | None = None
         self._settled_s: float | None = None
         self.states: Counter[str] = Counter()
@@ -150,7 +152,9 @@ class Oracle:
                     self._agreed = status["digest"], now_s
                 held = not problems and status.get("holding_back")
                 if held and self.may_hold_back and timeout_s and not self._ordered_s:
-                    if now_s > self._last_input_s + AGREED_FOR_S:
+                    if now_s > self._last_input_s + self.watched_s:
+                        if not self.settles:
+                            break
                         self._ordered_s, deadline_s = now_s, now_s + ORDER_TAKES_S
                         await order_settling(http, running, craft)
                     await asyncio.sleep(0.1)

@@ -47,6 +47,8 @@ class Pace:
     """...within this span. Outside it, one."""
     ramp_s: float = 0
     """In real time, the sensors are switched on one by one over this span."""
+    every_s: int = 1
+    """Each sensor sends only one scan in so many."""
     drain_s: float = 30.0
     """How long the sensors go on retrying after the last batch."""
     drops_backlog: bool = False
@@ -307,7 +309,9 @@ class _Sensors:
         self._upcoming = self._fetch()
         for craft, batch in batches:
             due_s = await sleep_until(from_s + length_s * _phase(craft))
-            if craft in self._sensors and craft not in self._held and due_s >= self._on_at[craft]:
+            rests = (self._share.progress[self._share.index] + craft) % self._share.pace.every_s
+            on = craft in self._sensors and craft not in self._held and due_s >= self._on_at[craft]
+            if on and not rests:
                 self._submit(craft, batch, due_s)
         self._share.progress[self._share.index] += 1
 

@@ -3,18 +3,20 @@
 A day of batches would take the fleet's cores a day. So until the last two minutes, each vessel is
 measured every ten seconds, and a batch holds a minute. Rows weigh as much as their gaps, so the
 cells get the same vessel time. journal/old-fleets.md compares that with a batch every second.
+
+Time that two sides have spent apart is put on the disks too, from a true batch every second.
 """
 
 import os
 import pickle
 from collections import defaultdict
-from collections.abc import Iterable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from concurrent.futures import ProcessPoolExecutor
 from functools import partial
 from hashlib import blake2b
 from pathlib import Path
 from random import Random
-from typing import Any, NamedTuple
+from typing import Any, NamedTuple, TypeVar
 
 import numpy as np
 from msgspec.structs import replace
@@ -22,7 +24,7 @@ from scipy.spatial.distance import cdist
 
 from wakemap import model
 from wakemap.admin.authority import Authority
-from wakemap.area import Floats
+from wakemap.area import Floats, Ints
 from wakemap.batch import Batch
 from wakemap.credentials import Bundle
 from wakemap.lab.worker import SPAWN
@@ -32,7 +34,9 @@ from wakemap.node.storage.store import Store
 from wakemap.replication import Codec, Effects, Term, owner, provisioned
 from wakemap.replication.saving.ledger import Ledger
 from wakemap.replication.saving.placement import KEEPERS, VOTERS
+from wakemap.replication.state.landmarks import EVERY
 from wakemap.replication.state.registers import Summary
+from wakemap.replication.state.replica import Replica
 from wakemap.replication.state.streams import new_stream
 
 START_T = 1_767_600_000.0
@@ -41,6 +45,10 @@ _GAP_S = 10
 """At 20, tracks seem to wander, and bodies come out four times as large."""
 _BATCH_S = 60
 _LAST_S = 120
+PARTING_S = EVERY // 2
+"""From the aged bodies, which are a landmark, to a parting. On average it lies midway."""
+_FAR_M = 1e7
+_T = TypeVar("_T")
 _SOURCES = "model/learn/*.py", "model/publish/*.py", "model/learner.py", "model/settings/*.py"
 
 
@@ -54,23 +62,56 @@ class Aged(NamedTuple):
 
 
 def age(world: World, sectors: Sequence[int], age_s: int) -> dict[int, Aged]:
+    return _cached(world, sectors, partial(_age, world, age_s), age_s)
+
+
+def apart(world: World, sectors: Sequence[int], age_s: int, apart_s: int) -> dict[int, list[Aged]]:
+    """Each stream's last landmark before a parting, itself then, its later landmarks, and itself
+    `apart_s` after the parting."""
+    work = partial(_go_on, world, age(world, sectors, age_s), age_s, PARTING_S + apart_s)
+    return _cached(world, sectors, work, age_s, apart_s)
+
+
+def _cached(
+    world: World,
+    sectors: Sequence[int],
+    work: Callable[[Sequence[int]], dict[int, _T]],
+    *spans_s: int,
+) -> dict[int, _T]:
     """On every core. The result is kept in the user's cache until the model's code changes."""
     package = Path(model.__file__).parents[1]
     code = [path.read_bytes() for pattern in _SOURCES for path in sorted(package.glob(pattern))]
-    given = world.kind, world.seed, world.area, len(world.sectors), [*sectors], age_s, code
+    given = world.kind, world.seed, world.area, len(world.sectors), [*sectors], *spans_s, code
     cache = Path(os.environ.get("XDG_CACHE_HOME") or Path.home() / ".cache", "wakemap")
     path = cache / f"aged-{blake2b(repr(given).encode(), digest_size=8).hexdigest()}.pickle"
     if not path.exists():
         cores = min(len(os.sched_getaffinity(0)), len(sectors))
         with ProcessPoolExecutor(cores, SPAWN) as pool:
-            shares = pool.map(
-                partial(_age, world, age_s), (sectors[i::cores] for i in range(cores))
-            )
+            shares = pool.map(work, (sectors[i::cores] for i in range(cores)))
             aged = {sector: its for share in shares for sector, its in share.items()}
         cache.mkdir(parents=True, exist_ok=True)
         (draft := path.with_suffix(f".{os.getpid()}")).write_bytes(pickle.dumps(aged))
         draft.replace(path)
     return pickle.loads(path.read_bytes())
+
+
+def _go_on(
+    world: World, aged: dict[int, Aged], age_s: int, span_s: int, sectors: Sequence[int]
+) -> dict[int, list[Aged]]:
+    now = {
+        s: aged[s]._replace(batches=max(age_s // EVERY, 1) * EVERY) for s in sectors if s in aged
+    }
+    learners = {sector: model.Learner.restore(its.learner) for sector, its in now.items()}
+    pasts = {sector: [its._replace(fine=b"", learner=b"")] for sector, its in now.items()}
+    for second, scans in enumerate(world.traffic(now, START_T, range(age_s, age_s + span_s)), 1):
+        for sector, batch, _ in scans:
+            its, fine = now[sector], learners[sector].fold(batch)
+            now[sector] = its = Aged(its.batches + 1, model.publish(its.coarse, fine), fine, b"")
+            if not its.batches % EVERY and PARTING_S < second < span_s:
+                pasts[sector].append(its._replace(fine=b""))
+        for sector, its in now.items() if second in (PARTING_S, span_s) else ():
+            pasts[sector].append(its._replace(learner=learners[sector].state()))
+    return pasts
 
 
 def _age(world: World, age_s: int, sectors: Sequence[int]) -> dict[int, Aged]:
@@ -133,7 +174,9 @@ def ledger(
     return provisioned() | (io.take_commit() or {})
 
 
-def install(folder: Path, aged: dict[int, Aged], places: Floats, range_m: float, seed: int) -> None:
+def install(
+    folder: Path, aged: dict[int, Aged], places: Floats, range_m: float, seed: int
+) -> list[Summary]:
     """On the disks of a fleet that has never run. It then boots as after a power cut."""
     authority = Authority(folder)
     summaries = [*streams(aged, places, range_m, Random(seed)).values()]
@@ -146,3 +189,49 @@ def install(folder: Path, aged: dict[int, Aged], places: Floats, range_m: float,
                 ledger(craft, summaries, codec, aged[craft].learner if craft in aged else b"")
             )
             store.write_checkpoint(checkpoint)
+    return summaries
+
+
+def install_apart(
+    folder: Path,
+    pasts: dict[int, list[Aged]],
+    places: Floats,
+    range_m: float,
+    sides: Ints,
+    running: int,
+) -> list[Summary]:
+    """The same for two sides, of which the first `running` have gone on.
+
+    Those have moved their streams to keepers on their side, and settled what they kept of others.
+    """
+    authority = Authority(folder)
+    bundle = Bundle.load(authority.bundle_folder(0))
+    codec = Codec(model.diff, model.patch, bundle.open_roster)
+    first = {craft: past[0] for craft, past in pasts.items()}
+    together = streams(first, places, range_m, Random(0))
+    parted = streams(first, places + _FAR_M * sides[:, None], min(range_m, _FAR_M / 2), Random(0))
+
+    def version(craft: int, its: Aged) -> Summary:
+        summary = replace(together[craft], n=its.batches, body=its.coarse, fine=its.fine)
+        if its.batches > pasts[craft][1].batches and parted[craft].keepers != summary.keepers:
+            return summary.in_term(replace(parted[craft].term, epoch=1 << 32), same_writer=True)
+        return summary
+
+    own = []
+    for side in range(2):
+        replica = Replica(len(sides), Effects(0.0, Random(0)), codec, on_air=True)
+        known = {c: p if sides[c] == side < running else p[:2] for c, p in pasts.items()}
+        held = {craft: version(craft, past[-1]) for craft, past in known.items()}
+        for craft, past in known.items():
+            for its in past:
+                replica.offer(version(craft, its))
+            if sides[craft] != side < running and side in sides[[*held[craft].keepers]]:
+                replica.offer(held[craft].settle())
+        checkpoint = replica.checkpoint()()
+        for craft in np.flatnonzero(sides == side).tolist():
+            learner = known[craft][-1].learner if craft in known else b""
+            with Store(authority.data_folder(craft), f"{bundle.fleet}/{craft}") as store:
+                store.commit(ledger(craft, held.values(), codec, learner))
+                store.write_checkpoint(checkpoint)
+        own += [summary for craft, summary in held.items() if sides[craft] == side]
+    return own

@@ -1,13 +1,13 @@
 """What happens to the fleet during a benchmark: kills, recharging, movement and a partition."""
 
 import asyncio
-import itertools
 import time
 from collections import deque
 from collections.abc import Callable, Coroutine, Iterator
 
 import numpy as np
 
+from wakemap.area import Ints
 from wakemap.lab.air import Air
 from wakemap.lab.bench.meters import host
 from wakemap.lab.bench.plan import Plan
@@ -16,6 +16,17 @@ from wakemap.lab.network import PrivateNetwork
 from wakemap.lab.sim import Simulation
 from wakemap.lab.worker import sleep_until
 from wakemap.lab.worlds import World
+
+
+def halves(world: World) -> Ints:
+    """0 for each craft of the west, 1 for the east."""
+    ranks = world.sectors.centres[:, 0].argsort().argsort()
+    return (ranks >= len(ranks) // 2).astype(int)
+
+
+def part(network: PrivateNetwork | Air, fleet: LocalFleet, sides: Ints) -> None:
+    hosts = list(map(host, fleet.running.craft))
+    network.cut([(hosts[a], hosts[b]) for a, b in np.argwhere(sides[:, None] != sides).tolist()])
 
 
 class Events:
@@ -45,7 +56,7 @@ class Events:
             yield self._recharge()
         if plan.speed_m_s and isinstance(self._network, Air):
             yield self._move(self._network)
-        if plan.partition_s and self._network:
+        if (plan.partition_s or plan.starts_parted) and self._network:
             yield self._part(self._network)
         if plan.ending:
             yield self._end()
@@ -55,7 +66,8 @@ class Events:
 
     async def _stop(self, craft: list[int]) -> None:
         self.off.extend(craft)
-        await asyncio.gather(*(asyncio.to_thread(self._fleet.kill, i) for i in craft))
+        started = (i for i in craft if self._fleet.running.craft[i].pid)
+        await asyncio.gather(*(asyncio.to_thread(self._fleet.kill, i) for i in started))
 
     async def _start(self, count: int, at_s: float) -> None:
         now_s, craft = await self._until(at_s), [self.off.popleft() for _ in range(count)]
@@ -77,7 +89,7 @@ class Events:
     async def _recharge(self) -> None:
         """A sensor is off with its craft."""
         first, later = self._plan.shifts
-        await self._until(self._plan.warm_up_s / 2)
+        await self._until(0 if self._plan.apart_s else self._plan.warm_up_s / 2)
         self._sim.hold(first)
         await self._stop(first)
         self._say(f"Switched {len(first)} craft off.")
@@ -117,12 +129,10 @@ class Events:
             await asyncio.to_thread(air.move, places)
 
     async def _part(self, network: PrivateNetwork | Air) -> None:
-        plan, craft = self._plan, self._fleet.running.craft
-        hosts = [host(craft[i]) for i in self._world.sectors.centres[:, 0].argsort()]
-        pairs = list(itertools.product(hosts[: plan.craft // 2], hosts[plan.craft // 2 :]))
-        await self._until(plan.parted_s)
-        await asyncio.to_thread(network.cut, pairs + [(b, a) for a, b in pairs])
-        self._say("The west has lost the east.")
-        await self._until(plan.healed_s)
+        if not self._plan.starts_parted:
+            await self._until(self._plan.parted_s)
+            await asyncio.to_thread(part, network, self._fleet, halves(self._world))
+            self._say("The west has lost the east.")
+        await self._until(self._plan.healed_s)
         await asyncio.to_thread(network.cut, [])
         self._say("They meet again.")

@@ -6,13 +6,14 @@ import platform
 from collections.abc import Callable
 from pathlib import Path
 
+import msgspec
 import numpy as np
 import psutil
 import uvloop
 from scipy.spatial.distance import cdist
 
 from wakemap import model
-from wakemap.area import Area
+from wakemap.area import Area, Floats, Ints
 from wakemap.client import Operator
 from wakemap.errors import WakemapError
 from wakemap.fleet import Running
@@ -21,15 +22,19 @@ from wakemap.lab.accuracy.answers import from_operator
 from wakemap.lab.accuracy.scoring import Exam
 from wakemap.lab.air import Air, places_in
 from wakemap.lab.bench import ageing
+from wakemap.lab.bench.events import halves, part
 from wakemap.lab.bench.figures import Report, Run
 from wakemap.lab.bench.measure import Measurement, Subject
 from wakemap.lab.bench.meters import host
 from wakemap.lab.bench.plan import Plan
 from wakemap.lab.launcher import LocalFleet
 from wakemap.lab.network import PrivateNetwork
+from wakemap.lab.oracle import Reply
 from wakemap.lab.rivals.fleet import RivalFleet, require_nats
 from wakemap.lab.rivals.radios import RADIO_KINDS
 from wakemap.lab.worlds import World, make_world
+from wakemap.replication.state.registers import Summary
+from wakemap.replication.state.streams import stream_name
 
 Say = Callable[[str], None]
 
@@ -41,27 +46,34 @@ def bench_local(plan: Plan, area: Area, folder: Path, with_rivals: bool, say: Sa
     if with_rivals and (plan.eventful or plan.overload_s):
         raise WakemapError("The rivals run only on a fleet to which nothing happens.")
     network = PrivateNetwork.enter()
-    if network is None and (with_rivals or plan.reach_km or plan.range_km or plan.partition_s):
+    if network is None and (
+        with_rivals or plan.reach_km or plan.range_km or plan.partition_s or plan.apart_s
+    ):
         raise WakemapError(
-            "--rivals, --reach-km, --range-km and --partition need a private network: Linux, the"
-            " programs `ip` and `nft`, and either root or unprivileged user namespaces."
+            "--rivals, --reach-km, --range-km, --partition and --apart need a private network:"
+            " Linux, the programs `ip` and `nft`, and either root or unprivileged user namespaces."
         )
     world = make_world(plan.world, plan.seed, area, plan.craft)
     if plan.age_s:
         say(f"Ageing {plan.craft} craft by {plan.age_h:g} hours, unless that is in the cache.")
-    aged = ageing.age(world, range(plan.craft), plan.age_s) if plan.age_s else {}
+    sides = np.isin(range(plan.craft), plan.shifts[0]).astype(int) if plan.off else halves(world)
 
     def measure(name: str, links: PrivateNetwork | Air | None) -> Report:
         air = links if isinstance(links, Air) else None
-        fleet = LocalFleet(folder / name, plan.craft, area, air=air, idle=plan.cold_start)
-        if aged:
-            places = air.places if air else world.sectors.centres
-            ageing.install(fleet.folder, aged, places, 1e3 * (plan.range_km or math.inf), plan.seed)
+        fleet = LocalFleet(folder / name, plan.craft, area, air=air, idle=True)
+        places = air.places if air else world.sectors.centres
+        before = _status(_age(fleet.folder, plan, world, places, sides))
         with fleet:
+            if links and plan.starts_parted:
+                part(links, fleet, sides)
+            if plan.apart_s:
+                fleet.form([i for i in range(plan.craft) if i not in plan.shifts[0]])
+            elif not plan.cold_start:
+                fleet.form()
+            fleet.running.save(fleet.folder)
             if links and plan.reach_km:
                 links.cut(out_of_reach(list(map(host, fleet.running.craft)), world, plan.reach_km))
-            totals = sum((model.totals(its.fine) for its in aged.values()), model.Totals())
-            subject = Subject(fleet.running, links, fleet.pids, fleet, totals)
+            subject = Subject(fleet.running, links, fleet.pids, fleet, before)
             return _report(subject, plan, world, say)
 
     say(f"Starting {plan.craft} craft.")
@@ -88,6 +100,28 @@ def bench_local(plan: Plan, area: Area, folder: Path, with_rivals: bool, say: Sa
     return report
 
 
+def _age(folder: Path, plan: Plan, world: World, places: Floats, sides: Ints) -> list[Summary]:
+    """Puts the plan's past on the disks. Returns each stream as its origin holds it."""
+    craft, range_m = range(plan.craft), 1e3 * (plan.range_km or math.inf)
+    if plan.apart_s:
+        pasts = ageing.apart(world, craft, plan.age_s, plan.apart_s)
+        return ageing.install_apart(folder, pasts, places, range_m, sides, 1 + plan.starts_parted)
+    if plan.age_s:
+        aged = ageing.age(world, craft, plan.age_s)
+        return ageing.install(folder, aged, places, range_m, plan.seed)
+    return []
+
+
+def _status(summaries: list[Summary]) -> Reply:
+    totals = sum((model.totals(summary.fine or b"") for summary in summaries), model.Totals())
+    return {
+        "version": {stream_name(summary.key): summary.n for summary in summaries},
+        "batches": sum(summary.n for summary in summaries),
+        "measurements": sum(model.measurements(summary.body) for summary in summaries),
+        "totals": msgspec.to_builtins(totals),
+    }
+
+
 def bench_running(plan: Plan, running: Running, say: Say) -> Report:
     """Measures craft that run anywhere, by their `/metrics`. The traffic stays in their map."""
     world = make_world(plan.world, plan.seed, running.area, plan.craft)
@@ -104,7 +138,7 @@ def _report(subject: Subject, plan: Plan, world: World, say: Say) -> Report:
     measurement = Measurement(subject, plan, world)
     run = uvloop.run(measurement.run(say))
     other_traffic = measurement.oracle.before["batches"] and not plan.age_s
-    if not (other_traffic or run.verdict.problems):
+    if plan.maps and not (other_traffic or run.verdict.problems):
         running, exam = subject.running, Exam(world, measurement.world_seconds)
         api = running.craft[plan.survivors[0]].api
         with Operator(api, running.operator_key, ca=running.ca) as operator:

@@ -8,7 +8,6 @@ from collections.abc import Callable, Collection, Mapping
 from dataclasses import dataclass
 from itertools import starmap
 
-import msgspec
 import numpy as np
 
 from wakemap.fleet import Running
@@ -22,12 +21,11 @@ from wakemap.lab.bench.meters import Meters
 from wakemap.lab.bench.plan import Plan
 from wakemap.lab.launcher import LocalFleet
 from wakemap.lab.network import PrivateNetwork
-from wakemap.lab.oracle import Oracle
+from wakemap.lab.oracle import AGREED_FOR_S, Oracle, Reply
 from wakemap.lab.sim import Outcome, Simulation
 from wakemap.lab.sums import Expected
 from wakemap.lab.worker import Worker
 from wakemap.lab.worlds import World
-from wakemap.model import Totals
 
 _CONNECT_S_PER_CRAFT = 0.003
 _AGREEING_S = 30.0
@@ -46,8 +44,8 @@ class Subject:
     pids: Callable[[], Mapping[str, int]] = dict
     fleet: LocalFleet | None = None
     """Where its craft can be started and killed from here."""
-    totals: Totals | None = None
-    """Of all that it has saved so far, where it may hold some back."""
+    before: Reply | None = None
+    """A status with all that it has saved so far, where no craft need hold or show all that."""
     rival: bool = False
     """It has no map to ask for, and no `/metrics`."""
 
@@ -66,9 +64,9 @@ class Measurement:
 
     async def run(self, say: Callable[[str], None]) -> Run:
         subject, plan, running = self._subject, self._plan, self._subject.running
-        self.oracle = oracle = Oracle() if plan.cold_start else await Oracle.of_fleet(running)
-        if subject.totals:
-            oracle.before["totals"] = msgspec.to_builtins(subject.totals)
+        self.oracle = oracle = (
+            Oracle(subject.before) if subject.before else await Oracle.of_fleet(running)
+        )
         oracle.may_hold_back = bool(plan.range_km) or subject.fleet is None
         with contextlib.ExitStack() as stack:
             self._freshness = Freshness(
@@ -90,7 +88,7 @@ class Measurement:
             if born_s is not None:
                 self._meters.count_from(born_s)
                 lead_s = born_s - time.monotonic()
-            start_t = ageing.START_T + plan.age_s if plan.age_s else None
+            start_t = ageing.START_T + plan.past_s if plan.age_s else None
             self._started_s = sim.start(lead_s, start_t).started_s
             for asker in askers:
                 asker.send(self._started_s)
@@ -110,6 +108,10 @@ class Measurement:
                 resumes = int(bool(oracle.before["batches"]))  # Its tracks may be those of before.
                 oracle.expected = sum((s.expected(resumes) for s in sim.sums.values()), Expected())
             self.world_seconds = sim.world_seconds
+            oracle.settles, oracle.watched_s = (
+                plan.maps,
+                AGREED_FOR_S * (plan.maps or bool(ended_s)),
+            )
             verdict = await oracle.check(running, alive, _AGREEING_S * (1 + bool(ended_s)), False)
             await metering
             self._freshness.finish()
@@ -118,7 +120,7 @@ class Measurement:
 
         phases = {name: self._phase(*span) for name, span in plan.phases.items()}
         loaded_mb = self._meters.memory_now()[1] / MB
-        if not (subject.rival or verdict.problems):
+        if plan.maps and not (subject.rival or verdict.problems):
             if plan.craft >= _SLOW_CHECK_CRAFT:
                 say(text.before_maps(phases, verdict, loaded_mb))
             verdict = await oracle.check(running, alive)

@@ -7,12 +7,15 @@ import random
 import msgspec
 
 from wakemap.errors import WakemapError
+from wakemap.lab.bench.ageing import PARTING_S
 from wakemap.lab.sim import Pace
 
 OVERLOAD = 10
 RECOVERY_S = 15
 AFTER_KILL_S = 10
 HEALING_S = 40
+FORMED_S = 30
+"""By then, a fleet that starts at once must take every batch."""
 ENDINGS = "heal", "power-cut", "landing", "return"
 _BEFORE_PARTING_S = 5
 _WATCHED_UPDATES_PER_S = 30_000
@@ -51,6 +54,13 @@ class Plan(msgspec.Struct, frozen=True, kw_only=True):
     ending: str | None = None
     """One of `ENDINGS`, which happens as the inputs stop."""
 
+    apart_s: int = 0
+    """The halves that heal, or the craft that are off, begin with disks so long apart."""
+    every_s: int = 1
+    """Between a sensor's batches."""
+    maps: bool = True
+    """Whether the check goes on, once the counts agree, to settle and to compare the maps."""
+
     def __post_init__(self) -> None:
         if math.isnan(
             self.kill
@@ -71,8 +81,10 @@ class Plan(msgspec.Struct, frozen=True, kw_only=True):
             raise WakemapError("The ramp would end after the warm-up: add --warm-up.")
         if self.age_s and self.cold_start:
             raise WakemapError("--cold-start is for a new fleet: leave out --age.")
-        if self.ending == "heal" and not self.partition_s:
+        if self.ending == "heal" and not (self.partition_s or self.apart_s):
             raise WakemapError("Nothing is parted, so nothing can heal: add --partition.")
+        if self.apart_s and not (self.age_s and bool(self.off) != (self.ending == "heal")):
+            raise WakemapError("--apart needs --age, and either --off or --ending heal.")
         if self.ending == "return" and not self.off:
             raise WakemapError("No craft is off, so none can return: add --off.")
         if self.speed_m_s and not self.range_km:
@@ -96,6 +108,15 @@ class Plan(msgspec.Struct, frozen=True, kw_only=True):
         return round(self.age_h * 3600)
 
     @property
+    def past_s(self) -> int:
+        """The world's time when the traffic starts."""
+        return self.age_s + (PARTING_S + self.apart_s if self.apart_s else 0)
+
+    @property
+    def starts_parted(self) -> bool:
+        return bool(self.apart_s) and not self.off
+
+    @property
     def eventful(self) -> bool:
         """Whether it does more to the fleet than send traffic."""
         faults = self.kill, self.reach_km, self.off, self.partition_s, self.ending
@@ -106,6 +127,7 @@ class Plan(msgspec.Struct, frozen=True, kw_only=True):
         return Pace(
             seconds=self.total_s,
             ramp_s=self.ramp_s,
+            every_s=self.every_s,
             load=OVERLOAD,
             load_from_s=self.seconds,
             load_until_s=self.seconds + self.overload_s,
@@ -135,11 +157,12 @@ class Plan(msgspec.Struct, frozen=True, kw_only=True):
 
     @property
     def phases(self) -> dict[str, tuple[float, float]]:
-        """`after kill` lies within `warm`; the others follow one another."""
+        """`formed` and `after kill` overlap `warm`; the others follow one another."""
         overload_end_s = self.seconds + self.overload_s
         after_kill_s = min(self.kill_s + AFTER_KILL_S + (self.restart_after_s or 0), self.seconds)
         spans: dict[str, tuple[float, float]] = {
             "cold": (0, self.warm_up_s),
+            "formed": (FORMED_S, self.seconds * (self.cold_start and self.warm_up_s > FORMED_S)),
             "warm": (self.warm_up_s, self.seconds),
             "after kill": (self.kill_s, after_kill_s if self.kill else self.kill_s),
             "overload": (self.seconds, overload_end_s),

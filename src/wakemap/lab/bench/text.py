@@ -42,6 +42,8 @@ def headline(report: Report) -> str:
     conditions = [
         f"{plan.craft} craft, world {plan.world} seed {plan.seed}, {plan.operators} operators",
         *([f"{plan.age_h:g} hours old"] if plan.age_h else []),
+        *([f"{plan.apart_s} s apart"] if plan.apart_s else []),
+        *([f"a batch every {plan.every_s} s"] if plan.every_s > 1 else []),
         *([f"ramp {plan.ramp_s} s"] if plan.ramp_s else []),
         *([f"reach {plan.reach_km:g} km"] if plan.reach_km else []),
         *([f"range {plan.range_km:g} km, loss {plan.loss:.0%}"] if plan.range_km else []),
@@ -78,7 +80,7 @@ def headline(report: Report) -> str:
     for name, rival in report.rivals.items():
         ratio = f"{report.radio_ratios[name]:.1f}x the radio: "
         lines.append(_line(name, ratio + _brief(rival.phases["warm"])))
-    lines.append(_line("check", _check(run, len(report.problems))))
+    lines.append(_line("check", _check(run, len(report.problems), plan.maps)))
     return "\n".join(lines)
 
 
@@ -128,13 +130,13 @@ def _accuracy(score: Score) -> str:
     )
 
 
-def _check(run: Run, problems: int) -> str:
+def _check(run: Run, problems: int, maps: bool) -> str:
     if problems:
         return "FAILED"
     return (
         f"passed: {run.verdict.craft} craft agree within {run.verdict.converged_s:.1f} s on"
         f" {run.batches.get('saved', 0):,} batches, {run.measurements:,} measurements,"
-        f" {run.verdict.patterns} patterns"
+        + (f" {run.verdict.patterns} patterns" if maps else " maps not compared")
         + (f"; settled {s:.1f} s after the order" if (s := run.verdict.settled_s) else "")
     )
 
