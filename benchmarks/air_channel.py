@@ -15,6 +15,7 @@ from wakemap.lab.air import area_for
 from wakemap.lab.bench import ageing
 from wakemap.lab.dst.world import Clock
 from wakemap.lab.worlds import make_world
+from wakemap.node.links import handshakes
 from wakemap.replication import Codec, Craft, Effects, Folded, Settings, provisioned, wire
 from wakemap.replication.spread import airtime, frames, runs, vectors
 from wakemap.roster import Roster
@@ -22,6 +23,7 @@ from wakemap.roster import Roster
 SECTORS, TAPE_S = range(1, 48, 3), 1500
 FSYNC_S, FOLD_S, TAG_BYTES = 0.002, 0.006, 7
 KINDS = {kind.__struct_config__.tag: kind.__name__ for kind in frames.Part.__args__}
+KNOCK_BYTES, FLIGHTS_BYTES, PROD_S = 55, (300, 750, 550, 100), 0.3
 PREAMBLE_S, BACK_OFF_S, MAC_BYTES = 0.0003, 0.00005, 36
 
 
@@ -74,15 +76,39 @@ class Node:
         self.air, self.me, self.records, self.checkpoint = air, me, provisioned(), []
         self.craft, self.queue, self.busy_until, self.receiving = None, [], 0, []
         self.backlog, self.sending, self.feed = [], False, None
+        self.linked_at = {}
 
     def boot(self):
         air = self.air
+        for other in self.linked_at:
+            air.nodes[other].linked_at.pop(self.me, None)
+        self.linked_at, self.shakes = {}, handshakes._Pace(*handshakes._BEGUN_ON_AIR)
+        self.knocks = handshakes._Pace(*handshakes._KNOCKS_ON_AIR)
         self.io = Effects(air.clock.now, Random(air.clock.random.random()))
         settings = Settings(self.me, "", self.me, b"", short_range=True, direct=False)
         self.craft = Craft(settings, self.io, air.codec, self.records, self.checkpoint)
         self.tick_at, self.sending, self.backlog = np.inf, False, []
         self.booted_at, self.feed = air.clock.now, None
         self.step(self.craft.tick)
+
+    def can_read(self, other):
+        """Whether they have shaken hands. If not, this may begin it, at the real pace and size."""
+        now, sent = self.air.clock.now, self.air.sent["handshakes"]
+
+        def arrives(sender, size):
+            sent[sender.me] += size
+            return self.air.clock.random.random() >= self.air.o["loss"]
+
+        if other.me in self.linked_at:
+            return now >= self.linked_at[other.me]
+        knocks = other.craft and self.shakes.allows(now) and self.knocks.take(now)
+        if knocks and arrives(self, KNOCK_BYTES) and arrives(other, KNOCK_BYTES):
+            self.shakes.take(now)
+            for sender, size in zip((self, other) * 2, FLIGHTS_BYTES, strict=True):
+                while not arrives(sender, size):
+                    now += PROD_S
+            self.linked_at[other.me] = other.linked_at[self.me] = now + 0.03
+        return False
 
     def save_checkpoint(self):
         self.checkpoint = self.craft.checkpoint()()
@@ -259,7 +285,7 @@ class Air:
             self.copies, self.lost = self.copies + len(copies) - 1, self.lost - 1
             for other, whole in copies:
                 self.lost += not whole
-                if whole and other.craft:
+                if whole and other.craft and other.can_read(node):
                     heard = node.me, str(node.me), frame, other.me in audience
                     other.step(partial(other.craft.receive_frame, *heard))
 

@@ -11,7 +11,7 @@ back    they stop as a quarter return from 20 minutes off
 shift   a quarter is off, then another; 20 s later the power is cut, and a third stays off
 
 The statistics are the real model's, recorded from a few sectors and reused. Time apart is put on
-the disks, not run. Encryption is counted at its size; handshakes are left out. With --kbit, frames
+the disks, not run. Encryption and handshakes are counted at their size. With --kbit, frames
 take air time, senders wait for a free channel, and a receiver that hears two at once gets neither.
 """
 
@@ -254,7 +254,7 @@ def run(air, scenario, o):
 @click.option("--off-s", default=1200, help="For which the first quarter has been off.")
 @click.option("--after", default=12, help="Seconds of traffic after the power cut of `shift`.")
 @click.option("--every", default=1, help="Seconds between a sensor's batches.")
-@click.option("--boot", default=9, help="Seconds before the traffic.")
+@click.option("--boot", default=18, help="Seconds before the traffic.")
 @click.option("--warm-up", default=12, help="Seconds of traffic before anything is measured.")
 @click.option("--seconds", default=16, help="That are measured, in `steady` and `cold`.")
 @click.option("--stay", default=15, help="Seconds for which an agreement is watched.")

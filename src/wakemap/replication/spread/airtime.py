@@ -20,8 +20,8 @@ LATE_AFTER_S = 20.0
 """A channel is *late* once it has been full for so long, or has heard a boot in that time."""
 LATE_SHARE, LATE_SHARE_AT_REST = 1.4, 3.0
 """Of the limit. Once batches have stopped, the 30 s for agreement run, and only loss bounds it."""
-HANDSHAKES_S, HANDSHAKES_SHARE = 6.0, 0.6
-"""Just after its own boot it is lower. The channel is full of handshakes, which none overhears."""
+HANDSHAKE_BYTES = 1000
+"""What each end of a new link sends. None overhears it, but it shows in their lists."""
 _LOSS_OVER_FRAMES = 200
 _BUSY_LOAD = 30
 _OWN_SHARE = 0.55
@@ -37,7 +37,7 @@ class Airtime:
         self._limit = LIMIT_BYTES_S
         self._own_bytes_s = self._own = self._common = self._load_bytes_s = 0.0
         self._scale = 0.6
-        self._at = self._booted_at = self._roomy_at = self.newcomer_at = now
+        self._at = self._roomy_at = self.newcomer_at = now
 
     @property
     def load(self) -> int:
@@ -51,6 +51,11 @@ class Airtime:
     @property
     def spare(self) -> bool:
         return self._common > 0
+
+    @property
+    def bursts(self) -> float:
+        """How much longer a lossy channel's bursts may be. If they collide, this falls to 1."""
+        return max(LOSSES[0] / max(self.loss, LOSSES[0] / 2), 1) ** 2
 
     def budget(self, now: float) -> float:
         """What is sent may exceed it. The debt then delays what follows."""
@@ -71,6 +76,9 @@ class Airtime:
         self._count((size + HEADER_BYTES) * (1 + missed))
         self.loss += (missed - self.loss * (1 + missed)) / _LOSS_OVER_FRAMES
 
+    def on_links(self, count: int) -> None:
+        self._count(count * HANDSHAKE_BYTES)
+
     def _count(self, size: int) -> None:
         self._common -= size
         self._load_bytes_s += size / _LOAD_OVER_S
@@ -78,8 +86,6 @@ class Airtime:
     def review(self, craft: int, crowd: int, worst_load: int, flowing: bool) -> None:
         """About once a second. `crowd` is the most senders on any channel that this craft loads."""
         self.share = float(interp(self.loss, LOSSES, SHARES))
-        if self._at - self._booted_at < HANDSHAKES_S:
-            self.share = min(self.share, HANDSHAKES_SHARE)
         size = sqrt(max(craft / 450, crowd / USUAL_CROWD, 1))
         if max(worst_load, self.load) * self._limit < _BUSY_LOAD * LIMIT_BYTES_S * size:
             self._roomy_at = self._at

@@ -118,7 +118,7 @@ class Broadcasting(Part):
         asks += self._wants.due(now, caught_up, self._airtime.spare)
         parts += [(frames.encode_part(ask), [ask.craft]) for ask in asks]  # A tag wakes its reader.
         if beat.lossy:
-            budget = min(budget, LOSSY_BEAT_BYTES)
+            budget = min(budget, LOSSY_BEAT_BYTES * self._airtime.bursts)
         steps, budget = self._relay.take_short(self._shown.vector, self._shown.ranks, budget)
         plain = self._shown.take_repairs(now, budget)
         plain += self._relay.take_long(budget - sum(map(len, plain)))
@@ -168,7 +168,8 @@ class Broadcasting(Part):
         change = self._shown.advance(self._replica)
         if self._airtime.loss * len(neighbours) > REPEAT_AT_MISSES and len(change) < _SLIGHT_BYTES:
             self._shown.repeat()
-        return [frames.encode_part(beacon), change]
+        # With nobody to hear it, the first change would be the largest part that a craft sends.
+        return [frames.encode_part(beacon), *[change] * bool(neighbours)]
 
     def _lost(self, now: float) -> list[frames.Lost]:
         """Asks for the vectors that it missed. A new mirror is costly, and a few will do."""
@@ -234,7 +235,7 @@ class Broadcasting(Part):
                     self._deliver(neighbour.craft, neighbour.address, message)
                     self._relay.served = served
             case frames.Beacon():
-                self._neighbours.on_beacon(neighbour, part)
+                self._airtime.on_links(self._neighbours.on_beacon(neighbour, part))
                 if not part.caught_up:
                     self._airtime.newcomer_at = self._io.now
                 if me in neighbour.hears:
@@ -250,6 +251,9 @@ class Broadcasting(Part):
                 self._follow(neighbour, fresh=True)
             case frames.Lost() if part.craft == me:
                 self._shown.on_lost(part)
+                self._neighbours.changed |= (
+                    part.tag is None
+                )  # It may have booted, and know no list.
                 self._answer_soon()
             case frames.Wants() if part.craft == me:
                 for entry, start in self._wants.read(part):

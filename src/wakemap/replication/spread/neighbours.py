@@ -124,13 +124,15 @@ class Neighbours:
         self._review()
         return new
 
-    def on_beacon(self, neighbour: Neighbour, beacon: frames.Beacon) -> None:
-        neighbour.beacon = beacon
+    def on_beacon(self, neighbour: Neighbour, beacon: frames.Beacon) -> int:
+        """How many links it has made since its last list. A veteran's first list is of old ones."""
+        neighbour.beacon, before = beacon, neighbour.hears
         if beacon.hears is not None:
             hears = frozenset(accumulate(rice.unpack(beacon.hears, 1)[0]))
             if hears != neighbour.hears:
                 neighbour.hears = hears
                 self._find_reaches()
+        return len(neighbour.hears - before) if before or not beacon.caught_up else 0
 
     def listed(self) -> bytes:
         self.changed = False

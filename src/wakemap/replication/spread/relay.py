@@ -5,7 +5,7 @@ in its reach, and it goes out only if enough of them are left, or one of those h
 The few that nobody serves notice, and ask (see `wants`).
 """
 
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from operator import itemgetter
 
 from wakemap.replication.spread import frames, runs
@@ -27,7 +27,7 @@ _CREDIT_BYTES = 60
 """Saves can wait for cards and own steps, so a few of those go even on a full channel."""
 _SHORT_BYTES = 300
 _FOLLOWING_BYTES = 600
-"""Of steps after a leap. More than that, and one of them is a settling: a leap spans it for less."""
+"""Of steps after a leap. Beyond it, one of them is a settling, which a leap spans for less."""
 _MIRRORS_LAG = 8
 """In marks: a neighbour that seems no further behind than this may well be up to date."""
 _by_mark = itemgetter(1, 0)
@@ -39,9 +39,8 @@ class _Item:
     start: tuple[int, int]
     """The epoch and mark from which the neighbours are taken to need it."""
     needy: int
-    asked: int = 0
-    asked_from: tuple[int, int] = (0, 0)
-    """The earliest version of those that have asked."""
+    asked: dict[int, tuple[int, int]] = field(default_factory=dict)
+    """By neighbour, from where."""
     long: bool = False
 
 
@@ -74,8 +73,8 @@ class Relay:
         if item := self.items.get(entry.slot):
             if start <= item.start:
                 item.needy &= ~self.served
-            if item.asked and (start <= item.start or start <= item.asked_from):
-                item.asked &= ~self.served
+            if item.asked:
+                self._forget(item, sum(bit for bit, its in item.asked.items() if start <= its))
 
     def on_leap(self, entry: Entry, base: int) -> None:
         """The same from the landmark of that count. A whole is a leap from 0."""
@@ -83,12 +82,14 @@ class Relay:
             heard = self._neighbours.among(self.served) if base else ()
             left = sum(n.bit for n in heard if n.mirror and n.version(entry.key)[1] < 2 * base)
             item.needy &= ~self.served | left
-            item.asked &= ~self.served | left
+            self._forget(item, ~left)
+
+    def _forget(self, item: _Item, bits: int) -> None:
+        item.asked = {bit: its for bit, its in item.asked.items() if not bit & bits & self.served}
 
     def on_asked(self, entry: Entry, start: tuple[int, int], by: int) -> None:
         item = self.items.setdefault(entry.slot, _Item(entry, (entry.epoch, entry.mark), 0))
-        item.asked_from = min(item.asked_from, start, key=_by_mark) if item.asked else start
-        item.start, item.asked = min(item.start, start, key=_by_mark), item.asked | by
+        item.start, item.asked[by] = min(item.start, start, key=_by_mark), start
 
     def take_short(self, shown: Vector, ranks: list[int], budget: float) -> tuple[bytes, float]:
         """Steps that fit a frame, and what is left of the budget. What exceeds it waits."""
@@ -123,7 +124,9 @@ class Relay:
         worth, parts = self._neighbours.worth, []
         long = [item for item in self.items.values() if item.long]
         if budget > 0:
-            long.sort(key=lambda item: (not item.entry.is_stream, worth(item.needy | item.asked)))
+            long.sort(
+                key=lambda item: (not item.entry.is_stream, worth(item.needy | sum(item.asked)))
+            )
         while long and budget > 0:
             item = self.items.pop(long.pop().entry.slot)
             if self._is_needed(item, WORTH_SENDING):
@@ -135,6 +138,8 @@ class Relay:
     def _is_needed(self, item: _Item, least_worth: float) -> bool:
         """This craft may only have caught up with the others. One with no mirror cannot read it."""
         entry, (epoch, mark) = item.entry, item.start
+        if item.long:
+            self._review_asks(item)
         if item.asked:
             return True
         close = entry.is_stream and entry.mark - mark < 2 * LOGGED_STEPS and epoch >= 0
@@ -147,6 +152,16 @@ class Relay:
             return False  # Others have the steps. A leap would leave the next craft without, too.
         return self._neighbours.worth(sum(n.bit for n in self._lagging(item))) >= least_worth
 
+    def _review_asks(self, item: _Item) -> None:
+        """An ask may have waited for seconds, in which a craft out of this one's range answered."""
+        entry = item.entry
+        for asker in self._neighbours.among(sum(item.asked)):
+            shown = asker.version(entry.key)
+            if shown >= (entry.epoch, entry.mark):
+                del item.asked[asker.bit]
+            elif shown[1] > item.asked[asker.bit][1] and entry.steps_from(*shown):
+                item.asked[asker.bit] = shown
+
     def _lagging(self, item: _Item) -> list[Neighbour]:
         entry, behind = item.entry, item.start
         if item.long:
@@ -156,7 +171,7 @@ class Relay:
 
     def _needed_from(self, item: _Item) -> tuple[int, int]:
         """This craft may have been further behind than any that it is worth serving."""
-        starts, bits, key = [item.asked_from] * bool(item.asked), 0, item.entry.key
+        starts, bits, key = [*item.asked.values()], 0, item.entry.key
         for neighbour in sorted(self._lagging(item), key=lambda n: n.version(key)):
             if self._neighbours.worth(bits := bits | neighbour.bit) >= WORTH_SENDING:
                 starts.append(neighbour.version(key))

@@ -99,8 +99,9 @@ class Wants:
             if not able or (entry is None and self._replica.absorbed.cover(key)):
                 del self.lacks[key]
                 continue
-            # A newcomer needs everything, and more than one helper can send.
-            helper = able[(lack.tries + (0 if caught_up else key % 251)) % len(able)]
+            if not caught_up:  # It needs more than one helper can send. Other newcomers pick alike.
+                able.sort(key=lambda n: (self._me not in n.hears, hash((key, n.craft))))
+            helper = able[lack.tries % len(able)]
             place = _place(entry, helper.version(key), lack, lack.tries > 2 or not caught_up)
             is_far = place >= _NOWHERE
             if not (far if is_far else near) or (is_far and now - lack.since < far_patience_s):
