@@ -24,11 +24,12 @@ from scipy.spatial.distance import cdist
 
 from wakemap import model
 from wakemap.admin.authority import Authority
-from wakemap.area import Floats, Ints
+from wakemap.area import Floats
 from wakemap.batch import Batch
 from wakemap.credentials import Bundle
 from wakemap.lab.worker import SPAWN
 from wakemap.lab.worlds import World
+from wakemap.lab.worlds.flows import Ints
 from wakemap.node.storage.batch_log import BatchLog
 from wakemap.node.storage.store import Store
 from wakemap.replication import Codec, Effects, Term, owner, provisioned

@@ -6,8 +6,8 @@ from collections import deque
 from collections.abc import Callable, Coroutine, Iterator
 
 import numpy as np
+from scipy.spatial.distance import cdist
 
-from wakemap.area import Ints
 from wakemap.lab.air import Air
 from wakemap.lab.bench.meters import host
 from wakemap.lab.bench.plan import Plan
@@ -16,6 +16,8 @@ from wakemap.lab.network import PrivateNetwork
 from wakemap.lab.sim import Simulation
 from wakemap.lab.worker import sleep_until
 from wakemap.lab.worlds import World
+from wakemap.lab.worlds.flows import Ints
+from wakemap.replication.saving.saves import QUORUM
 
 
 def halves(world: World) -> Ints:
@@ -44,6 +46,8 @@ class Events:
         self.off: deque[int] = deque()
         self.returns: list[tuple[int, float]] = []
         """Each craft that was started again, and when."""
+        self.stranded: set[int] = set()
+        """Those that at some time had fewer than two others in range, and could not save."""
         self.ended_s = 0.0
         """When the ending was complete, if there is one."""
         self.on_started: Callable[[], None] = lambda: None
@@ -66,6 +70,10 @@ class Events:
 
     async def _stop(self, craft: list[int]) -> None:
         self.off.extend(craft)
+        if isinstance(self._network, Air) and self._plan.off:
+            up = np.setdiff1d(range(self._plan.craft), self.off)
+            near = cdist(*[self._network.places[up]] * 2) <= 1e3 * (self._plan.range_km or 0)
+            self.stranded.update(up[near.sum(axis=1) <= QUORUM].tolist())
         started = (i for i in craft if self._fleet.running.craft[i].pid)
         await asyncio.gather(*(asyncio.to_thread(self._fleet.kill, i) for i in started))
 

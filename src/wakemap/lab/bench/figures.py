@@ -88,6 +88,8 @@ class Phase(Struct, kw_only=True):
     radio: Radio
     radio_cross_check: Radio | None
     freshness: Latency
+    freshness_in_reach: Latency | None = None
+    """Without the craft that others' landings left with under two in range. Those cannot save."""
     read_freshness: Latency
     """Until every operator had an answer that reflects the batch. They ask every 0.2 s."""
     save: Latency

@@ -13,7 +13,7 @@ import uvloop
 from scipy.spatial.distance import cdist
 
 from wakemap import model
-from wakemap.area import Area, Floats, Ints
+from wakemap.area import Area, Floats
 from wakemap.client import Operator
 from wakemap.errors import WakemapError
 from wakemap.fleet import Running
@@ -33,6 +33,7 @@ from wakemap.lab.oracle import Reply
 from wakemap.lab.rivals.fleet import RivalFleet, require_nats
 from wakemap.lab.rivals.radios import RADIO_KINDS
 from wakemap.lab.worlds import World, make_world
+from wakemap.lab.worlds.flows import Ints
 from wakemap.replication.state.registers import Summary
 from wakemap.replication.state.streams import stream_name
 

@@ -53,7 +53,7 @@ class Subject:
 class Measurement:
     def __init__(self, subject: Subject, plan: Plan, world: World) -> None:
         self.world_seconds = 0
-        self._ended_s = 0.0
+        self._ended_s, self._stranded = 0.0, set[int]()
         self._subject, self._plan, self._world = subject, plan, world
         self._outcomes: list[Outcome] = []
         self._queries: list[operators.Query] = []
@@ -195,7 +195,7 @@ class Measurement:
             events.on_started = self._share_cores
             for event in events.planned():
                 group.create_task(event)
-        self._ended_s = events.ended_s
+        self._ended_s, self._stranded = events.ended_s, events.stranded
         return events.off, events.returns
 
     def _worst_kbit_s(self, from_s: float) -> float:
@@ -234,6 +234,9 @@ class Measurement:
             radio=radios[0] if radios else Radio.of("metrics", meters.reported, *span),
             radio_cross_check=radios[1] if len(radios) > 1 else None,
             freshness=Latency.of(freshness.of(o) for o in due if o.craft in freshness.sampled),
+            freshness_in_reach=Latency.of(
+                freshness.of(o) for o in due if o.craft in freshness.sampled - self._stranded
+            ),
             read_freshness=Latency.of(
                 self._read_at_s.get((o.receipt.stream, o.receipt.n), math.inf) - o.due_s
                 for o in due

@@ -89,13 +89,14 @@ def _block(title: str, phase: Phase) -> str:
 
 
 def _phase(phase: Phase) -> list[str]:
-    radio, usage = phase.radio, phase.usage
+    radio, usage, some = phase.radio, phase.usage, phase.freshness_in_reach
     lines = {
         "load": f"{phase.measurements_per_s:,.0f} measurements/s, {phase.refused} batches refused",
         "radio out": _direction(radio.sent),
         "channel" if radio.source == "air" else "radio in": _direction(radio.received),
         "counted by": radio.source + _cross_check(phase.radio_cross_check),
         "freshness": _latency(phase.freshness),
+        **({"in reach": _latency(some)} if some and some.count < phase.freshness.count else {}),
         **({"as read": _latency(phase.read_freshness)} if phase.read_freshness.count else {}),
         "save": _latency(phase.save),
         **{
