@@ -47,9 +47,7 @@ async def watching(replica, query="", http="1.1"):
 
     async def handler(request):
         transports.append(request.transport)
-        replica.views.watchers.add(
-            (watch := Watch(request, replica.craft, replica.views.on_event)).note
-        )
+        replica.views.watchers.add((watch := Watch(request, replica.craft, replica.views)).note)
         return await watch.serve()
 
     app, listener = web.Application(), server.listen("127.0.0.1", 0)
@@ -244,5 +242,29 @@ def test_after_an_event_a_read_takes_in_only_the_craft_that_it_named(fused):
         other = Replica()
         other.publish({A: 1, B: 2})
         assert other.views.snapshot().fields == mixed
+
+    uvloop.run(scenario())
+
+
+@pytest.mark.parametrize("cause", ["status", "a second"])
+def test_events_wait_for_the_next_snapshot_where_reads_come_too_fast(fused, monkeypatch, cause):
+    monkeypatch.setattr(views, "_MOST_BUSY", 0)
+    monkeypatch.setattr(views, "_AHEAD_FOR_S", 60)
+    monkeypatch.setattr(views, "_MOST_BEHIND_S", 60 if cause == "status" else 1)
+
+    async def scenario():
+        replica = Replica()
+        replica.craft.me = 7
+        replica.publish({A: 1, B: 1})
+        async with watching(replica) as (reader, _):
+            await next_event(reader)
+            assert await read(replica, "point") == (1, 1)
+            replica.publish({B: 2})
+            replica.publish({B: 3})
+            assert replica.views.shared().fields["version"][stream_name(B)] == 1
+            if cause == "status":
+                replica.views.snapshot()
+            assert await next_event(reader) == {stream_name(B): 3}
+            assert await read(replica) == (1, 3) and len(fused) == 2
 
     uvloop.run(scenario())

@@ -306,6 +306,6 @@ class Reads:
         """Server-sent events as streams advance."""
         _query(request, inputs.WatchQuery)
         await self._admit(request)
-        watch = Watch(request, self._craft, self._views.on_event)
+        watch = Watch(request, self._craft, self._views)
         with self._watching(watch.note):
             return await watch.serve()

@@ -4,13 +4,16 @@ A fuse costs twenty times as much as an answer, so reads share a snapshot until 
 after the replica first went beyond it, or at once after the craft's own batch, a new roster, or a
 token from elsewhere. Until then it takes in only the craft that events have named, since a fuse
 costs less the less has changed. While reads keep coming, the next map is fused ahead of them.
+
+An event binds every later read. So where reads come too fast for a fuse each, events wait for the
+next snapshot, and are then as fresh as the answers.
 """
 
 import asyncio
 import time
 import zlib
 from collections import deque
-from collections.abc import Callable, Hashable, Iterable, Set
+from collections.abc import Callable, Hashable, Set
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from dataclasses import dataclass
@@ -37,6 +40,11 @@ _AHEAD_APART_S = 0.5
 """A file's batches come far faster than reads."""
 _FEW_NAMED = 4
 """With more craft named between two reads, a map fused ahead saves the next read little."""
+_MOST_BUSY = 0.6
+"""The share of a core that a fuse for each read may take. At 0, a craft that is both read and
+watched needs less CPU, but its events are always up to a second late: journal/shared-maps.md."""
+_SMOOTHING = 0.2
+"""The weight of the latest read or fuse: about a second of an operator's reads."""
 
 Watcher = Callable[[Set[int]], None]
 """It is told the streams whose summaries have been replaced."""
@@ -100,6 +108,9 @@ class Views:
         self._snapshot: Snapshot | None = None
         self._expires_at = self._read_at = -inf
         self._expiring = asyncio.Event()
+        self._between_reads_s, self._fusing_read_s = _AHEAD_FOR_S, 0.0
+        self._telling: asyncio.TimerHandle | None = None
+        """Set while events wait."""
         self._asked: dict[Hashable, tuple[float, Answer[object]]] = {}
         """The last read of each kind, and when it came."""
         self._ahead: asyncio.Task[None] | None = None
@@ -114,11 +125,22 @@ class Views:
     def on_advanced(self, streams: set[int]) -> None:
         self._unread |= streams
         self.expire(0 if self._craft.me in map(owner, streams) else _MOST_BEHIND_S)
+        self._tell(streams)
+
+    def _tell(self, streams: Set[int]) -> None:
         for watcher in self.watchers:
             watcher(streams)
 
-    def on_event(self, streams: Iterable[int]) -> None:
-        self._named.update(map(owner, streams))
+    def events_wait(self) -> bool:
+        """If so, the watchers are called again with the next snapshot."""
+        now, too_fast = time.monotonic(), self._fusing_read_s > _MOST_BUSY * self._between_reads_s
+        if not self._telling and too_fast and self._unread and now < self._read_at + _AHEAD_FOR_S:
+            in_s = max(self._expires_at - now, 0)
+            self._telling = asyncio.get_running_loop().call_later(in_s, self.snapshot)
+        return bool(self._telling)
+
+    def on_event(self, streams: Set[int]) -> None:
+        self._named.update(map(owner, streams & self._unread))
         if len(self._named) > _FEW_NAMED:
             self._asked.clear()
 
@@ -177,11 +199,15 @@ class Views:
     def snapshot(self) -> Snapshot:
         """Of the replica as it is now. Later reads share it, so none goes back behind it."""
         last, self._expires_at = self._snapshot, inf if self._craft.ready else -inf
-        if last and not self._unread and last.roster is self._craft.roster:
-            return last
-        if self._absorbed != self._craft.absorbed:
-            self._list_absorbed()
-        return self._advance(self._unread.copy())
+        if not last or self._unread or last.roster is not self._craft.roster:
+            if self._absorbed != self._craft.absorbed:
+                self._list_absorbed()
+            last = self._advance(self._unread.copy())
+        if self._telling:
+            self._telling.cancel()
+            self._telling = None
+            self._tell(frozenset())
+        return last
 
     def _advance(self, streams: set[int]) -> Snapshot:
         self._notice_falls()
@@ -212,18 +238,23 @@ class Views:
         needed = self.shared()
         if kind:
             before, self._read_at = self._read_at, time.monotonic()
-            if self._read_at - before < _AHEAD_FOR_S:
+            between_s = min(self._read_at - before, _AHEAD_FOR_S)
+            self._between_reads_s += _SMOOTHING * (between_s - self._between_reads_s)
+            if between_s < _AHEAD_FOR_S:
                 self._asked[kind] = self._read_at, answer
                 self._ahead = self._ahead or asyncio.create_task(self._fuse_ahead())
 
         def work() -> _T:
-            if self._fused is None or self._fused[0].serial < needed.serial:
-                # Readers that wait behind a slow fuse share the next one.
-                newest, began = self._snapshot or needed, time.perf_counter()
-                self._fused = None  # Its solved fields need not add to the peak of memory.
-                self._fused = newest, self._fuser.fuse(newest.bodies, newest.generations)
-                self.fuse_s += time.perf_counter() - began
-            return answer(*self._fused)
+            if self._fused and self._fused[0].serial >= needed.serial:
+                return answer(*self._fused)
+            # Readers that wait behind a slow fuse share the next one.
+            newest, began = self._snapshot or needed, time.thread_time()
+            self._fused = None  # Its solved fields need not add to the peak of memory.
+            self._fused = newest, self._fuser.fuse(newest.bodies, newest.generations)
+            self.fuse_s += time.thread_time() - began
+            answered = answer(*self._fused)
+            self._fusing_read_s += _SMOOTHING * (time.thread_time() - began - self._fusing_read_s)
+            return answered
 
         if self._forgetting:
             self._forgetting.cancel()

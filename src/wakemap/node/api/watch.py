@@ -1,14 +1,14 @@
 """One caller's stream of server-sent events."""
 
 import asyncio
-from collections.abc import Callable, Set
+from collections.abc import Set
 from contextlib import suppress
 
 import msgspec
 from aiohttp import HttpVersion11, web
 
 from wakemap.node.api import http
-from wakemap.node.api.views import finished, name_of
+from wakemap.node.api.views import Views, finished, name_of
 from wakemap.replication import Face, craft_name, owner, round_of, stream_named
 
 _KEEP_ALIVE_S = 10.0
@@ -20,10 +20,8 @@ class Watch:
     While the caller does not read, it holds only which streams have advanced.
     """
 
-    def __init__(
-        self, request: web.Request, craft: Face, on_event: Callable[[Set[int]], None]
-    ) -> None:
-        self._request, self._craft, self._on_event = request, craft, on_event
+    def __init__(self, request: web.Request, craft: Face, views: Views) -> None:
+        self._request, self._craft, self._views = request, craft, views
         self._protocol, self._chunked = request.protocol, request.version >= HttpVersion11
         names = ",".join(request.query.getall("stream", ()))
         self._streams = {stream_named(name) or -1 for name in names.split(",")} if names else None
@@ -41,7 +39,7 @@ class Watch:
         """A stream may also advance by being absorbed into another of its craft."""
         every, owners = self._streams is None, self._owners
         self._pending.update(advanced if every else (s for s in advanced if owner(s) in owners))
-        if self._pending:
+        if self._pending and not self._views.events_wait():
             if not self._begun or self._protocol.writing_paused or not self._is_allowed():
                 self._woken.set()
             elif event := self._take_event():
@@ -77,7 +75,7 @@ class Watch:
                     announced[stream] = version[name_of(stream)] = n
             if absorbed.before > self._before.get(craft, 0):
                 self._before[craft], ended[craft_name(craft)] = absorbed.before, finished(absorbed)
-        self._on_event(self._pending)
+        self._views.on_event(self._pending)
         self._pending.clear()
         event: dict[str, object] = {"version": version}
         if ended:
