@@ -13,6 +13,9 @@ def neighbours(
     sparsity: _Ints,
     pairs: _Ints,
 ) -> tuple[int, _Ints]: ...
+def by_source(
+    count: int, source: _Ints, target: _Ints, scores: _Floats, weights: _Floats
+) -> tuple[_Ints, _Ints, _Floats]: ...
 def contract(
     starts: _Ints, other: _Ints, values: _Floats, groups: _Ints, order: _Ints
 ) -> tuple[_Ints, _Ints, _Floats]: ...

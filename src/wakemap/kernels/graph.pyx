@@ -1,5 +1,5 @@
 # cython: boundscheck=False, wraparound=False, cdivision=True, initializedcheck=False
-"""Three loops over a sparse graph. Node a's edges are `starts[a]` up to `starts[a + 1]`.
+"""Four loops over a sparse graph. Node a's edges are `starts[a]` up to `starts[a + 1]`.
 
 `other` has each edge's far end, and `values` (edges, 2) its score and its positive weight.
 """
@@ -46,13 +46,28 @@ def neighbours(const double[:, ::1] table, const int64_t[::1] stops, double alik
     return found, degree.base
 
 
+def by_source(Py_ssize_t count, const int64_t[:] source, const int64_t[:] target,
+              const double[:] scores, const double[:] weights):
+    """The graph of these edges, by a counting sort."""
+    cdef Py_ssize_t size = source.shape[0], i, e
+    cdef int64_t[::1] at = np.r_[0, 0, np.bincount(source, minlength=count).cumsum()]
+    cdef int64_t[::1] other = np.empty(size, np.int64)
+    cdef double[:, ::1] values = np.empty((size, 2))
+    with nogil:
+        for i in range(size):
+            e = at[source[i] + 1]
+            at[source[i] + 1] = e + 1
+            other[e], values[e, 0], values[e, 1] = target[i], scores[i], weights[i]
+    return at.base[: count + 1], other.base, values.base
+
+
 def contract(const int64_t[::1] starts, const int64_t[::1] other, const double[:, ::1] values,
              const int64_t[::1] groups, const int64_t[::1] order):
     """The graph of the groups, with summed values. `order` sorts the nodes by group."""
     cdef Py_ssize_t count = groups[order[order.shape[0] - 1]] + 1, size = 0, i, e, own, far
     cdef int64_t[::1] bounds = np.zeros(count + 1, np.int64), at = np.full(count, -1, np.int64)
     cdef int64_t[::1] ends = np.empty(other.shape[0], np.int64)
-    cdef double[:, ::1] sums = np.zeros((other.shape[0], 2))
+    cdef double[:, ::1] sums = np.empty((other.shape[0], 2))
     with nogil:
         for i in range(order.shape[0]):
             own = groups[order[i]]
@@ -61,7 +76,7 @@ def contract(const int64_t[::1] starts, const int64_t[::1] other, const double[:
                 if far == own:
                     continue
                 if at[far] < bounds[own]:
-                    at[far], ends[size] = size, far
+                    at[far], ends[size], sums[size, 0], sums[size, 1] = size, far, 0, 0
                     size += 1
                 sums[at[far], 0] += values[e, 0]
                 sums[at[far], 1] += values[e, 1]

@@ -41,16 +41,11 @@ class Grouper:
         grounds = [each.tobytes() for each in (*links, *shared, pieces.track_m, pieces.disorder)]
         if grounds != self._grounds:  # In an old fleet, most steps only count.
             each, values = np.arange(len(pieces.at)), np.tile([links.score, links.say], 2)
-            edges = _edges(len(each), links.ends.ravel(), links.ends[::-1].ravel(), values)
+            source, target = links.ends.ravel(), links.ends[::-1].ravel()
+            edges = graph.by_source(len(each), source, target, *values)
             groups = _seated(pieces, *shared, _mended(links, edges, _linked(edges, each)))
             self._groups, self._grounds = groups, grounds
         return self._groups
-
-
-def _edges(count: int, source: Ints, target: Ints, values: Floats) -> _Edges:
-    order = _stable_order(source)
-    starts = np.r_[0, np.bincount(source, minlength=count).cumsum()]
-    return starts, target[order], values.T.take(order, 0)
 
 
 def _merged(fine: _Edges, groups: Ints, doubt: Floats, levels: Floats, least: float = 0) -> Ints:
@@ -125,7 +120,7 @@ def _seated(pieces: Pieces, ends: Ints, likeness: Floats, groups: Ints) -> Ints:
     pull = np.tile(likeness, 2) * track_m[b]
     seated = pull * (track_m / (np.bincount(a, pull, len(groups)) + track_m))[a]
     away = groups[a] != groups[b]
-    edges = _edges(len(groups), a[away], b[away], np.outer([1, 0], seated[away]))
+    edges = graph.by_source(len(groups), a[away], b[away], *np.outer([1, 0], seated[away]))
     alpha = settings.ALPHA + (settings.ALPHA_IN_DISORDER - settings.ALPHA) * pieces.disorder
     return _merged(edges, groups, alpha * track_m, 1 + _LEVELS)
 
