@@ -62,9 +62,9 @@ class Present:
         """The log of its speed now over the long run's, and the variance of that. Then the variance
         of log speed that its changes have added to the long run's spread."""
         at, change = self._change(pattern)
-        steps = self._records["drift"][at]
+        steps, seconds = self._records["drift"][at], self._cells_s[at]
         drift = (steps + (steps > 0) / 2) * pulses.DRIFT_STEP  # It was rounded down.
-        drifted = np.average(drift**2, weights=self._cells_s[at])
+        drifted = drift**2 @ seconds / seconds.sum()
         mean, variance = change.at(np.column_stack([x, y])) if change else np.zeros((2, len(x)))
         return mean, variance, float(drifted)
 
@@ -153,32 +153,47 @@ class Present:
         """A pattern's components, and how its speed has changed."""
         if pattern not in self._changes:
             at = np.flatnonzero(self._labels == pattern)
-            self._changes[pattern] = at, self._fit(at)
+            observed, vessels, window_s = (each.take(at, -1) for each in self._pulsed)
+            spread = float(self._usual[at] @ self._spread[at] / self._usual[at].sum())
+            change = speeds.fit(self._xy.take(at, 0), observed, vessels, spread, window_s.max())
+            self._changes[pattern] = at, change
         return self._changes[pattern]
 
-    def _fit(self, at: Ints) -> speeds.Change | None:
-        xy, speed, length_m = self._xy[at], self._speed[at], self._length_m[at]
-        usual, watch, shares = self._usual[at], self._watch, self._shares[:, at]
-        vessels, lately = self._vessels[:2, at] * shares, self._vessels[1, at] * shares
-        observed = self._speeds[:, at]
-        if (np.abs(lately - usual) > (usual + usual.mean()) / 6).any():
-            # A pulse is against its own piece's long run, and the map's is that of all pieces
-            # there: of a stream that has ended, say.
-            weights = np.vstack([usual * ~self._gone[at], lately]) + 1e-12
-            squares = xy * (4 * usual.sum() / (usual @ length_m))
-            sums = speeds.sums_around(squares, np.vstack([weights * speed, weights]))
-            means = sums[:3] / sums[3:]
-            observed += np.log(means[1:] / means[0])
+    @cached_property
+    def _pulsed(self) -> tuple[Floats, Floats, Floats]:
+        """(2, c) each, now and recently: the change of log speed, and the vessels that tell it.
+        Then (c,), the span of the recent pulse."""
+        groups, watch, stream, usual = self._labels + 1, self._watch, self._stream, self._usual
+        speed, length_m = self._speed, self._length_m
+        observed, vessels = self._speeds.copy(), self._vessels[:2] * self._shares
+
+        def total(values: Floats | None) -> Floats:
+            return np.bincount(groups, values).astype(float)[groups]
+
+        def most(values: Floats) -> Floats:
+            np.maximum.at(found := np.full(len(self.dormant) + 1, -np.inf), groups, values)
+            return found[groups]
+
+        # A pulse is against its own piece's long run, and the map's is that of all pieces there:
+        # of a stream that has ended, say.
+        lately = self._vessels[1] * self._shares
+        off = np.abs(lately - usual) > (usual + total(usual) / total(None)) / 6
+        at = np.flatnonzero(total(off.any(axis=0)) * groups)
+        weights = np.vstack([usual * ~self._gone, lately]).take(at, 1) + 1e-12
+        squares = self._xy.T.take(at, 1) * (4 * total(usual)[at] / total(usual * length_m)[at])
+        sums = speeds.sums_around(squares, groups[at], np.vstack([weights * speed[at], weights]))
+        means = sums[:3] / sums[3:]
+        observed[:, at] += np.log(means[1:] / means[0])
 
         # The same vessels pass through all the pieces, so new ones come only once a transit.
-        stream, memory_s = self._stream[at], 2 * settings.RECENT_S
-        window_s = memory_s * np.tanh(watch.own_s[stream] / memory_s)  # A plain one as noisy.
-        vessels[1] *= np.maximum(1, window_s * speed / (np.hypot(*np.ptp(xy, 0)) + length_m.max()))
-        last_t = (watch.last_t + watch.behind_s)[stream]
-        age_s = (last_t.max() - last_t - settings.PULSE_S).clip(0)
+        memory_s = 2 * settings.RECENT_S
+        window_s = (memory_s * np.tanh(watch.own_s / memory_s))[stream]  # A plain one as noisy.
+        span_m = np.hypot(*(most(place) + most(-place) for place in self._xy.T))
+        vessels[1] *= np.maximum(1, window_s * speed / (span_m + most(length_m)))
+        last_t = (watch.last_t + watch.behind_s).astype(float)[stream]
+        age_s = (most(last_t) - last_t - settings.PULSE_S).clip(0)
         vessels *= np.exp(-age_s / [[settings.NOW_S], [settings.RECENT_S]])
-        spread = float(usual @ self._spread[at] / usual.sum())
-        return speeds.fit(xy, observed, vessels, spread, window_s.max())
+        return observed, vessels, window_s
 
 
 def _latest(groups: Ints, t: Ints) -> Ints:

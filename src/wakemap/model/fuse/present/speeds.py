@@ -8,6 +8,7 @@ from typing import NamedTuple
 import numpy as np
 
 from wakemap.area import Floats
+from wakemap.model.learn.moments import Ints
 from wakemap.model.settings import present as settings
 
 
@@ -45,13 +46,15 @@ def fit(xy: Floats, y: Floats, vessels: Floats, spread: float, window_s: float) 
     return slow and Change(knots, *slow, limits)
 
 
-def sums_around(xy: Floats, columns: Floats) -> Floats:
-    """(k, n) columns, summed around each of (n, 2) points by way of a unit grid's corners."""
-    corners = np.floor(xy)[:, None] + [[0, 0], [0, 1], [1, 0], [1, 1]]
-    near = (1 - np.abs(corners - xy[:, None])).prod(axis=2).ravel()
-    at = np.unique(corners @ (1 << 24, 1), return_inverse=True)[1].ravel()
-    sums = [np.bincount(at, near * column.repeat(4))[at] * near for column in columns]
-    return np.reshape(sums, (len(columns), -1, 4)).sum(axis=2)
+def sums_around(xy: Floats, groups: Ints, columns: Floats) -> Floats:
+    """(k, n) columns, summed around each of (2, n) points of a group by way of a unit grid."""
+    column, row = corner = np.floor(xy)
+    east, north = np.array([1 - (xy - corner), xy - corner]).swapaxes(0, 1)
+    near = (east[:, None] * north).reshape(4, -1)
+    first = (groups << 44) + (column * (1 << 22) + row).astype(np.int64)
+    at = np.unique(np.add.outer((0, 1, 1 << 22, 1 << 22 | 1), first), return_inverse=True)[1]
+    sums = [np.bincount(at.ravel(), (near * each).ravel())[at] * near for each in columns]
+    return np.sum(sums, axis=1)
 
 
 def _regress(
@@ -65,7 +68,7 @@ def _regress(
     # If nothing has changed, y is itself spread between vessels. By that measure each vessel
     # adds at most one to the squared score, so fewer than `nats` slow tugs cannot pass.
     weighted = features.T * vessels
-    if ((weighted @ y) ** 2 <= nats * (weighted * features.T) @ (spread + y * y)).all():
+    if ((weighted @ y) ** 2 <= nats * ((weighted * features.T) @ (spread + y * y))).all():
         return None
     weighted /= spread
     scales = np.repeat(settings.DRIFTS, (1, features.shape[1] - 1), axis=1)  # (h, f)
@@ -81,10 +84,11 @@ def _regress(
 
 def _knots(xy: Floats) -> Floats:
     """(2, 3): the first knot, their spacing and their number, in x and in y."""
-    span = np.ptp(xy, axis=0)
+    least = (xy := xy.T.copy()).min(axis=1)
+    span = xy.max(axis=1) - least
     step = np.maximum(settings.DRIFT_LENGTH_M, span / (settings.MOST_KNOTS - 2))
     count = np.floor(span / step + 0.999) + 2
-    return np.column_stack([xy.min(axis=0) + (span - (count - 1) * step) / 2, step, count])
+    return np.column_stack([least + (span - (count - 1) * step) / 2, step, count])
 
 
 def _features(knots: Floats, xy: Floats) -> Floats:
@@ -93,4 +97,6 @@ def _features(knots: Floats, xy: Floats) -> Floats:
         np.exp(-(((at - first) / step - np.arange(count)[:, None]) ** 2)) / 1.12
         for at, (first, step, count) in zip(xy.T, knots, strict=True)
     )
-    return np.vstack([np.ones(len(xy)), (x[:, None] * y).reshape(len(x) * len(y), len(xy))]).T
+    features = np.ones((1 + len(x) * len(y), len(xy)))
+    np.multiply(x[:, None], y, out=features[1:].reshape(len(x), len(y), len(xy)))
+    return features.T
