@@ -12,8 +12,8 @@ from numpy import interp
 
 LIMIT_BYTES_S = 450_000 / 8
 """For a channel. A fleet of over 450 craft needs, and takes, more. So does a crowd."""
-USUAL_CROWD = 20
-HEADER_BYTES = 28 + 11
+USUAL_CROWD = 20  # The most senders on a channel of 300 craft at 5 km, which the limit is for.
+HEADER_BYTES = 28 + 11  # IP and UDP, and the cipher's.
 LOSSES, SHARES = (0.17, 0.27, 0.5), (1, 0.85, 0.4)
 """Of the limit. At 500 kbit/s, hidden senders spoil a sixth of the frames of a steady fleet."""
 LATE_AFTER_S = 20.0
@@ -22,12 +22,12 @@ LATE_SHARE, LATE_SHARE_AT_REST = 1.4, 3.0
 """Of the limit. Once batches have stopped, the 30 s for agreement run, and only loss bounds it."""
 HANDSHAKE_BYTES = 1000
 """What each end of a new link sends. None overhears it, but it shows in their lists."""
-_LOSS_OVER_FRAMES = 200
-_BUSY_LOAD = 30
-_OWN_SHARE = 0.55
-_BURST_S = 0.3
-_OWN_BURST_S = 1.0
-_LOAD_OVER_S = 1.5
+_LOSS_OVER_FRAMES = 200  # Two seconds of a busy channel, which tell a loss to within 0.03.
+_BUSY_LOAD = 30  # 270 kbit/s: twice a new fleet's steady load, so only a backlog reaches it.
+_OWN_SHARE = 0.55  # Of the limit, among the crowd. A new fleet's steady load fits in it.
+_BURST_S = 0.3  # Just over a beat, so that no allowance is lost between two.
+_OWN_BURST_S = 1.0  # A sensor's period, in which a craft's steps come in one bunch.
+_LOAD_OVER_S = 1.5  # Longer than from one beacon to the next, which report it.
 
 
 class Airtime:

@@ -10,8 +10,8 @@ from wakemap.replication.state.replica import Replica
 
 _CREDIT_BYTES = 200
 """A mirror that falls far behind would cost a snapshot."""
-LOGGED_CHANGES = 24
-_SNAPSHOT_LASTS_S = 15.0
+LOGGED_CHANGES = 24  # Beyond so many, a snapshot is smaller than a busy fleet's changes.
+_SNAPSHOT_LASTS_S = 15.0  # Short of LOGGED_CHANGES seconds, so that changes can still follow it.
 
 
 class Shown:

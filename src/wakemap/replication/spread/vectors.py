@@ -18,8 +18,8 @@ from wakemap.replication import wire
 from wakemap.replication.spread import names as naming
 from wakemap.replication.state.streams import FIRST_STREAM_KEY
 
-_DORMANT_AFTER_PULLS = 16
-COUNTED_TAGS = 1 << 27
+_DORMANT_AFTER_PULLS = 16  # On radios, twice a slow sensor's period. A rank that moves costs bits.
+COUNTED_TAGS = 1 << 27  # With a frame's serial, four bytes. Two boots' chains then never meet.
 
 
 @dataclass(slots=True)

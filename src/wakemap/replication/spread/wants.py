@@ -15,14 +15,14 @@ from wakemap.replication.spread.vectors import Vector
 from wakemap.replication.state.landmarks import EVERY
 from wakemap.replication.state.replica import LOGGED_STEPS, Entry, Replica
 
-PATIENCE_S = 0.15
-RETRY_S = 0.3
-_FAR_PATIENCE_S = 0.3
-_FAR_RETRY_S = 1.0
-_MOST_NEAR = 150
-_MOST_NEAR_WHEN_FULL = 3
-_MOST_FAR = 24
-_STEPS_TRIES = 7
+PATIENCE_S = 0.15  # A relayed step follows its vector within a beat, and most within half of one.
+RETRY_S = 0.3  # An ask and its answer. At 0.6 s, 15% loss made freshness 3.6 s, not 2.2.
+_FAR_PATIENCE_S = 0.3  # One beat more: a leap that is on its way would be sent twice.
+_FAR_RETRY_S = 1.0  # A leap may wait for the helper's airtime, of which it saves up a second.
+_MOST_NEAR = 150  # At two bytes each, asks then take a quarter of a frame.
+_MOST_NEAR_WHEN_FULL = 3  # Enough for the gaps that loss makes. A backlog's would only queue.
+_MOST_FAR = 24  # Of day-old leaps, a few frames: what helpers can answer before the next beat.
+_STEPS_TRIES = 7  # At 30% loss each way, all of them fail once in a hundred times.
 # Where the asker stands: the low bits of its mark, in the helper's epoch or an earlier one.
 # If the helper lacks the steps from there, another may have them; but not at a fourth try.
 # One that is far behind gives the low bits of a landmark's number instead, or has none.

@@ -18,7 +18,7 @@ EVERY = 64
 MOST = 48
 """50 minutes at full rate, which is longer than a drone recharges."""
 _WINDOW = -12  # Raw deflate over 4 KB, which holds a full table of feeds.
-_MOST_HEAD_BYTES = 1 << 16
+_MOST_HEAD_BYTES = 1 << 16  # Only a bound on what a malformed leap can inflate to.
 
 Hops = tuple[tuple[int, bytes], ...]
 """Landmarks from the newest back: each one's count, and the leap to it from the one before."""

@@ -31,7 +31,7 @@ from wakemap.replication.state.streams import NONE_ABSORBED, Tombstones, owner
 
 LOGGED_STEPS = 64  # A minute of batches.
 _LOGGED_HEARTBEATS = 16  # 48 s of them. Beyond that, a whole card costs little.
-_MOST_UNWRITTEN = 4096
+_MOST_UNWRITTEN = 4096  # Ten seconds of 400 craft. One that writes no commit drops the oldest.
 KeyedStep = tuple[int, int, int, bytes]
 """A key, an epoch and a mark, and the step from there."""
 Log = list[tuple[int, int, bytes]]
