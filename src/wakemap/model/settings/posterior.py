@@ -48,9 +48,8 @@ SIDEWAYS, ONWARD, BROAD = 0.3, 0.9, 4.0
 pattern adds the third all round, since the gaps between its tracks are mostly chance."""
 BLUR_M = 26.0
 """The least blur: about a vessel's length."""
-CELL_M, FILLED = 1024.0, (0.3, 0.6)
-"""A lane is in the first share of the squares around it, and a field in the second. They
-have the size of a new cell, or four times that, since a young field's tracks lie far apart."""
+CELL_M, WIDTHS_M = 1024.0, (3000.0, 5500.0)
+"""In squares of a new cell's size, a lane is narrower than the first, and a field is wider."""
 REACH_M, REACH_CELLS = 600.0, 4.0
 """Footprints end at this distance plus a cell size, and so many more while tracks are few. A longer
 reach offers a thin pattern at more points, and makes each point weigh more cells."""

@@ -55,11 +55,11 @@ class Tile(NamedTuple):
 
 
 def breadth(xy: Floats) -> float:
-    """From 0 for a lane to 1 for a broad field, by how well its cells fill large squares."""
-    squares = splines.distinct(splines.square_of(xy, settings.CELL_M))
-    larger = splines.merged(squares, 4)
-    fine, middle, coarse = len(squares), len(larger), len(splines.merged(larger, 16))
-    return float(np.interp(max(fine / middle, middle / coarse) / 16, settings.FILLED, (0, 1)))
+    """From 0 for a lane to 1 for a broad field, by the area of its water over its length."""
+    area_m2 = len(splines.distinct(splines.square_of(xy, settings.CELL_M))) * settings.CELL_M**2
+    east, north = (xy - xy.mean(axis=0)).T
+    length_m = np.sqrt(6 * (np.mean(east**2 + north**2) + abs(np.mean((east + 1j * north) ** 2))))
+    return float(np.interp(area_m2 / (length_m + settings.CELL_M), settings.WIDTHS_M, (0, 1)))
 
 
 def _shapes(cells: Cells, broad: Floats) -> Floats:

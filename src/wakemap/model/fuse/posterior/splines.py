@@ -40,11 +40,6 @@ def distinct(keys: Ints) -> Ints:
     return keys[starts(keys)]
 
 
-def merged(squares: Ints, side: int) -> Ints:
-    """The first of each block of side x side squares that holds any, for a power of two."""
-    return distinct(squares & ~((side - 1) * (_ROW + 1)))
-
-
 def basis(within: Floats, along: Floats | None = None) -> Floats:
     """(n, 9): the splines at (n, 2) places in their squares, from 0 to 1, or their derivatives in
     the directions `along`."""
