@@ -7,7 +7,7 @@ Cells never fade. Instead a body has a few small integers for each component:
     recent        4 log2(vessels present over the last RECENT_S / those over its watch)
     now_speed     log(speed now / its cells' speed), in SPEED_STEPS
     recent_speed  the same over the last RECENT_S
-    drift         the variance of that logarithm over the stream's watch, in DRIFT_STEP
+    drift         the deviation of that logarithm over the stream's watch, in DRIFT_STEP
     silence       2 log2(1 + the longest silence after which it came back / SILENCE_S)
 """
 
@@ -27,7 +27,7 @@ from wakemap.model.settings import present as settings
 
 LEAST_VESSELS = 2.0**-32
 SPEED_STEPS = {"now_speed": 0.02, "recent_speed": 0.005}
-DRIFT_STEP = 0.0015
+DRIFT_STEP = 0.03
 SILENCE_S = 300
 
 # A component's columns: its vessel time in all, now and recently; that times the squared drift; its
@@ -100,7 +100,7 @@ class Pulses(msgspec.Struct):
         left = np.exp((clock.shifted(its.now) - clock.now) / self.memory_s)
         spans_s = -self.memory_s * np.expm1(-its.watched_s / self.memory_s) * left
         fading = np.column_stack(vessels(records)[:2]) * spans_s
-        drift = seconds * records["drift"] * DRIFT_STEP
+        drift = seconds * (records["drift"] * DRIFT_STEP) ** 2
         times = records["first_t"], records["last_t"], clock.shifted(records["last_t"])
         rows = np.column_stack([seconds, fading, drift, *times, silence_s(records)])
         for row, home in zip(rows, homes.tolist(), strict=True):
@@ -181,21 +181,19 @@ class Pulses(msgspec.Struct):
 
     def fill(self, records: NDArray[np.void], speed: Floats, new_s: Floats, clock: Clock) -> None:
         """Rounds into the records. `speed` (n, 2) is as in `speeds`, and `new_s` this batch's."""
+        # The noise of the one pulse is nearly independent of the other's, so it drops out.
+        self.table[records["id"], _DRIFT] += new_s * speed[:, 0] * speed[:, 1]
         own, rest = self.table[records["id"]], records["id"] == REST
         seconds = np.maximum(own[:, _SECONDS], 1e-9)
         now, recent = (own[:, _FADING] / self.spans_s.clip(1)).T
-        # The fast pulse's square holds its few vessels' own paces. Its product with the slow one
-        # does not, but that one lags. So the slow one stands in for two of the vessels.
-        steadier = speed[:, 0] + (speed[:, 1] - speed[:, 0]) * 2 / np.maximum(now, 2)
-        own[:, _DRIFT] += new_s * speed[:, 0] * steadier
-        usual, self.table[records["id"]] = seconds / clock.watched_s, own
+        usual = seconds / clock.watched_s
         pulse = [
             np.maximum(3 * np.sqrt(now), (new_s > 0) & (clock.elapsed_s < settings.NOW_S)),
             8 * np.log2(usual / LEAST_VESSELS) - 0.5,
             4 * np.log2(np.maximum(recent / usual, 1e-9)),
             speed[:, 0] / SPEED_STEPS["now_speed"] * (now > 0.02),
             speed[:, 1] / SPEED_STEPS["recent_speed"],
-            own[:, _DRIFT] / seconds / DRIFT_STEP - 0.5,
+            np.sqrt(np.maximum(own[:, _DRIFT], 0) / seconds) / DRIFT_STEP - 0.5,
         ]
         rounded = np.rint(np.transpose(pulse).clip(*_LIMITS))
         unused = (own[:, _SECONDS] < EMPTY_SECONDS) | rest
