@@ -7,6 +7,7 @@ sees only `face`.
 
 from collections.abc import Callable, Iterable, Mapping, Sequence
 from dataclasses import dataclass
+from typing import TypeVar
 
 from wakemap.replication import wire
 from wakemap.replication.effects import Effects, Fold
@@ -54,6 +55,11 @@ from wakemap.replication.state.streams import owner
 
 _CHORES_APART_S = 0.75 * TICK_S
 """Chores ride on the ticks that spreading needs, which come at least every few tenths."""
+_CALM_CHORES_APART_S = 0.4
+"""While nobody waits for this craft, nor it for anybody, every timeout that runs takes seconds."""
+_CALM_AFTER_S = 2.0  # A claim is over by then, as a rule.
+_ROUTINE = {wire.Pull, wire.News, wire.Append, wire.Kept, wire.Published, wire.Ping, wire.Pong}
+_T = TypeVar("_T")
 _LEAVING = Outcome(State.PENDING, "this craft is being retired, and cannot tell; do not resend")
 _LEAVING_S = 60.0
 """The retirement follows within seconds. If that command was cut off, the craft saves again."""
@@ -120,7 +126,9 @@ class Craft:
         self._heard = heard = Heard(io, replica, codec)
         replica.restore(checkpoint, heard.read(records), [*ledger.published.values()])
         io.before_commit = heard.ride
-        self._chores_at = io.now
+        self._chores_at = self._calm_chores_at = self._stirred_at = io.now
+        self._callers = 0
+        """Those that wait for an answer."""
         self._handed_over: dict[int, int] | None = None
         """By stream, the batches that it has."""
 
@@ -133,14 +141,14 @@ class Craft:
         """When `tick` is next needed. Any call may move it, and a tick before then does no harm."""
         if self.face.retired:
             return self._chores_at
-        return min(spread.due_at for spread in self._spreads)
+        return min(self._spreads[0].due_at, self._spreads[-1].due_at)
 
     def checkpoint(self) -> Callable[[], list[Whole]]:
         return self.replica.checkpoint()
 
     def open_feed(self, done: Callable[[FeedId | None], None]) -> None:
         """`done` gets None if the craft cannot save at present."""
-        self._origin.open_feed(done)
+        self._origin.open_feed(self._waiting(done))
 
     def submit(
         self, feed: FeedId, number: int, rows: object, done: Callable[[Outcome], None]
@@ -152,8 +160,17 @@ class Craft:
             beyond = handed is not None and outcome.n > handed.get(feed.stream, 0)
             done(_LEAVING if beyond else outcome)
 
+        done = self._waiting(done)
         self._recovery.on_feed(feed, number)
         self._origin.submit(feed, Submission(feed.serial, number, rows, tell, self.io.now))
+
+    def _waiting(self, done: Callable[[_T], None]) -> Callable[[_T], None]:
+        def answer(result: _T) -> None:
+            self._callers -= 1
+            done(result)
+
+        self._callers += 1
+        return answer
 
     def amend(self) -> None:
         """Asks for a fold without rows, which may change the bodies but not what they count."""
@@ -207,10 +224,18 @@ class Craft:
         now, recovery = self.io.now, self._recovery
         if now >= self._chores_at:
             self._chores_at = now + _CHORES_APART_S
-            self._do_chores()
+            if now >= self._calm_chores_at or not self._is_calm():
+                self._calm_chores_at = now + _CALM_CHORES_APART_S
+                self._do_chores()
         for spread in () if self.face.retired else self._spreads:
             if now >= spread.due_at:
                 spread.tick(recovery.caught_up, recovery.ready)
+
+    def _is_calm(self) -> bool:
+        waiting = self._callers or self.peers.waiting or self.members.notes_changed
+        return (
+            not waiting and self._recovery.ready and self.io.now > self._stirred_at + _CALM_AFTER_S
+        )
 
     def _do_chores(self) -> None:
         if self.face.retired:
@@ -268,6 +293,8 @@ class Craft:
 
     def _dispatch(self, craft: int, address: str, message: wire.Message) -> None:
         reply = self.peers.parcels.send
+        if type(message) not in _ROUTINE:
+            self._stirred_at = self.io.now
         match message:
             case wire.Pull() if self._direct:
                 self._pulling.replies.on_pull(address, message, self._recovery.caught_up)
@@ -330,6 +357,7 @@ class Craft:
             self._ledger.put_roster(register)
             self.members.on_roster(register)
         elif isinstance(register, Card):
+            self._stirred_at = self.io.now
             self.members.on_card(register)
             self._post.on_card(register)
             self._settling.on_card(register)

@@ -46,7 +46,7 @@ class Members:
         self._card: Card | None = None
         self._card_changed_at = io.now
         self._pinned: dict[object, list[Pinned]] = {}
-        self._notes_changed = False
+        self.notes_changed = False
         self._rings: dict[int, list[int]] = {}
         self._listed = 0
         self._back_at: dict[int, float] = {}
@@ -193,14 +193,14 @@ class Members:
         notes = dict.fromkeys([*filter(wanted.__contains__, presence.notes), *wanted])
         own, presence = self._card, replace(presence, listed=self._listed, notes=tuple(notes))
         self._card = Card(self.me, epoch, own.n + 1 if own and own.epoch == epoch else 0, presence)
-        self._card_changed_at, self._notes_changed = self._io.now, False
+        self._card_changed_at, self.notes_changed = self._io.now, False
         self._replica.offer(self._card)
         return self._card
 
     def pin(self, part: object, notes: list[Pinned]) -> None:
         """Replaces that part's notes on this craft's card."""
         if notes != self._pinned.get(part, []):
-            self._pinned[part], self._notes_changed = notes, True
+            self._pinned[part], self.notes_changed = notes, True
 
     def notes(self, craft: int) -> tuple[Pinned, ...]:
         card = self.cards.get(craft)
@@ -213,7 +213,7 @@ class Members:
             self._note_returns(now)
         if card is None or card is not self.cards.get(self.me):
             return
-        notes_due = self._notes_changed and now - self._card_changed_at > _NOTES_EVERY_S
+        notes_due = self.notes_changed and now - self._card_changed_at > _NOTES_EVERY_S
         if notes_due or card.presence.listed != self._listed:
             self.show(card.epoch, card.presence)
         elif now - self._replica.heard_at[self.me] > HEARTBEAT_S:

@@ -40,7 +40,7 @@ class Parcels:
         self._timeout_s = timeout_s
         self._serial = io.random.getrandbits(16)
         self._outgoing: dict[tuple[str, int], _Outgoing] = {}
-        self._incoming: dict[tuple[str, int], _Incoming] = {}
+        self.incoming: dict[tuple[str, int], _Incoming] = {}
         self._boot = io.random.getrandbits(16) << 16
         self.on_air: Callable[[str, wire.Message], None] | None = None
         """What is for a craft that was heard on the radio goes in its frames instead."""
@@ -73,7 +73,7 @@ class Parcels:
         since = self._io.now - 2 * self._timeout_s()
         return any(
             key[0] == address and parcel.fruitless_fetches <= _PATIENT_FETCHES
-            for key, parcel in self._incoming.items()
+            for key, parcel in self.incoming.items()
         ) or any(
             key[0] == address and parcel.active_at > since for key, parcel in self._outgoing.items()
         )
@@ -94,16 +94,16 @@ class Parcels:
     def on_fragment(self, address: str, fragment: wire.Fragment) -> bytes | None:
         """The whole message, once this completes it."""
         key = address, fragment.parcel
-        parcel = self._incoming.get(key)
+        parcel = self.incoming.get(key)
         if parcel is None:
-            fragments = fragment.last + sum(p.last for p in self._incoming.values())
+            fragments = fragment.last + sum(p.last for p in self.incoming.values())
             if (
                 fragment.index >= _WINDOW  # A late copy, of a parcel that is done.
-                or len(self._incoming) >= _MAX_PARCELS
+                or len(self.incoming) >= _MAX_PARCELS
                 or fragments * wire.FRAGMENT_BYTES > _MAX_BYTES
             ):
                 return None
-            parcel = self._incoming[key] = _Incoming(fragment.last, self._io.now)
+            parcel = self.incoming[key] = _Incoming(fragment.last, self._io.now)
         if fragment.last != parcel.last or fragment.index > parcel.last:
             raise ValueError("a fragment that does not fit its parcel")
         if fragment.index in parcel.fragments:
@@ -111,7 +111,7 @@ class Parcels:
         parcel.fragments[fragment.index] = fragment.data
         parcel.active_at, parcel.fruitless_fetches = self._io.now, 0
         if len(parcel.fragments) > parcel.last:
-            del self._incoming[key]
+            del self.incoming[key]
             return b"".join(data for _, data in sorted(parcel.fragments.items()))
         if fragment.ends_burst:
             self._fetch(key, parcel, self._window())
@@ -121,11 +121,11 @@ class Parcels:
         now = self._io.now
         for key in [k for k, p in self._outgoing.items() if now - p.active_at > _KEEP_S]:
             del self._outgoing[key]
-        for key, parcel in list(self._incoming.items()):
+        for key, parcel in list(self.incoming.items()):
             if now - parcel.active_at > self._timeout_s() * (1.5 + parcel.fruitless_fetches):
                 parcel.fruitless_fetches += 1
                 if parcel.fruitless_fetches > _MAX_FETCHES:
-                    del self._incoming[key]
+                    del self.incoming[key]
                 else:
                     self._fetch(key, parcel, 1)
 

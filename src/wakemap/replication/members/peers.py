@@ -71,6 +71,11 @@ class Peers:
         awaited = self._awaited
         return len(self.up) < 3 or (bool(awaited) and any(p.misses for p in awaited.values()))
 
+    @property
+    def waiting(self) -> bool:
+        """For a reply, the rest of a message, or enough craft to save with."""
+        return bool(self._awaited or self.parcels.incoming) or len(self.up) < 3
+
     def address(self, craft: int) -> str | None:
         peer = self._peers.get(craft)
         return peer.address if peer else None
