@@ -138,3 +138,12 @@ def test_a_commit_whose_fsync_failed_is_written_again(folder, tmp_path, monkeypa
         copy = shutil.copytree(folder, tmp_path / "copy")
     with Store(copy, "me") as store:
         assert store.records == RECORDS | {"state": b"new"}
+
+
+def test_a_batch_that_two_records_hold_takes_its_pages_once(folder, tmp_path):
+    batch = Random(1).randbytes(6000)
+    both = {"model/1/0": b"mark" + batch, "retained/0": b"moment" + batch + b"end"}
+    copy = crashed(folder, tmp_path / "copy", both)
+    assert (copy / "ledger.recent").stat().st_size == 8192
+    with Store(copy, "me") as store:
+        assert store.records == RECORDS | both

@@ -3,7 +3,8 @@
     lap (8 bytes) | length | checksum | the records as MessagePack | zeros up to a page's end
 
 A usual commit then writes one page, where SQLite writes four. The database names the current lap,
-a random number, which tells its commits from those that earlier laps left behind.
+a random number, which tells its commits from those that earlier laps left behind. Records that
+exceed two pages are deflated, since two of them hold the same batch.
 """
 
 import os
@@ -19,6 +20,8 @@ _MOST_BYTES = 16 << 20
 """It outlasts the batches between two checkpoints of a learner, which never reach the database."""
 _LARGEST_COMMIT = 256 << 10
 """A larger one is such a checkpoint. It would be written twice."""
+_DEFLATED = b"x"
+"""How zlib's output begins, and no map of MessagePack."""
 _HEAD = struct.Struct("<8sII")
 
 
@@ -53,6 +56,7 @@ class Journal:
                 raise Damaged("a commit in the middle of the journal cannot be read")
             content = data[at + _HEAD.size : at + _HEAD.size + length]
             if length and zlib.crc32(content) == checksum:
+                content = zlib.decompress(content) if content.startswith(_DEFLATED) else content
                 records |= msgpack.decode(content, type=dict[str, bytes])
                 self._end += _padded(length)
         return records
@@ -60,6 +64,8 @@ class Journal:
     def append(self, records: Mapping[str, bytes]) -> bool:
         """Returns after the fsync, or False if the database must take them."""
         content = msgpack.encode(records)
+        if 2 * _PAGE < _padded(len(content)) <= _LARGEST_COMMIT:
+            content = zlib.compress(content, 1)
         size = _padded(len(content))
         if not self._lap or size > min(_LARGEST_COMMIT, _MOST_BYTES - self._end):
             return False
