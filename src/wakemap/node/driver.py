@@ -27,6 +27,7 @@ _CHECKPOINT_ON_AIR_BYTES_S = 10_000
 """There the ledger's heard steps must reach back to it."""
 _RETRY_COMMIT_S = 0.25
 _NOTABLE_LAG_S = 0.01
+_DATAGRAMS_PER_WAKE = 64  # Then timers and callers have their turn.
 _TIMER_SLACK_S = 0.001  # The loop rounds to milliseconds, and an early tick does nothing.
 
 log = logging.getLogger(__name__)
@@ -103,10 +104,7 @@ class Driver:
                 self._radio.broadcast(frame, audience, now)
 
     def _set_timer(self) -> None:
-        at = max(
-            self._core.tick_at,
-            min(self._io.now, self._timer_at),
-        )
+        at = max(self._core.tick_at, min(self._io.now, self._timer_at))
         if self.clock.lag_s > _NOTABLE_LAG_S:  # Only ticks measure it, so it must not go stale.
             at = min(at, self._timer_at, self._io.now + TICK_S)
         if at != self._timer_at and self._running:
@@ -156,7 +154,9 @@ class Driver:
     def _on_datagrams(self, direct: Direct) -> None:
         craft, now = self._core, time.monotonic()
         self._io.now = self.clock.now()
-        for sender, address, message in direct.receive(now):
+        # Finding the socket empty costs as much as reading it, and the loop calls again if need be.
+        most = _DATAGRAMS_PER_WAKE if self.clock.lag_s > _NOTABLE_LAG_S else 1
+        for sender, address, message in direct.receive(now, most):
             if retired := sender in self.craft.roster.retired:
                 self._send()  # Only what answers this message may go to a retired craft.
             try:

@@ -11,7 +11,7 @@ from collections.abc import Iterator
 from wakemap.credentials import Bundle
 from wakemap.errors import WakemapError
 from wakemap.node.links import addresses
-from wakemap.node.links.port import DATAGRAMS_PER_WAKE, IP_PKTINFO, Port, header_bytes
+from wakemap.node.links.port import IP_PKTINFO, Port, header_bytes
 
 _MOST_REMEMBERED = 4096
 _MAPPED = "::ffff:"  # How an IPv6 socket writes an IPv4 address.
@@ -63,11 +63,11 @@ class Direct(Port):
             return [(socket.IPPROTO_IPV6, socket.IPV6_PKTINFO, packed + bytes(4))]
         return [(socket.IPPROTO_IP, IP_PKTINFO, bytes(4) + packed + bytes(4))]
 
-    def receive(self, now: float) -> Iterator[tuple[int, str, bytes]]:
+    def receive(self, now: float, most: int) -> Iterator[tuple[int, str, bytes]]:
         """The messages that have arrived, each with its craft and address."""
         if len(self._sources) + len(self._troubles) > _MOST_REMEMBERED:
             self._sources, self._troubles, self._heard = {}, {}, set()
-        for _ in range(DATAGRAMS_PER_WAKE):
+        for _ in range(most):
             try:
                 packet, reached, _, origin = self.socket.recvmsg(2048, 64)
             except OSError:

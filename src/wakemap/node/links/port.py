@@ -7,7 +7,6 @@ from math import inf
 from wakemap.credentials import Bundle
 from wakemap.node.links.sessions import Sessions
 
-DATAGRAMS_PER_WAKE = 64
 IP_PKTINFO = 8  # Linux's; Python names it from 3.12 on.
 _COMPLAIN_EVERY_S = 10.0
 _MOST_TROUBLES = 4096
