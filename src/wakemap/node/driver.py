@@ -58,6 +58,7 @@ class Driver:
         self.has_amendment: Callable[[], bool] = lambda: False
         if radio:
             radio.on_roster = self._core.offer_roster
+            radio.on_addressed = partial(self._on_addressed, radio)
         self._commits: SimpleQueue[dict[str, bytes] | None] = SimpleQueue()
         self._checkpoint_bytes = 0
         """Of the last one, less what the time since has paid for."""
@@ -123,10 +124,8 @@ class Driver:
         disk.start()
         if direct := self._direct:
             self._loop.add_reader(direct.socket, self._on_datagrams, direct)
-        if radio := self._radio:
-            listening = self._loop.create_task(radio.listen(partial(self._on_addressed, radio)))
         self._running = True
-        self._advance(self._core.tick)
+        self._advance(self._tend_and_tick)
         try:
             await self._failure
         finally:
@@ -134,8 +133,8 @@ class Driver:
             self._cancel_timer()
             if direct:
                 self._loop.remove_reader(direct.socket)
-            if radio:
-                listening.cancel()
+            if self._radio:
+                self._radio.close()
             self._stopping.set()
             self._commits.put(None)
             disk.join()
@@ -192,9 +191,11 @@ class Driver:
         self._io.slowness, self._timer_at = self.clock.slowness, inf
         if self._radio:  # Frames wait for a tick, unless they ring the `bell`.
             self._read_frames(self._radio)
-        self._advance(self._amend_and_tick)
+        self._advance(self._tend_and_tick)
 
-    def _amend_and_tick(self) -> None:
+    def _tend_and_tick(self) -> None:
+        if self._radio:
+            self._radio.tend(time.monotonic())
         if self.has_amendment():
             self._core.amend()
         self._core.tick()

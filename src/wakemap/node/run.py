@@ -116,10 +116,10 @@ class _Link:
         await names.look_up_all()
         return cls(bundle, peer, own, names)
 
-    async def until_moved(self) -> None:
-        while self._host in (hosts := self.names.own_hosts() or [self._host]):
-            await asyncio.sleep(_REPORT_EVERY_S)
-        log.info("its address is now %s; starting again", hosts[0])
+    def has_moved(self) -> bool:
+        if moved := self._host not in (hosts := self.names.own_hosts() or [self._host]):
+            log.info("its address is now %s; starting again", hosts[0])
+        return moved
 
 
 async def _serve(options: Options, bundle: Bundle, store: Store) -> bool:
@@ -166,11 +166,9 @@ async def _serve(options: Options, bundle: Bundle, store: Store) -> bool:
     memory.keep_for_reuse()
     async with asyncio.TaskGroup() as group:
         chores = [driver.run(), driver.checkpoint_regularly(), monitor.run()]
-        chores.append(_report(driver, troubles))
-        ends: list[asyncio.Task[object]] = [group.create_task(stop.wait())]
+        ends = [group.create_task(end) for end in (stop.wait(), _report(driver, link, troubles))]
         if link:
             chores.append(link.names.follow(lambda: not driver.why_alone))
-            ends.append(group.create_task(link.until_moved()))
         tasks = [*ends, *map(group.create_task, chores)]
         async with serving(app, listener, tls):
             await asyncio.wait(ends, return_when=asyncio.FIRST_COMPLETED)
@@ -181,14 +179,14 @@ async def _serve(options: Options, bundle: Bundle, store: Store) -> bool:
     return not stop.is_set()
 
 
-async def _report(driver: Driver, troubles: Callable[[], list[str]]) -> None:
-    """Logs the craft's state when it changes."""
+async def _report(driver: Driver, link: _Link | None, troubles: Callable[[], list[str]]) -> None:
+    """Logs the craft's state when it changes. Returns when its address does."""
     said = ""
-    while True:
+    while not (link and link.has_moved()):
         await asyncio.sleep(_REPORT_EVERY_S)
         alone = driver.craft.in_reach < 2 and not driver.craft.retired
-        causes = [". It reaches fewer than two craft", *troubles()]
-        driver.why_alone = " | ".join(causes) if alone else ""
+        causes = [". It reaches fewer than two craft", *troubles()] if alone else []
+        driver.why_alone = " | ".join(causes)
         if (state := _state(driver.craft)) and state + driver.why_alone != said:
             log.info("%s", said := state + driver.why_alone)
 

@@ -84,6 +84,8 @@ class Sharing:
         self._shown: deque[tuple[float, Notice]] = deque()
         self._to_answer: list[tuple[float, _Report]] = []
         self._asked_s, self._listening_since_s = -math.inf, math.inf
+        self.idle = False
+        """It has no feed, witnesses nothing, and never did."""
         self._rank, self._alone = 0, True
         """Alone, it has seen no other craft with a feed, and has nobody to tell."""
         for report in starmap(self._report, kept):
@@ -113,7 +115,7 @@ class Sharing:
         return verdicts
 
     def tick(self) -> None:
-        """At least twice a second."""
+        """At least twice a second, unless it is `idle`."""
         craft, now = self._craft, self._craft.now
         living = sorted(craft.others.difference(craft.silent()).intersection(craft.cards))
         fed = now - self._asked_s < FEED_GONE_S
@@ -121,7 +123,8 @@ class Sharing:
         self._listening_since_s = min(self._listening_since_s, now) if able else math.inf
         witness = sum(other < craft.me for other in living) < _WITNESSES
         before, self._read = self._read, {}
-        for other in living if witness or self._asked_s > -math.inf or self._reports else ():
+        self.idle = not (witness or self._asked_s > -math.inf or self._reports)
+        for other in () if self.idle else living:
             notes = self._read[other] = craft.cards[other].presence.notes
             # What a card shows at first sight may be of any age.
             for note in notes if notes is not before.get(other, notes) else ():

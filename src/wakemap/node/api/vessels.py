@@ -14,6 +14,7 @@ from wakemap.node.api.sharing import FEED_GONE_S, MARK_BYTES, Sharing, Verdict
 from wakemap.node.driver import Driver
 from wakemap.node.storage.marks import Marks
 
+_IDLE_TICK_S = 3.0  # It only looks whether it has become a witness, one of three.
 _Seconds = Annotated[float, Meta(ge=0, le=1e10)]
 _Mark = Annotated[int, Meta(ge=0, lt=1 << 8 * MARK_BYTES)]
 _Rows = Annotated[list[tuple[_Mark, _Seconds]], Meta(max_length=10_000)]
@@ -70,7 +71,8 @@ class Vessels:
         self._tick()
 
     def _tick(self) -> None:
-        asyncio.get_running_loop().call_later(0.5, self._tick)
+        in_s = _IDLE_TICK_S if self._sharing.idle else 0.5
+        asyncio.get_running_loop().call_later(in_s, self._tick)
         since_s = time.monotonic() - FEED_GONE_S
         self._feeds = {name: feed for name, feed in self._feeds.items() if feed[0] > since_s}
         with self._driver as core:

@@ -15,6 +15,7 @@ import time
 from collections.abc import Callable, Collection, Iterator
 from contextlib import ExitStack, suppress
 from ipaddress import IPv4Address, IPv4Interface
+from math import inf
 
 from wakemap.credentials import RADIO_PORT, Bundle
 from wakemap.errors import WakemapError
@@ -28,6 +29,7 @@ _HEADER_BYTES = header_bytes("0.0.0.0")
 _LONGEST_BYTES = 1 << 16  # A farewell is a whole roster.
 _MOST_AT_ONCE = 512
 _LOOK_EVERY_S = 1.0
+"""While it cannot send or hears nobody, which is how a change of the interface shows."""
 _QUIET_AFTER_S = 5.0
 
 
@@ -38,7 +40,9 @@ class Radio(Port):
         super().__init__(bundle)
         self.interface = interface.partition(":")[0]  # The rest is an address's label.
         self.on_roster: Callable[[bytes], None] = lambda signed: None
+        self.on_addressed: Callable[[], None] = lambda: None
         self._craft = bundle.craft
+        self._looked_at = self._heard_at = -inf
         self._socket: socket.socket | None = None
         self._opened = ExitStack()
         self._index = 0
@@ -50,16 +54,12 @@ class Radio(Port):
         self._heard: dict[str, float] = {}
         """When each host was last heard."""
 
-    async def listen(self, on_addressed: Callable[[], None]) -> None:
-        """Keeps the socket on the interface, until cancelled. Call `receive` regularly too."""
-        try:
-            while True:
-                self._look(on_addressed, time.monotonic())
-                await asyncio.sleep(_LOOK_EVERY_S)
-        finally:
-            self._close()
-
-    def _look(self, on_addressed: Callable[[], None], now: float) -> None:
+    def tend(self, now: float) -> None:
+        """Keeps the socket on the interface. Call it at every tick."""
+        sound = not self._fault and now - self._heard_at < _LOOK_EVERY_S
+        if now - self._looked_at < (_QUIET_AFTER_S if sound else _LOOK_EVERY_S):
+            return
+        self._looked_at = now
         try:
             index = socket.if_nametoindex(self.interface)
         except OSError:
@@ -67,7 +67,7 @@ class Radio(Port):
         held = interfaces.addresses(index)
         self._heard = {host: at for host, at in self._heard.items() if now - at < _QUIET_AFTER_S}
         if index != self._index or not held:
-            self._close()
+            self.close()
         self._index = index
         if not index:
             self._fault = "there is no such interface; `ip link` lists them"
@@ -78,7 +78,7 @@ class Radio(Port):
             self._host, described = str(own.ip), struct.pack("I4s4x", index, own.packed)
             self._source = [(socket.IPPROTO_IP, IP_PKTINFO, described)]
             if not self._socket:
-                self._open(on_addressed)
+                self._open()
 
     def _choose(self, held: list[IPv4Interface], now: float) -> IPv4Interface:
         """An address in the subnet of craft that it hears. Until it hears any, each in turn: craft
@@ -89,11 +89,11 @@ class Radio(Port):
         near = [own for own in held if any(host in own.network for host in hosts)] or held
         return self._own if self._own in near else near[0]
 
-    def _open(self, on_addressed: Callable[[], None]) -> None:
+    def _open(self) -> None:
         def ring() -> None:
             with suppress(OSError):
                 ringer.recv(1)
-            on_addressed()
+            self.on_addressed()
 
         both = [self._opened.enter_context(socket.socket(type=socket.SOCK_DGRAM)) for _ in "12"]
         main, ringer = both
@@ -111,13 +111,13 @@ class Radio(Port):
             self._fault = f"cannot listen on UDP port {RADIO_PORT}: {error.strerror}"
             if error.errno == errno.EPERM:
                 self._fault += "; before Linux 5.7, --radio needs the capability CAP_NET_RAW"
-            return self._close()
+            return self.close()
         loop = asyncio.get_running_loop()
         loop.add_reader(ringer, ring)
         self._opened.callback(loop.remove_reader, ringer)
         self._socket, self._fault = main, ""
 
-    def _close(self) -> None:
+    def close(self) -> None:
         self._opened.close()
         self._socket = None
 
@@ -152,7 +152,7 @@ class Radio(Port):
                 continue
             address, packet = f"{host}:{port}", bytes(self._buffer[:size])
             self.received_bytes += size + _HEADER_BYTES
-            self._heard[host] = now
+            self._heard[host] = self._heard_at = now
             try:
                 if not is_broadcast(packet):
                     if farewell := sessions.receive(address, packet, now):
