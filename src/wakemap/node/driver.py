@@ -66,6 +66,7 @@ class Driver:
         self._stopping = Event()
         self._timer: asyncio.Handle | None = None
         self._timer_at = inf
+        self._retired: frozenset[int] | None = None
         self._running = False
         self._failure: asyncio.Future[None] = self._loop.create_future()
         self.on_advanced: Callable[[set[int]], None] = lambda streams: None
@@ -87,22 +88,24 @@ class Driver:
         while fold := self._core.take_fold():
             fold.done(self.fold(fold.rows, fold.stream, fold.body, fold.fine, fold.absorbed))
         self._send()
-        if (records := self._io.take_commit()) is not None:
-            self._commits.put(records)
         if advanced := self._core.take_advanced():
             self.on_advanced(advanced)
         self._set_timer()
+        if (records := self._io.take_commit()) is not None:
+            self._commits.put(records)  # Last, or its thread would take turns with this one.
 
     def _send(self, farewell: bool = False) -> None:
-        io, now = self._io, time.monotonic()
-        for port in self.ports:
-            port.sessions.retire(self.craft.roster.retired)
-        for address, message in io.take_datagrams():
+        io = self._io
+        if (retired := self._core.members.roster.retired) is not self._retired:
+            self._retired = retired
+            for port in self.ports:
+                port.sessions.retire(retired)
+        for address, message in io.take_datagrams() if io.datagrams else ():
             if self._direct:
-                self._direct.sessions.send(address, message, now, farewell)
-        if self._radio:
+                self._direct.sessions.send(address, message, time.monotonic(), farewell)
+        if io.frames and self._radio:
             for frame, audience in io.take_frames():
-                self._radio.broadcast(frame, audience, now)
+                self._radio.broadcast(frame, audience, time.monotonic())
 
     def _set_timer(self) -> None:
         at = max(self._core.tick_at, min(self._io.now, self._timer_at))
@@ -156,7 +159,7 @@ class Driver:
         # Finding the socket empty costs as much as reading it, and the loop calls again if need be.
         most = _DATAGRAMS_PER_WAKE if self.clock.lag_s > _NOTABLE_LAG_S else 1
         for sender, address, message in direct.receive(now, most):
-            if retired := sender in self.craft.roster.retired:
+            if retired := sender in craft.members.roster.retired:
                 self._send()  # Only what answers this message may go to a retired craft.
             try:
                 craft.receive(sender, address, message)
@@ -180,8 +183,8 @@ class Driver:
                 radio.reject(source, error, now)
 
     def _after_receiving(self) -> None:
-        self._send()  # Before the chores: another craft is waiting.
         if self._core.tick_at <= self._io.now:
+            self._send()  # Before the chores: another craft is waiting.
             self._tick()
         else:
             self.__exit__()

@@ -65,10 +65,8 @@ class Sessions:
 
     def retire(self, retired: Set[int]) -> None:
         """Takes the roster's retired craft. The next frame is under a key that they lack."""
-        if retired is not self._retired:
-            if retired != self._retired:
-                self._sender_key_ends_at = -inf
-            self._retired = retired
+        if retired != self._retired:
+            self._retired, self._sender_key_ends_at = retired, -inf
 
     def send(self, address: str, message: bytes, now: float, farewell: bool = False) -> None:
         """A retired craft gets only a `farewell`, whoever's address it has taken."""
