@@ -60,7 +60,7 @@ class Learners:
 
     def _hint(self, key: int, body: bytes) -> model.Hint:
         craft = self._craft
-        stamp = model.fleet_stamp(summary.body for summary in craft.summaries.values())
+        stamp = model.fleet_stamp([summary.body for summary in craft.summaries.values()])
         adopted = self._adoption.news(key, body)
         own = () if body else (s.body for k, s in craft.summaries.items() if owner(k) == craft.me)
         craft_t = model.progress(own)[0]

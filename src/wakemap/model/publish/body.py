@@ -204,7 +204,8 @@ def measurements(body: bytes) -> int:
 
 def progress(held: Iterable[bytes]) -> tuple[int, int]:
     """The latest time in some bodies, and all their measurements."""
-    rows, _, times = zip((0, 0, 0), *map(position, held), strict=True)
+    heads = map(_LEADING.unpack_from, filter(None, held))
+    _, _, rows, _, times = zip((0,) * 5, *heads, strict=True)
     return max(times), sum(rows)
 
 

@@ -115,11 +115,12 @@ class Placement(Part):
         """The first few, but off this craft's machine and off each other's where possible."""
         machine, chosen = self._members.machine, list[int]()
         shortlist, listed_on = [], Counter[int | None]()
+        machines = KEEPERS + 2 if self._members.away() else 1
         for craft in crafts:
             if listed_on[on := machine(craft)] < KEEPERS:
                 listed_on[on] += 1
                 shortlist.append(craft)
-                if len(listed_on) > KEEPERS + 1:
+                if len(listed_on) >= machines and len(shortlist) >= KEEPERS:
                     break
         for _ in range(min(KEEPERS, len(shortlist))):
             used = [machine(craft) for craft in chosen]
