@@ -2,11 +2,15 @@
 
 from asyncio import sleep
 
+from wakemap.admin.authority import Authority
+from wakemap.credentials import Bundle
 from wakemap.lab.chaos.groups import clique, sides
 from wakemap.lab.chaos.means import Means
 from wakemap.lab.chaos.scenarios._registry import scenario
 from wakemap.lab.chaos.stage import Craft, Stage
 from wakemap.lab.worlds import make_world
+from wakemap.node.storage.store import Store
+from wakemap.replication import ROSTER_KEY
 
 
 def halves(stage: Stage) -> tuple[Craft, Craft]:
@@ -52,15 +56,27 @@ async def many_cuts(stage: Stage) -> None:
         third = sides(shuffled, 3, stage.in_range())[0]
         await _part(stage, third, stage.others(third), length_s=0)
         await sleep(6)
-        if cut in (cuts // 4, cuts // 2, cuts) and (
-            status := await stage.trial.readers.visit(stage.living[0])
-        ):
-            disks = (sum(f.stat().st_size for f in stage.data(c).iterdir()) for c in stage.living)
-            rounds = sum(its["before"] for its in status["finished"].values())
-            stage.figure(f"rounds finished after {cut} cuts", rounds, "rounds")
-            stage.figure(f"version vector after {cut} cuts", len(status["version"]), "streams")
-            stage.figure(f"token after {cut} cuts", len(status["token"]), "characters", 8000)
-            stage.figure(f"disk after {cut} cuts", max(disks) / 1e6, "MB")
+        if cut * 5 % cuts < 5:
+            await _weigh(stage, f"after {cut} cuts")
+
+
+async def _weigh(stage: Stage, when: str) -> None:
+    """What streams cost one craft, from its status and a copy of its disk."""
+    craft = stage.living[0]
+    if status := await stage.trial.readers.visit(craft):
+        rounds = sum(its["before"] for its in status["finished"].values())
+        stage.figure(f"rounds finished {when}", rounds, "rounds")
+        stage.figure(f"version vector {when}", len(status["version"]), "streams")
+        stage.figure(f"token {when}", len(status["token"]), "characters", 8000)
+    disks = (sum(f.stat().st_size for f in stage.data(c).iterdir()) for c in stage.living)
+    stage.figure(f"fullest disk {when}", max(disks) / 1e6, "MB")
+    bundle = Bundle.load(Authority(stage.fleet.folder).bundle_folder(craft))
+    with Store(stage.copy_disk(craft), f"{bundle.fleet}/{craft}") as store:
+        cards = [len(whole.data) for whole in store.read_checkpoint() if whole.key < ROSTER_KEY]
+        # The others hold recent batches, up to fixed numbers.
+        lasting = [key for key in store.records if key.count("/") < 2 and "retained" not in key]
+    stage.figure(f"largest card {when}", max(cards, default=0), "bytes")
+    stage.figure(f"ledger {when}", len(lasting), "records")
 
 
 @scenario(Means.network)
