@@ -14,6 +14,7 @@ from typing import NamedTuple
 from replication import test_admission as admission
 from replication import test_claims as claims
 from replication import test_finishing as finishing
+from replication import test_hand_over as hand_over
 from replication import test_reads as reads
 from replication import test_saves as saves
 from replication import test_terms as terms
@@ -483,6 +484,24 @@ MUTANTS = {
         "self._claims.begin(last.key)",
         "pass",
         terms.test_a_craft_that_is_idle_since_its_boot_claims_its_stream_to_amend_it,
+    ),
+    "a hand-over outlasts a boot": Mutant(
+        Origin.hand_over,
+        "ledger.put_state(replace(ledger.state, leaving=(members.roster.version, leaving)))",
+        "ledger.state = replace(ledger.state, leaving=(members.roster.version, leaving))",
+        partial(hand_over.test_a_late_roster_loses_no_batch_that_was_saved_meanwhile, "power cut"),
+    ),
+    "keepers that are leaving too are replaced": Mutant(
+        Placement.are_safe,
+        " and self.leaving.isdisjoint(keepers)",
+        "",
+        hand_over.test_no_batch_is_folded_for_keepers_that_are_leaving_too,
+    ),
+    "a batch after the hand-over is saved only with keepers that stay": Mutant(
+        Origin._tell,
+        "outcome = _LEAVING",
+        "pass",
+        partial(hand_over.test_the_batch_in_flight_waits_for_keepers_that_stay, "delay"),
     ),
     "a new stream needs two keepers": Mutant(
         Saves._publish,

@@ -25,7 +25,7 @@ from wakemap.replication.saving.placement import Placement
 from wakemap.replication.saving.recovery import Recovery
 from wakemap.replication.saving.saves import Saves
 from wakemap.replication.saving.settling import Settling
-from wakemap.replication.saving.writer import Outcome, State, Submission
+from wakemap.replication.saving.writer import Outcome, Submission
 from wakemap.replication.spread import Spread
 from wakemap.replication.spread.broadcast import Broadcasting
 from wakemap.replication.spread.pace import TICK_S
@@ -60,9 +60,6 @@ _CALM_CHORES_APART_S = 0.4
 _CALM_AFTER_S = 2.0  # A claim is over by then, as a rule.
 _ROUTINE = {wire.Pull, wire.News, wire.Append, wire.Kept, wire.Published, wire.Ping, wire.Pong}
 _T = TypeVar("_T")
-_LEAVING = Outcome(State.PENDING, "this craft is being retired, and cannot tell; do not resend")
-_LEAVING_S = 60.0
-"""The retirement follows within seconds. If that command was cut off, the craft saves again."""
 
 
 @dataclass(frozen=True, slots=True)
@@ -129,8 +126,6 @@ class Craft:
         self._chores_at = self._calm_chores_at = self._stirred_at = io.now
         self._callers = 0
         """Those that wait for an answer."""
-        self._handed_over: dict[int, int] | None = None
-        """By stream, the batches that it has."""
 
     @property
     def ready(self) -> bool:
@@ -154,15 +149,9 @@ class Craft:
         self, feed: FeedId, number: int, rows: object, done: Callable[[Outcome], None]
     ) -> None:
         """`feed` is one that this craft handed out, in any boot. `done` is called once."""
-
-        def tell(outcome: Outcome) -> None:
-            handed = self._handed_over if self.members.leaving else None
-            beyond = handed is not None and outcome.n > handed.get(feed.stream, 0)
-            done(_LEAVING if beyond else outcome)
-
         done = self._waiting(done)
         self._recovery.on_feed(feed, number)
-        self._origin.submit(feed, Submission(feed.serial, number, rows, tell, self.io.now))
+        self._origin.submit(feed, Submission(feed.serial, number, rows, done, self.io.now))
 
     def _waiting(self, done: Callable[[_T], None]) -> Callable[[_T], None]:
         def answer(result: _T) -> None:
@@ -203,15 +192,9 @@ class Craft:
     def show_notices(self, notices: list[Notice]) -> None:
         self.members.pin(Notice, [*notices])
 
-    def hand_over(self) -> list[Whole]:
-        """Settles and returns all that it has called saved, and calls nothing more so."""
-        self.members.leaving_until = self.io.now + _LEAVING_S
-        floors = filter(None, self._ledger.floors.values())
-        saved = [floor if floor.exact is None else floor.settle() for floor in floors if floor.n]
-        self._handed_over = {summary.key: summary.n for summary in saved}
-        for summary in saved:
-            self.replica.offer(summary)
-        return list(map(self._codec.whole, saved))
+    def hand_over(self, leaving: frozenset[int]) -> list[Whole]:
+        """All that it has called saved, since it is about to be retired with these craft."""
+        return list(map(self._codec.whole, self._origin.hand_over(leaving)))
 
     def settle(self) -> None:
         """Has the whole fleet settle all its streams now."""

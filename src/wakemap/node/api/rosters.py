@@ -52,7 +52,7 @@ class Rosters:
             if (held := self._held.roster) != self._bundle.open_roster(decree.roster):
                 raise Refusal(409, "the fleet has a newer roster; `wakemap keys DIR` catches up")
             if craft.me in decree.leaving:
-                summaries = list(map(msgpack.encode, craft.hand_over()))
+                summaries = list(map(msgpack.encode, craft.hand_over(decree.leaving)))
         if decree.summaries or held.retired != retired:  # Their other copies are about to go.
             await self._driver.write_checkpoint()
         durable = asyncio.Event()

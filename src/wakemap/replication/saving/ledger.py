@@ -1,6 +1,6 @@
 """What a craft must find on its disk after a crash, as records by key.
 
-    state       the epoch of its last card, and whether it doubts its disk
+    state       the epoch of its last card, whether it doubts its disk, and who is leaving with it
     roster      the newest signed roster
     last        the stream that it last wrote to
     own/S       the newest summary of its own stream S
@@ -44,6 +44,8 @@ class Standing(Struct, frozen=True):
     in_doubt: bool = False
     call: int | None = None
     """The nonce of the roll call that will end the doubt."""
+    leaving: tuple[int, frozenset[int]] = 0, frozenset()
+    """The roster's version when it last handed over, and the craft that were to be retired."""
 
 
 class _Kept(Struct, array_like=True):

@@ -43,6 +43,9 @@ _STALLED_AFTER_S = 4.0  # Two calls have been told `pending` by then.
 _CONTESTED_S = 30.0  # Longer than the longest turn of two copies, 16 s.
 _REVIEW_EVERY_S = 2.0  # Choosing keepers goes through the whole fleet.
 _MAX_OPENING = 256  # Only a bound on memory: a craft has a few sensors.
+_LEAVING = Outcome(State.PENDING, "this craft is being retired, and cannot tell; do not resend")
+_LEAVING_S = 60.0
+"""The retirement follows within seconds. If that command was cut off, the craft saves again."""
 
 
 @dataclass(frozen=True, slots=True)
@@ -73,6 +76,8 @@ class Origin(Part):
         self._wanted = shared.io.now, shared.io.now - _OPEN_WAIT_S
         """Since when, and until when, a stream has been looked for."""
         self._undecided: list[tuple[FeedId, Submission]] = []
+        self._handed_over: dict[int, int] = {}
+        """By stream, its batches then."""
         self._contested_until: dict[int, float] = {}
         shared.ledger.by_stream.append(self._contested_until)
 
@@ -143,7 +148,27 @@ class Origin(Part):
         writer = self._writers.get(feed.stream)
         return writer is not None and writer.tip.since == feed.epoch
 
+    def hand_over(self, leaving: frozenset[int]) -> list[Summary]:
+        """Settles all that it has called saved. What comes later needs keepers that stay."""
+        ledger, members = self._ledger, self._members
+        ledger.put_state(replace(ledger.state, leaving=(members.roster.version, leaving)))
+        members.leaving_until = self._io.now + _LEAVING_S
+        floors = filter(None, ledger.floors.values())
+        saved = [floor if floor.exact is None else floor.settle() for floor in floors if floor.n]
+        self._handed_over = {summary.key: summary.n for summary in saved}
+        for summary in saved:
+            self._replica.offer(summary)
+        return saved
+
+    def _tell(self, stream: int, done: Callable[[Outcome], None], outcome: Outcome) -> None:
+        later = outcome.n > self._handed_over.get(stream, 0) and self._ledger.floors.get(stream)
+        if later and self._placement.leaving.intersection(later.keepers):
+            self.take_over(stream, later.term)
+            outcome = _LEAVING
+        done(outcome)
+
     def submit(self, feed: FeedId, batch: Submission) -> None:
+        batch.done = partial(self._tell, feed.stream, batch.done)
         if self.writes(feed):
             self._writers[feed.stream].submit(batch)
         elif verdict := self._verdict(feed, batch.number):
