@@ -1,10 +1,17 @@
 """The fleet's craft, its API keys and its patterns' names. The fleet's authority signs it."""
 
-from typing import Annotated
+from typing import Annotated, NamedTuple
 
 import msgspec
 
 CraftId = Annotated[int, msgspec.Meta(ge=0, lt=1 << 16)]
+
+
+class Moment(NamedTuple):
+    boot: str
+    booted_at: float | None
+    """In Unix time, if a time source steered that machine's clock."""
+    uptime_s: float
 
 
 class Roster(msgspec.Struct, frozen=True):
@@ -24,6 +31,8 @@ class Roster(msgspec.Struct, frozen=True):
     """By name, for an authority whose folder is restored from before they were added."""
     ca: str | msgspec.UnsetType = msgspec.UNSET
     """`ca.pem`, once it excludes a retired craft. Clients fetch it."""
+    discarded_at: dict[str, Moment] | msgspec.UnsetType = msgspec.UNSET
+    """Of each craft's last discard, on the administrator's machine."""
 
     def generation(self, craft: int) -> int:
         """How often its measurements were discarded. Only the last generation is in the map."""

@@ -6,9 +6,11 @@ import socket
 import ssl
 import subprocess
 import sys
+import time
 from contextlib import ExitStack
 from random import Random
 
+import numpy as np
 import pytest
 from calls import Caller, call, eventually, rows
 from click.testing import CliRunner
@@ -19,6 +21,7 @@ from wakemap.cli import _wakemap
 from wakemap.credentials import Bundle
 from wakemap.errors import WakemapError
 from wakemap.fleet import Running
+from wakemap.node import moments
 
 WAKEMAP = [sys.executable, "-m", "wakemap"]
 
@@ -113,6 +116,45 @@ def test_a_craft_that_retires_with_its_keepers_loses_no_row_to_a_power_cut(make_
         status = Caller(fleet.running, craft).status()
         assert (status["measurements"], status["holding_back"]) == (5, 0)
         assert status["totals"]["cells"][0] > 0
+
+
+def save_lane(craft, y):
+    for k in range(5):
+        vessel, step = np.divmod(np.arange(200), 20)
+        lane = {"t": 1.7e9 + k + 4 * step, "x": 5000 + 150 * k + 20 * step, "y": y + 10 * vessel}
+        lane["track"] = int(y) + 20 * k + vessel
+        craft.save(
+            rows(200, vx=[5] * 200, vy=[0] * 200, **{k: v.tolist() for k, v in lane.items()})
+        )
+
+
+@pytest.mark.parametrize("witness", ["its own clock", "the fleet", "the administrator"])
+def test_a_discard_that_a_craft_reads_in_its_bundle_spares_the_later_rows(
+    make_fleet, monkeypatch, witness
+):
+    if witness != "its own clock":  # As if the command ran elsewhere, by a clock that drifts.
+        monkeypatch.setattr(moments, "_BOOT", "elsewhere")
+        monkeypatch.setattr(moments, "_booted_at", lambda: None)
+    fleet = make_fleet(6, cuttable=True)
+    fleet.partition([range(5), [5]])
+    late, told = Caller(fleet.running, 0), fleet.running.craft[5].api
+    save_lane(late, 3000.0)
+    assert run("discard", fleet.folder, "craft-000", "--api", told).exit_code == 0
+    time.sleep(0.2)  # An age leaves out its time on the way.
+    save_lane(late, 9000.0)
+    fleet.kill(0)
+    fleet.start(0)
+    late.status()
+    if witness == "the fleet":
+        fleet.heal()
+    elif witness == "the administrator":
+        assert run("keys", fleet.folder, "--api", late.api).exit_code == 0
+
+    def lane_at(y):
+        return late.get(f"/v1/velocity?x=5400&y={y + 40}&period=all")[1]["candidates"]
+
+    eventually(lambda: lane_at(9000), within_s=30)
+    assert not lane_at(3000)
 
 
 def test_an_operator_cannot_make_a_craft_leave(fleet):

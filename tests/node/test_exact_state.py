@@ -49,7 +49,7 @@ class Origin:
         self.craft = craft = SimpleNamespace(
             me=0, summaries=self.summaries, real_now=0.0, silent=list, ready=True
         )
-        craft.roster = Roster(1, ("a",), discards=discards or {})
+        craft.roster, craft.discarded_at = Roster(1, ("a",), discards=discards or {}), 1e9
         alone = SimpleNamespace(news=lambda *_: (), after_save=lambda *_: None)
         self.learners = Learners(craft, dict(self.disk), self.disk.__setitem__, alone)
 
@@ -225,6 +225,16 @@ def test_the_rows_after_a_late_discard_outlast_a_restart(restart):
     if restart != "before it hears":
         origin.boot({"a": 1})
     assert rows_on_the_map(origin) == pytest.approx(60 * 40, rel=0.03)
+
+
+@pytest.mark.parametrize("restart", [False, True])
+def test_a_discard_that_proves_to_be_older_gives_the_rest_back_once(restart):
+    origin = cut_off_across_a_discard()
+    for at, batches in (1e3, 0), (49.5, 10), (19.5, 40), (19.5, 40):
+        if restart:
+            origin.boot({"a": 1})
+        hear_discard(origin, at)
+        assert rows_on_the_map(origin) == pytest.approx(60 * batches, rel=0.03)
 
 
 @pytest.mark.parametrize(

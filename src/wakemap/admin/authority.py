@@ -32,10 +32,11 @@ from wakemap.area import Area
 from wakemap.credentials import API_PORT, BUNDLE_FILE, PEER_PORT, Bundle, write_json, write_private
 from wakemap.errors import WakemapError
 from wakemap.fleet import RUNNING_FILE, Running, RunningCraft
+from wakemap.node import moments
 from wakemap.node.links.addresses import join, refuse_link_local
 from wakemap.node.storage.store import Store
 from wakemap.replication import provisioned
-from wakemap.roster import Roster, default_name
+from wakemap.roster import Moment, Roster, default_name
 
 FLEET_FILE = "fleet.json"
 FEWEST_CRAFT = 3
@@ -67,11 +68,16 @@ class _Secrets(msgspec.Struct):
     """Hashes of keys that work, but were made after the backup that this file came from."""
     founders: int | msgspec.UnsetType = msgspec.UNSET
     discards: dict[str, int] = {}
+    discarded_at: dict[str, Moment] = {}
     pattern_names: dict[str, str] = {}
     added_hosts: dict[str, str] = {}
     ca: str = ""
     packed_coastline: bytes = b""
     peer_port: int = credentials.FIRST_PEER_PORT
+
+
+def _now() -> Moment:
+    return moments.moment(moments.uptime())
 
 
 @contextmanager
@@ -217,6 +223,7 @@ class Authority:
             dict(held.pattern_names) or msgspec.UNSET,
             dict(held.added_hosts) or msgspec.UNSET,
             held.ca or msgspec.UNSET,
+            dict(held.discarded_at) or msgspec.UNSET,
         )
 
     def signed_roster(self) -> bytes:
@@ -269,7 +276,9 @@ class Authority:
         held.founders = held.founders or theirs.founders
         held.retired = sorted(mine.retired | theirs.retired)
         for name, generation in (theirs.discards or {}).items():
-            held.discards[name] = max(generation, held.discards.get(name, 0))
+            if generation > held.discards.get(name, 0):
+                held.discards[name] = generation
+                held.discarded_at[name] = (theirs.discarded_at or {}).get(name, _now())
         if theirs.version < mine.version or theirs == mine:
             return
         held.version, held.pattern_names = theirs.version, dict(theirs.pattern_names)
@@ -320,6 +329,7 @@ class Authority:
     def discard(self, crafts: Set[int]) -> None:
         roster = self.roster()
         self._held.discards |= {roster.name(c): roster.generation(c) + 1 for c in crafts}
+        self._held.discarded_at |= dict.fromkeys(map(roster.name, crafts), _now())
         self._changed()
 
     def name_pattern(self, pattern: str, name: str | None) -> None:

@@ -14,6 +14,8 @@ from wakemap import client
 from wakemap.admin.authority import Authority
 from wakemap.client import Endpoint
 from wakemap.errors import WakemapError
+from wakemap.node import moments
+from wakemap.replication import Discards
 
 _AT_ONCE = 256
 _TIMEOUT_S = 4
@@ -40,11 +42,18 @@ def changing(folder: Path, apis: Sequence[str]) -> Iterator[Authority]:
             log.warning(_NOBODY_TOLD, folder)
             return
         try:
-            asyncio.run(_put(authority, apis, roster=authority.signed_roster()))
+            asyncio.run(_deliver(authority, apis))
         except WakemapError as error:
             raise WakemapError(
                 f"the change is recorded in {folder}, but {error}; `wakemap keys` sends it again"
             ) from error
+
+
+async def _deliver(authority: Authority, apis: Sequence[str]) -> None:
+    """A craft may have been out of reach since a discard, and cannot always tell its age."""
+    discards, roster = Discards(moments.uptime, moments.place), authority.roster()
+    discards.note(roster)
+    await _put(authority, apis, roster=authority.signed_roster(), ages_ms=discards.ages_ms(roster))
 
 
 async def _hand_over(

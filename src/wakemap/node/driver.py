@@ -14,6 +14,7 @@ from threading import Event, Thread
 
 from wakemap import model
 from wakemap.credentials import Bundle
+from wakemap.node import moments
 from wakemap.node.clock import Clock
 from wakemap.node.links.direct import Direct
 from wakemap.node.links.radio import Radio
@@ -49,8 +50,9 @@ class Driver:
         self.clock = Clock()
         self._io = Effects(self.clock.now(), Random())
         self._io.age_s = self.clock.age_s
-        self._io.real_clock = partial(time.clock_gettime, time.CLOCK_BOOTTIME)
-        codec = Codec(model.diff, model.patch, bundle.open_roster, Discards(self._io.real_clock))
+        self._io.real_clock = moments.uptime
+        discards = Discards(moments.uptime, moments.place)
+        codec = Codec(model.diff, model.patch, bundle.open_roster, discards)
         self._core = Craft(settings, self._io, codec, store.records, store.read_checkpoint())
         self.craft = self._core.face
         self.write = self._io.write

@@ -1,10 +1,10 @@
-"""A time on the machine's uptime, in a form that a later boot can place on its own."""
+"""The machine's uptime, and moments that a later boot or another machine can place on its own."""
 
 import ctypes
 import time
-from math import inf
 from pathlib import Path
-from typing import NamedTuple
+
+from wakemap.roster import Moment
 
 _BOOT = Path("/proc/sys/kernel/random/boot_id").read_text()
 _TIME_ERROR = 5
@@ -12,25 +12,25 @@ _TIME_ERROR = 5
 _libc = ctypes.CDLL(None)
 
 
+def uptime() -> float:
+    """It neither slows nor stops, even in a suspend."""
+    return time.clock_gettime(time.CLOCK_BOOTTIME)
+
+
 def _booted_at() -> float | None:
-    """In Unix time. A clock that nothing steers may have stood still while the power was off."""
+    """A clock that nothing steers may have stood still while the power was off."""
     steered = 0 <= _libc.adjtimex(ctypes.create_string_buffer(512)) < _TIME_ERROR  # Sets nothing.
-    return time.time() - time.clock_gettime(time.CLOCK_BOOTTIME) if steered else None
+    return time.time() - uptime() if steered else None
 
 
-class Moment(NamedTuple):
-    boot: str
-    booted_at: float | None
-    uptime_s: float
+def moment(uptime_s: float) -> Moment:
+    return Moment(_BOOT, _booted_at(), uptime_s)
 
-    @classmethod
-    def at(cls, uptime_s: float) -> "Moment":
-        return cls(_BOOT, _booted_at(), uptime_s)
 
-    def uptime(self) -> float:
-        """By this boot's. If that cannot be told, it is long ago."""
-        if self.boot == _BOOT:
-            return self.uptime_s
-        if self.booted_at is None or (booted_at := _booted_at()) is None:
-            return -inf
-        return self.uptime_s + self.booted_at - booted_at
+def place(moment: Moment) -> float | None:
+    """By this boot's uptime, if that can be told."""
+    if moment.boot == _BOOT:
+        return moment.uptime_s
+    if moment.booted_at is None or (booted_at := _booted_at()) is None:
+        return None
+    return moment.uptime_s + moment.booted_at - booted_at

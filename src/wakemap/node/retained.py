@@ -5,19 +5,21 @@ are then learned again, a few at each tick, and their rows move back out of `oth
 batch, or with a term that is opened for it. They are in the ledger, and so outlast a restart:
 
     retained/I      a batch, in the same commit as its summary
-    retained/debt   the last discard that it heard of, and the first batch still to be given back
+    retained/debt   the last discard that it heard of, and which batches are owed or given back
 """
 
 from collections import deque
 from collections.abc import Mapping
+from math import inf
 from typing import NamedTuple
 
 from msgspec import msgpack
 
 from wakemap import model
-from wakemap.node.moments import Moment
+from wakemap.node import moments
 from wakemap.node.storage.batch_log import Packed, Write
 from wakemap.replication import Face
+from wakemap.roster import Moment
 
 _MOST_ROWS = 240_000
 """Twenty minutes at full traffic, in 12 MB."""
@@ -28,6 +30,8 @@ _IN_REACH_S = 60
 _AT_ONCE = 16
 """Batches at a tick: a save waits 40 ms for them, and twenty minutes take ten seconds."""
 _DEBT = "retained/debt"
+_NONE = 1 << 62
+"""A number that no batch reaches."""
 
 
 class _Kept(NamedTuple):
@@ -39,34 +43,49 @@ class _Kept(NamedTuple):
     """The stream's measurements."""
     batch: Packed
 
+    def is_after(self, uptime_s: float) -> bool:
+        at = moments.place(self.at)
+        return at is not None and at > uptime_s
+
+
+class _Debt(NamedTuple):
+    generation: int
+    owed_from: int = _NONE
+    given_from: int = _NONE
+    """The command may prove to be earlier than it seemed. Then more is owed, up to here."""
+
 
 class Retained:
     def __init__(self, craft: Face, records: Mapping[str, bytes], write: Write) -> None:
         self._craft, self._write = craft, write
         found = {key: its for key, its in records.items() if key.startswith("retained/") and its}
-        self._generation, self._owed_from = craft.roster.generation(craft.me), None
+        self._debt, self._since = _Debt(craft.roster.generation(craft.me)), inf
         if debt := found.pop(_DEBT, None):
-            self._generation, self._owed_from = msgpack.decode(debt, type=tuple[int, int | None])
+            self._debt = msgpack.decode(debt, type=_Debt)
         self._kept = deque(sorted(msgpack.decode(its, type=_Kept) for its in found.values()))
         self._found, self._apart_at = bool(found), craft.real_now
         self._rows = sum(kept.batch.rows + _OVERHEAD_ROWS for kept in self._kept)
         self._backlog: list[Packed] | None = None
         self._learner, self._fine = model.Learner(), b""
 
-    def _owe(self, first: int | None) -> None:
-        self._owed_from, self._backlog = first, None
+    def _owe(self, debt: _Debt) -> None:
+        self._debt, self._backlog = debt, None
         self._learner, self._fine = model.Learner(), b""
-        self._write(_DEBT, msgpack.encode((self._generation, first)))
+        self._write(_DEBT, msgpack.encode(debt))
 
     def relearn(self) -> bool:
         """Goes on with the batches since a discard. True once, as it comes to their end."""
         craft = self._craft
-        if (generation := craft.roster.generation(craft.me)) != self._generation:
-            self._generation, since = generation, craft.discarded_at
-            self._owe(next((k.number for k in self._kept if k.at.uptime() > since), None))
-        if self._backlog is None and self._owed_from is not None and craft.ready:
-            later = (kept for kept in self._kept if kept.number >= self._owed_from)
-            self._backlog = [kept.batch for kept in later if self._was_discarded(kept)]
+        if (generation := craft.roster.generation(craft.me)) != self._debt.generation:
+            self._owe(_Debt(generation))
+            self._since = inf
+        if generation and (since := craft.discarded_at) < self._since:
+            self._since = since
+            first = next((kept.number for kept in self._kept if kept.is_after(since)), _NONE)
+            if first < self._debt.owed_from:
+                self._owe(self._debt._replace(owed_from=first))
+        if self._backlog is None and craft.ready:
+            self._backlog = [kept.batch for kept in self._kept if self._is_owed(kept)]
         if not self._backlog:
             return False
         stamp = model.fleet_stamp(summary.body for summary in craft.summaries.values())
@@ -79,38 +98,40 @@ class Retained:
         """Whether `learner`, which has heeded the discard, got earlier rows back."""
         if self._backlog or not (self._fine and learner.recover(self._fine)):
             return False
-        self._owe(None)
+        self._owe(self._debt._replace(given_from=self._debt.owed_from))
         return True
 
     def doubt_disk(self) -> None:
         """A stream has gone on without this disk, and may have had its rows back already."""
         if self._found:
             self._found = False
-            self._owe(None)
+            self._owe(_Debt(self._debt.generation))
             while self._kept:
                 self._drop(self._kept.pop())
 
-    def _was_discarded(self, kept: _Kept) -> bool:
+    def _is_owed(self, kept: _Kept) -> bool:
+        generation, owed_from, given_from = self._debt
+        if kept.generation >= generation or not owed_from <= kept.number < given_from:
+            return False
         summary = self._craft.summaries.get(kept.stream)
-        saved = summary is None or model.measurements(summary.body) > kept.before
-        return saved and kept.generation < self._generation
+        return summary is None or model.measurements(summary.body) > kept.before
 
     def keep(self, stream: int, fine: bytes, batch: Packed) -> None:
         """A batch that is about to be added to `fine`."""
         self.relearn()  # So that a discard which has just come leaves this batch out.
         kept, now, before = self._kept, self._craft.real_now, model.measurements(fine)
-        number = kept[-1].number + 1 if kept else 0
-        if not kept:
-            self._owe(None)  # So that the next boot knows which discards are news.
+        number, generation = kept[-1].number + 1 if kept else 0, self._debt.generation
+        if not kept:  # So that the next boot knows which discards are news.
+            self._owe(_Debt(generation))
         elif (kept[-1].stream, kept[-1].before) == (stream, before):  # That one was not saved.
             self._drop(kept.pop())
-        kept.append(_Kept(number, Moment.at(now), self._generation, stream, before, batch))
+        kept.append(_Kept(number, moments.moment(now), generation, stream, before, batch))
         self._write(f"retained/{number}", msgpack.encode(kept[-1]))
         self._rows += batch.rows + _OVERHEAD_ROWS
         if self._craft.silent():
             self._apart_at = now
         since = now - _IN_REACH_S
-        while self._rows > _MOST_ROWS or (self._apart_at < since and kept[0].at.uptime() < since):
+        while self._rows > _MOST_ROWS or (self._apart_at < since and not kept[0].is_after(since)):
             self._drop(kept.popleft())
 
     def _drop(self, kept: _Kept) -> None:

@@ -186,8 +186,8 @@ class Craft:
                 self._recovery.on_token(stream, n)
         return lacking
 
-    def offer_roster(self, signed: bytes) -> None:
-        self.replica.offer(self._codec.read_roster(signed))
+    def offer_roster(self, signed: bytes, ages_ms: tuple[int, ...] = ()) -> None:
+        self.replica.offer(self._codec.read_roster(signed, ages_ms))
 
     def show_notices(self, notices: list[Notice]) -> None:
         self.members.pin(Notice, [*notices])

@@ -44,6 +44,8 @@ class Decree(SignedRoster):
     """Craft that are about to be retired. Each stops saving, and replies with its summaries."""
     summaries: list[bytes] = []
     """Those of a craft that is leaving, to keep."""
+    ages_ms: tuple[Annotated[int, msgspec.Meta(ge=0, lt=1 << 47)], ...] = ()
+    """Of the roster's discards."""
 
 
 class Positions(msgspec.Struct, kw_only=True):

@@ -38,13 +38,13 @@ class Rosters:
     async def put(self, request: web.Request) -> web.Response:
         """Hand the fleet a newer signed roster. The craft holds it durably, and spreads it."""
         decree = await read_body(request, inputs.Decree)
-        hands_over = decree.leaving or decree.summaries
-        if hands_over and not self._bundle.is_authority_key(bearer(request)):
-            raise Refusal(403, "only `wakemap retire` hands summaries over")
+        more = decree.leaving or decree.summaries or decree.ages_ms
+        if more and not self._bundle.is_authority_key(bearer(request)):
+            raise Refusal(403, "only the administrator's commands send more than the roster")
         summaries, retired = None, self._held.roster.retired
         with self._driver as craft:
             try:
-                craft.offer_roster(decree.roster)
+                craft.offer_roster(decree.roster, decree.ages_ms)
                 for packed in decree.summaries:
                     craft.replica.offer_whole(msgpack.decode(packed, type=Whole))
             except ValueError as error:

@@ -1,8 +1,8 @@
 """Chooses a term's keepers and voters.
 
 Keepers are craft in reach, off this craft's machine and off each other's where possible. Those of
-the term before stay if they can. Two rules are for safety: a quorum of them lies on this machine only
-if the whole fleet does, and none is about to be retired along with this craft.
+the term before stay if they can. Two rules are for safety: a quorum of them lies on this machine
+only if the whole fleet does, and none is about to be retired along with this craft.
 
 Voters are many, so that enough of them are up whenever the craft returns. They are drawn from the
 whole fleet, or on radios from the neighbours, whose votes cost nobody else anything. If a third of

@@ -3,17 +3,25 @@
 A roster travels with the age of each discard, and every craft adds the time for which it has held
 it. So no two clocks need agree. Time on the air is left out, and so is that before a craft's own
 start: an age is never too great. That takes a clock which neither slows nor stops.
+
+A roster from a bundle or a ledger has no ages, so a copy with ages replaces it. It also states the
+command's own moment, which holds for a craft on that machine, or if both clocks are steered.
 """
 
 from collections.abc import Callable
 from itertools import chain, repeat
 
-from wakemap.roster import Roster
+from wakemap.roster import Moment, Roster
 
 
 class Discards:
-    def __init__(self, clock: Callable[[], float] = lambda: 0.0) -> None:
-        self._clock = clock
+    def __init__(
+        self,
+        clock: Callable[[], float] = lambda: 0.0,
+        place: Callable[[Moment], float | None] = lambda moment: None,
+    ) -> None:
+        """`place` tells a moment by `clock`, if it can."""
+        self._clock, self._place = clock, place
         self._at: dict[tuple[str, int], float] = {}
 
     def at(self, name: str, generation: int) -> float:
@@ -23,10 +31,12 @@ class Discards:
         now = self._clock()
         return tuple(max(int(1000 * (now - self.at(*each))), 0) for each in _listed(roster))
 
-    def note(self, roster: Roster, ages_ms: tuple[int, ...]) -> None:
-        """A roster without ages is taken to be new."""
+    def note(self, roster: Roster, ages_ms: tuple[int, ...] = ()) -> None:
+        """A discard of which nothing tells the time is taken to be new."""
         for each, age_ms in zip(_listed(roster), chain(ages_ms, repeat(0)), strict=False):
-            self._at[each] = min(self.at(*each), self._clock() - age_ms / 1000)
+            moment = (roster.discarded_at or {}).get(each[0])
+            times = self.at(*each), self._clock() - age_ms / 1000, moment and self._place(moment)
+            self._at[each] = min(at for at in times if at is not None)
 
 
 def _listed(roster: Roster) -> list[tuple[str, int]]:

@@ -6,7 +6,7 @@ whole, or as steps from an earlier version.
 
     key    nonce << 16 | craft. Nonce 0 is the craft's card, 1 the roster, any other a stream
     epoch  counter << 32 | random bits, so that two boots never pick the same one
-    mark   2 n, and one more once settled
+    mark   2 n, and one more once settled, or for a roster once dated
 """
 
 import struct
@@ -358,6 +358,12 @@ class Card(_Register, frozen=True):
 class SignedRoster(_Register, frozen=True):
     roster: Roster
     signed: bytes
+    dated: bool = False
+    """It came with the ages of its discards."""
+
+    @property
+    def mark(self) -> int:
+        return self.dated
 
 
 Register = Summary | Card | SignedRoster
@@ -415,8 +421,8 @@ class Codec:
             return Whole(
                 register.key, register.epoch, register.n, msgpack.encode(register.presence)
             )
-        ages_ms = self.discards.ages_ms(register.roster)
-        return Whole(register.key, register.epoch, register.n, register.signed, ages_ms=ages_ms)
+        ages_ms = self.discards.ages_ms(register.roster) if register.dated else ()
+        return Whole(register.key, register.epoch, 0, register.signed, register.dated, ages_ms)
 
     def read(self, whole: Whole) -> Register:
         if whole.key < ROSTER_KEY:
@@ -428,7 +434,7 @@ class Codec:
     def read_roster(self, signed: bytes, ages_ms: tuple[int, ...] = ()) -> SignedRoster:
         roster = self.open_roster(signed)
         self.discards.note(roster, ages_ms)
-        return SignedRoster(ROSTER_KEY, roster.version, 0, roster, signed)
+        return SignedRoster(ROSTER_KEY, roster.version, 0, roster, signed, bool(ages_ms))
 
     def read_summary(self, whole: Whole) -> Summary:
         data = _summary_decoder.decode(whole.data)
