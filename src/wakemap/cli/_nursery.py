@@ -22,7 +22,7 @@ from wakemap.lab.network import CLONE_NEWNET, call_kernel
 
 _LOADED_ON_FIRST_USE = (
     "pyproj",
-    "scipy",
+    "scipy.linalg",
     "numpy.ma",
     "cryptography.hazmat.backends.openssl",
 )

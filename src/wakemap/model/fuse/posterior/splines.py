@@ -7,9 +7,6 @@ Only 13 of those in a column can differ from zero, so all else works on these *e
 """
 
 from functools import cache
-from importlib import import_module
-from importlib.machinery import PathFinder
-from importlib.util import module_from_spec
 from typing import Any
 
 import numpy as np
@@ -62,11 +59,9 @@ def unpacked(blocks: Floats) -> Floats:
 
 @cache
 def _lapack() -> Any:
-    """A craft that nobody asks never loads it. The package around it would take 14 MB more."""
-    import scipy
+    from scipy.linalg import lapack  # A craft that nobody asks never pays for it.
 
-    bare = PathFinder.find_spec("scipy.linalg._flapack", [f"{scipy.__path__[0]}/linalg"])
-    return module_from_spec(bare) if bare else import_module("scipy.linalg.lapack")
+    return lapack
 
 
 @cache
