@@ -83,8 +83,26 @@ ledger records, written with their summaries, and one more record says what is s
 On real craft the disk alone was not enough: a craft that was idle since its boot had no writer, so the
 amendment was dropped. It now claims its stream for it.
 
-Still discarded: the later rows of a craft that loses its disk, that dies in the one tick between
-storing the roster and noting its debt, or that first reads of the discard in its bundle, which has no ages.
+### A discard that is read in a bundle
+
+A bundle's roster has no ages. A cut-off craft that restarted from a rewritten bundle took the discard for new, and
+lost every row since the command. The fleet then had the same version, and so never sent its ages. A roster from
+the ledger, and one that `wakemap keys` sent again, had the same fault.
+
+| Option | Verdict |
+|---|---|
+| Ignore a bundle's roster if it discards this craft | If all craft are discarded while none runs, nobody ever takes it |
+| **The roster states the command's moment** | Exact on one machine, or between two steered clocks, with nobody in reach. It cannot help a clock that drifts |
+| **The administrator sends ages** | For a craft that only the administrator reaches |
+| **A copy with ages replaces one without** | Needs no clock. It is one more mark of the same version, so gossip needed no change |
+
+Each of the three gives a latest possible time, and a craft takes the earliest. That may move after it has given rows
+back, so its debt is now a range of batches, and each is given back once. On six real craft, each source alone brings
+the later lane back and leaves the earlier one out (`test_a_discard_that_a_craft_reads_in_its_bundle_spares_the_later_rows`).
+A death between storing the roster and noting the debt no longer matters, since a boot dates the discard anew.
+
+Still discarded: the later rows of a craft that loses its disk, and those that no clock can date. Without a steered clock, that
+is rows from before a reboot, and the time for which every holder of the roster was off.
 
 ## Track numbers that are used again
 

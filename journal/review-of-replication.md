@@ -34,7 +34,7 @@ that comes from elsewhere belongs with `Face.real_now`.
 | If the model fails on the batch that absorbs streams, the smaller streams' rows are only counted | Refusing the batch would repeat the failure for ever |
 | A missing `ledger.recent`, or damage to its last commit, looks like an old disk and not a lost one | A torn commit looks the same. It falls under the promises' one exception |
 | A save that starts just after its stream was forgotten is retried until the next boot | The window is one fsync, and it costs a message every 2 s |
-| A restart between hand-over and retirement lets the craft save again | The two are seconds apart |
+| A restart between hand-over and retirement lets the craft save again | The two are seconds apart. That was wrong: [it lost rows](interrupted-retirement.md) |
 
 Read without a finding: the advances in the ledger, the journal's laps and torn pages, feed tables across
 absorptions, fences, landmarks, reused slots, partial snapshots, tokens, and the one-machine rule.

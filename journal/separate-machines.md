@@ -344,3 +344,23 @@ the 200 ms between two, so the queue grows. A narrow watch nearly mends that.
 
 The second start was far worse than any of 0.3.0's, and the cause was not found. The watch cannot explain it. A guess,
 not checked: late craft made their neighbours open new streams, and absorbing each sends a whole summary, which only radios pace.
+
+## The fifth round: a power cut at each step of `retire`
+
+20 craft ran four to a machine, on five machines of two cores, with TLS and packets of 1,500 bytes. A sixth ran
+`wakemap chaos --fleet DIR --world fields12`, which also checks the rows' weights. One craft of each machine was always off,
+until the faults were over. A wrapper held `retire` at a chosen step, and then the power of all five went, and with it
+the administrator's. Each command retired ten craft. Each row is one run, on a new fleet.
+
+| Seed | Faults under load | Batches saved | Reads | Result |
+|---|---|---|---|---|
+| 9301, before [the mend](interrupted-retirement.md) | Cut between signing and delivering. The command again, 20 s after the boot | 1,521 | 47,726 | **`exact statistics` and `convergence` broken** |
+| 9305 | The same | 1,097 | 8,405 | Kept |
+| 9304 | Cut just after the command. It was meant to be as 9305, but the wrapper missed | 1,283 | 11,766 | Kept |
+| 9306 | Cut between the hand-over and the signing. The command again, and a cut when one craft had been told | 988 | 8,136 | Kept |
+| 9302 | One machine boots a minute before the others, and is destroyed some 12 s after they start. Judged without it, and with the quarter still off | 1,282 | 13,939 | Kept |
+| 9303 | Machines boot 15 s apart. Each of the five in turn is destroyed, and replaced with empty disks. The quarter changes each time | 10,606 | 48,929 | Kept |
+| 9307 | Machines boot 15 s apart, and the first is destroyed. Its craft and six busy ones are retired, with a cut between signing and delivering. Then `wakemap keys` | 3,470 | 19,514 | Kept |
+
+Run 9307 was at "Date a discard that a craft reads in its bundle"; the others that kept had the mend of the hand-over on older code. None had
+the cards for a craft that missed the hand-over, which came later and were tried only in simulation. Not run: radios, and systemd.

@@ -487,9 +487,15 @@ MUTANTS = {
     ),
     "a hand-over outlasts a boot": Mutant(
         Origin.hand_over,
-        "ledger.put_state(replace(ledger.state, leaving=(members.roster.version, leaving)))",
-        "ledger.state = replace(ledger.state, leaving=(members.roster.version, leaving))",
+        "ledger.put_state(",
+        "ledger.state = (",
         partial(hand_over.test_a_late_roster_loses_no_batch_that_was_saved_meanwhile, "power cut"),
+    ),
+    "a craft that missed the hand-over reads of it on cards": Mutant(
+        Origin.on_card,
+        "card.presence.notes",
+        "()",
+        partial(hand_over.test_a_craft_that_was_off_at_the_hand_over_loses_nothing, "power cut"),
     ),
     "keepers that are leaving too are replaced": Mutant(
         Placement.are_safe,

@@ -4,9 +4,9 @@ import pytest
 from replication.script import GOSSIP, Script
 
 
-def handed_over(s):
+def handed_over(s, host=None):
     wholes, leaving = [], frozenset(host.me for host in (s.origin, *s.keepers))
-    s.origin.step(lambda craft: wholes.extend(craft.hand_over(leaving)))
+    (host or s.origin).step(lambda craft: wholes.extend(craft.hand_over(leaving)))
     s.wait(0.01)  # It replies once its disk has that.
     for whole in wholes:
         s.others[0].step(lambda craft, whole=whole: craft.replica.offer_whole(whole))
@@ -84,6 +84,20 @@ def test_the_batch_in_flight_waits_for_keepers_that_stay(how):
     assert s.put(s.feed, 2) == "pending"
     s.mend()
     assert s.decide(s.feed, 2) == "saved"
+    retire_at_once(s)
+    s.end(batches=2)
+
+
+@pytest.mark.parametrize("how", ["power cut", "delay"])
+def test_a_craft_that_was_off_at_the_hand_over_loses_nothing(how):
+    s = Script(8)
+    s.origin.crash()
+    for keeper in s.keepers:
+        handed_over(s, keeper)
+    interrupt(s, how)
+    s.boot(s.origin)
+    s.wait(4)
+    assert s.put(s.open(s.origin), 1) == "saved"
     retire_at_once(s)
     s.end(batches=2)
 

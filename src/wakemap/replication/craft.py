@@ -344,6 +344,7 @@ class Craft:
             self.members.on_card(register)
             self._post.on_card(register)
             self._settling.on_card(register)
+            self._origin.on_card(register)
             if register.key == self.me:
                 self._recovery.on_own_card(register)
         else:

@@ -32,7 +32,15 @@ from msgspec import Struct, msgpack
 
 from wakemap.replication.effects import Effects
 from wakemap.replication.state.landmarks import after_leap, leap
-from wakemap.replication.state.registers import Advance, Codec, SignedRoster, Summary, Term, Whole
+from wakemap.replication.state.registers import (
+    Advance,
+    Codec,
+    Leaving,
+    SignedRoster,
+    Summary,
+    Term,
+    Whole,
+)
 from wakemap.replication.state.streams import Absorbed, Tombstones
 
 _MOST_ADVANCES = 32
@@ -44,8 +52,8 @@ class Standing(Struct, frozen=True):
     in_doubt: bool = False
     call: int | None = None
     """The nonce of the roll call that will end the doubt."""
-    leaving: tuple[int, frozenset[int]] = 0, frozenset()
-    """The roster's version when it last handed over, and the craft that were to be retired."""
+    leaving: Leaving = Leaving()
+    """The last that named this craft."""
 
 
 class _Kept(Struct, array_like=True):

@@ -31,7 +31,7 @@ from wakemap.replication.saving.writer import (
     Writer,
     skipped,
 )
-from wakemap.replication.state.registers import EMPTY, Summary, Term
+from wakemap.replication.state.registers import EMPTY, Card, Leaving, Summary, Term
 from wakemap.replication.state.streams import COUNTS, new_stream, owner
 
 _OPEN_WAIT_S = 2.0  # A call is answered within this, if only by a refusal.
@@ -151,7 +151,7 @@ class Origin(Part):
     def hand_over(self, leaving: frozenset[int]) -> list[Summary]:
         """Settles all that it has called saved. What comes later needs keepers that stay."""
         ledger, members = self._ledger, self._members
-        ledger.put_state(replace(ledger.state, leaving=(members.roster.version, leaving)))
+        ledger.put_state(replace(ledger.state, leaving=Leaving(members.roster.version, leaving)))
         members.leaving_until = self._io.now + _LEAVING_S
         floors = filter(None, ledger.floors.values())
         saved = [floor if floor.exact is None else floor.settle() for floor in floors if floor.n]
@@ -159,6 +159,14 @@ class Origin(Part):
         for summary in saved:
             self._replica.offer(summary)
         return saved
+
+    def on_card(self, card: Card) -> None:
+        """A craft that was off at a hand-over hears of it if the retirement is overdue."""
+        state = self._ledger.state
+        for note in card.presence.notes:
+            named = isinstance(note, Leaving) and self._members.me in note.crafts and note
+            if named and named.version > state.leaving.version:
+                self._ledger.put_state(replace(state, leaving=named))
 
     def _tell(self, stream: int, done: Callable[[Outcome], None], outcome: Outcome) -> None:
         later = outcome.n > self._handed_over.get(stream, 0) and self._ledger.floors.get(stream)
@@ -216,6 +224,8 @@ class Origin(Part):
         return ABSENT if number == counted.batches + 1 else skipped(counted.batches)
 
     def tick(self) -> None:
+        overdue = self._placement.leaving and not self._members.leaving
+        self._members.pin(self, [self._ledger.state.leaving] if overdue else [])
         in_use = self._in_use()
         if self._amending:
             self._amend(in_use)

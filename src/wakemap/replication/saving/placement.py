@@ -95,8 +95,9 @@ class Placement(Part):
     @property
     def leaving(self) -> frozenset[int]:
         """A roster that retires them may come at any time, until another has taken its place."""
-        (version, leaving), members = self._ledger.state.leaving, self._members
-        return leaving if version == members.roster.version or members.leaving else frozenset()
+        leaving, members = self._ledger.state.leaving, self._members
+        stands = leaving.version == members.roster.version or members.leaving
+        return leaving.crafts if stands else frozenset()
 
     def are_safe(self, keepers: Collection[int]) -> bool:
         """A term's keepers cease to be when a card shows that the fleet has another machine."""

@@ -337,7 +337,14 @@ class Fence(_Note, frozen=True, tag=9):
     digest: bytes
 
 
-Pinned = Health | Site | Fence | Asking | Reply | Order | Notice
+class Leaving(_Note, frozen=True, tag=16):
+    """The roster after this version was to retire these craft."""
+
+    version: Count = 0
+    crafts: frozenset[CraftId] = frozenset()
+
+
+Pinned = Health | Site | Fence | Leaving | Asking | Reply | Order | Notice
 
 
 class Presence(Struct, frozen=True, array_like=True):
