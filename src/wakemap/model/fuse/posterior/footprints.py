@@ -17,7 +17,6 @@ from numpy.typing import NDArray
 from wakemap.area import Floats
 from wakemap.model.fuse import cells as stored
 from wakemap.model.fuse.cells import Cells
-from wakemap.model.fuse.posterior import splines
 from wakemap.model.learn.moments import Ints
 from wakemap.model.settings import posterior as settings
 
@@ -52,14 +51,6 @@ class Tile(NamedTuple):
     peak: Floats  # (c,), the density at each centroid
     fade: Floats  # (p, c)
     nearest_m: Floats  # (p,), at least the distance to the nearest centroid
-
-
-def breadth(xy: Floats) -> float:
-    """From 0 for a lane to 1 for a broad field, by the area of its water over its length."""
-    area_m2 = len(splines.distinct(splines.square_of(xy, settings.CELL_M))) * settings.CELL_M**2
-    east, north = (xy - xy.mean(axis=0)).T
-    length_m = np.sqrt(6 * (np.mean(east**2 + north**2) + abs(np.mean((east + 1j * north) ** 2))))
-    return float(np.interp(area_m2 / (length_m + settings.CELL_M), settings.WIDTHS_M, (0, 1)))
 
 
 def _shapes(cells: Cells, broad: Floats) -> Floats:
