@@ -2,7 +2,6 @@
 
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
-from functools import partial
 from itertools import pairwise, starmap
 
 import numpy as np
@@ -91,9 +90,9 @@ class Posterior:
         density, strays, shares = self._shares(xy, near := self._near(xy))
         fields, doubt, misfit, faster = self._from_fields(xy, *shares)
 
-        # Untidy water is told by the fields there. Strays have none, and are always pooled.
-        total = partial(mixture.totals, fields.point, count=len(xy))
-        misfit = total(fields.weight * misfit) / (total(fields.weight) + 1e-12)
+        # Untidy water is told by the fields there, and by the strays, which no field fits.
+        misfit = mixture.totals(fields.point, fields.weight * misfit, len(xy))
+        misfit += strays * settings.UNTIDY
         untidy = np.interp(misfit, (settings.TIDY, settings.UNTIDY), (0, settings.MOST_UNTIDY))
         tidy = np.flatnonzero((untidy == 0) & (strays > 0))
         tidy_strays, _ = self._pools(xy, tidy, near.take(np.flatnonzero(near.labels == NO_PATTERN)))
@@ -103,15 +102,14 @@ class Posterior:
         ratio = np.append(faster, 1)[owner, None]
         pooled = pooled._replace(mean=pooled.mean * ratio, cov=pooled.cov * ratio**2)
         fields = fields.times(1 - untidy[fields.point])
-        others = [
-            tidy_strays.times(strays[tidy_strays.point]),
-            pooled.times(1 - untidy[pooled.point]).take(pooled.pattern == NO_PATTERN),
-            mixture.heavy_tailed(pooled.times(untidy[pooled.point]), passes),
-        ]
+        tidy_strays = tidy_strays.times(strays[tidy_strays.point])
+        seen = mixture.joined([tidy_strays, pooled.take(pooled.pattern == NO_PATTERN)])
+        tailed = mixture.heavy_tailed(pooled.times(untidy[pooled.point]), passes)
+        others = [seen.times(1 - untidy[seen.point]), tailed]
         if self._novelty:
-            novel = mixture.novel(mixture.joined([fields, *others]), len(xy))
+            novel = mixture.novel(mixture.joined([fields, *others]))
             others.append(novel.times(self._novelty / (1 - self._novelty)))
-        return self._ranked(fields, doubt, mixture.joined(others), 1e6 * density)
+        return self._ranked(fields, doubt, seen, mixture.joined(others), 1e6 * density)
 
     def _near(self, xy: Floats) -> footprints.Near:
         """The cells that may reach any of the points."""
@@ -200,13 +198,15 @@ class Posterior:
         return np.where(np.append(keys, -1)[at] == wanted, at, -1)
 
     def _ranked(
-        self, fields: Gaussians, doubt: Floats, others: Gaussians, density: Floats
+        self, fields: Gaussians, doubt: Floats, seen: Gaussians, others: Gaussians, density: Floats
     ) -> Candidates:
-        """A pattern's candidate is its field's Gaussian, and the null candidate has the moments of
-        its own. Whichever is made of several Gaussians that matter has those as its parts."""
-        strays = others.take(others.pattern == NO_PATTERN)
-        strays = strays.take(strays.point.argsort(kind="stable"))
-        null = mixture.merged(strays, strays.point)
+        """A pattern's candidate is its field's Gaussian. The null candidate has the moments of the
+        strays `seen`, if they are most of it, and else of all its Gaussians. Whichever is made of
+        several that matter has those as its parts."""
+        null, seen = map(mixture.by_point, (others.take(others.pattern == NO_PATTERN), seen))
+        at = null.point.searchsorted(seen.point)
+        most = seen.weight > null.weight[at] / 2
+        null.mean[at[most]], null.cov[at[most]] = seen.mean[most], seen.cov[most]
         whole = mixture.joined([fields, null])
         doubt = np.concatenate([doubt, settings.STRAY_DOUBT * null.cov])
         owner = self._index(fields, others)

@@ -72,6 +72,11 @@ def merged(parts: Gaussians, keys: Ints) -> Gaussians:
     return Gaussians(parts.point[first], parts.pattern[first], weight, mean, second - outer(mean))
 
 
+def by_point(parts: Gaussians) -> Gaussians:
+    parts = parts.take(parts.point.argsort(kind="stable"))
+    return merged(parts, parts.point)
+
+
 def bearing(velocity: Floats, sectors: int) -> Ints:
     """The sector of each course. No edge lies on a course that rounded velocities often have."""
     turns = np.arctan2(velocity[:, 1], velocity[:, 0], dtype=float) / (2 * np.pi)
@@ -151,11 +156,8 @@ def _oncoming(pooled: Gaussians) -> Ints:
     return np.append(pooled.pattern[order], NO_PATTERN)[found]
 
 
-def novel(known: Gaussians, count: int) -> Gaussians:
+def novel(known: Gaussians) -> Gaussians:
     """At each point, a vessel unlike any seen there: on any course, at the usual speeds."""
-    second = (known.cov + outer(known.mean)) * known.weight[:, None]
-    weight, *sums = (totals(known.point, column, count) for column in (known.weight, *second.T))
-    point = np.flatnonzero(weight)
-    cov = np.column_stack(sums)[point] / weight[point, None]
-    cov += settings.NOVEL_M_S**2 * _ISOTROPIC
-    return Gaussians(point, 0 * point + NO_PATTERN, weight[point], np.zeros((len(point), 2)), cov)
+    point, _, weight, mean, cov = by_point(known)
+    cov += outer(mean) + settings.NOVEL_M_S**2 * _ISOTROPIC
+    return Gaussians(point, 0 * point + NO_PATTERN, weight, 0 * mean, cov)
