@@ -126,6 +126,14 @@ def test_a_rare_pattern_is_offered_within_a_busy_lane():
     assert found.weight[1] < 1e-3
 
 
+def test_a_lane_is_not_offered_far_beyond_its_end():
+    crossing = lane(7000, 5, 2)[:, [0, 2, 1, 4, 3, 5]] - (0, 0, 2000, 0, 0, 0)
+    cells = [Exact(lane(500, 5, 3), 50), Exact(crossing, 50, FIRST + 1)]
+    found = posterior(cells, 3600).velocity([4700, 7000], [500, 500])
+    assert found.pattern[found.point == 0][0] == 0
+    assert found.pattern[found.point == 1].tolist() == [1]
+
+
 def test_a_gap_between_a_broad_patterns_tracks_keeps_a_share_but_one_beside_a_lane_does_not():
     def share(*tracks_y):
         stretches = np.outer([-5000, 0, 5000], np.eye(6)[1])
@@ -146,6 +154,7 @@ def test_traffic_in_no_pattern_is_one_null_candidate():
     found = posterior(cells, 3600).velocity([20_000], [20_000])
     assert (found.pattern.tolist(), found.weight.tolist()) == ([NO_PATTERN], [1])
     np.testing.assert_allclose(found.mean, [[-3, 4]], atol=0.1)
+    assert (found.parts.mean @ (-3, 4) < 0).any(), "it may come back"
 
 
 def test_many_strays_make_room_everywhere_for_an_unusual_vessel():
