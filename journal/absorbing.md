@@ -100,6 +100,7 @@ Each of the three gives a latest possible time, and a craft takes the earliest. 
 back, so its debt is now a range of batches, and each is given back once. On six real craft, each source alone brings
 the later lane back and leaves the earlier one out (`test_a_discard_that_a_craft_reads_in_its_bundle_spares_the_later_rows`).
 A death between storing the roster and noting the debt no longer matters, since a boot dates the discard anew.
+What is owed is now looked up at each tick, and not once, so the batch that was in flight comes back too.
 
 Still discarded: the later rows of a craft that loses its disk, and those that no clock can date. Without a steered clock, that
 is rows from before a reboot, and the time for which every holder of the roster was off.

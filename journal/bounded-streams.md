@@ -146,7 +146,22 @@ card changes at most every 15 s, which is why more streams wait in `version`.
 Storms 300000 to 301999 ran at 21df6e6, and none failed. In the last 700, 2,800 streams were absorbed and 1,827 finished.
 Not measured: what absorbing costs on the air with 300 craft.
 
-On the release's code, storms 700000 to 701999 had one failure, 701280, and the check was wrong. A second copy of a craft
+### Again for 0.5.0
+
+`wakemap chaos many-cuts --craft 12 --rounds 100 --seed 9201` now also opens a copy of one craft's disk. Every promise held over 20,588
+batches. The disk levels off once `ledger.recent` has its 16 MiB. Records of recent batches, whose number is fixed, are left out.
+
+| After cuts | Rounds finished | In `version` | Token, characters | Largest card, B | Records in a ledger | Fullest disk, MB |
+|---|---|---|---|---|---|---|
+| 20 | 86 | 12 | 95 | 66 | 26 | 13.32 |
+| 40 | 154 | 12 | 99 | 66 | 28 | 19.97 |
+| 60 | 233 | 12 | 100 | 129 | 23 | 20.34 |
+| 80 | 302 | 12 | 100 | 66 | 33 | 20.34 |
+| 100 | 373 | 12 | 100 | 66 | 27 | 20.37 |
+
+### A wrong check in 0.4.0
+
+On that release's code, storms 700000 to 701999 had one failure, 701280, and the check was wrong. A second copy of a craft
 made an empty stream, which only a second copy of its keeper saw. Both were destroyed, so no disk or replica had it, yet the
 check awaited its finishing. It now awaits a stream that has a batch, or that any disk, replica or heir's list holds.
 A review showed that our first version, without those lists, was weaker than the old check. With the mended check, all 2,000 pass.

@@ -35,6 +35,8 @@ A craft keeps on disk which craft leave with it, and under which roster. Until a
 
 The rule that a leaving craft's batch in flight stays `pending` became a case of the second: if its keepers stay, it is now told `saved`.
 Each rule has a mutant, and the same run on five machines then kept every promise.
+We also put a hand-over into the storms of 400 seeds, where the fleet had six craft or more, with no bad disks. Each of 33,592 later
+`saved` replies had two disks that stay. With the list of leaving craft ignored, 27 of the first 100 seeds failed.
 
 ## The price, and what is left
 

@@ -30,7 +30,7 @@ that comes from elsewhere belongs with `Face.real_now`.
 |---|---|
 | A retired craft's stream gets no new keepers. Two long storms lost batches: they retired it and a keeper, wiped or retired another keeper, and rolled checkpoints back | That is three bad disks of one stream. In a real fleet, every craft in reach writes its checkpoint at a retirement |
 | If an heir is lost with its origin and keepers, and from all checkpoints, a roll call never ends, even after retirements | Three bad disks again, and any answer would be wrong |
-| A batch in flight when a discard arrives is not relearned | It is one batch, and stays counted |
+| A batch in flight when a discard arrives is not relearned | It is one batch, and stays counted. Since mended |
 | If the model fails on the batch that absorbs streams, the smaller streams' rows are only counted | Refusing the batch would repeat the failure for ever |
 | A missing `ledger.recent`, or damage to its last commit, looks like an old disk and not a lost one | A torn commit looks the same. It falls under the promises' one exception |
 | A save that starts just after its stream was forgotten is retried until the next boot | The window is one fsync, and it costs a message every 2 s |

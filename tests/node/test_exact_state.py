@@ -227,6 +227,17 @@ def test_the_rows_after_a_late_discard_outlast_a_restart(restart):
     assert rows_on_the_map(origin) == pytest.approx(60 * 40, rel=0.03)
 
 
+def test_the_batch_that_was_in_flight_as_the_discard_came_is_given_back_too():
+    origin = cut_off_across_a_discard()
+    published, z = origin.summaries[STREAM], scenes.lane((1, 9), (19, 9))(default_rng(1), 60)
+    origin.save(Batch(np.full(60, 1.7e9 + 60), *z.T, np.arange(60)))
+    origin.summaries[STREAM], in_flight = published, origin.summaries[STREAM]
+    hear_discard(origin, 19.5)
+    assert any(origin.learners.relearn() for _ in range(5))
+    origin.summaries[STREAM] = in_flight
+    assert rows_on_the_map(origin) == pytest.approx(60 * 41, abs=20)
+
+
 @pytest.mark.parametrize("restart", [False, True])
 def test_a_discard_that_proves_to_be_older_gives_the_rest_back_once(restart):
     origin = cut_off_across_a_discard()

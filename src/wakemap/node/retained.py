@@ -10,6 +10,7 @@ batch, or with a term that is opened for it. They are in the ledger, and so outl
 
 from collections import deque
 from collections.abc import Mapping
+from itertools import islice
 from math import inf
 from typing import NamedTuple
 
@@ -65,16 +66,16 @@ class Retained:
         self._kept = deque(sorted(msgpack.decode(its, type=_Kept) for its in found.values()))
         self._found, self._apart_at = bool(found), craft.real_now
         self._rows = sum(kept.batch.rows + _OVERHEAD_ROWS for kept in self._kept)
-        self._backlog: list[Packed] | None = None
+        self._learned: set[int] = set()
         self._learner, self._fine = model.Learner(), b""
 
     def _owe(self, debt: _Debt) -> None:
-        self._debt, self._backlog = debt, None
+        self._debt, self._learned = debt, set()
         self._learner, self._fine = model.Learner(), b""
         self._write(_DEBT, msgpack.encode(debt))
 
     def relearn(self) -> bool:
-        """Goes on with the batches since a discard. True once, as it comes to their end."""
+        """Goes on with the batches since a discard. True as it comes to their end."""
         craft = self._craft
         if (generation := craft.roster.generation(craft.me)) != self._debt.generation:
             self._owe(_Debt(generation))
@@ -84,19 +85,22 @@ class Retained:
             first = next((kept.number for kept in self._kept if kept.is_after(since)), _NONE)
             if first < self._debt.owed_from:
                 self._owe(self._debt._replace(owed_from=first))
-        if self._backlog is None and craft.ready:
-            self._backlog = [kept.batch for kept in self._kept if self._is_owed(kept)]
-        if not self._backlog:
+        if not (craft.ready and (due := self._due())):
             return False
         stamp = model.fleet_stamp(summary.body for summary in craft.summaries.values())
-        due, self._backlog = self._backlog[:_AT_ONCE], self._backlog[_AT_ONCE:]
-        for earlier in due:
-            self._fine = self._learner.fold(earlier.batch(), model.Hint(stamp, generation))
-        return not self._backlog
+        for kept in due:
+            self._fine = self._learner.fold(kept.batch.batch(), model.Hint(stamp, generation))
+            self._learned.add(kept.number)
+        return not self._due()
+
+    def _due(self) -> list[_Kept]:
+        """One that was in flight as the discard came is among them once it is saved."""
+        owing = self._debt.owed_from < self._debt.given_from
+        return list(islice(filter(self._is_owed, self._kept), _AT_ONCE)) if owing else []
 
     def give_back(self, learner: model.Learner) -> bool:
         """Whether `learner`, which has heeded the discard, got earlier rows back."""
-        if self._backlog or not (self._fine and learner.recover(self._fine)):
+        if self._due() or not (self._fine and learner.recover(self._fine)):
             return False
         self._owe(self._debt._replace(given_from=self._debt.owed_from))
         return True
@@ -111,7 +115,8 @@ class Retained:
 
     def _is_owed(self, kept: _Kept) -> bool:
         generation, owed_from, given_from = self._debt
-        if kept.generation >= generation or not owed_from <= kept.number < given_from:
+        taken = kept.generation < generation and owed_from <= kept.number < given_from
+        if not taken or kept.number in self._learned:
             return False
         summary = self._craft.summaries.get(kept.stream)
         return summary is None or model.measurements(summary.body) > kept.before

@@ -3,6 +3,8 @@
 For a new feed it tries, in this order: the stream that this boot writes; its greatest, by a claim;
 a new one. While it writes a stream, it moves that to better keepers whenever there are any, and
 claims every other that is left open. A lesser one is then closed, for `finishing` to absorb.
+
+Before a retirement it hands over what it has saved. All later batches need keepers that stay.
 """
 
 from collections import deque
@@ -149,7 +151,7 @@ class Origin(Part):
         return writer is not None and writer.tip.since == feed.epoch
 
     def hand_over(self, leaving: frozenset[int]) -> list[Summary]:
-        """Settles all that it has called saved. What comes later needs keepers that stay."""
+        """Settles and returns all that it has called saved."""
         ledger, members = self._ledger, self._members
         ledger.put_state(replace(ledger.state, leaving=Leaving(members.roster.version, leaving)))
         members.leaving_until = self._io.now + _LEAVING_S
