@@ -1,6 +1,7 @@
 """Read tokens and feed ids."""
 
 from itertools import pairwise
+from math import log2
 from random import Random
 
 import pytest
@@ -37,6 +38,15 @@ def test_a_token_of_300_craft_with_two_streams_and_ten_years_each_fits_8_kb():
     version = {stream: random.randrange(10 * YEAR_OF_BATCHES * 2 // 3) for stream in streams}
     token = write(version)
     assert len(token) < 7200
+    assert read(token, []) == version
+
+
+def test_a_token_of_three_streams_a_craft_is_within_a_tenth_of_what_whole_names_need():
+    random, most = Random(0), 10 * YEAR_OF_BATCHES * 2 // 3
+    streams = [new_stream(c, joined(c, r, 0), random) for c in range(300) for r in range(3)]
+    version = {stream: random.randrange(most) for stream in streams}
+    token = write(version)
+    assert len(token) < 1.1 * len(streams) * (24 + log2(most)) / 6
     assert read(token, []) == version
 
 
