@@ -1,6 +1,7 @@
 import os
 import shutil
 import sqlite3
+from contextlib import suppress
 from random import Random
 
 import pytest
@@ -147,3 +148,49 @@ def test_a_batch_that_two_records_hold_takes_its_pages_once(folder, tmp_path):
     assert (copy / "ledger.recent").stat().st_size == 8192
     with Store(copy, "me") as store:
         assert store.records == RECORDS | both
+
+
+LARGE = {"model/1/state": bytes(300_000)}
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_short_lived_records_outlast_any_number_of_laps_crashes_and_failures(
+    folder, tmp_path, monkeypatch, seed
+):
+    monkeypatch.setattr(journal, "_MOST_BYTES", 20_000)
+    random, expected = Random(seed), dict(RECORDS)
+    keys = [f"{kind}/{i}" for kind in ("retained", "heard", "kept") for i in range(12)]
+    for life in range(25):
+        with Store(folder, "me") as store:
+            assert store.records == {key: value for key, value in expected.items() if value}
+            for _ in range(random.randrange(30)):
+                sizes = random.choices((0, 10, 3000, 30_000), (5, 5, 5, 1), k=2)
+                records = {random.choice(keys): random.randbytes(size) for size in sizes}
+                if random.random() < 0.2:
+                    store._db.execute("PRAGMA query_only = ON")
+                    with suppress(journal.Damaged):
+                        store.commit(records)
+                    store._db.execute("PRAGMA query_only = OFF")
+                store.commit(records)
+                expected |= records
+            if life % 5:
+                folder = shutil.copytree(folder, tmp_path / str(life))
+
+
+def test_a_record_that_is_deleted_within_three_laps_never_reaches_the_database(folder):
+    def stored():
+        return {key for (key,) in store._db.execute("SELECT key FROM records")}
+
+    with Store(folder, "me") as store:
+        for lap in range(4):
+            assert not any(key.startswith(b"retained") for key in stored())
+            store.commit({f"retained/{lap}": b"rows"})
+            store.commit(LARGE)
+        assert {key for key in stored() if key.startswith(b"retained")} == {b"retained/0"}
+
+
+def test_an_earlier_lap_that_has_lost_a_record_is_damage(folder, tmp_path):
+    copy = crashed(folder, tmp_path / "copy", {"retained/0": b"rows"}, LARGE)
+    (copy / "ledger.recent").write_bytes(b"")
+    with Store(copy, "me") as store:
+        assert store.records == {}

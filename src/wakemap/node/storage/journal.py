@@ -46,6 +46,7 @@ class Journal:
         # A craft that was killed between a write and its fsync reads that commit back from the
         # page cache, and would acknowledge it as kept.
         os.fsync(self._file.fileno())
+        self._file.seek(0)
         data, records = self._file.read(), dict[str, bytes]()
         self.begin(lap)
         for at in range(0, len(data) - _HEAD.size, _PAGE):

@@ -3,6 +3,9 @@
 The ledger is an SQLite database, and a `journal` of the commits since its last transaction. SQLite
 does not notice every kind of damage, so each transaction also seals it with a checksum over all
 its records. A damaged ledger is set aside whole, and the craft goes on as if it had lost its disk.
+
+Records that are deleted within minutes would be written twice for nothing. So a transaction leaves
+them in the journal's last few laps, each in a file of its own, and the seal says which are where.
 """
 
 import logging
@@ -14,7 +17,7 @@ from contextlib import contextmanager, suppress
 from pathlib import Path
 from typing import Self
 
-from msgspec import DecodeError, msgpack
+from msgspec import DecodeError, Struct, convert, msgpack
 
 from wakemap import model
 from wakemap.credentials import make_private_folder, sync, write_private
@@ -24,6 +27,10 @@ from wakemap.replication import Whole, upgrade
 
 FORMAT = 4
 _SEAL = "seal"
+_SHORT_LIVED = "retained/", "heard/"
+_EARLIER_LAPS = (
+    3  # At full traffic, they outlast the twenty minutes for which batches are retained.
+)
 # "Read-only" for a file that can be written means a damaged header.
 _DAMAGE = (
     sqlite3.SQLITE_CORRUPT,
@@ -33,6 +40,13 @@ _DAMAGE = (
 )
 
 log = logging.getLogger(__name__)
+
+
+class _Lap(Struct, array_like=True):
+    name: bytes = b""
+    file: int = 0
+    left: set[str] = set()
+    """The short-lived records whose newest value is in it."""
 
 
 @contextmanager
@@ -107,14 +121,18 @@ class Store:
             self._path, timeout=1.0, isolation_level=None, check_same_thread=False
         )
         self._db.text_factory = bytes
-        self._journal = Journal(self._folder / "ledger.recent")
+        names = (f"ledger.recent{file or ''}" for file in range(_EARLIER_LAPS + 1))
+        self._journals = [Journal(self._folder / name) for name in names]
         try:
             with _noticing_damage():
                 return self._read()
         except Exception:
-            self._db.close()
-            self._journal.close()
+            self._close()
             raise
+
+    @property
+    def _journal(self) -> Journal:
+        return self._journals[self._laps[-1].file]
 
     def _read(self) -> dict[str, bytes]:
         # With SQLite's own log, or secure deletion, a learner's checkpoint is written twice.
@@ -129,53 +147,78 @@ class Store:
         rows = self._db.execute("SELECT CAST(key AS BLOB), CAST(value AS BLOB) FROM records")
         records = {key.decode(): value for key, value in rows}
         seal = records.pop(_SEAL, b"")
+        checksum, self._laps = self._unseal(seal) if seal or records else (0, [_Lap()])
+        records |= self._left_in(self._laps[:-1])
         self._checksums = {key: _checksum(key, value) for key, value in records.items()}
-        self._recent = self._journal.read(self._lap(seal) if seal or records else b"")
+        if checksum != sum(self._checksums.values()):
+            raise Damaged("a record does not match the seal")
+        self._recent: dict[str, bytes] = {}
+        self._note(self._journal.read(self._laps[-1].name), journaled=True)
         return {key: value for key, value in (records | self._recent).items() if value}
 
-    def _lap(self, seal: bytes) -> bytes:
-        """Checks the seal. One of an older release names no lap."""
-        version, holder, checksum, *lap = msgpack.decode(_unchecked(seal))
+    def _unseal(self, seal: bytes) -> tuple[int, list[_Lap]]:
+        """The current lap comes last. An older release gave only its name, or nothing."""
+        version, holder, checksum, *laps = msgpack.decode(_unchecked(seal))
         if version > FORMAT:
             raise WakemapError(f"{self._folder} was written by a newer wakemap; upgrade this one")
         if holder != self._holder:
             raise WakemapError(f"{self._folder} is another craft's data; use this craft's folder")
-        if checksum != sum(self._checksums.values()):
-            raise Damaged("a record does not match the seal")
         self._format = version
-        return lap[0] if lap else b""
+        named = [[lap] if isinstance(lap, bytes) else lap for lap in laps or [b""]]
+        return checksum, convert(named, list[_Lap])
+
+    def _left_in(self, laps: list[_Lap]) -> dict[str, bytes]:
+        records: dict[str, bytes] = {}
+        for lap in laps:
+            found = self._journals[lap.file].read(lap.name)
+            if not lap.left <= found.keys():
+                raise Damaged("an earlier lap of the journal lacks a record")
+            records |= {key: found[key] for key in lap.left}
+        return records
+
+    def _note(self, records: Mapping[str, bytes], journaled: bool) -> None:
+        self._recent |= records
+        for lap in self._laps:
+            lap.left.difference_update(records)
+        if journaled:
+            self._laps[-1].left.update(
+                k for k in records if k.startswith(_SHORT_LIVED) and records[k]
+            )
 
     def commit(self, records: Mapping[str, bytes]) -> None:
         """Writes all or nothing, and returns after the fsync. Repeat it after an I/O error.
 
         An empty record is deleted.
         """
-        if self._journal.append(records):
-            self._recent |= records
-        else:
-            self._transact(records)
+        self._note(records, journaled := self._journal.append(records))
+        if not journaled:
+            self._transact(_EARLIER_LAPS)
 
-    def _transact(self, more: Mapping[str, bytes]) -> None:
-        """Moves the journal's records into the database, with `more`, and begins a new lap."""
-        self._recent |= more
-        if not (records := self._recent):
+    def _transact(self, most_laps: int) -> None:
+        """Moves all into the database but what is left in so many laps, and begins a new lap."""
+        used = [lap for lap in self._laps if lap.left]
+        ended = max(len(used) - most_laps, 0)
+        if not (records := self._left_in(used[:ended]) | self._recent):
             return
         self._journal.begin(b"")  # After an error, the database may name either lap.
+        laps, left = used[ended:], {key for lap in used[ended:] for key in lap.left}
+        free = min({*range(len(self._journals))} - {lap.file for lap in laps})
+        laps.append(_Lap(os.urandom(8), free))
         kept = {key: value for key, value in records.items() if value}
         checksums = {key: value for key, value in self._checksums.items() if key not in records}
         checksums |= {key: _checksum(key, value) for key, value in kept.items()}
-        seal = _checked((FORMAT, self._holder, sum(checksums.values()), lap := os.urandom(8)))
+        seal = _checked((FORMAT, self._holder, sum(checksums.values()), *laps))
         with _noticing_damage(), self._db:
             self._db.execute("BEGIN")
             self._db.executemany(
                 "INSERT INTO records VALUES (?, ?) "
                 "ON CONFLICT (key) DO UPDATE SET value = excluded.value",
-                [*kept.items(), (_SEAL, seal)],
+                [*(item for item in kept.items() if item[0] not in left), (_SEAL, seal)],
             )
             deleted = records.keys() - kept
             self._db.executemany("DELETE FROM records WHERE key = ?", zip(deleted))
-        self._checksums, self._recent = checksums, {}
-        self._journal.begin(lap)
+        self._checksums, self._recent, self._laps = checksums, {}, laps
+        self._journal.begin(laps[-1].name)
 
     def read_checkpoint(self) -> list[Whole]:
         try:
@@ -198,6 +241,10 @@ class Store:
 
     def __exit__(self, *_: object) -> None:
         with suppress(OSError, sqlite3.Error, Damaged):  # The journal has them too.
-            self._transact({})
+            self._transact(0)
+        self._close()
+
+    def _close(self) -> None:
         self._db.close()
-        self._journal.close()
+        for journal in self._journals:
+            journal.close()
