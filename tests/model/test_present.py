@@ -375,8 +375,8 @@ def test_a_discard_empties_the_map_keeps_the_count_and_learning_goes_on():
 
 
 @pytest.mark.long
-@pytest.mark.parametrize("seconds", [200, 600])
-def test_speeds_are_followed_through_a_tide(seconds):
+@pytest.mark.parametrize(("seconds", "most_m_s"), [(200, 0.2), (600, 1.5 * 0.119)])
+def test_speeds_are_followed_through_a_tide(seconds, most_m_s):
     world = make_world(
         "tide", 5, Area(width_m=8000, height_m=8000), 6, fields=0, lanes=2, opposed=0
     )
@@ -387,8 +387,9 @@ def test_speeds_are_followed_through_a_tide(seconds):
             coarse[str(sector)] = model.publish(coarse.get(str(sector), b""), fine)
     exam, fleet_map = Exam(world, seconds), model.Fuser().fuse(coarse)
     now, long_run = (exam.score(from_map(fleet_map.during(p))) for p in ("present", "all"))
-    # `central_rmse` gives 0.119 at 600 s, and takes half a minute.
-    assert now.rmse_m_s < 1.5 * 0.119
+    # `central_rmse` gives 0.119 at 600 s, and takes half a minute. At 200 s the pulses show no
+    # change yet, and slopes that take the tide's haste for the field's give 0.29.
+    assert now.rmse_m_s < most_m_s
     assert seconds < 600 or long_run.rmse_m_s > 1.5 * 0.119
     assert now.mean_coverage > 0.85
 
