@@ -30,7 +30,7 @@ def told(records: NDArray[np.void], stream: Ints, streams: int) -> Ints:
 
 def saw_them_leave(now: Any, recent: Any) -> Any:
     """Of a stream with so many vessels in sight, moored ones too."""
-    return now < settings.FEW_VESSELS + recent / 4
+    return now < settings.FEW_VESSELS + settings.FEW_SHARE * recent
 
 
 def watched_since(t: Any, now: Any, resumed_t: Any, outage_s: Any) -> Any:

@@ -32,7 +32,7 @@ def staleness(old: Cells, new: Cells) -> Floats:
     excess = inverse @ (new.root @ new.root.transpose(0, 2, 1) + blur) - np.eye(4)
     shape = np.einsum("ni,nij,nj->n", shift, inverse, shift) / 2
     shape += np.einsum("nij,nji->n", excess, excess) / 4
-    band = settings.FULL_NATS + settings.YOUNG_NATS / (1 + passes / 20)
+    band = settings.FULL_NATS + settings.YOUNG_NATS / (1 + passes / settings.YOUNG_PASSES)
     shape *= np.maximum(passes, settings.LEAST_PASSES) / band
 
     # Rounding alone leaves up to a quarter of an octave, which sending again would not mend.
@@ -58,11 +58,8 @@ def is_worth_splitting(size_m: Floats, quarters: Floats) -> NDArray[np.bool_]:
     passes = moments.passes(seconds, mean, size_m)
     blur = _blur(size_m, passes)
     # A quarter fits its own few vessels' speeds closely, which says nothing about the next vessel.
-    blur[:, 2:, 2:] += (
-        mean[:, 2:, None]
-        * mean[:, None, 2:]
-        * (settings.OWN_SPEED / (1 + passes / 8))[:, None, None]
-    )
+    own = settings.OWN_SPEED / (1 + passes / settings.OWN_PASSES)
+    blur[:, 2:, 2:] += mean[:, 2:, None] * mean[:, None, 2:] * own[:, None, None]
     held = quarters[:, :, 0] >= EMPTY_SECONDS
     filled = np.where(held[:, :, None], quarters, whole[:, None])
     quarter_cov = moments.gaussians(filled.reshape(-1, moments.CELL_SUMS))[2].reshape(-1, 4, 4, 4)
@@ -79,7 +76,6 @@ def _entropy(cov: Floats) -> Floats:
 
 def _blur(size_m: Floats, passes: Floats) -> Floats:
     """(n, 4, 4): variance below which detail is chance or rounding. Few tracks show little."""
-    sd = np.empty((len(passes), 4))
-    sd[:, :2] = (size_m * (1 / 32 + 0.25 / (1 + passes)))[:, None]
-    sd[:, 2:] = (1 / 16 + 0.25 / (1 + passes))[:, None]
+    sd = np.repeat(settings.DETAIL, 2) + settings.YOUNG_DETAIL / (1 + passes[:, None])
+    sd[:, :2] *= size_m[:, None]
     return np.eye(4) * (sd * sd)[:, None, :]

@@ -9,8 +9,8 @@ GAP_S = 300
 """A stream watches through any gap in its rows up to this long. AIS may be silent for 180 s."""
 QUIET_S = 12 * 3600
 """Water may lie empty for a night. So long a stream watches on, if it saw its vessels leave."""
-FEW_VESSELS = 2.0
-"""It saw them leave if these were left, and a quarter of its recent ones. A sensor that fails does
+FEW_VESSELS, FEW_SHARE = 2.0, 0.25
+"""It saw them leave if these were left, and this share of its recent ones. A sensor that fails does
 so with its usual number in sight."""
 DOUBTED_S = 8 * 86_400
 """A batch that is dated farther ahead, or over GAP_S back, waits for a second to confirm it."""
@@ -66,5 +66,5 @@ DRIFT_LENGTH_M = 8000.0
 """Places this far apart change alike."""
 MOST_KNOTS = 8
 """Along each side of a pattern. A larger one's changes are smoother."""
-LAG = 0.05
-"""The share of a change of speed that may have passed before the pulses show it."""
+LEAST_LENGTH_M, LEAST_SPREAD = 200, 4e-4
+"""A piece of one report has no length, and one of one vessel no variance of log speed."""

@@ -12,8 +12,10 @@ SPLIT_PASSES, RETRY_GROWTH = 0.5, 1.25
 """Trials cost time, so one waits for so many passes, and the next until the cell has grown so."""
 PLACE_WORTH = 0.2
 """What a nat on where vessels are is worth, against one on how they move."""
-OWN_SPEED = 0.03
-"""The variance of a vessel's own speed, as a share of its square, that a split may not fit."""
+OWN_SPEED, OWN_PASSES = 0.03, 8
+"""The relative variance of a vessel's own speed that no split may fit, and passes that halve it."""
+DETAIL, YOUNG_DETAIL = (1 / 32, 1 / 16), 0.25
+"""Finer detail is chance, in cell sizes and in m/s. An empty cell adds the last to both."""
 
 # Gossip.
 
@@ -21,8 +23,8 @@ REVIEW_S = 16
 """Seconds between reviews of a coarse body, unless there is news."""
 FULL_NATS = 1.0
 """The dead-band of a full cell. It is seldom re-sent in any case, so it can afford a tight one."""
-YOUNG_NATS = 3.0
-"""What an empty cell's dead-band is wider by."""
+YOUNG_NATS, YOUNG_PASSES = 3.0, 20
+"""What an empty cell's dead-band is wider by, and the passes that halve that."""
 WEIGHT_NATS = 4.0
 """The dead-band of a cell's weight,"""
 RUN_NATS = 2.0

@@ -35,8 +35,9 @@ class Present:
         speed2 = u * u + v * v + 1e-6
         along2 = (u * u * xx + 2 * u * v * xy + v * v * yy - (u * x + v * y) ** 2) / speed2
         self._xy, self._speed = np.column_stack([x, y]), np.sqrt(speed2)
-        self._length_m = np.sqrt(12 * along2.clip(0)) + 200
-        self._spread = ((u * u * uu + 2 * u * v * uv + v * v * vv) / speed2**2 - 1).clip(4e-4, 1)
+        self._length_m = np.sqrt(12 * along2.clip(0)) + settings.LEAST_LENGTH_M
+        spread = (u * u * uu + 2 * u * v * uv + v * v * vv) / speed2**2 - 1
+        self._spread = spread.clip(settings.LEAST_SPREAD, 1)
 
         records, watch, stream = self._records, self._watch, self._stream
         self._speeds, self._track_m = pulses.speeds(records).T, self._cells_s * self._speed

@@ -25,7 +25,7 @@ class Change(NamedTuple):
         """Its mean and variance at (n, 2) points."""
         features = _features(self.knots, xy)
         mean = (features @ self.mean).clip(*self.limits)
-        return mean, (features @ self.cov * features).sum(axis=1) + (settings.LAG * mean) ** 2
+        return mean, (features @ self.cov * features).sum(axis=1)
 
 
 def fit(xy: Floats, y: Floats, vessels: Floats, spread: float, window_s: float) -> Change | None:
