@@ -140,6 +140,9 @@ class Present:
         z = n / (n + credible),    n = seen + max(expected, usual)
         """
         expected, own = self._usual * ~self._gone, np.arange(len(self._labels))
+        # A new lane's usual traffic is that of its own life, however old the map is.
+        life_s = np.r_[self.age_s, np.inf][self._labels].clip(settings.RECENT_S)
+        expected *= np.maximum(self._watch.water_s[self._stream] / life_s, 1)
         pattern = np.where(self._labels < 0, len(self.dormant) + own, self._labels)
         levels = {"harbour": 0 * own, "pattern": pattern, "piece": own}
         seen = dict(zip(("now", "recent"), self._vessels[:2] * self._shares, strict=True))
