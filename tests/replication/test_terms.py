@@ -9,7 +9,7 @@ from wakemap.lab.dst.fleet import Fleet
 from wakemap.lab.dst.flights import Flights
 from wakemap.replication import wire
 from wakemap.replication.saving.keeper import RESIGN_AFTER_S
-from wakemap.replication.state.registers import Asking, Bid, Dismissal, Resignation, Vote
+from wakemap.replication.state.registers import Asking, Bid, Dismissal, Resignation, Tail, Vote
 
 
 def keepers_now(s):
@@ -209,6 +209,32 @@ def test_a_tail_that_one_keeper_has_reaches_another_out_of_its_range():
     s.boot(sunk)
     s.save(s.origin, within_s=15)
     s.end(batches=3)
+
+
+@pytest.mark.parametrize("in_range", [True, False])
+def test_a_tail_that_the_other_keepers_hold_too_is_only_named(in_range):
+    apart, wholes = set(), []
+    s = Script(8, in_range=lambda a, b: {a, b} not in apart)
+    s.wait(12)
+    s.send(s.feed, 2)
+    s.lose([(wire.Kept,)])
+    s.wait(1)
+    stop(*s.hosts)
+    if not in_range:
+        apart.update(frozenset({a.me, b.me}) for a in s.keepers for b in s.keepers)
+    s.network.drops = lambda *call: isinstance(call[2], wire.Keep) and wholes.append(call[2].whole)
+    for host in s.hosts[1:]:
+        s.boot(host)
+
+    def counted():
+        notes = (note for k in s.keepers for note in k.craft.members.notes(k.me))
+        questions = (note.question for note in notes if isinstance(note, Asking))
+        wholes.extend(question.whole for question in questions if isinstance(question, Tail))
+        return s.counted(s.others[0]) == 2
+
+    assert s.clock.run_until(counted, RESIGN_AFTER_S - 2)
+    assert wholes
+    assert not any(whole.data for whole in wholes)
 
 
 @pytest.mark.parametrize("seed", range(3))

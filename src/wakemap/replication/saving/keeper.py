@@ -41,6 +41,8 @@ RESIGN_AFTER_S = 15.0  # Longer than a restart, so that only a real absence cost
 _TAIL_AFTER_S = 1.0  # By then a living origin has published it.
 _ON_AIR_SLACK_S = 3.0
 """On a full channel the news of a save is slow, and finishing it again would fill it more."""
+_NAMED_FOR_S = 5.0
+"""A keeper that holds the tail has said so by then. One that lacks it has not yet resigned."""
 _INHERIT_AFTER_S = 3.0  # By then sending it again has failed.
 _REVIEW_EVERY_S = 2.0  # It reads every summary, and is little beside RESIGN_AFTER_S.
 _CLAIM_S = 8.0
@@ -58,6 +60,8 @@ class Keeper(Part):
         self._held_at: dict[int, float] = {}
         self._dismissed_at: dict[int, float] = {}
         self._resent: dict[int, Summary] = {}
+        self._named_at: dict[int, float] = {}
+        """Since when its card has asked after each tail."""
         shared.ledger.by_stream += self._held_at, self._dismissed_at
 
     def _copies(self, stream: int) -> list[Summary]:
@@ -100,8 +104,13 @@ class Keeper(Part):
         self._reply(address, wire.NeedWhole(stream, epoch, n))
 
     def on_keep(self, craft: int, address: str | None, keep: wire.Keep) -> None:
+        version = keep.whole.key, keep.whole.epoch, keep.whole.n
+        if not keep.whole.data:
+            if self._is_new(address, *version):
+                self._reply(address, wire.NeedWhole(*version))
+            return
         summary = self._codec.read_summary(keep.whole)
-        if self._is_new(address, summary.key, *summary.version):
+        if self._is_new(address, *version):
             self._keep(craft, address, summary)
 
     def _is_new(self, address: str | None, stream: int, epoch: int, n: int) -> bool:
@@ -228,8 +237,12 @@ class Keeper(Part):
             self._io.when_durable(partial(self._members.pin, self, notes))
 
     def _tails(self) -> list[Pinned]:
-        """A whole summary costs the fleet much, so only where nothing else can finish a save."""
-        members, post, notes = self._members, self._post, list[Pinned]()
+        """A whole summary costs the fleet much, so only where nothing else can finish a save.
+
+        After a power cut the others hold the tail too, as a rule. So at first it is only named.
+        """
+        members, post, notes, now = self._members, self._post, list[Pinned](), self._io.now
+        named_at, self._named_at = self._named_at, {}
         for stream, held in self._resent.items() if post.short_range else ():
             others = [keeper for keeper in members.serving(held.keepers) if keeper != members.me]
             if owner(stream) not in self._peers.up and any(
@@ -238,7 +251,9 @@ class Keeper(Part):
                 and not post.has_resigned(keeper, stream, held.epoch)
                 for keeper in others
             ):
-                notes.append(Asking(Tail(self._codec.whole(held)), tuple(others)))
+                since = self._named_at[stream] = named_at.get(stream, now)
+                whole = self._codec.whole(held) if now - since > _NAMED_FOR_S else held.named()
+                notes.append(Asking(Tail(whole), tuple(others)))
         return notes
 
     def _is_left(self, stream: int) -> bool:

@@ -111,6 +111,8 @@ class Saves(Part):
         if advances and misfits == 1 and advances[-1].follows is None and summary.fine:
             fine = self._codec.diff(summary.body, summary.fine)
             advances = [replace(advances[-1], fine=fine, follows=summary.epoch)]
+        elif self._post.short_range and summary.n and not (misfits or advances):
+            return wire.Keep(summary.named())  # It is a tail, which the keeper may well hold.
         elif misfits or not advances:
             return wire.Keep(self._codec.whole(summary))
         return wire.Append(summary.key, *summary.version, advances)

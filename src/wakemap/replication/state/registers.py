@@ -149,6 +149,10 @@ class Summary(_Register, frozen=True, gc=False):
         """Orders copies of one stream: of one version, that with the fine body is better."""
         return self.epoch, self.n, self.exact is not None
 
+    def named(self) -> "Whole":
+        """Its version without its data, to ask a keeper whether it holds that."""
+        return Whole(self.key, self.epoch, self.n, b"")
+
     def public(self) -> "Summary":
         return self if self.fine is None else replace(self, fine=None)
 
