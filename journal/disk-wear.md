@@ -44,6 +44,25 @@ The journal also tells a torn last commit from damage in its middle, which SQLit
 Rows are compressed with the bytes of like rank together: 9.6 to 6.0 kB, in 0.1 ms. Single precision would
 take less still, but the craft would then fold other rows than it was sent.
 
+## Batches that are written twice
+
+Since [a late discard](absorbing.md) must outlast a restart, each batch is in two records. While any craft is silent, as one
+nearly always is in a harbour, the second lives for twenty minutes, and so reached the database too.
+
+| GB a day | Journal alone, 300 craft | `benchmarks/disk_wear.py`, 30 to 45 minutes old |
+|---|---|---|
+| Two records | 2.97 | |
+| A commit of over two pages is deflated, which finds the repeat | 2.46 | 3.6 to 3.8 |
+| **And short-lived records stay in the journal's last three laps** | | 2.4 to 2.6 |
+
+One record for both would save the deflating, but the two end at different times, and the larger cost was the database's.
+The laps take up to 48 MB more of the card, and a boot reads those that still hold a record.
+
+**A craft with a radio misses the aim, at about 3.7.** Among 300 young ones the journal and the checkpoint took 3.33, and the learner's
+state adds 0.35. Of that, the checkpoint is 0.86, and the heard steps 0.35 in a fleet a day old. Steps in the spare room of
+one-page commits, and a checkpoint at 4 kB/s, would give about 2.9. That was not built: a boot would apply up to eight minutes
+of the whole fleet's steps, within the 30 s that a power cut allows.
+
 ## The price
 
 After a restart the first save folds up to 448 batches again, not 48: 0.5 s on average here, and 1.2 at most.

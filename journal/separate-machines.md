@@ -342,8 +342,17 @@ new, and its sensors all started 45 to 50 s after its craft. Times are p50 and p
 Both passed the whole check, with 12 of 12 fields. A query is a third quicker than in 0.3.0's runs, but still slower than
 the 200 ms between two, so the queue grows. A narrow watch nearly mends that.
 
-The second start was far worse than any of 0.3.0's, and the cause was not found. The watch cannot explain it. A guess,
-not checked: late craft made their neighbours open new streams, and absorbing each sends a whole summary, which only radios pace.
+The second start was far worse than any of 0.3.0's. The watch cannot explain it, and it has not been reproduced. Two causes were tried:
+
+- **Wholes that breed wholes.** A craft that gets a summary whole, or boots from its checkpoint, has no steps to pass on. In
+  `benchmarks/radio_model.py`, with every log emptied and the pulls stopped for up to 8 s, each craft took 1.0 to 1.4 wholes of every
+  stream, at whatever rate its link allowed. At 120 craft and 100 kbit/s it was still ten batches behind after 40 s, and with the logs left
+  it caught up in 10. A thousand new streams in a fleet that is short of CPU begin likewise, so this fits the peak. It ends by itself, and was left.
+- **Settling under overload.** Sixty real craft on one core refused batches for as long as the load lasted, but settlings were under a
+  tenth of their gossip, and its worst 10 s were 82 kbit/s. So that is no cause at this size.
+
+Three needless transfers were removed on the way: a whole in a resignation that a later term had passed, an absorbed stream offered
+to a link that had dropped it, and the settling of a craft that refused for 10 s on end. With them that peak was 74 kbit/s, in one run.
 
 ## The fifth round: a power cut at each step of `retire`
 
