@@ -12,7 +12,7 @@ from math import inf
 from wakemap.replication import wire
 from wakemap.replication.part import Part, Shared
 from wakemap.replication.spread import OnExchanged, frames, runs
-from wakemap.replication.spread.airtime import Airtime
+from wakemap.replication.spread.airtime import LATE_AFTER_S, Airtime
 from wakemap.replication.spread.beat import Beat
 from wakemap.replication.spread.letters import Letters
 from wakemap.replication.spread.neighbours import Neighbour, Neighbours
@@ -71,7 +71,8 @@ class Broadcasting(Part):
         self._target: tuple[Neighbour, Vector, bool, float] | None = None
         self._booted_at = self._tick_at = now
         self._beat = Beat(now, shared.io.random)
-        self._pinged_at = self._saved_at = -inf
+        self._pinged_at, self._saved_at = -inf, now + LATE_AFTER_S
+        """While nobody can save yet, it presumes that batches flow."""
         self._fetching: tuple[Neighbour | None, float] = None, -inf
         """Whose snapshot it asks for, and since when."""
         shared.replica.on_step, shared.replica.on_vacated = self._relay.on_change, self._on_vacated
@@ -251,9 +252,7 @@ class Broadcasting(Part):
                 self._follow(neighbour, fresh=True)
             case frames.Lost() if part.craft == me:
                 self._shown.on_lost(part)
-                self._neighbours.changed |= (
-                    part.tag is None
-                )  # It may have booted, and know no list.
+                self._neighbours.changed |= part.tag is None  # It may have booted, with no list.
                 self._answer_soon()
             case frames.Wants() if part.craft == me:
                 for entry, start in self._wants.read(part):
