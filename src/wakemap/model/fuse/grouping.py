@@ -30,22 +30,54 @@ class Grouper:
     """`group` is a pure function of the pieces. This class only remembers earlier work."""
 
     def __init__(self) -> None:
-        self._joiner, self._groups = join.Joiner(), np.zeros(0, np.int64)
+        self._close, self._far = (join.Neighbours(join._judged, -np.inf) for _ in range(2))
         self._grounds: list[bytes] = []
 
     def group(self, pieces: Pieces) -> Ints:
         """Each piece's group: 0, 1, 2... with no gaps."""
         if not len(pieces.at):
             return pieces.at
-        links, shared = self._joiner.links(pieces)
-        grounds = [each.tobytes() for each in (*links, *shared, pieces.track_m, pieces.disorder)]
-        if grounds != self._grounds:  # In an old fleet, most steps only count.
-            each, values = np.arange(len(pieces.at)), np.tile([links.score, links.say], 2)
-            source, target = links.ends.ravel(), links.ends[::-1].ravel()
-            edges = graph.by_source(len(each), source, target, *values)
-            groups = _seated(pieces, *shared, _mended(links, edges, _linked(edges, each)))
-            self._groups, self._grounds = groups, grounds
-        return self._groups
+        S, each = settings, np.arange(len(pieces.at))
+        alike = S.ALIKE + S.ALIKE_IN_DISORDER * pieces.disorder
+        ends, facts = self._close.pairs(pieces, alike, S.CLOSE1)
+        likeness, apart, odds, _ = facts.T[:4]
+        links = join._links(pieces, ends, apart, odds)
+        edges = _both_ways(len(each), links)
+        groups = _mended(links, edges, _linked(edges, each))
+        ahead = facts.T[4:]
+        closed = np.zeros((2, len(each)), bool)
+        at = (np.abs(ahead) > S.ONWARD) & np.equal(*groups[ends]) & (odds > S.CLOSES)
+        closed[(ahead[at] < 0) * 1, ends[at]] = True
+        loose = ~closed.all(axis=0)
+        if S.ALLFAR:
+            loose |= True
+        far_ends, far = self._far.pairs(pieces, 1.3 * loose, S.FAR)
+        _, apart, odds, corner = far.T[:4]
+        facing = ~closed[(far.T[4:] < 0) * 1, far_ends].any(axis=0)
+        odds = np.where(odds > 0, odds * np.where(facing, 1, S.UNFACED), odds * S.FARFOE)
+        odds = np.where(facing & (corner > odds.clip(0)), corner, odds)
+        links = join.Links._make(
+            np.concatenate(e, -1) for e in zip(links, join._links(pieces, far_ends, apart, odds))
+        )
+        edges = _both_ways(len(each), links)
+        if S.MOVES:
+            groups = _linked(edges, groups)
+        else:
+            groups = _merged(edges, groups, np.full(len(each), S.BREADTH), _LEVELS, S.DOUBT)
+        near = likeness > 0
+        return _seated(pieces, ends[:, near], likeness[near], groups)
+
+
+def _both_ways(count, links):
+    return _edges(
+        count, links.ends.ravel(), links.ends[::-1].ravel(), np.tile([links.score, links.say], 2)
+    )
+
+
+def _edges(count: int, source: Ints, target: Ints, values: Floats) -> _Edges:
+    order = _stable_order(source)
+    starts = np.r_[0, np.bincount(source, minlength=count).cumsum()]
+    return starts, target[order], values.T.take(order, 0)
 
 
 def _merged(fine: _Edges, groups: Ints, doubt: Floats, levels: Floats, least: float = 0) -> Ints:
@@ -117,12 +149,69 @@ def _seated(pieces: Pieces, ends: Ints, likeness: Floats, groups: Ints) -> Ints:
     the one at which the largest share of its own track would sit, if that is more than alpha.
     """
     a, b, track_m = ends.ravel(), ends[::-1].ravel(), pieces.track_m
-    pull = np.tile(likeness, 2) * track_m[b]
-    seated = pull * (track_m / (np.bincount(a, pull, len(groups)) + track_m))[a]
+    pop = track_m**settings.H_POP
+    pull = np.tile(likeness, 2) * pop[b]
+    seated = pull * (track_m / (np.bincount(a, pull, len(groups)) + settings.H_SELF * pop))[a]
     away = groups[a] != groups[b]
-    edges = graph.by_source(len(groups), a[away], b[away], *np.outer([1, 0], seated[away]))
+    edges = _edges(len(groups), a[away], b[away], np.outer([1, 0], seated[away]))
     alpha = settings.ALPHA + (settings.ALPHA_IN_DISORDER - settings.ALPHA) * pieces.disorder
-    return _merged(edges, groups, alpha * track_m, 1 + _LEVELS)
+    if settings.H_STEPS:
+        from scipy import sparse
+
+        n = len(groups)
+        T = sparse.csr_array((seated / track_m[a], (a, b)), (n, n))
+        T = T + sparse.diags_array(1 - T.sum(axis=1))
+        T2 = (sparse.diags_array(track_m) @ T @ T).tocoo()
+        a, b, seated = T2.row.astype(int), T2.col.astype(int), T2.data
+        away = groups[a] != groups[b]
+        edges = _edges(len(groups), a[away], b[away], np.outer([1, 0], seated[away]))
+    if settings.H_PEAK:
+        flux = track_m / np.sqrt(pieces.size2[0])
+        w = np.tile(likeness, 2)
+        dens = flux + np.bincount(a, w * flux[b], len(groups))
+        saddle = np.minimum(dens[a], dens[b]) * w**settings.H_W
+        root, peak = list(range(groups.max() + 1)), np.zeros(groups.max() + 1)
+        np.maximum.at(peak, groups, dens)
+
+        def find(x):
+            while root[x] != x:
+                root[x] = x = root[root[x]]
+            return x
+
+        for e in np.argsort(-saddle[: len(likeness)]).tolist():
+            x, y = find(groups[a[e]]), find(groups[b[e]])
+            if x != y and saddle[e] > settings.H_PEAK * min(peak[x], peak[y]):
+                root[x] = y
+                peak[y] = max(peak[x], peak[y])
+        return _renumbered(np.array([find(g) for g in groups]))
+    if settings.H_GAMMA != 1:
+        fine = edges
+        for level in (1 + _LEVELS).tolist():
+            edges = graph.contract(*fine, groups, _stable_order(groups))
+            doubts = np.bincount(groups, alpha * track_m)
+            ext = (
+                np.bincount(groups, track_m)
+                / np.bincount(groups, track_m**2 / np.sqrt(pieces.size2[0]))
+                * np.bincount(groups, track_m)
+            )
+            doubts *= (ext / 3000) ** (settings.H_GAMMA - 1)
+            seats = np.arange(len(doubts))
+            graph.reseat(*edges, seats, doubts.argsort(kind="stable"), doubts, level)
+            groups = _renumbered(seats)[groups]
+        return groups
+    levels = (
+        1 + _LEVELS
+        if not settings.H_FINE
+        else np.r_[np.geomspace(8, 1, int(settings.H_FINE)), [1] * 12]
+    )
+    found = _merged(edges, groups, alpha * track_m, levels)
+    for _ in range(int(settings.H_MOVES)):
+        coarse = graph.contract(*edges, groups, _stable_order(groups))
+        seats = np.zeros(groups.max() + 1, int)
+        seats[groups] = found
+        graph.reseat(*coarse, seats, np.arange(len(seats)), np.ones(len(seats)), 0)
+        found = _merged(edges, seats[groups], alpha * track_m, levels)
+    return found
 
 
 def sum_by_pair(first: Ints, second: Ints, values: Floats) -> tuple[Ints, Ints, Floats]:

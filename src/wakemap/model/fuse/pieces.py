@@ -71,7 +71,10 @@ def of(census: Census) -> Pieces:
 
     unseen = 1 - ripeness * (1 - settings.RIPE_REACH)
     ahead = unseen * settings.AHEAD_M**2 / np.sqrt(n) + along2 / 16
-    aside = unseen * settings.ASIDE_M**2 / (n * n) + settings.BLUR_M**2
+    aside = (
+        unseen * settings.ASIDE_M**2 / (n * n) + settings.BLUR_M**2 + disorder * settings.H_BLUR**2
+    )
+    ahead *= 1 + disorder * settings.H_AHEAD
     excess = ahead - aside
     reach = np.array(
         [xx + aside + excess * cos * cos, xy + excess * cos * sin, yy + aside + excess * sin * sin]
@@ -81,6 +84,7 @@ def of(census: Census) -> Pieces:
     vessels = np.array(process.predict(flow, flow.place))
     resolution2 = settings.RESOLUTION**2 + disorder * settings.RESOLUTION_IN_DISORDER**2
     vessels[[2, 4]] += resolution2 * flow.pace2
+    vessels[2:] += disorder * settings.H_SPEED**2 * np.array([u * u, u * v, v * v])
     adopted = records["adopted"][at]
     key = np.array([hash(key) >> 8 << 8 for key in census.keys], np.int64)[census.stream[at]]
     content = np.vstack([shape, n, travel_m, census.noise_m_s[at], disorder]).T.copy()
