@@ -130,12 +130,36 @@ def crowd(fleet, rng, hours=6):
     yield hours, real(np.random.default_rng(seed), 0), np.zeros(20, int)
 
 
+def lone_rows(fleet, rng):
+    """Eight parallel lanes, of which a second stream gets ten single rows."""
+    number, slot = np.divmod(np.arange(8 * 24), 24)
+    start, speed = 2000 + 5000 * (number % 2) + 250 * slot + 1250j * (number + 1), 4 + number / 2
+    for second in range(20):
+        fleet.see(z := _rows(start + speed * second, speed + 0j), np.arange(len(z)), second)
+        if second % 2:
+            one = rng.integers(len(z), size=1)
+            fleet.fold("second", Batch(np.full(1, START_T + second), *z[one].T, one))
+    yield 0, z, number
+
+
+def corner(fleet, rng):
+    """A lane that turns by 40 to 90 degrees; or two, of 8 and 10.6 m/s, that nearly meet."""
+    at, way = complex(*rng.uniform(8.5, 11.5, 2)), 8 * np.exp(2j * np.pi * rng.random())
+    turn = np.exp(1j * np.radians(rng.uniform(40, 90)) * rng.choice([-1, 1]))
+    legs = np.array([at - way, at, at + way * turn]).view(float).reshape(3, 2)
+    flows = [lane(*legs)]
+    if rng.random() < 0.5:
+        flows = [lane(*legs[:2], speed=8), lane(*legs[1:] + rng.normal(0, 0.2, 2), speed=10.6)]
+    fleet.watch(flows, range(10))
+    yield 0, np.vstack([flow(rng, 0) for flow in flows]), np.arange(len(flows)).repeat(60)
+
+
 def _rows(place, velocity):
     place, velocity = (each.ravel() for each in np.broadcast_arrays(place, velocity))
     return np.column_stack([place.real, place.imag, velocity.real, velocity.imag])
 
 
-STORIES = {"twelve": twelve_lanes, "crowd": crowd}
+STORIES = {"twelve": twelve_lanes, "crowd": crowd, "lone": lone_rows, "corner": corner}
 
 
 class Fleet:

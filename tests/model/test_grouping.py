@@ -13,7 +13,7 @@ from wakemap.model.settings import join as settings
 
 FIELDS, ACROSS = 12, 17
 DAY_S = 86_400
-SPLIT_SEEDS = (2, 3, 6)
+SPLIT_SEEDS = (0, 9, 15)
 """Worlds in which merging alone leaves a field in two."""
 
 
@@ -65,7 +65,7 @@ def large(found):
     return np.count_nonzero(np.bincount(found) > 10)
 
 
-@pytest.mark.parametrize("seed", [13, 14, 47])
+@pytest.mark.parametrize("seed", [2, 3, 6, 13, 14, 47])
 def test_twelve_overlapping_fields_are_told_apart(seed):
     assert large(groups(drawn(seed))) == FIELDS
 
@@ -104,7 +104,7 @@ def test_the_wasserstein_distance_parts_two_speeds_on_one_water(monkeypatch):
 def test_the_concentration_decides_how_readily_a_piece_stands_alone(monkeypatch):
     assert len(set(groups(line()))) == 1
     monkeypatch.setattr(settings, "CONCENTRATION", 1e6)
-    monkeypatch.setattr(settings, "CORNER", 0)
+    monkeypatch.setattr(settings, "CORNER_GAP", np.inf)
     monkeypatch.setattr(settings, "ALPHA", 1)
     assert len(set(groups(line()))) == 4
 

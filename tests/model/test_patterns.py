@@ -101,3 +101,10 @@ def test_a_learner_resumes_from_its_body_alone():
     after = fuse(fleet.bodies)
     assert [p.id for p in after.patterns] == [p.id for p in before.patterns]
     assert after.other < 0.01 * fleet.rows
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_a_few_lone_rows_of_another_stream_do_not_join_parallel_lanes(seed):
+    fleet = Fleet(1)
+    next(scenes.lone_rows(fleet, np.random.default_rng(seed)))
+    assert len(fuse(fleet.bodies).patterns) == 8

@@ -1,12 +1,14 @@
-"""From pairs to groups, by one rule of merging that is applied twice.
+"""From pairs to groups, by one rule of merging that is applied three times.
 
-1. Neighbours merge, the surest first, for as long as the summed log odds of their links are
+1. Close pieces merge, the surest first, for as long as the summed log odds of their links are
    positive. That decides a young map, where a piece is a few vessels.
-2. Groups are seated by the Dirichlet process, in which the rich get richer. That decides a harbour,
+2. So do the groups, once their loose ends are linked over gaps and round corners.
+3. Groups are seated by the Dirichlet process, in which the rich get richer. That decides a harbour,
    and lets a lane keep the odd vessels that it gathers over the years.
 """
 
 import math
+from collections.abc import Callable
 
 import numpy as np
 
@@ -30,68 +32,56 @@ class Grouper:
     """`group` is a pure function of the pieces. This class only remembers earlier work."""
 
     def __init__(self) -> None:
-        self._close, self._far = (join.Neighbours(join._judged, -np.inf) for _ in range(2))
-        self._grounds: list[bytes] = []
+        self._joiner, self._grounds = join.Joiner(), [b""]
+        self._linked = self._groups = np.zeros(0, np.int64)
+        self._loose = np.zeros((2, 0), bool)
 
     def group(self, pieces: Pieces) -> Ints:
         """Each piece's group: 0, 1, 2... with no gaps."""
-        if not len(pieces.at):
+        if not (count := len(pieces.at)):
             return pieces.at
-        S, each = settings, np.arange(len(pieces.at))
-        alike = S.ALIKE + S.ALIKE_IN_DISORDER * pieces.disorder
-        ends, facts = self._close.pairs(pieces, alike, S.CLOSE1)
-        likeness, apart, odds, _ = facts.T[:4]
-        links = join._links(pieces, ends, apart, odds)
-        edges = _both_ways(len(each), links)
-        groups = _mended(links, edges, _linked(edges, each))
-        ahead = facts.T[4:]
-        closed = np.zeros((2, len(each)), bool)
-        at = (np.abs(ahead) > S.ONWARD) & np.equal(*groups[ends]) & (odds > S.CLOSES)
-        closed[(ahead[at] < 0) * 1, ends[at]] = True
-        loose = ~closed.all(axis=0)
-        if S.ALLFAR:
-            loose |= True
-        far_ends, far = self._far.pairs(pieces, 1.3 * loose, S.FAR)
-        _, apart, odds, corner = far.T[:4]
-        facing = ~closed[(far.T[4:] < 0) * 1, far_ends].any(axis=0)
-        odds = np.where(odds > 0, odds * np.where(facing, 1, S.UNFACED), odds * S.FARFOE)
-        odds = np.where(facing & (corner > odds.clip(0)), corner, odds)
-        links = join.Links._make(
-            np.concatenate(e, -1) for e in zip(links, join._links(pieces, far_ends, apart, odds))
-        )
-        edges = _both_ways(len(each), links)
-        if S.MOVES:
-            groups = _linked(edges, groups)
-        else:
-            groups = _merged(edges, groups, np.full(len(each), S.BREADTH), _LEVELS, S.DOUBT)
-        near = likeness > 0
-        return _seated(pieces, ends[:, near], likeness[near], groups)
+        close, ends, likeness, ahead = self._joiner.close(pieces)
+        before, self._grounds = self._grounds, []  # One that fails must leave nothing behind.
+        grounds = [each.tobytes() for each in (*close, pieces.content, pieces.alike)]
+        if grounds != before[: len(grounds)]:  # In an old fleet, most steps only count.
+            edges = _edges(count, close)
+            self._linked = _mended(close, edges, _linked(edges, np.arange(count)))
+            self._loose = np.ones((2, count), bool)
+            onward = (np.abs(ahead) > 1) & np.equal(*self._linked[ends])
+            self._loose[1 * (ahead[onward] > 0), ends[onward]] = False
+        far = self._joiner.far(pieces, self._loose)
+        grounds += [each.tobytes() for each in (*far, pieces.track_m)]
+        if grounds != before:
+            links = [np.concatenate(each, -1) for each in zip(close, far, strict=True)]
+            seam = np.not_equal(*self._linked[links[0]])
+            edges = _edges(count, join.Links._make(each.compress(seam, -1) for each in links))
+            groups = _merged(edges, self._linked, _doubts, _LEVELS)
+            self._groups = _seated(pieces, ends, likeness, groups)
+        self._grounds = grounds
+        return self._groups
 
 
-def _both_ways(count, links):
-    return _edges(
-        count, links.ends.ravel(), links.ends[::-1].ravel(), np.tile([links.score, links.say], 2)
-    )
+def _edges(count: int, links: join.Links) -> _Edges:
+    values = np.tile([links.score, links.say], 2)
+    return graph.by_source(count, links.ends.ravel(), links.ends[::-1].ravel(), *values)
 
 
-def _edges(count: int, source: Ints, target: Ints, values: Floats) -> _Edges:
-    order = _stable_order(source)
-    starts = np.r_[0, np.bincount(source, minlength=count).cumsum()]
-    return starts, target[order], values.T.take(order, 0)
+def _doubts(groups: Ints) -> Floats:
+    return settings.DOUBT + settings.BREADTH * np.bincount(groups).astype(float)
 
 
-def _merged(fine: _Edges, groups: Ints, doubt: Floats, levels: Floats, least: float = 0) -> Ints:
+def _merged(fine: _Edges, groups: Ints, doubt: Callable[[Ints], Floats], levels: Floats) -> Ints:
     """In one sweep for each level, a group joins the one with which it has the best
 
-        sum of scores / (sum of weights + `least` + sum of its pieces' doubts)
+        sum of scores / (sum of weights + its doubt)
 
     if that is above the level."""
     groups = _renumbered(groups)
     edges = graph.contract(*fine, groups, _stable_order(groups))
     for level in levels.tolist():
-        doubts = np.bincount(groups, doubt).astype(float)
+        doubts = doubt(groups)
         seats = np.arange(len(doubts))
-        if graph.reseat(*edges, seats, doubts.argsort(kind="stable"), least + doubts, level):
+        if graph.reseat(*edges, seats, doubts.argsort(kind="stable"), doubts, level):
             seats = _renumbered(seats)
             groups, edges = seats[groups], graph.contract(*edges, seats, _stable_order(seats))
         elif level == levels[-1]:
@@ -102,7 +92,7 @@ def _merged(fine: _Edges, groups: Ints, doubt: Floats, levels: Floats, least: fl
 def _linked(fine: _Edges, groups: Ints) -> Ints:
     """Average linkage from these groups on, and then single moves."""
     count = len(groups)
-    groups = _merged(fine, groups, np.full(count, settings.BREADTH), _LEVELS, settings.DOUBT)
+    groups = _merged(fine, groups, _doubts, _LEVELS)
     # With this much doubt, a mean is the plain sum.
     graph.reseat(*fine, groups, np.arange(count), np.full(count, 1e6), 0)
     return _renumbered(groups)
@@ -147,71 +137,23 @@ def _seated(pieces: Pieces, ends: Ints, likeness: Floats, groups: Ints) -> Ints:
 
     where the popularity m is the track sailed, and w is the likeness, 1 for a itself. A group joins
     the one at which the largest share of its own track would sit, if that is more than alpha.
+    Alpha grows with the root of its length, its track over its flux: a route stands alone sooner
+    than a scrap does.
     """
-    a, b, track_m = ends.ravel(), ends[::-1].ravel(), pieces.track_m
-    pop = track_m**settings.H_POP
-    pull = np.tile(likeness, 2) * pop[b]
-    seated = pull * (track_m / (np.bincount(a, pull, len(groups)) + settings.H_SELF * pop))[a]
+    near, track_m = np.flatnonzero(likeness), pieces.track_m
+    a, b = ends[:, near].ravel(), ends[::-1, near].ravel()
+    pull = np.tile(likeness[near], 2) * track_m[b]
+    seated = pull * (track_m / (np.bincount(a, pull, len(groups)) + track_m))[a]
     away = groups[a] != groups[b]
-    edges = _edges(len(groups), a[away], b[away], np.outer([1, 0], seated[away]))
+    edges = graph.by_source(len(groups), a[away], b[away], *np.outer([1, 0], seated[away]))
     alpha = settings.ALPHA + (settings.ALPHA_IN_DISORDER - settings.ALPHA) * pieces.disorder
-    if settings.H_STEPS:
-        from scipy import sparse
+    columns = track_m, track_m * track_m / np.sqrt(pieces.size2[0]), alpha * track_m
 
-        n = len(groups)
-        T = sparse.csr_array((seated / track_m[a], (a, b)), (n, n))
-        T = T + sparse.diags_array(1 - T.sum(axis=1))
-        T2 = (sparse.diags_array(track_m) @ T @ T).tocoo()
-        a, b, seated = T2.row.astype(int), T2.col.astype(int), T2.data
-        away = groups[a] != groups[b]
-        edges = _edges(len(groups), a[away], b[away], np.outer([1, 0], seated[away]))
-    if settings.H_PEAK:
-        flux = track_m / np.sqrt(pieces.size2[0])
-        w = np.tile(likeness, 2)
-        dens = flux + np.bincount(a, w * flux[b], len(groups))
-        saddle = np.minimum(dens[a], dens[b]) * w**settings.H_W
-        root, peak = list(range(groups.max() + 1)), np.zeros(groups.max() + 1)
-        np.maximum.at(peak, groups, dens)
+    def own_table(groups: Ints) -> Floats:
+        total, by_flux, own = (np.bincount(groups, column) for column in columns)
+        return own.astype(float) * np.sqrt(1 + total * total / by_flux / settings.STRETCH_M)
 
-        def find(x):
-            while root[x] != x:
-                root[x] = x = root[root[x]]
-            return x
-
-        for e in np.argsort(-saddle[: len(likeness)]).tolist():
-            x, y = find(groups[a[e]]), find(groups[b[e]])
-            if x != y and saddle[e] > settings.H_PEAK * min(peak[x], peak[y]):
-                root[x] = y
-                peak[y] = max(peak[x], peak[y])
-        return _renumbered(np.array([find(g) for g in groups]))
-    if settings.H_GAMMA != 1:
-        fine = edges
-        for level in (1 + _LEVELS).tolist():
-            edges = graph.contract(*fine, groups, _stable_order(groups))
-            doubts = np.bincount(groups, alpha * track_m)
-            ext = (
-                np.bincount(groups, track_m)
-                / np.bincount(groups, track_m**2 / np.sqrt(pieces.size2[0]))
-                * np.bincount(groups, track_m)
-            )
-            doubts *= (ext / 3000) ** (settings.H_GAMMA - 1)
-            seats = np.arange(len(doubts))
-            graph.reseat(*edges, seats, doubts.argsort(kind="stable"), doubts, level)
-            groups = _renumbered(seats)[groups]
-        return groups
-    levels = (
-        1 + _LEVELS
-        if not settings.H_FINE
-        else np.r_[np.geomspace(8, 1, int(settings.H_FINE)), [1] * 12]
-    )
-    found = _merged(edges, groups, alpha * track_m, levels)
-    for _ in range(int(settings.H_MOVES)):
-        coarse = graph.contract(*edges, groups, _stable_order(groups))
-        seats = np.zeros(groups.max() + 1, int)
-        seats[groups] = found
-        graph.reseat(*coarse, seats, np.arange(len(seats)), np.ones(len(seats)), 0)
-        found = _merged(edges, seats[groups], alpha * track_m, levels)
-    return found
+    return _merged(edges, groups, own_table, 1 + _LEVELS)
 
 
 def sum_by_pair(first: Ints, second: Ints, values: Floats) -> tuple[Ints, Ints, Floats]:

@@ -1,15 +1,14 @@
 """How likely two neighbouring pieces are to be one flow, by the Wasserstein distance W.
 
-Their *odds* are  v_a v_b det(A + B)^-1/2 exp(-lambda W^2) / alpha,  where W is between their mean
-velocities N(., A) and N(., B) where they meet, and the factor before it is how much rarer such a
-match is between strangers. Neighbours with positive log odds are *friends*. In a harbour some
-piece always matches by chance, so disorder takes from the odds.
+Their *odds* are  v_a v_b det(A + B)^-1/2 exp(-lambda W^2 - S) / alpha,  where W is between their
+mean velocities N(., A) and N(., B) where they meet, and the factor before it is how much rarer such
+a match is between strangers. S is the misfit of their shapes: a flow goes on along its own track,
+and as densely. In a harbour some piece always matches by chance, so disorder takes from the odds.
 
 Their *likeness* is the weight with which a vessel of one could be the other's: it falls with W
-between their vessels' velocities, with their distance, and with the difference in their sizes.
+between their vessels' velocities, with their distance, and as their sizes differ.
 
-A piece's side is *open* if it has no friend there. Pieces with open sides are also compared over a
-gap. Vessels do not vanish, so open ends that face each other may be a corner.
+Vessels do not vanish, so the *loose ends* of groups are also compared over a gap, and as a corner.
 
 The arithmetic is + - * / and sqrt in a fixed order, so every processor makes the same choices.
 """
@@ -31,14 +30,11 @@ from wakemap.model.settings import join as settings
 _AT_ONCE = 4096
 """Pairs, so that the arrays stay in the processor's cache."""
 _OPPOSED = -0.3
-"""A cosine. Such courses conflict on the same water, and elsewhere say nothing."""
-_ANY_SPEED = 2.0
-_FAINT = 0.01
+"""A cosine, of a little over a right angle. No flow turns more sharply."""
+_ABUTTING = 6
+"""How far apart two even stretches are that touch."""
 _HALF = 3**0.5
 """Of an even stretch, in its standard deviations."""
-_AHEAD, _ASTERN, _PORT, _STARBOARD = 1, 2, 4, 8
-"""A set of sides is a sum of these. A pair's is its first piece's, plus 16 times the second's."""
-_ENDS = 17 * (_AHEAD | _ASTERN)
 
 
 class Links(NamedTuple):
@@ -47,108 +43,84 @@ class Links(NamedTuple):
     say: Floats  # (m,) up to 1
 
 
+class _Meeting(NamedTuple):
+    ends: Ints  # (2, m) the two pieces
+    apart: Floats  # (m,) offset' (reach + reach)^-1 offset
+    cosine: Floats  # (m,) between their courses
+    along: Floats  # (2, m) how far the other lies ahead of each
+    in_turn: NDArray[np.bool_]  # (m,) whether one ends before the other begins
+    flows: list[process.Normals]  # their mean velocities where they meet
+    shape: Floats  # (m,) S
+
+
+class Joiner:
+    """Both methods are pure functions. This class only remembers earlier work."""
+
+    def __init__(self) -> None:
+        self._close = Neighbours(partial(_judged, _likeness), -np.inf)
+        self._far = Neighbours(partial(_judged, _corner), -np.inf)
+
+    def close(self, pieces: Pieces) -> tuple[Links, Ints, Floats, Floats]:
+        """The links of close pieces. Then all such (2, m) pairs, their likeness, and how many of
+        its own half lengths the other lies ahead of each."""
+        ends, facts = self._close.pairs(pieces, pieces.alike, settings.CLOSE)
+        apart, odds, likeness = facts.T[:3]
+        return _links(pieces, ends, apart, odds), ends, likeness, facts.T[3:]
+
+    def far(self, pieces: Pieces, loose: NDArray[np.bool_]) -> Links:
+        """`loose` is (2, n): whether each piece's group ends at its tail, and at its head."""
+        sought = loose.any(axis=0) & (pieces.disorder < 0.75)  # Beyond that no odds are left.
+        ends, facts = self._far.pairs(pieces, np.where(sought, 1 - _OPPOSED, 0), settings.FAR)
+        apart, odds, corner = facts.T[:3]
+        facing = loose[1 * (facts.T[3:] > 0), ends].all(axis=0)
+        return _links(pieces, ends, apart, np.where(facing & (corner > odds.clip(0)), corner, odds))
+
+
 def _links(pieces: Pieces, ends: Ints, apart: Floats, odds: Floats) -> Links:
     """Without the pairs that have nothing to tell."""
-    kept = np.abs(odds) > _FAINT
+    kept = odds != 0
     if pieces.ago_s[1].max() > settings.CLOSED_S:
         # A lane that had closed before another opened is the same one only on the same water.
         first_s, last_s = pieces.ago_s.take(ends, 1)
         never_met = (last_s > first_s[::-1] + settings.CLOSED_S).any(axis=0)
         kept &= (odds < 0) | ~never_met | (2 * apart < settings.OVERLAP)
-    at = np.flatnonzero(kept)
-    ends, odds = ends.take(at, 1), odds[at]
+    ends, odds = ends.compress(kept, 1), odds[kept]
     n, few = pieces.flow.n[ends], np.where(odds > 0, settings.FRIEND_VESSELS, settings.FOE_VESSELS)
-    say = (n / (n + few)).prod(axis=0) / (1 + (apart[at] / settings.HALF_SAY) ** 2)
+    say = (n / (n + few)).prod(axis=0)
     return Links(ends, odds * say, say)
 
 
-def _judged(pieces: Pieces, ends: Ints) -> Floats:
-    some = (ends[:, first : first + _AT_ONCE] for first in range(0, ends.shape[1] + 1, _AT_ONCE))
-    return np.concatenate([np.column_stack(_facts(pieces, e)) for e in some], dtype=np.float32)
+def _judged(extra: Callable[[Pieces, _Meeting], Floats], pieces: Pieces, ends: Ints) -> Floats:
+    facts = []
+    for first in range(0, ends.shape[1] + 1, _AT_ONCE):
+        met = _meet(pieces, ends[:, first : first + _AT_ONCE])
+        ahead = met.along / (_HALF * pieces.length[met.ends] + 1)
+        facts.append(np.column_stack([met.apart, _odds(pieces, met), extra(pieces, met), *ahead]))
+    return np.concatenate(facts, dtype=np.float32)
 
 
-def _facts(pieces: Pieces, ends: Ints) -> list[Floats]:
-    S, flow = settings, pieces.flow
+def _meet(pieces: Pieces, ends: Ints) -> _Meeting:
+    """They meet on the line between them, in proportion to their reaches along it."""
+    flow, (xx, xy, yy) = pieces.flow, pieces.reach.take(ends, 1)
     place, heading = flow.place.take(ends, 1), flow.heading.take(ends, 1)
     dx, dy = offset = place[:, 1] - place[:, 0]
-    cosine = heading[0, 0] * heading[0, 1] + heading[1, 0] * heading[1, 1]
-    reach = pieces.reach.take(ends, 1)
-    xx, xy, yy = reach[:, 0] + reach[:, 1]
+    extent = np.sqrt(xx * (dx * dx) + xy * (2 * dx * dy) + yy * (dy * dy)) + 1
+    share, xx, xy, yy = extent / extent.sum(axis=0), xx.sum(axis=0), xy.sum(axis=0), yy.sum(axis=0)
     apart = (yy * dx * dx - 2 * xy * dx * dy + xx * dy * dy) / (xx * yy - xy * xy)
-    extent = np.sqrt(reach[0] * (dx * dx) + reach[1] * (2 * dx * dy) + reach[2] * (dy * dy)) + 1
-    share = extent / extent.sum(axis=0)
-    border = place[:, 0] + share[0] * offset
-    a, b = (_at(flow.take(end), border) for end in ends)
-    n, speed, length, area = (
-        flow.n[ends],
-        pieces.speed[ends],
-        pieces.length[ends],
-        pieces.area[ends],
-    )
-    length2, width2 = pieces.size2.take(ends, 1)
-    disorder = pieces.disorder[ends].max(axis=0)
+    flows = [_at(flow.take(end), place[:, 0] + share[0] * offset) for end in ends]
 
-    along, across = process.turned(offset, *heading)
-    bent = np.array([[a.u, b.u], [a.v, b.v]]) / speed
-    bent = heading + S.BENT * (bent - heading)
-    shift = (share * (bent[0] * dy - bent[1] * dx)).sum(axis=0)
-    run = np.abs((share * along).sum(axis=0))
-    shift2 = shift * shift / ((width2 * (S.W0 + S.W1 / n)).sum(axis=0) + S.DRIFT**2 * run * run)
-    along[1] *= -1
-    across[1] *= -1
-
-    det = (a.uu + b.uu) * (a.vv + b.vv) - (a.uv + b.uv) ** 2
-    rarity = (speed.prod(axis=0) + 1) / np.sqrt(det)
-    w2 = process.wasserstein2(a, b)
-    odds = S.RARITY * soft_log(rarity / S.CONCENTRATION) - S.WASSERSTEIN * w2 / (1 + w2 / S.WORST)
-    sure = (n / (n + S.SHAPE_VESSELS)).prod(axis=0)
-    density = n / area
-    unlike = S.DENSITY * soft_log(density[0] / density[1]) ** 2
-    unlike += S.WIDTH * soft_log(np.sqrt(width2[0] / width2[1])) ** 2
-    flux = n * speed / np.sqrt(length2)
-    unlike += S.FLUX * soft_log(flux[0] / flux[1]) ** 2
-    unlike *= sure
-    odds -= unlike
-
-    clear = (np.abs(along) > S.CLEAR * (length + cosine * length[::-1])).all(axis=0)
-    turns = clear & (-S.INLINE * along[0] * along[1] > dx * dx + dy * dy)
-    vessels = np.maximum(n, S.BUSY * pieces.ripeness[ends]).min(axis=0).clip(max=S.BUSY)
-    empty = (
-        S.EMPTINESS
-        * vessels
-        * (S.APARTSHARE * apart + run * run / length2.sum(axis=0) - S.FREE).clip(0)
-    )
-    empty += S.CHANCE_MATCH * disorder
-    opposed = cosine <= _OPPOSED
-
-    def told(odds: Floats) -> Floats:
-        odds = np.where(odds > 0, (odds - empty).clip(0), odds * ~turns)
-        return np.where(opposed, -S.OPPOSED * (2 * apart < S.OVERLAP), odds)
-
-    lateral = shift2 / (1 + shift2 / S.MOST_SHIFT)
-    odds = told(odds - S.SHIFT * lateral)
-    first, second = np.sqrt(a.u * a.u + a.v * a.v), np.sqrt(b.u * b.u + b.v * b.v)
-    misfit = S.CORNER_SPEED * (first - second) ** 2 / flow.variance[0, ends].sum(axis=0)
-    misfit += S.CORNER_TURN * (1 - cosine) + S.CORNER_SHIFT * shift2 + S.CORNER_UNLIKE * unlike
-    gap = np.abs(along).mean(axis=0) * 2 / (1.31 + cosine) * 1.155 - _HALF * length.sum(axis=0)
-    misfit += S.CORNER_GAP * gap * gap / (length2 - length * length).sum(axis=0)
-    corner = (S.CORNER * (1 - misfit) - S.CHANCE_MATCH * disorder) * (turns & ~opposed)
-
-    va, vb = (process.Normals(*pieces.vessels.take(e, 1)) for e in ends)
-    va, vb = (
-        v._replace(u=v.u + S.H_BORDER * (m.u - v.u), v=v.v + S.H_BORDER * (m.v - v.v))
-        for v, m in ((va, a), (vb, b))
-    )
-    distance2 = process.wasserstein2(va, vb)
-    distance2 *= 1 / (1 + S.H_TURN * turns * disorder)
-    likeness = (1 - distance2 / S.UNLIKE).clip(0) / (1 + distance2 / S.H_HALF)
-    likeness *= (
-        (1 - apart / S.CLOSE).clip(0) ** S.H_APART
-        * (2 * np.sqrt(area.prod(axis=0)) / area.sum(axis=0)) ** S.H_AREA
-        / (1 + S.H_SHIFT * shift2)
-        * (1 + S.H_ONWARD * turns * disorder)
-    )
-    return [likeness * ~opposed, apart, odds, corner, *(along / (length + S.PAD))]
+    cosine, length = heading.prod(axis=1).sum(axis=0), pieces.length[ends]
+    along = (heading[0] * dx + heading[1] * dy) * [[1], [-1]]
+    clear = (np.abs(along) > length + cosine * length[::-1]).all(axis=0)
+    # How far abreast their tracks pass at the meeting. Each is an arc, of two courses.
+    there = np.array([[each.u for each in flows], [each.v for each in flows]]) / pieces.speed[ends]
+    u, v = (heading + there) / 2
+    shift = (share * (u * dy - v * dx)).sum(axis=0)
+    first, second = (flow.n / pieces.area)[ends]
+    width2 = pieces.size2[1, ends].sum(axis=0)
+    shape = settings.SHIFT * shift * shift / (width2 * (1 + width2 / settings.BROAD_M**2))
+    shape += settings.DENSITY * soft_log(first / second) ** 2
+    return _Meeting(ends, apart, cosine, along, clear & (along.prod(axis=0) < 0), flows, shape)
 
 
 def _at(flow: process.Fits, place: Floats) -> process.Normals:
@@ -156,12 +128,42 @@ def _at(flow: process.Fits, place: Floats) -> process.Normals:
     u, v, uu, uv, vv = process.predict(flow, place, vessel=0.0)
     change2 = (u - flow.velocity[0]) ** 2 + (v - flow.velocity[1]) ** 2
     slack = settings.CURVATURE**2 * change2 + 1e-4 * flow.pace2
-    dx, dy = place - flow.place
-    run = dx * flow.heading[0] + dy * flow.heading[1]
-    turn = settings.TURN**2 * run * run
-    return process.Normals(
-        u, v, uu + slack + turn * v * v, uv - turn * u * v, vv + slack + turn * u * u
+    return process.Normals(u, v, uu + slack, uv, vv + slack)
+
+
+def _odds(pieces: Pieces, met: _Meeting) -> Floats:
+    """Their logarithm. A gap or disorder can only take it to nothing, and a turn is no conflict."""
+    ends, (a, b) = met.ends, met.flows
+    det = (a.uu + b.uu) * (a.vv + b.vv) - (a.uv + b.uv) ** 2
+    rarity = (pieces.speed[ends].prod(axis=0) + 1) / np.sqrt(det)
+    odds = soft_log(rarity) - soft_log(np.array(settings.CONCENTRATION)) - met.shape
+    odds -= settings.WASSERSTEIN * process.wasserstein2(a, b)
+    vessels = pieces.flow.n.clip(settings.BUSY * pieces.ripeness, settings.BUSY)[ends].min(axis=0)
+    doubt = settings.EMPTINESS * vessels * (met.apart - _ABUTTING).clip(0)
+    doubt += settings.CHANCE_MATCH * pieces.disorder[ends].max(axis=0)
+    return np.where(odds > 0, (odds - doubt).clip(0), odds.clip(-settings.WORST) * ~met.in_turn)
+
+
+def _corner(pieces: Pieces, met: _Meeting) -> Floats:
+    """Vessels that turn keep their speed, and begin the one leg where they end the other. The
+    misfits add up, so a sharp turn must fit better in all else."""
+    ends, length = met.ends, pieces.length[met.ends]
+    first, second = (np.sqrt(each.u * each.u + each.v * each.v) for each in met.flows)
+    gap = np.abs(met.along).sum(axis=0) / (1 + met.cosine.clip(_OPPOSED)) - _HALF * length.sum(
+        axis=0
     )
+    misfit = settings.CORNER_SPEED * (first - second) ** 2 / pieces.flow.variance[0, ends].sum(0)
+    misfit += settings.CORNER_GAP * gap * gap / (pieces.size2[0, ends] - length**2).sum(axis=0)
+    misfit += settings.CORNER_TURN * (1 - met.cosine) + settings.CORNER_SHAPE * met.shape
+    return (1 - misfit - settings.CHANCE_MATCH * pieces.disorder[ends].max(axis=0)) * met.in_turn
+
+
+def _likeness(pieces: Pieces, met: _Meeting) -> Floats:
+    area, vessels = pieces.area[met.ends], pieces.vessels
+    distance2 = process.wasserstein2(*(process.Normals(*vessels.take(e, 1)) for e in met.ends))
+    weight = (1 - distance2 / settings.UNLIKE).clip(0) / (1 + settings.NARROWNESS * distance2)
+    near = (1 - met.apart / settings.CLOSE).clip(0) * (met.cosine > _OPPOSED)
+    return weight * near * 2 * np.sqrt(near * area.prod(axis=0)) / area.sum(axis=0)
 
 
 def soft_log(ratio: Floats) -> Floats:

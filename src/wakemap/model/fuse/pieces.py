@@ -15,6 +15,8 @@ from wakemap.model.settings import join as settings
 Period = Literal["present", "all"]
 NO_PATTERN = -1
 _UU, _VV = 10, 14
+_ABEAM = 0.6
+"""The most for `alike`: courses some 65 degrees apart."""
 
 
 class Pieces(NamedTuple):
@@ -29,6 +31,7 @@ class Pieces(NamedTuple):
     travel_m: Floats  # (n,) how far one could have sailed since it began, to a power of two
     ripeness: Floats  # (n,) from 0, where only scattered vessels are known, to 1
     disorder: Floats  # (n,) from 0, where its stream's vessels sail alike, to 1
+    alike: Floats  # (n,) its limit for `Neighbours`
     length: Floats  # (n,) its standard deviation along the flow
     reach: Floats  # (3, n) the covariance of its positions, padded for the traffic not yet seen
     size2: Floats  # (2, n) the same along and across the flow
@@ -69,12 +72,13 @@ def of(census: Census) -> Pieces:
     flow = process.fit(moments.T, np.array(scales)[:, None])
     disorder = _disorder(census.stream[at], flow, track_m, ripeness)
 
+    crowd = np.bincount(census.stream[at])[census.stream[at]]
+    alike = (settings.RIVALS / crowd).clip(settings.ALIKE * (1 + disorder), _ABEAM)
+
     unseen = 1 - ripeness * (1 - settings.RIPE_REACH)
     ahead = unseen * settings.AHEAD_M**2 / np.sqrt(n) + along2 / 16
-    aside = (
-        unseen * settings.ASIDE_M**2 / (n * n) + settings.BLUR_M**2 + disorder * settings.H_BLUR**2
-    )
-    ahead *= 1 + disorder * settings.H_AHEAD
+    aside = unseen * settings.ASIDE_M**2 / (n * n) + settings.BLUR_M**2
+    aside += disorder * settings.BLUR_IN_DISORDER_M**2
     excess = ahead - aside
     reach = np.array(
         [xx + aside + excess * cos * cos, xy + excess * cos * sin, yy + aside + excess * sin * sin]
@@ -84,12 +88,11 @@ def of(census: Census) -> Pieces:
     vessels = np.array(process.predict(flow, flow.place))
     resolution2 = settings.RESOLUTION**2 + disorder * settings.RESOLUTION_IN_DISORDER**2
     vessels[[2, 4]] += resolution2 * flow.pace2
-    vessels[2:] += disorder * settings.H_SPEED**2 * np.array([u * u, u * v, v * v])
     adopted = records["adopted"][at]
     key = np.array([hash(key) >> 8 << 8 for key in census.keys], np.int64)[census.stream[at]]
     content = np.vstack([shape, n, travel_m, census.noise_m_s[at], disorder]).T.copy()
     return Pieces(
-        *(at, flow, shape, speed, track_m, ago_s, travel_m, ripeness, disorder),
+        *(at, flow, shape, speed, track_m, ago_s, travel_m, ripeness, disorder, alike),
         *(np.sqrt(along2), reach, size2, area, vessels, adopted, key + records["id"][at], content),
     )
 
