@@ -26,7 +26,7 @@ GLIMPSES = 400
 RIPE_REACH = 0.15
 """The share of the squared reach that a ripe piece keeps."""
 BLUR_M = 32
-BLUR_IN_DISORDER_M = 160
+BLUR_IN_DISORDER_M = 60
 """The least reach, and what disorder adds, so that small sectors see a harbour as large ones do."""
 
 # Which pieces are compared.
@@ -86,7 +86,7 @@ MOST_PUSH = 5
 
 # Seating.
 ALPHA = 0.115
-ALPHA_IN_DISORDER = 0.032
+ALPHA_IN_DISORDER = 0.036
 """The Dirichlet process's concentration, as a share of a short group's own traffic."""
 STRETCH_M = 1100
 """It is root 2 times that for a group whose length has this standard deviation."""
