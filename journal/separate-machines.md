@@ -351,8 +351,10 @@ The second start was far worse than any of 0.3.0's. The watch cannot explain it,
 - **Settling under overload.** Sixty real craft on one core refused batches for as long as the load lasted, but settlings were under a
   tenth of their gossip, and its worst 10 s were 82 kbit/s. So that is no cause at this size.
 
-Three needless transfers were removed on the way: a whole in a resignation that a later term had passed, an absorbed stream offered
-to a link that had dropped it, and the settling of a craft that refused for 10 s on end. With them that peak was 74 kbit/s, in one run.
+Two needless transfers were removed on the way: a whole in a resignation that a later term had passed, and an absorbed stream offered
+to a link that had dropped it. Refusing for 3 s at most, not 10, would prevent those settlings ("Let an overloaded craft save a batch
+before its stream settles"). With all three that peak was 74 kbit/s, in one run. The last was taken back: it lets more load into a starved
+fleet, and was not measured in one.
 
 ## The fifth round: a power cut at each step of `retire`
 

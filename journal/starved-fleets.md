@@ -22,8 +22,8 @@ did not help, since batches were 2% of the load, and a craft that was always lat
 | **Slow the core's clock by the lag** | Chosen. The driver already supplies the time, and no rule of safety depends on it. It replaces [the rule that slowed only the pulls](short-of-processor-time.md) |
 
 The clock slows until ticks are 30 ms late by it, and at most twentyfold. Settling alone counts real
-seconds, since its promise is made to people. Separately, a craft refuses for lag only within 3 s of its
-last save. At first that was 10 s, in which its stream settled.
+seconds, since its promise is made to people. Separately, a craft refuses for lag only within 10 s of its
+last save.
 
 | One run each, on a busy machine | Seconds starved | Saved a second | Longest without a save, s | Identical after the stop, s |
 |---|---|---|---|---|

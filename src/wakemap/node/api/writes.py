@@ -25,9 +25,8 @@ _STATUS = {
     State.INVALID: 422,
 }
 _OVERLOADED_LAG_S = 0.15
-_SHED_FOR_S = 3.0
-"""After a save. Others may be the cause of the lag, so that no refusal would ever end it. And a
-stream that is quiet for 6 s settles, which costs every craft fifty times a batch."""
+_SHED_FOR_S = 10.0
+"""After a save. Others may be the cause of the lag, so that no refusal would ever end it."""
 _T = TypeVar("_T")
 
 
