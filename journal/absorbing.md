@@ -102,6 +102,10 @@ the later lane back and leaves the earlier one out (`test_a_discard_that_a_craft
 A death between storing the roster and noting the debt no longer matters, since a boot dates the discard anew.
 What is owed is now looked up at each tick, and not once, so the batch that was in flight comes back too.
 
+Rows that span two streams come back only once one has absorbed the other, which takes a batch: a closed stream cannot be
+amended. So they stay on disk while they are owed. Absorbing without a batch would end that wait, but a token's count would
+no longer cover what was absorbed.
+
 Still discarded: the later rows of a craft that loses its disk, and those that no clock can date. Without a steered clock, that
 is rows from before a reboot, and the time for which every holder of the roster was off.
 

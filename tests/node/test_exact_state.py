@@ -238,6 +238,22 @@ def test_the_batch_that_was_in_flight_as_the_discard_came_is_given_back_too():
     assert rows_on_the_map(origin) == pytest.approx(60 * 41, abs=20)
 
 
+def test_rows_that_are_owed_to_an_older_stream_are_kept_until_it_is_absorbed():
+    origin, lane = cut_off_across_a_discard(), scenes.lane((1, 9), (19, 9))
+    young = b"", b""
+    for second in 1000, 1001:
+        origin.boot({"a": 1})
+        hear_discard(origin, 19.5)
+        origin.craft.real_now = second
+        batch = Batch(np.full(60, 1.7e9 + second), *lane(default_rng(1), second).T, np.arange(60))
+        for _ in range(5):
+            origin.learners.relearn()
+        absorbed = {STREAM: origin.bodies[1]} if second == 1001 else {}
+        young = origin.learners.fold(batch, YOUNG, *young, absorbed)
+    (pattern,) = model.Fuser().fuse({"a": young[1]}, {"a": 1}).patterns
+    assert pattern.measurements == pytest.approx(60 * 42, rel=0.03)
+
+
 @pytest.mark.parametrize("restart", [False, True])
 def test_a_discard_that_proves_to_be_older_gives_the_rest_back_once(restart):
     origin = cut_off_across_a_discard()

@@ -1,5 +1,7 @@
 """Streams that a craft has left: closed, absorbed by a later one, and finished by rounds."""
 
+from collections import Counter
+
 import pytest
 from replication.script import Script
 
@@ -328,7 +330,10 @@ def test_what_streams_cost_levels_off(gone):
     assert sizes["characters of token"] < 200
     for host in life.fleet.hosts[gone:]:
         keys = [key.split("/") for key in host.disk.records]
-        assert sum(len(key) < 3 for key in keys) < 50  # The rest are batches, up to 32 a summary.
+        assert sum(len(key) < 3 for key in keys) < 50
+        batches = Counter("/".join(key[:2]) for key in keys if len(key) > 2)
+        assert max(batches.values(), default=0) <= 32
+        assert batches.keys() <= host.disk.records.keys()
         named = {int(key[1]) for key in keys if key[0] in ("own", "floor", "kept", "bids")}
         assert not any(map(host.craft.replica.absorbed.cover, named))
     assert gone or sizes["in the version"] < 25

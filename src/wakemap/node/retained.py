@@ -82,7 +82,8 @@ class Retained:
             self._since = inf
         if generation and (since := craft.discarded_at) < self._since:
             self._since = since
-            first = next((kept.number for kept in self._kept if kept.is_after(since)), _NONE)
+            taken = (kept for kept in self._kept if kept.generation < generation)
+            first = next((kept.number for kept in taken if kept.is_after(since)), _NONE)
             if first < self._debt.owed_from:
                 self._owe(self._debt._replace(owed_from=first))
         if not (craft.ready and (due := self._due())):
@@ -133,7 +134,7 @@ class Retained:
         kept.append(_Kept(number, moments.moment(now), generation, stream, before, batch))
         self._write(f"retained/{number}", msgpack.encode(kept[-1]))
         self._rows += batch.rows + _OVERHEAD_ROWS
-        if self._craft.silent():
+        if self._craft.silent() or self._fine or self._due():  # Or some rows are still owed.
             self._apart_at = now
         since = now - _IN_REACH_S
         while self._rows > _MOST_ROWS or (self._apart_at < since and not kept[0].is_after(since)):
