@@ -41,7 +41,7 @@ def play():
             found += [index] * (index != sender)
         return found
 
-    said = [heard(0), heard(1), air.counters()]
+    said = [heard(0), heard(1), air.counters(), sorted(air.stranded([0, 1, 2]))]
     air.cut([(HOSTS[1], HOSTS[0])])
     said.append(heard(1))
     air.move(np.array([[0.0, 0], [9000, 0], [3000, 0]]))
@@ -55,7 +55,7 @@ def test_a_frame_reaches_those_in_range_and_loads_their_channels():
     sent, load = (
         dict(zip(HOSTS, counts, strict=True)) for counts in ([100, 100, 0], [200, 200, 100])
     )
-    assert said == [[1], [0, 2], [sent, load], [2], [2]]
+    assert said == [[1], [0, 2], [sent, load], [0, 2], [2], [2]]
 
 
 if __name__ == "__main__":  # There is no way back out of the private network.

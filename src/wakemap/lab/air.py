@@ -10,7 +10,7 @@ import math
 import os
 import threading
 from collections import Counter
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable, Iterator, Sequence
 from contextlib import contextmanager
 from dataclasses import dataclass
 from pathlib import Path
@@ -24,6 +24,7 @@ from wakemap.area import Area, Floats
 from wakemap.errors import WakemapError
 from wakemap.lab.network import CLONE_NEWNET, NAMESPACE, PrivateNetwork, call_kernel, run_tool
 from wakemap.lab.worlds import World
+from wakemap.replication.saving.saves import QUORUM
 
 INTERFACE = "radio"
 _ETHERNET_HEADER_BYTES = 14
@@ -164,6 +165,11 @@ class Air:
         return {
             host: [hosts[i] for i in near] for host, near in zip(hosts, self._near, strict=True)
         }
+
+    def stranded(self, up: Sequence[int]) -> set[int]:
+        """Those of these stations that have too few of the others in range to save."""
+        near = cdist(*[self.places[list(up)]] * 2) <= self._range_m
+        return {station for station, row in zip(up, near, strict=True) if row.sum() <= QUORUM}
 
     def _connect(self) -> None:
         stations = list(self._stations.values())

@@ -150,7 +150,8 @@ class LocalFleet:
         patience_s = (40 if self._air else 10) + len(self.running.craft) / 5
         if only is None:
             self._wait(self._knows_all, None, patience_s, "hear from all the others")
-        self._wait(self._can_save, None, max(patience_s, 30), "save")
+        stranded = self._air.stranded(only) if self._air and only else set()
+        self._wait(self._can_save, self._processes.keys() - stranded, max(patience_s, 30), "save")
 
     def __exit__(self, *_: object) -> None:
         self._cleanup.close()

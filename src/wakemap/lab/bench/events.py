@@ -6,7 +6,6 @@ from collections import deque
 from collections.abc import Callable, Coroutine, Iterator
 
 import numpy as np
-from scipy.spatial.distance import cdist
 
 from wakemap.lab.air import Air
 from wakemap.lab.bench.meters import host
@@ -17,7 +16,6 @@ from wakemap.lab.sim import Simulation
 from wakemap.lab.worker import sleep_until
 from wakemap.lab.worlds import World
 from wakemap.lab.worlds.flows import Ints
-from wakemap.replication.saving.saves import QUORUM
 
 
 def halves(world: World) -> Ints:
@@ -71,9 +69,7 @@ class Events:
     async def _stop(self, craft: list[int]) -> None:
         self.off.extend(craft)
         if isinstance(self._network, Air) and self._plan.off:
-            up = np.setdiff1d(range(self._plan.craft), self.off)
-            near = cdist(*[self._network.places[up]] * 2) <= 1e3 * (self._plan.range_km or 0)
-            self.stranded.update(up[near.sum(axis=1) <= QUORUM].tolist())
+            self.stranded |= self._network.stranded([*{*range(self._plan.craft)} - {*self.off}])
         started = (i for i in craft if self._fleet.running.craft[i].pid)
         await asyncio.gather(*(asyncio.to_thread(self._fleet.kill, i) for i in started))
 
