@@ -8,11 +8,13 @@ from pathlib import Path
 from random import Random
 
 import numpy as np
+from modelled_sensor import Sensor
 
 from wakemap import model
 from wakemap.area import Area
 from wakemap.lab.air import area_for
 from wakemap.lab.bench import ageing
+from wakemap.lab.channel import Channel
 from wakemap.lab.dst.world import Clock
 from wakemap.lab.worlds import make_world
 from wakemap.node.links import handshakes
@@ -23,8 +25,8 @@ from wakemap.roster import Roster
 SECTORS, TAPE_S = range(1, 48, 3), 1500
 FSYNC_S, FOLD_S, TAG_BYTES = 0.002, 0.006, 7
 KINDS = {kind.__struct_config__.tag: kind.__name__ for kind in frames.Part.__args__}
-KNOCK_BYTES, FLIGHTS_BYTES, PROD_S = 55, (300, 750, 550, 100), 0.3
-PREAMBLE_S, BACK_OFF_S, MAC_BYTES = 0.0003, 0.00005, 36
+FLIGHTS_BYTES, KNOCKS, PROD_S = (55, 55, 300, 750, 550, 100), 2, 0.3
+DRIFT = 50e-6  # Of a cheap crystal, either way.
 
 
 def tapes(age_s, cache):
@@ -69,22 +71,28 @@ def share_work():
     Codec.read = shared(Codec.read, lambda _, whole: whole)
 
 
-class Node:
+class Node(Sensor):
     """A craft, its disk, and its sensor."""
 
     def __init__(self, air, me):
         self.air, self.me, self.records, self.checkpoint = air, me, provisioned(), []
-        self.craft, self.queue, self.busy_until, self.receiving = None, [], 0, []
-        self.backlog, self.sending, self.feed = [], False, None
-        self.linked_at = {}
+        self.craft = None
+        super().__init__()
+        self.linked, self.emits_at = {}, 0
+        self.zero, self.rate = air.rng.uniform(0, 1e6), 1 + air.rng.uniform(-DRIFT, DRIFT)
+
+    @property
+    def now(self):
+        """By its own clock."""
+        return self.zero + self.air.clock.now * self.rate
 
     def boot(self):
         air = self.air
-        for other in self.linked_at:
-            air.nodes[other].linked_at.pop(self.me, None)
-        self.linked_at, self.shakes = {}, handshakes._Pace(*handshakes._BEGUN_ON_AIR)
+        for other in self.linked:
+            air.nodes[other].linked.pop(self.me, None)
+        self.linked, self.shakes = {}, handshakes._Pace(*handshakes._BEGUN_ON_AIR)
         self.knocks = handshakes._Pace(*handshakes._KNOCKS_ON_AIR)
-        self.io = Effects(air.clock.now, Random(air.clock.random.random()))
+        self.io = Effects(self.now, Random(air.clock.random.random()))
         settings = Settings(self.me, "", self.me, b"", short_range=True, direct=False)
         self.craft = Craft(settings, self.io, air.codec, self.records, self.checkpoint)
         self.tick_at, self.sending, self.backlog = np.inf, False, []
@@ -93,22 +101,38 @@ class Node:
 
     def can_read(self, other):
         """Whether they have shaken hands. If not, this may begin it, at the real pace and size."""
-        now, sent = self.air.clock.now, self.air.sent["handshakes"]
+        if other.me not in self.linked:
+            now = self.air.clock.now
+            if other.craft and self.shakes.allows(now) and self.knocks.take(now):
+                self.shake((self, other), (self.craft, other.craft), 0)
+        return self.linked.get(other.me, False)
 
-        def arrives(sender, size):
-            sent[sender.me] += size
-            return self.air.clock.random.random() >= self.air.o["loss"]
+    def shake(self, pair, boots, flight, until=None):
+        """Knocks go once, and later flights until they arrive or it is given up."""
+        air, (first, second) = self.air, pair
+        if boots != (first.craft, second.craft):
+            return
+        if flight == KNOCKS and not until:
+            if second.me in first.linked or not first.shakes.take(air.clock.now):
+                return
+            first.linked[second.me] = second.linked[first.me] = False
+            until = air.clock.now + handshakes._COOKIE_LIFE_S
+        if until and air.clock.now > until:
+            del first.linked[second.me], second.linked[first.me]
+            return
+        if flight == len(FLIGHTS_BYTES):
+            first.linked[second.me] = second.linked[first.me] = True
+            return
+        sender, reader = pair[flight % 2], pair[1 - flight % 2]
 
-        if other.me in self.linked_at:
-            return now >= self.linked_at[other.me]
-        knocks = other.craft and self.shakes.allows(now) and self.knocks.take(now)
-        if knocks and arrives(self, KNOCK_BYTES) and arrives(other, KNOCK_BYTES):
-            self.shakes.take(now)
-            for sender, size in zip((self, other) * 2, FLIGHTS_BYTES, strict=True):
-                while not arrives(sender, size):
-                    now += PROD_S
-            self.linked_at[other.me] = other.linked_at[self.me] = now + 0.03
-        return False
+        def sent(readers):
+            if reader.me in readers:
+                self.shake(pair, boots, flight + 1, until)
+            elif flight >= KNOCKS:
+                air.clock.after(PROD_S, partial(self.shake, pair, boots, flight, until))
+
+        air.sent["handshakes"][sender.me] += FLIGHTS_BYTES[flight]
+        air.channel.send(sender.me, FLIGHTS_BYTES[flight], sent)
 
     def save_checkpoint(self):
         self.checkpoint = self.craft.checkpoint()()
@@ -119,7 +143,7 @@ class Node:
 
     def step(self, call):
         air, io, craft = self.air, self.io, self.craft
-        now = io.now = air.clock.now
+        now, io.now = air.clock.now, self.now
         call()
         while fold := self.sending and craft.take_fold():
             fold.done(self.fold(fold.body, fold.fine))
@@ -135,10 +159,10 @@ class Node:
                     air.seen[stream, self.me].append((entry.n, now))
         if (at := craft.tick_at) < self.tick_at:
             self.tick_at = at
-            self.later(max(at - now, 0) + 1e-6, self.tick)
+            self.later(max(at - io.now, 0) / self.rate + 1e-6, self.tick)
 
     def tick(self):
-        if self.air.clock.now >= self.tick_at:
+        if self.now >= self.tick_at:
             self.tick_at = np.inf
             self.craft.tick()
 
@@ -158,34 +182,11 @@ class Node:
             coarse if body == tape[at][0] and air.o["every"] == 1 else air.publish(body, fine), fine
         )
 
-    def send_next(self):
-        if self.backlog and not self.sending:
-            self.sending = True
-            if self.feed is None:
-                self.craft.open_feed(self.opened)
-            else:
-                self.craft.submit(*self.feed, None, self.answered)
+    def on_saved(self, since, stream, n):
+        self.air.saved.append((since, self.air.clock.now, stream, n))
 
-    def opened(self, feed):
-        self.feed = feed and (feed, 1)
-        if not feed:
-            self.air.refused_at = self.air.clock.now
-        self.later(0.001 if feed else 0.2, self.resume)
-
-    def answered(self, outcome):
-        feed, number = self.feed
-        if outcome.state == "saved":
-            self.air.saved.append((self.backlog.pop(0), self.io.now, feed.stream, outcome.n))
-            self.feed = feed, number + 1
-        elif outcome.state in ("absent", "pending"):
-            # A batch can wait for a keeper that is off. A real sensor goes on with a new feed.
-            self.feed = None
-            del self.backlog[: outcome.state == "pending"]
-        self.later(0.001 if outcome.state in ("saved", "absent") else 0.2, self.resume)
-
-    def resume(self):
-        self.sending = False
-        self.send_next()
+    def on_refused(self):
+        self.air.refused_at = self.air.clock.now
 
 
 class Air:
@@ -206,7 +207,8 @@ class Air:
         self.seen, self.saved, self.seconds = defaultdict(list), [], []
         self.sent = defaultdict(lambda: [0] * size)
         self.sensing, self.changed_at, self.refused_at = False, 0, 0
-        self.copies = self.lost = 0
+        self.channel = Channel(self.clock, range(size), 0, o["loss"])
+        self.clock.after(o["kbit_from"], partial(setattr, self.channel, "kbit", o["kbit"]))
         sectors = make_world("lanes", 1, area_for(size), size).sectors
         self.centres, self.sector_m = sectors.centres, sectors.spacing_m
         self.places, self.goals = self.anywhere(), self.anywhere()
@@ -225,7 +227,7 @@ class Air:
             sides,
             (apart_m <= self.o["range_km"] * 1e3) & (sides[:, None] == sides),
         )
-        self.near = [[self.nodes[i] for i in np.flatnonzero(row)] for row in self.hears]
+        self.channel.near = [np.flatnonzero(row).tolist() for row in self.hears]
 
     def each_second(self):
         self.seconds.append({kind: self.hears @ np.array(sent) for kind, sent in self.sent.items()})
@@ -245,48 +247,26 @@ class Air:
         sizes += [(self.kind(part), len(frames.encode_part(part))) for part in parts]
         for kind, its in (*sizes, ("headers", size - sum(its for _, its in sizes)), ("#", 1)):
             self.sent[kind][node.me] += its
-        node.queue.append((frame, audience, size))
-        if len(node.queue) == 1:
-            self.transmit(node)
+
+        def sent(readers):
+            for other in map(self.nodes.__getitem__, readers):
+                if other.craft and other.can_read(node):
+                    heard = node.me, str(node.me), frame, other.me in audience
+                    other.step(partial(other.craft.receive_frame, *heard))
+
+        late_s = self.clock.random.expovariate(1e3 / self.o["jitter_ms"])
+        node.emits_at = max(node.emits_at + 1e-6, self.clock.now + late_s)
+        self.clock.after(
+            node.emits_at - self.clock.now, partial(self.channel.send, node.me, size, sent)
+        )
 
     def kind(self, part):
         if isinstance(part, frames.Letter):
             return type(wire.decode(part.message)).__name__
         if isinstance(part, frames.Piece):
             if not part.index:
-                self.kinds[part.blob] = "long " + KINDS[part.data[1]]
-            return self.kinds[part.blob]
+                self.kinds[part.blob] = KINDS[part.data[1]]
+            return self.kinds.get(part.blob, "Snapshot")  # Only its last piece can go first.
         if isinstance(part, frames.Entire):
             return "Entire" if part.whole.key >> 17 else "card"
         return type(part).__name__
-
-    def transmit(self, node):
-        clock, random, loss = self.clock, self.clock.random, self.o["loss"]
-        kbit = self.o["kbit"] * (clock.now >= self.o["kbit_from"])
-        if kbit and node.busy_until > clock.now:
-            wait_s = node.busy_until - clock.now + BACK_OFF_S * random.uniform(1, 32)
-            return clock.after(wait_s, partial(self.transmit, node))
-        frame, audience, size = node.queue[0]
-        span_s = PREAMBLE_S + (size + MAC_BYTES) * 8 / kbit / 1000 if kbit else 0.0005
-        copies = []
-        for other in self.near[node.me]:
-            copy = [other, other is not node and random.random() >= loss]
-            if kbit:
-                if other.busy_until > clock.now:
-                    copy[1] = other.receiving[1] = False
-                if clock.now + span_s > other.busy_until:
-                    other.busy_until, other.receiving = clock.now + span_s, copy
-            copies.append(copy)
-
-        def end():
-            node.queue.pop(0)
-            if node.queue:
-                clock.after(BACK_OFF_S * random.uniform(1, 32), partial(self.transmit, node))
-            self.copies, self.lost = self.copies + len(copies) - 1, self.lost - 1
-            for other, whole in copies:
-                self.lost += not whole
-                if whole and other.craft and other.can_read(node):
-                    heard = node.me, str(node.me), frame, other.me in audience
-                    other.step(partial(other.craft.receive_frame, *heard))
-
-        clock.after(span_s, end)

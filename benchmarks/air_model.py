@@ -8,11 +8,12 @@ heal    they stop as a ten-minute partition heals
 cut     they stop with a power cut, and all boot again
 land    they stop as a quarter of the craft go off
 back    they stop as a quarter return from 20 minutes off
+empty   traffic goes on as one craft boots with an empty disk
 shift   a quarter is off, then another; 20 s later the power is cut, and a third stays off
 
 The statistics are the real model's, recorded from a few sectors and reused. Time apart is put on
-the disks, not run. Encryption and handshakes are counted at their size. With --kbit, frames
-take air time, senders wait for a free channel, and a receiver that hears two at once gets neither.
+the disks, not run. Clocks differ and drift, and frames leave a little late. Encryption and
+handshakes are sent at their size. With --kbit, frames collide as in `wakemap.lab.channel`.
 """
 
 import gc
@@ -97,9 +98,10 @@ def account(air, first, rate=True):
 
 def phase(air, name, span_s):
     """Runs, and returns a function that reports once the batches have had time to spread."""
-    began, first, copies, lost = air.clock.now, len(air.seconds), air.copies, air.lost
+    channel = air.channel
+    began, first, copies, lost = air.clock.now, len(air.seconds), channel.copies, channel.lost
     air.clock.run(span_s)
-    load, loss = account(air, first), (air.lost - lost) / (air.copies - copies)
+    load, loss = account(air, first), (channel.lost - lost) / (channel.copies - copies)
 
     def report():
         up = [node for node in air.nodes if node.craft and node.booted_at < max(began - 20, 3)]
@@ -189,6 +191,15 @@ def shift(air, cut, span_s):
     air.clock.run(span_s)
 
 
+def fill(air, node):
+    began, first = air.clock.now, len(air.seconds)
+    node.records, node.checkpoint = {}, []
+    node.boot()
+    ready = air.clock.run_until(lambda: node.craft.ready, 180)
+    took = f"answers after {air.clock.now - began:.0f} s" if ready else "never"
+    click.echo(f"empty: {took}; {account(air, first, rate=False)}")
+
+
 def run(air, scenario, o):
     nodes, random = air.nodes, air.clock.random
     if o["trace"]:
@@ -224,6 +235,8 @@ def run(air, scenario, o):
         return report()
     for node in nodes if scenario in ("heal", "land", "stop") else ():
         node.craft._radio._airtime.newcomer_at = -np.inf  # They stand for craft long in service.
+    if scenario == "empty":
+        return fill(air, random.choice(nodes))
     if scenario == "shift":
         shift(air, cut=False, span_s=20)
         shift(air, cut=True, span_s=o["after"])
@@ -241,7 +254,7 @@ def run(air, scenario, o):
 @click.command(help=__doc__)
 @click.argument(
     "scenario",
-    type=click.Choice(["steady", "cold", "stop", "heal", "cut", "land", "back", "shift"]),
+    type=click.Choice(["steady", "cold", "stop", "heal", "cut", "land", "back", "empty", "shift"]),
 )
 @click.option("--age", default=24.0, help="Hours in service, but for `cold`.")
 @click.option("--craft", default=300)
@@ -249,6 +262,7 @@ def run(air, scenario, o):
 @click.option("--loss", default=0.02)
 @click.option("--kbit", default=0, help="The channel's rate. 0 has no air time or collisions.")
 @click.option("--kbit-from", default=0, help="The second from which that holds.")
+@click.option("--jitter-ms", default=1.0, help="The mean of the delay before a frame is sent.")
 @click.option("--speed", default=0.0, help="Of every craft within its sector, m/s.")
 @click.option("--off", is_flag=True, help="A quarter of the craft are off, 20 minutes at a time.")
 @click.option("--off-s", default=1200, help="For which the first quarter has been off.")

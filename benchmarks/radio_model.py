@@ -11,6 +11,7 @@ from random import Random
 
 import click
 import numpy as np
+from modelled_sensor import Sensor
 from msgspec import msgpack
 
 from wakemap import credentials
@@ -40,15 +41,15 @@ class Queue:
             self.air.clock.after(self.free_at - now, then)
 
 
-class Node:
+class Node(Sensor):
     def __init__(self, air, me, bundle, codec, seeds):
-        self.air, self.me, self.alive, self.feed = air, me, True, None
+        super().__init__()
+        self.air, self.me, self.alive, self.tick_at = air, me, True, 0.0
         self.out, self.into = Queue(air), Queue(air)
         self.io = Effects(0.0, Random(air.clock.random.random()))
         settings = Settings(me, address(me), me, bundle.roster, seeds)
         self.craft = Craft(settings, self.io, codec, ledger.provisioned())
         self.sessions = Sessions(bundle, partial(air.send, self))
-        self.backlog, self.sending, self.tick_at = [], False, 0.0
 
     def step(self, call):
         if not self.alive:
@@ -62,7 +63,7 @@ class Node:
             self.air.kinds["datagrams a second"] += 1
             self.sessions.send(to, message, now)
         if self.io.take_commit() is not None:
-            self.air.clock.after(FSYNC_S, partial(self.step, self.io.committed))
+            self.later(FSYNC_S, self.io.committed)
         replica = self.craft.replica
         for stream in replica.advanced:
             self.air.seen[stream, self.me].append((replica.entries[stream].n, now))
@@ -86,33 +87,14 @@ class Node:
             self.step(self.send_next)
             self.air.clock.after(1.0, self.sense)
 
-    def send_next(self):
-        if self.backlog and not self.sending:
-            self.sending = True
-            if self.feed is None:
-                self.craft.open_feed(self.opened)
-            else:
-                self.craft.submit(*self.feed, None, self.answered)
+    def later(self, delay_s, call):
+        self.air.clock.after(delay_s, partial(self.step, call))
 
-    def opened(self, feed):
-        self.feed = feed and (feed, 1)
-        self.go_on()
+    def on_saved(self, since, stream, n):
+        self.air.saved.append((since, self.air.clock.now, self.me, stream, n))
 
-    def answered(self, outcome):
-        if outcome.state in ("saved", "pending"):
-            since = self.backlog.pop(0)
-        if outcome.state == "saved":
-            feed, number = self.feed
-            self.air.saved.append((since, self.air.clock.now, self.me, feed.stream, outcome.n))
-            self.feed = feed, number + 1
-        else:
-            self.air.kinds[f"{outcome.state} replies"] += 1
-            self.feed = None
-        self.go_on()
-
-    def go_on(self):
-        self.sending = False
-        self.air.clock.after(0.001, partial(self.step, self.send_next))
+    def on_refused(self):
+        self.air.kinds["refused feeds"] += 1
 
 
 def address(craft):

@@ -15,14 +15,14 @@ from wakemap.replication.recent import remember
 from wakemap.replication.spread import frames
 from wakemap.replication.state.registers import Advance
 
-_REPEAT_BYTES_S = 5000
-_LONGEST_PAUSE_S = 3.0
-_SHARED_ADVANCES = 2
+_REPEAT_BYTES_S = 5000  # Of one letter's repeats: under a tenth of the channel's limit.
+_LONGEST_PAUSE_S = 3.0  # Ten tries then fit the 30 s for agreement.
+_SHARED_ADVANCES = 2  # A keeper that missed one batch still reads the common letter.
 LETTER_BYTES_S = 10_000
 """Of all a craft's letters. It falls faster than the channel's share."""
-_BURST_S = 2.0
-_USUAL_BYTES = 400
-_SLIGHT_BYTES = 32
+_BURST_S = 2.0  # Of that rate: a few day-old wholes.
+_USUAL_BYTES = 400  # Between a batch's steps and a whole summary.
+_SLIGHT_BYTES = 32  # Less than a frame's headers, so holding it back saves nothing.
 _IN_A_HURRY_S = 0.15
 """A batch that comes so soon after the last one's save was waiting for it."""
 _CORRESPONDENTS = 64  # Far more than a craft keeps for.
