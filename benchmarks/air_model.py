@@ -156,7 +156,6 @@ def trace(air, every_s):
         up = [node.craft for node in air.nodes if node.craft]
         near = [n for craft in up for n in craft._radio._neighbours.by_bit.values()]
         lacks = sum(len(craft._radio._wants.lacks) for craft in up) / len(up)
-        turns = [craft._radio._turns.room(0) for craft in up if craft._radio._turns.kept]
         streams = {
             key: s.epoch >> 32 for craft in up[::9] for key, s in craft.replica.summaries.items()
         }
@@ -166,7 +165,6 @@ def trace(air, every_s):
             f" {np.mean([n.mirror is None for n in near]):.0%} unmirrored,"
             f" {np.mean([n.lost for n in near]):.0%} lost,"
             f" loss {np.mean([craft._radio._airtime.loss for craft in up]):.0%};"
-            f" {len(turns)} take turns of {np.percentile(turns or [0], [5, 50]).round()} B;"
             f" {account(air, -every_s)}"
         )
     air.clock.after(every_s, partial(trace, air, every_s))

@@ -185,8 +185,8 @@ def test_only_the_pieces_that_some_reader_lacks_are_sent_again():
     pieces = frames.decode(frames.encode(0, 0, b"", [*frames.pieces(part)]))[3]
     readers = frames.Assembly(), frames.Assembly()
     for reader, lost in zip(readers, (1, 3), strict=True):
-        assert not any(reader.add("a", piece) for piece in pieces if piece != pieces[lost])
+        assert not any(reader.add("a", piece) for piece in pieces if piece.index != lost)
     again = [*frames.pieces(part, [reader.held("a") for reader in readers])]
     again = frames.decode(frames.encode(0, 0, b"", again))[3]
-    assert again == [pieces[1], pieces[3]]
+    assert [piece.index for piece in again] == [1, 3]
     assert frames.encode_part(readers[0].add("a", again[0])) == part

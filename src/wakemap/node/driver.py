@@ -178,11 +178,11 @@ class Driver:
     def _read_frames(self, radio: Radio) -> None:
         craft, now = self._core, time.monotonic()
         self._io.now = self.clock.now()
-        for heard in radio.receive(now, self.craft.signed_roster.signed):
+        for sender, source, frame, vouched in radio.receive(now, self.craft.signed_roster.signed):
             try:
-                craft.receive_frame(*heard)
+                craft.receive_frame(sender, source, frame, vouched)
             except Exception as error:
-                radio.reject(heard[1], error, now)
+                radio.reject(source, error, now)
 
     def _after_receiving(self) -> None:
         if self._core.tick_at <= self._io.now:

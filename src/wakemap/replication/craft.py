@@ -257,12 +257,10 @@ class Craft:
             message = wire.decode(whole)
         self._dispatch(craft, address, message)
 
-    def receive_frame(
-        self, craft: int, source: str, frame: bytes, vouched: bool, age_s: float = 0.0
-    ) -> None:
+    def receive_frame(self, craft: int, source: str, frame: bytes, vouched: bool) -> None:
         """Takes a broadcast of an authenticated craft. `vouched`: it has a tag for this one."""
         if craft != self.me and not self.members.roster.retired & {craft, self.me}:
-            self._radio.on_frame(craft, wire.ON_AIR + source, frame, vouched, self.io.now - age_s)
+            self._radio.on_frame(craft, wire.ON_AIR + source, frame, vouched)
 
     def _on_exchanged(self, extent: wire.Extent, asked_at: float) -> None:
         if extent != wire.Extent.PART:

@@ -6,7 +6,6 @@ from collections.abc import Callable
 from dataclasses import dataclass
 from functools import partial
 from itertools import count
-from math import inf
 from random import Random
 
 from wakemap.replication import wire
@@ -40,10 +39,6 @@ class Clock:
 
     def after(self, delay_s: float, event: Callable[[], object]) -> None:
         heapq.heappush(self._events, (self.now + delay_s, next(self._order), event))
-
-    @property
-    def next_at(self) -> float:
-        return self._events[0][0] if self._events else inf
 
     def run(self, span_s: float) -> None:
         end = self.now + span_s

@@ -28,8 +28,6 @@ _EVERYONE = addresses.join(_BROADCAST, RADIO_PORT)
 _HEADER_BYTES = header_bytes("0.0.0.0")
 _LONGEST_BYTES = 1 << 16  # A farewell is a whole roster.
 _MOST_AT_ONCE = 512
-_SO_TIMESTAMP, _STAMP = 29, struct.Struct("ll")
-_STAMP_BYTES = socket.CMSG_SPACE(_STAMP.size)
 _LOOK_EVERY_S = 1.0
 """While it cannot send or hears nobody, which is how a change of the interface shows."""
 _QUIET_AFTER_S = 5.0
@@ -104,7 +102,6 @@ class Radio(Port):
                 each.setblocking(False)
                 each.setsockopt(socket.SOL_SOCKET, socket.SO_BINDTODEVICE, self.interface.encode())
             main.setsockopt(socket.SOL_SOCKET, socket.SO_BROADCAST, 1)
-            main.setsockopt(socket.SOL_SOCKET, _SO_TIMESTAMP, 1)
             main.bind(("", RADIO_PORT))
             for each in both:  # Only now, so that a second craft on this radio is refused.
                 each.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
@@ -138,18 +135,17 @@ class Radio(Port):
         sealed = self.sessions.seal_broadcast(frame, audience, now)
         self._emit(_EVERYONE, bell.with_hints(sealed, audience))
 
-    def receive(self, now: float, roster: bytes) -> Iterator[tuple[int, str, bytes, bool, float]]:
-        """Each frame that has come: its craft, its source, itself, if it is vouched, and its age.
+    def receive(self, now: float, roster: bytes) -> Iterator[tuple[int, str, bytes, bool]]:
+        """Each frame that has arrived: its craft, its source, itself, and whether it is vouched.
 
         A retired craft cannot read the frame that says so. It is sent the signed `roster`.
         """
         if not self._socket:
             return
-        read, own, sessions = self._socket.recvmsg_into, self._host, self.sessions
-        buffers, wall_s = [self._buffer], time.time()
+        read, own, sessions = self._socket.recvfrom_into, self._host, self.sessions
         for _ in range(_MOST_AT_ONCE):
             try:
-                size, stamps, _, (host, port) = read(buffers, _STAMP_BYTES)
+                size, (host, port) = read(self._buffer)
             except OSError:
                 return
             if host == own:
@@ -162,8 +158,7 @@ class Radio(Port):
                     if farewell := sessions.receive(address, packet, now):
                         self.on_roster(farewell[1])
                 elif opened := sessions.open_broadcast(address, bell.without_hints(packet), now):
-                    seconds, micros = _STAMP.unpack(stamps[0][2])
-                    yield opened[0], address, opened[1], opened[2], wall_s - seconds - micros / 1e6
+                    yield opened[0], address, opened[1], opened[2]
                 else:
                     sessions.bid_farewell(address, roster, now)
             except Exception as error:

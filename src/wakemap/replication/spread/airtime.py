@@ -52,6 +52,11 @@ class Airtime:
     def spare(self) -> bool:
         return self._common > 0
 
+    @property
+    def bursts(self) -> float:
+        """How much longer a lossy channel's bursts may be. If they collide, this falls to 1."""
+        return max(LOSSES[0] / max(self.loss, LOSSES[0] / 2), 1) ** 2
+
     def budget(self, now: float) -> float:
         """What is sent may exceed it. The debt then delays what follows."""
         span_s, self._at = now - self._at, now

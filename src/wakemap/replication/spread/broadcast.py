@@ -3,7 +3,7 @@
 It has no root, tree, common clock or positions. A frame goes out on each `beat`, and between beats
 for a save. It carries whatever is due: letters, the steps that `relay` picks, `wants`, and once a
 second the change of the sender's vector, which its `neighbours` mirror. `airtime` keeps all but
-letters and vectors from filling the channel. On a slow channel, craft take `turns`.
+letters and vectors from filling the channel.
 """
 
 from collections.abc import Callable
@@ -16,11 +16,9 @@ from wakemap.replication.spread.airtime import LATE_AFTER_S, Airtime
 from wakemap.replication.spread.beat import Beat
 from wakemap.replication.spread.letters import Letters
 from wakemap.replication.spread.neighbours import Neighbour, Neighbours
-from wakemap.replication.spread.outbox import LONG_BYTES, Outbox
 from wakemap.replication.spread.pace import TICK_S
 from wakemap.replication.spread.relay import Relay
 from wakemap.replication.spread.shown import LOGGED_CHANGES, Shown
-from wakemap.replication.spread.turns import FRAME_BYTES, LOSSY, Turns
 from wakemap.replication.spread.vectors import COUNTED_TAGS, Vector
 from wakemap.replication.spread.wants import Wants
 from wakemap.replication.state import landmarks
@@ -36,16 +34,14 @@ FLOWING_S = 2.0
 _PING_EVERY_S = 5.0
 _JUST_HEARD_S = 0.5
 _LIST_EVERY_VECTORS = 8
-_OUT_OF_TURN_BYTES = FRAME_BYTES + 100  # A list of turns, and a short letter or two.
-_VECTOR_BYTES = 90  # A steady fleet's change, the beacon, and a list of turns.
-_FULL_SHARE = 0.7  # Of a turn. A steady fleet's take under half.
-_STEPS_SHARE = 0.4  # Of a turn, however much else waits.
+LOSSY_BEAT_BYTES = 860
+"""A burst of frames would collide with every hidden sender's beat."""
 _EARLY_RUNS = 8
 _SLIGHT_BYTES = 150
 _ASK_EVERY_S = 0.25
 _SNAPSHOT_RETRY_S = 1.5
-_SNAPSHOTS_APART_S = 0.2, 1.0, 4.0
-"""With too few mirrors; with enough; and with enough on a full channel."""
+_SNAPSHOTS_APART_S = 0.2, 1.0, 4.0, 10.0
+"""With too few mirrors; with enough; with enough on a full channel; and on a lossy one."""
 _ENOUGH_MIRRORS = 3
 _FAR_BEHIND = 20
 """Lacks. On a busy channel, they come before any further mirror."""
@@ -71,14 +67,10 @@ class Broadcasting(Part):
         self._shown = Shown(shared.io.random)
         self._early: dict[int, dict[tuple[int, int], list[bytes]]] = {}
         """By slot and start: steps that came before the one that they follow."""
-        self._outbox = Outbox(self._shown.vector.tag)
-        self._vectors = self._lists_due = 0
-        self._filled = False
-        """Whether its last turn was full."""
+        self._frames = self._vectors = self._lists_due = 0
         self._target: tuple[Neighbour, Vector, bool, float] | None = None
         self._booted_at = self._tick_at = now
-        self._turns = Turns(shared.members.me, now, shared.io.random)
-        self._beat = Beat(now, shared.io.random, self._turns)
+        self._beat = Beat(now, shared.io.random)
         self._pinged_at, self._saved_at = -inf, now + LATE_AFTER_S
         """While nobody can save yet, it presumes that batches flow."""
         self._fetching: tuple[Neighbour | None, float] = None, -inf
@@ -102,21 +94,12 @@ class Broadcasting(Part):
             self._pinged_at = now
         if isinstance(message, wire.Published):
             self._saved_at = now
-        if self._may_overrun and (
-            isinstance(message, wire.NeedWhole) or len(wire.encode(message)) > LONG_BYTES
-        ):
-            self._beat.hurry(now + ANSWER_WITHIN_S * self._io.random.random(), now, anyway=True)
         if self._letters.post(neighbour.craft, message, now):
-            timed = isinstance(message, wire.Ping | wire.Pong) and not self._turns.kept
-            self._beat.hurry(now, now, anyway=timed)
+            self._beat.hurry(
+                now, now, isinstance(message, wire.Ping | wire.Pong)
+            )  # These are timed.
         elif isinstance(message, wire.Append):
             self._beat.hurry(now, now + BATCH_WITHIN_S)
-
-    @property
-    def _may_overrun(self) -> bool:
-        """In turns, a long letter would outlast the timeouts of its save, and the last keeper's
-        plea for one would always come after the save. While little is lost, they go at once."""
-        return self._turns.kept and self._airtime.loss < LOSSY
 
     def _answer_soon(self) -> None:
         if self._airtime.spare:
@@ -129,46 +112,45 @@ class Broadcasting(Part):
             self._catch_up()
         if (with_vector := beat.strike(now, len(self._neighbours), self._airtime.loss)) is None:
             return
-        outbox, self._peers.least_timeout_s = self._outbox, beat.period_s + BATCH_WITHIN_S
-        writing = outbox.writing
-        for part, to in self._letters.take(now, self._airtime.share, random.uniform(0.7, 1.3)):
-            if not writing or len(part) <= LONG_BYTES:  # Its sender retries.
-                outbox.add(part, to)
-        steps = self._fill_turn(with_vector, caught_up) if beat.room else b""
-        listing = self._turns.kept and (with_vector or not beat.room)
-        lead = frames.encode_part(self._turns.listed(now)) if listing else b""
-        room = inf if self._may_overrun and outbox.writing else beat.room or _OUT_OF_TURN_BYTES
-        for frame, audience in outbox.take(steps, room, lead):
-            self._airtime.on_sent(len(frame))
-            self._io.frames.append((frame, audience))
+        self._peers.least_timeout_s = beat.period_s + BATCH_WITHIN_S
+        budget, tag = self._airtime.budget(now), self._shown.vector.tag
+        parts = self._letters.take(now, self._airtime.share, random.uniform(0.7, 1.3))
+        asks: list[frames.Lost | frames.Wants] = [*self._lost(now)]
+        asks += self._wants.due(now, caught_up, self._airtime.spare)
+        parts += [(frames.encode_part(ask), [ask.craft]) for ask in asks]  # A tag wakes its reader.
+        if beat.lossy:
+            budget = min(budget, LOSSY_BEAT_BYTES * self._airtime.bursts)
+        steps, budget = self._relay.take_short(self._shown.vector, self._shown.ranks, budget)
+        plain = self._shown.take_repairs(now, budget)
+        plain += self._relay.take_long(budget - sum(map(len, plain)))
+        if with_vector or not caught_up:
+            plain += self._next_vector(caught_up)
         if with_vector and ready:  # Now it only tells how far behind this craft is.
             self._catch_up()
+        self._send(tag, steps, parts + [(part, []) for part in plain])
+        if (self._relay.backlog or self._shown.pieces) and budget > 0:
+            beat.hurry(now + TICK_S * random.uniform(0.5, 1.5), now)
 
-    def _fill_turn(self, with_vector: bool, caught_up: bool) -> bytes:
-        """Puts in the outbox what the turn and the airtime allow, and returns the steps."""
-        now, outbox, shown = self._io.now, self._outbox, self._shown
-        asks: list[frames.Lost | frames.Wants] = [*self._lost(now)]
-        full = self._filled if self._turns.kept else None
-        for ask in asks + self._wants.due(now, caught_up, self._airtime.spare, full):
-            outbox.add(frames.encode_part(ask), [ask.craft])  # A tag wakes its reader.
-        room, changing = self._beat.room - FRAME_BYTES, outbox.changing
-        steps, budget = b"", self._airtime.budget(now)
-        if not changing:
-            free = room - outbox.size - _VECTOR_BYTES * with_vector
-            share = min(budget, max(free, room * _STEPS_SHARE))
-            steps, left = self._relay.take_short(shown.vector, shown.ranks, share)
-            budget -= share - left
-        budget = min(budget, room - len(steps) - outbox.size)
-        parts = shown.take_repairs(now, budget)
-        parts += self._relay.take_long(budget - sum(map(len, parts)))
-        if (with_vector or not caught_up) and not changing:
-            parts += self._next_vector(caught_up)
-        for part in parts:
-            outbox.add(part)
-        self._filled = len(steps) + outbox.size > room * _FULL_SHARE
-        if (self._relay.backlog or shown.pieces) and budget > 0:
-            self._beat.hurry(now + TICK_S * self._io.random.uniform(0.5, 1.5), now)
-        return steps
+    def _send(self, tag: int, steps: bytes, parts: list[tuple[bytes, list[int]]]) -> None:
+        filled: list[bytes] = []
+        audience: set[int] = set()
+        room = frames.ROOM_BYTES - len(steps)
+        for part, to in parts:
+            for piece in frames.pieces(part):
+                if len(piece) > room or len(audience.union(to)) > frames.MOST_TAGS:
+                    self._emit(tag, steps, filled, audience)
+                    filled, audience, room, steps = [], set(), frames.ROOM_BYTES, b""
+                filled.append(piece)
+                audience.update(to)
+                room -= len(piece)
+        if filled or steps:
+            self._emit(tag, steps, filled, audience)
+
+    def _emit(self, tag: int, steps: bytes, parts: list[bytes], audience: set[int]) -> None:
+        self._frames += 1
+        frame = frames.encode(tag, self._frames, steps, parts)
+        self._airtime.on_sent(len(frame))
+        self._io.frames.append((frame, sorted(audience)))
 
     def _next_vector(self, caught_up: bool) -> list[bytes]:
         now, neighbours = self._io.now, self._neighbours
@@ -185,7 +167,6 @@ class Broadcasting(Part):
         hears = neighbours.listed() if lists else None
         beacon = frames.Beacon(caught_up, self._able(), self._airtime.load, hears)
         change = self._shown.advance(self._replica)
-        self._outbox.follow(change, self._shown.vector.tag)
         if self._airtime.loss * len(neighbours) > REPEAT_AT_MISSES and len(change) < _SLIGHT_BYTES:
             self._shown.repeat()
         # With nobody to hear it, the first change would be the largest part that a craft sends.
@@ -210,21 +191,20 @@ class Broadcasting(Part):
             return False
         near = self._neighbours.by_bit.values()
         few = sum(not n.lost or n.behind() <= LOGGED_CHANGES for n in near) < _ENOUGH_MIRRORS
-        busy, (last, began) = self._airtime.busy or self._turns.kept, self._fetching
+        busy, (last, began) = self._airtime.busy, self._fetching
         if not few and busy and len(self._wants.lacks) > _FAR_BEHIND:
             return False
-        if now - began > _SNAPSHOTS_APART_S[0 if few else 1 + busy]:
+        if now - began > _SNAPSHOTS_APART_S[0 if few else 3 if self._beat.lossy else 1 + busy]:
             self._fetching = last, began = neighbour, now
         return neighbour is last
 
     # Receiving.
 
-    def on_frame(self, craft: int, address: str, frame: bytes, vouched: bool, at: float) -> None:
-        """`vouched` says that the frame has a pairwise tag for this craft. It ended `at`."""
+    def on_frame(self, craft: int, address: str, frame: bytes, vouched: bool) -> None:
+        """`vouched` says that the frame has a pairwise tag for this craft."""
         tag, serial, steps, parts = frames.decode(frame)
         neighbour = self._neighbours.heard(craft, address, self._io.now)
         self._airtime.on_heard(len(frame), neighbour.missed_before(serial))
-        self._turns.on_heard(len(frame), at)
         if craft < len(self._replica.heard_at):  # On a full channel, its news may be slow to come.
             self._replica.heard_at[craft] = self._io.now
         if vouched or self._members.me in neighbour.hears:
@@ -261,8 +241,6 @@ class Broadcasting(Part):
                     self._airtime.newcomer_at = self._io.now
                 if me in neighbour.hears:
                     self._deliver(neighbour.craft, neighbour.address, wire.Pong(None, part.able))
-            case frames.Turns():
-                self._turns.on_list(neighbour.craft, part)
             case frames.Change():
                 neighbour.hold(part)
                 if part.base < 0 and neighbour.awaited == part.base % COUNTED_TAGS:

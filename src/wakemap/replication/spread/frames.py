@@ -2,18 +2,15 @@
 
     frame   4 bytes: the tag of the sender's last vector, and a serial; parts; and after a zero
             byte, short steps that are named by that vector
-    part    its size and form in a varint; then MessagePack, or one of five forms for what recurs
+    part    its size and form in a varint; then MessagePack, or one of four forms for what recurs
 
-A part too long for one frame or turn goes as pieces. Nothing asks for a lost piece: the part is
-asked for again, and the pieces of both sendings add up.
+A part too long for one frame goes as pieces. Nothing asks for a lost piece: the part is asked for
+again, and the pieces of both sendings add up.
 """
 
 import zlib
 from collections.abc import Iterator, Sequence
 from dataclasses import dataclass, field
-from functools import reduce
-from itertools import groupby
-from operator import and_
 from typing import Annotated
 
 from msgspec import Meta, Raw, Struct, msgpack
@@ -29,19 +26,11 @@ ROOM_BYTES = 1150
 MOST_TAGS = 6
 SERIALS = 32
 """Frames count round to this, so that their loss shows."""
-_UNIT_BYTES = 56
-"""Pieces are whole units, so that they add up however they were cut. Eight fill a usual turn."""
-_PIECE_HEAD_BYTES = 24
-LEAST_CUT_BYTES = _PIECE_HEAD_BYTES + _UNIT_BYTES
-_UNITS = (ROOM_BYTES - _PIECE_HEAD_BYTES) // _UNIT_BYTES
-_SHORT_CHANGE_BYTES = 200  # Its short form saves five bytes, but cannot be cut.
-_MOST_BLOBS = 256
+_PIECE_BYTES = ROOM_BYTES - 24
+_MOST_BLOBS = 64
 _MOST_BLOB_BYTES = 8 << 20
-_PACKED, _ACK, _BATCH, _BEACON, _CHANGE, _TURNS = range(6)
+_PACKED, _ACK, _BATCH, _BEACON, _CHANGE = range(5)
 _FORMS = 8
-_Unit = Annotated[int, Meta(ge=0, lt=_MOST_BLOB_BYTES // _UNIT_BYTES)]
-Held = tuple[Serial, bytes]
-"""An unfinished part, and a bit for each of its units that has come."""
 
 
 class _Part(Struct, array_like=True, omit_defaults=True, gc=False):
@@ -65,12 +54,6 @@ class Beacon(_Part):
     """Its neighbours, now and then."""
 
 
-class Turns(_Part):
-    """When the turns of the sender and its neighbours start, from the sending of this frame."""
-
-    data: bytes
-
-
 class Snapshot(_Part, tag=2):
     """One whole vector, for a craft that has none of the sender's last few."""
 
@@ -86,8 +69,8 @@ class Lost(_Part, tag=3):
     tag: wire.Tag | None
     later: Serial
     """A bit for each change from there on that it holds."""
-    held: Held | None = None
-    """It may be a snapshot."""
+    held: tuple[Serial, list[wire.FragmentIndex]] | None = None
+    """The pieces that it has of an unfinished part, which may be a snapshot."""
 
 
 class Wants(_Part, tag=4):
@@ -117,8 +100,8 @@ class Letter(_Part, tag=7):
 
 class Piece(_Part, tag=8):
     blob: Serial
-    index: _Unit
-    last: _Unit
+    index: wire.FragmentIndex
+    last: wire.FragmentIndex
     data: bytes
 
 
@@ -149,7 +132,7 @@ class Leap(_Part, tag=9):
 
 
 _Packed = Change | Snapshot | Lost | Wants | Steps | Entire | Letter | Piece | Leap
-Part = _Packed | Ack | Batch | Beacon | Turns
+Part = _Packed | Ack | Batch | Beacon
 
 _pack = msgpack.Encoder().encode
 _unpack = msgpack.Decoder(_Packed).decode
@@ -164,10 +147,8 @@ def encode_part(part: Part) -> bytes:
         case Beacon():
             flags = part.caught_up << 7 | part.able << 6 | part.load >> 1
             form, data = _BEACON, bytes([flags]) + (part.hears or b"")
-        case Turns():
-            form, data = _TURNS, part.data
-        case Change(base, b"", counts) if base >= 0 and len(counts) < _SHORT_CHANGE_BYTES:
-            form, data = _CHANGE, bytes([base & 255]) + counts
+        case Change() if part.base >= 0 and not part.names and len(part.counts) < _PIECE_BYTES:
+            form, data = _CHANGE, bytes([part.base & 255]) + part.counts
         case _:
             form, data = _PACKED, _pack(part)
     number, head = len(data) * _FORMS + form, bytearray()
@@ -189,7 +170,7 @@ def _decode_part(form: int, data: bytes, tag: int) -> Part:
         return Beacon(bool(data[0] & 128), bool(data[0] & 64), 2 * (data[0] & 63), data[1:] or None)
     if form == _CHANGE and data:
         return Change((tag - (tag - data[0] & 255)) % COUNTED_TAGS, b"", data[1:])
-    return Turns(data) if form == _TURNS else _unpack(data)
+    return _unpack(data)
 
 
 def _varint(data: bytes, at: int) -> tuple[int, int]:
@@ -216,37 +197,16 @@ def decode(frame: bytes) -> tuple[int, int, bytes, list[Part]]:
     return tag, serial, frame[at + 1 :], parts
 
 
-def pieces(part: bytes, held: Sequence[Held | None] = (None,)) -> Iterator[bytes]:
+def pieces(part: bytes, held: Sequence[tuple[int, list[int]] | None] = (None,)) -> Iterator[bytes]:
     """The encoded part if it fits a frame, or else those of its pieces that some reader lacks."""
     if len(part) <= ROOM_BYTES:
         yield part
         return
-    whole = _as_piece(part[_varint(part, 0)[1] :])
-    masks = (int.from_bytes(its[1]) if its and its[0] == whole.blob else 0 for its in held)
-    common = reduce(and_, masks)
-    for known, units in groupby(range(whole.last + 1), lambda unit: common >> unit & 1):
-        run = [] if known else [*units]
-        for first in run[::_UNITS]:
-            yield _units(whole, first, min(first + _UNITS, run[-1] + 1))
-
-
-def cut(part: bytes, room: int) -> list[bytes]:
-    """Two pieces, of which the first fits or is one unit. A short form stays as it is."""
-    number, start = _varint(part, 0)
-    if number % _FORMS != _PACKED or len(part) <= max(room, LEAST_CUT_BYTES):
-        return [part]
-    whole, count = _unpack(part[start:]), max((room - _PIECE_HEAD_BYTES) // _UNIT_BYTES, 1)
-    whole = whole if isinstance(whole, Piece) else _as_piece(part[start:])
-    return [_units(whole, 0, count), _units(whole, count, whole.last + 1)]
-
-
-def _as_piece(data: bytes) -> Piece:
-    return Piece(zlib.crc32(data), 0, (len(data) - 1) // _UNIT_BYTES, data)
-
-
-def _units(piece: Piece, first: int, end: int) -> bytes:
-    data = piece.data[first * _UNIT_BYTES : end * _UNIT_BYTES]
-    return encode_part(Piece(piece.blob, piece.index + first, piece.last, data))
+    data = part[_varint(part, 0)[1] :]
+    blob, last = zlib.crc32(data), (len(data) - 1) // _PIECE_BYTES
+    for index in range(last + 1):
+        if not all(its and its[0] == blob and index in its[1] for its in held):
+            yield encode_part(Piece(blob, index, last, data[index * _PIECE_BYTES :][:_PIECE_BYTES]))
 
 
 @dataclass(slots=True)
@@ -259,9 +219,8 @@ class Assembly:
     def add(self, sender: object, piece: Piece) -> Part | None:
         key = sender, piece.blob
         held = self._blobs[key] = self._blobs.pop(key, {})
-        for unit, at in enumerate(range(0, len(piece.data), _UNIT_BYTES), piece.index):
-            self._bytes += _UNIT_BYTES * (unit not in held)
-            held[unit] = piece.data[at : at + _UNIT_BYTES]
+        self._bytes += len(piece.data) - len(held.get(piece.index, b""))
+        held[piece.index] = piece.data
         if len(held) > piece.last:
             data = b"".join(data for _, data in sorted(self._drop(key).items()))
             if zlib.crc32(data) != piece.blob or isinstance(part := _unpack(data), Piece):
@@ -271,14 +230,12 @@ class Assembly:
             self._drop(next(iter(self._blobs)))
         return None
 
-    def held(self, sender: object) -> Held | None:
-        """Of that sender's last few unfinished parts, the one of which most has come."""
-        its = [(blob, held) for (by, blob), held in self._blobs.items() if by == sender]
-        blob, held = max(its[:-5:-1], key=lambda part: len(part[1]), default=(0, {}))
-        mask = sum(1 << unit for unit in held)
-        return (blob, mask.to_bytes((mask.bit_length() + 7) // 8)) if held else None
+    def held(self, sender: object) -> tuple[int, list[int]] | None:
+        """Of that sender's unfinished parts, the one with most pieces among the last two."""
+        its = [(blob, [*held]) for (by, blob), held in self._blobs.items() if by == sender]
+        return max(its[:-3:-1], key=lambda part: len(part[1]), default=None)
 
     def _drop(self, key: tuple[object, int]) -> dict[int, bytes]:
         held = self._blobs.pop(key)
-        self._bytes -= _UNIT_BYTES * len(held)
+        self._bytes -= sum(map(len, held.values()))
         return held

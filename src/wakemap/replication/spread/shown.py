@@ -25,7 +25,7 @@ class Shown:
         self._snapshot = -inf, b"", 0
         self.pieces: list[bytes] = []
         """Of the snapshot, yet to be sent."""
-        self._askers: list[frames.Held | None] = []
+        self._askers: list[tuple[int, list[int]] | None] = []
         """For each that needs a snapshot, the pieces that it holds."""
 
     def advance(self, replica: Replica) -> bytes:

@@ -22,7 +22,6 @@ _FAR_RETRY_S = 1.0  # A leap may wait for the helper's airtime, of which it save
 _MOST_NEAR = 150  # At two bytes each, asks then take a quarter of a frame.
 _MOST_NEAR_WHEN_FULL = 3  # Enough for the gaps that loss makes. A backlog's would only queue.
 _MOST_FAR = 24  # Of day-old leaps, a few frames: what helpers can answer before the next beat.
-_MOST_NEAR_IN_A_TURN, _MOST_FAR_IN_A_TURN = 20, 8  # What a turn, and a few turns, can answer.
 _STEPS_TRIES = 7  # At 30% loss each way, all of them fail once in a hundred times.
 # Where the asker stands: the low bits of its mark, in the helper's epoch or an earlier one.
 # If the helper lacks the steps from there, another may have them; but not at a fourth try.
@@ -78,10 +77,7 @@ class Wants:
             lack.ceiling = entry.n if lack.ceiling is None else min(lack.ceiling, base - 1)
             lack.due_at, lack.helper = 0, None
 
-    def due(
-        self, now: float, caught_up: bool, spare: bool, turn_full: bool | None
-    ) -> list[frames.Wants]:
-        """`turn_full` is None without turns. Where they are full, steps are late and not lost."""
+    def due(self, now: float, caught_up: bool, spare: bool) -> list[frames.Wants]:
         asked: defaultdict[int, dict[int, int]] = defaultdict(dict)
         helpers = sorted(
             self._neighbours.by_bit.values(),
@@ -91,12 +87,6 @@ class Wants:
             _MOST_NEAR if spare else _MOST_NEAR_WHEN_FULL,
             _MOST_FAR * (spare or not caught_up),
         )
-        if turn_full is not None:
-            near = _MOST_NEAR_WHEN_FULL if turn_full else min(near, _MOST_NEAR_IN_A_TURN)
-            far = min(far, _MOST_FAR_IN_A_TURN)
-        pauses = (
-            3 if not spare else 1 if turn_full is None else 2
-        )  # An answer waits for a turn too.
         far_patience_s = _FAR_PATIENCE_S * caught_up
         for key, lack in list(self.lacks.items()):
             if not self._replica.lacks(key, *lack.version):
@@ -120,7 +110,7 @@ class Wants:
             asked[helper.craft][helper.their_slots[key]] = place
             near, far = near - (not is_far), far - is_far
             lack.tries, lack.helper = lack.tries + 1, helper.craft
-            lack.due_at = now + (_FAR_RETRY_S if is_far else RETRY_S) * pauses
+            lack.due_at = now + (_FAR_RETRY_S if is_far else RETRY_S) * (1 if spare else 3)
         return [frames.Wants(craft, _pack(places)) for craft, places in asked.items()]
 
     def read(self, wants: frames.Wants) -> list[tuple[Entry, tuple[int, int]]]:
