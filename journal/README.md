@@ -49,6 +49,8 @@ has today's.
 - [One footprint, two tails, and a kilometre of known water](one-footprint.md)
 - [Keeping a pattern's work from map to map](keeping-fields.md)
 - [Reads that share a map, and the watch that defeats them](shared-maps.md)
+- [When events wait for the map](waiting-events.md)
+- [Where the error is, and what is left of it](where-the-error-is.md)
 - [A review of the model, by a reader who wrote none of it](review-of-the-model.md)
 
 ## Saving
@@ -62,6 +64,7 @@ has today's.
 - [What a craft writes to its card](disk-wear.md)
 - [A core that calls nobody, and a save that waits for no fuse](one-way-core.md)
 - [Reviewing replication](review-of-replication.md)
+- [A retirement that is cut off](interrupted-retirement.md)
 - [When an added craft may keep batches](admission.md)
 - [Near or random keepers](near-keepers.md)
 - [How the client retries](client-retries.md)
@@ -99,8 +102,10 @@ has today's.
 - [What the map says about the fleet, and how it is shared](what-the-map-says.md)
 - [What a craft says of its own health](health.md)
 - [What HTTP and the ledger cost](http-and-ledger-costs.md)
+- [What an unasked craft spends](wakings.md)
 - [What a careless caller costs a craft](callers-costs.md)
 - [Slow downloads, and craft that roam](slow-downloads.md)
 - [What clients trust, and an authority that forgets](trust-and-restoring.md)
 - [Reviewing the node and the fleet's commands](review-of-the-node.md)
+- [Fewer lines around the core](fewer-lines.md)
 - [A review of 0.3.0 by someone who wrote none of it](review.md)

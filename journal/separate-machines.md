@@ -375,3 +375,24 @@ the administrator's. Each command retired ten craft. Each row is one run, on a n
 
 Run 9307 was at "Date a discard that a craft reads in its bundle"; the others that kept had the mend of the hand-over on older code. None had
 the cards for a craft that missed the hand-over, which came later and were tried only in simulation. Not run: radios, and systemd.
+
+### 1,000 craft, with events that wait
+
+At `6f01891`, on the same layout, but with an MTU of 60,000 and 30 streams watched in both runs. [Events now wait](waiting-events.md) at the asked craft.
+
+| | Seed 9811 | Seed 9812 |
+|---|---|---|
+| Freshness in the second minute, by events | 2,108, 2,475 | 2,099, 2,429 |
+| As read | 2,525, 2,940 | 2,544, 2,982 |
+| Busiest craft, kbit/s | 63.9 | 64.8 |
+| Save | 34, 69 | 34, 71 |
+| A point | **42, 527** | **70, 618** |
+| Queries, unqueued | 28, 501 | 31, 561 |
+| Never answered, of 6,000 | 0 | 0 |
+| 10,000 points, p50 | 2,393 | 2,115 |
+| Cores; largest craft, MB | 56.6; 352 | 57.3; 352 |
+| The start: worst 10 s, kbit/s; the last refusal, s | 528; 8.7 | 530; 7.7 |
+| All agree on the right counts, s after the load | 11.4 | 11.9 |
+
+The aims for a point were 30 and 500. Each second one fuse of about 0.4 s holds up two reads of five. The bad start did not come again, which two runs cannot
+show to be mended.

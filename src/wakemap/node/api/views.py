@@ -42,7 +42,7 @@ _FEW_NAMED = 4
 """With more craft named between two reads, a map fused ahead saves the next read little."""
 _MOST_BUSY = 0.6
 """The share of a core that a fuse for each read may take. At 0, a craft that is both read and
-watched needs less CPU, but its events are always up to a second late: journal/shared-maps.md."""
+watched needs less CPU, but its events are always up to a second late: journal/waiting-events.md."""
 _SMOOTHING = 0.2
 """The weight of the latest read or fuse: about a second of an operator's reads."""
 
