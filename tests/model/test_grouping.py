@@ -136,15 +136,15 @@ def test_the_native_neighbours_are_those_of_a_dense_search():
     place, velocity = rng.uniform(0, 30, (200, 2)), rng.normal(size=(200, 2))
     root = rng.normal(size=(200, 2, 2))
     cov = root @ root.mT + 0.1 * np.eye(2)
-    course, ones = velocity / np.hypot(*velocity.T)[:, None], np.ones(200, int)
-    table = np.c_[place, cov.reshape(-1, 4)[:, [0, 1, 3]], velocity, ones, course].T.copy()
+    ones = np.ones(200, int)
+    table = np.c_[place, cov.reshape(-1, 4)[:, [0, 1, 3]], velocity, ones].T.copy()
     room = np.empty((2, 9999), int)
-    found, _ = graph.neighbours(table, 200 * ones, 9, 2, -0.3, ones, room)
+    found, _ = graph.neighbours(table, 200 * ones, 9, 2, ones, room)
 
     offset = place[:, None] - place
     apart = (offset * np.linalg.solve(cov[:, None] + cov, offset[..., None])[..., 0]).sum(axis=2)
     alike = ((velocity[:, None] - velocity) ** 2).sum(axis=2) < 2
-    expected = np.argwhere(np.triu((apart < np.where(alike, 9, 2)) & (course @ course.T > -0.3), 1))
+    expected = np.argwhere(np.triu(apart < np.where(alike, 9, 2), 1))
     assert room[:, :found].T.tolist() == expected.tolist()
 
 

@@ -5,13 +5,7 @@ _Floats = NDArray[np.float64]
 _Ints = NDArray[np.int64]
 
 def neighbours(
-    table: _Floats,
-    stops: _Ints,
-    alike: float,
-    unlike: float,
-    least: float,
-    sparsity: _Ints,
-    pairs: _Ints,
+    table: _Floats, stops: _Ints, alike: float, unlike: float, sparsity: _Ints, pairs: _Ints
 ) -> tuple[int, _Ints]: ...
 def by_source(
     count: int, source: _Ints, target: _Ints, scores: _Floats, weights: _Floats

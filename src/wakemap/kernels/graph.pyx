@@ -10,19 +10,18 @@ from libc.stdint cimport int64_t, uint64_t
 
 
 def neighbours(const double[:, ::1] table, const int64_t[::1] stops, double alike, double unlike,
-               double least, const int64_t[::1] sparsity, int64_t[:, ::1] pairs):
+               const int64_t[::1] sparsity, int64_t[:, ::1] pairs):
     """Fills `pairs` (2, room) with the ellipses that are near. Returns how many, and the degrees.
 
-    The table's rows are x, y, xx, xy, yy, u, v, a tolerance, and the course's cosine and sine.
-    Column a is compared with the later ones before `stops[a]`, if the cosine between them is above
-    `least`. The limit on their squared Mahalanobis distance is `alike` if the velocities' squared
-    difference is under their tolerances, and else `unlike`.
+    The table's rows are x, y, xx, xy, yy, u, v and a tolerance. Column a is compared with the later
+    ones before `stops[a]`. The limit on their squared Mahalanobis distance is `alike` if the
+    velocities' squared difference is under their tolerances, and else `unlike`.
     One pair in the lesser `sparsity` is kept.
     """
     cdef Py_ssize_t count = table.shape[1], found = 0, size, a, b, i
     cdef int64_t[::1] degree = np.zeros(count, np.int64), near = np.empty(count + 1, np.int64)
-    cdef const double[::1] x, y, xx, xy, yy, u, v, tolerance, c, s
-    x, y, xx, xy, yy, u, v, tolerance, c, s = table
+    cdef const double[::1] x, y, xx, xy, yy, u, v, tolerance
+    x, y, xx, xy, yy, u, v, tolerance = table
     cdef double dx, dy, du, dv, p, q, r, limit
     cdef uint64_t lot
     with nogil:
@@ -30,7 +29,7 @@ def neighbours(const double[:, ::1] table, const int64_t[::1] stops, double alik
             size = 0
             for b in range(a + 1, stops[a]):  # Without branches: most fail, unpredictably.
                 dy, near[size] = y[a] - y[b], b
-                size += (dy * dy < alike * (yy[a] + yy[b])) & (c[a] * c[b] + s[a] * s[b] > least)
+                size += dy * dy < alike * (yy[a] + yy[b])
             for i in range(size):
                 b = near[i]
                 dx, dy, du, dv = x[a] - x[b], y[a] - y[b], u[a] - u[b], v[a] - v[b]

@@ -57,8 +57,8 @@ class Joiner:
     """Both methods are pure functions. This class only remembers earlier work."""
 
     def __init__(self) -> None:
-        self._close = Neighbours(partial(_judged, _likeness), -np.inf)
-        self._far = Neighbours(partial(_judged, _corner), -np.inf)
+        self._close = Neighbours(partial(_judged, _likeness))
+        self._far = Neighbours(partial(_judged, _corner))
 
     def close(self, pieces: Pieces) -> tuple[Links, Ints, Floats, Floats]:
         """The links of close pieces. Then all such (2, m) pairs, their likeness, and how many of
@@ -149,9 +149,8 @@ def _corner(pieces: Pieces, met: _Meeting) -> Floats:
     misfits add up, so a sharp turn must fit better in all else."""
     ends, length = met.ends, pieces.length[met.ends]
     first, second = (np.sqrt(each.u * each.u + each.v * each.v) for each in met.flows)
-    gap = np.abs(met.along).sum(axis=0) / (1 + met.cosine.clip(_OPPOSED)) - _HALF * length.sum(
-        axis=0
-    )
+    arms = np.abs(met.along).sum(axis=0) / (1 + met.cosine.clip(_OPPOSED))
+    gap = arms - _HALF * length.sum(axis=0)
     misfit = settings.CORNER_SPEED * (first - second) ** 2 / pieces.flow.variance[0, ends].sum(0)
     misfit += settings.CORNER_GAP * gap * gap / (pieces.size2[0, ends] - length**2).sum(axis=0)
     misfit += settings.CORNER_TURN * (1 - met.cosine) + settings.CORNER_SHAPE * met.shape

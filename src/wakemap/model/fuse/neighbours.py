@@ -25,9 +25,8 @@ Judge = Callable[[Pieces, Ints], Floats]
 class Neighbours:
     """`pairs` is a pure function of its arguments. This class only remembers earlier work."""
 
-    def __init__(self, judge: Judge, least: float) -> None:
-        """Pieces are no pair if the cosine between their courses is under `least`."""
-        self._judge, self._least = judge, least
+    def __init__(self, judge: Judge) -> None:
+        self._judge = judge
         self._last: tuple[Ints, Floats, Floats, Ints, Floats] | None = None
 
     def pairs(self, pieces: Pieces, alike: Floats, limit: float) -> tuple[Ints, Floats]:
@@ -37,7 +36,7 @@ class Neighbours:
         share `alike` (n,) of their squares, and those that overlap. A share of 0 leaves one out.
         """
         last, self._last = self._last, None  # One that fails half way must leave nothing behind.
-        search = partial(_search, pieces, alike, limit, self._least)
+        search = partial(_search, pieces, alike, limit)
         room = _MEAN_PAIRS * int(np.count_nonzero(alike)) + _SPARE_PAIRS
         fresh, ends, facts = alike > 0, np.zeros((2, 0), np.int64), None
         if last:
@@ -78,7 +77,6 @@ def _search(
     pieces: Pieces,
     alike: Floats,
     limit: float,
-    least: float,
     fresh: NDArray[np.bool_],
     room: int,
     sparsity: Ints | None,
@@ -92,10 +90,10 @@ def _search(
         radius = np.sqrt(limit * pieces.reach[0])
         which = which[np.argsort((flow.place[0] - radius)[which], kind="stable")]
         stops = (flow.place[0] - radius)[which].searchsorted((flow.place[0] + radius)[which])
-    columns = flow.place, pieces.reach, flow.velocity, alike * pieces.speed**2, flow.heading
+    columns = flow.place, pieces.reach, flow.velocity, alike * pieces.speed**2
     table, found = np.vstack(columns).take(which, 1), np.empty((2, room), np.int64)
     thinning = np.ones_like(which) if sparsity is None else sparsity[which]
-    count, some = graph.neighbours(table, stops, limit, settings.OVERLAP, least, thinning, found)
+    count, some = graph.neighbours(table, stops, limit, settings.OVERLAP, thinning, found)
     degree, (a, b) = np.zeros(len(alike), np.int64), which[found[:, :count]]
     degree[which] = some
     new = fresh[a] | fresh[b] | (count == room)
