@@ -24,29 +24,29 @@ from wakemap.replication.spread.wants import Wants
 from wakemap.replication.state import landmarks
 from wakemap.replication.state.replica import Entry
 
-ANSWER_WITHIN_S = 0.05
+ANSWER_WITHIN_S = 0.05  # Asks for one step come together, and then share an answer.
 BATCH_WITHIN_S = 0.06
 """With a beat for the acknowledgements, a save stays under 400 ms."""
 REPEAT_AT_MISSES = 0.8
 """A vector's change goes twice if so many neighbours would miss it: asking would cost more."""
 FLOWING_S = 2.0
 """Batches flow if this craft or a neighbour saved one so lately. Steps may be of a backlog."""
-_PING_EVERY_S = 5.0
-_JUST_HEARD_S = 0.5
-_LIST_EVERY_VECTORS = 8
+_PING_EVERY_S = 5.0  # Often enough to keep a round trip's time current.
+_JUST_HEARD_S = 0.5  # Two beats.
+_LIST_EVERY_VECTORS = 8  # A change is told twice at once. This only mends the loss of both.
 LOSSY_BEAT_BYTES = 860
 """A burst of frames would collide with every hidden sender's beat."""
-_EARLY_RUNS = 8
-_SLIGHT_BYTES = 150
-_ASK_EVERY_S = 0.25
-_SNAPSHOT_RETRY_S = 1.5
+_EARLY_RUNS = 8  # A gap that lasts for more of a stream's steps is asked for as one.
+_SLIGHT_BYTES = 150  # Two asks with their headers, which the repeat would spare.
+_ASK_EVERY_S = 0.25  # A beat.
+_SNAPSHOT_RETRY_S = 1.5  # A lossy channel's beats take that long over one.
 _SNAPSHOTS_APART_S = 0.2, 1.0, 4.0, 10.0
 """With too few mirrors; with enough; with enough on a full channel; and on a lossy one."""
-_ENOUGH_MIRRORS = 3
+_ENOUGH_MIRRORS = 3  # As many relays as cover a craft, as a rule.
 _FAR_BEHIND = 20
 """Lacks. On a busy channel, they come before any further mirror."""
-_NEWCOMERS_WAIT_S = 3.0
-_TARGET_LASTS_S = 60.0
+_NEWCOMERS_WAIT_S = 3.0  # For the first handshakes, which may find a craft that has caught up.
+_TARGET_LASTS_S = 60.0  # Twice the time for agreement. By then it asks for something that is gone.
 
 Deliver = Callable[[int, str, wire.Message], None]
 

@@ -23,12 +23,12 @@ from wakemap.roster import CraftId
 
 ROOM_BYTES = 1150
 """For steps and parts. With headers and six tags, a frame then fits 1,280 bytes."""
-MOST_TAGS = 6
+MOST_TAGS = 6  # Three keepers, and the three craft that this one keeps for.
 SERIALS = 32
 """Frames count round to this, so that their loss shows."""
-_PIECE_BYTES = ROOM_BYTES - 24
-_MOST_BLOBS = 64
-_MOST_BLOB_BYTES = 8 << 20
+_PIECE_BYTES = ROOM_BYTES - 24  # Room for a piece's own fields.
+_MOST_BLOBS = 64  # Three for each neighbour on a busy channel.
+_MOST_BLOB_BYTES = 8 << 20  # Only a bound on memory.
 _PACKED, _ACK, _BATCH, _BEACON, _CHANGE = range(5)
 _FORMS = 8
 

@@ -17,7 +17,7 @@ from wakemap.replication.spread import frames
 from wakemap.replication.spread.vectors import COUNTED_TAGS, Vector
 from wakemap.replication.state.replica import Entry, Replica
 
-GONE_AFTER_S = 7.0  # Some 30 frames in a row: at 70% loss, a live link misses them once in an hour.
+GONE_AFTER_S = 7.0  # Some 30 frames in a row: at 70% loss, a live link misses them once in hours.
 _MOST_NEIGHBOURS = 256  # Only a bound on memory: a channel is full long before.
 _HELD_FRAMES = 24  # As many as the changes that a sender can repeat.
 _MOST_WORTHS = 2048  # Only a bound on memory.

@@ -10,7 +10,7 @@ from wakemap.kernels import rice
 from wakemap.replication.state.registers import USUAL_STEP
 
 Run = tuple[int, list[bytes]]
-_USUAL_OFFSETS = {0: 0, 2: 1}
+_USUAL_OFFSETS = {0: 0, 2: 1}  # The next batch, or the one after it, in the fewest bits.
 
 
 def pack(runs: Iterable[Run], *more: list[int]) -> bytes:
