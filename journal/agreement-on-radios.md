@@ -64,3 +64,44 @@ cut hid 3 to 7 s of a stream, and now hides 0 or 1 s in six trials. So checkpoin
 
 When a quarter of a new fleet returns, 1.6 MB must cross, and that took 30 to 33 s. For 25 s after a
 neighbour's boot the limit is now 1.4 times as high, and it takes 25 s. A heal has no boots.
+
+## A power cut with a quarter off
+
+**Problem.** [The independent check](independent-check.md) found 34 and 38 s among 300 real craft, with 10% loss.
+`air_model.py shift --loss 0.1 --off-s 100 --boot 15 --warm-up 10` is its modelled form. One run each, each row on top of the last:
+
+| | Model without handshakes: a day old, new | With handshakes | Real craft: a day old, new |
+|---|---|---|---|
+| 0.4.0 | 34, 34 s | 37, 42 s | 38, 34 s |
+| Names by columns | 34 s | | |
+| Three times the limit, once batches stop | 27, 25 s | | |
+| Leaps on disk; no answer to an ask that was served; newcomers choose alike | | 20 s | |
+| A tail is named before it goes whole | | | 13 s |
+| A booting craft presumes that batches flow | | | Not run, 15 s |
+
+Names by columns took the vectors' changes from 335 to 210 kB, and snapshots from 164 to 113, but no time off. The
+fourth row's three changes were not measured apart. Nor was the fifth, on real craft. Its run (seed 111) is only the part of the check's
+tour from the first landing to the power cut, without partitions or bad disks. The last (seed 102) is the whole tour, whose heal
+took 12 s, against 30.
+
+**Tails.** We took the long runs of steps after a power cut for settlings. Counted by their content, they were cards.
+Heard steps reach the disk up to 2 s late, so nearly every keeper boots with a batch that it takes for unpublished. If
+its origin and fellows are off, out of range, or only await their handshakes, it put the whole summary on its card, and
+the fleet flooded 3 kB. But the fellows hold that batch too. A tail now goes as its version alone, and the
+data follow on a `NeedWhole`, or on a card after 5 s without an answer.
+
+In the model, such cards took 180 kbit/s of the busiest channel among 120 craft; among 300, long steps of any kind took
+530. Among 300 real craft they now take nothing in the first 12 s after the cut, and 36 at the worst after that.
+
+| Option | Why not |
+|---|---|
+| Wait for the fellows' resignations, which say what they held | They come after 15 s. One that lacks the tail could then never take it |
+| Ask by a `Dismissal` | The same, at once |
+| Send it as a leap from the published version | The fine body is still 800 B |
+
+**The limit at a boot.** No saves looked like stopped inputs, so a booting fleet took 1,313 kbit/s while its sensors waited. For
+its first 20 s, or until it sees a save, a craft now presumes that batches flow.
+
+**What is left,** in kB that each of 225 real craft sent in the 40 s after the cut: snapshots 31, steps 28, wholes of young streams 22,
+names 14, cards 14, headers 12. A craft sends its snapshot about five times, since its links come one by one. Not built:
+a card's new epoch as a step, and opening the frames that came before a handshake, which would give up a guard against replay.

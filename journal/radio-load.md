@@ -121,3 +121,35 @@ New, with sensors that send every 8 s, it gave 122 and 132 kbit/s, against 136 a
 Thirty craft that held the New York week agreed 3.2 s after a ten-minute partition, in which ten minutes of it
 were fed. An empty disk then filled in 8 s. All 39 `chaos` scenarios kept every promise on radios (30 craft, seed 23,
 `--restarts 30`), just before 28b6f73.
+
+## Real craft in 0.5.0
+
+300 craft and 20 operators on 24 cores of a machine whose other eight were busy:
+`wakemap bench --craft 300 --range-km 5 --loss 0.02 --no-maps` and the options shown. Single runs, so no maps were compared
+or scored. Each craft also logged its frames by kind. The aged runs share the world of seed 1, whose bodies were made once;
+their seed sets the places and who goes off.
+
+| Options | Kbit/s | Freshness p99, s | Save p99, ms | Identical after; worst ten seconds |
+|---|---|---|---|---|
+| `--age 24 --apart 600 --ending heal --seconds 12 --warm-up 6 --seed 8103` | | | | 11.3 s; 417 kbit/s |
+| The same with `--age 0.04 --seed 8104` | | | | 20.7 s; 486 |
+| `--age 0.04 --off 0.25 --apart 1200 --ending return --seconds 14 --warm-up 6 --seed 8106` | | | | 22.3 s; 1,019 |
+| `--age 24 --loss 0.15 --ending landing --seconds 55 --warm-up 35 --seed 8107` | 97.3 | 2.72 | 1,046 | 9.0 s; 121 |
+| `--ending power-cut --seconds 80 --warm-up 55 --seed 8102` | 161 | 2.07 | 488 | 6.9 s; 805 |
+| `--cold-start --seconds 50 --warm-up 30 --seed 8101` | 1,112 in the worst ten | 7.2 from 30 s | 564 | 1.2 s |
+
+The last two ran before a booting craft [presumed that batches flow](agreement-on-radios.md#a-power-cut-with-a-quarter-off),
+and filled their cores: a point query took 9 s. Not run: a day-old fleet's steady load at 2% loss, its power cut and
+its return; moving craft; 8 km; sensors that send every 8 s; a new fleet's landing; the New York heal; `chaos` on radios.
+
+**A new fleet misses 140.** Steps are two thirds of its load, headers a fifth, and batches a tenth. No design was tried.
+0.4.0 gave 146 in another world; we did not run the two side by side. Fewer relays would cost freshness, which is at its limit.
+
+**A cold start misses.** Until its handshakes end, a craft counts only the neighbours that it can read, a third of them at 6 s. So it
+takes too large a share. And a backlog feeds itself: a young stream's whole is smaller than a few of its steps, a craft that took one
+has no steps for the next, and wholes took 170 to 310 kbit/s from 12 s to 36 s. We tried sending steps of up to three
+times the whole while batches flow, together with the lower limit at a boot. That run had 1,083 kbit/s, and refusals until 43 s. But it was
+so short of processor time that half of its saves took 4 s, so it shows little. The first rule was not kept.
+
+**A quarter off.** A craft that is left with one neighbour cannot save, and its batches wait for a return. `bench` now
+gives freshness without such craft too. In the third row it was 2.07 s without them and 2.28 s with them, whose longest wait was 27 s.
