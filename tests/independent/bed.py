@@ -22,6 +22,7 @@ from wakemap.lab.launcher import LocalFleet
 from wakemap.lab.worlds import make_world
 
 RANGE_KM = 5
+_SIGNS_OF_A_BAD_DISK = "the ledger is damaged", "this disk lacks the learner"
 
 
 def wakemap(python=sys.executable):
@@ -72,6 +73,7 @@ class Bed:
         self.keys = {"sensor": fleet.running.sensor_key, "operator": fleet.running.operator_key}
         self.all = set(range(len(self._craft)))
         self.up, self.retired, self.boots = set(), set(), [0] * len(self._craft)
+        self._spoilt = set()
         for craft in self._craft:
             at = craft.command.index("--peer")
             craft.command[at:at] = ["--machine", craft.name]
@@ -172,19 +174,34 @@ class Bed:
         else:
             shutil.rmtree(data)
             data.mkdir() if how == "lost" else shutil.copytree(self._backup(craft), data)
+        self._spoilt.add(self.name(craft))
         self._note(f"{how} disk", [craft])
 
-    async def command(self, word, craft=(), python=sys.executable):
-        """`discard`, `retire`, `keys` or `settle`."""
+    def laps(self, craft):
+        """The name of the lap in each file of its ledger's journal."""
+        with ExitStack() as stack:
+            files = Path(self._craft[craft].data).glob("ledger.recent*")
+            return {stack.enter_context(open(file, "rb")).read(8) for file in files} - {b""}
+
+    @contextmanager
+    def bundles_elsewhere(self):
+        """As on separate machines, where a command cannot put its roster in the craft's bundles."""
+        shutil.copytree(bundles := self.folder / "bundles", copy := self.folder / "as they were")
+        yield
+        shutil.copytree(copy, bundles, dirs_exist_ok=True)
+        shutil.rmtree(copy)
+
+    async def command(self, word, craft=(), apis=(), cut_off=False):
+        """`discard`, `retire`, `keys` or `settle`. One that is `cut_off` must fail."""
         where = ["--fleet"] * (word == "settle") + [str(self.folder)]
-        sent, words = self._record.now(), [*wakemap(python), word, *where, *map(self.name, craft)]
+        where += [f"--api={api}" for api in apis]
+        sent, words = self._record.now(), [*wakemap(), word, *where, *map(self.name, craft)]
         done = await asyncio.to_thread(subprocess.run, words, capture_output=True, text=True)
         said = done.stdout + done.stderr
         if word == "retire" and not done.returncode:
             self.retired |= set(craft)
-        self._record.note(
-            "command", word=word, craft=list(craft), sent=sent, status=done.returncode, said=said
-        )
+        fields = {"word": word, "craft": list(craft), "sent": sent, "cut_off": cut_off}
+        self._record.note("command", status=done.returncode, said=said, **fields)
 
     def _note_deaths(self, craft):
         ended = self._fleet.reap()
@@ -194,6 +211,7 @@ class Bed:
     def note_troubles(self):
         self._note_deaths(self.up)
         for log in sorted((self.folder / "logs").iterdir()):
-            _, found, rest = log.read_text(errors="replace").partition("Traceback")
-            if found:
-                self._record.note("trouble", what=f"{log.name}: {found}{rest[:1500]}")
+            text = log.read_text(errors="replace")
+            for sign in "Traceback", *_SIGNS_OF_A_BAD_DISK * (log.stem not in self._spoilt):
+                if (at := text.find(sign)) >= 0:
+                    self._record.note("trouble", what=f"{log.name}: {text[at : at + 1500]}")

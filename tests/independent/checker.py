@@ -12,6 +12,8 @@ from itertools import accumulate
 AGREEMENT_S = 30
 SETTLING_S = 10
 _ROUNDING = 0.011
+_STRAYS = 0.001
+_DOUBLED_S = 3
 _FLOATS = 1e-6
 _STATES = {
     200: {"saved"},
@@ -298,14 +300,18 @@ class _Judge:
             floor = announced[event["watch"]]
             if any(n <= floor.version.get(s, -1) for s, n in event["reply"]["version"].items()):
                 self.fail(event, "an entry did not advance")
+            if event.get("only") and event["reply"]["version"].keys() - set(event["only"]):
+                self.fail(event, "it names a stream that was not asked for")
             floor.add(event["reply"])
         for calm in self.of["calm"]:
-            last = {e["craft"]: e["watch"] for e in self.of["event"] if e["at"] < calm["at"]}
-            for craft, read in self._last_statuses(calm).items():
-                if craft in last and read["status"] == 200:
-                    its = [e for e in self.of["event"] if e["watch"] == last[craft]]
-                    told = Floor(*(e["reply"] for e in its if e["at"] < calm["at"]))
-                    if any(n > told.version.get(s, 0) for s, n in read["reply"]["version"].items()):
+            events = [e for e in self.of["event"] if e["at"] < calm["at"]]
+            reads = self._last_statuses(calm)
+            last = {(e["craft"], *e.get("only", ())): e["watch"] for e in events}
+            for (craft, *only), watch in last.items():
+                if (read := reads.get(craft)) and read["status"] == 200:
+                    told = Floor(*(e["reply"] for e in events if e["watch"] == watch)).version
+                    held = read["reply"]["version"]
+                    if any(held.get(s, 0) > told.get(s, 0) for s in only or held):
                         self.fail(read, "the watch has not told of all that this read holds")
 
     def rule_equal_digests(self):
@@ -454,6 +460,10 @@ class _Judge:
                     self.fail(read, f"craft {craft}'s lane runs at {speed}, not {answer}")
 
     def rule_discard(self):
+        """What came before the command is in `other`. In the lanes, what came after it is not,
+        once its craft has had batches again."""
+        for read in (read for read in self.reads if read.get("idle")):
+            self.figures["`other` before those batches"] = read["reply"]["other"]
         for read in (r for r in self.reads if r.get("last") and "other" in r["reply"]):
             early = {
                 put["batch"]
@@ -464,6 +474,21 @@ class _Judge:
             rows = sum(self.by_id[batch]["rows"] for batch in early)
             if read["reply"]["other"] < rows:
                 self.fail(read, f"`other` is {read['reply']['other']}; {rows} rows were discarded")
+            if self.plan["weighed"] and (most := self._most_other()) is not None:
+                self.figures["`other`, and its bounds"] = read["reply"]["other"], rows, most
+                if read["reply"]["other"] > most:
+                    self.fail(read, f"`other` is {read['reply']['other']}, of at most {most}")
+
+    def _most_other(self):
+        """A bad disk may forget what it had to relearn, and a retired craft learns nothing."""
+        discarded, most = self._commanded("discard"), 0
+        faults = self._faults("lost disk", "old disk", "damaged disk")
+        excused = {fault["craft"][0] for fault in faults} | self.retired.keys()
+        for batch in map(self.by_id.get, self.saved | self.in_doubt):
+            command = discarded.get(batch["craft"])
+            taken = command and (batch["at"] < command["at"] + 1 or batch["craft"] in excused)
+            most += batch["rows"] * (1 if taken or "reports" in batch else _STRAYS)
+        return round(most) if discarded else None
 
     def rule_retirement(self):
         """Judged from 30 s after the command, and on batches that were made after that."""
@@ -492,6 +517,10 @@ class _Judge:
         for entry in doubled:
             if all(abs(at - entry["at"]) > AGREEMENT_S for at in troubled):
                 self.fail(entry, "a report was counted twice, far from any fault")
+        if not self._faults("cut", "pause", "starve", "lost disk", "old disk", "damaged disk"):
+            most_s = _DOUBLED_S * len(self._faults("kill", "stop", "kill feeds"))
+            if (doubled_s := len({entry["id"] for entry in doubled})) > most_s:
+                self.fail(doubled[0], f"restarts alone doubled {doubled_s} s, not {most_s}")
 
     def rule_saving(self):
         """With a quarter off, each craft that is offered a fresh batch saves."""
@@ -520,7 +549,7 @@ class _Judge:
         for trouble in self.of["trouble"]:
             self.fail(trouble, trouble["what"])
         for command in self.of["command"]:
-            if command["status"]:
-                self.fail(command, f"`{command['word']}` failed: {command['said']}")
+            if bool(command["status"]) != command.get("cut_off", False):
+                self.fail(command, f"`{command['word']}` said: {command['said']}")
         if not self.of["calm"] or not self.of["calm"][-1]["whole"]:
             self.fail(self.plan, "the run did not reach its end")

@@ -3,8 +3,11 @@
 import asyncio
 import subprocess
 from collections import defaultdict
-from contextlib import suppress
+from contextlib import asynccontextmanager, suppress
+from functools import partial
 from itertools import count
+from math import inf
+from pathlib import Path
 
 import aiohttp
 import msgspec
@@ -26,7 +29,7 @@ class Clients:
         self.bed, self.record, self.http, self.random = bed, record, http, random
         self.sensing, self.wrong, self.writing = set(), set(), asyncio.Event()
         self.open, self.in_flight = defaultdict(int), 0
-        self.saved_at = defaultdict(float)
+        self.saved_at, self.period_s = defaultdict(float), 1
         self.queried = random.sample(sorted(bed.all), 4)
         self.tokens = []
         """The id and token of replies, oldest first."""
@@ -56,7 +59,7 @@ class Clients:
         for _ in range(4):
             self.spawn(self._roam())
         for craft in self.queried[:3]:
-            self.spawn(self._watch(craft))
+            self.spawn(self.watch(craft))
 
     def _headers(self, role):
         return {"Authorization": f"Bearer {self.bed.keys[role]}"}
@@ -85,7 +88,7 @@ class Clients:
 
     async def _sense(self):
         while True:
-            due = self.record.now() + 1
+            due = self.record.now() + self.period_s
             batches = await asyncio.to_thread(self.bed.traffic.second) if self.sensing else {}
             for craft in self.sensing & self.bed.up & batches.keys():
                 if self.open[craft] < _OPEN_BATCHES:
@@ -96,7 +99,7 @@ class Clients:
     async def _deliver(self, craft, columns):
         if wrong := craft in self.wrong:
             columns = traffic.reversed_by_a_wrong_sensor(columns)
-        await asyncio.sleep(craft / len(self.bed.all))
+        await asyncio.sleep(self.period_s * craft / len(self.bed.all))
         columns = {name: column.tolist() for name, column in columns.items()}
         batch, body = self.note_batch(craft, columns, wrong=wrong), msgspec.json.encode(columns)
         feed, number = await self._take_feed(craft)
@@ -199,10 +202,18 @@ class Clients:
         while craft in self.bed.up and (await self.read(craft))["status"] != 200:
             await asyncio.sleep(0.1 + len(self.bed.all) / 300)
 
-    async def _watch(self, craft):
+    async def hammer(self, craft, until):
+        """Point queries with no pause, for which a craft lets its events wait."""
+        while self.record.now() < until:
+            if not (await self.read(craft, self.random.choice(self.paths[2:])))["status"]:
+                await asyncio.sleep(0.2)
+
+    async def watch(self, craft, only=()):
+        query = f"?stream={','.join(only)}" if only else ""
         for attempt in count():
-            url, boot = self.bed.api(craft) + "/v1/watch", self.bed.boots[craft]
-            fields = {"craft": craft, "boot": boot, "watch": f"{craft}/{attempt}"}
+            url, boot = f"{self.bed.api(craft)}/v1/watch{query}", self.bed.boots[craft]
+            name = f"{craft}/{attempt}{query}"
+            fields = {"craft": craft, "boot": boot, "watch": name, "only": only}
             with suppress(aiohttp.ClientError, TimeoutError):
                 async with self.http.get(url, headers=self._headers("operator")) as response:
                     async for line in response.content:
@@ -213,6 +224,42 @@ class Clients:
             await asyncio.sleep(0.5)
 
 
+@asynccontextmanager
+async def hanging_up_on_rosters(clients):
+    """An address for each craft that passes on a command's calls, but for the delivery."""
+
+    async def relay(craft, request):
+        body = await request.read()
+        if body and not any(map(msgspec.msgpack.decode(body).get, ("leaving", "summaries"))):
+            request.protocol.force_close()
+            return web.Response(status=502)
+        names = "Authorization", "Content-Type", "Accept"
+        headers = {name: request.headers[name] for name in names if name in request.headers}
+        url = clients.bed.api(craft) + request.path_qs
+        async with clients.http.request(request.method, url, data=body, headers=headers) as reply:
+            body = await reply.read()
+        return web.Response(body=body, status=reply.status, content_type=reply.content_type)
+
+    runners = [await _serve(7600 + craft, partial(relay, craft)) for craft in clients.bed.up]
+    yield [f"http://127.0.0.1:{7600 + craft}" for craft in clients.bed.up]
+    for runner in runners:
+        await runner.cleanup()
+
+
+async def _serve(port, handler):
+    app = web.Application(client_max_size=0)
+    app.router.add_route("*", "/{path:.*}", handler)
+    await (runner := web.AppRunner(app, shutdown_timeout=0.1)).setup()
+    await web.TCPSite(runner, "127.0.0.1", port).start()
+    return runner
+
+
+def _unread_bytes():
+    """At each UDP port that is open here."""
+    rows = map(str.split, Path("/proc/self/net/udp").read_text().splitlines()[1:])
+    return {int(row[1][-4:], 16): int(row[4][-8:], 16) for row in rows}
+
+
 class SharedAis:
     """`wakemap feed` at some craft that all hear the same vessels. Each calls its craft through a
     relay, so that its batches are in the record too."""
@@ -220,18 +267,22 @@ class SharedAis:
     def __init__(self, clients, craft):
         self._clients, self.craft = clients, craft
         self._batches, self._feeds, self._runners, self._calls = {}, [], [], set()
+        self._ports, self._listening = range(10110, 10110 + len(craft)), False
+        self._said, self._put_at = asyncio.Event(), -inf
 
     async def start(self):
-        bed = self._clients.bed
         for at, craft in enumerate(self.craft):
-            app = web.Application()
-            app.router.add_route("*", "/{path:.*}", lambda call, c=craft: self._relay(c, call))
-            self._runners.append(runner := web.AppRunner(app, shutdown_timeout=0.1))
-            await runner.setup()
-            await web.TCPSite(runner, "127.0.0.1", 7500 + at).start()
+            self._runners.append(await _serve(7500 + at, partial(self._relay, craft)))
+        await self.start_feeds()
+        if self.craft:
+            self._clients.spawn(self._broadcast())
+
+    async def start_feeds(self):
+        bed = self._clients.bed
+        for at, port in enumerate(self._ports):
             words = [
                 "feed",
-                f"udp://127.0.0.1:{10110 + at}",
+                f"udp://127.0.0.1:{port}",
                 "--api",
                 f"http://127.0.0.1:{7500 + at}",
             ]
@@ -243,16 +294,32 @@ class SharedAis:
             ]
             with open(bed.folder / "logs" / f"feed{at}.log", "ab") as log:
                 self._feeds.append(subprocess.Popen(wakemap() + words, stdout=log, stderr=log))
-        while len(self._calls) < len(self.craft):
+        while len(self._calls) < len(self.craft) or set(self._ports) - _unread_bytes().keys():
             await asyncio.sleep(0.2)
         await asyncio.sleep(2)
-        if self.craft:
-            self._clients.spawn(self._broadcast())
+        self._listening = True
+
+    async def kill_feeds(self):
+        """All at once, just after they have read a second's reports. The air is then silent."""
+        self._said.clear()
+        await self._said.wait()
+        self._listening = False
+        while any(map(_unread_bytes().get, self._ports)):
+            await asyncio.sleep(0.01)
+        await asyncio.sleep(0.1)
+        self._kill()
+        self._clients.record.note("fault", what="kill feeds", craft=[])
+
+    def has_backlog(self):
+        return self._clients.record.now() < self._put_at + 3
+
+    def _kill(self):
+        while self._feeds:
+            (feed := self._feeds.pop()).kill()
+            feed.wait()
 
     async def close(self):
-        for feed in self._feeds:
-            feed.kill()
-            feed.wait()
+        self._kill()
         for runner in self._runners:
             await runner.cleanup()
 
@@ -262,13 +329,14 @@ class SharedAis:
         first_t = last_t = clients.bed.traffic.t
         while True:
             await asyncio.sleep(0.1)
-            if (t := clients.bed.traffic.t) > last_t:
+            if (t := clients.bed.traffic.t) > last_t and self._listening:
                 for vessel in range(_AIS_VESSELS):
-                    for at in range(len(self.craft)):
+                    for port in self._ports:
                         sentence = traffic.ais_sentence(vessel, t, t - first_t)
-                        air.sendto(sentence, ("127.0.0.1", 10110 + at))
+                        air.sendto(sentence, ("127.0.0.1", port))
                 clients.record.note("heard", reports=[[v, t] for v in range(_AIS_VESSELS)])
                 last_t = t
+                self._said.set()
 
     async def _relay(self, craft, request):
         clients, body = self._clients, await request.read()
@@ -276,6 +344,7 @@ class SharedAis:
         if body and request.content_type != "application/json":
             body = msgspec.json.encode(msgspec.msgpack.decode(body))
         if request.method == "PUT":
+            self._put_at = clients.record.now()
             call = await self._put(craft, request.path, body) if clients.writing.is_set() else None
         else:
             call = await clients.call("feed", craft, request.method, request.path_qs, body)

@@ -7,13 +7,13 @@
 | put | craft, batch (null if it is invalid), feed, number, and a call's fields |
 | feed, read | craft and a call's fields. A read has path, and after: whose tokens it gave |
 | a call | sent, boot (null if it spanned two), status (0 without a reply), reply, retry_after |
-| event | craft, boot, watch, reply |
+| event | craft, boot, watch, only: the streams that it asked for, reply |
 | fault | what, craft |
-| command | word, craft, sent, status, said |
+| command | word, craft, sent, status, said, cut_off |
 | calm | name, sent, running, whole, watched_s. From `sent` on, no write and no fault |
 | resumed | sent, running: after a calm, until each of these had saved, or for 20 s |
 | heard | reports: what all the live feeds were sent |
-| trouble | what: a traceback, or a craft that ended by itself |
+| trouble | what: a traceback, a good disk taken for bad, or a craft that ended by itself |
 """
 
 import gzip

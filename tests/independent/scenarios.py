@@ -6,6 +6,8 @@ from asyncio import sleep
 
 import msgspec
 
+from independent.clients import hanging_up_on_rosters
+
 _STAYING_S = 6
 _LATE_S = 90
 _DRAIN_S = 60
@@ -138,7 +140,9 @@ class Run:
         await sleep(self._recovering_s)
         self.clients.sensing, deadline = set(), self.record.now() + _DRAIN_S
         serving = self.bed.all - self.bed.retired
-        while any(self.clients.open[craft] for craft in serving) and self.record.now() < deadline:
+        while self.ais.has_backlog() or any(self.clients.open[craft] for craft in serving):
+            if self.record.now() > deadline:
+                break
             await sleep(0.5)
 
     async def end(self):
@@ -331,6 +335,114 @@ class Run:
         await sleep(25)
         await self.start(away)
         await sleep(25)
+        await self.end()
+
+    async def witnesses(self):
+        """As `backlog`, but the feeds are killed too, and the craft that counted stays off."""
+        bed, (counter, *_, away) = self.bed, sorted(self.ais.craft)
+        await sleep(15)
+        await self.ais.kill_feeds()
+        await self.ais.start_feeds()
+        await bed.kill([away])
+        await sleep(40)
+        await self.ais.kill_feeds()
+        await bed.kill(bed.up)
+        await self.start(bed.all - {counter})
+        await self.ais.start_feeds()
+        await sleep(45)
+        await self.end()
+
+    async def hammer(self):
+        """Readers that never pause, in bursts, at craft that are watched. One has no sensor."""
+        clients, watched = self.clients, self.clients.queried[:2]
+        clients.sensing -= {watched[0]}
+        await sleep(5)
+        for craft in watched:
+            streams = sorted((await clients.read(craft))["reply"]["version"])
+            clients.spawn(clients.watch(craft, streams[::3]))
+        until = self.record.now() + self.plan.seconds
+        while self.record.now() < until:
+            for craft in watched * 3:
+                burst_s = self.random.uniform(3, 9)
+                clients.spawn(clients.hammer(craft, self.record.now() + burst_s))
+            await self.random.choice(
+                [lambda: self.flap(1, 8), lambda: self.restart(self.some(3)), lambda: sleep(6)]
+            )()
+            await sleep(3)
+        await self.bed.command("discard", self.some(1, self.bed.all - {*watched}))
+        for craft in watched:  # The last batches' events are then waiting as the reads end.
+            clients.spawn(clients.hammer(craft, self.record.now() + 4))
+        await sleep(3)
+        await self.calm("hammered")
+        await self.end()
+
+    async def leaving(self):
+        """Half the fleet is retired, but a power cut comes before the roster is delivered. They
+        boot, are among themselves for a while, and vanish as the command is repeated."""
+        bed = self.bed
+        await sleep(10)
+        while not bed.is_joined(bed.all - (half := self.some(len(bed.all) // 2))):
+            pass
+        async with hanging_up_on_rosters(self.clients) as apis:
+            with bed.bundles_elsewhere():
+                await bed.command("retire", half, apis, cut_off=True)
+        await self.restart(bed.all)
+        await sleep(self.random.uniform(15, 25))
+        await bed.cut(half)
+        await sleep(self.plan.seconds)
+        await bed.kill(half)
+        await bed.command("retire", half)
+        await self.end()
+
+    async def late(self):
+        """Three craft are cut off as they are discarded, and go on measuring, in two islands. They
+        restart before they hear, and as they relearn with no batch. One reads its bundle."""
+        bed, clients = self.bed, self.clients
+        side = bed.nearest(*self.some(1))[: len(bed.all) // 2]
+        by_bundle, *by_gossip = three = side[:3]
+        clients.wrong = set(three)
+        await sleep(8)
+        clients.wrong = set()
+        await sleep(4)
+        await bed.cut(side)
+        await sleep(12)
+        told = [bed.api(craft) for craft in bed.all - set(side)]
+        with bed.bundles_elsewhere():
+            await bed.command("discard", by_gossip, told)
+        await sleep(self.plan.seconds / 3)
+        await self.restart(side)
+        await sleep(self.plan.seconds / 3)
+        await bed.command("discard", [by_bundle], told)
+        await sleep(5)
+        await bed.cut(three)
+        await sleep(self.plan.seconds / 3)
+        clients.sensing -= set(three)
+        await sleep(5)
+        await self.restart([by_bundle])
+        await sleep(5)
+        await bed.cut(())
+        for _ in range(3):
+            await sleep(self.random.uniform(0, 3))
+            await self.restart(three, 0)
+        await self.calm("relearned")
+        await clients.read(*self.some(1), "/v1/patterns?period=all", idle=True)
+        await self.end()
+
+    async def laps(self):
+        """Batches as fast as they are saved, so that each ledger's journal goes round its files,
+        and cut-off streams pass many landmarks. A craft is off, so batches are retained."""
+        bed, clients, seen = self.bed, self.clients, set()
+        await bed.kill(self.some(1))
+        clients.period_s, watched = 0.02, min(bed.up)
+        until = self.record.now() + self.plan.seconds
+        while self.record.now() < until:
+            await bed.cut(self.random.choice([(), (), self.some(len(bed.up) // 2)]))
+            for _ in range(self.random.randint(6, 30)):
+                await sleep(self.random.uniform(0, 1))
+                seen |= bed.laps(watched)
+            await self.restart(self.random.choice([self.some(1), self.some(3), set(bed.up)]), 0)
+        self.say(f"craft {watched}'s journal went through {len(seen)} laps")
+        clients.period_s = 1
         await self.end()
 
     async def trickle(self):

@@ -45,7 +45,7 @@ class Doctor:
         return [e for e in self.record if e["kind"] == kind and fields.items() <= e.items()]
 
     def _add(self, entry, **fields):
-        self.record.append(added := deepcopy(entry) | {"id": len(self.record)} | fields)
+        self.record.append(added := deepcopy(entry) | {"id": self.record[-1]["id"] + 1} | fields)
         return added
 
     def _stale(self, craft, **fields):
@@ -104,6 +104,14 @@ class Doctor:
     def a_read_behind_an_event(self):
         self._stale(self._all("event")[-1]["craft"])
 
+    def an_event_of_a_stream_not_asked_for(self):
+        self._all("event")[0]["only"] = ["000-other"]
+
+    def a_last_event_that_never_came(self):
+        told = [event for event in self._all("event") if event["at"] < self.calm["at"]]
+        self._add(told[0], watch="stalled", only=[*told[0]["reply"]["version"]])
+        self.record[-1]["reply"]["version"] = {}
+
     def a_velocity_off_by_a_hair(self):
         read = [r for r in self._all("read", status=200) if r["reply"].get("candidates")][-1]
         self._add(read)["reply"]["candidates"][0]["vx"] += 1e-5
@@ -129,12 +137,25 @@ class Doctor:
     def a_discard_that_took_nothing(self):
         self._add(self._all("command")[0], word="discard", craft=list(range(6)))
 
+    def a_discard_that_took_later_rows_too(self):
+        self._add(self._all("command")[0], word="discard", craft=[0], sent=-2, at=-1)
+        reply = self._all("read", status=200, path="/v1/patterns?period=all")[-1]["reply"]
+        reply.update(other=reply["measurements"], patterns=[])
+
     def a_retired_craft_that_saves(self):
         self._add(self._all("command")[0], word="retire", craft=[self.saves[0]["craft"]], at=-40)
         self.statuses[-1]["reply"]["retired"] = [f"craft-{self.saves[0]['craft']:03}"]
 
     def an_ais_report_dropped(self):
         self._add({"kind": "heard", "at": 5, "reports": [[0, 1]]})
+
+    def seven_seconds_of_ais_doubled_by_two_restarts(self):
+        self.record[:] = [e for e in self.record if e.get("what") not in ("cut", "lost disk")]
+        reports = [[0, t] for t in range(7)]
+        for report in reports:
+            self._add({"kind": "heard", "at": self.calm["sent"], "reports": [report]})
+        for batch in sorted({put["batch"] for put in self.saves})[:2]:
+            self._all("batch", id=batch)[0]["reports"] = reports
 
     def a_refusal_without_retry_after(self):
         self._add(self.saves[0], status=429, reply={"state": "refused", "error": "busy"})
@@ -166,14 +187,18 @@ CAUGHT_BY = {
     "a_read_without_its_own_batches": "own batches",
     "a_version_that_falls": "never backwards",
     "a_read_behind_an_event": "events",
+    "an_event_of_a_stream_not_asked_for": "events",
+    "a_last_event_that_never_came": "events",
     "a_velocity_off_by_a_hair": "equal digests",
     "another_digest_after_31_s": "agreement",
     "a_stream_held_back_after_settle": "settling",
     "a_fortieth_of_the_weight_missing": "statistics",
     "a_wrong_lane": "velocities",
     "a_discard_that_took_nothing": "discard",
+    "a_discard_that_took_later_rows_too": "discard",
     "a_retired_craft_that_saves": "retirement",
     "an_ais_report_dropped": "shared ais",
+    "seven_seconds_of_ais_doubled_by_two_restarts": "shared ais",
     "a_refusal_without_retry_after": "replies",
     "a_good_batch_called_invalid": "replies",
     "a_craft_that_cannot_save": "saving",
