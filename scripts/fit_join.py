@@ -1,13 +1,13 @@
 """Fits the constants of model/settings/join.py, on bodies that are recorded once.
 
     python scripts/fit_join.py record DIR lanes:1:30 fields12:2:300 estuary:1:30 fork:0:5 ...
-    python scripts/fit_join.py show DIR '' BRANCH=0
+    python scripts/fit_join.py show DIR '' SHIFT=0
     python scripts/fit_join.py fit DIR AHEAD_M CLOSE ... --seconds 600
 
-A recording is KIND:SEED:CRAFT. The kind is one of `wakemap score`, a scene of tests/scenes.py,
-`demo`, `crowd`, `twelve`, or the file of the New York week. A world is recorded young, or from seed
-50 to 99 of each hundred, old. The file is fed at once, or with an odd seed by days. Rows are given
-to their likeliest component when they are recorded, so that scoring a map needs no posterior.
+A recording is KIND:SEED:CRAFT. The kind is one of `wakemap score`, a scene of tests/scenes.py or
+one of its stories, `demo`, or the file of the New York week. A world is recorded young, or from
+seed 50 to 99 of each hundred, old. The file is fed at once, or with an odd seed by days. Rows are
+given to their likeliest component when they are recorded, so that scoring a map needs no posterior.
 """
 
 import math
@@ -204,7 +204,9 @@ def judge(indices, changes):
 def merit(indices, changes):
     by_sort = judge(indices, changes)
     real = [np.mean(by_sort.pop(sort, [[0]]), axis=0)[0] for sort in ("harbour", "agreement")]
-    return 4 * np.mean([fit for maps in by_sort.values() for fit, _ in maps] or 0) + sum(real)
+    sizes = [len(maps) ** 0.5 for maps in by_sort.values()]  # So that a rare sort still counts.
+    fits = [np.mean(maps, axis=0)[0] for maps in by_sort.values()]
+    return 8 * np.average(fits or [0], weights=sizes or None) + sum(real)
 
 
 def summary(changes):
