@@ -126,14 +126,6 @@ def test_a_rare_pattern_is_offered_within_a_busy_lane():
     assert found.weight[1] < 1e-3
 
 
-def test_a_lane_is_not_offered_far_beyond_its_end():
-    crossing = lane(7000, 5, 2)[:, [0, 2, 1, 4, 3, 5]] - (0, 0, 2000, 0, 0, 0)
-    cells = [Exact(lane(500, 5, 3), 50), Exact(crossing, 50, FIRST + 1)]
-    found = posterior(cells, 3600).velocity([4700, 7000], [500, 500])
-    assert found.pattern[found.point == 0][0] == 0
-    assert found.pattern[found.point == 1].tolist() == [1]
-
-
 def test_a_gap_between_a_broad_patterns_tracks_keeps_a_share_but_one_beside_a_lane_does_not():
     def share(*tracks_y):
         stretches = np.outer([-5000, 0, 5000], np.eye(6)[1])

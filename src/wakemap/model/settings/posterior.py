@@ -53,9 +53,8 @@ CELL_M, WIDTHS_M = 1024.0, (3000.0, 5500.0)
 REACH_M, REACH_CELLS = 600.0, 4.0
 """Footprints end at this distance plus a cell size, and so many more while tracks are few. A longer
 reach offers a thin pattern at more points, and makes each point weigh more cells."""
-OFFERED, FAINT = (1e-4, 0.01), 0.01
-"""A pattern is offered where it has the first share of the traffic. A lane needs up to the second,
-where it has less than the last of its own mean density."""
+LEAST_SHARE = 1e-4
+"""A pattern with less of a point's traffic is not offered there."""
 
 # Known water: how far beyond the measured traffic there are answers.
 EXTENT = 2.0

@@ -71,7 +71,6 @@ class Posterior:
         self._traffic, self._waters, self._land = traffic, waters, land
         self._fields: dict[int, Field] = {}
         vessels = [own.rates @ water.seconds for own, water in zip(traffic, waters, strict=True)]
-        self._vessels = vessels
         strays = float(vessels[NO_PATTERN] / (sum(vessels) or 1))
         self._novelty = min(strays, settings.MOST_NOVELTY) * (strays > settings.LEAST_PART)
 
@@ -136,23 +135,13 @@ class Posterior:
             each = np.add.reduceat(tile.density, starts, axis=1)
             each *= footprints.known(tile, xy, near.cells, ashore)[:, None]
             density[tile.points] = total = each.sum(axis=1)
-            # Far from its own water a lane's field is only a guess.
-            faint = np.array([self._faint(label) for label in labels[starts].tolist()])
-            least, most = np.multiply.outer(settings.OFFERED, total[:, None])
-            row, column = np.nonzero(each > faint.clip(least, most))
+            row, column = np.nonzero(each > settings.LEAST_SHARE * total[:, None])
             found.append((tile.points[row], labels[starts][column], each[row, column] / total[row]))
         point, pattern, share = map(np.concatenate, zip(*found, strict=True))
         order = (pattern << 32 | point).argsort()
         stray, own = np.split(order, [np.count_nonzero(pattern == NO_PATTERN)])
         strays = mixture.totals(point[stray], share[stray], len(xy))
         return density, strays, (point[own], pattern[own], share[own])
-
-    def _faint(self, label: int) -> float:
-        """The density that is FAINT beside this lane's own. A broad field has none."""
-        water = self._waters[label]
-        if label == NO_PATTERN:
-            return 0.0
-        return settings.FAINT * (1 - water.breadth) * float(self._vessels[label]) / water.area_m2
 
     def _from_fields(
         self, xy: Floats, point: Ints, pattern: Ints, share: Floats

@@ -42,16 +42,12 @@ class Water:
         """The last field, and what else it was solved with."""
 
     @cached_property
-    def area_m2(self) -> float:
-        squares = splines.square_of(self.places[:2].T, settings.CELL_M)
-        return len(splines.distinct(squares)) * settings.CELL_M**2
-
-    @cached_property
     def breadth(self) -> float:
         """From 0 for a lane to 1 for a broad field, by its area over its length."""
-        z = self.places[0] + 1j * self.places[1]
+        squares = splines.distinct(splines.square_of(self.places[:2].T, settings.CELL_M))
+        area_m2, z = len(squares) * settings.CELL_M**2, self.places[0] + 1j * self.places[1]
         length_m = np.sqrt(6 * (z.var() + abs(np.mean((z - z.mean()) ** 2)))) + settings.CELL_M
-        return float(np.interp(self.area_m2 / length_m, settings.WIDTHS_M, (0, 1)))
+        return float(np.interp(area_m2 / length_m, settings.WIDTHS_M, (0, 1)))
 
     @cached_property
     def fastest(self) -> float:
