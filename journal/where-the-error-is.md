@@ -6,30 +6,55 @@ And `model/` was to be shorter than 0.3.0's.
 
 **Method.** Worlds were folded once and their bodies stored, so each comparison is paired: 15 kinds on
 seeds 1 to 3, at 30 craft after 20 and 200 s, and two at 300 craft. The error was split by whose candidate
-a row was held against, and along and across the course. [The manual](../docs/accuracy.md) has fresh seeds.
+a row was held against, and along and across the course.
 
 ## Causes, and each cure by itself
 
 | Cause | Cure | Gain |
 |---|---|---|
-| A lane was offered kilometres beyond its end, with a thousandth of the weight and its field's last velocity. One such candidate was 18 m/s off. In such worlds 1% of the rows held 30 to 90% of the squared error | Where a lane has under 1% of its own mean density, it needs 1% of the traffic | RMSE -11%: `forks` -23, `narrow` -20, `hub` -19, `spread` -54, `harbour` +9. A fifth fewer candidates in `biased` |
 | Half of all lanes passed for partly broad, by where they crossed the squares that were counted | Breadth is area over length | -2% across the course |
-| Water with only strays had no field to call it untidy, so no tails | Strays count as misfit. The null candidate keeps their own mean | New York's thin hour +0.16 nats, after the first cure had cost it 0.05; the week +0.002 |
+| Water with only strays had no field to call it untidy, so no tails | Strays count as misfit. The null candidate keeps their own mean | New York's thin hour +0.11 to 0.16 nats |
 | A tide hastens all vessels, which within a track looks like a slope | That haste is fitted, if it gains 4 nats | `tide` at 200 s, 0.27 to 0.18 m/s; `spread` +10% |
 | A map's first quarter of an hour had a margin of 1,600 m, so streets had answers | One margin at every age | None over 1 km from traffic. About 1% of a young map's rows are unanswered |
 | An hour-old lane was shrunk towards its mean over the map's whole life | Its own life counts | Its share 0.33 to 0.36, for a true 0.43 and 0.3.0's 0.33 (16 seeds, 0.24 to 0.54). New York's places -0.003 nats |
 | A craft's new stream, with a clock days behind, left the old one looking current | It names the time at which the old one ended | 41 vessels for 23, to 23 (`service.py clock-reset`) |
 | Past changes of speed left the spread only while the speed was off its mean, and were read rounded down | Always, and at the middle of the step | A deviation of 0.95 to 0.7 m/s, for a true 0.45 |
 
-On patterns that the join got right, errors are now under 0.3.0's: `forks` 0.17 for 0.30,
-`narrow` 0.21 for 0.24, and `hub` 0.149 for 0.152. The rest is [the join's](routes.md).
+Storing the pulse's drift as a variance gave 0.65 m/s for that 0.7. But 0.4.0's pulses would have changed
+their meaning, and its batch logs would not have replayed.
 
-| Lost | Why |
+## A wrong guess: not offering a lane far from its water
+
+In bad worlds of `forks`, `narrow` and `hub`, 1% of the rows held 30 to 60% of the squared error. The join had cut a
+lane, or given a fork's trunk to one branch. The other part was then offered kilometres beyond its end, with a thousandth
+of the weight and its field's last velocity. One such candidate was 18 m/s off.
+
+| Rule | RMSE, seeds 1 to 3 |
 |---|---|
-| A least share of 1% for every pattern | RMSE +53%: a thin field under a lane went unoffered |
-| The same rule as for lanes, squared, for fields too | +38%. A field's density varies too much |
-| A lane's nearness by its footprints, in place of its mean density | The same gain, for one more pass over all pairs |
-| Storing the pulse's drift as a variance | 0.65 m/s for 0.7. But 0.4.0's pulses would change their meaning, and its batch logs would not replay |
+| A lane with under 1% of its own mean density needs 1% of the traffic ("Do not offer a lane far from its own water") | -11%: `forks` -23, `narrow` -20, `hub` -19, `harbour` +9 |
+| Its nearness by its footprints instead | -10% |
+| The first, squared, for fields too | +38% |
+| A least share of 1% for every pattern | +53% |
+
+The first was landed. But `uneven` and `many` were not among those worlds. On seeds 9501 to 9503, with the new
+join, it took `forks` from 0.30 to 0.20 m/s, `uneven` from 0.09 to 0.19, and all kinds from 0.142 to 0.143.
+A thin flow's next vessel does sail far from the last, and was then left with no candidate. The second rule did the same.
+So it was taken out. A light candidate's velocity may be far off, and that is the lesser fault.
+
+## Every kind
+
+Seeds 9501 to 9503 were fresh but for that one decision. The join is [the new one](routes.md).
+
+| 87 worlds | Now | 0.4.0 | 0.3.0 | 0.2.0 |
+|---|---|---|---|---|
+| Exact sets | 71 | 71 | 68 | 59 |
+| RMSE, m/s | 0.142 | 0.147 | 0.176 | 0.178 |
+| Coverage of the mean | 0.98 | 0.98 | 0.94 | 0.97 |
+| Step, B | 2.9 | 2.9 | 2.9 | 5.3 |
+
+Kind by kind, against the better of 0.2.0 and 0.3.0, `hub` and `gradual` are now no worse. `fields12`, `forks`, `rare`,
+`noisy`, `clutter` and `harbour` have one exact set fewer, and `radar` two. The error is larger in `harbour` (38%),
+`forks` (10%), `narrow` (9%), `rare` (7%), `opposed` (4%) and `spread` (2%). One wrong join moves a kind by more than that.
 
 ## Lasting errors: the limit
 
@@ -76,4 +101,4 @@ Rules were removed one at a time again. Only an allowance for the pulses' lag wa
 | A margin that shrinks beside busy water | Nothing, but the shore has answers for 700 m in place of 300 |
 | New vessels once a transit; the fading of an ended stream's pulse; restating pulses | Nothing in tides. They are for thin lanes and streams that end |
 
-None of these is over 25 lines, and together they are under 100. The excess is 350.
+None of these is over 25 lines, and together they are under 100. The excess is over 300.
