@@ -162,6 +162,11 @@ batches. The disk levels off once `ledger.recent` has its 16 MiB. Records of rec
 | 80 | 302 | 12 | 100 | 66 | 33 | 20.34 |
 | 100 | 373 | 12 | 100 | 66 | 27 | 20.37 |
 
+That run had one journal file. There are now four, so a disk levels off later, and under 64 MiB more than its database.
+
+1,000 simulated cuts of 24 craft (seed 920001) made 8,184 streams. At each tenth, `version` had 37 to 58, a token 208 to 304
+characters, the largest card 28 to 111 B, and a ledger 62 to 82 records.
+
 ### A wrong check in 0.4.0
 
 On that release's code, storms 700000 to 701999 had one failure, 701280, and the check was wrong. A second copy of a craft

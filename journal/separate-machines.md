@@ -372,9 +372,10 @@ the administrator's. Each command retired ten craft. Each row is one run, on a n
 | 9302 | One machine boots a minute before the others, and is destroyed some 12 s after they start. Judged without it, and with the quarter still off | 1,282 | 13,939 | Kept |
 | 9303 | Machines boot 15 s apart. Each of the five in turn is destroyed, and replaced with empty disks. The quarter changes each time | 10,606 | 48,929 | Kept |
 | 9307 | Machines boot 15 s apart, and the first is destroyed. Its craft and six busy ones are retired, with a cut between signing and delivering. Then `wakemap keys` | 3,470 | 19,514 | Kept |
+| 9308 | As 9307, but five running craft and one that was off are retired with the lost four, and all boot after the cut. Then three more cuts, the last 7 s after a boot | 4,005 | 16,234 | Kept |
 
-Run 9307 was at "Date a discard that a craft reads in its bundle"; the others that kept had the mend of the hand-over on older code. None had
-the cards for a craft that missed the hand-over, which came later and were tried only in simulation. Not run: radios, and systemd.
+Run 9308 was at "Send events at once again while reads keep up", and so had the journal of four files. Run 9307 was at "Date a discard that a craft reads in its bundle"; the others that kept had the mend of the hand-over on older code. Only 9308 had
+the cards for a craft that missed the hand-over. Not run: radios, and systemd.
 
 ### 1,000 craft, with events that wait
 
