@@ -78,7 +78,7 @@ ledger records, written with their summaries, and one more record says what is s
 | Which batches go to disk? | All: a second copy of each packed batch | Only while a craft is silent: a cut shows after 8 s. The learner's log: a checkpoint clears it, and it has no times |
 | How old is one after a restart? | By the kernel's uptime, which goes on | |
 | And after a reboot? | By the wall clock, if the kernel says that a time source steered it both times. Otherwise it is discarded | Any wall clock: a board without a battery resumes where it stopped, so bad rows would seem later than the command |
-| What if the disk is old? | A learner that must resume from its statistics drops all that the disk retained | Trusting it: the rows would come back twice |
+| What if the disk is old? | A learner that must resume from statistics which have heeded the discard drops all that the disk retained | Trusting it: the rows would come back twice |
 
 On real craft the disk alone was not enough: a craft that was idle since its boot had no writer, so the
 amendment was dropped. It now claims its stream for it.
@@ -102,8 +102,8 @@ the later lane back and leaves the earlier one out (`test_a_discard_that_a_craft
 A death between storing the roster and noting the debt no longer matters, since a boot dates the discard anew.
 What is owed is now looked up at each tick, and not once, so the batch that was in flight comes back too.
 
-Rows that span two streams come back only once one has absorbed the other, which takes a batch: a closed stream cannot be
-amended. So they stay on disk while they are owed. Absorbing without a batch would end that wait, but a token's count would
+Of rows that span two streams, the last stream's come back at once. An older one's come back when it is absorbed, which takes a batch:
+a closed stream cannot be amended. So they stay on disk while they are owed. Absorbing without a batch would end that wait, but a token's count would
 no longer cover what was absorbed.
 
 Still discarded: the later rows of a craft that loses its disk, and those that no clock can date. Without a steered clock, that

@@ -254,6 +254,56 @@ def test_rows_that_are_owed_to_an_older_stream_are_kept_until_it_is_absorbed():
     assert pattern.measurements == pytest.approx(60 * 42, rel=0.03)
 
 
+def test_of_rows_on_two_streams_the_last_ones_come_back_without_a_batch():
+    origin, lane, young = cut_off_across_a_discard(), scenes.lane((1, 9), (19, 9)), (b"", b"")
+
+    def fold(second, absorbed):
+        for _ in range(5):
+            origin.learners.relearn()
+        z = lane(default_rng(1), second or 0).T
+        batch = second and Batch(np.full(60, 1.7e9 + second), *z, np.arange(60))
+        bodies = origin.learners.fold(batch, YOUNG, *young, absorbed)
+        origin.summaries[YOUNG] = SimpleNamespace(body=bodies[0])
+        return bodies
+
+    def on_the_map():
+        return sum(p.measurements for p in model.Fuser().fuse({"a": young[1]}, {"a": 1}).patterns)
+
+    for second in range(60, 90):
+        origin.craft.real_now = second
+        young = fold(second, {})
+    hear_discard(origin, 19.5)
+    young = fold(None, {})
+    assert on_the_map() == pytest.approx(60 * 30, rel=0.03)
+    young = fold(None, {})
+    young = fold(90, {STREAM: origin.bodies[1]})
+    assert on_the_map() == pytest.approx(60 * 71, rel=0.03)
+    assert model.measurements(young[1]) == 60 * 91
+
+
+def test_a_learner_that_gave_way_to_three_later_streams_is_no_sign_of_an_old_disk():
+    origin, lane = cut_off_across_a_discard(), scenes.lane((1, 9), (19, 9))
+
+    def batch(second):
+        return Batch(np.full(60, 1.7e9 + second), *lane(default_rng(1), second).T, np.arange(60))
+
+    fines, heir = {STREAM: origin.bodies[1]}, 8 << 16
+    for key in 6 << 16, 7 << 16, heir:
+        origin.craft.real_now += 1
+        last = origin.learners.fold(batch(origin.craft.real_now), key, b"", b"")
+        origin.summaries[key], fines[key] = SimpleNamespace(body=last[0]), last[1]
+    origin.boot()
+    hear_discard(origin, 19.5)
+    del fines[heir]
+    last = origin.learners.fold(batch(70), heir, *last, fines)
+    for key in fines:
+        del origin.summaries[key]
+    assert any(origin.learners.relearn() for _ in range(5))
+    _, fine = origin.learners.fold(None, heir, *last)
+    (pattern,) = model.Fuser().fuse({"a": fine}, {"a": 1}).patterns
+    assert pattern.measurements == pytest.approx(60 * 44, abs=30)
+
+
 @pytest.mark.parametrize("restart", [False, True])
 def test_a_discard_that_proves_to_be_older_gives_the_rest_back_once(restart):
     origin = cut_off_across_a_discard()

@@ -117,7 +117,7 @@ class Learners:
         began_s = time.thread_time()
         finer = learner.fold(batch, hint) if batch else learner.absorb(b"", hint)
         stream.replay_s += time.thread_time() - began_s
-        if recovered := self._retained.give_back(learner):
+        if recovered := self._retained.give_back(learner, fines):
             finer = learner.absorb(b"")
         folded = Folded(
             model.publish(body if largest == key and not recovered else b"", finer), finer
@@ -154,7 +154,7 @@ class Learners:
 
     def _resume(self, key: int, fine: bytes) -> model.Learner:
         if fine:
-            self._retained.doubt_disk()
+            self._retained.doubt_disk(fine)
             log.info(
                 "this disk lacks the learner of stream %s; going on from its statistics",
                 stream_name(key),

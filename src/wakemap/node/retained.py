@@ -9,7 +9,7 @@ batch, or with a term that is opened for it. They are in the ledger, and so outl
 """
 
 from collections import deque
-from collections.abc import Mapping
+from collections.abc import Container, Mapping
 from itertools import islice
 from math import inf
 from typing import NamedTuple
@@ -66,7 +66,7 @@ class Retained:
         self._kept = deque(sorted(msgpack.decode(its, type=_Kept) for its in found.values()))
         self._found, self._apart_at = bool(found), craft.real_now
         self._rows = sum(kept.batch.rows + _OVERHEAD_ROWS for kept in self._kept)
-        self._learned: set[int] = set()
+        self._first, self._learned = _NONE, set[int]()
         self._learner, self._fine = model.Learner(), b""
 
     def _owe(self, debt: _Debt) -> None:
@@ -95,20 +95,33 @@ class Retained:
         return not self._due()
 
     def _due(self) -> list[_Kept]:
-        """One that was in flight as the discard came is among them once it is saved."""
-        owing = self._debt.owed_from < self._debt.given_from
-        return list(islice(filter(self._is_owed, self._kept), _AT_ONCE)) if owing else []
+        """One that was in flight as the discard came is among them once it is saved.
 
-    def give_back(self, learner: model.Learner) -> bool:
-        """Whether `learner`, which has heeded the discard, got earlier rows back."""
-        if self._due() or not (self._fine and learner.recover(self._fine)):
+        The last stream's go back first, since an older one's must wait until it is absorbed.
+        """
+        if self._debt.owed_from >= self._debt.given_from:
+            return []
+        if not self._learned and (owed := list(filter(self._is_owed, self._kept))):
+            others = self._craft.summaries.keys() - {owed[-1].stream}
+            older = (kept.number + 1 for kept in owed if kept.stream in others)
+            self._first = max(older, default=self._debt.owed_from)
+        due = (kept for kept in self._kept if kept.number >= self._first and self._is_owed(kept))
+        return list(islice(due, _AT_ONCE))
+
+    def give_back(self, learner: model.Learner, streams: Container[int]) -> bool:
+        """Whether the learner of these streams, which has heeded the discard, got rows back."""
+        if not self._fine or self._due():
             return False
-        self._owe(self._debt._replace(given_from=self._debt.owed_from))
+        theirs = (k.stream for k in self._kept if k.number in self._learned)
+        apart = any(its in self._craft.summaries and its not in streams for its in theirs)
+        if apart or not learner.recover(self._fine):
+            return False
+        self._owe(self._debt._replace(given_from=self._first))
         return True
 
-    def doubt_disk(self) -> None:
-        """A stream has gone on without this disk, and may have had its rows back already."""
-        if self._found:
+    def doubt_disk(self, fine: bytes) -> None:
+        """A stream may have gone on without this disk. If it heeded a discard, it had rows back."""
+        if self._found and any(kept.generation < model.generation(fine) for kept in self._kept):
             self._found = False
             self._owe(_Debt(self._debt.generation))
             while self._kept:
