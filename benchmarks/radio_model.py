@@ -66,7 +66,8 @@ class Node(Sensor):
             self.later(FSYNC_S, self.io.committed)
         replica = self.craft.replica
         for stream in replica.advanced:
-            self.air.seen[stream, self.me].append((replica.entries[stream].n, now))
+            if entry := replica.entries.get(stream):  # Else it has been absorbed.
+                self.air.seen[stream, self.me].append((entry.n, now))
         replica.advanced.clear()
         if (at := self.craft.tick_at) < self.tick_at:
             self.tick_at = at
@@ -226,11 +227,9 @@ def main(**options):
         air.linked = lambda a, b: a % 2 == b % 2
         reports.append(air.phase("apart", 70))
         air.linked, healed = lambda a, b: True, air.clock.now
-        replicas = [node.craft.replica for node in air.nodes.values()]
+        crafts = [node.craft for node in air.nodes.values()]
         goal = {stream: n for *_, stream, n in air.saved}
-        while air.clock.now < healed + 90 and any(
-            replica.version(stream)[1] < n for replica in replicas for stream, n in goal.items()
-        ):
+        while air.clock.now < healed + 90 and any(craft.lacks(goal) for craft in crafts):
             air.clock.run(0.5)
         print(f"healed in {air.clock.now - healed:.1f} s")
         reports.append(air.phase("healed", span_s))
