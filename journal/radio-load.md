@@ -55,6 +55,8 @@ entire: 100 kbit/s and more. It now gets the fine body as it differs from the co
 
 ## Slow radios: no slots, and a miss
 
+This is release 0.4.0. Slots were [built later, and lost](turns.md).
+
 **Wrong guess: exact beats.** With no jitter, a few pairs of hidden senders always collide and the rest
 never do. We took a dead link for cheaper than random loss. But links that were dead one way lost keepers
 and mirrors, whose repair killed more links: 220 kbit/s, and never fresh. With a jitter of a quarter of the
