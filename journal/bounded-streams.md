@@ -162,7 +162,11 @@ batches. The disk levels off once `ledger.recent` has its 16 MiB. Records of rec
 | 80 | 302 | 12 | 100 | 66 | 33 | 20.34 |
 | 100 | 373 | 12 | 100 | 66 | 27 | 20.37 |
 
-That run had one journal file. There are now four, so a disk levels off later, and under 64 MiB more than its database.
+That run had one journal file. With four, which may take 64 MiB, 150 cuts (seed 9204) kept every promise over 39,982 batches. At each fifth the
+fullest disk had 22.5, 26.2, 30.9, 32.9 and 33.0 MB, which slows but is not yet shown flat. The rest stayed level: 12 streams, 99 to 103
+characters, cards of 66 to 148 B, and 24 to 32 records. Its cores were shared with up to 25 times their load, and a fresh save once took 17 s.
+
+Storms 980000 to 981999 ran on 0.5.0's replication, and none failed.
 
 1,000 simulated cuts of 24 craft (seed 920001) made 8,184 streams. At each tenth, `version` had 37 to 58, a token 208 to 304
 characters, the largest card 28 to 111 B, and a ledger 62 to 82 records.
