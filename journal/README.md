@@ -82,6 +82,8 @@ has today's.
 - [Real craft on radios of short range](real-radios.md)
 - [Agreeing within 30 s on radios](agreement-on-radios.md)
 - [A day-old fleet on 70 kbit/s](radio-load.md)
+- [Time slots on slow radios: built, and taken out](turns.md)
+- [Why flooding is only 1.6 times heavier](flooding.md)
 - [Which address a radio sends from, and which port a fleet uses](a-radios-address.md)
 
 ## Faults
