@@ -156,7 +156,7 @@ def test_the_water_of_an_absent_craft_is_hatched(page, fleet, gone):
     open_map(page, fleet)
     plain = pixels(page, *OPEN_WATER).mean()
     alter(page, "fleet", absent)
-    expect(page.locator("#absent").get_by_role("button")).to_contain_text("sunk")
+    expect(page.locator("#absent").get_by_role("button")).to_have_text([re.compile("sunk")])
     assert pixels(page, *OPEN_WATER).mean() < plain - 2
 
 
