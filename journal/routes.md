@@ -206,7 +206,20 @@ is then 0.59, for 0.4.0's 0.61: New York has gained no agreement.
 | Virginia Beach, offline: against 30 craft; by days | 0.47; 0.50 | 0.67; 0.64 | |
 | There: track listed; apart, by days; ids kept | 0.53; 0.041; 0.90, 0.92 | 0.50; 0.006; 0.84, 0.83 | |
 
-Virginia Beach was scored once, with the constants final, on the square that the loader chooses.
+Virginia Beach was scored once, on the square that the loader chooses. That table has the blur of 60 m.
+
+**The blur is now 100 m.** With 60, the long test of an estuary fed by days failed: two routes split on day 3, and 0.73 of the rows kept their ids
+for its 0.8. So that seed was in view, and we chose on others.
+
+| Blur, m | New York, fitted loads: ids; ways their own | Held out | Fit's merit, held out | Day 3's ids on eight fresh estuaries |
+|---|---|---|---|---|
+| 60 | 0.80; 0.91 | 0.75; 0.91 | 1.09 | 0.82 |
+| 80 | 0.80; 0.88 | 0.75; 0.89 | 1.12 | |
+| **100** | 0.82; 0.85 | 0.83; 0.89 | 1.20 | 0.84 |
+| 120 | 0.84; 0.85 | 0.83; 0.87 | 1.22 | |
+
+It trades some waterways for steadier ids, and mends no cause. Three of those eight estuaries were below 0.8 with 60 m and two are with 100, one at 0.44. On six
+others 0.4.0 kept 0.91, and this join with 60 m 0.86. A near tie falls either way as a day is added, and a pure function of the summaries cannot be loyal to yesterday.
 
 **Cost.** CPU time of the grouping, on a busy machine. For `fields12` at 120 craft it is 13 to 22 ms warm, for 12 to 23:
 half as many close pairs again, and a quarter of the far ones. For New York it is 13 ms cold for 50, and 8 warm for 12.

@@ -26,7 +26,7 @@ GLIMPSES = 400
 RIPE_REACH = 0.15
 """The share of the squared reach that a ripe piece keeps."""
 BLUR_M = 32
-BLUR_IN_DISORDER_M = 60
+BLUR_IN_DISORDER_M = 100
 """The least reach, and what disorder adds, so that small sectors see a harbour as large ones do."""
 
 # Which pieces are compared.
