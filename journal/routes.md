@@ -218,6 +218,9 @@ for its 0.8. So that seed was in view, and we chose on others.
 | **100** | 0.82; 0.85 | 0.83; 0.89 | 1.20 | 0.84 |
 | 120 | 0.84; 0.85 | 0.83; 0.87 | 1.22 | |
 
+Offline with 100 m, New York gives 0.62 against 30 craft and 0.65 by days. Ids kept on days 2 to 7 are 0.71, 0.84, 0.87, 0.92, 0.90 and 0.97.
+Both directions of the East River are not their own at 12 craft, and one at 30. Thin traffic lists 0.76 of the unseen rows.
+
 It trades some waterways for steadier ids, and mends no cause. Three of those eight estuaries were below 0.8 with 60 m and two are with 100, one at 0.44. On six
 others 0.4.0 kept 0.91, and this join with 60 m 0.86. A near tie falls either way as a day is added, and a pure function of the summaries cannot be loyal to yesterday.
 
