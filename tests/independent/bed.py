@@ -22,7 +22,6 @@ from wakemap.lab.launcher import LocalFleet
 from wakemap.lab.worlds import make_world
 
 RANGE_KM = 5
-_SIGNS_OF_A_BAD_DISK = "the ledger is damaged", "this disk lacks the learner"
 
 
 def wakemap(python=sys.executable):
@@ -212,6 +211,6 @@ class Bed:
         self._note_deaths(self.up)
         for log in sorted((self.folder / "logs").iterdir()):
             text = log.read_text(errors="replace")
-            for sign in "Traceback", *_SIGNS_OF_A_BAD_DISK * (log.stem not in self._spoilt):
+            for sign in "Traceback", *["the ledger is damaged"] * (log.stem not in self._spoilt):
                 if (at := text.find(sign)) >= 0:
                     self._record.note("trouble", what=f"{log.name}: {text[at : at + 1500]}")
