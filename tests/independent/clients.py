@@ -268,7 +268,7 @@ class SharedAis:
         self._clients, self.craft = clients, craft
         self._batches, self._feeds, self._runners, self._calls = {}, [], [], set()
         self._ports, self._listening = range(10110, 10110 + len(craft)), False
-        self._said, self._put_at = asyncio.Event(), -inf
+        self._said, self._put_at, self._unsaved = asyncio.Event(), -inf, set()
 
     async def start(self):
         for at, craft in enumerate(self.craft):
@@ -311,7 +311,7 @@ class SharedAis:
         self._clients.record.note("fault", what="kill feeds", craft=[])
 
     def has_backlog(self):
-        return self._clients.record.now() < self._put_at + 3
+        return self._unsaved or self._clients.record.now() < self._put_at + 3
 
     def _kill(self):
         while self._feeds:
@@ -335,6 +335,7 @@ class SharedAis:
                         sentence = traffic.ais_sentence(vessel, t, t - first_t)
                         air.sendto(sentence, ("127.0.0.1", port))
                 clients.record.note("heard", reports=[[v, t] for v in range(_AIS_VESSELS)])
+                self._unsaved |= {(v, t) for v in range(_AIS_VESSELS)}
                 last_t = t
                 self._said.set()
 
@@ -367,4 +368,7 @@ class SharedAis:
             columns = msgspec.json.decode(body)
             reports = traffic.ais_reports(columns)
             self._batches[craft, body] = self._clients.note_batch(craft, columns, reports=reports)
-        return await self._clients.put(craft, self._batches[craft, body], feed, int(number), body)
+        put = await self._clients.put(craft, self._batches[craft, body], feed, int(number), body)
+        if put["status"] == 200:
+            self._unsaved -= set(map(tuple, traffic.ais_reports(msgspec.json.decode(body))))
+        return put
