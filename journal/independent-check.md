@@ -15,7 +15,7 @@ python -m independent check OUT      # judge a record again
 
 ## The check of 0.5.0
 
-In 27 runs of 6 to 300 craft, with 182,545 saved batches and 170,875 answered reads, no batch was lost or doubled, and no
+In 29 runs of 6 to 300 craft, with 224,352 saved batches and 202,512 answered reads, no batch was lost or doubled, and no
 count was wrong. At 300 craft with a quarter off, every promise held, and the last disagreement came after 20 s. Each of those
 was run once. A late `discard` had two faults: one is mended, and the other is now a stated wait.
 
@@ -44,6 +44,7 @@ last changes to the model. After 35f588c, only a constant of the join changed.
 | tour | 531 | 35f588c | 300 | radio | a day old | 44,270 | 26,413 | 366 | 13.9 |  |
 | tour | 532 | 35f588c | 300 | radio | fields12 | 40,980 | 25,698 | 362 | 20.1 |  |
 | tour | 533 | 86e3ed9 | 300 | direct | lanes | 40,524 | 27,189 | 363 | 9.2 |  |
+| tour | 534 | 86e3ed9 | 300 | direct | a day old | 39,691 | 27,112 | 364 | 7.0 |  |
 | tour | 501 | 34f1d65 | 20 | direct | lanes | 4,200 | 4,406 | 30 | 28.3 |  |
 | tour | 502 | 34f1d65 | 20 | radio | lanes | 3,482 | 3,756 | 29 | 13.1 | i |
 | storm | 503 | 34f1d65 | 16 | direct | lanes | 3,055 | 4,497 | 51 | 6.8 | 9 |
@@ -68,10 +69,12 @@ last changes to the model. After 35f588c, only a constant of the join changed.
 | witnesses | 524 | 35f588c | 8 | direct | lanes | 1,028 | 2,825 | 8 | 6.4 | i |
 | witnesses | 524 | 86e3ed9 | 8 | direct | lanes | 972 | 2,945 | 8 | 6.1 |  |
 | hammer | 526 | 35f588c | 8 | direct | lanes | 666 | 5,811 | 0 | 6.4 |  |
+| tour | 527 | 86e3ed9 | 16 | direct | lanes | 2,116 | 4,525 | 25 | 6.2 |  |
 
 | Last disagreement at 300 craft, s | The heal, 75 off | The power cut, 75 off | All up, after a retirement | `settle` took |
 |---|---|---|---|---|
 | Direct, new | 7.1 | 9.2 | 6.9 | 0.8 |
+| Direct, a day old | 7.0 | 6.9 | 6.7 | 1.1 |
 | Radios, new | 20.1 | 16.7 | 0 | 21.9 |
 | Radios, a day old | 7.7 | 13.9 | 0 | 19.8 |
 
