@@ -247,8 +247,8 @@ def test_after_an_event_a_read_takes_in_only_the_craft_that_it_named(fused):
 
 
 @pytest.mark.parametrize("cause", ["status", "a second"])
-def test_events_wait_for_the_next_snapshot_where_reads_come_too_fast(fused, monkeypatch, cause):
-    monkeypatch.setattr(views, "_MOST_BUSY", 0)
+def test_events_wait_for_the_next_snapshot_where_a_fuse_is_too_slow(fused, monkeypatch, cause):
+    monkeypatch.setattr(views, "_SLOW_READ_S", 0)
     monkeypatch.setattr(views, "_AHEAD_FOR_S", 60)
     monkeypatch.setattr(views, "_MOST_BEHIND_S", 60 if cause == "status" else 1)
 

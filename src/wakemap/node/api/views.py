@@ -5,7 +5,7 @@ after the replica first went beyond it, or at once after the craft's own batch, 
 token from elsewhere. Until then it takes in only the craft that events have named, since a fuse
 costs less the less has changed. While reads keep coming, the next map is fused ahead of them.
 
-An event binds every later read. So where reads come too fast for a fuse each, events wait for the
+An event binds every later read. So where a fuse is too slow for each read, events wait for the
 next snapshot, and are then as fresh as the answers.
 """
 
@@ -40,11 +40,11 @@ _AHEAD_APART_S = 0.5
 """A file's batches come far faster than reads."""
 _FEW_NAMED = 4
 """With more craft named between two reads, a map fused ahead saves the next read little."""
-_MOST_BUSY = 0.6
-"""The share of a core that a fuse for each read may take. At 0, a craft that is both read and
-watched needs less CPU, but its events are always up to a second late: journal/waiting-events.md."""
-_SMOOTHING = 0.2
-"""The weight of the latest read or fuse: about a second of an operator's reads."""
+_SLOW_READ_S = 0.2
+"""Of CPU. A fuse for each read could then not keep up with an operator. At 0, a craft that is both
+read and watched needs less CPU, but its events are a second late: journal/waiting-events.md."""
+_SMOOTHING = 0.1
+"""The weight of the latest fuse, so that the first few, from nothing, make no event wait."""
 
 Watcher = Callable[[Set[int]], None]
 """It is told the streams whose summaries have been replaced."""
@@ -108,7 +108,7 @@ class Views:
         self._snapshot: Snapshot | None = None
         self._expires_at = self._read_at = -inf
         self._expiring = asyncio.Event()
-        self._between_reads_s, self._fusing_read_s = _AHEAD_FOR_S, 0.0
+        self._fusing_read_s = 0.0
         self._telling: asyncio.TimerHandle | None = None
         """Set while events wait."""
         self._asked: dict[Hashable, tuple[float, Answer[object]]] = {}
@@ -133,8 +133,8 @@ class Views:
 
     def events_wait(self) -> bool:
         """If so, the watchers are called again with the next snapshot."""
-        now, too_fast = time.monotonic(), self._fusing_read_s > _MOST_BUSY * self._between_reads_s
-        if not self._telling and too_fast and self._unread and now < self._read_at + _AHEAD_FOR_S:
+        now, slow = time.monotonic(), self._fusing_read_s > _SLOW_READ_S
+        if not self._telling and slow and self._unread and now < self._read_at + _AHEAD_FOR_S:
             in_s = max(self._expires_at - now, 0)
             self._telling = asyncio.get_running_loop().call_later(in_s, self.snapshot)
         return bool(self._telling)
@@ -238,9 +238,7 @@ class Views:
         needed = self.shared()
         if kind:
             before, self._read_at = self._read_at, time.monotonic()
-            between_s = min(self._read_at - before, _AHEAD_FOR_S)
-            self._between_reads_s += _SMOOTHING * (between_s - self._between_reads_s)
-            if between_s < _AHEAD_FOR_S:
+            if self._read_at - before < _AHEAD_FOR_S:
                 self._asked[kind] = self._read_at, answer
                 self._ahead = self._ahead or asyncio.create_task(self._fuse_ahead())
 
