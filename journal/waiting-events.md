@@ -55,9 +55,19 @@ events at once under the full watch.
 The first row is the commit "Let events always wait for the map at a craft that is read". It lost because freshness comes before CPU: a
 watcher would hear of a batch after 1.75 s where the target is 1. And operators who only ask, as the map does, get its gain already, as the second row shows.
 
-**Chosen: events wait only where reads could not keep up.** That is when a read that fuses takes more than 0.6 of the time between reads, both smoothed.
-It goes by CPU time, so that a busy host alone does not set it off. At [1,000 craft](separate-machines.md#1000-craft-with-events-that-wait) every query is
-then answered.
+**Chosen: events wait only where reads could not keep up.** It goes by CPU time, so that a busy host alone does not set it off.
+
+The first rule was that a read which fuses takes more than 0.6 of the time between reads. At [1,000 craft](separate-machines.md#1000-craft-with-events-that-wait)
+every query was then answered. We had guessed that 300 craft stay below it, and did not time that until a new join had made the fuse dearer. They did not:
+
+| Seeds 9831 to 9833, 0.3.0 → that rule | Freshness, p99, s | Cores | Point p50, ms | Save p99, ms | Largest, MB | kbit/s |
+|---|---|---|---|---|---|---|
+| Direct | 0.92–0.93 → **1.63–1.73** | 16.9–20.0 → 17.0–18.5 | 113–135 → 111–127 | 39–51 → 40–52 | 173–181 → 198–199 | 38.1–39.9 → 37.9–39.9 |
+| Radios | 1.50–1.62 → 1.96–2.02 | 17.8–21.1 → 18.8–23.4 | 109–132 → 115–155 | 77–81 → 309–341 | 184–187 → 207 | 169–188 → 147–156 |
+
+That is the worst of both: craft went in and out of waiting, so some event of every batch was late, and most reads still fused. A larger share would not do, since
+an operator who waits for each answer never asks faster than the craft fuses. So the rule is now absolute: a read that fuses takes over 0.2 s, smoothed. On
+24 busy cores, events were then fresh in 0.96 s. The runs of 1,000 craft, where such a read takes 0.3 to 0.5 s, were not repeated.
 
 Even with one fuse a second the fleet takes 12 cores, of which the 280 [unasked craft](wakings.md) have about 8. And a read that follows the craft's own batch waits for
 that fuse, which is the p99.
