@@ -43,3 +43,17 @@ last save.
 
 A starved craft is as slow to notice a real fault as its clock is, and others may list it as
 unreachable. A craft that restarts among fifty to a core needs a minute for its imports.
+
+## The restarted craft is not mended
+
+The scenario used to leave the craft that it kills out of its limits, and waited for it to boot. Since 0.5.0 it does neither, and that craft breaks the limit.
+`wakemap chaos starved --craft 100 --world fields12 --seconds 240`, two runs:
+
+| | Longest without a save, s (60) | All identical, s after the stop (30) |
+|---|---|---|
+| A machine of its own | 175 | 17 |
+| Two cores of a busy one | 189 | 48 |
+
+In the second run only that craft missed the minute; the first run's details were not kept. It is killed every 80 s. On a fiftieth of a core its
+imports take about 50 s. Catching up then took 40 s the first time, was cut short the second, and took 79 s the third. No count was wrong. Nothing was tried against it yet.
+A start that imports less, and a catch-up that does not wait its turn behind gossip, are the leads.
