@@ -177,4 +177,13 @@ On that release's code, storms 700000 to 701999 had one failure, 701280, and the
 made an empty stream, which only a second copy of its keeper saw. Both were destroyed, so no disk or replica had it, yet the
 check awaited its finishing. It now awaits a stream that has a batch, or that any disk, replica or heir's list holds.
 A review showed that our first version, without those lists, was weaker than the old check. With the mended check, all 2,000 pass.
-A second try at 100 cuts of 300 craft took 86 s a cut, and was stopped after ten.
+A second try at 100 cuts of 300 craft took 86 s a cut, and was stopped after ten. A third (`83d3325`, seed 910001) took about 95 s a cut
+beside other work, and was stopped after 64, with no promise broken. Compiling its hottest modules with Cython had gained 23% at 100 craft.
+
+| Cuts | Streams made | In the version | Token, characters | Slots | Ledger, records |
+|---|---|---|---|---|---|
+| 10 | 1,236 | 1,187 | 2,432 | 847 | 347 |
+| 20 | 2,200 | 1,082 | 2,627 | 847 | 358 |
+| 40 | 4,096 | 1,118 | 2,580 | 865 | 375 |
+| 60 | 6,002 | 947 | 2,668 | 865 | 371 |
+

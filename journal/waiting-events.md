@@ -66,8 +66,16 @@ every query was then answered. We had guessed that 300 craft stay below it, and 
 | Radios | 1.50–1.62 → 1.96–2.02 | 17.8–21.1 → 18.8–23.4 | 109–132 → 115–155 | 77–81 → 309–341 | 184–187 → 207 | 169–188 → 147–156 |
 
 That is the worst of both: craft went in and out of waiting, so some event of every batch was late, and most reads still fused. A larger share would not do, since
-an operator who waits for each answer never asks faster than the craft fuses. So the rule is now absolute: a read that fuses takes over 0.2 s, smoothed. On
-24 busy cores, events were then fresh in 0.96 s. The runs of 1,000 craft, where such a read takes 0.3 to 0.5 s, were not repeated.
+an operator who waits for each answer never asks faster than the craft fuses. So the rule is now absolute: a read that fuses takes over 0.2 s, smoothed. The
+runs of 1,000 craft, where such a read takes 0.3 to 0.5 s, were not repeated.
+
+| 0.3.0 → the absolute rule | Freshness, p99, s | Cores | Busiest craft, cores | Point p50, p99, ms | Save p99, ms | Largest, MB | kbit/s |
+|---|---|---|---|---|---|---|---|
+| Seed 9861; the host was busy | 0.95 → 0.94 | 21.6 → 21.7 | 0.61 → 0.72 | 173, 1,641 → 148, 467 | 104 → 60 | 174 → 202 | 39.8 → 40.2 |
+| Seed 9862 | 0.92 → 0.92 | 17.8 → 19.8 | 0.50 → 0.63 | 121, 167 → 134, 203 | 39 → 43 | 181 → 205 | 38.8 → 39.1 |
+| Seed 9863 | 0.92 → 0.92 | 18.3 → 19.4 | 0.51 → 0.59 | 121, 167 → 126, 187 | 40 → 42 | 182 → 197 | 37.5 → 37.9 |
+
+So under the full watch a new fleet is 6 to 11% dearer than 0.3.0 on a quiet host. The likely cause is the new join, with half as many close pairs again; it was not timed by itself.
 
 Even with one fuse a second the fleet takes 12 cores, of which the 280 [unasked craft](wakings.md) have about 8. And a read that follows the craft's own batch waits for
 that fuse, which is the p99.
