@@ -12,7 +12,7 @@ from msgspec import Meta, Struct, msgpack
 from wakemap.replication.state.registers import Advance, Epoch, Question, Reply, Serial, Whole
 from wakemap.replication.state.streams import Count, Stream
 
-VERSION = 4
+VERSION = 5
 ON_AIR = "air "
 """What begins the address of a craft that was heard on a radio of short range."""
 MAX_REGISTERS = 1 << 17
