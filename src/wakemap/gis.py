@@ -11,12 +11,13 @@ from typing import Any
 import msgspec
 import numpy as np
 
-from wakemap.area import Area, Floats
+from wakemap.area import MARGIN_M, Area, Floats
 from wakemap.errors import WakemapError
 from wakemap.velocities import Velocities
 
 MAX_GRID_POINTS = 250_000
 _DEFAULT_GRID_POINTS = 160**2
+_SHORTEST_DEGREE_M = 110_500
 _DIGITS = {"weight": 5, "vx": 4, "vy": 4, "speed_kn": 2, "course_deg": 1, "density": 5}
 
 
@@ -51,6 +52,17 @@ def bounds(area: Area) -> tuple[float, float, float, float]:
     lon, lat = area.to_lonlat([0, half_x, 2 * half_x, half_x], [half_y, 0, half_y, 2 * half_y])
     lon = unwrap(lon, area.lon)
     return lon[0], lat[1], lon[2], lat[3]
+
+
+def surroundings(area: Area) -> tuple[float, float, float, float]:
+    """As `bounds`, but around all positions that a row or an answer may have."""
+    reach_m = math.hypot(area.width_m, area.height_m) / 2 + 2 * MARGIN_M
+    reach_deg, sideways_deg = reach_m / _SHORTEST_DEGREE_M, 180.0
+    if abs(area.lat) + reach_deg < 90:
+        sine = math.sin(math.radians(reach_deg)) / math.cos(math.radians(area.lat))
+        sideways_deg = math.degrees(math.asin(sine))
+    south, north = max(area.lat - reach_deg, -90), min(area.lat + reach_deg, 90)
+    return area.lon - sideways_deg, south, area.lon + sideways_deg, north
 
 
 def axes(area: Area, step_m: float | None = None) -> tuple[Floats, Floats]:

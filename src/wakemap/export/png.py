@@ -42,7 +42,11 @@ def write(source: Source, path: Path) -> None:
 
     for rings, filled in outlines(source.coastline()):
         for ring, colour in zip(rings, chain([_LAND], repeat(_WATER)), strict=False):
-            axes.fill(*points(ring).T, fill=filled, closed=filled, fc=colour, ec=_SHORE, lw=0.6)
+            # A ring moves as a whole, or one that crosses the antipode would cross the picture.
+            lon, lat = np.unwrap(ring[:, 0], period=360), ring[:, 1]
+            for turned in (lon - 360, lon, lon + 360):
+                if turned.min() <= east and turned.max() >= west:
+                    axes.fill(turned, lat, fill=filled, closed=filled, fc=colour, ec=_SHORE, lw=0.6)
 
     features = sorted(source.flows()["features"], key=lambda f: -f["properties"]["measurements"])
     entries = []
