@@ -10,7 +10,7 @@ from matplotlib.image import imread
 from playwright.sync_api import expect
 
 EAST, NORTH = "0(89|90|91)°T", "(359|000|001)°T"
-ANSWERING = re.compile("^(Live|Sensors silent)$")  # A shared fleet is fed only once.
+ANSWERING = re.compile("^(Live|Listening|Sensors silent)$")  # A shared fleet is fed only once.
 PHONE = {"width": 390, "height": 800}
 
 

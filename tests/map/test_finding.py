@@ -180,8 +180,12 @@ def test_a_map_whose_sensors_are_silent_is_not_live(page_of, tmp_path):
     with LocalFleet(tmp_path) as fleet:
         page.goto("about:blank")
         open_map(page, secure(fleet))
-        expect(page.locator("#link")).to_have_text("Sensors silent")
-        expect(page.locator("#quiet")).to_contain_text(re.compile(r"heard for 1\d min"))
+        expect(page.locator("#link")).to_have_text("Listening")  # Nobody knows when they came.
+        expect(page.locator("#quiet")).to_be_hidden()
+        expect(page.locator("#link")).to_have_text("Sensors silent", timeout=150_000)
+        expect(page.locator("#quiet")).to_contain_text(
+            re.compile(r"heard for (2 min|1\d\d s) or more")
+        )
         expect(legend_row(page, NORTH)).to_be_visible()
         send_lane(fleet, 1, (4000, 4000), 10, 90, ago_s=800)
         expect(page.locator("#link")).to_have_text("Live")

@@ -93,11 +93,15 @@ class Face(Part):
         """Whether any craft that could settle it is not retired."""
         return not self.roster.retired.issuperset((owner(stream), *self.summaries[stream].keepers))
 
+    def changed_at(self, stream: int) -> float:
+        """Its last batch was saved no later than this."""
+        entry = self._replica.entries[stream]
+        return entry.advanced_at or entry.came_at
+
     def advanced_at(self, stream: int) -> float | None:
         """When its last batch was counted here. None if that came in a backlog, and may be old."""
-        entry = self._replica.entries[stream]
-        at = entry.advanced_at or entry.came_at
-        return at if self._members.is_fresh(entry.craft, at) else None
+        at = self.changed_at(stream)
+        return at if self._members.is_fresh(owner(stream), at) else None
 
     def news_at(self) -> dict[int, float]:
         """By craft: when its card or a count last rose here. A radio may hear it, yet no news."""

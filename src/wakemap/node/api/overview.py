@@ -7,7 +7,7 @@ same at every craft, and right after a restart.
 import time
 from collections import defaultdict
 from collections.abc import Callable, Iterable
-from typing import Any
+from typing import Any, NamedTuple
 
 import msgspec
 
@@ -18,17 +18,33 @@ from wakemap.node.links import addresses
 from wakemap.replication import Face, Health, Site, owner
 
 _STALE_S = 8.0  # Two heartbeats have been missed.
+_SILENT_S = 120.0  # As on the map.
+
+
+class _Silence(NamedTuple):
+    seconds: float
+    known: bool
+    """Otherwise it may have lasted longer."""
+
+
+def _silence(craft: Face, stream: int, last_t: float) -> _Silence:
+    """A batch from a backlog or an earlier boot may be of any age. Rows may have any date, so
+    theirs counts only where it agrees with when they came."""
+    least_s = craft.age_s(craft.changed_at(stream))
+    agrees = abs(time.time() - last_t - least_s) < _SILENT_S / 2
+    return _Silence(least_s, agrees or craft.advanced_at(stream) is not None)
 
 
 def describe(area: Area, craft: Face, loss_with: Callable[[int], float]) -> dict[str, Any]:
     sectors, age_s = defaultdict(list), craft.age_s
     saved_at: dict[int, float] = {}
-    news_at, silences_s = craft.news_at(), []
+    news_at, silences = craft.news_at(), list[_Silence]()
     for stream, summary in craft.summaries.items():
         if sector := model.sector(summary.body):
             sectors[owner(stream)].append(
                 (sector.x0, sector.y0, sector.x1, sector.y1, sector.last_t)
             )
+            silences.append(_silence(craft, stream, sector.last_t))
         if (at := craft.advanced_at(stream)) is not None:
             saved_at[owner(stream)] = max(at, saved_at.get(owner(stream), at))
     silent, retired, listed = set(craft.silent()), craft.roster.retired, []
@@ -48,21 +64,22 @@ def describe(area: Area, craft: Face, loss_with: Callable[[int], float]) -> dict
         if one in news_at and age_s(news_at[one]) > _STALE_S:  # Its packets may still come.
             member.link_loss = loss_with(one) or None
         if reachable and member.receiver_silent_s is not None:
-            silences_s.append(member.receiver_silent_s)
+            silences.append(_Silence(member.receiver_silent_s, True))
         if one in sectors:
             x0, y0, x1, y1, last_t = zip(*sectors[one], strict=True)
             member.sector = answers.box(area, min(x0), min(y0), max(x1), max(y1))
             member.last_t, member.data_age_s = max(last_t), time.time() - max(last_t)
             member.saved_s_ago = age_s(saved_at[one]) if one in saved_at else None
-            # Clocks may be wrong, so a row's time serves only for a batch from before this boot.
-            silences_s.append(age_s(saved_at[one]) if one in saved_at else abs(member.data_age_s))
         listed.append(member)
+    recent = [one for one in silences if one.known and one.seconds < _SILENT_S]
+    silence = min(recent or silences, default=_Silence(age_s(craft.booted_at), False))
     whole = msgspec.structs.asdict(area) | answers.box(area, 0, 0, area.width_m, area.height_m)
     return {
         "craft": listed,
         "area": whole,
         "served_by": craft.roster.name(craft.me),
-        "sensors_silent_s": min(silences_s, default=age_s(craft.booted_at)),
+        "sensors_silent_s": silence.seconds,
+        "sensors_heard": silence.known,
     }
 
 

@@ -160,12 +160,14 @@ class BoxedArea(Box):
 
 
 class Fleet(Read):
-    """`sensors_silent_s` is the time since a batch was counted, or a receiver heard anything."""
+    """`sensors_silent_s` is the time since a batch was counted, or a receiver heard anything.
+    `sensors_heard` is false if it may be longer, as after this craft's start."""
 
     craft: list[Member]
     area: BoxedArea
     served_by: str
     sensors_silent_s: float
+    sensors_heard: bool
 
 
 class Position(Struct):

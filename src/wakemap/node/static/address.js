@@ -2,6 +2,11 @@
 
 const fragment = location.hash.slice(1);
 const held = new URLSearchParams(fragment.includes("=") ? fragment : { key: fragment });
+const query = new URLSearchParams(location.search);
+if (query.has("key")) held.set("key", query.get("key"));
+query.delete("key");
+
+const written = (mark, entries) => (String(entries) && mark) + String(entries).replaceAll("%2C", ",");
 
 export const address = {
   get: (name) => held.get(name) || null,
@@ -16,9 +21,11 @@ export const address = {
   set(name, value) {
     if (value === null) held.delete(name);
     else held.set(name, Array.isArray(value) ? value.map((deg) => deg.toFixed(6)) : value);
-    const hash = String(held).replaceAll("%2C", ",");
-    history.replaceState(null, "", location.pathname + location.search + (hash && `#${hash}`));
+    history.replaceState(null, "", location.pathname + written("?", query) + written("#", held));
   },
+
+  /** The fragment, with one more entry if that has a value. */
+  with: (name, value) => written("#", new URLSearchParams([...held, ...(value ? [[name, value]] : [])])),
 
   take(name) {
     const value = this.get(name);

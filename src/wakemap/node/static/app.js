@@ -15,6 +15,7 @@ import { Session } from "./session.js";
 const POLL_MS = 1000;
 // Tracing is the craft's dearest read, so a page takes only a thirtieth of its time for that.
 const FLOWS_REST_MS = { least: 2500, most: 15_000, perMsTraced: 30 };
+const LINES_LATE_MS = 20_000;
 
 const session = new Session();
 const link = new Link(session);
@@ -26,6 +27,9 @@ class View {
   #tracing = null;
   #ever = {};
   #traced = { ids: null, digest: null, nextMs: 0 };
+  #tracingSinceMs = 0;
+  /** The periods of the list and of the lines that are on the screen. */
+  #shown = {};
 
   constructor(area) {
     this.map = makeChart(area);
@@ -51,11 +55,22 @@ class View {
     const ids = String([reply.period, reply.patterns.map(({ id }) => id).sort()]);
     const due = reply.digest !== this.#traced.digest && performance.now() > this.#traced.nextMs;
     this.legend.show(reply, await this.#everListed(reply, ids));
+    this.#shown.list = reply.period;
+    this.refresh();
     if (due || ids !== this.#traced.ids) this.#tracing ??= this.#trace(reply.period, ids);
     if (this.#traced.error?.status >= 500) throw this.#traced.error;
     link.answered(this.fleet);
     this.#hasCoastline ||= await this.coastline.load(session);
     await this.probe.refresh();
+  }
+
+  /** Hides what is not of the chosen period, and says when the lines have fallen behind. */
+  refresh() {
+    const { list, lines } = this.#shown;
+    document.body.classList.toggle("no-list", list !== period());
+    document.body.classList.toggle("no-lines", lines !== period());
+    const late = this.#tracing && performance.now() - this.#tracingSinceMs > LINES_LATE_MS;
+    byId("old-lines").hidden = link.stale || !(late || this.#traced.error);
   }
 
   /** Dormant patterns too. They are read again when the present's change, or for a search. */
@@ -69,17 +84,19 @@ class View {
 
   /** It can take seconds, so clicks and counts do not wait for it. */
   async #trace(period, ids) {
-    const beganMs = performance.now();
+    const beganMs = (this.#tracingSinceMs = performance.now());
     try {
       const { flows, digest } = await (await session.readAside(`v1/flows?period=${period}`, "application/json")).json();
       const { least, most, perMsTraced } = FLOWS_REST_MS;
       const restMs = Math.min(most, Math.max(least, (performance.now() - beganMs) * perMsTraced));
       this.#traced = { ids, digest, nextMs: performance.now() + restMs };
       this.flows.show(flows);
+      this.#shown.lines = period;
     } catch (error) {
       this.#traced = { error };
     }
     this.#tracing = null;
+    this.refresh();
   }
 }
 
@@ -121,6 +138,8 @@ byId("night").onclick = () => {
 choice("tabs", "patterns", (tab) => (document.body.dataset.tab = tab));
 choice("period", period(), (chosen) => {
   address.set("period", chosen === "all" ? chosen : null);
+  view?.refresh();
+  view?.probe.askAfresh();
   hurry();
 });
 byId("geojson").onclick = () => download("v1/flows", "geojson", "application/geo+json");
@@ -130,6 +149,7 @@ byId("files").onclick = () => byId("files").hidePopover();
 setInterval(() => {
   link.refresh();
   if (!view) return;
+  view.refresh();
   view.flows.moving = !link.stale;
   if (link.stale) view.fleet.refresh();
 }, 500);

@@ -8,6 +8,8 @@ const TIMEOUT_MS = 4000;
 const REST_MS = 2000;
 
 export class Elsewhere {
+  /** They outlast a reload, after which this craft may answer nothing. */
+  #others = JSON.parse(localStorage.others ?? "[]");
   #answering = [];
   #tried = 0;
   #nextMs = 0;
@@ -16,9 +18,15 @@ export class Elsewhere {
     byId("elsewhere").onclick = ({ target }) => target.value && session.openAt(target.value);
   }
 
-  /** Asks those on offer again, and the next few of `others`. This browser's own calls decide,
+  know(others) {
+    this.#others = others.map(({ name, api }) => ({ name, api }));
+    localStorage.others = JSON.stringify(this.#others);
+  }
+
+  /** Asks those on offer again, and the next few of the others. This browser's own calls decide,
    * since a craft may be alive, yet out of its reach or refused for its certificate. */
-  async look(others) {
+  async look() {
+    const others = this.#others;
     if (performance.now() < this.#nextMs) return;
     this.#nextMs = Infinity;
     if (this.#tried >= others.length) this.#tried = 0;

@@ -36,18 +36,18 @@ export class Fleet {
     };
   }
 
-  show({ craft, served_by: me, sensors_silent_s: silentS }) {
+  show({ craft, served_by: me, sensors_silent_s: silentS, sensors_heard: heard }) {
     const listed = new Set(this.#craft.map(({ name }) => name));
     this.#craft = craft.map((one) => ({ ...one, reach: this.#reach(one) }));
     this.#heardMs = performance.now();
     const [near, checking, lost] = ["in", "checking", "lost"].map((reach) => this.#having(reach));
     const all = near.length + checking.length + lost.length;
     const canSave = all - lost.length >= DISKS_TO_SAVE;
-    const silent = silentS >= SILENT_S;
-    this.state = !canSave ? "Cannot save" : near.length < DISKS_TO_SAVE ? "Checking" : silent ? "Sensors silent" : "Live";
+    const sensors = silentS >= SILENT_S ? "Sensors silent" : heard ? "Live" : "Listening";
+    this.state = !canSave ? "Cannot save" : near.length < DISKS_TO_SAVE ? "Checking" : sensors;
     this.others = [...near, ...checking, ...lost].filter(({ name, api }) => api && name !== me);
     byId("quiet").hidden = this.state !== "Sensors silent" || craft.every(({ sector }) => !sector);
-    patch(byId("quiet"), el("strong", "", `No sensor has been heard for ${age(silentS)}.`), " This is the traffic as it was.");
+    patch(byId("quiet"), el("strong", "", `No sensor has been heard for ${age(silentS)}${heard ? "" : " or more"}.`), " This is the traffic as it was.");
 
     const joined = this.#craft.filter(({ name }) => listed.size && !listed.has(name));
     if (joined.length) record(`${names(joined)} joined the fleet`);

@@ -27,6 +27,7 @@ export class Link {
     if (this.#logged) record("The picture is live again");
     this.#answeredMs = performance.now();
     this.#fleet = fleet;
+    this.#elsewhere.know(fleet.others);
     this.#why = "";
     this.#logged = false;
     byId("rewind").hidden = true;
@@ -57,12 +58,12 @@ export class Link {
     else if (keyless) state = "Key needed";
     else if (down) state = `Stale for ${age(sinceMs(this.#answeredMs) / 1000)}`;
     patch(byId("link"), state);
-    byId("link").className = `pill ${{ Live: "good", Connecting: "", Checking: "" }[state] ?? "alarm"}`;
+    byId("link").className = `pill ${{ Live: "good", Connecting: "", Checking: "", Listening: "" }[state] ?? "alarm"}`;
     document.body.classList.toggle("stale", this.stale);
     byId("stale").hidden = !down;
     patch(byId("stale-title"), never ? "No picture yet." : "This picture is not live.");
     patch(byId("stale-why"), why);
-    if (down) this.#elsewhere.look(this.#fleet?.others ?? []);
+    if (down) this.#elsewhere.look();
     else this.#elsewhere.forget();
   }
 }

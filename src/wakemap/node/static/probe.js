@@ -24,10 +24,9 @@ export class Probe {
       address.set("at", [lat, lng]);
       this.#pin.setLatLng(this.#at).addTo(map);
       patch(byId("probe-at"), position(this.#at));
-      byId("probe-body").replaceChildren(note("Asking the craft…"));
       byId("probe").hidden = false;
       dodge();
-      this.refresh();
+      this.askAfresh();
     };
     map.on("move resize", dodge);
     map.on("click", ({ latlng }) => open(latlng));
@@ -44,8 +43,14 @@ export class Probe {
     byId("probe").hidden = true;
   }
 
+  /** For another point or period, of which the last answer says nothing. */
+  askAfresh() {
+    byId("probe-body").replaceChildren(note("Asking the craft…"));
+    this.refresh();
+  }
+
   async refresh() {
-    const [at, body] = [this.#at, byId("probe-body")];
+    const [at, asked, body] = [this.#at, period(), byId("probe-body")];
     if (!at) return;
     let content;
     try {
@@ -56,7 +61,7 @@ export class Probe {
     } catch (error) {
       content = [note(error.status ? error.message : "The craft does not answer.")];
     }
-    if (at !== this.#at) return;
+    if (at !== this.#at || asked !== period()) return;
     const selected = !getSelection().isCollapsed && body.querySelector("table") && getSelection().containsNode(body, true);
     byId("probe-held").hidden = !selected;
     if (!selected) patch(body, ...content);

@@ -24,7 +24,9 @@ export class Session {
     if (key) sessionStorage.operatorKey = encodeURI(key);
     if (token) sessionStorage.token = encodeURI(token);
     byId("unlock").addEventListener("cancel", (event) => event.preventDefault());
-    this.#last = sessionStorage.operatorKey || !opener ? Promise.resolve() : takeOver();
+    // A new tab may inherit a key from an earlier visit to this craft. Its opener's is newer.
+    const opened = opener && !key && (token || !sessionStorage.operatorKey);
+    this.#last = opened ? takeOver() : Promise.resolve();
   }
 
   /** The JSON reply to a GET, once all earlier reads have ended; null if no longer wanted then. */
@@ -50,13 +52,13 @@ export class Session {
     location.reload();
   }
 
-  /** Opens the same picture at another craft, in a new tab. An address would stay in the history,
-   * so the key goes by a message that only a page of that craft can read. */
+  /** Opens the same picture at another craft, in a new tab. The token goes in the address, so the
+   * tab cannot begin without it. An address would stay in the history, so the key goes by a
+   * message that only a page of that craft can read. */
   openAt(api) {
-    const tab = open(`${api}/${location.hash}`);
+    const tab = open(`${api}/${address.with("token", sessionStorage.token)}`);
     addEventListener("message", ({ source, data }) => {
-      const { operatorKey, token = "" } = sessionStorage;
-      if (source === tab && data === HANDOVER) tab.postMessage({ operatorKey, token }, api);
+      if (source === tab && data === HANDOVER) tab.postMessage({ operatorKey: sessionStorage.operatorKey }, api);
     });
   }
 
@@ -126,7 +128,7 @@ function takeOver() {
   return new Promise((resolve) => {
     onmessage = ({ source, data }) => {
       if (source !== opener || !data?.operatorKey) return;
-      Object.assign(sessionStorage, { operatorKey: data.operatorKey, token: data.token });
+      sessionStorage.operatorKey = data.operatorKey;
       resolve();
     };
     opener.postMessage(HANDOVER, "*");

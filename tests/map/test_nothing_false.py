@@ -1,0 +1,107 @@
+"""The map never shows an older picture, or one of another period, without saying so."""
+
+import re
+
+import pytest
+from calls import Caller
+from map_screen import ANSWERING, open_map
+from playwright.sync_api import expect
+from straight_lanes import AREA, crossing_lanes, send_lane
+
+from wakemap.lab.launcher import LocalFleet
+
+
+def refuse(route):
+    route.fulfill(status=503, json={"error": "this craft is catching up"})
+
+
+def open_at(page, name):
+    """Its own craft is made to refuse, so that others are offered."""
+    page.route(re.compile("/v1/"), refuse)
+    with page.expect_popup() as opened:
+        page.get_by_role("button", name=f"Open at {name}").click()
+    return opened.value
+
+
+@pytest.mark.long
+def test_going_back_to_a_craft_that_is_behind_shows_no_older_picture(page, tmp_path):
+    with crossing_lanes(tmp_path, craft=6, cuttable=True) as fleet:
+        fleet.partition([[0, 4, 5], [1, 2, 3]])
+        for craft, offered in (0, "craft-001"), (1, "craft-000"):
+            page.context.route(f"{fleet.running.craft[craft].api}/v1/fleet", listing_only(offered))
+        open_map(page, fleet)
+        second = open_at(page, "craft-001")
+        send_lane(fleet, 1, (4000, 6500), 14, 270)
+        expect(second.locator("#legend li")).to_have_count(3)
+        third = open_at(second, "craft-000")
+        expect(third.locator("#stale")).to_contain_text("lacks data that this screen has already")
+        assert "token" not in third.url
+        third.get_by_role("button", name="Show its older view").click()
+        expect(third.locator("#legend li")).to_have_count(2)
+        page.context.unroute_all(behavior="ignoreErrors")
+
+
+def listing_only(offered):
+    """Only three craft are offered, so the others lose their addresses."""
+
+    def handle(route):
+        reply = route.fetch()
+        listing = reply.json()
+        for craft in listing.get("craft", ()):
+            craft["api"] = craft["api"] if craft["name"] == offered else None
+        route.fulfill(response=reply, json=listing)
+
+    return handle
+
+
+def test_a_fleet_that_has_heard_no_sensor_is_not_live(page, tmp_path):
+    with LocalFleet(tmp_path, 3, AREA) as fleet:
+        open_map(page, fleet)
+        expect(page.locator("#link")).to_have_text("Listening")
+        send_lane(fleet, 1, (4000, 4000), 10, 90)
+        expect(page.locator("#link")).to_have_text("Live")
+
+
+def test_old_rows_are_no_long_silence_after_a_restart(tmp_path):
+    with LocalFleet(tmp_path, 3, AREA) as fleet:
+        send_lane(fleet, 0, (4000, 4000), 10, 90, ago_s=10**8)
+        fleet.kill(0)
+        fleet.start(0)
+        fleet.wait_ready([0])
+        assert Caller(fleet.running).get("/v1/fleet")[1]["sensors_silent_s"] < 600
+
+
+def test_lines_that_cannot_be_read_are_said_to_be_old(page, fleet):
+    page.route(re.compile("/v1/flows"), lambda route: route.abort("connectionreset"))
+    open_map(page, fleet)
+    expect(page.locator("#old-lines")).to_be_visible()
+    page.unroute_all(behavior="ignoreErrors")
+    expect(page.locator("#old-lines")).to_be_hidden()
+    expect(page.locator("#flow-lines")).to_be_visible()
+
+
+def test_the_present_is_not_shown_under_all_time(page, fleet):
+    open_map(page, fleet)
+    expect(page.locator("#flow-lines")).to_be_visible()
+    page.route(re.compile("/v1/"), refuse)
+    expect(page.locator("#stale")).to_be_visible()
+    page.get_by_role("button", name="All time").click()
+    expect(page.locator("#legend")).to_be_hidden()
+    expect(page.locator("#flow-lines")).to_be_hidden()
+    page.get_by_role("button", name="Now").click()
+    expect(page.locator("#legend")).to_be_visible()
+    expect(page.locator("#flow-lines")).to_be_visible()
+
+
+def test_other_craft_are_offered_after_a_reload_at_one_that_refuses(page, fleet):
+    open_map(page, fleet)
+    page.route(re.compile("/v1/"), refuse)
+    page.reload()
+    expect(page.get_by_role("button", name="Open at craft-001")).to_be_visible()
+
+
+def test_a_key_in_the_query_leaves_the_address(page, fleet):
+    page.goto(f"{fleet.running.craft[0].api}/?key={fleet.running.operator_key}&from=desk")
+    expect(page.locator("#link")).to_have_text(ANSWERING)
+    assert fleet.running.operator_key not in page.url
+    assert "?from=desk" in page.url
