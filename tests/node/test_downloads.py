@@ -47,13 +47,13 @@ def test_unsent_answers_hold_no_map_and_only_large_ones_are_refused_past_the_lim
     held, x = downloads.Downloads(Views()), np.linspace(0, 99, 10_000)
 
     async def points(count):
-        async with held.solved("all", x[:count], x[:count], 100) as (_, parts):
+        async with held.solved(Views(), "all", x[:count], x[:count], 100) as (_, parts):
             return [density for part in parts for density in part.densities]
 
     async def scenario():
         async with AsyncExitStack() as slow:
             for _ in range(3):
-                await slow.enter_async_context(held.solved("all", x, x, 100))
+                await slow.enter_async_context(held.solved(Views(), "all", x, x, 100))
             gc.collect()
             assert not MAPS
             with pytest.raises(Refusal):
@@ -69,7 +69,10 @@ def test_a_download_ends_only_when_its_caller_stops_taking_parts(monkeypatch):
     taken = []
 
     async def take():
-        async with downloads.Downloads(AsyncMock()).solved("all", [], [], 1) as (_, parts):
+        async with downloads.Downloads(AsyncMock()).solved(AsyncMock(), "all", [], [], 1) as (
+            _,
+            parts,
+        ):
             parts.extend([0.2] * 8 + [60, 0])
             while parts:
                 taken.append(parts.popleft())
@@ -86,7 +89,7 @@ def test_callers_that_trickle_give_way_and_one_that_keeps_pace_does_not(monkeypa
     held, x = downloads.Downloads(Views()), np.linspace(0, 99, 10_000)
 
     async def take(at_once):
-        async with held.solved("all", x, x, 100) as (_, parts):
+        async with held.solved(Views(), "all", x, x, 100) as (_, parts):
             for _ in range(at_once):
                 parts.popleft()
             await asyncio.sleep(60)
@@ -94,7 +97,7 @@ def test_callers_that_trickle_give_way_and_one_that_keeps_pace_does_not(monkeypa
     async def scenario():
         callers = [asyncio.create_task(take(at_once)) for at_once in (30, 1, 0)]
         await asyncio.sleep(0.6)
-        async with held.solved("all", x, x, 100) as (_, parts):
+        async with held.solved(Views(), "all", x, x, 100) as (_, parts):
             assert len(parts) == 100
         await asyncio.sleep(0.05)
         assert not callers[0].done()

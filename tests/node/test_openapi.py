@@ -7,7 +7,6 @@ documented status of every route must be seen.
 import asyncio
 import base64
 import json
-import re
 import shutil
 import signal
 from unittest.mock import MagicMock
@@ -153,6 +152,13 @@ async def bad_calls(call):
     for key in READS:
         await call.expect(400, *key, headers={"Wakemap-Token": "nonsense"})
         assert "`perod`" in (await call.expect(400, *key, query="perod=all"))["error"]
+    for key in OPERATIONS.keys() - READS:
+        if key[0] == "GET" and key[1].startswith("/v1/"):
+            assert "`perod`" in (await call.expect(400, *key, query="perod=all"))["error"]
+    for key in READS:
+        if "hold" in str(OPERATIONS[key]["parameters"]):
+            point = "&x=1&y=1" * (key == ("GET", "/v1/velocity"))
+            await call.expect(410, *key, query="hold=0" + point)
     await call.expect(400, "GET", "/v1/patterns", query="period=past")
     await call.expect(404, "GET", "/v1/patterns/{id}", id="never")
     await call.expect(404, "GET", "/static/{file}", file="never.js")
@@ -247,7 +253,7 @@ async def a_lost_disk_and_no_coastline(call):
 def test_the_document_is_valid_and_has_exactly_the_servers_routes():
     validate(SPEC)
     served = {
-        (route.method, re.sub("^/static$", "/static/{file}", route.resource.canonical))
+        (route.method, route.resource.canonical)
         for route in APP.router.routes()
         if route.method != "HEAD"
     }

@@ -2,12 +2,13 @@ import asyncio
 import gzip
 import socket
 import ssl
+from contextlib import ExitStack
 
 import pytest
 import uvloop
 from aiohttp import web
 
-from wakemap.node.api import server
+from wakemap.node.api import http, server
 
 REQUEST = b"GET / HTTP/1.1\r\nHost: craft\r\n\r\n"
 
@@ -38,6 +39,69 @@ def test_leaked_connections_make_room_for_new_ones(monkeypatch):
         assert [reader.at_eof() for reader, _ in leaked] == [True] * 15 + [False] * 5
         for _, writer in leaked:
             writer.close()
+
+    against(answer, scenario)
+
+
+async def sensor_or_stranger(request):
+    if "Authorization" in request.headers:
+        request.app[http.ON_KEY](request, http.SENSOR)
+    await request.read()
+    return web.Response()
+
+
+KEYED = REQUEST[:-2] + b"Authorization: Bearer sensor\r\n"
+
+
+def test_callers_without_a_key_break_only_each_others_connections(monkeypatch):
+    monkeypatch.setattr(server, "_MAX_CONNECTIONS", 5)
+
+    async def scenario(connect):
+        sensor, to_sensor = await connect()
+        strangers = []
+        for _ in range(20):
+            to_sensor.write(KEYED + b"\r\n")
+            assert b" 200 " in await sensor.readuntil(b"\r\n\r\n")
+            strangers.append(await connect())
+        assert await strangers[0][0].read() == b""
+
+    against(sensor_or_stranger, scenario)
+
+
+def test_many_small_requests_without_a_key_do_not_break_a_sensors_larger_one(monkeypatch):
+    monkeypatch.setattr(server, "_MAX_UNANSWERED_BYTES", 100_000)
+
+    async def scenario(connect):
+        sensor, to_sensor = await connect()
+        to_sensor.write(KEYED + b"Content-Length: 20001\r\n\r\n" + bytes(20_000))
+        strangers = [await connect() for _ in range(20)]
+        for _, writer in strangers:
+            writer.write(REQUEST[:-2] + b"X: " + b"x" * 10_000)
+        assert await strangers[0][0].read() == b""
+        to_sensor.write(b"!")
+        assert b" 200 " in await sensor.readuntil(b"\r\n\r\n")
+
+    against(sensor_or_stranger, scenario)
+
+
+def test_all_who_wait_are_let_in_within_a_few_turns_of_the_loop():
+    turns, answered_in = 0, []
+
+    async def answer(request):
+        answered_in.append(turns)
+        return web.Response()
+
+    async def scenario(connect):
+        nonlocal turns
+        _, writer = await connect()
+        with ExitStack() as stack:
+            for _ in range(200):  # The loop stands still meanwhile.
+                caller = socket.create_connection(writer.get_extra_info("peername"))
+                stack.enter_context(caller).sendall(REQUEST)
+            while len(answered_in) < 200:
+                turns += 1
+                await asyncio.sleep(0)
+        assert answered_in[-1] - answered_in[0] < 20
 
     against(answer, scenario)
 

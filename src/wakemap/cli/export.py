@@ -54,7 +54,6 @@ def command(
             return
         source = export(operator, file, file_format, step_m, pattern, period)
     if as_json:
-        facts = ("craft", "measurements", "version", "token", "digest")
-        _ask.print_json({"file": str(file)} | {fact: source.status[fact] for fact in facts})
+        _ask.print_json({"file": str(file)} | source.facts)
     else:
         click.echo(f"Wrote {file} from {source.credit}.")

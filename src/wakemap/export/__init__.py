@@ -2,9 +2,10 @@
 
 import importlib
 import tempfile
+import time
 from pathlib import Path
 
-from wakemap.client import Operator
+from wakemap.client import ClientError, Operator
 from wakemap.errors import WakemapError
 from wakemap.export.source import Source
 from wakemap.gis import geojson
@@ -17,6 +18,7 @@ SUFFIXES = {
     ".png": "png",
 }
 FORMATS = tuple(dict.fromkeys(SUFFIXES.values()))
+_PATIENCE_S = 300.0
 
 
 def export(
@@ -38,14 +40,26 @@ def export(
         raise WakemapError(f"{path} is not a plain file; give a file's name, or - for the terminal")
     try:
         with tempfile.TemporaryDirectory(dir=path.resolve().parent, prefix=".wakemap-") as folder:
-            source, draft = Source(operator, step_m, pattern_ids, period), Path(folder, "draft")
-            if file_format == "csv":
-                draft.write_bytes(source.grid().csv(source.area))
-            elif file_format == "geojson":
-                draft.write_bytes(geojson(source.flows()))
-            else:  # Loaded on demand: a CSV does not wait for the plotting library.
-                importlib.import_module(f"{__name__}.{file_format}").write(source, draft)
+            draft, patience = Path(folder, "draft"), time.monotonic() + _PATIENCE_S
+            while True:
+                try:
+                    _write(
+                        source := Source(operator, step_m, pattern_ids, period), draft, file_format
+                    )
+                    break
+                except ClientError as error:  # The map was let go, or other exports hold theirs.
+                    if error.status not in (410, 429) or time.monotonic() > patience:
+                        raise
             draft.replace(path.resolve())
     except OSError as error:
         raise WakemapError(f"cannot write {path}: {error.strerror or error}") from error
     return source
+
+
+def _write(source: Source, path: Path, file_format: str) -> None:
+    if file_format == "csv":
+        path.write_bytes(source.grid().csv(source.area))
+    elif file_format == "geojson":
+        path.write_bytes(geojson(source.flows()))
+    else:  # Loaded on demand: a CSV does not wait for the plotting library.
+        importlib.import_module(f"{__name__}.{file_format}").write(source, path)

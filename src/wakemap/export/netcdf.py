@@ -41,6 +41,7 @@ def write(source: Source, path: Path) -> None:
                 "title": "Expected velocity of vessel traffic",
                 "source": source.credit,
                 "period": source.period,
+                "digest": source.facts["digest"],
                 "history": f"{datetime.now(UTC):%Y-%m-%dT%H:%M:%SZ} wakemap {version('wakemap')}",
             }
         )

@@ -1,19 +1,26 @@
-"""What an export asks of a craft."""
+"""What an export asks of a craft. All of it comes from one map, which the craft holds."""
 
-from dataclasses import fields
+from dataclasses import fields, replace
 from typing import Any
+from urllib.parse import quote, urlencode
 
 import msgspec
 import numpy as np
 
-from wakemap.area import Area
+from wakemap.area import Area, Floats
 from wakemap.client import ClientError, Operator, Velocities
 from wakemap.errors import WakemapError
 from wakemap.gis import Grid, axes, unwrap
 
+_POINTS_AT_ONCE = 2000
+"""In a real harbour their answer takes 100 MB once it is decoded."""
+
 
 class Source:
-    """A craft's map, or the part of it that the patterns of `pattern_ids` make."""
+    """A craft's map, or the part of it that the patterns of `pattern_ids` make.
+
+    Any call may raise a `ClientError` of status 410, if the craft has let go of that map.
+    """
 
     def __init__(
         self, operator: Operator, step_m: float | None, pattern_ids: tuple[str, ...], period: str
@@ -21,26 +28,40 @@ class Source:
         self._operator = operator
         self._step_m = step_m
         self.period = period
-        self.status = operator.status()
-        self.area = msgspec.convert(self.status["area"], Area)
+        status = operator.status()
+        self.area = msgspec.convert(status["area"], Area)
+        self._hold = "new"
+        self._listing = listing = self._read("/v1/patterns", "all")
+        self._hold = listing["digest"]
+        self.facts = {"craft": status["craft"]} | {
+            fact: listing[fact] for fact in ("measurements", "version", "token", "digest")
+        }
         self._chosen = set(map(self._resolve, pattern_ids))
 
+    def _read(self, path: str, period: str, body: dict[str, Floats] | None = None) -> Any:
+        query = urlencode({"period": period, "hold": self._hold})
+        return self._operator.read(f"{path}?{query}", body)
+
     def _resolve(self, name: str) -> str:
-        if (found := self._operator.resolve(name)) is None:
-            raise WakemapError(f"there is no pattern {name!r}; see `wakemap patterns`")
-        return found
+        try:
+            return str(self._read(f"/v1/patterns/{quote(name, safe='')}", "all")["pattern"]["id"])
+        except ClientError as error:
+            if error.status == 404:
+                why = f"there is no pattern {name!r}; see `wakemap patterns`"
+                raise WakemapError(why) from None
+            raise
 
     @property
     def credit(self) -> str:
-        seen = f"{self.status['measurements']:,} measurements, as seen by {self.status['craft']}"
+        seen = f"{self.facts['measurements']:,} measurements, as seen by {self.facts['craft']}"
         return f"{seen} ({'all traffic so far' if self.period == 'all' else 'the present'})"
 
     def patterns(self) -> dict[str, dict[str, Any]]:
         """By id, dormant ones too."""
-        return {pattern["id"]: pattern for pattern in self._operator.patterns("all")["patterns"]}
+        return {pattern["id"]: pattern for pattern in self._listing["patterns"]}
 
     def flows(self) -> dict[str, Any]:
-        flows = self._operator.flows(self.period)["flows"]
+        flows = self._read("/v1/flows", self.period)["flows"]
         if self._chosen:
             flows["features"] = [f for f in flows["features"] if f["id"] in self._chosen]
         return flows
@@ -55,9 +76,17 @@ class Source:
 
     def grid(self) -> Grid:
         lon, lat = axes(self.area, self._step_m)
-        found = self._operator.velocity(self.period, lon=unwrap(lon, 0), lat=lat[:, None])
-        if self._chosen:
-            keep = np.array([name in self._chosen for name in found.pattern], bool)
-            kept = (getattr(found, field.name)[keep] for field in fields(found)[1:])
-            found = Velocities(found.shape, *kept)
-        return Grid(lon, lat, found)
+        every_lon, every_lat = (each.ravel() for each in np.meshgrid(unwrap(lon, 0), lat))
+        firsts = range(0, every_lon.size, _POINTS_AT_ONCE)
+        pages = [self._page(first, every_lon, every_lat) for first in firsts]
+        columns = map(np.concatenate, zip(*pages, strict=True))
+        return Grid(lon, lat, Velocities((len(lat), len(lon)), *columns))
+
+    def _page(self, first: int, lon: Floats, lat: Floats) -> list[Any]:
+        """The chosen candidates' columns. No file has `parts`, which take most of the memory."""
+        span = slice(first, first + _POINTS_AT_ONCE)
+        reply = self._read("/v1/velocity", self.period, {"lon": lon[span], "lat": lat[span]})
+        found = Velocities.of((len(reply["points"]),), reply["points"], reply["densities"])
+        found = replace(found, point=found.point + first, parts=np.full_like(found.parts, None))
+        keep = np.array([not self._chosen or name in self._chosen for name in found.pattern], bool)
+        return [getattr(found, field.name)[keep] for field in fields(found)[1:]]

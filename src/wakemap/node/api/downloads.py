@@ -9,6 +9,7 @@ from typing import Any
 from wakemap import model
 from wakemap.area import Floats
 from wakemap.node.api import answers
+from wakemap.node.api.held import Maps
 from wakemap.node.api.http import Refusal
 from wakemap.node.api.views import Snapshot, Views
 
@@ -47,7 +48,7 @@ class Downloads:
 
     @asynccontextmanager
     async def solved(
-        self, period: model.Period, x: Floats, y: Floats, step: int
+        self, maps: Maps, period: model.Period, x: Floats, y: Floats, step: int
     ) -> AsyncIterator[Solved]:
         """A read's fields, and portions of `step` points, which the caller takes as it sends."""
         portions = Portions()
@@ -67,7 +68,7 @@ class Downloads:
         async def solve_many() -> dict[str, Any]:
             async with self._solving:
                 self._make_room()
-                fused = await self._views.with_map(lambda *both: both)
+                fused = await maps.with_map(lambda *both: both)
                 while step * len(portions) < len(x):  # Other reads get their turn in between.
                     await self._views.in_worker(lambda: solve_some(*fused))
                 return fused[0].fields
@@ -75,7 +76,7 @@ class Downloads:
         try:
             async with asyncio.timeout(_LONGEST_PAUSE_S) as portions.limit:
                 few = len(x) <= _FEW_POINTS
-                fields = await (self._views.with_map(solve_some) if few else solve_many())
+                fields = await (maps.with_map(solve_some) if few else solve_many())
                 portions.share_s = _FAIR_S / (len(portions) + 1)
                 portions.due_at = asyncio.get_running_loop().time() + portions.share_s
                 self._unsent[id(portions)] = portions

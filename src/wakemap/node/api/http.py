@@ -15,7 +15,19 @@ from wakemap.credentials import key_hash
 from wakemap.roster import Roster
 
 MAX_BODY_BYTES = 1 << 20
+MAX_URL_BYTES = 64 << 10  # Enough to watch 2,000 streams by name. Libraries cache what they parse.
+MAX_TOKEN_BYTES = 2 << 20  # A token of the most streams that a fleet can have takes 1.5 MB.
+MAX_HEADER_BYTES = 32 << 10
+"""Of all but the tokens. Some headers take a time to parse that grows faster than they do."""
+TOKEN_HEADER = "Wakemap-Token"
 SENSOR, OPERATOR = "sensor", "operator"
+ON_KEY: web.AppKey[Callable[[web.Request, str], None]] = web.AppKey("on_key")
+"""It is told the kind of each valid key."""
+INTERNAL = "an internal error; see the craft's log"
+MALFORMED = (
+    f"this is not HTTP, or its URL exceeds {MAX_URL_BYTES:,} bytes, or a header"
+    f" {MAX_TOKEN_BYTES:,}; send less, and use https:// only where the craft does"
+)
 _GZIP_OR_ZLIB = 32 + zlib.MAX_WBITS
 _MSGPACK = "application/msgpack"
 
@@ -31,19 +43,19 @@ class Refusal(Exception):
         self.fields = {**fields, "error": error}
 
 
-def wants_msgpack(request: web.Request) -> bool:
+def wants_msgpack(request: web.BaseRequest) -> bool:
     return "msgpack" in request.headers.get("Accept", "")
 
 
-def _encoder(request: web.Request) -> Callable[[object], bytes]:
+def _encoder(request: web.BaseRequest) -> Callable[[object], bytes]:
     return (msgspec.msgpack if wants_msgpack(request) else msgspec.json).encode
 
 
-def encode(request: web.Request, content: object) -> bytes:
+def encode(request: web.BaseRequest, content: object) -> bytes:
     return _encoder(request)(content)
 
 
-def _headers(request: web.Request) -> dict[str, str]:
+def _headers(request: web.BaseRequest) -> dict[str, str]:
     return {
         "Content-Type": _MSGPACK if wants_msgpack(request) else "application/json",
         "Cache-Control": "no-store",
@@ -51,7 +63,7 @@ def _headers(request: web.Request) -> dict[str, str]:
     }
 
 
-def reply(request: web.Request, content: object, status: int = 200) -> web.Response:
+def reply(request: web.BaseRequest, content: object, status: int = 200) -> web.Response:
     """`content` may be bytes that `encode` made."""
     headers = _headers(request)
     if status in (429, 503):
@@ -101,7 +113,7 @@ async def read_body(request: web.Request, kind: type[_T]) -> _T:
     if len(body := await _body(request)) > MAX_BODY_BYTES:
         raise Refusal(413, f"the body exceeds {MAX_BODY_BYTES:,} bytes; send less")
     try:
-        if "msgpack" in request.content_type:
+        if "msgpack" in request.headers.get("Content-Type", "").partition(";")[0].lower():
             return msgspec.msgpack.decode(body, type=kind)
         return msgspec.convert(json.loads(body), kind)  # It reads NaN, so the row can be named.
     except msgspec.ValidationError as error:
@@ -127,6 +139,7 @@ def keyed(roster: Callable[[], Roster], kinds: tuple[str, ...], handler: Handler
         kind = key_kind(request, roster())
         if kind is None:
             raise Refusal(401, "no valid key; send `Authorization: Bearer KEY`")
+        request.app[ON_KEY](request, kind)
         if kind not in kinds:
             raise Refusal(403, f"this call needs the {kinds[0]} key, not the {kind} key")
         return await handler(request)
@@ -134,26 +147,37 @@ def keyed(roster: Callable[[], Roster], kinds: tuple[str, ...], handler: Handler
     return check
 
 
+def _check_headers(request: web.Request) -> None:
+    tokens = sum(map(len, request.headers.getall(TOKEN_HEADER, ())))
+    if tokens > MAX_TOKEN_BYTES:
+        raise Refusal(431, f"the tokens exceed {MAX_TOKEN_BYTES:,} bytes; send only the newest")
+    if sum(len(name) + len(text) for name, text in request.headers.items()) - tokens > (
+        MAX_HEADER_BYTES
+    ):
+        raise Refusal(431, f"the headers exceed {MAX_HEADER_BYTES:,} bytes; send less")
+
+
 def errors_and_timing(observe: Callable[[str, int, float], None]) -> Any:
     @web.middleware
     async def middleware(request: web.Request, handler: Handler) -> web.StreamResponse:
         began = time.perf_counter()
         try:
+            _check_headers(request)
             response = await handler(request)
         except Refusal as refusal:
             response = reply(request, refusal.fields, refusal.status)
         except web.HTTPException as error:
-            why = f"{error.reason}: {request.method} {request.path}; see /openapi.json"
+            why = f"{error.reason}: {request.method} {request.path:.200}; see /openapi.json"
             response = reply(request, {"error": why}, error.status)
             if "Allow" in error.headers:
                 response.headers["Allow"] = error.headers["Allow"]
         except ConnectionError:
             response = web.Response(status=499)  # The caller left; nobody will see this.
         except Exception:
-            log.exception("%s %s failed", request.method, request.path)
+            log.exception("%s %.200s failed", request.method, request.path)
             if request.writer.output_size:  # Too late for an error: the connection must break.
                 raise
-            response = reply(request, {"error": "an internal error; see the craft's log"}, 500)
+            response = reply(request, {"error": INTERNAL}, 500)
         route = request.match_info.route.resource
         observe(route.canonical if route else "", response.status, time.perf_counter() - began)
         return response

@@ -1,10 +1,11 @@
 """Checks what callers send: positions, and batches. Rows are numbered from 0, as in the arrays."""
 
 from hashlib import blake2b
-from typing import Annotated
+from typing import Annotated, TypeVar
 
 import msgspec
 import numpy as np
+from aiohttp import web
 from numpy.typing import NDArray
 
 from wakemap.area import MARGIN_M, MAX_SPEED_M_S, Area, Floats
@@ -18,12 +19,19 @@ class Query(msgspec.Struct):
     """The query parameters that a read takes: none, but for those of a subclass."""
 
 
+_Q = TypeVar("_Q", bound=Query)
+
+
 class WatchQuery(Query):
     stream: Annotated[str, msgspec.Meta(description="Only these, joined by commas.")] = ""
 
 
 class MapQuery(Query):
     period: Period = "present"
+    hold: Annotated[
+        str,
+        msgspec.Meta(description="`new` holds the answer's map. Its `digest` then reads it again."),
+    ] = ""
 
 
 class PointQuery(MapQuery):
@@ -67,6 +75,23 @@ class Rows(Positions):
     vx: list[float]
     vy: list[float]
     track: list[int | str] | None = None
+
+
+def query(request: web.Request, kind: type[_Q]) -> _Q:
+    known = kind.__struct_fields__
+    given: dict[str, object] = {}
+    for name, text in request.query.items():
+        if name not in known:
+            takes = ", ".join(known) or "none"
+            raise Refusal(400, f"unknown query parameter `{name:.100}`; this call takes {takes}")
+        try:
+            given[name] = float(text) if name in Positions.__struct_fields__ else text
+        except ValueError as error:
+            raise Refusal(422, f"a coordinate is not a number: {error!s:.100}") from None
+    try:
+        return msgspec.convert(given, kind)
+    except msgspec.ValidationError:
+        raise Refusal(400, "`period` is `present` or `all`") from None
 
 
 def _require(good: NDArray[np.bool_], cause: str) -> None:

@@ -10,6 +10,7 @@ import msgspec
 from aiohttp import web
 
 from wakemap.node.api.http import OPERATOR, SENSOR, Handler
+from wakemap.node.api.inputs import MapQuery
 from wakemap.node.api.shapes import Behind, Error, Event, Feed, Saved, Unsaved
 
 _REF = "#/components/schemas/{name}"
@@ -36,7 +37,7 @@ _PARTICULAR: dict[str, Replies] = {
     "getCoastline": {404: ("There is none.", Error)},
     "putRoster": {409: ("The fleet has a newer roster.", Error)},
     "getHealth": {503: ("/v1/status says why not.", Error)},
-    "getStatic": {404: ("None such.", None)},
+    "getStatic": {404: ("None such.", Error)},
 }
 """By the call's name: the replies that follow from no rule of `Call.replies`."""
 _OF_READS: Replies = {
@@ -63,6 +64,11 @@ class Call(NamedTuple):
     """Only reads have one. They also take a token."""
     body: type | None = None
 
+    @property
+    def takes_no_parameters(self) -> bool:
+        """It refuses any, as the reads refuse those that they do not know."""
+        return self.line.startswith("GET /v1/") and not self.query
+
     def replies(self) -> Replies:
         replies: dict[int, tuple[str, type | str | None]] = {}
         if self.answer:
@@ -72,6 +78,10 @@ class Call(NamedTuple):
             replies |= {status: (why, error) for status, why in _OF_BODIES.items()}
         if self.query:
             replies |= _OF_READS
+        if self.query and issubclass(self.query, MapQuery):
+            replies[410] = "The map that `hold` names is not held.", Error
+        if self.takes_no_parameters:
+            replies[400] = "A parameter was given.", Error
         if self.keys:
             replies[401] = "No valid key.", Error
         if len(self.keys) == 1:

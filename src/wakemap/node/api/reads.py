@@ -5,7 +5,7 @@ from collections import Counter
 from collections.abc import AsyncIterator, Callable, Iterator
 from contextlib import asynccontextmanager, contextmanager
 from functools import partial
-from typing import Any, TypeVar
+from typing import Any
 
 import msgspec
 import numpy as np
@@ -15,6 +15,7 @@ from wakemap import gis, model
 from wakemap.area import Area
 from wakemap.node.api import answers, columns, http, inputs, overview, shapes
 from wakemap.node.api.downloads import Downloads
+from wakemap.node.api.held import HeldMaps, Maps
 from wakemap.node.api.http import Refusal, read_body, reply
 from wakemap.node.api.tokens import Tokens
 from wakemap.node.api.views import Snapshot, Views, Watcher
@@ -26,6 +27,8 @@ from wakemap.roster import Roster
 from wakemap.velocities import Velocities
 
 _TOKEN_WAIT_S = 2.0
+_FEW_TOKENS = 200
+"""More are decoded beside the loop: the most that fit a header take a second."""
 _MAX_WAITING = 512
 _MAX_ANSWERING = 64
 _POINTS_IN_PART = 100
@@ -34,24 +37,10 @@ _GEOJSON = "application/geo+json"
 
 Answer = Callable[[dict[str, Any], model.FleetMap, Roster], shapes.MapRead]
 """It is given the fields of a `MapRead`, and the map that they describe with its roster."""
-_Q = TypeVar("_Q", bound=inputs.Query)
 
 
-def _query(request: web.Request, kind: type[_Q]) -> _Q:
-    known = kind.__struct_fields__
-    given: dict[str, object] = {}
-    for name, text in request.query.items():
-        if name not in known:
-            takes = ", ".join(known) or "none"
-            raise Refusal(400, f"unknown query parameter `{name}`; this call takes {takes}")
-        try:
-            given[name] = float(text) if name in inputs.Positions.__struct_fields__ else text
-        except ValueError as error:
-            raise Refusal(422, f"a coordinate is not a number: {error}") from None
-    try:
-        return msgspec.convert(given, kind)
-    except msgspec.ValidationError:
-        raise Refusal(400, "`period` is `present` or `all`") from None
+def _tokens_of(request: web.Request) -> str:
+    return ",".join(request.headers.getall(http.TOKEN_HEADER, ()))
 
 
 class Reads:
@@ -67,6 +56,7 @@ class Reads:
         self._answering: Counter[web.AbstractRoute] = Counter()
         self._flows: dict[model.Period, tuple[int, shapes.Flows]] = {}
         self._downloads = Downloads(views)
+        self._held = HeldMaps(views)
         self._drawing = asyncio.Lock()
 
     def _require_ready(self) -> None:
@@ -90,8 +80,10 @@ class Reads:
         finally:
             self._views.watchers.remove(watcher)
 
-    def _lacks(self, tokens: str) -> dict[int, int]:
-        return self._behind(self._tokens.version(tokens, self._craft.streams()))
+    async def _lacks(self, tokens: str) -> dict[int, int]:
+        decode = partial(self._tokens.version, tokens, self._craft.streams())
+        many = tokens.count(",") > _FEW_TOKENS
+        return self._behind(await asyncio.to_thread(decode) if many else decode())
 
     def _behind(self, version: dict[int, int]) -> dict[int, int]:
         with self._driver as core:  # A token can show that this craft's disk is old.
@@ -99,11 +91,11 @@ class Reads:
 
     async def _admit(self, request: web.Request) -> None:
         """Returns once the replica may be read and covers the token. Nothing may yield after."""
-        tokens = ",".join(request.headers.getall("Wakemap-Token", ()))
+        tokens = _tokens_of(request)
         if not tokens or self._views.surely_covers(tokens):
             return self._require_ready()
         try:
-            lacking = self._lacks(tokens)
+            lacking = await self._lacks(tokens)
         except ValueError:
             raise Refusal(400, "Wakemap-Token is not a token of this fleet; drop it") from None
         self._require_ready()
@@ -119,7 +111,7 @@ class Reads:
                         woken.clear()
                         # A new stream may be one whose short name in a token meant nothing so far.
                         same = streams == self._craft.summaries.keys()
-                        lacking = self._behind(lacking) if same else self._lacks(tokens)
+                        lacking = self._behind(lacking) if same else await self._lacks(tokens)
         except TimeoutError:
             names = sorted({self._craft.roster.name(owner(stream)) for stream in lacking})
             why = "this craft is behind the token; retry, or ask another"
@@ -128,7 +120,7 @@ class Reads:
         self._views.expire()
 
     @asynccontextmanager
-    async def _turn(self, request: web.Request) -> AsyncIterator[None]:
+    async def _turn(self, request: web.Request, query: inputs.MapQuery) -> AsyncIterator[Maps]:
         """Each call has its own queue, so slow readers of long replies keep no others out."""
         await self._admit(request)
         call = request.match_info.route
@@ -136,24 +128,23 @@ class Reads:
             raise Refusal(429, "too many reads are waiting; retry later, or ask another craft")
         self._answering[call] += 1
         try:
-            yield
+            async with self._held.maps(query.hold, _tokens_of(request)) as maps:
+                yield maps
         finally:
             self._answering[call] -= 1
 
-    async def _map(self, period: model.Period) -> tuple[Snapshot, model.FleetMap]:
-        """The snapshot is the one that was fused, so its version is that of the answer."""
-        return await self._views.with_map(lambda snapshot, fused: (snapshot, fused.during(period)))
-
     async def _from_map(
-        self, request: web.Request, period: model.Period, answer: Answer
+        self, request: web.Request, query: inputs.MapQuery, answer: Answer
     ) -> web.Response:
+        period = query.period
+
         def work(snapshot: Snapshot, fused: model.FleetMap) -> bytes:
             fields = snapshot.fields | {"period": period}
             return http.encode(request, answer(fields, fused.during(period), snapshot.roster))
 
-        async with self._turn(request):
+        async with self._turn(request, query) as maps:
             kind = request.match_info.route, period
-            return reply(request, await self._views.with_map(work, kind))
+            return reply(request, await maps.with_map(work, kind))
 
     async def health(self, request: web.Request) -> web.Response:
         """Whether the craft answers reads."""
@@ -170,7 +161,7 @@ class Reads:
 
     async def status(self, request: web.Request) -> web.Response:
         """Exact counts, and who is out of reach."""
-        _query(request, inputs.Query)
+        inputs.query(request, inputs.Query)
         await self._admit(request)
         snapshot, craft = self._views.snapshot(), self._craft
         name = craft.roster.name
@@ -190,7 +181,7 @@ class Reads:
 
     async def fleet(self, request: web.Request) -> web.Response:
         """Each craft's reach, sector and data."""
-        _query(request, inputs.Query)
+        inputs.query(request, inputs.Query)
         await self._admit(request)
         fields = self._views.snapshot().fields
         return reply(request, fields | overview.describe(self._area, self._craft, self._loss_with))
@@ -207,7 +198,7 @@ class Reads:
             total = other + sum(pattern.measurements for pattern in listed)
             return shapes.Patterns(**fields, patterns=listed, other=other, measurements=total)
 
-        return await self._from_map(request, _query(request, inputs.MapQuery).period, answer)
+        return await self._from_map(request, inputs.query(request, inputs.MapQuery), answer)
 
     async def pattern(self, request: web.Request) -> web.Response:
         """One pattern, also by an id that was merged into it."""
@@ -221,11 +212,11 @@ class Reads:
             describer = answers.Describer(self._area, roster, fleet_map)
             return shapes.OnePattern(**fields, pattern=describer.pattern(found))
 
-        return await self._from_map(request, _query(request, inputs.MapQuery).period, answer)
+        return await self._from_map(request, inputs.query(request, inputs.MapQuery), answer)
 
     async def velocity(self, request: web.Request) -> web.Response:
         """The traffic at x and y, or at lon and lat."""
-        query = _query(request, inputs.PointQuery)
+        query = inputs.query(request, inputs.PointQuery)
         given = {name: getattr(query, name) for name in inputs.Positions.__struct_fields__}
         point = inputs.Positions(**{k: [v] for k, v in given.items() if v is not None})
         x, y = inputs.points(point, self._area)
@@ -235,11 +226,11 @@ class Reads:
             (listed,) = answers.candidates(found)
             return shapes.Point(**fields, density=found.densities[0], candidates=listed)
 
-        return await self._from_map(request, query.period, answer)
+        return await self._from_map(request, query, answer)
 
     async def velocities(self, request: web.Request) -> web.StreamResponse:
         """The traffic at up to 10,000 points."""
-        period = _query(request, inputs.MapQuery).period
+        query = inputs.query(request, inputs.MapQuery)
         x, y = inputs.points(await read_body(request, inputs.Positions), self._area)
 
         def listed(part: answers.Rounded) -> list[Any]:
@@ -247,16 +238,18 @@ class Reads:
                 return answers.candidates(part)
             return [msgspec.Raw(columns.json_lists(part))]
 
-        solved = self._downloads.solved(period, x, y, _POINTS_IN_PART)
-        async with self._turn(request), solved as (fields, parts):
+        async with (
+            self._turn(request, query) as maps,
+            self._downloads.solved(maps, query.period, x, y, _POINTS_IN_PART) as (fields, parts),
+        ):
             densities = [density for part in parts for density in part.densities]
-            whole = shapes.Points(**fields, period=period, points=[], densities=densities)
+            whole = shapes.Points(**fields, period=query.period, points=[], densities=densities)
             lists = (listed(parts.popleft()) for _ in range(len(parts)))
             return await http.reply_in_parts(request, whole, "points", len(x), lists)
 
     async def grid(self, request: web.Request) -> web.StreamResponse:
         """The velocity grid: `wakemap export`'s CSV, a parallel at a time."""
-        period, (lon, lat) = _query(request, inputs.MapQuery).period, gis.axes(self._area)
+        query, (lon, lat) = inputs.query(request, inputs.MapQuery), gis.axes(self._area)
         x, y = self._area.to_xy(*np.meshgrid(gis.unwrap(lon, 0), lat))
 
         def csv(row: int, found: answers.Rounded) -> bytes:
@@ -264,8 +257,11 @@ class Reads:
             arrays = Velocities.of((1, len(lon)), lists, found.densities)
             return gis.Grid(lon, lat[row : row + 1], arrays).csv(self._area, header=not row)
 
-        solved = self._downloads.solved(period, x.ravel(), y.ravel(), len(lon))
-        async with self._turn(request), solved as (_, parts):
+        points = x.ravel(), y.ravel()
+        async with (
+            self._turn(request, query) as maps,
+            self._downloads.solved(maps, query.period, *points, len(lon)) as (_, parts),
+        ):
             response = web.StreamResponse(headers={"Content-Type": "text/csv"})
             response.enable_compression()
             await response.prepare(request)
@@ -277,34 +273,37 @@ class Reads:
 
     async def flows(self, request: web.Request) -> web.Response:
         """Each pattern's flow lines; a bare file with `Accept: application/geo+json`."""
-        period = _query(request, inputs.MapQuery).period
-        async with self._turn(request):
-            needed = self._views.shared().serial
-            async with self._drawing:  # Callers that wait behind one drawing share the next.
-                if period not in self._flows or self._flows[period][0] < needed:
-                    snapshot, fleet_map = await self._map(period)
-                    drawn = await self._draw(fleet_map, snapshot.roster)
-                    flows = shapes.Flows(**snapshot.fields, period=period, flows=drawn)
-                    self._flows[period] = snapshot.serial, flows
-                flows = self._flows[period][1]
+        query = inputs.query(request, inputs.MapQuery)
+        period = query.period
+        async with self._turn(request, query) as maps:
+            if query.hold:
+                _, flows = await self._draw(maps, period)
+            else:
+                needed = self._views.shared().serial
+                async with self._drawing:  # Callers that wait behind one drawing share the next.
+                    if period not in self._flows or self._flows[period][0] < needed:
+                        self._flows[period] = await self._draw(maps, period)
+                    _, flows = self._flows[period]
             if _GEOJSON in request.headers.get("Accept", ""):
                 file = gis.geojson(msgspec.to_builtins(flows.flows))
                 return web.Response(body=file, content_type=_GEOJSON)
             return reply(request, flows)
 
-    async def _draw(self, fleet_map: model.FleetMap, roster: Roster) -> shapes.FeatureCollection:
-        """Each pattern is a job of its own, so other reads get their turn in between."""
+    async def _draw(self, maps: Maps, period: model.Period) -> tuple[int, shapes.Flows]:
+        """With the serial of the snapshot that was fused. Each pattern is a job of its own, so
+        other reads get their turn in between."""
+        snapshot, fleet_map = await maps.with_map(lambda its, fused: (its, fused.during(period)))
         describer = await self._views.in_worker(
-            partial(answers.Describer, self._area, roster, fleet_map)
+            partial(answers.Describer, self._area, snapshot.roster, fleet_map)
         )
         drawn = map(describer.feature, fleet_map.patterns, model.flow_lines(fleet_map, self._area))
-        return shapes.FeatureCollection(
-            [await self._views.in_worker(partial(next, drawn)) for _ in fleet_map.patterns]
-        )
+        features = [await self._views.in_worker(partial(next, drawn)) for _ in fleet_map.patterns]
+        flows = shapes.FeatureCollection(features)
+        return snapshot.serial, shapes.Flows(**snapshot.fields, period=period, flows=flows)
 
     async def watch(self, request: web.Request) -> web.StreamResponse:
         """Server-sent events as streams advance."""
-        _query(request, inputs.WatchQuery)
+        inputs.query(request, inputs.WatchQuery)
         await self._admit(request)
         watch = Watch(request, self._craft, self._views)
         with self._watching(watch.note):

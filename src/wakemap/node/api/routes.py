@@ -30,9 +30,31 @@ _WRITE, _READ, _EITHER = (SENSOR,), (OPERATOR,), (SENSOR, OPERATOR)
 
 
 async def _map(request: web.Request) -> web.StreamResponse:
-    """The map, or one of its files."""
+    """The map."""
     headers = {"Content-Type": "text/html; charset=utf-8"}
     return web.FileResponse(_STATIC / "index.html", headers=headers)
+
+
+def _static_files() -> Handler:
+    """No caller's text reaches the file system."""
+    files = {path.relative_to(_STATIC).as_posix(): path for path in _STATIC.rglob("*")}
+
+    async def serve(request: web.Request) -> web.StreamResponse:
+        """One of the map's files."""
+        path = files.get(request.match_info["file"])
+        if path is None or path.is_dir():
+            raise web.HTTPNotFound
+        return web.FileResponse(path)
+
+    return serve
+
+
+def _without_parameters(handler: Handler) -> Handler:
+    async def serve(request: web.Request) -> web.StreamResponse:
+        inputs.query(request, Query)
+        return await handler(request)
+
+    return serve
 
 
 def _coastline(bundle: Bundle, drawn_here: Path | None) -> Handler:
@@ -129,14 +151,16 @@ def application(
     )
     for call in calls:
         (method, path), handler = call.line.split(), call.handler
+        if call.takes_no_parameters:
+            handler = _without_parameters(handler)
         if path == "/v1/roster":
             handler = rosters.keyed(handler)
         elif call.keys:
             handler = http.keyed(lambda: driver.craft.roster, call.keys, handler)
         app.router.add_route(method, path, handler)
     app.router.add_head("/healthz", reads.health)
-    app.router.add_static("/static", _STATIC)
-    app[openapi.CALLS] = [*calls, Call("GET /static/{file}", "getStatic", _map, (), "*/*")]
+    app.router.add_get("/static/{file:.+}", static := _static_files())
+    app[openapi.CALLS] = [*calls, Call("GET /static/{file}", "getStatic", static, (), "*/*")]
     app.on_response_prepare.append(_add_headers)
     app.on_startup.append(vessels.start)
     return app

@@ -5,17 +5,19 @@ import logging
 import resource
 import socket
 import ssl
+from collections import Counter, defaultdict
 from collections.abc import AsyncIterator
 from contextlib import asynccontextmanager
 from typing import Any, cast
 
-from aiohttp import web
+from aiohttp import StreamReader, web
+from aiohttp.http import RawRequestMessage
 
 from wakemap.errors import WakemapError
+from wakemap.node.api import http
 from wakemap.node.links import addresses
 
 _MAX_CONNECTIONS = 2000
-_MAX_HEADER_BYTES = 2 << 20  # A token of the most streams that a fleet can have takes 1.5 MB.
 _MAX_UNANSWERED_BYTES = 32 << 20
 # An open connection holds on to its last request and reply, and to TLS buffers of their size.
 _HEAVY_BYTES = 48 << 10
@@ -58,33 +60,47 @@ def listen(host: str, port: int) -> socket.socket:
 
 
 class _Connections:
-    """Makes room by breaking connections, so that idle or bloated ones lock no sensor out."""
+    """Makes room by breaking connections, so that idle or bloated ones lock no sensor out.
+
+    Sensors, operators and callers without a key each pay for the room that their own kind takes.
+    """
 
     def __init__(self) -> None:
         self._allowed = _connections_allowed()
-        self._unanswered: dict[_Connection, int] = {}
-        """Bytes of requests that have no reply yet, by connection, the oldest first."""
-        self._total = 0
+        self._unanswered: defaultdict[str | None, dict[_Connection, int]] = defaultdict(dict)
+        """Bytes of requests that have no reply yet, by kind of key and connection, oldest first."""
+        self._totals: Counter[str | None] = Counter()
         self._heavy: set[_Connection] = set()
 
     def add(self, connection: "_Connection") -> None:
-        if len(self._unanswered) >= self._allowed:
-            self._break(next(iter(self._unanswered)))
-        self._unanswered[connection] = 0
+        if sum(map(len, self._unanswered.values())) >= self._allowed:
+            commonest = max(self._unanswered.values(), key=len)
+            self._break(next(iter(commonest)))
+        self._unanswered[connection.kind][connection] = 0
 
     def received(self, connection: "_Connection", size: int) -> None:
-        if connection in self._unanswered:
-            self._unanswered[connection] += size
-            self._total += size
-            if self._total > _MAX_UNANSWERED_BYTES:
-                self._break(max(self._unanswered, key=self._unanswered.__getitem__))
+        if connection in (its_kind := self._unanswered[connection.kind]):
+            its_kind[connection] += size
+            self._totals[connection.kind] += size
+            if self._totals.total() > _MAX_UNANSWERED_BYTES:
+                greediest = self._unanswered[max(self._totals, key=self._totals.__getitem__)]
+                self._break(max(greediest, key=greediest.__getitem__))
+
+    def identify(self, request: web.Request, kind: str) -> None:
+        connection = cast(_Connection, request.protocol)
+        if kind != connection.kind and connection in self._unanswered[connection.kind]:
+            size = self._unanswered[connection.kind].pop(connection)
+            self._totals[connection.kind] -= size
+            connection.kind = kind
+            self._unanswered[kind][connection] = size
+            self._totals[kind] += size
 
     async def on_reply(self, request: web.Request, response: web.StreamResponse) -> None:
         """Only a few connections stay open after a large call. The reply tells the others."""
         connection = cast(_Connection, request.protocol)
-        size = connection.asked_bytes + self._unanswered.get(connection, 0)
-        size += response.content_length or 0
-        if size > _HEAVY_BYTES and connection in self._unanswered and connection not in self._heavy:
+        its_kind = self._unanswered[connection.kind]
+        size = connection.asked_bytes + its_kind.get(connection, 0) + (response.content_length or 0)
+        if size > _HEAVY_BYTES and connection in its_kind and connection not in self._heavy:
             if len(self._heavy) < _MAX_HEAVY:
                 self._heavy.add(connection)
             else:
@@ -92,11 +108,11 @@ class _Connections:
                 response.headers["Connection"] = "close"
 
     def answered(self, connection: "_Connection") -> None:
-        connection.asked_bytes = self._unanswered.get(connection, 0)
+        connection.asked_bytes = self._unanswered[connection.kind].get(connection, 0)
         self.received(connection, -connection.asked_bytes)
 
     def remove(self, connection: "_Connection") -> None:
-        self._total -= self._unanswered.pop(connection, 0)
+        self._totals[connection.kind] -= self._unanswered[connection.kind].pop(connection, 0)
         self._heavy.discard(connection)
 
     def _break(self, connection: "_Connection") -> None:
@@ -112,11 +128,15 @@ class _Connection(web.RequestHandler):
             server,
             loop=asyncio.get_running_loop(),
             access_log=None,  # type: ignore[arg-type]
-            max_field_size=_MAX_HEADER_BYTES,
-            max_line_size=_MAX_HEADER_BYTES,
+            max_field_size=http.MAX_TOKEN_BYTES,
+            max_line_size=http.MAX_URL_BYTES,
             auto_decompress=False,  # It would unpack all of a body that nobody reads.
         )
         self._all = all_of_them
+        self._body: StreamReader | None = None
+        """Of the latest request."""
+        self.kind: str | None = None
+        """Of the last valid key that it showed."""
         self.asked_bytes = 0
 
     async def open(self, caller: socket.socket, tls: ssl.SSLContext | None) -> None:
@@ -135,6 +155,26 @@ class _Connection(web.RequestHandler):
     def data_received(self, data: bytes) -> None:
         super().data_received(data)
         self._all.received(self, len(data))
+        for message, body in self._messages:
+            if isinstance(message, RawRequestMessage):
+                self._body = body
+            elif self._body and not self._body.is_eof():
+                # aiohttp queues the error behind the very request that waits for this body.
+                self._body.set_exception(web.RequestPayloadError())
+
+    def handle_error(
+        self,
+        request: web.BaseRequest,
+        status: int = 500,
+        exc: BaseException | None = None,
+        message: str | None = None,
+    ) -> web.StreamResponse:
+        """aiohttp's own reply is not JSON, and quotes the request."""
+        super().handle_error(request, status, exc, message)
+        why = http.MALFORMED if status == 400 else http.INTERNAL
+        response = http.reply(request, {"error": why}, status)
+        response.force_close()
+        return response
 
     def finish_response(self, *reply: Any) -> Any:  # type: ignore[override]
         self._all.answered(self)
@@ -154,19 +194,26 @@ async def serving(
     runner = web.AppRunner(app, handler_cancellation=True, shutdown_timeout=0.3)
     connections = _Connections()
     app.on_response_prepare.append(connections.on_reply)
+    app[http.ON_KEY] = connections.identify
     await runner.setup()
     opening: set[asyncio.Task[None]] = set()
 
+    def admit(caller: socket.socket) -> None:
+        connection = _Connection(cast(web.Server, runner.server), connections)
+        opening.add(task := asyncio.create_task(connection.open(caller, tls)))
+        task.add_done_callback(opening.discard)
+
     async def accept() -> None:
+        """All who wait, since on a busy craft each turn of the loop is long."""
         while True:
             try:
-                caller, _ = await asyncio.get_running_loop().sock_accept(listener)
+                admit((await asyncio.get_running_loop().sock_accept(listener))[0])
+                for _ in range(_BACKLOG):
+                    admit(listener.accept()[0])
+            except BlockingIOError:
+                pass
             except OSError:  # The caller has gone, or the files have run out.
                 await asyncio.sleep(_ACCEPT_AGAIN_S)
-                continue
-            connection = _Connection(cast(web.Server, runner.server), connections)
-            opening.add(task := asyncio.create_task(connection.open(caller, tls)))
-            task.add_done_callback(opening.discard)
 
     accepting = asyncio.create_task(accept())
     try:

@@ -1,0 +1,81 @@
+"""Maps that are held for a series of reads, so that all of an export is of one version."""
+
+import asyncio
+import time
+from collections.abc import AsyncIterator, Hashable
+from contextlib import asynccontextmanager
+from dataclasses import dataclass
+from typing import Protocol, TypeVar
+
+from wakemap import model
+from wakemap.node.api.http import Refusal
+from wakemap.node.api.views import Answer, Snapshot, Views
+
+NEW = "new"
+_MOST_HELD = 2
+"""Each takes as much memory as the current map."""
+_GIVES_WAY_AFTER_S = 5.0
+_HELD_FOR_S = 30.0
+_T = TypeVar("_T")
+
+
+class Maps(Protocol):
+    async def with_map(self, answer: Answer[_T], kind: Hashable = None) -> _T: ...
+
+
+@dataclass
+class _Held:
+    views: Views
+    snapshot: Snapshot
+    fused: model.FleetMap
+    readers: int = 0
+    used_at: float = 0.0
+    expiry: asyncio.TimerHandle | None = None
+
+    async def with_map(self, answer: Answer[_T], kind: Hashable = None) -> _T:
+        return await self.views.in_worker(lambda: answer(self.snapshot, self.fused))
+
+
+class HeldMaps:
+    def __init__(self, views: Views) -> None:
+        self._views = views
+        self._held: dict[str, _Held] = {}
+        """By digest."""
+
+    @asynccontextmanager
+    async def maps(self, hold: str, tokens: str) -> AsyncIterator[Maps]:
+        """For a read that was admitted. Without `hold`, the current ones."""
+        if not hold:
+            yield self._views
+            return
+        held = self._held.get(hold)
+        if held is None or tokens not in ("", held.snapshot.fields["token"]):
+            held = await self._hold_current(hold)
+        if held.expiry:
+            held.expiry.cancel()
+        held.readers += 1
+        try:
+            yield held
+        finally:
+            held.readers, held.used_at = held.readers - 1, time.monotonic()
+            if not held.readers:
+                held.expiry = asyncio.get_running_loop().call_later(_HELD_FOR_S, self._drop, held)
+
+    async def _hold_current(self, hold: str) -> _Held:
+        snapshot, fused = await self._views.with_map(lambda *both: both)
+        digest = snapshot.fields["digest"]
+        if hold not in (NEW, digest):
+            raise Refusal(410, "that map is not held here, or lacks the token; begin with hold=new")
+        if digest not in self._held and len(self._held) >= _MOST_HELD:
+            idlest = min(self._held.values(), key=lambda held: (held.readers, held.used_at))
+            if idlest.readers or time.monotonic() < idlest.used_at + _GIVES_WAY_AFTER_S:
+                raise Refusal(429, "too many maps are held; retry later, or ask another craft")
+            self._drop(idlest)
+        held = self._held.setdefault(digest, _Held(self._views, snapshot, fused))
+        held.snapshot, held.fused = snapshot, fused  # The answers are the same, but not the token.
+        return held
+
+    def _drop(self, held: _Held) -> None:
+        if held.expiry:
+            held.expiry.cancel()
+        del self._held[held.snapshot.fields["digest"]]
