@@ -57,6 +57,7 @@ class Host:
         self.settings = settings
         self.me = settings.me
         self.disk = disk
+        self.codec = CODEC
         self.craft: Craft | None = None
         self.booted_at = self.paused_until = 0.0
         self.fsync_s = 0.002
@@ -86,7 +87,7 @@ class Host:
         self.booted_at, self.paused_until, self.steps_to_live = self._clock.now, 0.0, inf
         self._zero, self._held = random.uniform(0, 1e5), 0
         io = Effects(self._local_time(), Random(random.getrandbits(64)))
-        self.craft = Craft(self.settings, io, CODEC, self.disk.records, self.disk.checkpoint)
+        self.craft = Craft(self.settings, io, self.codec, self.disk.records, self.disk.checkpoint)
         self._network.receivers[self.address] = self._receive
         self._network.craft_at[self.address] = self.me
         if self.settings.short_range:

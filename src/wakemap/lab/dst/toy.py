@@ -6,9 +6,11 @@ absorbed streams are marked too.
 
 from array import array
 from collections.abc import Iterable
+from dataclasses import replace
 
 import numpy as np
-from msgspec import msgpack
+from msgspec import Struct, msgpack
+from msgspec.structs import astuple
 
 from wakemap.replication.effects import Folded
 from wakemap.replication.state.registers import Codec
@@ -16,6 +18,11 @@ from wakemap.roster import Roster
 
 _MAX_BODY_BYTES = 1 << 20
 _ROUGH, _ABSORBED = 1 << 31, 1 << 30
+
+
+class _Delta(Struct, array_like=True):
+    dropped: int
+    added: bytes
 
 
 def fold(body: bytes, call: int) -> bytes:
@@ -39,13 +46,14 @@ def smoothed(body: bytes) -> bytes:
     return (np.frombuffer(body, np.uint32) & np.uint32(_ROUGH - 1)).tobytes()
 
 
-def _diff(old: bytes, new: bytes) -> bytes:
+def _diff(old: bytes, new: bytes, padding: int = 0) -> bytes:
     shared = len(old) if new.startswith(old) else 0
-    return msgpack.encode((len(old) - shared, new[shared:]))
+    delta = len(old) - shared, new[shared:]
+    return msgpack.encode((*delta, bytes(padding)) if padding else delta)
 
 
 def _patch(old: bytes, delta: bytes) -> bytes:
-    dropped, added = msgpack.decode(delta, type=tuple[int, bytes])
+    dropped, added = astuple(msgpack.decode(delta, type=_Delta))
     size = len(old) - dropped + len(added)
     if not 0 <= dropped <= len(old) or size % 4 or size > _MAX_BODY_BYTES:
         raise ValueError("a malformed difference")
@@ -54,3 +62,12 @@ def _patch(old: bytes, delta: bytes) -> bytes:
 
 sign_roster = msgpack.encode
 CODEC = Codec(_diff, _patch, msgpack.Decoder(Roster).decode)
+
+
+def bulky(most_bytes: int) -> Codec:
+    """Its wholes grow by 200 bytes a batch, up to that size. `CODEC` reads them too."""
+
+    def diff(old: bytes, new: bytes) -> bytes:
+        return _diff(old, new, 0 if old else min(50 * len(new), most_bytes))
+
+    return replace(CODEC, diff=diff)

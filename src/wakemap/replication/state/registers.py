@@ -249,6 +249,8 @@ class Resignation(_Note, frozen=True, tag=1):
     has: Worth
     better: Whole | None = None
     """Its copy, if that is better than the asker's."""
+    written: bool = True
+    """False if its disk is stuck, so that a restart would forget this."""
 
 
 class Bid(_Note, frozen=True, tag=2):
@@ -264,6 +266,7 @@ class Vote(_Note, frozen=True, tag=3):
     epoch: Epoch
     rivals: tuple[Term, ...]
     """The other terms after the bid's `after` that this voter knows of."""
+    written: bool = True
 
 
 class Call(_Note, frozen=True, tag=4):
@@ -290,6 +293,13 @@ class Answer(_Note, frozen=True, tag=5):
     holdings: tuple[Holding, ...]
     absorbed: Absorbed = NONE_ABSORBED
     """What it need keep no longer."""
+    published: tuple[tuple[Stream, Epoch, Count], ...] = ()
+    """The caller's streams in its replica."""
+    round: Count = 0
+    """The greatest of any craft's streams that it has known of."""
+    in_doubt: bool = False
+    intact: bool = False
+    """Its disk has never been in doubt."""
 
 
 class Tail(_Note, frozen=True, tag=7):
@@ -348,7 +358,26 @@ class Leaving(_Note, frozen=True, tag=16):
     crafts: frozenset[CraftId] = frozenset()
 
 
-Pinned = Health | Site | Fence | Leaving | Asking | Reply | Order | Notice
+class HandedOver(_Note, frozen=True, tag=17):
+    """This craft's disk has all that these retired craft held. See `estate`."""
+
+    crafts: frozenset[CraftId]
+
+
+class Unwritten(_Note, frozen=True, tag=20):
+    """This card's epoch is not on the craft's disk, which has only this earlier one."""
+
+    card_epoch: Epoch
+
+
+class SlowDisk(_Note, frozen=True, tag=21):
+    """This craft's disk works, but others would make better keepers."""
+
+
+Pinned = (
+    Health | Site | Fence | Leaving | HandedOver | Asking | Reply | Order | Notice
+    | Unwritten | SlowDisk
+)  # fmt: skip
 
 
 class Presence(Struct, frozen=True, array_like=True):
