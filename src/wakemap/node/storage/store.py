@@ -25,7 +25,7 @@ from wakemap.errors import WakemapError
 from wakemap.node.storage.journal import Damaged, Journal
 from wakemap.replication import Whole, upgrade
 
-FORMAT = 4
+FORMAT = 5
 _SEAL = "seal"
 _SHORT_LIVED = "retained/", "heard/"
 _EARLIER_LAPS = (
