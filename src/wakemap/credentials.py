@@ -64,6 +64,11 @@ class Bundle(msgspec.Struct, frozen=True):
         except ValueError:
             return False
 
+    def open_bequest(self, signed: bytes) -> tuple[int, bytes]:
+        """A retired craft, and what the administrator has fetched from it."""
+        content = verify(self.authority, b"bequest", signed)
+        return int.from_bytes(content[:2]), content[2:]
+
     def open_certificate(self, signed: bytes) -> tuple[int, bytes]:
         """The craft, and its public key."""
         content = verify(self.authority, b"craft", signed)

@@ -33,6 +33,11 @@ class Roster(msgspec.Struct, frozen=True):
     """`ca.pem`, once it excludes a retired craft. Clients fetch it."""
     discarded_at: dict[str, Moment] | msgspec.UnsetType = msgspec.UNSET
     """Of each craft's last discard, on the administrator's machine."""
+    handing_over: frozenset[int] = frozenset()
+    """The retired craft that may still hand over what they hold. The others are shut out."""
+
+    def shuts_out(self, craft: int | None) -> bool:
+        return craft in self.retired and craft not in self.handing_over
 
     def generation(self, craft: int) -> int:
         """How often its measurements were discarded. Only the last generation is in the map."""

@@ -157,9 +157,9 @@ def test_a_discard_that_a_craft_reads_in_its_bundle_spares_the_later_rows(
     assert not lane_at(3000)
 
 
-def test_an_operator_cannot_make_a_craft_leave(fleet):
+def test_an_operator_cannot_ask_for_a_hand_over(fleet):
     craft = Caller(fleet.running)
-    decree = craft.get("/v1/roster")[1] | {"leaving": [0]}
+    decree = craft.get("/v1/roster")[1] | {"hand_over": True}
     assert call(craft.api, "PUT", "/v1/roster", fleet.running.operator_key, decree)[0] == 403
 
 

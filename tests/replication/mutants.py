@@ -20,7 +20,9 @@ from replication import test_saves as saves
 from replication import test_terms as terms
 
 from wakemap.replication.members.members import Members
+from wakemap.replication.saving.bequest import Bequeathing
 from wakemap.replication.saving.claims import Claims
+from wakemap.replication.saving.estate import Estate
 from wakemap.replication.saving.finishing import Finishing
 from wakemap.replication.saving.keeper import Keeper
 from wakemap.replication.saving.ledger import Ledger
@@ -235,8 +237,8 @@ MUTANTS = {
     ),
     "sponsors are admitted themselves": Mutant(
         Members._first_unadmitted,
-        "c < known and ",
-        "",
+        " if c < known]",
+        "]",
         partial(admission.test_no_batch_is_kept_by_craft_that_a_roll_call_would_miss, 0),
     ),
     "a sponsor has the roster on disk": Mutant(
@@ -480,34 +482,76 @@ MUTANTS = {
         finishing.test_an_empty_stream_that_nobody_kept_never_takes_a_batch,
     ),
     "an idle craft claims its stream to amend it": Mutant(
-        Origin._amend,
-        "self._claims.begin(last.key)",
+        Origin._claim_to_amend,
+        "self._claims.begin(stream)",
         "pass",
         terms.test_a_craft_that_is_idle_since_its_boot_claims_its_stream_to_amend_it,
     ),
-    "a hand-over outlasts a boot": Mutant(
-        Origin.hand_over,
-        "ledger.put_state(",
-        "ledger.state = (",
-        partial(hand_over.test_a_late_roster_loses_no_batch_that_was_saved_meanwhile, "power cut"),
+    "a retired craft hands over": Mutant(
+        Bequeathing.tick,
+        "self._seek(",
+        "(",
+        partial(hand_over.test_an_island_that_is_retired_hands_over_when_it_returns, None, False),
     ),
-    "a craft that missed the hand-over reads of it on cards": Mutant(
-        Origin.on_card,
-        "card.presence.notes",
-        "()",
-        partial(hand_over.test_a_craft_that_was_off_at_the_hand_over_loses_nothing, "power cut"),
-    ),
-    "keepers that are leaving too are replaced": Mutant(
-        Placement.are_safe,
-        " and self.leaving.isdisjoint(keepers)",
-        "",
-        hand_over.test_no_batch_is_folded_for_keepers_that_are_leaving_too,
-    ),
-    "a batch after the hand-over is saved only with keepers that stay": Mutant(
-        Origin._tell,
-        "outcome = _LEAVING",
+    "a retired craft hands over what its floor has": Mutant(
+        Bequeathing.items,
+        "self._replica.offer(floor)",
         "pass",
-        partial(hand_over.test_the_batch_in_flight_waits_for_keepers_that_stay, "delay"),
+        hand_over.test_the_origin_alone_hands_over_after_a_power_cut,
+    ),
+    "a retired craft hands over fine bodies": Mutant(
+        Bequeathing.items,
+        "copy.settle() if copy.n else copy",
+        "copy",
+        hand_over.test_the_origin_alone_hands_over_after_a_power_cut,
+    ),
+    "every ledger has a stream whose holders are retired": Mutant(
+        Estate.review,
+        "summary != self._written.get(stream)",
+        "False",
+        partial(hand_over.test_a_stream_outlives_all_its_holders_and_every_checkpoint, True),
+    ),
+    "every ledger has a stream whose keepers are retired": Mutant(
+        Estate.review,
+        ", *summary.keepers))",
+        ",))",
+        partial(hand_over.test_a_stream_outlives_all_its_holders_and_every_checkpoint, False),
+    ),
+    "a longer history goes on in a keeper's term": Mutant(
+        Estate._merge,
+        "earlier.n > later.n",
+        "False",
+        hand_over.test_a_term_that_a_keeper_opened_meanwhile_hides_no_batch,
+    ),
+    "a tail is handed over by two keepers": Mutant(
+        Estate.take,
+        "< QUORUM",
+        "< 1",
+        partial(hand_over.test_a_tail_counts_only_if_two_keepers_hand_it_over, 1),
+    ),
+    "a craft that is retired alone is not believed": Mutant(
+        Estate._none_stays,
+        ">= QUORUM",
+        ">= 0",
+        hand_over.test_a_craft_that_is_retired_alone_can_add_nothing,
+    ),
+    "an heir's card waits for its disk": Mutant(
+        Estate.review,
+        "self._io.when_durable(partial(self._show, frozenset(self._finished)))",
+        "self._show(frozenset(self._finished))",
+        hand_over.test_no_card_shows_a_hand_over_that_is_not_on_disk,
+    ),
+    "a retired sponsor still counts": Mutant(
+        Members._first_unadmitted,
+        "for c in cards",
+        "for c in self.serving(cards)",
+        admission.test_retiring_a_sponsor_takes_no_admission_back,
+    ),
+    "a craft that is on no roster here is asked for a newer one": Mutant(
+        Members.meet,
+        "self._met.add(craft)",
+        "pass",
+        admission.test_a_craft_with_a_lost_disk_joins_craft_that_its_bundle_lacks,
     ),
     "a new stream needs two keepers": Mutant(
         Saves._publish,

@@ -1,5 +1,7 @@
 """When a craft that was added to a running fleet may keep batches."""
 
+from dataclasses import replace
+
 import pytest
 from replication.script import Script
 
@@ -115,3 +117,35 @@ def test_a_fleet_outlives_all_its_founders():
     s.partition(s.hosts[:1])
     s.save(last, s.hosts[1], within_s=8)
     s.end(batches=3)
+
+
+def test_retiring_a_sponsor_takes_no_admission_back():
+    s = Script(4)
+    laid_up, replaced, other = s.keepers
+    laid_up.crash()
+    added = s.add()
+    s.wait(5)
+    s.destroy(replaced)
+    s.retire(replaced.me, told=added)
+    s.wait(3)
+    for host in s.origin, other:
+        s.restart(host)
+    s.wait(10)
+    s.save(s.origin, other, added, within_s=8)
+
+
+def test_a_craft_with_a_lost_disk_joins_craft_that_its_bundle_lacks():
+    s = Script(3)
+    added = [s.add() for _ in range(3)]
+    s.settle()
+    s.wait(3)
+    seeds = [keeper.address for keeper in s.keepers]
+    for keeper in s.keepers:
+        s.destroy(keeper)
+        s.retire(keeper.me, told=added[0])
+    s.wait(5)
+    s.wipe(s.origin)
+    s.origin.settings = replace(s.origin.settings, seeds=seeds)
+    s.origin.boot()
+    s.save(s.origin, within_s=15)
+    s.end(batches=2)

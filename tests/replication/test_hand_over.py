@@ -1,119 +1,180 @@
-"""A craft that is about to be retired with its keepers hands over what it has called saved."""
+"""A retirement loses nothing that any craft still has, however late that craft hears of it."""
 
 import pytest
+from msgspec.structs import replace
 from replication.script import GOSSIP, Script
 
+from wakemap.lab.dst import toy
+from wakemap.lab.dst.world import Weather
+from wakemap.replication import HandedOver, Item, Whole, wire
 
-def handed_over(s, host=None):
-    wholes, leaving = [], frozenset(host.me for host in (s.origin, *s.keepers))
-    (host or s.origin).step(lambda craft: wholes.extend(craft.hand_over(leaving)))
-    s.wait(0.01)  # It replies once its disk has that.
-    for whole in wholes:
-        s.others[0].step(lambda craft, whole=whole: craft.replica.offer_whole(whole))
+LINKS = pytest.mark.parametrize("in_range", [None, lambda a, b: True], ids=["links", "radios"])
 
 
-def retire_with_keepers(s):
-    for host in (s.origin, *s.keepers):
-        s.retire(host.me, told=s.others[0])
-    s.announce_roster(s.origin)
-    s.wait(2)
+def save_on_an_island(s, island, last):
+    s.partition(island)
+    for number in range(2, last + 1):
+        assert s.decide(s.feed, number) == "saved"
 
 
-def test_a_batch_that_comes_after_the_hand_over_is_free_to_go_elsewhere():
-    s = Script(8)
-    handed_over(s)
-    assert [s.put(s.feed, 1), s.put(s.feed, 2)] == ["saved", "absent"]
-    retire_with_keepers(s)
-    s.end(batches=1)
+def retire(s, hosts, **how):
+    for host in hosts:
+        s.retire(host.me, told=s.others[-1], **how)
 
 
-def test_a_batch_that_was_not_handed_over_is_never_called_saved():
-    s = Script(8)
-    s.lose([GOSSIP])
-    s.send(s.feed, 2)
-    handed_over(s)
-    s.wait(1)
-    retire_with_keepers(s)
-    s.wait(70)
-    assert s.put(s.feed, 2) == "pending"
+def power_cut(s):
+    """It takes the checkpoints too, which only shorten a catch-up."""
+    for host in s.hosts:
+        host.crash()
+        host.disk.checkpoint = []
+    for host in s.hosts:
+        s.boot(host)
 
 
-def test_a_craft_saves_again_if_no_retirement_follows():
-    s = Script(8)
-    handed_over(s)
-    s.wait(70)
-    assert s.put(s.feed, 2) == "saved"
-    s.end(batches=2)
+def heirs_of(s, host):
+    notes = (note for other in s.serving for note in other.craft.members.notes(other.me))
+    return sum(isinstance(note, HandedOver) and host.me in note.crafts for note in notes)
 
 
-def interrupt(s, how):
-    if how == "power cut":
-        for host in s.hosts:
-            s.restart(host)
-    s.wait(70 if how == "delay" else 0)
+def end_finely(s, batches):
+    s.end(batches)
+    s.settle(within_s=12, finely=True)
 
 
-def retire_at_once(s):
-    """No more gossip leaves those that go."""
-    for host in (s.origin, *s.keepers):
+@LINKS
+@pytest.mark.parametrize("restart", [False, True])
+def test_an_island_that_is_retired_hands_over_when_it_returns(in_range, restart):
+    s = Script(8, in_range)
+    save_on_an_island(s, island := [s.origin, *s.keepers], 5)
+    retire(s, island)
+    s.wait(100)
+    if restart:
+        power_cut(s)
+    end_finely(s, batches=5)
+    assert s.clock.run_until(lambda: all(heirs_of(s, host) >= 3 for host in island), 15)
+    for host in island:
         s.destroy(host)
-        s.retire(host.me, told=s.others[0])
-    s.wait(12)
+    power_cut(s)
+    end_finely(s, batches=5)
+
+
+def test_a_long_summary_is_handed_over_on_a_lossy_link():
+    s = Script(8)
+    save_on_an_island(s, island := [s.origin, *s.keepers], 900)
+    retire(s, island)
+    s.mend()
+    s.network.set_weather(Weather(delay_s=0.15, loss=0.15, repeats=0.3))
     s.settle(finely=True)
 
 
-@pytest.mark.parametrize("how", ["power cut", "delay"])
-def test_a_late_roster_loses_no_batch_that_was_saved_meanwhile(how):
+def test_the_origin_alone_hands_over_after_a_power_cut():
     s = Script(8)
-    handed_over(s)
-    interrupt(s, how)
-    s.wait(4)
-    assert s.put(s.open(s.origin), 1) == "saved"
-    retire_at_once(s)
-    s.end(batches=2)
-
-
-@pytest.mark.parametrize("how", ["power cut", "delay"])
-def test_the_batch_in_flight_waits_for_keepers_that_stay(how):
-    s = Script(8)
-    s.partition(s.others)
-    s.send(s.feed, 2)
-    handed_over(s)
-    interrupt(s, how)
-    s.wait(12)
-    assert s.put(s.feed, 2) == "pending"
-    s.mend()
-    assert s.decide(s.feed, 2) == "saved"
-    retire_at_once(s)
-    s.end(batches=2)
-
-
-@pytest.mark.parametrize("how", ["power cut", "delay"])
-def test_a_craft_that_was_off_at_the_hand_over_loses_nothing(how):
-    s = Script(8)
-    s.origin.crash()
+    save_on_an_island(s, island := [s.origin, *s.keepers], 3)
     for keeper in s.keepers:
-        handed_over(s, keeper)
-    interrupt(s, how)
-    s.boot(s.origin)
-    s.wait(4)
-    assert s.put(s.open(s.origin), 1) == "saved"
-    retire_at_once(s)
-    s.end(batches=2)
+        s.destroy(keeper)
+    retire(s, island)
+    s.announce_roster(s.origin)
+    s.wait(0.01)
+    power_cut(s)
+    end_finely(s, batches=3)
 
 
-def test_no_batch_is_folded_for_keepers_that_are_leaving_too():
+def test_busy_craft_that_are_retired_through_another_lose_nothing():
     s = Script(8)
-    s.partition(s.others)
-    handed_over(s)
-    s.wait(70)
-    assert s.put(s.feed, 2) == "absent"
+    s.lose([GOSSIP, [s.origin, *s.keepers]])
+    assert s.put(s.feed, 2) == "saved"
+    retire(s, [s.origin, *s.keepers])
+    end_finely(s, batches=2)
 
 
-def test_another_roster_in_its_place_lets_the_same_craft_keep_again():
+def test_a_roster_that_only_the_retired_craft_has_reaches_the_fleet():
+    s = Script(5)
+    s.retire(s.origin.me, told=s.origin)
+    s.wait(5)
+    assert all(host.craft.face.roster.retired for host in s.hosts)
+
+
+@pytest.mark.parametrize("origin_too", [True, False])
+def test_a_stream_outlives_all_its_holders_and_every_checkpoint(origin_too):
     s = Script(8)
-    handed_over(s)
-    s.add()
-    s.wait(70)
-    s.partition([s.origin, *s.keepers])
-    s.save(s.origin)
+    s.wait(8)
+    s.origin.crash()
+    if origin_too:
+        s.destroy(s.origin)
+        retire(s, [s.origin])
+    for keeper in s.keepers:
+        s.destroy(keeper)
+        retire(s, [keeper])
+        s.wait(3)
+    s.wipe(s.origin)
+    power_cut(s)
+    end_finely(s, batches=1)
+
+
+def test_a_term_that_a_keeper_opened_meanwhile_hides_no_batch():
+    s = Script(9)
+    *gone, staying = s.keepers
+    s.lose([GOSSIP])
+    assert s.put(s.feed, 2) == "saved"
+    s.wait(0.01)
+    save_on_an_island(s, island := [s.origin, *gone], 4)
+    retire(s, island)
+    s.network.drops = None
+    assert s.clock.run_until(lambda: staying.craft.replica.version(s.feed.stream)[0], 20)
+    end_finely(s, batches=4)
+
+
+@pytest.mark.parametrize("keepers", [1, 2])
+def test_a_tail_counts_only_if_two_keepers_hand_it_over(keepers):
+    s = Script(8)
+    s.lose([GOSSIP])
+    s.partition(island := [s.origin, *s.keepers[:keepers]])
+    s.send(s.feed, 2)
+    s.wait(0.1)
+    s.destroy(s.origin)
+    for keeper in s.keepers[keepers:]:
+        s.destroy(keeper)
+    retire(s, [s.origin, *s.keepers])
+    for host in island[1:]:
+        s.announce_roster(host)
+    s.mend()
+    s.wait(10)
+    s.end(batches=keepers)
+
+
+def test_craft_that_are_shut_out_hand_over_nothing():
+    s = Script(8)
+    save_on_an_island(s, island := [s.origin, *s.keepers], 3)
+    retire(s, island)
+    for host in island:
+        s.announce_roster(host)
+    retire(s, island, stolen=True)
+    s.mend()
+    s.wait(20)
+    assert {s.counted(host) for host in s.serving} == {1}
+    assert not s.origin.craft.face.roster.handing_over
+
+
+def test_a_craft_that_is_retired_alone_can_add_nothing():
+    s = Script(6)
+    retire(s, [s.origin])
+    s.wait(3)
+    summary = s.origin.craft.replica.summaries[s.feed.stream]
+    whole = toy.CODEC.whole(replace(summary, n=2, body=toy.fold(summary.body, 0)))
+    forged = wire.encode(wire.Bequest(1, len(whole.data), 0, whole, False))
+    s.others[-1].step(lambda craft: craft.receive(s.origin.me, s.origin.address, forged))
+    s.end(batches=1)
+
+
+def test_no_card_shows_a_hand_over_that_is_not_on_disk():
+    s = Script(8)
+    s.partition([s.origin])
+    heir = s.others[-1]
+    heir.disk_full = True
+    retire(s, [s.origin])
+    heir.step(lambda craft: craft.estate.take(s.origin.me, *Item(Whole(s.origin.me, 0, 0, b""))))
+    s.wait(5)
+    assert not heirs_of(s, s.origin)
+    heir.disk_full = False
+    s.wait(5)
+    assert heirs_of(s, s.origin) == 1

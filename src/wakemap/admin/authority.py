@@ -3,8 +3,9 @@
 fleet.json       the authority. It stays with the administrator
 sensor.key       the API keys
 operator.key
-ca.pem           what programs trust when the API uses TLS
+ca.pem           what programs trust when the API uses TLS. Other authorities may be appended
 browser.pem      what browsers trust
+stamp            tells this folder from a restored copy, by when it last changed
 bundles/NAME/    goes to the craft
 data/NAME/       goes to the craft once, before its first start
 """
@@ -19,7 +20,7 @@ import secrets
 import shutil
 import unicodedata
 import zlib
-from collections.abc import Iterable, Iterator, Sequence, Set
+from collections.abc import Iterable, Iterator, Mapping, Sequence, Set
 from contextlib import ExitStack, contextmanager
 from pathlib import Path
 from urllib.parse import urlsplit
@@ -74,6 +75,8 @@ class _Secrets(msgspec.Struct):
     ca: str = ""
     packed_coastline: bytes = b""
     peer_port: int = credentials.FIRST_PEER_PORT
+    handing_over: frozenset[int] = frozenset()
+    stamp_ns: int = 0
 
 
 def _now() -> Moment:
@@ -100,6 +103,14 @@ class Authority:
         self.folder = folder.resolve()
         what = "a fleet made by `wakemap init`"
         self._held = held or credentials.read_json(self.folder / FLEET_FILE, _Secrets, what)
+        self._stamp = self.folder / "stamp"
+        stamp_ns = self._stamp.stat().st_ctime_ns if self._stamp.exists() else None
+        self._may_be_old = held is None and stamp_ns != self._held.stamp_ns
+        self.silent: frozenset[int] = frozenset()
+        """The craft of which those that the command reached had no news."""
+        self.handed_over: Set[int] = frozenset()
+        """The retired craft that the command has seen do so."""
+        self.has_public_certificates = False
 
     @staticmethod
     def create(
@@ -144,6 +155,7 @@ class Authority:
         folders = [f(i) for i in self.serving() for f in (self.bundle_folder, self.data_folder)]
         if taken := next(filter(Path.exists, folders), None):
             raise WakemapError(f"{taken} is left from another fleet; choose another folder")
+        self.ca.unlink(missing_ok=True)
         try:
             for craft in self.serving():
                 self.provision(craft)
@@ -224,10 +236,24 @@ class Authority:
             dict(held.added_hosts) or msgspec.UNSET,
             held.ca or msgspec.UNSET,
             dict(held.discarded_at) or msgspec.UNSET,
+            held.handing_over,
         )
 
     def signed_roster(self) -> bytes:
         return credentials.sign_roster(self._held.signing_key, self.roster())
+
+    def sign_bequest(self, craft: int, item: bytes) -> bytes:
+        return credentials.sign(self._held.signing_key, b"bequest", craft.to_bytes(2) + item)
+
+    def publish_ca(self) -> None:
+        """A roster of release 0.2.0 lacks it."""
+        if self._held.retired and not self._held.ca:
+            self._changed()
+
+    def note_silent(self, silent: frozenset[int]) -> None:
+        self.silent = silent
+        if 2 * len(silent.intersection(self.serving())) < len(self.serving()):
+            self._may_be_old = False
 
     def _changed(self) -> None:
         held = self._held
@@ -242,8 +268,11 @@ class Authority:
     def _retired(self) -> list[str]:
         return [self._held.names[craft] for craft in sorted(self._held.retired)]
 
-    def catch_up(self, signed_rosters: Iterable[bytes]) -> None:
-        """Takes in, and saves, what these rosters have and this folder, being restored, lacks."""
+    def catch_up(self, signed_rosters: Iterable[bytes], apis: Mapping[int, str] = {}) -> None:
+        """Takes in, and saves, what these rosters have and this folder, being restored, lacks.
+
+        `apis` are where craft say that they are. A roster of release 0.2.0 has no hosts.
+        """
         authority, before = credentials.public_key(self._held.signing_key), self.roster()
         try:
             rosters = [credentials.open_roster(authority, each) for each in set(signed_rosters)]
@@ -251,8 +280,14 @@ class Authority:
             raise WakemapError(f"{self.folder} cannot catch up: {error}") from None
         for theirs in sorted(rosters, key=lambda roster: roster.version, reverse=True):
             self._merge(theirs)
-        if (now := self.roster()) != before:
-            if now not in rosters:
+        for craft, api in apis.items():
+            url = urlsplit(api)
+            if len(before.names) <= craft < len(self._held.names) and url.scheme == "https":
+                self._held.hosts[craft] = self._held.hosts[craft] or url.hostname
+        now = self.roster()
+        rivals = any(theirs.version >= now.version and theirs != now for theirs in rosters)
+        if now != before or rivals:
+            if rivals or now not in rosters:
                 self._changed()
             for craft in self.serving():
                 if craft >= len(before.names) and not self.bundle_folder(craft).exists():
@@ -275,6 +310,8 @@ class Authority:
             held.hosts.append(held.added_hosts.get(name))
         held.founders = held.founders or theirs.founders
         held.retired = sorted(mine.retired | theirs.retired)
+        shut_out = (mine.retired - mine.handing_over) | (theirs.retired - theirs.handing_over)
+        held.handing_over = frozenset(held.retired) - shut_out
         for name, generation in (theirs.discards or {}).items():
             if generation > held.discards.get(name, 0):
                 held.discards[name] = generation
@@ -311,6 +348,12 @@ class Authority:
         self._held.hosts[craft] = host
 
     def add(self, name: str | None, host: str | None) -> int:
+        if self._may_be_old and (silent := sorted(self.silent.intersection(self.serving()))):
+            raise WakemapError(
+                f"{self.folder} may be a restored copy, and half the fleet or more is out of reach"
+                f" ({self._held.names[silent[0]]} for one). They may know of a craft with the next"
+                " id. Reach them or retire them first"
+            )
         self._held.founders = self._held.founders or len(self._held.names)
         craft = self._enrol(name, host)
         if host:
@@ -324,7 +367,14 @@ class Authority:
         if len(self.serving()) <= FEWEST_CRAFT:
             raise WakemapError(f"a fleet needs {FEWEST_CRAFT} craft to save; add another first")
         self._held.retired.append(craft)
+        self._held.handing_over |= {craft}
         self._changed()
+
+    def shut_out(self, crafts: Set[int]) -> None:
+        """Nothing more is taken from these retired craft."""
+        if self._held.handing_over & crafts:
+            self._held.handing_over -= crafts
+            self._changed()
 
     def discard(self, crafts: Set[int]) -> None:
         roster = self.roster()
@@ -397,6 +447,9 @@ class Authority:
 
     def save(self) -> None:
         """The change takes effect with the first file. The others follow from it."""
+        if not self._may_be_old:
+            write_private(self._stamp, b"")
+            self._held.stamp_ns = self._stamp.stat().st_ctime_ns
         write_json(self.folder / FLEET_FILE, self._held)
         self._write_derived()
 
@@ -405,7 +458,8 @@ class Authority:
         held, serving = self._held, self.serving()
         hosts = filter(None, (*serving.values(), *(held.hosts[craft] for craft in serving)))
         for_browsers = certificates.for_browsers(held.fleet, held.tls_key, self._retired(), hosts)
-        write_private(self.ca, self._ca(), 0o644)
+        others = certificates.of_others(held.fleet, self.ca) if self.ca.exists() else b""
+        write_private(self.ca, self._ca() + others, 0o644)
         write_private(self.folder / "browser.pem", for_browsers, 0o644)
         for kind in KEY_KINDS:
             write_private(self.folder / f"{kind}.key", self.key(kind).encode() + b"\n")

@@ -10,11 +10,14 @@ import ipaddress
 from collections.abc import Iterable, Sequence
 from datetime import UTC, datetime
 from hashlib import sha256
+from pathlib import Path
 
 from cryptography import x509
 from cryptography.hazmat.primitives import hashes, serialization
 from cryptography.hazmat.primitives.asymmetric import ec
 from cryptography.x509.oid import ExtendedKeyUsageOID, NameOID
+
+from wakemap.errors import WakemapError
 
 # Clocks may be unset, and a craft is trusted until it is retired.
 _VALID = datetime(1970, 1, 1, tzinfo=UTC), datetime(9999, 12, 31, 23, 59, 59, tzinfo=UTC)
@@ -62,6 +65,18 @@ def for_craft(fleet: str, authority_key: str, name: str, host: str | None) -> by
     key = new_key()
     names = x509.SubjectAlternativeName([_alternative(n) for n in filter(None, (name, host))])
     return key.encode() + _issue(fleet, authority_key, name, key, [], [names, _SERVERS])
+
+
+def of_others(fleet: str, pem: Path) -> bytes:
+    """The other authorities in that file, as for craft that serve certificates of their own."""
+    try:
+        found = x509.load_pem_x509_certificates(pem.read_bytes())
+    except ValueError as error:
+        raise WakemapError(
+            f"{pem} is not PEM certificates; delete it, and it is made anew"
+        ) from error
+    others = (each for each in dict.fromkeys(found) if each.subject != _name(_title(fleet)))
+    return b"".join(each.public_bytes(serialization.Encoding.PEM) for each in others)
 
 
 def _title(fleet: str) -> str:

@@ -1,96 +1,91 @@
 """Changes a fleet's roster, and hands it to running craft. Gossip does the rest."""
 
-import asyncio
 import logging
+import shutil
 from base64 import b64decode
 from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
 from pathlib import Path
-from typing import Any
+from tempfile import TemporaryDirectory
 
-import msgspec
-
-from wakemap import client
 from wakemap.admin.authority import Authority
-from wakemap.client import Endpoint
+from wakemap.admin.calls import Calls, Reply, Unreached
+from wakemap.admin.retiring import Leaving, await_hand_over
 from wakemap.errors import WakemapError
 from wakemap.node import moments
 from wakemap.replication import Discards
 
-_AT_ONCE = 256
-_TIMEOUT_S = 4
-_COPIES = 3
 _NOBODY_TOLD = "No craft is known to run. If some do, tell one: wakemap keys %s --api URL"
+_NOT_CAUGHT_UP = "If %s is a restored copy, run `wakemap keys` before you hand out its files: %s"
 
 log = logging.getLogger(__name__)
 
 
 @contextmanager
-def changing(folder: Path, apis: Sequence[str]) -> Iterator[Authority]:
-    """First catches up with the fleet. Nothing changes if that runs, but is out of reach."""
-    with Authority.editing(folder) as authority:
+def changing(folder: Path, apis: Sequence[str], offline: bool = False) -> Iterator[Authority]:
+    """First catches up with the fleet. Nothing changes if that runs, but is out of reach.
+
+    An `offline` change goes on even so, since it may be what brings the fleet into reach.
+    """
+    with Authority.editing(folder) as authority, TemporaryDirectory() as scratch:
+        calls, reached = Calls(authority.own_key(), authority.ca), dict[str, Reply]()
         if apis := apis or [craft.api for craft in authority.listed_craft()]:
-            replies = asyncio.run(_ask_all(authority, apis, "GET", None))
-            authority.catch_up(b64decode(reply["roster"]) for reply in replies.values())
-            apis = list(replies)
-        before, signed = authority.roster(), authority.signed_roster()
+            try:
+                reached = calls.ask(apis)
+            except Unreached as error:
+                if not offline:
+                    raise
+                log.warning(_NOT_CAUGHT_UP, folder, error)
+            _catch_up(authority, list(reached.values()))
+        authority.publish_ca()
+        authority.has_public_certificates = bool(calls.public)
+        earlier = Calls(authority.own_key(), Path(shutil.copy(authority.ca, scratch)))
         yield authority
-        if apis and (leaving := authority.roster().retired - before.retired):
-            asyncio.run(_hand_over(authority, apis, signed, sorted(leaving)))
+        roster = authority.roster()
+        if reached and all(roster.shuts_out(its.craft) for its in reached.values()):
+            raise WakemapError("only craft that are shut out answered; give another as --api")
         authority.save()
-        if not apis:
+        if not (apis or offline):
             log.warning(_NOBODY_TOLD, folder)
-            return
         try:
-            asyncio.run(_deliver(authority, apis))
+            if reached:
+                _spread(authority, calls, earlier, reached)
         except WakemapError as error:
             raise WakemapError(
                 f"the change is recorded in {folder}, but {error}; `wakemap keys` sends it again"
             ) from error
 
 
-async def _deliver(authority: Authority, apis: Sequence[str]) -> None:
-    """A craft may have been out of reach since a discard, and cannot always tell its age."""
+def _catch_up(authority: Authority, reached: Sequence[Reply]) -> None:
+    apis = dict(pair for reply in reached for pair in reply.apis)
+    authority.catch_up((b64decode(reply.roster) for reply in reached), apis)
+    if reached:
+        authority.note_silent(frozenset.intersection(*(reply.silent for reply in reached)))
+
+
+def _spread(authority: Authority, calls: Calls, earlier: Calls, reached: dict[str, Reply]) -> None:
+    """A craft that has handed over is then shut out, by one more roster."""
+    roster = authority.roster()
+    staying = [api for api, reply in reached.items() if reply.craft not in roster.retired]
+    apis = {its.craft: api for api, its in reached.items() if its.craft in roster.handing_over}
+    leaving = Leaving(earlier, {craft: api for craft, api in apis.items() if craft is not None})
+    told = leaving.ask(roster.handing_over, **_decree(authority))
+    staying = list(calls.ask(staying, **_decree(authority))) if staying else []
+    hoped = roster.handing_over - authority.silent | told.keys()
+    if not roster.handing_over:
+        return
+    handed = await_hand_over(authority, calls, staying, leaving, hoped) & roster.handing_over
+    if not (staying or handed):
+        raise WakemapError("it has reached only retired craft, which pass it on when they can")
+    authority.handed_over = handed
+    if staying and handed:
+        authority.shut_out(handed)
+        authority.save()
+        calls.ask(staying, **_decree(authority))
+
+
+def _decree(authority: Authority) -> dict[str, object]:
+    """A craft may have been out of reach since a discard, and cannot tell its age."""
     discards, roster = Discards(moments.uptime, moments.place), authority.roster()
     discards.note(roster)
-    await _put(authority, apis, roster=authority.signed_roster(), ages_ms=discards.ages_ms(roster))
-
-
-async def _hand_over(
-    authority: Authority, apis: Sequence[str], roster: bytes, leaving: list[int]
-) -> None:
-    """Nobody listens to a retired craft, and its keepers may be leaving with it. So what it has
-    saved goes to others first. A craft that is out of reach, or stolen, is retired all the same."""
-    try:
-        replies = await _put(authority, apis, roster=roster, leaving=leaving)
-        staying = [api for api, reply in replies.items() if reply.get("summaries") is None]
-        for reply in replies.values():
-            if staying and (summaries := reply.get("summaries")):
-                await _put(authority, staying[:_COPIES], roster=roster, summaries=summaries)
-    except WakemapError as error:
-        log.warning("Their last batches are left to their keepers: %s", error)
-
-
-async def _put(authority: Authority, apis: Sequence[str], **decree: object) -> dict[str, Any]:
-    return await _ask_all(authority, apis, "PUT", msgspec.msgpack.encode(decree))
-
-
-async def _ask_all(
-    authority: Authority, apis: Sequence[str], method: str, body: bytes | None
-) -> dict[str, Any]:
-    """The replies, by craft. Any craft may be the only one that has the newest roster."""
-    turns, key = asyncio.Semaphore(_AT_ONCE), authority.own_key()
-
-    async def ask(endpoint: Endpoint) -> client.Attempt:
-        async with turns:
-            return await endpoint.call(method, "/v1/roster", _TIMEOUT_S, body)
-
-    async with client.session(authority.ca) as http:
-        attempts = await asyncio.gather(*(ask(Endpoint(http, api, key)) for api in apis))
-    replies = {attempt.api: attempt.reply for attempt in attempts if attempt.status == 200}
-    worst = max(attempts, key=lambda attempt: (attempt.status == 409, attempt.status))
-    if not replies or worst.status == 409:
-        hint = {401: "it is another fleet's", 405: "upgrade the craft first"}.get(worst.status)
-        why = f"{worst.api}: {hint}" if hint else worst.error
-        raise WakemapError(f"no craft took the roster ({why})")
-    return replies
+    return {"roster": authority.signed_roster(), "ages_ms": discards.ages_ms(roster)}

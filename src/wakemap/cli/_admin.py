@@ -42,12 +42,28 @@ def add(folder: Path, name: str | None, host: str | None, apis: tuple[str, ...])
 
 @_change
 @_craft_names
-def retire(folder: Path, names: tuple[str, ...], apis: tuple[str, ...]) -> None:
-    """Take craft out of a fleet for good. Their batches stay counted."""
+@click.option("--stolen", is_flag=True, help="Shut them out at once, and take nothing from them.")
+def retire(folder: Path, names: tuple[str, ...], stolen: bool, apis: tuple[str, ...]) -> None:
+    """Take craft out of a fleet for good. Their batches stay counted.
+
+    One that is out of reach hands over its last batches whenever it returns.
+    """
     with changing(folder, apis) as authority:
-        for name in names:
-            authority.retire(authority.find(name))
+        crafts = {authority.find(name): name for name in names}
+        for craft in crafts:
+            authority.retire(craft)
+        if stolen:
+            authority.shut_out(crafts.keys())
     click.echo(f"Retired {', '.join(names)}. The fleet has {len(authority.serving())} craft.")
+    awaited = authority.roster().handing_over - authority.handed_over
+    if stolen:
+        click.echo("A batch that only retired craft hold is lost. That takes three of them.")
+    elif late := [name for craft, name in crafts.items() if craft in awaited]:
+        click.echo(
+            f"Not handed over yet: {', '.join(late)}. A batch that only retired craft hold counts"
+            " once one of them runs in reach of the fleet, so keep their disks."
+            " If one is in other hands, repeat this with --stolen."
+        )
 
 
 @_change
@@ -80,19 +96,17 @@ def keys(folder: Path, new: str | None, drop_old: str | None, apis: tuple[str, .
         click.echo(f"{kind} keys that work: {count}; the newest is in {folder / kind}.key")
 
 
-@click.command()
-@_fleet.folder
+@_change
 @click.argument("name")
 @click.argument("host")
-def move(folder: Path, name: str, host: str) -> None:
+def move(folder: Path, name: str, host: str, apis: tuple[str, ...]) -> None:
     """Write a craft's bundle anew, with an API certificate for another host."""
-    with Authority.editing(folder) as authority:
+    with changing(folder, apis, offline=True) as authority:
         craft = authority.find(name)
         if craft not in authority.serving():
             raise WakemapError(f"{name} is retired; `wakemap add` makes a new craft")
         authority.move(craft, host)
         authority.write_bundle(craft)
-        authority.save()
     click.echo(f"Copy {authority.bundle_folder(craft)} to {host}, and restart the craft there.")
 
 
@@ -120,7 +134,8 @@ def _meant(authority: Authority, apis: tuple[str, ...], given: str, remove: bool
     urls = apis or [craft.api for craft in authority.listed_craft()]
     if not urls:
         return [given]
-    with Operator(urls, authority.key("operator"), ca=authority.ca, patience_s=3) as operator:
+    ca = None if authority.has_public_certificates else authority.ca
+    with Operator(urls, authority.key("operator"), ca=ca, patience_s=3) as operator:
         found = operator.resolve(given)
         ids = authority.roster().pattern_names
         named = [id_ for id_ in ids if found and operator.resolve(id_) == found]

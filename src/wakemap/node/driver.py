@@ -19,7 +19,17 @@ from wakemap.node.clock import Clock
 from wakemap.node.links.direct import Direct
 from wakemap.node.links.radio import Radio
 from wakemap.node.storage.store import Store
-from wakemap.replication import TICK_S, Codec, Craft, Discards, Effects, Folded, Settings, Whole
+from wakemap.replication import (
+    ON_AIR,
+    TICK_S,
+    Codec,
+    Craft,
+    Discards,
+    Effects,
+    Folded,
+    Settings,
+    Whole,
+)
 
 _CHECKPOINT_EVERY_S = 15.0
 _CHECKPOINT_BYTES_S = 2000
@@ -59,7 +69,8 @@ class Driver:
         self.fold: Callable[..., Folded | None] = lambda *_: None
         self.has_amendment: Callable[[], bool] = lambda: False
         if radio:
-            radio.on_roster = self._core.offer_roster
+            radio.on_unicast = self._core.receive_aside
+            radio.on_unread = self._core.bequeathing.heard
             radio.on_addressed = partial(self._on_addressed, radio)
         self._commits: SimpleQueue[dict[str, bytes] | None] = SimpleQueue()
         self._checkpoint_bytes = 0
@@ -103,7 +114,10 @@ class Driver:
             for port in self.ports:
                 port.sessions.retire(retired)
         for address, message in io.take_datagrams() if io.datagrams else ():
-            if self._direct:
+            if self._radio and address.startswith(ON_AIR):  # Only to or from a retired craft.
+                address = address.removeprefix(ON_AIR)
+                self._radio.sessions.send(address, message, time.monotonic(), farewell=True)
+            elif self._direct:
                 self._direct.sessions.send(address, message, time.monotonic(), farewell)
         if io.frames and self._radio:
             for frame, audience in io.take_frames():
@@ -178,7 +192,7 @@ class Driver:
     def _read_frames(self, radio: Radio) -> None:
         craft, now = self._core, time.monotonic()
         self._io.now = self.clock.now()
-        for sender, source, frame, vouched in radio.receive(now, self.craft.signed_roster.signed):
+        for sender, source, frame, vouched in radio.receive(now, craft.farewell):
             try:
                 craft.receive_frame(sender, source, frame, vouched)
             except Exception as error:

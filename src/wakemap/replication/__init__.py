@@ -8,6 +8,7 @@ from wakemap.replication.craft import Craft, Settings
 from wakemap.replication.effects import Effects, Fold, Folded
 from wakemap.replication.face import Face
 from wakemap.replication.saving import upgrade
+from wakemap.replication.saving.bequest import HEIRS, Item
 from wakemap.replication.saving.ledger import provisioned
 from wakemap.replication.saving.origin import FeedId
 from wakemap.replication.saving.writer import OVERLOADED, Outcome, State
@@ -16,6 +17,7 @@ from wakemap.replication.state.discards import Discards
 from wakemap.replication.state.registers import (
     ROSTER_KEY,
     Codec,
+    HandedOver,
     Health,
     Notice,
     Register,
@@ -34,11 +36,43 @@ from wakemap.replication.state.streams import (
     stream_name,
     stream_named,
 )
-from wakemap.replication.wire import VERSION
+from wakemap.replication.wire import ON_AIR, VERSION
 
 __all__ = [
-    "OVERLOADED", "ROSTER_KEY", "TICK_S", "VERSION", "Absorbed", "Codec", "Craft", "Discards",
-    "Effects", "Face", "FeedId", "Fold", "Folded", "Health", "Notice", "Outcome", "Register",
-    "Settings", "SignedRoster", "Site", "State", "Term", "Whole", "craft_name", "joined", "owner",
-    "provisioned", "round_of", "split", "stream_name", "stream_named", "upgrade",
+    "HEIRS",
+    "ON_AIR",
+    "OVERLOADED",
+    "ROSTER_KEY",
+    "TICK_S",
+    "VERSION",
+    "Absorbed",
+    "Codec",
+    "Craft",
+    "Discards",
+    "Effects",
+    "Face",
+    "FeedId",
+    "Fold",
+    "Folded",
+    "HandedOver",
+    "Health",
+    "Item",
+    "Notice",
+    "Outcome",
+    "Register",
+    "Settings",
+    "SignedRoster",
+    "Site",
+    "State",
+    "Term",
+    "Whole",
+    "craft_name",
+    "joined",
+    "owner",
+    "provisioned",
+    "round_of",
+    "split",
+    "stream_name",
+    "stream_named",
+    "upgrade",
 ]  # fmt: skip

@@ -17,7 +17,9 @@ from wakemap.replication.members.overlay import Overlay
 from wakemap.replication.members.peers import Peers
 from wakemap.replication.members.post import Post
 from wakemap.replication.part import Shared
+from wakemap.replication.saving.bequest import Bequeathing
 from wakemap.replication.saving.claims import Claims
+from wakemap.replication.saving.estate import Estate
 from wakemap.replication.saving.keeper import Keeper
 from wakemap.replication.saving.ledger import Ledger
 from wakemap.replication.saving.origin import FeedId, Origin
@@ -106,6 +108,8 @@ class Craft:
         self._keeper = Keeper(shared, saves, claims)
         post.answer, post.on_reply = self._keeper.answer, self._on_reply
         self._settling = Settling(shared)
+        self.estate = Estate(shared, records)
+        self.bequeathing = Bequeathing(shared, settings.seeds)
         self._origin = origin = Origin(shared, placement, saves, claims)
         presence = Presence(settings.address if settings.direct else "", settings.machine)
         self._recovery = Recovery(shared, presence, overlay, origin)
@@ -122,6 +126,7 @@ class Craft:
         replica.on_change, replica.on_absorbed = self._on_change, self._on_absorbed
         self._heard = heard = Heard(io, replica, codec)
         replica.restore(checkpoint, heard.read(records), [*ledger.published.values()])
+        self.estate.restore()
         io.before_commit = heard.ride
         self._chores_at = self._calm_chores_at = self._stirred_at = io.now
         self._callers = 0
@@ -161,9 +166,12 @@ class Craft:
         self._callers += 1
         return answer
 
-    def amend(self) -> None:
-        """Asks for a fold without rows, which may change the bodies but not what they count."""
-        self._origin.amend()
+    def amend(self, streams: Iterable[int] | None = None) -> None:
+        """Asks for a fold without rows of these own streams, or of all.
+
+        It may change their bodies, but not what they count.
+        """
+        self._origin.amend(streams)
 
     def take_fold(self) -> Fold | None:
         return self._origin.take_fold()
@@ -192,10 +200,6 @@ class Craft:
     def show_notices(self, notices: list[Notice]) -> None:
         self.members.pin(Notice, [*notices])
 
-    def hand_over(self, leaving: frozenset[int]) -> list[Whole]:
-        """All that it has called saved, since it is about to be retired with these craft."""
-        return list(map(self._codec.whole, self._origin.hand_over(leaving)))
-
     def settle(self) -> None:
         """Has the whole fleet settle all its streams now."""
         self._settling.order()
@@ -223,8 +227,10 @@ class Craft:
     def _do_chores(self) -> None:
         if self.face.retired:
             self._origin.tick()
+            self.bequeathing.tick()
             return
         self.peers.tick()
+        self.estate.tick()
         self._heard.tick()
         if self._direct:
             self.overlay.tick()
@@ -244,11 +250,10 @@ class Craft:
         if craft == self.me:
             return
         message = wire.decode(datagram)
-        if craft in self.members.roster.retired:
-            if isinstance(message, wire.Ping):
-                roster = self.replica.entries[ROSTER_KEY].whole(self._codec)
-                self.peers.parcels.send(address, wire.Push(roster))
+        if craft in self.members.roster.retired or isinstance(message, wire.Bequest | wire.Receipt):
+            self._on_parting(craft, address, message)
             return
+        self.members.meet(craft)
         self.peers.heard(craft, address)
         if isinstance(message, wire.Fragment):
             whole = self.peers.parcels.on_fragment(address, message)
@@ -256,6 +261,32 @@ class Craft:
                 return
             message = wire.decode(whole)
         self._dispatch(craft, address, message)
+
+    def receive_aside(self, craft: int, source: str, datagram: bytes) -> None:
+        """Takes a unicast on the radio, which only a retired craft sends or gets."""
+        message = wire.decode(datagram)
+        if isinstance(message, wire.Push):
+            self.offer_roster(message.whole.data)
+        elif craft != self.me:
+            self._on_parting(craft, wire.ON_AIR + source, message)
+
+    def farewell(self) -> bytes:
+        """What tells a craft on the radio that it is retired."""
+        return wire.encode(wire.Push(self.replica.entries[ROSTER_KEY].whole(self._codec)))
+
+    def _on_parting(self, craft: int, address: str, message: wire.Message) -> None:
+        """All that passes between a retired craft and one that stays."""
+        if isinstance(message, wire.Receipt):
+            self.bequeathing.on_receipt(craft, address, message)
+        elif isinstance(message, wire.Bequest) and not self.members.roster.shuts_out(craft):
+            if receipt := self.estate.on_bequest(craft, message):
+                self.io.datagrams.append((address, wire.encode(receipt)))
+        elif isinstance(message, wire.Ping | wire.Bequest):
+            if address.startswith(wire.ON_AIR):
+                self.io.datagrams.append((address, self.farewell()))
+            else:
+                roster = self.replica.entries[ROSTER_KEY].whole(self._codec)
+                self.peers.parcels.send(address, wire.Push(roster))
 
     def receive_frame(self, craft: int, source: str, frame: bytes, vouched: bool) -> None:
         """Takes a broadcast of an authenticated craft. `vouched`: it has a tag for this one."""
@@ -339,12 +370,12 @@ class Craft:
         if isinstance(register, SignedRoster):
             self._ledger.put_roster(register)
             self.members.on_roster(register)
+            self.estate.review()
         elif isinstance(register, Card):
             self._stirred_at = self.io.now
             self.members.on_card(register)
             self._post.on_card(register)
             self._settling.on_card(register)
-            self._origin.on_card(register)
             if register.key == self.me:
                 self._recovery.on_own_card(register)
         else:

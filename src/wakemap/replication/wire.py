@@ -129,9 +129,26 @@ class Fetch(_Message, tag=17):
     indices: Annotated[list[FragmentIndex], Meta(max_length=16)]
 
 
+class Bequest(_Message, tag=30):
+    """From a retired craft: the bytes of a register from `offset` on. See `bequest`."""
+
+    checksum: Serial
+    size: Annotated[int, Meta(ge=0, le=MAX_FRAGMENTS * FRAGMENT_BYTES)]
+    offset: Count
+    part: Whole
+    is_tail: bool
+
+
+class Receipt(_Message, tag=31):
+    checksum: Serial
+    has: Count | None
+    """How many of its bytes. None once that, or something better, is on disk."""
+
+
 Message = (
     Ping | Pong | Pull | News | Forgotten | Push
     | Append | Keep | Kept | NeedWhole | Published | Note | Fragment | Fetch
+    | Bequest | Receipt
 )  # fmt: skip
 
 encode = msgpack.Encoder().encode

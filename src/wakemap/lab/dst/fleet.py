@@ -119,10 +119,11 @@ class Fleet:
         self.boot(host)
         return host
 
-    def retire(self, craft: int, told: Host) -> None:
+    def retire(self, craft: int, told: Host, stolen: bool = False) -> None:
         self.clock.log(f"craft {craft} is retired, through {told}")
         self.checker.retired.add(craft)
-        self._change_roster(retired=self.roster.retired | {craft})
+        handing_over = self.roster.handing_over - {craft} | (set() if stolen else {craft})
+        self._change_roster(retired=self.roster.retired | {craft}, handing_over=handing_over)
         self.announce_roster(told)
 
     def _change_roster(self, **changes: object) -> None:

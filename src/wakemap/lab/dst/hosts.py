@@ -14,6 +14,7 @@ from wakemap.replication.craft import Craft, Settings
 from wakemap.replication.effects import Effects, Folded
 from wakemap.replication.saving.ledger import Ledger, Standing
 from wakemap.replication.state.registers import Whole
+from wakemap.replication.wire import ON_AIR
 
 _MAX_HELD_EVENTS = 256
 _RETRY_COMMIT_S = 0.25
@@ -133,7 +134,7 @@ class Host:
             datagrams = datagrams[: clock.random.randint(0, len(datagrams))]
             frames = frames[: clock.random.randint(0, len(frames))] if frames else []
         for address, datagram in datagrams:
-            self._network.send(self.me, self.address, address, datagram)
+            self._network.send(self.me, self.address, address.removeprefix(ON_AIR), datagram)
         for frame, audience in frames:
             self._network.broadcast(self.me, self.address, frame, audience)
         if (records := craft.io.take_commit()) is not None:
@@ -176,10 +177,20 @@ class Host:
                 self.step(call)
 
     def _receive(self, sender: int, address: str, datagram: bytes) -> None:
-        self.step(lambda craft: craft.receive(sender, address, datagram))
+        receive = Craft.receive if self.settings.direct else Craft.receive_aside
+        self.step(lambda craft: receive(craft, sender, address, datagram))
 
     def _receive_frame(self, sender: int, source: str, frame: bytes, vouched: bool) -> None:
-        self.step(lambda craft: craft.receive_frame(sender, source, frame, vouched))
+        def receive(craft: Craft) -> None:
+            """As the radio's link does, it keeps frames from and for a retired craft unread."""
+            if craft.face.retired:
+                craft.bequeathing.heard(source)
+            elif sender in craft.face.roster.retired:
+                craft.io.datagrams.append((ON_AIR + source, craft.farewell()))
+            else:
+                craft.receive_frame(sender, source, frame, vouched)
+
+        self.step(receive)
 
     def _tick(self, craft: Craft) -> None:
         if craft.io.now >= self._tick_at:

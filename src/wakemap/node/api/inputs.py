@@ -48,10 +48,10 @@ class SignedRoster(msgspec.Struct):
 class Decree(SignedRoster):
     """Only the authority's own key may give more than the roster."""
 
-    leaving: frozenset[int] = frozenset()
-    """Craft that are about to be retired. Each stops saving, and replies with its summaries."""
-    summaries: list[bytes] = []
-    """Those of a craft that is leaving, to keep."""
+    hand_over: bool = False
+    """A retired craft is to reply with what it holds."""
+    bequest: bytes = b""
+    """One item of such a reply, signed by the authority, to keep."""
     ages_ms: tuple[Annotated[int, msgspec.Meta(ge=0, lt=1 << 47)], ...] = ()
     """Of the roster's discards."""
 

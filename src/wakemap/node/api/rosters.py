@@ -2,6 +2,7 @@
 
 import asyncio
 from base64 import b64encode
+from collections import Counter
 
 from aiohttp import web
 from msgspec import msgpack
@@ -10,7 +11,7 @@ from wakemap.credentials import Bundle
 from wakemap.node.api import inputs, shapes
 from wakemap.node.api.http import OPERATOR, Handler, Refusal, bearer, keyed, read_body, reply
 from wakemap.node.driver import Driver
-from wakemap.replication import SignedRoster, Whole
+from wakemap.replication import HandedOver, Item, SignedRoster, Site
 
 
 class Rosters:
@@ -33,32 +34,45 @@ class Rosters:
 
     async def get(self, request: web.Request) -> web.Response:
         """The signed roster, in base 64."""
-        return reply(request, {"roster": b64encode(self._held.signed).decode()})
+        with self._driver as core:
+            craft, own_heirs = core.face, core.bequeathing.heirs
+        notes = [(c, note) for c in craft.cards for note in craft.cards[c].presence.notes]
+        staying = (note for c, note in notes if c not in craft.roster.retired)
+        heirs = Counter(c for its in staying if isinstance(its, HandedOver) for c in its.crafts)
+        news = shapes.RosterNews(
+            b64encode(self._held.signed).decode(),
+            craft.me,
+            sorted({*craft.silent(), *craft.roster.retired}),
+            [(craft.me, own_heirs)] if own_heirs else sorted(heirs.items()),
+            [(c, note.api) for c, note in notes if isinstance(note, Site)],
+        )
+        return reply(request, news)
 
     async def put(self, request: web.Request) -> web.Response:
         """Hand the fleet a newer signed roster. The craft holds it durably, and spreads it."""
         decree = await read_body(request, inputs.Decree)
-        more = decree.leaving or decree.summaries or decree.ages_ms
+        more = decree.hand_over or decree.bequest or decree.ages_ms
         if more and not self._bundle.is_authority_key(bearer(request)):
             raise Refusal(403, "only the administrator's commands send more than the roster")
-        summaries, retired = None, self._held.roster.retired
+        items = None
         with self._driver as craft:
             try:
                 craft.offer_roster(decree.roster, decree.ages_ms)
-                for packed in decree.summaries:
-                    craft.replica.offer_whole(msgpack.decode(packed, type=Whole))
+                if (held := self._held.roster) != self._bundle.open_roster(decree.roster):
+                    raise Refusal(
+                        409, "the fleet has a newer roster; `wakemap keys DIR` catches up"
+                    )
+                if decree.bequest:
+                    giver, item = self._bundle.open_bequest(decree.bequest)
+                    craft.estate.take(giver, *msgpack.decode(item, type=Item))
             except ValueError as error:
                 raise Refusal(422, str(error)) from None
-            if (held := self._held.roster) != self._bundle.open_roster(decree.roster):
-                raise Refusal(409, "the fleet has a newer roster; `wakemap keys DIR` catches up")
-            if craft.me in decree.leaving:
-                summaries = list(map(msgpack.encode, craft.hand_over(decree.leaving)))
-        if decree.summaries or held.retired != retired:  # Their other copies are about to go.
-            await self._driver.write_checkpoint()
+            if decree.hand_over and craft.me in held.handing_over:
+                items = list(map(msgpack.encode, craft.bequeathing.items()))
         durable = asyncio.Event()
         craft.io.when_durable(durable.set)
         await durable.wait()
-        return reply(request, shapes.RosterHeld(held.version, summaries))
+        return reply(request, shapes.RosterHeld(held.version, items))
 
     async def ca(self, request: web.Request) -> web.Response:
         """The authority's newest certificate, which excludes retired craft; empty if none is."""

@@ -120,7 +120,7 @@ def application(
         Call("POST /v1/settle", "settle", writes.settle, _WRITE),
         Call("GET /v1/settle", "holdingBack", reads.holding_back, _EITHER, shapes.HeldBack),
         Call("GET /v1/area", "getArea", writes.area, _EITHER, shapes.Place),
-        Call("GET /v1/roster", "getRoster", rosters.get, _READ, inputs.SignedRoster),
+        Call("GET /v1/roster", "getRoster", rosters.get, _READ, shapes.RosterNews),
         Call("PUT /v1/roster", "putRoster", rosters.put, _READ, shapes.RosterHeld, body=Decree),
         Call("GET /ca.pem", "getCa", rosters.ca, (), "text/plain"),
         Call("GET /v1/status", "getStatus", reads.status, _READ, shapes.Status, Query),

@@ -60,10 +60,21 @@ class Place(Struct):
     area: Area
 
 
+class RosterNews(Struct):
+    """The signed `roster`, in base 64. The rest, by craft's ids, is for the administrator."""
+
+    roster: str
+    craft: Count
+    silent: list[Count]
+    heirs: list[tuple[Count, Count]]
+    """For a retired craft, how many have all that it held."""
+    apis: list[tuple[Count, str]]
+
+
 class RosterHeld(Struct):
     roster_version: Count
-    summaries: list[bytes] | None
-    """Of a craft that is leaving: all that it has called saved."""
+    bequest: list[bytes] | None
+    """Of a retired craft, if asked: what it hands over."""
 
 
 class Health(Struct):

@@ -39,7 +39,9 @@ class Radio(Port):
             raise WakemapError("--radio takes the name of a Linux network interface, such as wlan0")
         super().__init__(bundle)
         self.interface = interface.partition(":")[0]  # The rest is an address's label.
-        self.on_roster: Callable[[bytes], None] = lambda signed: None
+        self.on_unicast: Callable[[int, str, bytes], None] = lambda craft, address, message: None
+        self.on_unread: Callable[[str], None] = lambda address: None
+        """Told of the sender of a frame that it cannot open."""
         self.on_addressed: Callable[[], None] = lambda: None
         self._craft = bundle.craft
         self._looked_at = self._heard_at = -inf
@@ -135,10 +137,12 @@ class Radio(Port):
         sealed = self.sessions.seal_broadcast(frame, audience, now)
         self._emit(_EVERYONE, bell.with_hints(sealed, audience))
 
-    def receive(self, now: float, roster: bytes) -> Iterator[tuple[int, str, bytes, bool]]:
+    def receive(
+        self, now: float, farewell: Callable[[], bytes]
+    ) -> Iterator[tuple[int, str, bytes, bool]]:
         """Each frame that has arrived: its craft, its source, itself, and whether it is vouched.
 
-        A retired craft cannot read the frame that says so. It is sent the signed `roster`.
+        A retired craft cannot read the frame that says so. It is sent the `farewell`.
         """
         if not self._socket:
             return
@@ -155,12 +159,13 @@ class Radio(Port):
             self._heard[host] = self._heard_at = now
             try:
                 if not is_broadcast(packet):
-                    if farewell := sessions.receive(address, packet, now):
-                        self.on_roster(farewell[1])
+                    if unicast := sessions.receive(address, packet, now):
+                        self.on_unicast(unicast[0], address, unicast[1])
                 elif opened := sessions.open_broadcast(address, bell.without_hints(packet), now):
                     yield opened[0], address, opened[1], opened[2]
                 else:
-                    sessions.bid_farewell(address, roster, now)
+                    sessions.bid_farewell(address, farewell(), now)
+                    self.on_unread(address)
             except Exception as error:
                 self.reject(address, error, now)
 

@@ -2,7 +2,8 @@
 
 A craft that lost its disk can call the roll only of craft that it hears of. So an added craft is
 *admitted* as a keeper only once three admitted craft, its *sponsors*, have a roster on disk that
-lists it: with two bad disks, one of them still tells the caller.
+lists it: with two bad disks, one of them still tells the caller. A sponsor that is retired since
+still counts, as only a later roster lets a caller pass over it.
 """
 
 from collections.abc import Iterable
@@ -57,14 +58,18 @@ class Members:
         """As of each one's last change other than a heartbeat, but for this craft's own."""
         self.others: frozenset[int] = frozenset()
         """Every other craft that is not retired."""
-        self.leaving_until = -inf
-        """It has handed over what it saved, and awaits its retirement."""
+        self._met: set[int] = set()
         self.on_roster(roster)
 
     @property
-    def leaving(self) -> bool:
-        """Whether this craft is retired, or about to be. It then folds no batch."""
-        return self.me in self.roster.retired or self._io.now < self.leaving_until
+    def retired(self) -> bool:
+        return self.me in self.roster.retired
+
+    def meet(self, craft: int) -> None:
+        """One that this roster does not list yet may be the only way to a newer roster."""
+        if craft not in self.others:
+            self._met.add(craft)
+            self._list_others()
 
     def on_roster(self, signed: SignedRoster) -> None:
         """Called after the ledger has been told of it."""
@@ -91,7 +96,7 @@ class Members:
             self._peers.locate(craft, card.presence.address)
 
     def _list_others(self) -> None:
-        listed = frozenset(range(len(self.roster.names))).union(self.cards)
+        listed = frozenset(range(len(self.roster.names))).union(self.cards, self._met)
         self.others = listed - self.roster.retired - {self.me}
         self._rings = {}
 
@@ -119,7 +124,7 @@ class Members:
         # A roster that lacks one of the three oldest relies on a craft that has since been retired.
         known = max([roster.founders or len(roster.names), *(c + 1 for c in serving[:_SPONSORS])])
         while True:
-            listed = [cards[c].presence.listed for c in serving if c < known and c in cards]
+            listed = [cards[c].presence.listed for c in cards if c < known]
             vouched = sorted([0] * _SPONSORS + listed)[-_SPONSORS]
             if vouched <= known:
                 return known

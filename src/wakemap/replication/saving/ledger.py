@@ -1,6 +1,6 @@
 """What a craft must find on its disk after a crash, as records by key.
 
-    state       the epoch of its last card, whether it doubts its disk, and who is leaving with it
+    state       the epoch of its last card, and whether it doubts its disk
     roster      the newest signed roster
     last        the stream that it last wrote to
     own/S       the newest summary of its own stream S
@@ -12,6 +12,7 @@
     bids/S      as a voter of S: the terms that it knows of
     absorbed/C  the streams of craft C that it has forgotten, and takes no further part in
     fences      by craft, the stream below which it has resigned from every first term
+    estate/S    a summary whose origin or a keeper is retired: see `estate`
     heard/I     on radios, other craft's recent steps: see `heard`
     model/...   the learners' logs and checkpoints, which are opaque here
     retained/I  its latest batches, for a late discard, likewise
@@ -35,7 +36,6 @@ from wakemap.replication.state.landmarks import after_leap, leap
 from wakemap.replication.state.registers import (
     Advance,
     Codec,
-    Leaving,
     SignedRoster,
     Summary,
     Term,
@@ -52,8 +52,6 @@ class Standing(Struct, frozen=True):
     in_doubt: bool = False
     call: int | None = None
     """The nonce of the roll call that will end the doubt."""
-    leaving: Leaving = Leaving()
-    """The last that named this craft."""
 
 
 class _Kept(Struct, array_like=True):
@@ -119,7 +117,7 @@ class Ledger:
                     self.absorbed[int(craft)] = msgpack.decode(value, type=Absorbed)
                 case ["fences"]:
                     self.fences = msgpack.decode(value, type=dict[int, int])
-                case ["model" | "retained" | "heard" | "marks", *_]:
+                case ["model" | "estate" | "retained" | "heard" | "marks", *_]:
                     pass
                 case _:
                     raise ValueError(f"an unknown record {key!r}")

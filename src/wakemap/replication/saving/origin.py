@@ -3,12 +3,10 @@
 For a new feed it tries, in this order: the stream that this boot writes; its greatest, by a claim;
 a new one. While it writes a stream, it moves that to better keepers whenever there are any, and
 claims every other that is left open. A lesser one is then closed, for `finishing` to absorb.
-
-Before a retirement it hands over what it has saved. All later batches need keepers that stay.
 """
 
 from collections import deque
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from dataclasses import dataclass
 from functools import partial
 from math import inf
@@ -33,7 +31,7 @@ from wakemap.replication.saving.writer import (
     Writer,
     skipped,
 )
-from wakemap.replication.state.registers import EMPTY, Card, Leaving, Summary, Term
+from wakemap.replication.state.registers import EMPTY, Summary, Term
 from wakemap.replication.state.streams import COUNTS, new_stream, owner
 
 _OPEN_WAIT_S = 2.0  # A call is answered within this, if only by a refusal.
@@ -45,9 +43,6 @@ _STALLED_AFTER_S = 4.0  # Two calls have been told `pending` by then.
 _CONTESTED_S = 30.0  # Longer than the longest turn of two copies, 16 s.
 _REVIEW_EVERY_S = 2.0  # Choosing keepers goes through the whole fleet.
 _MAX_OPENING = 256  # Only a bound on memory: a craft has a few sensors.
-_LEAVING = Outcome(State.PENDING, "this craft is being retired, and cannot tell; do not resend")
-_LEAVING_S = 60.0
-"""The retirement follows within seconds. If that command was cut off, the craft saves again."""
 
 
 @dataclass(frozen=True, slots=True)
@@ -70,7 +65,8 @@ class Origin(Part):
         self._new_writer = partial(Writer, shared, saves, self.finishing, self._takes_batches)
         self._booted_at = self._review_at = shared.io.now
         self._made_streams_at: deque[float] = deque(maxlen=4)
-        self._started = self._amending = False
+        self._started = False
+        self._amending: set[int] = set()
         self._writers: dict[int, Writer] = {}
         self._heir = 0
         """The greatest stream in which this boot has saved an opening."""
@@ -78,8 +74,6 @@ class Origin(Part):
         self._wanted = shared.io.now, shared.io.now - _OPEN_WAIT_S
         """Since when, and until when, a stream has been looked for."""
         self._undecided: list[tuple[FeedId, Submission]] = []
-        self._handed_over: dict[int, int] = {}
-        """By stream, its batches then."""
         self._contested_until: dict[int, float] = {}
         shared.ledger.by_stream.append(self._contested_until)
 
@@ -120,15 +114,17 @@ class Origin(Part):
     def on_won(self, best: Summary, term: Term) -> None:
         writer = self._writers.get(best.key)
         heir = best.heir or (self._heir if best.key < self._heir else 0)
+        amending = best.key in self._amending
+        self._amending.discard(best.key)
         if writer and (writer.tip.version, writer.tip.heir) == (best.version, heir):
-            writer.move(term)
+            writer.move(term, amending)
         else:
             self._stop(best.key)
-            self._open(replace(best.opening(term, same_writer=False), heir=heir), best)
+            self._open(replace(best.opening(term, same_writer=False), heir=heir), best, amending)
 
-    def _open(self, summary: Summary, best: Summary | None = None) -> None:
+    def _open(self, summary: Summary, best: Summary | None = None, amending: bool = False) -> None:
         writer = self._writers[summary.key] = self._new_writer(summary)
-        writer.open(best)
+        writer.open(best, amending)
 
     def _in_use(self) -> Writer | None:
         """The greatest that it writes; but none below an empty one, which it could not close.
@@ -140,7 +136,7 @@ class Origin(Part):
         return writer if writer and not writer.tip.heir else None
 
     def open_feed(self, done: Callable[[FeedId | None], None]) -> None:
-        if self._members.leaving or len(self._opening) >= _MAX_OPENING:
+        if self._members.retired or len(self._opening) >= _MAX_OPENING:
             done(None)
         else:
             self._opening.append((self._io.now, done))
@@ -150,35 +146,7 @@ class Origin(Part):
         writer = self._writers.get(feed.stream)
         return writer is not None and writer.tip.since == feed.epoch
 
-    def hand_over(self, leaving: frozenset[int]) -> list[Summary]:
-        """Settles and returns all that it has called saved."""
-        ledger, members = self._ledger, self._members
-        ledger.put_state(replace(ledger.state, leaving=Leaving(members.roster.version, leaving)))
-        members.leaving_until = self._io.now + _LEAVING_S
-        floors = filter(None, ledger.floors.values())
-        saved = [floor if floor.exact is None else floor.settle() for floor in floors if floor.n]
-        self._handed_over = {summary.key: summary.n for summary in saved}
-        for summary in saved:
-            self._replica.offer(summary)
-        return saved
-
-    def on_card(self, card: Card) -> None:
-        """A craft that was off at a hand-over hears of it if the retirement is overdue."""
-        state = self._ledger.state
-        for note in card.presence.notes:
-            named = isinstance(note, Leaving) and self._members.me in note.crafts and note
-            if named and named.version > state.leaving.version:
-                self._ledger.put_state(replace(state, leaving=named))
-
-    def _tell(self, stream: int, done: Callable[[Outcome], None], outcome: Outcome) -> None:
-        later = outcome.n > self._handed_over.get(stream, 0) and self._ledger.floors.get(stream)
-        if later and self._placement.leaving.intersection(later.keepers):
-            self.take_over(stream, later.term)
-            outcome = _LEAVING
-        done(outcome)
-
     def submit(self, feed: FeedId, batch: Submission) -> None:
-        batch.done = partial(self._tell, feed.stream, batch.done)
         if self.writes(feed):
             self._writers[feed.stream].submit(batch)
         elif verdict := self._verdict(feed, batch.number):
@@ -189,18 +157,15 @@ class Origin(Part):
             self._undecided.append((feed, batch))
             self._serve()
 
-    def amend(self) -> None:
-        self._amending = True
+    def amend(self, streams: Iterable[int] | None) -> None:
+        self._amending.update(self._ledger.own if streams is None else streams)
 
-    def _amend(self, in_use: Writer | None) -> None:
-        """A craft that has been idle since its boot must claim its stream first."""
-        last = self._ledger.own.get(max(self._ledger.own, default=0))
-        if in_use:
-            in_use.amending, self._amending = in_use.tip.n > 0, False
-        elif not (last and last.n) or last.heir or self._members.leaving:
-            self._amending = False
-        elif self._started:
-            self._claims.begin(last.key)
+    def _claim_to_amend(self) -> None:
+        """Other bodies take another version, and so a term, even for a stream that is closed."""
+        own = self._ledger.own
+        self._amending = {stream for stream in self._amending if stream in own and own[stream].n}
+        for stream in sorted(self._amending):
+            self._claims.begin(stream)
 
     def take_fold(self) -> Fold | None:
         return next(filter(None, map(Writer.take_fold, self._writers.values())), None)
@@ -226,11 +191,9 @@ class Origin(Part):
         return ABSENT if number == counted.batches + 1 else skipped(counted.batches)
 
     def tick(self) -> None:
-        overdue = self._placement.leaving and not self._members.leaving
-        self._members.pin(self, [self._ledger.state.leaving] if overdue else [])
         in_use = self._in_use()
-        if self._amending:
-            self._amend(in_use)
+        if self._amending and self._started and not self._members.retired:
+            self._claim_to_amend()
         if review := self._io.now >= self._review_at:
             self._review_at = self._io.now + _REVIEW_EVERY_S
         for writer in list(self._writers.values()):
@@ -257,17 +220,14 @@ class Origin(Part):
 
     def _tend(self, writer: Writer, review: bool) -> None:
         tip = writer.tip
-        if self._members.leaving or self._io.disk_is_slow:
+        if self._members.retired or self._io.disk_is_slow:
             return  # No keeper would mend that.
         for keeper in tip.keepers:
             self._post.watch(keeper)
         better = review and writer.stalled_s < _BRIEF_S and self._placement.can_improve(tip.term)
         usable = self._usable(writer)
         if (writer.saved or tip.epoch) and (
-            self._resigned(tip)
-            or writer.amending
-            or not usable
-            or (better and self._claims.may_vote(tip.term))
+            self._resigned(tip) or not usable or (better and self._claims.may_vote(tip.term))
         ):
             self._claims.begin(tip.key)
         if not (usable or self._opening) and writer is self._in_use():
@@ -310,7 +270,7 @@ class Origin(Part):
             and self._placement.are_safe(tip.keepers)
             and writer.stalled_s < _STALLED_AFTER_S + 16 * self._peers.rtt_s
             and tip.n + 1 < COUNTS
-            and not self._members.leaving
+            and not self._members.retired
         )
 
     def _takes_batches(self, writer: Writer) -> bool:

@@ -1,8 +1,8 @@
 """Chooses a term's keepers and voters.
 
 Keepers are craft in reach, off this craft's machine and off each other's where possible. Those of
-the term before stay if they can. Two rules are for safety: a quorum of them lies on this machine
-only if the whole fleet does, and none is about to be retired along with this craft.
+the term before stay if they can. One rule is for safety: a quorum of them lies on this machine
+only if the whole fleet does.
 
 Voters are many, so that enough of them are up whenever the craft returns. They are drawn from the
 whole fleet, or on radios from the neighbours, whose votes cost nobody else anything. If a third of
@@ -46,7 +46,7 @@ class Placement(Part):
     def keepers(self, present: Collection[int], waited_s: float) -> tuple[int, ...] | None:
         """None for now. It settles for less as time passes."""
         peers, members = self._peers, self._members
-        eligible = members.admitted - self.leaving
+        eligible = members.admitted
         order = [c for c in dict.fromkeys([*present, *members.ring(_RING)]) if c in eligible]
         hoped = self._spread(filter(self._post.reaches, order))
         in_reach = self._spread(filter(peers.up.__contains__, order))
@@ -92,17 +92,9 @@ class Placement(Part):
         """A craft whose card has not come yet may be."""
         return self._members.machine(craft) in (None, self._members.my_machine)
 
-    @property
-    def leaving(self) -> frozenset[int]:
-        """A roster that retires them may come at any time, until another has taken its place."""
-        leaving, members = self._ledger.state.leaving, self._members
-        stands = leaving.version == members.roster.version or members.leaving
-        return leaving.crafts if stands else frozenset()
-
     def are_safe(self, keepers: Collection[int]) -> bool:
         """A term's keepers cease to be when a card shows that the fleet has another machine."""
-        crowded = self._members.spans_machines and self._crowded(keepers)
-        return not crowded and self.leaving.isdisjoint(keepers)
+        return not (self._members.spans_machines and self._crowded(keepers))
 
     def _crowded(self, keepers: Iterable[int]) -> bool:
         """Whether a batch could be saved on this machine alone."""

@@ -10,7 +10,10 @@ outlast the 30 s in which craft must agree. There a stream settles only:
 
 1. at its turn, on a clock that runs only while some stream's batches flow;
 2. just after the fleet's last batch, if all streams like it would fit in a few seconds;
-3. by an order, on any craft's card.
+3. by an order, on any craft's card;
+4. as on direct links, if a keeper is retired.
+
+A retired craft's streams settle at once.
 """
 
 from dataclasses import dataclass
@@ -19,6 +22,7 @@ from random import Random
 
 from wakemap.replication.part import Part, Shared
 from wakemap.replication.state.registers import Card, Order, Summary
+from wakemap.replication.state.streams import owner
 
 QUIET_S = 6.0
 """Longer than a radar's scan, so that a working sensor never causes it."""
@@ -90,11 +94,13 @@ class Settling(Part):
                 self._replica.offer(summary.settle())
 
     def _is_due(self, summary: Summary, quiet: _Quiet, as_keeper: bool) -> bool:
-        now = self._io.now - _KEEPERS_WAIT_S * as_keeper
+        now, retired = self._io.now - _KEEPERS_WAIT_S * as_keeper, self._members.roster.retired
+        if owner(summary.key) in retired:
+            return True
         if quiet.since < self._ordered_at + _ORDER_SLACK_S:
             return now > max(quiet.since + _ORDER_SLACK_S, self._ordered_at)
         is_quiet = (now - quiet.since) * self._io.slowness > QUIET_S  # In the sensor's seconds.
-        if not (is_quiet and self._post.short_range):
+        if not (is_quiet and self._post.short_range and retired.isdisjoint(summary.keepers)):
             return is_quiet
         if quiet.size is None:
             step = self._codec.diff(summary.body, summary.exact or b"")

@@ -90,10 +90,8 @@ class Writer(Part):
         """The newest summary, which is `saved` unless it is on its way to the keepers."""
         self.saved: Summary | None = None
         """None until the opening of the writer's first term is saved."""
-        self.amending = False
-        """Its bodies are to change without a batch. That takes a new version, and so a term."""
-        self._won = False
-        """It has that term, whose opening awaits the fold."""
+        self._amending = False
+        """The opening of its term awaits a fold without rows."""
         self._sent_at = shared.io.now
         self._saves, self._finishing, self._usable = saves, finishing, usable
         self._feeds: dict[int, _Feed] = {}
@@ -112,22 +110,20 @@ class Writer(Part):
     def stalled_s(self) -> float:
         return self._io.now - self._sent_at if self.busy else 0.0
 
-    def open(self, best: Summary | None) -> None:
+    def open(self, best: Summary | None, amending: bool = False) -> None:
         """Saves the tip as the first summary of its term, which follows that copy."""
         self._advances.clear()
-        opening = best and self._codec.opening(best, self.tip)
-        self._save(self.tip, [opening] if opening else [])
+        self._amending = amending
+        if not amending:
+            opening = best and self._codec.opening(best, self.tip)
+            self._save(self.tip, [opening] if opening else [])
 
-    def move(self, term: Term) -> None:
+    def move(self, term: Term, amending: bool) -> None:
         best = self._base()
         self.tip = best.opening(term, same_writer=True)
-        if self.amending:
-            self._won = True
-        else:
-            self.open(best)
+        self.open(best, amending)
 
     def _on_amended(self, folded: Folded | None) -> None:
-        self.amending = self._won = False
         if folded:
             self.tip = replace(self.tip, body=folded.body, fine=folded.fine, settled=False)
         self.open(None)
@@ -177,7 +173,7 @@ class Writer(Part):
         return self.tip.settle() if settled else self.tip
 
     def take_fold(self) -> Fold | None:
-        if self._won:
+        if self._amending:
             tip = self.tip
             return Fold(tip.key, tip.body, tip.exact or b"", None, {}, self._on_amended)
         if self.busy or not self._queue:

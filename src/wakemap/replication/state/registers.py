@@ -352,7 +352,7 @@ class Fence(_Note, frozen=True, tag=9):
 
 
 class Leaving(_Note, frozen=True, tag=16):
-    """The roster after this version was to retire these craft."""
+    """Means nothing now. A card in a checkpoint of release 0.5.0 may have it."""
 
     version: Count = 0
     crafts: frozenset[CraftId] = frozenset()

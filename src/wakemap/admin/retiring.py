@@ -1,0 +1,67 @@
+"""Waits while retired craft hand over, so that they can be switched off when the command ends.
+
+They do it by themselves, over their links. The command only carries the summaries of one that it
+reaches and the fleet does not. So it may die at any step.
+"""
+
+import asyncio
+import time
+from collections.abc import Mapping, Sequence, Set
+
+from wakemap.admin.authority import Authority
+from wakemap.admin.calls import Calls, Reply, replies
+from wakemap.replication import HEIRS
+
+_LOOK_EVERY_S = 0.25
+_CARRY_AFTER_S = 3.0  # Its own link has served by then, as a rule.
+_SPREAD_S = 3.0  # By then the ledgers of an heir's neighbours have all that its own has.
+_PATIENCE_S = 10.0
+
+
+class Leaving:
+    """The retired craft that the command reaches. The new `ca.pem` refuses them, and so would a
+    session that could fetch it from another craft."""
+
+    def __init__(self, calls: Calls, apis: Mapping[int, str]) -> None:
+        self._calls, self._apis = calls, apis
+
+    def ask(self, crafts: Set[int], **decree: object) -> dict[int, Reply]:
+        async def ask_each() -> dict[int, Reply]:
+            asked = [craft for craft in self._apis if craft in crafts]
+            calls = (self._calls.attempts([self._apis[craft]], **decree) for craft in asked)
+            found = zip(asked, map(replies, await asyncio.gather(*calls)), strict=True)
+            return {craft: reply for craft, its in found for reply in its.values()}
+
+        return asyncio.run(ask_each())
+
+
+def await_hand_over(
+    authority: Authority, calls: Calls, staying: Sequence[str], leaving: Leaving, hoped: Set[int]
+) -> set[int]:
+    """Those that have handed over. It waits only for the `hoped`."""
+    began, heirs, carried = time.monotonic(), staying[:HEIRS], False
+    safe_at: dict[int, float] = {}
+    while True:
+        told = replies(asyncio.run(calls.attempts(heirs))) if heirs else leaving.ask(hoped)
+        now = time.monotonic()
+        for craft, count in (pair for reply in told.values() for pair in reply.heirs):
+            at = now if count >= HEIRS else now + _SPREAD_S
+            safe_at[craft] = min(at, safe_at.get(craft, at))
+        if all(safe_at.get(craft, now + 1) <= now for craft in hoped) or now - began > _PATIENCE_S:
+            return set(safe_at)
+        if heirs and not carried and now - began > _CARRY_AFTER_S:
+            for craft in sorted(hoped - safe_at.keys()):
+                _carry(authority, calls, heirs, leaving, craft)
+            began, carried = began + time.monotonic() - now, True
+        time.sleep(_LOOK_EVERY_S)
+
+
+def _carry(
+    authority: Authority, calls: Calls, heirs: Sequence[str], leaving: Leaving, craft: int
+) -> None:
+    """A summary at a time, for the limit on a body. An heir that misses one gets no more."""
+    roster = authority.signed_roster()
+    for reply in leaving.ask({craft}, roster=roster, hand_over=True).values():
+        for item in reply.bequest or ():
+            decree = {"roster": roster, "bequest": authority.sign_bequest(craft, item)}
+            heirs = list(replies(asyncio.run(calls.attempts(heirs, **decree))))

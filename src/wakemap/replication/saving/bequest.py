@@ -1,0 +1,154 @@
+"""How a retired craft hands over what it holds of retired craft's streams, its own among them.
+
+It begins whenever it hears of its retirement, be that a year late, and goes on through any boots.
+It sends each of three *heirs* (see `estate`) the roster, each summary that they lack, and last its
+own id. It is told nothing but how many bytes have come, so it sends them a datagram at a time.
+"""
+
+import zlib
+from collections.abc import Sequence
+from dataclasses import dataclass, field
+from math import inf
+from typing import NamedTuple
+
+from msgspec import msgpack
+from msgspec.structs import replace
+
+from wakemap.replication import wire
+from wakemap.replication.part import Part, Shared
+from wakemap.replication.recent import remember
+from wakemap.replication.state.registers import ROSTER_KEY, Whole
+from wakemap.replication.state.streams import owner
+
+HEIRS = 3  # One more than the bad disks that are survived.
+_CHUNK_BYTES = wire.FRAGMENT_BYTES - 64
+_RETRY_S = 0.3, 3.0
+"""The longest is for an heir that awaits the summary from a keeper that stays."""
+_GIVE_UP_S = 10.0
+_SEEK_EVERY_S = 0.5
+_SWEEP_S = 10.0  # Every address is tried within this, so a heal is found in time to agree.
+_MOST_ON_AIR = 64
+
+
+class Item(NamedTuple):
+    whole: Whole
+    is_tail: bool = False
+
+
+@dataclass(slots=True)
+class _Heir:
+    address: str
+    answered_at: float
+    advanced_at: float
+    sent_at: float = -inf
+    has: dict[int, int | None] = field(default_factory=dict)
+    """By checksum, its last receipt."""
+
+
+class Bequeathing(Part):
+    def __init__(self, shared: Shared, seeds: Sequence[str]) -> None:
+        super().__init__(shared)
+        self._seeds = seeds
+        self._on_air: dict[str, None] = {}
+        self._heirs: dict[int, _Heir] = {}
+        self._items: dict[int, Item] = {}
+        """By checksum, in the order of sending."""
+        self._listed: object = None
+        self._sought, self._sought_at = 0, -inf
+
+    @property
+    def heirs(self) -> int:
+        """How many have it all."""
+        return sum(not self._due(heir) for heir in self._chosen())
+
+    def items(self) -> list[Item]:
+        """With the fine bodies that it has, since no holder may be left to settle them."""
+        ledger, retired = self._ledger, self._members.roster.retired
+        for floor in filter(None, list(ledger.floors.values())):
+            self._replica.offer(floor)
+        kept = [held for _, held in ledger.kept.values() if held and owner(held.key) in retired]
+        for copy in (*filter(None, ledger.floors.values()), *ledger.own.values(), *kept):
+            if copy.exact is not None and copy.version == self._replica.version(copy.key):
+                self._replica.offer(copy.settle() if copy.n else copy)
+        left = (s for key, s in self._replica.summaries.items() if s.n and owner(key) in retired)
+        tails = (held for held in kept if held.version > self._replica.version(held.key) and held.n)
+        whole = self._codec.whole
+        last = Item(Whole(self._members.me, 0, 0, b""))
+        return [*map(Item, map(whole, left)), *(Item(whole(tail), True) for tail in tails), last]
+
+    def heard(self, source: str) -> None:
+        """A neighbour on the radio, whose frames it may no longer read."""
+        remember(self._on_air, wire.ON_AIR + source, None, _MOST_ON_AIR)
+
+    def tick(self) -> None:
+        if self._members.me not in self._members.roster.handing_over:
+            return
+        self._list()
+        now, heirs = self._io.now, self._chosen()
+        for heir in heirs:
+            retry_s = min(max((now - heir.advanced_at) / 4, _RETRY_S[0]), _RETRY_S[1])
+            if now - heir.sent_at > retry_s:
+                self._go_on(heir)
+        if len(heirs) < HEIRS and now - self._sought_at > _SEEK_EVERY_S:
+            self._seek({heir.address for heir in heirs})
+
+    def _list(self) -> None:
+        if self._listed != self._replica.marks.tobytes() + self._replica.epochs.tobytes():
+            signed = self._replica.entries[ROSTER_KEY].register
+            roster = Whole(ROSTER_KEY, signed.epoch, 0, signed.signed)
+            items = Item(roster), *self.items()
+            self._items = {zlib.crc32(msgpack.encode(item)): item for item in items}
+            self._listed = self._replica.marks.tobytes() + self._replica.epochs.tobytes()
+
+    def _due(self, heir: _Heir) -> list[int]:
+        """Nothing before the roster, and its id only after all else."""
+        due = [checksum for checksum in self._items if heir.has.get(checksum, 0) is not None]
+        return due[:1] if due[:1] == [*self._items][:1] else due[:-1] or due
+
+    def _chosen(self) -> list[_Heir]:
+        since = self._io.now - _GIVE_UP_S
+        heirs = (self._heirs[craft] for craft in self._members.serving(sorted(self._heirs)))
+        return [heir for heir in heirs if heir.answered_at > since or not self._due(heir)][:HEIRS]
+
+    def _seek(self, known: set[str]) -> None:
+        cards = (
+            card for c, card in sorted(self._members.cards.items()) if c in self._members.others
+        )
+        listed = (*self._on_air, *(card.presence.address for card in cards), *self._seeds)
+        addresses = [
+            address for address in dict.fromkeys(listed) if address and address not in known
+        ]
+        count = min(max(round(len(addresses) * _SEEK_EVERY_S / _SWEEP_S), HEIRS), len(addresses))
+        for place in range(self._sought, self._sought + count):
+            self._send(addresses[place % len(addresses)], next(iter(self._items)), 0)
+        self._sought, self._sought_at = self._sought + count, self._io.now
+
+    def _go_on(self, heir: _Heir) -> None:
+        """At random, so that one which must wait holds up no other."""
+        if due := self._due(heir):
+            checksum, heir.sent_at = self._io.random.choice(due), self._io.now
+            self._send(heir.address, checksum, heir.has.get(checksum))
+
+    def _send(self, address: str, checksum: int, offset: int | None) -> None:
+        """Without an offset, it only asks."""
+        whole, is_tail = self._items[checksum]
+        part = replace(whole, data=b"" if offset is None else whole.data[offset:][:_CHUNK_BYTES])
+        bequest = wire.Bequest(checksum, len(whole.data), offset or 0, part, is_tail)
+        self._io.datagrams.append((address, wire.encode(bequest)))
+
+    def on_receipt(self, craft: int, address: str, receipt: wire.Receipt) -> None:
+        checksum, has, now = receipt.checksum, receipt.has, self._io.now
+        if checksum not in self._items or craft in self._members.roster.retired:
+            return
+        heir = self._heirs.setdefault(craft, _Heir(address, now, now))
+        heir.address, heir.answered_at, before = address, now, heir.has.get(checksum, -1)
+        if before is None or before == has:
+            return
+        heir.has[checksum], heir.advanced_at = has, now
+        if heir not in self._chosen():
+            return
+        if has is None:
+            self._go_on(heir)
+        else:
+            heir.sent_at = now
+            self._send(address, checksum, has)

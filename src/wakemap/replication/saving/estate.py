@@ -1,0 +1,141 @@
+"""What a craft that stays does for the streams that retirements have left with too few disks.
+
+1. It writes to its ledger every summary whose origin or a keeper is retired. So every craft that
+   stays takes their place, through any number of retirements, and with no new term.
+2. It is an *heir*: it takes what a retired craft hands over (see `bequest`), until the roster
+   shuts that craft out. That is only a summary whose origin and a quorum of keepers are retired.
+   Any other is on a disk that stays, so a craft that is retired alone is never believed.
+3. It takes a tail only from a quorum of its keepers, as any save does.
+4. A keeper may have opened a term for a retired craft that went on saving out of reach. Such a
+   term never takes a batch, so the longer history goes on in it.
+"""
+
+from collections.abc import Mapping
+from functools import partial
+
+from msgspec import msgpack
+from msgspec.structs import replace
+
+from wakemap.replication import wire
+from wakemap.replication.part import Part, Shared
+from wakemap.replication.recent import remember
+from wakemap.replication.saving.saves import QUORUM
+from wakemap.replication.state.registers import ROSTER_KEY, HandedOver, Summary, Whole
+from wakemap.replication.state.streams import owner
+
+_RECORD = "estate/"
+_REVIEW_EVERY_S = 2.0  # It reads every summary. Meanwhile their holders have them.
+_MOST_AT_ONCE = 64  # Only a bound on memory: a bequest that is forgotten starts again.
+
+
+class Estate(Part):
+    def __init__(self, shared: Shared, records: Mapping[str, bytes]) -> None:
+        super().__init__(shared)
+        found = (its for key, its in records.items() if key.startswith(_RECORD))
+        summaries = (self._codec.read_summary(msgpack.decode(its, type=Whole)) for its in found)
+        self._written = {summary.key: summary for summary in summaries}
+        self._durable = dict(self._written)
+        self._review_at = shared.io.now
+        self._coming: dict[tuple[int, int], bytes] = {}
+        """By craft and checksum, the bytes so far."""
+        self._tails: dict[tuple[int, int, int], set[int]] = {}
+        """By stream and version, the retired keepers that hold it."""
+        self._finished: set[int] = set()
+
+    def restore(self) -> None:
+        for _, summary in sorted(self._written.items()):
+            self._merge(summary)
+
+    def tick(self) -> None:
+        if self._io.now >= self._review_at:
+            self.review()
+
+    def review(self) -> None:
+        self._review_at, retired = self._io.now + _REVIEW_EVERY_S, self._members.roster.retired
+        if not retired or self._members.retired:
+            return
+        self.restore()
+        left = {
+            stream: summary
+            for stream, summary in self._replica.summaries.items()
+            if owner(stream) != self._members.me
+            and not retired.isdisjoint((owner(stream), *summary.keepers))
+        }
+        for stream in self._written.keys() - left.keys():
+            self._io.write(f"{_RECORD}{stream}", b"")
+        for stream, summary in left.items():
+            if summary != self._written.get(stream):
+                self._io.write(f"{_RECORD}{stream}", msgpack.encode(self._codec.whole(summary)))
+        self._written = left
+        self._io.when_durable(partial(setattr, self, "_durable", left))
+        self._io.when_durable(partial(self._show, frozenset(self._finished)))
+
+    def _show(self, finished: frozenset[int]) -> None:
+        awaited = finished & self._members.roster.handing_over
+        self._members.pin(self, [HandedOver(awaited)] if awaited else [])
+
+    def _merge(self, summary: Summary) -> None:
+        held = self._replica.summaries.get(summary.key)
+        if held and owner(summary.key) in self._members.roster.retired:
+            earlier, later = sorted((held, summary), key=lambda copy: copy.version)
+            if earlier.n > later.n:
+                summary = replace(earlier.in_term(later.term, same_writer=False), heir=later.heir)
+        self._replica.offer(summary)
+
+    def take(self, craft: int, whole: Whole, is_tail: bool) -> None:
+        """An item of its bequest. Raises ValueError if that is malformed."""
+        roster = self._members.roster
+        if craft not in roster.handing_over or owner(whole.key) not in roster.retired:
+            return
+        if whole.key == craft:  # The last. This craft's card says so, once its disk has all.
+            self._finished.add(craft)
+            self.review()
+            return
+        summary = self._codec.read_summary(whole)
+        if is_tail:
+            holders = self._tails.get(tail := (summary.key, *summary.version), set()) | {craft}
+            remember(self._tails, tail, holders, _MOST_AT_ONCE)
+            if len(holders.intersection(summary.keepers)) < QUORUM:
+                return
+        self._merge(summary.settle() if summary.exact is not None else summary)
+
+    def on_bequest(self, craft: int, bequest: wire.Bequest) -> wire.Receipt | None:
+        part, roster = bequest.part, self._members.roster
+        if self._members.retired or (part.key != ROSTER_KEY and craft not in roster.handing_over):
+            return None
+        if part.key == craft:
+            self.take(craft, part, False)
+        elif self._lacks(craft, bequest):
+            return wire.Receipt(bequest.checksum, self._gather(craft, bequest))
+        elif self._durable.get(part.key) != self._replica.summaries.get(part.key):
+            self.review()
+            return wire.Receipt(bequest.checksum, bequest.size)
+        return wire.Receipt(bequest.checksum, None)
+
+    def _lacks(self, craft: int, bequest: wire.Bequest) -> bool:
+        part, held = bequest.part, self._replica.summaries.get(bequest.part.key)
+        if part.key == ROSTER_KEY:
+            return part.epoch > self._members.roster.version
+        if bequest.is_tail:
+            told = craft in self._tails.get((part.key, part.epoch, part.n), ())
+            return not told and self._replica.lacks(part.key, part.epoch, part.mark)
+        longer = held is not None and part.n > held.n
+        return longer or self._replica.lacks(part.key, part.epoch, part.mark)
+
+    def _gather(self, craft: int, bequest: wire.Bequest) -> int:
+        """How many of its bytes have come. It keeps them, as gossip may yet make it needless."""
+        data = self._coming.get((craft, bequest.checksum), b"")
+        if bequest.offset == len(data) < bequest.size:
+            data += bequest.part.data
+            remember(self._coming, (craft, bequest.checksum), data, _MOST_AT_ONCE)
+        if len(data) >= bequest.size:
+            whole = replace(bequest.part, data=data)
+            if whole.key == ROSTER_KEY:
+                self._replica.offer_whole(whole)
+            elif self._none_stays(self._codec.read_summary(whole)):
+                self.take(craft, whole, bequest.is_tail)
+        return len(data)
+
+    def _none_stays(self, summary: Summary) -> bool:
+        """Whether its last batch may be on no disk that stays."""
+        return len(self._members.roster.retired.intersection(summary.keepers)) >= QUORUM
