@@ -518,7 +518,7 @@ MUTANTS = {
         partial(hand_over.test_a_stream_outlives_all_its_holders_and_every_checkpoint, False),
     ),
     "a longer history goes on in a keeper's term": Mutant(
-        Estate._merge,
+        Estate._longest,
         "earlier.n > later.n",
         "False",
         hand_over.test_a_term_that_a_keeper_opened_meanwhile_hides_no_batch,

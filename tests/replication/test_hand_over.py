@@ -149,6 +149,7 @@ def test_craft_that_are_shut_out_hand_over_nothing():
     for host in island:
         s.announce_roster(host)
     retire(s, island, stolen=True)
+    s.wait(3)
     s.mend()
     s.wait(20)
     assert {s.counted(host) for host in s.serving} == {1}

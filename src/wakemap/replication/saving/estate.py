@@ -41,6 +41,7 @@ class Estate(Part):
         self._tails: dict[tuple[int, int, int], set[int]] = {}
         """By stream and version, the retired keepers that hold it."""
         self._finished: set[int] = set()
+        shared.replica.longest = self._longest
 
     def restore(self) -> None:
         for _, summary in sorted(self._written.items()):
@@ -54,7 +55,6 @@ class Estate(Part):
         self._review_at, retired = self._io.now + _REVIEW_EVERY_S, self._members.roster.retired
         if not retired or self._members.retired:
             return
-        self.restore()
         left = {
             stream: summary
             for stream, summary in self._replica.summaries.items()
@@ -75,12 +75,15 @@ class Estate(Part):
         self._members.pin(self, [HandedOver(awaited)] if awaited else [])
 
     def _merge(self, summary: Summary) -> None:
+        self._replica.offer(self._longest(summary))
+
+    def _longest(self, summary: Summary) -> Summary:
         held = self._replica.summaries.get(summary.key)
         if held and owner(summary.key) in self._members.roster.retired:
             earlier, later = sorted((held, summary), key=lambda copy: copy.version)
             if earlier.n > later.n:
-                summary = replace(earlier.in_term(later.term, same_writer=False), heir=later.heir)
-        self._replica.offer(summary)
+                return replace(earlier.in_term(later.term, same_writer=False), heir=later.heir)
+        return summary
 
     def take(self, craft: int, whole: Whole, is_tail: bool) -> None:
         """An item of its bequest. Raises ValueError if that is malformed."""

@@ -117,6 +117,8 @@ class Replica:
         self.on_step: Callable[[Entry[Any], int, int], None] | None = None
         """Told of every change, with the epoch and mark before it."""
         self.on_absorbed: Callable[[int], None] = lambda craft: None
+        self.longest: Callable[[Summary], Summary] = lambda summary: summary
+        """What to hold for a newer summary, lest a retired craft's count fall. See `estate`."""
         self.on_vacated: Callable[[int], None] = lambda slot: None
 
     def version(self, key: int) -> Version:
@@ -136,7 +138,7 @@ class Replica:
         """Takes a published register if it is newer."""
         if self.lacks(register.key, register.epoch, register.mark):
             if isinstance(register, Summary):
-                register = register.public()
+                register = self.longest(register).public()
             if entry := self.entries.get(register.key):
                 self._set(entry, register, self._codec.step_between(entry.register, register))
             else:
