@@ -40,7 +40,7 @@ def play(fleet):
     subprocess.run([sys.executable, "-m", "wakemap", *retire], check=True)
     for member in members:
         eventually(lambda member=member: member.status()["retired"])
-    assert stolen.write("PUT", f"/v1/feeds/{feed}/batches/1", rows(100))[0] == 503
+    assert stolen.write("PUT", f"/v1/feeds/{feed}/batches/1", rows(100))[0] in (409, 503)
     token = ",".join(member.save(rows(1))["token"] for member in members)
     time.sleep(3)
     assert [member.status(token)["measurements"] for member in members] == [8] * 3

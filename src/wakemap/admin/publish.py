@@ -86,6 +86,6 @@ def _spread(authority: Authority, calls: Calls, earlier: Calls, reached: dict[st
 
 def _decree(authority: Authority) -> dict[str, object]:
     """A craft may have been out of reach since a discard, and cannot tell its age."""
-    discards, roster = Discards(moments.uptime, moments.place), authority.roster()
+    discards, roster = Discards(moments.uptime, moments.place_by_wall_clock), authority.roster()
     discards.note(roster)
     return {"roster": authority.signed_roster(), "ages_ms": discards.ages_ms(roster)}

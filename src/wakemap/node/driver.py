@@ -67,7 +67,7 @@ class Driver:
         self.craft = self._core.face
         self.write = self._io.write
         self.fold: Callable[..., Folded | None] = lambda *_: None
-        self.has_amendment: Callable[[], bool] = lambda: False
+        self.to_amend: Callable[[], list[int]] = list
         if radio:
             radio.on_unicast = self._core.receive_aside
             radio.on_unread = self._core.bequeathing.heard
@@ -215,8 +215,7 @@ class Driver:
     def _tend_and_tick(self) -> None:
         if self._radio:
             self._radio.tend(time.monotonic())
-        if self.has_amendment():
-            self._core.amend()
+        self._core.amend(self.to_amend())
         self._core.tick()
 
     def _commit_forever(self) -> None:

@@ -9,7 +9,9 @@ from dataclasses import dataclass
 
 from wakemap import model
 from wakemap.batch import Batch
+from wakemap.node import moments
 from wakemap.node.adoption import Adoption
+from wakemap.node.relearning import Relearning
 from wakemap.node.retained import Retained
 from wakemap.node.storage.batch_log import MOST_BATCHES, BatchLog, Packed, Write
 from wakemap.replication import Face, Folded, owner, stream_name
@@ -39,8 +41,9 @@ class Learners:
         self._craft, self._write, self._adoption = craft, write, adoption
         logs = BatchLog.found(records, write)
         self._streams = {stream: _Stream(its) for stream, its in logs.items()}
-        self._retained = Retained(craft, records, write)
-        self.relearn = self._retained.relearn
+        self._retained = Retained(records, write)
+        self._relearning = Relearning(craft, self._retained)
+        self.relearn = self._relearning.tick
         self.failures = 0
         """Batches that the model failed on, and that were only counted."""
 
@@ -58,13 +61,13 @@ class Learners:
                     if (stream.learner, stream.fine) != stage:
                         break
 
-    def _hint(self, key: int, body: bytes) -> model.Hint:
+    def _hint(self, key: int, body: bytes, generation: int) -> model.Hint:
         craft = self._craft
         stamp = model.fleet_stamp([summary.body for summary in craft.summaries.values()])
         adopted = self._adoption.news(key, body)
         own = () if body else (s.body for k, s in craft.summaries.items() if owner(k) == craft.me)
         craft_t = model.progress(own)[0]
-        return model.Hint(stamp, craft.roster.generation(craft.me), adopted, craft_t)
+        return model.Hint(stamp, generation, adopted, craft_t)
 
     def fold(
         self,
@@ -73,16 +76,22 @@ class Learners:
         body: bytes,
         fine: bytes,
         finished: Mapping[int, bytes] = {},
-    ) -> Folded:
+    ) -> Folded | None:
         """Both bodies with the batch added, and the fine bodies of some `finished` streams.
 
-        Without a batch, only with the rows that `relearn` has ready.
+        Without a batch, only with the rows that `relearn` has ready; None if there are none.
         """
+        if not batch and not self._is_published(key, fine):  # The batch in flight may absorb more.
+            return None
         fines = {key: fine, **finished}
         largest = max(fines, key=lambda stream: model.measurements(fines[stream]))
+        generation, later = self._relearning.heed(fines)
+        if not (batch or later):
+            return None
+        hint = self._hint(key, body, generation)
         rows = len(batch or ()) + sum(map(model.measurements, fines.values()))
         try:
-            return self._learn(batch, key, body, fines, largest, rows)
+            return self._learn(batch, key, body, fines, largest, rows, hint, later)
         except Exception:
             log.exception(
                 "the model failed on a batch of stream %s, which counts as `other`",
@@ -100,9 +109,11 @@ class Learners:
         fines: dict[int, bytes],
         largest: int,
         rows: int,
+        hint: model.Hint,
+        later: list[bytes],
     ) -> Folded:
         """The largest stream's learner goes on, since what is absorbed has been rounded."""
-        hint, learner = self._hint(key, body), self._take(key, fines[key])
+        learner = self._take(key, fines[key])
         stream = self._streams[key]
         if largest != key:
             young, learner = learner, self._take(largest, fines[largest])
@@ -112,28 +123,33 @@ class Learners:
             stream.log.checkpoint(learner, fines[key])
         for absorbed in sorted(fines.keys() - {largest}):
             learner.absorb(fines[absorbed], hint)
-        if packed := Packed.of(batch) if batch else None:
-            self._retained.keep(key, fines[key], packed)
+        if later:
+            learner.absorb(b"", hint)
+        for spared in later:
+            learner.recover(spared)
+        packed = Packed.of(batch) if batch else None
         began_s = time.thread_time()
         finer = learner.fold(batch, hint) if batch else learner.absorb(b"", hint)
         stream.replay_s += time.thread_time() - began_s
-        if recovered := self._retained.give_back(learner, fines):
-            finer = learner.absorb(b"")
-        folded = Folded(
-            model.publish(body if largest == key and not recovered else b"", finer), finer
-        )
+        folded = Folded(model.publish(body if largest == key and not later else b"", finer), finer)
         for old, new in zip((body, fines[key]), folded, strict=True):
             if model.measurements(new) != rows:
                 raise ValueError("the count was not conserved")
             # What peers would reject must never be saved: it would stop the stream for good.
             if model.patch(old, model.diff(old, new)) != new:
                 raise ValueError("the difference does not reproduce the statistics")
-        if len(fines) > 1 or recovered or not packed:
+        if len(fines) > 1 or later or not packed:
             stream.log.checkpoint(learner, finer)
         else:
             stream.log.append(fines[key], packed, hint)
+        if packed:
+            self._retained.keep(key, moments.moment(self._craft.real_now), packed, finer)
         stream.learner, stream.fine = learner, finer
         return folded
+
+    def _is_published(self, key: int, fine: bytes) -> bool:
+        saved = self._craft.summaries.get(key)
+        return saved is not None and model.measurements(fine) == model.measurements(saved.body)
 
     def _take(self, key: int, fine: bytes) -> model.Learner:
         """The learner that made this body. Its stream has none until a fold has succeeded."""
@@ -154,7 +170,6 @@ class Learners:
 
     def _resume(self, key: int, fine: bytes) -> model.Learner:
         if fine:
-            self._retained.doubt_disk(fine)
             log.info(
                 "this disk lacks the learner of stream %s; going on from its statistics",
                 stream_name(key),
@@ -166,11 +181,9 @@ class Learners:
     def after_save(self, key: int, batch: Batch) -> None:
         """The work that no save should wait for: adoption, and the learner's checkpoint."""
         self._adoption.after_save(key, float(batch.t.max()))
-        stream, saved = self._streams.get(key), self._craft.summaries.get(key)
-        if not (stream and stream.learner and saved):
+        if not ((stream := self._streams.get(key)) and stream.learner):
             return
         due = stream.log.length >= MOST_BATCHES * 7 // 8 or stream.replay_s > _LONGEST_REPLAY_S
-        none_in_flight = model.measurements(stream.fine) == model.measurements(saved.body)
-        if due and none_in_flight:
+        if due and self._is_published(key, stream.fine):
             stream.log.checkpoint(stream.learner, stream.fine)
             stream.replay_s = 0.0

@@ -1,158 +1,153 @@
-"""A craft's latest batches, for a discard that reaches it late.
+"""A craft's latest rows, for a discard that reaches it late. See `relearning`.
 
-Sums cannot be parted by time, so a discard takes them all. The batches that came after the command
-are then learned again, a few at each tick, and their rows move back out of `other`: with the next
-batch, or with a term that is opened for it. They are in the ledger, and so outlast a restart:
+They are in the ledger, and so outlast a restart. A row's *position* is the count of those before.
 
-    retained/I      a batch, in the same commit as its summary
-    retained/debt   the last discard that it heard of, and which batches are owed or given back
+    retained/rows/P   the batches from position P on, in the same commit as their summary
+    retained/state    the position of the last discard, and the batches that may not be saved
 """
 
 from collections import deque
-from collections.abc import Container, Mapping
-from itertools import islice
-from math import inf
+from collections.abc import Callable, Mapping
 from typing import NamedTuple
 
-from msgspec import msgpack
+import numpy as np
+from msgspec import Struct, msgpack
 
-from wakemap import model
-from wakemap.node import moments
-from wakemap.node.storage.batch_log import Packed, Write
-from wakemap.replication import Face
+from wakemap.batch import MAX_ROWS, Batch
+from wakemap.node.storage.batch_log import Packed, Write, mark
 from wakemap.roster import Moment
 
-_MOST_ROWS = 240_000
+MOST_ROWS = 240_000
 """Twenty minutes at full traffic, in 12 MB."""
-_OVERHEAD_ROWS = 20
-"""What a batch takes in memory besides its rows."""
-_IN_REACH_S = 60
-"""While no craft is silent, a roster arrives within this, and no more is kept."""
-_AT_ONCE = 16
-"""Batches at a tick: a save waits 40 ms for them, and twenty minutes take ten seconds."""
-_DEBT = "retained/debt"
-_NONE = 1 << 62
-"""A number that no batch reaches."""
+_MOST_RECORDS = 24_000
+"""Small batches share a record, unless rows with and without tracks take turns."""
+_ROWS, _STATE = "retained/rows/", "retained/state"
 
 
-class _Kept(NamedTuple):
-    number: int
-    at: Moment
-    generation: int
+class Kept(NamedTuple):
+    first: int
     stream: int
-    before: int
-    """The stream's measurements."""
-    batch: Packed
+    at: Moment
+    """Of its last batch."""
+    earlier: tuple[tuple[int, float], ...]
+    """Its other batches, each with the position of its end, and its uptime."""
+    packed: Packed
 
-    def is_after(self, uptime_s: float) -> bool:
-        at = moments.place(self.at)
-        return at is not None and at > uptime_s
+    @property
+    def end(self) -> int:
+        return self.first + self.packed.rows
 
 
-class _Debt(NamedTuple):
-    generation: int
-    owed_from: int = _NONE
-    given_from: int = _NONE
-    """The command may prove to be earlier than it seemed. Then more is owed, up to here."""
+class Cut(Struct, frozen=True, array_like=True):
+    generation: int = 0
+    position: int = 0
+    """The rows from here on came after the command."""
+    dated: bool = False
+    """Otherwise the command may prove to be earlier."""
+
+
+class _State(Struct, array_like=True):
+    cut: Cut = Cut()
+    end: int = 0
+    tips: dict[int, tuple[int, bytes]] = {}
+    """By stream: the position of its last batch, and the mark of the body that this made."""
 
 
 class Retained:
-    def __init__(self, craft: Face, records: Mapping[str, bytes], write: Write) -> None:
-        self._craft, self._write = craft, write
+    def __init__(self, records: Mapping[str, bytes], write: Write) -> None:
+        self._write = write
         found = {key: its for key, its in records.items() if key.startswith("retained/") and its}
-        self._debt, self._since = _Debt(craft.roster.generation(craft.me)), inf
-        if debt := found.pop(_DEBT, None):
-            self._debt = msgpack.decode(debt, type=_Debt)
-        self._kept = deque(sorted(msgpack.decode(its, type=_Kept) for its in found.values()))
-        self._found, self._apart_at = bool(found), craft.real_now
-        self._rows = sum(kept.batch.rows + _OVERHEAD_ROWS for kept in self._kept)
-        self._first, self._learned = _NONE, set[int]()
-        self._learner, self._fine = model.Learner(), b""
+        state = found.pop(_STATE, None)
+        self._state = msgpack.decode(state, type=_State) if state else _State()
+        own = (found.pop(key) for key in list(found) if key.startswith(_ROWS))
+        self.kept = deque(sorted(msgpack.decode(its, type=Kept) for its in own))
+        self._rows = sum(kept.packed.rows for kept in self.kept)
+        self._upgrade(found)
 
-    def _owe(self, debt: _Debt) -> None:
-        self._debt, self._learned = debt, set()
-        self._learner, self._fine = model.Learner(), b""
-        self._write(_DEBT, msgpack.encode(debt))
+    def _upgrade(self, records: dict[str, bytes]) -> None:
+        """Release 0.5.0 had a record for each batch, and one for a debt."""
+        shape = tuple[int, Moment, int, int, int, Packed]
+        old = (msgpack.decode(its, type=shape) for key, its in records.items() if key[-1].isdigit())
+        for _, at, _, stream, _, packed in sorted(old):
+            self._append(stream, at, packed)
+        for key in records:
+            self._write(key, b"")
+        if records:
+            self._save()
 
-    def relearn(self) -> bool:
-        """Goes on with the batches since a discard. True as it comes to their end."""
-        craft = self._craft
-        if (generation := craft.roster.generation(craft.me)) != self._debt.generation:
-            self._owe(_Debt(generation))
-            self._since = inf
-        if generation and (since := craft.discarded_at) < self._since:
-            self._since = since
-            taken = (kept for kept in self._kept if kept.generation < generation)
-            first = next((kept.number for kept in taken if kept.is_after(since)), _NONE)
-            if first < self._debt.owed_from:
-                self._owe(self._debt._replace(owed_from=first))
-        if not (craft.ready and (due := self._due())):
-            return False
-        stamp = model.fleet_stamp(summary.body for summary in craft.summaries.values())
-        for kept in due:
-            self._fine = self._learner.fold(kept.batch.batch(), model.Hint(stamp, generation))
-            self._learned.add(kept.number)
-        return not self._due()
+    @property
+    def cut(self) -> Cut:
+        return self._state.cut
 
-    def _due(self) -> list[_Kept]:
-        """One that was in flight as the discard came is among them once it is saved.
+    def put_cut(self, cut: Cut) -> None:
+        self._state.cut = cut
+        self._save()
 
-        The last stream's go back first, since an older one's must wait until it is absorbed.
-        """
-        if self._debt.owed_from >= self._debt.given_from:
-            return []
-        if not self._learned and (owed := list(filter(self._is_owed, self._kept))):
-            others = self._craft.summaries.keys() - {owed[-1].stream}
-            older = (kept.number + 1 for kept in owed if kept.stream in others)
-            self._first = max(older, default=self._debt.owed_from)
-        due = (kept for kept in self._kept if kept.number >= self._first and self._is_owed(kept))
-        return list(islice(due, _AT_ONCE))
+    def first_after(self, is_after: Callable[[Moment], bool]) -> int:
+        """The position from which all batches are."""
+        for kept in reversed(self.kept):
+            for end, uptime_s in reversed((*kept.earlier, (kept.end, kept.at.uptime_s))):
+                if not is_after(kept.at._replace(uptime_s=uptime_s)):
+                    return end
+        return 0
 
-    def give_back(self, learner: model.Learner, streams: Container[int]) -> bool:
-        """Whether the learner of these streams, which has heeded the discard, got rows back."""
-        if not self._fine or self._due():
-            return False
-        theirs = (k.stream for k in self._kept if k.number in self._learned)
-        apart = any(its in self._craft.summaries and its not in streams for its in theirs)
-        if apart or not learner.recover(self._fine):
-            return False
-        self._owe(self._debt._replace(given_from=self._first))
-        return True
+    def is_sure(self, kept: Kept) -> bool:
+        """Whether its stream is known to count it."""
+        return self._state.tips.get(kept.stream, (None,))[0] != kept.first
 
-    def doubt_disk(self, fine: bytes) -> None:
-        """A stream may have gone on without this disk. If it heeded a discard, it had rows back."""
-        if self._found and any(kept.generation < model.generation(fine) for kept in self._kept):
-            self._found = False
-            self._owe(_Debt(self._debt.generation))
-            while self._kept:
-                self._drop(self._kept.pop())
+    def confirm(self, stream: int, fine: bytes) -> None:
+        """The stream goes on from this body. If its last batch here did not make that, then that
+        batch was never saved, or this disk is old and cannot tell."""
+        if tip := self._state.tips.pop(stream, None):
+            self._save()
+            if tip[1] != mark(fine):
+                self.kept.remove(last := next(k for k in reversed(self.kept) if k.first == tip[0]))
+                self._drop(last)
 
-    def _is_owed(self, kept: _Kept) -> bool:
-        generation, owed_from, given_from = self._debt
-        taken = kept.generation < generation and owed_from <= kept.number < given_from
-        if not taken or kept.number in self._learned:
-            return False
-        summary = self._craft.summaries.get(kept.stream)
-        return summary is None or model.measurements(summary.body) > kept.before
-
-    def keep(self, stream: int, fine: bytes, batch: Packed) -> None:
-        """A batch that is about to be added to `fine`."""
-        self.relearn()  # So that a discard which has just come leaves this batch out.
-        kept, now, before = self._kept, self._craft.real_now, model.measurements(fine)
-        number, generation = kept[-1].number + 1 if kept else 0, self._debt.generation
-        if not kept:  # So that the next boot knows which discards are news.
-            self._owe(_Debt(generation))
-        elif (kept[-1].stream, kept[-1].before) == (stream, before):  # That one was not saved.
-            self._drop(kept.pop())
-        kept.append(_Kept(number, moments.moment(now), generation, stream, before, batch))
-        self._write(f"retained/{number}", msgpack.encode(kept[-1]))
-        self._rows += batch.rows + _OVERHEAD_ROWS
-        if self._craft.silent() or self._fine or self._due():  # Or some rows are still owed.
-            self._apart_at = now
-        since = now - _IN_REACH_S
-        while self._rows > _MOST_ROWS or (self._apart_at < since and not kept[0].is_after(since)):
+    def keep(self, stream: int, at: Moment, packed: Packed, fine: bytes) -> None:
+        """A batch that has made `fine`."""
+        self._join_last()
+        self._state.tips[stream] = self._state.end, mark(fine)
+        self._append(stream, at, packed)
+        kept = self.kept
+        while self._rows - kept[0].packed.rows >= MOST_ROWS or len(kept) > _MOST_RECORDS:
+            if not self.is_sure(kept[0]):
+                del self._state.tips[kept[0].stream]
             self._drop(kept.popleft())
+        self._save()
 
-    def _drop(self, kept: _Kept) -> None:
-        self._rows -= kept.batch.rows + _OVERHEAD_ROWS
-        self._write(f"retained/{kept.number}", b"")
+    def _join_last(self) -> None:
+        """What a batch costs to keep, and to learn again, hardly depends on its rows."""
+        if len(self.kept) > 1:
+            old, new = self.kept[-2], self.kept[-1]
+            follows = (old.stream, old.at.boot, old.end) == (new.stream, new.at.boot, new.first)
+            small = follows and new.end - old.first <= MAX_ROWS and self.is_sure(new)
+            if small and (both := _joined(old.packed.batch(), new.packed.batch())):
+                self._drop(self.kept.pop())
+                self._drop(self.kept.pop())
+                earlier = *old.earlier, (old.end, old.at.uptime_s), *new.earlier
+                self._put(Kept(old.first, old.stream, new.at, earlier, Packed.of(both)))
+
+    def _append(self, stream: int, at: Moment, packed: Packed) -> None:
+        self._put(Kept(self._state.end, stream, at, (), packed))
+        self._state.end += packed.rows
+
+    def _put(self, kept: Kept) -> None:
+        self.kept.append(kept)
+        self._rows += kept.packed.rows
+        self._write(f"{_ROWS}{kept.first}", msgpack.encode(kept))
+
+    def _drop(self, kept: Kept) -> None:
+        self._rows -= kept.packed.rows
+        self._write(f"{_ROWS}{kept.first}", b"")
+
+    def _save(self) -> None:
+        self._write(_STATE, msgpack.encode(self._state))
+
+
+def _joined(a: Batch, b: Batch) -> Batch | None:
+    if (a.track is None) != (b.track is None):
+        return None
+    track = None if a.track is None or b.track is None else np.r_[a.track, b.track]
+    t, x, y, vx, vy = np.c_[[a.t, a.x, a.y, a.vx, a.vy], [b.t, b.x, b.y, b.vx, b.vy]]
+    return Batch(t, x, y, vx, vy, track)

@@ -52,6 +52,11 @@ class Face(Part):
         return self._codec.discards.at(self.roster.name(self.me), self.roster.generation(self.me))
 
     @property
+    def discard_is_dated(self) -> bool:
+        discard = self.roster.name(self.me), self.roster.generation(self.me)
+        return discard in self._codec.discards.dated
+
+    @property
     def retired(self) -> bool:
         return self.me in self._members.roster.retired
 

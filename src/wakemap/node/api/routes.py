@@ -102,7 +102,7 @@ def application(
     records = driver.take_records()
     learners = Learners(driver.craft, records, driver.write, adoption)
     driver.on_advanced, driver.fold = views.on_advanced, learners.fold
-    driver.has_amendment = learners.relearn
+    driver.to_amend = learners.relearn
     writes = Writes(bundle, driver, monitor, tokens, learners, max_rows)
     reads = Reads(bundle.area, driver, monitor, tokens, views)
     rosters = Rosters(bundle, driver)

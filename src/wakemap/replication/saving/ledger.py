@@ -15,7 +15,7 @@
     estate/S    a summary whose origin or a keeper is retired: see `estate`
     heard/I     on radios, other craft's recent steps: see `heard`
     model/...   the learners' logs and checkpoints, which are opaque here
-    retained/I  its latest batches, for a late discard, likewise
+    retained/.. its latest rows, for a late discard, likewise
     marks/I     the AIS reports that it knows to be counted, likewise
 
 An empty record is deleted. A ledger without `state` is a lost disk. Other craft's summaries are in

@@ -5,7 +5,7 @@ it. So no two clocks need agree. Time on the air is left out, and so is that bef
 start: an age is never too great. That takes a clock which neither slows nor stops.
 
 A roster from a bundle or a ledger has no ages, so a copy with ages replaces it. It also states the
-command's own moment, which holds for a craft on that machine, or if both clocks are steered.
+command's own moment, which holds for a craft on that machine.
 """
 
 from collections.abc import Callable
@@ -23,6 +23,8 @@ class Discards:
         """`place` tells a moment by `clock`, if it can."""
         self._clock, self._place = clock, place
         self._at: dict[tuple[str, int], float] = {}
+        self.dated: set[tuple[str, int]] = set()
+        """Those of which something has told the time."""
 
     def at(self, name: str, generation: int) -> float:
         return self._at.get((name, generation), self._clock())
@@ -35,8 +37,11 @@ class Discards:
         """A discard of which nothing tells the time is taken to be new."""
         for each, age_ms in zip(_listed(roster), chain(ages_ms, repeat(0)), strict=False):
             moment = (roster.discarded_at or {}).get(each[0])
-            times = self.at(*each), self._clock() - age_ms / 1000, moment and self._place(moment)
+            placed = self._place(moment) if moment else None
+            times = self.at(*each), self._clock() - age_ms / 1000, placed
             self._at[each] = min(at for at in times if at is not None)
+            if ages_ms or placed is not None:
+                self.dated.add(each)
 
 
 def _listed(roster: Roster) -> list[tuple[str, int]]:

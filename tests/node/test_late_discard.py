@@ -1,0 +1,237 @@
+"""A discard that a craft hears of late takes the rows from before the command, and no others."""
+
+from types import SimpleNamespace
+
+import numpy as np
+import pytest
+import scenes
+from msgspec import msgpack
+from numpy.random import default_rng
+
+from wakemap import model
+from wakemap.batch import Batch
+from wakemap.node import moments, retained
+from wakemap.node.learners import Learners
+from wakemap.node.storage.batch_log import BatchLog, Packed
+from wakemap.replication import Absorbed
+from wakemap.roster import Moment, Roster
+
+OLD, YOUNG = 5 << 16, 6 << 16
+BAD, GOOD = scenes.lane((1, 3), (19, 3)), scenes.lane((1, 9), (19, 9))
+ROWS = 60
+
+
+def batch(lane, second, rows=ROWS):
+    z, tracks = lane(default_rng(1), second), np.arange(ROWS) + ROWS * (lane is BAD)
+    return Batch(np.full(ROWS, 1.7e9 + second), *z.T, tracks)[:rows]
+
+
+class Origin:
+    """`Learners` on a disk that is a dict. A batch takes a second, and is published at once."""
+
+    def __init__(self):
+        self.disk, self.summaries = {}, {}
+        self.craft = SimpleNamespace(me=0, summaries=self.summaries, real_now=0.0, silent=list)
+        self.craft.roster = Roster(1, ("a",))
+        self.boot()
+
+    def boot(self):
+        self.disk = {key: value for key, value in self.disk.items() if value}
+        alone = SimpleNamespace(news=lambda *_: (), after_save=lambda *_: None)
+        self.learners = Learners(self.craft, dict(self.disk), self.disk.__setitem__, alone)
+
+    def fold(self, rows, stream, absorbs=()):
+        old = self.summaries.get(stream) or SimpleNamespace(body=b"", fine=b"", absorbed=Absorbed())
+        fines = {key: self.summaries[key].fine for key in absorbs}
+        if folded := self.learners.fold(rows, stream, old.body, old.fine, fines):
+            absorbed = old.absorbed | Absorbed(listed=tuple((key, 1) for key in absorbs))
+            new = SimpleNamespace(key=stream, absorbed=absorbed, **folded._asdict())
+            self.summaries[stream] = new
+            for key in absorbs:
+                del self.summaries[key]
+
+    def save(self, lane, batches, stream=OLD, absorbs=(), rows=ROWS):
+        for _ in range(batches):
+            self.craft.real_now += 1
+            self.fold(batch(lane, self.craft.real_now, rows), stream, absorbs)
+
+    def hear(self, at, generation=1, dated=True, command=None):
+        moment = {"a": command} if command else {}
+        self.craft.roster = Roster(2, ("a",), discards={"a": generation}, discarded_at=moment)
+        self.craft.discarded_at, self.craft.discard_is_dated = at, dated
+
+    def wait(self, span_s):
+        for _ in range(round(10 * span_s)):
+            self.craft.real_now += 0.1
+            for stream in self.learners.relearn():
+                self.fold(None, stream)
+
+    def on_the_map(self):
+        """In batches."""
+        fines = {str(key): summary.fine for key, summary in self.summaries.items()}
+        generations = dict.fromkeys(fines, self.craft.roster.generation(0))
+        patterns = model.Fuser().fuse(fines, generations).patterns
+        assert all(pattern.extent[1] > 8000 for pattern in patterns)
+        return pytest.approx(sum(pattern.measurements for pattern in patterns) / ROWS, abs=0.4)
+
+    def counted(self):
+        return sum(model.measurements(summary.body) for summary in self.summaries.values()) / ROWS
+
+
+@pytest.fixture
+def origin():
+    """It has saved 20 batches before the command, which was at 20.5 s, and 40 after it."""
+    origin = Origin()
+    origin.save(BAD, 20)
+    origin.save(GOOD, 40)
+    return origin
+
+
+@pytest.mark.parametrize("batches", [0, 5])
+def test_the_later_rows_come_back_with_or_without_more_batches(origin, batches):
+    origin.hear(20.5)
+    for _ in range(batches):
+        origin.save(GOOD, 1)
+        origin.wait(0.2)
+    origin.wait(0 if batches else 3)
+    assert (40 + batches, 60 + batches) == (origin.on_the_map(), origin.counted())
+    fine = origin.summaries[OLD].fine
+    assert model.totals(fine).cells[0] == pytest.approx(model.measurements(fine), rel=0.02)
+    assert BatchLog.found(origin.disk, print)[OLD].replay(fine)
+
+
+def test_they_are_kept_however_long_the_command_takes_to_be_finished(origin):
+    origin.wait(100)
+    origin.save(GOOD, 1)
+    origin.hear(20.5)
+    origin.wait(3)
+    assert origin.on_the_map() == 41
+
+
+@pytest.mark.parametrize("after_s", [None, 0.1, 3])
+def test_they_outlast_a_restart(origin, after_s):
+    if after_s:
+        origin.hear(20.5)
+        origin.wait(after_s)
+    origin.boot()
+    origin.hear(origin.craft.real_now if after_s else 20.5, dated=not after_s)
+    origin.wait(3)
+    assert origin.on_the_map() == 40
+
+
+def test_those_of_an_earlier_stream_come_back_without_a_batch(origin):
+    origin.save(GOOD, 30, YOUNG)
+    origin.hear(20.5)
+    origin.wait(3)
+    assert origin.on_the_map() == 70
+    origin.save(GOOD, 1, YOUNG, absorbs=[OLD])
+    assert (origin.on_the_map(), origin.counted()) == (71, 91)
+
+
+@pytest.mark.parametrize("when", ["before it hears", "as it relearns", "after a restart"])
+def test_a_stream_that_is_absorbed_brings_its_own(origin, when):
+    origin.save(GOOD, 10, YOUNG)
+    if when != "before it hears":
+        origin.hear(20.5)
+        origin.wait(0.1)
+    if when == "after a restart":
+        origin.wait(0.5)
+        origin.fold(None, YOUNG)
+        origin.boot()
+    origin.save(GOOD, 1, YOUNG, absorbs=[OLD])
+    origin.hear(20.5)
+    origin.wait(3)
+    assert (origin.on_the_map(), origin.counted()) == (51, 71)
+
+
+@pytest.mark.parametrize("stream", [OLD, YOUNG])
+def test_an_old_disk_gives_none_back_twice(origin, stream):
+    backup = dict(origin.disk)
+    origin.hear(20.5)
+    origin.wait(3)
+    origin.disk = backup
+    origin.boot()
+    origin.save(GOOD, 70, stream)
+    origin.save(GOOD, 1, stream, absorbs=[OLD] * (stream == YOUNG))
+    origin.wait(3)
+    assert origin.on_the_map() == 111
+
+
+def test_a_batch_that_was_never_saved_does_not_come_back(origin):
+    saved = dict(origin.summaries)
+    origin.save(GOOD, 1)
+    origin.summaries.update(saved)
+    origin.boot()
+    origin.save(GOOD, 1)
+    origin.hear(20.5)
+    origin.wait(3)
+    assert (origin.on_the_map(), origin.counted()) == (41, 61)
+
+
+@pytest.mark.parametrize("after_s", [0.1, 3])
+def test_a_second_discard_may_come_at_any_time(origin, after_s):
+    origin.hear(20.5)
+    origin.wait(after_s)
+    origin.hear(35.5, generation=2)
+    origin.wait(3)
+    assert (origin.on_the_map(), origin.counted()) == (25, 60)
+
+
+def test_a_discard_without_a_date_waits_for_one_while_a_craft_is_out_of_reach(origin):
+    origin.craft.silent = lambda: [1]
+    origin.hear(60, dated=False)
+    origin.save(GOOD, 20)
+    origin.wait(30)
+    origin.hear(20.5)
+    origin.wait(3)
+    assert origin.on_the_map() == 60
+
+
+def test_if_none_comes_it_takes_all_rows_from_before_it_was_heard(origin):
+    origin.hear(60, dated=False)
+    origin.save(GOOD, 20)
+    origin.wait(12)
+    assert origin.on_the_map() == 20
+
+
+@pytest.mark.parametrize(
+    ("error_then_s", "error_now_s", "batches"),
+    [(0, 0, 40), (500, 500, 40), (0, -900, 40), (-10, -10, 30), (-900, 0, 0)],
+)
+def test_wall_clocks_date_rows_across_a_reboot(error_then_s, error_now_s, batches, monkeypatch):
+    """The machine booted at 5,000 s, and again 1,000 s later."""
+    monkeypatch.setattr(moments, "_booted_at", lambda: 5000.0 + error_then_s)
+    origin = Origin()
+    origin.save(BAD, 20)
+    origin.save(GOOD, 40)
+    monkeypatch.setattr(moments, "_booted_at", lambda: 6000.0 + error_now_s)
+    monkeypatch.setattr(moments, "_BOOT", "the next")
+    origin.boot()
+    origin.hear(20.5 - 1000, command=Moment("the administrator's", 0.0, 5020.5))
+    origin.wait(3)
+    assert origin.on_the_map() == batches
+
+
+def test_the_limit_is_in_rows_however_small_the_batches(monkeypatch):
+    monkeypatch.setattr(retained, "MOST_ROWS", 40 * ROWS)
+    origin = Origin()
+    origin.save(BAD, 95, rows=12)
+    origin.save(GOOD, 200, rows=12)
+    assert sum(bool(v) for k, v in origin.disk.items() if k.startswith("retained/")) < 20
+    origin.hear(95.5)
+    origin.wait(3)
+    assert origin.on_the_map() == 40
+
+
+def test_the_rows_that_the_last_release_retained_come_back_too(origin):
+    origin.disk = {k: v for k, v in origin.disk.items() if not k.startswith("retained/")}
+    origin.disk["retained/debt"] = msgpack.encode((0, 1 << 62, 1 << 62))
+    for second in range(1, 61):
+        rows = Packed.of(batch(GOOD if second > 20 else BAD, second))
+        kept = second, moments.moment(second), 0, OLD, ROWS * (second - 1), rows
+        origin.disk[f"retained/{second}"] = msgpack.encode(kept)
+    for _ in range(2):
+        origin.boot()
+    origin.hear(20.5)
+    origin.wait(3)
+    assert origin.on_the_map() == 40
