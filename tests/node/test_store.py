@@ -1,3 +1,5 @@
+import errno
+import io
 import os
 import shutil
 import sqlite3
@@ -194,3 +196,21 @@ def test_an_earlier_lap_that_has_lost_a_record_is_damage(folder, tmp_path):
     (copy / "ledger.recent").write_bytes(b"")
     with Store(copy, "me") as store:
         assert store.records == {}
+
+
+def test_a_journal_with_an_unreadable_sector_is_set_aside(folder, monkeypatch):
+    bad = (folder / "ledger.recent").stat().st_ino
+
+    class Worn(io.FileIO):
+        def read(self):
+            if os.fstat(self.fileno()).st_ino == bad:
+                raise OSError(errno.EIO, "Input/output error")
+            return super().read()
+
+    monkeypatch.setattr(journal, "open", lambda file, *_: Worn(file, "r+"), raising=False)
+    with Store(folder, "me") as store:
+        assert store.records == {}
+        store.commit({"state": b"goes on"})
+    with Store(folder, "me") as store:
+        assert store.records == {"state": b"goes on"}
+    assert (folder / "ledger.damaged.recent").stat().st_ino == bad

@@ -27,9 +27,10 @@ class Replica:
         self.summaries = {}
         roster = Roster(1, (), operator_key_hashes=(key_hash("key"),))
         self.craft = SimpleNamespace(
-            summaries=self.summaries, roster=roster, ready=True, absorbed={}, me=1
+            summaries=self.summaries, roster=roster, ready=True, absorbed={}, me=1, changes=0
         )
         self.craft.has_holder = lambda stream: True
+        self.recall = SimpleNamespace(keep=lambda: 0, has=lambda changes: True)
         self.views = views.Views(self.craft, Tokens(b"secret"))
 
     def publish(self, counts, epoch=1):
@@ -47,7 +48,8 @@ async def watching(replica, query="", http="1.1"):
 
     async def handler(request):
         transports.append(request.transport)
-        replica.views.watchers.add((watch := Watch(request, replica.craft, replica.views)).note)
+        watch = Watch(request, replica.craft, replica.views, replica.recall)
+        replica.views.watchers.add(watch.note)
         return await watch.serve()
 
     app, listener = web.Application(), server.listen("127.0.0.1", 0)

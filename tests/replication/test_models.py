@@ -18,6 +18,7 @@ LONG = "terms TERMS=4 SHAPES=4424 BAD=4 BAD_ORIGIN"
 ROUNDS = "rounds ROUNDS=123"
 SOUND = [
     "reads",
+    "heard",
     ROUNDS,
     "rounds ROUNDS=122",
     "rounds ROUNDS=112",
@@ -31,7 +32,7 @@ if os.environ.get("ALL_SHAPES") == "true":
 ELSEWHERE = {"NO_OVERLAP_OF_TWO": NARROW, "NO_PUBLISHED_BEFORE_FORGETTING": LONG}
 REMOVALS = [
     f"{ELSEWHERE.get(rule, run)} {rule}"
-    for run in ("reads", ROUNDS, USUAL)
+    for run in ("reads", "heard", ROUNDS, USUAL)
     for rule in sorted({*re.findall(r"NO_\w+", (MODELS / f"{run.split()[0]}.pml").read_text())})
 ]
 

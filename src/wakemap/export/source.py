@@ -44,12 +44,15 @@ class Source:
 
     def _resolve(self, name: str) -> str:
         try:
-            return str(self._read(f"/v1/patterns/{quote(name, safe='')}", "all")["pattern"]["id"])
+            found = self._read(f"/v1/patterns/{quote(name, safe='')}", "all")["pattern"]
         except ClientError as error:
             if error.status == 404:
                 why = f"there is no pattern {name!r}; see `wakemap patterns`"
                 raise WakemapError(why) from None
             raise
+        if found["state"] == "unlisted":
+            raise WakemapError(f"{name!r} no longer passes for a pattern; see `wakemap patterns`")
+        return str(found["id"])
 
     @property
     def credit(self) -> str:

@@ -35,8 +35,9 @@ _CHECKPOINT_EVERY_S = 15.0
 _CHECKPOINT_BYTES_S = 2000
 """Spares the flash. All that an old checkpoint costs is a longer catch-up after a crash."""
 _CHECKPOINT_ON_AIR_BYTES_S = 10_000
-"""There the ledger's heard steps must reach back to it."""
+"""There a boot must apply all steps since, within the time that a power cut allows."""
 _RETRY_COMMIT_S = 0.25
+_RETRY_CHECKPOINT_S = 2.0  # Each attempt packs the whole replica.
 _NOTABLE_LAG_S = 0.01
 _DATAGRAMS_PER_WAKE = 64  # Then timers and callers have their turn.
 _TIMER_SLACK_S = 0.001  # The loop rounds to milliseconds, and an early tick does nothing.
@@ -83,6 +84,12 @@ class Driver:
         self._running = False
         self._failure: asyncio.Future[None] = self._loop.create_future()
         self.on_advanced: Callable[[set[int]], None] = lambda streams: None
+        """Also called, with none, for a new roster."""
+        self.on_kept: Callable[[], None] = lambda: None
+        self._told_of = self.craft.roster, self.kept
+        self._checkpoint_needed = asyncio.Event()
+        self._failing: set[str] = set()
+        """The files whose last write failed."""
         self.disk_errors = 0
         self.why_alone = ""
         """Sentences to end a refusal with, while this craft reaches fewer than two others."""
@@ -101,9 +108,35 @@ class Driver:
         while fold := self._core.take_fold():
             fold.done(self.fold(fold.rows, fold.stream, fold.body, fold.fine, fold.absorbed))
         self._send()
-        if advanced := self._core.take_advanced():
+        (roster, kept), self._told_of = self._told_of, (self.craft.roster, self.kept)
+        if (advanced := self._core.take_advanced()) or roster is not self.craft.roster:
             self.on_advanced(advanced)
+        if kept != self.kept:
+            self.on_kept()
         self._set_timer()
+        self._start_writes()
+
+    @property
+    def kept(self) -> int:
+        """How many of the craft's `changes` a boot from this disk would know."""
+        return self._core.heard.kept
+
+    def keep(self, changes: int) -> bool:
+        """Whether `kept` has reached these. If not, `on_kept` is called as it rises."""
+        self._io.now = self.clock.now()
+        kept = self._core.heard.keep(changes)
+        self._start_writes()
+        return kept
+
+    @property
+    def disk_fails(self) -> bool:
+        """Whether a write that `keep` would wait for has just failed."""
+        needed = {"ledger", "checkpoint"} if self._core.heard.needs_checkpoint else {"ledger"}
+        return bool(needed & self._failing)
+
+    def _start_writes(self) -> None:
+        if self._core.heard.needs_checkpoint:
+            self._checkpoint_needed.set()
         if (records := self._io.take_commit()) is not None:
             self._commits.put(records)  # Last, or its thread would take turns with this one.
 
@@ -227,22 +260,29 @@ class Driver:
 
     def _commit(self, records: dict[str, bytes]) -> bool:
         """Retries until the records are on disk, or the craft stops."""
-        failed = False
         while True:
             try:
                 self._store.commit(records)
             except (OSError, sqlite3.Error) as error:
-                if not failed:
+                if "ledger" not in self._failing:
                     log.error("cannot write the ledger (%s); saving nothing until it can", error)
-                self.disk_errors, failed = self.disk_errors + 1, True
+                self.disk_errors += 1
+                self._failing.add("ledger")
                 if self._stopping.wait(_RETRY_COMMIT_S):
                     return False
             else:
-                if failed:
+                if "ledger" in self._failing:
+                    self._failing.remove("ledger")
                     log.info("the ledger can be written again")
                 return True
 
     async def checkpoint_regularly(self) -> None:
+        """And at once, when an answer waits for it or the heard steps have grown too many."""
+        async with asyncio.TaskGroup() as group:
+            group.create_task(self._checkpoint_at_its_pace())
+            group.create_task(self._checkpoint_on_demand())
+
+    async def _checkpoint_at_its_pace(self) -> None:
         while True:
             await asyncio.sleep(slept_s := _CHECKPOINT_EVERY_S * self._io.random.uniform(0.5, 1.5))
             for port in self.ports:
@@ -252,13 +292,28 @@ class Driver:
             if self._checkpoint_bytes <= 0:
                 await self.write_checkpoint()
 
+    async def _checkpoint_on_demand(self) -> None:
+        while await self._checkpoint_needed.wait():
+            await self.write_checkpoint()
+            if "checkpoint" in self._failing:
+                await asyncio.sleep(_RETRY_CHECKPOINT_S)
+            if not self._core.heard.needs_checkpoint:
+                self._checkpoint_needed.clear()
+
     async def write_checkpoint(self) -> None:
         def write(pack: Callable[[], list[Whole]]) -> None:
             self._store.write_checkpoint(wholes := pack())
             self._checkpoint_bytes = sum(len(whole.data) for whole in wholes)
 
+        with self as core:
+            pack, on_written = core.checkpoint(), core.heard.begin_checkpoint()
         try:
-            await self._loop.run_in_executor(self._checkpointer, write, self._core.checkpoint())
+            await self._loop.run_in_executor(self._checkpointer, write, pack)
         except OSError as error:
+            if "checkpoint" not in self._failing:
+                log.warning("cannot write the checkpoint: %s", error)
             self.disk_errors += 1
-            log.warning("cannot write the checkpoint: %s", error)
+            self._failing.add("checkpoint")
+        else:
+            self._failing.discard("checkpoint")
+            self._advance(on_written)

@@ -25,6 +25,7 @@ from wakemap.node.health import Monitor
 from wakemap.node.links import addresses
 from wakemap.node.links.direct import Direct
 from wakemap.node.links.radio import Radio
+from wakemap.node.storage.journal import Damaged
 from wakemap.node.storage.store import Store
 from wakemap.replication import Face, Settings
 
@@ -54,10 +55,14 @@ def run(options: Options) -> None:
     name = bundle.open_roster(bundle.roster).name(bundle.craft)
     logging.basicConfig(level=logging.INFO, format=f"%(asctime)s {name} %(levelname)s %(message)s")
     sys.setswitchinterval(0.0001)  # A save must not wait long for a thread that is fusing.
-    with Store(options.data, f"{bundle.fleet}/{bundle.craft}") as store:
-        moved = uvloop.run(_serve(options, bundle, store))
-    if moved:  # A craft gives its address once in each boot, and a restart is always safe.
-        os.execv(sys.executable, [sys.executable, *sys.orig_argv[1:]])
+    try:
+        with Store(options.data, f"{bundle.fleet}/{bundle.craft}") as store:
+            again = uvloop.run(_serve(options, bundle, store))
+    except* Damaged as found:
+        log.error("the ledger is damaged (%s); starting again", found.exceptions[0])
+        again = True
+    if again:  # Only a boot gives an address, or sets a ledger aside. A restart is always safe.
+        os.execv(sys.executable, [sys.executable, "-m", "wakemap", *sys.argv[1:]])
 
 
 async def _listening(given: str | None, default: str, port: int) -> tuple[str, int]:

@@ -124,7 +124,7 @@ class Craft:
             self._spreads.append(self._radio)
         replica.offer(roster)
         replica.on_change, replica.on_absorbed = self._on_change, self._on_absorbed
-        self._heard = heard = Heard(io, replica, codec)
+        self.heard = heard = Heard(io, replica, codec)
         replica.restore(checkpoint, heard.read(records), [*ledger.published.values()])
         self.estate.restore()
         io.before_commit = heard.ride
@@ -231,7 +231,7 @@ class Craft:
             return
         self.peers.tick()
         self.estate.tick()
-        self._heard.tick()
+        self.heard.tick()
         if self._direct:
             self.overlay.tick()
         if self._recovery.caught_up:

@@ -57,6 +57,11 @@ class Face(Part):
         return discard in self._codec.discards.dated
 
     @property
+    def changes(self) -> int:
+        """How often the summaries or the roster have changed in this boot."""
+        return self._replica.changes
+
+    @property
     def retired(self) -> bool:
         return self.me in self._members.roster.retired
 

@@ -147,6 +147,7 @@ class Host:
     def write_checkpoint(self) -> None:
         if self.craft and not self.disk_full:
             self.disk.checkpoint = self.craft.checkpoint()()
+            self.craft.heard.begin_checkpoint()()
 
     def _local_time(self) -> float:
         return self._zero + self._clock.now * self._rate

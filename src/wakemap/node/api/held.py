@@ -37,8 +37,8 @@ class _Held:
 
 
 class HeldMaps:
-    def __init__(self, views: Views) -> None:
-        self._views = views
+    def __init__(self, views: Views, current: Maps) -> None:
+        self._views, self._current = views, current
         self._held: dict[str, _Held] = {}
         """By digest."""
 
@@ -46,7 +46,7 @@ class HeldMaps:
     async def maps(self, hold: str, tokens: str) -> AsyncIterator[Maps]:
         """For a read that was admitted. Without `hold`, the current ones."""
         if not hold:
-            yield self._views
+            yield self._current
             return
         held = self._held.get(hold)
         if held is None or tokens not in ("", held.snapshot.fields["token"]):
@@ -62,7 +62,7 @@ class HeldMaps:
                 held.expiry = asyncio.get_running_loop().call_later(_HELD_FOR_S, self._drop, held)
 
     async def _hold_current(self, hold: str) -> _Held:
-        snapshot, fused = await self._views.with_map(lambda *both: both)
+        snapshot, fused = await self._current.with_map(lambda *both: both)
         digest = snapshot.fields["digest"]
         if hold not in (NEW, digest):
             raise Refusal(410, "that map is not held here, or lacks the token; begin with hold=new")

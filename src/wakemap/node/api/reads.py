@@ -17,12 +17,13 @@ from wakemap.node.api import answers, columns, http, inputs, overview, shapes
 from wakemap.node.api.downloads import Downloads
 from wakemap.node.api.held import HeldMaps, Maps
 from wakemap.node.api.http import Refusal, read_body, reply
+from wakemap.node.api.recall import Recall
 from wakemap.node.api.tokens import Tokens
-from wakemap.node.api.views import Snapshot, Views, Watcher
+from wakemap.node.api.views import Snapshot, Views, Watcher, discards_in
 from wakemap.node.api.watch import Watch
 from wakemap.node.driver import Driver
 from wakemap.node.health import Monitor
-from wakemap.replication import owner
+from wakemap.replication import ROSTER_KEY, owner
 from wakemap.roster import Roster
 from wakemap.velocities import Velocities
 
@@ -56,7 +57,8 @@ class Reads:
         self._answering: Counter[web.AbstractRoute] = Counter()
         self._flows: dict[model.Period, tuple[int, shapes.Flows]] = {}
         self._downloads = Downloads(views)
-        self._held = HeldMaps(views)
+        self._recall = Recall(driver, views)
+        self._held = HeldMaps(views, self._recall)
         self._drawing = asyncio.Lock()
 
     def _require_ready(self) -> None:
@@ -86,8 +88,12 @@ class Reads:
         return self._behind(await asyncio.to_thread(decode) if many else decode())
 
     def _behind(self, version: dict[int, int]) -> dict[int, int]:
+        discards = version.pop(ROSTER_KEY, 0)
         with self._driver as core:  # A token can show that this craft's disk is old.
-            return core.lacks(version)
+            lacking = core.lacks(version)
+        return lacking | (
+            {ROSTER_KEY: discards} if discards > discards_in(self._craft.roster) else {}
+        )
 
     async def _admit(self, request: web.Request) -> None:
         """Returns once the replica may be read and covers the token. Nothing may yield after."""
@@ -113,7 +119,9 @@ class Reads:
                         same = streams == self._craft.summaries.keys()
                         lacking = self._behind(lacking) if same else await self._lacks(tokens)
         except TimeoutError:
-            names = sorted({self._craft.roster.name(owner(stream)) for stream in lacking})
+            streams = lacking.keys() - {ROSTER_KEY}
+            names = sorted({self._craft.roster.name(owner(stream)) for stream in streams})
+            names += ["a newer roster"] * (ROSTER_KEY in lacking)
             why = "this craft is behind the token; retry, or ask another"
             raise Refusal(503, why, waiting_for=names) from None
         self._require_ready()
@@ -150,6 +158,8 @@ class Reads:
         """Whether the craft answers reads."""
         try:
             self._require_ready()
+            if self._driver.disk_fails:
+                await self._recall.wait(self._craft.changes)
         except Refusal:  # This call needs no key, so it names no craft.
             raise Refusal(503, "this craft does not answer reads; /v1/status says why") from None
         return reply(request, {"ready": True})
@@ -177,14 +187,17 @@ class Reads:
             holding_back=snapshot.holding_back,
             totals=snapshot.totals,
         )
+        await self._recall.wait(snapshot.changes)
         return reply(request, status)
 
     async def fleet(self, request: web.Request) -> web.Response:
         """Each craft's reach, sector and data."""
         inputs.query(request, inputs.Query)
         await self._admit(request)
-        fields = self._views.snapshot().fields
-        return reply(request, fields | overview.describe(self._area, self._craft, self._loss_with))
+        snapshot = self._views.snapshot()
+        described = overview.describe(self._area, self._craft, self._loss_with)
+        await self._recall.wait(snapshot.changes)
+        return reply(request, snapshot.fields | described)
 
     async def patterns(self, request: web.Request) -> web.Response:
         """The patterns."""
@@ -305,6 +318,7 @@ class Reads:
         """Server-sent events as streams advance."""
         inputs.query(request, inputs.WatchQuery)
         await self._admit(request)
-        watch = Watch(request, self._craft, self._views)
+        await self._recall.wait(self._craft.changes)
+        watch = Watch(request, self._craft, self._views, self._recall)
         with self._watching(watch.note):
             return await watch.serve()

@@ -17,7 +17,7 @@ Density = Annotated[float, Meta(ge=0, description="Moving vessels per square kil
 Pair = tuple[float, float]
 Matrix = tuple[Pair, Pair]
 Version = Annotated[dict[str, int], Meta(description="Batches counted, by stream.")]
-State = Literal["active", "dormant"]
+State = Literal["active", "dormant", "unlisted"]
 
 
 class Error(Struct):

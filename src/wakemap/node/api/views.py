@@ -54,6 +54,11 @@ Answer = Callable[["Snapshot", model.FleetMap], _T]
 name_of = lru_cache(1 << 14)(stream_name)
 
 
+def discards_in(roster: Roster) -> int:
+    """It only grows."""
+    return sum((roster.discards or {}).values())
+
+
 def finished(absorbed: Absorbed) -> dict[str, int]:
     return {"before": absorbed.before, "batches": absorbed.batches}
 
@@ -69,6 +74,8 @@ class Snapshot:
     """Of the streams whose craft were discarded."""
     holding_back: int
     """How many streams have yet to be settled."""
+    changes: int
+    """The craft's, when this was taken."""
 
     @cached_property
     def totals(self) -> model.Totals | None:
@@ -130,6 +137,9 @@ class Views:
     def _tell(self, streams: Set[int]) -> None:
         for watcher in self.watchers:
             watcher(streams)
+
+    def wake_watchers(self) -> None:
+        self._tell(frozenset())
 
     def events_wait(self) -> bool:
         """If so, the watchers are called again with the next snapshot."""
@@ -206,15 +216,15 @@ class Views:
         if self._telling:
             self._telling.cancel()
             self._telling = None
-            self._tell(frozenset())
+            self.wake_watchers()
         return last
 
     def _advance(self, streams: set[int]) -> Snapshot:
         self._notice_falls()
         self._take_in(streams)
         self._named.clear()
-        self._own_tokens.append(token := self._tokens.token(self._counts))
         roster, digest = self._craft.roster, sum(self._hashes.values())
+        self._own_tokens.append(token := self._tokens.token(self._counts, discards_in(roster)))
         if roster.discards or roster.labels:  # All else in a roster leaves answers alone.
             decreed = roster.discards or {}, roster.pattern_names
             digest += _hash(msgpack.encode(decreed, order="sorted"))
@@ -229,7 +239,9 @@ class Views:
         generations = {name_of(s): g for s in discarded if (g := roster.generation(owner(s)))}
         held_back = sum(map(self._craft.has_holder, self._holding_back))
         bodies = self._bodies.copy()
-        self._snapshot = Snapshot(serial, fields, bodies, roster, generations, held_back)
+        self._snapshot = Snapshot(
+            serial, fields, bodies, roster, generations, held_back, self._craft.changes
+        )
         return self._snapshot
 
     async def with_map(self, answer: Answer[_T], kind: Hashable = None) -> _T:

@@ -8,6 +8,7 @@ import msgspec
 from aiohttp import HttpVersion11, web
 
 from wakemap.node.api import http
+from wakemap.node.api.recall import Recall
 from wakemap.node.api.views import Views, finished, name_of
 from wakemap.replication import Face, craft_name, owner, round_of, stream_named
 
@@ -15,18 +16,20 @@ _KEEP_ALIVE_S = 10.0
 
 
 class Watch:
-    """Writes an event in the very step that causes it: waking a task would double its cost.
+    """Writes an event in the step that puts it on the disk: waking a task would double its cost.
 
     While the caller does not read, it holds only which streams have advanced.
     """
 
-    def __init__(self, request: web.Request, craft: Face, views: Views) -> None:
-        self._request, self._craft, self._views = request, craft, views
+    def __init__(self, request: web.Request, craft: Face, views: Views, recall: Recall) -> None:
+        self._request, self._craft, self._views, self._recall = request, craft, views, recall
         self._protocol, self._chunked = request.protocol, request.version >= HttpVersion11
         names = ",".join(request.query.getall("stream", ()))
         self._streams = {stream_named(name) or -1 for name in names.split(",")} if names else None
         self._owners = set(map(owner, self._streams or ()))
         self._pending: set[int] = set()
+        self._unkept: tuple[int, bytes] | None = None
+        """An event that waits for the disk to have so many changes."""
         self._announced: dict[int, int] = {}
         self._before: dict[int, int] = {}
         self._checked: object = None
@@ -39,11 +42,21 @@ class Watch:
         """A stream may also advance by being absorbed into another of its craft."""
         every, owners = self._streams is None, self._owners
         self._pending.update(advanced if every else (s for s in advanced if owner(s) in owners))
-        if self._pending and not self._views.events_wait():
+        due = bool(self._pending) and not self._views.events_wait()
+        if due or self._unkept:
             if not self._begun or self._protocol.writing_paused or not self._is_allowed():
                 self._woken.set()
-            elif event := self._take_event():
-                self._write(event)
+            elif events := self._take_kept(due):
+                self._write(events)
+
+    def _take_kept(self, take_more: bool) -> bytes:
+        events = b""
+        while True:
+            if not self._unkept and take_more and (event := self._take_event()):
+                self._unkept = self._recall.keep(), event
+            if not (self._unkept and self._recall.has(self._unkept[0])):
+                return events
+            events, self._unkept = events + self._unkept[1], None
 
     async def serve(self) -> web.StreamResponse:
         """Until this craft stops answering reads, or the caller's key is revoked."""
@@ -52,8 +65,14 @@ class Watch:
         await response.prepare(self._request)
         self._begun = True
         while self._is_allowed():
-            self._write(self._take_event() or b":\n\n")
+            if (events := self._take_kept(True)) or not self._unkept:
+                self._write(events or b":\n\n")
             self._woken.clear()
+            try:
+                if self._unkept:  # `note` writes it, unless the disk fails.
+                    await self._recall.wait(self._unkept[0])
+            except http.Refusal:
+                break
             with suppress(TimeoutError):
                 async with asyncio.timeout(_KEEP_ALIVE_S):
                     await self._woken.wait()

@@ -47,7 +47,10 @@ class Journal:
         # page cache, and would acknowledge it as kept.
         os.fsync(self._file.fileno())
         self._file.seek(0)
-        data, records = self._file.read(), dict[str, bytes]()
+        try:
+            data, records = self._file.read(), dict[str, bytes]()
+        except OSError as error:
+            raise Damaged(f"the journal cannot be read: {error.strerror}") from error
         self.begin(lap)
         for at in range(0, len(data) - _HEAD.size, _PAGE):
             its_lap, length, checksum = _HEAD.unpack_from(data, at)

@@ -37,7 +37,9 @@ _DAMAGE = (
     sqlite3.SQLITE_NOTADB,
     sqlite3.SQLITE_ERROR,
     sqlite3.SQLITE_READONLY,
+    sqlite3.SQLITE_TOOBIG,  # No record is; its length has been damaged.
 )
+_UNREADABLE = sqlite3.SQLITE_IOERR_READ, sqlite3.SQLITE_IOERR_CORRUPTFS
 
 log = logging.getLogger(__name__)
 
@@ -56,7 +58,7 @@ def _noticing_damage() -> Iterator[None]:
     except UnicodeDecodeError as error:
         raise Damaged(error) from error
     except sqlite3.Error as error:
-        if error.sqlite_errorcode & 0xFF in _DAMAGE:
+        if error.sqlite_errorcode & 0xFF in _DAMAGE or error.sqlite_errorcode in _UNREADABLE:
             raise Damaged(error) from error
         raise
 
@@ -98,6 +100,9 @@ class Store:
                 self._path.replace(folder / "ledger.damaged")
                 for suffix in ("-wal", "-journal"):
                     (folder / f"ledger.db{suffix}").unlink(missing_ok=True)
+                # They too may have the bad sector, which must not be handed out again.
+                for journal in folder.glob("ledger.recent*"):
+                    journal.replace(journal.with_name(f"ledger.damaged{journal.suffix}"))
                 self.records = self._open()
             sync(folder)
             if self._format < FORMAT:  # The next commit then seals the database with today's.
@@ -234,7 +239,11 @@ class Store:
         return [upgrade.whole(old, _upgraded, version) for old in wholes]
 
     def write_checkpoint(self, wholes: list[Whole]) -> None:
-        write_private(self._folder / "checkpoint", _checked((FORMAT, self._holder, wholes)))
+        try:
+            write_private(self._folder / "checkpoint", _checked((FORMAT, self._holder, wholes)))
+        except OSError:
+            (self._folder / "checkpoint.new").unlink(missing_ok=True)  # The ledger needs the room.
+            raise
 
     def __enter__(self) -> Self:
         return self

@@ -13,7 +13,7 @@
     absorbed/C  the streams of craft C that it has forgotten, and takes no further part in
     fences      by craft, the stream below which it has resigned from every first term
     estate/S    a summary whose origin or a keeper is retired: see `estate`
-    heard/I     on radios, other craft's recent steps: see `heard`
+    heard/I     the replica's steps since the checkpoint: see `heard`
     model/...   the learners' logs and checkpoints, which are opaque here
     retained/.. its latest rows, for a late discard, likewise
     marks/I     the AIS reports that it knows to be counted, likewise

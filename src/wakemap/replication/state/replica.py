@@ -31,7 +31,6 @@ from wakemap.replication.state.streams import NONE_ABSORBED, Tombstones, owner
 
 LOGGED_STEPS = 64  # A minute of batches.
 _LOGGED_HEARTBEATS = 16  # 48 s of them. Beyond that, a whole card costs little.
-_MOST_UNWRITTEN = 4096  # Ten seconds of 400 craft. One that writes no commit drops the oldest.
 KeyedStep = tuple[int, int, int, bytes]
 """A key, an epoch and a mark, and the step from there."""
 Log = list[tuple[int, int, bytes]]
@@ -90,9 +89,12 @@ class Entry(Generic[_R]):
 
 class Replica:
     def __init__(self, me: int, io: Effects, codec: Codec, on_air: bool = False) -> None:
-        """Only radios need landmarks, and heard steps on disk."""
+        """Only radios need landmarks, and cards on disk."""
         self._on_air = on_air
-        self.unwritten = deque[KeyedStep | Register](maxlen=_MOST_UNWRITTEN)
+        self.changes = 0
+        """How often a summary or the roster has changed, which is all that answers show."""
+        self.unwritten: list[KeyedStep | Register] | None = [] if on_air else None
+        """For `heard`, while that keeps a log."""
         self._me = me
         self._io = io
         self._codec = codec
@@ -218,9 +220,10 @@ class Replica:
                 entry.mark,
             ):
                 self.offer_steps(entry, entry.epoch, entry.mark, change[3:])
+        if self.unwritten:
+            self.unwritten.clear()
         for summary in published:
             self.offer(summary)
-        self.unwritten.clear()
         for entry in self.slots:
             entry.advanced_at = None
         self.heard_at[:] = array("d", [-inf]) * len(self.heard_at)
@@ -262,7 +265,9 @@ class Replica:
             entry.log.clear()
         else:
             entry.log.append((entry.epoch, entry.mark, step))
-        if self._on_air and entry.key != ROSTER_KEY:
+        self.changes += entry.key >= ROSTER_KEY
+        logged = entry.is_stream or (self._on_air and entry.key != ROSTER_KEY)
+        if logged and self.unwritten is not None:
             self.unwritten.append((entry.key, entry.epoch, entry.mark, step) if step else register)
         if register.n > entry.mark >> 1:  # Settling is no sign of life: a keeper may have done it.
             entry.advanced_at = self.heard_at[entry.craft] = self._io.now

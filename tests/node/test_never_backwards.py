@@ -1,0 +1,100 @@
+"""What a craft has answered, it still answers after it is killed, with nobody left to ask."""
+
+import json
+import os
+import shutil
+import subprocess
+import sys
+from urllib.request import Request, urlopen
+
+import pytest
+from calls import Caller, eventually, rows
+
+from wakemap.lab.launcher import LocalFleet
+
+
+def by_status(craft, batches):
+    return eventually(lambda: craft.status()["batches"] == batches)
+
+
+def by_patterns(craft, batches):
+    return eventually(lambda: sum(craft.get("/v1/patterns")[1]["version"].values()) == batches)
+
+
+def by_watch(craft, batches):
+    key = {"Authorization": f"Bearer {craft.running.operator_key}"}
+    version = {}
+    with urlopen(Request(f"{craft.api}/v1/watch", headers=key), timeout=60) as events:
+        while sum(version.values()) < batches:
+            if (line := events.readline()).startswith(b"data:"):
+                version |= json.loads(line[5:])["version"]
+
+
+@pytest.mark.parametrize("read", [by_status, by_patterns, by_watch])
+def test_a_killed_craft_answers_no_less_than_before(tmp_path, read):
+    with LocalFleet(tmp_path, 5) as fleet:
+        fleet.kill(3)
+        fleet.kill(4)  # So neither keeps the stream, and this one never hears of it.
+        origin, reader = Caller(fleet.running, 0), Caller(fleet.running, 3)
+        origin.save(rows())
+        fleet.start(3)
+        fleet.wait_ready([3])
+        for batches in 6, 11:  # The first read takes a checkpoint, and the second a record.
+            for _ in range(5):
+                origin.save(rows())
+            read(reader, batches)
+        for craft in 3, 0, 1, 2:
+            fleet.kill(craft)
+        fleet.start(3)
+        fleet.start(4)
+        assert reader.status()["batches"] == 11
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="needs root, to mount a small disk")
+def test_a_craft_with_a_full_disk_says_so_and_answers_again_once_there_is_room(tmp_path):
+    with LocalFleet(tmp_path, 4) as fleet:
+        fleet.kill(3)
+        craft = fleet.running.craft[3]
+        data, first = craft.data, shutil.copytree(craft.data, tmp_path / "first")
+        mount = f'mount -t tmpfs -o size=4m none {data} && cp -a {first}/. {data} && exec "$@"'
+        with subprocess.Popen(["unshare", "-m", "sh", "-c", mount, "-", *craft.command]) as process:
+            try:
+                origin, reader = Caller(fleet.running, 0), Caller(fleet.running, 3)
+                reader.status(origin.save(rows())["token"])
+                ballast = f"/proc/{process.pid}/root{data}/ballast"
+                subprocess.run(["dd", "if=/dev/zero", f"of={ballast}"], capture_output=True)
+
+                def refused():
+                    status, reply, _ = reader.get("/v1/status", origin.save(rows())["token"])
+                    return status == 503 and "disk" in reply["error"]
+
+                eventually(refused)
+                eventually(lambda: reader.get("/healthz")[0] == 503)
+                assert not os.path.exists(ballast.replace("ballast", "checkpoint.new"))
+                os.remove(ballast)
+                assert reader.status(origin.save(rows())["token"])
+            finally:
+                process.kill()
+
+
+@pytest.mark.long
+def test_a_token_covers_a_discard(tmp_path):
+    with LocalFleet(tmp_path, 6, cuttable=True) as fleet:
+        near, far = Caller(fleet.running, 0), Caller(fleet.running, 3)
+        far.status(near.save(rows())["token"])
+        for craft in 3, 4, 5:  # The command would reach them.
+            fleet.kill(craft)
+        fleet.partition([[0, 1, 2], [3, 4, 5]])
+        bundles = shutil.copytree(tmp_path / "bundles", tmp_path / "before")
+        command = [sys.executable, "-m", "wakemap", "discard", tmp_path, "craft-000"]
+        subprocess.run(command, check=True, capture_output=True)
+        shutil.copytree(bundles, tmp_path / "bundles", dirs_exist_ok=True)  # As on the craft.
+        token = near.status()["token"]
+        for craft in 3, 4, 5:
+            fleet.start(craft)
+        far.status()
+        status, reply, _ = far.get("/v1/patterns", token)
+        assert status == 503
+        assert "a newer roster" in reply["waiting_for"]
+        fleet.heal()
+        assert far.status(token)
