@@ -111,6 +111,7 @@ class _Judge:
         self.reads = [read for read in self.of["read"] if read["status"] == 200]
         self.statuses = [read for read in self.reads if read["path"] == "/v1/status"]
         self.saves = [put for put in self.of["put"] if put["status"] == 200 and put["batch"]]
+        self.saves = [put for put in self.saves if put["reply"]["n"] is not None]
         self.saved = {put["batch"] for put in self.saves}
         self.first_saves = {put["batch"]: put for put in reversed(self.saves)}
         self.at_place = {place(put): batch for batch, put in self.first_saves.items()}
@@ -162,7 +163,7 @@ class _Judge:
         self.figures["puts"] = dict(Counter(p["reply"].get("state") for p in self.of["put"]))
 
     def rule_saved_once(self):
-        """A repeat may name the place of a later batch of its feed."""
+        """A repeat names its batch's own place, or none."""
         calls = defaultdict(set)
         for put in self.saves:
             first = self.first_saves[put["batch"]]
@@ -171,7 +172,7 @@ class _Judge:
                 self.fail(put, f"two batches are at {place(put)}")
             elif (put["feed"], put["number"]) != (first["feed"], first["number"]):
                 self.fail(put, f"the batch was saved by entry {first['id']} too")
-            elif there["feed"] != put["feed"] or there["number"] < put["number"]:
+            elif place(put) != place(first):
                 self.fail(put, f"the batch is at {place(put)} and at {place(first)}")
         for put in self.of["put"]:
             (seen := calls[put["batch"], put["feed"], put["number"]]).add(put["status"])

@@ -99,7 +99,7 @@ HARMLESS = {
     "as it is": {},
     "a batch in doubt is not counted": IN_DOUBT,
     "a batch in doubt is counted": IN_DOUBT | ending(END | {"C": 1}, ROWS + 33),
-    "an old call is told its feed's later place": {"x": write("a1", "f/1", 9, "saved", "A", 3)},
+    "an old call is told no place": {"x": write("a1", "f/1", 9, "saved", "A", 0)},
     "an old call is told unknown": {"x": write("a1", "f/1", 9, "unknown")},
     "a stream is finished": finishing(),
     "a batch in doubt is finished unseen": IN_DOUBT
@@ -117,6 +117,7 @@ DOCTORED = [
     ("never lost", IN_DOUBT | {"x": read("a", 9, END | {"C": 1}, ROWS + 33)}),
     ("saved once", {"x": write("a2", "f/2", 9, "saved", "A", 4)}),
     ("saved once", {"x": write("a1", "f/1", 9, "absent")}),
+    ("saved once", {"x": write("a1", "f/1", 9, "saved", "A", 3)}),  # Another batch's place.
     ("saved once", {"b2 refused": write("b2", "h/2", 7, "saved", "B", 1)}),
     ("saved once", {"a1 saved": write("a1", "f/1", 1, "saved", "A", 1)}),
     ("saved once", {"b1": Offer("b1", "b", 7, 6, valid=False)}),

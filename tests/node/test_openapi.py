@@ -187,19 +187,22 @@ async def rosters(call):
 
 
 async def a_forgotten_feed(call):
-    """It must leave both the summary's table of 64 feeds and the craft's memory of 4,096."""
-    feed = await call.feed()
+    """Only its craft's disk remembers a feed beyond the newest 64."""
+    feed = await call.feed(2)
     for _ in range(70):
-        await call(*PUT_BATCH, BATCH, feed=await call.feed())
-    url = call.fleet.running.craft[0].api + "/v1/feeds"
-    headers = {"Authorization": f"Bearer {call.keys['sensorKey']}"}
-    opened = 0
-    async with asyncio.timeout(120):
-        while opened < 4096:
-            async with call.http.post(url, headers=headers) as response:
-                opened += response.status == 201
-                await response.read()
-    await call.expect(410, *PUT_BATCH, BATCH, feed=feed)
+        await call(*PUT_BATCH, BATCH, 2, feed=await call.feed(2))
+    await call.eventually(409, *PUT_BATCH, BATCH, 2, feed=feed)
+    call.fleet.kill(2)
+    shutil.rmtree(call.fleet.running.craft[2].data)
+    call.fleet.start(2)
+    async with asyncio.timeout(60):
+        while True:
+            try:
+                await call.eventually(200, "GET", "/healthz", craft=2)
+                break
+            except OSError:
+                await asyncio.sleep(0.1)
+    await call.eventually(410, *PUT_BATCH, BATCH, 2, feed=feed)
 
 
 async def a_craft_alone(call):

@@ -24,6 +24,7 @@ from wakemap.replication.saving.bequest import Bequeathing
 from wakemap.replication.saving.claims import Claims
 from wakemap.replication.saving.estate import Estate
 from wakemap.replication.saving.finishing import Finishing
+from wakemap.replication.saving.history import History
 from wakemap.replication.saving.keeper import Keeper
 from wakemap.replication.saving.ledger import Ledger
 from wakemap.replication.saving.origin import Origin
@@ -75,8 +76,8 @@ MUTANTS = {
     ),
     "a saved number is not folded again": Mutant(
         Writer._outcome_without_folding,
-        "batch.number <= feed.batches",
-        "batch.number < feed.batches",
+        "batch.number <= counted.batches",
+        "batch.number < counted.batches",
         saves.test_a_repeated_call_is_folded_once,
     ),
     "a keeper finishes an unpublished save": Mutant(
@@ -93,12 +94,12 @@ MUTANTS = {
     ),
     "a feed that was told absent has ended": Mutant(
         Writer._outcome_without_folding,
-        "feed.ended = True",
-        "return ABSENT",
+        "self._open_feeds.remove(batch.serial)",
+        "pass",
         saves.test_an_absent_batch_stays_absent_when_its_stream_recovers,
     ),
     "an old feed is absent only after a later claim": Mutant(
-        Origin._verdict,
+        Origin.verdict,
         "published.since == feed.epoch",
         "False",
         saves.test_a_tail_that_only_the_origin_holds_is_not_called_absent,
@@ -107,13 +108,25 @@ MUTANTS = {
         Summary.advanced,
         "min(table, key=_rank)",
         "table[0]",
-        saves.test_a_feed_that_left_the_table_is_unknown_not_absent,
+        saves.test_a_feed_that_left_the_table_is_unknown_not_absent_after_a_lost_disk,
+    ),
+    "a feed's end is remembered only if no batch was missed": Mutant(
+        History.note,
+        "old and new.n == old.n + 1",
+        "old",
+        saves.test_a_feed_that_left_the_table_while_a_disk_missed_it_is_not_called_absent,
+    ),
+    "the search for a writer outlasts a call": Mutant(
+        Origin._serve,
+        "bool(wanted) and writer is None",
+        "False",
+        saves.test_a_sensor_that_asks_seldom_gets_a_feed_on_a_slow_link,
     ),
     "below a full table is unknown": Mutant(
         Summary.feed,
         "len(table) == FEED_TABLE_SIZE",
         "False",
-        saves.test_a_feed_that_left_the_table_is_unknown_not_absent,
+        saves.test_a_feed_that_left_the_table_is_unknown_not_absent_after_a_lost_disk,
     ),
     "a boot claims a stream before it writes": Mutant(
         Origin._find_writer,

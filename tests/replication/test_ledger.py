@@ -5,13 +5,15 @@ from random import Random
 from wakemap.lab.dst import toy
 from wakemap.lab.dst.hosts import read_ledger
 from wakemap.replication.effects import Effects
+from wakemap.replication.saving import history
 from wakemap.replication.saving.ledger import Ledger
 from wakemap.replication.state.registers import Summary, Term
 
 STREAM = 7 << 16
 
 
-def test_every_boot_finds_the_last_summaries_and_the_records_stay_few():
+def test_every_boot_finds_the_last_summaries_and_the_records_stay_few(monkeypatch):
+    monkeypatch.setattr(history, "MOST_RUNS", 50)
     random, disk, wholes = Random(1), {}, 0
     summary, ledger = Summary.empty(STREAM, Term(0, (1, 2, 3), (1, 2, 3))), None
     for call in range(400):
@@ -37,5 +39,7 @@ def test_every_boot_finds_the_last_summaries_and_the_records_stay_few():
         assert found.kept == {STREAM: (summary.epoch, summary)}
         if call and before.epoch == summary.epoch:
             assert found.published[STREAM].version == before.version
-        assert len(disk) <= 3 * 33
+        runs = sum(key.startswith("runs/") for key in disk)
+        assert runs <= 50
+        assert len(disk) - runs <= 3 * 33
     assert wholes < 25

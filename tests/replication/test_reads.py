@@ -189,14 +189,14 @@ def test_a_disk_that_is_shown_to_be_old_awaits_every_craft_even_after_a_restart(
 
 
 @pytest.mark.parametrize("claimed", [False, True])
-def test_a_skipped_number_is_invalid_and_no_sign_of_an_old_disk(claimed):
+def test_a_skipped_number_on_an_ended_feed_is_absent_and_no_sign_of_an_old_disk(claimed):
     s = Script(5)
     s.others[0].crash()
     s.restart(s.origin)
     assert s.ready(s.origin)
     if claimed:
         s.open(s.origin)
-    assert s.decide(s.feed, 9) == "invalid"
+    assert s.decide(s.feed, 9) == "absent"
     assert s.ready(s.origin)
 
 

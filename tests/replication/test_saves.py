@@ -2,8 +2,10 @@
 
 from random import Random
 
+import pytest
 from replication.script import GOSSIP, Script
 
+from wakemap.lab.dst.world import Weather
 from wakemap.replication import wire
 from wakemap.replication.effects import Effects
 from wakemap.replication.state.registers import FEED_TABLE_SIZE
@@ -132,18 +134,94 @@ def test_a_batch_lost_with_its_fsync_was_not_marked_as_seen():
     s.end(batches=1)
 
 
-def test_a_feed_that_left_the_table_is_unknown_not_absent():
-    """Kafka (KIP-360) lost a producer's duplicate detection along with its log."""
-    s = Script()
-    idle = s.open(s.origin)
+def turn_the_table_over(s):
+    idle, unused = s.open(s.origin), s.open(s.origin)
     assert s.put(idle, 1) == s.put(s.feed, 2) == "saved"
     for _ in range(FEED_TABLE_SIZE - 1):
         assert s.put(s.open(s.origin), 1) == "saved"
-    s.restart(s.origin)
+    return idle, unused
+
+
+def test_a_feed_that_left_the_table_is_unknown_not_absent_after_a_lost_disk():
+    """Kafka (KIP-360) lost a producer's duplicate detection along with its log."""
+    s = Script()
+    idle, _ = turn_the_table_over(s)
+    s.wipe(s.origin)
+    s.boot(s.origin)
     s.open(s.origin)
     assert s.decide(idle, 1) == "saved"
     assert s.decide(s.feed, 2) == "unknown"
     s.end(batches=FEED_TABLE_SIZE + 2)
+
+
+@pytest.mark.parametrize("then", ["nothing", "restart", "absorption"])
+def test_a_feed_that_left_the_table_is_still_answered_truly(then):
+    s = Script(7)
+    idle, unused = turn_the_table_over(s)
+    last = s.open(s.origin)
+    assert s.put(last, 1) == s.put(s.open(s.origin), 1) == "saved"
+    if then == "restart":
+        s.restart(s.origin)
+    if then == "absorption":
+        s.partition([s.origin, *s.others[:2]])
+        s.wait(4)
+        s.save(s.origin)
+        s.mend()
+        while not s.checker.absorbed.cover(s.feed.stream):
+            s.save(s.origin)
+            s.wait(1)
+    assert s.put(s.feed, 2) == s.put(idle, 1) == s.put(last, 1) == "saved"
+    assert s.decide(s.feed, 3) == s.decide(idle, 2) == s.decide(unused, 1) == "absent"
+
+
+def test_a_feed_that_left_the_table_while_a_disk_missed_it_is_not_called_absent():
+    s = Script()
+    backup = s.backup(s.origin)
+    turn_the_table_over(s)
+    for _ in range(2):
+        assert s.put(s.open(s.origin), 1) == "saved"
+    s.restore(s.origin, backup)
+    s.boot(s.origin)
+    s.open(s.origin)
+    assert s.decide(s.feed, 2) == "unknown"
+
+
+@pytest.mark.parametrize("restarted", [False, True])
+def test_a_repeat_is_told_its_own_place(restarted):
+    s = Script()
+    other = s.open(s.origin)
+    calls = [(s.feed, 2), (other, 1), (other, 2), (s.feed, 3), (s.feed, 4), (s.feed, 5)]
+    assert {s.put(*call) for call in calls} == {"saved"}
+    if restarted:
+        s.partition([s.origin])
+        s.restart(s.origin)
+    told = [s.send(*call).outcome for call in [(s.feed, 1), *calls]]
+    assert [(its.state, its.n, its.placed) for its in told] == [
+        ("saved", n, True) for n in range(1, 8)
+    ]
+
+
+def test_a_sensor_that_asks_seldom_gets_a_feed_on_a_slow_link():
+    s = Script()
+    s.network.set_weather(Weather(delay_s=0.15))
+    s.keepers[2].crash()
+    s.restart(s.origin)
+    s.wait(15)
+    feeds = []
+    for _ in range(3):
+        s.origin.step(lambda craft: craft.open_feed(feeds.append))
+        s.wait(7)
+    assert feeds[-1]
+
+
+def test_a_call_for_a_feed_does_not_wait_for_a_full_disk():
+    s = Script()
+    s.origin.disk_full = True
+    s.send(s.feed, 2)
+    feeds = []
+    s.origin.step(lambda craft: craft.open_feed(feeds.append))
+    s.wait(2.5)
+    assert len(feeds) == 1
 
 
 def test_what_waits_for_the_disk_runs_in_its_turn():

@@ -27,6 +27,7 @@ from wakemap.replication.saving.placement import Placement
 from wakemap.replication.saving.recovery import Recovery
 from wakemap.replication.saving.saves import Saves
 from wakemap.replication.saving.settling import Settling
+from wakemap.replication.saving.speed import Speed
 from wakemap.replication.saving.writer import Outcome, Submission
 from wakemap.replication.spread import Spread
 from wakemap.replication.spread.broadcast import Broadcasting
@@ -107,7 +108,7 @@ class Craft:
         self._claims = claims = Claims(shared, placement, self._on_won)
         self._keeper = Keeper(shared, saves, claims)
         post.answer, post.on_reply = self._keeper.answer, self._on_reply
-        self._settling = Settling(shared)
+        self._settling, self._speed = Settling(shared), Speed(shared)
         self.estate = Estate(shared, records)
         self.bequeathing = Bequeathing(shared, settings.seeds)
         self._origin = origin = Origin(shared, placement, saves, claims)
@@ -151,12 +152,24 @@ class Craft:
         self._origin.open_feed(self._waiting(done))
 
     def submit(
-        self, feed: FeedId, number: int, rows: object, done: Callable[[Outcome], None]
+        self,
+        feed: FeedId,
+        number: int,
+        rows: object,
+        done: Callable[[Outcome], None],
+        instead: Outcome | None = None,
     ) -> None:
-        """`feed` is one that this craft handed out, in any boot. `done` is called once."""
-        done = self._waiting(done)
+        """`feed` is one that this craft handed out, in any boot. `done` is called once.
+
+        With `instead`, it folds nothing, and answers that if the number is still free.
+        """
+        batch = Submission(feed.serial, number, rows, self._waiting(done), self.io.now, instead)
         self._recovery.on_feed(feed, number)
-        self._origin.submit(feed, Submission(feed.serial, number, rows, done, self.io.now))
+        self._origin.submit(feed, batch)
+
+    def verdict(self, feed: FeedId, number: int) -> Outcome | None:
+        """What is known of a call without asking anybody, on any craft's feed."""
+        return self._origin.verdict(feed, number)
 
     def _waiting(self, done: Callable[[_T], None]) -> Callable[[_T], None]:
         def answer(result: _T) -> None:
@@ -197,8 +210,9 @@ class Craft:
     def offer_roster(self, signed: bytes, ages_ms: tuple[int, ...] = ()) -> None:
         self.replica.offer(self._codec.read_roster(signed, ages_ms))
 
-    def show_notices(self, notices: list[Notice]) -> None:
-        self.members.pin(Notice, [*notices])
+    def show_notices(self, notices: list[Notice], topic: object = Notice) -> None:
+        """Replaces those of that topic on its card."""
+        self.members.pin(topic, [*notices])
 
     def settle(self) -> None:
         """Has the whole fleet settle all its streams now."""
@@ -239,6 +253,7 @@ class Craft:
             self._keeper.tick()
             self._recovery.tick()
             self._settling.tick()
+            self._speed.tick()
             self._claims.tick()
             self._origin.finishing.tick()
             self.members.tick()

@@ -4,12 +4,16 @@ The driver drains them in that order after each call, the folds from `Craft.take
 is in flight at a time, and whatever must follow an fsync waits in `when_durable`.
 """
 
+from collections import deque
 from collections.abc import Callable
 from dataclasses import dataclass, field
 from random import Random
+from statistics import median
 from typing import Any, NamedTuple
 
 SLOW_DISK_S = 1.0  # An fsync takes milliseconds, and a sensor sends a batch a second.
+_LATE = 3.0
+"""A disk that is always slow is still used, until a commit takes this many times its usual."""
 
 
 class Folded(NamedTuple):
@@ -56,6 +60,9 @@ class Effects:
         """To broadcast, each with the craft that need a pairwise tag on it."""
         self.before_commit: Callable[[], None] = lambda: None
         """May add records that are not worth a commit of their own."""
+        self.commit_s = 0.0
+        """What a commit usually takes."""
+        self._commits_s = deque([0.0] * 3, maxlen=3)
         self._next: _Commit | None = None
         self._flight: _Commit | None = None
 
@@ -73,10 +80,15 @@ class Effects:
             commit.waiters.append(then)
 
     @property
-    def disk_is_slow(self) -> bool:
-        """A full or failing disk looks the same, since the driver retries a failed commit."""
+    def overdue_s(self) -> float:
+        """A full or failing disk looks like a slow one, since the driver retries a commit."""
         commit = self._flight or self._next
-        return commit is not None and self.now - commit.began > SLOW_DISK_S
+        allowed_s = max(SLOW_DISK_S, _LATE * self.commit_s)
+        return max(self.now - commit.began - allowed_s, 0.0) if commit else 0.0
+
+    @property
+    def disk_is_slow(self) -> bool:
+        return self.overdue_s > 0
 
     def take_datagrams(self) -> list[tuple[str, bytes]]:
         datagrams, self.datagrams = self.datagrams, []
@@ -96,7 +108,10 @@ class Effects:
 
     def committed(self) -> None:
         if commit := self._flight:
-            commit.began = self.now
+            self._commits_s.append(self.now - commit.began)
+            self.commit_s, commit.began = median(self._commits_s), self.now
             for then in commit.waiters:  # Also those that are added meanwhile, in their turn.
                 then()
             self._flight = None
+            if self._next:
+                self._next.began = self.now

@@ -45,6 +45,8 @@ def _once(history: History) -> Breaches:
     for offer, call in history.all_calls():
         if call.told("saved") and (contrary := call.told("absent", "invalid")):
             yield f"one call for batch {offer.batch} was told saved, and {contrary[0].state}"
+        if len({attempt.n for attempt in call.told("saved")} - {0}) > 1:
+            yield f"one call for batch {offer.batch} was told two places"
         if call.told("saved") and not offer.valid:
             yield f"the invalid batch {offer.batch} was saved"
 

@@ -160,12 +160,12 @@ class History:
 
     @cached_property
     def saves(self) -> list[Save]:
-        """By time. A repeated call may be told a later `n` of its feed, so the least is its own."""
+        """By time. A late repeat may be told no `n`, which is recorded as 0."""
         saves = []
         for offer, call in self.all_calls():
             if told := call.told("saved"):
                 sent_s = min(attempt.started_s for attempt in call.attempts)
-                n = min(attempt.n for attempt in told)
+                n = max(attempt.n for attempt in told)
                 saves.append(Save(offer, told[0].stream, n, sent_s, told[0].ended_s))
         return sorted(saves, key=lambda save: save.saved_s)
 

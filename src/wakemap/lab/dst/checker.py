@@ -221,6 +221,8 @@ class Checker:
         if outcome.state == State.SAVED:
             if counted is None or position > outcome.n:
                 raise Violation(f"saved, yet not counted by n = {outcome.n}: {call}")
+            if outcome.placed and position != outcome.n:
+                raise Violation(f"saved as {position}, yet told {outcome.n}: {call}")
             self._on_saved(host, counted, position)
         elif outcome.state == State.ABSENT:
             if counted:
@@ -229,6 +231,8 @@ class Checker:
         elif outcome.state == State.UNKNOWN:
             self._check_unknown(call)
         elif outcome.state == State.INVALID:
+            if counted:
+                raise Violation(f"invalid, yet counted: {call}")
             feed, number = call.place
             if number == 1 or any(s.call.place == (feed, number - 1) for s in self._saved.values()):
                 raise Violation(f"invalid, yet in its turn: {call}")

@@ -37,11 +37,11 @@ class Unsaved(Error):
 
 
 class Saved(Struct):
-    """`n` is its place in the stream, or for a repeat a later one. `token` covers the batch."""
+    """`n` is its place in the stream, or null if that is long forgotten. `token` covers it."""
 
     state: Literal["saved"]
     stream: str
-    n: Count
+    n: Count | None
     token: str
 
 

@@ -27,7 +27,12 @@ _STATUS = {
 _OVERLOADED_LAG_S = 0.15
 _SHED_FOR_S = 10.0
 """After a save. Others may be the cause of the lag, so that no refusal would ever end it."""
+_FREE = Outcome(State.INVALID)
 _T = TypeVar("_T")
+
+
+def _invalid(why: str) -> Refusal:
+    return Refusal(400, why, state=State.INVALID)
 
 
 class Writes:
@@ -91,26 +96,55 @@ class Writes:
 
     async def put_batch(self, request: web.Request) -> web.Response:
         """Save a feed's batch 1, 2, 3 and so on. Repeating a call counts nothing twice."""
-        if self._driver.clock.lag_s > _OVERLOADED_LAG_S and time.monotonic() < self._sheds_until:
-            raise Refusal(429, OVERLOADED.why, state=OVERLOADED.state)
-        try:
-            feed, number = self._place(request.match_info["feed"], request.match_info["number"])
-            rows = await read_body(request, inputs.Rows)
-            batch = inputs.batch(rows, self._bundle.area, self._max_rows)
-        except Refusal as refusal:
-            refusal.fields["state"] = State.INVALID
-            raise
-        outcome: Outcome = await self._ask(
-            lambda craft, done: craft.submit(feed, number, batch, done)
-        )
+        feed, number = self._place(request.match_info["feed"], request.match_info["number"])
+        lagging = self._driver.clock.lag_s > _OVERLOADED_LAG_S
+        if owner(feed.stream) != self._driver.craft.me:
+            outcome = self._of_another_craft(feed, number)
+        elif lagging and time.monotonic() < self._sheds_until:
+            with self._driver as craft:
+                outcome = craft.verdict(feed, number) or OVERLOADED
+        else:
+            outcome = await self._save(request, feed, number)
         if outcome.state != State.SAVED:
             waits = outcome.state in (State.PENDING, State.REFUSED)
             why = outcome.why + self._monitor.trouble * waits
             raise Refusal(_STATUS[outcome.state], why, state=outcome.state)
-        self._sheds_until = time.monotonic() + _SHED_FOR_S
-        asyncio.get_running_loop().call_soon(self._after_save, feed.stream, batch)
-        saved = {"state": outcome.state, "stream": stream_name(feed.stream), "n": outcome.n}
-        return reply(request, saved | {"token": self._tokens.token({feed.stream: outcome.n})})
+        place = {"stream": stream_name(feed.stream), "n": outcome.n if outcome.placed else None}
+        token = self._tokens.token({feed.stream: outcome.n})
+        return reply(request, {"state": outcome.state, **place, "token": token})
+
+    async def _save(self, request: web.Request, feed: FeedId, number: int) -> Outcome:
+        """The number is judged before the body: an earlier call may have counted that."""
+        try:
+            rows = await read_body(request, inputs.Rows)
+            batch = inputs.batch(rows, self._bundle.area, self._max_rows)
+        except Refusal as refusal:
+            outcome: Outcome = await self._ask(
+                lambda craft, done: craft.submit(feed, number, None, done, _FREE)
+            )
+            if outcome is not _FREE:
+                return outcome
+            refusal.fields["state"] = State.INVALID
+            raise
+        outcome = await self._ask(lambda craft, done: craft.submit(feed, number, batch, done))
+        if outcome.state == State.SAVED:
+            self._sheds_until = time.monotonic() + _SHED_FOR_S
+            asyncio.get_running_loop().call_soon(self._after_save, feed.stream, batch)
+        return outcome
+
+    def _of_another_craft(self, feed: FeedId, number: int) -> Outcome:
+        """This one may have taken its place, with a sensor's batch in doubt."""
+        roster, maker = self._driver.craft.roster, owner(feed.stream)
+        with self._driver as craft:
+            verdict = craft.verdict(feed, number)
+        if verdict and verdict.state != State.UNKNOWN:
+            return verdict
+        if maker in roster.retired:
+            why = (
+                f"this feed's craft, {roster.name(maker)}, is retired; do not send the batch again"
+            )
+            return Outcome(State.UNKNOWN, why)
+        raise _invalid(f"this feed belongs to {roster.name(maker)}; send its batches there")
 
     def _after_save(self, stream: int, batch: Batch) -> None:
         with self._driver:
@@ -120,11 +154,7 @@ class Writes:
         try:
             feed = self._tokens.feed(name)
         except ValueError:
-            raise Refusal(400, "no craft of this fleet made this feed; POST /v1/feeds") from None
-        craft = self._driver.craft
-        if owner(feed.stream) != craft.me:
-            maker = craft.roster.name(owner(feed.stream))
-            raise Refusal(400, f"this feed belongs to {maker}; send its batches there")
+            raise _invalid("no craft of this fleet made this feed; POST /v1/feeds") from None
         if not (number.isdecimal() and len(number) < 15 and int(number) > 0):
-            raise Refusal(400, "batch numbers run 1, 2, 3 within a feed")
+            raise _invalid("batch numbers run 1, 2, 3 within a feed")
         return feed, int(number)

@@ -14,7 +14,15 @@ from wakemap.replication import wire
 from wakemap.replication.effects import Effects
 from wakemap.replication.members.members import Members
 from wakemap.replication.members.peers import Peers
-from wakemap.replication.state.registers import Asking, Call, Card, Question, Reply, Resignation
+from wakemap.replication.state.registers import (
+    Asking,
+    Call,
+    Card,
+    Question,
+    Reply,
+    Resignation,
+    SlowDisk,
+)
 
 LONGEST_RETRY_S = 2.0  # A reply that a heal allows then comes within a call's wait.
 _R = TypeVar("_R", bound=Reply)
@@ -70,6 +78,10 @@ class Post:
     def replies(self, craft: int, kind: type[_R]) -> Iterator[_R]:
         """Those on its card, to anybody."""
         return (note for note in self._members.notes(craft) if isinstance(note, kind))
+
+    def is_slow(self, craft: int) -> bool:
+        """Whether its card says so of its disk."""
+        return SlowDisk() in self._members.notes(craft)
 
     def has_resigned(self, keeper: int, stream: int, epoch: int) -> bool:
         """By its card."""

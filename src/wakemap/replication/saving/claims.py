@@ -99,6 +99,7 @@ class Claims(Part):
     def may_win_soon(self, stream: int) -> bool:
         claim = self._claims.get(stream)
         patience_s = _SHORT_RANGE_PATIENCE_S if self._post.short_range else _PATIENCE_S
+        patience_s += 8 * self._io.commit_s
         return (
             claim is not None
             and self._io.now - claim.hopeless_at < patience_s * (1 + 8 * self._peers.rtt_s)

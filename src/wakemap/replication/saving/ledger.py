@@ -13,6 +13,7 @@
     absorbed/C  the streams of craft C that it has forgotten, and takes no further part in
     fences      by craft, the stream below which it has resigned from every first term
     estate/S    a summary whose origin or a keeper is retired: see `estate`
+    ended/I, runs/I  its old feeds: see `history`
     heard/I     the replica's steps since the checkpoint: see `heard`
     model/...   the learners' logs and checkpoints, which are opaque here
     retained/.. its latest rows, for a late discard, likewise
@@ -32,6 +33,7 @@ from typing import Any
 from msgspec import Struct, msgpack
 
 from wakemap.replication.effects import Effects
+from wakemap.replication.saving.history import History
 from wakemap.replication.state.landmarks import after_leap, leap
 from wakemap.replication.state.registers import (
     Advance,
@@ -91,6 +93,7 @@ class Ledger:
         self.bids: dict[int, tuple[Term, ...]] = {}
         self.absorbed = Tombstones()
         self.fences: dict[int, int] = {}
+        self.history = History(io)
         self._advances = Counter[str]()
         """By a summary's record, how many follow it."""
         self._last: tuple[Summary | None, Summary | None, bytes] = None, None, b""
@@ -115,6 +118,10 @@ class Ledger:
                     self._read_advance(kind, int(stream), msgpack.decode(value, type=Advance))
                 case ["absorbed", craft]:
                     self.absorbed[int(craft)] = msgpack.decode(value, type=Absorbed)
+                case ["ended", index]:
+                    self.history.ended.read(int(index), value)
+                case ["runs", index]:
+                    self.history.runs.read(int(index), value)
                 case ["fences"]:
                     self.fences = msgpack.decode(value, type=dict[int, int])
                 case ["model" | "estate" | "retained" | "heard" | "marks", *_]:
@@ -193,6 +200,7 @@ class Ledger:
         if floor is None or floor.version < published.version:
             new = self.floors[stream] = own if own.version == published.version else published
             self._put_summary("floor", floor, new)
+            self.history.note(floor, new)
             self._io.when_durable(partial(self._on_synced, new))
 
     def _on_synced(self, floor: Summary) -> None:

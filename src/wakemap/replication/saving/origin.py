@@ -26,10 +26,9 @@ from wakemap.replication.saving.writer import (
     PENDING,
     UNKNOWN,
     Outcome,
-    State,
     Submission,
     Writer,
-    skipped,
+    saved_at,
 )
 from wakemap.replication.state.registers import EMPTY, Summary, Term
 from wakemap.replication.state.streams import COUNTS, new_stream, owner
@@ -40,6 +39,7 @@ _OLD_STREAMS_WAIT_S = 0.4  # For a claim to look hopeful: a new stream costs eve
 _OLD_STREAMS_WAIT_AT_BOOT_S = 1.9  # Its keepers may be booting too. Just within a call.
 _BRIEF_S = 0.5  # A longer save is in trouble, and a needless vote would add to it.
 _STALLED_AFTER_S = 4.0  # Two calls have been told `pending` by then.
+_SLOW_KEEPER_S = 4.0  # Its card gives no figure, and it says by itself when it is stuck.
 _CONTESTED_S = 30.0  # Longer than the longest turn of two copies, 16 s.
 _REVIEW_EVERY_S = 2.0  # Choosing keepers goes through the whole fleet.
 _MAX_OPENING = 256  # Only a bound on memory: a craft has a few sensors.
@@ -59,6 +59,7 @@ class Origin(Part):
     def __init__(self, shared: Shared, placement: Placement, saves: Saves, claims: Claims) -> None:
         super().__init__(shared)
         self.finishing = Finishing(shared)
+        self._me = shared.members.me
         self._placement = placement
         self._saves = saves
         self._claims = claims
@@ -67,6 +68,8 @@ class Origin(Part):
         self._made_streams_at: deque[float] = deque(maxlen=4)
         self._started = False
         self._amending: set[int] = set()
+        self._looking = False
+        """A call for a feed was refused. The search goes on, so that a later one waits less."""
         self._writers: dict[int, Writer] = {}
         self._heir = 0
         """The greatest stream in which this boot has saved an opening."""
@@ -149,7 +152,7 @@ class Origin(Part):
     def submit(self, feed: FeedId, batch: Submission) -> None:
         if self.writes(feed):
             self._writers[feed.stream].submit(batch)
-        elif verdict := self._verdict(feed, batch.number):
+        elif verdict := self.verdict(feed, batch.number):
             batch.done(verdict)
         elif len(self._undecided) >= MAX_QUEUED:
             batch.done(PENDING)
@@ -170,25 +173,29 @@ class Origin(Part):
     def take_fold(self) -> Fold | None:
         return next(filter(None, map(Writer.take_fold, self._writers.values())), None)
 
-    def _verdict(self, feed: FeedId, number: int) -> Outcome | None:
-        summaries = self._replica.summaries
-        if absorbed := self._replica.absorbed.cover(feed.stream):
-            own = (summaries[key] for key in summaries if owner(key) == self._members.me)
-            published = next((heir for heir in own if feed.stream in heir.absorbed), None)
-        else:
-            published = summaries.get(feed.stream)
+    def verdict(self, feed: FeedId, number: int) -> Outcome | None:
+        """What published summaries show of a call, on any craft's feed."""
+        published, history = self._published(feed.stream), self._ledger.history
+        absorbed = published is not None and published.key != feed.stream
         if published is None or (published.since < feed.epoch and not absorbed):
             return None
-        counted = published.feed(feed.epoch, feed.serial, feed.stream if absorbed else 0)
+        listed = published.feed(feed.epoch, feed.serial, feed.stream if absorbed else 0)
+        counted = listed or history.feed(feed.stream, feed.epoch, feed.serial)
         if counted is None:
             return UNKNOWN
         if number <= counted.batches:
-            n = published.n if absorbed else counted.n
-            sayable = self._ledger.may_say_saved(published.key, n)
-            return Outcome(State.SAVED, n=counted.n) if sayable else None
-        if published.since == feed.epoch and not absorbed:
-            return None
-        return ABSENT if number == counted.batches + 1 else skipped(counted.batches)
+            n, foreign = published.n if absorbed else counted.n, owner(feed.stream) != self._me
+            if not (foreign or self._ledger.may_say_saved(published.key, n)):
+                return None
+            return saved_at(history.place(feed.stream, counted, number, published), counted)
+        return None if published.since == feed.epoch and listed and not absorbed else ABSENT
+
+    def _published(self, stream: int) -> Summary | None:
+        """Or its heir. The floors tell of it even before this craft has caught up."""
+        copies = *self._replica.summaries.values(), *filter(None, self._ledger.floors.values())
+        kin = (copy for copy in copies if owner(copy.key) == owner(stream))
+        holding = (copy for copy in kin if copy.key == stream or stream in copy.absorbed)
+        return max(holding, key=lambda copy: (copy.key, copy.version), default=None)
 
     def tick(self) -> None:
         in_use = self._in_use()
@@ -237,14 +244,16 @@ class Origin(Part):
         now = self._io.now
         undecided, self._undecided = self._undecided, []
         for feed, batch in undecided:
-            verdict = self._verdict(feed, batch.number)
+            verdict = self.verdict(feed, batch.number)
             if verdict is None:
                 self.take_over(feed.stream, feed.term)
             if verdict or now - batch.since > _VERDICT_WAIT_S:
                 batch.done(verdict or PENDING)
             else:
                 self._undecided.append((feed, batch))
-        writer = self._find_writer() if self._opening and self._started else None
+        wanted = self._opening or (self._looking and not self._members.retired)
+        writer = self._find_writer() if wanted and self._started else None
+        self._looking = bool(wanted) and writer is None
         while self._opening and (writer or now - self._opening[0][0] > _OPEN_WAIT_S):
             _, done = self._opening.pop(0)
             if writer is None or writer.saved is None:
@@ -252,8 +261,7 @@ class Origin(Part):
                 continue
             saved = writer.saved
             self._ledger.put_last(saved.key)
-            feed = FeedId(saved.key, saved.since, writer.open_feed(), saved.term)
-            self._io.when_durable(partial(done, feed))
+            done(FeedId(saved.key, saved.since, writer.open_feed(), saved.term))
 
     def _resigned(self, tip: Summary) -> set[int]:
         """Those that say so on their cards too, so that no batch is folded only to be refused."""
@@ -268,10 +276,15 @@ class Origin(Part):
         return (
             len(keepers) >= QUORUM
             and self._placement.are_safe(tip.keepers)
-            and writer.stalled_s < _STALLED_AFTER_S + 16 * self._peers.rtt_s
+            and writer.stalled_s < self._stalled_after_s(tip)
             and tip.n + 1 < COUNTS
             and not self._members.retired
         )
+
+    def _stalled_after_s(self, tip: Summary) -> float:
+        """A save takes three commits in turn, each of which may wait for another."""
+        slow = self._io.commit_s + _SLOW_KEEPER_S * any(map(self._post.is_slow, tip.keepers))
+        return _STALLED_AFTER_S + 16 * self._peers.rtt_s + 8 * slow
 
     def _takes_batches(self, writer: Writer) -> bool:
         """Below an empty stream that a copy has left, nothing is finished until a new feed."""

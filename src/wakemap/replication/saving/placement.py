@@ -1,8 +1,8 @@
 """Chooses a term's keepers and voters.
 
 Keepers are craft in reach, off this craft's machine and off each other's where possible. Those of
-the term before stay if they can. One rule is for safety: a quorum of them lies on this machine
-only if the whole fleet does.
+the term before stay if they can, and slow disks come last. One rule is for safety: a quorum of them
+lies on this machine only if the whole fleet does.
 
 Voters are many, so that enough of them are up whenever the craft returns. They are drawn from the
 whole fleet, or on radios from the neighbours, whose votes cost nobody else anything. If a third of
@@ -48,6 +48,7 @@ class Placement(Part):
         peers, members = self._peers, self._members
         eligible = members.admitted
         order = [c for c in dict.fromkeys([*present, *members.ring(_RING)]) if c in eligible]
+        order.sort(key=self._post.is_slow)
         hoped = self._spread(filter(self._post.reaches, order))
         in_reach = self._spread(filter(peers.up.__contains__, order))
         for craft in (*self._spread(filterfalse(self._silent, order)), *hoped, *in_reach):

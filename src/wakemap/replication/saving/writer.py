@@ -20,10 +20,10 @@ from wakemap.replication.effects import Fold, Folded
 from wakemap.replication.part import Part, Shared
 from wakemap.replication.saving.finishing import Finishing
 from wakemap.replication.saving.saves import Saves
-from wakemap.replication.state.registers import Advance, Summary, Term
+from wakemap.replication.state.registers import Advance, Feed, Summary, Term
 
 MAX_QUEUED = 32  # More would not be saved within _MAX_QUEUE_S.
-_MAX_FEEDS = 4096  # Only a bound on memory: older feeds get `unknown`.
+_MAX_FEEDS = 4096  # Only a bound on memory: older feeds end.
 _MAX_QUEUE_S = 1.0  # A sensor's next batch is due by then.
 _MAX_WAIT_S = 2.0  # A call is answered within this, if only by `pending`.
 
@@ -43,6 +43,8 @@ class Outcome:
     why: str = ""
     n: int = 0
     """When saved: a count of the stream's batches that includes this one."""
+    placed: bool = True
+    """That count ends with this very batch, unless the call is so old that this is forgotten."""
 
 
 PENDING = Outcome(State.PENDING, "the batch is not saved yet; retry this call")
@@ -62,18 +64,12 @@ class Submission:
     rows: object
     done: Callable[[Outcome], None]
     since: float
+    instead: Outcome | None = None
+    """What to answer in place of folding it, since its rows are invalid."""
 
 
-@dataclass(slots=True)
-class _Feed:
-    batches: int = 0
-    n: int = 0
-    ended: bool = False
-
-
-def skipped(batches: int) -> Outcome:
-    why = f"batch {batches + 1} of this feed is not saved yet; send it first"
-    return Outcome(State.INVALID, why)
+def saved_at(place: int | None, counted: Feed) -> Outcome:
+    return Outcome(State.SAVED, n=place or counted.n, placed=place is not None)
 
 
 class Writer(Part):
@@ -94,7 +90,7 @@ class Writer(Part):
         """The opening of its term awaits a fold without rows."""
         self._sent_at = shared.io.now
         self._saves, self._finishing, self._usable = saves, finishing, usable
-        self._feeds: dict[int, _Feed] = {}
+        self._open_feeds: set[int] = set()
         self._serials = 0
         self._queue: deque[Submission] = deque()
         self._flight: Submission | None = None
@@ -130,8 +126,8 @@ class Writer(Part):
 
     def open_feed(self) -> int:
         self._serials += 1
-        self._feeds[self._serials] = _Feed()
-        self._feeds.pop(self._serials - _MAX_FEEDS, None)
+        self._open_feeds.add(self._serials)
+        self._open_feeds.discard(self._serials - _MAX_FEEDS)
         return self._serials
 
     def submit(self, batch: Submission) -> None:
@@ -145,6 +141,10 @@ class Writer(Part):
             batch.done(_EARLY)  # Not invalid: another copy of this craft may have said saved.
         elif outcome := self._outcome_without_folding(batch):
             batch.done(outcome)
+        elif batch.instead:
+            call = batch.serial, batch.number
+            waits = any((other.serial, other.number) == call for other in self._queue)
+            batch.done(PENDING if waits else batch.instead)
         elif self._io.disk_is_slow:
             batch.done(_SLOW_DISK)
         elif len(self._queue) >= MAX_QUEUED:
@@ -153,19 +153,24 @@ class Writer(Part):
             self._queue.append(batch)
 
     def _outcome_without_folding(self, batch: Submission) -> Outcome | None:
-        listed = self.saved.feed(self.saved.since, batch.serial) if self.saved else None
-        feed = self._feeds.get(batch.serial)
-        if feed is None:
-            if listed is None:
-                return UNKNOWN
-            feed = _Feed(listed.batches, listed.n, ended=True)
-        if batch.number <= feed.batches:
-            return Outcome(State.SAVED, n=feed.n)
-        if batch.number > feed.batches + 1 and not feed.ended:
-            return skipped(feed.batches)
-        if listed is None or not self._usable(self):
-            feed.ended = True
-        return ABSENT if feed.ended else None
+        saved, history = self.saved, self._ledger.history
+        if saved is None:
+            return PENDING
+        listed = saved.feed(saved.since, batch.serial)
+        counted = listed or history.feed(saved.key, saved.since, batch.serial)
+        if counted is None:
+            return UNKNOWN
+        if batch.number <= counted.batches:
+            return saved_at(history.place(saved.key, counted, batch.number, saved), counted)
+        if listed is None or batch.serial not in self._open_feeds:
+            return ABSENT
+        if batch.number > counted.batches + 1:
+            why = f"batch {counted.batches + 1} of this feed is not saved yet; send it first"
+            return Outcome(State.INVALID, why)
+        if not self._usable(self):
+            self._open_feeds.remove(batch.serial)
+            return ABSENT
+        return None
 
     def _base(self) -> Summary:
         published = self._replica.summaries.get(self.tip.key)
@@ -213,9 +218,7 @@ class Writer(Part):
     def _on_saved(self, summary: Summary) -> None:
         if self._stopped or summary is not self.tip:
             return
-        self.saved, batch, self._flight = summary, self._flight, None
-        if batch and (feed := self._feeds.get(batch.serial)):
-            feed.batches, feed.n = batch.number, summary.n
+        self.saved, self._flight = summary, None
         for waiting in self._awaiting_flight:
             waiting.done(Outcome(State.SAVED, n=summary.n))
         self._awaiting_flight = []
