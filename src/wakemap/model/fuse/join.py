@@ -6,7 +6,8 @@ a match is between strangers. S is the misfit of their shapes: a flow goes on al
 and as densely. In a harbour some piece always matches by chance, so disorder takes from the odds.
 
 Their *likeness* is the weight with which a vessel of one could be the other's: it falls with W
-between their vessels' velocities, with their distance, and as their sizes differ.
+between their vessels' velocities, with their distance, and as their sizes differ. Disorder blurs
+W, but not between established pieces on the same water: those are two flows that cross or overtake.
 
 Vessels do not vanish, so the *loose ends* of groups are also compared over a gap, and as a corner.
 
@@ -158,11 +159,19 @@ def _corner(pieces: Pieces, met: _Meeting) -> Floats:
 
 
 def _likeness(pieces: Pieces, met: _Meeting) -> Floats:
-    area, vessels = pieces.area[met.ends], pieces.vessels
-    distance2 = process.wasserstein2(*(process.Normals(*vessels.take(e, 1)) for e in met.ends))
+    ends, area = met.ends, pieces.area[met.ends]
+    sharp = [process.Normals(*pieces.vessels.take(end, 1)) for end in ends]
+    blurred = [
+        each._replace(uu=each.uu + blur2, vv=each.vv + blur2)
+        for each, blur2 in zip(sharp, pieces.blur2[ends], strict=True)
+    ]
+    distance2 = process.wasserstein2(*blurred)
     weight = (1 - distance2 / settings.UNLIKE).clip(0) / (1 + settings.NARROWNESS * distance2)
     near = (1 - met.apart / settings.CLOSE).clip(0) * (met.cosine > _OPPOSED)
-    return weight * near * 2 * np.sqrt(near * area.prod(axis=0)) / area.sum(axis=0)
+    rivals = (met.apart < settings.OVERLAP) & ~met.in_turn
+    rivals &= pieces.flow.n[ends].min(axis=0) >= settings.ESTABLISHED
+    rivals &= process.wasserstein2(*sharp) > settings.DISTINCT
+    return weight * ~rivals * near * 2 * np.sqrt(near * area.prod(axis=0)) / area.sum(axis=0)
 
 
 def soft_log(ratio: Floats) -> Floats:

@@ -37,6 +37,7 @@ class Pieces(NamedTuple):
     size2: Floats  # (2, n) the same along and across the flow
     area: Floats  # (n,) the root of its determinant
     vessels: Floats  # (5, n) the Gaussian over its vessels' velocities, to the resolution
+    blur2: Floats  # (n,) the variance that disorder adds to it
     adopted: Ints  # (n,)
     key: Ints  # (n,) tells it from the others, within this process
     content: Floats  # (n, k) all that a pair's odds depend on
@@ -70,7 +71,7 @@ def of(census: Census) -> Pieces:
     moments[[_UU, _VV]] -= n * census.noise_m_s[at] ** 2  # A sensor's error is no vessel's spread.
     scales = settings.SPREAD_ALONG, settings.SPREAD_ACROSS, settings.BEND, settings.BEND
     flow = process.fit(moments.T, np.array(scales)[:, None])
-    disorder = _disorder(census.stream[at], flow, track_m, ripeness)
+    disorder = _disorder(census.stream[at], flow, track_m, ripeness, census.noise_m_s[at])
 
     crowd = np.bincount(census.stream[at])[census.stream[at]]
     alike = (settings.RIVALS / crowd).clip(settings.ALIKE * (1 + disorder), _ABEAM)
@@ -86,24 +87,28 @@ def of(census: Census) -> Pieces:
     size2 = np.array([along2 + ahead, (xx + yy - along2 + aside) * (1 + 1 / n)])
     area = np.sqrt(reach[0] * reach[2] - reach[1] * reach[1])
     vessels = np.array(process.predict(flow, flow.place))
-    resolution2 = settings.RESOLUTION**2 + disorder * settings.RESOLUTION_IN_DISORDER**2
-    vessels[[2, 4]] += resolution2 * flow.pace2
+    vessels[[2, 4]] += settings.RESOLUTION**2 * flow.pace2
+    blur2 = disorder * settings.RESOLUTION_IN_DISORDER**2 * flow.pace2
     adopted = records["adopted"][at]
     key = np.array([hash(key) >> 8 << 8 for key in census.keys], np.int64)[census.stream[at]]
     content = np.vstack([shape, n, travel_m, census.noise_m_s[at], disorder]).T.copy()
     return Pieces(
         *(at, flow, shape, speed, track_m, ago_s, travel_m, ripeness, disorder, alike),
-        *(np.sqrt(along2), reach, size2, area, vessels, adopted, key + records["id"][at], content),
+        *(np.sqrt(along2), reach, size2, area, vessels, blur2),
+        *(adopted, key + records["id"][at], content),
     )
 
 
-def _disorder(stream: Ints, flow: process.Fits, track_m: Floats, ripeness: Floats) -> Floats:
+def _disorder(
+    stream: Ints, flow: process.Fits, track_m: Floats, ripeness: Floats, noise_m_s: Floats
+) -> Floats:
     """How far each piece's stream shows a harbour, whose vessels wind, stop and turn.
 
     It goes by their courses, since speeds also differ in tidy lanes and with the tide.
     It moves in steps, so that few changes of a stream touch all its pieces.
     """
-    spread = np.sqrt(flow.variance[1] / flow.pace2) / settings.DISORDER
+    across = (flow.variance[1] - np.square(settings.NOISE_DOUBT * noise_m_s)).clip(0)
+    spread = np.sqrt(across / flow.pace2) / settings.DISORDER
     spread = np.bincount(stream, spread * track_m)[stream] / np.bincount(stream, track_m)[stream]
     odds = np.square(spread * spread)
     return np.floor(8 * ripeness * odds / (1 + odds) + 0.25) / 8

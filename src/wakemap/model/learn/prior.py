@@ -60,14 +60,18 @@ class Prior(msgspec.Struct):
 
         Above zero, the host's heavy tail alone would bring that much traffic there. The guest is
         then no flow of its own, whatever the evidence says: that takes tails to be Gaussian, and
-        would in time cut any real lane into slices.
+        would in time cut any real lane into slices. But a tail ends, or an old lane would take in
+        a new one vessel by vessel.
         """
         tidal = hosts.variance + np.outer([settings.TIDE**2, 0], hosts.pace2)
         host = process.predict(hosts._replace(variance=tidal), guests.place)
         guest = process.predict(guests, guests.place, 1 - 1 / guests.n)
         off2, host_area = process.footing(hosts, guests.place, self.scales)
         denser = np.maximum(host_area / process.footing(guests, guests.place, self.scales)[1], 1)
-        return np.log(odds / denser) + log_weight(process.wasserstein2(host, guest) + off2)
+        weight = log_weight(process.wasserstein2(host, guest) + off2)
+        gap2 = (host.u - guest.u) ** 2 + (host.v - guest.v) ** 2
+        within = gap2 < settings.TAIL_END**2 * np.maximum(hosts.pace2, guests.pace2)
+        return np.where(within, np.log(odds / denser) + weight, -np.inf)
 
     def cover(self, atoms: Floats) -> None:
         """Takes the sector to be twice the rectangle with the atoms' covariance.

@@ -71,6 +71,10 @@ _CLIP = np.array([1, 1, 4, 9])
 one would widen the gates, which would then take more for one."""
 _UNCLIP = np.array([1.58, 1.58, 1, 1])
 """1 / E min(x, 1), for the exponential x that a squared error in the plane is."""
+_SPEED_STEPS = 400
+_MEDIAN_STEP, _NOISE_SPREAD = 0.954, 7.5
+"""Of the distance between two standard normal draws: its median, and a generous bound on its ninth
+decile over its first quartile, which is 5.2."""
 _CLUTTER_S = 60.0  # Enough false returns to count, before their patches have moved.
 _SECTOR_M2 = 5e6  # A 300th of the estuary.
 _LOG_UNRELATED = -np.log(_SECTOR_M2 * np.pi * 15**2)
@@ -115,6 +119,8 @@ class Tracks(msgspec.Struct):
     sensor: Floats = msgspec.field(default_factory=lambda: np.array([400.0, 0.1, 20.0, 0.1]))
     """The variances of position and velocity, the interval, and the variance of a step in speed."""
     sensor_rows: int = 0
+    speed_steps: Floats = msgspec.field(default_factory=lambda: np.zeros(0))
+    """The latest changes of speed from one row of a vessel under way to its next."""
     tracked_share: float = 0.0
     """The share of rows in confirmed tracks. It falls slowly: water may be empty for hours."""
     followed_share: float = 0.0
@@ -160,7 +166,13 @@ class Tracks(msgspec.Struct):
 
     @property
     def noise_m_s(self) -> float:
-        """Zero until tracks have shown it. Slow reports cannot: they differ by manoeuvres."""
+        """Zero until tracks have shown it. Slow reports may also differ by manoeuvres. Those are
+        rare and large, so their steps of speed spread more widely than noise would."""
+        if self._slow and len(self.speed_steps) >= _SENSOR_ROWS // 2:
+            least, middle, most = np.quantile(self.speed_steps, (0.25, 0.5, 0.9)).tolist()
+            noise_m_s: float = middle / _MEDIAN_STEP
+            plausible = most < _NOISE_SPREAD * least and noise_m_s < settings.WORST_NOISE[1]
+            return noise_m_s if plausible else 0
         known = self.exposes_false and self.sensor_rows >= _SENSOR_ROWS
         return float(self.sensor[1]) ** 0.5 * known
 
@@ -256,12 +268,16 @@ class Tracks(msgspec.Struct):
         place, velocity = now - np.ascontiguousarray(then).view(complex).T
         # Rows that are a minute apart differ by manoeuvres more than by noise.
         share = 1 / (4 + dt * dt / 150)
+        speed = np.abs(now[1])
+        faster = speed - np.abs(now[1] - velocity)
+        under_way = np.abs(faster[speed > settings.MOVING_M_S])
+        self.speed_steps = np.append(self.speed_steps, under_way)[-_SPEED_STEPS:]
         samples = np.array(
             [
                 np.abs(place - (now[1] - velocity / 2) * dt) ** 2 * share + 4,
                 np.abs(velocity) ** 2 * share + 1e-4,
                 np.abs(dt) + 0.01,
-                (np.abs(now[1]) - np.abs(now[1] - velocity)) ** 2 / 2 + 1e-4,
+                faster * faster / 2 + 1e-4,
             ]
         )
         mean = np.minimum(samples, (self.sensor * _CLIP)[:, None]).sum(axis=1) / count * _UNCLIP

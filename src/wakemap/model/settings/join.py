@@ -14,6 +14,9 @@ MOST_VESSELS = 256
 """More would make any difference significant, and a steady lane would come apart in time."""
 DISORDER = 0.05
 """A stream is half in *disorder* when its pieces' courses spread by so many radians."""
+NOISE_DOUBT = 0.75
+"""Of the spread that is left once its sensor's noise is taken out, this share of that noise may
+still be noise."""
 
 # Its reach.
 AHEAD_M = 1700
@@ -97,6 +100,9 @@ speeds are 1.8 times apart, with a spread of a tenth, lie about there."""
 RESOLUTION = 0.032
 RESOLUTION_IN_DISORDER = 0.38
 """Added to the vessels' spread there, as a share of the speed."""
+DISTINCT = 18
+ESTABLISHED = 8
+"""Pieces of so many vessels that share water have no likeness beyond this W^2, before the blur."""
 
 # Listing.
 EVIDENCE = 22

@@ -41,6 +41,8 @@ WINDOW = 400.0
 """Atoms. A piece's popularity is its share of the traffic times this, and so is at most this."""
 TAIL_POWER = 1.5
 """Of the Wasserstein weight. This is Cauchy's tail, heavier than that of any real lane."""
+TAIL_END = 0.45
+"""It ends where velocities differ by this share: at 26 degrees, or 1.8 times the speed."""
 TIDE = 0.15
 """The share by which a whole flow's speed may change in time, and it still be one flow."""
 TIDE_ATOMS = 150.0

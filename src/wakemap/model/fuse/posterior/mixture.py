@@ -122,12 +122,15 @@ def _conditional(xy: Floats, cells: Cells) -> tuple[Floats, Floats]:
 def heavy_tailed(pooled: Gaussians, passes: Floats) -> Gaussians:
     """Each Gaussian as a core and tails, on its own course and on the reverse.
 
-    The more `passes` a point has seen, the less the next vessel can surprise.
+    The more `passes` a point has seen, the less the next vessel can surprise. But a pattern
+    that nothing runs against is one-way: the other may have closed.
     """
     surprise = (passes + 1) ** -settings.LEARNING
-    back = pooled._replace(pattern=_oncoming(pooled), mean=-pooled.mean)
-    odds = settings.REVERSED * surprise[pooled.point]
-    both = joined([pooled.times(1 / (1 + odds)), back.times(odds / (1 + odds))])
+    oncoming = _oncoming(pooled)
+    back = pooled._replace(pattern=np.r_[pooled.pattern, NO_PATTERN][oncoming], mean=-pooled.mean)
+    two_way = (oncoming >= 0) | (pooled.pattern == NO_PATTERN)
+    odds = settings.REVERSED * surprise[pooled.point] * two_way
+    both = joined([pooled.times(1 / (1 + odds)), back.times(odds / (1 + odds)).take(odds > 0)])
     speed, course = stored.polar(both.mean)
     across = (both.cov * outer(course)[:, ::-1]) @ (1, -2, 1) / (speed * speed)
     scale = surprise[both.point]
@@ -146,14 +149,14 @@ def heavy_tailed(pooled: Gaussians, passes: Floats) -> Gaussians:
 
 
 def _oncoming(pooled: Gaussians) -> Ints:
-    """For each Gaussian, the heaviest pattern at its point that runs about the opposite way."""
+    """For each Gaussian, the heaviest at its point that runs about the opposite way, or -1."""
     order = pooled.weight.argsort(kind="stable")
     own = bearing(pooled.mean, _BEARINGS)
     around = (own[order, None] + (-1, 0, 1)) % _BEARINGS
     heaviest = np.full((pooled.point.max(initial=0) + 1, _BEARINGS), -1)
     np.maximum.at(heaviest, (pooled.point[order, None], around), np.arange(len(order))[:, None])
     found = heaviest[pooled.point, (own + _BEARINGS // 2) % _BEARINGS]
-    return np.append(pooled.pattern[order], NO_PATTERN)[found]
+    return np.append(order, -1)[found]
 
 
 def novel(known: Gaussians) -> Gaussians:

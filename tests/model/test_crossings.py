@@ -1,0 +1,58 @@
+"""Lanes that differ clearly in course or speed stay apart, however old, slow or noisy they are."""
+
+from itertools import product
+
+import numpy as np
+import pytest
+from passages import Fleet, cut, in_order, lane
+from sizes import FULL
+
+MIDDLE = 15_000 + 22_000j
+TURNS = [(0, 9.5, 4), (0, 4, 9.5), (20, 9.5, 4), *product((30, 45, 90, 135), (4, 9.5), (4, 9.5))]
+"""Degrees between the courses, and the speeds of the first lane and the second."""
+GRID = list(product(TURNS, (0, 12), (5, 20, 60), (0.1, 0.3, 0.5, 1.0), (0, 4), (1, 4)))
+"""Then the first one's lead in hours, the seconds between reports, the noise in m/s, the degrees by
+which vessels' courses spread, and the craft."""
+DRAWN = np.random.default_rng(0).permutation(len(GRID))[: 96 if FULL else 8].tolist()
+
+
+def watched(rng, rows, craft):
+    corner, fleet = MIDDLE + complex(*rng.uniform(-1000, 1000, 2)), Fleet()
+    sector = ((rows[:, 1] > corner.real) + 2 * (rows[:, 2] > corner.imag)) % craft
+    for each in np.unique(sector):
+        fleet.fold(f"craft-{each}", *cut(rows[sector == each]))
+    return fleet
+
+
+def velocities(fleet_map):
+    return [p.speed_m_s * 1j * np.exp(-1j * np.radians(p.course_deg)) for p in fleet_map.patterns]
+
+
+@pytest.mark.parametrize("case", DRAWN)
+def test_two_lanes_through_one_point_are_two_patterns(case):
+    (degrees, *speeds), lead_h, every_s, noise, sheer, craft = GRID[case]
+    rng = np.random.default_rng(case)
+    true = speeds * np.exp(2j * np.pi * (rng.random() + np.array([0, degrees / 360])))
+    rows = [
+        lane(rng, MIDDLE, velocity, (start_h, lead_h + 3), every_s, noise, 30, 4000, sheer)
+        for velocity, start_h in zip(true, (0, lead_h), strict=True)
+    ]
+    found = np.array(velocities(watched(rng, in_order(*rows), craft).map()))
+    assert len(found) == 2
+    assert (np.abs(found / true[:, None] - 1).min(axis=1) < 0.12).all()
+
+
+@pytest.mark.parametrize("seed", range(16 if FULL else 2))
+def test_no_weight_goes_to_the_closed_way_of_a_reversed_lane_that_crosses_another(seed):
+    rng = np.random.default_rng(seed)
+    fast = rng.uniform(7, 11) * np.exp(2j * np.pi * rng.random())
+    slow = -rng.uniform(3, 5) * fast / abs(fast) * np.exp(1j * np.radians(rng.uniform(30, 90)))
+    sensor = rng.choice([10, 20, 60]), rng.uniform(0.1, 0.8)
+    flows = (fast, (0, 24)), (-fast, (24.3, 28)), (slow, (0, 28))
+    rows = in_order(*(lane(rng, MIDDLE, *flow, *sensor) for flow in flows))
+    fleet_map, at = watched(rng, rows, 1).map(), MIDDLE - 900 * fast / abs(fast)
+    found = fleet_map.velocity([at.real], [at.imag])
+    way = found.mean @ (1, 1j) / fast
+    assert len(fleet_map.patterns) == 2
+    assert abs(way[0] + 1) < 0.1
+    assert found.weight[np.abs(np.angle(way)) < 0.3].sum() < 0.01

@@ -1,0 +1,51 @@
+"""Straight lanes of any course, speed, rate and noise, as rows of t, x, y, vx, vy and track."""
+
+import numpy as np
+
+from wakemap import model
+from wakemap.batch import MAX_ROWS, Batch
+
+START_T, HOUR_S = 1_767_600_000, 3600
+
+
+def lane(rng, middle, velocity, hours, every_s=20, noise=0.1, an_hour=40, length_m=2600, sheer=0):
+    """The vessels that set out between two `hours`. Places and velocities are x + iy."""
+    count = rng.poisson(an_hour * (hours[1] - hours[0])), 1
+    way, own = velocity / abs(velocity), velocity * rng.normal(1, 0.06, count)
+    own = own * np.exp(1j * rng.normal(0, np.radians(sheer), count))
+    age_s = every_s * (rng.random(count) + np.arange(1.5 * length_m / abs(velocity) // every_s + 1))
+    at = middle + way * (1j * rng.uniform(-225, 225, count) - length_m / 2) + own * age_s
+    t = START_T + HOUR_S * rng.uniform(*hours, count) + age_s
+    columns = t, at.real, at.imag, own.real, own.imag, rng.integers(1 << 40, size=count)
+    rows = np.stack(np.broadcast_arrays(*columns), axis=-1)[age_s * abs(own) < length_m]
+    return rows + rng.normal(0, (0, 5, 5, noise, noise, 0), rows.shape)
+
+
+def in_order(*some):
+    rows = np.vstack(some)
+    return rows[rows[:, 0].argsort(kind="stable")]
+
+
+def cut(rows, span_s=np.inf):
+    """Batches of rows that are in order: as full as may be, within each `span_s`."""
+    spans = np.split(rows, np.flatnonzero(np.diff(rows[:, 0] // span_s)) + 1)
+    return [part for span in spans for part in np.array_split(span, -(-len(span) // MAX_ROWS))]
+
+
+class Fleet:
+    """A learner for each stream that is named, and their common replica of coarse bodies."""
+
+    def __init__(self):
+        self.learners, self.coarse, self.fine = {}, {}, {}
+
+    def fold(self, stream, *batches, ids=True):
+        learner = self.learners.setdefault(stream, model.Learner())
+        for rows in batches:
+            track = rows[:, 5].astype(np.int64) if ids else None
+            hint = model.Hint(model.fleet_stamp(self.coarse.values()))
+            self.fine[stream] = learner.fold(Batch(*rows.T[:5].copy(), track), hint)
+            self.coarse[stream] = model.publish(self.coarse.get(stream, b""), self.fine[stream])
+        return self
+
+    def map(self, period="present", settled=True):
+        return model.Fuser().fuse(self.fine if settled else self.coarse).during(period)
