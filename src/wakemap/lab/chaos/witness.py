@@ -54,7 +54,7 @@ class Witness:
         reply, craft = attempt.reply, self._name(attempt.api)
         state = reply.get("state", "pending") if attempt.status else ""
         times_s = self.clock(attempt.started_s), self.clock(attempt.ended_s)
-        stream, n = reply.get("stream", ""), reply.get("n", 0)
+        stream, n = reply.get("stream", ""), reply.get("n") or 0
         self.add(Write(str(attempt.tag), craft, attempt.path, *times_s, state, stream, n))
         if state == "saved":
             self.saved[stream] = max(n, self.saved.get(stream, 0))
