@@ -280,3 +280,43 @@ def test_a_crowd_that_starts_at_once_on_a_lossy_channel_meets_at_a_bounded_rate(
     assert max(kbit_s) < 260, kbit_s
     assert sum(len(air.shout(source, b"all")) for source in air.ends) == 26 * 25
     print(kbit_s)
+
+
+def test_a_neighbour_that_has_missed_any_number_of_frames_hears_again(bundles):
+    air = Air(a=bundles[0], b=bundles[1]).meet()
+    air.shout("a", b"old")
+    recorded = air.seen.copy()
+    for missed in (33_000, 70_000):
+        for _ in range(missed):
+            air.ends["a"].seal_broadcast(b"unheard", (), air.now)
+        air.now += 1
+        air.shout("a", b"perhaps lost")
+        assert air.shout("a", b"back") == [(0, b"back", False)]
+        assert air.replay(recorded) == []
+
+
+def test_a_craft_that_has_missed_any_number_of_datagrams_hears_again(bundles):
+    air = Air(a=bundles[0], b=bundles[1])
+    air.say("a", "b", b"here")
+    for _ in range(33_000):
+        air.ends["a"].send("b", b"unheard", air.now)
+    air.flying.clear()
+    air.now += 2
+    air.say("a", "b", b"perhaps lost")
+    assert air.say("a", "b", b"back") == [(0, b"back")]
+
+
+@pytest.mark.parametrize(("rtt_s", "lost"), [(2.0, None), (0.01, 2), (0.01, 3), (1.0, 3)])
+def test_one_ping_outlasts_a_slow_handshake_or_a_lost_flight(bundles, rtt_s, lost):
+    air, heard = Air(a=bundles[0], b=bundles[1]), []
+    air.ends["a"].send("b", b"ping", air.now)
+    for _ in range(int(20 / rtt_s)):
+        air.now += rtt_s / 2
+        for end in air.ends.values():
+            end.send("elsewhere", b"other traffic", air.now)
+        flight, air.flying = [packet for packet in air.flying if packet[1] in air.ends], deque()
+        for source, to, data in flight:
+            if len(air.seen) != lost:
+                heard.append(air.ends[to].receive(source, data, air.now))
+            air.seen.append(data)
+    assert (0, b"ping") in heard

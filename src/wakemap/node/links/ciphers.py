@@ -6,11 +6,15 @@
 The whole counter is the nonce, and the first byte is authenticated. Every neighbour holds a
 sender's key, and so could forge its frames, but not a pairwise tag: that is keyed BLAKE2 over the
 sealed frame, under a key that the sender hands to one craft alone.
+
+A reader that has missed 32,768 datagrams can no longer tell the counter from its low bits. So a
+session is renewed before it has sent that many, and a sender key is handed over with its counter.
 """
 
 import secrets
 from collections.abc import Collection
 from hashlib import blake2s
+from math import inf
 
 from cryptography.exceptions import InvalidTag
 from cryptography.hazmat.primitives.ciphers.aead import AESCCM, AESGCM
@@ -23,6 +27,7 @@ MOST_AUDIENCE = DATA - FRAME - 1
 SECRET_BYTES = 67
 KEY_LIFE_S = 3600.0
 _KEY_BYTES = 16
+_RENEW_AT_SENT = 30_000  # In an hour, that is twice what a link carries as a rule.
 _WINDOW = 128
 _ALL_SEEN = (1 << _WINDOW) - 1
 
@@ -52,6 +57,11 @@ class Opener:
         self._cipher, self._newest, self._seen = cipher, newest, _ALL_SEEN
         self.losses = Losses()
 
+    def skip_to(self, sent: int) -> None:
+        """The sender has come so far. It never goes back, or replays would open."""
+        if sent > self._newest + _WINDOW:
+            self._newest, self._seen = sent, _ALL_SEEN
+
     def open(self, packet: bytes) -> bytes | None:
         """None for a forgery, and nothing for a replay."""
         ahead = (int.from_bytes(packet[1:3]) - self._newest + 0x8000 & 0xFFFF) - 0x8000
@@ -76,17 +86,24 @@ class Opener:
 class Session:
     """What one handshake gave: a key for each direction, and a mark by which both ends know it."""
 
-    __slots__ = ("craft", "ends_at", "held", "hint", "losses", "mark", "open", "renew_at", "seal")
+    __slots__ = (
+        "_sealer", "craft", "ends_at", "held", "hint", "losses", "mark", "open", "renew_at",
+    )  # fmt: skip
 
     def __init__(self, craft: int, secret: bytes, client: bool, now: float) -> None:
         first, second = AESGCM(secret[:32]), AESGCM(secret[32:64])
-        self.seal = Sealer(first if client else second).seal
+        self._sealer = Sealer(first if client else second)
         opener = Opener(second if client else first)
         self.open, self.losses = opener.open, opener.losses
         self.craft, self.mark, self.hint = craft, secret[64:], DATA | secret[64]
         self.ends_at = now + KEY_LIFE_S
         self.renew_at = now + KEY_LIFE_S * (0.7 + secret[65] / 1000)  # Not all links at once.
         self.held: HeldKey | None = None
+
+    def seal(self, kind: int, message: bytes) -> bytes:
+        if self._sealer.sent == _RENEW_AT_SENT:
+            self.renew_at = -inf
+        return self._sealer.seal(kind, message)
 
 
 class SenderKey:
@@ -112,13 +129,13 @@ class SenderKey:
 class HeldKey:
     """A neighbour's sender key. It opens only the frames that follow its handing over."""
 
-    __slots__ = ("_opener", "_pair_key", "key", "losses", "since")
+    __slots__ = ("_opener", "_pair_key", "key", "losses", "since", "skip_to")
 
     def __init__(self, handed: bytes) -> None:
         self.key, self._pair_key = handed[:_KEY_BYTES], handed[_KEY_BYTES : 2 * _KEY_BYTES]
         self.since = int.from_bytes(handed[2 * _KEY_BYTES :])
         self._opener = Opener(AESCCM(self.key, 8), self.since)
-        self.losses = self._opener.losses
+        self.losses, self.skip_to = self._opener.losses, self._opener.skip_to
 
     def open(self, packet: bytes) -> tuple[bytes, bool] | None:
         """The frame, empty for a replay, and whether it has a tag for this craft."""

@@ -10,8 +10,8 @@ Each ends in a tag under the fleet's secret. A cookie, as in DTLS, is good for o
 seconds, and until the next session with that address. So a craft keeps no state and starts no TLS
 for a stranger, a false address or a replay.
 
-Nothing is sent on a timer. Traffic that finds a handshake stuck causes a knock, and a craft that
-is knocked at sends its last flight again.
+Traffic that finds a handshake stuck causes a knock, and a craft that is knocked at sends its last
+flight again. Where one ping was all the traffic, `prod` does the same.
 """
 
 import secrets
@@ -30,6 +30,7 @@ _OLD_KNOCK, _KNOCK, _ANSWER, _HELLO, _WELCOME, _FINISH = 1, 8, 9, 10, 11, 12
 _COOKIE_BYTES = 2 + TAG_BYTES
 _COOKIE_LIFE_S = 5.0
 _MOST_UNDER_WAY = 400
+_PROD_EVERY_S = 0.5  # Several times in a handshake's life.
 # Each is a number a second, and a burst.
 _IN_ALL = 200.0, 200
 _WITH_ONE_HOST = 40.0, 40
@@ -81,7 +82,7 @@ class Handshakes:
         self._fleet_key = sha256(b"links" + bundle.token_secret).digest()
         self._cookie_key = secrets.token_bytes(32)
         self._shakes: dict[str, _Shake] = {}
-        self._pace = _Pace(*_IN_ALL)
+        self._pace, self._prods = _Pace(*_IN_ALL), _Pace(1 / _PROD_EVERY_S, 1)
         self._host_paces = defaultdict[str, _Pace](lambda: _Pace(*_WITH_ONE_HOST))
         self._air_pace, self._air_knocks = _Pace(*_BEGUN_ON_AIR), _Pace(*_KNOCKS_ON_AIR)
 
@@ -99,6 +100,12 @@ class Handshakes:
                 self.knock(address, now)
         elif not on_air or (self._air_pace.allows(now) and self._air_knocks.take(now)):
             self.knock(address, now, on_air)
+
+    def prod(self, now: float) -> None:
+        """Knocks wherever a handshake has stood still. Call it often."""
+        for address, shake in self._shakes.items() if self._prods.take(now) else ():
+            if shake.steps and shake.lasts(now) and now - shake.began_at > _PROD_EVERY_S:
+                self.seek(address, now)
 
     def under_way(self, address: str) -> bool:
         return address in self._shakes

@@ -26,6 +26,7 @@ _REPORTED_LOSS, _REPORTED_LOSS_ON_AIR = 0.15, 0.7  # The edge of every radio's r
 _MAX_LINKS = 1024
 _MAX_WAITING = 6
 _WAIT_S = 1.5
+_LAST_WAIT_S = 10.0  # Two round trips of 2 s, each with a flight lost.
 _KNOCK_EVERY_S = 0.09
 _ASK_ON_AIR_EVERY_S = 0.5
 _SUPERSEDED_S = 10.0
@@ -70,6 +71,7 @@ class Sessions:
 
     def send(self, address: str, message: bytes, now: float, farewell: bool = False) -> None:
         """A retired craft gets only a `farewell`, whoever's address it has taken."""
+        self._handshakes.prod(now)
         link = self._links.get(address)
         if link is None or not link.sessions or now > link.sessions[0].renew_at:
             link = self._link(address, now)
@@ -181,8 +183,8 @@ class Sessions:
         link.sessions, link.heard_at = [session, *link.sessions[:1]], now
         self._hand_key(address, session)
         waiting, link.waiting = link.waiting, []
-        for since, message in waiting:
-            if now - since < _WAIT_S:
+        for since, message in waiting:  # Over a slow link, the handshake outlasts a ping's wait.
+            if now - since < (_LAST_WAIT_S if since == waiting[-1][0] else _WAIT_S):
                 self.send(address, message, now)
 
     def _on_sealed(self, address: str, packet: bytes, now: float) -> tuple[int, bytes] | None:
@@ -212,3 +214,5 @@ class Sessions:
         held, handed = session.held, HeldKey(message)
         if held is None or (handed.key != held.key and handed.since >= held.since):
             session.held = handed
+        elif handed.key == held.key:
+            held.skip_to(handed.since)
