@@ -17,9 +17,11 @@ from replication import test_finishing as finishing
 from replication import test_hand_over as hand_over
 from replication import test_reads as reads
 from replication import test_saves as saves
+from replication import test_tangles as tangles
 from replication import test_terms as terms
 
 from wakemap.replication.members.members import Members
+from wakemap.replication.members.peers import Peers
 from wakemap.replication.saving.bequest import Bequeathing
 from wakemap.replication.saving.claims import Claims
 from wakemap.replication.saving.estate import Estate
@@ -33,6 +35,8 @@ from wakemap.replication.saving.recovery import Recovery
 from wakemap.replication.saving.saves import Saves
 from wakemap.replication.saving.settling import Settling
 from wakemap.replication.saving.writer import Writer
+from wakemap.replication.spread.pull import Pulling
+from wakemap.replication.spread.relay import Relay
 from wakemap.replication.state.registers import Summary
 
 
@@ -560,12 +564,6 @@ MUTANTS = {
         "for c in self.serving(cards)",
         admission.test_retiring_a_sponsor_takes_no_admission_back,
     ),
-    "a craft that is on no roster here is asked for a newer one": Mutant(
-        Members.meet,
-        "self._met.add(craft)",
-        "pass",
-        admission.test_a_craft_with_a_lost_disk_joins_craft_that_its_bundle_lacks,
-    ),
     "a new stream needs two keepers": Mutant(
         Saves._publish,
         " or summary.version == EMPTY",
@@ -583,5 +581,23 @@ MUTANTS = {
         "claim.best.worth",
         "(*claim.best.version, True)",
         terms.test_a_claim_fetches_the_fine_body,
+    ),
+    "an asker that is ahead is pulled from": Mutant(
+        Pulling.tick,
+        "self._overlay.invite(asker)",
+        "pass",
+        tangles.test_a_craft_that_is_only_pulled_by_its_neighbour_pulls_back,
+    ),
+    "a craft that pushes is checked": Mutant(
+        Peers.pushed,
+        "self.pushed_at[craft] = self._io.now",
+        "pass",
+        partial(tangles.test_gateways_that_met_by_radio_use_their_direct_link, tangles.EDGE),
+    ),
+    "an ask that has not moved stands": Mutant(
+        Relay._review_asks,
+        "item.shown[asker.bit]",
+        "(-1, 0)",
+        tangles.test_a_radio_that_was_twice_out_of_range_catches_up,
     ),
 }

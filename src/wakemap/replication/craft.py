@@ -324,6 +324,8 @@ class Craft:
         reply = self.peers.parcels.send
         if type(message) not in _ROUTINE:
             self._stirred_at = self.io.now
+        if isinstance(message, wire.Published | wire.Push):
+            self.peers.pushed(craft)
         match message:
             case wire.Pull() if self._direct:
                 self._pulling.replies.on_pull(address, message, self._recovery.caught_up)

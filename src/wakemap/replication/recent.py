@@ -6,3 +6,7 @@ def remember(table: dict, key: object, value: object, most: int) -> None:
     table[key] = value
     if len(table) > most:
         del table[next(iter(table))]
+
+
+def since(times: dict[int, float], first: float) -> dict[int, float]:
+    return {key: at for key, at in times.items() if at > first}

@@ -19,6 +19,7 @@ MAX_REGISTERS = 1 << 17
 FRAGMENT_BYTES = 1196
 """With its headers, a fragment fits the 1,280 bytes that every IPv6 path carries."""
 MAX_FRAGMENTS = 2048
+WIDEST_WINDOW = 32  # Of fragments. A third of a socket's stock buffer.
 LANES = 3
 ALL_LANES = (1 << LANES) - 1
 MAX_ADVANCES = 16  # A keeper that missed more gets the whole summary.
@@ -126,7 +127,9 @@ class Fragment(_Message, tag=16):
 
 class Fetch(_Message, tag=17):
     parcel: Serial
-    indices: Annotated[list[FragmentIndex], Meta(max_length=16)]
+    indices: Annotated[list[FragmentIndex], Meta(max_length=WIDEST_WINDOW)]
+    window: Annotated[int, Meta(ge=1, le=WIDEST_WINDOW)] = 1
+    """How many the next parcel may begin with."""
 
 
 class Bequest(_Message, tag=30):

@@ -67,6 +67,8 @@ class Weather:
 
 
 CALM = Weather()
+Links = dict[tuple[str, str], Weather]
+"""By sender and receiver."""
 
 
 class Network:
@@ -77,6 +79,9 @@ class Network:
         self.receivers: dict[str, Receiver] = {}
         self.radios: dict[str, Callable[[int, str, bytes, bool], None]] = {}
         self.weather = CALM
+        self.wires: Links | None = None
+        self.air: Links | None = None
+        """Where one is given, it is all the links of its kind, each with a weather of its own."""
         self._drops: Drops | None = None
         self.log_messages = False
         self.sent_bytes: Counter[tuple[str, str]] = Counter()
@@ -111,6 +116,8 @@ class Network:
 
     def clear_since(self, a: str, b: str) -> float | None:
         """Since when the two have heard each other without fail, if they do."""
+        if self.wires is not None or self.air is not None:
+            return None
         if self.weather != CALM or self.drops or self._parted(a, b) or self._parted(b, a):
             return None
         return max(self._calm_since, *(self._mended_at.get(way, 0.0) for way in ((a, b), (b, a))))
@@ -122,7 +129,8 @@ class Network:
 
         looked_at = self.drops or self.log_messages
         messages = [wire.decode(datagram)] if looked_at else []
-        self._carry(source, target, len(datagram), messages, self._parted(source, target), arrive)
+        weather = self._weather(self.wires, source, target)
+        self._carry(source, target, len(datagram), messages, weather, arrive)
 
     def broadcast(self, craft: int, source: str, frame: bytes, audience: list[int]) -> None:
         """Each craft in range loses it by itself. A letter that is to be lost takes its frame."""
@@ -134,11 +142,17 @@ class Network:
         parts = frames.decode(frame)[3] if self.drops or self.log_messages else []
         letters = [part for part in parts if isinstance(part, frames.Letter)]
         for target in self.radios:
-            if target != source and not self._parted(source, target):
+            if target != source and (weather := self._weather(self.air, source, target)):
                 reader = self.craft_at[target]
                 messages = [wire.decode(part.message) for part in letters if reader in part.to]
                 then = partial(arrive, target, reader in audience)
-                self._carry(source, target, len(frame), messages, False, then)
+                self._carry(source, target, len(frame), messages, weather, then)
+
+    def _weather(self, links: Links | None, source: str, target: str) -> Weather | None:
+        """None where nothing passes."""
+        if self._parted(source, target):
+            return None
+        return self.weather if links is None else links.get((source, target))
 
     def _carry(
         self,
@@ -146,15 +160,15 @@ class Network:
         target: str,
         size: int,
         messages: list[wire.Message],
-        lost: bool,
+        weather: Weather | None,
         arrive: Callable[[], None],
     ) -> None:
-        random, weather, drops = self._clock.random, self.weather, self.drops
-        lost = lost or random.random() < weather.loss
+        random, drops = self._clock.random, self.drops
+        lost = weather is None or random.random() < weather.loss
         lost = lost or bool(drops and any(drops(source, target, message) for message in messages))
         for message in messages if self.log_messages else ():
             self._clock.log(f"    {source} {'-x' if lost else '->'} {target} {message!r:.160}")
-        if lost:
+        if lost or weather is None:
             return
         self.sent_bytes[source, target] += size
         for _ in range(1 + (random.random() < weather.repeats)):

@@ -162,9 +162,9 @@ class Members:
     def is_silent(self, craft: int) -> bool:
         return self.silent_s(craft) >= SILENT_AFTER_S
 
-    def silent(self) -> list[int]:
+    def silent(self, after_s: float = SILENT_AFTER_S) -> list[int]:
         """All that `is_silent`, without two calls for each."""
-        since, heard_at = self._io.now - SILENT_AFTER_S, self._replica.heard_at
+        since, heard_at = self._io.now - after_s, self._replica.heard_at
         known = len(heard_at)
         return [craft for craft in self.others if craft >= known or heard_at[craft] <= since]
 

@@ -3,44 +3,48 @@
 Every craft sorts the fleet into the same few pseudo-random rings, and takes the next craft that
 answers in each. So each serves as many as it pulls from, and the graph is an expander.
 
-Rings may miss a lone link between two groups. The craft beyond it then fall silent, so a sweep
-probes each silent craft in turn, and one that answers yet stays silent is pulled from as a guest.
-That takes at most 8 s to fall silent, 12 for the sweep and 3 to be sure, of the 30 s for agreement.
+Rings may miss a lone link between two groups, so other craft are pulled from as *guests*:
+
+- One that pulls from this craft, and has long had what it lacks. So news crosses every link that
+  is pulled either way, and a group that is left out has no such link to the rest.
+- One that answers, yet stays silent. A sweep seeks each such craft in turn. That takes 5 s of
+  quiet, 1.5 to 12 for the sweep and 3 to be sure, of the 30 s for agreement.
+
+News that is pushed or broadcast hides a silence, so its senders are *checked*: pulled from now and
+then, whatever they hold. So are past guests. Nothing limits the number of either.
 """
 
 from collections.abc import Iterable, Sequence
-from dataclasses import dataclass
-from itertools import islice
+from itertools import filterfalse, islice
 from math import inf
 
+from wakemap.replication.members.members import SILENT_AFTER_S
 from wakemap.replication.part import Part, Shared
+from wakemap.replication.recent import since
 
 RINGS = 5  # With a quarter of the links dead, hardly any craft loses all five.
 _FEWEST_LINKS = 3  # Two to save with, and one to spare.
 _SMALL_FLEET = 40
-_MAX_GUESTS = 8  # Each takes a turn of the pulls from the rings.
-_FIRST_STAY_S = 30.0  # As long as agreement may take.
-_GUEST_MEMORY_S = 60.0  # Well over the 8 s in which its leaving would show.
-_SWEEP_EVERY_S = 12.0  # What the sum above leaves.
+_STAY_S = 30.0  # As long as agreement may take.
+_CHECKED_FOR_S = 60.0  # Twenty checks. One that is needed is a guest again within a few.
+_QUIET_AFTER_S = 5.0  # A heartbeat, and its time to spread.
+_SWEEP_CRAFT_S = 50  # Also the pings a second that the fleet sends to a craft that is off.
+_SWEEP_EVERY_S = 1.5, 12.0  # At least, and at most: what the sum above leaves.
 _REVIEW_EVERY_S = 0.5
 _SILENT_THOUGH_UP_S = 3.0  # A heartbeat: by then gossip would have brought its news.
+_SILENT_IN_A_BACKLOG_S = 10.0  # Silence may then mean a full radio, and no missing link.
+_ENOUGH_STRANGERS = 4
+"""The sweep waits for so many to be heard of, or invited: after a heal all would answer."""
 _HUNT_BURST_TICKS = 14  # Doubling from 2 to 96 a tick, about 900 pings.
-
-
-@dataclass(slots=True)
-class _Guest:
-    stay_s: float
-    until: float
 
 
 class Overlay(Part):
     def __init__(self, shared: Shared, seeds: Sequence[str]) -> None:
         super().__init__(shared)
         self._seeds = seeds
-        self._seeds_pinged_at = -_SWEEP_EVERY_S + shared.io.now
+        self._seeds_pinged_at = -inf
         self._ring_links: list[int | None] = [None] * RINGS
-        self._guests: dict[int, _Guest] = {}
-        self._silent: set[int] = set()
+        self._invited_at: dict[int, float] = {}
         self._up_but_silent: dict[int, float] = {}
         self._swept = 0.0
         """How far the sweep has come along a ring, in craft."""
@@ -48,14 +52,20 @@ class Overlay(Part):
         self._hunt_ticks = 0
         self._hunted_at = shared.io.now
         self.links: list[int] = []
+        self.guests: list[int] = []
+        """Those of the links that are known to be needed."""
+        self.checked: list[int] = []
         self.backlog_at = -inf
-        """When gossip last ran behind. Silence then means a full radio, not a missing link."""
+        """When gossip last ran behind."""
+
+    def invite(self, craft: int) -> None:
+        self._invited_at[craft] = self._io.now
 
     def tick(self) -> None:
         self._hunt()
         reviewed_at, changes = self._reviewed
         due = self._io.now - reviewed_at >= _REVIEW_EVERY_S
-        if due and self._io.now - self.backlog_at > _SILENT_THOUGH_UP_S:
+        if due:
             self._look_for_bridges(self._io.now - reviewed_at)
         if due or changes != self._peers.changes:
             self._reviewed = self._io.now if due else reviewed_at, self._peers.changes
@@ -66,7 +76,7 @@ class Overlay(Part):
         return dict.fromkeys(filter(self._peers.is_linked, self._peers.up))
 
     def _choose_links(self) -> None:
-        up, now = self._up(), self._io.now
+        up, now, peers = self._up(), self._io.now, self._peers
         links: list[int] = []
         for ring in range(RINGS):
             # In a large fleet a repeat is rare, and skipping it would overload the next craft.
@@ -74,12 +84,15 @@ class Overlay(Part):
             craft = self._ring_links[ring] = self._next_in_ring(ring, taken)
             if craft is not None:
                 links.append(craft)
-        for craft, guest in self._guests.items():
-            if guest.until > now and craft not in links:
-                self._peers.watch(craft)
-                links += [craft] if craft in up else []
+        invited = [c for c, at in self._invited_at.items() if now - at < _STAY_S]
+        for craft in invited:
+            peers.watch(craft)
+        self.guests = [craft for craft in invited if craft in up]
+        links += [craft for craft in self.guests if craft not in links]
         spare = (c for c in dict.fromkeys([*self.links, *up]) if c in up and c not in links)
         self.links = [*links, *islice(spare, max(_FEWEST_LINKS - len(set(links)), 0))]
+        others = sorted({*self._invited_at, *peers.pushed_at}.difference(self.links))
+        self.checked = [c for c in others if peers.is_linked(c) and not peers.is_down(c)]
 
     def _next_in_ring(self, ring: int, taken: list[int]) -> int | None:
         peers, probed = self._peers, False
@@ -129,31 +142,29 @@ class Overlay(Part):
                 self._peers.parcels.send(seed, self._peers.ping())
 
     def _look_for_bridges(self, elapsed_s: float) -> None:
-        now, peers = self._io.now, self._peers
-        silent = self._members.silent()
-        self._guests = {c: g for c, g in self._guests.items() if now < g.until + _GUEST_MEMORY_S}
-        if not self._silent.issuperset(silent):
-            for guest in self._guests.values():
-                if guest.until <= now:  # It left, and others fell silent: it may be the bridge.
-                    guest.stay_s *= 4
-                    guest.until = now + guest.stay_s
-        self._silent = set(silent)
-        strangers = (c for c in silent if c in peers.up and c not in self.links)
+        now, peers, members = self._io.now, self._peers, self._members
+        self._invited_at = since(self._invited_at, now - _STAY_S - _CHECKED_FOR_S)
+        peers.pushed_at = since(peers.pushed_at, now - SILENT_AFTER_S)
+        quiet = set(members.silent(_QUIET_AFTER_S))
+        strangers = (c for c in self._up() if c in quiet and c not in self.links)
         self._up_but_silent = {c: self._up_but_silent.get(c, now) for c in strangers}
-        for craft, since in self._up_but_silent.items():
-            if now - since >= _SILENT_THOUGH_UP_S:
-                self._guests[craft] = _Guest(_FIRST_STAY_S, now + _FIRST_STAY_S)
-                if len(self._guests) > _MAX_GUESTS:
-                    del self._guests[min(self._guests, key=lambda c: self._guests[c].until)]
-                break
-        if silent and len(self._up_but_silent) < 2:  # More answer after a heal, and need no bridge.
-            self._sweep(min(elapsed_s / _SWEEP_EVERY_S, 1))
-            self._ping_seeds(_SWEEP_EVERY_S, map(peers.address, self._members.others))
+        backlog = now - self.backlog_at < _SILENT_THOUGH_UP_S
+        patience_s = _SILENT_IN_A_BACKLOG_S if backlog else _SILENT_THOUGH_UP_S
+        for craft in self._up_but_silent:
+            peers.watch(craft)
+        overdue = (c for c, at in self._up_but_silent.items() if now - at >= patience_s)
+        for craft in islice(filter(members.is_silent, overdue), 1):  # One may do for all.
+            self.invite(craft)
+        if len(self._up_but_silent) < _ENOUGH_STRANGERS:
+            self._sweep(quiet.union(filterfalse(peers.is_linked, peers.pushed_at)), elapsed_s)
 
-    def _sweep(self, share: float) -> None:
+    def _sweep(self, sought: set[int], elapsed_s: float) -> None:
         """Each craft's ring starts elsewhere, so one that returns is not mobbed."""
         ring, start = self._members.ring(RINGS), self._swept
-        self._swept += share * len(ring)
+        every_s = min(max(len(ring) / _SWEEP_CRAFT_S, _SWEEP_EVERY_S[0]), _SWEEP_EVERY_S[1])
+        self._swept += min(elapsed_s / every_s, 1) * len(ring)
         for place in range(int(start), int(self._swept)):
-            if (craft := ring[place % len(ring)]) in self._silent:
-                self._peers.probe(craft, _REVIEW_EVERY_S)
+            if (craft := ring[place % len(ring)]) in sought and craft not in self.links:
+                self._peers.seek(craft, _REVIEW_EVERY_S)
+        if sought:
+            self._ping_seeds(every_s, map(self._peers.address, self._members.others))

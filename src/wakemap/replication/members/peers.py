@@ -33,8 +33,8 @@ class _Peer:
     asked_at: float = 0.0
     misses: int = 0
     down: bool = False
-    heard_elsewhere: bool = False
-    """Its last message came from another address, and so says nothing about this one."""
+    heard_elsewhere: str | None = None
+    """Another address, from which its last message came. That says nothing about this one."""
     able: bool | None = None
     machine: int | None = None
     rtt_s: float = 0.0
@@ -49,6 +49,9 @@ class Peers:
         self._peers: dict[int, _Peer] = {}
         self._awaited: dict[int, _Peer] = {}
         self._listed: dict[int, str] = {}
+        self.craft_at: dict[str | None, int] = {}
+        """By the address that is in use."""
+        self.pushed_at: dict[int, float] = {}
         self._alarmed_at = -inf
         self.up: dict[int, _Peer] = {}
         """Those that answered lately."""
@@ -60,11 +63,20 @@ class Peers:
         """On radios, a reply may wait for a frame that goes anyway."""
         self._long_rtt_s = 0.0
         self._sampled = False
-        self.parcels = Parcels(io, lambda: self.timeout_s)
+        self.parcels = Parcels(io, lambda address: self.timeout_for(self.craft_at.get(address, -1)))
 
     @property
     def timeout_s(self) -> float:
+        """Of a typical link."""
         return self.least_timeout_s + self.rtt_s / 2 + self._long_rtt_s
+
+    def rtt_to(self, craft: int) -> float:
+        """No less than the typical one."""
+        peer = self._peers.get(craft)
+        return max(self.rtt_s, peer.rtt_s if peer else 0.0)
+
+    def timeout_for(self, craft: int) -> float:
+        return max(self.timeout_s, self.least_timeout_s + 1.25 * self.rtt_to(craft))
 
     @property
     def worried(self) -> bool:
@@ -95,9 +107,11 @@ class Peers:
         peer = self._peers.get(craft)
         if peer is None or peer.address != address:
             self.forget(craft)
-            self._peers[craft] = _Peer(address)
+            self._peers[craft], self.craft_at[address] = _Peer(address), craft
 
     def forget(self, craft: int) -> None:
+        if self.craft_at.get(self.address(craft)) == craft:
+            del self.craft_at[self.address(craft)]
         for table in (self._peers, self._awaited, self.up):
             table.pop(craft, None)
         self.changes += 1
@@ -133,6 +147,20 @@ class Peers:
         self.parcels.send(peer.address, self.ping())
         return True
 
+    def seek(self, craft: int, every_s: float) -> None:
+        """Pings it on a direct link: where it was last heard, and where its card says."""
+        if self.is_linked(craft):
+            self.probe(craft, every_s)
+        self._ping_listed(craft)
+
+    def _ping_listed(self, craft: int) -> None:
+        if (listed := self._listed.get(craft)) and listed != self.address(craft):
+            self.parcels.send(listed, self.ping())
+
+    def pushed(self, craft: int) -> None:
+        """News of it has come that was not pulled."""
+        self.pushed_at[craft] = self._io.now
+
     def watch(self, craft: int) -> None:
         """Keeps the judgement of a craft current, for as long as this is called."""
         peer = self._peers.get(craft)
@@ -143,20 +171,19 @@ class Peers:
         if peer.down:
             self.probe(craft, 1 + 4 * self.rtt_s)
         elif self._io.now - peer.answered_at > check_s or (
-            not peer.able and self._io.now - peer.ponged_at > 0.15 + 4 * self.rtt_s
+            not peer.able and self._io.now - peer.ponged_at > 0.15 + 4 * self.rtt_to(craft)
         ):
             self.ask(craft, self.ping())
 
     def heard(self, craft: int, address: str) -> None:
-        """Any message. Its address is used if it is the card's, or the known one does not work."""
+        """Any message. Its address is used if the known one does not work."""
         peer = self._peers.get(craft)
         if peer is None or (
-            peer.address != address
-            and (craft not in self.up or address == self._listed.get(craft) or self._left(craft))
+            peer.address != address and (craft not in self.up or self._left(craft))
         ):
             self._use(craft, address)
             return
-        peer.heard_elsewhere = peer.address != address
+        peer.heard_elsewhere = address if peer.address != address else None
         if peer.down:
             self.probe(craft, 0.3 + 2 * self.rtt_s)
 
@@ -166,9 +193,12 @@ class Peers:
         return not self.is_linked(craft) and quiet_s > _CHECK_EVERY_S
 
     def answered(self, craft: int, rtt_s: float | None = None) -> None:
+        """A reply from the address on its card has that one used."""
+        if elsewhere := self._peers[craft].heard_elsewhere:
+            if elsewhere != self._listed.get(craft):
+                return
+            self._use(craft, elsewhere)
         peer = self._peers[craft]
-        if peer.heard_elsewhere:
-            return
         peer.answered_at, peer.down, peer.misses = self._io.now, False, 0
         self._awaited.pop(craft, None)
         if rtt_s is not None:
@@ -213,8 +243,9 @@ class Peers:
     def tick(self) -> None:
         now = self._io.now
         self.parcels.tick()
+        quiet = (c for c, peer in self.up.items() if now - peer.answered_at > _UP_FOR_S)
         for craft in [
-            c for c, peer in self.up.items() if now - peer.answered_at > _UP_FOR_S + 8 * self.rtt_s
+            c for c in quiet if now - self.up[c].answered_at > _UP_FOR_S + 8 * self.rtt_to(c)
         ]:
             del self.up[craft]
             self.changes += 1
@@ -223,9 +254,8 @@ class Peers:
             self.rtt_s = median_low([peer.rtt_s for peer in timed])
             self._long_rtt_s = min(median_low([max(peer.samples_s) for peer in timed]), 2.0)
         for craft, peer in list(self._awaited.items()):
-            if now - peer.asked_at > self.timeout_s + peer.misses * max(
-                self._long_rtt_s, peer.rtt_s
-            ):
+            apart_s = max(self._long_rtt_s, peer.rtt_s)
+            if now - peer.asked_at > self.timeout_for(craft) + peer.misses * apart_s:
                 self._miss(craft, peer)
 
     def _miss(self, craft: int, peer: _Peer) -> None:
@@ -241,8 +271,7 @@ class Peers:
             self._use(craft, self._listed.get(craft, peer.address))
             return
         self.probe(craft, 0.0)
-        if (listed := self._listed.get(craft, peer.address)) != peer.address:
-            self.parcels.send(listed, self.ping())
+        self._ping_listed(craft)
         calm = now - self._alarmed_at > 1 + 8 * self.rtt_s
         if peer.misses == _ALARM_AT_MISSES and craft in self.up and calm:
             self._alarmed_at = now  # This may be a partition: find out about the others at once.

@@ -18,7 +18,7 @@ from wakemap.replication.spread.letters import Letters
 from wakemap.replication.spread.neighbours import Neighbour, Neighbours
 from wakemap.replication.spread.pace import TICK_S
 from wakemap.replication.spread.relay import Relay
-from wakemap.replication.spread.shown import LOGGED_CHANGES, Shown
+from wakemap.replication.spread.shown import Shown
 from wakemap.replication.spread.vectors import COUNTED_TAGS, Vector
 from wakemap.replication.spread.wants import Wants
 from wakemap.replication.state import landmarks
@@ -41,10 +41,11 @@ _SLIGHT_BYTES = 150  # Two asks with their headers, which the repeat would spare
 _ASK_EVERY_S = 0.25  # A beat.
 _SNAPSHOT_RETRY_S = 1.5  # A lossy channel's beats take that long over one.
 _SNAPSHOTS_APART_S = 0.2, 1.0, 4.0, 10.0
-"""With too few mirrors; with enough; with enough on a full channel; and on a lossy one."""
+"""Where one is needed; on a channel with room; on a full one; and on one that is also lossy."""
+_HEAD_START_S = 30.0  # Of a snapshot that is needed. One that never comes yields to the rest.
 _ENOUGH_MIRRORS = 3  # As many relays as cover a craft, as a rule.
 _FAR_BEHIND = 20
-"""Lacks. On a busy channel, they come before any further mirror."""
+"""Lacks. On a full channel, further mirrors then come at the slowest pace."""
 _NEWCOMERS_WAIT_S = 3.0  # For the first handshakes, which may find a craft that has caught up.
 _TARGET_LASTS_S = 60.0  # Twice the time for agreement. By then it asks for something that is gone.
 
@@ -115,7 +116,7 @@ class Broadcasting(Part):
         self._peers.least_timeout_s = beat.period_s + BATCH_WITHIN_S
         budget, tag = self._airtime.budget(now), self._shown.vector.tag
         parts = self._letters.take(now, self._airtime.share, random.uniform(0.7, 1.3))
-        asks: list[frames.Lost | frames.Wants] = [*self._lost(now)]
+        asks: list[frames.Lost | frames.Wants | frames.Missing] = [*self._lost(now)]
         asks += self._wants.due(now, caught_up, self._airtime.spare)
         parts += [(frames.encode_part(ask), [ask.craft]) for ask in asks]  # A tag wakes its reader.
         if beat.lossy:
@@ -173,30 +174,37 @@ class Broadcasting(Part):
         return [frames.encode_part(beacon), *[change] * bool(neighbours)]
 
     def _lost(self, now: float) -> list[frames.Lost]:
-        """Asks for the vectors that it missed. A new mirror is costly, and a few will do."""
-        asks = []
-        for neighbour in self._neighbours.by_bit.values():
-            pause_s = _ASK_EVERY_S * 1.5 ** min(neighbour.asks, 6)
-            if not neighbour.lost or now - neighbour.asked_at < pause_s:
-                continue
-            held = self._assembly.held((neighbour.address, False))
-            if neighbour.behind() <= LOGGED_CHANGES or self._may_ask_for_snapshot(neighbour, now):
+        """Asks for the vectors that it missed, of whoever can hear that."""
+        me, near = self._members.me, self._neighbours.by_bit.values()
+        lost = [n for n in near if n.lost and not n.is_deaf_to(me)]
+        due = [n for n in lost if now - n.asked_at >= _ASK_EVERY_S * 1.5 ** min(n.asks, 6)]
+        unmirrored = [n for n in due if n.unmirrored and now - n.asked_at >= _SNAPSHOT_RETRY_S]
+        chosen, asks = unmirrored and self._next_snapshot(unmirrored, now), []
+        for neighbour in due:
+            if not neighbour.unmirrored or neighbour is chosen:
                 neighbour.asked_at, neighbour.asks = now, neighbour.asks + 1
                 tag = neighbour.mirror.tag if neighbour.mirror else None
+                held = self._assembly.held((neighbour.address, False))
                 asks.append(frames.Lost(neighbour.craft, tag, neighbour.later(), held))
         return asks
 
-    def _may_ask_for_snapshot(self, neighbour: Neighbour, now: float) -> bool:
-        if now - neighbour.asked_at < _SNAPSHOT_RETRY_S:
-            return False
+    def _next_snapshot(self, unmirrored: list[Neighbour], now: float) -> Neighbour | None:
+        """A new mirror is costly, so they take turns. One is needed where there are too few, or
+        where no mirrored neighbour hears its craft: that may be the only way to its side."""
         near = self._neighbours.by_bit.values()
-        few = sum(not n.lost or n.behind() <= LOGGED_CHANGES for n in near) < _ENOUGH_MIRRORS
-        busy, (last, began) = self._airtime.busy, self._fetching
-        if not few and busy and len(self._wants.lacks) > _FAR_BEHIND:
-            return False
-        if now - began > _SNAPSHOTS_APART_S[0 if few else 3 if self._beat.lossy else 1 + busy]:
-            self._fetching = last, began = neighbour, now
-        return neighbour is last
+        mirrored = [n for n in near if not (n.unmirrored or n.is_deaf_to(self._members.me))]
+        covered = frozenset[int]().union(*(n.hears for n in mirrored))
+        needed = [n for n in unmirrored if n.craft not in covered]
+        few, busy = len(mirrored) < _ENOUGH_MIRRORS, self._airtime.busy
+        strained = self._beat.lossy or len(self._wants.lacks) > _FAR_BEHIND
+        pace = 0 if few else 1 if needed or not busy else 3 if strained else 2
+        last, began = self._fetching
+        if now - began > _SNAPSHOTS_APART_S[pace]:
+            last = min(
+                unmirrored, key=lambda n: max(n.asked_at, n.met_at) - _HEAD_START_S * (n in needed)
+            )
+            self._fetching = last, now
+        return last
 
     # Receiving.
 
@@ -207,6 +215,7 @@ class Broadcasting(Part):
         self._airtime.on_heard(len(frame), neighbour.missed_before(serial))
         if craft < len(self._replica.heard_at):  # On a full channel, its news may be slow to come.
             self._replica.heard_at[craft] = self._io.now
+        self._peers.pushed(craft)
         if vouched or self._members.me in neighbour.hears:
             self._peers.heard(craft, address)
             self._peers.answered(craft)
@@ -256,7 +265,10 @@ class Broadcasting(Part):
                 self._answer_soon()
             case frames.Wants() if part.craft == me:
                 for entry, start in self._wants.read(part):
-                    self._relay.on_asked(entry, start, neighbour.bit)
+                    self._relay.on_asked(entry, start, neighbour)
+                self._answer_soon()
+            case frames.Missing() if part.craft == me:
+                self._relay.on_missing(part)
                 self._answer_soon()
             case frames.Steps() if known := replica.entries.get(part.key):
                 self._take_run(known, part.epoch, part.mark, part.steps)
@@ -267,9 +279,20 @@ class Broadcasting(Part):
             case frames.Leap() if (known := replica.entries.get(part.key)) and known.is_stream:
                 self._take_leap(neighbour, known, part)
             case frames.Piece():
-                for trusted in (True, False)[not vouched :]:  # A letter needs a tag on every piece.
-                    if entire := self._assembly.add((neighbour.address, trusted), part):
-                        return self._on_part(neighbour, entire, trusted)
+                self._take_piece(neighbour, part, vouched)
+
+    def _take_piece(self, neighbour: Neighbour, piece: frames.Piece, vouched: bool) -> None:
+        """A letter needs a tag on every piece. A register's add up, whoever sends them."""
+        if piece.key is None:
+            for trusted in (True, False)[not vouched :]:
+                if entire := self._assembly.add((neighbour.address, trusted), piece):
+                    return self._on_part(neighbour, entire, trusted)
+            return
+        entire = self._assembly.add(piece.key, piece)
+        missing = self._assembly.missing(piece.key, piece.blob, piece.last)
+        self._wants.on_piece(neighbour, piece, missing, self._io.now)
+        if entire:
+            self._on_part(neighbour, entire, False)
 
     def _take_leap(self, sender: Neighbour, entry: Entry, leap: frames.Leap) -> None:
         n = leap.base + leap.rise

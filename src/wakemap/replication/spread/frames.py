@@ -4,8 +4,8 @@
             byte, short steps that are named by that vector
     part    its size and form in a varint; then MessagePack, or one of four forms for what recurs
 
-A part too long for one frame goes as pieces. Nothing asks for a lost piece: the part is asked for
-again, and the pieces of both sendings add up.
+A part too long for one frame goes as pieces. The pieces of several sendings add up. Those of a
+register are asked for by number, since its next sending may be of another version.
 """
 
 import zlib
@@ -26,7 +26,8 @@ ROOM_BYTES = 1150
 MOST_TAGS = 6  # Three keepers, and the three craft that this one keeps for.
 SERIALS = 32
 """Frames count round to this, so that their loss shows."""
-_PIECE_BYTES = ROOM_BYTES - 24  # Room for a piece's own fields.
+_PIECE_BYTES = ROOM_BYTES - 32  # Room for a piece's own fields.
+MOST_MISSING = 32  # Of one part at a time.
 _MOST_BLOBS = 64  # Three for each neighbour on a busy channel.
 _MOST_BLOB_BYTES = 8 << 20  # Only a bound on memory.
 _PACKED, _ACK, _BATCH, _BEACON, _CHANGE = range(5)
@@ -103,6 +104,16 @@ class Piece(_Part, tag=8):
     index: wire.FragmentIndex
     last: wire.FragmentIndex
     data: bytes
+    key: Key | None = None
+    """Of the register that the part carries."""
+
+
+class Missing(_Part, tag=10):
+    """Pieces that the sender lacks of one of `craft`'s parts."""
+
+    craft: CraftId
+    blob: Serial
+    indices: Annotated[list[wire.FragmentIndex], Meta(max_length=MOST_MISSING)]
 
 
 class Ack(_Part):
@@ -131,7 +142,7 @@ class Leap(_Part, tag=9):
     """One run. With it, `data` leads only to a later landmark, and these go on from there."""
 
 
-_Packed = Change | Snapshot | Lost | Wants | Steps | Entire | Letter | Piece | Leap
+_Packed = Change | Snapshot | Lost | Wants | Steps | Entire | Letter | Piece | Leap | Missing
 Part = _Packed | Ack | Batch | Beacon
 
 _pack = msgpack.Encoder().encode
@@ -202,11 +213,18 @@ def pieces(part: bytes, held: Sequence[tuple[int, list[int]] | None] = (None,)) 
     if len(part) <= ROOM_BYTES:
         yield part
         return
+    for piece in cut(part):
+        if not all(its and its[0] == piece.blob and piece.index in its[1] for its in held):
+            yield encode_part(piece)
+
+
+def cut(part: bytes, key: int | None = None) -> list[Piece]:
     data = part[_varint(part, 0)[1] :]
     blob, last = zlib.crc32(data), (len(data) - 1) // _PIECE_BYTES
-    for index in range(last + 1):
-        if not all(its and its[0] == blob and index in its[1] for its in held):
-            yield encode_part(Piece(blob, index, last, data[index * _PIECE_BYTES :][:_PIECE_BYTES]))
+    return [
+        Piece(blob, index, last, data[index * _PIECE_BYTES :][:_PIECE_BYTES], key)
+        for index in range(last + 1)
+    ]
 
 
 @dataclass(slots=True)
@@ -234,6 +252,11 @@ class Assembly:
         """Of that sender's unfinished parts, the one with most pieces among the last two."""
         its = [(blob, [*held]) for (by, blob), held in self._blobs.items() if by == sender]
         return max(its[:-3:-1], key=lambda part: len(part[1]), default=None)
+
+    def missing(self, sender: object, blob: int, last: int) -> list[int]:
+        """Nothing once the part is finished, or has made room."""
+        held = self._blobs.get((sender, blob))
+        return [index for index in range(last + 1) if index not in held] if held else []
 
     def _drop(self, key: tuple[object, int]) -> dict[int, bytes]:
         held = self._blobs.pop(key)

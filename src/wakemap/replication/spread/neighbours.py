@@ -14,6 +14,7 @@ from math import inf
 from wakemap.kernels import rice
 from wakemap.replication.recent import remember
 from wakemap.replication.spread import frames
+from wakemap.replication.spread.shown import LOGGED_CHANGES
 from wakemap.replication.spread.vectors import COUNTED_TAGS, Vector
 from wakemap.replication.state.replica import Entry, Replica
 
@@ -29,6 +30,7 @@ class Neighbour:
     address: str
     bit: int
     heard_at: float
+    met_at: float
     serial: int | None = None
     hears: frozenset[int] = frozenset()
     reach: int = 0
@@ -54,6 +56,15 @@ class Neighbour:
     @property
     def lost(self) -> bool:
         return self.awaited is not None
+
+    @property
+    def unmirrored(self) -> bool:
+        """Whether only a snapshot would do."""
+        return self.lost and self.behind() > LOGGED_CHANGES
+
+    def is_deaf_to(self, craft: int) -> bool:
+        """By its last list, if one has come."""
+        return bool(self.hears) and craft not in self.hears
 
     def missed_before(self, serial: int) -> int:
         """How many of its frames were lost before this one. -1 if this one was thought lost."""
@@ -120,7 +131,7 @@ class Neighbours:
         if known or len(self) == _MOST_NEIGHBOURS:
             self._remove(known or min(self.by_bit.values(), key=lambda n: n.heard_at))
         bit = next(1 << place for place in count() if not self.all >> place & 1)
-        new = self.by_address[address] = self.by_bit[bit] = Neighbour(craft, address, bit, now)
+        new = self.by_address[address] = self.by_bit[bit] = Neighbour(craft, address, bit, now, now)
         self._review()
         return new
 

@@ -6,21 +6,38 @@ instead of queueing. `pace` says when, and `replies` is the other end.
 
 When replies take long, waiting for each would leave the radio half idle. The registers are then
 split into lanes, and each lane is pulled from another neighbour at the same time.
+
+Whatever has waited longest goes next, so every lane of every link has its turn. A link that is far
+slower than the rest holds up no other. A guest whose turn is late is pulled from out of turn.
 """
 
-from dataclasses import dataclass
-from math import inf
+from dataclasses import dataclass, field
+from itertools import islice, takewhile
+from math import ceil, inf
+from typing import NamedTuple
 
 from wakemap.replication import wire
 from wakemap.replication.members.overlay import Overlay
 from wakemap.replication.part import Part, Shared
 from wakemap.replication.recent import remember
 from wakemap.replication.spread import OnExchanged, pace, runs
-from wakemap.replication.spread.replies import MAX_LINKS, Replies
+from wakemap.replication.spread.replies import REMEMBERED_S, Replies
 from wakemap.replication.spread.vectors import Vector
 
 _SLOW_REPLY_S = 0.25  # Two pulls' time: waiting for each then halves the pace.
 _LONGEST_BACK_OFF_S = 2.0  # A neighbour that is back is pulled from this soon.
+_BACK_OFF_S = 0.5  # At most, for each pull that was not answered.
+_CHECK_EVERY_S = 3.0  # A heartbeat.
+_GUESTS_TURN_S = 2.0  # So a chain of ten lone links still agrees in time.
+_LONGEST_WAIT_S = 15.0  # Of any lane, which may be taken whenever its link is free.
+_FAR_TIMEOUTS = 3  # Of a typical link. Loss and jitter alone make no link so slow.
+_AWAITED_PULLS = 3  # On one link. A reply to any of them is taken.
+
+
+class _Sent(NamedTuple):
+    vector: Vector
+    lanes: int
+    at: float
 
 
 @dataclass(slots=True)
@@ -28,10 +45,20 @@ class _Source:
     """A craft that this one pulls from."""
 
     agreed: Vector
-    sent: Vector | None = None
-    sent_at: float = -inf
-    lanes: int = 0
+    pulled_at: list[float]
+    """By lane."""
+    sent: dict[int, _Sent] = field(default_factory=dict)
+    """Those that are not answered, by tag."""
     unanswered: int = 0
+    has_more: bool = False
+
+    @property
+    def sent_at(self) -> float:
+        return max(self.pulled_at)
+
+    @property
+    def waits_since(self) -> float:
+        return min(self.pulled_at)
 
 
 @dataclass(slots=True)
@@ -49,78 +76,121 @@ class Pulling(Part):
         self.replies = Replies(shared)
         self.due_at = shared.io.now
         self._sources: dict[int, _Source] = {}
-        self._turn = 0
-        self._awaited: dict[int, _Source] = {}
+        self._awaited: dict[int, _Sent] = {}
+        """The pulls whose lanes are taken."""
         self._due = False
         self._reply_s = 0.0
-        self._lane = 0
         self._exchange = _Exchange()
 
     def tick(self, caught_up: bool, ready: bool) -> None:
         io, peers = self._io, self._peers
         self._due = True
-        for craft, source in list(self._awaited.items()):
-            if io.now - source.sent_at > peers.timeout_s and not peers.busy(craft):
+        for craft, sent in list(self._awaited.items()):
+            if io.now - sent.at > peers.timeout_s and not peers.busy(craft):
                 del self._awaited[craft]
+        for address in self.replies.take_needed():
+            if (asker := peers.craft_at.get(address)) is not None:
+                self._overlay.invite(asker)
+        self._review_sources()
         self._pull_next()
+        self._pull_guests()
         calm = ready and not peers.worried and peers.rtt_s <= pace.TICK_S / 2
         size = len(self._members.others) + 1
         self.due_at = io.now + pace.pause_s(size, calm, io.random)
 
+    def _review_sources(self) -> None:
+        wanted, since = [*self._overlay.links, *self._overlay.checked], self._io.now - REMEMBERED_S
+        self._sources = {c: s for c, s in self._sources.items() if c in wanted or s.sent_at > since}
+        for craft in wanted:
+            if craft not in self._sources:
+                self._sources[craft] = self._new_source()
+
+    def _new_source(self) -> _Source:
+        empty = Vector.empty(-1 - self._io.random.getrandbits(31))
+        return _Source(empty, [self._io.now - _CHECK_EVERY_S] * wire.LANES)
+
+    def _is_far(self, craft: int) -> bool:
+        return self._peers.timeout_for(craft) > _FAR_TIMEOUTS * self._peers.timeout_s
+
+    def _is_free(self, craft: int) -> bool:
+        source, timeout_s = self._sources[craft], self._peers.timeout_for(craft)
+        back_off_s = min(min(timeout_s, _BACK_OFF_S) * source.unanswered, _LONGEST_BACK_OFF_S)
+        return not source.unanswered or (
+            self._io.now - source.sent_at > timeout_s + back_off_s and not self._peers.busy(craft)
+        )
+
     def _pull_next(self) -> None:
-        lanes, slow = wire.ALL_LANES, self._reply_s > _SLOW_REPLY_S
+        free, slow = wire.ALL_LANES, self._reply_s > _SLOW_REPLY_S
         for awaited in self._awaited.values():
-            lanes -= awaited.lanes
-        if not lanes or (self._awaited and not slow):
+            free &= ~awaited.lanes
+        if not free or (self._awaited and not slow):
             return
-        if slow:
-            while not lanes >> (lane := self._lane % wire.LANES) & 1:
-                self._lane += 1
-            lanes, self._lane = 1 << lane, lane + 1
-        links, timeout_s = self._overlay.links, self._peers.timeout_s
-        for _ in links:
-            self._turn += 1
-            craft = links[self._turn % len(links)]
-            source = self._sources.get(craft) or _Source(self._empty_vector())
-            remember(self._sources, craft, source, MAX_LINKS)
-            back_off_s = timeout_s + min(timeout_s * source.unanswered, _LONGEST_BACK_OFF_S)
-            if source.sent is None or (
-                self._io.now - source.sent_at > back_off_s and not self._peers.busy(craft)
-            ):
-                self._pull(craft, source, lanes)
+        overlay, checked_by = self._overlay, self._io.now - _CHECK_EVERY_S
+        turns = sorted(
+            (at, craft, lane)
+            for craft, source in self._sources.items()
+            for lane, at in enumerate(source.pulled_at)
+            if free >> lane & 1
+            and (craft in overlay.links or (at < checked_by and craft in overlay.checked))
+        )
+        for _, craft, lane in turns:
+            if self._is_free(craft):
+                far, self._due = self._is_far(craft), False
+                one = slow and not far and not self._is_late(craft)
+                sent = self._pull(craft, 1 << lane if one else wire.ALL_LANES)
+                if not far:
+                    self._awaited[craft] = sent._replace(lanes=1 << lane) if slow else sent
                 return
 
-    def _empty_vector(self) -> Vector:
-        return Vector.empty(-1 - self._io.random.getrandbits(31))
+    def _is_late(self, craft: int) -> bool:
+        """On a full radio, a guest waits like any other: more pulls would only queue."""
+        waited_s = self._io.now - self._sources[craft].waits_since
+        return waited_s > _LONGEST_WAIT_S or (
+            waited_s > _GUESTS_TURN_S
+            and craft in self._overlay.guests
+            and not self._peers.parcels.paced
+        )
 
-    def _pull(self, craft: int, source: _Source, lanes: int) -> None:
-        replica, now = self._replica, self._io.now
-        versions = replica.keys, replica.epochs, replica.marks
-        pull, source.sent = source.agreed.pull_to(*versions, lanes)
-        source.sent_at, source.lanes = now, lanes
-        source.unanswered += 1
-        self._awaited[craft], self._due = source, False
+    def _pull_guests(self) -> None:
+        guests = sorted(self._overlay.guests, key=lambda craft: self._sources[craft].waits_since)
+        late = filter(self._is_free, takewhile(self._is_late, guests))
+        for craft in islice(late, ceil(len(guests) * pace.TICK_S / _GUESTS_TURN_S)):
+            self._pull(craft, wire.ALL_LANES)
+
+    def _pull(self, craft: int, lanes: int) -> _Sent:
+        replica, source, now = self._replica, self._sources[craft], self._io.now
+        pull, vector = source.agreed.pull_to(replica.keys, replica.epochs, replica.marks, lanes)
+        sent = _Sent(vector, lanes, now)
+        # A reply to a repeat may be one to the original.
+        remember(source.sent, vector.tag, source.sent.get(vector.tag, sent), _AWAITED_PULLS)
+        source.pulled_at = [now if lanes >> i & 1 else at for i, at in enumerate(source.pulled_at)]
+        source.unanswered, source.has_more = source.unanswered + 1, False
         self._peers.ask(craft, pull)
+        return sent
 
     def on_forgotten(self, craft: int, message: wire.Forgotten) -> None:
         self._peers.answered(craft)
         source = self._sources.get(craft)
         if source is not None and source.agreed.tag == message.base:
-            del self._sources[craft]
+            self._sources[craft] = self._new_source()
 
     def on_news(self, craft: int, news: wire.News) -> None:
         source = self._sources.get(craft)
-        if source is None or source.sent is None or source.sent.tag != news.tag:
+        if source is None or news.tag not in source.sent:
             self._peers.answered(craft)
             return
-        self._time_reply(craft, source, news)
-        vector = source.agreed = source.sent
-        source.sent, source.unanswered = None, 0
-        misfit = self._take(vector, runs.unpack(news.steps, len(vector.ranked)))
+        latest, sent = news.tag == next(reversed(source.sent)), source.sent.pop(news.tag)
+        self._time_reply(craft, source, news, sent, repeated=latest and sent.at < source.sent_at)
+        if latest:  # The other end may have forgotten an earlier one.
+            source.agreed, source.sent, source.unanswered = sent.vector, {}, 0
+            self._awaited.pop(craft, None)
+        misfit = self._take(sent.vector, runs.unpack(news.steps, len(sent.vector.ranked)))
         for whole in news.wholes:
             self._replica.offer_whole(whole)
-        self._count_reply(source, news.extent)
-        if self._awaited.pop(craft, None) and (self._due or news.extent == wire.Extent.PART):
+        self._count_reply(sent, news.extent)
+        source.has_more = latest and news.extent == wire.Extent.PART and not misfit
+        links = filter(None, map(self._sources.get, self._overlay.links))
+        if self._due or any(link.has_more for link in links):
             self._pull_next()
         if misfit:
             raise misfit
@@ -139,19 +209,24 @@ class Pulling(Part):
                 misfit = error
         return misfit
 
-    def _time_reply(self, craft: int, source: _Source, news: wire.News) -> None:
-        took_s = self._io.now - source.sent_at
+    def _time_reply(
+        self, craft: int, source: _Source, news: wire.News, sent: _Sent, repeated: bool
+    ) -> None:
+        took_s = self._io.now - (source.sent_at if repeated else sent.at)
         one_datagram = not news.wholes and len(news.steps) < wire.FRAGMENT_BYTES - 100
-        self._peers.answered(craft, took_s if one_datagram and source.agreed.tag >= 0 else None)
+        timed = one_datagram and source.agreed.tag >= 0 and not repeated
+        self._peers.answered(craft, took_s if timed else None)
+        if self._is_far(craft):
+            return
         self._reply_s += (min(took_s, 1.0) - self._reply_s) * 0.15
         if news.extent == wire.Extent.PART or (took_s > 1 and not one_datagram):
             self._overlay.backlog_at = self._io.now
 
-    def _count_reply(self, source: _Source, extent: wire.Extent) -> None:
+    def _count_reply(self, sent: _Sent, extent: wire.Extent) -> None:
         """Reports once every lane has had a reply: the worst extent, and the earliest pull."""
-        seen = _Exchange() if source.lanes == wire.ALL_LANES else self._exchange
-        seen.lanes |= source.lanes
-        seen.extent, seen.began = max(seen.extent, extent), min(seen.began, source.sent_at)
+        seen = _Exchange() if sent.lanes == wire.ALL_LANES else self._exchange
+        seen.lanes |= sent.lanes
+        seen.extent, seen.began = max(seen.extent, extent), min(seen.began, sent.at)
         if seen.lanes == wire.ALL_LANES:
             self._exchange = _Exchange()
             self._on_exchanged(seen.extent, seen.began)

@@ -8,6 +8,7 @@ The few that nobody serves notice, and ask (see `wants`).
 from dataclasses import dataclass, field
 from operator import itemgetter
 
+from wakemap.replication.recent import remember
 from wakemap.replication.spread import frames, runs
 from wakemap.replication.spread.neighbours import Neighbour, Neighbours
 from wakemap.replication.spread.vectors import Vector
@@ -30,6 +31,7 @@ _FOLLOWING_BYTES = 600
 """Of steps after a leap. Beyond it, one of them is a settling, which a leap spans for less."""
 _MIRRORS_LAG = 8
 """In marks: a neighbour that seems no further behind than this may well be up to date."""
+_KEPT_PARTS = 32  # Of those that went in pieces: several seconds of a full channel.
 _by_mark = itemgetter(1, 0)
 
 
@@ -41,6 +43,8 @@ class _Item:
     needy: int
     asked: dict[int, tuple[int, int]] = field(default_factory=dict)
     """By neighbour, from where."""
+    shown: dict[int, tuple[int, int]] = field(default_factory=dict)
+    """By neighbour, what its mirror had as it asked."""
     long: bool = False
 
 
@@ -54,6 +58,9 @@ class Relay:
         self.served = 0
         """The neighbours that heard the frame which is being read."""
         self.backlog = False
+        self._cut: dict[int, list[frames.Piece]] = {}
+        """By blob."""
+        self._missed: dict[tuple[int, int], frames.Piece] = {}
         self._slight_worth, self._flowing = WORTH_SENDING_SLIGHT, True
 
     def review(self, crowd: int, loss: float, flowing: bool) -> None:
@@ -87,9 +94,15 @@ class Relay:
     def _forget(self, item: _Item, bits: int) -> None:
         item.asked = {bit: its for bit, its in item.asked.items() if not bit & bits & self.served}
 
-    def on_asked(self, entry: Entry, start: tuple[int, int], by: int) -> None:
+    def on_asked(self, entry: Entry, start: tuple[int, int], by: Neighbour) -> None:
         item = self.items.setdefault(entry.slot, _Item(entry, (entry.epoch, entry.mark), 0))
-        item.start, item.asked[by] = min(item.start, start, key=_by_mark), start
+        item.start, item.asked[by.bit] = min(item.start, start, key=_by_mark), start
+        item.shown[by.bit] = by.version(entry.key)
+
+    def on_missing(self, missing: frames.Missing) -> None:
+        for piece in self._cut.get(missing.blob, ()):
+            if piece.index in missing.indices:
+                self._missed[piece.blob, piece.index] = piece
 
     def take_short(self, shown: Vector, ranks: list[int], budget: float) -> tuple[bytes, float]:
         """Steps that fit a frame, and what is left of the budget. What exceeds it waits."""
@@ -122,6 +135,9 @@ class Relay:
     def take_long(self, budget: float) -> list[bytes]:
         """Those that serve the most go first, so that the others are served meanwhile."""
         worth, parts = self._neighbours.worth, []
+        while self._missed and budget > 0:
+            parts.append(frames.encode_part(self._missed.pop(next(iter(self._missed)))))
+            budget -= len(parts[-1])
         long = [item for item in self.items.values() if item.long]
         if budget > 0:
             long.sort(
@@ -130,10 +146,18 @@ class Relay:
         while long and budget > 0:
             item = self.items.pop(long.pop().entry.slot)
             if self._is_needed(item, WORTH_SENDING):
-                parts.append(self._part(item))
-                budget -= len(parts[-1])
-        self.backlog = bool(long)
+                part = self._part(item)
+                parts += self._pieces(part, item.entry.key)
+                budget -= len(part)
+        self.backlog = bool(long or self._missed)
         return parts
+
+    def _pieces(self, part: bytes, key: int) -> list[bytes]:
+        if len(part) <= frames.ROOM_BYTES:
+            return [part]
+        pieces = frames.cut(part, key)
+        remember(self._cut, pieces[0].blob, pieces, _KEPT_PARTS)
+        return list(map(frames.encode_part, pieces))
 
     def _is_needed(self, item: _Item, least_worth: float) -> bool:
         """This craft may only have caught up with the others. One with no mirror cannot read it."""
@@ -153,13 +177,16 @@ class Relay:
         return self._neighbours.worth(sum(n.bit for n in self._lagging(item))) >= least_worth
 
     def _review_asks(self, item: _Item) -> None:
-        """An ask may have waited for seconds, in which a craft out of this one's range answered."""
+        """An ask may have waited for seconds, in which a craft out of this one's range answered.
+
+        One that has not moved since stands as it was made: its asker knows what has failed.
+        """
         entry = item.entry
         for asker in self._neighbours.among(sum(item.asked)):
             shown = asker.version(entry.key)
             if shown >= (entry.epoch, entry.mark):
                 del item.asked[asker.bit]
-            elif shown[1] > item.asked[asker.bit][1] and entry.steps_from(*shown):
+            elif shown > item.shown[asker.bit] and entry.steps_from(*shown):
                 item.asked[asker.bit] = shown
 
     def _lagging(self, item: _Item) -> list[Neighbour]:

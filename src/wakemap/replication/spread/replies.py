@@ -1,6 +1,7 @@
-"""Answers other craft's pulls."""
+"""Answers other craft's pulls, and notices those that have what this craft lacks."""
 
 from array import array
+from collections.abc import Container
 from dataclasses import dataclass, field
 from operator import attrgetter
 from typing import TypeVar
@@ -8,17 +9,21 @@ from typing import TypeVar
 from wakemap.kernels import scans
 from wakemap.replication import wire
 from wakemap.replication.part import Part, Shared
-from wakemap.replication.recent import remember
+from wakemap.replication.recent import remember, since
 from wakemap.replication.spread import runs
 from wakemap.replication.spread.vectors import Vector
 from wakemap.replication.state.registers import Whole
 from wakemap.replication.state.replica import LOGGED_STEPS, Entry
 
-MAX_LINKS = 24  # Five rings and eight guests, with room for a changeover.
+REMEMBERED_S = 30.0  # Of a link that is not pulled. Its next pull then names every register.
+_MOST_ASKERS = 4096  # Only a bound on memory.
+_LACK_S = 2.0  # Twice what gossip takes, where the links that are pulled suffice.
 _REPLY_BYTES = 16_000  # An eighth of a second at 1 Mbit/s.
 _KEPT_VECTORS = 3  # The base, and two successors whose replies may be lost.
 _SHORT_GAP = 4  # So few steps are smaller than a whole, without packing it to see.
 _STUCK_AFTER_PULLS = 4  # By then no other neighbour has had the steps either.
+_STUCK_AFTER_S = 2.0  # The same, where pulls are rare.
+_GIVEN_FOR_S = 10.0  # This craft has heard by then that it is absorbed, or it is not.
 _WHOLE_HEAD_BYTES = 24
 _T = TypeVar("_T")
 
@@ -27,14 +32,19 @@ _T = TypeVar("_T")
 class _Asker:
     """A craft that pulls from this one."""
 
+    pulled_at: float
+    apart_s: float = 0.0
+    """Between its last two pulls."""
+    shown: tuple[float, Vector] | None = None
+    """What it had then, and this craft should soon have too."""
     vectors: dict[int, Vector] = field(default_factory=dict)
     matched: "tuple[array[int], int] | None" = None
     """The asker's keys and this replica's `rekeyed`, for which the next two hold."""
     own_slots: "array[int]" = field(default_factory=lambda: array("i"))
     lacking: list[Entry] = field(default_factory=list)
-    given: dict[int, set[int]] = field(default_factory=dict)
-    """By vector, the keys that it lacks and has been sent. One that it still lacks with the next
-    pull is absorbed, which this craft would never hear while it kept the link busy with it."""
+    given: dict[int, dict[int, float]] = field(default_factory=dict)
+    """By vector, the keys that it lacks and has been sent, and when. One that it still lacks with
+    the next pull is absorbed, which this craft would hear late if it kept the link busy with it."""
 
 
 class Replies(Part):
@@ -43,24 +53,41 @@ class Replies(Part):
         self._askers: dict[str, _Asker] = {}
 
     def on_pull(self, address: str, pull: wire.Pull, caught_up: bool) -> None:
-        asker = self._askers.get(address) or _Asker()
-        remember(self._askers, address, asker, MAX_LINKS)
+        now = self._io.now
+        asker = self._askers.get(address) or _Asker(now)
+        asker.pulled_at, asker.apart_s = now, now - asker.pulled_at
+        remember(self._askers, address, asker, _MOST_ASKERS)
         base = Vector.empty(pull.base) if pull.base < 0 else asker.vectors.get(pull.base)
         if base is None:
             self._peers.parcels.send(address, wire.Forgotten(pull.base))
             return
         remember(asker.vectors, base.tag, base, _KEPT_VECTORS)
         vector = base.after(pull)
+        repeated = vector.tag in asker.vectors
         remember(asker.vectors, vector.tag, vector, _KEPT_VECTORS)
-        given = asker.given.get(base.tag, set())
+        asker.shown = asker.shown or (now, vector)
+        given = since(asker.given.get(base.tag, {}), now - _GIVEN_FOR_S)
         if vector.keys is not base.keys:  # What it has dropped is absorbed.
-            given = given | {*base.keys} - {*vector.keys}
-        news = self._news(asker, vector, pull.lanes, caught_up, given)
-        if asker.lacking:
-            sent = given.union(whole.key for whole in news.wholes)
-            sent &= asker.given.get(vector.tag, {entry.key for entry in asker.lacking})
-            asker.given = {base.tag: given, vector.tag: sent}
+            given |= dict.fromkeys({*base.keys} - {*vector.keys}, now)
+        room = max(_REPLY_BYTES, 2 * self._peers.parcels.burst_bytes(address))
+        news = self._news(asker, vector, pull.lanes, caught_up, given, room)
+        sent = given | {whole.key: now for whole in news.wholes}
+        if repeated:  # It may take either reply.
+            sent = {key: at for key, at in asker.given.get(vector.tag, {}).items() if key in sent}
+        asker.given = {base.tag: asker.given.get(base.tag, {}), vector.tag: sent}
         self._peers.parcels.send(address, news)
+
+    def take_needed(self) -> list[str]:
+        """The askers that have long had what this craft still lacks. It forgets idle ones."""
+        now, needed = self._io.now, []
+        for address, asker in list(self._askers.items()):
+            if asker.shown and now - asker.shown[0] > _LACK_S:
+                (_, vector), asker.shown = asker.shown, None
+                self._match(asker, vector.keys)
+                needed += [address] * bool(vector.ahead_of(self._replica, asker.own_slots))
+            elif now - asker.pulled_at > 2 * REMEMBERED_S:
+                del self._askers[address]
+        return needed
 
     def _match(self, asker: _Asker, keys: "array[int]") -> None:
         rekeyed = self._replica.rekeyed
@@ -70,7 +97,13 @@ class Replies(Part):
         asker.own_slots, asker.lacking = self._replica.paired(keys)
 
     def _news(
-        self, asker: _Asker, vector: Vector, lanes: int, caught_up: bool, given: set[int]
+        self,
+        asker: _Asker,
+        vector: Vector,
+        lanes: int,
+        caught_up: bool,
+        given: Container[int],
+        room: int,
     ) -> wire.News:
         self._match(asker, vector.keys)
         replica, extent = self._replica, wire.Extent.ALL
@@ -89,20 +122,20 @@ class Replies(Part):
                 short.append((rank, steps))
             elif entry.log and entry.log[0][:2] <= (epoch, mark):
                 long.append((rank, entry))
-            elif caught_up and _others_have_steps(entry, vector, slot):
+            elif caught_up and _others_have_steps(entry, vector, slot, asker.apart_s):
                 extent = wire.Extent.NEARLY_ALL
             else:
                 far.append(entry)
         if not long and not far:
             parts = runs.pack(short)
-            if len(parts) < _REPLY_BYTES:
+            if len(parts) < room:
                 return wire.News(vector.tag, extent, parts, [])
         near = [
             (rank, replica.slots[asker.own_slots[vector.ranked[rank]] - 1]) for rank, _ in short
         ]
         long = self._turned(near) + self._turned(long)
         far = sorted(self._turned(far), key=attrgetter("is_stream"))
-        taken, wholes = self._fill(vector, long, far)
+        taken, wholes = self._fill(vector, long, far, room)
         if len(taken) + len(wholes) < len(long) + len(far):
             extent = wire.Extent.PART
         return wire.News(vector.tag, extent, runs.pack(sorted(taken)), wholes)
@@ -113,14 +146,14 @@ class Replies(Part):
         return things[first:] + things[:first]
 
     def _fill(
-        self, vector: Vector, logged: list[tuple[int, Entry]], far: list[Entry]
+        self, vector: Vector, logged: list[tuple[int, Entry]], far: list[Entry], room: int
     ) -> tuple[list[tuple[int, list[bytes]]], list[Whole]]:
         """One reply's worth. It touches nothing else, or a backlog would slow its own cure.
 
         Steps go first, so that a bulk catch-up does not starve fresh batches; but one whole
         always goes.
         """
-        taken, wholes, room = [], [], _REPLY_BYTES
+        taken, wholes = [], []
         for rank, entry in logged:
             if room <= 0:
                 break
@@ -142,10 +175,12 @@ class Replies(Part):
         return taken, wholes
 
 
-def _others_have_steps(entry: Entry, vector: Vector, slot: int) -> bool:
+def _others_have_steps(entry: Entry, vector: Vector, slot: int, apart_s: float) -> bool:
     """An asker that is close behind and still advancing gets the steps from another neighbour.
 
     Sent whole, the summary would leave it without steps to pass on, and so on through the fleet.
     """
     close_behind = entry.mark - vector.marks[slot] <= 2 * LOGGED_STEPS
-    return entry.is_stream and close_behind and vector.quiet[slot] < _STUCK_AFTER_PULLS
+    quiet = vector.quiet[slot]
+    stuck = quiet >= _STUCK_AFTER_PULLS or quiet * apart_s >= _STUCK_AFTER_S
+    return entry.is_stream and close_behind and not stuck

@@ -16,6 +16,7 @@ from itertools import compress, count, repeat
 from wakemap.kernels import rice, scans
 from wakemap.replication import wire
 from wakemap.replication.spread import names as naming
+from wakemap.replication.state.replica import Replica
 from wakemap.replication.state.streams import FIRST_STREAM_KEY
 
 _DORMANT_AFTER_PULLS = 16  # On radios, twice a slow sensor's period. A rank that moves costs bits.
@@ -63,6 +64,11 @@ class Vector:
             return self._named(names)._risen(pull, rice.unpack(pull.counts, 5, tight=True))
         except IndexError:
             raise ValueError("a pull refers to slots that it never named") from None
+
+    def ahead_of(self, replica: Replica, own_slots: "array[int]") -> list[int]:
+        """The slots in which it has what the replica lacks. See `Replica.paired`."""
+        slots = scans.ahead(self.epochs, self.marks, own_slots, replica.epochs, replica.marks)
+        return [s for s in slots if own_slots[s] or not replica.absorbed.cover(self.keys[s])]
 
     def next_ranks(self) -> "array[int]":
         """The slots, with those that changed lately first."""

@@ -1,14 +1,16 @@
 """Notices what the neighbours have and this craft lacks, and asks one of them for it.
 
 All prefer the same helpers, so one answer serves several. Asking waits for what may still be on
-its way, and what needs a whole summary is asked for only while the channel has room.
+its way, and what needs a whole summary is seldom asked for while the channel is full. Steps and
+leaps are shortcuts: where they keep failing, it asks for the whole.
 """
 
 from collections import defaultdict
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from itertools import accumulate, pairwise
+from math import inf
 
-from wakemap.kernels import rice, scans
+from wakemap.kernels import rice
 from wakemap.replication.spread import frames
 from wakemap.replication.spread.neighbours import Neighbour, Neighbours
 from wakemap.replication.spread.vectors import Vector
@@ -22,7 +24,10 @@ _FAR_RETRY_S = 1.0  # A leap may wait for the helper's airtime, of which it save
 _MOST_NEAR = 150  # At two bytes each, asks then take a quarter of a frame.
 _MOST_NEAR_WHEN_FULL = 3  # Enough for the gaps that loss makes. A backlog's would only queue.
 _MOST_FAR = 24  # Of day-old leaps, a few frames: what helpers can answer before the next beat.
+_FAR_WHEN_FULL_S = 3.0  # Between such asks. Saves alone can keep a channel full.
 _STEPS_TRIES = 7  # At 30% loss each way, all of them fail once in a hundred times.
+_SHORTCUT_TRIES = 10  # Then it is no loss that keeps them from working.
+_PIECES_TRIES = 4  # Without one more piece. Then their sender no longer has them, or has gone.
 # Where the asker stands: the low bits of its mark, in the helper's epoch or an earlier one.
 # If the helper lacks the steps from there, another may have them; but not at a fourth try.
 # One that is far behind gives the low bits of a landmark's number instead, or has none.
@@ -31,12 +36,24 @@ _NO_EPOCH = -1
 
 
 @dataclass(slots=True)
+class _Begun:
+    """A part that some pieces have come of."""
+
+    sender: Neighbour
+    blob: int
+    missing: list[int]
+    tries: int = 0
+
+
+@dataclass(slots=True)
 class _Lack:
     version: tuple[int, int]
     since: float
     due_at: float
     tries: int = 0
-    helper: int | None = None
+    helpers: set[int] = field(default_factory=set)
+    """Those that were asked, since any leap that did not fit."""
+    begun: _Begun | None = None
     ceiling: int | None = None
     """The last count that a leap may start from, once one has not fitted."""
 
@@ -48,6 +65,7 @@ class Wants:
         self._replica = replica
         self.lacks: dict[int, _Lack] = {}
         """By key."""
+        self._far_at = -inf
 
     def behind(self, neighbour: Neighbour, mirror: Vector) -> list[int]:
         """The slots of its vector in which it is ahead."""
@@ -57,8 +75,7 @@ class Wants:
         own_slots = (
             neighbour.own_slots if mirror is neighbour.mirror else replica.paired(mirror.keys)[0]
         )
-        slots = scans.ahead(mirror.epochs, mirror.marks, own_slots, replica.epochs, replica.marks)
-        return [s for s in slots if own_slots[s] or not replica.absorbed.cover(mirror.keys[s])]
+        return mirror.ahead_of(replica, own_slots)
 
     def on_vector(self, neighbour: Neighbour, mirror: Vector, now: float) -> None:
         lacks, keys = self.lacks, mirror.keys
@@ -73,20 +90,28 @@ class Wants:
     def on_misfit(self, sender: Neighbour, entry: Entry, base: int) -> None:
         """The first such leap may have been for another craft. After that, they lack a landmark."""
         lack = self.lacks.get(entry.key)
-        if lack and lack.helper == sender.craft and base <= entry.n:
+        if lack and sender.craft in lack.helpers and base <= entry.n:
             lack.ceiling = entry.n if lack.ceiling is None else min(lack.ceiling, base - 1)
-            lack.due_at, lack.helper = 0, None
+            lack.due_at, lack.helpers = 0, set()
 
-    def due(self, now: float, caught_up: bool, spare: bool) -> list[frames.Wants]:
+    def on_piece(
+        self, sender: Neighbour, piece: frames.Piece, missing: list[int], now: float
+    ) -> None:
+        """It stays with the part that is nearest to its end, for as long as pieces come."""
+        lack = None if piece.key is None else self.lacks.get(piece.key)
+        if lack is None or sender.is_deaf_to(self._me):
+            return
+        begun = lack.begun
+        if begun is None or begun.blob == piece.blob or len(missing) < len(begun.missing):
+            lack.begun = _Begun(sender, piece.blob, missing) if missing else None
+            lack.due_at = now + RETRY_S
+
+    def due(self, now: float, caught_up: bool, spare: bool) -> list[frames.Wants | frames.Missing]:
+        asks: list[frames.Wants | frames.Missing] = []
         asked: defaultdict[int, dict[int, int]] = defaultdict(dict)
-        helpers = sorted(
-            self._neighbours.by_bit.values(),
-            key=lambda n: (self._me not in n.hears, -len(n.hears), n.craft),
-        )
-        near, far = (
-            _MOST_NEAR if spare else _MOST_NEAR_WHEN_FULL,
-            _MOST_FAR * (spare or not caught_up),
-        )
+        helpers = sorted(self._neighbours.by_bit.values(), key=lambda n: (-len(n.hears), n.craft))
+        near = _MOST_NEAR if spare else _MOST_NEAR_WHEN_FULL
+        far = _MOST_FAR if spare or not caught_up else int(now - self._far_at > _FAR_WHEN_FULL_S)
         far_patience_s = _FAR_PATIENCE_S * caught_up
         for key, lack in list(self.lacks.items()):
             if not self._replica.lacks(key, *lack.version):
@@ -99,8 +124,16 @@ class Wants:
             if not able or (entry is None and self._replica.absorbed.cover(key)):
                 del self.lacks[key]
                 continue
+            if (begun := lack.begun) and begun.tries < _PIECES_TRIES:
+                if near:
+                    near, begun.tries = near - 1, begun.tries + 1
+                    lack.due_at = now + (2 * RETRY_S if spare else _FAR_RETRY_S)
+                    missing = begun.missing[: frames.MOST_MISSING]
+                    asks.append(frames.Missing(begun.sender.craft, begun.blob, missing))
+                continue
+            lack.begun, able = None, [n for n in able if self._me in n.hears] or able
             if not caught_up:  # It needs more than one helper can send. Other newcomers pick alike.
-                able.sort(key=lambda n: (self._me not in n.hears, hash((key, n.craft))))
+                able.sort(key=lambda n: hash((key, n.craft)))
             helper = able[lack.tries % len(able)]
             place = _place(entry, helper.version(key), lack, lack.tries > 2 or not caught_up)
             is_far = place >= _NOWHERE
@@ -109,9 +142,10 @@ class Wants:
                 continue
             asked[helper.craft][helper.their_slots[key]] = place
             near, far = near - (not is_far), far - is_far
-            lack.tries, lack.helper = lack.tries + 1, helper.craft
+            lack.tries, self._far_at = lack.tries + 1, now if is_far else self._far_at
+            lack.helpers.add(helper.craft)
             lack.due_at = now + (_FAR_RETRY_S if is_far else RETRY_S) * (1 if spare else 3)
-        return [frames.Wants(craft, _pack(places)) for craft, places in asked.items()]
+        return asks + [frames.Wants(craft, _pack(places)) for craft, places in asked.items()]
 
     def read(self, wants: frames.Wants) -> list[tuple[Entry, tuple[int, int]]]:
         """What is asked of this craft, each from where. Without an epoch, steps will not do."""
@@ -143,7 +177,7 @@ def _unfolded(place: int, most: int) -> int:
 
 
 def _place(entry: Entry | None, theirs: tuple[int, int], lack: _Lack, insists: bool) -> int:
-    if entry is None:
+    if entry is None or lack.tries >= _SHORTCUT_TRIES:
         return _NOWHERE
     mark, earlier = theirs[1], entry.epoch != theirs[0]
     ambiguous = earlier and lack.tries >= _STEPS_TRIES  # Its low bits may name another epoch's.
