@@ -40,8 +40,18 @@ class ScriptedCraft:
         self.on_fold = lambda: None
         self.reads = deque()
         self.tokens_seen = []
-        self.events = []
+        self.events, self.watch_stays_s = [], 0
         self.port = 0
+        self.prefix = "f"
+        """Of the feeds that it makes."""
+        self.foreign = "another craft's"
+        """What it says of any other feed: 400, or else this state."""
+        self.max_rows, self.verdict, self.key = 200, "send", "key"
+        self.most_held = 10_000
+        """A call that names more reports takes longer than any feed waits."""
+        self.news = {}
+        self.awake = asyncio.Event()
+        self.awake.set()
 
     @property
     def api(self):
@@ -50,7 +60,8 @@ class ScriptedCraft:
     async def start(self):
         @web.middleware
         async def check_key(request, handler):
-            if request.headers.get("Authorization") != "Bearer key":
+            await self.awake.wait()
+            if request.headers.get("Authorization") != f"Bearer {self.key}":
                 return reply(401, error="wrong key")
             return await handler(request)
 
@@ -81,6 +92,10 @@ class ScriptedCraft:
                 self.ended[feed] = "absent"
         self.stalled.clear()
 
+    def replace(self):
+        """Another craft takes over its address."""
+        self.prefix, self.feeds, self.stalled, self.ended = self.prefix + "g", {}, {}, {}
+
     def rows(self, name="t"):
         return sorted(value for batch in self.folded for value in batch[name])
 
@@ -88,13 +103,17 @@ class ScriptedCraft:
         return reply(200, fleet="scripted", area=msgspec.to_builtins(self.area))
 
     async def _vessels(self, request):
-        held = msgspec.msgpack.decode(await request.read())["held"]
-        return reply(200, verdicts=["send"] * len(held))
+        self.news = msgspec.msgpack.decode(await request.read())
+        held = self.news.get("held", ())
+        if not self.verdict:
+            return reply(503, error="cut off")
+        await asyncio.sleep(10 * (len(held) > self.most_held))
+        return reply(200, verdicts=[self.verdict] * len(held))
 
     async def _open(self, _):
         if not self.can_save:
             return reply(503, error="no keepers")
-        feed = f"f{len(self.feeds)}"
+        feed = f"{self.prefix}{len(self.feeds)}"
         self.feeds[feed] = 0
         return reply(201, feed=feed)
 
@@ -102,6 +121,11 @@ class ScriptedCraft:
         feed, number = request.match_info["feed"], int(request.match_info["number"])
         batch = msgspec.msgpack.decode(await request.read())
         self.calls.append((feed, number, batch["t"][0]))
+        if len(batch["t"]) > self.max_rows:
+            return reply(413, state="invalid", error="too many rows")
+        if feed not in self.feeds:
+            known = self.foreign in STATUS
+            return self._answer(self.foreign) if known else reply(400, error=self.foreign)
         if feed in self.stalled:
             fate = "pending"
         elif number <= self.feeds[feed]:
@@ -143,6 +167,7 @@ class ScriptedCraft:
             await response.write(
                 b": hello\n\ndata: %b\n\n" % msgspec.json.encode({"version": version})
             )
+        await asyncio.sleep(self.watch_stays_s)
         return response
 
 

@@ -1,5 +1,7 @@
 import subprocess
 import sys
+import time
+from queue import SimpleQueue
 
 import numpy as np
 import pandas as pd
@@ -87,3 +89,46 @@ def test_candidates_become_fields_in_the_shape_of_the_points():
     np.testing.assert_array_equal(found.of_pattern("b").course_deg, [[270, np.nan], [np.nan, 270]])
     assert found.heaviest().cov.shape == (2, 2, 2, 2)
     assert np.isnan(Velocities.of((), [[]]).heaviest().vx)
+
+
+def test_patience_runs_from_the_last_batch_that_was_settled():
+    with serving(ScriptedCraft(["saved"], lambda: "refused")) as craft:
+        started_s = time.monotonic()
+        with Sensor(craft.api, "key", patience_s=3) as sensor, pytest.raises(NotSaved):
+            sensor.send(frame(400))
+        assert 3 <= time.monotonic() - started_s < 6
+
+
+def test_rows_go_in_order_of_time_and_keep_their_own_states():
+    with serving(ScriptedCraft(["saved", "invalid"])) as craft, Sensor(craft.api, "key") as sensor:  # noqa: SIM117
+        with pytest.raises(NotSaved) as caught:
+            sensor.send(frame(250, t=np.arange(250.0)[::-1]))
+    assert craft.folded[0]["t"] == list(range(200))
+    assert caught.value.states.tolist() == ["invalid"] * 50 + ["saved"] * 200
+
+
+def test_degrees_are_taken_before_x_and_y_and_masked_values_are_refused():
+    with serving(ScriptedCraft()) as craft, Sensor(craft.api, "key") as sensor:
+        sensor.send(frame(1, x=-4, y=53.8, lon=-4, lat=53.8))
+        with pytest.raises(ClientError, match="row 1: vx is masked"):
+            sensor.send(dict(frame(2)) | {"vx": np.ma.masked_equal([1, -99], -99)})
+    assert [batch.keys() & {"x", "lon"} for batch in craft.folded] == [{"lon"}]
+
+
+def test_a_receipt_cannot_be_cancelled_and_its_callback_may_send():
+    with serving(ScriptedCraft()) as craft, Sensor(craft.api, "key") as sensor:
+        craft.can_save, sent = False, SimpleQueue()
+        (receipt,) = sensor.submit(frame(1))
+        assert not receipt.cancel()
+        receipt.add_done_callback(lambda _: sent.put(sensor.send(frame(2))))
+        craft.can_save = True
+        assert sent.get(timeout=30).measurements == 2
+
+
+def test_a_client_that_crosses_a_fork_says_so():
+    code = """if True:
+        import os, sys, wakemap
+        operator = wakemap.Operator("http://127.0.0.1:1", "key")
+        os.wait() if os.fork() else operator.status()"""
+    done = subprocess.run([sys.executable, "-c", code], capture_output=True, text=True, timeout=60)
+    assert "made before a fork" in done.stderr

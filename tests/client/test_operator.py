@@ -1,4 +1,5 @@
 import asyncio
+from contextlib import AsyncExitStack
 
 import pytest
 from client.scripted import ScriptedCraft
@@ -71,3 +72,87 @@ def test_watch_survives_a_change_of_craft_and_reads_reflect_it():
         assert (await operator.status())["version"] == {"s": 4}
 
     scenario([[3], [4]], play)
+
+
+def among(count, play, **options):
+    async def run():
+        async with asyncio.timeout(60), AsyncExitStack() as stack, session() as http:
+            craft = [await stack.enter_async_context(ScriptedCraft()) for _ in range(count)]
+            for one in craft:
+                one.reads.append(1)
+            await play(AsyncOperator(http, [one.api for one in craft], "key", **options), craft)
+
+    asyncio.run(run())
+
+
+def test_a_craft_that_is_behind_on_keys_is_passed_over():
+    async def play(operator, craft):
+        craft[0].key, craft[1].events = "old", [{"s": 1}]
+        assert await anext(operator.watch()) == {"s": 1}
+        operator.move_to(0)
+        assert (await operator.status())["version"] == {"s": 1}
+
+    among(2, play)
+
+
+def test_any_number_of_silent_craft_cost_one_timeout_and_all_of_them_two():
+    async def play(operator, craft):
+        for one in craft[:-1]:
+            one.awake.clear()
+        await operator.status()
+        craft[-1].awake.clear()
+        with pytest.raises(Unavailable, match="no reply"):
+            await operator.status()
+        assert [attempt.status for attempt in attempts] == [0, 200, 0]
+
+    attempts = []
+    among(9, play, timeout_s=1, patience_s=2, on_attempt=attempts.append)
+
+
+def test_watch_leaves_a_craft_that_falls_silent_but_not_a_quiet_one():
+    async def play(operator, craft):
+        for n, one in enumerate(craft, 1):
+            one.events, one.watch_stays_s, one.reads[0] = [{"s": n}], 60, n
+        events = operator.watch()
+        assert await anext(events) == {"s": 1}
+        following = asyncio.ensure_future(anext(events))
+        assert not (await asyncio.wait([following], timeout=3))[0]
+        craft[0].awake.clear()
+        assert await asyncio.wait_for(following, 15) == {"s": 2}
+
+    among(2, play, timeout_s=1)
+
+
+def test_watch_shows_nothing_older_than_was_read():
+    async def play(operator, a, _):
+        await operator.status()
+        a.events = [{"s": 1}, {"s": 6}]
+        assert await anext(operator.watch()) == {"s": 6}
+
+    scenario([[5], [5]], play)
+
+
+def test_a_read_without_a_version_is_answered_after_an_event():
+    async def play(operator, a, _):
+        a.events = [{"s": 3}]
+        await anext(operator.watch())
+        assert (await operator.read("/v1/area"))["fleet"] == "scripted"
+
+    scenario([[3], [3]], play)
+
+
+def test_a_reply_may_take_any_time_while_it_keeps_coming():
+    async def drip(reader, writer):
+        await reader.readuntil(b"\r\n\r\n")
+        writer.write(b"HTTP/1.1 200 OK\r\nContent-Length: 15\r\n\r\n")
+        for byte in b'{"slow":  true}':
+            await asyncio.sleep(0.1)
+            writer.write(bytes([byte]))
+        writer.close()
+
+    async def run():
+        async with await asyncio.start_server(drip, "127.0.0.1") as server, session() as http:
+            api = "http://{}:{}".format(*server.sockets[0].getsockname())
+            return await AsyncOperator(http, api, "key", timeout_s=1, patience_s=0).read("/")
+
+    assert asyncio.run(run()) == {"slow": True}

@@ -139,3 +139,33 @@ def test_any_mix_of_faults_counts_each_batch_once(seed):
 
     assert scenario(craft, play) == ["saved"] * 150
     assert craft.rows() == list(range(150))
+
+
+def test_a_batch_goes_on_a_new_feed_at_a_craft_that_has_taken_over_the_address():
+    craft = ScriptedCraft()
+
+    async def play(sensor):
+        await sensor.submit(batch(0))
+        craft.replace()
+        return await states(sensor, 2)
+
+    assert scenario(craft, play) == ["saved"] * 2
+
+
+def test_a_batch_that_may_be_counted_is_never_called_invalid():
+    async def play(sensor):
+        return (await sensor.submit(batch(0))).state
+
+    craft = ScriptedCraft(["cut"])
+    craft.on_fold = craft.replace
+    assert scenario(craft, play) == "pending"
+    craft = ScriptedCraft(["cut"])
+    craft.on_fold = lambda: setattr(craft, "max_rows", 0)
+    assert scenario(craft, play) == "unknown"
+
+
+def test_invalid_batches_leave_the_good_ones_on_one_feed():
+    craft = ScriptedCraft()
+    craft.chance = lambda: "invalid" if craft.calls[-1][2] % 3 else "saved"
+    assert scenario(craft, lambda sensor: states(sensor, 9)) == ["saved", "invalid", "invalid"] * 3
+    assert [feed for feed, batches in craft.feeds.items() if batches] == ["f0"]

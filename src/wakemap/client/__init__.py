@@ -3,7 +3,7 @@
 from wakemap.client._blocking import NotSaved, Operator, Saved, Sensor
 from wakemap.client._http import Attempt, ClientError, Endpoint, Unavailable, session
 from wakemap.client._operator import AsyncOperator, is_finished, reflects
-from wakemap.client._sensor import AsyncSensor, Receipt
+from wakemap.client._sensor import AsyncSensor, Receipt, repeat
 from wakemap.client._target import Role, Target
 from wakemap.velocities import Velocities
 
@@ -24,5 +24,6 @@ __all__ = [
     "Velocities",
     "is_finished",
     "reflects",
+    "repeat",
     "session",
 ]

@@ -27,7 +27,8 @@ def to_columns(data: Any) -> Columns:
     names = set(
         getattr(getattr(data, "dtype", None), "names", None) or getattr(data, "columns", data)
     )
-    position = ("x", "y") if {"x", "y"} <= names else ("lon", "lat")
+    # Beside degrees, `x` and `y` may be anything: the same again, or another grid's metres.
+    position = ("x", "y") if {"x", "y"} <= names and not {"lon", "lat"} <= names else ("lon", "lat")
     speed = next((name for name in _SPEEDS_M_S if name in names), "speed")
     course = next((name for name in _COURSES if name in names), "course")
     polar = not {"vx", "vy"} <= names and (speed in names or course in names)
@@ -37,6 +38,9 @@ def to_columns(data: Any) -> Columns:
             f"no column {', '.join(missing)}: give t, then x and y or lon and lat, then vx and vy, "
             "or speed (m/s) or speed_kn with course"
         )
+    for name in names.intersection([*required, "track"]):
+        if np.ma.isMaskedArray(data[name]):
+            _refuse(np.ma.getmaskarray(data[name]), f"{name} is masked")
     columns = {name: _numbers(name, data[name]) for name in required}
     if "track" in names:
         columns["track"] = _tracks(np.asarray(data["track"]))

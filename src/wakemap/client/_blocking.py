@@ -1,14 +1,18 @@
 """The blocking sensor and operator. Each runs its asynchronous twin in a thread of its own."""
 
 import asyncio
+import os
 import threading
+import time
 import weakref
 from collections import Counter
-from collections.abc import Coroutine, Iterable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Coroutine, Iterable, Iterator, Mapping, Sequence
 from concurrent.futures import Future
 from dataclasses import dataclass
+from functools import partial
 from os import PathLike
 from pathlib import Path
+from queue import SimpleQueue
 from typing import Any, Self, TypeVar
 
 import aiohttp
@@ -50,18 +54,22 @@ class _Threaded:
         async def connect() -> aiohttp.ClientSession:
             return session(ca)
 
-        self._loop = asyncio.new_event_loop()
+        self._loop, self._pid = asyncio.new_event_loop(), os.getpid()
         thread = threading.Thread(target=self._loop.run_forever, name="wakemap", daemon=True)
         thread.start()
         pools: list[aiohttp.ClientSession] = []
-        self._stop = weakref.finalize(self, _stop, self._loop, thread, pools)
+        self._at_end: list[Callable[[], None]] = []
+        self._stop = weakref.finalize(
+            self, _stop, self._loop, thread, pools, self._at_end, self._pid
+        )
         self._http = self._run(connect())
         pools.append(self._http)
 
     def _run(self, work: Coroutine[Any, Any, T]) -> T:
-        if not self._stop.alive:
+        if not self._stop.alive or self._pid != os.getpid():
             work.close()
-            raise ClientError("this client is closed")
+            forked = "this client was made before a fork: make one in each process"
+            raise ClientError(forked if self._stop.alive else "this client is closed")
         future = asyncio.run_coroutine_threadsafe(work, self._loop)
         try:
             return future.result()
@@ -79,7 +87,11 @@ class _Threaded:
 
 
 def _stop(
-    loop: asyncio.AbstractEventLoop, thread: threading.Thread, pools: list[aiohttp.ClientSession]
+    loop: asyncio.AbstractEventLoop,
+    thread: threading.Thread,
+    pools: list[aiohttp.ClientSession],
+    at_end: list[Callable[[], None]],
+    pid: int,
 ) -> None:
     async def wind_down() -> None:
         tasks = asyncio.all_tasks() - {asyncio.current_task()}
@@ -88,12 +100,22 @@ def _stop(
         await asyncio.gather(*tasks, return_exceptions=True)
         for pool in pools:
             await pool.close()
+        for step in at_end:
+            step()
         loop.stop()
 
+    if pid != os.getpid():
+        return
     asyncio.run_coroutine_threadsafe(wind_down(), loop)
     if thread is not threading.current_thread():
         thread.join()
         loop.close()
+
+
+def _announce(receipts: "SimpleQueue[tuple[Future[Receipt], Receipt] | None]") -> None:
+    """In a thread of its own, so that a future's callback may use the sensor."""
+    for future, receipt in iter(receipts.get, None):
+        future.set_result(receipt)
 
 
 class Sensor(_Threaded):
@@ -117,6 +139,11 @@ class Sensor(_Threaded):
         self._open = lambda: AsyncSensor(http, api, key, max_queue=max_queue)
         self._sensor = self._open()
         self._patience_s = patience_s
+        self._receipts: SimpleQueue[tuple[Future[Receipt], Receipt] | None] = SimpleQueue()
+        self._announcer = threading.Thread(target=_announce, args=[self._receipts], daemon=True)
+        self._announcer.start()
+        self._at_end.append(partial(self._receipts.put, None))
+        self._waiting: set[asyncio.Task[None]] = set()
 
     @classmethod
     def of_fleet(cls, folder: FilePath, craft: str | None = None, **options: Any) -> Self:
@@ -127,28 +154,43 @@ class Sensor(_Threaded):
     def send(self, rows: Any) -> Saved:
         """Returns once every row is saved. Otherwise raises `NotSaved`, which says which are."""
         columns = to_columns(rows)
-        receipts = self._run(self._send(columns))
-        count = len(columns["t"])
+        order = np.argsort(columns["t"], kind="stable")  # The model follows vessels forwards.
+        receipts = self._run(self._send({name: its[order] for name, its in columns.items()}))
+        count = len(order)
         if failed := [(i, r) for i, r in enumerate(receipts) if r.state != "saved"]:
-            states = np.repeat([receipt.state for receipt in receipts], MAX_ROWS)[:count]
+            states = np.repeat([receipt.state for receipt in receipts], MAX_ROWS)[order.argsort()]
             tally = ", ".join(f"{n} {state}" for state, n in Counter(states.tolist()).items())
             index, first = failed[0]
-            message = f"rows: {tally}. The batch from row {index * MAX_ROWS}: {first.error}"
+            where = f"from row {order[index * MAX_ROWS]}"
+            where += ", in order of time" * bool(np.any(np.diff(order) < 0))
+            message = f"rows: {tally}. The batch {where}: {first.error}"
             raise NotSaved(message, states)
         newest = {r.stream: r.token for r in sorted(receipts, key=lambda r: r.n)}
         return Saved(count, len(receipts), ",".join(newest.values()))
 
     def submit(self, rows: Any) -> list[Future[Receipt]]:
-        """Queues the rows without waiting. Each batch that finds the queue full is `refused`."""
+        """Queues the rows without waiting. Each batch that finds the queue full is `refused`.
 
-        async def outcome(receipt: asyncio.Future[Receipt]) -> Receipt:
-            return await receipt
+        A batch cannot be cancelled: `close` the sensor, and its receipt says whether it may count.
+        """
+        announce = self._receipts.put
+
+        async def await_receipt(receipt: asyncio.Future[Receipt], future: Future[Receipt]) -> None:
+            outcome = Receipt("pending", error="the sensor was dropped without being closed")
+            try:
+                outcome = await receipt
+            finally:
+                announce((future, outcome))
 
         async def queue(columns: Columns) -> list[Future[Receipt]]:
-            return [
-                asyncio.run_coroutine_threadsafe(outcome(self._sensor.submit(batch)), self._loop)
-                for batch in split(columns)
-            ]
+            futures = []
+            for batch in split(columns):
+                futures.append(future := Future[Receipt]())
+                future.set_running_or_notify_cancel()
+                task = asyncio.create_task(await_receipt(self._sensor.submit(batch), future))
+                self._waiting.add(task)
+                task.add_done_callback(self._waiting.discard)
+            return futures
 
         return self._run(queue(to_columns(rows)))
 
@@ -158,10 +200,13 @@ class Sensor(_Threaded):
         async def finish() -> None:
             await self._patiently(self._sensor, self._sensor.drain())
             await self._sensor.close()
+            await asyncio.gather(*self._waiting)
 
-        if self._stop.alive:
+        if self._stop.alive and self._pid == os.getpid():
             self._run(finish())
         super().close()
+        if self._announcer is not threading.current_thread():
+            self._announcer.join()
 
     async def _send(self, columns: Columns) -> list[Receipt]:
         sensor = self._sensor
@@ -186,10 +231,10 @@ class Sensor(_Threaded):
     async def _patiently(self, sensor: AsyncSensor, work: Coroutine[Any, Any, None]) -> bool:
         task = asyncio.create_task(work)
         try:
-            settled = -1
-            while not task.done() and settled < sensor.outcomes.total():
-                settled = sensor.outcomes.total()
-                await asyncio.wait([task], timeout=self._patience_s)
+            started_s, left_s = time.monotonic(), self._patience_s
+            while not task.done() and left_s > 0:
+                await asyncio.wait([task], timeout=left_s)
+                left_s = max(started_s, sensor.settled_s) + self._patience_s - time.monotonic()
             return task.done() and task.result() is None
         finally:
             task.cancel()

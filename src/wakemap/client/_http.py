@@ -1,5 +1,6 @@
 """One HTTP exchange with a craft, and the pauses between retries."""
 
+import asyncio
 import random
 import time
 from collections.abc import Callable, Iterator, Mapping
@@ -123,23 +124,33 @@ class Endpoint:
         token: str = "",
         tag: Any = None,
     ) -> Attempt:
-        """Never raises for a fault of the network or of the craft: the attempt describes it."""
+        """Never raises for a fault of the network or of the craft: the attempt describes it.
+
+        `timeout_s` is for the reply to begin, and for each pause in it: a slow link is no fault.
+        """
         headers = self.headers | {"Content-Type": MSGPACK}
         if token:
             headers["Wakemap-Token"] = token
         started_s = time.monotonic()
         status, connected, denied = 0, True, False
         try:
-            async with self.http.request(
-                method,
-                self.api + path,
-                data=body,
-                headers=headers,
-                allow_redirects=False,
-                middlewares=(_send_once,) if method == "PUT" else None,
-                timeout=aiohttp.ClientTimeout(total=timeout_s),
-            ) as response:
-                reply = _decode(await response.read(), response)
+            async with (
+                asyncio.timeout(timeout_s) as silence,
+                self.http.request(
+                    method,
+                    self.api + path,
+                    data=body,
+                    headers=headers,
+                    allow_redirects=False,
+                    middlewares=(_send_once,) if method == "PUT" else None,
+                    timeout=aiohttp.ClientTimeout(),
+                ) as response,
+            ):
+                parts = []
+                async for part in response.content.iter_any():
+                    silence.reschedule(asyncio.get_running_loop().time() + timeout_s)
+                    parts.append(part)
+                reply = _decode(b"".join(parts), response)
                 status, denied = response.status, response.status in (401, 403)
         except aiohttp.ClientConnectorCertificateError as error:
             fault = error.certificate_error

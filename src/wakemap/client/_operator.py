@@ -3,7 +3,6 @@
 import asyncio
 import time
 from collections.abc import AsyncGenerator, AsyncIterator, Callable, Iterable, Mapping, Sequence
-from itertools import count
 from typing import Any
 from urllib.parse import quote, urlencode
 
@@ -14,6 +13,10 @@ from wakemap.client._http import Attempt, ClientError, Endpoint, Unavailable, en
 
 _TOKENS_PER_READ = 32
 _MAX_EVENT_BYTES = 1 << 22
+_ANY_READ = "/v1/area"
+"""The cheapest that checks the key."""
+_SLOW_S = 0.2
+"""A failure that took longer is too dear to meet at one craft after another."""
 
 Reply = dict[str, Any]
 Period = str | None
@@ -40,12 +43,54 @@ class _Event(msgspec.Struct):
     version: dict[str, int]
 
 
+class _Search:
+    """One call's way through the craft."""
+
+    def __init__(self, endpoints: Sequence[Endpoint], timeout_s: float, patience_s: float) -> None:
+        self.untried = set(endpoints)
+        self._timeout_s, self._patience_s = timeout_s, patience_s
+        self._started_s, self._pauses = time.monotonic(), pauses_s()
+        self._failure: Attempt | None = None
+        self._first = True
+
+    @property
+    def timeout_s(self) -> float:
+        """For the next call, which must not overrun the search."""
+        return self._timeout_s if self._first else min(self._timeout_s, max(self._left_s, 0.5))
+
+    @property
+    def _left_s(self) -> float:
+        patience_s = max(self._patience_s, 2 * self._timeout_s if self.untried else 0)
+        return self._started_s + patience_s - time.monotonic()
+
+    def failed(self, endpoint: Endpoint, attempt: Attempt | None) -> None:
+        """A craft's own explanation beats a denial, since another may be behind on keys; and that
+        beats a silence."""
+        self.untried.discard(endpoint)
+        self._first = False
+        found = filter(None, [attempt, self._failure])
+        self._failure = max(
+            found, key=lambda a: 1 if a.denied else 2 * bool(a.status), default=None
+        )
+
+    async def go_on(self) -> None:
+        failure, over = self._failure, self._left_s <= 0
+        if failure and failure.denied and (over or not self.untried):
+            raise ClientError(failure.error, failure.status, failure.reply)
+        if over and failure:
+            raise Unavailable(failure.error, failure.status, failure.reply)
+        if over:
+            raise Unavailable("every craft is behind what this session has seen; try again")
+        if not self.untried:
+            await asyncio.sleep(min(next(self._pauses), self._left_s))
+
+
 class AsyncOperator:
     """Asks the first of `apis`, and moves on to the next when a craft cannot answer.
 
     Calls take turns, so each carries the token of the one before: even concurrent callers get
-    their replies in an order that never goes backwards. A call raises `Unavailable` once every
-    craft was tried and `patience_s` has passed, or at three times that.
+    their replies in an order that never goes backwards. A call raises `Unavailable` after
+    `patience_s`; but while some craft are untried, not before twice `timeout_s`.
     """
 
     def __init__(
@@ -72,6 +117,8 @@ class AsyncOperator:
         self._on_attempt = on_attempt
         self._turn = asyncio.Lock()
         self._announced: dict[str, int] = {}
+        self._version: dict[str, int] = {}
+        """That of the last read."""
 
     @property
     def api(self) -> str:
@@ -116,82 +163,126 @@ class AsyncOperator:
         async with self._turn:
             token = ",".join(filter(None, [self.token, *tokens]))
             announced = dict(self._announced)
-            started_s, pauses = time.monotonic(), pauses_s()
-            failure: Attempt | None = None
-            for tries in count(1):
+            search = self._search()
+            while True:
                 endpoint = self._endpoints[self._current]
-                attempt = await endpoint.call(method, path, self._timeout_s, data, token)
+                attempt = await endpoint.call(method, path, search.timeout_s, data, token)
                 if self._on_attempt:
                     self._on_attempt(attempt)
-                if attempt.status == 200:
-                    reply = attempt.reply
-                    if all(reflects(reply, stream, n) for stream, n in announced.items()):
-                        self.token = reply.get("token", self.token)
-                        for stream in announced:
-                            if is_finished(reply, stream):  # The token covers it from now on.
-                                del self._announced[stream]
-                        return reply
-                elif attempt.denied or (400 <= attempt.status < 500 and attempt.status != 429):
+                if attempt.status == 200 and self._take(attempt.reply, announced):
+                    return attempt.reply
+                if 400 <= attempt.status < 500 and attempt.status != 429 and not attempt.denied:
                     raise ClientError(attempt.error, attempt.status, attempt.reply)
-                elif failure is None or attempt.status or not failure.status:
-                    failure = attempt  # A craft's own explanation beats a silence.
-                self.move_to(self._current + 1)
-                if self._out_of_patience(started_s, tries):
-                    break
-                if tries % len(self._endpoints) == 0:
-                    await asyncio.sleep(next(pauses))
-        if failure is None:
-            raise Unavailable("every craft is behind what this session has seen; try again")
-        raise Unavailable(failure.error, failure.status, failure.reply)
+                await self._move_on(search, endpoint, None if attempt.status == 200 else attempt)
+
+    def _take(self, reply: Reply, announced: Mapping[str, int]) -> bool:
+        if "version" not in reply:  # The area, say.
+            return True
+        if not all(reflects(reply, stream, n) for stream, n in announced.items()):
+            return False
+        self.token, self._version = reply.get("token", self.token), reply["version"]
+        for stream in announced:
+            if is_finished(reply, stream):  # The token covers it from now on.
+                del self._announced[stream]
+        return True
+
+    def _search(self) -> _Search:
+        return _Search(self._endpoints, self._timeout_s, self._patience_s)
+
+    async def _move_on(self, search: _Search, endpoint: Endpoint, attempt: Attempt | None) -> None:
+        """To the next craft; but after a silence to any that answers, since more may be silent."""
+        search.failed(endpoint, attempt)
+        if endpoint is self._endpoints[self._current]:
+            self.move_to(self._current + 1)
+        await search.go_on()
+        silent = attempt and not attempt.status and attempt.ended_s - attempt.started_s > _SLOW_S
+        if silent and len(self._endpoints) > 2:
+            await self._scout(search, endpoint)
+            await search.go_on()
+
+    async def _scout(self, search: _Search, silent: Endpoint) -> None:
+        in_turn = self._endpoints[self._current :] + self._endpoints[: self._current]
+        calls = {
+            asyncio.create_task(its.call("GET", _ANY_READ, search.timeout_s)): its
+            for its in in_turn
+            if its is not silent and (its in search.untried or not search.untried)
+        }
+        try:
+            while calls:
+                done, _ = await asyncio.wait(calls, return_when=asyncio.FIRST_COMPLETED)
+                for call in [call for call in calls if call in done]:
+                    if call.result().status == 200:
+                        return self.move_to(self._endpoints.index(calls[call]))
+                    search.failed(calls.pop(call), call.result())
+        finally:
+            for call in calls:
+                call.cancel()
 
     async def watch(self, streams: Iterable[str] = ()) -> AsyncGenerator[dict[str, int], None]:
         """Yields `{stream: batches}` for the streams that advanced. Later reads reflect each."""
         query = {"stream": names} if (names := ",".join(streams)) else {}
         seen: dict[str, int] = {}
-        started_s, pauses, tries = time.monotonic(), pauses_s(), 0
+        search: _Search | None = self._search()
         while True:
-            endpoint = self._endpoints[self._current]
+            if (self.token or self._announced) and len(self._endpoints) > 1:
+                await self.status()  # It passes over craft that are behind.
+            endpoint, started_s = self._endpoints[self._current], time.monotonic()
+            status, cause, denied = 0, "the stream of events ended", False
             try:
-                async for version in self._events(endpoint, query):
-                    started_s, pauses, tries = time.monotonic(), pauses_s(), 0
-                    if news := {s: n for s, n in version.items() if n > seen.get(s, 0)}:
+                async for version in self._events(endpoint, query, search):
+                    search = None
+                    if news := {
+                        stream: n
+                        for stream, n in version.items()
+                        if seen.get(stream, 0) < n >= self._version.get(stream, 0)
+                    }:
                         seen |= news
                         for stream, n in news.items():
                             self._announced[stream] = max(n, self._announced.get(stream, 0))
                         yield news
-                cause = "the stream of events ended"
+            except ClientError as error:
+                if error.status in (400, 404):
+                    raise
+                status, cause, denied = error.status, error.reply["error"], error.status < 404
             except (aiohttp.ClientError, OSError, msgspec.DecodeError) as error:
                 cause = str(error) or "no reply"
-            if tries == 0:
-                started_s = time.monotonic()
-            tries += 1
-            if endpoint is self._endpoints[self._current]:
-                self.move_to(self._current + 1)
-            if self._out_of_patience(started_s, tries):
-                raise Unavailable(f"{endpoint.api}: {cause}")
-            await asyncio.sleep(next(pauses))
+            times, reply = (started_s, time.monotonic()), {"error": cause}
+            attempt = Attempt(endpoint.api, "GET", "/v1/watch", *times, status, reply, True, denied)
+            search = search or self._search()
+            await self._move_on(search, endpoint, attempt)
+            await asyncio.sleep(0.02)  # Streams that end at once must not make it spin.
 
     async def _events(
-        self, endpoint: Endpoint, query: dict[str, str]
+        self, endpoint: Endpoint, query: dict[str, str], search: _Search | None
     ) -> AsyncIterator[dict[str, int]]:
-        async with endpoint.http.get(
-            endpoint.api + "/v1/watch",
-            params=query,
-            headers=endpoint.headers | {"Accept": "text/event-stream"},
-            allow_redirects=False,
-            read_bufsize=_MAX_EVENT_BYTES,
-            timeout=aiohttp.ClientTimeout(sock_connect=self._timeout_s, sock_read=30),
-        ) as response:
-            if response.status in (400, 401, 403, 404):
-                raise ClientError(f"{endpoint.api}: {await response.text()}", response.status)
-            response.raise_for_status()
+        async with asyncio.timeout(search.timeout_s if search else self._timeout_s):
+            response = await endpoint.http.get(
+                endpoint.api + "/v1/watch",
+                params=query,
+                headers=endpoint.headers | {"Accept": "text/event-stream"},
+                allow_redirects=False,
+                read_bufsize=_MAX_EVENT_BYTES,
+                timeout=aiohttp.ClientTimeout(sock_read=30),
+            )
+        async with response:
+            if response.status != 200:
+                text = await response.text()
+                raise ClientError(f"{endpoint.api}: {text}", response.status, {"error": text})
             yield {}
-            async for line in response.content:
-                if line.startswith(b"data:"):
-                    yield msgspec.json.decode(line[5:], type=_Event).version
+            guard = asyncio.create_task(self._close_if_silent(endpoint, response))
+            try:
+                async for line in response.content:
+                    if line.startswith(b"data:"):
+                        yield msgspec.json.decode(line[5:], type=_Event).version
+            finally:
+                guard.cancel()
 
-    def _out_of_patience(self, started_s: float, tries: int) -> bool:
-        waited_s = time.monotonic() - started_s
-        if tries < len(self._endpoints):
-            return waited_s >= 3 * max(self._patience_s, self._timeout_s)
-        return waited_s >= self._patience_s
+    async def _close_if_silent(self, endpoint: Endpoint, response: aiohttp.ClientResponse) -> None:
+        """A quiet fleet's stream is silent too, so the craft is asked."""
+        while True:
+            before = response.content.total_bytes
+            await asyncio.sleep(self._timeout_s / 2)
+            if response.content.total_bytes == before:
+                answer = await endpoint.call("GET", _ANY_READ, self._timeout_s)
+                if not answer.status and response.content.total_bytes == before:
+                    return response.close()

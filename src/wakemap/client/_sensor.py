@@ -2,13 +2,17 @@
 
 1. A batch that was sent as (feed, number) is only ever sent again as that same call, until the
    craft says `saved`, `absent`, `unknown` or `invalid`. So it is never counted twice.
-2. Only `absent` moves a batch to another feed.
+2. Only `absent` moves a batch to another feed; or, once, an `invalid` that no doubt went before,
+   if the feed may be what is wrong: another craft made it, or it has rejected two batches in a row.
 3. A batch in doubt (`pending`, or no reply) keeps its feed, and is settled in the background.
    Fresh batches go on a new feed.
 4. A refusal, or a craft that takes no connection, costs no feed: the same call is tried again.
+5. After a doubt, `invalid` says nothing of the earlier call, which may have been counted.
 """
 
 import asyncio
+import math
+import time
 from collections import Counter, deque
 from collections.abc import Awaitable, Callable, Coroutine, Mapping
 from dataclasses import dataclass
@@ -20,7 +24,6 @@ from wakemap.client._http import Attempt, Endpoint, encode, pauses_s
 
 MAX_IN_DOUBT = 16
 """Well below the 64 feeds that a stream remembers, so our own new feeds do not evict these."""
-_FRESH_TIMEOUT_S = 2.0
 _PATIENT_TIMEOUT_S = 5.0
 _STATES_BY_STATUS = {200: "saved", 409: "absent", 410: "unknown", 429: "refused"}
 
@@ -34,7 +37,7 @@ class Receipt:
     | `refused` | No: the queue was full, or the sensor closed before sending it |
     | `invalid` | No: `error` names the row and the cause |
     | `unknown` | Perhaps: its feed was too old to tell. Do not send it again |
-    | `pending` | Perhaps: the sensor closed with the batch in doubt. Do not send it again |
+    | `pending` | Perhaps: the sensor closed, or another craft answered. Do not send it again |
     | `denied`  | No: the key or the certificate is wrong |
     """
 
@@ -43,6 +46,8 @@ class Receipt:
     n: int = 0
     token: str = ""
     error: str = ""
+    status: int = 0
+    """Of the reply that made it `invalid`."""
 
 
 @dataclass(slots=True, eq=False)
@@ -53,6 +58,8 @@ class _Job:
     path: str = ""
     """The one call that may count this batch."""
     in_doubt: bool = False
+    rejected_on: tuple[str, int] | None = None
+    """The feed and number that were free when it was first called invalid."""
 
 
 class AsyncSensor:
@@ -61,7 +68,8 @@ class AsyncSensor:
     It holds at most `max_queue` unsettled batches. `on_attempt` sees every request and reply.
     `before_send(tag, feed, number)` is awaited before a batch first goes out on a feed, so that a
     caller can record the call durably and `resume` it after a crash. With `reread_key`, batches
-    wait for a key that the craft takes, and are not `denied`.
+    wait for a key that the craft takes, and are not `denied`. A first call that has no reply
+    within `timeout_s` is in doubt.
     """
 
     def __init__(
@@ -74,6 +82,7 @@ class AsyncSensor:
         on_attempt: Callable[[Attempt], None] | None = None,
         before_send: Callable[[Any, str, int], Awaitable[None]] | None = None,
         reread_key: Callable[[], str] | None = None,
+        timeout_s: float = 2.0,
     ) -> None:
         if max_queue < 1:
             raise ValueError("max_queue must be at least 1")
@@ -83,7 +92,10 @@ class AsyncSensor:
         """Attempts to send a batch, by the state replied, or `no reply` or `unreachable`."""
         self.trouble = ""
         """Why the last call failed; empty if it did not."""
+        self.settled_s = -math.inf
+        """When a batch was last settled by the craft, by `time.monotonic()`."""
         self._endpoint = Endpoint(http, api, key, reread_key)
+        self._timeout_s = timeout_s
         self._max_queue = max_queue
         self._on_attempt = on_attempt
         self._before_send = before_send
@@ -96,10 +108,16 @@ class AsyncSensor:
         self._closed = False
         self._feed = ""
         self._number = 1
+        self._rejected: tuple[str, int] | None = None
+        """The last call, if it was invalid."""
 
     @property
     def unsettled(self) -> int:
         return len(self._unsettled)
+
+    @property
+    def in_doubt(self) -> int:
+        return len(self._doubted)
 
     def submit(self, columns: Mapping[str, Any], tag: Any = None) -> asyncio.Future[Receipt]:
         """Queues one batch of up to 200 rows. If the queue is full, it is `refused` at once."""
@@ -157,16 +175,30 @@ class AsyncSensor:
             self._sending = False
 
     async def _send(self, job: _Job) -> None:
-        if not self._feed and not await self._open_feed():
+        calls_before = self.replies.total()
+        if (new_feed := not self._feed) and not await self._open_feed():
             self._settle(job, Receipt("denied", error=self.trouble))
             return
         if self._before_send:
             await self._before_send(job.tag, self._feed, self._number)
         job.path = _path(self._feed, self._number)
-        state = await self._try_until_answered(job, ("refused", "unreachable"), _FRESH_TIMEOUT_S)
+        attempt = await self._try_until_answered(job, ("refused", "unreachable"), self._timeout_s)
+        state, place = _state(attempt), (self._feed, self._number)
+        just_opened = new_feed and self.replies.total() == calls_before + 1
+        suspect = attempt.status in (400, 404) or (
+            attempt.status == 422 and self._rejected == place
+        )
+        self._rejected = job.rejected_on or place if state == "invalid" else None
+        if state == "invalid" and suspect and not (just_opened or job.rejected_on):
+            job.rejected_on, self._feed = place, ""
+            self._send_again(job)
+            return
+        self._act(job, attempt, after_doubt=False)
         if state == "saved":
             self._number += 1
-        elif state != "invalid":
+        elif state == "invalid":  # The rows were wrong, and must not use up a feed.
+            self._feed, self._number = job.rejected_on or place
+        else:
             self._feed = ""
         if state in ("pending", "no reply"):
             self._doubt(job)
@@ -187,15 +219,18 @@ class AsyncSensor:
     def _doubt(self, job: _Job) -> None:
         async def settle() -> None:
             again = ("refused", "unreachable", "pending", "no reply")
-            await self._try_until_answered(job, again, _PATIENT_TIMEOUT_S)
+            timeout_s = _PATIENT_TIMEOUT_S / 2 * max(self._timeout_s, 2)
+            self._act(job, await self._try_until_answered(job, again, timeout_s), after_doubt=True)
             self._doubted.discard(job)
             self._changed.set()
 
         self._doubted.add(job)
         self._spawn(settle())
 
-    async def _try_until_answered(self, job: _Job, again: tuple[str, ...], timeout_s: float) -> str:
-        """Repeats the job's call while its state is one of `again`, then acts on the answer."""
+    async def _try_until_answered(
+        self, job: _Job, again: tuple[str, ...], timeout_s: float
+    ) -> Attempt:
+        """Repeats the job's call while its state is one of `again`."""
         pauses = pauses_s()
         while True:
             doubted_before, job.in_doubt = job.in_doubt, True
@@ -205,21 +240,21 @@ class AsyncSensor:
             if state in ("refused", "unreachable", "denied"):
                 job.in_doubt = doubted_before
             if state not in again:
-                break
+                return attempt
             await asyncio.sleep(next(pauses))
 
-        if state == "saved":
-            reply = attempt.reply
-            self._settle(job, Receipt(state, reply["stream"], reply["n"], reply["token"]))
-        elif state == "absent":
-            job.path, job.in_doubt = "", False
-            self._queue.appendleft(job)
-            self._start_sending()
-        elif state == "denied" and job.in_doubt:
-            self._settle(job, Receipt("pending", error=attempt.error))
-        elif state in ("unknown", "invalid", "denied"):
-            self._settle(job, Receipt(state, error=attempt.error))
-        return state
+    def _act(self, job: _Job, attempt: Attempt, after_doubt: bool) -> None:
+        if (state := _state(attempt)) == "absent":
+            job.rejected_on = None
+            self._send_again(job)
+        elif state not in ("pending", "no reply"):
+            self.settled_s = time.monotonic()
+            self._settle(job, _receipt(attempt, after_doubt))
+
+    def _send_again(self, job: _Job) -> None:
+        job.path, job.in_doubt = "", False
+        self._queue.appendleft(job)
+        self._start_sending()
 
     async def _call(
         self, method: str, path: str, timeout_s: float, body: bytes | None = None, tag: Any = None
@@ -270,6 +305,26 @@ class AsyncSensor:
         while not ready():
             self._changed.clear()
             await self._changed.wait()
+
+
+async def repeat(
+    endpoint: Endpoint, columns: Mapping[str, Any], feed: str, number: int, timeout_s: float
+) -> Receipt:
+    """Repeats a call in doubt once, at any craft. The batch may be sent anew if it is `refused`."""
+    attempt = await endpoint.call("PUT", _path(feed, number), timeout_s, encode(columns))
+    if _state(attempt) == "absent":
+        return Receipt("refused", error=attempt.error)
+    return _receipt(attempt, after_doubt=True)
+
+
+def _receipt(attempt: Attempt, after_doubt: bool) -> Receipt:
+    state, reply = _state(attempt), attempt.reply
+    if state == "saved":
+        return Receipt(state, reply["stream"], reply["n"], reply["token"])
+    if after_doubt:  # A craft that rejects the rows always will. One that did not make the feed
+        # leaves it to the craft that did.
+        state = "unknown" if state == "unknown" or attempt.status in (413, 422) else "pending"
+    return Receipt(state, error=attempt.error, status=attempt.status * (state == "invalid"))
 
 
 def _path(feed: str, number: int) -> str:
