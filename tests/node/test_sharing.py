@@ -6,7 +6,10 @@ from random import Random
 import pytest
 
 from wakemap.lab.dst.fleet import Fleet
-from wakemap.node.api.sharing import Sharing
+from wakemap.node import ages
+from wakemap.node.api.sharing import SHORT_MARKS, UNIQUE, Sharing
+from wakemap.node.storage.marks import Marks
+from wakemap.sensors.marker import Marker
 
 VESSELS = 4
 
@@ -19,7 +22,9 @@ class Harbour(Fleet):
         self.settle()
         self.sharing, self.held, self.stopped = {}, {feed: [] for feed in feeds}, set()
         self.heard, self.counted, self.senders, self.second = set(), Counter(), set(), 0
-        self.order, self.disks = [], defaultdict(list)
+        self.order, self.disks, self.fed = [], defaultdict(list), {}
+        self.late_s = Counter()
+        """How much younger than it is a feed takes a report for."""
         self.mark = lambda second, vessel: second * VESSELS + vessel
 
     def run(self, seconds, heard_by=(), chance=lambda: True):
@@ -42,7 +47,11 @@ class Harbour(Fleet):
                 disk = self.disks[number]
                 kept = [(mark, self.clock.now - heard_s) for mark, heard_s in disk]
                 self.sharing[craft] = Sharing(
-                    craft.face, kept, lambda row: disk.append((row[0], self.clock.now - row[1]))
+                    craft.face,
+                    kept,
+                    lambda row: disk.append((row[0], self.clock.now - row[1])),
+                    self.fed.get(number, ()),
+                    lambda fed: self.fed.update({number: fed}),
                 )
             call(self.sharing[craft])
             craft.show_notices(self.sharing[craft].notices)
@@ -52,8 +61,12 @@ class Harbour(Fleet):
 
     def ask(self, sharing, feed):
         def rows(reports):
-            return [(self.mark(*report), self.second - report[0]) for report in reports]
+            return [
+                (self.mark(*r), max(self.second - r[0] - self.late_s[feed, r], 0)) for r in reports
+            ]
 
+        for place, by_s in sharing.lateness(rows(self.held[feed])).items():
+            self.late_s[feed, self.held[feed][place]] -= by_s
         verdicts = dict(
             zip(self.held[feed], sharing.judge(feed, rows(self.held[feed]), []), strict=True)
         )
@@ -188,12 +201,13 @@ def test_a_moored_vessel_that_says_the_same_a_minute_later_is_counted_again():
     assert harbour.doubled_s() == 0
 
 
-@pytest.mark.parametrize(("feeds", "step_bytes"), [(["1a"], 0), (["1a", "2a"], 5 * VESSELS + 13)])
-def test_a_report_costs_five_bytes_and_nothing_at_the_only_feed(feeds, step_bytes):
+@pytest.mark.parametrize("feeds", [["1a"], ["1a", "2a"]])
+def test_a_report_costs_seven_bytes(feeds):
     harbour = Harbour(*feeds)
     harbour.run(60, feeds)
     logs = [harbour.hosts[5].craft.replica.entries[craft].log for craft in (1, 2)]
-    assert [max(len(step) for *_, step in list(log)[-8:]) - 1 for log in logs] == [step_bytes, 0]
+    step_bytes = [max(len(step) for *_, step in list(log)[-8:]) - 1 for log in logs]
+    assert step_bytes == [7 * VESSELS + 13, 0]
 
 
 @pytest.mark.parametrize("slowness", [3, 8])
@@ -209,3 +223,123 @@ def test_craft_that_are_all_starved_count_each_report_once(slowness):
     harbour.run(20, {"2a"})
     harbour.run(15 * slowness)
     assert harbour.doubled_s() == 0
+
+
+def under_way_and_moored(second, vessel):
+    return UNIQUE + second * VESSELS + vessel if vessel % 2 else second % 180 * VESSELS + vessel
+
+
+@pytest.mark.parametrize("restarts", [False, True])
+@pytest.mark.parametrize("late", ["1a", "4a"])
+def test_reports_that_a_stall_held_up_are_known_by_what_they_say_or_their_neighbours(
+    late, restarts
+):
+    harbour = Harbour("1a", "4a")
+    harbour.mark = under_way_and_moored
+    harbour.run(20, {"1a", "4a"})
+    harbour.stopped = {late}
+    harbour.run(70, {"1a", "4a"})
+    if restarts:
+        harbour.hosts[int(late[0])].crash()
+        harbour.hosts[int(late[0])].boot()
+    for report in harbour.held[late]:
+        harbour.late_s[late, report] = harbour.second - report[0]
+    harbour.stopped = set()
+    assert harbour.doubled_s() == 0
+
+
+@pytest.mark.parametrize("counter_stays_on", [True, False])
+def test_a_backlog_is_offered_though_no_other_feed_runs_now(counter_stays_on):
+    harbour = Harbour("3a", "4a")
+    harbour.run(20, {"3a", "4a"})
+    harbour.hosts[3].crash()
+    harbour.run(15, {"3a", "4a"})
+    harbour.hosts[4].crash()
+    harbour.hosts[4].boot()
+    harbour.run(60, {"3a", "4a"})
+    harbour.run(15)
+    harbour.stopped = {"4a"}
+    if not counter_stays_on:
+        harbour.hosts[4].crash()
+    harbour.run(15)
+    harbour.hosts[3].boot()
+    assert harbour.doubled_s() <= 3
+
+
+def test_the_only_feed_that_a_fleet_has_had_sends_its_backlog_at_once():
+    harbour = Harbour("4a")
+    harbour.stopped = {"4a"}
+    harbour.run(200, {"4a"})
+    harbour.stopped = set()
+    harbour.run(12)
+    assert harbour.counted.total() == 200 * VESSELS
+
+
+def test_a_report_that_one_feed_holds_twice_is_sent_once():
+    harbour, verdicts = Harbour("1a"), []
+    harbour.run(20, {"1a"})
+    harbour.at(1, lambda sharing: verdicts.extend(sharing.judge("1a", [(9999, 0), (9999, 1)], [])))
+    assert verdicts == ["send", "wait"]
+
+
+def test_a_call_makes_few_notices_whatever_its_ages_and_too_many_calls_are_refused():
+    harbour, found = Harbour("1a", "2a"), []
+    harbour.run(20)
+
+    def flood(sharing):
+        sharing.judge("1a", [], [(len(found) * 10_000 + i, 10.0 * i) for i in range(10_000)])
+        found.append((len(sharing.notices), sharing.overloaded))
+
+    for _ in range(2):
+        harbour.at(1, flood)
+    assert found == [(3, False), (4, True)]
+
+
+def test_a_mark_that_0_5_0_kept_matches_todays_by_its_age():
+    harbour, verdicts = Harbour("1a"), []
+    harbour.disks[1].append((77, harbour.clock.now - 100))
+    held = [(UNIQUE + 5 * SHORT_MARKS + 77, 100), (5 * SHORT_MARKS + 77, 10)]
+    harbour.at(1, lambda sharing: verdicts.extend(sharing.judge("1a", held, [])))
+    assert verdicts == ["leave", "wait"]
+
+
+def test_undated_repeats_count_once_each_whenever_a_feed_began_to_hear_them():
+    harbour, markers = Harbour("1a", "2a"), {"1a": Marker(), "2a": Marker()}
+    marks = {}
+
+    def ask(sharing, feed):
+        harbour.mark = lambda *report: marks[feed, report]
+        Harbour.ask(harbour, sharing, feed)
+
+    harbour.ask = ask
+    harbour.run(20)
+    for turn in range(20):
+        hearers = ["1a", "2a"][: 1 + (turn > 1)]
+        for feed in hearers:
+            for vessel in range(VESSELS):
+                row = 0.0, -4.0, 53.8, 0.0, 0.0, vessel, 1 + vessel
+                marks[feed, (harbour.second + 1, vessel)] = markers[feed].marked(row, 10 * turn)[6]
+        harbour.run(1, hearers)
+        harbour.run(9)
+    harbour.run(40)
+    assert harbour.counted.total() == 20 * VESSELS
+
+
+def test_only_the_first_of_a_moving_vessels_equal_reports_is_taken_for_unique():
+    marker, row = Marker(), (0.0, -4.0, 53.8, 5.0, 0.0, 7, 99)
+    assert [marker.marked(row, s)[6] >= UNIQUE for s in (0, 10, 600)] == [True, False, False]
+
+
+@pytest.mark.parametrize(
+    ("now", "age_s"),
+    [((1, 160, 400), 60), ((1, 160, 9000), 60), ((2, 30, 1200), 200), ((2, 30, 1010), None)],
+)
+def test_an_age_is_by_uptime_and_across_a_reboot_by_a_wall_clock_that_can_be_right(now, age_s):
+    assert ages.age_s((1, 100, 1000), now) == age_s
+
+
+def test_kept_marks_keep_their_ages_when_the_wall_clock_steps(monkeypatch):
+    records = {}
+    Marks({}, records.__setitem__).keep((7, 50))
+    monkeypatch.setattr(ages.time, "time", lambda: 0)
+    assert Marks(records, None).take_found() == [(7, pytest.approx(50, abs=5))]

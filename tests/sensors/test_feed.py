@@ -12,59 +12,21 @@ import subprocess
 import sys
 import time
 from contextlib import closing
-from dataclasses import asdict
 
 import pytest
 from calls import Caller
 from click.testing import CliRunner
 from client.scripted import ScriptedCraft, serving
+from msgspec import to_builtins
 from sensors.eight_rows import WAKEMAP, until
+from sensors.feeding import broadcast, finish, listening, report, write_table
 from sensors.sentences import T, tagged, vdm
 
 from wakemap import Operator
 from wakemap.cli import patterns, status, velocity
 from wakemap.sensors import read_file
-from wakemap.sensors.delivery import Mark
+from wakemap.sensors.file_marks import new_mark
 from wakemap.sensors.ledger import Ledger
-
-
-def write_table(path, rows):
-    """Vessels that sail east at 5 m/s. Row i has the time T + i."""
-    lines = [
-        f"{T + i},{1000 + 5 * (i % 2000)},{9000 + i % 7 * 20},5,0,{i // 2000}-{i % 7}"
-        for i in range(rows)
-    ]
-    path.write_text("\n".join(["t,x,y,vx,vy,track", *lines]))
-    return path
-
-
-@pytest.fixture
-def feed(tmp_path):
-    """Starts the command. `where` is a scripted craft or a fleet's folder."""
-    started = []
-
-    def start(source, where, *options):
-        target = ["--api", where.api] if isinstance(where, ScriptedCraft) else ["--fleet", where]
-        process = subprocess.Popen(
-            [sys.executable, "-m", "wakemap", "feed", source, *target, "--json", *options],
-            env=os.environ | {"XDG_STATE_HOME": str(tmp_path), "WAKEMAP_SENSOR_KEY": "key"},
-            stdout=subprocess.PIPE,
-            stderr=subprocess.PIPE,
-            text=True,
-        )
-        started.append(process)
-        return process
-
-    yield start
-    for process in started:
-        process.kill()
-        process.communicate()
-
-
-def finish(process, code=0):
-    out, err = process.communicate(timeout=60)
-    assert process.returncode == code, err
-    return json.loads(out or "{}") | {"stderr": err}
 
 
 def test_a_feed_killed_with_batches_in_doubt_counts_every_row_once(feed, tmp_path):
@@ -117,10 +79,6 @@ def test_a_craft_that_cannot_save_gets_no_share(feed, tmp_path):
         cut_off.can_save = False
         finish(feed(write_table(tmp_path / "a.csv", 300), cut_off, "--api", well.api))
     assert [t for batch in well.folded for t in batch["t"]] == list(range(T, T + 300))
-
-
-def report(i):
-    return tagged(vdm(mmsi=367000000 + i), T + i).encode()
 
 
 def test_live_reports_outlast_a_craft_out_of_range_and_a_restart_of_the_feed(feed):
@@ -246,24 +204,6 @@ def test_a_real_fleet_counts_a_file_once_through_kills_and_the_commands_show_it(
     assert json.loads(run(status, "--json"))["no_answer"] == ["craft-003"]
 
 
-def listening(feed, where, *options, address=None):
-    """A live feed, and its address."""
-    if address is None:
-        with socket.socket(type=socket.SOCK_DGRAM) as probe:
-            probe.bind(("127.0.0.1", 0))
-            address = probe.getsockname()
-    process = feed("udp://{}:{}".format(*address), where, *options)
-    assert "Reading" in process.stderr.readline()
-    return process, address
-
-
-def broadcast(lines, *addresses):
-    datagram = b"\n".join(lines)
-    with socket.socket(type=socket.SOCK_DGRAM) as air:
-        for address in addresses:
-            air.sendto(datagram, address)
-
-
 def test_a_second_live_feed_neither_takes_nor_doubles_the_rows_of_the_first(feed):
     with socket.create_server(("127.0.0.1", 0)) as receiver, serving(ScriptedCraft()) as craft:
         _, address = listening(feed, craft)
@@ -281,8 +221,8 @@ def test_reports_heard_before_any_craft_answers_survive_a_kill(feed, tmp_path):
         craft.run(craft.stop())
         process, address = listening(feed, craft)
         broadcast(map(report, range(5)), address)
-        ledger = tmp_path / "wakemap/feed-unmet.sqlite"
         assert "no craft answers" in process.stderr.readline()
+        (ledger,) = tmp_path.glob("wakemap/live-*.sqlite")
         with closing(sqlite3.connect(ledger)) as db:
             until(lambda: db.execute("SELECT count(*) FROM heard").fetchone() == (5,))
         process.kill()
@@ -334,8 +274,8 @@ def test_another_account_is_told_that_a_file_was_fed(feed, make_fleet, tmp_path)
     assert as_account("cat", 300) == (250, 50)
     assert as_account("dan", 300, "--again") == (0, 300)
 
-    mark = Mark.of(read_file(write_table(table, 320)), "boat-a:/home/eve")
-    assert Caller(fleet.running).write("POST", "/v1/files", asdict(mark))[0] == 200
+    mark = new_mark(read_file(write_table(table, 320)), "boat-a:/home/eve")
+    assert Caller(fleet.running).write("POST", "/v1/files", to_builtins(mark))[0] == 200
     assert "boat-a:/home/eve" in finish(feed(table, fleet.folder), code=1)["stderr"]
 
 

@@ -5,6 +5,7 @@ import pytest
 
 from wakemap.area import Area
 from wakemap.sensors import Reports, Sectors, share_out
+from wakemap.sensors.elsewhere import FollowedElsewhere
 from wakemap.sensors.tracks import Tracker
 
 
@@ -64,3 +65,12 @@ def test_more_craft_than_places_loses_no_row():
     assert sum(len(batch) for share in share_out(rows, 9) for batch in share) == 2
     shares = Sectors.even(Area(), 9).share(np.array([-9e4, 9e4]), np.array([-9e4, 9e4]))
     assert [len(share) for share in shares] == [1] + [0] * 7 + [1]
+
+
+def test_a_radars_rows_are_only_counted_while_another_craft_follows_their_vessel():
+    def row(t, mark):
+        return t, -4.0, 53.8, 5.0, 0.0, 367000001, mark
+
+    elsewhere = FollowedElsewhere()
+    assert elsewhere.judge([row(3, 0)], left=[row(0, 1)]).tolist() == [True]
+    assert elsewhere.judge([row(6, 2), row(9, 0)], left=[]).tolist() == [False, False]

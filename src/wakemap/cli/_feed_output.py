@@ -13,7 +13,7 @@ from rich.progress import BarColumn, Progress, TextColumn, TimeElapsedColumn
 from wakemap.area import KNOT_M_S
 from wakemap.cli import _ask
 from wakemap.sensors import Reports, Skipped
-from wakemap.sensors.delivery import Tally
+from wakemap.sensors.courier import Tally
 from wakemap.sensors.live import LiveSource
 
 _TROUBLE_AFTER_S = 2.0
@@ -140,8 +140,9 @@ class Display:
 
     def sending(self) -> None:
         if tally := self.summary.tally:
-            done = tally.total - tally.waiting
-            self._show("Saving", f"{done:,} of {tally.total:,}", done / tally.total)
+            if tally.total:
+                done = tally.total - tally.waiting
+                self._show("Saving", f"{done:,} of {tally.total:,}", done / tally.total)
             self._watch(tally.trouble)
 
     def listening(self, source: LiveSource) -> None:
@@ -151,7 +152,9 @@ class Display:
             if left := tally.outcomes["left"]:
                 figures += f", {left:,} left to other craft"
             self._show("Live", f"{figures}, {source.skipped.counts.total():,} skipped", None)
-        self._watch(source.trouble or (tally.trouble if tally else ""))
+        self._watch(source.trouble or (tally.trouble if tally else "") or source.silence)
+        if tally and (error := tally.errors.get("unknown") or tally.errors.get("invalid")):
+            self.summary.skipped.notes.setdefault("unsaved", f"Some rows are given up. {error}")
         self.warn()
 
     def warn(self) -> None:

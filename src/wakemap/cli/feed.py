@@ -15,14 +15,13 @@ from wakemap.cli import _ask
 from wakemap.cli._feed_output import Display, Summary, print_header, print_reports
 from wakemap.cli._options import FOLDER, POSITIVE, Pair, duration
 from wakemap.sensors import FileOptions, Reading, TableOptions, ais, nmea, read_file, table
-from wakemap.sensors.delivery import FileDelivery, Fleet, Tally
+from wakemap.sensors.courier import Fleet, Tally
+from wakemap.sensors.delivery import FileDelivery
 from wakemap.sensors.ledger import default_folder
 from wakemap.sensors.live import LiveSource, is_live
 from wakemap.sensors.motion import SPEED_UNITS_M_S
 from wakemap.sensors.relay import Relay, stopped_within
 from wakemap.sensors.tracks import Tracker
-
-_FIND_PATIENCE_S = 5.0
 
 
 def _columns(_ctx: Any, _param: Any, pairs: Sequence[str]) -> dict[str, str]:
@@ -145,7 +144,10 @@ def command(
                 live = LiveSource(source, options, senders, join_senders)
                 asyncio.run(_live(live, target, state_dir, display))
             else:
-                delivery = FileDelivery(state_dir, source, again, patience_s)
+                tally = summary.tally or Tally()
+                delivery = FileDelivery(
+                    state_dir, source, tally, again, patience_s, display.sending
+                )
                 signal.signal(signal.SIGTERM, signal.default_int_handler)
                 _file(source, options, target, delivery, display)
     except KeyboardInterrupt:
@@ -164,15 +166,15 @@ def _file(
 ) -> None:
     async def find(target: _ask.Target) -> Fleet:
         async with client.session(target.ca) as http:
-            return await Fleet.find(http, target, _FIND_PATIENCE_S)
+            return await delivery.find(http, target)
 
-    async def send(fleet: Fleet, reading: Reading, tally: Tally) -> None:
+    async def send(fleet: Fleet, reading: Reading) -> None:
         # Cancelled, it stops between two steps, and can still say how far it came.
         running = asyncio.current_task()
         if running:
             asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, running.cancel)
         async with client.session(fleet.target.ca) as http:
-            await delivery.run(http, fleet, reading, tally, display.sending)
+            await delivery.run(http, fleet, reading)
 
     summary = display.summary
     fleet = asyncio.run(find(target)) if target else None
@@ -190,7 +192,7 @@ def _file(
     display.warn()
     summary.absent = sorted(fleet.target.craft.keys() - fleet.reached)
     try:
-        asyncio.run(send(fleet, reading, summary.tally))
+        asyncio.run(send(fleet, reading))
     except asyncio.CancelledError:
         summary.interrupted = True
 
@@ -202,7 +204,8 @@ async def _live(
     for number in (signal.SIGINT, signal.SIGTERM):
         asyncio.get_running_loop().add_signal_handler(number, stop.set)
     summary.format, summary.skipped, summary.live = "live NMEA", source.skipped, True
-    async with source.receiving(target.apis if target and summary.tally else ()):
+    apis, key = (target.apis, target.key) if target and summary.tally else ([], "")
+    async with source.receiving(apis, key):
         display.say(f"Reading {source.url}. Stop with Ctrl-C.")
         tracker = Tracker()
         if target and summary.tally is not None:

@@ -1,7 +1,6 @@
 """The craft that a client may talk to, and the key to them."""
 
 import asyncio
-import time
 from collections.abc import Callable, Iterable, Mapping
 from contextlib import suppress
 from dataclasses import dataclass, field, replace
@@ -85,22 +84,20 @@ class Target:
             if (await self.endpoint(http, name).call("POST", "/v1/settle", 5)).status == 202:
                 return
 
-    async def greet(
-        self, http: aiohttp.ClientSession, patience_s: float
-    ) -> tuple[str, Area, list[str]]:
-        """The fleet's id and area, and the names of the craft that answer."""
-        deadline_s = time.monotonic() + patience_s
-        while True:
-            polled = await self.poll(http, "/v1/area", timeout_s=5)
-            attempts = list(polled.values())
-            answers = {name: a for name, a in polled.items() if a.status == 200}
-            if answers:
-                break
+    async def greet(self, http: aiohttp.ClientSession) -> tuple[str, Area, list[str]]:
+        """The fleet's id and area, and the names of the craft that answer.
+
+        Raises `Unavailable` if none does, or if the key is wrong and its file may yet be mended.
+        """
+        polled = await self.poll(http, "/v1/area", timeout_s=5)
+        attempts = sorted(polled.values(), key=lambda attempt: not attempt.status)
+        answers = {name: a for name, a in polled.items() if a.status == 200}
+        if not answers:
             if wrong := [a for a in attempts if a.denied or a.status in (400, 404)]:
-                raise ClientError(wrong[0].error, wrong[0].status, wrong[0].reply)
-            if time.monotonic() >= deadline_s:
-                raise Unavailable(f"no craft answers. {attempts[0].error}")
-            await asyncio.sleep(0.25)
+                rotated = wrong[0].status == 401 and self.reread_key
+                failure = Unavailable if rotated else ClientError
+                raise failure(wrong[0].error, wrong[0].status, wrong[0].reply)
+            raise Unavailable(f"no craft answers. {attempts[0].error}")
         try:
             fleets = {msgspec.convert(answer.reply, _Greeting) for answer in answers.values()}
         except msgspec.ValidationError as error:

@@ -10,7 +10,8 @@ import numpy as np
 from wakemap.area import Floats
 from wakemap.sensors.reports import Reports
 
-_ROW = np.dtype([*((name, float) for name in ("t", "east", "north", "vx", "vy")), ("track", int)])
+_NUMBERS = [(name, float) for name in ("t", "east", "north", "vx", "vy")]
+_ROW = np.dtype([*_NUMBERS, ("track", int), ("place", int)])
 _PART_ROWS = 1 << 16
 _SAMPLE_EVERY = 256
 
@@ -34,7 +35,9 @@ class SortedReports:
             self._tracked, self._in_degrees = r.track is not None, r.in_degrees
             self._runs.append((self._file.tell(), len(r), np.r_[r.t[::_SAMPLE_EVERY], r.t[-1]]))
             track = np.zeros(len(r), int) if r.track is None else r.track
-            rows = np.rec.fromarrays([r.t, r.east, r.north, r.vx, r.vy, track], _ROW)
+            rows = np.rec.fromarrays(
+                [r.t, r.east, r.north, r.vx, r.vy, track, np.asarray(r.place)], _ROW
+            )
             self._file.write(rows.tobytes())
             self._file.flush()
 
@@ -52,7 +55,7 @@ class SortedReports:
                     parts.append(np.array(run[slice(*np.searchsorted(run["t"], [low, high]))]))
             rows = np.concatenate(parts)
             rows = rows[np.argsort(rows["t"], kind="stable")]
-            t, east, north, vx, vy, track = (rows[name].copy() for name in _ROW.names or ())
+            t, east, north, vx, vy, track, place = (rows[name].copy() for name in _ROW.names or ())
             yield Reports(
-                t, east, north, vx, vy, track if self._tracked else None, self._in_degrees
+                t, east, north, vx, vy, track if self._tracked else None, self._in_degrees, place
             )

@@ -1,110 +1,186 @@
-"""A live source's reports on disk, from the moment they are heard until they are in a batch.
+"""A live source's reports on disk, from the moment they are heard until their fate is known.
 
-They are in the ledger's file, so that one transaction turns them into batches. Until a first craft
-has named its fleet, that is a ledger of no fleet. A commit for each report would wear out a card,
-so between commits they are in a spool, which is never synced: it outlasts a kill, not a power cut.
+Each running feed has a database to itself, so that no other process can hold it up, and one
+transaction turns its reports into batches. It also drains those that ended feeds of its fleet have
+left. A commit for each report would wear out a card, so between commits they are in a spool, which
+is never synced: it outlasts a kill, not a power cut.
 """
 
+import fcntl
+import math
+import os
+import secrets
 import struct
-import time
-import zlib
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from contextlib import suppress
 from pathlib import Path
-from typing import Any
+from typing import Any, NamedTuple, Self
 
-from wakemap.sensors.ledger import Ledger
+import msgspec
+
+from wakemap.node.ages import Stamp, stamp
+from wakemap.sensors.outbox import Outbox, Parcel, explained
 from wakemap.sensors.radar import Row
 
-_SCHEMA = """CREATE TABLE IF NOT EXISTS heard (
-        at_ns INTEGER, run TEXT, source TEXT, t, lon, lat, vx, vy, track INTEGER,
-        PRIMARY KEY (track, at_ns)) WITHOUT ROWID"""
-_COLUMNS = "at_ns, t, lon, lat, vx, vy, track, mark"
-_SPOOLED = struct.Struct("<q5d2q")
-_ALIKE_S = 45.0
-"""Craft take equal marks for one report within 30 s, so a second one in that time gets none."""
-
-Held = tuple[int, Row]
-"""With the nanosecond of this machine's clock at which it was heard."""
+_COLUMNS = "id, boot, uptime_s, wall_t, t, lon, lat, vx, vy, track, mark"
+_SCHEMA = (
+    f"""CREATE TABLE IF NOT EXISTS heard (
+        id INTEGER PRIMARY KEY AUTOINCREMENT, {_COLUMNS.removeprefix("id, ")})""",
+    "CREATE INDEX IF NOT EXISTS in_turn ON heard (mark > 0, id)",
+    "CREATE TABLE IF NOT EXISTS label (label BLOB)",
+)
+_SPOOLED = struct.Struct("<2q7d2q")
 
 
-class Backlog(Ledger):
-    def __init__(self, folder: Path, fleet_id: str, source: str) -> None:
-        super().__init__(folder, fleet_id, source)
-        self._marked_s: dict[int, float] = {}
-        self._spooled: list[tuple[Any, ...]] = []
-        spools = f"{self.path.stem}.*.{zlib.crc32(source.encode()):x}.spool"
-        self._spool_path = folder / spools.replace("*", self._run)
+class Held(NamedTuple):
+    id: int
+    heard: Stamp
+    row: Row
+
+
+class Label(msgspec.Struct, frozen=True):
+    """Whose reports a backlog holds."""
+
+    url: str
+    apis: frozenset[str]
+    fleet: str = ""
+    """Empty until a craft has named it."""
+
+    def continues(self, earlier: "Label") -> bool:
+        return (self.url, self.apis) == (earlier.url, earlier.apis)
+
+    def inherits(self, earlier: "Label") -> bool:
+        if earlier.fleet:
+            return earlier.fleet == self.fleet
+        return earlier.url == self.url or bool(earlier.apis & self.apis)
+
+
+class Backlog(Outbox):
+    def __init__(self, path: Path) -> None:
+        """Raises `BlockingIOError` if a running feed has it."""
+        with explained(path):
+            path.parent.mkdir(mode=0o700, parents=True, exist_ok=True)
+            self._spool = path.with_suffix(".spool").open("a+b", buffering=0)
+        try:
+            fcntl.flock(self._spool, fcntl.LOCK_EX | fcntl.LOCK_NB)
+            if not os.fstat(self._spool.fileno()).st_nlink:  # Its last owner has just deleted it.
+                raise BlockingIOError
+            super().__init__(path, "", "")
+        except BaseException:
+            self._spool.close()
+            raise
         with self.transaction():
-            self._db.execute(_SCHEMA)
-            if "mark" not in {name for _, name, *_ in self._db.execute("PRAGMA table_info(heard)")}:
-                self._db.execute("ALTER TABLE heard ADD COLUMN mark DEFAULT 0")  # 0.3.0 had none.
-                self._db.execute("CREATE INDEX in_turn ON heard (run, mark > 0, at_ns)")
-            self._bury_dead_runs()
-            runs = self._db.execute("SELECT DISTINCT run FROM heard WHERE source = ?", (source,))
-            dead = [(self._run, run) for (run,) in runs if not self._lock_path(run).exists()]
-            self._db.executemany("UPDATE heard SET run = ? WHERE run = ?", dead)
-            left = [
-                p for p in folder.glob(spools) if not self._lock_path(p.name.split(".")[1]).exists()
-            ]
-            for data in map(Path.read_bytes, left):
-                whole = _SPOOLED.iter_unpack(data[: len(data) - len(data) % _SPOOLED.size])
-                self._insert(row for row in whole if row[0])  # A power cut may leave zeros.
-            self._spool = self._spool_path.open("ab", buffering=0)
-        for path in left:
-            path.unlink(missing_ok=True)
+            for statement in _SCHEMA:
+                self._db.execute(statement)
+            found = self._db.execute("SELECT label FROM label").fetchone()
+            self.label = msgspec.json.decode(found[0], type=Label) if found else None
+            self._spool.seek(0)
+            data = self._spool.read()
+            # A power cut may leave zeros, or rows that were committed and may since have gone.
+            last_id = self._last_id()
+            whole = _SPOOLED.iter_unpack(data[: len(data) - len(data) % _SPOOLED.size])
+            self._insert(row for row in whole if row[0] > last_id)
+            self._next_id = self._last_id() + 1
+        with explained(path):
+            self._spool.truncate(0)
+        self._source = self.label.fleet if self.label else ""
+        self._spooled: list[tuple[Any, ...]] = []
 
-    def __exit__(self, *_: object) -> None:
-        with self._spool:
-            self.hold()
-        self._spool_path.unlink()
-        super().__exit__()
+    @classmethod
+    def own(cls, folder: Path, label: Label) -> Self:
+        """That of the last run from this source to these craft, or else a new one."""
+        for backlog in cls.abandoned(folder):
+            if backlog.label and label.continues(backlog.label):
+                return backlog
+            backlog.close()
+        while True:
+            with suppress(BlockingIOError):  # Another feed is looking at it.
+                backlog = cls(folder / f"live-{secrets.token_hex(8)}.sqlite")
+                backlog.relabel(label)
+                return backlog
+
+    @classmethod
+    def abandoned(cls, folder: Path) -> Iterator[Self]:
+        for path in sorted(folder.glob("live-*.sqlite")):
+            try:
+                backlog = cls(path)
+            except BlockingIOError:
+                continue
+            yield backlog
+
+    def relabel(self, label: Label) -> None:
+        if label != self.label:
+            with self.transaction():
+                self._db.execute("DELETE FROM label")
+                self._db.execute("INSERT INTO label VALUES (?)", (msgspec.json.encode(label),))
+        self.label, self._source = label, label.fleet
+
+    def close(self) -> None:
+        """An empty one is deleted."""
+        with self._spool, explained(self.path):
+            try:
+                self.hold()
+                self.flush()
+                empty = self.is_empty()
+            finally:
+                self._db.close()
+            for suffix in (".sqlite", ".lock", ".spool") if empty else ():
+                self.path.with_suffix(suffix).unlink(missing_ok=True)
+
+    def is_empty(self) -> bool:
+        query = "SELECT EXISTS (SELECT 1 FROM heard) OR EXISTS (SELECT 1 FROM batches)"
+        return not self._db.execute(query).fetchone()[0]
 
     def count(self) -> int:
-        return self._db.execute(
-            "SELECT count(*) FROM heard WHERE run = ?", (self._run,)
-        ).fetchone()[0]
+        """The reports that are in no batch."""
+        return self._db.execute("SELECT count(*) FROM heard").fetchone()[0] + len(self._spooled)
+
+    def unsettled(self) -> list[Parcel]:
+        """The batches that earlier runs left for its fleet."""
+        return self._parcels("source = ?", self._source)
 
     def hear(self, rows: Sequence[Row]) -> None:
-        heard = []
-        for at_ns, (*values, mark) in enumerate(rows, time.time_ns()):
-            heard.append((at_ns, *values, 0 if mark in self._marked_s else mark))
-            self._marked_s.setdefault(int(mark), time.monotonic())
+        now = stamp()
+        heard = [(number, *now, *row) for number, row in enumerate(rows, self._next_id)]
+        self._next_id += len(heard)
         self._spooled += heard
         with suppress(OSError):  # The next commit reports a full disk.
             self._spool.write(b"".join(_SPOOLED.pack(*row) for row in heard))
 
     def hold(self) -> None:
-        """Commits the spool. If a kill leaves it too, the rows' key keeps each one single."""
-        since_s = time.monotonic() - _ALIKE_S
-        self._marked_s = {mark: s for mark, s in self._marked_s.items() if s > since_s}
+        """Commits the spool."""
         if self._spooled:
             with self.transaction():
                 self._insert(self._spooled)
             self._spooled.clear()
             self._spool.truncate(0)
 
-    def hand_to(self, other: "Backlog") -> None:
-        """After a crash half way it is done again, and the rows' key keeps each one single."""
-        rows = self._db.execute(f"SELECT {_COLUMNS} FROM heard WHERE run = ?", (self._run,))
-        with other.transaction():
-            other._insert(rows)
+    def take_in(self, held: Iterable[Held], parcels: Sequence[Parcel]) -> None:
+        """From an earlier release's ledger. Their ids are negative, so doing it twice is safe."""
         with self.transaction():
-            self._db.execute("DELETE FROM heard WHERE run = ?", (self._run,))
+            self._insert((number, *heard, *row) for number, heard, row in held)
+            known = {parcel.encoded() for parcel in self.unsettled()}
+            self.plan(fresh := [parcel for parcel in parcels if parcel.encoded() not in known])
+            calls = [(p.api, p.feed, p.number, p.id) for p in fresh if p.feed]
+            update = "UPDATE batches SET state = 'sent', api = ?, feed = ?, number = ? WHERE id = ?"
+            self._db.executemany(update, calls)
 
     def oldest(self, count: int, marked: bool) -> list[Held]:
-        query = (
-            f"SELECT {_COLUMNS} FROM heard WHERE run = ? AND mark > 0 = ? ORDER BY at_ns LIMIT ?"
-        )
-        return [(row[0], row[1:]) for row in self._db.execute(query, (self._run, marked, count))]
+        query = f"SELECT {_COLUMNS} FROM heard WHERE mark > 0 = ? ORDER BY id LIMIT ?"
+        return [Held(r[0], r[1:4], r[4:]) for r in self._db.execute(query, (marked, count))]
+
+    def next_marked(self, after_id: int | None) -> float:
+        query = "SELECT id FROM heard WHERE mark > 0 = 1 AND id > ? ORDER BY id LIMIT 1"
+        found = self._db.execute(query, (-math.inf if after_id is None else after_id,)).fetchone()
+        return found[0] if found else math.inf
 
     def remove(self, held: Iterable[Held]) -> None:
         """Within a transaction."""
-        keys = ((row[5], at_ns) for at_ns, row in held)
-        self._db.executemany("DELETE FROM heard WHERE track = ? AND at_ns = ?", keys)
+        self._db.executemany("DELETE FROM heard WHERE id = ?", ((one.id,) for one in held))
+
+    def _last_id(self) -> int:
+        found = self._db.execute("SELECT seq FROM sqlite_sequence WHERE name = 'heard'").fetchone()
+        return max(found[0], 0) if found else 0
 
     def _insert(self, rows: Iterable[tuple[Any, ...]]) -> None:
-        self._db.executemany(
-            f"INSERT OR IGNORE INTO heard (run, source, {_COLUMNS}) VALUES ({'?, ' * 9}?)",
-            ((self._run, self._source, *row) for row in rows),
-        )
+        self._db.executemany(f"INSERT OR IGNORE INTO heard VALUES ({'?, ' * 10}?)", rows)

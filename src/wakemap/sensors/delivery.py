@@ -1,266 +1,171 @@
-"""Takes reports to a fleet's craft, with every step in the ledger."""
+"""Takes a file to a fleet. No row goes out before the fleet has a claim to it on its disks."""
 
 import asyncio
 import time
-from collections import Counter
-from collections.abc import Callable, Sequence
-from dataclasses import asdict, dataclass, field, replace
+from collections.abc import Awaitable, Callable, Iterable
+from contextlib import suppress
+from dataclasses import dataclass
 from functools import partial
 from pathlib import Path
-from typing import Any, Self
+from typing import Any, TypeVar
 
 import aiohttp
+import msgspec
 import numpy as np
+from msgspec.structs import replace
 
-from wakemap.area import Area
-from wakemap.batch import Batch
-from wakemap.client import AsyncSensor, ClientError, Receipt, Target
+from wakemap.client import ClientError, Target, Unavailable
 from wakemap.errors import WakemapError
+from wakemap.node.api.files import ASKING_S, Mark, Marks, newest
+from wakemap.sensors import file_marks
+from wakemap.sensors.courier import Courier, Fleet, Tally
 from wakemap.sensors.files import Reading
-from wakemap.sensors.ledger import Fingerprints, Ledger, Parcel
-from wakemap.sensors.reports import Mask
-from wakemap.sensors.sectors import Rows, Sectors, batches
+from wakemap.sensors.ledger import History, Ledger
+from wakemap.sensors.outbox import Parcel
+from wakemap.sensors.sectors import Sectors
 
-_FILE_QUEUE = 32
-"""Batches encoded ahead for each craft."""
-
-
-@dataclass(frozen=True, slots=True)
-class Fleet:
-    """A fleet as a sensor finds it."""
-
-    id: str
-    area: Area
-    target: Target
-    reached: list[str]
-    """The craft that can save now; if none can, those that answer."""
-
-    @classmethod
-    async def find(cls, http: aiohttp.ClientSession, target: Target, patience_s: float) -> Self:
-        fleet_id, area, reached = await target.greet(http, patience_s)
-        if len(reached) > 1:
-            opened = await target.only(reached).poll(http, "/v1/feeds", timeout_s=5, method="POST")
-            reached = [name for name in reached if opened[name].status == 201] or reached
-        return cls(fleet_id, area, target, reached)
-
-    def parcels(
-        self, rows: Batch, shares: Sequence[Rows], fingerprints: Fingerprints | None = None
-    ) -> list[Parcel]:
-        """`shares` has the rows of each craft's sector.
-
-        Those of a craft that was not reached go to the nearest in the list, which is near on the
-        water too. So the others keep their sectors from one run to the next.
-        """
-        craft_names = list(self.target.craft)
-        able = np.flatnonzero(np.isin(craft_names, self.reached))
-        taken: dict[str, list[Rows]] = {}
-        for sector, share in enumerate(shares):
-            taken.setdefault(craft_names[able[np.abs(able - sector).argmin()]], []).append(share)
-        names = ("t", "x", "y", "vx", "vy") + (() if rows.track is None else ("track",))
-        return [
-            Parcel(
-                craft,
-                self.target.craft[craft],
-                {name: getattr(rows, name)[chosen] for name in names},
-                None if fingerprints is None else fingerprints[chosen],
-            )
-            for craft, its_shares in taken.items()
-            for chosen in batches(np.sort(np.concatenate(its_shares)))
-        ]
-
-
-@dataclass(slots=True)
-class Tally:
-    """How a delivery stands. All counts are of rows."""
-
-    total: int = 0
-    earlier: int = 0
-    """Saved by an earlier run, and not sent again."""
-    outside: int = 0
-    """Beyond the area's edge, though near enough to count."""
-    outcomes: Counter[str] = field(default_factory=Counter)
-    """By the state of their receipt, or `left` to another craft that hears the same vessels."""
-    errors: dict[str, str] = field(default_factory=dict)
-    """The first explanation of each state."""
-    craft: set[str] = field(default_factory=set)
-    trouble: str = ""
-    """Why the delivery is held up now."""
-
-    @property
-    def waiting(self) -> int:
-        return self.total - self.earlier - self.outcomes.total()
-
-
-class Courier:
-    """One sensor for each craft, with the ledger told before each call and after each receipt."""
-
-    def __init__(
-        self, http: aiohttp.ClientSession, target: Target, ledger: Ledger, tally: Tally, queue: int
-    ) -> None:
-        self._open = partial(AsyncSensor, http, max_queue=queue, before_send=ledger.sending)
-        self._target = target
-        self._ledger = ledger
-        self._tally = tally
-        self._sensors: dict[str, AsyncSensor] = {}
-        self._failure: BaseException | None = None
-
-    async def __aenter__(self) -> Self:
-        return self
-
-    async def __aexit__(self, *_: object) -> None:
-        await asyncio.gather(*(sensor.close() for sensor in self._sensors.values()))
-        await asyncio.sleep(0)  # The last receipts' callbacks.
-
-    @property
-    def unsettled(self) -> int:
-        return sum(sensor.unsettled for sensor in self._sensors.values())
-
-    async def send(self, parcels: Sequence[Parcel]) -> None:
-        """Queues each craft's parcels in order. One craft's full queue holds up no other."""
-        by_craft: dict[str, list[Parcel]] = {}
-        for parcel in parcels:
-            by_craft.setdefault(parcel.craft, []).append(parcel)
-        await asyncio.gather(*map(self._send_to_one, by_craft.values()))
-
-    def check(self) -> None:
-        """Raises what no retry can mend, records the receipts, and notes what holds things up."""
-        if self._failure:
-            raise self._failure
-        self._ledger.flush()
-        held = [s.trouble for s in self._sensors.values() if s.unsettled and s.trouble]
-        others = f" (and {len(held) - 1} more craft)" if len(held) > 1 else ""
-        self._tally.trouble = held[0] + others if held else ""
-
-    async def _send_to_one(self, parcels: Sequence[Parcel]) -> None:
-        craft = parcels[0].craft
-        if craft not in self._sensors:
-            api, target = self._target.craft.get(craft, parcels[0].api), self._target
-            self._sensors[craft] = self._open(api, target.key, reread_key=target.reread_key)
-        sensor = self._sensors[craft]
-        for parcel in parcels:
-            if parcel.feed is None:
-                receipt = await sensor.put(parcel.columns, parcel)
-            else:
-                receipt = await sensor.resume(parcel.columns, parcel.feed, parcel.number, parcel)
-            receipt.add_done_callback(partial(self._settled, parcel))
-
-    def _settled(self, parcel: Parcel, future: asyncio.Future[Receipt]) -> None:
-        if error := future.exception():
-            self._failure = error
-            return
-        receipt = future.result()
-        if receipt.state == "denied":
-            self._failure = ClientError(receipt.error)
-        # A resumed call that is invalid reached another craft than before, so the doubt stays.
-        if not (parcel.feed and receipt.state == "invalid"):
-            self._ledger.settled(parcel, receipt.state)
-        if receipt.state in ("saved", "unknown", "invalid"):
-            self._tally.outcomes[receipt.state] += len(parcel)
-            self._tally.errors.setdefault(receipt.state, receipt.error)
-            self._tally.craft.add(parcel.craft)
-
-
-@dataclass(frozen=True, slots=True)
-class Mark:
-    """A file as the craft remember it, for senders that do not share a ledger."""
-
-    digest: int
-    """The sum of its rows' fingerprints."""
-    first_t: float
-    last_t: float
-    rows: int
-    sender: str
-    saved: bool = False
-
-    @classmethod
-    def of(cls, reading: Reading, sender: str) -> Self:
-        t = reading.reports.t
-        return cls(int(reading.fingerprints.sum()) >> 11, float(t[0]), float(t[-1]), len(t), sender)
-
-    async def exchange(self, http: aiohttp.ClientSession, fleet: Fleet) -> list["Mark"]:
-        """Leaves this at each craft, and gives the marks that they hold of the same hours."""
-        target = fleet.target.renewed().only(fleet.reached)
-        replies = await target.poll(http, "/v1/files", 5, "POST", asdict(self))
-        held = [Mark(**m) for one in replies.values() for m in one.reply.get("files", ())]
-        return list({m.digest: m for m in sorted(held[::-1], key=lambda m: m.saved)}.values())
-
-    def saved_rows(self, reading: Reading, marks: list["Mark"]) -> Mask:
-        """The rows of every marked file that this one holds whole."""
-        saved = np.zeros(self.rows, bool)
-        for mark in sorted(marks, key=lambda mark: not mark.saved):
-            start = int(np.searchsorted(reading.reports.t, mark.first_t))
-            its = slice(start, start + mark.rows)
-            if int(reading.fingerprints[its].sum()) >> 11 != mark.digest or saved[its].all():
-                continue
-            if not mark.saved and mark.sender != self.sender:
-                raise WakemapError(
-                    f"another `wakemap feed` has begun to send these rows, with the ledger "
-                    f"{mark.sender}: finish it there, or give --again to count them all once more"
-                )
-            saved[its] = saved[its] | mark.saved
-        return saved
+_T = TypeVar("_T")
+_LAST_WORD_S = 30.0
+"""How long it tries to tell the fleet that a claim has ended."""
 
 
 @dataclass(frozen=True, slots=True)
 class FileDelivery:
     state_dir: Path
     source: str
+    tally: Tally
     again: bool = False
     """Send the rows that were saved before too, so that they count twice."""
     patience_s: float = 900.0
+    on_tick: Callable[[], Any] = lambda: None
 
-    async def run(
-        self,
-        http: aiohttp.ClientSession,
-        fleet: Fleet,
-        reading: Reading,
-        tally: Tally,
-        on_tick: Callable[[], Any] = lambda: None,
-    ) -> None:
+    async def find(self, http: aiohttp.ClientSession, target: Target) -> Fleet:
+        return await self._patiently(partial(Fleet.find, http, target), self.patience_s)
+
+    async def run(self, http: aiohttp.ClientSession, fleet: Fleet, reading: Reading) -> None:
         """Returns when nothing is waiting, or nothing has settled for `patience_s`."""
         with Ledger(self.state_dir, fleet.id, self.source) as ledger:
-            mark = Mark.of(reading, ledger.identity)
-            marks = await mark.exchange(http, fleet)
-            marked = mark.saved_rows(reading, [] if self.again else marks)
-            parcels = self._plan(ledger, fleet, reading, marked, tally)
-            async with Courier(http, fleet.target, ledger, tally, _FILE_QUEUE) as courier:
-                sending = asyncio.create_task(courier.send(parcels))
-                try:
-                    waiting, moved_s = tally.waiting, time.monotonic()
-                    while tally.waiting and time.monotonic() - moved_s < self.patience_s:
-                        await asyncio.sleep(0.05)
-                        courier.check()
-                        if sending.done():
-                            sending.result()
-                        on_tick()
-                        if tally.waiting != waiting:
-                            waiting, moved_s = tally.waiting, time.monotonic()
-                finally:
-                    sending.cancel()
-            if not (tally.waiting or tally.outcomes["invalid"] or tally.outcomes["unknown"]):
-                await replace(mark, saved=True).exchange(http, fleet)
+            post, mark = _Post(http, fleet), file_marks.new_mark(reading, ledger.sender)
+            marks = await post.look(mark)
+            try:
+                with ledger.transaction():  # Most refusals come here, and leave no claim behind.
+                    past = self._history(ledger, reading, marks)
+                if self.again or past.fresh.any():
+                    ledger.claim(mark, self.again)
+                    marks = await self._patiently(partial(post.leave, mark), self.patience_s)
+                else:
+                    ledger.claim(mark, again=False)
+                parcels = self._plan(ledger, fleet, reading, marks)
+            except Unavailable:
+                raise
+            except WakemapError:
+                for idle in filter(ledger.is_idle, marks):
+                    if not (idle.saved or idle.withdrawn):
+                        await self._end(post, replace(idle, withdrawn=True))
+                raise
+            await self._send(http, fleet, ledger, parcels)
+            if not self.tally.waiting:
+                known = any(m.saved and (m.digest, m.ending) == _text(mark) for m in marks)
+                if parcels or not known:
+                    await self._end(post, replace(mark, saved=True))
             if parcels:
-                await fleet.target.order_settling(http, fleet.reached)
+                working = sorted(fleet.reached, key=lambda craft: craft not in self.tally.craft)
+                await fleet.target.renewed().order_settling(http, working)
+            if self.again and not self.tally.waiting:
+                ledger.finish_again(reading)
+
+    def _history(self, ledger: Ledger, reading: Reading, marks: Iterable[Mark]) -> History:
+        past = ledger.history(reading, self.again)
+        if not self.again:
+            past.saved |= file_marks.saved_elsewhere(reading, marks, past.fresh, ledger.made)
+        return past
 
     def _plan(
-        self, ledger: Ledger, fleet: Fleet, reading: Reading, marked: Mask, tally: Tally
+        self, ledger: Ledger, fleet: Fleet, reading: Reading, marks: list[Mark]
     ) -> list[Parcel]:
-        rows = reading.reports.in_area(fleet.area)
+        rows, tally = reading.reports.in_area(fleet.area), self.tally
         tally.outside = int(np.count_nonzero(fleet.area.distance_m(rows.x, rows.y)))
         # Cut on all the rows, so that a second run gives each craft the same water.
         sectors = Sectors.balanced(rows, len(fleet.target.craft))
         with ledger.transaction():
-            past = ledger.history(reading.fingerprints, rows.t[0], rows.t[-1])
-            past.saved |= marked & ~past.in_doubt
-            if self.again:
-                past.saved[:] = past.unknown[:] = False
-            fresh = np.flatnonzero(~(past.saved | past.unknown | past.in_doubt))
-            parcels = fleet.parcels(
-                rows, sectors.share(rows.x, rows.y, fresh), reading.fingerprints
+            past = self._history(ledger, reading, marks)
+            ledger.note_saved(reading, past.saved & ~past.keyed)
+            shares = sectors.share(rows.x, rows.y, np.flatnonzero(past.fresh))
+            ledger.plan(
+                parcels := fleet.parcels(rows, shares, (reading.fingerprints, reading.keys))
             )
-            ledger.plan(parcels)
         tally.earlier = int(past.saved.sum())
         tally.outcomes["unknown"] = int(past.unknown.sum())
         parcels = past.parcels + parcels
         tally.total = tally.earlier + tally.outcomes["unknown"] + sum(map(len, parcels))
         return parcels
+
+    async def _send(
+        self, http: aiohttp.ClientSession, fleet: Fleet, ledger: Ledger, parcels: list[Parcel]
+    ) -> None:
+        async with Courier(http, fleet, self.tally) as courier:
+            courier.send(ledger, parcels)
+            waiting, moved_s = self.tally.waiting, time.monotonic()
+            while waiting and time.monotonic() - moved_s < self.patience_s:
+                await asyncio.sleep(0.05)
+                courier.check()
+                self.on_tick()
+                if self.tally.waiting != waiting:
+                    waiting, moved_s = self.tally.waiting, time.monotonic()
+
+    async def _end(self, post: "_Post", mark: Mark) -> None:
+        """If it fails, other ledgers are refused until this one is run again."""
+        with suppress(ClientError):
+            await self._patiently(partial(post.leave, mark), min(self.patience_s, _LAST_WORD_S))
+
+    async def _patiently(self, attempt: Callable[[], Awaitable[_T]], patience_s: float) -> _T:
+        deadline_s = time.monotonic() + patience_s
+        while True:
+            try:
+                result, self.tally.trouble = await attempt(), ""
+            except Unavailable as error:
+                if time.monotonic() >= deadline_s:
+                    raise
+                self.tally.trouble = str(error)
+            self.on_tick()
+            if not self.tally.trouble:
+                return result
+            await asyncio.sleep(0.25)
+
+
+def _text(mark: Mark) -> tuple[int, tuple[int, ...]]:
+    return mark.digest, mark.ending
+
+
+class _Post:
+    """The calls of `POST /v1/files`. Each gives the marks that may concern the file."""
+
+    def __init__(self, http: aiohttp.ClientSession, fleet: Fleet) -> None:
+        self._http, self._target, self._reached = http, fleet.target, list(fleet.reached)
+
+    async def look(self, mark: Mark) -> list[Mark]:
+        """At whatever answers, and without leaving it. It proves nothing to be new."""
+        return await self._at_each(replace(mark, claim=0, withdrawn=True))
+
+    async def leave(self, mark: Mark) -> list[Mark]:
+        """Raises `Unavailable` unless one craft and its witnesses have it, and have answered."""
+        marks = await self._at_each(mark)
+        self._reached += [craft for craft in self._target.craft if craft not in self._reached]
+        endpoint = self._target.renewed().endpoint(self._http, self._reached[0])
+        body = msgspec.msgpack.encode(replace(mark, witnessed=True))
+        attempt = await endpoint.call("POST", "/v1/files", ASKING_S + 5, body)
+        if attempt.status not in (200, 404):  # Craft of 0.2.0 have no marks.
+            self._reached.append(self._reached.pop(0))
+            failure = ClientError if attempt.denied and len(self._reached) == 1 else Unavailable
+            raise failure(f"cannot learn whether this file was fed before. {attempt.error}")
+        return newest([*marks, *_marks(attempt.reply)])
+
+    async def _at_each(self, mark: Mark) -> list[Mark]:
+        target = self._target.renewed().only(self._reached)
+        polled = await target.poll(self._http, "/v1/files", 5, "POST", msgspec.to_builtins(mark))
+        self._reached.sort(key=lambda craft: polled[craft].status != 200)
+        return newest(mark for attempt in polled.values() for mark in _marks(attempt.reply))
+
+
+def _marks(reply: dict[str, Any]) -> list[Mark]:
+    return msgspec.convert({"files": reply.get("files", [])}, Marks).files

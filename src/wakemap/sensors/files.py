@@ -8,22 +8,31 @@ import sys
 import zipfile
 import zlib
 from collections.abc import Callable, Iterator
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from functools import cached_property
 from os import PathLike
 from pathlib import Path
 from typing import IO, Any
 
 import numpy as np
-from numpy.typing import NDArray
 
 from wakemap.area import Area, Floats
 from wakemap.sensors import _rows, _times, nmea
 from wakemap.sensors._clock import Clock, Findings
+from wakemap.sensors._lines import Lines
+from wakemap.sensors._mixing import Keys
 from wakemap.sensors._sorted import SortedReports, scratch_file
 from wakemap.sensors.motion import Motion
 from wakemap.sensors.radar import Radar
-from wakemap.sensors.reports import REPEATED, TOO_FAR, Reports, Skipped, SourceError
+from wakemap.sensors.reports import (
+    REPEATED,
+    ROWS_IN_LINE,
+    TOO_FAR,
+    Ids,
+    Reports,
+    Skipped,
+    SourceError,
+)
 from wakemap.sensors.table import Table, TableOptions
 from wakemap.sensors.tracks import Tracker
 
@@ -57,8 +66,8 @@ class FileOptions:
 class Reading:
     """A file that has passed every check. Its reports wait on disk, in time order."""
 
-    def __init__(self, form: str, skipped: Skipped, reports: SortedReports) -> None:
-        self.format, self.skipped = form, skipped
+    def __init__(self, form: str, skipped: Skipped, reports: SortedReports, lines: Lines) -> None:
+        self.format, self.skipped, self.lines = form, skipped, lines
         self._parts, self._prints, tracker = SortedReports(), scratch_file(self), Tracker()
         for part in reports:
             fingerprints = part.fingerprints()
@@ -78,9 +87,17 @@ class Reading:
         return Reports.join(list(self._parts))
 
     @cached_property
-    def fingerprints(self) -> NDArray[np.uint64]:
+    def fingerprints(self) -> Keys:
         self._prints.seek(0)
         return np.frombuffer(self._prints.read(), np.uint64)
+
+    @property
+    def places(self) -> Ids:
+        return np.asarray(self.reports.place)
+
+    @cached_property
+    def keys(self) -> Keys:
+        return self.lines.keys(self.places)
 
 
 def read_file(
@@ -128,6 +145,7 @@ def _blocks(path: Path, on_progress: Callable[[float], None]) -> Iterator[_rows.
 
 def _read(blocks: _rows.Blocks, area: Area | None, options: FileOptions) -> Reading:
     head = next(blocks(), (1, [""]))[1]
+    text = Lines(blocks)
     if not (start := "\n".join(head)[: 1 << 16]).strip():
         raise SourceError("the file is empty")
     if not nmea.SENTENCE.search(start) or options.table.columns:
@@ -136,8 +154,8 @@ def _read(blocks: _rows.Blocks, area: Area | None, options: FileOptions) -> Read
             raise SourceError(
                 f"this is not UTF-8 text: save it as CSV in UTF-8, plain or {packings}"
             )
-        table = Table(blocks, start.split("\n")[:_HEAD_LINES], options.table)
-        return _gather(str(table), table.read, area, Motion(table.speed_unit))
+        table = Table(text.blocks, start.split("\n")[:_HEAD_LINES], options.table)
+        return _gather(str(table), table.read, area, Motion(table.speed_unit), text)
 
     form, found, own = options.table.time_format, Findings(), set[int]()
     if not form and _times.has_year_last(map(nmea.logged_time, head[:_HEAD_LINES])):
@@ -147,15 +165,21 @@ def _read(blocks: _rows.Blocks, area: Area | None, options: FileOptions) -> Read
         radar = Radar(at=options.radar_at, reference=options.radar_reference)
         clock = Clock(start_t=options.start_t, found=found)
         decoder = nmea.Decoder(skipped, clock, radar, nmea.Heard(own), form)
-        for _, lines in blocks():
-            yield nmea.to_reports([row for line in lines for row in decoder.decode(line)])
+        for first, lines in text.blocks():
+            placed = [
+                (number * ROWS_IN_LINE + turn, row)
+                for number, line in enumerate(lines, first)
+                for turn, row in enumerate(decoder.decode(line))
+            ]
+            place = np.array([place for place, _ in placed], np.int64)
+            yield replace(nmea.to_reports([row for _, row in placed]), place=place)
         decoder.finish()
 
     # Each reading may show which clock to trust in the next.
     for _ in range(3):
         before, known = found, len(found.notes)
         try:
-            result: Reading | SourceError = _gather("NMEA log", read_log, area, Motion())
+            result: Reading | SourceError = _gather("NMEA log", read_log, area, Motion(), text)
         except SourceError as error:
             result = error
         found = found if known else found.after_vote(options.start_t)
@@ -167,7 +191,11 @@ def _read(blocks: _rows.Blocks, area: Area | None, options: FileOptions) -> Read
 
 
 def _gather(
-    form: str, read: Callable[[Skipped], Iterator[Reports]], area: Area | None, motion: Motion
+    form: str,
+    read: Callable[[Skipped], Iterator[Reports]],
+    area: Area | None,
+    motion: Motion,
+    text: Lines,
 ) -> Reading:
     skipped, reports, places = Skipped(), SortedReports(), []
     for chunk in read(skipped):
@@ -177,7 +205,7 @@ def _gather(
     motion.check(skipped)
     if not reports:
         raise SourceError(_why_nothing(skipped, places, area))
-    return Reading(form, skipped, reports)
+    return Reading(form, skipped, reports, text)
 
 
 def _why_nothing(skipped: Skipped, places: list[Reports], area: Area | None) -> str:

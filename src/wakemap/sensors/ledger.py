@@ -1,107 +1,81 @@
-"""This machine's durable record of what it has sent to one fleet.
+"""This account's durable record of the files that it has sent to one fleet.
 
-A batch is `planned`, then `sent`, then `saved` or `unknown`. The step to `sent` stores its feed,
-number and columns, and is on disk before the call goes out. So after a crash at any moment, a
-planned batch is certainly not counted, and a sent one is settled by repeating its call.
-
-A file's rows are known by their fingerprints, so it does not matter whether the file has since
-been renamed, zipped or added to. A live source's batches are forgotten once they are settled.
+A row is known by its fingerprint and by its key (see `_lines`). So it does not matter whether the
+file has since been renamed, packed, saved anew or added to, nor how its times are now read. Each
+run's batches belong to a *claim*: the mark that it leaves with the craft.
 """
 
-import asyncio
 import fcntl
 import os
 import secrets
 import socket
-import sqlite3
-from collections.abc import Iterator, Sequence
-from contextlib import contextmanager
-from dataclasses import dataclass, field
+from collections.abc import Iterable
+from dataclasses import dataclass
 from pathlib import Path
-from typing import Any, Self
+from typing import NamedTuple, Self
 
 import msgspec
 import numpy as np
-from numpy.typing import NDArray
 
 from wakemap.errors import WakemapError
+from wakemap.node.api.files import Mark
+from wakemap.sensors import _redated
+from wakemap.sensors._lines import Ending
+from wakemap.sensors._mixing import Keys
+from wakemap.sensors.files import Reading
+from wakemap.sensors.outbox import OPEN, Outbox, Parcel, has_ended, lock_path, packed
+from wakemap.sensors.reports import ROWS_IN_LINE, Mask
+from wakemap.sensors.sectors import Rows
 
-VERSION = 1
-Fingerprints = NDArray[np.uint64]
-
-_SCHEMA = (
-    """CREATE TABLE batches (
-        id INTEGER PRIMARY KEY, run TEXT NOT NULL, source TEXT NOT NULL, state TEXT NOT NULL,
-        craft TEXT NOT NULL, api TEXT NOT NULL, first_t REAL, last_t REAL,
-        feed TEXT, number INTEGER, fingerprints BLOB, columns BLOB)""",
-    "CREATE INDEX open ON batches (run) WHERE state IN ('planned', 'sent')",
-    "CREATE INDEX by_time ON batches (last_t, first_t)",
-    f"PRAGMA user_version = {VERSION}",
-)
-_OPEN = "state IN ('planned', 'sent')"
+_CLAIMS = """CREATE TABLE IF NOT EXISTS claims (
+    id INTEGER PRIMARY KEY, run TEXT NOT NULL, mark BLOB NOT NULL, again INTEGER NOT NULL)"""
+"""`again` is set until a run with --again has finished the file."""
+_OF_FILES = "fingerprints IS NOT NULL"
+_DURING = "last_t >= ? AND first_t <= ?"
+_DAY_S = 86_400
 
 
-@dataclass(slots=True, eq=False)
-class Parcel:
-    """One batch for one craft. `feed` and `number` are set if it may already have been sent."""
-
-    craft: str
-    api: str
-    columns: dict[str, Any]
-    fingerprints: Fingerprints | None = None
-    id: int = 0
-    feed: str | None = None
-    number: int = 0
-
-    def __len__(self) -> int:
-        return len(self.columns["t"])
-
-    def encoded(self) -> bytes:
-        return msgspec.msgpack.encode(self.columns, enc_hook=np.ndarray.tolist)
+class _Batch(NamedTuple):
+    id: int
+    run: str
+    state: str
+    claim: int | None
+    fingerprints: bytes
+    places: bytes | None
 
 
 @dataclass(slots=True)
 class History:
     """What earlier runs did with some rows. Each mask has an entry for each row."""
 
-    saved: NDArray[np.bool_]
-    unknown: NDArray[np.bool_]
-    in_doubt: NDArray[np.bool_]
-    parcels: list[Parcel] = field(default_factory=list)
+    saved: Mask
+    unknown: Mask
+    in_doubt: Mask
+    keyed: Mask
+    """The ledger has its key, and not only its fingerprint."""
+    parcels: list[Parcel]
     """The batches of the rows in doubt."""
+
+    @property
+    def fresh(self) -> Mask:
+        return ~(self.saved | self.unknown | self.in_doubt)
 
 
 def default_folder() -> Path:
     return Path(os.environ.get("XDG_STATE_HOME") or Path.home() / ".local/state") / "wakemap"
 
 
-class Ledger:
+class Ledger(Outbox):
     """One run's use of the record. Runs may share it; each holds a lock file while it lives."""
 
     def __init__(self, folder: Path, fleet_id: str, source: str) -> None:
-        if not fleet_id.replace("-", "").replace("_", "").isalnum():
-            raise WakemapError(f"{fleet_id!r} is not the id of a fleet")
-        self.path = folder / f"feed-{fleet_id}.sqlite"
-        self.identity = f"{socket.gethostname()}:{folder.resolve()}"[-300:]
-        self._source = source
-        self._run = secrets.token_hex(8)
-        self._writes: list[tuple[str, tuple[Any, ...]]] = []
-        with self._explained():
-            folder.mkdir(mode=0o700, parents=True, exist_ok=True)
-            self._db = sqlite3.connect(self.path, timeout=60, isolation_level=None)
-            # Turning WAL on does not wait for a busy database, so first runs must take turns.
-            with self.path.with_suffix(".lock").open("w") as turn:
-                fcntl.flock(turn, fcntl.LOCK_EX)
-                self._db.execute("PRAGMA journal_mode = WAL")
-            self._db.execute("PRAGMA synchronous = FULL")
+        super().__init__(folder / f"feed-{fleet_id}.sqlite", secrets.token_hex(8), source)
+        self.sender = f"{socket.gethostname()}:{folder.resolve()}"[-300:]
+        """For people to find it by. Clones share it, and a container's changes."""
         with self.transaction():
-            version = self._db.execute("PRAGMA user_version").fetchone()[0]
-            if version not in (0, VERSION):
-                raise WakemapError(f"{self.path} has format {version}: upgrade wakemap")
-            for statement in _SCHEMA if version == 0 else ():
-                self._db.execute(statement)
+            self._db.execute(_CLAIMS)
             # Within a transaction, so that no other run sees the file before it is locked.
-            self._lock = self._lock_path(self._run).open("w")
+            self._lock = lock_path(self.path, self._run).open("w")
             fcntl.flock(self._lock, fcntl.LOCK_EX)
 
     def __enter__(self) -> Self:
@@ -112,127 +86,146 @@ class Ledger:
             self.flush()
         finally:
             self._db.close()
-            self._lock_path(self._run).unlink(missing_ok=True)
+            lock_path(self.path, self._run).unlink(missing_ok=True)
             self._lock.close()
 
-    @contextmanager
-    def transaction(self) -> Iterator[None]:
-        """Around `history` and `plan`, it keeps another run from planning the same rows."""
-        with self._explained(), self._db:
-            self._db.execute("BEGIN IMMEDIATE")
-            yield
+    def claim(self, mark: Mark, again: bool) -> None:
+        """Before any craft hears of it."""
+        with self.transaction():
+            self._claim = mark.claim
+            values = mark.claim, self._run, msgspec.msgpack.encode(mark), again
+            self._db.execute("INSERT INTO claims VALUES (?, ?, ?, ?)", values)
 
-    def history(self, fingerprints: Fingerprints, first_t: float, last_t: float) -> History:
-        """Takes over the batches in doubt that hold any of these rows."""
+    def made(self, mark: Mark) -> bool:
+        """Up to 0.5.0, a mark had only its sender's name, which is no proof by itself."""
+        if mark.claim:
+            return self._has("claims WHERE id = ?", mark.claim)
+        old = f"batches WHERE claim IS NULL AND {_OF_FILES} AND {_DURING}"
+        if mark.sender != self.sender:  # Perhaps from before the host was renamed.
+            if mark.sender.partition(":")[2] != self.sender.partition(":")[2]:
+                return False
+            old += f" AND {OPEN}"
+        return self._has(old, mark.first_t, mark.last_t)
+
+    def is_idle(self, mark: Mark) -> bool:
+        """Whether it is a claim of this ledger under which nothing was sent, or ever will be."""
+        found = self._db.execute("SELECT run FROM claims WHERE id = ?", (mark.claim,)).fetchone()
+        over = found and (found[0] == self._run or has_ended(self.path, found[0]))
+        return bool(over) and not self._has("batches WHERE claim = ?", mark.claim)
+
+    def history(self, reading: Reading, again: bool) -> History:
+        """Within a transaction, which keeps another run from planning the same rows. It takes over
+        the batches in doubt that hold any. `again`, only unfinished runs of that kind count."""
         self._bury_dead_runs()
-        # Fingerprints round the time, so an equal row's may differ a little.
-        during = (first_t - 1, last_t + 1)
-        ordered = np.sort(fingerprints)
-        found: dict[str, list[Fingerprints]] = {"saved": [], "unknown": [], "sent": []}
-        adopted = []
-        for batch, run, state, blob in self._db.execute(
-            "SELECT id, run, state, fingerprints FROM batches "
-            "WHERE last_t >= ? AND first_t <= ? AND fingerprints IS NOT NULL",
-            during,
-        ):
-            held = np.frombuffer(blob, "<u8")
-            held = held[ordered[np.searchsorted(ordered, held) % len(ordered)] == held]
-            if not len(held):
-                continue
-            if run and state in ("planned", "sent"):
-                raise WakemapError("another `wakemap feed` is sending these rows: let it finish")
-            found[state].append(held)
-            adopted += [batch] if state == "sent" else []
-        saved, unknown, in_doubt = (
-            np.isin(fingerprints, np.concatenate([ordered[:0], *parts])) for parts in found.values()
-        )
-        in_doubt &= ~saved
-        return History(saved, unknown & ~saved & ~in_doubt, in_doubt, self._adopt(adopted))
+        claims, every = self._kindred(reading, again), np.arange(len(reading.keys))
+        batches = self._batches(f"claim IN ({', '.join(map(str, claims))})")
+        keyed = np.isin(reading.keys, _joined(batch.places for batch in batches))
+        names = [(every, reading.keys), (every, reading.fingerprints)]
+        for ending in set(filter(None, claims.values())):
+            if ending != reading.lines.ending(ending.line):  # That line was half written.
+                cut = np.flatnonzero(reading.places // ROWS_IN_LINE == ending.line)
+                names.append((cut, reading.lines.keys(reading.places[cut], ending)))
+        if not again:
+            # Fingerprints round the time, so an equal row's may differ a little.
+            first_t, last_t = reading.reports.t[[0, -1]]
+            batches += self._batches(_DURING, first_t - 1, last_t + 1)
+            old, name = "claim IS NULL AND state != 'planned'", Path(self._source).name
+            batches += self._batches(f"{old} AND {_DURING}", first_t - _DAY_S, last_t + _DAY_S)
+            batches += self._batches(f"{old} AND substr(source, ?) = ?", -len(name), name)
+            batches = list({batch.id: batch for batch in batches}.values())
+            names.append(_under_old_times(reading, batches, keyed))
+        return self._history(batches, names, keyed)
 
-    def unsettled(self) -> list[Parcel]:
-        """Takes over what earlier runs of this live source left unsettled, oldest first."""
-        self._bury_dead_runs()
-        left = self._db.execute(
-            f"SELECT id FROM batches WHERE {_OPEN} AND run = '' AND source = ? ORDER BY id",
-            (self._source,),
-        )
-        return self._adopt([batch for (batch,) in left.fetchall()])
-
-    def plan(self, parcels: Sequence[Parcel]) -> None:
-        """A live batch is stored whole. A file's can be read again, so it need not be yet."""
-        for parcel in parcels:
-            t, prints = parcel.columns["t"], parcel.fingerprints
-            kept = (None, parcel.encoded()) if prints is None else (prints.astype("<u8").data, None)
-            cursor = self._db.execute(
-                "INSERT INTO batches (run, source, state, craft, api, first_t, last_t, "
-                "fingerprints, columns) VALUES (?, ?, 'planned', ?, ?, ?, ?, ?, ?)",
-                (self._run, self._source, parcel.craft, parcel.api, t.min(), t.max(), *kept),
+    def note_saved(self, reading: Reading, rows: Mask) -> None:
+        """Within a transaction. These were saved by others, or before rows had keys."""
+        if rows.any():
+            t, names = reading.reports.t[rows], (reading.fingerprints[rows], reading.keys[rows])
+            self._db.execute(
+                "INSERT INTO batches (run, source, state, craft, api, claim, first_t, last_t, "
+                "fingerprints, places) VALUES ('', ?, 'saved', '', '', ?, ?, ?, ?, ?)",
+                (self._source, self._claim, t[0], t[-1], *map(packed, names)),
             )
-            parcel.id = cursor.lastrowid or 0
 
-    async def sending(self, parcel: Parcel, feed: str, number: int) -> None:
-        """Returns once the call is on disk. Calls that wait together share one commit."""
-        update = "UPDATE batches SET state = 'sent', feed = ?, number = ?, columns = ? WHERE id = ?"
-        self._writes.append((update, (feed, number, parcel.encoded(), parcel.id)))
-        await asyncio.sleep(0)
-        self.flush()
+    def finish_again(self, reading: Reading) -> None:
+        with self.transaction():
+            claims = [(claim,) for claim, ending in self._kindred(reading, True).items() if ending]
+            self._db.executemany("UPDATE claims SET again = 0 WHERE id = ?", claims)
 
-    def settled(self, parcel: Parcel, state: str) -> None:
-        """It waits for a `flush`. If it is lost, the call is repeated, with the same answer."""
-        if state in ("saved", "unknown") and parcel.fingerprints is not None:
-            update = "UPDATE batches SET state = ?, columns = NULL WHERE id = ?"
-            self._writes.append((update, (state, parcel.id)))
-        elif state in ("saved", "unknown", "invalid"):
-            self._writes.append(("DELETE FROM batches WHERE id = ?", (parcel.id,)))
+    def _kindred(self, reading: Reading, again: bool) -> dict[int, Ending | None]:
+        """The claims of files that begin as this does, with their ending if it holds them whole."""
+        found = self._db.execute("SELECT mark FROM claims WHERE again >= ?", (again,))
+        marks = [msgspec.msgpack.decode(data, type=Mark) for (data,) in found]
+        shared = reading.lines.has_digests([mark.head for mark in marks])
+        endings = {Ending(*mark.ending) for mark in marks}
+        whole = set(filter(reading.lines.begins_with, endings))
+        return {
+            mark.claim: Ending(*mark.ending) if mark.ending in whole else None
+            for mark, begins in zip(marks, shared, strict=True)
+            if begins or mark.ending in whole
+        }
 
-    def flush(self) -> None:
-        """In order, and none dropped: an invalid batch must go before its number is used again."""
-        if self._writes:
-            with self.transaction():
-                for statement, values in self._writes:
-                    self._db.execute(statement, values)
-            self._writes.clear()
+    def _history(
+        self, batches: list[_Batch], keys: list[tuple[Rows, Keys]], keyed: Mask
+    ) -> History:
+        """`keys` are all the names by which some rows may be known."""
+        ours = np.unique(np.concatenate([names for _, names in keys]))
+
+        def are_ours(names: Keys) -> Mask:
+            return ours[np.searchsorted(ours, names) % len(ours)] == names
+
+        found: dict[str, list[Keys]] = {"saved": [], "unknown": [], "sent": [], "planned": []}
+        parcels = []
+        for batch, run, state, _, prints, places in batches:
+            held = _joined([prints])
+            if places:  # Once dated anew, a row's old fingerprint may be a moored vessel's next.
+                held = np.where(are_ours(by_key := _joined([places])), by_key, held)
+            if len(held := held[are_ours(held)]):
+                if run not in ("", self._run) and state in ("planned", "sent"):
+                    raise WakemapError(
+                        "another `wakemap feed` is sending these rows: let it finish"
+                    )
+                found[state].append(held)
+                if state == "sent":
+                    self._db.execute("UPDATE batches SET run = ? WHERE id = ?", (self._run, batch))
+                    parcels += self._parcels("id = ?", batch)
+        saved, unknown, in_doubt = masks = np.zeros((3, len(keyed)), bool)
+        for mask, parts in zip(masks, found.values(), strict=False):
+            for rows, names in keys if parts else ():
+                mask[rows] |= np.isin(names, np.concatenate(parts))
+        return History(saved, unknown & ~saved & ~in_doubt, in_doubt & ~saved, keyed, parcels)
 
     def _bury_dead_runs(self) -> None:
-        """Leaves their open batches without an owner, and drops those that were only plans."""
-        for path in self.path.parent.glob(f"{self.path.stem}.*.lock"):
-            try:
-                with path.open() as lock:
-                    fcntl.flock(lock, fcntl.LOCK_SH | fcntl.LOCK_NB)
-                    path.unlink()
-            except (BlockingIOError, FileNotFoundError):
-                continue
-        for (run,) in self._db.execute(
-            f"SELECT DISTINCT run FROM batches WHERE {_OPEN}"
-        ).fetchall():
-            if run and not self._lock_path(run).exists():
-                self._db.execute(
-                    f"DELETE FROM batches WHERE {_OPEN} AND run = ? AND columns IS NULL", (run,)
-                )
-                self._db.execute(f"UPDATE batches SET run = '' WHERE {_OPEN} AND run = ?", (run,))
+        """Leaves their open batches without an owner, and drops those that were only plans. Those
+        of 0.5.0 stay, as the only sign that this ledger made its mark."""
+        query = f"SELECT DISTINCT run FROM batches WHERE {OPEN} AND {_OF_FILES} AND run != ''"
+        for (run,) in self._db.execute(query).fetchall():
+            if has_ended(self.path, run):
+                its = f"{OPEN} AND run = ?"
+                plans = f"{its} AND state = 'planned' AND claim IS NOT NULL"
+                self._db.execute(f"DELETE FROM batches WHERE {plans}", (run,))
+                self._db.execute(f"UPDATE batches SET run = '' WHERE {its}", (run,))
+                lock_path(self.path, run).unlink(missing_ok=True)
 
-    def _adopt(self, batches: Sequence[int]) -> list[Parcel]:
-        parcels = []
-        for batch in batches:
-            self._db.execute("UPDATE batches SET run = ? WHERE id = ?", (self._run, batch))
-            craft, api, columns, blob, feed, number = self._db.execute(
-                "SELECT craft, api, columns, fingerprints, feed, number FROM batches WHERE id = ?",
-                (batch,),
-            ).fetchone()
-            prints = None if blob is None else np.frombuffer(blob, "<u8")
-            columns = msgspec.msgpack.decode(columns)
-            parcels.append(Parcel(craft, api, columns, prints, batch, feed, number or 0))
-        return parcels
+    def _batches(self, where: str, *values: object) -> list[_Batch]:
+        query = f"SELECT {', '.join(_Batch._fields)} FROM batches WHERE {_OF_FILES} AND {where}"
+        return list(map(_Batch._make, self._db.execute(query, values)))
 
-    def _lock_path(self, run: str) -> Path:
-        return self.path.with_suffix(f".{run}.lock")
+    def _has(self, rows: str, *values: object) -> bool:
+        return bool(self._db.execute(f"SELECT 1 FROM {rows} LIMIT 1", values).fetchone())
 
-    @contextmanager
-    def _explained(self) -> Iterator[None]:
-        try:
-            yield
-        except (sqlite3.Error, OSError) as error:
-            raise WakemapError(
-                f"cannot keep the record of what was sent in {self.path} ({error}); "
-                "mend that, or choose another folder with --state-dir"
-            ) from error
+
+def _under_old_times(reading: Reading, batches: list[_Batch], keyed: Mask) -> tuple[Rows, Keys]:
+    runs: dict[str, list[bytes]] = {}
+    for batch in batches:
+        if batch.claim is None and batch.state != "planned":
+            runs.setdefault(batch.run, []).append(batch.fingerprints)
+    held, prints = [_joined(blobs) for blobs in runs.values()], reading.fingerprints
+    if not held:
+        return np.arange(0), prints[:0]
+    rest = np.flatnonzero(~keyed & ~np.isin(prints, np.concatenate(held)))
+    missing = (np.setdiff1d(its, prints) for its in held)
+    return rest, _redated.as_held(reading.reports[rest], prints[rest], missing)
+
+
+def _joined(blobs: Iterable[bytes | None]) -> Keys:
+    return np.frombuffer(b"".join(filter(None, blobs)), "<u8")

@@ -4,24 +4,28 @@ import asyncio
 import re
 import socket
 import time
+from collections import Counter
 from collections.abc import AsyncIterator, Callable, Sequence
 from contextlib import ExitStack, asynccontextmanager, closing, suppress
 from ipaddress import ip_address, ip_network
+from itertools import product
 from typing import Any
 from urllib.parse import urlsplit
 
 import psutil
 
-from wakemap.sensors import nmea
+from wakemap.sensors import _locks, nmea
 from wakemap.sensors._clock import Clock
 from wakemap.sensors.files import FileOptions
 from wakemap.sensors.radar import Radar, Row
-from wakemap.sensors.reports import Skipped, SourceError, track_number
+from wakemap.sensors.reports import Skipped, SourceError
 
 DEFAULT_PORT = 10110
 _MAX_SENDERS = 256
 _SILENCE_S = 120.0
 """A TCP source that says nothing for this long is dialled again."""
+_QUIET_S = 50.0
+_TWICE = "sends that to the same craft, and its rows would count twice"
 _GPSD = re.compile(r'\{"class": ?"(VERSION|DEVICES?|WATCH)"')
 _GPSD_WATCH = b'?WATCH={"enable":true,"nmea":true};\n'
 _GPSD_NOTE = "This is gpsd, which drops TTM and tag blocks: a radar needs a feed of its own."
@@ -49,8 +53,17 @@ class LiveSource(asyncio.DatagramProtocol):
         self.url = url
         self.skipped = Skipped()
         self.trouble = ""
-        self.heard_s = time.monotonic()
-        """When the last line came, or else the start."""
+        self.heard_s = self._reported_s = time.monotonic()
+        """When the last line came, and the last report; or else the start."""
+        self.has_heard = False
+        self._skipped_before: Counter[str] = Counter()
+        """As of the last report."""
+        self._held: dict[tuple[object, str], socket.socket] = {}
+        self._unlock = ExitStack()
+        self._addresses: set[str] = set()
+        """Those that it listens on, or its receiver's."""
+        self._apis: list[str] = []
+        self._key = ""
         self._options = options
         self._joined = joined
         self._named = [network for name in senders for network in _networks(name)]
@@ -61,6 +74,15 @@ class LiveSource(asyncio.DatagramProtocol):
         self._tails: dict[Any, str] = {}
         self._rows: list[Row] = []
         self.on_rows: Callable[[list[Row]], None] | None = None
+
+    @property
+    def silence(self) -> str:
+        """Why no report has come for a while, if none has."""
+        if (now := time.monotonic()) - self._reported_s < _QUIET_S:
+            return ""
+        skipped = self.skipped.counts - self._skipped_before
+        cause = f"it gives only: {skipped.most_common(1)[0][0]}" if skipped else "it is silent"
+        return f"no report from {self.url} for {now - self._reported_s:.0f} s; {cause}"
 
     def take(self) -> list[Row]:
         self._own = _own_addresses() if self._udp else self._own
@@ -75,35 +97,55 @@ class LiveSource(asyncio.DatagramProtocol):
         return sorted(rows, key=lambda row: row[0])
 
     @asynccontextmanager
-    async def receiving(self, apis: Sequence[str]) -> AsyncIterator[None]:
-        """`apis` are the craft that the rows go to, if any."""
-        loop = asyncio.get_running_loop()
+    async def receiving(self, apis: Sequence[str], key: str = "") -> AsyncIterator[None]:
+        """`apis` are the craft that the rows go to, if any. The `key` tells fleets apart."""
+        loop, self._key = asyncio.get_running_loop(), key
+        crafts = [urlsplit(api) for api in apis]
+        self._apis = sorted(
+            f"{min(self._resolve(c.hostname))} {c.netloc.rpartition(':')[2]}" for c in crafts
+        )
         with ExitStack() as stack:
-            if apis:
-                again = "sends that to the same craft, and its rows would count twice"
-                stack.enter_context(self._alone((self._host, self._port, sorted(apis)), again))
+            stack.enter_context(self._unlock)
             if self._udp:
                 udp = self._listen(stack)
                 transport, _ = await loop.create_datagram_endpoint(lambda: self, sock=udp)
+            else:
+                self._claim(self._resolve(self._host))
             stack.callback(transport.close if self._udp else loop.create_task(self._dial()).cancel)
             yield
 
-    def _alone(self, subject: object, harm: str) -> socket.socket:
-        """A lock among all accounts of this machine, which ends with the process."""
-        lock = socket.socket(socket.AF_UNIX)
+    def _resolve(self, host: str | None) -> set[str]:
+        """However it is spelled. A name that is not known yet stands for itself."""
         try:
-            lock.bind(f"\0wakemap feed {track_number(str(subject))}")
-        except OSError:
-            lock.close()
-            raise SourceError(f"{self.url}: another `wakemap feed` {harm}; stop it first") from None
-        return lock
+            found = {str(place[4][0]) for place in socket.getaddrinfo(host, None)}
+        except (OSError, UnicodeError):
+            return {str(host)}
+        return {"here" if one in self._own else one for one in found}
+
+    def _claim(self, addresses: set[str]) -> None:
+        self._addresses |= addresses
+        if self._apis and not self._alone(self._apis):
+            raise SourceError(f"{self.url}: another `wakemap feed` {_TWICE}; stop it first")
+
+    def _alone(self, purpose: object) -> bool:
+        """Whether no other feed of this machine has this source for that purpose."""
+        for name in product([str((self._udp, self._port, purpose))], sorted(self._addresses)):
+            if not (lock := self._held.get(name) or _locks.take(*name)):
+                return False
+            if name not in self._held:
+                self._held[name] = self._unlock.enter_context(lock)
+        return True
 
     def _listen(self, stack: ExitStack) -> socket.socket:
         try:
             place = socket.getaddrinfo(self._host or "0.0.0.0", self._port, type=socket.SOCK_DGRAM)
             family, *_, address = min(place)
-            if self._is_own(str(host := ip_address(address[0]))):  # The last to bind gets unicast.
-                stack.enter_context(self._alone(address, "listens there, and would lose its rows"))
+            host = ip_address(address[0])
+            self._addresses = {_locks.ANY if host.is_unspecified else str(host)}
+            if self._is_own(str(host)) and not self._alone("unicast"):  # The last to bind gets it.
+                harm = "listens there, and would lose its rows"
+                raise SourceError(f"{self.url}: another `wakemap feed` {harm}; stop it first")
+            self._claim(self._addresses)
             udp = socket.socket(family, socket.SOCK_DGRAM)
             udp.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
             udp.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 1 << 22)
@@ -155,8 +197,11 @@ class LiveSource(asyncio.DatagramProtocol):
             try:
                 async with asyncio.timeout(10):
                     reader, writer = await asyncio.open_connection(self._host, self._port)
-                self.trouble = ""
                 with closing(writer):
+                    self._claim(
+                        self._resolve((writer.get_extra_info("peername") or [self._host])[0])
+                    )
+                    self.trouble = ""
                     while data := await asyncio.wait_for(reader.read(1 << 14), _SILENCE_S):
                         if re.match(rb'\{"class": ?"VERSION"', data):
                             writer.write(_GPSD_WATCH)
@@ -164,6 +209,8 @@ class LiveSource(asyncio.DatagramProtocol):
                         self._receive("", "", data)
                         await asyncio.sleep(0)
                 self.trouble = f"{self.url} hung up; dialling again"
+            except SourceError as error:
+                self.trouble = str(error)
             except (OSError, UnicodeError) as error:
                 self.trouble = f"{self.url}: {str(error) or 'silent'}; dialling again"
             self._receive("", "", b"\n")
@@ -175,7 +222,7 @@ class LiveSource(asyncio.DatagramProtocol):
         decoder = self._decoders.pop(host, None) or nmea.Decoder(
             self.skipped,
             Clock(live=True),
-            Radar(host, options.radar_at, options.radar_reference),
+            Radar(f"{self.url} {host}", options.radar_at, options.radar_reference),
             self._heard,
             options.table.time_format,
         )
@@ -184,12 +231,19 @@ class LiveSource(asyncio.DatagramProtocol):
         if len(tail) > nmea.MAX_LINE:
             lines, tail = [*lines, tail], ""
         if any(lines):
-            self.heard_s = time.monotonic()
+            self.heard_s, self.has_heard = time.monotonic(), True
         self._decoders[host], self._tails[origin] = decoder, tail
         for recent in self._decoders, self._tails:
             if len(recent) > _MAX_SENDERS:
                 del recent[next(iter(recent))]
         rows = [row for line in lines if not _GPSD.match(line) for row in decoder.decode(line)]
+        # Craft tell copies of an AIS report apart, but not those of a radar's target.
+        if self._key and (echoes := sum(not row[6] for row in rows)) and not self._alone(self._key):
+            self.skipped.add("radar target that another feed sends", count=echoes)
+            self.skipped.notes["radar twice"] = "Another `wakemap feed` sends this radar's targets."
+            rows = [row for row in rows if row[6]]
+        if rows:
+            self._reported_s, self._skipped_before = time.monotonic(), self.skipped.counts.copy()
         (self.on_rows or self._rows.extend)(rows)
 
 

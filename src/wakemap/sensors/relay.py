@@ -6,38 +6,39 @@ disk only for a batch, or once another feed has put it in one.
 
 import asyncio
 import time
-from collections.abc import Callable, Hashable
-from contextlib import suppress
+from collections.abc import Callable
+from contextlib import ExitStack, suppress
 from dataclasses import replace
-from functools import partial
-from itertools import cycle
+from itertools import count
 from pathlib import Path
 from typing import Any
 
 import aiohttp
 import numpy as np
-from msgspec import msgpack
+from msgspec import structs
 
 from wakemap.batch import ONLY_COUNTED
-from wakemap.client import ClientError, Target, Unavailable
-from wakemap.sensors import nmea
-from wakemap.sensors.backlog import Backlog, Held
-from wakemap.sensors.delivery import Courier, Fleet, Tally
-from wakemap.sensors.ledger import Parcel
+from wakemap.client import Target, Unavailable
+from wakemap.node.ages import stamp
+from wakemap.sensors import nmea, old_backlogs
+from wakemap.sensors.backlog import Backlog, Held, Label
+from wakemap.sensors.courier import Courier, Fleet, Tally
+from wakemap.sensors.elsewhere import FollowedElsewhere
 from wakemap.sensors.live import LiveSource
+from wakemap.sensors.marker import Marker
 from wakemap.sensors.radar import Row
-from wakemap.sensors.reports import Reports
 from wakemap.sensors.sectors import Sectors
 from wakemap.sensors.tracks import Tracker
+from wakemap.sensors.verdicts import MOST_ROWS, Verdicts
 
 MAX_BACKLOG_ROWS = 1_000_000
-_MAX_BATCHES = 20_000
-_MAX_KNOWN = 100_000
-_ROWS_IN_TURN = 5000
-_SLOT_S = 30
-"""A vessel under way reports at least so often."""
+_MAX_ROWS_IN_BATCHES = 20_000
+_MMSIS = 1 << 30
 _LAST_VERDICTS_S, _LAST_BATCHES_S = 15.0, 5.0
 """How long a stop waits for them."""
+_STALLED_S = 45.0
+"""No verdict takes so long while all is well."""
+_INHERIT_EVERY_TURNS = 30
 
 
 class Relay:
@@ -54,138 +55,183 @@ class Relay:
         self._source = source
         self._tracker = tracker
         self._tally = tally
-        self._left_t, self._known = -1.0, set[Hashable]()
-        """The last time of a row that was left; vessels sent, and slots in which one was left."""
-        self._sent: list[Held] = []
-        """Marked rows that are in batches, of which no craft has been told yet."""
-        self._trouble = ""
+        self._marker = Marker()
+        self._label = Label(source.url, frozenset(target.apis))
+        self._inherited: list[Backlog] = []
+        self._elsewhere = FollowedElsewhere()
+        self._moved_s, self._settled = time.monotonic(), 0
+        """When a row was last settled, or none was waiting; and how many were settled by then."""
 
     async def run(self, folder: Path, stop: asyncio.Event, on_tick: Callable[[], Any]) -> None:
-        """Delivers until `stop` is set. What is then not saved stays on disk."""
-        url = self._source.url
-        with Backlog(folder, "unmet", " ".join([url, *self._target.apis])) as early:
-            self._tally.total = early.count()
-            fleet = await self._holding(early, self._find(stop), on_tick)
-            if fleet is not None:
-                with Backlog(folder, fleet.id, url) as backlog:
-                    early.hand_to(backlog)
-                    self._tally.total = backlog.count()
-                    await self._holding(backlog, self._deliver(fleet, backlog, stop), on_tick)
+        """Delivers until `stop` is set. What is then not saved stays on disk.
 
-    async def _holding(self, backlog: Backlog, work: Any, on_tick: Callable[[], Any]) -> Any:
-        """Commits what is heard twice a second, whatever `work` is waiting for."""
-        task = asyncio.create_task(work)
-        self._hold(backlog)
-        self._source.on_rows = partial(self._hear, backlog)
+        What is heard is committed twice a second, whatever the delivery is waiting for.
+        """
+        self._own = Backlog.own(folder, self._label)
+        self._tally.total = self._own.count()
+        self._source.on_rows = self._hear
+        task = asyncio.create_task(self._deliver(stop))
         try:
             while not task.done():
+                self._hold()
                 await asyncio.wait([task], timeout=0.5)
-                self._hold(backlog)
                 on_tick()
-            return task.result()
+            task.result()
         finally:
             self._source.on_rows = None
             task.cancel()
+            await asyncio.gather(task, return_exceptions=True)
+            with ExitStack() as stack:
+                for backlog in self._own, *self._inherited:
+                    stack.callback(backlog.close)
 
-    def _hold(self, backlog: Backlog) -> None:
-        self._hear(backlog, self._source.take())
-        backlog.hold()
+    def _hold(self) -> None:
+        self._hear(self._source.take())
+        self._own.hold()
 
-    def _hear(self, backlog: Backlog, rows: list[Row]) -> None:
+    def _hear(self, rows: list[Row]) -> None:
         room = max(MAX_BACKLOG_ROWS - self._tally.waiting, 0)
         if len(rows) > room:
             self._source.skipped.add("backlog full", count=len(rows) - room)
         if rows := rows[:room]:
-            backlog.hear(rows)
+            now_s = stamp()[1]
+            self._own.hear([self._marker.marked(row, now_s) for row in rows])
             self._tally.total += len(rows)
 
     async def _find(self, stop: asyncio.Event) -> Fleet | None:
         while True:
             try:
-                return await Fleet.find(self._http, self._target.renewed(), patience_s=1)
+                return await Fleet.find(self._http, self._target)
             except Unavailable as error:
                 self._tally.trouble = str(error)
-            if stop.is_set():
+            if await stopped_within(stop, 0.25):
                 return None
 
-    async def _deliver(self, fleet: Fleet, backlog: Backlog, stop: asyncio.Event) -> None:
-        tally, self._sectors = self._tally, Sectors.even(fleet.area, len(fleet.target.craft))
-        self._endpoints = cycle([fleet.target.endpoint(self._http, c) for c in fleet.reached])
-        self._endpoint = next(self._endpoints)
-        with backlog.transaction():
-            parcels = backlog.unsettled()
-        tally.total += sum(map(len, parcels))
-        async with Courier(self._http, fleet.target, backlog, tally, 2 * _MAX_BATCHES) as courier:
-            await courier.send(parcels)
-            stopped_ns, last = 0, False
-            while not last:
-                stopped = await stopped_within(stop, 0.8)
+    async def _deliver(self, stop: asyncio.Event) -> None:
+        if (fleet := await self._find(stop)) is None:
+            return
+        tally, own = self._tally, self._own
+        self._label = structs.replace(self._label, fleet=fleet.id)
+        self._sectors = Sectors.even(fleet.area, len(fleet.target.craft))
+        verdicts = Verdicts(self._http, fleet.target, own.path.stem)
+        own.relabel(self._label)
+        old_backlogs.move_in(own, self._label)
+        tally.total = 0
+        async with Courier(self._http, fleet, tally) as courier:
+            self._take_up(own, courier)
+            stopped_s = 0.0
+            for turn in count():
+                if turn % _INHERIT_EVERY_TURNS == 0:
+                    self._inherit(courier)
+                if await stopped_within(stop, 0.8):
+                    stopped_s = stopped_s or stamp()[1]
                 await asyncio.sleep(0.2)
-                self._hold(backlog)
-                stopped_ns = stopped_ns or stopped * time.time_ns()
-                room = _ROWS_IN_TURN if courier.unsettled < _MAX_BATCHES else 0
-                judged = await self._ask(backlog, backlog.oldest(room, marked=True))
-                judged += [(held, "send") for held in backlog.oldest(room, marked=False)]
-                await courier.send(self._act(fleet, backlog, judged))
-                if self._sent and not self._trouble:  # Until they know, others may count them too.
-                    await self._ask(backlog, [])
-                courier.check()
-                tally.trouble = tally.trouble or self._trouble
-                undecided = any(at < stopped_ns and its == "wait" for (at, _), its in judged)
-                patient = undecided and 0 < time.time_ns() - stopped_ns < _LAST_VERDICTS_S * 1e9
-                last = bool(stopped_ns) and not patient
+                waiting = await self._turn(fleet, courier, verdicts)
+                boot, now_s, _ = stamp()
+                undecided = any(its[0] != boot or its[1] < stopped_s for _, its, _ in waiting)
+                if stopped_s and not (undecided and now_s - stopped_s < _LAST_VERDICTS_S):
+                    break
             last_s = time.monotonic() + _LAST_BATCHES_S
-            while courier.unsettled and time.monotonic() < last_s:
+            while courier.rows and time.monotonic() < last_s:
                 await asyncio.sleep(0.02)
                 courier.check()
 
-    async def _ask(self, backlog: Backlog, held: list[Held]) -> list[tuple[Held, str]]:
-        """Without an answer there is no verdict, and the rows wait."""
-        now_ns = time.time_ns()
-        body = {
-            "listener": f"{backlog.identity} {self._source.url}"[-300:],
+    def _take_up(self, backlog: Backlog, courier: Courier) -> None:
+        parcels = backlog.unsettled()
+        self._tally.total += backlog.count() + sum(map(len, parcels))
+        courier.send(backlog, parcels)
+
+    def _inherit(self, courier: Courier) -> None:
+        """Lets go of the backlogs that it has drained, and takes those of feeds that have ended."""
+        for backlog in [backlog for backlog in self._inherited if backlog.is_empty()]:
+            self._inherited.remove(backlog)
+            backlog.close()
+        for backlog in Backlog.abandoned(self._own.path.parent):
+            if backlog.label and self._label.inherits(backlog.label):
+                self._inherited.append(backlog)
+                backlog.relabel(structs.replace(backlog.label, fleet=self._label.fleet))
+                self._take_up(backlog, courier)
+            else:
+                backlog.close()
+
+    async def _turn(self, fleet: Fleet, courier: Courier, verdicts: Verdicts) -> list[Held]:
+        """Gives the rows that were told to wait. A feed that cannot save takes on no report, so
+        that another may count it."""
+        self._hold()
+        able, backlogs = courier.able, [*self._inherited, self._own]
+        has_room = bool(able) and courier.rows < _MAX_ROWS_IN_BATCHES
+        marked = _oldest(backlogs, verdicts.room * has_room, marked=True)
+        held = [one for some in marked for one in some]
+        said = iter(await verdicts.ask(able, held, self._news(courier)))
+        unmarked = _oldest(backlogs, MOST_ROWS * has_room, marked=False)
+        waiting: list[Held] = []
+        for backlog, asked, echoes in zip(backlogs, marked, unmarked, strict=True):
+            judged: dict[str, list[Held]] = {"send": [], "leave": [], "wait": []}
+            for one, verdict in zip(asked, said, strict=False):
+                judged[verdict].append(one)
+            last_id = asked[-1].id if sum(map(len, judged.values())) else None
+            taken = judged["send"] + _in_turn(echoes, judged["wait"], backlog.next_marked(last_id))
+            self._act(fleet, courier, backlog, taken, judged["leave"])
+            verdicts.untold += judged["send"]
+            waiting += judged["wait"]
+        if verdicts.untold and not verdicts.trouble:  # Until they know, others may count them too.
+            await verdicts.ask(able, [], self._news(courier))
+        courier.check()
+        stalled = "the craft says that other feeds may count these reports, but none does"
+        stalled *= self._stalled_s() > _STALLED_S
+        self._tally.trouble = self._tally.trouble or verdicts.trouble or stalled
+        return waiting
+
+    def _stalled_s(self) -> float:
+        if (settled := self._tally.outcomes.total()) != self._settled or not self._tally.waiting:
+            self._moved_s, self._settled = time.monotonic(), settled
+        return time.monotonic() - self._moved_s
+
+    def _news(self, courier: Courier) -> dict[str, Any]:
+        """For the craft's metrics."""
+        return {
             "backlog": self._tally.waiting,
             "silent_s": time.monotonic() - self._source.heard_s,
-        } | {
-            name: [(row[6], max(now_ns - at_ns, 0) / 1e9) for at_ns, row in rows]
-            for name, rows in (("held", held), ("sent", self._sent))
+            "has_heard": self._source.has_heard,
+            "stalled_s": self._stalled_s(),
+            "awaits": "saving" if courier.rows else "verdicts",
         }
-        attempt = await self._endpoint.call("POST", "/v1/vessels", 2.0, msgpack.encode(body))
-        if attempt.status == 200:
-            self._trouble, self._sent = "", []
-            return list(zip(held, attempt.reply["verdicts"], strict=True))
-        if attempt.denied:
-            raise ClientError(attempt.error, attempt.status, attempt.reply)
-        self._trouble, self._endpoint = attempt.error, next(self._endpoints)
-        return []
 
-    def _act(self, fleet: Fleet, backlog: Backlog, judged: list[tuple[Held, str]]) -> list[Parcel]:
-        taken, left = ([held for held, its in judged if its == v] for v in ("send", "leave"))
-        reports = nmea.to_reports(sorted(row for _, row in taken))
+    def _act(
+        self, fleet: Fleet, courier: Courier, backlog: Backlog, taken: list[Held], left: list[Held]
+    ) -> None:
+        if not (taken or left):
+            return
+        heard = sorted(one.row for one in taken)
+        reports = replace(nmea.to_reports(heard), place=np.arange(len(heard)))
         reports = reports.acceptable(fleet.area, self._source.skipped)
         rows = self._tracker.follow(reports).in_area(fleet.area)
-        spare = self._followed_elsewhere(reports, left)
+        spare = self._elsewhere.judge(heard, [one.row for one in left])[np.asarray(reports.place)]
         rows = replace(rows, track=np.where(spare, ONLY_COUNTED, np.asarray(rows.track)))
         with backlog.transaction():
             backlog.remove(taken + left)
             backlog.plan(parcels := fleet.parcels(rows, self._sectors.share(rows.x, rows.y)))
-        self._sent += [held for held in taken if held[1][6]]
+        courier.send(backlog, parcels)
         self._tally.total -= len(taken) - len(rows)
         self._tally.outcomes["left"] += len(left)
-        return parcels
 
-    def _followed_elsewhere(self, reports: Reports, left: list[Held]) -> list[bool]:
-        """Rows that a vessel's own craft missed: if learned from, they would put it on the map
-        twice. While other craft count, any vessel's first row may be one."""
-        known = self._known = self._known if len(self._known) < _MAX_KNOWN else set()
-        known.update((row[5], row[0] // _SLOT_S + by) for _, row in left for by in (-1, 0, 1))
-        self._left_t, spare = max([self._left_t, *(row[0] for _, row in left)]), []
-        for t, vessel in zip(reports.t.tolist(), np.asarray(reports.track).tolist(), strict=True):
-            spare.append(
-                t <= self._left_t and (vessel not in known or (vessel, t // _SLOT_S) in known)
-            )
-            known.add(vessel)
-        return spare
+
+def _in_turn(echoes: list[Held], waiting: list[Held], unjudged_id: float) -> list[Held]:
+    """A radar's row of an AIS vessel does not overtake that vessel's reports."""
+    first_ids = {one.row[5]: one.id for one in reversed(waiting)}
+    return [
+        one
+        for one in echoes
+        if one.row[5] >= _MMSIS or one.id < first_ids.get(one.row[5], unjudged_id)
+    ]
+
+
+def _oldest(backlogs: list[Backlog], room: int, marked: bool) -> list[list[Held]]:
+    found = []
+    for backlog in backlogs:
+        found.append(backlog.oldest(room, marked))
+        room -= len(found[-1])
+    return found
 
 
 async def stopped_within(stop: asyncio.Event, timeout_s: float) -> bool:

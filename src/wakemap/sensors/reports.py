@@ -3,7 +3,7 @@
 import hashlib
 from collections import Counter
 from collections.abc import Callable, Sequence
-from dataclasses import dataclass, field, replace
+from dataclasses import dataclass, field
 from typing import Any
 
 import numpy as np
@@ -12,6 +12,7 @@ from numpy.typing import NDArray
 from wakemap.area import MARGIN_M, MAX_SPEED_M_S, Area, Floats
 from wakemap.batch import LATEST_T, Batch
 from wakemap.errors import WakemapError
+from wakemap.sensors._mixing import Keys, mix, unmix
 
 Mask = NDArray[np.bool_]
 Ids = NDArray[np.int64]
@@ -19,6 +20,8 @@ Ids = NDArray[np.int64]
 TOO_FAR = f"over {MARGIN_M / 1000:g} km from the area"
 REPEATED = "repeated report"
 NOT_A_VESSEL = "not a vessel"
+ROWS_IN_LINE = 1 << 16
+"""More than the longest line holds."""
 
 
 class SourceError(WakemapError):
@@ -66,6 +69,8 @@ class Reports:
     vy: Floats
     track: Ids | None
     in_degrees: bool = True
+    place: Ids | None = None
+    """In a file: its line times `ROWS_IN_LINE`, plus its turn among the rows of that line."""
 
     def __len__(self) -> int:
         return len(self.t)
@@ -73,7 +78,8 @@ class Reports:
     def __getitem__(self, rows: Any) -> "Reports":
         track = None if self.track is None else self.track[rows]
         t, east, north, vx, vy = (column[rows] for column in self._numbers)
-        return Reports(t, east, north, vx, vy, track, self.in_degrees)
+        place = None if self.place is None else self.place[rows]
+        return Reports(t, east, north, vx, vy, track, self.in_degrees, place)
 
     @property
     def _numbers(self) -> tuple[Floats, ...]:
@@ -84,7 +90,9 @@ class Reports:
         t, east, north, vx, vy = map(np.concatenate, zip(*(p._numbers for p in parts), strict=True))
         tracks = [part.track for part in parts if part.track is not None]
         track = np.concatenate(tracks) if tracks else None
-        return replace(parts[0], t=t, east=east, north=north, vx=vx, vy=vy, track=track)
+        places = [part.place for part in parts if part.place is not None]
+        place = np.concatenate(places) if places else None
+        return Reports(t, east, north, vx, vy, track, parts[0].in_degrees, place)
 
     def in_area(self, area: Area) -> Batch:
         x, y = area.to_xy(self.east, self.north) if self.in_degrees else (self.east, self.north)
@@ -105,25 +113,32 @@ class Reports:
         skipped.sift(keep, too_fast, f"faster than {MAX_SPEED_M_S:g} m/s")
         return self[keep]
 
-    def fingerprints(self) -> NDArray[np.uint64]:
+    def fingerprints(self, later_ms: float = 0) -> Keys:
         """Equal for one vessel's report of one time and place, however a file spells it.
 
-        Records on disk hold these, so they may change only with `ledger.VERSION`.
+        Ledgers and craft hold these, so they may not change.
         """
+        mixed = mix((np.rint(self.t * 1e3) + (later_ms + 0.0)).view(np.uint64))
+        for word in self._words():
+            mixed = mix(mixed ^ word)
+        return mixed
+
+    def shifts_ms(self, fingerprint: int) -> Floats:
+        """How much later each row would have this fingerprint. NaN if at no time."""
+        mixed = np.full(1, fingerprint, np.uint64)
+        for word in reversed(self._words()):
+            mixed = unmix(mixed) ^ word
+        t_ms = unmix(mixed).view(float)
+        with np.errstate(invalid="ignore"):
+            is_time = (t_ms == np.rint(t_ms)) & (t_ms >= 0) & (t_ms <= LATEST_T * 1e3)
+            return np.where(is_time, t_ms - np.rint(self.t * 1e3), np.nan)
+
+    def _words(self) -> list[Keys]:
         per_unit = 1e7 if self.in_degrees else 1e3
-        fields: list[NDArray[Any]] = [self.t * 1e3, self.east * per_unit, self.north * per_unit]
+        fields = [self.east * per_unit, self.north * per_unit]
         fields += [self.vx * 1e3, self.vy * 1e3] if self.track is None else []
         words = [(np.rint(values) + 0.0).view(np.uint64) for values in fields]
-        if self.track is not None:
-            words.append(self.track.view(np.uint64))
-        mixed = np.zeros(len(self), np.uint64)
-        for word in words:
-            mixed ^= word
-            for multiplier in (0x9E3779B97F4A7C15, 0xD6E8FEB86659FD93):
-                mixed ^= mixed >> np.uint64(32)
-                mixed *= np.uint64(multiplier)
-            mixed ^= mixed >> np.uint64(32)
-        return mixed
+        return words if self.track is None else [*words, self.track.view(np.uint64)]
 
 
 def velocity(speed_m_s: Any, course_deg: Any) -> tuple[Any, Any]:

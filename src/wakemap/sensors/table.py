@@ -10,7 +10,15 @@ from wakemap.area import KNOT_M_S, Floats
 from wakemap.sensors import _cells, _header, _times, ais
 from wakemap.sensors._rows import Blocks, Chunk, chunks
 from wakemap.sensors.motion import SPEED_UNITS_M_S
-from wakemap.sensors.reports import NOT_A_VESSEL, Mask, Reports, Skipped, SourceError, velocity
+from wakemap.sensors.reports import (
+    NOT_A_VESSEL,
+    ROWS_IN_LINE,
+    Mask,
+    Reports,
+    Skipped,
+    SourceError,
+    velocity,
+)
 
 FIELDS = tuple(_header.NAMES)
 TIME_FORMATS = ("day-first", "month-first", *_times.UNIX_UNITS, "spreadsheet")
@@ -183,7 +191,8 @@ class Table:
             vx, vy = velocity(speed_m_s, course)
         else:
             vx, vy = (number(name) * SPEED_UNITS_M_S[self._units[name]] for name in ("vx", "vy"))
-        return Reports(t, east, north, vx, vy, track, "lon" in cells)[keep]
+        place = np.array(chunk.lines, np.int64) * ROWS_IN_LINE
+        return Reports(t, east, north, vx, vy, track, "lon" in cells, place)[keep]
 
     def _courses(self, course: Floats, keep: Mask, chunk: Chunk) -> Floats:
         meaning = self._options.negative_course or ("ais" if self._is_ais else None)

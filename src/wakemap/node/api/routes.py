@@ -116,7 +116,7 @@ def application(
         Call(f"PUT {batch}", "putBatch", writes.put_batch, _WRITE, shapes.Saved, body=Rows),
         Call("POST /v1/feeds", "openFeed", writes.open_feed, _WRITE),
         Call("POST /v1/vessels", "judgeVessels", vessels.judge, _WRITE, Verdicts, body=Heard),
-        Call("POST /v1/files", "markFile", Files(data).mark, _WRITE, Marks, body=Mark),
+        Call("POST /v1/files", "markFile", Files(driver, data).mark, _WRITE, Marks, body=Mark),
         Call("POST /v1/settle", "settle", writes.settle, _WRITE),
         Call("GET /v1/settle", "holdingBack", reads.holding_back, _EITHER, shapes.HeldBack),
         Call("GET /v1/area", "getArea", writes.area, _EITHER, shapes.Place),

@@ -1,6 +1,8 @@
 """Which craft counts an AIS report that several hear (journal/shared-ais.md).
 
-A report is known by its *mark*, a hash of what it says, and by about how long ago it was heard.
+A report is known by its *mark*, a hash of what it says. A vessel under way never says the same
+twice. One at rest does, so its report is also known by about how long ago it was heard.
+A stall or a wrong clock falsifies that, so it is put right by the reports heard beside it.
 Craft name reports in notices on their cards, as offered or as counted.
 
 1. A feed drops a report only once a craft has named it as counted.
@@ -9,24 +11,30 @@ Craft name reports in notices on their cards, as offered or as counted.
 3. An offer waits for an earlier one to lapse. Of two that cross, the lower craft's stands.
 4. Whoever counted an offered report says so again. If it does not, a witness does.
 5. The counting craft and the witnesses keep on their disks what is counted.
+6. Offers are needless while no craft remembers a feed at another.
 
 So a fault can have a report counted twice, but not lost. No two clocks are compared.
 """
 
 import math
+from bisect import bisect
 from collections import defaultdict, deque
 from collections.abc import Callable, Iterable, Sequence
 from contextlib import suppress
 from dataclasses import dataclass
-from itertools import islice, starmap
+from itertools import islice, product, starmap
 from typing import Annotated, Literal
 
 from msgspec import DecodeError, Meta, msgpack
 
 from wakemap.replication import Face, Notice
 
-MARK_BYTES = 5
-"""A full AIS channel has 4,500 reports a minute, so one in 200 million is taken for another."""
+MARK_BYTES = 7
+"""Among those remembered, one report in 300,000 million is taken for another: a century's."""
+UNIQUE = 1 << 8 * MARK_BYTES - 1
+"""This bit says that the report is no repeat, and so the same one at any age."""
+SHORT_MARKS = 1 << 40
+"""Up to 0.5.0, a mark was only the remainder by this."""
 SPREAD_S = 2.5
 """For a card to reach every craft."""
 FEED_GONE_S = 5.0
@@ -37,14 +45,23 @@ _WITNESSES, _WITNESS_WAITS_S = 3, 2.0
 _SAME_WITHIN_S = 30
 """A report names its second, so a moored vessel cannot repeat one in under a minute."""
 _AGE_STEP_S = 10
+_DATED_S = 1e8
+_BESIDE = 20
+"""Reports. They take a few seconds at most, where any vessel is under way."""
 _SHOWN_S = 8.0
 _OFFERS_IN_CALL, _OFFERED_IN_CALL_S = 150, 2
 """A backlog drains at twice a full AIS channel, or twice its own pace, and swamps no radio."""
 _REMEMBERED = 100_000
 _OTHERS_BOOT_S = 10.0
 """After a power cut, a backlog waits this long for the craft that remember it."""
+_NAMED_ALONE = 300
+"""In a call. The only feed's backlog drains faster than a radio could name it."""
+_MOST_NOTICES, _MOST_BYTES = 300, 200_000
 _LISTENING = Notice(b"")
-_named = msgpack.Decoder(tuple[bool, Annotated[int, Meta(ge=0, lt=1 << 32)], bytes])
+_OFFERED, _COUNTED, _FED = b"o", b"c", b"f"
+"""A notice's first byte."""
+_named = msgpack.Decoder(dict[Annotated[int, Meta(ge=0, lt=1 << 32)], bytes])
+"""Marks, by their age."""
 
 Row = tuple[int, float]
 """A mark, and the seconds since it was heard."""
@@ -75,10 +92,24 @@ class _Report:
 class Sharing:
     """Without I/O. Call it as the craft itself is called, with its clock set."""
 
-    def __init__(self, craft: Face, kept: Iterable[Row], keep: Callable[[Row], None]) -> None:
-        """`kept` is what earlier boots gave to `keep`, with the ages of now."""
-        self._craft, self._keep_on_disk = craft, keep
+    def __init__(
+        self,
+        craft: Face,
+        kept: Iterable[Row],
+        keep: Callable[[Row], None],
+        fed: Iterable[int] = (),
+        keep_fed: Callable[[list[int]], None] = lambda craft: None,
+    ) -> None:
+        """`kept` is what earlier boots gave to `keep`, with the ages of now; `fed` likewise."""
+        self._craft, self._keep_on_disk, self._keep_fed = craft, keep, keep_fed
         self._reports: dict[int, _Report] = {}
+        """By mark and time."""
+        self._by_mark: dict[int, _Report] = {}
+        self._counted = 0
+        self._fed = dict.fromkeys(fed, 0)
+        """The craft that have had a feed, with how many reports had been `_counted` by then."""
+        self._fed_shown = sorted(self._fed)[:2]
+        """Two are enough for any craft to find another."""
         self._read: dict[int, Sequence[object]] = {}
         """The notes of each living craft, when last read."""
         self._shown: deque[tuple[float, Notice]] = deque()
@@ -86,8 +117,9 @@ class Sharing:
         self._asked_s, self._listening_since_s = -math.inf, math.inf
         self.idle = False
         """It has no feed, witnesses nothing, and never did."""
-        self._rank, self._alone = 0, True
-        """Alone, it has seen no other craft with a feed, and has nobody to tell."""
+        self._rank, self._alone, self._witness = 0, False, False
+        self.unable = ""
+        """Why this craft gives no feed a report to count."""
         for report in starmap(self._report, kept):
             report.told_s, report.kept = -math.inf, True
 
@@ -95,7 +127,37 @@ class Sharing:
     def notices(self) -> list[Notice]:
         """For this craft's card, after each call."""
         listening = [_LISTENING] if self._listening_since_s < math.inf else []
-        return [*listening, *(notice for _, notice in self._shown)]
+        knows = self._fed_shown and (self._witness or self._craft.me in self._fed)
+        fed = [_fed_notice(self._fed_shown)] if knows else []
+        return [*listening, *fed, *(notice for _, notice in self._shown)]
+
+    @property
+    def overloaded(self) -> bool:
+        """More notices would hold up every craft that reads its card."""
+        since_s = self._craft.now - _SHOWN_S
+        sizes = [len(notice.data) for shown_s, notice in self._shown if shown_s > since_s]
+        return len(sizes) > _MOST_NOTICES or sum(sizes) > _MOST_BYTES
+
+    def lateness(self, held: Sequence[Row]) -> dict[int, float]:
+        """By index, how much earlier than it says others heard a report that may be a repeat.
+        That is told by the nearest one which cannot be, and is counted."""
+        now_s, places, errors_s = self._craft.real_now, [], []
+        for place, (mark, age_s) in enumerate(held):
+            known = self._by_mark.get(mark - UNIQUE)
+            if known and known.told_s is not None and now_s - known.heard_s < _DATED_S:
+                places.append(place)
+                errors_s.append(now_s - age_s - known.heard_s)
+        late = {}
+        for place, (mark, age_s) in enumerate(held) if places else ():
+            after = bisect(places, place)
+            around = range(max(after - 1, 0), min(after + 1, len(places)))
+            near = min(around, key=lambda i: abs(places[i] - place))
+            beside, by_s = abs(places[near] - place) <= _BESIDE, errors_s[near]
+            if mark < UNIQUE and beside and abs(by_s) > _SAME_WITHIN_S / 2:
+                late[place] = by_s
+                if (misdated := self._report(mark, age_s)).told_s is None:  # Offer it anew.
+                    self._reports.pop(mark + int(misdated.heard_s // _SAME_WITHIN_S) * UNIQUE, None)
+        return late
 
     def judge(self, listener: str, held: Iterable[Row], sent: Iterable[Row]) -> list[Verdict]:
         """`held` are oldest first. `sent` went into batches since the feed's last call."""
@@ -103,15 +165,20 @@ class Sharing:
         self.tick()
         counted = [self._report(mark, age_s) for mark, age_s in sent]
         for report in counted:
+            self._counted += report.told_s is None
             report.told_s, report.ours = now, True
             self._keep(report)
         offers: list[_Report] = []
         verdicts: list[Verdict] = []
-        behind = False
-        for mark, age_s in held:
-            verdicts.append(self._judge(listener, self._report(mark, age_s), offers, behind))
+        behind, judged = False, set()
+        for report in starmap(self._report, held):
+            if report in judged and report.told_s is None:  # Two backlogs in one feed.
+                verdicts.append("wait")
+                continue
+            judged.add(report)
+            verdicts.append(self._judge(listener, report, offers, behind))
             behind |= verdicts[-1] == "wait"
-        self._name(counted, offers)
+        self._name(counted[-_NAMED_ALONE:] if self._alone else counted, offers)
         return verdicts
 
     def tick(self) -> None:
@@ -119,20 +186,23 @@ class Sharing:
         craft, now = self._craft, self._craft.now
         living = sorted(craft.others.difference(craft.silent()).intersection(craft.cards))
         fed = now - self._asked_s < FEED_GONE_S
-        able = fed and craft.ready and len(living) >= 2 and not craft.disk_is_slow
+        self.unable = _why_unable(craft, len(living))
+        able = fed and not self.unable
         self._listening_since_s = min(self._listening_since_s, now) if able else math.inf
-        witness = sum(other < craft.me for other in living) < _WITNESSES
+        witness = self._witness = sum(other < craft.me for other in living) < _WITNESSES
         before, self._read = self._read, {}
         self.idle = not (witness or self._asked_s > -math.inf or self._reports)
         for other in () if self.idle else living:
             notes = self._read[other] = craft.cards[other].presence.notes
             # What a card shows at first sight may be of any age.
-            for note in notes if notes is not before.get(other, notes) else ():
-                if isinstance(note, Notice) and note not in before[other]:
-                    self._hear(other, note, witness)
+            if notes is not before.get(other, notes):
+                known = {note.data for note in before[other] if isinstance(note, Notice)}
+                for note in notes:
+                    if isinstance(note, Notice) and note.data not in known:
+                        self._hear(other, note, witness)
         listening = [other for other, notes in self._read.items() if _LISTENING in notes]
         self._rank = sum(other < craft.me for other in listening)
-        self._alone &= not listening
+        self._note_feeds([*listening, *[craft.me] * able])
         due, self._to_answer = self._to_answer, []
         answers = []
         for offered_s, report in due:
@@ -144,6 +214,20 @@ class Sharing:
         self._name(answers, [])
         if (extra := len(self._reports) - _REMEMBERED) > _REMEMBERED // 10:
             self._reports = dict(islice(self._reports.items(), extra, None))
+            self._by_mark = {its.mark % UNIQUE: its for its in reversed(self._reports.values())}
+
+    def _note_feeds(self, listening: list[int]) -> None:
+        self._fed = {c: at for c, at in self._fed.items() if self._counted - at < _REMEMBERED}
+        self._fed |= dict.fromkeys(listening, self._counted)
+        if (lowest := sorted(self._fed)[:2]) != self._fed_shown:
+            self._fed_shown = lowest
+            self._keep_fed(lowest)
+        only_me = _fed_notice([self._craft.me])
+        self._alone = self._fed.keys() == {self._craft.me} and not any(
+            isinstance(note, Notice) and note.data[:1] == _FED and note != only_me
+            for notes in self._read.values()
+            for note in notes
+        )
 
     def _judge(
         self, listener: str, report: _Report, offers: list[_Report], behind: bool
@@ -184,13 +268,17 @@ class Sharing:
         return "wait"
 
     def _report(self, mark: int, age_s: float) -> _Report:
-        heard_s = self._craft.real_now - age_s
-        key = mark + (int(heard_s // _SAME_WITHIN_S) << 8 * MARK_BYTES)
-        for step in 0, -1, 1:
-            known = self._reports.get(key + (step << 8 * MARK_BYTES))
+        heard_s, plain = self._craft.real_now - age_s, mark % UNIQUE
+        if mark >= UNIQUE and plain in self._by_mark:
+            return self._by_mark[plain]
+        slot = int(heard_s // _SAME_WITHIN_S)
+        for step, its in product((0, -1, 1), (plain, mark % SHORT_MARKS)):
+            known = self._reports.get(its + (slot + step) * UNIQUE)
             if known and abs(known.heard_s - heard_s) <= _SAME_WITHIN_S:
                 return known
-        return self._reports.setdefault(key, _Report(mark, heard_s))
+        report = self._reports[plain + slot * UNIQUE] = _Report(mark, heard_s)
+        self._by_mark.setdefault(plain, report)
+        return report
 
     def _keep(self, report: _Report) -> None:
         if not report.kept:
@@ -198,13 +286,17 @@ class Sharing:
             self._keep_on_disk((report.mark, self._craft.real_now - report.heard_s))
 
     def _hear(self, other: int, notice: Notice, witness: bool) -> None:
-        now = self._craft.now
+        now, kind, named = self._craft.now, notice.data[:1], {}
         with suppress(DecodeError):
-            counted, age, marks = _named.decode(notice.data)
+            named = _named.decode(notice.data[1:]) if kind in (_OFFERED, _COUNTED) else {}
+        for age, marks in named.items():
             for at in range(0, len(marks), MARK_BYTES):
                 mark = int.from_bytes(marks[at : at + MARK_BYTES])
                 report = self._report(mark, (age + 0.5) * _AGE_STEP_S)
-                if counted:
+                if kind == _COUNTED:
+                    if mark >= UNIQUE and report.told_s is None:  # As its counter dates it.
+                        report.heard_s = self._craft.real_now - (age + 0.5) * _AGE_STEP_S
+                    self._counted += report.told_s is None
                     report.told_s = now
                     if witness:
                         self._keep(report)
@@ -216,13 +308,28 @@ class Sharing:
 
     def _name(self, counted: list[_Report], offered: list[_Report]) -> None:
         now, shown = self._craft.now, self._shown
-        marks = defaultdict(list)
-        for kind, reports in (True, counted), (False, offered):
-            for report in () if self._alone else reports:
-                age = int((self._craft.real_now - report.heard_s) // _AGE_STEP_S)
-                marks[kind, age].append(report.mark.to_bytes(MARK_BYTES))
         # Old notices leave when new ones come, or all together, so that they cost few steps.
-        if marks or (shown and now - shown[-1][0] > _SHOWN_S):
+        if counted or offered or (shown and now - shown[-1][0] > _SHOWN_S):
             while shown and now - shown[0][0] > _SHOWN_S:
                 shown.popleft()
-        shown += [(now, Notice(msgpack.encode((*k, b"".join(its))))) for k, its in marks.items()]
+        for kind, reports in (_COUNTED, counted), (_OFFERED, offered):
+            marks: dict[int, bytearray] = defaultdict(bytearray)
+            for report in reports:
+                age = int((self._craft.real_now - report.heard_s) // _AGE_STEP_S)
+                marks[age] += report.mark.to_bytes(MARK_BYTES)
+            if marks:
+                shown.append((now, Notice(kind + msgpack.encode(marks))))
+
+
+def _fed_notice(craft: list[int]) -> Notice:
+    return Notice(_FED + msgpack.encode(craft))
+
+
+def _why_unable(craft: Face, living: int) -> str:
+    if craft.retired:
+        return "this craft is retired; use another"
+    if craft.disk_is_slow:
+        return "this craft's disk is slow or full; retry later"
+    if living < 2 or craft.awaited_machines:
+        return "this craft cannot reach two others that can keep a batch; retry later"
+    return ""

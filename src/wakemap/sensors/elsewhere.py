@@ -1,0 +1,45 @@
+"""Finds the rows of vessels that another craft follows. If learned from, they would put a vessel
+on the map twice, so they are only counted."""
+
+from collections.abc import Hashable, Sequence
+
+import numpy as np
+
+from wakemap.sensors.radar import Row
+from wakemap.sensors.reports import Mask
+
+_MAX_KNOWN = 100_000
+_SLOT_S = 30
+"""A vessel under way reports at least so often."""
+_FORGET_S = 400.0
+"""One at rest reports every three minutes."""
+
+
+class FollowedElsewhere:
+    def __init__(self) -> None:
+        self._left_t, self._known = -1.0, set[Hashable]()
+        """The last time of a row that was left; vessels sent, and slots in which one was left."""
+        self._theirs_t: dict[int, float] = {}
+        """Of each vessel whose last report was not learned from here."""
+
+    def judge(self, taken: Sequence[Row], left: Sequence[Row]) -> Mask:
+        """For each of `taken`, which are in time order: whether it is a report that the vessel's
+        own craft missed, or a radar's row of that vessel. While other craft count, any vessel's
+        first report may be one."""
+        if len(self._known) > _MAX_KNOWN:
+            self._known, self._theirs_t = set(), {}
+        known, spare = self._known, []
+        known.update((row[5], row[0] // _SLOT_S + by) for row in left for by in (-1, 0, 1))
+        self._theirs_t |= {row[5]: row[0] for row in left}
+        self._left_t = max([self._left_t, *(row[0] for row in left)])
+        for t, *_, vessel, mark in taken:
+            if not mark:
+                spare.append(abs(t - self._theirs_t.get(vessel, -np.inf)) < _FORGET_S)
+                continue
+            spare.append(
+                t <= self._left_t and (vessel not in known or (vessel, t // _SLOT_S) in known)
+            )
+            known.add(vessel)
+            if not spare[-1]:
+                self._theirs_t.pop(vessel, None)
+        return np.array(spare, bool)

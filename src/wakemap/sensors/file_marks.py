@@ -1,0 +1,91 @@
+"""What the craft's marks say of a file's rows, for senders that do not share a ledger.
+
+A row is passed over only if a saved file provably had it. If there is any sign that another ledger
+has sent a row, and no such proof, the file is refused.
+"""
+
+import secrets
+from collections.abc import Callable, Iterable
+
+import numpy as np
+
+from wakemap.errors import WakemapError
+from wakemap.node.api.files import SAMPLES, Mark
+from wakemap.sensors._lines import Ending
+from wakemap.sensors._mixing import Keys
+from wakemap.sensors.files import Reading
+from wakemap.sensors.reports import ROWS_IN_LINE, Mask
+
+
+def new_mark(reading: Reading, sender: str) -> Mark:
+    t, prints, lines = reading.reports.t, reading.fingerprints, reading.places // ROWS_IN_LINE
+    sample = prints[np.unique(np.linspace(0, len(t) - 1, SAMPLES).astype(int))]
+    return Mark(
+        *(_digest(prints), float(t[0]), float(t[-1]), len(t), sender),
+        claim=secrets.randbits(62) + 1,
+        head=reading.lines.digest(int(lines.min())),
+        ending=tuple(reading.lines.ending(int(lines.max()))),  # type: ignore[arg-type]
+        sample=(sample >> np.uint64(1)).tolist(),
+    )
+
+
+def saved_elsewhere(
+    reading: Reading, marks: Iterable[Mark], fresh: Mask, is_own: Callable[[Mark], bool]
+) -> Mask:
+    """Those of the `fresh` rows that are saved. Raises if any of the rest may have been sent."""
+    known, marks = _Rows(reading), [mark for mark in marks if not mark.withdrawn]
+    rest = fresh.copy()
+    for mark in sorted(marks, key=lambda mark: (not mark.saved, -mark.rows)):
+        if mark.saved and rest.any():
+            rest &= ~known.whole(mark)
+    for mark in sorted(marks, key=lambda mark: mark.saved):
+        if rest.any() and not is_own(mark) and (rest & known.suspected(mark)).any():
+            raise WakemapError(
+                f"some of these rows were in another file, which was sent with the ledger "
+                f"{mark.sender}: feed this one there too, or give --again to count them once more"
+                if mark.saved
+                else f"another `wakemap feed` has begun to send these rows, with the ledger "
+                f"{mark.sender}: finish it there, or give --again to count them all once more"
+            )
+    return fresh & ~rest
+
+
+class _Rows:
+    def __init__(self, reading: Reading) -> None:
+        self._text, self._t, self._prints = reading.lines, reading.reports.t, reading.fingerprints
+        self._lines = reading.places // ROWS_IN_LINE
+        self._as_written = np.argsort(reading.places)
+
+    def whole(self, mark: Mark) -> Mask:
+        """The marked file's rows, if this one holds them all; else none."""
+        ending, rows = Ending(*mark.ending), np.zeros(len(self._t), bool)
+        # Other options may find more rows in the same text.
+        if self._text.begins_with(ending) and np.sum(self._lines < ending.line) < mark.rows:
+            return self._lines <= ending.line
+        start = int(np.searchsorted(self._t, mark.first_t))
+        for its in self._as_written[: mark.rows], slice(start, start + mark.rows):
+            if _digest(self._prints[its]) == mark.digest:
+                rows[its] = True
+                break
+        return rows
+
+    def suspected(self, mark: Mark) -> Mask:
+        """The rows that the marked file may have had."""
+        if (rows := self.whole(mark)).any():
+            return rows
+        if self._text.has_digests([mark.head])[0] or self._text.begins_with(Ending(*mark.ending)):
+            rows |= self._lines <= mark.ending[0]
+        if np.isin(self._prints >> np.uint64(1), np.array(mark.sample, np.uint64)).any():
+            rows |= (mark.first_t <= self._t) & (self._t <= mark.last_t)
+        first = self._as_written[: mark.rows]  # A mark of 0.5.0 says no more than this.
+        if (len(first), self._t[first].min(), self._t[first].max()) == _span(mark):
+            rows[first] |= not mark.claim
+        return rows
+
+
+def _span(mark: Mark) -> tuple[int, float, float]:
+    return mark.rows, mark.first_t, mark.last_t
+
+
+def _digest(prints: Keys) -> int:
+    return int(prints.sum()) >> 11

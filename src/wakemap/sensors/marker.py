@@ -1,0 +1,41 @@
+"""Gives each live AIS report the mark by which craft know it (see `node/api/sharing.py`)."""
+
+import math
+import struct
+import zlib
+from collections import OrderedDict
+
+from wakemap.area import KNOT_M_S
+from wakemap.node.api.sharing import SHORT_MARKS, UNIQUE
+from wakemap.sensors.radar import Row
+
+_ALIKE_S = 45.0
+"""Craft take equal marks for one report within 30 s, so a repeat in that time gets another."""
+_MOST_REPEATS = 64
+_REMEMBERED = 200_000
+"""More than a craft remembers."""
+_REPEAT_STEP = 0x9E3779B97F
+
+
+class Marker:
+    def __init__(self) -> None:
+        self._given_s: OrderedDict[int, float] = OrderedDict()
+
+    def marked(self, row: Row, now_s: float) -> Row:
+        """A vessel whose reports name no second may repeat one every few seconds. Its repeats take
+        turns at a few marks, so that all who hear them give each mark equally often."""
+        _, lon, lat, vx, vy, track, short = row
+        if not short:
+            return row
+        more = zlib.crc32(struct.pack("<2dq", lon, lat, track)) % (UNIQUE // SHORT_MARKS)
+        for repeat in range(_MOST_REPEATS):
+            mark = more * SHORT_MARKS + (short + repeat * _REPEAT_STEP) % SHORT_MARKS
+            given_s = self._given_s.get(mark, -math.inf)
+            if now_s - given_s > _ALIKE_S:
+                self._given_s[mark] = now_s
+                self._given_s.move_to_end(mark)
+                if len(self._given_s) > _REMEMBERED:
+                    self._given_s.popitem(last=False)
+                new = given_s == -math.inf and not repeat
+                return *row[:6], mark + UNIQUE * (new and math.hypot(vx, vy) >= KNOT_M_S)
+        return *row[:6], 0

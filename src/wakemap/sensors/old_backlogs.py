@@ -1,0 +1,80 @@
+"""Up to 0.5.0, live feeds kept their backlogs in the files' ledger. This moves them out."""
+
+import struct
+import zlib
+from collections.abc import Iterator
+from pathlib import Path
+
+from wakemap.sensors.backlog import Backlog, Held, Label
+from wakemap.sensors.marker import Marker
+from wakemap.sensors.outbox import OPEN, Outbox, Parcel, explained, has_ended
+
+_SPOOLED = struct.Struct("<q5d2q")
+_FIRST_ID = -(1 << 63)
+
+
+def move_in(backlog: Backlog, label: Label) -> None:
+    for fleet in label.fleet, "unmet":
+        if (path := backlog.path.with_name(f"feed-{fleet}.sqlite")).exists():
+            _OldLedger(path, label, met=fleet == label.fleet).hand_to(backlog)
+
+
+class _OldLedger(Outbox):
+    def __init__(self, path: Path, label: Label, met: bool) -> None:
+        super().__init__(path, "", "")
+        self._label, self._met = label, met
+
+    def hand_to(self, backlog: Backlog) -> None:
+        """It takes the ledger's lock only if there is something to move."""
+        with explained(self.path):
+            if any(self._left()):
+                with self.transaction():
+                    runs, spools, batches = self._left()
+                    ids = [(parcel.id,) for parcel in batches]
+                    backlog.take_in(self._held(runs, spools), batches)
+                    for run in runs:
+                        self._db.execute("DELETE FROM heard WHERE run = ?", (run,))
+                    self._db.executemany("DELETE FROM batches WHERE id = ?", ids)
+                    for spool in spools:
+                        spool.unlink()
+            self._db.close()
+
+    def _left(self) -> tuple[list[str], list[Path], list[Parcel]]:
+        """What ended runs have left: those with reports, their spools, and batches."""
+        heard = self._db.execute("SELECT 1 FROM sqlite_master WHERE name = 'heard'").fetchone()
+        found = heard and self._db.execute("SELECT DISTINCT run, source FROM heard").fetchall()
+        runs = {run: source for run, source in found or () if self._is_ours(source)}
+        own = " ".join([self._label.url, *sorted(self._label.apis)])
+        endings = {f".{zlib.crc32(source.encode()):x}.spool" for source in (own, *runs.values())}
+        spools = [
+            spool
+            for spool in self.path.parent.glob(f"{self.path.stem}.*.spool")
+            if self._met or spool.name.endswith(tuple(endings))
+            if has_ended(self.path, spool.name.split(".")[1])
+        ]
+        live = f"{OPEN} AND fingerprints IS NULL"
+        owners = self._db.execute(f"SELECT DISTINCT run FROM batches WHERE {live}").fetchall()
+        ended = (run for (run,) in owners if has_ended(self.path, run))
+        parcels = [parcel for run in ended for parcel in self._parcels(f"{live} AND run = ?", run)]
+        return [run for run in runs if has_ended(self.path, run)], spools, parcels
+
+    def _is_ours(self, source: str) -> bool:
+        url, *apis = source.split(" ")
+        return self._met or self._label.inherits(Label(url, frozenset(apis)))
+
+    def _held(self, runs: list[str], spools: list[Path]) -> Iterator[Held]:
+        columns = {name for _, name, *_ in self._db.execute("PRAGMA table_info(heard)")}
+        mark = "mark" if "mark" in columns else "0"  # 0.3.0 had none.
+        query = f"SELECT at_ns, t, lon, lat, vx, vy, track, {mark} FROM heard WHERE run = ?"
+        found = {run: set(self._db.execute(query, (run,))) for run in runs}
+        for spool in spools:
+            data = spool.read_bytes()
+            whole = _SPOOLED.iter_unpack(data[: len(data) - len(data) % _SPOOLED.size])
+            found.setdefault(spool.name.split(".")[1], set()).update(row for row in whole if row[0])
+        number = _FIRST_ID
+        markers = {run: Marker() for run in found}
+        # A kill may have left a row both in a spool and in the table, under another run.
+        runs_by_row = {row: run for run, rows in found.items() for row in rows}
+        for (at_ns, *row), run in sorted(runs_by_row.items()):
+            number, heard_t = max(_FIRST_ID + at_ns, number + 1), at_ns / 1e9
+            yield Held(number, (0, 0.0, heard_t), markers[run].marked(tuple(row), heard_t))

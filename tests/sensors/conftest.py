@@ -1,0 +1,29 @@
+import os
+import subprocess
+import sys
+
+import pytest
+from client.scripted import ScriptedCraft
+
+
+@pytest.fixture
+def feed(tmp_path):
+    """Starts the command. `where` is a scripted craft or a fleet's folder."""
+    started = []
+
+    def start(source, where, *options, **env):
+        target = ["--api", where.api] if isinstance(where, ScriptedCraft) else ["--fleet", where]
+        process = subprocess.Popen(
+            [sys.executable, "-m", "wakemap", "feed", source, *target, "--json", *options],
+            env=os.environ | {"XDG_STATE_HOME": str(tmp_path), "WAKEMAP_SENSOR_KEY": "key"} | env,
+            stdout=subprocess.PIPE,
+            stderr=subprocess.PIPE,
+            text=True,
+        )
+        started.append(process)
+        return process
+
+    yield start
+    for process in started:
+        process.kill()
+        process.communicate()

@@ -1,0 +1,61 @@
+"""What the tests of `wakemap feed` share."""
+
+import json
+import socket
+import time
+
+from sensors.sentences import T, framed, tagged, vdm
+
+
+def write_table(path, rows, first=0):
+    """Vessels that sail east at 5 m/s. Row i has the time T + i."""
+    lines = [
+        f"{T + i},{1000 + 5 * (i % 2000)},{9000 + i % 7 * 20},5,0,{i // 2000}-{i % 7}"
+        for i in range(first, first + rows)
+    ]
+    path.write_text("\n".join(["t,x,y,vx,vy,track", *lines]))
+    return path
+
+
+def boat_log(seconds, first_s=0, fix_at_s=100):
+    """Two vessels a second, and one at rest. The logger is 15 s ahead of a GPS that starts late."""
+    lines = []
+    for s in range(seconds):
+        t = T + first_s + s
+        rmc = time.strftime("GPRMC,%H%M%S.00,A,5348.0,N,00400.0,W,0,0,%d%m%y,,,A", time.gmtime(t))
+        heard = [
+            vdm(mmsi=367000000 + v, lon=-4 + s * 7.8e-5, lat=53.8 + v / 100, second=t % 60)
+            for v in range(2)
+        ]
+        heard += [vdm(mmsi=367000009, speed=0, second=t % 60)]
+        logged = time.strftime("%Y-%m-%dT%H:%M:%SZ ", time.gmtime(t + 15))
+        lines += [f"{logged}{line}\n" for line in [framed(rmc)] * (s >= fix_at_s) + heard]
+    return "".join(lines)
+
+
+def finish(process, code=0):
+    out, err = process.communicate(timeout=60)
+    assert process.returncode == code, err
+    return json.loads(out or "{}") | {"stderr": err}
+
+
+def report(i, **fields):
+    return tagged(vdm(mmsi=367000000 + i, **fields), T + i).encode()
+
+
+def listening(feed, where, *options, address=None):
+    """A live feed, and its address."""
+    if address is None:
+        with socket.socket(type=socket.SOCK_DGRAM) as probe:
+            probe.bind(("127.0.0.1", 0))
+            address = probe.getsockname()
+    process = feed("udp://{}:{}".format(*address), where, *options)
+    assert "Reading" in process.stderr.readline()
+    return process, address
+
+
+def broadcast(lines, *addresses):
+    datagram = b"\n".join(lines)
+    with socket.socket(type=socket.SOCK_DGRAM) as air:
+        for address in addresses:
+            air.sendto(datagram, address)

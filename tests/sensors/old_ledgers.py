@@ -1,0 +1,74 @@
+"""Stores the ledger that a release leaves, with all that its craft had counted.
+
+cd tests; python -m sensors.old_ledgers 0.5.0 PATH/OF/ITS/wakemap
+"""
+
+import json
+import os
+import subprocess
+import sys
+import tarfile
+import tempfile
+import time
+from pathlib import Path
+
+from client.scripted import ScriptedCraft, reply, serving
+from msgspec import msgpack
+from sensors.eight_rows import until
+from sensors.feeding import boat_log, broadcast, report, write_table
+
+FOLDER = Path(__file__).with_name("ledgers")
+ADDRESS = "127.0.0.1", 10119
+URL = "udp://{}:{}".format(*ADDRESS)
+
+
+class OldCraft(ScriptedCraft):
+    """It gives 0.3.0's feed no verdicts, and 0.4.0's the boot that it expects."""
+
+    async def _vessels(self, request):
+        held = msgpack.decode(await request.read()).get("held")
+        return reply(
+            503 if held is None else 200, verdicts=[self.verdict] * len(held or ()), boot=1
+        )
+
+
+def record(wakemap, folder):
+    def feed(source):
+        command = [wakemap, "feed", source, "--api", craft.api, "--state-dir", folder / "wakemap"]
+        env = os.environ | {"WAKEMAP_SENSOR_KEY": "key"}
+        return subprocess.Popen(command, env=env, stderr=subprocess.PIPE)
+
+    def hear_and_die(*groups):
+        with feed(URL) as process:
+            process.stderr.readline()
+            for verdict, numbers in groups:
+                craft.verdict = verdict
+                time.sleep(2)
+                broadcast(map(report, numbers), ADDRESS)
+                time.sleep(2)
+            process.kill()
+
+    with serving(OldCraft()) as craft:
+        assert feed(write_table(folder / "whole.csv", 300)).wait() == 0
+        (folder / "boat.log").write_text(boat_log(60, first_s=20_000))
+        assert feed(folder / "boat.log").wait() == 0
+        craft.script += ["saved", "stall"]
+        craft.chance = lambda: "refused"
+        with feed(write_table(folder / "part.csv", 1000, first=10_000)) as process:
+            until(lambda: craft.stalled)
+            process.kill()
+        craft.can_save = False
+        hear_and_die(("send", range(30_000, 30_005)), ("wait", range(30_005, 30_010)))
+        craft.run(craft.stop())
+        hear_and_die(("send", range(30_010, 30_015)))
+        craft.run(craft.start())
+    (folder / "craft.json").write_text(json.dumps({"feeds": craft.feeds, "rows": craft.rows()}))
+
+
+if __name__ == "__main__":
+    release, wakemap = sys.argv[1:]
+    with tempfile.TemporaryDirectory() as scratch:
+        record(wakemap, Path(scratch))
+        with tarfile.open(FOLDER / f"{release}.tar.xz", "w:xz") as archive:
+            for name in "wakemap", "craft.json":
+                archive.add(Path(scratch, name), name)

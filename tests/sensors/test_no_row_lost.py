@@ -1,0 +1,242 @@
+"""A row that `feed` has read leaves its disk only once its fate is known."""
+
+import socket
+import sqlite3
+import subprocess
+from contextlib import closing
+
+import pytest
+from calls import Caller
+from client.scripted import ScriptedCraft, serving
+from sensors.eight_rows import WAKEMAP, until
+from sensors.feeding import broadcast, finish, listening, report, write_table
+from sensors.sentences import T, framed
+
+from wakemap.sensors import live
+from wakemap.sensors.backlog import Backlog, Label
+from wakemap.sensors.files import FileOptions
+
+
+def counted(*craft):
+    return sorted(round(t) - T for one in craft for t in one.rows())
+
+
+def says(process, text):
+    return next(line for line in process.stderr if text in line)
+
+
+@pytest.mark.parametrize("fault", ["replaced", "restored"])
+def test_a_live_feed_goes_on_at_a_craft_that_no_longer_knows_its_feed(feed, fault):
+    with serving(ScriptedCraft()) as craft:
+        process, address = listening(feed, craft)
+        for i in range(4):
+            broadcast([report(i)], address)
+            until(lambda i=i: counted(craft) == list(range(i + 1)))
+            if i == 1:
+                craft.replace() if fault == "replaced" else craft.feeds.update(f0=0)
+        process.terminate()
+        assert finish(process)["saved"] == 4
+
+
+def test_batches_are_cut_to_what_the_craft_takes(feed, tmp_path):
+    with serving(ScriptedCraft()) as craft:
+        craft.max_rows = 30
+        assert finish(feed(write_table(tmp_path / "a.csv", 450), craft))["saved"] == 450
+    assert counted(craft) == list(range(450))
+
+
+def test_a_row_that_the_craft_rejects_takes_no_other_with_it(feed, tmp_path):
+    with serving(ScriptedCraft()) as craft:
+        craft.chance = lambda: "invalid" if craft.calls[-1][2] == T else "saved"
+        summary = finish(feed(write_table(tmp_path / "a.csv", 300), craft), code=1)
+    assert (summary["invalid"], counted(craft)) == (1, list(range(1, 300)))
+
+
+@pytest.mark.long
+@pytest.mark.parametrize(("verdict", "unknown"), [("absent", 0), ("unknown", 200)])
+def test_a_neighbour_takes_a_sunk_crafts_share_and_says_what_became_of_its_last_call(
+    feed, tmp_path, verdict, unknown
+):
+    with serving(ScriptedCraft(["stall-lost"])) as sunk, serving(ScriptedCraft()) as well:
+        sunk.chance, well.prefix, well.foreign = lambda: "refused", "w", verdict
+        process = feed(write_table(tmp_path / "a.csv", 2000), sunk, "--api", well.api)
+        summary = finish(process, code=int(bool(unknown)))
+    assert (summary["unknown"], summary["waiting"]) == (unknown, 0)
+    assert len(set(counted(well))) == len(counted(well)) == 2000 - unknown
+
+
+@pytest.mark.parametrize("met", [True, False])
+def test_a_backlog_goes_out_whatever_source_and_craft_the_next_run_names(feed, met):
+    with serving(ScriptedCraft()) as craft, serving(ScriptedCraft()) as neighbour:
+        craft.verdict = None
+        if not met:
+            craft.run(craft.stop())
+        process, address = listening(feed, craft)
+        broadcast(map(report, range(5)), address)
+        says(process, "Waiting")
+        process.kill()
+        process.wait()
+        listening(feed, neighbour, address=None if met else address)
+        until(lambda: counted(neighbour) == list(range(5)))
+
+
+def test_another_fleets_backlog_stays_where_it_is():
+    ours = Label("udp://:1", frozenset({"http://a"}), "ours")
+    assert not ours.inherits(Label("udp://:1", frozenset({"http://a"}), "theirs"))
+    assert not ours.inherits(Label("udp://:2", frozenset({"http://b"})))
+
+
+def test_a_spool_that_a_power_cut_brings_back_is_not_heard_again(tmp_path):
+    label, row = Label("udp://:1", frozenset()), (T, -4.0, 53.8, 1.0, 0.0, 7, 0)
+    with closing(Backlog.own(tmp_path, label)) as backlog:
+        backlog.hear([row, row])
+        spool = backlog.path.with_suffix(".spool")
+        spooled = spool.read_bytes()
+        backlog.hold()
+        with backlog.transaction():
+            backlog.remove(backlog.oldest(1, marked=False))
+    spool.write_bytes(spooled)
+    with closing(Backlog.own(tmp_path, label)) as backlog:
+        assert backlog.count() == 1
+
+
+def test_a_live_feed_saves_while_a_files_feed_is_paused_in_a_commit(feed, tmp_path):
+    with serving(ScriptedCraft()) as craft:
+        finish(feed(write_table(tmp_path / "a.csv", 1, first=9), craft))
+        with closing(sqlite3.connect(tmp_path / "wakemap/feed-scripted.sqlite")) as paused:
+            paused.execute("BEGIN IMMEDIATE")
+            _, address = listening(feed, craft)
+            broadcast([report(0)], address)
+            until(lambda: counted(craft) == [0, 9])
+
+
+def test_a_live_feed_asks_another_craft_if_one_cannot_say_what_to_count(feed):
+    with serving(ScriptedCraft()) as cut_off, serving(ScriptedCraft()) as well:
+        cut_off.verdict = None
+        _, address = listening(feed, cut_off, "--api", well.api)
+        broadcast([report(0)], address)
+        until(lambda: counted(cut_off, well) == [0])
+
+
+@pytest.mark.long
+def test_a_backlog_is_named_in_calls_that_the_link_can_carry(feed):
+    with serving(ScriptedCraft()) as craft:
+        craft.verdict, craft.most_held = None, 300
+        _, address = listening(feed, craft)
+        for start in range(0, 1000, 100):
+            broadcast(map(report, range(start, start + 100)), address)
+        until(lambda: craft.news.get("backlog") == 1000)
+        craft.verdict = "send"
+        until(lambda: counted(craft) == list(range(1000)))
+
+
+@pytest.mark.long
+def test_a_feed_that_is_only_told_to_wait_says_so_in_its_log_and_to_the_craft(feed):
+    with serving(ScriptedCraft()) as craft:
+        craft.verdict = "wait"
+        process, address = listening(feed, craft)
+        broadcast([report(0)], address)
+        assert "other feeds may count" in says(process, "Waiting")
+        assert (craft.news["awaits"], 45 < craft.news["stalled_s"] < 60) == ("verdicts", True)
+
+
+def test_a_source_without_reports_says_what_it_gives(monkeypatch):
+    monkeypatch.setattr(live, "_QUIET_S", 0)
+    source = live.LiveSource("udp://:10110", FileOptions(), (), False)
+    assert ("silent" in source.silence, source.has_heard) == (True, False)
+    source.datagram_received(b"!AIVDM,1,1,,A,1*00\n", ("127.0.0.1", 1))
+    assert ("damaged line" in source.silence, source.has_heard) == (True, True)
+
+
+@pytest.mark.parametrize("fault", ["craft", "key"])
+@pytest.mark.parametrize("is_file", [True, False])
+def test_a_feed_waits_at_its_start_too(feed, tmp_path, fault, is_file):
+    (key := tmp_path / "sensor.key").write_text("old" if fault == "key" else "key")
+    with serving(ScriptedCraft()) as craft:
+        if fault == "craft":
+            craft.run(craft.stop())
+        if is_file:
+            process = feed(write_table(tmp_path / "a.csv", 1), craft, "--key-file", key)
+        else:
+            process, address = listening(feed, craft, "--key-file", key)
+            broadcast([report(0)], address)
+        says(process, "Waiting")
+        craft.run(craft.start()) if fault == "craft" else key.write_text("key")
+        until(lambda: counted(craft) == [0])
+
+
+def test_a_second_feed_is_known_however_it_spells_the_source(feed):
+    with socket.create_server(("127.0.0.1", 0)) as receiver, serving(ScriptedCraft()) as craft:
+        _, (_, port) = listening(feed, craft)
+        assert "lose its rows" in finish(feed(f"udp://:{port}", craft, "--dry-run"), 1)["stderr"]
+        assert "Reading" in feed(f"udp://127.0.0.2:{port}", craft).stderr.readline()
+        port = receiver.getsockname()[1]
+        assert "Reading" in feed(f"tcp://127.0.0.1:{port}", craft).stderr.readline()
+        assert "count twice" in finish(feed(f"tcp://localhost:{port}", craft), 1)["stderr"]
+
+
+def target(number):
+    return framed(f"RATTM,{number:02d},1.0,{number}0.0,T,10.0,90.0,T,,,N,,T,,,A").encode() + b"\n"
+
+
+def test_a_radar_that_two_feeds_read_for_different_craft_counts_once(feed):
+    with (
+        socket.create_server(("127.0.0.1", 0)) as radar,
+        serving(ScriptedCraft()) as one,
+        serving(ScriptedCraft()) as other,
+    ):
+        url = "tcp://{}:{}".format(*radar.getsockname())
+        feeds = [feed(url, craft, "--radar-at", "-4,53.8") for craft in (one, other)]
+        with radar.accept()[0] as first, radar.accept()[0] as second:
+            for line in first, second:
+                line.sendall(target(1) + report(0) + b"\n")
+            until(lambda: T in one.rows() and T in other.rows())
+            for process in feeds:
+                process.terminate()
+            assert sum(finish(process)["saved"] for process in feeds) == 3
+
+
+def test_two_radars_of_one_craft_do_not_share_tracks(feed):
+    with serving(ScriptedCraft()) as craft:
+        for _ in range(2):
+            broadcast([target(1)], listening(feed, craft, "--radar-at", "-4,53.8")[1])
+        until(lambda: len(craft.rows()) == 2)
+    assert len(set(craft.rows("track"))) == 2
+
+
+@pytest.mark.long
+def test_ais_is_saved_at_a_craft_that_lost_its_disk_while_another_is_off(feed, make_fleet):
+    fleet = make_fleet(5)
+    for craft in 4, 1:
+        fleet.kill(craft)
+    subprocess.run(["find", fleet.running.craft[1].data, "-mindepth", "1", "-delete"], check=True)
+    fleet.start(1)
+    _, address = listening(feed, fleet.folder, "--craft", "craft-001")
+    broadcast(map(report, range(5)), address)
+    until(lambda: Caller(fleet.running).status()["measurements"] == 5)
+
+
+@pytest.mark.long
+def test_a_live_feed_saves_every_sector_after_its_first_craft_is_retired(feed, make_fleet):
+    fleet = make_fleet(4)
+    caller, (process, address) = Caller(fleet.running, 3), listening(feed, fleet.folder)
+    places = [{"lon": -4 + x, "lat": 53.8 + y} for x in (-0.2, 0.2) for y in (-0.1, 0.1)]
+    broadcast([report(i, **place) for i, place in enumerate(places)], address)
+    until(lambda: caller.status()["measurements"] == 4)
+    subprocess.run([*WAKEMAP, "retire", fleet.folder, "craft-000"], check=True)
+    broadcast([report(4 + i, **place) for i, place in enumerate(places)], address)
+    until(lambda: caller.status()["measurements"] == 8)
+    process.terminate()
+    assert finish(process)["saved"] == 8
+
+
+def test_a_radars_row_does_not_overtake_its_vessels_report(feed):
+    with serving(ScriptedCraft()) as craft:
+        craft.verdict = "wait"
+        _, address = listening(feed, craft, "--radar-at", "-4,53.8")
+        on_the_vessel = framed("RATTM,01,0.0,0.0,T,10.0,90.0,T,,,N,,T,,,A").encode()
+        broadcast([report(0), on_the_vessel, target(2)], address)
+        until(craft.rows)
+        assert 367000000 not in craft.rows("track")
+        craft.verdict = "send"
+        until(lambda: craft.rows("track").count(367000000) == 2)

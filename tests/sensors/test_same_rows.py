@@ -1,0 +1,253 @@
+"""The same bytes are the same rows: in a file that grows, and from any ledger."""
+
+import json
+import random
+import subprocess
+import tarfile
+import time
+
+import numpy as np
+import pytest
+from calls import Caller
+from client.scripted import ScriptedCraft, serving
+from msgspec import structs, to_builtins
+from sensors import old_ledgers
+from sensors.eight_rows import until
+from sensors.feeding import boat_log, finish, listening, write_table
+from sensors.sentences import T
+
+from wakemap import WakemapError
+from wakemap.node.api.files import Mark
+from wakemap.sensors import FileOptions, TableOptions, _redated, read_file
+from wakemap.sensors.file_marks import new_mark, saved_elsewhere
+
+HEADER = "BaseDateTime,LAT,LON,SOG,COG,MMSI\n"
+
+
+def ais_rows(seconds, vessels=5):
+    return "".join(
+        f"{np.datetime64(T + s, 's')},{53.7 + s * 4.626e-5:.6f},{-4 + v / 500},10,0,36700000{v}\n"
+        for s in seconds
+        for v in range(vessels)
+    )
+
+
+@pytest.fixture
+def read(tmp_path):
+    def read(text, **options):
+        (path := tmp_path / f"{len(list(tmp_path.iterdir()))}.txt").write_text(text)
+        return read_file(path, options=FileOptions(TableOptions(**options)))
+
+    return read
+
+
+def saved_mark(reading, release="now"):
+    mark = structs.replace(new_mark(reading, "boat-a:/home/ann"), saved=True)
+    return mark if release == "now" else Mark(*structs.astuple(mark)[:6])
+
+
+def known(reading, *marks):
+    fresh = np.ones(len(reading.reports), bool)
+    return saved_elsewhere(reading, marks, fresh, lambda mark: False).sum()
+
+
+FIRST = HEADER + ais_rows(range(20))
+GROWN = {
+    "a late row": (FIRST, FIRST + ais_rows([21]) + ais_rows([18], 6).splitlines()[-1], 100),
+    "half a line": (FIRST[:-2], FIRST + ais_rows([20]), 100),
+    "a line cut before it gives a row": (FIRST[:-25], FIRST + ais_rows([20]), 99),
+    "a clock that starts late": (boat_log(60), boat_log(200), 180),
+    "other line ends": (FIRST, (FIRST + ais_rows([20])).replace("\n", "\r\n"), 100),
+    "other separators": (FIRST, FIRST.replace(",", ";"), 100),
+}
+
+
+@pytest.mark.parametrize("case", GROWN)
+def test_a_grown_file_adds_only_its_new_rows_with_this_ledger_or_another(
+    case, feed, read, tmp_path
+):
+    before, after, rows = GROWN[case]
+    assert known(read(after), saved_mark(read(before))) == rows
+    with serving(ScriptedCraft()) as craft:
+        for text in before, after:
+            (tmp_path / "log").write_text(text)
+            summary = finish(feed(tmp_path / "log", craft))
+    assert (summary["saved_earlier"], len(craft.rows())) == (rows, summary["measurements"])
+
+
+def test_other_options_do_not_make_other_rows(feed, read, tmp_path):
+    (path := tmp_path / "a.csv").write_text(text := FIRST.replace("MMSI", "Boat"))
+    assert known(read(text, columns={"track": "Boat"}), saved_mark(read(text))) == 100
+    with serving(ScriptedCraft()) as craft:
+        finish(feed(path, craft))
+        assert finish(feed(path, craft, "--column", "track=Boat"))["saved"] == 0
+
+
+def test_an_older_copy_adds_nothing_though_its_rows_have_other_times(feed, tmp_path):
+    with serving(ScriptedCraft()) as craft:
+        for seconds in 200, 60:
+            (tmp_path / "log").write_text(boat_log(seconds))
+            finish(feed(tmp_path / "log", craft))
+    assert len(craft.rows()) == 600
+
+
+def test_a_last_row_that_is_replaced_by_another_is_not_taken_for_it(feed, tmp_path):
+    with serving(ScriptedCraft()) as craft:
+        for second in 20, 21:
+            (tmp_path / "a.csv").write_text(FIRST + ais_rows([second], 1).strip())
+            finish(feed(tmp_path / "a.csv", craft))
+    assert len(craft.rows()) == 102
+
+
+@pytest.mark.parametrize(
+    "seconds", [range(10), range(15, 40), range(-9, 2), range(5, 15), [*range(19), 30]]
+)
+def test_a_file_that_overlaps_another_ledgers_is_refused(read, seconds):
+    with pytest.raises(WakemapError, match="boat-a:/home/ann"):
+        known(read(HEADER + ais_rows(seconds)), saved_mark(read(FIRST)))
+
+
+def test_other_vessels_of_the_same_hours_are_new(read):
+    assert known(read(FIRST.replace(",3670", ",3680")), saved_mark(read(FIRST))) == 0
+
+
+def test_a_mark_of_0_5_0_is_found_past_a_late_row_and_refuses_a_mended_line(read):
+    before, after, rows = GROWN["a late row"]
+    assert known(read(after), saved_mark(read(before), "0.5.0")) == rows
+    before, after, _ = GROWN["half a line"]
+    with pytest.raises(WakemapError):
+        known(read(after), saved_mark(read(before), "0.5.0"))
+
+
+def test_an_interrupted_again_goes_on_where_it_was(feed, tmp_path):
+    table = write_table(tmp_path / "a.csv", 1000)
+    with serving(ScriptedCraft()) as craft:
+        finish(feed(table, craft))
+        process = feed(table, craft, "--again")
+        craft.on_fold = lambda: len(craft.folded) == 7 and process.kill()
+        process.wait(60)
+        for times in 2, 3:
+            finish(feed(table, craft, "--again"))
+            assert craft.rows() == sorted([*range(T, T + 1000)] * times)
+
+
+def test_old_fingerprints_are_found_under_a_drifting_clock_but_not_in_another_days_berths(read):
+    rows = read(boat_log(90)).reports
+    drifted = np.concatenate([rows[i : i + 1].fingerprints(7 * i) for i in range(len(rows))])
+    held = _redated.as_held(rows, rows.fingerprints(), [np.sort(drifted)])
+    assert set(held) == set(drifted)
+    next_day = read(boat_log(90, first_s=86_400)).reports
+    next_day.north[next_day.vx > 1] += 1e-4
+    prints = next_day.fingerprints()
+    assert (_redated.as_held(next_day, prints, [np.sort(rows.fingerprints())]) == prints).all()
+
+
+@pytest.mark.parametrize(
+    "archive", sorted(old_ledgers.FOLDER.iterdir()), ids=lambda path: path.name
+)
+def test_an_earlier_releases_files_are_not_counted_again_and_its_backlog_goes_out(
+    archive, feed, tmp_path
+):
+    with tarfile.open(archive) as files:
+        files.extractall(tmp_path, filter="data")
+    then = json.loads((tmp_path / "craft.json").read_text())
+    with serving(ScriptedCraft()) as craft:
+        craft.feeds = then["feeds"]
+        listening(feed, craft, address=old_ledgers.ADDRESS)
+        until(lambda: len(craft.rows()) >= 15)
+        assert finish(feed(write_table(tmp_path / "whole.csv", 310), craft))["saved"] == 10
+        finish(feed(write_table(tmp_path / "part.csv", 1000, first=10_000), craft))
+        (tmp_path / "boat.log").write_text(boat_log(200, first_s=20_000))
+        for saved in 420, 0:
+            assert finish(feed(tmp_path / "boat.log", craft))["saved"] == saved
+    seconds = sorted(round(t) - T for t in then["rows"] + craft.rows())
+    assert [s for s in seconds if not 20_000 <= s < 30_000] == [
+        *range(310),
+        *range(10_000, 11_000),
+        *range(30_000, 30_015),
+    ]
+
+
+@pytest.mark.long
+def test_the_fleet_remembers_a_file_at_other_craft_and_past_a_lost_disk(feed, make_fleet, tmp_path):
+    fleet, table = make_fleet(5), write_table(tmp_path / "a.csv", 250)
+
+    def start(account, craft):
+        return feed(table, fleet.folder, "--state-dir", tmp_path / account, "--craft", craft)
+
+    assert finish(start("ann", "craft-000"))["saved"] == 250
+    assert finish(start("bob", "craft-004"))["saved_earlier"] == 250
+    fleet.kill(0)
+    subprocess.run(["find", fleet.running.craft[0].data, "-mindepth", "1", "-delete"], check=True)
+    process = start("cat", "craft-000")
+    assert "Waiting" in process.stderr.readline()
+    fleet.start(0)
+    assert finish(process)["saved_earlier"] == 250
+
+
+@pytest.mark.long
+def test_an_unfinished_file_belongs_to_its_ledger_wherever_that_is(feed, make_fleet, tmp_path):
+    fleet, rows = make_fleet(3), 40_000
+    caller, table, ledger = Caller(fleet.running), tmp_path / "a.csv", tmp_path / "wakemap"
+    process = feed(write_table(table, rows), fleet.folder)
+    until(lambda: caller.status()["measurements"])
+    process.kill()
+    process.wait()
+    ledger.rename(tmp_path / "moved")
+    write_table(table, rows + 100)
+    assert "finish it there" in finish(feed(table, fleet.folder), code=1)["stderr"]
+    finish(feed(table, fleet.folder, "--state-dir", tmp_path / "moved"))
+    assert finish(feed(table, fleet.folder))["saved_earlier"] == rows + 100
+    until(lambda: caller.status()["measurements"] >= rows + 100)
+    assert caller.status()["measurements"] == rows + 100
+
+
+@pytest.mark.long
+def test_no_row_goes_out_through_a_craft_that_cannot_ask_others(feed, make_fleet, tmp_path):
+    fleet = make_fleet(3)
+    mark = to_builtins(new_mark(read_file(write_table(tmp_path / "a.csv", 9)), "ann"))
+    for wrong in {"digest": 1 << 64}, {"sender": "\ud800"}, {"first_t": float("nan")}:
+        assert Caller(fleet.running).write("POST", "/v1/files", mark | wrong)[0] == 422
+    fleet.kill(1)
+    process = feed(tmp_path / "a.csv", fleet.folder, "--patience", "1")
+    assert "whether this file was fed" in finish(process, code=1)["stderr"]
+
+
+@pytest.mark.long
+@pytest.mark.parametrize("seed", range(3))
+def test_a_growing_file_fed_from_two_ledgers_among_kills_counts_once(
+    seed, feed, make_fleet, tmp_path
+):
+    rng, fleet, path = random.Random(seed), make_fleet(4), tmp_path / "log"
+    seconds = sorted(range(3000), key=lambda s: s + rng.uniform(0, 3))
+    text = boat_log(5000, fix_at_s=2500) if seed % 2 else HEADER + ais_rows(seconds)
+    caller = Caller(fleet.running, 3)
+
+    def start(account):
+        return feed(path, fleet.folder, "--state-dir", tmp_path / account)
+
+    for cut in [*sorted(rng.sample(range(2000, len(text)), 6)), len(text)]:
+        path.write_text(text[:cut])
+        before, processes = caller.status()["measurements"], []
+        for account in rng.sample(["ann", "bob"], rng.choice([1, 1, 2])):
+            processes.append(start(account))
+        if rng.random() < 0.6:
+            until(
+                lambda ps=processes, n=before: (
+                    caller.status()["measurements"] > n or all(p.poll() is not None for p in ps)
+                )
+            )
+        else:
+            time.sleep(rng.uniform(0.5, 4))
+        victim = rng.randrange(5)
+        if victim < 3:
+            fleet.kill(victim)
+            fleet.start(victim)
+        for process in processes:
+            process.kill()
+            process.wait()
+    codes = [start(account).wait(120) for account in ["ann", "bob"] * 3]
+    assert codes[-2:] == [0, 0]
+    until(lambda: caller.status()["measurements"] >= 15_000)
+    time.sleep(2)
+    assert caller.status()["measurements"] == 15_000
