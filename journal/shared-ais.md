@@ -82,6 +82,33 @@ With 3.75 s it was 138 kbit/s, and 19 and 34 s. The other runs on this page had 
   weighed by the first as well.
 - A crash just as a backlog drains can double the 150 rows of that second.
 
+## Knowing a report without its age
+
+Ages failed in four ways: a stalled link, a paused feed, a stepped clock and a lost one. Each doubled 24 to 32 s.
+
+| Design | Why not, or why |
+|---|---|
+| Better time stamps | None tells how long TCP held a line back |
+| The stream's own times | Many have none, and two receivers' clocks may disagree |
+| **A vessel under way is known by its mark alone** | It never says the same twice. If a feed does hear it twice, as from a frozen GPS, the second goes by age |
+| **A vessel at rest is dated by the nearest report under way that the craft knows** | Reports arrive in order, however late |
+
+A mark is now matched against 100,000 others and not 4,500, so it has seven bytes. Ages are by uptime, and by the wall clock only across a reboot.
+On real craft, a stall of 50 s, a step of two minutes and a lost clock each doubled nothing.
+
+**A wrong guess:** that a new age is enough. A report that was 25 to 30 s off kept its old record, was offered under the old age,
+and doubled: 9 rows of 360 in the simulation.
+
+**Repeats without a second** had no mark, and counted at every craft. Skipping them would lose reports. They now take turns at a few marks, so all who
+hear them give each mark equally often.
+
+**The only feed** told nobody what it counted, and judged that it was alone by what it had seen since its boot. Always offering is simplest, but
+drains a million rows in four hours and not four minutes. So counted reports are always named, and witnesses remember which craft have had feeds.
+Only if none knows of another are offers left out. The only feed now costs 7 bytes a report, where it cost none.
+
+**Partitions cannot be mended.** A side cannot know what the other heard, and a saved row is never taken back. So one side must wait until the
+heal. A harbour with no majority would then learn nothing, and beyond 50,000 reports it would double all the same.
+
 ## A vessel on AIS and radar
 
 A target joins the AIS vessel that is within 150 m and 1.5 m/s of it, carried forward from its last report, and stays
