@@ -15,6 +15,7 @@ LAYERS = [
     {"replication", "model"},
     {"fleet", "kernels"},
     {"credentials", "gis"},
+    {"rivals"},
     {"batch", "roster", "velocities"},
     {"area", "errors"},
 ]

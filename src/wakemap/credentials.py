@@ -3,6 +3,7 @@
 import hashlib
 import os
 import zlib
+from functools import partial
 from pathlib import Path
 from typing import TypeVar
 
@@ -10,6 +11,7 @@ import msgspec
 from cryptography.exceptions import InvalidSignature
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey, Ed25519PublicKey
 
+from wakemap import rivals
 from wakemap.area import Area
 from wakemap.errors import WakemapError
 from wakemap.roster import Roster
@@ -56,7 +58,7 @@ class Bundle(msgspec.Struct, frozen=True):
         return read_json(folder / BUNDLE_FILE, Bundle, "a bundle made by `wakemap init`")
 
     def open_roster(self, signed: bytes) -> Roster:
-        return open_roster(self.authority, signed)
+        return rivals.opened([signed], partial(open_roster, self.authority)).roster
 
     def is_authority_key(self, key: str) -> bool:
         try:

@@ -39,6 +39,9 @@ class Roster(msgspec.Struct, frozen=True):
     """Of each craft's last discard, on the administrator's machine."""
     handing_over: frozenset[int] = frozenset()
     """The retired craft that may still hand over what they hold. The others are shut out."""
+    new_keys: frozenset[str] = frozenset()
+    dropped_keys: frozenset[str] = frozenset()
+    """Hashes of keys that commands have made and dropped, since release 0.6.0. See `rivals`."""
 
     def shuts_out(self, craft: int | None) -> bool:
         return craft in self.retired and craft not in self.handing_over

@@ -27,7 +27,7 @@ from urllib.parse import urlsplit
 
 import msgspec
 
-from wakemap import credentials
+from wakemap import credentials, rivals
 from wakemap.admin import certificates
 from wakemap.area import Area
 from wakemap.credentials import API_PORT, BUNDLE_FILE, PEER_PORT, Bundle, write_json, write_private
@@ -76,6 +76,8 @@ class _Secrets(msgspec.Struct):
     packed_coastline: bytes = b""
     peer_port: int = credentials.FIRST_PEER_PORT
     handing_over: frozenset[int] = frozenset()
+    new_keys: frozenset[str] = frozenset()
+    dropped_keys: frozenset[str] = frozenset()
     stamp_ns: int = 0
 
 
@@ -237,6 +239,8 @@ class Authority:
             held.ca or msgspec.UNSET,
             dict(held.discarded_at) or msgspec.UNSET,
             held.handing_over,
+            held.new_keys,
+            held.dropped_keys,
         )
 
     def signed_roster(self) -> bytes:
@@ -262,8 +266,11 @@ class Authority:
             held.ca = self._ca().decode()
 
     def _ca(self) -> bytes:
-        held, hosts = self._held, [*self.serving().values(), *filter(None, self._held.hosts)]
-        return certificates.for_programs(held.fleet, held.tls_key, self._retired(), hosts)
+        held = self._held
+        return certificates.for_programs(held.fleet, held.tls_key, self._retired(), self._in_use())
+
+    def _in_use(self) -> list[str]:
+        return [*self.serving().values(), *filter(None, self._held.hosts)]
 
     def _retired(self) -> list[str]:
         return [self._held.names[craft] for craft in sorted(self._held.retired)]
@@ -275,7 +282,8 @@ class Authority:
         """
         authority, before = credentials.public_key(self._held.signing_key), self.roster()
         try:
-            rosters = [credentials.open_roster(authority, each) for each in set(signed_rosters)]
+            parts = {part for signed in set(signed_rosters) for part in rivals.parts(signed)}
+            rosters = [credentials.open_roster(authority, part) for part in sorted(parts)]
         except ValueError as error:
             raise WakemapError(f"{self.folder} cannot catch up: {error}") from None
         for theirs in sorted(rosters, key=lambda roster: roster.version, reverse=True):
@@ -285,9 +293,9 @@ class Authority:
             if len(before.names) <= craft < len(self._held.names) and url.scheme == "https":
                 self._held.hosts[craft] = self._held.hosts[craft] or url.hostname
         now = self.roster()
-        rivals = any(theirs.version >= now.version and theirs != now for theirs in rosters)
-        if now != before or rivals:
-            if rivals or now not in rosters:
+        tied = any(theirs.version >= now.version and theirs != now for theirs in rosters)
+        if now != before or tied:
+            if tied or now not in rosters:
                 self._changed()
             for craft in self.serving():
                 if craft >= len(before.names) and not self.bundle_folder(craft).exists():
@@ -296,7 +304,6 @@ class Authority:
             log.warning("%s was out of date, and has caught up with the fleet.", self.folder)
 
     def _merge(self, theirs: Roster) -> None:
-        """No craft, retirement or discard is ever undone. Keys and names are the newer roster's."""
         held, mine = self._held, self.roster()
         for own, other in zip(mine.names, theirs.names, strict=False):
             if own != other:
@@ -304,23 +311,20 @@ class Authority:
                     f"two copies of this folder added {own} and {other} under one id;"
                     " go back to a copy from before both, or to the one that the fleet follows"
                 )
+        both = rivals.join(*((mine, theirs) if theirs.version < mine.version else (theirs, mine)))
         held.added_hosts = (theirs.added_hosts or {}) | held.added_hosts
-        for name in theirs.names[len(held.names) :]:
+        for name in both.names[len(held.names) :]:
             held.names.append(name)
             held.hosts.append(held.added_hosts.get(name))
         held.founders = held.founders or theirs.founders
-        held.retired = sorted(mine.retired | theirs.retired)
-        shut_out = (mine.retired - mine.handing_over) | (theirs.retired - theirs.handing_over)
-        held.handing_over = frozenset(held.retired) - shut_out
-        for name, generation in (theirs.discards or {}).items():
-            if generation > held.discards.get(name, 0):
-                held.discards[name] = generation
-                held.discarded_at[name] = (theirs.discarded_at or {}).get(name, _now())
-        if theirs.version < mine.version or theirs == mine:
+        held.retired, held.handing_over = sorted(both.retired), both.handing_over
+        held.discards, held.discarded_at = dict(both.discards or {}), dict(both.discarded_at or {})
+        unsent = mine.pattern_names if theirs.version == mine.version else {}
+        held.version, held.pattern_names = both.version, both.pattern_names | unsent
+        held.ca, held.new_keys, held.dropped_keys = both.ca or "", both.new_keys, both.dropped_keys
+        working = both.sensor_key_hashes, both.operator_key_hashes
+        if working == (mine.sensor_key_hashes, mine.operator_key_hashes):
             return
-        held.version, held.pattern_names = theirs.version, dict(theirs.pattern_names)
-        held.ca = theirs.ca or ""
-        working = theirs.sensor_key_hashes, theirs.operator_key_hashes
         for kind, hashes in zip(KEY_KINDS, working, strict=True):
             made = [*held.keys[kind], *(self._key_of(kind, v + 1) for v in range(held.version))]
             known = {credentials.key_hash(key): key for key in made}
@@ -334,8 +338,9 @@ class Authority:
         name = name or default_name(len(held.names))
         if not _NAME.fullmatch(name):
             raise WakemapError(f"{name!r} is no name for a craft; use letters, digits, '-' and '.'")
-        if name in held.names:
-            raise WakemapError(f"the fleet already has, or had, a craft named {name}")
+        if same := next((its for its in held.names if its.lower() == name.lower()), None):
+            raise WakemapError(f"the fleet already has, or had, a craft named {same}")
+        self._refuse_excluded(name)
         held.names.append(name)
         held.hosts.append(None)
         self.move(len(held.names) - 1, host)
@@ -345,7 +350,15 @@ class Authority:
         refuse_link_local(host or "")
         if host is not None and not _HOST.fullmatch(host):
             raise WakemapError(f"{host!r} is not a host name or an IP address; leave out any port")
+        self._refuse_excluded(host or "")
         self._held.hosts[craft] = host
+
+    def _refuse_excluded(self, host: str) -> None:
+        for name in certificates.free_names(self._retired(), self._in_use()):
+            if certificates.is_within(host, name):
+                raise WakemapError(
+                    f"ca.pem refuses {host}, since a retired craft was named {name}; choose another"
+                )
 
     def add(self, name: str | None, host: str | None) -> int:
         if self._may_be_old and (silent := sorted(self.silent.intersection(self.serving()))):
@@ -407,11 +420,14 @@ class Authority:
 
     def add_key(self, kind: str) -> None:
         self._changed()
-        self._held.keys[kind].append(self._key_of(kind, self._held.version))
+        self._held.keys[kind].append(key := self._key_of(kind, self._held.version))
+        self._held.new_keys |= {credentials.key_hash(key)}
 
     def drop_old_keys(self, kind: str) -> None:
-        self._held.lost_keys.pop(kind, None)
-        del self._held.keys[kind][:-1]
+        held = self._held
+        old = {*held.lost_keys.pop(kind, ()), *map(credentials.key_hash, held.keys[kind][:-1])}
+        held.new_keys, held.dropped_keys = held.new_keys - old, held.dropped_keys | old
+        del held.keys[kind][:-1]
         self._changed()
 
     def provision(self, craft: int) -> None:

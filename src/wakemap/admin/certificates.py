@@ -40,10 +40,17 @@ def new_key() -> str:
 def for_programs(fleet: str, key: str, retired: Sequence[str], hosts: Sequence[str]) -> bytes:
     # Go, and so Prometheus, knows no constraint on subjects, and refuses one that is critical. It
     # goes by the craft's name as a DNS name, which can be excluded unless it is also a host's.
-    free = [n for n in retired if not any(f".{h}".lower().endswith(f".{n}".lower()) for h in hosts)]
-    limits = [*_subjects(retired), *map(x509.DNSName, free)]
+    limits = [*_subjects(retired), *map(x509.DNSName, free_names(retired, hosts))]
     excluded = [x509.NameConstraints(None, limits)] if retired else []
     return _issue(fleet, key, _title(fleet), key, _SIGNS_CRAFT, excluded)
+
+
+def free_names(retired: Sequence[str], hosts: Sequence[str]) -> list[str]:
+    return [name for name in retired if not any(is_within(host, name) for host in hosts)]
+
+
+def is_within(host: str, domain: str) -> bool:
+    return f".{host}".lower().endswith(f".{domain}".lower())
 
 
 def for_browsers(fleet: str, key: str, retired: Sequence[str], hosts: Iterable[str]) -> bytes:

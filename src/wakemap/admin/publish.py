@@ -1,5 +1,6 @@
 """Changes a fleet's roster, and hands it to running craft. Gossip does the rest."""
 
+import asyncio
 import logging
 import shutil
 from base64 import b64decode
@@ -9,7 +10,7 @@ from pathlib import Path
 from tempfile import TemporaryDirectory
 
 from wakemap.admin.authority import Authority
-from wakemap.admin.calls import Calls, Reply, Unreached
+from wakemap.admin.calls import Calls, Reply, Unreached, replies
 from wakemap.admin.retiring import Leaving, await_hand_over
 from wakemap.errors import WakemapError
 from wakemap.node import moments
@@ -29,7 +30,8 @@ def changing(folder: Path, apis: Sequence[str], offline: bool = False) -> Iterat
     """
     with Authority.editing(folder) as authority, TemporaryDirectory() as scratch:
         calls, reached = Calls(authority.own_key(), authority.ca), dict[str, Reply]()
-        if apis := apis or [craft.api for craft in authority.listed_craft()]:
+        given, apis = apis, apis or _listed(authority)
+        if apis:
             try:
                 reached = calls.ask(apis)
             except Unreached as error:
@@ -37,6 +39,9 @@ def changing(folder: Path, apis: Sequence[str], offline: bool = False) -> Iterat
                     raise
                 log.warning(_NOT_CAUGHT_UP, folder, error)
             _catch_up(authority, list(reached.values()))
+            if not given and (added := [api for api in _listed(authority) if api not in apis]):
+                reached |= replies(asyncio.run(calls.attempts(added)))
+                _catch_up(authority, list(reached.values()))
         authority.publish_ca()
         authority.has_public_certificates = bool(calls.public)
         earlier = Calls(authority.own_key(), Path(shutil.copy(authority.ca, scratch)))
@@ -56,6 +61,10 @@ def changing(folder: Path, apis: Sequence[str], offline: bool = False) -> Iterat
             ) from error
 
 
+def _listed(authority: Authority) -> list[str]:
+    return [craft.api for craft in authority.listed_craft()]
+
+
 def _catch_up(authority: Authority, reached: Sequence[Reply]) -> None:
     apis = dict(pair for reply in reached for pair in reply.apis)
     authority.catch_up((b64decode(reply.roster) for reply in reached), apis)
@@ -71,6 +80,7 @@ def _spread(authority: Authority, calls: Calls, earlier: Calls, reached: dict[st
     leaving = Leaving(earlier, {craft: api for craft, api in apis.items() if craft is not None})
     told = leaving.ask(roster.handing_over, **_decree(authority))
     staying = list(calls.ask(staying, **_decree(authority))) if staying else []
+    staying.sort(key=lambda api: reached[api].craft is None)  # An earlier release is no heir.
     hoped = roster.handing_over - authority.silent | told.keys()
     if not roster.handing_over:
         return

@@ -61,7 +61,7 @@ def retire(folder: Path, names: tuple[str, ...], stolen: bool, apis: tuple[str, 
     elif late := [name for craft, name in crafts.items() if craft in awaited]:
         click.echo(
             f"Not handed over yet: {', '.join(late)}. A batch that only retired craft hold counts"
-            " once one of them runs in reach of the fleet, so keep their disks."
+            " once one of them runs this release in reach of the fleet, so keep their disks."
             " If one is in other hands, repeat this with --stolen."
         )
 

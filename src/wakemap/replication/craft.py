@@ -7,6 +7,7 @@ sees only `face`.
 
 from collections.abc import Callable, Iterable, Mapping, Sequence
 from dataclasses import dataclass
+from functools import reduce
 from typing import TypeVar
 
 from wakemap.replication import wire
@@ -94,7 +95,7 @@ class Craft:
         self._codec = codec
         self._ledger = ledger = Ledger(records, io, codec)
         rosters = filter(None, (codec.read_roster(settings.signed_roster), ledger.roster))
-        roster = ledger.roster = max(rosters, key=lambda roster: roster.version)
+        roster = ledger.roster = reduce(codec.joined, rosters)
         self.replica = replica = Replica(me, io, codec, settings.short_range)
         self.peers = peers = Peers(io, settings.direct)
         self.members = members = Members(

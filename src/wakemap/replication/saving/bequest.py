@@ -95,7 +95,7 @@ class Bequeathing(Part):
     def _list(self) -> None:
         if self._listed != self._replica.marks.tobytes() + self._replica.epochs.tobytes():
             signed = self._replica.entries[ROSTER_KEY].register
-            roster = Whole(ROSTER_KEY, signed.epoch, 0, signed.signed)
+            roster = Whole(ROSTER_KEY, signed.epoch, signed.n, signed.signed)
             items = Item(roster), *self.items()
             self._items = {zlib.crc32(msgpack.encode(item)): item for item in items}
             self._listed = self._replica.marks.tobytes() + self._replica.epochs.tobytes()

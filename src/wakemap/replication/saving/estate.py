@@ -118,7 +118,7 @@ class Estate(Part):
     def _lacks(self, craft: int, bequest: wire.Bequest) -> bool:
         part, held = bequest.part, self._replica.summaries.get(bequest.part.key)
         if part.key == ROSTER_KEY:
-            return part.epoch > self._members.roster.version
+            return craft not in self._members.roster.retired
         if bequest.is_tail:
             told = craft in self._tails.get((part.key, part.epoch, part.n), ())
             return not told and self._replica.lacks(part.key, part.epoch, part.mark)
@@ -134,7 +134,7 @@ class Estate(Part):
         if len(data) >= bequest.size:
             whole = replace(bequest.part, data=data)
             if whole.key == ROSTER_KEY:
-                self._replica.offer_whole(whole)
+                self._replica.offer(self._codec.read(whole))
             elif self._none_stays(self._codec.read_summary(whole)):
                 self.take(craft, whole, bequest.is_tail)
         return len(data)

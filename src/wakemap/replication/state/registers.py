@@ -6,6 +6,7 @@ whole, or as steps from an earlier version.
 
     key    nonce << 16 | craft. Nonce 0 is the craft's card, 1 the roster, any other a stream
     epoch  counter << 32 | random bits, so that two boots never pick the same one
+           A roster's epoch and n are its rank: see `rivals`
     mark   2 n, and one more once settled, or for a roster once dated
 """
 
@@ -19,6 +20,7 @@ from typing import Annotated, Any, TypeVar
 from msgspec import Meta, Struct, msgpack
 from msgspec.structs import replace
 
+from wakemap import rivals
 from wakemap.replication.state.discards import Discards
 from wakemap.replication.state.streams import (
     COUNTS,
@@ -403,7 +405,7 @@ class SignedRoster(_Register, frozen=True):
 
     @property
     def mark(self) -> int:
-        return self.dated
+        return 2 * self.n + self.dated
 
 
 Register = Summary | Card | SignedRoster
@@ -462,7 +464,7 @@ class Codec:
                 register.key, register.epoch, register.n, msgpack.encode(register.presence)
             )
         ages_ms = self.discards.ages_ms(register.roster) if register.dated else ()
-        return Whole(register.key, register.epoch, 0, register.signed, register.dated, ages_ms)
+        return Whole(register.key, *register.version, register.signed, register.dated, ages_ms)
 
     def read(self, whole: Whole) -> Register:
         if whole.key < ROSTER_KEY:
@@ -472,9 +474,16 @@ class Codec:
         return self.read_summary(whole)
 
     def read_roster(self, signed: bytes, ages_ms: tuple[int, ...] = ()) -> SignedRoster:
-        roster = self.open_roster(signed)
+        roster, signed, rank = rivals.opened([signed], self.open_roster)
         self.discards.note(roster, ages_ms)
-        return SignedRoster(ROSTER_KEY, roster.version, 0, roster, signed, bool(ages_ms))
+        return SignedRoster(ROSTER_KEY, *rank, roster, signed, bool(ages_ms))
+
+    def joined(self, held: SignedRoster, new: SignedRoster) -> SignedRoster:
+        """Neither's changes are lost. See `rivals`."""
+        roster, signed, rank = rivals.opened([held.signed, new.signed], self.open_roster)
+        dated = all(each.dated for each in (held, new))
+        dated |= any(each.dated and each.signed == signed for each in (held, new))
+        return SignedRoster(ROSTER_KEY, *rank, roster, signed, dated)
 
     def read_summary(self, whole: Whole) -> Summary:
         data = _summary_decoder.decode(whole.data)

@@ -23,6 +23,7 @@ from wakemap.replication.state.registers import (
     VACANT_KEY,
     Codec,
     Register,
+    SignedRoster,
     Summary,
     Version,
     Whole,
@@ -138,6 +139,8 @@ class Replica:
 
     def offer(self, register: Register) -> None:
         """Takes a published register if it is newer."""
+        if isinstance(register, SignedRoster) and (held := self.entries.get(ROSTER_KEY)):
+            register = self._codec.joined(held.register, register)
         if self.lacks(register.key, register.epoch, register.mark):
             if isinstance(register, Summary):
                 register = self.longest(register).public()

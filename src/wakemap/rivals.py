@@ -1,0 +1,77 @@
+"""Rosters that two copies of the fleet's folder made apart, so that neither has all of the other.
+
+No craft can sign one in their place. So it holds them side by side, and follows their `join`,
+until the next command takes them in. No retirement, discard or dropped key is ever undone.
+"""
+
+import zlib
+from collections.abc import Callable, Iterable
+from functools import reduce
+from typing import Annotated, NamedTuple
+
+from msgspec import UNSET, Meta, msgpack
+from msgspec.structs import replace
+
+from wakemap.roster import Roster
+
+_SEVERAL = b"wakemap rosters\0"
+_MOST = 16  # Each is a copy of the folder that is in use.
+_decode = msgpack.Decoder(Annotated[list[bytes], Meta(min_length=1, max_length=_MOST)]).decode
+
+
+class Joined(NamedTuple):
+    roster: Roster
+    signed: bytes
+    rank: tuple[int, int]
+    """It rises with each roster that changes `signed`."""
+
+
+def join(newer: Roster, other: Roster) -> Roster:
+    """Where they cannot both hold, as with patterns' names, the newer does."""
+    retired = newer.retired | other.retired
+    shut_out = (newer.retired - newer.handing_over) | (other.retired - other.handing_over)
+    added, dropped = other.names[len(newer.names) :], newer.dropped_keys | other.dropped_keys
+    hosts = {name: host for name, host in (other.added_hosts or {}).items() if name in added}
+    later = {
+        n: g for n, g in (other.discards or {}).items() if g > (newer.discards or {}).get(n, 0)
+    }
+    moments = {name: at for name, at in (other.discarded_at or {}).items() if name in later}
+    earlier = {name: at for name, at in (newer.discarded_at or {}).items() if name not in later}
+
+    def keys(own: tuple[str, ...], others: tuple[str, ...]) -> tuple[str, ...]:
+        both = dict.fromkeys((*own, *filter(other.new_keys.__contains__, others)))
+        return tuple(key for key in both if key not in dropped)
+
+    return replace(
+        newer,
+        names=newer.names + added,
+        founders=newer.founders or (other.founders if added else UNSET),
+        added_hosts=(newer.added_hosts or {}) | hosts or UNSET,
+        retired=retired,
+        handing_over=retired - shut_out,
+        discards=(newer.discards or {}) | later or UNSET,
+        discarded_at=earlier | moments or UNSET,
+        sensor_key_hashes=keys(newer.sensor_key_hashes, other.sensor_key_hashes),
+        operator_key_hashes=keys(newer.operator_key_hashes, other.operator_key_hashes),
+        new_keys=(newer.new_keys | other.new_keys) - dropped,
+        dropped_keys=dropped,
+    )
+
+
+def parts(signed: bytes) -> list[bytes]:
+    """Each signed by itself."""
+    return _decode(signed.removeprefix(_SEVERAL)) if signed.startswith(_SEVERAL) else [signed]
+
+
+def opened(signed: Iterable[bytes], open_one: Callable[[bytes], Roster]) -> Joined:
+    """It leaves out those that add nothing to the newest. Raises ValueError for a false one."""
+    rosters = {part: open_one(part) for each in signed for part in parts(each)}
+    first, *rest = sorted(rosters, key=lambda p: (rosters[p].version, zlib.crc32(p)), reverse=True)
+    newest = rosters[first]
+    rest = [part for part in rest if join(newest, rosters[part]) != join(newest, newest)]
+    rest = rest[: _MOST - 1]
+    return Joined(
+        reduce(join, map(rosters.__getitem__, rest), newest),
+        _SEVERAL + msgpack.encode([first, *rest]) if rest else first,
+        (newest.version << 32 | zlib.crc32(first), sum(map(zlib.crc32, rest))),
+    )
