@@ -7,6 +7,7 @@ import pytest
 from calls import Caller, call, eventually
 from click.testing import CliRunner
 
+from wakemap import rivals
 from wakemap.admin.authority import Authority
 from wakemap.admin.publish import changing
 from wakemap.area import Area
@@ -94,3 +95,83 @@ def test_copies_that_diverged_lose_no_retirement_and_never_share_an_id(tmp_path)
     second.add("launch", None)
     with pytest.raises(WakemapError, match="under one id"):
         second.catch_up([first.signed_roster()])
+
+
+def two_copies(tmp_path):
+    first = Authority.create(tmp_path / "first", 5, Area())
+    first.add_key("operator")
+    first.save()
+    return first, Authority(shutil.copytree(first.folder, tmp_path / "second"))
+
+
+@pytest.mark.parametrize("more", [0, 3])
+def test_no_roster_of_another_copy_brings_a_dropped_key_back(tmp_path, more):
+    first, second = two_copies(tmp_path)
+    first.drop_old_keys("operator")
+    for _ in range(1 + more):
+        second.discard({0})
+    signed = first.signed_roster(), second.signed_roster()
+    held = rivals.opened(signed, Bundle.load(first.bundle_folder(0)).open_roster)
+    for authority in first, second:
+        authority.catch_up([held.signed])
+        assert authority.roster().version > held.roster.version
+    for roster in held.roster, first.roster(), second.roster():
+        assert (len(roster.operator_key_hashes), roster.generation(0)) == (1, 1 + more)
+
+
+def test_a_roster_that_adds_nothing_to_one_of_its_version_is_still_replaced(tmp_path):
+    first, second = two_copies(tmp_path)
+    first.discard({0, 1})
+    second.discard({0})
+    first.catch_up([second.signed_roster()])
+    assert first.roster().version > second.roster().version
+
+
+def test_a_restored_folder_adds_no_craft_while_half_the_fleet_is_out_of_reach(make_fleet, tmp_path):
+    fleet, backup = make_fleet(4), tmp_path / "backup"
+    shutil.copytree(fleet.folder, backup, ignore=shutil.ignore_patterns("data"))
+    for craft in (0, 1):
+        fleet.kill(craft)
+    run("add", fleet.folder)
+    for craft in (2, 3):
+        fleet.kill(craft)
+    shutil.copy(backup / "bundles/craft-000/craft.json", fleet.folder / "bundles/craft-000")
+    fleet.start(0)
+    eventually(lambda: call(fleet.running.craft[0].api, "GET", "/healthz"))
+    assert "restored copy" in CliRunner().invoke(_wakemap, ["add", str(backup)]).output
+    assert len(Authority(backup).serving()) == 4
+
+
+def test_move_catches_up_first_and_needs_no_craft(make_fleet, tmp_path):
+    fleet, backup = make_fleet(4), tmp_path / "backup"
+    shutil.copytree(fleet.folder, backup, ignore=shutil.ignore_patterns("data"))
+    run("retire", fleet.folder, "craft-003")
+    run("move", backup, "craft-001", "boat-e")
+    assert Authority(backup).roster().retired == {3}
+    for craft in range(3):
+        fleet.kill(craft)
+    run("move", backup, "craft-002", "boat-f")
+    assert Bundle.load(backup / "bundles/craft-002").host == "boat-f"
+
+
+def as_of_release_0_2_0(folder):
+    held = json.loads((folder / "fleet.json").read_text())
+    (folder / "fleet.json").write_text(json.dumps(held | {"ca": "", "added_hosts": {}}))
+    Authority(folder).save()
+    return Authority(folder)
+
+
+def test_a_roster_of_release_0_2_0_gets_the_ca_that_excludes_its_retired_craft(tmp_path):
+    Authority.create(tmp_path, 4, Area())
+    run("retire", tmp_path, "craft-003")
+    assert not as_of_release_0_2_0(tmp_path).roster().ca
+    run("keys", tmp_path)
+    assert Authority(tmp_path).roster().ca == (tmp_path / "ca.pem").read_text()
+
+
+def test_a_host_that_a_roster_of_release_0_2_0_lacks_is_read_on_its_card(tmp_path):
+    first, second = two_copies(tmp_path)
+    first.add("tender", "boat-t")
+    first.save()
+    second.catch_up([as_of_release_0_2_0(first.folder).signed_roster()], {5: "https://boat-t:7400"})
+    assert [craft.api for craft in second.listed_craft()] == ["https://boat-t:7400"]

@@ -2,18 +2,23 @@
 
 import asyncio
 import json
+import os
 import shutil
+import socket
 import ssl
+import subprocess
 from contextlib import AsyncExitStack, suppress
 
 import pytest
 from aiohttp import web
-from machines import Machines
+from calls import eventually
+from machines import WAKEMAP, Machines
 
 from wakemap.admin import certificates
 from wakemap.admin.authority import Authority
 from wakemap.area import Area
 from wakemap.client import AsyncOperator, _trust, session
+from wakemap.errors import WakemapError
 
 
 def serving(pem):
@@ -148,3 +153,38 @@ def test_commands_refuse_a_craft_that_never_heard_of_its_retirement(tmp_path):
         assert reads_at_the_stolen_craft() == []
         assert asked(old_ca, *stolen) == (0, "")  # Nothing could tell this client.
         assert reads_at_the_stolen_craft() != []
+
+
+@pytest.mark.parametrize(
+    ("name", "host"), [("heron", None), ("a.heron", None), ("egret", "HERON"), ("egret", "a.heron")]
+)
+def test_no_craft_is_added_that_clients_would_take_for_a_retired_one(tmp_path, name, host):
+    fleet = Authority.create(tmp_path, 3, Area())
+    fleet.retire(fleet.add("Heron", "10.0.0.4"))
+    with pytest.raises(WakemapError, match="named Heron"):
+        fleet.add(name, host)
+
+
+@pytest.mark.parametrize("trusted_by", ["ca.pem", "this machine"])
+def test_commands_reach_a_craft_that_serves_its_own_certificate(tmp_path, trusted_by):
+    fleet = Authority.create(tmp_path / "fleet", 3, Area(), ["127.0.0.1"] * 3)
+    harbour = Authority.create(tmp_path / "harbour", 3, Area(), ["127.0.0.1"] * 3)
+    with socket.create_server(("", 0)) as free:
+        at = f"127.0.0.1:{free.getsockname()[1]}"
+    options = "--api", at, "--peer", at, "--tls", harbour.bundle_folder(0) / "api.pem"
+    node = *WAKEMAP, "node", fleet.bundle_folder(0), "--data", fleet.data_folder(0), *options
+
+    def keys(**environment):
+        command = *WAKEMAP, "keys", fleet.folder, "--new", "sensor", "--api", f"https://{at}"
+        return subprocess.run(command, capture_output=True, text=True, env=os.environ | environment)
+
+    with subprocess.Popen(node) as craft:
+        try:
+            eventually(lambda: "append its authority" in keys().stderr)
+            if trusted_by == "ca.pem":
+                fleet.ca.write_bytes(fleet.ca.read_bytes() + harbour.ca.read_bytes())
+                assert [keys().returncode, keys().returncode] == [0, 0]
+            else:
+                assert keys(SSL_CERT_FILE=str(harbour.ca)).returncode == 0
+        finally:
+            craft.kill()

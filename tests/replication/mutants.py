@@ -24,7 +24,7 @@ from wakemap.replication.members.members import Members
 from wakemap.replication.members.peers import Peers
 from wakemap.replication.saving.bequest import Bequeathing
 from wakemap.replication.saving.claims import Claims
-from wakemap.replication.saving.estate import Estate
+from wakemap.replication.saving.estate import Estate, none_stays
 from wakemap.replication.saving.finishing import Finishing
 from wakemap.replication.saving.history import History
 from wakemap.replication.saving.keeper import Keeper
@@ -547,7 +547,7 @@ MUTANTS = {
         partial(hand_over.test_a_tail_counts_only_if_two_keepers_hand_it_over, 1),
     ),
     "a craft that is retired alone is not believed": Mutant(
-        Estate._none_stays,
+        none_stays,
         ">= QUORUM",
         ">= 0",
         hand_over.test_a_craft_that_is_retired_alone_can_add_nothing,

@@ -3,8 +3,10 @@
 import pytest
 from msgspec.structs import replace
 from replication.script import GOSSIP, Script
+from sizes import FULL
 
 from wakemap.lab.dst import toy
+from wakemap.lab.dst.retirements import Retirements
 from wakemap.lab.dst.world import Weather
 from wakemap.replication import HandedOver, Item, Whole, wire
 
@@ -179,3 +181,24 @@ def test_no_card_shows_a_hand_over_that_is_not_on_disk():
     heir.disk_full = False
     s.wait(5)
     assert heirs_of(s, s.origin) == 1
+
+
+@pytest.mark.parametrize("seed", range(48 if FULL else 4))
+def test_no_storm_of_retirements_loses_a_batch(seed):
+    Retirements(seed).run()
+
+
+def test_rosters_of_two_folders_both_hold_at_every_craft():
+    s = Script(8)
+    s.partition([s.origin, *s.keepers])
+    before = s.roster
+    s.retire(s.others[0].me, told=s.origin, stolen=True)
+    s.roster = replace(before, version=before.version + 1, discards={"craft-000": 1})
+    s.announce_roster(s.others[-1])
+    s.wait(3)
+    s.mend()
+    s.wait(15)
+    power_cut(s)
+    for host in (s.origin, s.others[-1]):
+        roster = host.craft.face.roster
+        assert (roster.retired, roster.generation(0)) == ({s.others[0].me}, 1)

@@ -17,6 +17,7 @@ from msgspec.structs import replace
 from wakemap.replication import wire
 from wakemap.replication.part import Part, Shared
 from wakemap.replication.recent import remember
+from wakemap.replication.saving.estate import none_stays
 from wakemap.replication.state.registers import ROSTER_KEY, Whole
 from wakemap.replication.state.streams import owner
 
@@ -71,7 +72,8 @@ class Bequeathing(Part):
             if copy.exact is not None and copy.version == self._replica.version(copy.key):
                 self._replica.offer(copy.settle() if copy.n else copy)
         left = (s for key, s in self._replica.summaries.items() if s.n and owner(key) in retired)
-        tails = (held for held in kept if held.version > self._replica.version(held.key) and held.n)
+        unpublished = (s for s in kept if s.n and s.version > self._replica.version(s.key))
+        tails = (tail for tail in unpublished if none_stays(tail, self._members.roster))
         whole = self._codec.whole
         last = Item(Whole(self._members.me, 0, 0, b""))
         return [*map(Item, map(whole, left)), *(Item(whole(tail), True) for tail in tails), last]

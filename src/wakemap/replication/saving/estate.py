@@ -22,10 +22,16 @@ from wakemap.replication.recent import remember
 from wakemap.replication.saving.saves import QUORUM
 from wakemap.replication.state.registers import ROSTER_KEY, HandedOver, Summary, Whole
 from wakemap.replication.state.streams import owner
+from wakemap.roster import Roster
 
 _RECORD = "estate/"
 _REVIEW_EVERY_S = 2.0  # It reads every summary. Meanwhile their holders have them.
 _MOST_AT_ONCE = 64  # Only a bound on memory: a bequest that is forgotten starts again.
+
+
+def none_stays(summary: Summary, roster: Roster) -> bool:
+    """Whether a retired craft's last batch may be on no disk that stays."""
+    return len(roster.retired.intersection(summary.keepers)) >= QUORUM
 
 
 class Estate(Part):
@@ -135,10 +141,6 @@ class Estate(Part):
             whole = replace(bequest.part, data=data)
             if whole.key == ROSTER_KEY:
                 self._replica.offer(self._codec.read(whole))
-            elif self._none_stays(self._codec.read_summary(whole)):
+            elif none_stays(self._codec.read_summary(whole), self._members.roster):
                 self.take(craft, whole, bequest.is_tail)
         return len(data)
-
-    def _none_stays(self, summary: Summary) -> bool:
-        """Whether its last batch may be on no disk that stays."""
-        return len(self._members.roster.retired.intersection(summary.keepers)) >= QUORUM

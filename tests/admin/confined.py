@@ -1,0 +1,113 @@
+"""`python confined.py UNIT FOLDER` runs a unit's command as systemd would, which CI cannot start.
+
+FOLDER stands for the root of the unit's own paths. This must be root in a mount namespace of its
+own. A setting that is not known here is an error, so that none is left out unseen.
+"""
+
+import ctypes
+import os
+import pwd
+import resource
+import shlex
+import socket
+import subprocess
+import sys
+from pathlib import Path
+from string import Template
+
+import wakemap
+
+ALLOW, KILL_PROCESS, NO_SUCH_FAMILY, EQUAL = 0x7FFF0000, 0x80000000, 0x50000 | 97, 4
+DEVICES = "null", "zero", "full", "random", "urandom"
+NO_RESTRICTION = {"Type", "Restart", "RestartSec", "StateDirectoryMode"}
+
+
+class Comparison(ctypes.Structure):
+    _fields_ = [("argument", ctypes.c_uint), ("how", ctypes.c_int), ("to", ctypes.c_uint64 * 2)]
+
+
+def calls(name):
+    if not name.startswith("@"):
+        return {name}
+    listed = subprocess.check_output(["systemd-analyze", "syscall-filter", name], text=True)
+    words = (line.strip() for line in listed.splitlines()[1:])
+    return set().union(*(calls(word) for word in words if word and not word.startswith("#")))
+
+
+def load_filter(default, rules):
+    seccomp = ctypes.CDLL("libseccomp.so.2")
+    seccomp.seccomp_init.restype = ctypes.c_void_p
+    context = ctypes.c_void_p(seccomp.seccomp_init(ctypes.c_uint32(default)))
+    for action, call, first in rules:
+        if (number := seccomp.seccomp_syscall_resolve_name(call.encode())) >= 0:
+            test = first is not None and ctypes.byref(Comparison(0, EQUAL, (first, 0)))
+            rule = ctypes.c_uint32(action), number, int(bool(test)), test or None
+            assert not seccomp.seccomp_rule_add_array(context, *rule)
+    assert not seccomp.seccomp_load(context)  # It also sets no_new_privs.
+
+
+def mount(*arguments, keep=()):
+    subprocess.run(["mount", "--no-canonicalize", *map(str, arguments)], check=True, pass_fds=keep)
+
+
+def hide(folders, visible):
+    """Empties them, but for the program and its own files, which a craft has elsewhere."""
+    kept = {Path(path): os.open(path, os.O_PATH) for path in sorted(map(str, visible))}
+    for folder in filter(os.path.isdir, folders):
+        mount("-t", "tmpfs", "tmpfs", folder)
+    for path, descriptor in kept.items():
+        path.parent.mkdir(0o755, parents=True, exist_ok=True)
+        if not path.exists():
+            path.touch() if path.parent.name == "dev" else path.mkdir()
+        mount("--bind", f"/proc/self/fd/{descriptor}", path, keep=[descriptor])
+
+
+def protect_system(writable):
+    for point in {line.split()[1] for line in Path("/proc/mounts").read_text().splitlines()}:
+        if point not in writable and not point.startswith(("/proc", "/sys", "/dev")):
+            subprocess.run(["mount", "-o", "remount,bind,ro", point], stderr=subprocess.DEVNULL)
+    assert not os.access("/var", os.W_OK)
+
+
+def main(unit, root):
+    lines = unit.read_text().partition("[Service]")[2].partition("[Install]")[0].splitlines()
+    pairs = [line.split("=", 1) for line in lines if line and not line.startswith("#")]
+    settings = dict(pairs)
+    assert len(settings) == len(pairs)
+    take, user = settings.pop, pwd.getpwnam("nobody")
+
+    defaults = root / take("EnvironmentFile").lstrip("-/")
+    assigned = [*take("Environment", "").split(), *defaults.read_text().splitlines()]
+    environment = dict(line.split("=", 1) for line in assigned)
+    _, *words = shlex.split(Template(take("ExecStart")).substitute(environment))
+    arguments = [f"{root}{word}" if word.startswith(("/etc/", "/var/")) else word for word in words]
+    state = root / "var/lib" / take("StateDirectory")
+    state.mkdir(parents=True, exist_ok=True)
+    subprocess.run(["chown", "-R", str(user.pw_uid), root], check=True)
+    allowed = set().union(*map(calls, ["@default", *take("SystemCallFilter").split()]))
+    families = {getattr(socket, name) for name in take("RestrictAddressFamilies").split()}
+
+    assert [take(name) for name in ("PrivateDevices", "PrivateTmp", "ProtectHome")] == ["yes"] * 3
+    program = sys.prefix, sys.base_prefix, Path(wakemap.__file__).parents[1]
+    devices = (f"/dev/{name}" for name in DEVICES)
+    hide(["/tmp", "/var/tmp", "/home", "/root", "/dev"], {*program, *devices, root, state})
+    assert take("ProtectSystem") == "strict"
+    protect_system({"/tmp", "/var/tmp", str(state)})
+    os.umask(int(take("UMask"), 8))
+    resource.setrlimit(resource.RLIMIT_CORE, [int(take("LimitCORE"))] * 2)
+    assert take("User") != "root" and not take("CapabilityBoundingSet")
+    assert take("NoNewPrivileges") == "yes"
+    assert settings.keys() <= NO_RESTRICTION, settings
+
+    os.chdir("/")
+    os.setgroups([])
+    os.setgid(user.pw_gid)
+    os.setuid(user.pw_uid)
+    load_filter(ALLOW, [(NO_SUCH_FAMILY, "socket", f) for f in {*range(64)} - families])
+    load_filter(KILL_PROCESS, [(ALLOW, call, None) for call in allowed])
+    command = [sys.executable, "-m", "wakemap", *arguments]
+    os.execve(sys.executable, command, environment | {"HOME": str(root / "var/lib/wakemap")})
+
+
+if __name__ == "__main__":
+    main(*map(Path, sys.argv[1:]))

@@ -1,0 +1,88 @@
+"""`wakemap retire` on real craft: when it ends, all that it did not name may be switched off."""
+
+import pytest
+from calls import Caller, eventually, rows
+from click.testing import CliRunner
+
+from wakemap.admin import publish
+from wakemap.admin.authority import Authority
+from wakemap.cli import _wakemap
+from wakemap.errors import WakemapError
+
+pytestmark = pytest.mark.long
+ISLAND = "craft-000", "craft-001", "craft-002"
+
+
+def run(*arguments):
+    return CliRunner().invoke(_wakemap, list(map(str, arguments)))
+
+
+@pytest.fixture
+def split(make_fleet):
+    """The first three craft of six are an island, and have saved five rows there."""
+    fleet = make_fleet(6, cuttable=True)
+    fleet.partition([range(3), range(3, 6)])
+    Caller(fleet.running).save(rows(5))
+    return fleet
+
+
+def staying(fleet):
+    return "--api", fleet.running.craft[5].api
+
+
+def counts_without_the_island(fleet):
+    """After a power cut that takes the checkpoints too."""
+    for craft in range(6):
+        fleet.kill(craft)
+    for craft in range(3, 6):
+        (fleet.folder / f"data/craft-00{craft}/checkpoint").unlink(missing_ok=True)
+        fleet.start(craft)
+    eventually(lambda: Caller(fleet.running, 5).status()["measurements"] == 5)
+    return Caller(fleet.running, 5).status()["totals"]["cells"][0] > 0
+
+
+def test_the_command_carries_what_craft_in_its_reach_cannot_send(split):
+    assert "Not handed over" not in run("retire", split.folder, *ISLAND).output
+    assert not Authority(split.folder).roster().handing_over
+    assert counts_without_the_island(split)
+
+
+def test_craft_out_of_reach_are_named_and_hand_over_when_they_return(split):
+    result = run("retire", split.folder, *ISLAND, *staying(split))
+    assert result.exit_code == 0
+    assert f"Not handed over yet: {', '.join(ISLAND)}" in result.output
+    split.heal()
+    eventually(lambda: "Not" not in run("retire", split.folder, *ISLAND, *staying(split)).output)
+    assert counts_without_the_island(split)
+
+
+def test_a_command_that_is_cut_short_is_finished_by_keys(split, monkeypatch):
+    def lose_the_fleet(*_):
+        raise WakemapError("the link is down")
+
+    with monkeypatch.context() as patch:
+        patch.setattr(publish, "_spread", lose_the_fleet)
+        assert "recorded" in run("retire", split.folder, *ISLAND).output
+    split.heal()
+    assert run("keys", split.folder).exit_code == 0
+    eventually(
+        lambda: run("keys", split.folder) and not Authority(split.folder).roster().handing_over
+    )
+    assert counts_without_the_island(split)
+
+
+def test_stolen_craft_are_shut_out_at_once(split):
+    result = run("retire", split.folder, *ISLAND, "--stolen")
+    assert "only retired craft hold is lost" in result.output
+    split.heal()
+    eventually(lambda: "retired" in Caller(split.running).get("/v1/status")[1].get("error", ""))
+    assert Caller(split.running, 5).status()["measurements"] == 0
+
+
+def test_the_leaving_craft_alone_passes_the_roster_on_unless_it_is_stolen(make_fleet):
+    fleet = make_fleet(4)
+    command = "retire", fleet.folder, "craft-000", "--api", fleet.running.craft[0].api
+    assert "give another" in run(*command, "--stolen").output
+    assert not Authority(fleet.folder).roster().retired
+    assert run(*command).exit_code == 0
+    eventually(lambda: Caller(fleet.running, 3).status()["retired"] == ["craft-000"])

@@ -1,0 +1,75 @@
+"""Craft and a feed do all their work under the restrictions that `deploy/*.service` state."""
+
+import shutil
+import subprocess
+import sys
+from itertools import count
+from pathlib import Path
+
+import pytest
+from calls import eventually
+from machines import Machines
+from sensors.sentences import vdm
+
+from wakemap.area import Area
+
+HERE = Path(__file__).parent
+HOSTS = "boat-0", "boat-1", "boat-2"
+ADDRESSES = "10.7.0.1", "10.7.0.2", "10.7.0.3"
+READS = "/v1/patterns", "/v1/flows", "/v1/fleet", "/v1/velocity?x=1&y=1", "/metrics", "/"
+
+
+def install(lan, machine):
+    """As docs/deployment.md and docs/sensors.md say."""
+    root, name = lan.folder / f"root-{machine}", f"craft-00{machine}"
+    shutil.copytree(lan.fleet / "bundles" / name, root / "etc/wakemap")
+    shutil.copytree(lan.fleet / "data" / name, root / "var/lib/wakemap")
+    for file in ("ca.pem", "sensor.key"):
+        shutil.copy(lan.fleet / file, root / "etc/wakemap")
+    (defaults := root / "etc/default").mkdir()
+    (defaults / "wakemap").write_text("WAKEMAP_OPTIONS=--pattern-metrics\n")
+    (defaults / "wakemap-feed").write_text("WAKEMAP_API=https://boat-0:7400\nWAKEMAP_OPTIONS=\n")
+
+
+def start(lan, machine, unit):
+    files = HERE.parents[1] / f"deploy/{unit}.service", lan.folder / f"root-{machine}"
+    named = "sh", "-c", f'hostname {HOSTS[machine]} && exec "$@"', "sh"
+    confined = "unshare", "-m", "-u", *named, sys.executable, HERE / "confined.py", *files
+    lan.callback((process := subprocess.Popen([*lan.inside(machine), *confined])).wait)
+    lan.callback(process.kill)
+    return process
+
+
+@pytest.mark.long
+@pytest.mark.skipif(not shutil.which("systemd-analyze"), reason="needs systemd-analyze")
+def test_craft_and_a_feed_save_answer_relearn_and_restart(tmp_path):
+    with Machines(tmp_path) as lan:
+        for machine in ("hub", 0, 1, 2):
+            lan.names(machine, "\n".join(map("{} {}".format, ADDRESSES, HOSTS)))
+        lan.init(",".join(HOSTS))
+        for machine, address in enumerate(ADDRESSES):
+            lan.address(machine, address)
+            install(lan, machine)
+        craft = [start(lan, machine, "wakemap") for machine in range(3)]
+        feed, first, vessels = start(lan, 0, "wakemap-feed"), lan.caller(ADDRESSES[0]), count(211e6)
+        saved = lan.joins(*ADDRESSES)
+
+        def hears():
+            assert [process.poll() for process in (*craft, feed)] == [None] * 4
+            report = vdm(mmsi=int(next(vessels)), lon=Area().lon, lat=Area().lat)
+            send = f"import socket; socket.socket(2, 2).sendto(b'{report}', ('127.0.0.1', 10110))"
+            subprocess.run([*lan.inside(0), sys.executable, "-c", send], check=True)
+            return lan.at_hub(first.status)["measurements"] > saved
+
+        eventually(hears)
+        feed.terminate()
+        assert feed.wait() == 0
+        assert lan.wakemap("discard", lan.fleet, "craft-000").returncode == 0
+        saved = lan.joins(*ADDRESSES)
+        assert {lan.at_hub(lambda path=path: first.get(path))[0] for path in READS} == {200}
+        craft[0].terminate()
+        craft[1].kill()
+        assert [process.wait() for process in craft[:2]] == [0, -9]
+        craft[:2] = [start(lan, machine, "wakemap") for machine in range(2)]
+        assert lan.joins(*ADDRESSES) >= saved + 15
+        assert [process.poll() for process in craft] == [None] * 3
