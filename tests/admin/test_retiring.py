@@ -1,8 +1,12 @@
 """`wakemap retire` on real craft: when it ends, all that it did not name may be switched off."""
 
+import json
+import shutil
+
 import pytest
 from calls import Caller, eventually, rows
 from click.testing import CliRunner
+from machines import Machines
 
 from wakemap.admin import publish
 from wakemap.admin.authority import Authority
@@ -86,3 +90,26 @@ def test_the_leaving_craft_alone_passes_the_roster_on_unless_it_is_stolen(make_f
     assert not Authority(fleet.folder).roster().retired
     assert run(*command).exit_code == 0
     eventually(lambda: Caller(fleet.running, 3).status()["retired"] == ["craft-000"])
+
+
+def test_an_added_craft_joins_though_all_its_seeds_have_left(tmp_path):
+    with Machines(tmp_path) as lan:
+        hosts = "10.7.0.1", "10.7.0.2", "10.7.0.3"
+        for machine, host in enumerate(hosts):
+            lan.address(machine, host)
+        lan.init(",".join([*hosts[:2], "10.7.0.9"]))
+        with Authority.editing(lan.fleet) as authority:
+            authority.provision(added := authority.add(None, hosts[2]))
+            authority.retire(2)
+            authority.save()
+        for kind in ("bundles", "data"):  # The third machine runs the added craft.
+            shutil.rmtree(lan.fleet / kind / "craft-002")
+            (lan.fleet / kind / f"craft-00{added}").rename(lan.fleet / kind / "craft-002")
+        for craft in range(3):
+            bundle = json.loads(
+                (path := lan.fleet / f"bundles/craft-00{craft}/craft.json").read_text()
+            )
+            seeds = ["10.7.0.9:7403", *[f"{hosts[0]}:7403"] * (craft == 1)]
+            path.write_text(json.dumps(bundle | {"seeds": seeds}))
+        lan.start(0, 1, 2)
+        assert lan.joins(*hosts) == 15

@@ -1,5 +1,6 @@
 """A discard that a craft hears of late takes the rows from before the command, and no others."""
 
+from random import Random
 from types import SimpleNamespace
 
 import numpy as np
@@ -7,6 +8,7 @@ import pytest
 import scenes
 from msgspec import msgpack
 from numpy.random import default_rng
+from sizes import FULL
 
 from wakemap import model
 from wakemap.batch import Batch
@@ -44,7 +46,9 @@ class Origin:
         old = self.summaries.get(stream) or SimpleNamespace(body=b"", fine=b"", absorbed=Absorbed())
         fines = {key: self.summaries[key].fine for key in absorbs}
         if folded := self.learners.fold(rows, stream, old.body, old.fine, fines):
-            absorbed = old.absorbed | Absorbed(listed=tuple((key, 1) for key in absorbs))
+            absorbed = old.absorbed
+            for key in absorbs:
+                absorbed |= self.summaries[key].absorbed | Absorbed(listed=((key, 1),))
             new = SimpleNamespace(key=stream, absorbed=absorbed, **folded._asdict())
             self.summaries[stream] = new
             for key in absorbs:
@@ -235,3 +239,55 @@ def test_the_rows_that_the_last_release_retained_come_back_too(origin):
     origin.hear(20.5)
     origin.wait(3)
     assert origin.on_the_map() == 40
+
+
+@pytest.mark.parametrize("seed", range(30 if FULL else 3))
+def test_no_order_of_restarts_old_disks_and_new_streams_doubles_a_row_or_spares_a_bad_one(seed):
+    origin, random, stream, good, backups, old_disks = Origin(), Random(seed), OLD, 0, [], seed % 2
+    origin.save(BAD, 20)
+    for step in range(30):
+        if step == seed % 25:
+            origin.hear(20.5)
+        match random.randrange(6):
+            case 0:
+                origin.boot()
+            case 1 if old_disks:
+                backups.append(dict(origin.disk))
+                origin.disk = dict(random.choice(backups))
+                origin.boot()
+            case 2:
+                stream += 1 << 16
+            case 3:
+                origin.wait(random.choice([0.1, 2]))
+            case _:
+                earlier = [
+                    key for key in origin.summaries if key < stream and random.random() < 0.5
+                ]
+                origin.save(GOOD, 1, stream, earlier)
+                origin.save(GOOD, 9, stream)
+                good += 10
+    origin.wait(10)
+    assert origin.counted() == 20 + good
+    if old_disks:
+        assert origin.on_the_map().expected < good + 0.4
+    else:
+        assert origin.on_the_map() == good
+
+
+@pytest.mark.xfail(reason="only the craft's own disk has rows; its keepers have sums", strict=True)
+def test_the_later_rows_outlast_a_lost_disk(origin):
+    origin.disk = {}
+    origin.boot()
+    origin.hear(20.5)
+    origin.wait(3)
+    assert origin.on_the_map() == 40
+
+
+@pytest.mark.xfail(reason="a batch does not say how long its feed has held it", strict=True)
+def test_a_discard_takes_the_rows_that_a_feed_still_held():
+    origin = Origin()
+    origin.hear(origin.craft.real_now + 20.5)
+    origin.craft.real_now += 21
+    for second in range(20):
+        origin.fold(batch(BAD, second), OLD)
+    assert origin.on_the_map() == 0

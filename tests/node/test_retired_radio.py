@@ -1,9 +1,10 @@
-"""A retired craft on a radio can neither read nor write, even if it ignores being told."""
+"""A retired craft on a radio hands over, but can neither read nor write, even if it stays on."""
 
 import subprocess
 import sys
 import time
 from pathlib import Path
+from urllib.parse import urlsplit
 
 import numpy as np
 import pytest
@@ -22,7 +23,7 @@ cli.main()
 """
 
 
-def play(fleet):
+def play(fleet, _):
     *members, stolen = (Caller(fleet.running, index) for index in range(4))
     usual = fleet.running.craft[3].command.copy()
 
@@ -50,10 +51,29 @@ def play(fleet):
     eventually(lambda: "INFO retired" in (fleet.folder / "logs/craft-003.log").read_text())
 
 
+def return_late(fleet, air):
+    hosts = [urlsplit(craft.api).hostname for craft in fleet.running.craft]
+    air.cut(pair for a in hosts[:3] for b in hosts[3:] for pair in ((a, b), (b, a)))
+    Caller(fleet.running).save(rows(5))
+    staying, names = Caller(fleet.running, 5), (craft.name for craft in fleet.running.craft[:3])
+    retire = "retire", fleet.folder, *names, "--api", staying.api
+    subprocess.run([sys.executable, "-m", "wakemap", *retire], check=True)
+    assert staying.status()["measurements"] == 0
+    for craft in range(3):
+        fleet.kill(craft)
+        fleet.start(craft)
+    air.cut(())
+    eventually(lambda: staying.status()["measurements"] == 5)
+
+
+SCENES = {"it reads nothing and is told why": (play, 4), "it hands over": (return_late, 6)}
+
+
 @pytest.mark.long
-def test_it_reads_nothing_writes_nothing_and_is_told_why(tmp_path):
+@pytest.mark.parametrize("scene", SCENES)
+def test_a_retired_radio(tmp_path, scene):
     done = subprocess.run(
-        [sys.executable, __file__, tmp_path],
+        [sys.executable, __file__, tmp_path, scene],
         env={"PYTHONPATH": str(Path(__file__).parents[1])},
         timeout=280,
     )
@@ -65,5 +85,7 @@ def test_it_reads_nothing_writes_nothing_and_is_told_why(tmp_path):
 if __name__ == "__main__":  # There is no way back out of the private network.
     if (network := PrivateNetwork.enter()) is None:
         sys.exit(NOT_PERMITTED)
-    with LocalFleet(sys.argv[1], 4, air=Air(network, np.zeros((4, 2)), 1, 0)) as fleet:
-        play(fleet)
+    scene, craft = SCENES[sys.argv[2]]
+    air = Air(network, np.zeros((craft, 2)), 1, 0)
+    with LocalFleet(sys.argv[1], craft, air=air) as fleet:
+        scene(fleet, air)

@@ -5,6 +5,7 @@ from dataclasses import replace
 import pytest
 from replication.script import Script
 
+from wakemap.lab.dst.fleet import Fleet
 from wakemap.replication import wire
 from wakemap.replication.state.registers import ROSTER_KEY
 from wakemap.replication.state.replica import Replica
@@ -149,3 +150,15 @@ def test_a_craft_with_a_lost_disk_joins_craft_that_its_bundle_lacks():
     s.origin.boot()
     s.save(s.origin, within_s=15)
     s.end(batches=2)
+
+
+@pytest.mark.parametrize(("kernels", "saves"), [((1, 2, 3), True), ((1, 1, 1), False)])
+def test_clones_with_one_host_name_save_while_a_craft_has_never_started(kernels, saves):
+    fleet = Fleet(4)
+    for host in fleet.hosts:
+        host.crash()
+    for host, kernel in zip(fleet.hosts, kernels, strict=False):
+        host.settings = replace(host.settings, machine=7, kernel=kernel)
+        fleet.boot(host)
+    batch = fleet.sensors[0].submit()
+    assert fleet.clock.run_until(lambda: batch in fleet.sensors[0].saved_at, 15) == saves

@@ -438,7 +438,6 @@ class Authority:
 
     def write_bundle(self, craft: int) -> None:
         held, folder, private_key = self._held, self.bundle_folder(craft), secrets.token_bytes(32)
-        hosts = [held.hosts[i] for i in seeds_of(craft, list(self.serving()))]
         bundle = Bundle(
             credentials.FORMAT,
             held.fleet,
@@ -450,7 +449,7 @@ class Authority:
             credentials.sign_certificate(held.signing_key, craft, private_key),
             self.signed_roster(),
             held.hosts[craft],
-            tuple(join(host, held.peer_port) for host in hosts if host),
+            self._seeds(craft),
             held.packed_coastline,
             held.peer_port,
         )
@@ -460,6 +459,10 @@ class Authority:
             folder / credentials.API_CERTIFICATE_FILE,
             certificates.for_craft(held.fleet, held.tls_key, held.names[craft], bundle.host),
         )
+
+    def _seeds(self, craft: int) -> tuple[str, ...]:
+        hosts = (self._held.hosts[seed] for seed in seeds_of(craft, list(self.serving())))
+        return tuple(join(host, self._held.peer_port) for host in hosts if host)
 
     def save(self) -> None:
         """The change takes effect with the first file. The others follow from it."""
@@ -484,12 +487,14 @@ class Authority:
     def _refresh_bundles(self) -> None:
         """Brings the bundles here up to date, for craft that start from them later."""
         roster, land = self.signed_roster(), self._held.packed_coastline
-        for folder in filter(Path.exists, map(self.bundle_folder, self.serving())):
-            bundle = Bundle.load(folder)
-            if (bundle.roster, bundle.packed_coastline) == (roster, land):
-                continue
-            bundle = msgspec.structs.replace(bundle, roster=roster, packed_coastline=land)
-            write_json(folder / BUNDLE_FILE, bundle)
+        for craft in self.serving():
+            if (folder := self.bundle_folder(craft)).exists():
+                old, seeds = Bundle.load(folder), self._seeds(craft)
+                new = msgspec.structs.replace(
+                    old, roster=roster, packed_coastline=land, seeds=seeds
+                )
+                if new != old:
+                    write_json(folder / BUNDLE_FILE, new)
 
     def listed_craft(self) -> list[RunningCraft]:
         return Running.load(self.folder).craft if (self.folder / RUNNING_FILE).exists() else []

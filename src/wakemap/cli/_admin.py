@@ -12,6 +12,7 @@ from wakemap.cli._options import Command
 from wakemap.client import Operator
 from wakemap.errors import WakemapError
 from wakemap.lab.launcher import command_to_join
+from wakemap.node.retained import MOST_ROWS
 
 _craft_names = click.argument("names", metavar="NAME...", nargs=-1, required=True)
 
@@ -69,13 +70,20 @@ def retire(folder: Path, names: tuple[str, ...], stolen: bool, apis: tuple[str, 
 @_change
 @_craft_names
 def discard(folder: Path, names: tuple[str, ...], apis: tuple[str, ...]) -> None:
-    """Take all that these craft have measured so far out of the map, for good.
+    """Take all that these craft have saved so far out of the map, for good.
 
-    It stays counted, in `other`. They go on learning afresh, so mend the sensor first.
+    It stays counted, in `other`. They go on learning afresh, so first mend the sensor, and let
+    its feed empty its backlog.
     """
     with changing(folder, apis) as authority:
         authority.discard(set(map(authority.find, names)))
     click.echo(f"Discarded what {', '.join(names)} measured so far. It now counts as `other`.")
+    unheard = authority.silent.intersection(authority.serving())
+    if late := [name for name in names if authority.find(name) in unheard]:
+        click.echo(
+            f"Out of reach: {', '.join(late)}. Each keeps on the map the last {MOST_ROWS:,} rows"
+            " that it saves before it hears, unless it loses its disk first."
+        )
 
 
 @_change

@@ -1,11 +1,14 @@
 """The machine's uptime, and moments that a later boot or another machine can place on its own."""
 
 import time
+import zlib
 from pathlib import Path
 
 from wakemap.roster import Moment
 
 _BOOT = Path("/proc/sys/kernel/random/boot_id").read_text()
+KERNEL = zlib.crc32(_BOOT.encode())
+"""The same for all craft that run on this machine now, whatever its host name."""
 
 
 def uptime() -> float:

@@ -17,7 +17,7 @@ import uvloop
 
 from wakemap.credentials import API_CERTIFICATE_FILE, API_PORT, Bundle
 from wakemap.errors import WakemapError
-from wakemap.node import memory
+from wakemap.node import memory, moments, newcomers
 from wakemap.node.api.routes import application
 from wakemap.node.api.server import listen, serving
 from wakemap.node.driver import Driver
@@ -147,6 +147,7 @@ async def _serve(options: Options, bundle: Bundle, store: Store) -> bool:
         bool(radio),
         bool(link),
         confined,
+        None if options.machine else moments.KERNEL,
     )
     tls = _tls(options, api[0])
     driver = Driver(bundle, settings, link.port if link else None, radio, store)
@@ -174,6 +175,7 @@ async def _serve(options: Options, bundle: Bundle, store: Store) -> bool:
         ends = [group.create_task(end) for end in (stop.wait(), _report(driver, link, troubles))]
         if link:
             chores.append(link.names.follow(lambda: not driver.why_alone))
+            chores.append(newcomers.seek(driver, bundle.peer_port))
         tasks = [*ends, *map(group.create_task, chores)]
         async with serving(app, listener, tls):
             await asyncio.wait(ends, return_when=asyncio.FIRST_COMPLETED)

@@ -79,6 +79,8 @@ class Settings:
     """It has a link at `address`, on which any craft may be sought."""
     confined: bool = False
     """Its link reaches no other machine, so the whole fleet is on this one."""
+    kernel: int | None = None
+    """Of the machine's present boot, unless a person has named the machine."""
 
 
 class Craft:
@@ -101,6 +103,7 @@ class Craft:
         self.members = members = Members(
             me, settings.machine, settings.confined, roster, io, replica, peers
         )
+        members.my_kernel = settings.kernel
         self._post = post = Post(io, members, peers, settings.short_range)
         shared = Shared(io, codec, ledger, replica, members, peers, post)
         self.overlay = overlay = Overlay(shared, settings.seeds)
@@ -350,9 +353,11 @@ class Craft:
             case wire.Note(note) if isinstance(note, Question):
                 self._post.on_question(craft, address, note)
             case wire.Ping():
-                reply(address, wire.Pong(message.stamp_ms, self._able(), self.members.my_machine))
+                here = self.members.my_machine, self.members.my_kernel
+                reply(address, wire.Pong(message.stamp_ms, self._able(), *here))
             case wire.Pong():
                 self.peers.on_pong(craft, message)
+                self.members.on_pong(craft, message)
             case wire.Fetch():
                 self.peers.parcels.on_fetch(address, message)
             case wire.Push():

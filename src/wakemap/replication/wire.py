@@ -44,6 +44,8 @@ class Pong(_Message, tag=1):
     """Whether it can act as a keeper now."""
     machine: Serial | None = None
     """Its card may still be that of an earlier boot, on another machine."""
+    kernel: Serial | None = None
+    """It tells clones apart. A card cannot, since a reboot changes it."""
 
 
 class Pull(_Message, tag=2):

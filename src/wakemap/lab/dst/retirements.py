@@ -52,13 +52,15 @@ class Retirements(Storm):
     def _unsold(self) -> list[Host]:
         return [host for host in self.fleet.hosts if host not in self.fleet.serving]
 
-    def _sell(self) -> None:
+    def _sell(self) -> bool:
+        """Whether none is left."""
         running = [host.craft for host in self.fleet.serving if host.craft]
         notes = [note for craft in running for note in craft.members.notes(craft.me)]
         shown = [me for note in notes if isinstance(note, HandedOver) for me in note.crafts]
         for host in self._unsold():
             if shown.count(host.me) >= self._random.choice((1, HEIRS)):
                 self.fleet.destroy(host)
+        return not self._unsold()
 
     def _heal(self) -> None:
         fleet = self.fleet
@@ -70,7 +72,7 @@ class Retirements(Storm):
             host.crash()  # With the present seeds, and all that it holds only in memory gone.
             fleet.boot(host)
         fleet.announce_roster(self._random.choice(fleet.serving))
-        if not self._clock.run_until(lambda: self._sell() or not self._unsold(), CONVERGE_S):
+        if not self._clock.run_until(self._sell, CONVERGE_S):
             raise Violation(f"no hand-over in {CONVERGE_S:g} s by {self._unsold()}")
         super()._heal()
 

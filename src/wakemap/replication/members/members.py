@@ -17,6 +17,7 @@ from wakemap.replication.effects import Effects
 from wakemap.replication.members.peers import Peers
 from wakemap.replication.state.registers import Card, Pinned, Presence, SignedRoster
 from wakemap.replication.state.replica import Replica
+from wakemap.replication.wire import Pong
 
 HEARTBEAT_S = 3.0  # Over a sensor's period, so a working craft's batches stand in for it.
 SILENT_AFTER_S = 8.0  # Two heartbeats missed, and their time to spread.
@@ -39,6 +40,9 @@ class Members:
     ) -> None:
         self.me = me
         self.my_machine = machine
+        self.my_kernel: int | None = None
+        self._clones: dict[int, int] = {}
+        """By craft that has this machine's name, but has answered from another: that kernel."""
         self._confined = confined
         self._elsewhere: set[int] = set()
         self._io = io
@@ -79,6 +83,7 @@ class Members:
         self._elsewhere -= self.roster.retired
         for craft in self.roster.retired:
             self._peers.forget(craft)
+            self._clones.pop(craft, None)
 
     def on_card(self, card: Card) -> None:
         craft = card.key
@@ -137,14 +142,26 @@ class Members:
         card = self.cards.get(craft)
         return card is not None and card.presence.listed <= self.me
 
+    def on_pong(self, craft: int, pong: Pong) -> None:
+        if pong.machine is not None:
+            self._clones.pop(craft, None)
+        if (
+            pong.machine == self.my_machine
+            and pong.kernel
+            and self.my_kernel not in (None, pong.kernel)
+        ):
+            self._clones[craft] = pong.kernel
+
     def machine(self, craft: int) -> int | None:
         """Its card or its last reply may be stale, so it is on this one if either says so."""
+        if craft in self._clones:
+            return self._clones[craft]
         card, said = self.cards.get(craft), self._peers.machine(craft)
         return said if card is None or said == self.my_machine else card.presence.machine
 
     @property
     def spans_machines(self) -> bool:
-        return bool(self._elsewhere)
+        return bool(self._elsewhere or self._clones)
 
     def unplaced(self) -> frozenset[int]:
         """The craft of which it cannot tell whether they are on this machine."""
@@ -152,7 +169,7 @@ class Members:
 
     def away(self) -> frozenset[int]:
         """The craft that are on another machine, or may be."""
-        return self.unplaced().union(self._elsewhere)
+        return self.unplaced().union(self._elsewhere, self._clones)
 
     def silent_s(self, craft: int) -> float:
         """How long ago the last news of it came, directly or by relay."""
