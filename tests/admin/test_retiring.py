@@ -26,6 +26,7 @@ def split(make_fleet):
     """The first three craft of six are an island, and have saved five rows there."""
     fleet = make_fleet(6, cuttable=True)
     fleet.partition([range(3), range(3, 6)])
+    eventually(lambda: len(Caller(fleet.running).status()["unreachable"]) == 3)
     Caller(fleet.running).save(rows(5))
     return fleet
 

@@ -4,7 +4,6 @@ import subprocess
 import sys
 import time
 from pathlib import Path
-from urllib.parse import urlsplit
 
 import numpy as np
 import pytest
@@ -52,8 +51,9 @@ def play(fleet, _):
 
 
 def return_late(fleet, air):
-    hosts = [urlsplit(craft.api).hostname for craft in fleet.running.craft]
+    hosts = [craft.peer.rpartition(":")[0] for craft in fleet.running.craft]
     air.cut(pair for a in hosts[:3] for b in hosts[3:] for pair in ((a, b), (b, a)))
+    eventually(lambda: len(Caller(fleet.running).status()["unreachable"]) == 3)
     Caller(fleet.running).save(rows(5))
     staying, names = Caller(fleet.running, 5), (craft.name for craft in fleet.running.craft[:3])
     retire = "retire", fleet.folder, *names, "--api", staying.api
