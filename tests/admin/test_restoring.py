@@ -2,6 +2,7 @@
 
 import json
 import shutil
+from base64 import b64encode
 
 import pytest
 from calls import Caller, call, eventually
@@ -9,6 +10,7 @@ from click.testing import CliRunner
 
 from wakemap import rivals
 from wakemap.admin.authority import Authority
+from wakemap.admin.calls import Calls, Reply
 from wakemap.admin.publish import changing
 from wakemap.area import Area
 from wakemap.cli import _wakemap
@@ -175,3 +177,13 @@ def test_a_host_that_a_roster_of_release_0_2_0_lacks_is_read_on_its_card(tmp_pat
     first.save()
     second.catch_up([as_of_release_0_2_0(first.folder).signed_roster()], {5: "https://boat-t:7400"})
     assert [craft.api for craft in second.listed_craft()] == ["https://boat-t:7400"]
+
+
+def test_craft_of_an_earlier_release_are_not_retired_with_their_last_batches(tmp_path, monkeypatch):
+    fleet = Authority.create(tmp_path, 6, Area(), list("abcdef"))
+    old = Reply(b64encode(fleet.signed_roster()).decode())
+    monkeypatch.setattr(Calls, "ask", lambda _, apis, **decree: dict.fromkeys(apis, old))
+    command = "retire", tmp_path, "craft-000", "craft-001", "craft-002"
+    assert "upgrade it first" in CliRunner().invoke(_wakemap, list(map(str, command))).output
+    assert not Authority(tmp_path).roster().retired
+    run(*command, "--stolen")

@@ -188,3 +188,9 @@ def test_commands_reach_a_craft_that_serves_its_own_certificate(tmp_path, truste
                 assert keys(SSL_CERT_FILE=str(harbour.ca)).returncode == 0
         finally:
             craft.kill()
+
+
+def test_a_host_may_end_in_a_dot(tmp_path):
+    fleet = Authority.create(tmp_path, 3, Area(), ["boat-a.", "boat-b.", "boat-c."])
+    for ca in (fleet.ca, tmp_path / "browser.pem"):
+        assert trusts(ca, fleet.bundle_folder(0) / "api.pem", "boat-a")

@@ -50,7 +50,7 @@ def free_names(retired: Sequence[str], hosts: Sequence[str]) -> list[str]:
 
 
 def is_within(host: str, domain: str) -> bool:
-    return f".{host}".lower().endswith(f".{domain}".lower())
+    return f".{host}".lower().removesuffix(".").endswith(f".{domain}".lower())
 
 
 def for_browsers(fleet: str, key: str, retired: Sequence[str], hosts: Iterable[str]) -> bytes:
@@ -102,7 +102,7 @@ def _alternative(host: str) -> x509.GeneralName:
     try:
         return x509.IPAddress(ipaddress.ip_address(host))
     except ValueError:
-        return x509.DNSName(host)
+        return x509.DNSName(host.removesuffix("."))  # As clients compare it.
 
 
 def _load(key: str) -> ec.EllipticCurvePrivateKey:

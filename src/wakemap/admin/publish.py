@@ -9,7 +9,7 @@ from contextlib import contextmanager
 from pathlib import Path
 from tempfile import TemporaryDirectory
 
-from wakemap.admin.authority import Authority
+from wakemap.admin.authority import FEWEST_CRAFT, Authority
 from wakemap.admin.calls import Calls, Reply, Unreached, replies
 from wakemap.admin.retiring import Leaving, await_hand_over
 from wakemap.errors import WakemapError
@@ -45,7 +45,10 @@ def changing(folder: Path, apis: Sequence[str], offline: bool = False) -> Iterat
         authority.publish_ca()
         authority.has_public_certificates = bool(calls.public)
         earlier = Calls(authority.own_key(), Path(shutil.copy(authority.ca, scratch)))
+        names = {craft.api: craft.name for craft in authority.listed_craft()}
+        older = [names[api] for api, its in reached.items() if its.craft is None and api in names]
         yield authority
+        _refuse_to_strand(authority, older)
         roster = authority.roster()
         if reached and all(roster.shuts_out(its.craft) for its in reached.values()):
             raise WakemapError("only craft that are shut out answered; give another as --api")
@@ -63,6 +66,17 @@ def changing(folder: Path, apis: Sequence[str], offline: bool = False) -> Iterat
 
 def _listed(authority: Authority) -> list[str]:
     return [craft.api for craft in authority.listed_craft()]
+
+
+def _refuse_to_strand(authority: Authority, older: Sequence[str]) -> None:
+    """A craft of an earlier release does not hand over, and three craft may hold a batch alone."""
+    roster = authority.roster()
+    leaving = [name for name in older if authority.find(name) in roster.handing_over]
+    if leaving and len(roster.retired) >= FEWEST_CRAFT:
+        raise WakemapError(
+            f"{leaving[0]} runs an earlier release, and could not hand over its last batches;"
+            " upgrade it first, or give them up with --stolen"
+        )
 
 
 def _catch_up(authority: Authority, reached: Sequence[Reply]) -> None:
