@@ -1,5 +1,7 @@
 # A retirement that is cut off
 
+This design has since been [replaced](handing-over.md).
+
 ## The loss
 
 Nobody listens to a retired craft. So `wakemap retire` has the leaving craft hand over what they have saved, then signs

@@ -1,0 +1,55 @@
+# A retired craft hands over by itself
+
+## The problem
+
+Nobody listened to a retired craft, so its last batches rested on calls that `wakemap retire` made before it signed
+([the earlier design](interrupted-retirement.md)). Independent models lost saved batches in seven ways: with `--api`, with
+a command cut short, with craft out of reach, with keepers retired in turn, with heirs retired next, from a restored folder,
+and through a stale keeper. A killed command also stopped an island for good. All have one cause: a disk stopped counting
+before anything had taken its place.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Mend each of the command's calls | Not built. No call reaches a craft that is out of reach |
+| Two rosters: *leaving*, then *retired* once drained; `--lost` for a sunk craft | Not built. Plain `retire` of a sunk craft would no longer end any wait, and a craft wrongly given up would still lose all |
+| A retired craft goes on gossiping for a while | Not built. It would read everything, and could write any stream |
+| New keepers for a retired stream, by a term | Not built. It needs voters, who are retired in turn too |
+| **One roster. The craft hands over whenever it hears, and every ledger takes the place of retired holders** | Chosen |
+
+The command is then needed for nothing but signing. It waits, so that a person knows when to switch off, and carries the
+summaries of a craft that it reaches while the fleet does not. `Leaving`, its minute without saves and its rule for keepers are gone.
+
+A hand-over has its own two messages. Parcels would have needed the links to send a retired craft fetches at any time, and
+on radios go in frames, which it cannot read. A datagram at a time is slow, but a summary is about a dozen of them. With five busy
+craft of eight retired at once, in simulation, each had three heirs after 0.5 to 2.5 s.
+
+## What a thief can do
+
+A craft that may hand over learns only whether an heir has a summary that it names. With the program unchanged it can add
+nothing, since it cannot save. Summaries are not signed, so a changed program can lie. That is bounded:
+
+- Only about streams of retired craft.
+- Only in a summary that names two retired keepers. Otherwise a keeper that stays has the batch, and no hand-over is needed.
+  So in a fleet that has retired fewer than three craft it can add nothing.
+- Only until it has handed over, when the command shuts it out, or until `retire --stolen`.
+- What the command carries is signed, since a craft that it once called knows its key.
+
+Signed acknowledgements would close the rest, at 128 bytes and two signatures for each batch. They were not built.
+
+## Wrong guesses
+
+- *A later epoch always has more batches.* A keeper that stays opens a term for a tail, skipping retired keepers, while the
+  island has gone on. Such a term takes no batch, so the longer history is put into it. At first that was done at the
+  next review, and a count could fall for 2 s; now it is done as the summary is taken.
+- *Any tail is worth sending.* One with a single retired keeper is never accepted, so its craft never finished: 2 real
+  runs of 6, and 7 storms of 120.
+
+## The price, and what is left
+
+- `retire` takes 1 to 4 s more, and 10 s for a craft that has just gone silent.
+- Every craft's ledger has each retired stream, as its checkpoint had.
+- A craft that stays, loses its disk, and whose keepers are retired on an island, does not get those batches back: that
+  would let a retired craft write a living stream.
+- A command of release 0.5.0 shuts craft out without a hand-over, so the administrator's machine is upgraded first.
