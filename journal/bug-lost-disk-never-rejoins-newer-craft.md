@@ -5,6 +5,6 @@ added craft called it.
 
 **Cause.** It pulled only from craft on its old roster, and they took its old card to say that it knew them.
 
-**Fix.** It pulls from a caller that is on no roster of its own, and so gets the newer roster.
+**Fix.** It pulls from any caller that has something which it lacks, a newer roster included.
 
 **Test.** `test_a_craft_with_a_lost_disk_joins_craft_that_its_bundle_lacks` in `tests/replication/test_admission.py`.

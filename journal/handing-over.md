@@ -30,11 +30,12 @@ craft of eight retired at once, in simulation, each had three heirs after 0.5 to
 A craft that may hand over learns only whether an heir has a summary that it names. With the program unchanged it can add
 nothing, since it cannot save. Summaries are not signed, so a changed program can lie. That is bounded:
 
-- Only about streams of retired craft.
+- Alone, only about streams of retired craft. A living craft's takes two of its keepers, with the same bytes.
 - Only in a summary that names two retired keepers. Otherwise a keeper that stays has the batch, and no hand-over is needed.
-  So in a fleet that has retired fewer than three craft it can add nothing.
+  So the first craft that a fleet retires can add nothing.
 - Only until it has handed over, when the command shuts it out, or until `retire --stolen`.
-- What the command carries is signed, since a craft that it once called knows its key.
+- A craft whose API the command reaches is believed as before, that once. What the command carries is signed, since a
+  craft that it once called knows its key.
 
 Signed acknowledgements would close the rest, at 128 bytes and two signatures for each batch. They were not built.
 
@@ -43,6 +44,7 @@ Signed acknowledgements would close the rest, at 128 bytes and two signatures fo
 - *A later epoch always has more batches.* A keeper that stays opens a term for a tail, skipping retired keepers, while the
   island has gone on. Such a term takes no batch, so the longer history is put into it. At first that was done at the
   next review, and a count could fall for 2 s; now it is done as the summary is taken.
+- *Only retired craft's streams need handing over.* Keepers that were retired before their sunk origin then took its batches with them.
 - *Any tail is worth sending.* One with a single retired keeper is never accepted, so its craft never finished: 2 real
   runs of 6, and 7 storms of 120.
 
@@ -50,6 +52,6 @@ Signed acknowledgements would close the rest, at 128 bytes and two signatures fo
 
 - `retire` takes 1 to 4 s more, and 10 s for a craft that has just gone silent.
 - Every craft's ledger has each retired stream, as its checkpoint had.
-- A craft that stays, loses its disk, and whose keepers are retired on an island, does not get those batches back: that
-  would let a retired craft write a living stream.
+- A craft that loses its disk, and claims its stream while its keepers are retired and out of reach, goes on without
+  what only they hold. That is three bad disks.
 - A command of release 0.5.0 shuts craft out without a hand-over, so the administrator's machine is upgraded first.

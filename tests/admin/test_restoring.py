@@ -187,3 +187,9 @@ def test_craft_of_an_earlier_release_are_not_retired_with_their_last_batches(tmp
     assert "upgrade it first" in CliRunner().invoke(_wakemap, list(map(str, command))).output
     assert not Authority(tmp_path).roster().retired
     run(*command, "--stolen")
+
+
+@pytest.mark.xfail(reason="a craft's id is its place in the roster", strict=True)
+def test_copies_that_each_add_a_craft_give_it_an_id_of_its_own(tmp_path):
+    first, second = two_copies(tmp_path)
+    assert first.add("tender", None) != second.add("launch", None)

@@ -194,3 +194,12 @@ def test_a_host_may_end_in_a_dot(tmp_path):
     fleet = Authority.create(tmp_path, 3, Area(), ["boat-a.", "boat-b.", "boat-c."])
     for ca in (fleet.ca, tmp_path / "browser.pem"):
         assert trusts(ca, fleet.bundle_folder(0) / "api.pem", "boat-a")
+
+
+@pytest.mark.xfail(reason="programs with the first ca.pem must reach any added host", strict=True)
+def test_ca_pem_vouches_for_no_other_website(tmp_path):
+    fleet = Authority.create(tmp_path, 3, Area(), ["boat-a", "boat-b", "boat-c"])
+    held = json.loads((tmp_path / "fleet.json").read_text())
+    forged = certificates.for_craft(held["fleet"], held["tls_key"], "bank", "bank.example.org")
+    (tmp_path / "forged.pem").write_bytes(forged)
+    assert not trusts(fleet.ca, tmp_path / "forged.pem", "bank.example.org")

@@ -529,9 +529,9 @@ MUTANTS = {
         partial(hand_over.test_a_stream_outlives_all_its_holders_and_every_checkpoint, True),
     ),
     "every ledger has a stream whose keepers are retired": Mutant(
-        Estate.review,
-        ", *summary.keepers))",
-        ",))",
+        Estate._is_left,
+        ", *summary.keepers)",
+        ",)",
         partial(hand_over.test_a_stream_outlives_all_its_holders_and_every_checkpoint, False),
     ),
     "a longer history goes on in a keeper's term": Mutant(
@@ -551,6 +551,18 @@ MUTANTS = {
         ">= QUORUM",
         ">= 0",
         hand_over.test_a_craft_that_is_retired_alone_can_add_nothing,
+    ),
+    "a retired keeper hands over a living craft's stream": Mutant(
+        Bequeathing.items,
+        "key in needed or ",
+        "",
+        partial(hand_over.test_keepers_that_are_retired_before_a_sunk_origin_lose_nothing, 2),
+    ),
+    "one retired craft cannot write a living stream": Mutant(
+        Estate._gather,
+        " or is_living",
+        "",
+        partial(hand_over.test_keepers_that_are_retired_before_a_sunk_origin_lose_nothing, 1),
     ),
     "an heir's card waits for its disk": Mutant(
         Estate.review,

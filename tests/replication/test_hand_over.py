@@ -144,6 +144,24 @@ def test_a_tail_counts_only_if_two_keepers_hand_it_over(keepers):
     s.end(batches=keepers)
 
 
+@pytest.mark.parametrize("returning", [1, 2])
+def test_keepers_that_are_retired_before_a_sunk_origin_lose_nothing(returning):
+    s = Script(8)
+    save_on_an_island(s, [s.origin, *s.keepers], 3)
+    s.wait(1)
+    for host in (s.origin, *s.keepers[returning:]):
+        s.destroy(host)
+    retire(s, s.keepers)
+    for keeper in s.keepers:
+        s.announce_roster(keeper)
+    s.mend()
+    s.wait(20)
+    done = returning == 2
+    assert (s.counted(s.others[0]), heirs_of(s, s.keepers[0]) > 0) == (3 if done else 1, done)
+    retire(s, [s.origin])
+    end_finely(s, batches=3)
+
+
 def test_craft_that_are_shut_out_hand_over_nothing():
     s = Script(8)
     save_on_an_island(s, island := [s.origin, *s.keepers], 3)

@@ -272,7 +272,6 @@ class Craft:
         if craft in self.members.roster.retired or isinstance(message, wire.Bequest | wire.Receipt):
             self._on_parting(craft, address, message)
             return
-        self.members.meet(craft)
         self.peers.heard(craft, address)
         if isinstance(message, wire.Fragment):
             whole = self.peers.parcels.on_fragment(address, message)

@@ -68,7 +68,7 @@ class Rosters:
             except ValueError as error:
                 raise Refusal(422, str(error)) from None
             if decree.hand_over and craft.me in held.handing_over:
-                items = list(map(msgpack.encode, craft.bequeathing.items()))
+                items = list(map(msgpack.encode, craft.bequeathing.items(carried=True)))
         durable = asyncio.Event()
         craft.io.when_durable(durable.set)
         await durable.wait()

@@ -62,18 +62,11 @@ class Members:
         """As of each one's last change other than a heartbeat, but for this craft's own."""
         self.others: frozenset[int] = frozenset()
         """Every other craft that is not retired."""
-        self._met: set[int] = set()
         self.on_roster(roster)
 
     @property
     def retired(self) -> bool:
         return self.me in self.roster.retired
-
-    def meet(self, craft: int) -> None:
-        """One that this roster does not list yet may be the only way to a newer roster."""
-        if craft not in self.others:
-            self._met.add(craft)
-            self._list_others()
 
     def on_roster(self, signed: SignedRoster) -> None:
         """Called after the ledger has been told of it."""
@@ -101,7 +94,7 @@ class Members:
             self._peers.locate(craft, card.presence.address)
 
     def _list_others(self) -> None:
-        listed = frozenset(range(len(self.roster.names))).union(self.cards, self._met)
+        listed = frozenset(range(len(self.roster.names))).union(self.cards)
         self.others = listed - self.roster.retired - {self.me}
         self._rings = {}
 

@@ -1,4 +1,4 @@
-"""How a retired craft hands over what it holds of retired craft's streams, its own among them.
+"""How a retired craft hands over its own streams, those of other retired craft, and what it keeps.
 
 It begins whenever it hears of its retirement, be that a year late, and goes on through any boots.
 It sends each of three *heirs* (see `estate`) the roster, each summary that they lack, and last its
@@ -62,21 +62,29 @@ class Bequeathing(Part):
         """How many have it all."""
         return sum(not self._due(heir) for heir in self._chosen())
 
-    def items(self) -> list[Item]:
-        """With the fine bodies that it has, since no holder may be left to settle them."""
-        ledger, retired = self._ledger, self._members.roster.retired
-        for floor in filter(None, list(ledger.floors.values())):
+    def items(self, carried: bool = False) -> list[Item]:
+        """With the fine bodies that it has, since no holder may be left to settle them.
+
+        If the administrator is to carry them, they include all that it keeps.
+        """
+        ledger, replica, roster = self._ledger, self._replica, self._members.roster
+        floors = [floor for floor in ledger.floors.values() if floor]
+        kept = [held for _, held in ledger.kept.values() if held and held.n]
+        for floor in floors:
             self._replica.offer(floor)
-        kept = [held for _, held in ledger.kept.values() if held and owner(held.key) in retired]
-        for copy in (*filter(None, ledger.floors.values()), *ledger.own.values(), *kept):
-            if copy.exact is not None and copy.version == self._replica.version(copy.key):
-                self._replica.offer(copy.settle() if copy.n else copy)
-        left = (s for key, s in self._replica.summaries.items() if s.n and owner(key) in retired)
-        unpublished = (s for s in kept if s.n and s.version > self._replica.version(s.key))
-        tails = (tail for tail in unpublished if none_stays(tail, self._members.roster))
-        whole = self._codec.whole
-        last = Item(Whole(self._members.me, 0, 0, b""))
-        return [*map(Item, map(whole, left)), *(Item(whole(tail), True) for tail in tails), last]
+        for copy in (*floors, *ledger.own.values(), *kept):
+            if copy.exact is not None and copy.version == replica.version(copy.key):
+                replica.offer(copy.settle() if copy.n else copy)
+        needed = {held.key for held in kept if carried or none_stays(held, roster)}
+        left = (
+            s
+            for key, s in replica.summaries.items()
+            if key in needed or owner(key) in roster.retired
+        )
+        tails = (s for s in kept if s.version > replica.version(s.key) and none_stays(s, roster))
+        items = [Item(self._codec.whole(summary)) for summary in left if summary.n]
+        items += (Item(self._codec.whole(tail), True) for tail in tails)
+        return [*items, Item(Whole(self._members.me, 0, 0, b""))]
 
     def heard(self, source: str) -> None:
         """A neighbour on the radio, whose frames it may no longer read."""

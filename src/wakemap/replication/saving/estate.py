@@ -3,9 +3,10 @@
 1. It writes to its ledger every summary whose origin or a keeper is retired. So every craft that
    stays takes their place, through any number of retirements, and with no new term.
 2. It is an *heir*: it takes what a retired craft hands over (see `bequest`), until the roster
-   shuts that craft out. That is only a summary whose origin and a quorum of keepers are retired.
-   Any other is on a disk that stays, so a craft that is retired alone is never believed.
-3. It takes a tail only from a quorum of its keepers, as any save does.
+   shuts that craft out. Over a link, that is only a summary with a quorum of retired keepers. Any
+   other is on a disk that stays, so a craft that is retired alone is never believed.
+3. It takes a tail only from a quorum of its keepers, as any save does. Over a link, so too any
+   summary of a craft that is not retired: no one thief can write a living stream.
 4. A keeper may have opened a term for a retired craft that went on saving out of reach. Such a
    term never takes a batch, so the longer history goes on in it.
 """
@@ -30,7 +31,7 @@ _MOST_AT_ONCE = 64  # Only a bound on memory: a bequest that is forgotten starts
 
 
 def none_stays(summary: Summary, roster: Roster) -> bool:
-    """Whether a retired craft's last batch may be on no disk that stays."""
+    """Whether its last batch may be with no keeper that stays."""
     return len(roster.retired.intersection(summary.keepers)) >= QUORUM
 
 
@@ -44,8 +45,8 @@ class Estate(Part):
         self._review_at = shared.io.now
         self._coming: dict[tuple[int, int], bytes] = {}
         """By craft and checksum, the bytes so far."""
-        self._tails: dict[tuple[int, int, int], set[int]] = {}
-        """By stream and version, the retired keepers that hold it."""
+        self._holders: dict[Summary, set[int]] = {}
+        """Of those that need a quorum, the retired craft that have handed them over."""
         self._finished: set[int] = set()
         shared.replica.longest = self._longest
 
@@ -58,15 +59,10 @@ class Estate(Part):
             self.review()
 
     def review(self) -> None:
-        self._review_at, retired = self._io.now + _REVIEW_EVERY_S, self._members.roster.retired
-        if not retired or self._members.retired:
+        self._review_at = self._io.now + _REVIEW_EVERY_S
+        if not self._members.roster.retired or self._members.retired:
             return
-        left = {
-            stream: summary
-            for stream, summary in self._replica.summaries.items()
-            if owner(stream) != self._members.me
-            and not retired.isdisjoint((owner(stream), *summary.keepers))
-        }
+        left = {key: its for key, its in self._replica.summaries.items() if self._is_left(its)}
         for stream in self._written.keys() - left.keys():
             self._io.write(f"{_RECORD}{stream}", b"")
         for stream, summary in left.items():
@@ -75,6 +71,12 @@ class Estate(Part):
         self._written = left
         self._io.when_durable(partial(setattr, self, "_durable", left))
         self._io.when_durable(partial(self._show, frozenset(self._finished)))
+
+    def _is_left(self, summary: Summary) -> bool:
+        origin, members = owner(summary.key), self._members
+        return origin != members.me and not members.roster.retired.isdisjoint(
+            (origin, *summary.keepers)
+        )
 
     def _show(self, finished: frozenset[int]) -> None:
         awaited = finished & self._members.roster.handing_over
@@ -91,45 +93,48 @@ class Estate(Part):
                 return replace(earlier.in_term(later.term, same_writer=False), heir=later.heir)
         return summary
 
-    def take(self, craft: int, whole: Whole, is_tail: bool) -> None:
+    def take(self, craft: int, whole: Whole, needs_quorum: bool) -> None:
         """An item of its bequest. Raises ValueError if that is malformed."""
-        roster = self._members.roster
-        if craft not in roster.handing_over or owner(whole.key) not in roster.retired:
+        if craft not in self._members.roster.handing_over:
             return
         if whole.key == craft:  # The last. This craft's card says so, once its disk has all.
             self._finished.add(craft)
             self.review()
             return
         summary = self._codec.read_summary(whole)
-        if is_tail:
-            holders = self._tails.get(tail := (summary.key, *summary.version), set()) | {craft}
-            remember(self._tails, tail, holders, _MOST_AT_ONCE)
+        summary = summary if summary.exact is None else summary.settle()
+        if needs_quorum:
+            holders = self._holders.get(summary, set()) | {craft}
+            remember(self._holders, summary, holders, _MOST_AT_ONCE)
             if len(holders.intersection(summary.keepers)) < QUORUM:
                 return
-        self._merge(summary.settle() if summary.exact is not None else summary)
+        self._merge(summary)
 
     def on_bequest(self, craft: int, bequest: wire.Bequest) -> wire.Receipt | None:
         part, roster = bequest.part, self._members.roster
         if self._members.retired or (part.key != ROSTER_KEY and craft not in roster.handing_over):
             return None
+        held = self._replica.summaries.get(part.key)
         if part.key == craft:
             self.take(craft, part, False)
         elif self._lacks(craft, bequest):
             return wire.Receipt(bequest.checksum, self._gather(craft, bequest))
-        elif self._durable.get(part.key) != self._replica.summaries.get(part.key):
+        elif held and self._is_left(held) and held != self._durable.get(part.key):
             self.review()
             return wire.Receipt(bequest.checksum, bequest.size)
         return wire.Receipt(bequest.checksum, None)
 
     def _lacks(self, craft: int, bequest: wire.Bequest) -> bool:
-        part, held = bequest.part, self._replica.summaries.get(bequest.part.key)
+        part, retired = bequest.part, self._members.roster.retired
+        held, newer = (
+            self._replica.summaries.get(part.key),
+            self._replica.lacks(part.key, part.epoch, part.mark),
+        )
         if part.key == ROSTER_KEY:
-            return craft not in self._members.roster.retired
-        if bequest.is_tail:
-            told = craft in self._tails.get((part.key, part.epoch, part.n), ())
-            return not told and self._replica.lacks(part.key, part.epoch, part.mark)
-        longer = held is not None and part.n > held.n
-        return longer or self._replica.lacks(part.key, part.epoch, part.mark)
+            return craft not in retired
+        if bequest.is_tail:  # It may never have been saved, so it holds up no hand-over.
+            return newer and len(self._coming.get((craft, bequest.checksum), b"")) < bequest.size
+        return newer or (held is not None and owner(part.key) in retired and part.n > held.n)
 
     def _gather(self, craft: int, bequest: wire.Bequest) -> int:
         """How many of its bytes have come. It keeps them, as gossip may yet make it needless."""
@@ -142,5 +147,6 @@ class Estate(Part):
             if whole.key == ROSTER_KEY:
                 self._replica.offer(self._codec.read(whole))
             elif none_stays(self._codec.read_summary(whole), self._members.roster):
-                self.take(craft, whole, bequest.is_tail)
+                is_living = owner(whole.key) not in self._members.roster.retired
+                self.take(craft, whole, bequest.is_tail or is_living)
         return len(data)
