@@ -27,7 +27,7 @@ groups:
         expr: wakemap_sensor_silent_seconds > 900
         annotations: {summary: "{{ $labels.instance }} hears no vessel: empty water, or a dead sensor."}
       - alert: FeedBacklog
-        expr: wakemap_feed_backlog_rows > 5000
+        expr: wakemap_feed_backlog_rows > 5000 or wakemap_feed_stalled_seconds > 60
         for: 5m
         annotations: {summary: "The feed at {{ $labels.instance }} cannot get its rows saved."}
       - alert: DiskFails

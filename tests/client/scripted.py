@@ -107,7 +107,7 @@ class ScriptedCraft:
         held = self.news.get("held", ())
         if not self.verdict:
             return reply(503, error="cut off")
-        await asyncio.sleep(10 * (len(held) > self.most_held))
+        await asyncio.sleep(3 * (len(held) > self.most_held))
         return reply(200, verdicts=[self.verdict] * len(held))
 
     async def _open(self, _):

@@ -240,3 +240,26 @@ def test_a_radars_row_does_not_overtake_its_vessels_report(feed):
         assert 367000000 not in craft.rows("track")
         craft.verdict = "send"
         until(lambda: craft.rows("track").count(367000000) == 2)
+
+
+def test_a_new_fleet_at_the_same_addresses_gets_only_what_was_heard_for_it(tmp_path):
+    label, row = Label("udp://:1", frozenset({"http://a"})), (T, -4.0, 53.8, 1.0, 0.0, 7, 0)
+    for fleet, heard in ("old", 3), ("new", 1):
+        backlog = Backlog.own(tmp_path, label)
+        backlog.hear([row] * heard)
+        backlog.meet(Label(label.url, label.apis, fleet)).close()
+    counts = {}
+    for backlog in Backlog.abandoned(tmp_path, pytest.fail):
+        counts[backlog.label.fleet] = backlog.count()
+        backlog.close()
+    assert counts == {"old": 3, "new": 1}
+
+
+def test_a_damaged_backlog_is_named_and_stops_no_feed(feed, tmp_path):
+    (tmp_path / "wakemap").mkdir()
+    (tmp_path / "wakemap/live-0.sqlite").write_bytes(b"noise" * 1000)
+    with serving(ScriptedCraft()) as craft:
+        process, address = listening(feed, craft)
+        broadcast([report(0)], address)
+        assert "live-0.sqlite cannot be read" in process.stderr.readline()
+        until(lambda: counted(craft) == [0])

@@ -20,6 +20,7 @@ from wakemap import WakemapError
 from wakemap.node.api.files import Mark
 from wakemap.sensors import FileOptions, TableOptions, _redated, read_file
 from wakemap.sensors.file_marks import new_mark, saved_elsewhere
+from wakemap.sensors.ledger import Ledger
 
 HEADER = "BaseDateTime,LAT,LON,SOG,COG,MMSI\n"
 
@@ -251,3 +252,12 @@ def test_a_growing_file_fed_from_two_ledgers_among_kills_counts_once(
     until(lambda: caller.status()["measurements"] >= 15_000)
     time.sleep(2)
     assert caller.status()["measurements"] == 15_000
+
+
+def test_a_craft_of_0_5_0_does_not_turn_a_ledger_away_with_its_own_mark(read, tmp_path):
+    with Ledger(tmp_path, "fleet", "a.csv") as ledger:
+        mark = new_mark(read(FIRST), ledger.sender)
+        as_kept = Mark(*structs.astuple(mark)[:6])
+        assert not ledger.made(as_kept)
+        ledger.claim(mark, again=False)
+        assert ledger.made(as_kept)

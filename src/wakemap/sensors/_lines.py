@@ -6,7 +6,7 @@ them anew. Only the last row's line may have been caught half written: see `Endi
 """
 
 import zlib
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from functools import cached_property
 from typing import NamedTuple
 
@@ -31,6 +31,7 @@ class Ending(NamedTuple):
 class Lines:
     def __init__(self, blocks: Blocks) -> None:
         self._blocks, self._file = blocks, scratch_file(self)
+        self._texts: dict[int, bytes] = {}
 
     def blocks(self) -> Iterator[Block]:
         """The last pass that reaches the end counts, since a log may grow from one to the next."""
@@ -65,23 +66,41 @@ class Lines:
     def ending(self, line: int) -> Ending:
         return Ending(line, self.digest(line - 1), int(self._hashes[line]))
 
-    def begins_with(self, ending: Ending) -> bool:
-        line, size = ending.line, ending.last >> 32
-        if not 0 < line < len(self._hashes) or self.digest(line - 1) != ending.before:
-            return False
-        if size >= (own := int(self._hashes[line])) >> 32:
-            return own == ending.last
-        found = (its[line - at] for at, its in self._blocks() if line < at + len(its))
-        data = next(found, "").encode()[: own >> 32]
-        if zlib.crc32(data) != own % (1 << 32):
-            raise SourceError("the file was rewritten while it was read: run it again")
-        return zlib.crc32(data[:size]) == ending.last % (1 << 32)
+    def held(self, endings: Iterable[Ending]) -> set[Ending]:
+        """Those versions that this file begins with."""
+        count = len(self._hashes)
+        near = {e for e in endings if 0 < e.line < count and self.digest(e.line - 1) == e.before}
+        cut = {e for e in near if e.last >> 32 < int(self._hashes[e.line]) >> 32}
+        self._fetch({ending.line for ending in cut})
+        return {e for e in near if e == self.ending(e.line)} | {
+            e for e in cut if zlib.crc32(self._texts[e.line][: e.last >> 32]) == e.last % (1 << 32)
+        }
 
-    def keys(self, places: Ids, ending: Ending | None = None) -> Keys:
-        """With an `ending`, those that the rows of its line had in that version."""
+    def keys(self, places: Ids) -> Keys:
+        return self._keys(places, self._hashes[places // ROWS_IN_LINE])
+
+    def keys_when_cut(self, places: Ids, endings: Iterable[Ending]) -> tuple[Ids, Keys]:
+        """The rows whose line those versions had in part, and the keys that they had then."""
+        cut = {ending for ending in endings if ending != self.ending(ending.line)}
+        lines = places // ROWS_IN_LINE
+        rows = np.flatnonzero(np.isin(lines, [ending.line for ending in cut]))
+        pairs = [(row, e.last) for e in cut for row in rows[lines[rows] == e.line]]
+        rows = np.array([row for row, _ in pairs], np.int64)
+        return rows, self._keys(places[rows], np.array([last for _, last in pairs], np.uint64))
+
+    def _keys(self, places: Ids, hashes: Keys) -> Keys:
         line, turn = np.divmod(places, ROWS_IN_LINE)
-        own = self._hashes[line] if ending is None else np.full(len(line), ending.last, np.uint64)
-        return mix(self._chain[line - 1] + _terms(own, line) + turn.astype(np.uint64))
+        return mix(self._chain[line - 1] + _terms(hashes, line) + turn.astype(np.uint64))
+
+    def _fetch(self, wanted: set[int]) -> None:
+        if wanted := wanted - self._texts.keys():
+            for first, lines in self._blocks():
+                for line in wanted.intersection(range(first, first + len(lines))):
+                    self._texts[line] = lines[line - first].encode()
+        for line in wanted:
+            size, crc = divmod(int(self._hashes[line]), 1 << 32)
+            if zlib.crc32(self._texts.get(line, b"")[:size]) != crc:
+                raise SourceError("the file was rewritten while it was read: run it again")
 
 
 def _terms(hashes: Keys, lines: Ids) -> Keys:

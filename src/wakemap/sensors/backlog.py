@@ -11,13 +11,14 @@ import math
 import os
 import secrets
 import struct
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from contextlib import suppress
 from pathlib import Path
 from typing import Any, NamedTuple, Self
 
 import msgspec
 
+from wakemap.errors import WakemapError
 from wakemap.node.ages import Stamp, stamp
 from wakemap.sensors.outbox import Outbox, Parcel, explained
 from wakemap.sensors.radar import Row
@@ -36,6 +37,10 @@ class Held(NamedTuple):
     id: int
     heard: Stamp
     row: Row
+
+
+def _held(found: tuple[Any, ...]) -> Held:
+    return Held(found[0], found[1:4], found[4:])
 
 
 class Label(msgspec.Struct, frozen=True):
@@ -80,7 +85,7 @@ class Backlog(Outbox):
             last_id = self._last_id()
             whole = _SPOOLED.iter_unpack(data[: len(data) - len(data) % _SPOOLED.size])
             self._insert(row for row in whole if row[0] > last_id)
-            self._next_id = self._last_id() + 1
+            self._first_id = self._next_id = self._last_id() + 1
         with explained(path):
             self._spool.truncate(0)
         self._source = self.label.fleet if self.label else ""
@@ -89,24 +94,44 @@ class Backlog(Outbox):
     @classmethod
     def own(cls, folder: Path, label: Label) -> Self:
         """That of the last run from this source to these craft, or else a new one."""
-        for backlog in cls.abandoned(folder):
+        for backlog in cls.abandoned(folder, lambda error: None):
             if backlog.label and label.continues(backlog.label):
                 return backlog
             backlog.close()
-        while True:
-            with suppress(BlockingIOError):  # Another feed is looking at it.
-                backlog = cls(folder / f"live-{secrets.token_hex(8)}.sqlite")
-                backlog.relabel(label)
-                return backlog
+        return cls._new(folder, label)
 
     @classmethod
-    def abandoned(cls, folder: Path) -> Iterator[Self]:
+    def _new(cls, folder: Path, label: Label) -> Self:
+        backlog = cls(folder / f"live-{secrets.token_hex(8)}.sqlite")
+        backlog.relabel(label)
+        return backlog
+
+    @classmethod
+    def abandoned(cls, folder: Path, on_damage: Callable[[str], None]) -> Iterator[Self]:
+        """One that cannot be read stays where it is, and stops no feed."""
         for path in sorted(folder.glob("live-*.sqlite")):
             try:
                 backlog = cls(path)
             except BlockingIOError:
                 continue
+            except WakemapError as error:
+                on_damage(f"The backlog in {path} cannot be read: {error.__cause__ or error}")
+                continue
             yield backlog
+
+    def meet(self, label: Label) -> Self:
+        """The backlog to go on with. A fleet that had these addresses keeps its own rows."""
+        if not self.label or self.label.fleet in ("", label.fleet):
+            self.relabel(label)
+            return self
+        self.hold()
+        other, ours = self._new(self.path.parent, label), "FROM heard WHERE id >= ?"
+        found = self._db.execute(f"SELECT {_COLUMNS} {ours}", (self._first_id,))
+        other.take_in(map(_held, found), [])
+        with self.transaction():
+            self._db.execute(f"DELETE {ours}", (self._first_id,))
+        self.close()
+        return other
 
     def relabel(self, label: Label) -> None:
         if label != self.label:
@@ -156,9 +181,10 @@ class Backlog(Outbox):
             self._spool.truncate(0)
 
     def take_in(self, held: Iterable[Held], parcels: Sequence[Parcel]) -> None:
-        """From an earlier release's ledger. Their ids are negative, so doing it twice is safe."""
+        """They keep their ids, so doing it twice is safe."""
         with self.transaction():
             self._insert((number, *heard, *row) for number, heard, row in held)
+            self._next_id = max(self._next_id, self._last_id() + 1)
             known = {parcel.encoded() for parcel in self.unsettled()}
             self.plan(fresh := [parcel for parcel in parcels if parcel.encoded() not in known])
             calls = [(p.api, p.feed, p.number, p.id) for p in fresh if p.feed]
@@ -167,7 +193,7 @@ class Backlog(Outbox):
 
     def oldest(self, count: int, marked: bool) -> list[Held]:
         query = f"SELECT {_COLUMNS} FROM heard WHERE mark > 0 = ? ORDER BY id LIMIT ?"
-        return [Held(r[0], r[1:4], r[4:]) for r in self._db.execute(query, (marked, count))]
+        return list(map(_held, self._db.execute(query, (marked, count))))
 
     def next_marked(self, after_id: int | None) -> float:
         query = "SELECT id FROM heard WHERE mark > 0 = 1 AND id > ? ORDER BY id LIMIT 1"

@@ -57,6 +57,7 @@ class FileDelivery:
                     ledger.claim(mark, again=False)
                 parcels = self._plan(ledger, fleet, reading, marks)
             except Unavailable:
+                await post.at_each(replace(mark, withdrawn=True))
                 raise
             except WakemapError:
                 for idle in filter(ledger.is_idle, marks):
@@ -145,22 +146,22 @@ class _Post:
 
     async def look(self, mark: Mark) -> list[Mark]:
         """At whatever answers, and without leaving it. It proves nothing to be new."""
-        return await self._at_each(replace(mark, claim=0, withdrawn=True))
+        return await self.at_each(replace(mark, rows=0))
 
     async def leave(self, mark: Mark) -> list[Mark]:
         """Raises `Unavailable` unless one craft and its witnesses have it, and have answered."""
-        marks = await self._at_each(mark)
-        self._reached += [craft for craft in self._target.craft if craft not in self._reached]
+        marks = await self.at_each(mark)
         endpoint = self._target.renewed().endpoint(self._http, self._reached[0])
         body = msgspec.msgpack.encode(replace(mark, witnessed=True))
         attempt = await endpoint.call("POST", "/v1/files", ASKING_S + 5, body)
         if attempt.status not in (200, 404):  # Craft of 0.2.0 have no marks.
+            self._reached += [craft for craft in self._target.craft if craft not in self._reached]
             self._reached.append(self._reached.pop(0))
             failure = ClientError if attempt.denied and len(self._reached) == 1 else Unavailable
             raise failure(f"cannot learn whether this file was fed before. {attempt.error}")
         return newest([*marks, *_marks(attempt.reply)])
 
-    async def _at_each(self, mark: Mark) -> list[Mark]:
+    async def at_each(self, mark: Mark) -> list[Mark]:
         target = self._target.renewed().only(self._reached)
         polled = await target.poll(self._http, "/v1/files", 5, "POST", msgspec.to_builtins(mark))
         self._reached.sort(key=lambda craft: polled[craft].status != 200)

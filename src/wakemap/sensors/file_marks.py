@@ -6,6 +6,7 @@ has sent a row, and no such proof, the file is refused.
 
 import secrets
 from collections.abc import Callable, Iterable
+from itertools import compress
 
 import numpy as np
 
@@ -33,13 +34,15 @@ def saved_elsewhere(
     reading: Reading, marks: Iterable[Mark], fresh: Mask, is_own: Callable[[Mark], bool]
 ) -> Mask:
     """Those of the `fresh` rows that are saved. Raises if any of the rest may have been sent."""
-    known, marks = _Rows(reading), [mark for mark in marks if not mark.withdrawn]
-    rest = fresh.copy()
-    for mark in sorted(marks, key=lambda mark: (not mark.saved, -mark.rows)):
-        if mark.saved and rest.any():
-            rest &= ~known.whole(mark)
+    if not fresh.any():
+        return fresh
+    marks = sorted((mark for mark in marks if not mark.withdrawn), key=lambda mark: -mark.rows)
+    known, rest = _Rows(reading, marks), fresh.copy()
+    for mark in marks:
+        if mark.saved and not known.is_covered(mark):
+            rest &= ~known.cover(mark)
     for mark in sorted(marks, key=lambda mark: mark.saved):
-        if rest.any() and not is_own(mark) and (rest & known.suspected(mark)).any():
+        if not (known.is_covered(mark) or is_own(mark)) and (rest & known.suspected(mark)).any():
             raise WakemapError(
                 f"some of these rows were in another file, which was sent with the ledger "
                 f"{mark.sender}: feed this one there too, or give --again to count them once more"
@@ -51,17 +54,34 @@ def saved_elsewhere(
 
 
 class _Rows:
-    def __init__(self, reading: Reading) -> None:
+    def __init__(self, reading: Reading, marks: list[Mark]) -> None:
         self._text, self._t, self._prints = reading.lines, reading.reports.t, reading.fingerprints
         self._lines = reading.places // ROWS_IN_LINE
         self._as_written = np.argsort(reading.places)
+        self._held = self._text.held(Ending(*mark.ending) for mark in marks)
+        heads = [mark.head for mark in marks]
+        self._heads = set(compress(heads, self._text.has_digests(heads)))
+        self._saved_to = 0
+        """The line up to which all rows are known to be saved."""
+
+    def is_covered(self, mark: Mark) -> bool:
+        """Whether it is an earlier version than one that is saved, and so has nothing to add."""
+        return mark.ending in self._held and mark.ending[0] <= self._saved_to
+
+    def cover(self, mark: Mark) -> Mask:
+        if self._begins(mark):
+            self._saved_to = max(self._saved_to, mark.ending[0])
+        return self.whole(mark)
+
+    def _begins(self, mark: Mark) -> bool:
+        """Other options may find more rows in the same text."""
+        return mark.ending in self._held and bool(np.sum(self._lines < mark.ending[0]) < mark.rows)
 
     def whole(self, mark: Mark) -> Mask:
         """The marked file's rows, if this one holds them all; else none."""
-        ending, rows = Ending(*mark.ending), np.zeros(len(self._t), bool)
-        # Other options may find more rows in the same text.
-        if self._text.begins_with(ending) and np.sum(self._lines < ending.line) < mark.rows:
-            return self._lines <= ending.line
+        if self._begins(mark):
+            return self._lines <= mark.ending[0]
+        rows = np.zeros(len(self._t), bool)
         start = int(np.searchsorted(self._t, mark.first_t))
         for its in self._as_written[: mark.rows], slice(start, start + mark.rows):
             if _digest(self._prints[its]) == mark.digest:
@@ -73,7 +93,7 @@ class _Rows:
         """The rows that the marked file may have had."""
         if (rows := self.whole(mark)).any():
             return rows
-        if self._text.has_digests([mark.head])[0] or self._text.begins_with(Ending(*mark.ending)):
+        if mark.head in self._heads or mark.ending in self._held:
             rows |= self._lines <= mark.ending[0]
         if np.isin(self._prints >> np.uint64(1), np.array(mark.sample, np.uint64)).any():
             rows |= (mark.first_t <= self._t) & (self._t <= mark.last_t)

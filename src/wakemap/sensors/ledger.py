@@ -24,7 +24,7 @@ from wakemap.sensors._lines import Ending
 from wakemap.sensors._mixing import Keys
 from wakemap.sensors.files import Reading
 from wakemap.sensors.outbox import OPEN, Outbox, Parcel, has_ended, lock_path, packed
-from wakemap.sensors.reports import ROWS_IN_LINE, Mask
+from wakemap.sensors.reports import Mask
 from wakemap.sensors.sectors import Rows
 
 _CLAIMS = """CREATE TABLE IF NOT EXISTS claims (
@@ -100,6 +100,9 @@ class Ledger(Outbox):
         """Up to 0.5.0, a mark had only its sender's name, which is no proof by itself."""
         if mark.claim:
             return self._has("claims WHERE id = ?", mark.claim)
+        own = (its for its in self._marks(again=False) if its.sender == mark.sender)
+        if any(its.digest == mark.digest for its in own):  # As a craft of 0.5.0 has kept it.
+            return True
         old = f"batches WHERE claim IS NULL AND {_OF_FILES} AND {_DURING}"
         if mark.sender != self.sender:  # Perhaps from before the host was renamed.
             if mark.sender.partition(":")[2] != self.sender.partition(":")[2]:
@@ -121,10 +124,7 @@ class Ledger(Outbox):
         batches = self._batches(f"claim IN ({', '.join(map(str, claims))})")
         keyed = np.isin(reading.keys, _joined(batch.places for batch in batches))
         names = [(every, reading.keys), (every, reading.fingerprints)]
-        for ending in set(filter(None, claims.values())):
-            if ending != reading.lines.ending(ending.line):  # That line was half written.
-                cut = np.flatnonzero(reading.places // ROWS_IN_LINE == ending.line)
-                names.append((cut, reading.lines.keys(reading.places[cut], ending)))
+        names.append(reading.lines.keys_when_cut(reading.places, filter(None, claims.values())))
         if not again:
             # Fingerprints round the time, so an equal row's may differ a little.
             first_t, last_t = reading.reports.t[[0, -1]]
@@ -153,11 +153,9 @@ class Ledger(Outbox):
 
     def _kindred(self, reading: Reading, again: bool) -> dict[int, Ending | None]:
         """The claims of files that begin as this does, with their ending if it holds them whole."""
-        found = self._db.execute("SELECT mark FROM claims WHERE again >= ?", (again,))
-        marks = [msgspec.msgpack.decode(data, type=Mark) for (data,) in found]
+        marks = self._marks(again)
         shared = reading.lines.has_digests([mark.head for mark in marks])
-        endings = {Ending(*mark.ending) for mark in marks}
-        whole = set(filter(reading.lines.begins_with, endings))
+        whole = reading.lines.held(Ending(*mark.ending) for mark in marks)
         return {
             mark.claim: Ending(*mark.ending) if mark.ending in whole else None
             for mark, begins in zip(marks, shared, strict=True)
@@ -205,6 +203,10 @@ class Ledger(Outbox):
                 self._db.execute(f"DELETE FROM batches WHERE {plans}", (run,))
                 self._db.execute(f"UPDATE batches SET run = '' WHERE {its}", (run,))
                 lock_path(self.path, run).unlink(missing_ok=True)
+
+    def _marks(self, again: bool) -> list[Mark]:
+        found = self._db.execute("SELECT mark FROM claims WHERE again >= ?", (again,))
+        return [msgspec.msgpack.decode(data, type=Mark) for (data,) in found]
 
     def _batches(self, where: str, *values: object) -> list[_Batch]:
         query = f"SELECT {', '.join(_Batch._fields)} FROM batches WHERE {_OF_FILES} AND {where}"

@@ -2,8 +2,13 @@
 
 import struct
 import zlib
+from collections import defaultdict
 from collections.abc import Iterator
+from heapq import merge
+from itertools import groupby
+from operator import itemgetter
 from pathlib import Path
+from typing import Any
 
 from wakemap.sensors.backlog import Backlog, Held, Label
 from wakemap.sensors.marker import Marker
@@ -65,16 +70,19 @@ class _OldLedger(Outbox):
     def _held(self, runs: list[str], spools: list[Path]) -> Iterator[Held]:
         columns = {name for _, name, *_ in self._db.execute("PRAGMA table_info(heard)")}
         mark = "mark" if "mark" in columns else "0"  # 0.3.0 had none.
-        query = f"SELECT at_ns, t, lon, lat, vx, vy, track, {mark} FROM heard WHERE run = ?"
-        found = {run: set(self._db.execute(query, (run,))) for run in runs}
+        query = (
+            f"SELECT at_ns, t, lon, lat, vx, vy, track, {mark}, run FROM heard "
+            f"WHERE run IN ({', '.join('?' * len(runs))}) ORDER BY at_ns, track"
+        )
+        spooled: list[Any] = []
         for spool in spools:
             data = spool.read_bytes()
             whole = _SPOOLED.iter_unpack(data[: len(data) - len(data) % _SPOOLED.size])
-            found.setdefault(spool.name.split(".")[1], set()).update(row for row in whole if row[0])
-        number = _FIRST_ID
-        markers = {run: Marker() for run in found}
-        # A kill may have left a row both in a spool and in the table, under another run.
-        runs_by_row = {row: run for run, rows in found.items() for row in rows}
-        for (at_ns, *row), run in sorted(runs_by_row.items()):
+            spooled += [(*row, spool.name.split(".")[1]) for row in whole if row[0]]
+        key, number, markers = itemgetter(0, 6), _FIRST_ID, defaultdict[str, Marker](Marker)
+        committed = self._db.execute(query, runs) if runs else ()
+        # A kill may have left a row both in a spool and in the table.
+        for _, copies in groupby(merge(committed, sorted(spooled, key=key), key=key), key):
+            at_ns, *row, run = next(copies)
             number, heard_t = max(_FIRST_ID + at_ns, number + 1), at_ns / 1e9
             yield Held(number, (0, 0.0, heard_t), markers[run].marked(tuple(row), heard_t))

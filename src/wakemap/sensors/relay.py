@@ -110,11 +110,11 @@ class Relay:
     async def _deliver(self, stop: asyncio.Event) -> None:
         if (fleet := await self._find(stop)) is None:
             return
-        tally, own = self._tally, self._own
         self._label = structs.replace(self._label, fleet=fleet.id)
+        self._own = self._own.meet(self._label)
+        tally, own = self._tally, self._own
         self._sectors = Sectors.even(fleet.area, len(fleet.target.craft))
         verdicts = Verdicts(self._http, fleet.target, own.path.stem)
-        own.relabel(self._label)
         old_backlogs.move_in(own, self._label)
         tally.total = 0
         async with Courier(self._http, fleet, tally) as courier:
@@ -146,7 +146,10 @@ class Relay:
         for backlog in [backlog for backlog in self._inherited if backlog.is_empty()]:
             self._inherited.remove(backlog)
             backlog.close()
-        for backlog in Backlog.abandoned(self._own.path.parent):
+        notes = self._source.skipped.notes
+        for backlog in Backlog.abandoned(
+            self._own.path.parent, lambda why: notes.update({why: why})
+        ):
             if backlog.label and self._label.inherits(backlog.label):
                 self._inherited.append(backlog)
                 backlog.relabel(structs.replace(backlog.label, fleet=self._label.fleet))
@@ -179,7 +182,7 @@ class Relay:
         courier.check()
         stalled = "the craft says that other feeds may count these reports, but none does"
         stalled *= self._stalled_s() > _STALLED_S
-        self._tally.trouble = self._tally.trouble or verdicts.trouble or stalled
+        self._tally.trouble = verdicts.trouble or self._tally.trouble or stalled
         return waiting
 
     def _stalled_s(self) -> float:

@@ -45,12 +45,13 @@ class Mark(Struct, omit_defaults=True):
 
     `digest` stands for the rows, and `sample` for some of them. `head` stands for the text up to
     the first row, and `ending` up to the last. If `witnessed`, other craft are asked too.
+    A mark of 0 `rows` only asks, and is not kept.
     """
 
     digest: _Hash
     first_t: _Time
     last_t: _Time
-    rows: Annotated[int, Meta(ge=1, lt=1 << 48)]
+    rows: Annotated[int, Meta(ge=0, lt=1 << 48)]
     sender: Annotated[str, Meta(max_length=300, pattern=r"^[^\ud800-\udfff]*$")]
     saved: bool = False
     withdrawn: bool = False
@@ -106,13 +107,16 @@ class Files:
     async def mark(self, request: web.Request) -> web.Response:
         """Note that a file is being fed, or has been. Gives the files that may share its rows."""
         asked = await read_body(request, Mark)
-        mark, only_looks = replace(asked, witnessed=False), asked.withdrawn and not asked.claim
+        mark, only_looks = replace(asked, witnessed=False), not asked.rows
         marks = await self._keep([] if only_looks else [mark])
         if not (self._written or only_looks):
             raise Refusal(503, "this craft cannot keep the file's mark on its disk; use another")
         if asked.witnessed:
             marks = await self._ask(mark, marks)
         marks = list(filter(mark.concerns, marks))
+        if not asked.witnessed:  # Hundreds of craft may each hold a thousand versions of one log.
+            latest = set([m.claim for m in marks if m.claim][-_MARKS_IN_ANSWER:])
+            marks = [m for m in marks if m.claim in latest or not m.claim]
         if not asked.head:  # A feed of 0.5.0 knows no other fields, and no other marks.
             within = (m for m in marks if mark.first_t <= m.first_t and not m.withdrawn)
             marks = [Mark(*msgspec.structs.astuple(m)[:6]) for m in within]
@@ -193,7 +197,8 @@ class Files:
         return sorted(craft.others.difference(craft.silent()).intersection(craft.cards))
 
     def _shown(self, craft: int, kind: bytes) -> Iterator[bytes]:
-        notes = self._driver.craft.cards[craft].presence.notes
+        card = self._driver.craft.cards.get(craft)
+        notes = card.presence.notes if card else ()
         return (its.data[1:] for its in notes if isinstance(its, Notice) and its.data[:1] == kind)
 
     def _show(self) -> None:

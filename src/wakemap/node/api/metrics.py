@@ -93,6 +93,11 @@ class Metrics(Collector):
         radio.add_metric(["sent"], sum(port.sent_bytes for port in driver.ports))
         radio.add_metric(["received"], sum(port.received_bytes for port in driver.ports))
         yield radio
+        meaning = "Since a feed whose rows wait had any settled"
+        stalled = GaugeMetricFamily("wakemap_feed_stalled_seconds", meaning, labels=["awaits"])
+        for awaits, seconds in self._vessels.stalled_s.items():
+            stalled.add_metric([awaits], seconds)
+        yield stalled
         yield from self._patterns
         rejected = sum(port.rejected for port in driver.ports)
         for name, meaning, count in (
