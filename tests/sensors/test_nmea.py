@@ -295,3 +295,47 @@ def test_a_vessel_on_ais_and_radar_is_one_track_and_its_neighbours_are_not():
     lines += [tagged(line, T + s) for s in (2, 12) for line in (ttm(), other, beside)]
     tracks = [row[5] for row in decode(*lines, radar_at=(-4, 53.8))[0]]
     assert [track == 367000001 for track in tracks] == [True] + [True, False, False] * 2
+
+
+@pytest.mark.parametrize(
+    "wrong",
+    [
+        "VWVHW,0.0,T,0.0,M,0.0,N,0.0,K",
+        "VWVHW,75.0,T,,M,0.0,N,0.0,K",
+        "HCHDG,80.0,,,5.0,W",
+        "IIHDT,0.0,T",
+    ],
+)
+def test_a_worse_heading_moves_no_target_even_when_the_gyro_falls_silent(wrong):
+    def second(s, *headings):
+        return [rmc(s), *headings, ttm("1.0,60.0,R,5.0,90.0,T", at=f"1405{s:02}")]
+
+    lines = [*second(0, HDT, framed(wrong)), *second(3, framed(wrong), HDT)]
+    rows, skipped = decode(*lines, *second(30, framed(wrong)))
+    places = [HERE.to_xy(row[1], row[2]) for row in rows]
+    np.testing.assert_allclose(places, [(1852, 0)] * 2, atol=0.1)
+    assert skipped == {"radar target without the craft's own heading": 1}
+
+
+def test_an_instruments_motion_does_not_overrule_the_gps():
+    at_rest = framed("IIVTG,0.0,T,,M,0.0,N,0.0,K,A")
+    [(*_, vx, vy, _)], _ = decode(RMC, at_rest, ttm("1.0,90.0,T,5.0,270.0,R"))
+    np.testing.assert_allclose(np.array([vx, vy]) / KNOT_M_S, (-5, 10), atol=1e-6)
+
+
+def test_a_report_whose_second_part_is_empty_is_read():
+    parts = (framed(f"AIVDM,2,{n},4,B,{bits},0", "!") for n, bits in ((1, payload()), (2, "")))
+    assert len(decode(RMC, *parts)[0]) == 1
+
+
+def test_a_fix_grows_old_though_no_clock_says_so():
+    sweeps = [ttm(f"1.{sweep:02},90.0,T,5.0,180.0,T") for sweep in range(30)]
+    rows, skipped = decode(RMC, *sweeps)
+    assert (len(rows), skipped) == (4, {"radar target without the craft's own position": 26})
+
+
+def test_two_senders_with_different_clocks_give_a_report_once():
+    heard = nmea.Heard()
+    first, second = (nmea.Decoder(Skipped(), Clock(live=True), Radar(), heard) for _ in range(2))
+    assert first.decode(tagged(vdm(speed=0), T))
+    assert not second.decode(tagged(vdm(speed=0), T - 120))

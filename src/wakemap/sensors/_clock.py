@@ -1,14 +1,17 @@
 """The time in a stream of NMEA sentences, which may hold several clocks, or none.
 
 1. The best clock *leads*, and its readings are the time. Of equals, the first heard leads.
-2. Between those readings, the others move the time on by as much as they advance.
-3. A clock disagrees if it reads outside two successive readings of the leader.
+2. Every row's time lies between the leader's readings around it. A log that needs this is read
+   again, knowing them. A live stream knows only how long ago the last one came.
+3. Between those readings, the others move the time on by as much as they advance. One that would
+   break rule 2 has stepped, or was set wrong, and is *tied* to the leader anew.
 4. A leader that repeats one time while another clock advances has stopped, and leads no more.
 5. Of two clocks that are 1,024 weeks apart, the earlier has had a GPS week rollover.
 """
 
 import math
 import time
+from array import array
 from dataclasses import dataclass, field
 from datetime import time as TimeOfDay
 from datetime import timedelta
@@ -20,7 +23,11 @@ from wakemap.sensors._times import SET_AFTER_T
 
 _DAY_S = 86_400
 _ROLLOVER_S = 1024 * 7 * _DAY_S
+_ZONE_S = 900
+"""A clock on local time is off by a multiple of this."""
 _SLACK_S = 5.0
+_STEP_S = 60.0
+"""A clock that moves by more between two readings has stepped, or the stream has a gap."""
 _TRUSTED_S = 60.0
 """How long a live stream's last time is carried forward."""
 _MAX_CLOCKS = 64
@@ -32,8 +39,20 @@ _UNSET = (
     " But its clock is unset: set it by NTP or gpsd, or have the receiver send RMC or tag blocks."
 )
 
-Rank = IntEnum("Rank", "TAG GNSS RELAYED LOGGER ZDA BASE_STATION OF_DAY RADAR NONE")
-"""Best first. `RELAYED` is an `RMC` from a plotter or an instrument."""
+Rank = IntEnum("Rank", "TAG GNSS RELAYED LOGGER ZDA BASE_STATION OF_DAY RADAR NONE VOID")
+"""Best first. `RELAYED` is an `RMC` from a plotter or an instrument. `VOID` is a receiver without
+a fix: it never leads, since after a restart it counts from any time."""
+
+
+@dataclass(slots=True)
+class Course:
+    """The leader's readings throughout a log."""
+
+    leader: str = ""
+    times: "array[float]" = field(default_factory=lambda: array("d"))
+    """As they were read, without repeats."""
+    others: dict[int, dict[str, float]] = field(default_factory=dict)
+    """Before the first and each that ends a gap, by its index: the other clocks' last readings."""
 
 
 @dataclass(slots=True)
@@ -42,7 +61,9 @@ class Findings:
 
     leader: str = ""
     rank: Rank = Rank.NONE
-    offsets_s: dict[str, float] = field(default_factory=dict)
+    course: Course = field(default_factory=Course)
+    needs_course: bool = False
+    """Whether a row's time may have broken rule 2, since the leader's course was not known."""
     rolled_s: dict[str, int] = field(default_factory=dict)
     stopped: set[str] = field(default_factory=set)
     notes: dict[str, str] = field(default_factory=dict)
@@ -59,6 +80,12 @@ class Findings:
         )
 
 
+def _snapped(most_s: float, within_s: float) -> float:
+    """An offset of at most about so much: a zone's, if one is that near."""
+    zone_s = _ZONE_S * math.floor((most_s + _SLACK_S) / _ZONE_S)
+    return zone_s if most_s - zone_s <= within_s else most_s
+
+
 class Clock:
     """Only a `live` stream may fall back on this machine's clock."""
 
@@ -66,13 +93,17 @@ class Clock:
         self, live: bool = False, start_t: float | None = None, found: Findings | None = None
     ) -> None:
         self.found = found = found or Findings()
-        found.offsets_s = {name: s for name, s in found.offsets_s.items() if name in found.notes}
+        self._ahead = found.course
+        """From the log's last reading."""
+        found.course, found.needs_course = Course(found.leader), False
         self._live = live
         self._t = math.nan if start_t is None else start_t
         self._set_at_s = -math.inf
         self._last: dict[str, float] = {}
         self._since_lead: dict[str, float] = {}
         """Each other clock's first reading since the leader advanced."""
+        self._void: set[str] = set()
+        self._offsets_s: dict[str, float] = {}
         self._seconds: dict[int, tuple[int, float]] = {}
         self._paced = False
 
@@ -85,16 +116,17 @@ class Clock:
         self.found.notes["wall"] = _NO_TIMES + _UNSET * (time.time() < _MACHINE_SET_T)
         return time.time()
 
-    def knows(self, name: str) -> bool:
-        return name in self._last
-
     def read(self, name: str, rank: Rank, t: float) -> None:
         found = self.found
         crowded = len(self._last) >= _MAX_CLOCKS and rank == Rank.BASE_STATION
         wrong = name in found.stopped or (name, t) in found.stations.doubted
-        if wrong or not SET_AFTER_T < t < LATEST_T or (crowded and name not in self._last):
+        is_set = SET_AFTER_T < t < LATEST_T or (rank == Rank.VOID and math.isfinite(t))
+        if wrong or not is_set or (crowded and name not in self._last):
             return
-        self._mend_rollover(name, t + found.rolled_s.get(name, 0))
+        if rank == Rank.VOID:
+            self._void.add(name)
+        else:
+            self._mend_rollover(name, t + found.rolled_s.get(name, 0))
         as_read, t = t, t + found.rolled_s.get(name, 0)
         # Among many base stations some are wrong, and a live stream has this machine's clock.
         if rank == Rank.BASE_STATION:
@@ -103,21 +135,21 @@ class Clock:
             if not self._live:
                 found.stations.heard(name, as_read)
         if rank < found.rank and not (self._live and rank >= Rank.OF_DAY):
-            if abs(t - self._last.get(found.leader, t)) > _SLACK_S:
-                found.offsets_s[found.leader] = t - self._last[found.leader]
             found.leader, found.rank = name, rank
+            found.course = Course("" if name in self._last else name)
         before, self._last[name] = self._last.get(name, math.nan), t
         if name == found.leader:
             self._lead(name, before, t)
         elif found.leader:
-            self._follow(name, before, t, tight=self._live or rank == Rank.RADAR)
+            self._follow(name, rank, before, t)
         self._seconds.clear()
 
     def nearest(self, of_day: TimeOfDay) -> float:
-        """The moment with that time of day which is closest to now."""
+        """The moment with that time of day which is closest to now, or to the leader's next."""
         seconds = of_day.hour * 3600 + of_day.minute * 60 + of_day.second + of_day.microsecond / 1e6
-        now = self.now()
-        return round(now + (seconds - now + _DAY_S / 2) % _DAY_S - _DAY_S / 2, 3)
+        near = [t for t in (self.now(), self._next_t()) if math.isfinite(t)]
+        gaps = [((seconds - t + _DAY_S / 2) % _DAY_S - _DAY_S / 2, t) for t in near]
+        return round(sum(min(gaps, key=lambda gap: abs(gap[0]), default=[math.nan])), 3)
 
     def pass_second(self, vessel: int, second: int) -> None:
         """While no clock is read, a vessel's reports show time pass, however its own is set."""
@@ -132,39 +164,114 @@ class Clock:
             self._t += ahead_s
         self._seconds[vessel] = second, self._t
 
+    def _knows_course(self) -> bool:
+        found = self.found
+        return (
+            self._ahead.leader == found.course.leader == found.leader and found.rank < Rank.OF_DAY
+        )
+
+    def _next_t(self) -> float:
+        """The leader's next reading, if it is known to have one."""
+        at = len(self.found.course.times)
+        if not self._knows_course() or at >= len(self._ahead.times):
+            return math.inf
+        return self._ahead.times[at] + self.found.rolled_s.get(self.found.leader, 0)
+
+    def _want_course(self) -> None:
+        self.found.needs_course |= self.found.rank < Rank.OF_DAY and not self._knows_course()
+
     def _lead(self, name: str, before: float, t: float) -> None:
         found = self.found
+        self._since_lead.pop(name, None)
         if t == before:
-            if any(self._last[other] - t0 > _SLACK_S for other, t0 in self._since_lead.items()):
+            if any(self._last[other] - t0 > _SLACK_S for other, t0 in self._others_since_lead()):
                 found.stopped.add(name)
-                found.leader, found.rank, found.offsets_s = "", Rank.NONE, {}
+                found.leader, found.rank, self._offsets_s = "", Rank.NONE, {}
                 found.notes[name] = f"The time in {name} stands still, so it is not used."
             return
-        self._since_lead.pop(name, None)
-        for other, first_t in self._since_lead.items() if t > before else ():
+        # A log's first and last rows, and those around a gap, are where clocks go wrong.
+        if not self._live:
+            course = found.course
+            if not abs(t - before) <= _SLACK_S:
+                others = {o: its for o, its in self._last.items() if o != name}
+                if others and (not course.times or self._since_lead):
+                    course.others[len(course.times)] = others
+                if (others and math.isnan(before)) or abs(t - before) > _STEP_S:
+                    self._want_course()
+            course.times.append(t - found.rolled_s.get(name, 0))
+        for other, first_t in self._others_since_lead() if t > before else ():
             if (by_s := self._last[other] - t) > _SLACK_S or (by_s := first_t - before) < -_SLACK_S:
-                # A clock on local time is off by whole quarters of an hour.
-                least_s, zone_s = before - first_t, 900 * round(-by_s / 900)
-                local = zone_s and least_s <= zone_s <= t - self._last[other]
-                found.offsets_s[other] = zone_s if local else least_s
                 gap, way = timedelta(seconds=round(abs(by_s))), "ahead of" if by_s > 0 else "behind"
                 note = f"The clocks disagree: {other} is about {gap} {way} {name}, which is used."
                 found.notes.setdefault(other, note)
-            elif other not in found.notes:
-                found.offsets_s.pop(other, None)
+                self._want_course()
         self._since_lead.clear()
+        # Tag blocks may truly go back and forth: satellites deliver late.
+        returns = 0 <= self._next_t() - self._t <= _STEP_S and found.rank != Rank.TAG
+        if returns and abs(t - self._t) > _DAY_S / 2:  # As when the date turns a second late.
+            self._last[name] = before
+            return
+        for other, last_t in self._last.items() if not t < before else ():
+            if other != name and last_t + self._offsets_s.get(other, 0) > t + _SLACK_S:
+                self._offsets_s[other] = _snapped(t - last_t, _SLACK_S)  # It has run ahead.
         self._set(t)
 
-    def _follow(self, name: str, before: float, t: float, tight: bool) -> None:
-        offsets_s, now, new = self.found.offsets_s, self.now(), math.isnan(before)
-        if name not in self._since_lead and self.found.leader in self._last:
-            self._since_lead[name] = t
-            if new and abs(t - now) > (_SLACK_S if tight else 60):
-                offsets_s.setdefault(name, now - t)
-        if name in offsets_s and not (t > before or math.isnan(now)):
+    def _others_since_lead(self) -> list[tuple[str, float]]:
+        """Nobody expects a receiver without a fix to agree."""
+        return [(name, t) for name, t in self._since_lead.items() if name not in self._void]
+
+    def _follow(self, name: str, rank: Rank, before: float, t: float) -> None:
+        offset_s, next_t = self._offsets_s.get(name, 0.0), self._next_t()
+        age_s = time.monotonic() - self._set_at_s if self._live else 0.0
+        now = self._t + int(age_s)
+        if self.found.leader in self._last:
+            self._since_lead.setdefault(name, t)
+        if t == before:
             return
-        if not (t := t + offsets_s.get(name, 0)) <= now:
-            self._set(t)
+        if next_t < now - _STEP_S and abs(t + offset_s - next_t) <= _STEP_S:
+            self._set(t + offset_s)  # The leader is about to go back too.
+            return
+        earliest = self._t - _SLACK_S
+        latest = next_t + _SLACK_S if next_t >= earliest or math.isnan(now) else math.inf
+        if self._live:
+            latest = now + _STEP_S
+        if math.isnan(before) and (self._live or rank == Rank.RADAR):
+            latest = min(latest, now + _SLACK_S)
+        elif latest == math.inf and (rank == Rank.VOID or math.isnan(before)):
+            latest = now + _STEP_S
+        moved_s = t + offset_s - now
+        if not -_SLACK_S <= moved_s <= min(_STEP_S, latest - now):
+            self._want_course()
+            tied = (
+                s
+                for s in self._ties(name, rank, t, now, latest)
+                if not (t + s < earliest or t + s > latest)
+            )
+            if math.isnan(offset_s := next(tied, now - t)):
+                return
+            self._offsets_s[name] = offset_s
+        if not t + offset_s <= now:
+            self._set(t + offset_s)
+        elif age_s > _TRUSTED_S / 2:  # It confirms the time that is carried forward.
+            self._t, self._set_at_s = now, self._set_at_s + int(age_s)
+
+    def _ties(self, name: str, rank: Rank, t: float, now: float, latest: float) -> list[float]:
+        """The offsets from the leader that a clock may have after a step or a gap, best first."""
+        had_s = self._offsets_s.get(name, 0.0)
+        usual = [had_s, 0.0] if latest < math.inf else [had_s]
+        if math.isnan(now):
+            usual *= rank != Rank.VOID
+        elif t + (zone_s := _ZONE_S * math.ceil((now - _SLACK_S - t) / _ZONE_S)) <= now + _STEP_S:
+            # It goes on in another zone. But a gap may also be of whole quarters of an hour.
+            usual.insert(len(usual) * bool(zone_s), zone_s)
+        last_t = self._ahead.others.get(len(self.found.course.times), {}).get(name)
+        if last_t is None or not self._knows_course():
+            return usual
+        # A logger stamps the leader's own line, and a void sentence comes just before the fix.
+        exact = rank in (Rank.LOGGER, Rank.VOID)
+        back_s = _snapped(self._next_t() - last_t, _SLACK_S if exact else _STEP_S)
+        wrong = name in self.found.notes and math.isnan(now)
+        return [back_s, *usual] if exact or wrong else [*usual, back_s]
 
     def _mend_rollover(self, name: str, t: float) -> None:
         other = self.found.leader

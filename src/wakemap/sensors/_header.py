@@ -5,7 +5,7 @@ import re
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
 
-from wakemap.sensors._cells import plain, word
+from wakemap.sensors._cells import is_empty, plain, word
 from wakemap.sensors.reports import SourceError
 
 NAMES = {
@@ -88,7 +88,7 @@ def find(lines: Sequence[str], mapping: Mapping[str, str]) -> Header:
     index = _complete(_match(cells, mapping), cells, mapping)
     below = _split(lines[number + 1], delimiter) if number + 1 < len(lines) else []
     measured = [below[i] for f, i in index.items() if f in _WANTED and f != "t" and i < len(below)]
-    is_units = any(map(str.strip, measured)) and not re.search(
+    is_units = not all(map(is_empty, measured)) and not re.search(
         r"\d", "".join(measured).replace("-1", "")
     )
     start = number + 1 + is_units
@@ -104,6 +104,14 @@ def find(lines: Sequence[str], mapping: Mapping[str, str]) -> Header:
                 f"which is not a known unit for {_WANTED[field]}"
             )
     return header
+
+
+def is_among(lines: Sequence[str]) -> bool:
+    """Whether they hold a header that names all that a row needs, whatever else its rows have."""
+    try:
+        return bool(find(lines, {}))
+    except SourceError:
+        return False
 
 
 def _split(line: str, delimiter: str) -> list[str]:

@@ -2,6 +2,7 @@
 
 import math
 import re
+import time
 from collections.abc import Iterable, Sequence
 from contextlib import suppress
 from datetime import UTC, datetime
@@ -19,15 +20,25 @@ SET_AFTER_T = 631_152_000
 """1990. A clock that was never set counts from 1970 or 1980."""
 UNIX_UNITS = {"unix": 1, "unix-ms": 1e3, "unix-us": 1e6, "unix-ns": 1e9}
 _LAST_T = 253_402_300_799
-_YEAR_LAST = re.compile(r"(?<![\d./-])(\d\d?)([./-])(\d\d?)\2(?:\d{4}|\d\d)(?![\d./-])")
+_RELEASED_T = 1_798_761_600
+"""2027. This machine's clock may be unset."""
+_COMPACT = {
+    8: ["%Y%m%d"],
+    10: ["%Y%m%d%H", "%y%m%d%H%M"],
+    12: ["%Y%m%d%H%M", "%y%m%d%H%M%S", "%d%m%y%H%M%S", "%m%d%y%H%M%S", "%d%m%Y%H%M"],
+    14: ["%Y%m%d%H%M%S", "%d%m%Y%H%M%S", "%m%d%Y%H%M%S"],
+}
+"""By their length, the ways to write a date and time in digits alone."""
+_YEAR_LAST = re.compile(r"(?<![\d./-])(\d\d?)([./-])(\d\d?)\2(\d{4}|\d\d)(?![\d./-])")
 _OF_DAY = re.compile(
-    r"(?<![\d:])\d\d?:\d\d:\d\d(\.\d+|,(\d{3}){1,3}(?!\d))?( ?[AP]M)?"
-    r"( ?(Z|UTC|GMT|[A-Z]{1,2}[ESD]T)\b)?( ?[+-]\d\d?(:?\d\d)?\b(?!\.))?"
+    r"(?<![\d:])\d\d?:\d\d:\d\d(\.\d+|,(\d{3}){1,3}(?!\d))?( ?[APap](\. ?)?[Mm]\b\.?)?"
+    r"( ?(Z|UTC|GMT|[A-Z]{1,2}[ESD]T)\b)?( ?[+-](0?\d|1[0-4])(:?(00|30|45))?\b(?!\.))?"
 )
 _DATE = re.compile(
     r"\d{1,4}([-/.])(\d\d?|[A-Za-z]{3,9})\1\d{1,4}"
     r"|(\d\d? [A-Za-z]{3,9}|[A-Za-z]{3,9} +\d\d?),? +\d{4}"
 )
+_DIGITS_OF_DAY = re.compile(r"(\d{1,6})(\.\d+)?")
 _DIGITS = re.compile(r"(?<![\w.])(?:(20\d{6}[T _]?\d{6})|\d{13}|\d{10}(?:\.\d+)?)Z?(?![\w.])")
 
 
@@ -37,9 +48,14 @@ def numeric_format(name: str, sample: Sequence[str]) -> str | None:
     if 2 * np.isfinite(values).sum() <= sum(not _cells.is_empty(cell) for cell in sample):
         return None
     typical, word = np.nanmedian(values), _cells.word(name)
-    if 1e11 <= typical < 2.2e13:
-        return "unix-ms" if typical < 1.9e13 else "day-first"
-    for unit in "unix-us", "unix-ns":
+    if forms := _compact_forms(sample, typical):
+        if forms[0] in ("%Y%m%d%H%M", "%Y%m%d%H%M%S") and "%y%m%d%H%M%S" not in forms:
+            return forms[0]
+        raise SourceError(
+            f"times like {typical:.15g} in column {name!r} may be dates: give --time-format "
+            f"{' or '.join(forms)}, or unix if they are seconds"
+        )
+    for unit in "unix-ms", "unix-us", "unix-ns":
         if SET_AFTER_T < typical / UNIX_UNITS[unit] < LATEST_T:
             return unit
     maybe_days = 30_000 <= typical < 80_000 and word != "t"
@@ -53,16 +69,76 @@ def numeric_format(name: str, sample: Sequence[str]) -> str | None:
     return "unix"
 
 
+def _is_past(t: float) -> bool:
+    return t < max(time.time(), _RELEASED_T) + 2 * 86_400
+
+
+def _compact_forms(sample: Sequence[str], typical: float) -> list[str]:
+    """Those in which nearly all of these numbers are dates, unless they are Unix times."""
+    cells = [cell for cell in map(str.strip, sample[:1000]) if cell.isdecimal()]
+    length = max(map(len, cells), default=0)
+    if not cells or (length == 10 and _is_past(typical)):
+        return []
+
+    def fits(form: str) -> bool:
+        times = (_parse_one(cell.zfill(length), form) for cell in cells)
+        return sum(t > SET_AFTER_T and _is_past(t) for t in times) > 0.9 * len(cells)
+
+    return list(filter(fits, _COMPACT.get(length, ())))
+
+
+def digits_of_day(name: str, cells: Iterable[str]) -> int:
+    """6 for a column of hhmmss and 4 for hhmm, whose leading zeros a spreadsheet may have dropped.
+    0 if it is not of digits alone."""
+    example, hours_first = "", False
+    for count, cell in enumerate(map(str.strip, cells)):
+        if not (digits := _DIGITS_OF_DAY.fullmatch(cell)):
+            if count < 20 and not _cells.is_empty(cell) and not example:
+                return 0
+        elif len(digits[1]) > 4:
+            return 6
+        else:
+            example, hours_first = cell, hours_first or (len(cell) == 4 and cell[0] == "0")
+    if example and not hours_first:
+        raise SourceError(
+            f"times like {example} in column {name!r} may be hhmm, or hhmmss without its zeros: "
+            "give the date's pattern and theirs, as --time-format '%Y%m%d %H%M%S'"
+        )
+    return 4 * hours_first
+
+
+def padded(cell: str, digits: int) -> str:
+    found = _DIGITS_OF_DAY.fullmatch(cell.strip())
+    return found[1].zfill(digits) + (found[2] or "") if found and digits else cell
+
+
 def day_order(texts: Iterable[str]) -> str:
-    """The first date that can be read only one way settles it for all."""
-    doubtful = ""
+    """The first date that can be read only one way settles it for all.
+
+    A year of two digits is last, unless that is in the future or has dashes, and it can be first.
+    """
+    doubtful = order = year_in_doubt = ""
+    may_be_first = True
     for text in texts:
         if date := _YEAR_LAST.search(text):
             first, second = int(date[1]), int(date[3])
             if min(first, second) <= 12 < max(first, second) <= 31:
-                return "day-first" if first > 12 else "month-first"
-            if first != second and date[2] != ".":  # Nobody writes the month first with dots.
+                order = order or ("day-first" if first > 12 else "month-first")
+            elif first != second and date[2] != ".":  # Nobody writes the month first with dots.
                 doubtful = doubtful or text
+            as_first = _parse_one(date[0], date[2].join(("%y", "%m", "%d")))
+            may_be_first &= len(date[1]) == len(date[3]) == len(date[4]) == 2 and _is_past(as_first)
+            if may_be_first and (date[2] == "-" or not _is_past(_parse_one(date[4], "%y"))):
+                year_in_doubt = year_in_doubt or text
+            if order and not may_be_first:
+                break
+    if year_in_doubt and may_be_first:
+        raise SourceError(
+            f"the date {year_in_doubt!r} may have its year first or last: give --time-format "
+            "day-first or month-first, or a pattern such as '%y-%m-%d %H:%M:%S'"
+        )
+    if order:
+        return order
     if doubtful:
         raise SourceError(
             f"the date {doubtful!r} may be day first or month first, and no row settles it: "
@@ -106,6 +182,7 @@ def _written(text: str, form: str) -> datetime:
     if re.fullmatch(r"\d{4}-\d\d-\d\d[T ]\d\d:\d\d:\d\d(\.\d+)?Z?", text):
         return datetime.fromisoformat(text)  # Thirty times as fast.
     text = re.sub(r"(?<=\d[ T])(\d\d?)\.(\d\d)\.(\d\d)", r"\1:\2:\3", _cells.plain(text).upper())
+    text = re.sub(r"([AP])\. ?M\.?", r"\1M", text)
     text = re.sub(r"(UTC|GMT) ?(?=[+-])", "", text)  # dateutil gives UTC+2 the sign of POSIX.
     text = re.sub(r"(?<= [+-]\d{4}) \S+$", "", text)  # Go writes the offset, and then its name.
     date = _YEAR_LAST.search(text)
@@ -131,10 +208,11 @@ def find(text: str) -> str:
     return (digits[1] or digits[0].rstrip("Z")) if digits else ""
 
 
-def parse_within(text: str, form: str | None) -> tuple[float, float]:
+def parse_within(sides: Sequence[str], form: str | None) -> tuple[float, float]:
     """What `find` finds, or all the text in a `form` of its own; and any second time, in digits."""
     if form and form not in ("day-first", "month-first"):
-        return float(parse([text.strip(' \t\r\n,;"')], form)[0]), math.nan
+        return float(parse([" ".join(sides).strip(' \t\r\n,;"')], form)[0]), math.nan
+    text = " | ".join(sides)  # A number on the far side of the sentence is no zone.
     found, digits = find(text), find(text.replace(":", " "))
     return _parse_found(found, form), _parse_found(digits * (digits != found), form)
 

@@ -1,26 +1,20 @@
 """Reads a whole file of reports: a table or an NMEA log, plain or packed."""
 
-import bz2
-import gzip
 import io
-import lzma
-import sys
-import zipfile
-import zlib
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass, field, replace
 from functools import cached_property
 from os import PathLike
 from pathlib import Path
-from typing import IO, Any
 
 import numpy as np
 
 from wakemap.area import Area, Floats
-from wakemap.sensors import _rows, _times, nmea
+from wakemap.sensors import _header, _rows, _times, nmea
 from wakemap.sensors._clock import Clock, Findings
 from wakemap.sensors._lines import Lines
 from wakemap.sensors._mixing import Keys
+from wakemap.sensors._packings import DAMAGE, UNPACK
 from wakemap.sensors._sorted import SortedReports, scratch_file
 from wakemap.sensors.motion import Motion
 from wakemap.sensors.radar import Radar
@@ -36,20 +30,9 @@ from wakemap.sensors.reports import (
 from wakemap.sensors.table import Table, TableOptions
 from wakemap.sensors.tracks import Tracker
 
-if sys.version_info >= (3, 14):
-    from compression import zstd
-else:
-    from backports import zstd
-
 _HEAD_LINES = 100
-_DAMAGE = (
-    EOFError,
-    zlib.error,
-    zipfile.BadZipFile,
-    gzip.BadGzipFile,
-    lzma.LZMAError,
-    zstd.ZstdError,
-)
+_MOST_READINGS = 5
+"""To find the leader, outvote it, mend a rollover, learn its course, and use that."""
 
 
 @dataclass(frozen=True, slots=True)
@@ -111,22 +94,10 @@ def read_file(
         return _read(lambda: _blocks(Path(path), on_progress), area, options or FileOptions())
     except SourceError as error:
         raise SourceError(f"{path}: {error}") from None
-    except _DAMAGE as error:
+    except DAMAGE as error:
         raise SourceError(f"{path}: the archive is damaged or cut short ({error})") from error
     except OSError as error:
         raise SourceError(f"{path}: {error.strerror or error}") from error
-
-
-def _unzip(data: IO[bytes]) -> IO[bytes]:
-    archive = zipfile.ZipFile(data)
-    names = [n for n in archive.namelist() if not n.endswith("/") and "__MACOSX" not in n]
-    if len(names) != 1:
-        raise SourceError(f"the archive holds {len(names)} files: unpack it, and feed each")
-    return archive.open(names[0])
-
-
-_UNPACK: dict[str, Any] = {".gz": gzip.open, ".bz2": bz2.open, ".xz": lzma.open, ".zip": _unzip}
-_UNPACK[".zst"] = zstd.open
 
 
 def _blocks(path: Path, on_progress: Callable[[float], None]) -> Iterator[_rows.Block]:
@@ -136,7 +107,7 @@ def _blocks(path: Path, on_progress: Callable[[float], None]) -> Iterator[_rows.
     if suffix == ".parquet":
         raise SourceError("Parquet is not read. Convert it: pandas.read_parquet(IN).to_csv(OUT)")
     with path.open("rb") as raw:
-        data = _UNPACK[suffix](raw) if suffix in _UNPACK else raw
+        data = UNPACK[suffix](raw) if suffix in UNPACK else raw
         # Only vessels' names stray beyond ASCII, and they are not used.
         for block in _rows.blocks(io.TextIOWrapper(data, "utf-8-sig", errors="replace")):
             yield block
@@ -148,13 +119,14 @@ def _read(blocks: _rows.Blocks, area: Area | None, options: FileOptions) -> Read
     text = Lines(blocks)
     if not (start := "\n".join(head)[: 1 << 16]).strip():
         raise SourceError("the file is empty")
-    if not nmea.SENTENCE.search(start) or options.table.columns:
+    first_lines = start.split("\n")[:_HEAD_LINES]
+    if not nmea.SENTENCE.search(start) or options.table.columns or _header.is_among(first_lines):
         if start.count("\0") + start.count("\ufffd") > len(start) / 10:
-            packings = ", ".join(_UNPACK)
+            packings = ", ".join(UNPACK)
             raise SourceError(
                 f"this is not UTF-8 text: save it as CSV in UTF-8, plain or {packings}"
             )
-        table = Table(text.blocks, start.split("\n")[:_HEAD_LINES], options.table)
+        table = Table(text.blocks, first_lines, options.table)
         return _gather(str(table), table.read, area, Motion(table.speed_unit), text)
 
     form, found, own = options.table.time_format, Findings(), set[int]()
@@ -176,14 +148,14 @@ def _read(blocks: _rows.Blocks, area: Area | None, options: FileOptions) -> Read
         decoder.finish()
 
     # Each reading may show which clock to trust in the next.
-    for _ in range(3):
+    for turn in range(_MOST_READINGS):
         before, known = found, len(found.notes)
         try:
             result: Reading | SourceError = _gather("NMEA log", read_log, area, Motion(), text)
         except SourceError as error:
             result = error
-        found = found if known else found.after_vote(options.start_t)
-        if found is before and len(found.notes) == known:
+        found = found if turn else found.after_vote(options.start_t)
+        if found is before and len(found.notes) == known and not found.needs_course:
             break
     if isinstance(result, SourceError):
         raise result

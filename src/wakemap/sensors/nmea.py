@@ -2,6 +2,7 @@
 
 import math
 import re
+import time
 from collections import OrderedDict
 from collections.abc import Hashable, Sequence
 from contextlib import suppress
@@ -23,6 +24,7 @@ from wakemap.sensors.radar import NO_OWN, OWN_SENTENCES, Radar, Row, Skip, has_f
 from wakemap.sensors.reports import NOT_A_VESSEL, REPEATED, Reports, Skipped, track_number, velocity
 
 MAX_LINE = 1024
+"""Of text without a sentence, and on each side of one."""
 NO_TIME = "no time known"
 SENTENCE = re.compile(r'[!$]([A-Z][A-Z0-9]{3,7},[ "#%-)+-~]*)\*([0-9A-Fa-f]{2})')
 """Its body is printable ASCII but for `!`, `$` and `*`."""
@@ -36,6 +38,9 @@ _NOT_TTM = {"TLL": "has no speed or course", "TTD": "is not read"}
 _SPARE_BITS = 24
 _TAG_TIME = re.compile(r"[\\,]c:(\d{9,10}(?:\.\d+)?|\d{13})[,*\\]")
 _TAG_STATION = re.compile(r"[\\,]s:([^,*\\]+)")
+_RXTIME = re.compile(r'"rxtime": ?"([^"]*)"')
+_JSON = re.compile(r"\{.*")
+_TELLS_TIME = re.compile(r"..VD[MO](,[^,]*){4},[4;]")
 _CUT_SHORT = re.compile(r"[!$][A-Z]{2}")
 _ARMOURED = re.compile(rb"[0-W`-w]+")
 _MARKS = 1 << 40
@@ -56,19 +61,25 @@ class Heard:
         self.echoes = Echoes()
         self.own = set() if own is None else own
         """The MMSIs in `VDO`. A second receiver hears them as it does any other."""
-        self._seen: OrderedDict[int, tuple[float, str]] = OrderedDict()
+        self._seen: OrderedDict[int, tuple[float, str, object, float]] = OrderedDict()
 
-    def check(self, report: Hashable, t: float, dated: bool, station: str = "") -> None:
+    def check(
+        self, report: Hashable, t: float, dated: bool, clock: Clock, station: str = ""
+    ) -> None:
         """A `dated` report names its own second, so a true new one differs for a minute. The
-        `station` that heard it is given for a vessel under way, which never repeats one."""
-        last_t, by = self._seen.get(key := hash(report), (math.inf, station))
-        if abs(t - last_t) <= (30.0 if dated else 1.0):
+        `station` that heard it is given for a vessel under way, which never repeats one.
+
+        Two senders' clocks may differ, so their copies are compared by when they came."""
+        key, now_s = hash(report), time.monotonic()
+        last_t, by, its_clock, came_s = self._seen.get(key, (math.inf, station, clock, 0.0))
+        apart_s = abs(t - last_t) if its_clock is clock else min(abs(t - last_t), now_s - came_s)
+        if apart_s <= (30.0 if dated else 1.0):
             raise Skip(REPEATED)
         if dated and by != station:
             gap = timedelta(seconds=round(abs(t - last_t)))
             note = f"The clocks disagree: stations {by} and {station} date one report {gap} apart."
             raise Skip(REPEATED, note + " Rows that only the wrong one heard are misdated.")
-        self._seen[key] = t, station
+        self._seen[key] = t, station, clock, now_s
         self._seen.move_to_end(key)
         if len(self._seen) > self.LIMIT:
             self._seen.popitem(last=False)
@@ -93,7 +104,7 @@ class Decoder:
         """Never raises for what is in the line. A lost line end may leave several sentences."""
         self._line += 1
         rows = []
-        pieces = SENTENCE.split(line[:MAX_LINE])
+        pieces = SENTENCE.split(line)
         if len(pieces) == 1 and line.startswith("{"):
             self._skip("JSON without a sentence")
             self._skipped.notes["json"] = "The source sends decoded JSON. Have it send NMEA."
@@ -105,7 +116,7 @@ class Decoder:
                 if checksum(body.encode()) != int(check, 16):
                     raise Skip(_DAMAGED)
                 if before or after.strip():
-                    self._stamp(before, after if len(pieces) == 4 else "")
+                    self._stamp(before[-MAX_LINE:], body, after[:MAX_LINE] * (len(pieces) == 4))
                 if row := self._sentence(body, check):
                     rows.append(row)
             except Skip as skip:
@@ -147,7 +158,7 @@ class Decoder:
         return None
 
     def _assemble(self, part: AISSentence) -> AISSentence | None:
-        if not _ARMOURED.fullmatch(part.payload):
+        if not (_ARMOURED.fullmatch(part.payload) or (part.frag_num > 1 and not part.payload)):
             raise Skip(_DAMAGED)
         if part.frag_cnt == 1:
             return part
@@ -189,8 +200,9 @@ class Decoder:
         if own:
             now = self._clock.now()
             self.radar.locate(now, report.lon, report.lat, "AIVDO")
-            self.radar.move(now, speed_kn, report.course if ais.is_course(report.course) else -1)
-            self.radar.head(now, getattr(report, "heading", 511))
+            course_deg = report.course if ais.is_course(report.course) else -1
+            self.radar.move(now, speed_kn, course_deg, "AIVDO")
+            self.radar.head(now, getattr(report, "heading", 511), "AIVDO")
             if report.mmsi not in self._heard.own and report.mmsi in self._heard.echoes.reports:
                 self._clock.found.notes["own"] = f"{report.mmsi} is the craft itself, by its VDO."
             self._heard.own.add(report.mmsi)
@@ -207,7 +219,7 @@ class Decoder:
         t = self._now()
         # Not by its payload: a repeater changes some other bits.
         content = (report.mmsi, report.lon, report.lat, speed_kn, report.course, second)
-        self._heard.check(content, t, second < 60, self._station * (speed_kn > 1))
+        self._heard.check(content, t, second < 60, self._clock, self._station * (speed_kn > 1))
         vx, vy = velocity(speed_kn * KNOT_M_S, report.course)
         mark = track_number(str(content)) % _MARKS
         return self._heard.echoes.report((t, report.lon, report.lat, vx, vy, report.mmsi, mark))
@@ -225,33 +237,39 @@ class Decoder:
             self._clock.read(body[:5], Rank.RADAR, own_t := self._clock.nearest(ttm.timestamp))
             t = own_t if abs(own_t - self._now()) <= 5 else self._now()
         row = self.radar.target(t, ttm)
-        self._heard.check((body, row[5]), t, dated)
+        self._heard.check((body, row[5]), t, dated, self._clock)
         return self._heard.echoes.target(row)
 
     def _own(self, sentence: Any, name: str) -> None:
         kind, of_day = sentence.sentence_type, getattr(sentence, "timestamp", None)
-        # A receiver that loses its fix keeps time. One that never had a fix may have any time.
-        if isinstance(of_day, TimeOfDay) and (
-            kind == "ZDA" or has_fix(sentence) or self._clock.knows(name)
-        ):
+        if isinstance(of_day, TimeOfDay):
             day = sentence.datestamp if kind in ("RMC", "ZDA") else None
             if isinstance(day, date):
                 rank = Rank.ZDA if kind == "ZDA" else Rank.GNSS if name[0] == "G" else Rank.RELAYED
-                self._clock.read(name, rank, datetime.combine(day, of_day, UTC).timestamp())
+                t = datetime.combine(day, of_day, UTC).timestamp()
             else:
-                self._clock.read(name, Rank.OF_DAY, self._clock.nearest(of_day))
+                rank, t = Rank.OF_DAY, self._clock.nearest(of_day)
+            if kind != "ZDA" and not has_fix(sentence):
+                name, rank = f"{name} without a fix", Rank.VOID
+            self._clock.read(name, rank, t)
         self.radar.observe(self._clock.now(), sentence)
 
-    def _stamp(self, before: str, after: str) -> None:
+    def _stamp(self, before: str, body: str, after: str) -> None:
         """The time in a tag block's `c:`, or that a logger wrote around the sentence."""
         if tagged := _TAG_TIME.search(before):
             t, self._station = float(tagged[1]), "".join(_TAG_STATION.findall(before))
             self._clock.read("the tag blocks", Rank.TAG, t / 1000 if t > 1e11 else t)
-        elif (around := re.sub(r"\\.*\\", "", before) + " " + after).strip():
-            written, digits = _times.parse_within(around, self._time_format)
-            # Digits beside a written time may be anything, but a receiver's `rxtime` is UTC.
-            self._clock.read("the receiver", Rank.TAG if "rxtime" in around else Rank.ZDA, digits)
+            return
+        before, received = re.sub(r"\\.*\\", "", before), _RXTIME.search(before + after)
+        # JSON also has what the sentence says, decoded, and a base station says the time.
+        if "{" in before and (received or _TELLS_TIME.match(body)):
+            before, after = _JSON.sub("", before), after.rpartition("}")[2]
+        if (before + after).strip():
+            written, digits = _times.parse_within([before, after], self._time_format)
+            self._clock.read("a number on each line", Rank.ZDA, digits)
             self._clock.read("the logger", Rank.LOGGER, written)
+        if received:
+            self._clock.read("the receiver", Rank.TAG, _times.parse_within([received[1]], None)[0])
 
     def _now(self) -> float:
         if math.isnan(t := self._clock.now()):

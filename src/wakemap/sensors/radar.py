@@ -1,6 +1,7 @@
 """Radar targets (`TTM`). They are given from the radar, so they need the craft's own motion."""
 
 import math
+from collections import Counter
 from typing import Any
 
 import pynmea2
@@ -14,9 +15,14 @@ _GEOD = pyproj.Geod(ellps="WGS84")
 _UNITS_M = {"N": 1852.0, "K": 1000.0, "S": 1609.344}
 _FRESH_S = 10.0
 """The craft's own position, motion and heading are used for this long."""
+_SWEEP_S = 2.5  # At 24 turns a minute.
 _GONE_S = 60.0
 _AGREE_M = 200.0
 _FASTEST_M_S = 30.0
+_AGREE_DEG = 10.0
+_RANKS = {"HDT": 0, "THS": 0, "RMC": 1, "VTG": 1, "OSD": 2, "VDO": 3, "HDG": 4, "HDM": 5, "VHW": 6}
+"""Of the sources of heading and of motion, best first: gyros and GNSS, what repeats them, then
+magnetic compasses and speed logs."""
 _MAX_TARGETS = 4096
 OWN_SENTENCES = ("RMC", "GGA", "GNS", "GLL", "VTG", "HDT", "THS", "HDG", "HDM", "VHW", "OSD", "ZDA")
 NO_OWN = "radar target without the craft's own "
@@ -45,6 +51,10 @@ def _number(value: Any, side: str = "") -> float:
         return math.nan
 
 
+def _rank(source: str) -> tuple[int, bool]:
+    return _RANKS[source[2:]], source[0] != "G"
+
+
 def has_fix(own: Any) -> bool:
     """Not pynmea2's `is_valid`, which takes a receiver without an integrity check for void."""
     match own.sentence_type:
@@ -67,8 +77,12 @@ class Radar:
         self._reference = (reference or " ")[0].upper()
         self._own: dict[str, tuple[float, Any]] = {}
         self._fixed_by = ""
+        self._told_by: dict[str, str] = {}
+        """The source of the heading, and of the motion."""
         self._doubted: set[str] = set()
         self._variation_deg = math.nan
+        self._sweeps: Counter[tuple[str, int]] = Counter()
+        """Each target's reports at the time of the last fix. Without a clock, they show its age."""
         self._lives: dict[tuple[str, int], int] = {}
 
     @property
@@ -94,42 +108,72 @@ class Radar:
                 return
         self._fixed_by = self._fixed_by or source
         self._own["position"] = t, (lon, lat)
+        self._sweeps.clear()
 
-    def move(self, t: float, speed_kn: float, course_deg: float) -> None:
+    def move(self, t: float, speed_kn: float, course_deg: float, source: str) -> None:
         if 0 <= speed_kn < 0.05:
-            self._own["motion"] = t, (0.0, 0.0)
+            self._believe("motion", t, (0.0, 0.0), source)
         elif ais.is_speed(speed_kn) and 0 <= course_deg <= 360:
-            self._own["motion"] = t, velocity(speed_kn * KNOT_M_S, course_deg)
+            self._believe("motion", t, velocity(speed_kn * KNOT_M_S, course_deg), source)
 
-    def head(self, t: float, heading_deg: float) -> None:
-        if 0 <= heading_deg <= 360:
-            self._own["heading"] = t, heading_deg
+    def head(self, t: float, heading_deg: float, source: str) -> None:
+        """One that a better source has shown to be wrong is not used when that falls silent."""
+        if not 0 <= heading_deg <= 360:
+            return
+        last_t, last_deg = self._own.get("heading", (math.nan, math.nan))
+        apart_deg, other = (
+            abs((heading_deg - last_deg + 180) % 360 - 180),
+            self._told_by.get("heading"),
+        )
+        if other and other != source and abs(t - last_t) <= 1:
+            best, worse = sorted((other, source), key=_rank)
+            if apart_deg > _AGREE_DEG:
+                self._doubted.add(f"heading of {worse}")
+                self.notes.setdefault(
+                    "heading",
+                    f"The craft's own headings disagree: {worse} is {apart_deg:.0f} degrees from "
+                    f"{best}, which is used.",
+                )
+            else:
+                self._doubted.discard(f"heading of {worse}")
+        if f"heading of {source}" not in self._doubted:
+            self._believe("heading", t, heading_deg, source)
+
+    def _believe(self, what: str, t: float, value: Any, source: str) -> None:
+        """The best source holds while it is fresh. Of equals, the first heard."""
+        other = self._told_by.get(what, source)
+        stale = not abs(t - self._own.get(what, (t,))[0]) <= _FRESH_S
+        if other == source or stale or _rank(source) < _rank(other):
+            self._own[what], self._told_by[what] = (t, value), source
 
     def observe(self, t: float, own: Any) -> None:
         """Takes what it can from one of `OWN_SENTENCES`."""
-        kind = own.sentence_type
+        kind, source = own.sentence_type, own.talker + own.sentence_type
         # pynmea2 gives 0 degrees for an empty field.
         if has_fix(own) and own.lat and own.lon and own.lat_dir + own.lon_dir in _QUADRANTS:
-            self.locate(t, own.longitude, own.latitude, own.talker + kind)
+            self.locate(t, own.longitude, own.latitude, source)
             if kind == "RMC":
-                self.move(t, _number(own.spd_over_grnd), _number(own.true_course))
+                self.move(t, _number(own.spd_over_grnd), _number(own.true_course), source)
                 self._vary(_number(own.mag_variation, own.mag_var_dir))
         elif kind == "VTG" and own.faa_mode != "N":
-            self.move(t, _number(own.spd_over_grnd_kts), _number(own.true_track))
+            self.move(t, _number(own.spd_over_grnd_kts), _number(own.true_track), source)
         elif kind == "HDT" or (kind == "THS" and own.mode in ("A", "E", "M")):
-            self.head(t, _number(own.heading))
+            self.head(t, _number(own.heading), source)
         elif kind == "OSD":
-            self.head(t, _number(own.heading) if own.status == "A" else math.nan)
+            self.head(t, _number(own.heading) if own.status == "A" else math.nan, source)
             if {own.course_true, own.speed_ref} <= set("BPR"):  # Over the ground, not the water.
                 speed_kn = _number(own.speed) * _UNITS_M.get(own.speed_unit, math.nan) / 1852
-                self.move(t, speed_kn, _number(own.course))
+                self.move(t, speed_kn, _number(own.course), source)
         elif kind in ("HDG", "HDM", "VHW"):
             magnetic_deg = _number(own.heading_magnetic if kind == "VHW" else own.heading)
             if kind == "HDG":
                 self._vary(_number(own.variation, own.var_dir))
                 magnetic_deg += _number(own.deviation or 0, own.dev_dir)
-            self.head(t, (magnetic_deg + self._variation_deg) % 360)
-            self.head(t, _number(own.heading_true) if kind == "VHW" else math.nan)
+            true_deg = _number(own.heading_true) if kind == "VHW" else math.nan
+            if math.isnan(true_deg):
+                self.head(t, (magnetic_deg + self._variation_deg) % 360, source)
+            elif true_deg or magnetic_deg:  # A speed log without a compass fills both with 0.
+                self.head(t, true_deg, source)
 
     def _vary(self, variation_deg: float) -> None:
         if abs(variation_deg) <= 180:
@@ -164,6 +208,11 @@ class Radar:
             raise Skip("radar target without a reference, T or R (give --radar-reference true)")
         if bearing_from == course_from == "R":
             raise Skip("radar course may be from north or from the bow (set true vectors)")
+
+        if self._at is None and t == self._own.get("position", (math.nan,))[0]:
+            self._sweeps[key] += 1
+            if self._sweeps[key] > _FRESH_S / _SWEEP_S:
+                raise Skip(NO_OWN + "position")
 
         if bearing_from == "R":
             bearing += self._fresh(t, "heading")[1]

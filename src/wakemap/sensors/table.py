@@ -27,7 +27,7 @@ NEGATIVE_COURSES = ("ais", "signed", "skip")
 _LABELS = {"t": "time", "lon": "position", "lat": "position", "x": "position", "y": "position"}
 _LABELS |= {"speed": "speed", "course": "course", "vx": "velocity", "vy": "velocity"}
 
-_WITH_DATE = re.compile(r"\d{8}|\d[/.-]\w+[/.-]\d+[ T]| \d{4}")
+_WITH_DATE = re.compile(r"(?<![.,\d])\d{8}|\d[/.-]\w+[/.-]\d+[ T]| \d{4}")
 _DANISH = re.compile(r"\s*\d\d/(0\d|1[012])/\d{4} ")
 _RAW_DEGREE = 600_000
 
@@ -50,13 +50,15 @@ class Table:
         self._blocks = blocks
         self._options = options
         self._header = header = _header.find(head, options.columns)
-        self._index = header.index
+        self._index, self._digits_of_day = header.index, 0
         first = next(self._chunks(Skipped()), Chunk((), dict.fromkeys(self._index, ())))
         if not (options.time_format or "t" in options.columns) and self._choose_time(first):
             first = next(self._chunks(Skipped()))
         sample = first.cells
         if "date" in sample and any(map(_WITH_DATE.search, sample["t"][:20])):
             del self._index["date"]  # The time column has the date too.
+        if "date" in self._index:
+            self._digits_of_day = self._find_digits_of_day()
         if "track" in sample and all(map(_cells.is_empty, sample["track"])):
             del self._index["track"]
         if {"x", "course"} <= sample.keys() and "x" not in options.columns:
@@ -104,6 +106,12 @@ class Table:
             )
         return False
 
+    def _find_digits_of_day(self) -> int:
+        if "%" in (form := self._options.time_format or ""):
+            return 6 if "%H%M%S" in form else 4 * form.endswith("%H%M")
+        cells = (t for chunk in self._chunks(Skipped()) for t in chunk.cells["t"])
+        return _times.digits_of_day(self._header.name("t"), cells)
+
     def _find_time_format(self, sample: Sequence[str]) -> str:
         form = _times.numeric_format(self._header.name("t"), sample)
         danish = "kind" in self._index and all(
@@ -142,7 +150,8 @@ class Table:
     def _times(self, chunk: Chunk) -> Sequence[str]:
         if "date" not in self._index:
             return chunk.cells["t"]
-        return [f"{d} {t}" for d, t in zip(chunk.cells["date"], chunk.cells["t"], strict=True)]
+        both = zip(chunk.cells["date"], chunk.cells["t"], strict=True)
+        return [f"{day} {_times.padded(of_day, self._digits_of_day)}" for day, of_day in both]
 
     def _reports(self, chunk: Chunk, skipped: Skipped) -> Reports:
         cells = chunk.cells

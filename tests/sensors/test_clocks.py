@@ -1,0 +1,131 @@
+"""Made-up voyages with a right GPS, and every kind of trouble in the clocks beside it."""
+
+import json
+import time
+from datetime import UTC, datetime
+from random import Random
+
+import numpy as np
+import pytest
+from sensors.sentences import T, framed, vdm
+from sizes import FULL
+
+from wakemap.sensors import Skipped, nmea, read_file
+from wakemap.sensors._clock import Clock
+from wakemap.sensors.radar import Radar
+
+PLACE = "5348.000,N,00400.000,W"
+OFFSETS_S = 0, 0, 17, -40, 3600, -10_800, 19_800, 50_000, -400 * 86_400
+FIRMWARE_T = 315_964_782, 1_136_073_600, 946_684_800, 3_471_292_790
+
+
+def at(t, form):
+    return datetime.fromtimestamp(t, UTC).strftime(form)
+
+
+def gps(t, fixed=True):
+    of_day, place = at(t, "%H%M%S"), PLACE if fixed else ",,,"
+    rmc = f"GPRMC,{of_day},{'A' if fixed else 'V'},{place},0,0,{at(t, '%d%m%y')},,,{'NA'[fixed]}"
+    return [framed(rmc), framed(f"GPGGA,{of_day},{place},{fixed:d},8,1,0,M,0,M,,")]
+
+
+def voyage(random, live=False):
+    """Each second's true time and lines. A vessel's id tells when it reported.
+
+    A log has several days. Each may begin without a fix, and the GPS may restart at any time.
+    """
+    t, order = T + random.randrange(86_400), random.choice((1, -1))
+    logged, plotted = random.random() < 0.5, random.random() < 0.5
+    for day in range(1 if live else 3):
+        t += day and random.choice((600, 10 * 3600, 14 * 3600, 30 * 3600, 9 * 86_400))
+        logger_s, plotter_s = random.choices(OFFSETS_S, k=2)
+        void_until = t + random.choice((0, 0, 70)) * (not live)
+        gps_s = random.choice((t, *FIRMWARE_T)) - t
+        for second in range(240):
+            t += 1
+            if 80 < second < 150 and t > void_until + 5 and random.random() < 0.02:
+                void_until, gps_s = t + random.choice((3, 80)), random.choice((t, *FIRMWARE_T)) - t
+            if t > void_until + 5 and random.random() < 0.02:
+                logger_s, plotter_s = random.choices(OFFSETS_S, k=2)
+            lines = (gps(t + gps_s, False) if t < void_until else gps(t))[::order]
+            lines += [framed(f"IIZDA,{at(t + plotter_s, '%H%M%S,%d,%m,%Y')},00,00")] * plotted
+            if second % 3 == 1:
+                report = vdm(mmsi=200_000_000 + t - T, second=t % 60)
+                lines.insert(random.randint(1, len(lines)), report)
+            stamp = at(t + logger_s, "%Y-%m-%dT%H:%M:%S ") * logged
+            yield t, [stamp + line for line in lines]
+
+
+def assert_timely(t, track):
+    """While the GPS has no fix, another clock's step of under a minute looks like time passing."""
+    errors_s = np.abs(np.asarray(t) - (np.asarray(track) - 200_000_000 + T))
+    assert errors_s.max() <= 60
+
+
+@pytest.mark.parametrize("seed", range(100 if FULL else 10))
+def test_every_row_of_a_log_has_its_time(tmp_path, seed):
+    lines = [line for _, its in voyage(Random(seed)) for line in its]
+    (path := tmp_path / "boat.log").write_text("\n".join(lines))
+    reports = read_file(path).reports
+    assert len(reports) == 240
+    assert_timely(reports.t, reports.track)
+
+
+@pytest.mark.parametrize("seed", range(100 if FULL else 10))
+def test_every_live_row_has_its_time(seed, monkeypatch):
+    decoder, rows = nmea.Decoder(Skipped(), Clock(live=True), Radar(), nmea.Heard()), []
+    for t, lines in voyage(Random(seed), live=True):
+        monkeypatch.setattr(time, "monotonic", lambda t=t: t)
+        monkeypatch.setattr(time, "time", lambda: 10.0)  # It has no battery.
+        rows += [row for line in lines for row in decoder.decode(line)]
+    assert len(rows) == 80
+    assert_timely([row[0] for row in rows], [row[5] for row in rows])
+
+
+def times_in(tmp_path, lines):
+    (path := tmp_path / "boat.log").write_text("\n".join(lines))
+    return (read_file(path).reports.t - T).tolist()
+
+
+@pytest.mark.parametrize("days", [-1, 1])
+def test_one_fix_with_another_days_date_dates_no_row(tmp_path, days):
+    seconds = [
+        (gps(T + s + 86_400 * days * (s == 2))[0], vdm(mmsi=367_000_000 + s)) for s in range(5)
+    ]
+    assert times_in(tmp_path, np.ravel(seconds)) == pytest.approx(range(5), abs=1)
+
+
+def test_a_base_stations_decoded_time_is_not_the_receivers(tmp_path):
+    def wrapped(sentence, s, key, **more):
+        return json.dumps({key: at(T + s, "%Y%m%d%H%M%S"), "nmea": [sentence], **more})
+
+    for key in "rxtime", "received":
+        lines = []
+        for s in range(0, 40, 10):
+            told = dict(year=2024, month=1, day=31, hour=13, minute=5, second=s)
+            decoded = at(T + s - 3600, "%Y-%m-%dT%H:%M:%SZ")
+            lines += [wrapped(vdm(type=4, mmsi=2320001, **told), s, key, timestamp=decoded)]
+            lines += [wrapped(vdm(second=s), s, key)]
+        assert times_in(tmp_path, lines) == [0, 10, 20, 30]
+
+
+@pytest.mark.parametrize(
+    "form",
+    [
+        "%d/%m/%Y %I:%M:%S pm {}",
+        "%d/%m/%Y %I:%M:%S p.m. {}",
+        "%d/%m/%Y %I:%M:%S\u202fp. m. {}",
+        "%Y-%m-%d %H:%M:%S {} -85",
+        "%Y-%m-%d %H:%M:%S {} +3",
+        "%Y-%m-%d %H:%M:%S -101 {}",
+        "%Y-%m-%d %H:%M:%S.000000000 {}",
+    ],
+)
+def test_a_loggers_time_is_read_whatever_stands_beside_it(tmp_path, form):
+    lines = [at(T + s, form).format(vdm(second=s)) for s in (0, 10)]
+    assert times_in(tmp_path, lines) == [0, 10]
+
+
+def test_every_sentence_is_read_where_line_ends_were_lost(tmp_path):
+    line = "".join(gps(T + s)[0] + vdm(second=s % 60, mmsi=367_000_000 + s) for s in range(200))
+    assert times_in(tmp_path, [line]) == [*range(200)]
