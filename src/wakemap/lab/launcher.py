@@ -20,7 +20,7 @@ from yarl import URL
 from wakemap.admin.authority import FLEET_FILE, Authority, seeds_of
 from wakemap.admin.coastline import read as read_coastline
 from wakemap.area import Area
-from wakemap.credentials import API_PORT, PEER_PORT, write_json
+from wakemap.credentials import API_PORT, PEER_PORT, Bundle, write_json
 from wakemap.errors import WakemapError
 from wakemap.fleet import Running, RunningCraft
 from wakemap.lab.air import Air
@@ -51,6 +51,21 @@ def _reserve_block(crafts: Iterable[int], port: int) -> tuple[int, socket.socket
         else:
             return block, lock
     raise WakemapError(f"no 127.x address has UDP {port} and TCP {API_PORT} free: {cause}")
+
+
+def _reserve_fleet(authority: Authority) -> socket.socket:
+    """Copies of craft would find the first ones by their cards, and fork every stream."""
+    fleet = Bundle.load(authority.bundle_folder(min(authority.serving()))).fleet
+    lock = socket.socket(socket.AF_UNIX)
+    try:
+        lock.bind(f"\0wakemap fleet {fleet}")
+    except OSError:
+        lock.close()
+        raise WakemapError(
+            f"the fleet in {authority.folder}, or a copy of it, already runs on this machine;"
+            " stop that first, or try the copy on a machine that cannot reach it"
+        ) from None
+    return lock
 
 
 def _describe(authority: Authority, block: int, craft: int) -> RunningCraft:
@@ -123,6 +138,7 @@ class LocalFleet:
     def __enter__(self) -> Self:
         with ExitStack() as cleanup:
             self._forget_last_run()
+            cleanup.enter_context(_reserve_fleet(self._authority))
             serving = self._authority.serving()
             block, lock = _reserve_block(serving, self._authority.peer_port)
             cleanup.enter_context(lock)
