@@ -343,3 +343,24 @@ def test_kept_marks_keep_their_ages_when_the_wall_clock_steps(monkeypatch):
     Marks({}, records.__setitem__).keep((7, 50))
     monkeypatch.setattr(ages.time, "time", lambda: 0)
     assert Marks(records, None).take_found() == [(7, pytest.approx(50, abs=5))]
+
+
+@pytest.mark.xfail(reason="neither side can know what the other hears", strict=True)
+def test_a_partition_doubles_no_report():
+    harbour = Harbour("1a", "4a")
+    harbour.run(20, {"1a", "4a"})
+    harbour.partition(harbour.hosts[:3], harbour.hosts[3:])
+    harbour.run(30, {"1a", "4a"})
+    harbour.mend()
+    assert harbour.doubled_s() <= 3
+
+
+@pytest.mark.xfail(reason="a late copy of such a report looks like its repeat", strict=True)
+def test_a_stall_doubles_no_report_where_all_vessels_are_at_rest():
+    harbour = Harbour("1a", "4a")
+    harbour.run(20, {"1a", "4a"})
+    harbour.stopped = {"4a"}
+    harbour.run(70, {"1a", "4a"})
+    harbour.late_s.update({("4a", held): harbour.second - held[0] for held in harbour.held["4a"]})
+    harbour.stopped = set()
+    assert harbour.doubled_s() <= 3

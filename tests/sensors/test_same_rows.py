@@ -261,3 +261,16 @@ def test_a_craft_of_0_5_0_does_not_turn_a_ledger_away_with_its_own_mark(read, tm
         assert not ledger.made(as_kept)
         ledger.claim(mark, again=False)
         assert ledger.made(as_kept)
+
+
+@pytest.mark.xfail(reason="a mark has only 32 of its file's rows", strict=True)
+def test_a_short_excerpt_of_another_ledgers_file_is_not_taken_for_new(read):
+    with pytest.raises(WakemapError):
+        known(read(HEADER + ais_rows([3])), saved_mark(read(HEADER + ais_rows(range(500)))))
+
+
+@pytest.mark.xfail(reason="its ledger has only the fingerprint of a wrong vessel", strict=True)
+def test_a_line_that_0_5_0_read_half_written_is_known_when_whole(read):
+    held, whole = read(FIRST[:-2]).fingerprints, read(FIRST)
+    missing = np.setdiff1d(held, whole.fingerprints)
+    assert set(_redated.as_held(whole.reports, whole.fingerprints, [missing])) == set(held)
