@@ -6,4 +6,4 @@ An independent model that tested the clients found it. It said "wait" with 200, 
 
 **Fix.** Such a craft says 503. A feed that settles nothing for 45 s says so, and tells its craft's metrics.
 
-**Test.** `test_a_live_feed_asks_another_craft_if_one_cannot_say_what_to_count` in `tests/sensors/test_no_row_lost.py`.
+**Test.** `test_a_live_feed_saves_every_sector_after_its_first_craft_is_retired` in `tests/sensors/test_no_row_lost.py`.

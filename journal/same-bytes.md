@@ -24,7 +24,11 @@ They hold only fingerprints. Refusing whenever some were missing would have stop
 one to one in each step. Undone with a row's vessel and position, it gives a time, or 64 bits of noise. So one pass over the
 file finds the row that a fingerprint was, and one more finds all that moved by as much. A ferry can be at yesterday's exact
 position, so a run counts as these rows only if three under way are found before three are missed. If a drifting clock uses up
-a few seconds of this, the file is refused. A line that such a release read half written may still count twice.
+a few seconds of this, the file is refused.
+
+A row that such a release put elsewhere, by a wrong heading, or read half written, has no word to undo it by. If the run's other rows are here, its lost ones are
+taken for the first unknown rows of the same seconds, provided that none is left over among the known. If none of its rows is here, the file is refused when it has the
+same name, or radar targets at the very times at which the run's batches begin and end. Another boat's log can be refused so, and `--again` is then exact.
 
 ## Other ledgers
 

@@ -3,6 +3,7 @@
 import socket
 import sqlite3
 import subprocess
+import time
 from contextlib import closing
 
 import pytest
@@ -263,3 +264,14 @@ def test_a_damaged_backlog_is_named_and_stops_no_feed(feed, tmp_path):
         broadcast([report(0)], address)
         assert "live-0.sqlite cannot be read" in process.stderr.readline()
         until(lambda: counted(craft) == [0])
+
+
+def test_a_stream_without_line_ends_loses_no_sentence(feed):
+    data = b"".join(map(report, range(100))) + b"\n"
+    with socket.create_server(("127.0.0.1", 0)) as receiver, serving(ScriptedCraft()) as craft:
+        feed("tcp://{}:{}".format(*receiver.getsockname()), craft)
+        with receiver.accept()[0] as line:
+            for start in range(0, len(data), 1500):
+                line.sendall(data[start : start + 1500])
+                time.sleep(0.1)
+            until(lambda: counted(craft) == list(range(100)))

@@ -14,11 +14,11 @@ from msgspec import structs, to_builtins
 from sensors import old_ledgers
 from sensors.eight_rows import until
 from sensors.feeding import boat_log, finish, listening, write_table
-from sensors.sentences import T
+from sensors.sentences import T, framed, vdm
 
 from wakemap import WakemapError
 from wakemap.node.api.files import Mark
-from wakemap.sensors import FileOptions, TableOptions, _redated, read_file
+from wakemap.sensors import FileOptions, TableOptions, _old_runs, read_file
 from wakemap.sensors.file_marks import new_mark, saved_elsewhere
 from wakemap.sensors.ledger import Ledger
 
@@ -113,8 +113,8 @@ def test_other_vessels_of_the_same_hours_are_new(read):
 
 
 def test_a_mark_of_0_5_0_is_found_past_a_late_row_and_refuses_a_mended_line(read):
-    before, after, rows = GROWN["a late row"]
-    assert known(read(after), saved_mark(read(before), "0.5.0")) == rows
+    for before, after, rows in GROWN["a late row"], GROWN["a clock that starts late"]:
+        assert known(read(after), saved_mark(read(before), "0.5.0")) == rows
     before, after, _ = GROWN["half a line"]
     with pytest.raises(WakemapError):
         known(read(after), saved_mark(read(before), "0.5.0"))
@@ -135,12 +135,12 @@ def test_an_interrupted_again_goes_on_where_it_was(feed, tmp_path):
 def test_old_fingerprints_are_found_under_a_drifting_clock_but_not_in_another_days_berths(read):
     rows = read(boat_log(90)).reports
     drifted = np.concatenate([rows[i : i + 1].fingerprints(7 * i) for i in range(len(rows))])
-    held = _redated.as_held(rows, rows.fingerprints(), [np.sort(drifted)])
+    held = _old_runs.as_held(rows, rows.fingerprints(), [np.sort(drifted)])
     assert set(held) == set(drifted)
     next_day = read(boat_log(90, first_s=86_400)).reports
     next_day.north[next_day.vx > 1] += 1e-4
     prints = next_day.fingerprints()
-    assert (_redated.as_held(next_day, prints, [np.sort(rows.fingerprints())]) == prints).all()
+    assert (_old_runs.as_held(next_day, prints, [np.sort(rows.fingerprints())]) == prints).all()
 
 
 @pytest.mark.parametrize(
@@ -269,8 +269,43 @@ def test_a_short_excerpt_of_another_ledgers_file_is_not_taken_for_new(read):
         known(read(HEADER + ais_rows([3])), saved_mark(read(HEADER + ais_rows(range(500)))))
 
 
-@pytest.mark.xfail(reason="its ledger has only the fingerprint of a wrong vessel", strict=True)
+def old_run(reports, same_name=False):
+    parts = (reports[start : start + 30] for start in range(0, len(reports), 30))
+    return _old_runs.Run(same_name, [(its.fingerprints(), its.t[0], its.t[-1]) for its in parts])
+
+
+def known_to(run, reading):
+    rows, names = _old_runs.old_names(reading, [run], np.zeros(len(reading.reports), bool))
+    found = np.isin(reading.fingerprints, run.held)
+    found[rows] |= np.isin(names, run.held)
+    return np.flatnonzero(found).tolist()
+
+
+def radar_log(seconds, heading, ais=False):
+    """Its target's bearing is relative, so another heading puts it elsewhere."""
+    lines = []
+    for t in range(T, T + seconds):
+        rmc = time.strftime("GPRMC,%H%M%S.00,A,5348.0,N,00400.0,W,0,0,%d%m%y,,,A", time.gmtime(t))
+        target = f"RATTM,01,{1 + (t - T) / 360:.4f},10.0,R,10.0,{heading + 10}.0,T,,,N,,T,,,A"
+        lines += map(framed, [rmc, f"HEHDT,{heading}.0,T", target])
+        lines += [vdm(lon=-4.1 + (t - T) * 7.8e-5, second=t % 60)] * ais
+    return "\n".join(lines)
+
+
 def test_a_line_that_0_5_0_read_half_written_is_known_when_whole(read):
-    held, whole = read(FIRST[:-2]).fingerprints, read(FIRST)
-    missing = np.setdiff1d(held, whole.fingerprints)
-    assert set(_redated.as_held(whole.reports, whole.fingerprints, [missing])) == set(held)
+    grown = read(FIRST + ais_rows([19], 7).splitlines()[-1])
+    assert known_to(old_run(read(FIRST[:-2]).reports), grown) == list(range(100))
+
+
+def test_targets_that_0_5_0_put_elsewhere_are_known_among_its_other_rows_or_else_refused(read):
+    run = old_run(read(radar_log(50, heading=0, ais=True)).reports)
+    assert known_to(run, read(radar_log(80, heading=90, ais=True))) == list(range(100))
+    with pytest.raises(WakemapError, match="an earlier release may have sent"):
+        known_to(old_run(read(radar_log(50, heading=0)).reports), read(radar_log(80, heading=90)))
+
+
+def test_other_vessels_of_0_5_0s_hours_are_new_unless_the_file_has_its_name(read):
+    others = read(FIRST.replace(",3670", ",3680"))
+    assert known_to(old_run(read(FIRST).reports), others) == []
+    with pytest.raises(WakemapError, match="an earlier release may have sent"):
+        known_to(old_run(read(FIRST).reports, same_name=True), others)

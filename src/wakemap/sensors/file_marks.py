@@ -57,6 +57,7 @@ class _Rows:
     def __init__(self, reading: Reading, marks: list[Mark]) -> None:
         self._text, self._t, self._prints = reading.lines, reading.reports.t, reading.fingerprints
         self._lines = reading.places // ROWS_IN_LINE
+        self._reports = reading.reports
         self._as_written = np.argsort(reading.places)
         self._held = self._text.held(Ending(*mark.ending) for mark in marks)
         heads = [mark.head for mark in marks]
@@ -86,7 +87,11 @@ class _Rows:
         for its in self._as_written[: mark.rows], slice(start, start + mark.rows):
             if _digest(self._prints[its]) == mark.digest:
                 rows[its] = True
-                break
+                return rows
+        if not mark.claim:  # 0.5.0 may have dated them all earlier or later.
+            first = self._reports[its := self._as_written[: mark.rows]]
+            later_ms = np.rint(mark.first_t * 1e3) - np.rint(first.t.min() * 1e3)
+            rows[its] = _digest(first.fingerprints(later_ms)) == mark.digest
         return rows
 
     def suspected(self, mark: Mark) -> Mask:

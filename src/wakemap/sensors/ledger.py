@@ -19,7 +19,7 @@ import numpy as np
 
 from wakemap.errors import WakemapError
 from wakemap.node.api.files import Mark
-from wakemap.sensors import _redated
+from wakemap.sensors import _old_runs
 from wakemap.sensors._lines import Ending
 from wakemap.sensors._mixing import Keys
 from wakemap.sensors.files import Reading
@@ -42,6 +42,9 @@ class _Batch(NamedTuple):
     claim: int | None
     fingerprints: bytes
     places: bytes | None
+    source: str
+    first_t: float
+    last_t: float
 
 
 @dataclass(slots=True)
@@ -133,7 +136,7 @@ class Ledger(Outbox):
             batches += self._batches(f"{old} AND {_DURING}", first_t - _DAY_S, last_t + _DAY_S)
             batches += self._batches(f"{old} AND substr(source, ?) = ?", -len(name), name)
             batches = list({batch.id: batch for batch in batches}.values())
-            names.append(_under_old_times(reading, batches, keyed))
+            names.append(_old_runs.old_names(reading, _runs_without_keys(batches, name), keyed))
         return self._history(batches, names, keyed)
 
     def note_saved(self, reading: Reading, rows: Mask) -> None:
@@ -173,7 +176,7 @@ class Ledger(Outbox):
 
         found: dict[str, list[Keys]] = {"saved": [], "unknown": [], "sent": [], "planned": []}
         parcels = []
-        for batch, run, state, _, prints, places in batches:
+        for batch, run, state, _, prints, places, *_ in batches:
             held = _joined([prints])
             if places:  # Once dated anew, a row's old fingerprint may be a moored vessel's next.
                 held = np.where(are_ours(by_key := _joined([places])), by_key, held)
@@ -216,17 +219,13 @@ class Ledger(Outbox):
         return bool(self._db.execute(f"SELECT 1 FROM {rows} LIMIT 1", values).fetchone())
 
 
-def _under_old_times(reading: Reading, batches: list[_Batch], keyed: Mask) -> tuple[Rows, Keys]:
-    runs: dict[str, list[bytes]] = {}
+def _runs_without_keys(batches: list[_Batch], name: str) -> list[_old_runs.Run]:
+    runs: dict[str, _old_runs.Run] = {}
     for batch in batches:
         if batch.claim is None and batch.state != "planned":
-            runs.setdefault(batch.run, []).append(batch.fingerprints)
-    held, prints = [_joined(blobs) for blobs in runs.values()], reading.fingerprints
-    if not held:
-        return np.arange(0), prints[:0]
-    rest = np.flatnonzero(~keyed & ~np.isin(prints, np.concatenate(held)))
-    missing = (np.setdiff1d(its, prints) for its in held)
-    return rest, _redated.as_held(reading.reports[rest], prints[rest], missing)
+            run = runs.setdefault(batch.run, _old_runs.Run(Path(batch.source).name == name, []))
+            run.batches.append((_joined([batch.fingerprints]), batch.first_t, batch.last_t))
+    return list(runs.values())
 
 
 def _joined(blobs: Iterable[bytes | None]) -> Keys:

@@ -228,8 +228,10 @@ class LiveSource(asyncio.DatagramProtocol):
         )
         text = self._tails.pop(origin, "") + data.decode("ascii", "replace")
         *lines, tail = re.split(r"[\r\n]+", text)
-        if len(tail) > nmea.MAX_LINE:
-            lines, tail = [*lines, tail], ""
+        if len(tail) > nmea.MAX_LINE:  # A source without line ends.
+            end = max((found.end() for found in nmea.SENTENCE.finditer(tail)), default=0)
+            end = end if len(tail) - end <= nmea.MAX_LINE else len(tail)
+            lines, tail = [*lines, tail[:end]], tail[end:]
         if any(lines):
             self.heard_s, self.has_heard = time.monotonic(), True
         self._decoders[host], self._tails[origin] = decoder, tail
