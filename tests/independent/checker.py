@@ -165,6 +165,11 @@ class _Judge:
     def rule_saved_once(self):
         """A repeat names its batch's own place, or none."""
         calls = defaultdict(set)
+        for put in self.of["put"]:
+            if put["status"] == 200 and put["batch"] and put["reply"]["n"] is None:
+                first = self.first_saves.get(put["batch"], put)
+                if first is put or (put["feed"], put["number"]) != (first["feed"], first["number"]):
+                    self.fail(put, "only a repeat of a saved call may be told no place")
         for put in self.saves:
             first = self.first_saves[put["batch"]]
             there = self.first_saves.get(self.at_place.get(place(put)), put)

@@ -12,13 +12,16 @@ from functools import partial
 from typing import NamedTuple
 
 from replication import test_admission as admission
+from replication import test_bad_disks as bad_disks
 from replication import test_claims as claims
 from replication import test_finishing as finishing
 from replication import test_hand_over as hand_over
 from replication import test_reads as reads
+from replication import test_restores as restores
 from replication import test_saves as saves
 from replication import test_tangles as tangles
 from replication import test_terms as terms
+from replication import test_waits as waits
 
 from wakemap.replication.members.members import Members
 from wakemap.replication.members.peers import Peers
@@ -30,8 +33,9 @@ from wakemap.replication.saving.history import History
 from wakemap.replication.saving.keeper import Keeper
 from wakemap.replication.saving.ledger import Ledger
 from wakemap.replication.saving.origin import Origin
-from wakemap.replication.saving.placement import Placement
+from wakemap.replication.saving.placement import Placement, is_quorum
 from wakemap.replication.saving.recovery import Recovery
+from wakemap.replication.saving.roll import Roll
 from wakemap.replication.saving.saves import Saves
 from wakemap.replication.saving.settling import Settling
 from wakemap.replication.saving.writer import Writer
@@ -61,6 +65,10 @@ def old_disk(sign):
     test = reads.test_a_disk_that_is_shown_to_be_old_awaits_every_craft_even_after_a_restart
     return partial(test, sign)
 
+
+left_history = partial(
+    restores.test_a_copy_from_a_history_that_the_fleet_has_left_harms_nothing, True, 10, "last"
+)
 
 MUTANTS = {
     "the origin fsyncs before it sends": Mutant(
@@ -166,7 +174,7 @@ MUTANTS = {
         Ledger.put_kept,
         "_Kept(lowest,",
         "_Kept(0,",
-        claims.test_a_promise_shuts_out_the_old_copy_even_after_the_keepers_restart,
+        claims.test_a_resignation_outlasts_a_restart,
     ),
     "epochs carry random bits": Mutant(
         Claims._bid,
@@ -235,7 +243,7 @@ MUTANTS = {
         reads.test_a_lost_disk_awaits_every_craft_although_none_in_reach_has_heard_of_it,
     ),
     "only answers to this roll call count": Mutant(
-        Recovery._answer,
+        Roll._on_card,
         "(a.caller, a.nonce) == call",
         "a.caller == call[0]",
         reads.test_answers_to_an_earlier_roll_call_do_not_count,
@@ -265,7 +273,7 @@ MUTANTS = {
         admission.test_a_roster_that_is_not_on_disk_admits_nobody,
     ),
     "a roll call awaits the roster that an answer tells of": Mutant(
-        Recovery._answer,
+        Roll._on_card,
         " or card.presence.listed > len(members.roster.names)",
         "",
         admission.test_a_roll_call_awaits_the_roster_that_an_answer_tells_of,
@@ -367,9 +375,9 @@ MUTANTS = {
         terms.test_a_voter_remembers_bids_through_a_restart,
     ),
     "two quorums share two voters": Mutant(
-        Claims._carries,
-        "votes_needed(len(term.voters))",
-        "len(term.voters) // 2 + 1",
+        is_quorum,
+        " and all(voted[:2])",
+        "",
         terms.test_a_bare_majority_of_voters_is_too_few,
     ),
     "a claim yields to a later bid": Mutant(
@@ -481,16 +489,16 @@ MUTANTS = {
         finishing.test_an_old_disk_believes_keepers_that_have_forgotten_its_stream,
     ),
     "an answer says what was forgotten": Mutant(
-        Keeper.answer,
-        "self._ledger.absorbed[craft]",
-        "self._ledger.absorbed[-1]",
+        Roll.answer,
+        "ledger.absorbed[craft]",
+        "ledger.absorbed[-1]",
         finishing.test_an_old_disk_believes_keepers_that_have_forgotten_its_stream,
     ),
-    "an answer counts once the caller knows what was forgotten": Mutant(
-        Recovery._answer,
-        " if not self._ledger.absorbed.lack(members.me, a.absorbed)",
-        "",
-        finishing.test_a_roll_call_does_not_end_on_the_word_of_craft_that_have_forgotten_a_stream,
+    "a tombstone is on disk with its heir": Mutant(
+        Ledger.forget,
+        "had | absorbed != had",
+        "False",
+        finishing.test_an_heir_outlives_its_origin_its_keepers_and_every_checkpoint,
     ),
     "an empty stream is claimed only to be closed": Mutant(
         Origin._find_writer,
@@ -611,5 +619,91 @@ MUTANTS = {
         "item.shown[asker.bit]",
         "(-1, 0)",
         tangles.test_a_radio_that_was_twice_out_of_range_catches_up,
+    ),
+    "a copy calls the roll": Mutant(
+        Recovery.__init__,
+        "copied or ",
+        "",
+        restores.test_a_copy_answers_no_read_without_the_batches_that_it_lacks,
+    ),
+    "a claim awaits the roll, or intact disks": Mutant(
+        Claims._is_past,
+        "not self._roll.is_open or ",
+        "True or ",
+        partial(restores.test_nothing_is_written_before_the_newest_copy_has_been_up, True, True),
+    ),
+    "intact disks will do for a claim": Mutant(
+        Roll.trusted,
+        "heard[craft].intact",
+        "False",
+        restores.test_a_lost_disk_ends_its_old_feed_while_a_craft_is_off,
+    ),
+    "a new stream awaits a craft that is not in doubt": Mutant(
+        Roll.least_round,
+        "self.is_open and ",
+        "False and ",
+        partial(restores.test_nothing_is_written_before_the_newest_copy_has_been_up, True, False),
+    ),
+    "no claim ends below an answer": Mutant(
+        Claims._is_newest,
+        "self._has(claim)[:2] >= named and ",
+        "",
+        partial(restores.test_an_answer_that_comes_before_its_summary_is_heeded, False),
+    ),
+    "no claim ends for a stream that an answer calls absorbed": Mutant(
+        Claims._is_newest,
+        " and not self._roll.is_absorbed(claim.stream)",
+        "",
+        partial(restores.test_an_answer_that_comes_before_its_summary_is_heeded, True),
+    ),
+    "reads await what an answer names": Mutant(
+        Recovery._take_stock,
+        "named > version(s)",
+        "False",
+        partial(restores.test_an_answer_that_comes_before_its_summary_is_heeded, False),
+    ),
+    "an era begins when all were in doubt": Mutant(
+        Roll._conclude, "all(answer.in_doubt for answer in answers)", "False", left_history
+    ),
+    "a stream from before an era takes no batch": Mutant(
+        Origin._may_go_on, " and round_of(summary.key) >= self._ledger.state.era", "", left_history
+    ),
+    "an era finishes its streams at once": Mutant(
+        Finishing.absorb,
+        "finished < state.era <=",
+        "False and 0 <=",
+        restores.test_an_era_does_not_wait_for_a_craft_that_is_off,
+    ),
+    "one unwritten reply at most": Mutant(
+        Claims._takes_its_word,
+        "claim.unwritten is None and ",
+        "",
+        partial(bad_disks.test_the_word_of_a_full_disk_is_not_taken_beside_another_bad_one, "full"),
+    ),
+    "no unwritten reply for a disk in doubt": Mutant(
+        Claims._takes_its_word,
+        " or self._ledger.state.in_doubt",
+        "",
+        partial(
+            bad_disks.test_the_word_of_a_full_disk_is_not_taken_beside_another_bad_one, "origin"
+        ),
+    ),
+    "an unwritten resignation keeps nothing": Mutant(
+        Saves.on_resignation,
+        "resignation.written and ",
+        "",
+        bad_disks.test_what_a_full_disk_holds_only_in_memory_saves_nothing,
+    ),
+    "a hopeless bid names no new keepers": Mutant(
+        Claims._bid,
+        " or not self._may_bid(claim, keepers)",
+        "",
+        waits.test_the_keepers_of_a_bid_that_could_not_win_are_not_awaited,
+    ),
+    "what may be handed over is not absent": Mutant(
+        Origin._may_be_handed_over,
+        "enough and ",
+        "False and ",
+        waits.test_a_batch_that_retired_craft_may_still_hand_over_stays_pending,
     ),
 }

@@ -12,8 +12,8 @@ GOSSIP = (wire.News, wire.Push, wire.Published, wire.Fragment)
 class Script(Fleet):
     """A settled fleet, in which `origin` has saved batch 1 of `feed` with its three `keepers`."""
 
-    def __init__(self, size=4, in_range=None):
-        super().__init__(size, in_range=in_range)
+    def __init__(self, size=4, in_range=None, **options):
+        super().__init__(size, in_range=in_range, **options)
         self.settle()
         self.wait(1)  # For all cards.
         self.origin = self.hosts[0]

@@ -36,3 +36,58 @@ def test_slow_keepers_are_replaced_and_used_again_once_they_are_mended():
         keeper.fsync_s = 0.002
     s.wait(20)
     assert not any(s.origin.craft._post.is_slow(keeper.me) for keeper in s.keepers)
+
+
+def test_a_full_disk_holds_up_no_roll_call():
+    s = Script(6)
+    s.others[0].disk_full = True
+    s.restart(s.others[0])
+    s.wipe(s.origin)
+    s.boot(s.origin)
+    assert s.ready(s.origin, within_s=10)
+
+
+def test_a_craft_that_boots_on_a_full_disk_is_heard_of_and_does_not_doubt_its_disk():
+    s = Script()
+    s.origin.disk_full = True
+    for _ in range(3):
+        s.restart(s.origin)
+        s.wait(12)
+        assert not s.keepers[0].craft.face.silent()
+    s.origin.disk_full = False
+    s.restart(s.origin)
+    assert s.ready(s.origin)
+    s.wait(3)
+    assert s.origin.disk.state.intact
+
+
+@pytest.mark.parametrize("full", range(3))
+def test_a_full_keeper_leaves_no_batch_pending(full):
+    s = Script()
+    s.keepers[full].disk_full = True
+    assert s.put(s.feed, 2) == "saved"
+    s.restart(s.origin)
+    assert s.decide(s.feed, 3) == "absent"
+
+
+@pytest.mark.parametrize("other", ["full", "origin"])
+def test_the_word_of_a_full_disk_is_not_taken_beside_another_bad_one(other):
+    s = Script(8)
+    for keeper in s.keepers[: 2 if other == "full" else 1]:
+        keeper.disk_full = True
+    s.others[0].crash()
+    s.restart(s.origin) if other == "full" else s.wipe(s.origin)
+    s.boot(s.origin)
+    assert {s.put(s.feed, 2) for _ in range(20)} == {"pending"}
+
+
+def test_what_a_full_disk_holds_only_in_memory_saves_nothing():
+    s = Script()
+    _, full, off = s.keepers
+    off.crash()
+    full.disk_full = True
+    assert s.put(s.feed, 2) == "pending"
+    s.restart(s.origin)
+    assert {s.put(s.feed, 2) for _ in range(20)} == {"pending"}
+    full.disk_full = False
+    assert s.decide(s.feed, 2) == "saved"

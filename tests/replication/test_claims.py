@@ -5,7 +5,7 @@ from replication.script import GOSSIP, Script
 from wakemap.lab.dst.world import is_kind
 from wakemap.replication import wire
 from wakemap.replication.saving.keeper import RESIGN_AFTER_S
-from wakemap.replication.state.registers import Answer, Dismissal, Resignation
+from wakemap.replication.state.registers import Answer, Bid, Dismissal, Resignation
 
 
 def saved_on_two_keepers_only(s):
@@ -64,6 +64,19 @@ def test_a_promise_shuts_out_the_old_copy_even_after_the_keepers_restart():
     s.mend()
     assert s.decide(s.feed, 2, copy) == "absent"
     s.end(batches=1)
+
+
+def test_a_resignation_outlasts_a_restart():
+    s = Script()
+    s.lose([(Bid, Resignation)], [GOSSIP, None, [s.origin]])
+    for keeper in s.keepers:
+        dismissal = Dismissal(s.feed.stream, s.feed.term.epoch, (0, 1, True))
+        keeper.step(lambda craft, note=dismissal: craft._keeper.answer(s.origin.me, note))
+    s.wait(0.1)
+    for keeper in s.keepers:
+        s.restart(keeper)
+    s.wait(2.5)
+    assert s.put(s.feed, 2) == "pending"
 
 
 def test_two_copies_that_claim_at_once_get_different_epochs():

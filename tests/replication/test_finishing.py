@@ -181,6 +181,12 @@ def test_a_round_is_not_finished_while_a_stream_of_it_is_open():
     assert absorbed(s) == Absorbed(before=3, batches=2)
 
 
+def fall_back(host, checkpoint):
+    """As a ledger of format 4 may: it has tombstones, but not their heirs."""
+    host.disk.checkpoint = checkpoint
+    host.disk.records = {k: v for k, v in host.disk.records.items() if not k.startswith("heir/")}
+
+
 def fenced_island_that_has_forgotten(s):
     """They showed their cards, but boot from checkpoints that are older, beside an old copy."""
     copy, island = old_copy_and_its_island(s)
@@ -197,7 +203,7 @@ def fenced_island_that_has_forgotten(s):
     assert absorbed(s).before == 3
     for host, checkpoint in zip(island, checkpoints, strict=True):
         host.crash()
-        host.disk.checkpoint = checkpoint
+        fall_back(host, checkpoint)
     return copy, island
 
 
@@ -232,7 +238,7 @@ def test_craft_that_forgot_a_stream_let_no_old_copy_write_to_it():
     s.partition([s.origin, *rest])
     for host in (s.origin, *rest):
         host.crash()
-        host.disk.checkpoint = checkpoints[host]
+        fall_back(host, checkpoints[host])
     s.restore(s.origin, backup)
     for host in (s.origin, *rest):
         s.boot(host)
@@ -345,7 +351,7 @@ def test_an_old_disk_believes_keepers_that_have_forgotten_its_stream():
     s.restore(s.origin, backup)
     for host in s.keepers:
         host.crash()
-        host.disk.checkpoint = checkpoints[host]
+        fall_back(host, checkpoints[host])
     for host in (s.origin, *s.keepers):
         s.boot(host)
     assert not s.ready(s.origin, within_s=12)
@@ -353,8 +359,8 @@ def test_an_old_disk_believes_keepers_that_have_forgotten_its_stream():
     assert not s.checker.excused_reads
 
 
-def test_a_roll_call_does_not_end_on_the_word_of_craft_that_have_forgotten_a_stream():
-    """All copies of the heir are gone. That is beyond the promise, but no reason to answer."""
+def test_an_heir_outlives_its_origin_its_keepers_and_every_checkpoint():
+    """Otherwise the others would have forgotten a stream for nothing, and no roll call end."""
     s, _, _ = absorbed_since_the_backups()
     (heir,) = s.origin.craft.replica.summaries
     holders = [host for host in s.hosts if f"kept/{heir}" in host.disk.records]
@@ -365,7 +371,8 @@ def test_a_roll_call_does_not_end_on_the_word_of_craft_that_have_forgotten_a_str
         s.wipe(host)
     for host in s.hosts:
         s.boot(host)
-    assert not s.ready(s.origin, within_s=20)
+    assert s.ready(s.origin, within_s=20)
+    s.end(batches=5)
 
 
 def test_a_feed_does_not_go_on_for_ever_below_an_empty_stream_that_a_copy_left():

@@ -26,6 +26,7 @@ from wakemap.node.links import addresses
 from wakemap.node.links.direct import Direct
 from wakemap.node.links.radio import Radio
 from wakemap.node.storage.journal import Damaged
+from wakemap.node.storage.place import RECORD, Place
 from wakemap.node.storage.store import Store
 from wakemap.replication import Face, Settings
 
@@ -55,9 +56,10 @@ def run(options: Options) -> None:
     name = bundle.open_roster(bundle.roster).name(bundle.craft)
     logging.basicConfig(level=logging.INFO, format=f"%(asctime)s {name} %(levelname)s %(message)s")
     sys.setswitchinterval(0.0001)  # A save must not wait long for a thread that is fusing.
+    place = Place(options.data)
     try:
         with Store(options.data, f"{bundle.fleet}/{bundle.craft}") as store:
-            again = uvloop.run(_serve(options, bundle, store))
+            again = uvloop.run(_serve(options, bundle, store, place))
     except* Damaged as found:
         log.error("the ledger is damaged (%s); starting again", found.exceptions[0])
         again = True
@@ -127,7 +129,7 @@ class _Link:
         return moved
 
 
-async def _serve(options: Options, bundle: Bundle, store: Store) -> bool:
+async def _serve(options: Options, bundle: Bundle, store: Store, place: Place) -> bool:
     """Whether it ended because the craft's address has changed."""
     api_host, peer_host = _default_hosts(bundle)
     api = await _listening(options.api, api_host, API_PORT)
@@ -148,9 +150,14 @@ async def _serve(options: Options, bundle: Bundle, store: Store) -> bool:
         bool(link),
         confined,
         None if options.machine else moments.KERNEL,
+        copied=place.is_copy(store.records.get(RECORD)),
     )
     tls = _tls(options, api[0])
     driver = Driver(bundle, settings, link.port if link else None, radio, store)
+    if record := place.bind():
+        with driver as craft:
+            craft.io.write(RECORD, record)
+            craft.io.when_durable(place.on_bound)
 
     def troubles() -> list[str]:
         of_link = link.names.troubles(link.port.trouble) if link else []

@@ -26,6 +26,7 @@ from wakemap.replication.saving.ledger import Ledger
 from wakemap.replication.saving.origin import FeedId, Origin
 from wakemap.replication.saving.placement import Placement
 from wakemap.replication.saving.recovery import Recovery
+from wakemap.replication.saving.roll import Roll
 from wakemap.replication.saving.saves import Saves
 from wakemap.replication.saving.settling import Settling
 from wakemap.replication.saving.speed import Speed
@@ -81,6 +82,8 @@ class Settings:
     """Its link reaches no other machine, so the whole fleet is on this one."""
     kernel: int | None = None
     """Of the machine's present boot, unless a person has named the machine."""
+    copied: bool = False
+    """Its records are from a copy of its disk, and so may be old."""
 
 
 class Craft:
@@ -109,15 +112,16 @@ class Craft:
         self.overlay = overlay = Overlay(shared, settings.seeds)
         self._saves = saves = Saves(shared)
         placement = Placement(shared)
-        self._claims = claims = Claims(shared, placement, self._on_won)
+        self._roll = roll = Roll(shared)
+        self._claims = claims = Claims(shared, placement, roll, self._on_won)
         self._keeper = Keeper(shared, saves, claims)
-        post.answer, post.on_reply = self._keeper.answer, self._on_reply
+        post.answer, post.on_reply = self._answer, self._on_reply
         self._settling, self._speed = Settling(shared), Speed(shared)
         self.estate = Estate(shared, records)
         self.bequeathing = Bequeathing(shared, settings.seeds)
-        self._origin = origin = Origin(shared, placement, saves, claims)
+        self._origin = origin = Origin(shared, placement, saves, claims, roll)
         presence = Presence(settings.address if settings.direct else "", settings.machine)
-        self._recovery = Recovery(shared, presence, overlay, origin)
+        self._recovery = Recovery(shared, presence, overlay, origin, roll, settings.copied)
         self.face = Face(shared, overlay, self._recovery)
         self._spreads: list[Spread] = []
         on_exchanged, self._direct = self._on_exchanged, settings.direct
@@ -131,6 +135,8 @@ class Craft:
         replica.on_change, replica.on_absorbed = self._on_change, self._on_absorbed
         self.heard = heard = Heard(io, replica, codec)
         replica.restore(checkpoint, heard.read(records), [*ledger.published.values()])
+        while ledger.heirs:
+            replica.offer(ledger.heirs.pop())
         self.estate.restore()
         io.before_commit = heard.ride
         self._chores_at = self._calm_chores_at = self._stirred_at = io.now
@@ -163,12 +169,13 @@ class Craft:
         done: Callable[[Outcome], None],
         instead: Outcome | None = None,
     ) -> None:
-        """`feed` is one that this craft handed out, in any boot. `done` is called once.
+        """`feed` is this craft's, of any boot, or a retired craft's. `done` is called once.
 
         With `instead`, it folds nothing, and answers that if the number is still free.
         """
         batch = Submission(feed.serial, number, rows, self._waiting(done), self.io.now, instead)
-        self._recovery.on_feed(feed, number)
+        if owner(feed.stream) == self.me:
+            self._recovery.on_feed(feed, number)
         self._origin.submit(feed, batch)
 
     def verdict(self, feed: FeedId, number: int) -> Outcome | None:
@@ -255,6 +262,7 @@ class Craft:
         if self._recovery.caught_up:
             self._post.tick()
             self._keeper.tick()
+            self._roll.tick()
             self._recovery.tick()
             self._settling.tick()
             self._speed.tick()
@@ -370,8 +378,14 @@ class Craft:
                 self.peers.answered(craft)
                 self._saves.on_need_whole(craft, message)
 
+    def _answer(self, craft: int, question: Question) -> Reply | None:
+        if isinstance(question, Call):
+            return self._roll.answer(craft, question)
+        return self._keeper.answer(craft, question)
+
     def _on_reply(self, craft: int, reply: Reply) -> None:
         if isinstance(reply, Answer):
+            self._roll.on_answer(craft, reply)
             self._recovery.on_answer(craft, reply)
             return
         if isinstance(reply, Resignation):
@@ -384,8 +398,8 @@ class Craft:
         else:
             self._keeper.inherit(best.opening(term, same_writer=False))
 
-    def _on_absorbed(self, craft: int) -> None:
-        self._ledger.forget(craft, self.replica.absorbed[craft])
+    def _on_absorbed(self, heir: Summary) -> None:
+        self._ledger.forget(heir)
         self._origin.on_absorbed()
 
     def _on_change(self, register: Register) -> None:

@@ -21,13 +21,18 @@ _SEEDS = 3
 
 class Fleet:
     def __init__(
-        self, size: int, seed: int = 0, trace: Trace | None = None, in_range: InRange | None = None
+        self,
+        size: int,
+        seed: int = 0,
+        trace: Trace | None = None,
+        in_range: InRange | None = None,
+        checker: type[Checker] = Checker,
     ) -> None:
         self.clock = Clock(seed, trace)
         self.network = Network(self.clock, in_range)
         self.hosts: list[Host] = []
         """Every machine, second copies and retired craft included."""
-        self.checker = Checker(self.clock, self.network, self.hosts)
+        self.checker = checker(self.clock, self.network, self.hosts)
         self.sensors: list[Sensor] = []
         self.batches = count()
         self.roster = Roster(1, tuple(map(default_name, range(size))))
@@ -89,6 +94,11 @@ class Fleet:
         host.crash()
         self.clock.log(f"{host} gets {'an old' if backup.records else 'an empty'} disk")
         host.disk = backup.copy(self.clock.now)
+
+    def restore_files(self, host: Host, backup: Disk) -> None:
+        """As `restore`, but the craft can tell, so no read of it is excused."""
+        self.restore(host, backup)
+        host.disk.copied, host.disk.doubted_at = True, self.clock.now
 
     def wipe(self, host: Host) -> None:
         self.restore(host, Disk())

@@ -1,7 +1,7 @@
 """One machine: a disk that outlives crashes, and the process that drives a `Craft` on it."""
 
 from collections.abc import Callable
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from functools import partial
 from itertools import filterfalse
 from math import inf
@@ -37,13 +37,20 @@ class Disk:
     checkpoint: list[Whole] = field(default_factory=list)
     doubted_at: float = -inf
     """When its last roll call began."""
+    copied: bool = False
+    """It is a copy of the files, which a craft can tell. Any other is an image of the device."""
 
     @property
     def state(self) -> Standing:
         return read_ledger({k: self.records[k] for k in self.records.keys() & {"state"}}).state
 
     def copy(self, now: float) -> "Disk":
-        return Disk(dict(self.records), self.checkpoint, self.doubted_at if self.records else now)
+        return Disk(
+            dict(self.records),
+            self.checkpoint,
+            self.doubted_at if self.records else now,
+            self.copied,
+        )
 
 
 class Observer(Protocol):
@@ -88,7 +95,8 @@ class Host:
         self.booted_at, self.paused_until, self.steps_to_live = self._clock.now, 0.0, inf
         self._zero, self._held = random.uniform(0, 1e5), 0
         io = Effects(self._local_time(), Random(random.getrandbits(64)))
-        self.craft = Craft(self.settings, io, self.codec, self.disk.records, self.disk.checkpoint)
+        settings = replace(self.settings, copied=self.disk.copied)
+        self.craft = Craft(settings, io, self.codec, self.disk.records, self.disk.checkpoint)
         self._network.receivers[self.address] = self._receive
         self._network.craft_at[self.address] = self.me
         if self.settings.short_range:
@@ -224,5 +232,5 @@ class Host:
         if ledger.state.call is not None and ledger.state.call != disk.state.call:
             self._clock.log(f"{self} doubts its disk")
             disk.doubted_at = issued_at
-        disk.records = after
+        disk.records, disk.copied = after, False
         self._observer.on_durable(self, ledger)

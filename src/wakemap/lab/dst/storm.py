@@ -12,7 +12,7 @@ from functools import partial
 from itertools import combinations, permutations
 from math import inf
 
-from wakemap.lab.dst.checker import Violation
+from wakemap.lab.dst.checker import Checker, Violation
 from wakemap.lab.dst.clients import Reader, Sensor
 from wakemap.lab.dst.fleet import Fleet
 from wakemap.lab.dst.footprint import footprint_bytes
@@ -21,11 +21,11 @@ from wakemap.lab.dst.world import CALM, InRange, Trace, Weather, is_kind
 from wakemap.replication import wire
 from wakemap.replication.craft import Craft
 from wakemap.replication.saving.keeper import RESIGN_AFTER_S
-from wakemap.replication.saving.placement import votes_needed
 from wakemap.replication.state.registers import Answer, Bid, Dismissal, Resignation, Term, Vote
 from wakemap.replication.state.streams import owner, round_of
 
 BAD_DISKS = 2
+_SHARED_VOTERS = 2
 _MAX_CRAFT = 9
 _FRESH_SAVE_S = 5.0
 _ANSWER_S = 2.5
@@ -54,16 +54,17 @@ _KINDS: list[tuple[type, ...]] = [
 
 
 def _survives(stream: int, term: Term, bad: set[int]) -> bool:
-    shared_voters = 2 * votes_needed(len(term.voters)) - len(term.voters)
     return len(bad & {owner(stream), *term.keepers}) <= BAD_DISKS and (
-        owner(stream) not in bad or len(bad.intersection(term.voters)) < shared_voters
+        owner(stream) not in bad or len(bad.intersection(term.voters)) < _SHARED_VOTERS
     )
 
 
 class Storm:
+    checker: type[Checker] = Checker
+
     def __init__(self, seed: int, trace: Trace | None = None) -> None:
         size, in_range = _FLEETS[seed % len(_FLEETS)]
-        self.fleet = fleet = Fleet(size, seed, trace, in_range)
+        self.fleet = fleet = Fleet(size, seed, trace, in_range, self.checker)
         self.faults: Counter[str] = Counter()
         self._clock, self._random = fleet.clock, fleet.clock.random
         self._readers = [Reader(), Reader()]
@@ -84,7 +85,7 @@ class Storm:
             self._finish_streams()
 
     def _finish_streams(self) -> None:
-        """While batches flow in a healthy fleet, each craft comes down to one round."""
+        """While batches flow in a healthy fleet, each craft comes down to one stream."""
         fleet = self.fleet
         for _ in range(_FINISH_S // 3):
             fleet.save(*fleet.serving, within_s=_FRESH_SAVE_S)
@@ -100,7 +101,7 @@ class Storm:
                 exists = stream.history or key in known or names & records
                 if exists and round_of(key) >= fleet.checker.absorbed[owner(key)].before:
                     rounds[owner(key)].append(round_of(key))
-            listing = [host.me for host in fleet.serving if len(set(rounds[host.me])) > 1]
+            listing = [host.me for host in fleet.serving if len(rounds[host.me]) > 1]
             if not listing:
                 return
         raise Violation(f"unbounded: craft {listing} have not finished their streams")
@@ -371,9 +372,9 @@ class Storm:
         self._lasting.clear()
 
 
-def attempt(seed: int) -> tuple[str | None, Counter[str]]:
+def attempt(seed: int, kind: type[Storm] = Storm) -> tuple[str | None, Counter[str]]:
     """What went wrong in this seed, if anything, and counts of what happened in it."""
-    storm, failure = Storm(seed), None
+    storm, failure = kind(seed), None
     try:
         storm.run()
     except Exception as error:

@@ -99,7 +99,7 @@ class Writes:
         feed, number = self._place(request.match_info["feed"], request.match_info["number"])
         lagging = self._driver.clock.lag_s > _OVERLOADED_LAG_S
         if owner(feed.stream) != self._driver.craft.me:
-            outcome = self._of_another_craft(feed, number)
+            outcome = await self._of_another_craft(feed, number)
         elif lagging and time.monotonic() < self._sheds_until:
             with self._driver as craft:
                 outcome = craft.verdict(feed, number) or OVERLOADED
@@ -132,18 +132,15 @@ class Writes:
             asyncio.get_running_loop().call_soon(self._after_save, feed.stream, batch)
         return outcome
 
-    def _of_another_craft(self, feed: FeedId, number: int) -> Outcome:
+    async def _of_another_craft(self, feed: FeedId, number: int) -> Outcome:
         """This one may have taken its place, with a sensor's batch in doubt."""
         roster, maker = self._driver.craft.roster, owner(feed.stream)
+        if maker in roster.retired:
+            return await self._ask(lambda craft, done: craft.submit(feed, number, None, done))
         with self._driver as craft:
             verdict = craft.verdict(feed, number)
         if verdict and verdict.state != State.UNKNOWN:
             return verdict
-        if maker in roster.retired:
-            why = (
-                f"this feed's craft, {roster.name(maker)}, is retired; do not send the batch again"
-            )
-            return Outcome(State.UNKNOWN, why)
         raise _invalid(f"this feed belongs to {roster.name(maker)}; send its batches there")
 
     def _after_save(self, stream: int, batch: Batch) -> None:

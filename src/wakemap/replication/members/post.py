@@ -2,22 +2,26 @@
 
 A card is replicated, so it crosses any number of hops, and can be read while its craft is off. A
 craft shows its reply for as long as the asker's card shows the question. No reply leaves before
-the disk has what it says, but for the direct answer to a `Call`. That can only raise a doubt, so a
-craft gives it in any state, and one whose disk is full holds up nobody's reads.
+the disk has what it says, with two exceptions, so that a full disk holds up nobody. The answer to
+a `Call` promises nothing. And while the disk is stuck, the card shows the others as not `written`.
 """
 
 from collections.abc import Callable, Iterator
 from functools import partial
 from typing import TypeVar
 
+from msgspec.structs import replace
+
 from wakemap.replication import wire
 from wakemap.replication.effects import Effects
 from wakemap.replication.members.members import Members
 from wakemap.replication.members.peers import Peers
 from wakemap.replication.state.registers import (
+    Answer,
     Asking,
     Call,
     Card,
+    Pinned,
     Question,
     Reply,
     Resignation,
@@ -25,6 +29,7 @@ from wakemap.replication.state.registers import (
 )
 
 LONGEST_RETRY_S = 2.0  # A reply that a heal allows then comes within a call's wait.
+_STUCK_AFTER_S = 5.0  # A disk that has only stumbled has gone on by then.
 _R = TypeVar("_R", bound=Reply)
 
 
@@ -41,6 +46,8 @@ class Post:
         self._own: list[Reply] = []
         """To its own questions, as it claims a retired craft's stream."""
         self._due = False
+        self._replies: list[Reply] = []
+        self._written: set[Reply] = set()
 
     def reaches(self, craft: int) -> bool:
         """Whether it is worth sending to directly."""
@@ -104,11 +111,21 @@ class Post:
         for reply in own:
             self._io.when_durable(partial(self.on_reply, self._members.me, reply))
         retired = self._members.roster.retired.intersection(self._asked)
-        if not (self._due or retired):
-            return
+        if self._due or retired:
+            self._reply_to_cards(retired)
+        shown = list[Pinned]()
+        for reply in self._replies:
+            if isinstance(reply, Answer) or reply in self._written:
+                shown.append(reply)
+            elif self._io.overdue_s > _STUCK_AFTER_S:
+                shown.append(replace(reply, written=False))
+        self._members.pin(self, shown)
+
+    def _reply_to_cards(self, retired: frozenset[int]) -> None:
         self._asked = {craft: asked for craft, asked in self._asked.items() if craft not in retired}
         for craft, asked in self._asked.items():
             asked |= {q: self.answer(craft, q) for q, reply in asked.items() if reply is None}
         replies = [reply for asked in self._asked.values() for reply in asked.values()]
         self._due = None in replies
-        self._io.when_durable(partial(self._members.pin, self, [r for r in replies if r]))
+        self._replies = [reply for reply in replies if reply]
+        self._io.when_durable(partial(setattr, self, "_written", {*self._replies}))

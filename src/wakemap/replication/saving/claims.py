@@ -11,17 +11,22 @@ Of two claims, one thus hears of the other. If that has a later epoch, it bids a
 must get past it too. The best copy is then saved again as the new term's opening. No step needs
 two craft to be up at once. This is Matchmaker Paxos (Whittaker and others, 2020), with quorums that
 outlast a bad disk; `tests/replication/models/terms.pml` checks it.
+
+A craft that doubts its disk must also heed its `roll` call. One that does not may take the word of
+one craft whose disk is stuck: if that restarts before it can write, it is a bad disk.
 """
 
 from collections import defaultdict
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Collection, Iterable
 from dataclasses import dataclass, field
 from math import inf
 
 from wakemap.replication.members.post import LONGEST_RETRY_S
 from wakemap.replication.part import Part, Shared
-from wakemap.replication.saving.placement import Placement, votes_needed
+from wakemap.replication.saving.placement import Placement, is_quorum
+from wakemap.replication.saving.roll import Roll
 from wakemap.replication.state.registers import (
+    EMPTY,
     Asking,
     Bid,
     Dismissal,
@@ -33,6 +38,7 @@ from wakemap.replication.state.registers import (
     Vote,
     epoch_after,
 )
+from wakemap.replication.state.streams import owner
 
 NOTHING = 0, 0, False
 """The worth of no copy at all."""
@@ -43,6 +49,7 @@ _SHORT_RANGE_ON_CARD_AFTER_S = 3.0
 """Each change of a card costs the whole fleet, and after a power cut neighbours boot late."""
 _PROBE_FOR_S = 2.0  # About as long as a restart takes.
 _PROBE_EVERY_S = 0.15  # At every other tick, so that a restarted keeper is found at once.
+_IN_TRANSIT_S = 1.0  # News that comes sooner may be from before the claim.
 _YIELD_S = 1.0  # At most, and at random, so that two rivals do not bid in step.
 
 
@@ -58,6 +65,10 @@ class _Claim:
     bid: Bid | None = None
     bid_after: float = -inf
     votes: set[int] = field(default_factory=set)
+    heard: set[int] = field(default_factory=set)
+    """The voters that have been up since it began."""
+    unwritten: int | None = None
+    """The one craft whose replies it takes before they are on disk."""
     lost: set[int] = field(default_factory=set)
     """The epochs of its earlier bids, in which nothing can ever be written."""
     asked_at: dict[tuple[int, Question], float] = field(default_factory=dict)
@@ -67,10 +78,15 @@ class _Claim:
 
 class Claims(Part):
     def __init__(
-        self, shared: Shared, placement: Placement, on_won: Callable[[Summary, Term], None]
+        self,
+        shared: Shared,
+        placement: Placement,
+        roll: Roll,
+        on_won: Callable[[Summary, Term], None],
     ) -> None:
         super().__init__(shared)
         self._placement = placement
+        self._roll = roll
         self._on_won = on_won
         self._claims: dict[int, _Claim] = {}
         self._written: dict[int, int] = {}
@@ -129,8 +145,18 @@ class Claims(Part):
         if copy and (claim.best is None or copy.worth >= claim.best.worth):
             claim.best, claim.terms[copy.epoch] = copy, copy.term
 
+    def _takes_its_word(self, claim: _Claim, craft: int) -> bool:
+        """Not where another disk of the stream is known to be bad."""
+        keepers = {keeper for term in self._ahead(claim) for keeper in term.keepers}
+        bad = self._members.roster.retired & {owner(claim.stream), *keepers}
+        if claim.unwritten is None and not (bad or self._ledger.state.in_doubt):
+            claim.unwritten = craft
+        return claim.unwritten == craft
+
     def _take(self, claim: _Claim, craft: int, reply: Resignation | Vote) -> None:
         terms = claim.terms.values()
+        if not (reply.written or self._takes_its_word(claim, craft)):
+            return
         if isinstance(reply, Vote):
             ours = claim.bid is not None and reply.epoch == claim.bid.term.epoch
             if ours and any(craft in term.voters for term in terms):
@@ -160,10 +186,44 @@ class Claims(Part):
             if claim.resigned.get(keeper, -1) < term.epoch
         }
 
-    def _carries(self, term: Term, votes: set[int]) -> bool:
+    def _carries(self, term: Term, votes: Collection[int]) -> bool:
         serving = self._members.serving(term.voters)
-        needed = min(votes_needed(len(term.voters)), len(serving))
-        return len(votes.intersection(serving)) >= needed
+        return is_quorum(term, {*votes}.intersection(serving)) or {*votes}.issuperset(serving)
+
+    def _is_past(self, claim: _Claim, term: Term) -> bool:
+        """Whether it has heard of all that followed this term, and will of its last batch."""
+        if not self._roll.is_open or term.epoch == self._written.get(claim.stream):
+            return self._carries(term, claim.votes)
+        keepers, voters = map(self._roll.trusted, (term.keepers, term.voters))
+        return (
+            self._carries(term, claim.votes)
+            and len(keepers) + 1 >= len(term.keepers)
+            and not is_quorum(term, {*term.voters} - voters.intersection(claim.votes))
+        )
+
+    def _is_newest(self, claim: _Claim) -> bool:
+        """Whether no answer to a roll call names a published summary beyond its best."""
+        named = self._roll.published().get(claim.stream, EMPTY)
+        return self._has(claim)[:2] >= named and not self._roll.is_absorbed(claim.stream)
+
+    def _may_bid(self, claim: _Claim, keepers: Iterable[int]) -> bool:
+        """Later claims must await the keepers of any bid, even one that a cut made hopeless.
+
+        So it names new ones only once it has heard from enough voters since it began.
+        """
+        ahead, waited_s = self._ahead(claim), self._io.now - claim.began
+        if {keeper for term in ahead for keeper in term.keepers}.issuperset(keepers):
+            return True
+        voters = {voter for term in ahead for voter in term.voters}
+        for voter in sorted(voters - claim.heard):
+            peer = self._peers.up.get(voter)
+            answered = peer and peer.answered_at > claim.began
+            relayed = self._members.silent_s(voter) < waited_s - _IN_TRANSIT_S
+            if answered or relayed or voter == self._members.me:
+                claim.heard.add(voter)
+            elif not self._post.short_range:
+                self._peers.probe(voter, _PROBE_EVERY_S + self._peers.rtt_s + waited_s / 10)
+        return all(self._carries(term, claim.heard) for term in ahead)
 
     def _hopeful(self, claim: _Claim) -> bool:
         return all(map(self._post.may_reply, self._unresigned(claim))) and all(
@@ -175,6 +235,9 @@ class Claims(Part):
         held = self._ledger.own.get(stream) or self._ledger.held(stream)
         for copy in (held, self._replica.summaries.get(stream)):
             self._consider(claim, copy)
+        for holding in self._roll.holdings():
+            if holding.stream == stream:
+                claim.terms.setdefault(holding.term.epoch, holding.term)
         for keeper in self._unresigned(claim):
             for resignation in self._post.replies(keeper, Resignation):
                 if resignation.stream == stream:
@@ -195,12 +258,8 @@ class Claims(Part):
         # A bid that is left unfinished is one more term for the next claim, so it comes last.
         if claim.best and not (claim.bid or unresigned) and self._io.now >= claim.bid_after:
             claim.bid = self._bid(claim, claim.best, max([last, *claim.lost]))
-        if (
-            claim.best
-            and claim.bid
-            and not unresigned
-            and all(self._carries(term, claim.votes) for term in ahead)
-        ):
+        unvoted = [term for term in ahead if not self._is_past(claim, term)]
+        if claim.best and claim.bid and not (unresigned or unvoted) and self._is_newest(claim):
             del self._claims[claim.stream]
             self.on_opened(claim.stream, claim.bid.term.epoch)
             self._on_won(claim.best, claim.bid.term)
@@ -209,7 +268,7 @@ class Claims(Part):
         for keeper, epoch in unresigned.items():
             questions[Dismissal(claim.stream, epoch, self._has(claim))].append(keeper)
         if claim.bid:
-            voters = {v for t in ahead if not self._carries(t, claim.votes) for v in t.voters}
+            voters = {voter for term in unvoted for voter in term.voters}
             questions[claim.bid] = self._members.serving(sorted(voters - claim.votes))
         self._ask(claim, questions)
 
@@ -218,7 +277,7 @@ class Claims(Part):
         epoch = epoch_after(last, self._io.random)
         if keepers is None:  # A new stream would have to wait for them too.
             claim.hopeless_at = self._io.now
-        if keepers is None or epoch is None:
+        if keepers is None or epoch is None or not self._may_bid(claim, keepers):
             return None
         voters = self._placement.voters(best.term, keepers)
         return Bid(claim.stream, best.epoch, Term(epoch, keepers, voters))

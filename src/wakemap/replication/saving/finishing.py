@@ -7,6 +7,7 @@
    the streams that it knows, and from then on keeps no new stream below a craft's greatest.
 4. Once every card has shown streams that the heir has all absorbed, no other can appear below them.
    Its next batch turns the list into one number: those rounds are *finished*.
+5. Streams from before an era (see `roll`) are absorbed and finished in one batch.
 
 Nothing waits for 3 and 4, and a craft that is off only lets the list grow.
 `tests/replication/models/rounds.pml` checks these rules.
@@ -44,13 +45,18 @@ class Finishing(Part):
 
     def absorb(self, summary: Summary) -> tuple[Summary, dict[int, bytes]]:
         """The summary that the next batch follows, and the fine bodies that its fold must add."""
-        own, fines = self._ledger.own, {}
+        own, fines, plain = self._ledger.own, {}, summary
         for stream in sorted(own, reverse=True) if self._io.now >= self._absorb_at else ():
             closed = self._replica.summaries.get(stream)
             if closed and closed.heir in (summary.key, *dict(summary.absorbed.listed)):
                 copies = (c.exact for c in (closed, own[stream]) if c.version == closed.version)
                 if (fine := next((fine for fine in copies if fine is not None), None)) is not None:
                     summary, fines[stream] = summary.absorbing(closed), fine
+        state, finished = self._ledger.state, self._ledger.absorbed[owner(summary.key)].before
+        if finished < state.era <= round_of(summary.key):
+            if state.in_doubt or any(round_of(s) < state.era for s in own.keys() - fines.keys()):
+                return plain, {}
+            return replace(summary, absorbed=summary.absorbed.finished(state.era)), fines
         if summary.absorbed.listed and own.keys() - fines.keys() == {summary.key}:
             absorbed = summary.absorbed.finished(self._before())
             if absorbed.listed != summary.absorbed.listed:

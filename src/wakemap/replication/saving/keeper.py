@@ -1,11 +1,12 @@
 """A craft's duties for other craft's streams, as a keeper and as a voter.
 
-1. It says nothing before it has caught up, and nothing before its disk has what it says.
+1. It says nothing before it has caught up, and nothing before its disk has what it says, unless
+   that is stuck and it says so too: see `post`.
 2. It always acknowledges exactly the version that it holds.
 3. It takes a newer version, unless it has resigned from that term or seen a later one.
 4. It resigns when the stream's craft asks, or has fallen silent. Its card then says so, with what
    it held, so that the craft can come back while this keeper is off or out of reach.
-5. It records every bid, and tells each bidder of the others.
+5. It records every bid, and tells each bidder of the others, until a later term is published.
 6. If what it holds stays unpublished, it finishes the save itself, by its card if the others
    are out of range. If that fails and the stream's craft is retired, it claims the stream.
 7. It takes no part in a stream that it has forgotten, nor in a first term below its fence.
@@ -21,14 +22,10 @@ from wakemap.replication.saving.claims import NOTHING, Claims
 from wakemap.replication.saving.saves import Saves
 from wakemap.replication.state.registers import (
     EMPTY,
-    Answer,
     Asking,
     Bid,
-    Call,
     Dismissal,
-    Holding,
     Pinned,
-    Question,
     Reply,
     Resignation,
     Summary,
@@ -47,7 +44,6 @@ _INHERIT_AFTER_S = 3.0  # By then sending it again has failed.
 _REVIEW_EVERY_S = 2.0  # It reads every summary, and is little beside RESIGN_AFTER_S.
 _CLAIM_S = 8.0
 """A claim is over by then as a rule, so its resignations need never go on a card."""
-_MAX_BIDS = 256  # They pile up only while no term of the stream is published.
 
 
 class Keeper(Part):
@@ -158,12 +154,8 @@ class Keeper(Part):
         ):
             self._replica.offer(held)
 
-    def answer(self, craft: int, question: Question) -> Reply | None:
+    def answer(self, craft: int, question: Dismissal | Bid | Tail) -> Reply | None:
         """None for now, if the asker may know of a retirement that this craft does not."""
-        if isinstance(question, Call):
-            return Answer(
-                craft, question.nonce, self._holdings(craft), self._ledger.absorbed[craft]
-            )
         if isinstance(question, Tail):
             return self._take_tail(craft, question)
         if not self._speaks_for(craft, question.stream):
@@ -200,20 +192,9 @@ class Keeper(Part):
         if published := self._replica.summaries.get(stream):  # It has all that came before it.
             terms = {epoch: term for epoch, term in terms.items() if epoch > published.epoch}
             terms[published.epoch] = published.term
-        if len(terms) > _MAX_BIDS:
-            return None
         self._ledger.put_bids(stream, tuple(terms[epoch] for epoch in sorted(terms)))
         rivals = (t for t in bids[stream] if t.epoch > bid.after and t.epoch != bid.term.epoch)
         return Vote(stream, bid.term.epoch, tuple(rivals))
-
-    def _holdings(self, craft: int) -> tuple[Holding, ...]:
-        streams = {*self._ledger.kept, *self._replica.summaries}
-        newest = (self._newest(stream) for stream in sorted(streams) if owner(stream) == craft)
-        return tuple(
-            Holding(summary.key, summary.term, summary.n)
-            for summary in newest
-            if summary and self._members.me in summary.keepers
-        )
 
     def tick(self) -> None:
         now = self._io.now

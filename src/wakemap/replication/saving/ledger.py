@@ -11,9 +11,11 @@
     .../S/I     the I-th batch after the summary in one of those three, as an `Advance`
     bids/S      as a voter of S: the terms that it knows of
     absorbed/C  the streams of craft C that it has forgotten, and takes no further part in
+    heir/S      the summary that absorbed them, which may be their only copy after a power cut
     fences      by craft, the stream below which it has resigned from every first term
     estate/S    a summary whose origin or a keeper is retired: see `estate`
     ended/I, runs/I  its old feeds: see `history`
+    place       where this ledger lies, to tell it from a copy; opaque here
     heard/I     the replica's steps since the checkpoint: see `heard`
     model/...   the learners' logs and checkpoints, which are opaque here
     retained/.. its latest rows, for a late discard, likewise
@@ -43,7 +45,7 @@ from wakemap.replication.state.registers import (
     Term,
     Whole,
 )
-from wakemap.replication.state.streams import Absorbed, Tombstones
+from wakemap.replication.state.streams import NONE_ABSORBED, Absorbed, Tombstones, owner
 
 _MOST_ADVANCES = 32
 """Between two whole summaries on disk. A whole is 30 times the bytes, and 3 times the work."""
@@ -54,6 +56,14 @@ class Standing(Struct, frozen=True):
     in_doubt: bool = False
     call: int | None = None
     """The nonce of the roll call that will end the doubt."""
+    intact: bool = True
+    """It has never been in doubt."""
+    concluded: int | None = None
+    """The last roll call that all answered."""
+    round: int = 0
+    """The greatest that any craft knew of then."""
+    era: int = 0
+    """The round with which the fleet began again from copies. See `roll`."""
 
 
 class _Kept(Struct, array_like=True):
@@ -92,6 +102,8 @@ class Ledger:
         """Of the streams that it keeps. After a power cut, they are newer than the checkpoint."""
         self.bids: dict[int, tuple[Term, ...]] = {}
         self.absorbed = Tombstones()
+        self.heirs: list[Summary] = []
+        """As this boot found them, until the replica has taken them."""
         self.fences: dict[int, int] = {}
         self.history = History(io)
         self._advances = Counter[str]()
@@ -118,20 +130,23 @@ class Ledger:
                     self._read_advance(kind, int(stream), msgpack.decode(value, type=Advance))
                 case ["absorbed", craft]:
                     self.absorbed[int(craft)] = msgpack.decode(value, type=Absorbed)
+                case ["heir", _]:
+                    self.heirs.append(codec.read_summary(msgpack.decode(value, type=Whole)))
                 case ["ended", index]:
                     self.history.ended.read(int(index), value)
                 case ["runs", index]:
                     self.history.runs.read(int(index), value)
                 case ["fences"]:
                     self.fences = msgpack.decode(value, type=dict[int, int])
-                case ["model" | "estate" | "retained" | "heard" | "marks", *_]:
+                case ["model" | "estate" | "place" | "retained" | "heard" | "marks", *_]:
                     pass
                 case _:
                     raise ValueError(f"an unknown record {key!r}")
         self._synced = {stream: floor.n for stream, floor in self.floors.items() if floor}
+        self._heirs = {heir.key: heir.absorbed for heir in self.heirs}
         self.by_stream: list[dict[int, Any]] = [self.own, self.floors, self.kept, self.bids]
         """The tables that `forget` clears. Other parts add theirs."""
-        self.by_stream += self.published, self._synced
+        self.by_stream += self.published, self._synced, self._heirs
 
     def _read_kept(self, stream: int, kept: _Kept) -> None:
         held = self._codec.read_summary(kept.held) if kept.held else None
@@ -222,15 +237,20 @@ class Ledger:
             self.fences |= higher
             self._io.write("fences", msgpack.encode(self.fences))
 
-    def forget(self, craft: int, absorbed: Absorbed) -> None:
-        """Replaces all records of these streams by one that says so."""
+    def forget(self, heir: Summary) -> None:
+        """Replaces all records of the streams that it has absorbed by itself, and a tombstone."""
+        craft, absorbed = owner(heir.key), heir.absorbed
+        had = self._heirs.get(heir.key, NONE_ABSORBED)
+        if had | absorbed != had and not self.absorbed.cover(heir.key):
+            self._heirs[heir.key] = absorbed
+            self._io.write(f"heir/{heir.key}", msgpack.encode(self._codec.whole(heir)))
         if self.absorbed.lack(craft, absorbed):
             self.absorbed[craft] |= absorbed
             self._io.write(f"absorbed/{craft}", msgpack.encode(self.absorbed[craft]))
             for stream in filter(self.absorbed.cover, sorted({*chain(*self.by_stream)})):
                 for table in self.by_stream:
                     table.pop(stream, None)
-                for kind in ("own", "floor", "kept", "bids"):
+                for kind in ("own", "floor", "kept", "bids", "heir"):
                     self._replace(f"{kind}/{stream}", b"")
 
     def put_kept(self, stream: int, lowest: int, held: Summary | None) -> None:

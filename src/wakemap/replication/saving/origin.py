@@ -19,6 +19,7 @@ from wakemap.replication.saving.claims import Claims
 from wakemap.replication.saving.finishing import Finishing
 from wakemap.replication.saving.keeper import RESIGN_AFTER_S
 from wakemap.replication.saving.placement import Placement
+from wakemap.replication.saving.roll import Roll
 from wakemap.replication.saving.saves import QUORUM, Saves
 from wakemap.replication.saving.writer import (
     ABSENT,
@@ -31,7 +32,7 @@ from wakemap.replication.saving.writer import (
     saved_at,
 )
 from wakemap.replication.state.registers import EMPTY, Summary, Term
-from wakemap.replication.state.streams import COUNTS, new_stream, owner
+from wakemap.replication.state.streams import COUNTS, new_stream, owner, round_of
 
 _OPEN_WAIT_S = 2.0  # A call is answered within this, if only by a refusal.
 _VERDICT_WAIT_S = 1.0  # A claim among craft in reach is over by then, as a rule.
@@ -56,13 +57,16 @@ class FeedId:
 
 
 class Origin(Part):
-    def __init__(self, shared: Shared, placement: Placement, saves: Saves, claims: Claims) -> None:
+    def __init__(
+        self, shared: Shared, placement: Placement, saves: Saves, claims: Claims, roll: Roll
+    ) -> None:
         super().__init__(shared)
         self.finishing = Finishing(shared)
         self._me = shared.members.me
         self._placement = placement
         self._saves = saves
         self._claims = claims
+        self._roll = roll
         self._new_writer = partial(Writer, shared, saves, self.finishing, self._takes_batches)
         self._booted_at = self._review_at = shared.io.now
         self._made_streams_at: deque[float] = deque(maxlen=4)
@@ -136,7 +140,10 @@ class Origin(Part):
         """
         empty = (stream for stream, own in self._ledger.own.items() if own.version == EMPTY)
         writer = self._writers.get(max([0, *self._writers, *empty]))
-        return writer if writer and not writer.tip.heir else None
+        return writer if writer and self._may_go_on(writer.tip) else None
+
+    def _may_go_on(self, summary: Summary) -> bool:
+        return not summary.heir and round_of(summary.key) >= self._ledger.state.era
 
     def open_feed(self, done: Callable[[FeedId | None], None]) -> None:
         if self._members.retired or len(self._opening) >= _MAX_OPENING:
@@ -177,6 +184,8 @@ class Origin(Part):
         """What published summaries show of a call, on any craft's feed."""
         published, history = self._published(feed.stream), self._ledger.history
         absorbed = published is not None and published.key != feed.stream
+        if published is None and self._went_with_its_era(feed.stream):
+            return ABSENT
         if published is None or (published.since < feed.epoch and not absorbed):
             return None
         listed = published.feed(feed.epoch, feed.serial, feed.stream if absorbed else 0)
@@ -188,7 +197,22 @@ class Origin(Part):
             if not (foreign or self._ledger.may_say_saved(published.key, n)):
                 return None
             return saved_at(history.place(feed.stream, counted, number, published), counted)
-        return None if published.since == feed.epoch and listed and not absorbed else ABSENT
+        goes_on = published.since == feed.epoch and listed and not absorbed
+        return None if goes_on or self._may_be_handed_over(feed.stream) else ABSENT
+
+    def _went_with_its_era(self, stream: int) -> bool:
+        """The fleet began again from copies that were all older than this stream."""
+        state, own = self._ledger.state, owner(stream) == self._me
+        earlier = own and not state.in_doubt and round_of(stream) < state.era
+        return (
+            earlier and stream not in self._ledger.own and not self._ledger.absorbed.cover(stream)
+        )
+
+    def _may_be_handed_over(self, stream: int) -> bool:
+        """Whether retired craft may yet bring batches of it that no other has. See `estate`."""
+        roster = self._members.roster
+        enough = len(roster.retired) > QUORUM and owner(stream) in roster.retired
+        return enough and bool(roster.handing_over)
 
     def _published(self, stream: int) -> Summary | None:
         """Or its heir. The floors tell of it even before this craft has caught up."""
@@ -209,6 +233,8 @@ class Origin(Part):
             writer.tick()
         if in_use and in_use.saved and len(self._ledger.own) > 1 and self._usable(in_use):
             self._claim_others(in_use.saved.key)
+        elif in_use and in_use.saved and review and self._usable(in_use):
+            self._leave_round(in_use.saved)
         self._serve()
 
     def _claim_others(self, in_use: int) -> None:
@@ -245,7 +271,9 @@ class Origin(Part):
         undecided, self._undecided = self._undecided, []
         for feed, batch in undecided:
             verdict = self.verdict(feed, batch.number)
-            if verdict is None:
+            held = self._ledger.held(feed.stream)  # A retired craft's, which `keeper` finishes.
+            finishing = held and held.version > self._replica.version(feed.stream)
+            if not (verdict or finishing or self._may_be_handed_over(feed.stream)):
                 self.take_over(feed.stream, feed.term)
             if verdict or now - batch.since > _VERDICT_WAIT_S:
                 batch.done(verdict or PENDING)
@@ -291,7 +319,8 @@ class Origin(Part):
         entries, since = self._replica.entries, self._io.now - RESIGN_AFTER_S
         above = (key for key in self._ledger.own if key > max(self._writers, default=0))
         left = (entries[key] for key in above if self._replica.version(key) == EMPTY)
-        return self._usable(writer) and not any(entry.came_at < since for entry in left)
+        current = round_of(writer.tip.key) >= self._ledger.state.era
+        return current and self._usable(writer) and not any(entry.came_at < since for entry in left)
 
     def _find_writer(self) -> Writer | None:
         if self._io.disk_is_slow:
@@ -317,7 +346,7 @@ class Origin(Part):
         contested = self._contested_until.get(greatest, -inf) > now
         take_turns = contested and made_lately > 0
         old = None if contested and not take_turns else self._ledger.own.get(greatest)
-        if old and old.version > EMPTY and not old.heir and old.n + 1 < COUNTS:
+        if old and old.version > EMPTY and self._may_go_on(old) and old.n + 1 < COUNTS:
             self._claims.begin(greatest)
         old_stream_may_do = old and (
             self._claims.may_win_soon(greatest)
@@ -330,9 +359,20 @@ class Origin(Part):
         )
         if keepers and self._opening and not old_stream_may_do:
             cut_off = old is not None and not self._claims.may_vote(old.term)
+            self._make_stream(keepers, cut_off)
+        return None
+
+    def _make_stream(self, keepers: tuple[int, ...], cut_off: bool) -> None:
+        if (above := self._roll.least_round()) is not None:
             term = self._placement.first_term(keepers, cut_off)
-            stream = new_stream(self._members.me, greatest, self._io.random)
-            self._made_streams_at.append(now)
+            stream = new_stream(self._me, max(self._ledger.own, default=0), self._io.random, above)
+            self._made_streams_at.append(self._io.now)
             self._claims.on_opened(stream, 0)
             self._open(Summary.empty(stream, term))
-        return None
+
+    def _leave_round(self, tip: Summary) -> None:
+        """Only earlier rounds are finished. A lost disk or a copy may have made two of one."""
+        twin = any(round_of(stream) == round_of(tip.key) for stream, _ in tip.absorbed.listed)
+        calm = all(self._io.now - at > _CONTESTED_S for at in self._made_streams_at)
+        if twin and calm and (keepers := self._placement.keepers(tip.keepers, inf)):
+            self._make_stream(keepers, cut_off=False)

@@ -8,9 +8,9 @@ It answers reads once it has pulled all that was in transit when it went down, a
 not come by gossip. An intact disk needs no more, since its floors have every batch that it called
 saved. A sensor that is ahead of the disk may only have miscounted, so that stream is claimed first.
 
-If its disk is missing, or a peer, a feed or a token has shown it to be old, it also calls the
-roll: every craft that is not retired must say what it keeps, and all that must be published. The
-call is on disk and on its card, and the answers are on theirs, so they outlast everybody's boots.
+If its disk is missing or a copy, or a peer, a feed or a token has shown it to be old, it also calls
+the `roll`: every craft that is not retired must say what it has, and all that must be published.
+The call is on disk and on its card, and the answers are on theirs, so they outlast all boots.
 """
 
 from collections.abc import Iterable
@@ -24,6 +24,7 @@ from wakemap.replication.members.members import HEARTBEAT_S
 from wakemap.replication.members.overlay import Overlay
 from wakemap.replication.part import Part, Shared
 from wakemap.replication.saving.origin import FeedId, Origin
+from wakemap.replication.saving.roll import Roll
 from wakemap.replication.saving.saves import QUORUM
 from wakemap.replication.state.registers import (
     EMPTY,
@@ -34,6 +35,7 @@ from wakemap.replication.state.registers import (
     Holding,
     Presence,
     Summary,
+    Unwritten,
     Version,
     epoch_after,
 )
@@ -53,13 +55,20 @@ _NEW_CARD_EVERY_S = 2.0  # Two copies of a craft would otherwise outbid each oth
 
 class Recovery(Part):
     def __init__(
-        self, shared: Shared, presence: Presence, overlay: Overlay, origin: Origin
+        self,
+        shared: Shared,
+        presence: Presence,
+        overlay: Overlay,
+        origin: Origin,
+        roll: Roll,
+        copied: bool,
     ) -> None:
         super().__init__(shared)
         io, ledger = shared.io, shared.ledger
         self._presence = presence
         self._overlay = overlay
         self._origin = origin
+        self._roll = roll
         self._booted_at = self._partial_pull_at = self._introduced_at = io.now
         self.caught_up = False
         self.ready = False
@@ -67,6 +76,7 @@ class Recovery(Part):
         """When it had pulled all that was in transit."""
         self._card_due = True
         self._card_at = -inf
+        self._written_epoch = ledger.state.card_epoch
         self._inquiry = Call(io.random.getrandbits(32))
         self._keepers = ledger.own[ledger.last].keepers if ledger.last in ledger.own else ()
         self._keepers_wait_s = _KEEPERS_WAIT_S
@@ -79,10 +89,11 @@ class Recovery(Part):
         """Feeds whose sensors are ahead of this disk, each with its batches here."""
         self._called = False
         """Whether a roll call began in this boot."""
-        self._absent: list[int] = []
+        self._awaited: list[int] = []
+        """Streams of which an answer names a published summary that is not here yet."""
         self._needed: dict[Holding, float] = {}
         """Each with the time since when."""
-        if ledger.state.in_doubt and ledger.state.call is None:
+        if copied or (ledger.state.in_doubt and ledger.state.call is None):
             self._call_roll()
 
     def on_pulled(self, extent: wire.Extent, asked_at: float) -> None:
@@ -102,7 +113,8 @@ class Recovery(Part):
     # Signs that the disk is old.
 
     def on_own_card(self, card: Card) -> None:
-        if card.epoch > self._ledger.state.card_epoch:
+        unwritten = (n.card_epoch for n in card.presence.notes if isinstance(n, Unwritten))
+        if next(unwritten, card.epoch) > self._ledger.state.card_epoch:
             self._call_roll()
 
     def on_own_summary(self, summary: Summary) -> None:
@@ -147,6 +159,9 @@ class Recovery(Part):
             for holding in self._own(answer.holdings):
                 if self._beyond_disk(holding.stream, holding.version):
                     self._doubt_once(holding.stream)
+            for stream, epoch, n in answer.published:
+                if owner(stream) == self._members.me and self._beyond_disk(stream, (epoch, n)):
+                    self._doubt_once(stream)
             self._check_absorbed(answer.absorbed)
 
     def _check_absorbed(self, forgotten: Absorbed) -> None:
@@ -180,7 +195,7 @@ class Recovery(Part):
     def _call_roll(self) -> None:
         self.ready, self._called = False, True
         nonce = self._io.random.getrandbits(32)
-        self._ledger.put_state(replace(self._ledger.state, in_doubt=True, call=nonce))
+        self._ledger.put_state(replace(self._ledger.state, in_doubt=True, call=nonce, intact=False))
         self._ledger.put_last(None)
 
     def tick(self) -> None:
@@ -189,6 +204,7 @@ class Recovery(Part):
         overtaken = self._replica.version(self._members.me)[0] > state.card_epoch
         if (self._card_due or overtaken) and now - self._card_at > _NEW_CARD_EVERY_S:
             self._new_card()
+        self._show_unwritten()
         if now - self._introduced_at > _NEW_CARD_EVERY_S:
             self._introduce(filter(self._members.may_not_know_me, self._overlay.links))
         if self.ready:
@@ -197,7 +213,7 @@ class Recovery(Part):
             self._inquire()
         self._check_feeds()
         self._take_stock()
-        self.ready = not self.waiting_for()
+        self.ready = not (self._roll.is_open or self.waiting_for())
         if self.ready and state.in_doubt:
             self._ledger.put_state(replace(self._ledger.state, in_doubt=False, call=None))
 
@@ -208,7 +224,20 @@ class Recovery(Part):
         self._card_due, self._card_at = False, self._io.now
         if epoch is not None:
             self._ledger.put_state(replace(state, card_epoch=epoch))
-            self._io.when_durable(partial(self._show_card, epoch))
+            self._io.when_durable(partial(self._on_written, epoch))
+
+    def _on_written(self, epoch: int) -> None:
+        self._written_epoch = epoch
+        self._members.pin(Unwritten, [])
+        self._show_card(epoch)
+
+    def _show_unwritten(self) -> None:
+        """Without a card, a craft that boots on a full disk would seem to be out of reach."""
+        epoch = self._ledger.state.card_epoch
+        unshown = epoch > max(self._written_epoch, self._replica.version(self._members.me)[0])
+        if unshown and self._io.disk_is_slow:
+            self._members.pin(Unwritten, [Unwritten(self._written_epoch)])
+            self._show_card(epoch)
 
     def _show_card(self, epoch: int) -> None:
         if self._members.show(epoch, self._presence):
@@ -222,34 +251,19 @@ class Recovery(Part):
                 self._peers.tell(craft, wire.Push(self._codec.whole(card)))
 
     def _take_stock(self) -> None:
-        """Who has yet to answer the roll call, and which own summaries have yet to be published."""
-        ledger, now = self._ledger, self._io.now
+        """Which own summaries have yet to be published, or to come."""
+        ledger, now, version = self._ledger, self._io.now, self._replica.version
         unsure = (own for own in ledger.own.values() if ledger.floors.get(own.key, own) is None)
-        held = [Holding(own.key, own.term, own.n) for own in unsure]
-        self._absent = []
-        for craft in sorted(self._members.others) if ledger.state.in_doubt else ():
-            if answer := self._answer(craft):
-                held += self._own(answer.holdings)
-            else:
-                self._absent.append(craft)
+        held = [*(Holding(own.key, own.term, own.n) for own in unsure), *self._roll.holdings()]
         self._needed = {
             holding: self._needed.get(holding, now)
             for holding in held
-            if holding.version > max(self._replica.version(holding.stream), EMPTY)
+            if holding.version > max(version(holding.stream), EMPTY)
         }
+        self._awaited = [s for s, named in self._roll.published().items() if named > version(s)]
         for holding, since in self._needed.items():
             if now - since > _CLAIM_TAIL_AFTER_S:
                 self._origin.take_over(holding.stream, holding.term)
-
-    def _answer(self, craft: int) -> Answer | None:
-        members, call = self._members, (self._members.me, self._ledger.state.call)
-        card = members.cards.get(craft)
-        if card is None or card.presence.listed > len(members.roster.names):
-            return None  # It knows of craft that are not on this roll yet.
-        answers = (a for a in self._post.replies(craft, Answer) if (a.caller, a.nonce) == call)
-        return next(
-            (a for a in answers if not self._ledger.absorbed.lack(members.me, a.absorbed)), None
-        )
 
     def _inquire(self) -> None:
         now, keepers, others = self._io.now, self._unheard_keepers(), self._unheard_others()
@@ -291,7 +305,15 @@ class Recovery(Part):
         name = self._members.roster.name
         streams = {holding.stream: holding.term.keepers for holding in self._needed}
         streams |= {feed.stream: feed.term.keepers for feed in self._ahead}
-        return [name(craft) for craft in sorted({*self._absent, *self._witnesses})] + [
-            f"the keepers of stream {stream_name(stream)} ({', '.join(map(name, keepers))})"
-            for stream, keepers in streams.items()
-        ]
+        return (
+            [name(craft) for craft in sorted({*self._roll.absent, *self._witnesses})]
+            + [
+                f"the keepers of stream {stream_name(stream)} ({', '.join(map(name, keepers))})"
+                for stream, keepers in streams.items()
+            ]
+            + [
+                f"any craft that has the rest of stream {stream_name(stream)}"
+                for stream in self._awaited
+                if stream not in streams
+            ]
+        )

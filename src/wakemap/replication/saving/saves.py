@@ -82,7 +82,7 @@ class Saves(Part):
     def on_resignation(self, craft: int, resignation: Resignation) -> None:
         save = self._saves.get(resignation.stream)
         if save and craft in save.summary.keepers and resignation.epoch >= save.summary.epoch:
-            kept = resignation.has[:2] == save.summary.version != EMPTY
+            kept = resignation.written and resignation.has[:2] == save.summary.version != EMPTY
             (save.kept_by if kept else save.refused_by).add(craft)
 
     def tick(self) -> None:

@@ -300,8 +300,10 @@ class Answer(_Note, frozen=True, tag=5):
     round: Count = 0
     """The greatest of any craft's streams that it has known of."""
     in_doubt: bool = False
+    """It has yet to hear all answers to a roll call of its own."""
     intact: bool = False
     """Its disk has never been in doubt."""
+    era: Count = 0
 
 
 class Tail(_Note, frozen=True, tag=7):

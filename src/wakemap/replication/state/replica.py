@@ -119,7 +119,7 @@ class Replica:
         """Told of each change but other craft's summaries and heartbeats."""
         self.on_step: Callable[[Entry[Any], int, int], None] | None = None
         """Told of every change, with the epoch and mark before it."""
-        self.on_absorbed: Callable[[int], None] = lambda craft: None
+        self.on_absorbed: Callable[[Summary], None] = lambda heir: None
         self.longest: Callable[[Summary], Summary] = lambda summary: summary
         """What to hold for a newer summary, lest a retired craft's count fall. See `estate`."""
         self.on_vacated: Callable[[int], None] = lambda slot: None
@@ -258,7 +258,7 @@ class Replica:
             self.advanced.add(stream)
             self._vacant.append(slot)
             self.on_vacated(slot)
-        self.on_absorbed(craft)
+        self.on_absorbed(summary)
 
     def _set(self, entry: Entry[Any], register: Any, step: bytes | None) -> None:
         if self.on_step:

@@ -41,9 +41,9 @@ def round_of(stream: int) -> int:
     return split(stream)[0]
 
 
-def new_stream(craft: int, after: int, random: Random) -> int:
-    """`after` is the craft's greatest so far, or 0. Four million rounds fit."""
-    round_ = min(round_of(after) + 1, round_of(LAST_KEY))
+def new_stream(craft: int, after: int, random: Random, above: int = 0) -> int:
+    """`after` is the craft's greatest so far, or 0, and `above` a round. Four million fit."""
+    round_ = min(max(round_of(after), above) + 1, round_of(LAST_KEY))
     return joined(craft, round_, random.getrandbits(_SERIAL_BITS))
 
 

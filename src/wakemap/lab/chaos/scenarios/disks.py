@@ -95,7 +95,7 @@ async def bad_disks_in_partition(stage: Stage) -> None:
 async def hidden_old_disk(stage: Stage) -> None:
     """A craft saves on an island, then returns to the mainland with its disk from before.
 
-    This is the one case in which a read without a token may lack the craft's own batches.
+    Nobody there knows better, so it must tell by itself that its disk is a copy.
     """
     island = clique(stage.living, 3, stage.in_range())
     craft = island[0]
@@ -106,12 +106,10 @@ async def hidden_old_disk(stage: Stage) -> None:
     stage.kill([craft])
     stage.replace_disk(craft, copy)
     await stage.split(island[1:], stage.others(island[1:]))
-    since_s = stage.trial.witness.clock()
     stage.start([craft])
     await sleep(8)
     await stage.cut([], "heal")
     await stage.expect("heal", stage.living)
-    stage.mark("hidden", [craft], since_s=since_s)
     await stage.expect("recover", stage.living)
 
 

@@ -1,0 +1,150 @@
+"""The roll call of a craft whose disk is in doubt, and what it may do before all have answered.
+
+Every disk of the fleet may be a copy, each of another age. Sums cannot be parted, so a craft must
+never write after a history that some other disk has gone beyond.
+
+1. An answer names all that its craft has of the caller's streams. No claim ends below that.
+2. Until all have answered, a claim leans only on *intact* disks, which were never in doubt.
+3. A new stream is of a round above all that a craft which is not in doubt knows of. No round is
+   finished without every craft, so no older copy can have finished that one.
+4. If all were in doubt, a newer copy may yet turn up that nobody used. So an *era* begins, far
+   above every round so far. Streams from before it take no batch, and are finished as they are
+   absorbed: the history that the fleet has left is then ignored.
+
+`tests/replication/models/restores.pml` checks these rules.
+"""
+
+from collections.abc import Iterable
+from math import inf
+
+from msgspec.structs import replace
+
+from wakemap.replication.part import Part, Shared
+from wakemap.replication.state.registers import Answer, Call, Holding, Version
+from wakemap.replication.state.streams import owner, round_of
+
+_ERA_ROUNDS = 1 << 14
+"""More than a craft makes between two copies of a fleet. About 250 eras fit."""
+_ASK_EVERY_S = 0.2  # Two ticks: saves wait for these answers.
+_WITNESSES_AT_ONCE = 3
+
+
+class Roll(Part):
+    def __init__(self, shared: Shared) -> None:
+        super().__init__(shared)
+        self.absent: list[int] = []
+        self._call: int | None = None
+        """The one that `absent` and the answers are of."""
+        self._answers: dict[int, Answer] = {}
+        self._direct: dict[int, Answer] = {}
+        """They come sooner than cards, but do not say whom their craft knows."""
+        self._asked_at: dict[int, float] = {}
+
+    def answer(self, craft: int, call: Call) -> Answer:
+        ledger, summaries, me = self._ledger, self._replica.summaries, self._members.me
+        kept = [held for _, held in ledger.kept.values() if held]
+        holdings = {
+            copy.key: Holding(copy.key, copy.term, copy.n)
+            for copy in sorted((*summaries.values(), *kept), key=lambda c: (c.key, c.version))
+            if owner(copy.key) == craft
+            and (me in copy.keepers or copy.key in ledger.kept)
+            and copy.version >= self._replica.version(copy.key)
+        }
+        streams = (*summaries, *ledger.kept, *ledger.own, *ledger.fences.values())
+        finished = (absorbed.before for absorbed in ledger.absorbed.values())
+        state = ledger.state
+        return Answer(
+            craft,
+            call.nonce,
+            tuple(holdings.values()),
+            ledger.absorbed[craft],
+            tuple((key, *summaries[key].version) for key in summaries if owner(key) == craft),
+            max([state.round, *map(round_of, streams), *finished]),
+            state.in_doubt and state.concluded != state.call,
+            state.intact,
+            state.era,
+        )
+
+    def on_answer(self, craft: int, answer: Answer) -> None:
+        if answer.nonce == self._call:
+            self._direct[craft] = answer
+
+    def tick(self) -> None:
+        state = self._ledger.state
+        if state.call != self._call:
+            self._call, self._direct = state.call, {}
+        others = sorted(self._members.others) if state.in_doubt else []
+        self._answers = {craft: its for craft in others if (its := self._on_card(craft))}
+        self.absent = [craft for craft in others if craft not in self._answers]
+        if self.absent and self.least_round() is None:
+            up = (craft for craft in self._peers.up if craft not in self._heard)
+            for craft in sorted(up)[:_WITNESSES_AT_ONCE]:
+                self._ask(craft)
+        elif state.in_doubt and not self.absent:
+            self._conclude(self._answers.values())
+
+    def _on_card(self, craft: int) -> Answer | None:
+        members, call = self._members, (self._members.me, self._ledger.state.call)
+        card = members.cards.get(craft)
+        if card is None or card.presence.listed > len(members.roster.names):
+            return None  # It knows of craft that are not on this roll yet.
+        answers = self._post.replies(craft, Answer)
+        return next((a for a in answers if (a.caller, a.nonce) == call), None)
+
+    def _conclude(self, answers: Iterable[Answer]) -> None:
+        state, answers = self._ledger.state, [*answers]
+        greatest = max([0, *(answer.round for answer in answers)])
+        era = max([state.era, *(answer.era for answer in answers)])
+        if all(answer.in_doubt for answer in answers) and self._call != state.concluded:
+            era = (max(greatest, state.round) // _ERA_ROUNDS + 2) * _ERA_ROUNDS
+        after = replace(state, round=max(state.round, greatest, era), era=era, concluded=self._call)
+        if after != state:
+            self._ledger.put_state(after)
+
+    def _ask(self, craft: int) -> None:
+        due = self._io.now - self._asked_at.get(craft, -inf) > _ASK_EVERY_S + self._peers.timeout_s
+        if due and self._call is not None and craft != self._members.me:
+            self._asked_at[craft] = self._io.now
+            self._post.ask(craft, Call(self._call))
+
+    @property
+    def _heard(self) -> dict[int, Answer]:
+        return self._direct | self._answers if self._call == self._ledger.state.call else {}
+
+    @property
+    def is_open(self) -> bool:
+        state = self._ledger.state
+        return state.in_doubt and (self._call != state.call or bool(self.absent))
+
+    def least_round(self) -> int | None:
+        """What a new stream's must exceed, beside those of its own. None if nobody can say yet."""
+        state, answers = self._ledger.state, self._heard.values()
+        if self.is_open and all(answer.in_doubt for answer in answers):
+            return None
+        return max([state.round, *(answer.round for answer in answers)])
+
+    def trusted(self, crafts: Iterable[int]) -> set[int]:
+        """Those that cannot have forgotten a later history. All, unless the roll is open."""
+        if not self.is_open:
+            return {*crafts}
+        heard, serving = self._heard, self._members.serving(crafts)
+        for craft in serving:
+            if craft not in heard:
+                self._ask(craft)
+        return {craft for craft in serving if craft in heard and heard[craft].intact}
+
+    def holdings(self) -> list[Holding]:
+        held = (holding for answer in self._answers.values() for holding in answer.holdings)
+        return [h for h in held if h.term.fits(h.stream) and self._is_own(h.stream)]
+
+    def published(self) -> dict[int, Version]:
+        """The newest that any answer names, by stream."""
+        named = sorted(each for answer in self._answers.values() for each in answer.published)
+        return {stream: (epoch, n) for stream, epoch, n in named if self._is_own(stream)}
+
+    def is_absorbed(self, stream: int) -> bool:
+        own = owner(stream) == self._members.me
+        return own and any(stream in answer.absorbed for answer in self._answers.values())
+
+    def _is_own(self, stream: int) -> bool:
+        return owner(stream) == self._members.me and not self._ledger.absorbed.cover(stream)

@@ -1,0 +1,65 @@
+"""A craft tells its own data folder from a copy, however that was put back."""
+
+import shutil
+import subprocess
+import time
+
+import pytest
+
+from wakemap.node.storage.place import RECORD, Place
+from wakemap.node.storage.store import Store
+
+
+def boot(folder, meanwhile=lambda: None, dies_at=None):
+    """Whether it took the folder for a copy. It ends as if it were killed."""
+    place, store = Place(folder), Store(folder, "fleet/0")
+    copied = place.is_copy(store.records.get(RECORD))
+    record = place.bind()
+    if dies_at != "mark":
+        store.commit({RECORD: record})
+        if dies_at != "commit":
+            place.on_bound()
+            meanwhile()
+            time.sleep(0.02)  # A file's times go in steps.
+            store.commit({"last": time.time().hex().encode()})
+    store._close()
+    return copied
+
+
+@pytest.mark.parametrize("dies_at", [None, "mark", "commit"])
+def test_its_own_folder_is_no_copy_wherever_it_was_killed(tmp_path, dies_at):
+    assert not any(boot(tmp_path, dies_at=step) for step in (dies_at, None, dies_at, dies_at, None))
+    assert len([*tmp_path.glob("ledger.place-*")]) == 1
+
+
+def test_a_folder_that_is_renamed_or_copied_from_is_no_copy(tmp_path):
+    boot(tmp_path / "a")
+    shutil.copytree(tmp_path / "a", tmp_path / "backup")
+    assert not boot((tmp_path / "a").rename(tmp_path / "b"))
+
+
+def test_a_provisioned_folder_may_be_copied_before_its_first_boot(tmp_path):
+    with Store(tmp_path / "made", "fleet/0") as store:
+        store.commit({"state": b"new"})
+    shutil.copytree(tmp_path / "made", tmp_path / "data")
+    assert not any(boot(tmp_path / "data") for _ in range(3))
+
+
+@pytest.mark.parametrize(
+    "restore",
+    [
+        "rm -r data; cp -a backup data",
+        "cp -r backup/. data",
+        "cp -p backup/ledger.db backup/ledger.recent* data",
+        "tar -C backup -c . | tar -C data -x",
+        "rm data/ledger.recent*",
+        "touch data/restored",
+    ],
+)
+def test_a_copy_is_noticed_once(tmp_path, restore):
+    data = tmp_path / "data"
+    boot(data, lambda: shutil.copytree(data, tmp_path / "backup"))
+    subprocess.run(restore, shell=True, cwd=tmp_path, check=True)
+    assert boot(data, dies_at="mark")
+    assert boot(data)
+    assert not boot(data)

@@ -1,0 +1,143 @@
+"""Disks that come back from copies: one, or all at once, each of another age."""
+
+import pytest
+from replication.script import Script
+from replication.test_reads import saved_on_an_island
+
+from wakemap.lab.dst.restores import RestoredChecker
+
+
+def test_a_copy_answers_no_read_without_the_batches_that_it_lacks():
+    s = Script(6)
+    backup = s.backup(s.origin)
+    saved_on_an_island(s)
+    s.restore_files(s.origin, backup)
+    s.boot(s.origin)
+    assert not s.ready(s.origin, within_s=10)
+    s.save(s.origin)
+    s.end(batches=3)
+    assert not s.checker.excused_reads
+
+
+def test_a_lost_disk_ends_its_old_feed_while_a_craft_is_off():
+    s = Script(9)
+    s.others[0].crash()
+    s.wipe(s.origin)
+    s.boot(s.origin)
+    assert s.decide(s.feed, 2) == "absent"
+    assert not s.origin.craft.ready
+
+
+class Loss(Script):
+    """All have Monday's copy. Since then the origin has gone on, and `last` has a newer one."""
+
+    def __init__(self, absorbed, size=7):
+        super().__init__(size, checker=RestoredChecker)
+        self.monday = self.copies()
+        for _ in range(2 if absorbed else 0):
+            self.partition([self.origin, *self.others[:2]])
+            self.wait(10)
+            self.save(self.origin, within_s=8)
+            self.mend()
+            self.go_on(25)
+            self.others.reverse()
+        for _ in range(3):
+            self.restart(self.origin)
+            self.go_on(2)
+        self.tuesday = self.copies()
+        (summary,) = self.origin.craft.replica.summaries.values()
+        self.last = next(host for host in self.others if host.me not in summary.keepers)
+        self.on_tuesday = self.counted(self.last)
+        assert self.origin.craft.replica.absorbed.cover(self.feed.stream) == absorbed
+
+    def copies(self):
+        self.settle()
+        for host in self.hosts:
+            host.write_checkpoint()
+        return {host: self.backup(host) for host in self.hosts}
+
+    def go_on(self, batches):
+        for _ in range(batches):
+            self.save(self.origin, within_s=10)
+            self.wait(1)
+
+    def lose_all(self, copies, off=()):
+        for host, copy in copies.items():
+            self.restore_files(host, copy)
+        self.checker.on_total_loss([*copies.values()])
+        for host in copies:
+            if host not in off:
+                self.boot(host)
+
+
+@pytest.mark.parametrize("absorbed", [False, True])
+@pytest.mark.parametrize("empty", [False, True])
+def test_nothing_is_written_before_the_newest_copy_has_been_up(absorbed, empty):
+    s = Loss(absorbed)
+    s.lose_all(s.monday | {s.last: s.tuesday[s.last]}, off=[s.last])
+    if empty:
+        s.wipe(s.origin)
+        s.boot(s.origin)
+    for _ in range(20):
+        s.sensors[0].submit()
+        s.wait(1)
+    assert len(s.sensors[0].undecided) == 20
+    assert s.counted(s.keepers[0]) == 1
+    s.boot(s.last)
+    s.end(batches=s.on_tuesday + 20)
+
+
+@pytest.mark.parametrize("absorbed", [False, True])
+def test_an_answer_that_comes_before_its_summary_is_heeded(absorbed):
+    s = Loss(absorbed)
+    s.lose_all(s.monday | {s.last: s.tuesday[s.last]})
+    replicas = [host.craft.replica for host in s.hosts if host is not s.last]
+    newest = [(key, its.version) for key, its in s.last.craft.replica.summaries.items()]
+    for replica in replicas:
+        replica.offer = lambda new, take=replica.offer: (
+            (new.key, new.version) in newest or take(new)
+        )
+    s.sensors[0].submit()
+    s.wait(20)
+    assert not s.origin.craft.ready
+    assert s.put(s.feed, 2) == "pending"
+    for replica in replicas:
+        del replica.offer
+    s.restart(s.last)  # It takes what it has sent for received.
+    s.end(batches=s.on_tuesday + 1)
+
+
+@pytest.mark.parametrize("absorbed", [False, True])
+@pytest.mark.parametrize("batches", [1, 2, 10])
+@pytest.mark.parametrize("whose", ["last", "origin"])
+def test_a_copy_from_a_history_that_the_fleet_has_left_harms_nothing(absorbed, batches, whose):
+    s = Loss(absorbed)
+    s.lose_all(s.monday)
+    s.settle()
+    s.go_on(batches)
+    host = getattr(s, whose)
+    s.restore_files(host, s.tuesday[host])
+    s.boot(host)
+    s.wait(10)
+    s.go_on(30)
+    s.settle()
+    assert s.counted(s.origin) - batches - 30 in (1, s.on_tuesday)
+    assert len(s.origin.craft.replica.summaries) == 1
+
+
+def test_an_era_does_not_wait_for_a_craft_that_is_off():
+    s = Loss(absorbed=True)
+    s.lose_all(s.monday)
+    s.settle()
+    s.last.crash()
+    s.go_on(25)
+    s.restore_files(s.last, s.tuesday[s.last])
+    s.boot(s.last)
+    s.end(batches=1 + 25)
+
+
+def test_a_feed_of_a_stream_that_no_copy_has_is_absent():
+    s = Loss(absorbed=True)
+    feed = s.open(s.origin)
+    s.lose_all(s.monday)
+    assert s.decide(feed, 7) == "absent"

@@ -1,0 +1,82 @@
+"""A batch that is pending waits for no craft that it need not."""
+
+from replication.script import Script
+
+from wakemap.replication.state.registers import Term
+
+
+def test_a_bare_majority_with_the_keepers_decides_a_batch():
+    s = Script(6)
+    for host in (s.origin, *s.others):
+        host.crash()
+    s.boot(s.origin)
+    assert s.decide(s.feed, 2) == "absent"
+
+
+def test_the_keepers_of_a_bid_that_could_not_win_are_not_awaited():
+    s = Script(9)
+    off, other = s.others[:2]
+    s.partition([s.origin, off, other])
+    for _ in range(10):
+        assert s.put(s.feed, 2) != "saved"
+        s.wait(1)
+    off.crash()
+    s.origin.crash()
+    s.mend()
+    s.wait(3)
+    s.boot(s.origin)
+    assert s.decide(s.feed, 2) == "saved"
+    assert s.decide(s.feed, 3) == "absent"
+
+
+def test_a_stream_goes_on_after_hundreds_of_bids_that_were_cut_short():
+    s = Script()
+    s.origin.crash()
+    term = s.feed.term
+    bids = tuple(Term(counter << 32, term.keepers, term.voters) for counter in range(1, 300))
+    for voter in s.keepers:
+        voter.step(lambda craft: craft._ledger.put_bids(s.feed.stream, bids))
+    s.boot(s.origin)
+    assert s.decide(s.feed, 2) == "absent"
+
+
+def test_any_craft_decides_a_batch_of_one_that_is_retired():
+    s = Script(7)
+    s.destroy(s.origin)
+    s.retire(s.origin.me, told=s.others[0])
+    s.wait(3)
+    assert s.decide(s.feed, 2, s.others[0]) == "absent"
+    s.end(batches=1)
+
+
+def test_a_batch_that_retired_craft_may_still_hand_over_stays_pending():
+    s = Script(8)
+    island = [s.origin, *s.keepers]
+    s.partition(island)
+    assert s.put(s.feed, 2) == "saved"
+    for host in island:
+        s.retire(host.me, told=s.others[0])
+    assert {s.put(s.feed, 2, s.others[0]) for _ in range(15)} == {"pending"}
+    s.mend()
+    s.wait(20)
+    assert s.decide(s.feed, 2, s.others[0]) == "saved"
+
+
+def test_two_streams_of_one_round_are_finished():
+    s = Script(9)
+    s.origin.write_checkpoint()
+    backup = s.backup(s.origin)
+    for island in (s.others[:2], s.others[2:4]):
+        s.restore(s.origin, backup)
+        s.partition([s.origin, *island])
+        s.boot(s.origin)
+        assert s.put(s.open(s.origin), 1) == "saved"
+        s.origin.crash()
+        s.wait(1)
+    s.boot(s.origin)
+    s.mend()
+    for _ in range(70):
+        s.save(s.origin, within_s=5)
+        s.wait(1)
+    (summary,) = s.others[0].craft.replica.summaries.values()
+    assert (summary.all_batches, summary.absorbed.listed) == (73, ())
