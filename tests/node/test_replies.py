@@ -1,6 +1,8 @@
 """What a sensor is told of a batch is true, whatever else is wrong with its call."""
 
-from calls import Caller, rows
+from calls import Caller, eventually, rows
+
+from wakemap.lab.launcher import LocalFleet
 
 
 def test_a_counted_batch_is_not_called_invalid(fleet):
@@ -13,3 +15,11 @@ def test_a_counted_batch_is_not_called_invalid(fleet):
     other = Caller(fleet.running, 1)
     other.status(first[1]["token"])
     assert other.put(feed, 1, rows()) == first
+
+
+def test_another_craft_does_not_call_a_pending_batch_invalid(tmp_path):
+    with LocalFleet(tmp_path, 4) as fleet:
+        feed, other = Caller(fleet.running).feed(), Caller(fleet.running, 1)
+        fleet.kill(0)
+        eventually(lambda: other.status()["unreachable"])
+        assert other.write("PUT", f"/v1/feeds/{feed}/batches/1", rows())[1]["state"] == "pending"

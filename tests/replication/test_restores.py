@@ -141,3 +141,10 @@ def test_a_feed_of_a_stream_that_no_copy_has_is_absent():
     feed = s.open(s.origin)
     s.lose_all(s.monday)
     assert s.decide(feed, 7) == "absent"
+
+
+def test_a_craft_that_runs_twice_says_so():
+    s = Script()
+    copy = s.clone(s.origin, s.backup(s.origin))
+    said = f"a second copy of this craft, at {s.origin.address}, to be stopped"
+    assert s.clock.run_until(lambda: copy.craft.face.waiting_for() == [said], 20)

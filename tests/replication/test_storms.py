@@ -9,8 +9,8 @@ from sizes import FULL
 SEEDS = 400 if FULL else 8
 
 
-def simulate(seeds, **environment):
-    command = ["nice", sys.executable, "-m", "wakemap.lab.dst", "--seed", seeds]
+def simulate(seeds, *options, **environment):
+    command = ["nice", sys.executable, "-m", "wakemap.lab.dst", "--seed", seeds, *options]
     return subprocess.run(command, capture_output=True, text=True, env=os.environ | environment)
 
 
@@ -18,6 +18,11 @@ def test_every_promise_holds_in_every_storm():
     result = simulate(f"0-{SEEDS - 1}")
     assert result.returncode == 0, result.stdout + result.stderr
     assert f"0 of {SEEDS} seeds failed" in result.stdout
+
+
+def test_a_restore_of_every_craft_doubles_and_erases_nothing():
+    result = simulate(f"0-{SEEDS // 8}", "--restores")
+    assert result.returncode == 0, result.stdout + result.stderr
 
 
 def test_a_seed_replays_exactly_whatever_the_hash_seed():

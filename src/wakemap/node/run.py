@@ -154,10 +154,6 @@ async def _serve(options: Options, bundle: Bundle, store: Store, place: Place) -
     )
     tls = _tls(options, api[0])
     driver = Driver(bundle, settings, link.port if link else None, radio, store)
-    if record := place.bind():
-        with driver as craft:
-            craft.io.write(RECORD, record)
-            craft.io.when_durable(place.on_bound)
 
     def troubles() -> list[str]:
         of_link = link.names.troubles(link.port.trouble) if link else []
@@ -167,6 +163,10 @@ async def _serve(options: Options, bundle: Bundle, store: Store, place: Place) -
     monitor = Monitor(driver, f"{scheme}://{addresses.join(named, api[1])}")
     served = options.max_rows, options.coastline, options.data, options.pattern_metrics
     app = application(bundle, driver, monitor, *served)
+    if record := place.bind():
+        with driver as craft:
+            craft.io.write(RECORD, record)
+            craft.io.when_durable(place.on_bound)
     stop, loop = asyncio.Event(), asyncio.get_running_loop()
     for number in (signal.SIGTERM, signal.SIGINT):
         loop.add_signal_handler(number, stop.set)

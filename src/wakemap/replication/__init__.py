@@ -11,6 +11,7 @@ from wakemap.replication.saving import upgrade
 from wakemap.replication.saving.bequest import HEIRS, Item
 from wakemap.replication.saving.ledger import provisioned
 from wakemap.replication.saving.origin import FeedId
+from wakemap.replication.saving.saves import QUORUM
 from wakemap.replication.saving.writer import OVERLOADED, Outcome, State
 from wakemap.replication.spread.pace import TICK_S
 from wakemap.replication.state.discards import Discards
@@ -42,6 +43,7 @@ __all__ = [
     "HEIRS",
     "ON_AIR",
     "OVERLOADED",
+    "QUORUM",
     "ROSTER_KEY",
     "TICK_S",
     "VERSION",

@@ -5,11 +5,13 @@ import os
 import sys
 from collections import Counter
 from concurrent.futures import ProcessPoolExecutor
+from functools import partial
 
 import click
 
 from wakemap.lab.dst.cuts import Cuts
 from wakemap.lab.dst.flights import Flights
+from wakemap.lab.dst.restores import Restores
 from wakemap.lab.dst.storm import Storm, attempt
 
 
@@ -46,6 +48,7 @@ def _cut(life: Cuts, cuts: int) -> None:
 @click.command()
 @click.option("--seed", "seeds", required=True, callback=_seeds, help="N, or FIRST-LAST.")
 @click.option("--messages", is_flag=True, help="With one seed, trace every datagram too.")
+@click.option("--restores", is_flag=True, help="In each storm, restore all craft from copies.")
 @click.option("--flights", default=0, help="In place of storms, so many flights in each fleet.")
 @click.option("--cuts", default=0, help="In place of storms, so many cuts of each fleet.")
 @click.option("--craft", default=16, show_default=True, help="With --flights or --cuts.")
@@ -55,6 +58,7 @@ def _cut(life: Cuts, cuts: int) -> None:
 def main(
     seeds: range,
     messages: bool,
+    restores: bool,
     flights: int,
     cuts: int,
     craft: int,
@@ -71,15 +75,18 @@ def main(
         for seed in seeds:
             _cut(Cuts(craft, seed, gone), cuts)
         return
+    kind = Restores if restores else Storm
     if len(seeds) == 1:
-        storm = Storm(seeds[0], click.echo)
+        storm = kind(seeds[0], click.echo)
         storm.fleet.network.log_messages = messages
         storm.run()
         click.echo("Every promise held.")
         return
     totals: Counter[str] = Counter()
     with ProcessPoolExecutor(len(os.sched_getaffinity(0))) as pool:
-        for seed, (failure, counts) in zip(seeds, pool.map(attempt, seeds), strict=True):
+        for seed, (failure, counts) in zip(
+            seeds, pool.map(partial(attempt, kind=kind), seeds), strict=True
+        ):
             totals += counts
             if failure:
                 click.echo(f"seed {seed}: {failure}")

@@ -15,7 +15,16 @@ from wakemap.node.api.tokens import Tokens
 from wakemap.node.driver import Driver
 from wakemap.node.health import Monitor
 from wakemap.node.learners import Learners
-from wakemap.replication import OVERLOADED, Craft, FeedId, Outcome, State, owner, stream_name
+from wakemap.replication import (
+    OVERLOADED,
+    QUORUM,
+    Craft,
+    FeedId,
+    Outcome,
+    State,
+    owner,
+    stream_name,
+)
 
 _STATUS = {
     State.PENDING: 503,
@@ -27,6 +36,7 @@ _STATUS = {
 _OVERLOADED_LAG_S = 0.15
 _SHED_FOR_S = 10.0
 """After a save. Others may be the cause of the lag, so that no refusal would ever end it."""
+_LOOKS, _LOOK_EVERY_S = 15, 0.1
 _FREE = Outcome(State.INVALID)
 _T = TypeVar("_T")
 
@@ -137,11 +147,18 @@ class Writes:
         roster, maker = self._driver.craft.roster, owner(feed.stream)
         if maker in roster.retired:
             return await self._ask(lambda craft, done: craft.submit(feed, number, None, done))
-        with self._driver as craft:
-            verdict = craft.verdict(feed, number)
-        if verdict and verdict.state != State.UNKNOWN:
-            return verdict
-        raise _invalid(f"this feed belongs to {roster.name(maker)}; send its batches there")
+        for _ in range(_LOOKS):  # A craft that is up publishes what it holds within this.
+            with self._driver as craft:
+                verdict = craft.verdict(feed, number)
+            if verdict and verdict.state != State.UNKNOWN:
+                return verdict
+            await asyncio.sleep(_LOOK_EVERY_S)
+        face, why = self._driver.craft, f"this feed belongs to {roster.name(maker)}"
+        silent, last = {*face.silent()}, face.summaries.get(feed.stream)
+        keepers = (last or feed.term).keepers
+        if not face.ready or maker in silent or len({*keepers} - silent) < QUORUM:
+            return Outcome(State.PENDING, f"{why}, which may yet count the batch; retry there")
+        raise _invalid(f"{why}; send its batches there")
 
     def _after_save(self, stream: int, batch: Batch) -> None:
         with self._driver:

@@ -13,6 +13,7 @@ the `roll`: every craft that is not retired must say what it has, and all that m
 The call is on disk and on its card, and the answers are on theirs, so they outlast all boots.
 """
 
+from collections import deque
 from collections.abc import Iterable
 from functools import partial
 from math import inf
@@ -51,6 +52,7 @@ _ASKED_AT_ONCE = 32
 _ASK_EVERY_S = 0.2  # Two ticks: reads wait for these answers.
 _CLAIM_TAIL_AFTER_S = 3.0  # Its keepers get time to publish it themselves.
 _NEW_CARD_EVERY_S = 2.0  # Two copies of a craft would otherwise outbid each other at once.
+_RIVALS_WITHIN_S = 20.0
 
 
 class Recovery(Part):
@@ -76,6 +78,8 @@ class Recovery(Part):
         """When it had pulled all that was in transit."""
         self._card_due = True
         self._card_at = -inf
+        self._rivals = deque[tuple[float, str]](maxlen=3)
+        """When other cards of this craft came, and from where. An old disk meets one or two."""
         self._written_epoch = ledger.state.card_epoch
         self._inquiry = Call(io.random.getrandbits(32))
         self._keepers = ledger.own[ledger.last].keepers if ledger.last in ledger.own else ()
@@ -116,6 +120,7 @@ class Recovery(Part):
         unwritten = (n.card_epoch for n in card.presence.notes if isinstance(n, Unwritten))
         if next(unwritten, card.epoch) > self._ledger.state.card_epoch:
             self._call_roll()
+            self._rivals.append((self._io.now, card.presence.address))
 
     def on_own_summary(self, summary: Summary) -> None:
         if self._ledger.absorbed.cover(summary.key):  # From a checkpoint that is older.
@@ -213,7 +218,7 @@ class Recovery(Part):
             self._inquire()
         self._check_feeds()
         self._take_stock()
-        self.ready = not (self._roll.is_open or self.waiting_for())
+        self.ready = not (self._roll.is_open or self._awaits())
         if self.ready and state.in_doubt:
             self._ledger.put_state(replace(self._ledger.state, in_doubt=False, call=None))
 
@@ -300,6 +305,12 @@ class Recovery(Part):
         """What stands between this craft and its first answer, in words."""
         if self.ready:
             return []
+        recent = [at for since, at in self._rivals if self._io.now - since < _RIVALS_WITHIN_S]
+        if len(recent) == self._rivals.maxlen:
+            return [f"a second copy of this craft, at {recent[-1] or 'a radio'}, to be stopped"]
+        return self._awaits()
+
+    def _awaits(self) -> list[str]:
         if self._pulled_at == inf:
             return ["a full exchange with another craft"]
         name = self._members.roster.name
