@@ -12,6 +12,7 @@ degrees, to 200 km around the area, on both sides of the date line. This is done
 are mended too; refusing it in `init` would have left them broken. It needs Shapely 2.1.
 
 The PNG export had the same mistake: it moved each vertex to within 180 degrees of the area, so a continent that crosses the antipode
-was drawn as bands across the picture. A ring now moves as a whole.
+was drawn as bands across the picture. A ring now moves as a whole. The first fix also joined the ends of every edge by the short way, and
+so lost land with an edge from 180° W to 180° E, as an independent model that tested it found. That is now done only beside the date line.
 
-The tests are `tests/node/test_land.py`.
+The tests are `tests/node/test_land.py` and `tests/export/test_png.py`.

@@ -20,6 +20,8 @@ have 32 KiB together, and all tokens 2 MiB together; before, 128 headers could e
 parsed at all. Static files come from a table that is made at the start. A parser's error is handed to the body that it
 interrupts, and is answered in JSON without quoting the request. Every `GET` under `/v1/` refuses unknown parameters.
 
+An independent model that tested the fix got one more 500, from an `Expect` header that is not text. It is a 400.
+
 Looking for the same mistake elsewhere: 60,000 joined tokens held the loop for 0.9 s. More than 200 are now decoded in a thread.
 
 A deadline on the body would also have ended the wait for the bad chunk. It was not used: it would have to be long enough for

@@ -26,7 +26,7 @@ def exchange(fleet, *parts):
 
 def head(fleet, line, *headers):
     key = f"Authorization: Bearer {fleet.running.operator_key}"
-    return "\r\n".join([f"{line} HTTP/1.1", "Host: craft", key, *headers, "", ""]).encode()
+    return "\r\n".join([f"{line} HTTP/1.1", "Host: craft", key, *headers, "", ""]).encode("latin-1")
 
 
 @pytest.mark.parametrize(
@@ -39,6 +39,7 @@ def head(fleet, line, *headers):
         ("GET /static/%00", [], 404, "Not Found"),
         ("GET /static/leaflet", [], 404, "Not Found"),
         ("GET /static/..%2Frun.py", [], 404, "Not Found"),
+        ("GET /healthz", ["Expect: \xff"], 400, "not HTTP"),
         ("GET /healthz", ["no colon"], 400, "not HTTP"),
         ("GET /", [f"X-{n}: {'a' * 1000}" for n in range(40)], 431, "headers exceed"),
         ("POST /v1/velocity", ["Content-Type: a/b" + ";c=d" * 20_000], 431, "headers exceed"),

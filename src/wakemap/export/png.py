@@ -19,6 +19,7 @@ from wakemap.gis import bounds, outlines, unwrap
 _WATER, _LAND, _SHORE = "#f1f7fb", "#ece3c8", "#a39568"
 _STRONG_FIRST = [*range(0, 20, 2), *range(1, 20, 2)]
 _LEGEND_ROWS = 36
+_NEAR_DATE_LINE_DEG = 170  # As on the map.
 _VERTICES_PER_ARROW = 24
 
 
@@ -43,7 +44,9 @@ def write(source: Source, path: Path) -> None:
     for rings, filled in outlines(source.coastline()):
         for ring, colour in zip(rings, chain([_LAND], repeat(_WATER)), strict=False):
             # A ring moves as a whole, or one that crosses the antipode would cross the picture.
-            lon, lat = np.unwrap(ring[:, 0], period=360), ring[:, 1]
+            lon, lat = ring.T
+            if abs(source.area.lon) > _NEAR_DATE_LINE_DEG:  # Its rings may not be cut there.
+                lon = np.unwrap(lon, period=360)
             for turned in (lon - 360, lon, lon + 360):
                 if turned.min() <= east and turned.max() >= west:
                     axes.fill(turned, lat, fill=filled, closed=filled, fc=colour, ec=_SHORE, lw=0.6)

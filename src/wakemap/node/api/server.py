@@ -171,6 +171,8 @@ class _Connection(web.RequestHandler):
     ) -> web.StreamResponse:
         """aiohttp's own reply is not JSON, and quotes the request."""
         super().handle_error(request, status, exc, message)
+        if isinstance(exc, UnicodeError):  # aiohttp quotes an unknown `Expect`, whatever its bytes.
+            status = 400
         why = http.MALFORMED if status == 400 else http.INTERNAL
         response = http.reply(request, {"error": why}, status)
         response.force_close()
