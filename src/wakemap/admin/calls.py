@@ -35,10 +35,13 @@ class Calls:
         self._key, self._ca = key, ca
         self.public: set[str] = set()
         """The craft with certificates that this machine trusts, and `ca` does not."""
+        self.older: set[str] = set()
+        """Those of an earlier release."""
 
     def ask(self, apis: Sequence[str], **decree: object) -> dict[str, Reply]:
         """The replies, by API, to a GET or to this decree. Any may alone have the newest roster."""
         attempts = asyncio.run(self.attempts(apis, **decree))
+        self.older |= {one.api for one in attempts if one.status == 405}
         worst = max(attempts, key=lambda attempt: (attempt.status == 409, attempt.status))
         if worst.status == 409:
             raise WakemapError(f"no craft took the roster ({worst.error})")

@@ -46,9 +46,9 @@ def changing(folder: Path, apis: Sequence[str], offline: bool = False) -> Iterat
         authority.has_public_certificates = bool(calls.public)
         earlier = Calls(authority.own_key(), Path(shutil.copy(authority.ca, scratch)))
         names = {craft.api: craft.name for craft in authority.listed_craft()}
-        older = [names[api] for api, its in reached.items() if its.craft is None and api in names]
+        calls.older.update(api for api, reply in reached.items() if reply.craft is None)
         yield authority
-        _refuse_to_strand(authority, older)
+        _refuse_to_strand(authority, [names[api] for api in names if api in calls.older])
         roster = authority.roster()
         if reached and all(roster.shuts_out(its.craft) for its in reached.values()):
             raise WakemapError("only craft that are shut out answered; give another as --api")
