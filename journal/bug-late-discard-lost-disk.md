@@ -5,7 +5,6 @@ in `other`.
 
 **Cause.** Only their own craft has rows; keepers have sums.
 
-**Fix.** None. [The options, and why each lost.](late-discards.md#a-lost-disk-not-mended) A reboot without NTP no longer
-has this effect.
+**Fix.** None. [The options, and why each lost.](late-discards.md#a-lost-disk-not-mended) A reboot without NTP has the same effect.
 
 **Test.** `test_the_later_rows_outlast_a_lost_disk` in `tests/node/test_late_discard.py` is expected to fail.

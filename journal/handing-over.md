@@ -45,6 +45,8 @@ Signed acknowledgements would close the rest, at 128 bytes and two signatures fo
   island has gone on. Such a term takes no batch, so the longer history is put into it. At first that was done at the
   next review, and a count could fall for 2 s; now it is done as the summary is taken.
 - *Only retired craft's streams need handing over.* Keepers that were retired before their sunk origin then took its batches with them.
+- *One heir is enough, since its neighbours copy it.* On an island it had none, and its loss took 1,000 rows. The command now
+  counts three, by name.
 - *Any tail is worth sending.* One with a single retired keeper is never accepted, so its craft never finished: 2 real
   runs of 6, and 7 storms of 120.
 

@@ -27,11 +27,13 @@ Small batches share a record of up to 200 rows. 140,000 rows in batches of 20 we
 Nothing can be given back a second time, so a date that proves earlier comes too late. A roster without ages is therefore not
 heeded while a craft is silent, for up to five minutes.
 
-Without `adjtimex` a craft cannot ask whether its clock is steered. Allowing the call in the unit would crash every craft whose
-unit is not copied again. A batch from before a reboot must now be later by two reckonings: the craft's wall clock across the
-reboot, and that clock against the administrator's. A clock that is behind, or stood still, only discards more. Bad rows
-are spared only by a clock that was ahead of the administrator's *and* lost time in the reboot. Craft without NTP used to lose all such rows.
-In return, a roster without ages is no longer dated by two steered clocks.
+Only `adjtimex` says whether a clock is steered. The unit now allows it. One that is not copied again still kills for it, so
+under any filter a child process tries the call first.
+
+A first try did without the call: a batch from before a reboot had to be later by the craft's wall clock across the reboot,
+and against the administrator's. It seemed to err only for a clock that was fast *and* lost time. An independent model showed
+that a fast clock which is put right does just that, and that a second administrator's machine dated a discard at its own boot. Each
+put 3,000 of 3,000 bad rows back. So rows from before a reboot without NTP still go to `other`.
 
 ## A lost disk: not mended
 

@@ -32,11 +32,16 @@ def join(newer: Roster, other: Roster) -> Roster:
     shut_out = (newer.retired - newer.handing_over) | (other.retired - other.handing_over)
     added, dropped = other.names[len(newer.names) :], newer.dropped_keys | other.dropped_keys
     hosts = {name: host for name, host in (other.added_hosts or {}).items() if name in added}
-    later = {
-        n: g for n, g in (other.discards or {}).items() if g > (newer.discards or {}).get(n, 0)
-    }
-    moments = {name: at for name, at in (other.discarded_at or {}).items() if name in later}
-    earlier = {name: at for name, at in (newer.discarded_at or {}).items() if name not in later}
+    generations, moments = dict(newer.discards or {}), dict(newer.discarded_at or {})
+    for name, generation in (other.discards or {}).items():
+        own, moment = moments.get(name), (other.discarded_at or {}).get(name)
+        if generation > generations.get(name, 0):
+            generations[name] = generation
+            moments.pop(name, None)
+            moments |= {name: moment} if moment else {}
+        elif generation == generations[name] and own and moment and own != moment:
+            generations[name] += 1  # Two commands. Nobody can tell which was later, but now is.
+            del moments[name]
 
     def keys(own: tuple[str, ...], others: tuple[str, ...]) -> tuple[str, ...]:
         both = dict.fromkeys((*own, *filter(other.new_keys.__contains__, others)))
@@ -49,8 +54,8 @@ def join(newer: Roster, other: Roster) -> Roster:
         added_hosts=(newer.added_hosts or {}) | hosts or UNSET,
         retired=retired,
         handing_over=retired - shut_out,
-        discards=(newer.discards or {}) | later or UNSET,
-        discarded_at=earlier | moments or UNSET,
+        discards=generations or UNSET,
+        discarded_at=moments or UNSET,
         sensor_key_hashes=keys(newer.sensor_key_hashes, other.sensor_key_hashes),
         operator_key_hashes=keys(newer.operator_key_hashes, other.operator_key_hashes),
         new_keys=(newer.new_keys | other.new_keys) - dropped,

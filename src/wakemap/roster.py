@@ -10,12 +10,8 @@ CraftId = Annotated[int, msgspec.Meta(ge=0, lt=1 << 16)]
 class Moment(NamedTuple):
     boot: str
     booted_at: float | None
-    """By that machine's wall clock. Release 0.5.0 left it out unless a time source steered that."""
+    """In Unix time, if a time source steered that machine's clock."""
     uptime_s: float
-
-    @property
-    def unix_s(self) -> float | None:
-        return None if self.booted_at is None else self.booted_at + self.uptime_s
 
 
 class Roster(msgspec.Struct, frozen=True):

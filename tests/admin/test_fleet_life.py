@@ -132,8 +132,9 @@ def save_lane(craft, y):
 def test_a_discard_that_a_craft_reads_in_its_bundle_spares_the_later_rows(
     make_fleet, monkeypatch, witness
 ):
-    if witness != "its own clock":  # As if the command ran elsewhere.
+    if witness != "its own clock":  # As if the command ran elsewhere, by a clock that drifts.
         monkeypatch.setattr(moments, "_BOOT", "elsewhere")
+        monkeypatch.setattr(moments, "_booted_at", lambda: None)
     fleet = make_fleet(6, cuttable=True)
     fleet.partition([range(5), [5]])
     late, told = Caller(fleet.running, 0), fleet.running.craft[5].api

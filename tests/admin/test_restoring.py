@@ -193,3 +193,24 @@ def test_craft_of_an_earlier_release_are_not_retired_with_their_last_batches(tmp
 def test_copies_that_each_add_a_craft_give_it_an_id_of_its_own(tmp_path):
     first, second = two_copies(tmp_path)
     assert first.add("tender", None) != second.add("launch", None)
+
+
+def test_a_copied_folder_replaces_two_sunk_craft_of_three(tmp_path):
+    Authority.create(tmp_path / "first", 3, Area())
+    copy = Authority(shutil.copytree(tmp_path / "first", tmp_path / "copy"))
+    for sunk in 1, 2:
+        copy.note_silent(frozenset(copy.serving()) - {0})
+        copy.add(None, None)
+        copy.retire(sunk)
+    assert list(copy.serving()) == [0, 3, 4]
+
+
+def test_two_discards_of_one_generation_make_a_third(tmp_path):
+    first, second = two_copies(tmp_path)
+    for authority in first, second:
+        authority.discard({0})
+    signed = first.signed_roster(), second.signed_roster()
+    held = rivals.opened(signed, Bundle.load(first.bundle_folder(0)).open_roster)
+    for _ in range(2):
+        first.catch_up([held.signed])
+    assert held.roster.generation(0) == first.roster().generation(0) == 2

@@ -52,6 +52,11 @@ def test_the_command_carries_what_craft_in_its_reach_cannot_send(split):
     assert counts_without_the_island(split)
 
 
+def test_one_heir_on_the_island_is_not_enough(split):
+    assert "Not handed over" not in run("retire", split.folder, *ISLAND[1:]).output
+    assert counts_without_the_island(split)
+
+
 def test_craft_out_of_reach_are_named_and_hand_over_when_they_return(split):
     result = run("retire", split.folder, *ISLAND, *staying(split))
     assert result.exit_code == 0

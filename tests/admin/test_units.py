@@ -32,7 +32,11 @@ def install(lan, machine):
 
 
 def start(lan, machine, unit):
-    files = HERE.parents[1] / f"deploy/{unit}.service", lan.folder / f"root-{machine}"
+    """Craft 2 has the unit of release 0.5.0, as after an upgrade."""
+    text = (HERE.parents[1] / f"deploy/{unit}.service").read_text()
+    copy = lan.folder / f"{unit}-{machine}.service"
+    copy.write_text(text.replace(" adjtimex clock_adjtime", "") if machine == 2 else text)
+    files = copy, lan.folder / f"root-{machine}"
     named = "sh", "-c", f'hostname {HOSTS[machine]} && exec "$@"', "sh"
     confined = "unshare", "-m", "-u", *named, sys.executable, HERE / "confined.py", *files
     lan.callback((process := subprocess.Popen([*lan.inside(machine), *confined])).wait)

@@ -16,7 +16,7 @@ from wakemap.node import moments, retained
 from wakemap.node.learners import Learners
 from wakemap.node.storage.batch_log import BatchLog, Packed
 from wakemap.replication import Absorbed
-from wakemap.roster import Moment, Roster
+from wakemap.roster import Roster
 
 OLD, YOUNG = 5 << 16, 6 << 16
 BAD, GOOD = scenes.lane((1, 3), (19, 3)), scenes.lane((1, 9), (19, 9))
@@ -59,9 +59,8 @@ class Origin:
             self.craft.real_now += 1
             self.fold(batch(lane, self.craft.real_now, rows), stream, absorbs)
 
-    def hear(self, at, generation=1, dated=True, command=None):
-        moment = {"a": command} if command else {}
-        self.craft.roster = Roster(2, ("a",), discards={"a": generation}, discarded_at=moment)
+    def hear(self, at, generation=1, dated=True):
+        self.craft.roster = Roster(2, ("a",), discards={"a": generation})
         self.craft.discarded_at, self.craft.discard_is_dated = at, dated
 
     def wait(self, span_s):
@@ -199,21 +198,27 @@ def test_if_none_comes_it_takes_all_rows_from_before_it_was_heard(origin):
 
 
 @pytest.mark.parametrize(
-    ("error_then_s", "error_now_s", "batches"),
-    [(0, 0, 40), (500, 500, 40), (0, -900, 40), (-10, -10, 30), (-900, 0, 0)],
+    ("first", "second", "batches"), [(5e3, 6e3, 40), (None, 6e3, 0), (5e3, None, 0)]
 )
-def test_wall_clocks_date_rows_across_a_reboot(error_then_s, error_now_s, batches, monkeypatch):
-    """The machine booted at 5,000 s, and again 1,000 s later."""
-    monkeypatch.setattr(moments, "_booted_at", lambda: 5000.0 + error_then_s)
+def test_only_a_steered_clock_dates_rows_across_a_reboot(first, second, batches, monkeypatch):
+    monkeypatch.setattr(moments, "_booted_at", lambda: first)
     origin = Origin()
     origin.save(BAD, 20)
     origin.save(GOOD, 40)
-    monkeypatch.setattr(moments, "_booted_at", lambda: 6000.0 + error_now_s)
+    monkeypatch.setattr(moments, "_booted_at", lambda: second)
     monkeypatch.setattr(moments, "_BOOT", "the next")
     origin.boot()
-    origin.hear(20.5 - 1000, command=Moment("the administrator's", 0.0, 5020.5))
+    origin.hear(20.5 - 1000)
     origin.wait(3)
     assert origin.on_the_map() == batches
+
+
+@pytest.mark.xfail(reason="a body heeds a discard once, by the date known then", strict=True)
+def test_a_date_that_comes_after_the_discard_was_heeded_brings_the_rest_back(origin):
+    for at in 50.5, 20.5:
+        origin.hear(at)
+        origin.wait(3)
+    assert origin.on_the_map() == 40
 
 
 def test_the_limit_is_in_rows_however_small_the_batches(monkeypatch):

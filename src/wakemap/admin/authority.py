@@ -354,14 +354,16 @@ class Authority:
         self._held.hosts[craft] = host
 
     def _refuse_excluded(self, host: str) -> None:
-        for name in certificates.free_names(self._retired(), self._in_use()):
+        retired = self._retired()
+        for name in certificates.free_names(retired, self._in_use()) if retired else ():
             if certificates.is_within(host, name):
                 raise WakemapError(
                     f"ca.pem refuses {host}, since a retired craft was named {name}; choose another"
                 )
 
     def add(self, name: str | None, host: str | None) -> int:
-        if self._may_be_old and (silent := sorted(self.silent.intersection(self.serving()))):
+        silent = sorted(self.silent.intersection(serving := self.serving()))
+        if self._may_be_old and silent and len(serving) > FEWEST_CRAFT:  # Or none can be retired.
             raise WakemapError(
                 f"{self.folder} may be a restored copy, and half the fleet or more is out of reach"
                 f" ({self._held.names[silent[0]]} for one). They may know of a craft with the next"
@@ -449,7 +451,7 @@ class Authority:
             credentials.sign_certificate(held.signing_key, craft, private_key),
             self.signed_roster(),
             held.hosts[craft],
-            self._seeds(craft),
+            self._seeds(craft, list(self.serving())),
             held.packed_coastline,
             held.peer_port,
         )
@@ -460,8 +462,8 @@ class Authority:
             certificates.for_craft(held.fleet, held.tls_key, held.names[craft], bundle.host),
         )
 
-    def _seeds(self, craft: int) -> tuple[str, ...]:
-        hosts = (self._held.hosts[seed] for seed in seeds_of(craft, list(self.serving())))
+    def _seeds(self, craft: int, serving: list[int]) -> tuple[str, ...]:
+        hosts = (self._held.hosts[seed] for seed in seeds_of(craft, serving))
         return tuple(join(host, self._held.peer_port) for host in hosts if host)
 
     def save(self) -> None:
@@ -487,9 +489,9 @@ class Authority:
     def _refresh_bundles(self) -> None:
         """Brings the bundles here up to date, for craft that start from them later."""
         roster, land = self.signed_roster(), self._held.packed_coastline
-        for craft in self.serving():
+        for craft in (serving := list(self.serving())):
             if (folder := self.bundle_folder(craft)).exists():
-                old, seeds = Bundle.load(folder), self._seeds(craft)
+                old, seeds = Bundle.load(folder), self._seeds(craft, serving)
                 new = msgspec.structs.replace(
                     old, roster=roster, packed_coastline=land, seeds=seeds
                 )

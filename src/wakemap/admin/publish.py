@@ -100,7 +100,7 @@ def _spread(authority: Authority, calls: Calls, earlier: Calls, reached: dict[st
         return
     handed = await_hand_over(authority, calls, staying, leaving, hoped) & roster.handing_over
     if not (staying or handed):
-        raise WakemapError("it has reached only retired craft, which pass it on when they can")
+        raise WakemapError("it has reached only retired craft, and they have not handed over")
     authority.handed_over = handed
     if staying and handed:
         authority.shut_out(handed)
@@ -110,6 +110,7 @@ def _spread(authority: Authority, calls: Calls, earlier: Calls, reached: dict[st
 
 def _decree(authority: Authority) -> dict[str, object]:
     """A craft may have been out of reach since a discard, and cannot tell its age."""
-    discards, roster = Discards(moments.uptime, moments.place_by_wall_clock), authority.roster()
+    discards, roster = Discards(moments.uptime, moments.place), authority.roster()
     discards.note(roster)
-    return {"roster": authority.signed_roster(), "ages_ms": discards.ages_ms(roster)}
+    ages_ms = discards.ages_ms(roster) if discards.dated else ()
+    return {"roster": authority.signed_roster(), "ages_ms": ages_ms}

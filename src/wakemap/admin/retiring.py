@@ -6,6 +6,7 @@ reaches and the fleet does not. So it may die at any step.
 
 import asyncio
 import time
+from collections import Counter
 from collections.abc import Mapping, Sequence, Set
 
 from wakemap.admin.authority import Authority
@@ -14,7 +15,6 @@ from wakemap.replication import HEIRS
 
 _LOOK_EVERY_S = 0.25
 _CARRY_AFTER_S = 3.0  # Its own link has served by then, as a rule.
-_SPREAD_S = 3.0  # By then the ledgers of an heir's neighbours have all that its own has.
 _PATIENCE_S = 10.0
 
 
@@ -38,20 +38,19 @@ class Leaving:
 def await_hand_over(
     authority: Authority, calls: Calls, staying: Sequence[str], leaving: Leaving, hoped: Set[int]
 ) -> set[int]:
-    """Those that have handed over. It waits only for the `hoped`."""
-    began, heirs, carried = time.monotonic(), staying[:HEIRS], False
-    safe_at: dict[int, float] = {}
+    """Those that have handed over to three craft. It waits only for the `hoped`."""
+    began, asked, carried = time.monotonic(), staying[:HEIRS], False
+    heirs: set[tuple[int, int]] = set()
     while True:
-        told = replies(asyncio.run(calls.attempts(heirs))) if heirs else leaving.ask(hoped)
-        now = time.monotonic()
-        for craft, count in (pair for reply in told.values() for pair in reply.heirs):
-            at = now if count >= HEIRS else now + _SPREAD_S
-            safe_at[craft] = min(at, safe_at.get(craft, at))
-        if all(safe_at.get(craft, now + 1) <= now for craft in hoped) or now - began > _PATIENCE_S:
-            return set(safe_at)
-        if heirs and not carried and now - began > _CARRY_AFTER_S:
-            for craft in sorted(hoped - safe_at.keys()):
-                _carry(authority, calls, heirs, leaving, craft)
+        told = replies(asyncio.run(calls.attempts(asked))) if asked else leaving.ask(hoped)
+        heirs.update(pair for reply in told.values() for pair in reply.heirs)
+        counts = Counter(craft for craft, _ in heirs)
+        handed, now = {craft for craft in counts if counts[craft] >= HEIRS}, time.monotonic()
+        if hoped <= handed or now - began > _PATIENCE_S:
+            return handed
+        if asked and not carried and now - began > _CARRY_AFTER_S:
+            for craft in sorted(hoped - handed):
+                _carry(authority, calls, asked, leaving, craft)
             began, carried = began + time.monotonic() - now, True
         time.sleep(_LOOK_EVERY_S)
 

@@ -83,6 +83,7 @@ def discard(folder: Path, names: tuple[str, ...], apis: tuple[str, ...]) -> None
         click.echo(
             f"Out of reach: {', '.join(late)}. Each keeps on the map the last {MOST_ROWS:,} rows"
             " that it saves before it hears, unless it loses its disk first."
+            " Without NTP, a reboot there, or of all that have heard, costs rows too."
         )
 
 

@@ -98,16 +98,9 @@ class Relearning:
         return self._retained.cut
 
     def _is_later(self, at: Moment) -> bool:
-        """No uptime spans a reboot. A wall clock may have stood still in it, so the batch must
-        also be later by the administrator's. Then a clock that is behind only discards more."""
-        craft = self._craft
-        if (uptime_s := moments.place(at)) is not None:
-            return uptime_s > craft.discarded_at
-        command = (craft.roster.discarded_at or {}).get(craft.roster.name(craft.me))
-        uptime_s = moments.place_by_wall_clock(at)
-        if uptime_s is None or command is None or command.unix_s is None or at.unix_s is None:
-            return False
-        return uptime_s > craft.discarded_at and at.unix_s > command.unix_s
+        """One that cannot be dated is not: good rows in `other` are better than bad on the map."""
+        uptime_s = moments.place(at)
+        return uptime_s is not None and uptime_s > self._craft.discarded_at
 
     def _awaits_date(self) -> bool:
         cut, kept, now = self._retained.cut, self._retained.kept, self._craft.real_now

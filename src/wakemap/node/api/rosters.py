@@ -2,7 +2,6 @@
 
 import asyncio
 from base64 import b64encode
-from collections import Counter
 
 from aiohttp import web
 from msgspec import msgpack
@@ -37,13 +36,17 @@ class Rosters:
         with self._driver as core:
             craft, own_heirs = core.face, core.bequeathing.heirs
         notes = [(c, note) for c in craft.cards for note in craft.cards[c].presence.notes]
-        staying = (note for c, note in notes if c not in craft.roster.retired)
-        heirs = Counter(c for its in staying if isinstance(its, HandedOver) for c in its.crafts)
+        heirs = [
+            (giver, heir)
+            for heir, note in notes
+            if isinstance(note, HandedOver) and heir not in craft.roster.retired
+            for giver in note.crafts
+        ]
         news = shapes.RosterNews(
             b64encode(self._held.signed).decode(),
             craft.me,
             sorted({*craft.silent(), *craft.roster.retired}),
-            [(craft.me, own_heirs)] if own_heirs else sorted(heirs.items()),
+            heirs + [(craft.me, heir) for heir in own_heirs],
             [(c, note.api) for c, note in notes if isinstance(note, Site)],
         )
         return reply(request, news)

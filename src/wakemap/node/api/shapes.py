@@ -67,7 +67,7 @@ class RosterNews(Struct):
     craft: Count
     silent: list[Count]
     heirs: list[tuple[Count, Count]]
-    """For a retired craft, how many have all that it held."""
+    """Each is a retired craft, and one whose disk has all that it held."""
     apis: list[tuple[Count, str]]
 
 

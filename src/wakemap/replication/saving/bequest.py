@@ -58,9 +58,9 @@ class Bequeathing(Part):
         self._sought, self._sought_at = 0, -inf
 
     @property
-    def heirs(self) -> int:
-        """How many have it all."""
-        return sum(not self._due(heir) for heir in self._chosen())
+    def heirs(self) -> list[int]:
+        """Those that have it all."""
+        return [c for c in self._members.serving(self._heirs) if not self._due(self._heirs[c])]
 
     def items(self, carried: bool = False) -> list[Item]:
         """With the fine bodies that it has, since no holder may be left to settle them.

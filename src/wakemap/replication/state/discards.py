@@ -5,7 +5,7 @@ it. So no two clocks need agree. Time on the air is left out, and so is that bef
 start: an age is never too great. That takes a clock which neither slows nor stops.
 
 A roster from a bundle or a ledger has no ages, so a copy with ages replaces it. It also states the
-command's own moment, which holds for a craft on that machine.
+command's own moment, which holds for a craft on that machine, or if both clocks are steered.
 """
 
 from collections.abc import Callable

@@ -483,6 +483,7 @@ class Codec:
     def joined(self, held: SignedRoster, new: SignedRoster) -> SignedRoster:
         """Neither's changes are lost. See `rivals`."""
         roster, signed, rank = rivals.opened([held.signed, new.signed], self.open_roster)
+        self.discards.note(roster)
         dated = all(each.dated for each in (held, new))
         dated |= any(each.dated and each.signed == signed for each in (held, new))
         return SignedRoster(ROSTER_KEY, *rank, roster, signed, dated)
