@@ -110,3 +110,37 @@ def test_an_estuary_fed_a_day_at_a_time_has_few_whole_and_lasting_patterns():
     assert min(score.stays, score.sails) > 0.5
     assert score.apart < 0.03
     assert (given[1] == given[2])[given[1] != ""].mean() > 0.8
+
+
+def test_an_id_whose_pattern_is_no_longer_listed_resolves_as_such():
+    fleet = Fleet(10).watch([lane((9, 0.1), (9, 19.9), vessels=40)], range(10))
+    (name,) = ids(fleet.bodies)
+    adopt(fleet, 10)
+    having = {key: its for key, its in fleet.bodies.items() if len(model.components(its)) > 2}
+    scraps = [fuse({key: body}) for key, body in having.items()]
+    scraps = [each for each in scraps if not each.patterns]
+    assert scraps
+    for each in scraps:
+        found = each.resolve(name)
+        assert (found.id, found.state) == (name, "unlisted")
+        assert 0 < found.measurements <= each.other
+
+
+@pytest.mark.long
+@pytest.mark.parametrize("seed", range(3))
+def test_every_id_that_an_estuary_has_listed_resolves_at_every_later_hour(seed):
+    rows, fleet, listed = Estuary(seed).reports(2), Fleet(), set()
+    sector, hour = rows.x // 12_000 + 4 * (rows.y // 12_000), rows.t // 3600
+    fleet_map = fuse({})
+    for now in np.unique(hour):
+        for craft in np.unique(sector[hour == now]):
+            own, stream = rows[(hour == now) & (sector == craft)], f"craft-{craft}"
+            learner = fleet.learners.setdefault(stream, model.Learner())
+            hint = model.Hint(model.fleet_stamp(fleet.bodies.values()))
+            learner.absorb(b"", model.Hint(adopted=fleet_map.adoptions(stream)))
+            for first in range(0, len(own), 200):
+                fleet.bodies[stream] = learner.fold(own[first : first + 200], hint)
+        fleet_map = fuse(fleet.bodies)
+        listed |= set(fleet_map.ids)
+        assert all(map(fleet_map.resolve, listed))
+    assert len(listed) > 5

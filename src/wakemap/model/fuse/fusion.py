@@ -20,6 +20,7 @@ from wakemap.model.fuse.grouping import Grouper
 from wakemap.model.fuse.pieces import NO_PATTERN, Period
 from wakemap.model.fuse.posterior import Candidates, Posterior, Solver, Traffic
 from wakemap.model.fuse.present import Present
+from wakemap.model.learn.moments import Ints
 from wakemap.model.publish import body as bodies
 
 
@@ -36,7 +37,8 @@ class Pattern(msgspec.Struct, frozen=True):
     course_deg: float
     first_seen: float
     last_seen: float
-    state: Literal["active", "dormant"]
+    state: Literal["active", "dormant", "unlisted"]
+    """`unlisted` is of pieces that no longer pass for a pattern. Their rows count in `other`."""
     streams: tuple[str, ...]
     """Those that saw it, in the order of their names."""
 
@@ -68,7 +70,7 @@ class _Joined:
     ) -> None:
         self.bodies, self.census, self.total, self.solver = kept, census, total, solver
         self.pieces = pieces.of(census)
-        groups = grouper.group(self.pieces)
+        self.groups = groups = grouper.group(self.pieces)
         listed = listing.is_pattern(census, self.pieces, groups)
         self.names = names.Names(census, self.pieces, np.where(listed[groups], groups, -1))
         self.labels = np.full(len(census.records), NO_PATTERN)
@@ -77,32 +79,41 @@ class _Joined:
 
     @cached_property
     def patterns(self) -> list[Pattern]:
-        census, at, members = self.census, self.pieces.at, self.names.members
-        counts, vessels = census.records["count"][at], self.present.vessels(long_run=True)[at]
-        first_t = census.records["first_t"][at]
-        # By rows, since the weights of coarse cells lag.
-        motion = (counts + 1.0) * np.vstack(
-            [np.ones(len(at)), self.pieces.speed, self.pieces.flow.velocity]
-        )
-        boxes, streams, described = census.boxes[at].T.round(), census.stream[at], []
-        for index, own in enumerate(members):
-            total, speed, east, north = map(math.fsum, motion.take(own, axis=1).tolist())
-            corners = boxes.take(own, axis=1)
-            pattern = Pattern(
-                id=names.text(self.names.ids[index]),
-                measurements=sum(counts[own].tolist()),
-                vessels=round(float(vessels[own].sum()), 3),
-                aliases=tuple(map(names.text, self.names.aliases(index))),
-                extent=(*corners[:2].min(axis=1).tolist(), *corners[2:].max(axis=1).tolist()),
-                speed_m_s=round(speed / total, 2),
-                course_deg=round(math.degrees(math.atan2(east, north)) % 360, 1) % 360,
-                first_seen=float(first_t[own].min(initial=self.present.last_seen[index])),
-                last_seen=float(self.present.last_seen[index]),
-                state="dormant" if self.present.dormant[index] else "active",
-                streams=tuple(map(census.keys.__getitem__, sorted(set(streams[own].tolist())))),
+        names_, dormant = self.names, self.present.dormant.tolist()
+        return [
+            replace(
+                self.described(names_.ids[index], own),
+                aliases=tuple(map(names.text, names_.aliases(index))),
+                state="dormant" if dormant[index] else "active",
             )
-            described.append(pattern)
-        return described
+            for index, own in enumerate(names_.members)
+        ]
+
+    @cached_property
+    def carriers(self) -> dict[int, int]:
+        return names.carriers(self.census, self.pieces)
+
+    def described(self, name: int, own: Ints) -> Pattern:
+        """Some pieces over the long run, as if they were in no list."""
+        census, at = self.census, self.pieces.at[own]
+        counts, first_t, last_t = (census.records[k][at] for k in ("count", "first_t", "last_t"))
+        # By rows, since the weights of coarse cells lag.
+        motion = np.ones(len(at)), self.pieces.speed[own], *self.pieces.flow.velocity[:, own]
+        total, speed, east, north = map(math.fsum, ((counts + 1.0) * motion).tolist())
+        corners, streams = census.boxes[at].T.round(), sorted(set(census.stream[at].tolist()))
+        return Pattern(
+            id=names.text(name),
+            measurements=sum(counts.tolist()),
+            vessels=round(float(self.present.vessels(long_run=True)[at].sum()), 3),
+            aliases=(),
+            extent=(*corners[:2].min(axis=1).tolist(), *corners[2:].max(axis=1).tolist()),
+            speed_m_s=round(speed / total, 2),
+            course_deg=round(math.degrees(math.atan2(east, north)) % 360, 1) % 360,
+            first_seen=float(first_t.min(initial=last_t.max())),
+            last_seen=float(last_t.max()),
+            state="unlisted",
+            streams=tuple(map(census.keys.__getitem__, streams)),
+        )
 
 
 class FleetMap:
@@ -142,9 +153,17 @@ class FleetMap:
         return FleetMap(self._joined, "all" if self.period == "present" else "present")
 
     def resolve(self, pattern_id: str) -> Pattern | None:
-        """The pattern with this id, or the one that it has been merged into, dormant or not."""
-        index = self._joined.names.resolve(names.number(pattern_id))
-        return None if index is None else self._pattern(index)
+        """The pattern with this id, or the one that it has been merged into, in any state."""
+        joined, name = self._joined, names.number(pattern_id)
+        if (index := joined.names.holder(name)) is not None:
+            return self._pattern(index)
+        if (piece := joined.carriers.get(name)) is None:
+            return None
+        if (index := int(joined.names.labels[piece])) != NO_PATTERN:
+            return self._pattern(index)
+        own = np.flatnonzero(joined.groups == joined.groups[piece])
+        vessels = joined.present.vessels(self.period == "all")[joined.pieces.at[own]].sum()
+        return replace(joined.described(name, own), vessels=round(float(vessels), 3))
 
     def adoptions(self, stream: str) -> tuple[tuple[int, int], ...]:
         """For `Hint.adopted`: the stream's pieces whose pattern's id is not the one they carry."""

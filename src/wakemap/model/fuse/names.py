@@ -8,7 +8,7 @@ then on a pattern is named by the vote of its traffic, so no single piece can ca
 import base64
 import hashlib
 from collections.abc import Iterator
-from functools import cached_property, lru_cache
+from functools import lru_cache
 from itertools import islice
 
 import numpy as np
@@ -75,26 +75,39 @@ class Names:
         every = adopted + [name for name in stamped if name not in self._holders]
         return [name for name in every if name != self.ids[pattern]][:MAX_ALIASES]
 
-    def resolve(self, name: int) -> int | None:
-        return self._holders[name] if name in self._holders else self._by_stamp.get(name)
-
-    @cached_property
-    def _by_stamp(self) -> dict[int, int]:
-        return {name: k for k in range(len(self.ids)) for name in self._stamped(k)}
+    def holder(self, name: int) -> int | None:
+        """The pattern that has this id, or voted for it most."""
+        return self._holders.get(name)
 
     def _stamped(self, pattern: int) -> Iterator[int]:
-        census = self._parts
         for at in self._components[pattern]:
-            for stamp in stamps.split(bodies.tag(census.records[at])):
-                yield _hashed(stamp, census.keys[census.stream[at]])
+            yield from _stamps(self._parts, at)
 
     def _given(self, pattern: int) -> Iterator[int]:
         """Ids that a pattern may take, without end. A lone ferry's pieces have no stamp."""
         yield from self._stamped(pattern)
-        census, at = self._parts, self._components[pattern][0]
-        name = int(census.records["id"][at])
-        while True:
-            yield (name := _hashed(name.to_bytes(_ID_BYTES), census.keys[census.stream[at]]))
+        yield from _unstamped(self._parts, self._components[pattern][0])
+
+
+def carriers(census: Census, pieces: Pieces) -> dict[int, int]:
+    """Every id that a piece could have given a pattern or has adopted, with the largest such."""
+    found = {}
+    for piece in np.argsort(census.records["count"][pieces.at], kind="stable").tolist():
+        at, adopted = pieces.at[piece], int(pieces.adopted[piece])
+        own = *_stamps(census, at), *islice(_unstamped(census, at), 2), adopted
+        found |= dict.fromkeys(filter(None, own), piece)
+    return found
+
+
+def _stamps(census: Census, at: int) -> Iterator[int]:
+    for stamp in stamps.split(bodies.tag(census.records[at])):
+        yield _hashed(stamp, census.keys[census.stream[at]])
+
+
+def _unstamped(census: Census, at: int) -> Iterator[int]:
+    name = int(census.records["id"][at])
+    while True:
+        yield (name := _hashed(name.to_bytes(_ID_BYTES), census.keys[census.stream[at]]))
 
 
 def adoption_is_due(stream: str, body: bytes, before_t: float, t: float, streams: int = 1) -> bool:

@@ -46,7 +46,6 @@ class Present:
         life_s = began_s - watch.since(stream, records["last_t"])
         self._vessels = np.array(pulses.vessels(records))
         self._history = pulses.silence_s(records), life_s, passes
-        self.last_seen = _latest(labels + 1, records["last_t"])[1:].astype(float)
         self.age_s = _latest(labels + 1, began_s + watch.after_s[stream].astype(np.int64))[1:]
         """For how long each pattern's water has been watched since it began."""
         self.dormant = self._are_dormant(labels + 1)[1:]
