@@ -7,6 +7,7 @@ from wakemap import model
 from wakemap.batch import Batch
 from wakemap.model.learn import moments, paths
 from wakemap.model.publish import body as bodies
+from wakemap.model.publish.clock import Outside
 from wakemap.model.publish.statistics import Component, Statistics
 
 
@@ -27,7 +28,9 @@ class Stream:
         for key, count in zip(*np.unique(ids, return_counts=True), strict=True):
             self.statistics.components.setdefault(int(key), Component()).count += int(count)
         seconds = np.full(len(rows), float(seconds))
-        self.statistics.cover(Batch(*rows.T[:5]), seconds)
+        batch = Batch(*rows.T[:5])
+        dates = self.statistics.when(batch, Outside(), lambda *_: None)
+        self.statistics.cover(batch, dates, seconds)
         self.statistics.date(ids)
         self.statistics.observe(*paths.entries(ids, rows[:, 1:5], seconds, 0 * rows[:, :2]))
         self.body = self.statistics.body()

@@ -1,5 +1,7 @@
 """Straight lanes of any course, speed, rate and noise, as rows of t, x, y, vx, vy and track."""
 
+from collections import defaultdict
+
 import numpy as np
 
 from wakemap import model
@@ -37,12 +39,14 @@ class Fleet:
 
     def __init__(self):
         self.learners, self.coarse, self.fine = {}, {}, {}
+        self.times = defaultdict(model.FleetTime)
 
-    def fold(self, stream, *batches, ids=True):
+    def fold(self, stream, *batches, ids=True, steady_s=0):
         learner = self.learners.setdefault(stream, model.Learner())
         for rows in batches:
             track = rows[:, 5].astype(np.int64) if ids else None
-            hint = model.Hint(model.fleet_stamp(self.coarse.values()))
+            stamp = model.fleet_stamp(self.coarse.values())
+            hint = model.Hint(stamp, 0, (), self.times[stream].of(self.coarse, stream), steady_s)
             self.fine[stream] = learner.fold(Batch(*rows.T[:5].copy(), track), hint)
             self.coarse[stream] = model.publish(self.coarse.get(stream, b""), self.fine[stream])
         return self

@@ -1,10 +1,10 @@
 """The map follows the present: lanes slow down, close and open, and clocks and sensors go wrong."""
 
+from collections import defaultdict
 from copy import deepcopy
 from dataclasses import replace
 from itertools import islice
 
-import msgspec
 import numpy as np
 import pytest
 from sizes import FULL
@@ -32,7 +32,7 @@ class Sea:
     def __init__(self, seed=0):
         self.rng, self.now, self.under_way = np.random.default_rng(seed), START_T, np.zeros((0, 6))
         self.learners, self.coarse, self.names = {}, {}, ["west", "east"]
-        self.generation, self.earlier_t = 0, {}
+        self.generation, self.times = 0, defaultdict(model.FleetTime)
 
     def sail(self, arcs, hours, step_s=120, spoil=lambda rows: rows):
         """A batch every `step_s`. `spoil` is what the western sensor makes of its rows."""
@@ -53,8 +53,8 @@ class Sea:
         learner = self.learners.setdefault(name, model.Learner())
         for part in np.array_split(rows[rows[:, 0].argsort()], -(-len(rows) // MAX_ROWS)):
             batch = Batch(*np.ascontiguousarray(part.T[:5]), part[:, 5].astype(np.int64))
-            hint = model.Hint(model.fleet_stamp(self.coarse.values()), self.generation)
-            hint = msgspec.structs.replace(hint, craft_t=self.earlier_t.pop(name, 0))
+            stamp = model.fleet_stamp(self.coarse.values())
+            hint = model.Hint(stamp, self.generation, (), self.times[name].of(self.coarse, name))
             fine = learner.fold(batch, hint)
             self.coarse[name] = model.publish(self.coarse.get(name, b""), fine)
 
@@ -293,7 +293,7 @@ def test_vessels_that_another_craft_takes_over_are_counted_once():
 def test_a_new_stream_whose_clock_is_behind_counts_the_vessels_once(off_s):
     seas = [Sea().sail([LANE, CROSSING], 2, 300) for _ in range(2)]
     for sea in seas:
-        sea.names[0], sea.earlier_t["west again"] = "west again", sea.now - 1
+        sea.names[0] = "west again"
     for hours in (0.2, 1, 2):
         for sea, wrong_s in zip(seas, (0, off_s), strict=True):
             sea.sail([LANE, CROSSING], hours, 120, lambda rows, s=wrong_s: rows + s * TIME)

@@ -66,10 +66,37 @@ class Expected:
         return problems
 
 
+class _Track:
+    """The stretches of time (start, end] that its rows have paid for."""
+
+    def __init__(self) -> None:
+        self.paid: list[list[float]] = []
+
+    def weigh(self, t: float) -> float:
+        """Zero if the time is paid for. NaN if no row is near: `backdate` must then follow."""
+        if any(start < t <= end or start == t == end for start, end in self.paid):
+            return 0
+        before = max((end for _, end in self.paid if end < t), default=-math.inf)
+        after = min((start for start, _ in self.paid if start >= t), default=math.inf)
+        if t - before <= _GAP_S:
+            start, end = max(before, t - _MOST_S), t
+        else:
+            start, end = t, after if after - t <= _MOST_S else t
+        touching = [each for each in self.paid if each[1] == start or each[0] == end]
+        self.paid = [each for each in self.paid if each not in touching]
+        self.paid.append([min(sum(touching, [start])), max(sum(touching, [end]))])
+        return end - start or math.nan
+
+    def backdate(self, t: float, seconds: float) -> None:
+        for each in self.paid:
+            if each[0] == t:
+                each[0] = t - seconds
+
+
 @dataclass
 class _Stream:
     n: int = 0
-    last_t: dict[int, float] = field(default_factory=dict)
+    tracks: defaultdict[int, _Track] = field(default_factory=lambda: defaultdict(_Track))
     usual_s: float = _FIRST_S
     expected: Expected = field(default_factory=Expected)
     in_sight: Floats = field(default_factory=_zeros)
@@ -97,16 +124,15 @@ class RowSums:
                 untracked_speed_m_s=float(np.abs(motion[1:]).max()),
             )
             return
-        gaps = np.full(len(batch), math.inf)
-        times, tracks = batch.t.tolist(), batch.track.tolist()
+        gaps, times, tracks = np.zeros(len(batch)), batch.t.tolist(), batch.track.tolist()
         for row in sorted(range(len(batch)), key=times.__getitem__):
-            gaps[row] = abs(times[row] - own.last_t.get(tracks[row], math.inf))
-            own.last_t[tracks[row]] = times[row]
-        follows = gaps <= _GAP_S
-        seconds = gaps.clip(_LEAST_S, _MOST_S)
-        if follows.any():
-            own.usual_s = float(seconds[follows].mean())
-        seconds[~follows] = own.usual_s
+            gaps[row] = own.tracks[tracks[row]].weigh(times[row])
+        seconds = gaps.clip(_LEAST_S)
+        if (gaps > 0).any():
+            own.usual_s = float(seconds[gaps > 0].mean())
+        for row in np.flatnonzero(np.isnan(gaps)).tolist():
+            seconds[row] = own.usual_s
+            own.tracks[tracks[row]].backdate(times[row], own.usual_s)
         own.expected += Expected(motion @ seconds, np.abs(motion) @ seconds)
         # A learner that loses its tracks misweighs one row of each that goes on.
         at_stake = np.abs(motion) @ np.maximum(seconds, _FIRST_S / 2)

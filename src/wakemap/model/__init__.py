@@ -24,12 +24,14 @@ from wakemap.model.publish.body import (
     sector,
     totals,
 )
+from wakemap.model.publish.fleet_time import FleetTime
 from wakemap.model.publish.format1 import upgrade
 from wakemap.model.publish.gossip import publish
 
 __all__ = [
     "Candidates",
     "FleetMap",
+    "FleetTime",
     "FlowLine",
     "Fuser",
     "Hint",

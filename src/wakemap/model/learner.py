@@ -6,6 +6,7 @@ An atom's rows are counted and summed in exactly one component. When it changes 
 move with it.
 """
 
+from dataclasses import replace
 from typing import Self
 
 import msgspec
@@ -21,6 +22,7 @@ from wakemap.model.learn.tracks import Tracks
 from wakemap.model.learn.weights import Weigher
 from wakemap.model.publish import body as bodies
 from wakemap.model.publish.body import REST, STRAY
+from wakemap.model.publish.clock import Outside
 from wakemap.model.publish.statistics import Component, Statistics
 from wakemap.model.settings import learn as settings
 
@@ -43,8 +45,10 @@ class Hint(msgspec.Struct, frozen=True, array_like=True):
     """How often the craft's measurements have been discarded."""
     adopted: tuple[tuple[int, int], ...] = ()
     """Components, each with the id that the fleet's map gives it."""
-    craft_t: int = 0
-    """For a stream's first batch: the latest time of its craft's other streams."""
+    fleet_t: int = 0
+    """`FleetTime.of` the craft's replica."""
+    steady_s: int = 0
+    """A reading of any clock that keeps real time. Only its pace matters."""
 
 
 class _Memory(msgspec.Struct):
@@ -112,6 +116,7 @@ class Learner:
     def succeed(self, other: "Learner") -> None:
         """Goes on in another's stream, whose rows weigh the time since it saw their track."""
         self._memory.weigher = other._memory.weigher
+        self._statistics.succeed(other._statistics)
 
     def fold(self, batch: Batch, hint: Hint = Hint()) -> bytes:  # noqa: B008
         """Counts a batch, and returns the new fine body."""
@@ -121,9 +126,15 @@ class Learner:
             statistics.count(int(spare.sum()))
             if not len(batch := batch[~spare]):
                 return statistics.body(self._movable)
-        rows, ids = memory.tracks.follow(batch), batch.track
-        seconds = rows.seconds if ids is None else memory.weigher.weigh(batch.t, ids)
-        t = statistics.cover(batch, seconds, (stamps.time(hint.stamp), hint.craft_t))
+        dates = statistics.when(
+            batch, Outside(hint.fleet_t, hint.steady_s), memory.tracks.sailed_on
+        )
+        if dates.moved:
+            memory.tracks.redate(*dates.moved)
+            memory.weigher.forget()
+        rows, ids = memory.tracks.follow(replace(batch, t=dates.t)), batch.track
+        seconds = rows.seconds if ids is None else memory.weigher.weigh(dates.t, ids)
+        t = statistics.cover(batch, dates, seconds, hint.fleet_t)
 
         filed = memory.tracks.atoms["component"]
         earlier = memory.tracks.atoms["rows"] - np.bincount(rows.atom, minlength=len(filed))

@@ -83,6 +83,7 @@ class _Shard:
         self._restart_s = restart_s
         self._traffic = enumerate(traffic(craft))
         self._learners = {index: model.Learner() for index in craft}
+        self._times = {index: model.FleetTime() for index in craft}
         self._fine = dict.fromkeys(craft, b"")
         self._replicas: tuple[dict[str, bytes], dict[str, bytes]] = ({}, {})
         self._replica = self._replicas[0]  # That of the craft which is folding.
@@ -119,14 +120,15 @@ class _Shard:
     def _fold(self, index: int, batch: Batch, costs: Costs) -> bytes:
         learner, stream = self._learners[index], stream_id(index)
         old = self._replica.get(stream, b"")
-        hint = model.Hint(model.fleet_stamp(self._replica.values()))
+        fleet_t = self._times[index].of(self._replica, stream)
+        hint = model.Hint(model.fleet_stamp(self._replica.values()), fleet_t=fleet_t)
         before_t, self._last_t[index] = self._last_t[index], float(batch.t.max())
         if old and model.adoption_is_due(
             stream, old, before_t, self._last_t[index], len(self._replica)
         ):
             if (side := id(self._replica)) not in self._maps:
                 self._maps[side] = self._fuser.fuse(self._replica)
-            hint = model.Hint(hint.stamp, adopted=self._maps[side].adoptions(stream))
+            hint = model.Hint(hint.stamp, 0, self._maps[side].adoptions(stream), fleet_t)
         started_s = time.process_time()
         self._fine[index] = learner.fold(batch, hint)
         new = model.publish(old, self._fine[index])

@@ -91,7 +91,7 @@ class Names:
 
 def carriers(census: Census, pieces: Pieces) -> dict[int, int]:
     """Every id that a piece could have given a pattern or has adopted, with the largest such."""
-    found = {}
+    found: dict[int, int] = {}
     for piece in np.argsort(census.records["count"][pieces.at], kind="stable").tolist():
         at, adopted = pieces.at[piece], int(pieces.adopted[piece])
         own = *_stamps(census, at), *islice(_unstamped(census, at), 2), adopted

@@ -1,10 +1,14 @@
 """The weight of a row that has a track id: the seconds of vessel time that it stands for.
 
-    w = clip(|t - t of the track's previous row|, LEAST_S, MOST_S)
+    w = clip(t - t of the track's latest earlier row, LEAST_S, MOST_S)
 
-Rows are taken batch by batch, and by time within a batch. A track's first row, or one after more
-than GAP_S, gets the mean w of the other rows in the latest batch that had any.
+A row pays for those seconds, and one within seconds that are paid for weighs LEAST_S. So a track
+weighs about its span in whatever order its rows come. A row with none in the GAP_S before it pays
+up to the track's next, if that is within MOST_S. Else it gets the mean w of the rows that followed
+another, in the latest batch that had any.
 """
+
+from bisect import bisect_left
 
 import msgspec
 import numpy as np
@@ -17,28 +21,62 @@ LEAST_S, MOST_S = 0.02, 120.0  # A repeated row keeps some weight, and none stan
 FIRST_S = 1.0
 """Until there is such a batch."""
 MAX_TRACKS = 8192  # Forty full batches of ids that all differ.
+MAX_SPANS = 16
+"""Of a track. Beyond that the farthest from its newest row is forgotten."""
+
+Paid = list[float]
+"""The starts and ends of spans, in order. A span holds its end, and not its start."""
 
 
 class Weigher(msgspec.Struct):
-    last_t: dict[int, float] = {}
-    """Of the tracks with one row, which are mostly false returns, in order of that row."""
-    known_t: dict[int, float] = {}
-    """Of the others, in order of their last row."""
+    once: dict[int, Paid] = {}
+    """The tracks with one row, which are mostly false returns, in order of that row."""
+    known: dict[int, Paid] = {}
+    """The others, in order of their last row."""
     usual_s: float = FIRST_S
 
     def weigh(self, t: Floats, track: Ints) -> Floats:
-        order, once, known, gaps = t.argsort(kind="stable"), self.last_t, self.known_t, []
+        order, once, known = t.argsort(kind="stable"), self.once, self.known
+        weights, firsts = [], []
         for now, key in zip(t[order].tolist(), track[order].tolist(), strict=True):
-            then = known.pop(key) if key in known else once.pop(key, None)
-            (once if then is None else known)[key] = now
-            gaps.append(np.inf if then is None else abs(now - then))
+            paid = known.pop(key, None) or once.pop(key, [])
+            (known if paid else once)[key] = paid
+            if paid and 0 < (gap_s := now - paid[-1]) <= MOST_S:
+                paid[-1] = now
+            elif (gap_s := _pay(paid, now)) < 0:
+                firsts.append((paid, now))
+            weights.append(gap_s)
         for table in (once, known):
             for key in list(table)[: MAX_TRACKS // 4] if len(table) > MAX_TRACKS else ():
                 del table[key]
         seconds = np.empty(len(t))
-        seconds[order] = gaps
-        follows = seconds <= GAP_S
-        seconds = np.minimum(np.maximum(seconds, LEAST_S), MOST_S)
-        if count := np.count_nonzero(follows):
-            self.usual_s = float(seconds[follows].sum() / count)
-        return np.where(follows, seconds, self.usual_s)
+        seconds[order] = weights
+        if (follows := seconds > 0).any():
+            self.usual_s = float(seconds[follows].clip(LEAST_S).mean())
+        for paid, now in firsts:
+            if (at := bisect_left(paid, now)) % 2 == 0 and paid[at : at + 1] == [now]:
+                paid[at] = max([now - self.usual_s, *paid[max(at - 1, 0) : at]])
+        return np.where(seconds < 0, self.usual_s, seconds.clip(LEAST_S))
+
+    def forget(self) -> None:
+        """Of times that no longer hold."""
+        self.once, self.known = {}, {}
+
+
+def _pay(paid: Paid, t: float) -> float:
+    """The seconds that a row adds to its track's, or -1 if it has no neighbour to measure by."""
+    at = bisect_left(paid, t)
+    if at % 2 or paid[at : at + 2] == [t, t]:
+        return 0
+    start = end = t
+    if at and t - paid[at - 1] <= GAP_S:
+        start = max(paid[at - 1], t - MOST_S)
+    elif at < len(paid) and paid[at] - t <= MOST_S:
+        end = paid[at]
+    paid[at:at] = start, end
+    for joint in at + 1, at - 1:
+        if 0 < joint < len(paid) - 1 and paid[joint] == paid[joint + 1]:
+            del paid[joint : joint + 2]
+    if len(paid) > 2 * MAX_SPANS:
+        del paid[slice(2) if t - paid[0] > paid[-1] - t else slice(-2, None)]
+    return end - start or -1

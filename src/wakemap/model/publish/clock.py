@@ -1,144 +1,239 @@
-"""A stream's own time, and how much of it the stream has watched.
+"""When a stream's rows were measured, given that they come in any order and some clocks are wrong.
 
-A gap in its rows was watched if it is short, or if the vessels were seen to leave and it is no
-longer than a night. Any other leap, either way, is an *outage*: nothing fades or falls silent.
+A row's own time is believed. One that is older than the stream's is *history*: it counts at its
+date, and ages nothing. The exceptions rest on evidence, and no sender has to mark anything:
+
+    the rows                        the evidence                            they count
+    a few of a batch                the rest of it lies elsewhere           with the rest
+    few, in time not yet watched    a busier sensor has not gone there      in the long run only
+    on a second clock               they keep in step with the stream's     as now
+    on a clock that stands          their vessels repeat at one time        at the usual pace
+    on a clock that stepped back    their vessels sail on; or they keep in  from now on
+                                    step with the fleet, or with real time
+
+A step back that undoes a leap, lands on the fleet's time, or outlasts all before it, shows that the
+earlier dates were wrong. Those are then moved instead.
 """
 
 import math
 from collections.abc import Callable
-from typing import Any
+from typing import NamedTuple
 
 import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
 from wakemap.area import Floats
-from wakemap.model.learn.moments import Ints
-from wakemap.model.publish.body import MAX_TIME_S, REST
+from wakemap.batch import Batch
+from wakemap.model.publish.body import MAX_TIME_S
+from wakemap.model.publish.runs import Run, bulk_of
+from wakemap.model.publish.watched import Watched
 from wakemap.model.settings import present as settings
 
-WATCH = ["first_t", "vessels", "adopted"]
-"""REST is in no pattern. These fields of its record hold `Clock.told`."""
+_MAX_RUNS = _MAX_LEAPS = 8
+_TRIALS = 8
+"""The batches of a run that are asked whether their vessels sail on. One may hold too few."""
 
 
-def told(records: NDArray[np.void], stream: Ints, streams: int) -> Ints:
-    """(3, streams): that of each stream, from the records of all."""
-    found, rest = np.zeros((3, streams), np.int64), records["id"] == REST
-    found[:, stream[rest]] = [records[field][rest] for field in WATCH]
-    return found
+SailedOn = Callable[[Batch, int], float | None]
+"""What to add to some rows' times if their vessels are those last seen at a time, farther on."""
 
 
-def saw_them_leave(now: Any, recent: Any) -> Any:
-    """Of a stream with so many vessels in sight, moored ones too."""
-    return now < settings.FEW_VESSELS + settings.FEW_SHARE * recent
+class Outside(NamedTuple):
+    """Two more clocks that rows may keep in step with. Zero is unknown."""
+
+    fleet_t: int = 0
+    steady_s: int = 0
 
 
-def watched_since(t: Any, now: Any, resumed_t: Any, outage_s: Any) -> Any:
-    return np.maximum(now - t - np.clip(resumed_t - t, 0, outage_s), 0)
+class Dates(NamedTuple):
+    """Of a batch, before its rows are weighed."""
+
+    t: Floats
+    """By their sensor's clock, less its steps."""
+    bulk: NDArray[np.bool_]
+    moved: tuple[float, int] | None
+    """From which time on the stream's dates have just been moved back, and by how much."""
+
+
+class Tick(NamedTuple):
+    """What a batch means for the stream's time. The arrays have an entry for each row."""
+
+    t: Floats
+    age_s: Floats
+    """Watched since. It is infinite for a row that says nothing of the present."""
+    firm: NDArray[np.bool_]
+    """Whether its date is its own."""
+    before_t: int
+    at_t: int
+    """The batch stands for the time between these two."""
 
 
 class Clock(msgspec.Struct):
-    """Whole Unix seconds."""
-
-    now: int = -1
-    since: int = 0
-    """Moved along with each outage."""
-    resumed_t: int = 0
-    outage_s: int = 0
-    """The end and length of the last outage. Those within QUIET_S of each other add up.
-
-    A stream that begins far behind its craft's last one tells that one's last time, and one second.
-    By their clocks alone, no reader could tell which of the two has ended.
-    """
-    behind_s: int = 0
-    """By how much its live feed's clock lags the foremost in the fleet."""
-    elapsed_s: int = 0
-    skipped_s: int = 0
-    """What the last batch moved `now` by: watched, and not."""
-    doubted: int = 0
-    """1 if the last batch was far ahead, -1 if it was far behind."""
-    unproven: int = 0
-    """The short batches that it still takes to make a live feed."""
+    watched: Watched = msgspec.field(default_factory=Watched)
+    runs: list[Run] = []
+    """The last batch's is last."""
+    leaps: list[tuple[int, int]] = []
+    """The latest leaps ahead: where each landed, and how long it was."""
+    waiting_t: float = math.inf
+    """Since when, by their own clock, batches have come that did not move the stream's time."""
+    at_t: int = 0
+    """The latest time of the last batch that was believed."""
+    offset_t: int = 0
+    """The stream's time when two batches last differed in their offsets."""
+    row_s: float = 0.0
+    """The usual time that goes by for each row."""
+    lag_s: int = 0
+    """By how much the stream's time lags the fleet's, while it is live."""
 
     @property
-    def watched_s(self) -> int:
-        return max(self.now - self.since, 0) + 1
+    def now(self) -> int:
+        return self.watched.now
 
     @property
-    def told(self) -> tuple[int, int, int]:
-        return self.resumed_t, min(max(self.outage_s, 0), 1 << 31), self.behind_s
+    def since_t(self) -> int:
+        """When it would have begun, had it watched without a break."""
+        return max(self.now - self.watched.seconds + 1, 0)
 
-    def shifted(self, t: Any) -> Any:
-        """A time, moved along with the outage since."""
-        return self.now - watched_since(t, self.now, *self.told[:2])
+    def date(self, batch: Batch, outside: Outside, sailed_on: SailedOn) -> Dates:
+        bulk = bulk_of(batch)
+        first, last = float(batch.t[bulk].min()), float(batch.t[bulk].max())
+        previous, run = self.runs[-1:], self._run(first, last)
+        run.advance(batch, first, last, (self.now, *outside))
+        if not 0 <= last - self.waiting_t <= settings.QUIET_S:
+            self.waiting_t = last if last - first <= settings.GAP_S else first
+        alone = not previous or previous[0] is run or previous[0].stands
+        t, moved = run.times(batch, self.row_s, alone), None
+        if t[bulk].max() + run.offset_s < self.now - settings.SLACK_S:
+            by_s = self._due_offset(run, batch[bulk], last, outside, sailed_on)
+            if by_s is not None:
+                run.offset_s, self.offset_t = by_s - run.stood_s, self.now
+            moved = self._redate(run, by_s is not None)
+        elif run.offset_s and run.leads:
+            outlasts = 2 * self.watched.since(self.offset_t) > self.watched.seconds
+            moved = (
+                self._move_all(run) if outlasts and (self.lag_s or not outside.fleet_t) else None
+            )
+        if previous and previous[0].offset_s != run.offset_s:
+            self.offset_t = self.now
+        return Dates((t + run.offset_s).clip(0, MAX_TIME_S), bulk, moved)
 
-    def tick(
-        self,
-        t: Floats,
-        report_s: float,
-        others: tuple[int, int],
-        in_sight: Callable[[Floats, float], Floats],
-    ) -> tuple[Floats, Floats]:
-        """Returns the rows' times as it believes them, and how long it has watched since each.
+    def tick(self, dates: Dates, seconds: Floats, fleet_t: int) -> Tick:
+        """Takes the batch that was last dated, with its weights, for watched time."""
+        run, watched, now, (t, bulk, _) = self.runs[-1], self.watched, self.now, dates
+        first, last = int(t[bulk].min()), int(t[bulk].max())
+        spans, lead = run.sight(t[bulk], seconds[bulk]), self._lead
+        if lead and lead is not run:
+            if self._is_second_clock(run, lead, last):
+                t = np.where(bulk, t + (now - last), now).clip(0)
+                return Tick(t, now - t.clip(max=now), bulk, now - math.ceil(run.step_s), now)
+            if self._is_doubted(run, lead, last):
+                return Tick(t.clip(max=now), np.full(len(t), np.inf), ~np.ones_like(bulk), now, now)
+        for span in spans:
+            watched.add(*span)
+        if last > now:
+            self._advance(run, now, first, len(t), fleet_t)
+        # Rows that end the last batch's time are no strays, if this one has left that time.
+        apart_s = np.abs(t - self.at_t)
+        firm = bulk | (apart_s <= settings.GAP_S) & (apart_s[bulk].min() > settings.GAP_S)
+        self.at_t = last
+        t = np.where(firm, t, last)
+        return Tick(t, watched.since(t).clip(0), firm, now if last > now else spans[0][0], last)
 
-        `others` are the latest times of the fleet's streams, and of the craft's own.
-        `in_sight` gives the vessels now and recently at a time, from the rows' times.
-        """
-        middle = np.partition(t, (len(t) - 1) // 2)[(len(t) - 1) // 2]
-        t = np.where(np.abs(t - middle) < settings.DOUBTED_S, t, middle).clip(0, MAX_TIME_S)
-        first, last, step_s = int(t.min()), int(t.max()), math.ceil(report_s)
-        fleet_t, craft_t = others
-        if self.now < 0:
-            self.now, self.since = first - step_s, first - step_s + 1
-            if craft_t - last > settings.GAP_S:
-                self.resumed_t, self.outage_s = craft_t, 1
-        side = (last - self.now > settings.DOUBTED_S) - (last - self.now < -settings.GAP_S)
-        self.doubted, self.elapsed_s, self.skipped_s = side * (side != self.doubted), 0, 0
-        if self.doubted:  # It is taken to follow on.
-            t, first, last = t + self.now - first, self.now, last + self.now - first
-        elif side < 0:
-            self._skip(first, first - self.now)
-        shifted = t.copy()
-        if last - self.now > settings.GAP_S:
-            times = np.sort(np.append(t[t > self.now], self.now))
-            for at in np.flatnonzero(np.diff(times) > settings.GAP_S):
-                start, end = times[at : at + 2]
-                # After a leap back, one ahead is more likely the return of the other clock.
-                quiet = self.outage_s >= 0 and saw_them_leave(*in_sight(t, start))
-                if end - start > settings.QUIET_S or not quiet:
-                    self._skip(int(end), skipped_s := int(end - start) - step_s)
-                    shifted[t <= start] += skipped_s
-        self.elapsed_s += max(last - self.now, 0)
-        self.now = max(self.now, last)
+    def succeed(self, other: "Clock") -> None:
+        """Goes on with another stream's sensors."""
+        self.runs, self.row_s, self.lag_s = other.runs, other.row_s, other.lag_s
 
-        live = last - first <= settings.GAP_S
-        self.unproven = max(self.unproven - 1, 0) if live else settings.LIVE_BATCHES
-        behind_s = min(max(fleet_t - self.now, 0), self.behind_s if self.unproven else MAX_TIME_S)
-        if abs(behind_s - self.behind_s) > settings.LAG_STEP_S:
-            self.behind_s = behind_s
-        return t, np.maximum(self.now - shifted, 0)
+    @property
+    def _lead(self) -> Run | None:
+        """The run that last moved the stream's time."""
+        return next((run for run in self.runs if run.leads), None)
 
-    def join(self, other: "Clock") -> None:
-        """Takes in the time that another stream of the craft watched."""
-        if self.now < 0:
-            self.now, self.since, self.behind_s = other.now, other.now + 1, other.behind_s
-            self.resumed_t, self.outage_s = other.resumed_t, other.outage_s
-        gap_s = max(other.since - self.now, self.since - other.now)
-        both_s = self.now - self.since + other.watched_s + gap_s * (0 < gap_s <= settings.GAP_S)
-        self.elapsed_s = self.skipped_s = 0
-        if 0 < other.now - self.now <= settings.DOUBTED_S:
-            if other.since - self.now > settings.GAP_S:
-                self._skip(other.since, other.since - self.now)
-            self.elapsed_s, self.now = other.now - self.now, other.now
-        elif self.since - other.now > settings.GAP_S:
-            self.resumed_t = max(self.resumed_t, self.since)
-            self.outage_s = max(self.outage_s, self.since - other.now)
-        span_s = max(self.now, other.now) - min(self.since - max(self.outage_s, 0), other.since)
-        self.since = self.now - min(both_s, span_s)
+    def _run(self, first: float, last: float) -> Run:
+        runs = self.runs[::-1]
+        if fitting := [run for run in runs if run.is_followed_by(first, last)]:
+            run = min(fitting, key=lambda each: abs(first - each.t))
+        else:
+            near = [each for each in runs if abs(first - each.t) <= settings.QUIET_S]
+            run = Run.after(min(near, key=lambda each: abs(first - each.t), default=None), first)
+            run.offset_s *= first < self.now - settings.GAP_S  # Or its clock has been put right.
+        others = [each for each in self.runs if each is not run]
+        if len(others) >= _MAX_RUNS:
+            others.remove(min(others, key=lambda each: (each.leads, each.batches > 1)))
+        self.runs = [*others, run]
+        return run
 
-    def _skip(self, end: int, skipped_s: int) -> None:
-        """Moves on to the end of an outage."""
-        self.elapsed_s += end - skipped_s - self.now
-        earlier_s = self.outage_s * (end - skipped_s - self.resumed_t < settings.QUIET_S)
-        self.now, self.resumed_t, self.outage_s = end, end, earlier_s + skipped_s
-        self.since, self.skipped_s = self.since + skipped_s, self.skipped_s + skipped_s
+    def _due_offset(
+        self, run: Run, rows: Batch, last: float, outside: Outside, sailed_on: SailedOn
+    ) -> float | None:
+        """What to add to the times of a run that lies behind, if it is no history."""
+        run.trials += 1
+        if run.trials <= _TRIALS and (by_s := sailed_on(rows, self.now)) is not None:
+            return by_s
+        due_t, proven = outside.fleet_t - self.lag_s, last - self.waiting_t > run.proof_s
+        if outside.fleet_t and due_t >= self.now - run.slack_s:
+            if self.lag_s and abs(outside.fleet_t - last) <= run.slack_s:  # It has been put right.
+                return float(-self.lag_s)
+            if proven and run.in_step[1]:
+                return due_t - last
+        return self.now + run.step_s - last if proven and run.in_step[2] else None
+
+    def _redate(self, run: Run, stepped: bool) -> tuple[float, int] | None:
+        """Undoes a leap ahead that a run behind it shows to have been wrong."""
+        if stepped:
+            self.runs = [each for each in self.runs if not each.leads or each is run]
+            for landed_t, length_s in reversed(self.leaps):
+                if abs(run.offset_s - length_s) <= settings.GAP_S:
+                    return self._move(run, landed_t - settings.SLACK_S, round(run.offset_s))
+            fleets = self.lag_s < 0 and abs(run.offset_s + self.lag_s) <= run.slack_s
+            return self._move_all(run) if fleets else None
+        start, end, _ = self.watched.spans[-1]
+        ahead_s = end - round(t := run.t + run.offset_s)
+        if run.in_step[0] and (lead := self._lead) and lead.is_slight_beside(run):
+            return self._move(run, t + settings.SLACK_S, ahead_s)
+        outrun = run.t - self.waiting_t > settings.OUTRUN * (end - start)
+        if outrun and end - start <= settings.EPISODE_S and ahead_s > settings.DOUBTED_S:
+            return self._move(run, start, ahead_s)
+        return None
+
+    def _move_all(self, run: Run) -> tuple[float, int] | None:
+        by_s = round(run.offset_s)
+        return self._move(run, -math.inf, by_s) if self.watched.spans[0][0] > by_s else None
+
+    def _move(self, run: Run, after_t: float, by_s: int) -> tuple[float, int]:
+        self.watched.redate(after_t, by_s)
+        self.leaps = [leap for leap in self.leaps if leap[0] < after_t]
+        self.runs, self.lag_s = [run], self.lag_s and self.lag_s + by_s
+        run.offset_s, run.leads = run.offset_s * (abs(run.offset_s - by_s) > 1), True
+        return after_t, by_s
+
+    def _is_second_clock(self, run: Run, lead: Run, last: int) -> bool:
+        """A backlog may keep in step too, but it fills time that the leading run has skipped."""
+        earliest_t = max(self.watched.spans[0][0], self.now - settings.DOUBTED_S)
+        skipped = earliest_t < last <= lead.began_t + lead.offset_s and last <= self.now
+        if run.is_slight_beside(lead):
+            return run.in_step[0] and not (skipped and run.has_led)
+        return run.in_step[0] and not skipped and last <= self.now
+
+    def _is_doubted(self, run: Run, lead: Run, last: int) -> bool:
+        """Until the busier run has missed a batch, or one is so much faster as to be a backlog."""
+        missed = run.t - self.waiting_t > 1.5 * lead.stride_s + settings.SLACK_S
+        resumed = run.has_led and self.now - settings.DOUBTED_S < last < self.now
+        if missed or resumed or not run.is_slight_beside(lead) or self.watched.holds(last):
+            return False
+        return run.stands or abs(self.now - run.began_now - run.t + run.began_t) <= settings.GAP_S
+
+    def _advance(self, run: Run, before_t: int, first: int, rows: int, fleet_t: int) -> None:
+        if run.leads and not run.stands:
+            self.row_s += (run.step_s / rows - self.row_s) / (4 if self.row_s else 1)
+        elif not run.leads:
+            if before_t >= 0 and first - before_t > settings.SLACK_S:
+                self.leaps = [*self.leaps, (first, first - before_t)][-_MAX_LEAPS:]
+            for each in self.runs:
+                each.leads, each.trials = each is run, 0
+            run.has_led = True
+        self.waiting_t, lag_s = math.inf, fleet_t - self.now
+        if fleet_t and abs(lag_s) <= run.slack_s:
+            self.lag_s = 0
+        elif run.in_step[1] and abs(lag_s - self.lag_s) > run.slack_s:
+            self.lag_s = lag_s

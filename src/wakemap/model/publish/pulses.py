@@ -19,10 +19,11 @@ from numpy.typing import NDArray
 
 from wakemap.area import Floats
 from wakemap.model.learn.moments import Ints, starts
-from wakemap.model.publish import rounding
+from wakemap.model.publish import pauses, rounding
 from wakemap.model.publish.body import FIELDS, MAX_COMPONENTS, PULSE, REST, STRAY
-from wakemap.model.publish.clock import WATCH, Clock
+from wakemap.model.publish.clock import Clock, Tick
 from wakemap.model.publish.leaves import EMPTY_SECONDS
+from wakemap.model.publish.watched import WATCH, Watched
 from wakemap.model.settings import present as settings
 
 LEAST_VESSELS = 2.0**-32
@@ -30,9 +31,10 @@ SPEED_STEPS = {"now_speed": 0.02, "recent_speed": 0.005}
 DRIFT_STEP = 0.03
 SILENCE_S = 300
 
-# A component's columns: its vessel time in all, now and recently; that times the squared drift; its
-# first and last time; the last moved along with outages; its longest silence.
-_SECONDS, _FADING, _DRIFT, _FIRST_T, _LAST_T, _SEEN_T, _SILENCE = 0, slice(1, 3), 3, 4, 5, 6, 7
+# A component's columns: its vessel time in all, now and recently; the part of those two from before
+# the last outage; its vessel time times the squared drift; its first and last time. The first is
+# infinite while no row has had a date of its own.
+_SECONDS, _FADING, _BEFORE, _DRIFT, _FIRST_T, _LAST_T = 0, slice(1, 3), slice(3, 5), 5, 6, 7
 _LIMITS = np.transpose([FIELDS[name] for name in PULSE])
 
 
@@ -63,28 +65,12 @@ def patience_s(longest_s: Floats, life_s: Any, passes: Any, most_s: float = np.i
     return np.maximum(2 * longest_s + wait_s * young, settings.LEAST_SILENCE_S)
 
 
-def longest_s(longest: Floats, silent_s: Floats, busy_s: Any) -> Floats:
-    """The longest silence of what is seen again, and has had traffic for `busy_s` more."""
-    return np.maximum(longest - busy_s / settings.FORGETTING, silent_s).clip(0)
-
-
-def _merge(gone: Floats, kept: Floats) -> None:
-    if gone[_SECONDS] > 0 >= kept[_SECONDS]:
-        kept[:] = gone
-    elif gone[_SECONDS] > 0:
-        # One may begin where the other left off, as when a ferry runs again.
-        early, late = sorted((gone, kept), key=lambda row: row[_SEEN_T])
-        between_s = late[_FIRST_T:_SILENCE].min() - early[_SEEN_T]
-        kept[_SILENCE] = max(max(gone, kept, key=lambda row: row[_SECONDS])[_SILENCE], between_s)
-        kept[_FIRST_T] = min(kept[_FIRST_T], gone[_FIRST_T])
-        kept[_LAST_T:_SILENCE] = np.maximum(kept, gone)[_LAST_T:_SILENCE]
-        kept[:_FIRST_T] += gone[:_FIRST_T]
-    gone[:] = 0
-
-
 class Pulses(msgspec.Struct):
     table: Floats = msgspec.field(default_factory=lambda: np.zeros((MAX_COMPONENTS, 8)))
-    """By id."""
+    """By id, as the next."""
+    paused: Floats = msgspec.field(
+        default_factory=lambda: np.zeros((MAX_COMPONENTS, pauses.MAX_PAUSES, 2))
+    )
     memory_s: Floats = msgspec.field(
         default_factory=lambda: np.array([settings.NOW_S, settings.RECENT_S])
     )
@@ -94,101 +80,141 @@ class Pulses(msgspec.Struct):
     """`fading` of the vessel time that was last taken out of its components."""
 
     def absorb(
-        self, records: NDArray[np.void], seconds: Floats, homes: Ints, its: Clock, clock: Clock
+        self, records: NDArray[np.void], seconds: Floats, homes: Ints, its: Watched, own: Watched
     ) -> None:
         """Adds a body's components, each with its `seconds`, to their `homes`."""
-        left = np.exp((clock.shifted(its.now) - clock.now) / self.memory_s)
-        spans_s = -self.memory_s * np.expm1(-its.watched_s / self.memory_s) * left
+        left = np.exp(-own.since(its.now) / self.memory_s)
+        spans_s = -self.memory_s * np.expm1(-its.seconds / self.memory_s) * left
         fading = np.column_stack(vessels(records)[:2]) * spans_s
-        drift = seconds * (records["drift"] * DRIFT_STEP) ** 2
-        times = records["first_t"], records["last_t"], clock.shifted(records["last_t"])
-        rows = np.column_stack([seconds, fading, drift, *times, silence_s(records)])
-        for row, home in zip(rows, homes.tolist(), strict=True):
-            _merge(row, self.table[home])
-        self.spans_s = np.minimum(self.spans_s + spans_s, self.memory_s)
+        before = fading * (len(own.spans) > 1 and its.now <= own.spans[-1][0])
+        drift, last_t = seconds * (records["drift"] * DRIFT_STEP) ** 2, records["last_t"]
+        rows = np.column_stack([seconds, fading, before, drift, records["first_t"], last_t])
+        # A body does not say when its longest silence was.
+        paused = np.zeros((len(rows), pauses.MAX_PAUSES, 2))
+        paused[:, 0] = np.column_stack([its.before(last_t, silence_s(records)), last_t])
+        for row, its_pauses, home in zip(rows, paused, homes.tolist(), strict=True):
+            self._add(home, row, its_pauses, own)
 
     def fading(self, ids: Ints) -> Floats:
         """(n, 2): the shares of their vessel time that count as now and as recent."""
         return self.table[ids, _FADING] / np.maximum(self.table[ids, _SECONDS, None], 1e-9)
 
-    def patience_s(self, passes: Ints) -> Floats:
+    def patience_s(self, passes: Ints, watched: Watched) -> Floats:
         """By id. Strays are no flow, and have no history."""
-        first_t, last_t, _, longest = self.table[:, _FIRST_T:].T * (np.arange(len(passes)) != STRAY)
-        return patience_s(longest, last_t - first_t, passes)
+        ids = np.arange(len(passes))
+        life_s, longest_s = self._history(ids, watched)
+        return patience_s(longest_s * (ids != STRAY), life_s * (ids != STRAY), passes)
 
-    def date(self, t: Floats, seconds: Floats, others: tuple[int, int], clock: Clock) -> Floats:
-        """Moves the clock on by a batch. Returns each row's time, age and seconds, as (3, n)."""
-
-        def in_sight(times: Floats, at_t: float) -> Floats:
-            left = np.exp(min(before_t - at_t, 0) / self.memory_s)
-            faded = np.exp((times[times <= at_t, None] - at_t) / self.memory_s)
-            seen_s = self.table[:, _FADING].sum(axis=0) * left + seconds[times <= at_t] @ faded
-            return seen_s / (self.spans_s * left + self.memory_s * (1 - left)).clip(report_s)
-
-        before_t, report_s = clock.now, float(seconds.mean())
-        self.memory_s[0] = max(settings.NOW_S, settings.NOW_REPORTS * report_s)
-        return np.array([*clock.tick(t, report_s, others, in_sight), seconds])
-
-    def tick(self, clock: Clock) -> Floats:
-        """Follows the clock. Returns what is left of now and of recently."""
-        left = np.exp(-clock.elapsed_s / self.memory_s)
-        self.table[:, _FADING] *= left
-        self.table[:, _SEEN_T] += clock.skipped_s
-        self.spans_s = self.spans_s * left + self.memory_s * (1 - left)
+    def follow(self, was: Watched, watched: Watched, at_t: int) -> Floats:
+        """Fades by the time that is newly watched, up to `at_t`. Returns what is left of the
+        latest rows, as now and as recently."""
+        ends_t = np.array([was.spans[-2][1] if len(was.spans) > 1 else was.now, was.now])
+        since_s = watched.since(ends_t) - was.since(ends_t)
+        older, left = np.exp(-since_s[:, None] / self.memory_s)
+        earlier_s = watched.seconds - was.seconds - since_s[0]
+        earlier = -np.expm1(-earlier_s / self.memory_s) * np.exp(
+            -watched.since(at_t) / self.memory_s
+        )
+        self.spans_s = self.spans_s * older + self.memory_s * (1 - older + earlier)
+        fading, before = self.table[:, _FADING], self.table[:, _BEFORE]
+        fading[:] = (fading - before).clip(0) * left + before * older
+        if was.spans and watched.spans[-1][0] > was.now:
+            before[:] = fading
+        else:
+            before *= older * (watched.spans[-1][0] > ends_t[0] if was.spans else 0)
         return left
 
-    def observe(self, ids: Ints, rows: Floats, clock: Clock) -> None:
-        """Adds new rows, as `date` gave them, to their components."""
-        order, table = np.lexsort((-rows[1], ids)), self.table
-        ids, (t, age_s, seconds) = ids[order], rows[:, order]
-        firsts = starts(ids)
-        own, lasts, seen_t = ids[firsts], np.append(firsts[1:], len(ids)) - 1, clock.now - age_s
-        born, before_t = table[own, _SECONDS] <= 0, np.roll(seen_t, 1)
-        before_t[firsts] = np.where(born, clock.now, table[own, _SEEN_T])
-        silent_s = np.maximum.reduceat(seen_t - before_t - seconds, firsts)
-        weights = seconds[:, None] * np.exp(-age_s[:, None] / (np.inf, *self.memory_s))
-        table[own, :_DRIFT] += (added := np.add.reduceat(weights, firsts))
-        busy_s = added[:, 0].clip(0, clock.elapsed_s)
-        table[own, _SILENCE] = longest_s(table[own, _SILENCE], silent_s, busy_s)
-        # One that earlier rows have just begun may have begun sooner, unless the clock went back.
-        young = born | (table[own, _FIRST_T] <= clock.now) & (t[firsts] < table[own, _FIRST_T])
-        table[own[young], _FIRST_T] = t[firsts[young]]
-        # The codec expects whatever a batch has seen to have its time, so only long ones differ.
-        early = age_s[lasts] > settings.EPISODE_S
-        table[own, _LAST_T:_SILENCE] = np.where(early, [t[lasts], seen_t[lasts]], clock.now).T
+    def observe(self, ids: Ints, tick: Tick, seconds: Floats, watched: Watched) -> None:
+        """Adds new rows to their components."""
+        order, table = np.lexsort((tick.t, ids)), self.table
+        ids, t, age_s, firm = ids[order], tick.t[order], tick.age_s[order], tick.firm[order]
+        own = ids[firsts := starts(ids)]
+        born = own[table[own, _SECONDS] <= 0]
+        table[born, _FIRST_T:], self.paused[born] = (np.inf, t[0]), 0
+        faded = np.exp(-age_s[:, None] / self.memory_s)
+        weights = np.column_stack(
+            [np.ones(len(t)), faded, faded * (t < watched.spans[-1][0])[:, None]]
+        )
+        table[own, :_DRIFT] += np.add.reduceat(seconds[order, None] * weights, firsts)
 
-    def move(self, seconds: Floats, clock: Clock) -> None:
+        first_t = np.minimum.reduceat(np.where(firm, t, np.inf), firsts)
+        last_t, (was_first_t, was_last_t) = np.maximum.reduceat(t, firsts), table[own, _FIRST_T:].T
+        dated, known = was_first_t < np.inf, np.logical_or.reduceat(age_s < np.inf, firsts)
+        unusual = np.where(dated, np.maximum(last_t - was_last_t, was_last_t - first_t), 0)
+        unusual = np.maximum(unusual, last_t - first_t) > settings.GAP_S
+        for k in np.flatnonzero(unusual & (first_t < np.inf)).tolist():
+            times = t[(ids == own[k]) & firm]
+            life = table[own[k], _FIRST_T:] if dated[k] else times[[0, 0]]
+            both = [self.paused[own[k]], pauses.between(times)]
+            self.paused[own[k]] = pauses.of_both(np.array([life, times[[0, -1]]]), both, watched)
+        if tick.before_t < tick.at_t == watched.now:
+            # The codec expects whatever a batch has seen to have its time.
+            last_t[last_t >= tick.at_t - settings.EPISODE_S] = tick.at_t
+        table[own, _FIRST_T] = np.minimum(was_first_t, first_t)
+        table[own, _LAST_T] = np.where(dated, np.maximum(was_last_t, last_t * known), last_t)
+
+    def move(self, seconds: Floats, at_t: int, watched: Watched) -> None:
         """Takes earlier vessel time out, by id, and then puts it in: as recent as it was."""
         ids = seconds.nonzero()[0]
         born, shares = ids[self.table[ids, _SECONDS] <= 0], self.moving
         if seconds.sum() < 0:
             shares = self.fading(ids)
             self.moving = seconds[ids] @ shares / seconds.sum()
-        self.table[born, _LAST_T:_SILENCE] = clock.now
+        self.table[born, _LAST_T], self.paused[born] = at_t, 0
         # The join trusts young pieces less, and such a one is as old as its rows.
-        self.table[born, _FIRST_T] = (clock.now - seconds[born].clip(0, 60)).clip(clock.since)
+        self.table[born, _FIRST_T] = watched.before(at_t, seconds[born].clip(0, 60))
         self.table[ids, _FADING] += seconds[ids, None] * shares
         self.table[ids, _SECONDS] += seconds[ids]
         self.table[ids, :_DRIFT] = self.table[ids, :_DRIFT].clip(0)
+        self.table[ids, _BEFORE] = np.minimum(self.table[ids, _BEFORE], self.table[ids, _FADING])
 
     def backdate(self, seen_t: Floats) -> None:
         """A component that began with earlier rows was not seen later than those, by id."""
-        late = (seen_t > 0) & (seen_t < self.table[:, _SEEN_T])
-        self.table[late, _SEEN_T] = seen_t[late]
+        late = (seen_t > 0) & (seen_t < self.table[:, _LAST_T] - settings.EPISODE_S)
+        self.table[late, _LAST_T] = seen_t[late]
+        self.table[late, _FIRST_T] = np.minimum(self.table[late, _FIRST_T], seen_t[late])
 
-    def merge(self, source: int, target: int) -> None:
-        _merge(self.table[source], self.table[target])
+    def redate(self, after_t: float, by_s: int) -> None:
+        for t in self.table[:, _FIRST_T:], self.paused:
+            t -= by_s * (t >= after_t)
 
-    def fill(self, records: NDArray[np.void], speed: Floats, new_s: Floats, clock: Clock) -> None:
-        """Rounds into the records. `speed` (n, 2) is as in `speeds`, and `new_s` this batch's."""
+    def merge(self, source: int, target: int, watched: Watched) -> None:
+        self._add(target, self.table[source], self.paused[source], watched)
+        self.table[source] = 0
+
+    def _add(self, home: int, row: Floats, paused: Floats, watched: Watched) -> None:
+        kept = self.table[home]
+        if row[_SECONDS] > 0 >= kept[_SECONDS]:
+            kept[:], self.paused[home] = row, paused
+        elif row[_SECONDS] > 0:
+            lives = np.array([kept[_FIRST_T:], row[_FIRST_T:]])
+            lives[:, 0] = lives.min(axis=1)
+            self.paused[home] = pauses.of_both(lives, [self.paused[home], paused], watched)
+            kept[_FIRST_T:] = min(kept[_FIRST_T], row[_FIRST_T]), lives[:, 1].max()
+            kept[:_FIRST_T] += row[:_FIRST_T]
+
+    def _history(self, ids: Ints, watched: Watched) -> tuple[Floats, Floats]:
+        """For how long each has been seen, and its longest silence."""
+        own, since_s = self.table[ids], watched.since(self.table[ids, _FIRST_T:])
+        life_s = (since_s[:, 0] - since_s[:, 1]).clip(0)
+        busy = np.minimum(own[:, _SECONDS] / (life_s + 1), 1)
+        lengths_s = pauses.lengths_s(self.paused[ids], own[:, _LAST_T], busy, watched)
+        return life_s, lengths_s.max(axis=1)
+
+    def fill(
+        self, records: NDArray[np.void], speed: Floats, new_s: Floats, live: bool, clock: Clock
+    ) -> None:
+        """Rounds into the records. `speed` (n, 2) is as in `speeds`. `new_s` is this batch's, which
+        is `live` if it holds only the last moments."""
+        watched = clock.watched
         # The noise of the one pulse is nearly independent of the other's, so it drops out.
         self.table[records["id"], _DRIFT] += new_s * speed[:, 0] * speed[:, 1]
         own, rest = self.table[records["id"]], records["id"] == REST
         seconds = np.maximum(own[:, _SECONDS], 1e-9)
         now, recent = (own[:, _FADING] / self.spans_s.clip(1)).T
-        usual = seconds / clock.watched_s
+        usual = seconds / max(watched.seconds, 1)
         pulse = [
-            np.maximum(3 * np.sqrt(now), (new_s > 0) & (clock.elapsed_s < settings.NOW_S)),
+            np.maximum(3 * np.sqrt(now), (new_s > 0) & live),
             8 * np.log2(usual / LEAST_VESSELS) - 0.5,
             4 * np.log2(np.maximum(recent / usual, 1e-9)),
             speed[:, 0] / SPEED_STEPS["now_speed"] * (now > 0.02),
@@ -197,10 +223,11 @@ class Pulses(msgspec.Struct):
         ]
         rounded = np.rint(np.transpose(pulse).clip(*_LIMITS))
         unused = (own[:, _SECONDS] < EMPTY_SECONDS) | rest
-        rounded[unused, 1:], own[unused, _FIRST_T:] = 0, (clock.since, clock.now, clock.now, 0)
+        rounded[unused, 1:], own[unused, _FIRST_T:] = 0, (clock.since_t, clock.now)
         for name, column in zip(PULSE, rounded.T, strict=True):
             records[name] = column
-        last_t = own[:, _LAST_T:_SILENCE].min(axis=1).clip(0)
+        last_t = own[:, _LAST_T].clip(0, max(clock.now, 0))
         records["first_t"], records["last_t"] = own[:, _FIRST_T].clip(0, last_t), last_t
-        records["silence"] = np.rint(2 * np.log2(1 + own[:, _SILENCE] / SILENCE_S))
-        records[WATCH][rest] = clock.told
+        longest_s = self._history(records["id"], watched)[1] * ~unused
+        records["silence"] = np.rint(2 * np.log2(1 + longest_s / SILENCE_S))
+        records[WATCH][rest] = watched.told(clock.lag_s)

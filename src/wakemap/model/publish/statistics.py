@@ -1,6 +1,6 @@
 """A stream's recursively updated statistics, and the fine body that has all of them.
 
-For each batch the learner calls `cover`, `date`, `observe` and `body`.
+For each batch the learner calls `when`, `cover`, `date`, `observe` and `body`.
 """
 
 from collections.abc import Callable
@@ -19,8 +19,11 @@ from wakemap.model.learn.paths import Entries
 from wakemap.model.publish import body as bodies
 from wakemap.model.publish import pulses, rounding
 from wakemap.model.publish.body import MAX_COMPONENTS, REST, STRAY
-from wakemap.model.publish.clock import WATCH, Clock
-from wakemap.model.publish.tree import ID_SHIFT, MAX_LEAVES, Tree
+from wakemap.model.publish.clock import Clock, Dates, Outside, SailedOn, Tick
+from wakemap.model.publish.runs import fast_memory_s
+from wakemap.model.publish.tree import ID_SHIFT, MAX_LEAVES, Passage, Tree
+from wakemap.model.publish.watched import Watched, saw_them_leave, told
+from wakemap.model.settings import present
 
 _RECUT_BATCHES, _RECUT_M = 16, 200.0  # Sooner than either, little can have changed in a cell.
 _LEARNERS = ["id", "count", "vessels", "adopted", "tag_bytes", "tag"]
@@ -73,7 +76,8 @@ class Statistics:
         )
         self._observed: list[moments.Keyed] = []
         self._moved: list[moments.Keyed] = []
-        self._dated = np.zeros((3, 0))
+        self._dated: tuple[Tick, Floats] | None = None
+        """The rows' times and weights, while a batch is being folded."""
 
     def absorb(self, fine: bytes, homes: Ints) -> None:
         """Between batches, adds a body of this generation or an earlier one. Each of its components
@@ -88,21 +92,24 @@ class Statistics:
                     kept.inherit(Component(count, vessels, tag[:size], adopted))
                     kept.vessels += vessels
                 kept.count += count
-        told = records[WATCH][records["id"] == REST].tolist()
-        its = Clock(int(head["last_t"]), int(head["since_t"]), *sum(told, ()))
+        resumed_t, outage_s, lag_s = told(records, 0 * records["id"], 1)[:, 0].tolist()
+        quiet = saw_them_leave(*np.sum(pulses.vessels(records)[:2], axis=1))
+        its = Watched.of(int(head["since_t"]), int(head["last_t"]), resumed_t, outage_s, quiet)
+        clock = state.clock
         if bodies.generation(fine) == state.generation:
             box = np.reshape(head[list(_EXTRAS[:4])].item(), (2, 2))
             state.box[:] = np.minimum(state.box[0], box[0]), np.maximum(state.box[1], box[1])
             state.noise = state.noise or int(head["noise"])
-            state.clock.join(its)
-            self._tick()
+            was = Watched(clock.watched.spans)
+            clock.lag_s = clock.lag_s if clock.now >= its.now else lag_s
+            clock.watched.join(its.spans if head["last_t"] or head["cells"] else [])
+            state.tree.fade(state.pulse.follow(was, clock.watched, its.now))
         rows, homes = bodies.rows(fine).copy(), homes[records["id"]]
         at = records["id"].searchsorted(rows[:, rounding.COMPONENT])
         seconds = np.bincount(at, rounding.restore(rows)[0], len(records)).astype(float)
-        state.pulse.absorb(records, seconds, homes, its, state.clock)
+        state.pulse.absorb(records, seconds, homes, its, clock.watched)
         rows[:, rounding.COMPONENT], speeds = homes[at], np.zeros((MAX_COMPONENTS, 2))
-        speeds[homes], last_t = pulses.speeds(records), int(state.clock.shifted(its.now))
-        new = state.tree.absorb(rows, Clock(last_t, last_t + 1 - its.watched_s))
+        speeds[homes], new = pulses.speeds(records), state.tree.absorb(rows, its)
         state.tree.guess_fading(state.pulse, speeds, new)
         state.uncut_m = _RECUT_M
 
@@ -148,16 +155,31 @@ class Statistics:
         """A component's leaf keys and exact sums."""
         return self._state.tree.leaves_of(component, self._observed + self._moved)
 
-    def cover(self, batch: Batch, seconds: Floats, others: tuple[int, int] = (0, 0)) -> int:
+    def succeed(self, other: "Statistics") -> None:
+        self._state.clock.succeed(other._state.clock)
+
+    def when(self, batch: Batch, outside: Outside, sailed_on: SailedOn) -> Dates:
+        """See `Clock.date`."""
+        state = self._state
+        dates = state.clock.date(batch, outside, sailed_on)
+        if dates.moved:
+            state.pulse.redate(*dates.moved)
+            state.tree.redate(*dates.moved)
+        return dates
+
+    def cover(self, batch: Batch, dates: Dates, seconds: Floats, fleet_t: int = 0) -> int:
         """Takes note of a batch's place, time and size. Returns the stream's time."""
         state = self._state
         state.rows += len(batch)
         if batch.track is None:
             state.untracked += (seconds * [np.ones(len(batch)), batch.vx, batch.vy]).sum(axis=1)
         self._widen(np.array([batch.x, batch.y]))
-        self._dated = state.pulse.date(batch.t, seconds, others, state.clock)
-        self._tick()
-        return state.clock.now
+        clock, was = state.clock, Watched(state.clock.watched.spans)
+        self._dated = (tick := clock.tick(dates, seconds, fleet_t)), seconds
+        if clock.now > was.now:
+            state.pulse.memory_s[0] = fast_memory_s(float(seconds.mean()))
+        state.tree.fade(state.pulse.follow(was, clock.watched, tick.at_t))
+        return clock.now
 
     def count(self, rows: int) -> None:
         """Adds rows to REST, with nothing of what they say."""
@@ -170,12 +192,13 @@ class Statistics:
 
     def date(self, ids: Ints) -> None:
         """Takes note of each new row's component."""
-        self._state.pulse.observe(ids, self._dated, self._state.clock)
+        if self._dated:
+            self._state.pulse.observe(ids, *self._dated, self._state.clock.watched)
 
     def add(self, ids: Ints, leaves: Ints, sums: Floats) -> None:
         """Absorbs the sums of earlier rows, whose negatives take them out of where they were."""
         self._moved.append((keys := _keys(ids, leaves), sums))
-        self._state.pulse.move(_seconds(keys, sums), self._state.clock)
+        self._state.pulse.move(_seconds(keys, sums), self._passage.at_t, self._state.clock.watched)
 
     def merge(self, source: int, target: int) -> None:
         """Moves all of one component into another, which inherits its names."""
@@ -186,7 +209,7 @@ class Statistics:
         kept.vessels += moved.vessels
         leaves, sums = self.cells(source)
         self._moved += [(_keys(source, leaves), -sums), (_keys(target, leaves), sums)]
-        self._state.pulse.merge(source, target)
+        self._state.pulse.merge(source, target, self._state.clock.watched)
 
     def remove(self, component: int) -> None:
         """Of one whose rows have all been moved."""
@@ -204,6 +227,7 @@ class Statistics:
         self._file()
         state = self._state
         state.generation, state.box, state.clock = generation, _no_box(), Clock()
+        state.pulse = pulses.Pulses()
 
     def body(self, movable: Callable[[], Entries] = paths.no_entries) -> bytes:
         """The next fine body. `movable` gives the ids, leaves and sums that `add` may yet move."""
@@ -226,13 +250,14 @@ class Statistics:
             (key, p.count, p.vessels, p.adopted, len(p.tag), p.tag)
             for key, p in zip(ids, held, strict=True)
         ]
-        state.pulse.fill(records, speeds[ids], new_s[ids], clock)
-        records["last_t"] = records["last_t"].clip(0)  # A discard leaves no time.
+        live = clock.watched.since(self._passage.before_t) < present.NOW_S
+        state.pulse.fill(records, speeds[ids], new_s[ids], live, clock)
+        self._dated = None
         step = bodies.position(state.header)[1] + 1
         state.header = codec.guess(state.header, state.rows, step, max(clock.now, 0))
         extras = [*state.box.ravel().tolist(), *map(round, state.untracked.tolist())]
         named = dict(zip(_EXTRAS, extras, strict=True), generation=state.generation)
-        named |= {"since_t": max(clock.since, 0), "noise": state.noise}
+        named |= {"since_t": clock.since_t, "noise": state.noise}
         return bodies.write(state.header, records, tree.cells(), **named)
 
     def _file(self) -> Floats:
@@ -243,15 +268,19 @@ class Statistics:
             return np.zeros(MAX_COMPONENTS)
         keys, sums = moments.joined(due)
         self._observed, self._moved = [], []
-        state.tree.add(keys, sums, fresh, state.clock)
+        state.tree.add(keys, sums, fresh, self._passage, state.clock.watched)
         if len(keys) > fresh:
             state.pulse.backdate(state.tree.last_seen())
         state.uncut_m += float(np.abs(sums[:, 3:5]).max(initial=0))
         return _seconds(keys[:fresh], sums[:fresh])
 
-    def _tick(self) -> None:
-        state = self._state
-        state.tree.tick(state.clock, state.pulse.tick(state.clock))
+    @property
+    def _passage(self) -> Passage:
+        if not self._dated:
+            return Passage(self._state.clock.now, self._state.clock.now, np.ones(2))
+        tick = self._dated[0]
+        left = np.exp(-tick.age_s.min() / self._state.pulse.memory_s)
+        return Passage(tick.before_t, tick.at_t, left)
 
     def _recut(self, speeds: Floats) -> None:
         state, tree = self._state, self._state.tree
@@ -260,7 +289,10 @@ class Statistics:
             tree.guess_fading(state.pulse, speeds, new)
         vessels = np.zeros(MAX_COMPONENTS, np.int64)
         vessels[list(self.components)] = [own.vessels for own in self.components.values()]
-        if tree.put_to_sleep(state.clock.now, state.pulse.patience_s(vessels)):
+        watched = state.clock.watched
+        # Amid history, cells may be yet to have their later rows.
+        current = watched.since(self._passage.at_t) <= present.GAP_S
+        if current and tree.put_to_sleep(watched, state.pulse.patience_s(vessels, watched)):
             # A bad sensor may have stretched the box.
             rows = tree.rows[(tree.rows[:, rounding.DORMANT] == 0) & (tree.ids != REST)]
             if len(rows):

@@ -4,6 +4,8 @@ A *key* is a component's id above a leaf's Z-order key, so a cell is one range o
 names a cell by its first key and its level.
 """
 
+from typing import NamedTuple
+
 import msgspec
 import numpy as np
 from numpy.typing import NDArray
@@ -14,8 +16,8 @@ from wakemap.model.learn.moments import Ints
 from wakemap.model.publish import pulses, rounding, significance
 from wakemap.model.publish.body import MAX_CELLS, MAX_COMPONENTS, REST
 from wakemap.model.publish.body import rows as rows_of
-from wakemap.model.publish.clock import Clock
 from wakemap.model.publish.leaves import EMPTY_SECONDS, Leaves
+from wakemap.model.publish.watched import Watched
 from wakemap.model.settings import present
 from wakemap.model.settings import publish as settings
 
@@ -30,6 +32,14 @@ _CORNERS = np.array([[-1, -1], [1, -1], [-1, 1], [1, 1]])
 # a split was last tried; when it was last seen, and its longest silence.
 _SUMS, _FADING, _TRIED, _LAST_T, _SILENCE = slice(0, 18), slice(18, 24), 24, 25, 26
 _MOTION = [0, 3, 4, 0, 3, 4]
+
+
+class Passage(NamedTuple):
+    """The time that a batch stands for, and what is left of it as now and as recently."""
+
+    before_t: int
+    at_t: int
+    left: Floats
 
 
 class Tree(msgspec.Struct):
@@ -62,31 +72,36 @@ class Tree(msgspec.Struct):
         own = keys >> ID_SHIFT == component
         return moments.sum_by(keys[own] - (component << ID_SHIFT), sums[own])
 
-    def add(self, keys: Ints, sums: Floats, fresh: int, clock: Clock) -> None:
+    def add(self, keys: Ints, sums: Floats, fresh: int, batch: Passage, watched: Watched) -> None:
         """Absorbs sums, of which the first `fresh` are of new rows, and rounds their cells."""
         self.waiting.append((keys, sums))
         nodes, free = self._nodes_over(keys)
         if free.any():
             new = np.unique(nodes[free])
-            self._replace(new[:0], new, clock.now - clock.elapsed_s)
+            self._replace(new[:0], new, batch.before_t)
             if free[fresh:].any():
                 self._inherit(keys[fresh:], nodes[fresh:], free[fresh:], sums[fresh:, 0] < 0)
         added = np.hstack([sums, sums[:, _MOTION]])
+        added[:fresh, _FADING] *= batch.left.repeat(3) + 1e-30
         added[fresh:, _FADING] = 0
         at, added = moments.sum_by(self.nodes.searchsorted(nodes), added)
         own = self.table[at]
         own[:, : _FADING.stop] += added
-        seen = added[:, _FADING.start] > 0
-        silent_s, busy_s = clock.now - own[seen, _LAST_T], added[seen, 0].clip(0, clock.elapsed_s)
-        own[seen, _SILENCE] = pulses.longest_s(own[seen, _SILENCE], silent_s, busy_s)
-        own[seen, _LAST_T], self.rows[at[seen], rounding.DORMANT] = clock.now, 0
+        seen = (added[:, _FADING.start] > 0) & (own[:, _LAST_T] <= batch.at_t)
+        age_s = watched.since(batch.at_t)
+        busy_s = added[seen, 0].clip(0, watched.since(batch.before_t) - age_s)
+        own[seen, _SILENCE] = np.maximum(
+            own[seen, _SILENCE] - busy_s / present.FORGETTING,
+            watched.since(own[seen, _LAST_T]) - age_s,
+        )
+        own[seen, _LAST_T], self.rows[at[seen], rounding.DORMANT] = batch.at_t, 0
         self.table[at] = own
         self._round(at)
         if (empty := np.abs(own[:, 0]) < EMPTY_SECONDS).any():
-            self._replace(self.nodes[at[empty]], at[:0], clock.now)
+            self._replace(self.nodes[at[empty]], at[:0], batch.at_t)
 
-    def absorb(self, rows: rounding.Rows, clock: Clock) -> NDArray[np.bool_]:
-        """Adds the cells of a body with this clock. Where they meet its own, the finer cut stays.
+    def absorb(self, rows: rounding.Rows, its: Watched) -> NDArray[np.bool_]:
+        """Adds the cells of a body with this watch. Where they meet its own, the finer cut stays.
 
         Returns which cells are new.
         """
@@ -97,10 +112,8 @@ class Tree(msgspec.Struct):
         # A body does not say when a cell was visited, but how often gives its likely silences.
         rows = rows.repeat(4, axis=0)
         passes = 4 * np.hypot(*sums[:, 3:5].T) / rounding.size_m(rows)
-        silence_s = 3 * clock.watched_s / np.maximum(passes, 3)
-        seen = np.column_stack(
-            [np.full(len(rows), clock.now), silence_s, -rows[:, rounding.DORMANT]]
-        )
+        silence_s = 3 * its.seconds / np.maximum(passes, 3)
+        seen = np.column_stack([np.full(len(rows), its.now), silence_s, -rows[:, rounding.DORMANT]])
         seen = np.vstack([self._seen()[before.searchsorted(self._nodes_over(own)[0])], seen])
         levels = np.where(keys >> ID_SHIFT == REST, moments.DEPTH, rows[:, rounding.LEVEL])
         theirs, keys = _node(keys, levels), np.r_[own, keys]
@@ -117,9 +130,11 @@ class Tree(msgspec.Struct):
         self.rows[at[intact]] = rows[intact]
         return ~np.isin(self.nodes, before)
 
-    def tick(self, clock: Clock, fade: Floats) -> None:
-        self.table[:, _FADING] *= fade.repeat(3)
-        self.table[:, _LAST_T] += clock.skipped_s
+    def fade(self, left: Floats) -> None:
+        self.table[:, _FADING] *= left.repeat(3)
+
+    def redate(self, after_t: float, by_s: int) -> None:
+        self.table[:, _LAST_T] -= by_s * (self.table[:, _LAST_T] >= after_t)
 
     def speeds(self) -> Floats:
         """(ids, 2): the logarithm of the speed now and recently, over that of the cells.
@@ -162,15 +177,15 @@ class Tree(msgspec.Struct):
         pooled = _leaves_within(quarters, sums[:, 1:3] / sums[:, :1])
         self.leaves = Leaves.of(np.r_[pooled, keys], np.vstack([sums, movable]))
 
-    def put_to_sleep(self, now: int, patience_s: Floats) -> bool:
+    def put_to_sleep(self, watched: Watched, patience_s: Floats) -> bool:
         """Marks the water that a component has left. Returns whether there was any.
 
         A cell has its component's `patience_s`, by id, and then its own. While the component only
         pauses, so do its cells. Those that fell silent together must have held much track.
         """
-        ids, last_t = self.ids, self.table[:, _LAST_T]
-        latest = np.where(now - (seen_t := self.last_seen()) > patience_s, now, seen_t)
-        latest[REST] = 0
+        ids, last_t = self.ids, -watched.since(self.table[:, _LAST_T])
+        latest = np.where((ago_s := watched.since(self.last_seen())) > patience_s, 0, -ago_s)
+        latest = np.where(np.arange(len(latest)) == REST, -np.inf, latest)
         track_m, awake = np.hypot(*self.table[:, 3:5].T), self.rows[:, rounding.DORMANT] == 0
         passes = track_m / rounding.size_m(self.rows)
         longest_s = self.table[:, _SILENCE]  # A cell has lived for at least as long.

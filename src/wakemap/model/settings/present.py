@@ -12,12 +12,24 @@ QUIET_S = 12 * 3600
 FEW_VESSELS, FEW_SHARE = 2.0, 0.25
 """It saw them leave if these were left, and this share of its recent ones. A sensor that fails does
 so with its usual number in sight."""
+
+# Its clock.
+
+SLACK_S = 10
+"""Times that differ by less are not out of order."""
 DOUBTED_S = 8 * 86_400
-"""A batch that is dated farther ahead, or over GAP_S back, waits for a second to confirm it."""
-LIVE_BATCHES = 8
-"""So many batches in a row, none longer than GAP_S, are a live feed. Its time is the fleet's."""
-LAG_STEP_S = 10
-"""It states its clock's lag behind the fleet's anew once that is off by this."""
+"""No batch spans more. A short run that lies so far ahead may be of a wrong clock,"""
+OUTRUN = 10
+"""and is taken for that once a run behind it has lasted so many times as long."""
+FENCE, MAJORITY_ROWS, THIN_S = 6, 8, 60
+"""A gap of so many median deviations parts rows from their batch, if that has so many rows. One
+whose deviation is more than the last is thin."""
+SLIGHT = 0.6
+"""A run with under this share of another's vessels cannot take the stream's time from it."""
+PROOF = 2
+"""Two clocks keep in step if they do so for this many times the slack that they are given."""
+MOST_REPEATS = 16
+"""A clock stands once its vessels have been measured more often at one time."""
 
 # Pulses.
 

@@ -13,7 +13,7 @@ from wakemap.area import Floats
 from wakemap.model.fuse.census import Census
 from wakemap.model.learn.moments import Ints
 from wakemap.model.publish import body as bodies
-from wakemap.model.publish import clock, pulses
+from wakemap.model.publish import pulses, watched
 from wakemap.model.settings import present as settings
 
 
@@ -24,14 +24,14 @@ class Watch:
         heads = np.frombuffer(b"".join([b[: bodies.HEADER.itemsize] for b in held]), bodies.HEADER)
         count, self.last_t = len(heads), heads["last_t"]
         self.own_s = (self.last_t - heads["since_t"]).clip(0) + 1
-        told = clock.told(census.records, census.stream, count)
+        told = watched.told(census.records, census.stream, count)
         self._resumed_t, self._outage_s, self.behind_s = told
 
         boxes = np.array([heads[edge] for edge in ("x0", "y0", "x1", "y1")], np.int32)
         own, other = _sharing(boxes.tobytes())
         seconds, reached_s = self._after(own, other), np.zeros(count)
         # A live stream may seem two of its batches behind.
-        slack_s = (2 * self.own_s / heads["step"].clip(1)).clip(settings.LAG_STEP_S, settings.GAP_S)
+        slack_s = (2 * self.own_s / heads["step"].clip(1)).clip(settings.SLACK_S, settings.GAP_S)
         # The others may have watched side by side, or one after another.
         np.maximum.at(reached_s, own, seconds - slack_s[own])
         self.after_s: Floats = np.minimum(
@@ -41,7 +41,7 @@ class Watch:
         now, recent, _ = (
             np.bincount(census.stream, n, count) for n in pulses.vessels(census.records)
         )
-        quiet = np.flatnonzero(clock.saw_them_leave(now, recent))
+        quiet = np.flatnonzero(watched.saw_them_leave(now, recent))
         seconds = np.minimum(self._after(quiet[:, None], np.arange(count)), self.own_s)
         waited_s = seconds.max(axis=1, initial=0).clip(0, settings.QUIET_S)
         self.after_s[quiet] = np.maximum(self.after_s[quiet], waited_s)
@@ -52,17 +52,12 @@ class Watch:
     def since(self, stream: Ints, t: Ints) -> Ints:
         """The seconds that these streams have watched, from these times of their own clocks on."""
         outage = self._resumed_t[stream], self._outage_s[stream]
-        return clock.watched_since(t, self.last_t[stream], *outage)
+        return watched.watched_since(t, self.last_t[stream], *outage)
 
     def _after(self, own: Ints, other: Ints) -> Ints:
-        """From one stream's last row to another's. Where clocks differ, the shorter reading,
-        unless one stream says that it followed the other: see `Clock.outage_s`."""
-        last_t, followed_t = self.last_t, np.where(self._outage_s == 1, self._resumed_t, -1)
-        seconds = self.since(
-            other, last_t[own] + (self.behind_s[own] - self.behind_s[other]).clip(0)
-        )
-        seconds = np.where(followed_t[other] == last_t[own], self.own_s[other], seconds)
-        return seconds * (followed_t[own] != last_t[other])
+        """From one stream's last row to another's."""
+        lag_s = self.behind_s[own] - self.behind_s[other]
+        return self.since(other, self.last_t[own] + lag_s)
 
 
 @lru_cache(maxsize=1)

@@ -1,0 +1,115 @@
+"""The time for which a stream has watched: a union of spans, whatever the order of their rows.
+
+A gap between rows was watched if it is short, or if the vessels were seen to leave and it is no
+longer than a night. Any other is an *outage*, in which nothing fades or falls silent.
+"""
+
+from typing import Any
+
+import msgspec
+import numpy as np
+from numpy.typing import NDArray
+
+from wakemap.model.learn.moments import Ints
+from wakemap.model.publish.body import REST
+from wakemap.model.settings import present as settings
+
+WATCH = ["first_t", "vessels", "adopted"]
+"""REST is in no pattern. These fields of its record hold what `Watched.told` gives."""
+MAX_SPANS = 128
+"""Beyond that the oldest is moved up to the next."""
+_LAGS = 1 << 40  # A lag is stated modulo this, since it may be negative.
+
+
+def told(records: NDArray[np.void], stream: Ints, streams: int) -> Ints:
+    """(3, streams): the end and length of each stream's last outage, and its clock's lag."""
+    found, rest = np.zeros((3, streams), np.int64), records["id"] == REST
+    found[:, stream[rest]] = [records[field][rest] for field in WATCH]
+    found[2] = (found[2] + _LAGS // 2) % _LAGS - _LAGS // 2
+    return found
+
+
+def saw_them_leave(now: Any, recent: Any) -> Any:
+    """Of a stream with so many vessels in sight, moored ones too."""
+    return now < settings.FEW_VESSELS + settings.FEW_SHARE * recent
+
+
+def watched_since(t: Any, now: Any, resumed_t: Any, outage_s: Any) -> Any:
+    """`Watched.since`, as far as a body tells it."""
+    return np.maximum(now - t - np.clip(resumed_t - t, 0, outage_s), 0)
+
+
+class Watched(msgspec.Struct):
+    spans: list[tuple[int, int, int]] = []
+    """In order, in whole Unix seconds: the start, the end, and the longest gap after it that would
+    count as watched."""
+
+    @classmethod
+    def of(cls, since_t: int, now: int, resumed_t: int, outage_s: int, quiet: bool) -> "Watched":
+        """From a body. Its earlier outages are left out, and the time before them moved up."""
+        watched, resumed_t = cls(), min(max(resumed_t, since_t), now) - 1
+        if resumed_t >= since_t:
+            watched.add(since_t - 1 - outage_s, resumed_t - outage_s, False)
+        watched.add(resumed_t, now, quiet)
+        return watched
+
+    @property
+    def now(self) -> int:
+        """The stream's time, or -1."""
+        return self.spans[-1][1] if self.spans else -1
+
+    @property
+    def seconds(self) -> int:
+        return sum(end - start for start, end, _ in self.spans)
+
+    def told(self, lag_s: int) -> tuple[int, int, int]:
+        """See `told`. Outages within QUIET_S of each other add up."""
+        outage_s, later = 0, self.spans[:0:-1]
+        for (start, end, _), (_, left_t, _) in zip(later, self.spans[-2::-1], strict=True):
+            if outage_s and end - start >= settings.QUIET_S:
+                break
+            outage_s += start - left_t
+        return later[0][0] + 1 if later else 0, min(outage_s, 1 << 31), lag_s % _LAGS
+
+    def since(self, t: Any) -> Any:
+        """The seconds watched from each time on."""
+        if len(self.spans) < 2:
+            start, end, _ = self.spans[0] if self.spans else (0, 0, 0)
+            return end - np.minimum(np.maximum(t, start), end)
+        return np.interp(t, *self._scale())
+
+    def before(self, t: Any, seconds: Any) -> Any:
+        """The times from which so many seconds were watched, up to `t`."""
+        edges, since_s = self._scale()
+        return np.minimum(np.interp(-self.since(t) - seconds, -since_s, edges), t)
+
+    def _scale(self) -> tuple[Ints, Ints]:
+        """The spans' starts and ends, and the seconds watched from each on."""
+        edges = np.array(self.spans or [(0, 0, 0)])[:, :2].ravel()
+        upto = (np.diff(edges, prepend=0) * (np.arange(len(edges)) % 2)).cumsum()
+        return edges, upto[-1] - upto
+
+    def holds(self, t: int) -> bool:
+        return any(start < t <= end for start, end, _ in self.spans)
+
+    def add(self, start: int, end: int, quiet: bool) -> None:
+        """`quiet` is whether the vessels had left by the end."""
+        self.join([(start, end, settings.QUIET_S if quiet else settings.GAP_S)])
+
+    def join(self, spans: list[tuple[int, int, int]]) -> None:
+        merged: list[tuple[int, int, int]] = []
+        for start, end, gap_s in sorted(self.spans + spans, key=lambda span: span[0]):
+            if not merged or start > merged[-1][1] + merged[-1][2]:
+                merged.append((start, end, gap_s))
+            elif end >= merged[-1][1]:
+                merged[-1] = merged[-1][0], end, gap_s
+        while len(merged) > MAX_SPANS:
+            (first, last, _), (start, *rest) = merged[:2]
+            merged[:2] = [(start - (last - first), rest[0], rest[1])]
+        self.spans = merged
+
+    def redate(self, after_t: float, by_s: int) -> None:
+        """Moves back all from a time on."""
+        spans, self.spans = self.spans, []
+        moved = [[t - by_s * (t >= after_t) for t in span[:2]] for span in spans]
+        self.join([(a, max(b, a + 1), old[2]) for (a, b), old in zip(moved, spans, strict=True)])

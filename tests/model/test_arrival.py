@@ -1,0 +1,187 @@
+"""The order of arrival does not matter, and a minority of bad rows harms only itself."""
+
+from functools import cache
+
+import numpy as np
+import pytest
+from passages import HOUR_S, START_T, Fleet, cut, in_order, lane
+from sizes import FULL
+
+SEEDS = range(6 if FULL else 1)
+DAY_S, YEAR_S = 24 * HOUR_S, 365 * 24 * HOUR_S
+TIME = np.eye(6)[0]
+END_T = START_T + 3 * HOUR_S
+
+
+@cache
+def story(seed):
+    """Three hours of lanes 5 km apart, and the seconds that a live batch spans. The first lane
+    stays, the second closes and the third opens."""
+    rng = np.random.default_rng(seed)
+    every_s, lanes = rng.choice([10, 20, 30]), []
+    for number, hours in enumerate([(-0.3, 3), (-0.3, 1), (2, 3)]):
+        velocity = rng.uniform(5, 9) * np.exp(2j * np.pi * rng.random())
+        rows = lane(rng, 8000 + 5000j * (number + 1), velocity, hours, every_s, an_hour=180)
+        lanes.append(in_order(rows[(rows[:, 0] > START_T) & (rows[:, 0] < END_T)]))
+    return lanes, rng.choice([20, 60])
+
+
+def described(fleet, south_of_m=20_000):
+    """By lane: its state, its vessels now and in the long run, and its first and last time."""
+    ever, now = fleet.map("all"), fleet.map()
+    found = [p for p in ever.patterns if p.extent[1] < south_of_m]
+    return [
+        (p.state, now.resolve(p.id).vessels, p.vessels, p.first_seen, p.last_seen)
+        for p in sorted(found, key=lambda pattern: pattern.extent[1])
+    ]
+
+
+def assert_alike(found, right):
+    assert [each[0] for each in found] == [each[0] for each in right]
+    for own, true in zip(found, right, strict=True):
+        assert own[1:3] == pytest.approx(true[1:3], rel=0.1, abs=0.3)
+        assert own[3:] == pytest.approx(true[3:], abs=600)
+
+
+def live(seed):
+    lanes, span_s = story(seed)
+    return cut(in_order(*lanes), span_s)
+
+
+@cache
+def truth(seed, ids=True):
+    return described(Fleet().fold("craft", *live(seed), ids=ids))
+
+
+def late(rng, batches, _):
+    for at in rng.integers(len(batches), size=20):
+        batches.insert(at + rng.integers(1, 30), batches.pop(at))
+    return batches
+
+
+def resent(rng, batches, _):
+    for at in np.sort(rng.integers(len(batches) - 10, len(batches), size=5)):
+        batches.insert(at + rng.integers(1, 5), batches[at])
+    return batches
+
+
+def backlog(rng, batches, _):
+    """A stretch is held back, and then goes one or five for each fresh batch."""
+    size, pace = rng.integers(3, len(batches) // 4), rng.choice([1, 5])
+    end = len(batches) - size // pace - 1
+    held, fresh = batches[end - size : end], batches[end:]
+    mixed = [[each, *held[k * pace : (k + 1) * pace]] for k, each in enumerate(fresh)]
+    return batches[: end - size] + [batch for some in mixed for batch in some]
+
+
+def files_in_any_order(rng, batches, _):
+    files = np.array_split(np.vstack(batches), rng.integers(3, 8))
+    order = np.roll(rng.permutation(len(files)), 0)
+    order = order[::-1] if order[-1] == len(files) - 1 else order
+    return [batch for number in order for batch in cut(files[number])]
+
+
+def a_file_for_each_lane(rng, _, lanes):
+    return [batch for number in rng.permutation(3) for batch in cut(lanes[number])]
+
+
+def two_receivers(rng, batches, _):
+    rows = np.vstack(batches)
+    return [batch for half in (0, 1) for batch in cut(rows[rows[:, 5] % 2 == half])]
+
+
+@pytest.mark.parametrize("seed", SEEDS)
+@pytest.mark.parametrize(
+    "order", [late, resent, backlog, files_in_any_order, a_file_for_each_lane, two_receivers]
+)
+def test_the_order_of_arrival_does_not_matter(order, seed):
+    batches = order(np.random.default_rng(seed), live(seed), story(seed)[0])
+    assert [each[0] for each in truth(seed)] == ["active", "dormant", "active"]
+    assert_alike(described(Fleet().fold("craft", *batches)), truth(seed))
+
+
+@pytest.mark.parametrize("seed", SEEDS)
+def test_days_that_are_weeks_apart_may_come_in_any_order(seed):
+    rng, (steady, closing, opening) = np.random.default_rng(seed), story(seed)[0]
+    days = [in_order(steady, closing), steady, in_order(steady, opening)]
+    days = [rows + (20 * DAY_S * k, 0, 0, 0, 0, k) for k, rows in enumerate(days)]
+    right, found = (
+        described(Fleet().fold("craft", *(batch for k in order for batch in cut(days[k]))))
+        for order in ((0, 1, 2), rng.permutation([(2, 1, 0), (2, 0, 1), (0, 2, 1)])[0])
+    )
+    assert_alike(found, right)
+
+
+CLOCKS = {
+    "minutes ahead": lambda t: t + 200,
+    "an hour ahead": lambda t: t + HOUR_S,
+    "a year ahead": lambda t: t + YEAR_S,
+    "an hour behind": lambda t: t - HOUR_S,
+    "reset": lambda t: t - START_T,
+    "stopped": lambda t: 0 * t,
+    "random": lambda t: np.random.default_rng(int(t[0])).uniform(0, 4e9, len(t)),
+}
+
+
+@pytest.mark.parametrize("seed", SEEDS[:3])
+@pytest.mark.parametrize("where", ["same batch", "own batches", "another craft"])
+@pytest.mark.parametrize("clock", CLOCKS)
+def test_a_minority_with_a_wrong_clock_changes_no_other_lane(clock, where, seed):
+    rng, fleet, span_s = np.random.default_rng(seed), Fleet(), story(seed)[1]
+    hours = rng.uniform(0, 2), 3
+    bad = lane(rng, 30_000 + 30_000j, 6, hours, span_s, an_hour=rng.choice([10, 30]))
+    for batch in live(seed):
+        own = bad[bad[:, 0] // span_s == batch[0, 0] // span_s]
+        bad = bad[bad[:, 0] // span_s != batch[0, 0] // span_s]
+        if len(own):
+            own[:, 0] = CLOCKS[clock](own[:, 0])
+        if where == "same batch":
+            fleet.fold("craft", np.vstack([batch, own]))
+        else:
+            fleet.fold("craft", batch)
+            fleet.fold("craft" if where == "own batches" else "other", *[own][: len(own)])
+    assert_alike(described(fleet), truth(seed))
+
+
+@pytest.mark.parametrize("seed", SEEDS[:3])
+@pytest.mark.parametrize("ids", [True, False], ids=["ids", "no ids"])
+@pytest.mark.parametrize("off_s", [-200, -HOUR_S, -START_T - 2 * HOUR_S, HOUR_S, YEAR_S])
+def test_a_clock_that_is_wrong_for_a_while_changes_nothing(off_s, ids, seed):
+    start_t = START_T + HOUR_S * np.random.default_rng(seed).uniform(2, 2.6)
+    end_t = start_t + (1200 if off_s > 0 else np.inf)
+    batches = [rows + off_s * TIME * (start_t < rows[0, 0] < end_t) for rows in live(seed)]
+    found, right = described(Fleet().fold("craft", *batches, ids=ids)), truth(seed, ids)
+    if not ids:  # Slow reports take some batches to show the step, and those keep their dates.
+        found = [(*own[:3], true[3], own[4]) for own, true in zip(found, right, strict=True)]
+    assert_alike(found, right)
+
+
+@pytest.mark.parametrize("seed", SEEDS[:3])
+@pytest.mark.parametrize("stops", ["from the start", "at its time", "at zero"])
+def test_a_clock_that_stands_counts_the_vessels_that_are_there(stops, seed):
+    batches, fleet = live(seed), Fleet()
+    at = 0 if stops == "from the start" else len(batches) // 2
+    stopped_t = batches[at][0, 0] * (stops == "at its time")
+    fleet.fold(
+        "craft", *batches[:at], *(rows * (1 - TIME) + stopped_t * TIME for rows in batches[at:])
+    )
+    found, right = (sum(each[1] for each in lanes) for lanes in (described(fleet), truth(seed)))
+    assert found == pytest.approx(right, rel=0.25)
+
+
+def test_a_clock_that_is_reset_while_the_sensor_is_off_goes_on_at_the_pace_of_real_time():
+    fleet = Fleet()
+    for rows in live(0):
+        t, reset = rows[-1, 0] - START_T, rows[0, 0] > START_T + HOUR_S
+        if not HOUR_S - 60 < t < HOUR_S + 900:
+            fleet.fold("craft", rows - reset * (START_T + HOUR_S) * TIME, steady_s=int(t) + 1)
+    for own, true in zip(described(fleet), truth(0), strict=True):
+        assert own[:2] == (true[0], pytest.approx(true[1], rel=0.1, abs=0.3))
+
+
+def test_two_sensors_of_one_craft_whose_clocks_differ_both_count():
+    fleet = Fleet()
+    for rows in live(0):
+        halves = (rows[rows[:, 5] % 2 == half] + 120 * half * TIME for half in (1, 0))
+        fleet.fold("craft", *(half for half in halves if len(half)))
+    assert_alike(described(fleet), truth(0))
