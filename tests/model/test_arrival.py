@@ -169,12 +169,16 @@ def test_a_clock_that_stands_counts_the_vessels_that_are_there(stops, seed):
     assert found == pytest.approx(right, rel=0.25)
 
 
-def test_a_clock_that_is_reset_while_the_sensor_is_off_goes_on_at_the_pace_of_real_time():
+@pytest.mark.parametrize("beside", ["real time", "another craft"])
+def test_a_clock_that_is_reset_while_the_sensor_is_off_goes_on_as_it_keeps_step(beside):
     fleet = Fleet()
     for rows in live(0):
         t, reset = rows[-1, 0] - START_T, rows[0, 0] > START_T + HOUR_S
+        steady_s = (beside == "real time") * (int(t) + 1)
+        if not steady_s:
+            fleet.fold("other", np.array([[START_T + t, 30_000, 30_000, 0, 0, 1]]))
         if not HOUR_S - 60 < t < HOUR_S + 900:
-            fleet.fold("craft", rows - reset * (START_T + HOUR_S) * TIME, steady_s=int(t) + 1)
+            fleet.fold("craft", rows - reset * (START_T + HOUR_S) * TIME, steady_s=steady_s)
     for own, true in zip(described(fleet), truth(0), strict=True):
         assert own[:2] == (true[0], pytest.approx(true[1], rel=0.1, abs=0.3))
 

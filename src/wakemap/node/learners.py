@@ -14,7 +14,7 @@ from wakemap.node.adoption import Adoption
 from wakemap.node.relearning import Relearning
 from wakemap.node.retained import Retained
 from wakemap.node.storage.batch_log import MOST_BATCHES, BatchLog, Packed, Write
-from wakemap.replication import Face, Folded, owner, stream_name
+from wakemap.replication import Face, Folded, stream_name
 
 _MAX_STREAMS = 3
 _LONGEST_REPLAY_S = 3.0
@@ -44,6 +44,7 @@ class Learners:
         self._retained = Retained(records, write)
         self._relearning = Relearning(craft, self._retained)
         self.relearn = self._relearning.tick
+        self._fleet_time = model.FleetTime()
         self.failures = 0
         """Batches that the model failed on, and that were only counted."""
 
@@ -63,11 +64,10 @@ class Learners:
 
     def _hint(self, key: int, body: bytes, generation: int) -> model.Hint:
         craft = self._craft
-        stamp = model.fleet_stamp([summary.body for summary in craft.summaries.values()])
-        adopted = self._adoption.news(key, body)
-        own = () if body else (s.body for k, s in craft.summaries.items() if owner(k) == craft.me)
-        craft_t = model.progress(own)[0]
-        return model.Hint(stamp, generation, adopted, craft_t)
+        bodies = {stream: summary.body for stream, summary in craft.summaries.items()}
+        stamp, adopted = model.fleet_stamp(bodies.values()), self._adoption.news(key, body)
+        times = self._fleet_time.of(bodies, key), int(craft.real_now)
+        return model.Hint(stamp, generation, adopted, *times)
 
     def fold(
         self,

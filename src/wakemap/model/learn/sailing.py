@@ -20,8 +20,7 @@ def offset_s(atoms: NDArray[np.void], interval_s: float, rows: Batch, now: int) 
     """What to add to the rows' times, if by their places most of them come soon after `now`."""
     early = rows.t <= rows.t.min() + min(_FIRST_S, np.inf if rows.track is not None else interval_s)
     rows = rows[early & (np.hypot(rows.vx, rows.vy) > 2 * settings.MOVING_M_S)]
-    atoms = atoms[(atoms["live"] > 0) & (atoms["hits"] > 1)]
-    atoms = atoms[atoms["last_t"] > now - settings.GAP_S]
+    atoms = atoms[(atoms["live"] > 0) & (atoms["last_t"] > now - settings.GAP_S)]
     if rows.track is None:
         names, longest_s = np.arange(len(rows)), 4 * interval_s
         row, atom = np.indices((len(rows), len(atoms))).reshape(2, -1)

@@ -17,6 +17,7 @@ earlier dates were wrong. Those are then moved instead.
 
 import math
 from collections.abc import Callable
+from dataclasses import replace
 from typing import NamedTuple
 
 import msgspec
@@ -96,10 +97,12 @@ class Clock(msgspec.Struct):
         return max(self.now - self.watched.seconds + 1, 0)
 
     def date(self, batch: Batch, outside: Outside, sailed_on: SailedOn) -> Dates:
-        bulk = bulk_of(batch)
+        bulk = bulk_of(batch := replace(batch, t=batch.t.clip(0, MAX_TIME_S)))
         first, last = float(batch.t[bulk].min()), float(batch.t[bulk].max())
         previous, run = self.runs[-1:], self._run(first, last)
-        run.advance(batch, first, last, (self.now, *outside))
+        # So that real time has no part in the state while all is in order.
+        steady_s = outside.steady_s * (last + run.offset_s < self.now - settings.SLACK_S)
+        run.advance(batch, first, last, (self.now, outside.fleet_t, steady_s))
         if not 0 <= last - self.waiting_t <= settings.QUIET_S:
             self.waiting_t = last if last - first <= settings.GAP_S else first
         alone = not previous or previous[0] is run or previous[0].stands
@@ -108,6 +111,7 @@ class Clock(msgspec.Struct):
             by_s = self._due_offset(run, batch[bulk], last, outside, sailed_on)
             if by_s is not None:
                 run.offset_s, self.offset_t = by_s - run.stood_s, self.now
+                run.seen_t, run.doubted = (-math.inf, -math.inf), []
             moved = self._redate(run, by_s is not None)
         elif run.offset_s and run.leads:
             outlasts = 2 * self.watched.since(self.offset_t) > self.watched.seconds
@@ -125,12 +129,14 @@ class Clock(msgspec.Struct):
         spans, lead = run.sight(t[bulk], seconds[bulk]), self._lead
         if lead and lead is not run:
             if self._is_second_clock(run, lead, last):
+                run.doubted = []
                 t = np.where(bulk, t + (now - last), now).clip(0)
                 return Tick(t, now - t.clip(max=now), bulk, now - math.ceil(run.step_s), now)
             if self._is_doubted(run, lead, last):
+                run.doubted = (run.doubted + spans)[-_TRIALS:]
                 return Tick(t.clip(max=now), np.full(len(t), np.inf), ~np.ones_like(bulk), now, now)
-        for span in spans:
-            watched.add(*span)
+        watched.join(run.doubted + spans)
+        run.doubted = []
         if last > now:
             self._advance(run, now, first, len(t), fleet_t)
         # Rows that end the last batch's time are no strays, if this one has left that time.
@@ -168,7 +174,8 @@ class Clock(msgspec.Struct):
     ) -> float | None:
         """What to add to the times of a run that lies behind, if it is no history."""
         run.trials += 1
-        if run.trials <= _TRIALS and (by_s := sailed_on(rows, self.now)) is not None:
+        by_s = sailed_on(rows, self.now) if run.trials <= _TRIALS else None
+        if by_s is not None and by_s > run.offset_s + settings.SLACK_S:
             return by_s
         due_t, proven = outside.fleet_t - self.lag_s, last - self.waiting_t > run.proof_s
         if outside.fleet_t and due_t >= self.now - run.slack_s:
@@ -189,7 +196,8 @@ class Clock(msgspec.Struct):
             return self._move_all(run) if fleets else None
         start, end, _ = self.watched.spans[-1]
         ahead_s = end - round(t := run.t + run.offset_s)
-        if run.in_step[0] and (lead := self._lead) and lead.is_slight_beside(run):
+        lead = self._lead
+        if ahead_s > run.proof_s and run.in_step[0] and lead and lead.is_slight_beside(run):
             return self._move(run, t + settings.SLACK_S, ahead_s)
         outrun = run.t - self.waiting_t > settings.OUTRUN * (end - start)
         if outrun and end - start <= settings.EPISODE_S and ahead_s > settings.DOUBTED_S:
@@ -203,6 +211,7 @@ class Clock(msgspec.Struct):
     def _move(self, run: Run, after_t: float, by_s: int) -> tuple[float, int]:
         self.watched.redate(after_t, by_s)
         self.leaps = [leap for leap in self.leaps if leap[0] < after_t]
+        run.seen_t = -math.inf, -math.inf
         self.runs, self.lag_s = [run], self.lag_s and self.lag_s + by_s
         run.offset_s, run.leads = run.offset_s * (abs(run.offset_s - by_s) > 1), True
         return after_t, by_s
@@ -235,5 +244,5 @@ class Clock(msgspec.Struct):
         self.waiting_t, lag_s = math.inf, fleet_t - self.now
         if fleet_t and abs(lag_s) <= run.slack_s:
             self.lag_s = 0
-        elif run.in_step[1] and abs(lag_s - self.lag_s) > run.slack_s:
+        elif run.in_step[1] and run.paces[1].moved and abs(lag_s - self.lag_s) > run.slack_s:
             self.lag_s = lag_s

@@ -8,7 +8,7 @@ from numpy.typing import NDArray
 
 from wakemap.area import Floats
 from wakemap.batch import Batch
-from wakemap.model.publish.watched import saw_them_leave
+from wakemap.model.publish.watched import Span, longest_gap_s
 from wakemap.model.settings import present as settings
 
 
@@ -41,11 +41,13 @@ class Pace(msgspec.Struct, array_like=True):
     """The other's latest."""
     step_s: int = 0
     """The most by which that has lately moved."""
+    moved: bool = False
     apart_s: float = math.inf
     since_t: float = math.inf
 
     def keeps_step(self, t: float, reading: int, step_s: float) -> bool:
-        if reading != self.reading:
+        self.moved = reading != self.reading
+        if self.moved:
             moved_s = reading - self.reading
             self.step_s = max(moved_s * (moved_s <= settings.GAP_S), self.step_s * 9 // 10)
             self.reading = reading
@@ -65,6 +67,8 @@ class Run(msgspec.Struct):
     """The stream's time at its first batch."""
     batches: int = 0
     trials: int = 0
+    doubted: list[Span] = []
+    """What it will have watched, if it comes to be believed."""
     leads: bool = False
     has_led: bool = False
     step_s: float = 0.0
@@ -80,8 +84,11 @@ class Run(msgspec.Struct):
     paces: list[Pace] = msgspec.field(default_factory=lambda: [Pace(), Pace(), Pace()])
     in_step: list[bool] = []
     """With the stream's time, with the fleet's and with real time."""
-    seen: Floats = msgspec.field(default_factory=lambda: np.zeros((2, 2)))
-    """Its vessel time and its watched time, each faded as now and as recently."""
+    seen: Floats = msgspec.field(default_factory=lambda: np.zeros((2, 3)))
+    """Vessel time and watched time: its own faded as now, and with those of the run that it follows
+    as now and as recently."""
+    seen_t: tuple[float, float] = (-math.inf, -math.inf)
+    """Up to when, and up to when a gap after that is watched."""
 
     @classmethod
     def after(cls, near: "Run | None", first: float) -> "Run":
@@ -90,7 +97,7 @@ class Run(msgspec.Struct):
         if near:
             run.offset_s, run.report_s, run.stride_s = near.offset_s, near.report_s, near.stride_s
             if near.t < first:
-                run.seen[:, 1] = near.seen[:, 1]
+                run.seen[:, 1:], run.seen_t = near.seen[:, 1:], near.seen_t
             if 0 < first - near.t <= settings.GAP_S:
                 run.paces = [msgspec.structs.replace(pace) for pace in near.paces]
         return run
@@ -109,7 +116,7 @@ class Run(msgspec.Struct):
 
     @property
     def vessels(self) -> Floats:
-        """In sight now and recently, moored ones too."""
+        """In sight, as `seen`. Moored ones count too."""
         return self.seen[0] / self.seen[1].clip(1e-9)
 
     def is_slight_beside(self, other: "Run") -> bool:
@@ -143,10 +150,10 @@ class Run(msgspec.Struct):
             t, self.stood_s = t + passed_s, self.stood_s + float(passed_s[-1])
         return t
 
-    def sight(self, t: Floats, seconds: Floats) -> list[tuple[int, int, bool]]:
-        """The spans that a batch has watched, and whether the vessels had left by their ends."""
-        self.report_s, spans = float(seconds.mean()), []
-        memory_s = np.array([fast_memory_s(self.report_s), settings.RECENT_S])
+    def sight(self, t: Floats, seconds: Floats) -> list[Span]:
+        """The spans that a batch has watched."""
+        self.report_s, spans = float(seconds.mean()), list[Span]()
+        memory_s = np.array([fast_memory_s(self.report_s)] * 2 + [settings.RECENT_S])
         ends_t = [float(t.max())]
         if ends_t[0] - t.min() > settings.GAP_S:
             times = np.sort(t)
@@ -156,14 +163,15 @@ class Run(msgspec.Struct):
             first_t, instants = float(t[own].min()), len(set(t[own].tolist()))
             apart_s = (end_t - first_t) / (instants - 1) if instants > 1 else math.inf
             start_t = first_t - min(apart_s, self.report_s)
-            passed_s = end_t - start_t
-            if self.batches > 1 and len(ends_t) == 1 and not self.stood_s:
-                passed_s = self.step_s * (not self.repeats)
+            passed_s = np.full(3, end_t - start_t)
+            if start_t <= self.seen_t[1]:
+                passed_s[self.batches == 1 and not spans :] = max(end_t - self.seen_t[0], 0)
             left = np.exp(-passed_s / memory_s)
             seen_s = seconds[own] @ np.exp((t[own, None] - end_t) / memory_s)
             self.seen = self.seen * left + [seen_s, memory_s * (1 - left)]
-            start, end = min(round(start_t), int(end_t) - 1), int(end_t)
-            spans.append((start, end, bool(saw_them_leave(*self.vessels))))
+            gap_s = longest_gap_s(*self.vessels[1:])
+            self.seen_t = end_t, end_t + gap_s
+            spans.append((min(round(start_t), int(end_t) - 1), int(end_t), gap_s))
         return spans
 
 

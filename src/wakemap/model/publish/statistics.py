@@ -22,7 +22,7 @@ from wakemap.model.publish.body import MAX_COMPONENTS, REST, STRAY
 from wakemap.model.publish.clock import Clock, Dates, Outside, SailedOn, Tick
 from wakemap.model.publish.runs import fast_memory_s
 from wakemap.model.publish.tree import ID_SHIFT, MAX_LEAVES, Passage, Tree
-from wakemap.model.publish.watched import Watched, saw_them_leave, told
+from wakemap.model.publish.watched import Watched, longest_gap_s, told
 from wakemap.model.settings import present
 
 _RECUT_BATCHES, _RECUT_M = 16, 200.0  # Sooner than either, little can have changed in a cell.
@@ -93,8 +93,8 @@ class Statistics:
                     kept.vessels += vessels
                 kept.count += count
         resumed_t, outage_s, lag_s = told(records, 0 * records["id"], 1)[:, 0].tolist()
-        quiet = saw_them_leave(*np.sum(pulses.vessels(records)[:2], axis=1))
-        its = Watched.of(int(head["since_t"]), int(head["last_t"]), resumed_t, outage_s, quiet)
+        gap_s = longest_gap_s(*np.sum(pulses.vessels(records)[:2], axis=1))
+        its = Watched.of(int(head["since_t"]), int(head["last_t"]), resumed_t, outage_s, gap_s)
         clock = state.clock
         if bodies.generation(fine) == state.generation:
             box = np.reshape(head[list(_EXTRAS[:4])].item(), (2, 2))

@@ -20,6 +20,9 @@ MAX_SPANS = 128
 """Beyond that the oldest is moved up to the next."""
 _LAGS = 1 << 40  # A lag is stated modulo this, since it may be negative.
 
+Span = tuple[int, int, int]
+"""In whole Unix seconds: the start, the end, and the longest gap after it that would be watched."""
+
 
 def told(records: NDArray[np.void], stream: Ints, streams: int) -> Ints:
     """(3, streams): the end and length of each stream's last outage, and its clock's lag."""
@@ -34,23 +37,27 @@ def saw_them_leave(now: Any, recent: Any) -> Any:
     return now < settings.FEW_VESSELS + settings.FEW_SHARE * recent
 
 
+def longest_gap_s(now: float, recent: float) -> int:
+    """That a stream with so many vessels in sight watches through."""
+    return settings.QUIET_S if saw_them_leave(now, recent) else settings.GAP_S
+
+
 def watched_since(t: Any, now: Any, resumed_t: Any, outage_s: Any) -> Any:
     """`Watched.since`, as far as a body tells it."""
     return np.maximum(now - t - np.clip(resumed_t - t, 0, outage_s), 0)
 
 
 class Watched(msgspec.Struct):
-    spans: list[tuple[int, int, int]] = []
-    """In order, in whole Unix seconds: the start, the end, and the longest gap after it that would
-    count as watched."""
+    spans: list[Span] = []
+    """In order."""
 
     @classmethod
-    def of(cls, since_t: int, now: int, resumed_t: int, outage_s: int, quiet: bool) -> "Watched":
+    def of(cls, since_t: int, now: int, resumed_t: int, outage_s: int, gap_s: int) -> "Watched":
         """From a body. Its earlier outages are left out, and the time before them moved up."""
         watched, resumed_t = cls(), min(max(resumed_t, since_t), now) - 1
         if resumed_t >= since_t:
-            watched.add(since_t - 1 - outage_s, resumed_t - outage_s, False)
-        watched.add(resumed_t, now, quiet)
+            watched.join([(since_t - 1 - outage_s, resumed_t - outage_s, settings.GAP_S)])
+        watched.join([(resumed_t, now, gap_s)])
         return watched
 
     @property
@@ -92,12 +99,8 @@ class Watched(msgspec.Struct):
     def holds(self, t: int) -> bool:
         return any(start < t <= end for start, end, _ in self.spans)
 
-    def add(self, start: int, end: int, quiet: bool) -> None:
-        """`quiet` is whether the vessels had left by the end."""
-        self.join([(start, end, settings.QUIET_S if quiet else settings.GAP_S)])
-
-    def join(self, spans: list[tuple[int, int, int]]) -> None:
-        merged: list[tuple[int, int, int]] = []
+    def join(self, spans: list[Span]) -> None:
+        merged: list[Span] = []
         for start, end, gap_s in sorted(self.spans + spans, key=lambda span: span[0]):
             if not merged or start > merged[-1][1] + merged[-1][2]:
                 merged.append((start, end, gap_s))

@@ -12,6 +12,8 @@ QUIET_S = 12 * 3600
 FEW_VESSELS, FEW_SHARE = 2.0, 0.25
 """It saw them leave if these were left, and this share of its recent ones. A sensor that fails does
 so with its usual number in sight."""
+SAILED_M = 2000
+"""It watches a square once its vessels have sailed this far in it; less in its first RECENT_S."""
 
 # Its clock.
 

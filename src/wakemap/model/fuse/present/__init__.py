@@ -46,7 +46,7 @@ class Present:
         life_s = began_s - watch.since(stream, records["last_t"])
         self._vessels = np.array(pulses.vessels(records))
         self._history = pulses.silence_s(records), life_s, passes
-        self.age_s = _latest(labels + 1, began_s + watch.after_s[stream].astype(np.int64))[1:]
+        self.age_s = _latest(labels + 1, began_s + watch.after_s.astype(np.int64))[1:]
         """For how long each pattern's water has been watched since it began."""
         self.dormant = self._are_dormant(labels + 1)[1:]
 
@@ -80,8 +80,8 @@ class Present:
         """A factor on the weight of its cells, which lag the pulses while they are coarse. Then
         whether any of its water was watched by one stream after another."""
         at, watch = np.flatnonzero(self._labels == pattern), self._watch
-        fuller = self._usual[at] @ watch.water_s[self._stream[at]] / self._cells_s[at].sum()
-        others_s = (watch.water_s - watch.own_s)[self._stream[at]].max()
+        fuller = self._usual[at] @ watch.water_s[at] / self._cells_s[at].sum()
+        others_s = (watch.water_s[at] - watch.own_s[self._stream[at]]).max()
         return fuller, bool(others_s > settings.RECENT_S)
 
     def _last_t(self, groups: Ints) -> Ints:
@@ -93,7 +93,7 @@ class Present:
     def _are_dormant(self, groups: Ints) -> NDArray[np.bool_]:
         """For each group. Those whose water was watched since its last vessel vote, by weight."""
         watch, stream, last_t = self._watch, self._stream, self._last_t(groups)
-        after_s = watch.after_s[stream] - (last_t - watch.last_t[stream]).clip(0)
+        after_s = watch.after_s - (last_t - watch.last_t[stream]).clip(0)
         silent_s = watch.since(stream, last_t) + after_s
         late = silent_s > pulses.patience_s(*self._history, settings.QUIET_S)
         votes = np.where(late, 1, -1) * (silent_s > settings.LEAST_SILENCE_S)
@@ -106,7 +106,7 @@ class Present:
         watch, stream, labels = self._watch, self._stream, self._labels
         beside_s = watch.since(stream, self._last_t(labels + 1))
         silent_s = watch.since(stream, self._records["last_t"])
-        silent_s = np.where(labels < 0, silent_s + watch.after_s[stream], silent_s - beside_s)
+        silent_s = np.where(labels < 0, silent_s + watch.after_s, silent_s - beside_s)
         gone = np.where(
             labels < 0, self._are_dormant(stream)[stream], np.r_[self.dormant, 0][labels]
         )
@@ -118,18 +118,18 @@ class Present:
         """Vessels present in the long run, with what coarse cells hold back."""
         seconds = self._vessels[2] * self._watch.own_s[self._stream]
         seconds = np.maximum(seconds, self._cells_s) * (self._cells_s > 0)
-        return seconds / self._watch.water_s[self._stream]
+        return seconds / self._watch.water_s
 
     @cached_property
     def _shares(self) -> Floats:
         """(2, c): how much of the watch over its water was its own stream's, now and recently."""
         watch = self._watch
         after, own, water = np.exp(
-            -np.array([watch.after_s, watch.own_s, watch.water_s]) / settings.RECENT_S
+            -np.array([watch.after_s, watch.own_s[self._stream], watch.water_s]) / settings.RECENT_S
         )
         now = np.exp(-watch.after_s / settings.NOW_S)
         shares = np.array([now, after * (1 - own) / (1 - water)])
-        return shares[:, self._stream] * (self._cells_s > 0)
+        return shares * (self._cells_s > 0)
 
     @cached_property
     def _expected(self) -> Floats:
@@ -141,7 +141,7 @@ class Present:
         expected, own = self._usual * ~self._gone, np.arange(len(self._labels))
         # A new lane's usual traffic is that of its own life, however old the map is.
         life_s = np.r_[self.age_s, np.inf][self._labels].clip(settings.RECENT_S)
-        expected *= np.maximum(self._watch.water_s[self._stream] / life_s, 1)
+        expected *= np.maximum(self._watch.water_s / life_s, 1)
         pattern = np.where(self._labels < 0, len(self.dormant) + own, self._labels)
         levels = {"harbour": 0 * own, "pattern": pattern, "piece": own}
         seen = dict(zip(("now", "recent"), self._vessels[:2] * self._shares, strict=True))
