@@ -76,7 +76,7 @@ def backlog(rng, batches, _):
 
 def files_in_any_order(rng, batches, _):
     files = np.array_split(np.vstack(batches), rng.integers(3, 8))
-    order = np.roll(rng.permutation(len(files)), 0)
+    order = rng.permutation(len(files))
     order = order[::-1] if order[-1] == len(files) - 1 else order
     return [batch for number in order for batch in cut(files[number])]
 
@@ -104,7 +104,7 @@ def test_the_order_of_arrival_does_not_matter(order, seed):
 def test_days_that_are_weeks_apart_may_come_in_any_order(seed):
     rng, (steady, closing, opening) = np.random.default_rng(seed), story(seed)[0]
     days = [in_order(steady, closing), steady, in_order(steady, opening)]
-    days = [rows + (20 * DAY_S * k, 0, 0, 0, 0, k) for k, rows in enumerate(days)]
+    days = [rows + k * np.array([20 * DAY_S, 0, 0, 0, 0, 1]) for k, rows in enumerate(days)]
     right, found = (
         described(Fleet().fold("craft", *(batch for k in order for batch in cut(days[k]))))
         for order in ((0, 1, 2), rng.permutation([(2, 1, 0), (2, 0, 1), (0, 2, 1)])[0])

@@ -163,7 +163,7 @@ class Run(msgspec.Struct):
             first_t, instants = float(t[own].min()), len(set(t[own].tolist()))
             apart_s = (end_t - first_t) / (instants - 1) if instants > 1 else math.inf
             start_t = first_t - min(apart_s, self.report_s)
-            passed_s = np.full(3, end_t - start_t)
+            passed_s = np.full(3, max(end_t - start_t, self.report_s))
             if start_t <= self.seen_t[1]:
                 passed_s[self.batches == 1 and not spans :] = max(end_t - self.seen_t[0], 0)
             left = np.exp(-passed_s / memory_s)
