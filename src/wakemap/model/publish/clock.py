@@ -197,7 +197,7 @@ class Clock(msgspec.Struct):
         start, end, _ = self.watched.spans[-1]
         ahead_s = end - round(t := run.t + run.offset_s)
         lead = self._lead
-        if ahead_s > run.proof_s and run.in_step[0] and lead and lead.is_slight_beside(run):
+        if ahead_s > run.slack_s and run.in_step[0] and lead and lead.is_slight_beside(run):
             return self._move(run, t + settings.SLACK_S, ahead_s)
         outrun = run.t - self.waiting_t > settings.OUTRUN * (end - start)
         if outrun and end - start <= settings.EPISODE_S and ahead_s > settings.DOUBTED_S:
