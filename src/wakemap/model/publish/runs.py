@@ -77,6 +77,8 @@ class Run(msgspec.Struct):
     """The most by which one has lately."""
     report_s: float = 1.0
     """The mean weight of its last batch's rows."""
+    tracks: list[int] = []
+    """Those of that batch."""
     repeats: int = 0
     """How often its vessels have been measured since it last moved."""
     stood_s: float = 0.0
@@ -120,8 +122,10 @@ class Run(msgspec.Struct):
         return self.seen[0] / self.seen[1].clip(1e-9)
 
     def is_slight_beside(self, other: "Run") -> bool:
+        """Whether it is another sensor, with far fewer vessels."""
         most = other.vessels[0]
-        return bool(self.vessels[0] < settings.SLIGHT * most and most > settings.FEW_VESSELS)
+        fewer = self.vessels[0] < settings.SLIGHT * most and most > settings.FEW_VESSELS
+        return bool(fewer) and set(self.tracks).isdisjoint(other.tracks)
 
     def is_followed_by(self, first: float, last: float) -> bool:
         ahead_s = settings.SLACK_S + self.report_s
@@ -129,13 +133,14 @@ class Run(msgspec.Struct):
 
     def advance(self, batch: Batch, first: float, last: float, readings: tuple[int, ...]) -> None:
         self.began_now = self.began_now if self.batches else readings[0]
+        self.tracks = [] if batch.track is None else sorted(set(batch.track.tolist()))
         if last > self.t:
             self.step_s = last - self.t
             self.stride_s = max(self.step_s, 0.9 * self.stride_s)
             self.offset_s += max(self.stood_s - self.step_s, 0)
             self.t, self.repeats, self.stood_s = last, 0, 0.0
         elif first == self.t:
-            self.repeats += len(batch) // _vessels(batch)
+            self.repeats += len(batch) // len(self.tracks or batch)
         self.batches += 1
         self.in_step = [
             pace.keeps_step(self.t, reading, self.stride_s)
@@ -146,7 +151,7 @@ class Run(msgspec.Struct):
         """A clock that stands is taken to go on at `row_s` a row, if no other keeps the time."""
         t = batch.t + self.stood_s
         if self.stands and alone:
-            passed_s = (row_s or 1 / _vessels(batch)) * np.arange(1, len(t) + 1)
+            passed_s = (row_s or 1 / len(self.tracks or batch)) * np.arange(1, len(t) + 1)
             t, self.stood_s = t + passed_s, self.stood_s + float(passed_s[-1])
         return t
 
@@ -177,7 +182,3 @@ class Run(msgspec.Struct):
 
 def fast_memory_s(report_s: float) -> float:
     return max(settings.NOW_S, settings.NOW_REPORTS * report_s)
-
-
-def _vessels(batch: Batch) -> int:
-    return len(batch if batch.track is None else np.unique(batch.track))
