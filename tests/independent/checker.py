@@ -269,15 +269,9 @@ class _Judge:
                 yield read, lacking
 
     def rule_own_batches(self):
-        """But for the one exception: an old disk, while some craft is out of reach."""
-        excused = 0
+        """Old disks too: they are copies of the files, which a craft can tell."""
         for read, lacking in self._behind(self.saves, lambda entry: (entry["craft"],)):
-            old = [f["at"] for f in self._faults("old disk") if f["craft"] == [read["craft"]]]
-            if any(at < read["at"] and not self._was_whole(at, read["at"]) for at in old):
-                excused += 1
-            else:
-                self.fail(read, f"lacks its own {lacking}")
-        self.figures["reads under the one exception"] = excused
+            self.fail(read, f"lacks its own {lacking}")
 
     def _was_whole(self, since, until):
         """Whether all craft ran, uncut, for the last 20 s before `until`, or else since `since`."""
@@ -467,10 +461,10 @@ class _Judge:
 
     def rule_discard(self):
         """What came before the command is in `other`. In the lanes, what came after it is not,
-        once its craft has had batches again."""
-        for read in (read for read in self.reads if read.get("idle")):
-            self.figures["`other` before those batches"] = read["reply"]["other"]
-        for read in (r for r in self.reads if r.get("last") and "other" in r["reply"]):
+        even while its craft has had no batch since."""
+        for read in self.reads:
+            if not ((read.get("last") or read.get("idle")) and "other" in read["reply"]):
+                continue
             early = {
                 put["batch"]
                 for craft, command in self._commanded("discard").items()

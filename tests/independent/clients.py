@@ -230,7 +230,7 @@ async def hanging_up_on_rosters(clients):
 
     async def relay(craft, request):
         body = await request.read()
-        if body and not any(map(msgspec.msgpack.decode(body).get, ("leaving", "summaries"))):
+        if body:
             request.protocol.force_close()
             return web.Response(status=502)
         names = "Authorization", "Content-Type", "Accept"

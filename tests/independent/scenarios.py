@@ -378,7 +378,7 @@ class Run:
 
     async def leaving(self):
         """Half the fleet is retired, but a power cut comes before the roster is delivered. They
-        boot, are among themselves for a while, and vanish as the command is repeated."""
+        boot, are an island for a while, are off as the command is repeated, and return."""
         bed = self.bed
         await sleep(10)
         while not bed.is_joined(bed.all - (half := self.some(len(bed.all) // 2))):
@@ -392,6 +392,7 @@ class Run:
         await sleep(self.plan.seconds)
         await bed.kill(half)
         await bed.command("retire", half)
+        await bed.start(half)
         await self.end()
 
     async def late(self):

@@ -109,7 +109,6 @@ HARMLESS = {
         "x": Mark("retired", 4, ["c"]),
         "y": read("c", 9, {"A": 2}, 1010),
     },
-    "nobody could know that a disk was old": OWN_MISSING | {"x": Mark("hidden", 3, ["a"], "", 5)},
 }
 
 DOCTORED = [
@@ -140,8 +139,7 @@ DOCTORED = [
     ("never backwards", BACKWARDS),
     ("never backwards", {"x": read("b", 5.2, {"A": 2}, 1010, save={"A": 3})}),
     ("own batches", OWN_MISSING),
-    ("own batches", OWN_MISSING | {"x": Mark("hidden", 3, ["a"], "", 4)}),
-    ("own batches", OWN_MISSING | {"x": Mark("hidden", 3, ["b"], "", 5)}),
+    ("own batches", OWN_MISSING | {"x": Mark("hidden", 3, ["a"], "", 5)}),
     ("events reflected", {"middle": read("b", 2, {"A": 1}, 1000)}),
     ("equal digests", {"x": read("a", 12, END, 0, "velocity grid", vx=1.001)}),
     ("equal digests", {"own": read("a", 4.2, {"A": 2}, 1010, digest=str([("A", 1)]))}),

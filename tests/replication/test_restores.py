@@ -148,3 +148,16 @@ def test_a_craft_that_runs_twice_says_so():
     copy = s.clone(s.origin, s.backup(s.origin))
     said = f"a second copy of this craft, at {s.origin.address}, to be stopped"
     assert s.clock.run_until(lambda: copy.craft.face.waiting_for() == [said], 20)
+
+
+@pytest.mark.xfail(reason="no era begins while one disk is not in doubt", strict=True)
+def test_a_copy_that_nobody_used_harms_nothing_although_one_craft_was_only_off():
+    s = Loss(absorbed=False)
+    s.lose_all(s.monday, off=[s.keepers[0]])
+    s.restore(s.keepers[0], s.monday[s.keepers[0]])  # As if it had been off since then.
+    s.boot(s.keepers[0])
+    s.settle()
+    s.go_on(3)
+    s.restore_files(s.last, s.tuesday[s.last])
+    s.boot(s.last)
+    s.settle()

@@ -1,7 +1,9 @@
 """A batch that is pending waits for no craft that it need not."""
 
+import pytest
 from replication.script import Script
 
+from wakemap.replication.saving.keeper import RESIGN_AFTER_S
 from wakemap.replication.state.registers import Term
 
 
@@ -80,3 +82,18 @@ def test_two_streams_of_one_round_are_finished():
         s.wait(1)
     (summary,) = s.others[0].craft.replica.summaries.values()
     assert (summary.all_batches, summary.absorbed.listed) == (73, ())
+
+
+@pytest.mark.xfail(reason="one holder cannot tell a saved batch from one that is not", strict=True)
+def test_a_saved_batch_is_counted_while_only_one_of_its_holders_runs():
+    s = Script(7)
+    holder, other, _ = s.keepers
+    s.partition([s.origin, holder, other])
+    assert s.put(s.feed, 2) == "saved"
+    for host in (s.origin, holder, other):
+        host.crash()
+    s.mend()
+    s.wait(RESIGN_AFTER_S + 5)
+    s.boot(holder)
+    s.wait(30)
+    assert s.counted(s.others[0]) == 2

@@ -140,7 +140,6 @@ def _never_backwards(history: History) -> Breaches:
 
 
 def _own_batches(history: History) -> Breaches:
-    hidden = history.marked("hidden")
     for craft, answers in history.answers_at.items():
         saves, floor = history.saves_at[craft][::-1], history.vector({})
         for answer in answers:
@@ -148,10 +147,7 @@ def _own_batches(history: History) -> Breaches:
             while saves and saves[-1].saved_s <= read.started_s:
                 at = history.streams[saves[-1].stream]
                 floor[at] = max(floor[at], saves.pop().n)
-            if (lack := history.shortfall(answer.vector, floor)) and not any(
-                craft in mark.craft and mark.at_s <= read.started_s <= mark.until_s
-                for mark in hidden
-            ):
+            if lack := history.shortfall(answer.vector, floor):
                 yield f"{answer} has {lack}"
 
 

@@ -26,7 +26,7 @@ MarkKind = Literal[
     "death",  # Until `until_s`, these craft went on beside one that had just died...
     "slow",  # ...or was slow.
     "relief",  # The overload ended.
-    "hidden",  # Until `until_s`, all who knew this craft's disk to be old were out of its reach.
+    "hidden",  # Only in records of earlier releases. It excuses nothing.
     "retired",  # Every other craft knows these to be retired.
     "lost",  # These craft are gone but not retired, so batches that they kept may stay in doubt.
     "failure",  # These craft did what the note says: ended, say, or logged a traceback.

@@ -23,12 +23,12 @@ async def tour(stage: Stage) -> None:
 async def mix(stage: Stage) -> None:
     """For --seconds, a seeded mix of kills, pauses, partitions and bad disks.
 
-    A saved batch is on three disks, so only two craft get bad ones. One's are always plainly bad.
-    The other's may look intact, with no saying who is in reach, so its own batches are excused.
+    A saved batch is on three disks, so only two craft get bad ones. One's are always plainly bad,
+    and the other's are old copies.
     """
     random, living = stage.random, stage.living
     plain, subtle = living[:2]
-    copies, rolled_back_s = [stage.copy_disk(subtle)], []
+    copies = [stage.copy_disk(subtle)]
     frozen: set[int] = set()
     until_s = time.monotonic() + stage.plan.seconds
     while time.monotonic() < until_s:
@@ -63,7 +63,6 @@ async def mix(stage: Stage) -> None:
                 stage.replace_disk(subtle, random.choice(copies[:-1]))
                 if random.random() < 0.3:
                     stage.damage(subtle, random.choice(DAMAGE))
-                rolled_back_s.append(stage.trial.witness.clock())
                 stage.start([subtle])
         await sleep(random.uniform(0, 1.5))
     stage.signal(sorted(frozen), signal.SIGCONT)
@@ -71,5 +70,3 @@ async def mix(stage: Stage) -> None:
     await stage.cut([], "heal")
     await stage.expect("recover", living)
     await stage.expect("heal", living)
-    if rolled_back_s:
-        stage.mark("hidden", [subtle], since_s=rolled_back_s[0])
