@@ -33,14 +33,14 @@ A craft that lost its disk learns the fleet's greatest round from its own roll c
 
 The roll call cannot hear a copy that is still in a drawer. Two designs were dropped on paper. Holding a copy's contents
 back until its fleet is known needs two rounds of answers, and a ledger that is rebuilt while running. Freezing the old
-streams for good keeps them in `version` for ever. Instead, if every answer is in doubt, rounds jump by 16,384 to
+streams for good keeps them in `version` for ever. Instead, if most answers are in doubt, rounds jump by 16,384 to
 32,768. Old streams take no batch, and are finished in the very batch that absorbs them, so whatever the abandoned
 history made is covered. About 250 such eras fit. The storms found that a craft which had heard all answers still said
 that it was in doubt, so that its neighbours jumped twice.
 
 Left open, each needing such a late copy:
 
-- One craft was only off, for as long as the copies are old. No era begins, and the late copy can erase later batches. A test is expected to fail.
+- Half of the craft were only off, for as long as the copies are old. No era begins, and the late copy can double or erase batches. A test is expected to fail.
 - It comes between a sensor's `absent` and its craft's first absorption, a few batches later. That one batch may count twice.
 - Copies from two different restores of the whole fleet are mixed.
 

@@ -28,7 +28,6 @@ and 65,536 steps force one, which bounds a boot.
 - A read of anything new waits for an fsync, and so does each event. A craft that is watched writes a page for each event.
 - A craft whose disk is full, or takes over 4 s, refuses reads of anything new, and says why. It used to answer from memory. Answering, and marking the disk
   as doubtful by deleting a file, was considered. The boot after it would need every craft to be up, and would still not be exact.
-- A damaged checkpoint is a bad disk: reads without a token may then go back, as after a lost one.
 
 ## Tests, and a wrong guess
 

@@ -3,9 +3,12 @@
 import shutil
 import subprocess
 import time
+from pathlib import Path
 
 import pytest
+from calls import Caller, eventually, rows
 
+from wakemap.lab.launcher import LocalFleet
 from wakemap.node.storage.place import RECORD, Place
 from wakemap.node.storage.store import Store
 
@@ -63,3 +66,23 @@ def test_a_copy_is_noticed_once(tmp_path, restore):
     assert boot(data, dies_at="mark")
     assert boot(data)
     assert not boot(data)
+
+
+@pytest.mark.parametrize("fault", ["a copy", "a damaged checkpoint"])
+def test_a_craft_that_may_know_less_than_before_awaits_every_craft(tmp_path, fault):
+    with LocalFleet(tmp_path / "fleet", 4) as fleet:
+        craft, data = Caller(fleet.running), Path(fleet.running.craft[0].data)
+        token = craft.save(rows())["token"]
+        fleet.kill(3)
+        fleet.kill(0)
+        if fault == "a copy":
+            shutil.copytree(data.rename(tmp_path / "backup"), data)
+        else:
+            (data / "checkpoint").write_bytes(b"damaged")
+        fleet.start(0)
+        craft.save(rows())
+        eventually(lambda: craft.get("/v1/status")[1].get("waiting_for") == ["craft-003"])
+        time.sleep(3)
+        assert craft.get("/v1/status")[0] == 503
+        fleet.start(3)
+        assert craft.status(token)["batches"] == 2

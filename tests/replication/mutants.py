@@ -662,8 +662,8 @@ MUTANTS = {
         "False",
         partial(restores.test_an_answer_that_comes_before_its_summary_is_heeded, False),
     ),
-    "an era begins when all were in doubt": Mutant(
-        Roll._conclude, "all(answer.in_doubt for answer in answers)", "False", left_history
+    "an era begins when most were in doubt": Mutant(
+        Roll._conclude, "doubting > max(len(answers) / 2, 1)", "False", left_history
     ),
     "a stream from before an era takes no batch": Mutant(
         Origin._may_go_on, " and round_of(summary.key) >= self._ledger.state.era", "", left_history
@@ -701,9 +701,9 @@ MUTANTS = {
         waits.test_the_keepers_of_a_bid_that_could_not_win_are_not_awaited,
     ),
     "what may be handed over is not absent": Mutant(
-        Origin._may_be_handed_over,
-        "enough and ",
-        "False and ",
+        Origin._is_left_behind,
+        "max(gone) >= QUORUM",
+        "False",
         waits.test_a_batch_that_retired_craft_may_still_hand_over_stays_pending,
     ),
 }

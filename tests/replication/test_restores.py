@@ -150,14 +150,29 @@ def test_a_craft_that_runs_twice_says_so():
     assert s.clock.run_until(lambda: copy.craft.face.waiting_for() == [said], 20)
 
 
-@pytest.mark.xfail(reason="no era begins while one disk is not in doubt", strict=True)
-def test_a_copy_that_nobody_used_harms_nothing_although_one_craft_was_only_off():
-    s = Loss(absorbed=False)
-    s.lose_all(s.monday, off=[s.keepers[0]])
-    s.restore(s.keepers[0], s.monday[s.keepers[0]])  # As if it had been off since then.
-    s.boot(s.keepers[0])
+def restored_but_for(craft):
+    s = Loss(absorbed=True)
+    feed, intact = s.open(s.origin), [*s.keepers, *s.others][:craft]
+    s.lose_all(s.monday, off=intact)
+    for host in intact:
+        s.restore(host, s.monday[host])  # As if it had been off since then.
+        s.boot(host)
     s.settle()
-    s.go_on(3)
+    return s, feed
+
+
+def test_a_feed_of_a_stream_that_no_disk_has_does_not_stay_pending():
+    s, feed = restored_but_for(4)
+    assert s.decide(feed, 7) == "unknown"
+
+
+@pytest.mark.parametrize(
+    "off", [1, pytest.param(4, marks=pytest.mark.xfail(reason="no era begins", strict=True))]
+)
+def test_a_copy_that_nobody_used_harms_nothing_although_some_craft_were_only_off(off):
+    s, _ = restored_but_for(off)
+    assert s.put(s.open(s.origin), 1) == "saved"
     s.restore_files(s.last, s.tuesday[s.last])
     s.boot(s.last)
+    s.wait(5)
     s.settle()

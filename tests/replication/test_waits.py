@@ -42,13 +42,32 @@ def test_a_stream_goes_on_after_hundreds_of_bids_that_were_cut_short():
     assert s.decide(s.feed, 2) == "absent"
 
 
-def test_any_craft_decides_a_batch_of_one_that_is_retired():
-    s = Script(7)
-    s.destroy(s.origin)
-    s.retire(s.origin.me, told=s.others[0])
+@pytest.mark.parametrize("retired_before", [0, 2])
+def test_any_craft_decides_a_batch_of_one_that_is_retired(retired_before):
+    s = Script(9)
+    for host in (*s.others[1 : 1 + retired_before], s.origin):
+        s.destroy(host)
+        s.retire(host.me, told=s.others[0])
     s.wait(3)
     assert s.decide(s.feed, 2, s.others[0]) == "absent"
     s.end(batches=1)
+
+
+def test_a_batch_that_craft_beyond_a_cut_may_count_is_not_absent():
+    s = Script(12)
+    near, stolen = s.others[0], [s.origin, *s.keepers[:2]]
+    s.partition([*stolen, s.others[1]])
+    assert s.put(s.feed, 2) == "saved"
+    s.wait(2)
+    for host in stolen:
+        s.destroy(host)
+        s.retire(host.me, told=near, stolen=True)
+    told = []
+    for _ in range(10):
+        near.step(lambda craft: craft.submit(s.feed, 2, None, told.append))
+        s.wait(2)
+    assert told[-1].state == "unknown"
+    s.end(batches=2)
 
 
 def test_a_batch_that_retired_craft_may_still_hand_over_stays_pending():

@@ -6,6 +6,7 @@ import sqlite3
 import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
+from dataclasses import replace
 from functools import partial
 from math import inf
 from queue import SimpleQueue
@@ -64,7 +65,9 @@ class Driver:
         self._io.real_clock = moments.uptime
         discards = Discards(moments.uptime, moments.place)
         codec = Codec(model.diff, model.patch, bundle.open_roster, discards)
-        self._core = Craft(settings, self._io, codec, store.records, store.read_checkpoint())
+        checkpoint = store.read_checkpoint()
+        settings = replace(settings, copied=settings.copied or store.lost_checkpoint)
+        self._core = Craft(settings, self._io, codec, store.records, checkpoint)
         self.craft = self._core.face
         self.write = self._io.write
         self.fold: Callable[..., Folded | None] = lambda *_: None

@@ -83,7 +83,7 @@ class Settings:
     kernel: int | None = None
     """Of the machine's present boot, unless a person has named the machine."""
     copied: bool = False
-    """Its records are from a copy of its disk, and so may be old."""
+    """Its disk is a copy, or has lost a part, and so may be old."""
 
 
 class Craft:

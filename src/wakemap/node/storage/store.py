@@ -89,6 +89,8 @@ class Store:
         self._folder = folder
         self._holder = holder
         self._format = FORMAT
+        self.lost_checkpoint = False
+        """It could not be read, so the craft may know less than it has answered."""
         self._path = folder / "ledger.db"
         try:
             make_private_folder(folder)
@@ -232,7 +234,8 @@ class Store:
         except FileNotFoundError:
             return []
         except (OSError, Damaged, DecodeError) as error:
-            log.warning("ignoring the checkpoint (%s); the fleet has the same", error)
+            log.warning("ignoring the checkpoint (%s); calling the roll of the fleet", error)
+            self.lost_checkpoint = True
             return []
         if version > FORMAT or holder != self._holder:
             return []

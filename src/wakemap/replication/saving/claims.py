@@ -25,6 +25,7 @@ from wakemap.replication.members.post import LONGEST_RETRY_S
 from wakemap.replication.part import Part, Shared
 from wakemap.replication.saving.placement import Placement, is_quorum
 from wakemap.replication.saving.roll import Roll
+from wakemap.replication.saving.saves import QUORUM
 from wakemap.replication.state.registers import (
     EMPTY,
     Asking,
@@ -91,7 +92,9 @@ class Claims(Part):
         self._claims: dict[int, _Claim] = {}
         self._written: dict[int, int] = {}
         """By stream, the epoch of the last term that this process opened."""
-        shared.ledger.by_stream += self._claims, self._written
+        self.ended: dict[int, int] = {}
+        """By stream, the writer whose every batch this process's claim is sure to have found."""
+        shared.ledger.by_stream += self._claims, self._written, self.ended
 
     def on_opened(self, stream: int, epoch: int) -> None:
         self._written[stream] = epoch
@@ -121,6 +124,11 @@ class Claims(Part):
             and self._io.now - claim.hopeless_at < patience_s * (1 + 8 * self._peers.rtt_s)
             and self._hopeful(claim)
         )
+
+    def finds_nothing(self, stream: int) -> bool:
+        """Every keeper has resigned without a copy, which takes more than two bad disks."""
+        claim = self._claims.get(stream)
+        return bool(claim and claim.terms and not (claim.best or self._unresigned(claim)))
 
     def may_vote(self, term: Term, voted: Iterable[int] = ()) -> bool:
         for voter in term.voters:
@@ -201,6 +209,11 @@ class Claims(Part):
             and not is_quorum(term, {*term.voters} - voters.intersection(claim.votes))
         )
 
+    def _had_witnesses(self, claim: _Claim, term: Term) -> bool:
+        """A claim skips retired craft, which may be all that know of a batch or a term."""
+        retired = self._members.roster.retired.intersection(term.keepers)
+        return len(retired) < QUORUM and is_quorum(term, claim.votes)
+
     def _is_newest(self, claim: _Claim) -> bool:
         """Whether no answer to a roll call names a published summary beyond its best."""
         named = self._roll.published().get(claim.stream, EMPTY)
@@ -261,6 +274,8 @@ class Claims(Part):
         unvoted = [term for term in ahead if not self._is_past(claim, term)]
         if claim.best and claim.bid and not (unresigned or unvoted) and self._is_newest(claim):
             del self._claims[claim.stream]
+            if all(self._had_witnesses(claim, term) for term in ahead):
+                self.ended[claim.stream] = claim.best.since
             self.on_opened(claim.stream, claim.bid.term.epoch)
             self._on_won(claim.best, claim.bid.term)
             return

@@ -186,8 +186,10 @@ class Origin(Part):
         absorbed = published is not None and published.key != feed.stream
         if published is None and self._went_with_its_era(feed.stream):
             return ABSENT
+        if self._claims.finds_nothing(feed.stream) and not self._ledger.state.in_doubt:
+            return UNKNOWN
         if published is None or (published.since < feed.epoch and not absorbed):
-            return None
+            return self._of_the_retired() if self._is_left_behind(feed) else None
         listed = published.feed(feed.epoch, feed.serial, feed.stream if absorbed else 0)
         counted = listed or history.feed(feed.stream, feed.epoch, feed.serial)
         if counted is None:
@@ -198,7 +200,18 @@ class Origin(Part):
                 return None
             return saved_at(history.place(feed.stream, counted, number, published), counted)
         goes_on = published.since == feed.epoch and listed and not absorbed
-        return None if goes_on or self._may_be_handed_over(feed.stream) else ABSENT
+        if self._is_left_behind(feed) or (not goes_on and self._may_be_longer(feed)):
+            return self._of_the_retired()
+        return None if goes_on else ABSENT
+
+    def _of_the_retired(self) -> Outcome | None:
+        return None if self._members.roster.handing_over else UNKNOWN
+
+    def _is_left_behind(self, feed: FeedId) -> bool:
+        """No claim can find its last batches, since their origin and two keepers are retired."""
+        retired, last = self._members.roster.retired, self._replica.summaries.get(feed.stream)
+        gone = (len(retired.intersection(term.keepers)) for term in (feed.term, last or feed.term))
+        return owner(feed.stream) in retired and max(gone) >= QUORUM
 
     def _went_with_its_era(self, stream: int) -> bool:
         """The fleet began again from copies that were all older than this stream."""
@@ -208,11 +221,11 @@ class Origin(Part):
             earlier and stream not in self._ledger.own and not self._ledger.absorbed.cover(stream)
         )
 
-    def _may_be_handed_over(self, stream: int) -> bool:
-        """Whether retired craft may yet bring batches of it that no other has. See `estate`."""
-        roster = self._members.roster
-        enough = len(roster.retired) > QUORUM and owner(stream) in roster.retired
-        return enough and bool(roster.handing_over)
+    def _may_be_longer(self, feed: FeedId) -> bool:
+        """With an origin and two keepers retired, a later term may lack batches. See `estate`."""
+        retired = self._members.roster.retired
+        enough = len(retired) > QUORUM and owner(feed.stream) in retired
+        return enough and self._claims.ended.get(feed.stream) != feed.epoch
 
     def _published(self, stream: int) -> Summary | None:
         """Or its heir. The floors tell of it even before this craft has caught up."""
@@ -273,7 +286,9 @@ class Origin(Part):
             verdict = self.verdict(feed, batch.number)
             held = self._ledger.held(feed.stream)  # A retired craft's, which `keeper` finishes.
             finishing = held and held.version > self._replica.version(feed.stream)
-            if not (verdict or finishing or self._may_be_handed_over(feed.stream)):
+            last = self._replica.summaries.get(feed.stream)
+            decided = last and last.since > feed.epoch and owner(feed.stream) != self._me
+            if not (verdict or finishing or decided or self._is_left_behind(feed)):
                 self.take_over(feed.stream, feed.term)
             if verdict or now - batch.since > _VERDICT_WAIT_S:
                 batch.done(verdict or PENDING)

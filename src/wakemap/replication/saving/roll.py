@@ -7,7 +7,7 @@ never write after a history that some other disk has gone beyond.
 2. Until all have answered, a claim leans only on *intact* disks, which were never in doubt.
 3. A new stream is of a round above all that a craft which is not in doubt knows of. No round is
    finished without every craft, so no older copy can have finished that one.
-4. If all were in doubt, a newer copy may yet turn up that nobody used. So an *era* begins, far
+4. If most were in doubt, a newer copy may yet turn up that nobody used. So an *era* begins, far
    above every round so far. Streams from before it take no batch, and are finished as they are
    absorbed: the history that the fleet has left is then ignored.
 
@@ -95,7 +95,8 @@ class Roll(Part):
         state, answers = self._ledger.state, [*answers]
         greatest = max([0, *(answer.round for answer in answers)])
         era = max([state.era, *(answer.era for answer in answers)])
-        if all(answer.in_doubt for answer in answers) and self._call != state.concluded:
+        doubting = sum(answer.in_doubt for answer in answers)
+        if doubting > max(len(answers) / 2, 1) and self._call != state.concluded:
             era = (max(greatest, state.round) // _ERA_ROUNDS + 2) * _ERA_ROUNDS
         after = replace(state, round=max(state.round, greatest, era), era=era, concluded=self._call)
         if after != state:
@@ -117,11 +118,15 @@ class Roll(Part):
         return state.in_doubt and (self._call != state.call or bool(self.absent))
 
     def least_round(self) -> int | None:
-        """What a new stream's must exceed, beside those of its own. None if nobody can say yet."""
+        """What a new stream's must exceed, beside those of its own. None if nobody can say yet.
+
+        No craft makes one below an era that it has heard of: a copy of it might finish that.
+        """
         state, answers = self._ledger.state, self._heard.values()
         if self.is_open and all(answer.in_doubt for answer in answers):
             return None
-        return max([state.round, *(answer.round for answer in answers)])
+        era = round_of(max(self._replica.summaries, default=0)) // _ERA_ROUNDS * _ERA_ROUNDS
+        return max([state.round, era, *(answer.round for answer in answers)])
 
     def trusted(self, crafts: Iterable[int]) -> set[int]:
         """Those that cannot have forgotten a later history. All, unless the roll is open."""
