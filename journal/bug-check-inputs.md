@@ -21,7 +21,7 @@ Another clock only says how much time passes. If it would leave the bounds, it i
 | Ignore all clocks but the leader | A base station speaks every 10 s, and a GPS may be silent for an hour while a logger runs |
 | Tie each clock anew at each reading of the leader | Already failed in [0.3.0](feed-reading.md): one that is read once an interval never moves the time |
 | Ignore void sentences | Rows of a three-minute outage would share one time. Their garbage still advances by a second a second |
-| Tie a stepped clock to the time before the step | Right within a run. But a boat that starts in the morning without a fix would have those rows dated the evening before. So a logger or a void sentence is tied *backwards*, from the next fix |
+| Tie a stepped clock to the time before the step | Right within a run. But a boat that starts in the morning without a fix would have those rows dated the evening before. So a logger, or a void sentence of another year, is tied *backwards*, from the next fix |
 
 Wrong guesses, each caught by a test. A clock that is 15 s ahead never leaves bounds that are a minute wide, so it is also tied when the leader's next reading shows that it ran ahead.
 A clock that has stopped at 15:00 "agreed" again after the log's last fix, since nothing bounded it there. A live stream fell back on an unset machine clock after a minute without a
@@ -29,6 +29,10 @@ fix, though a void `RMC` confirmed the time each second.
 
 `tests/sensors/test_clocks.py` makes voyages of three days with random steps of a logger and a plotter, restarts of the GPS, and nights of up to nine days. On 500 seeds, as logs and live, no
 row is over a minute off. Its first bound was 6 s, which about one log in fifteen missed, by up to 57 s: without a fix, a step of under a minute cannot be told from time passing. Nor can a step in a gap that no later fix closes.
+
+An independent model that tested this fix found inputs that it had made worse. A receiver without a fix that had *kept* its time was tied backwards too, which moved an evening to the
+next morning: a void date within 60 days is now believed, and a void sentence without a date only shows time pass. Rows that a base station had dated before the GPS started were skipped, since the
+second reading began with the GPS as its leader: the first leader now opens every reading. Seconds since midnight passed for `hhmmss`, and are refused. An afternoon of `hhmm` was refused, and is now settled by the positions.
 
 The cost: most logs with several clocks are read twice.
 
@@ -47,4 +51,4 @@ The cost: most logs with several clocks are read twice.
 | A Deflate64 zip gave a traceback | | It says to unpack it |
 | A damaged or padded later stream of a `.bz2` or `.xz` ended the file, with exit 0 | Python's readers take it for trailing garbage | The streams are read one by one |
 
-`24/01/15` is still read with its year last, as `DD/MM/YY` files must go on working. The tests are `tests/sensors/test_misread_tables.py`, and the last ones of `test_nmea.py`.
+A single day of `24/01/15` is still read with its year last, as `DD/MM/YY` files must go on working; over two days it is refused. The tests are `tests/sensors/test_misread_tables.py`, and the last ones of `test_nmea.py`.

@@ -129,3 +129,28 @@ def test_a_loggers_time_is_read_whatever_stands_beside_it(tmp_path, form):
 def test_every_sentence_is_read_where_line_ends_were_lost(tmp_path):
     line = "".join(gps(T + s)[0] + vdm(second=s % 60, mmsi=367_000_000 + s) for s in range(200))
     assert times_in(tmp_path, [line]) == [*range(200)]
+
+
+def base_station(t):
+    told = datetime.fromtimestamp(t, UTC)
+    fields = "year", "month", "day", "hour", "minute", "second"
+    return [vdm(type=4, mmsi=2320001, **{name: getattr(told, name) for name in fields})]
+
+
+RIGHT_CLOCKS = {
+    "a fix only after the night": lambda s, t: gps(t, s >= 200),
+    "a fix only before it": lambda s, t: gps(t, s < 200)[::-1],
+    "a fix once a minute, late": lambda s, t: (
+        gps(t, s >= 100)[:1] * (s % 50 == 0) + [framed(f"GPZDA,{at(t, '%H%M%S,%d,%m,%Y')},00,00")]
+    ),
+    "a base station until the GPS starts": lambda s, t: base_station(t) + gps(t) * (s >= 100),
+}
+
+
+@pytest.mark.parametrize("clocks", RIGHT_CLOCKS.values(), ids=RIGHT_CLOCKS)
+def test_clocks_that_are_right_date_every_row_before_and_after_a_night(tmp_path, clocks):
+    times = [s + 8 * 3600 * (s >= 200) for s in range(400)]
+    lines = [
+        line for s, t in enumerate(times) for line in (*clocks(s, T + t), vdm(mmsi=367_000_000 + s))
+    ]
+    assert times_in(tmp_path, lines) == times

@@ -3,6 +3,7 @@
 import bz2
 import lzma
 import zipfile
+from contextlib import suppress
 from datetime import UTC, datetime
 
 import pytest
@@ -45,6 +46,7 @@ def read(tmp_path, content, name="a.csv", form=None):
         (lambda t: 1000 * t, "time"),
         (written("%Y-%m-%d,%H:%M:%S.000000000"), "date,time"),
         (written("%Y%m%d,%H%M"), "date,time"),
+        (written("%d%m%y,%H%M%S"), "date,time"),
         (without_zeros("%H%M%S"), "date,time"),
     ],
 )
@@ -60,7 +62,9 @@ def test_times_are_read(tmp_path, spell, head):
         (written("%y%m%d%H%M%S"), "time", "%y%m%d%H%M%S", TIMES),
         (written("%y%m%d%H%M"), "time", "%y%m%d%H%M", TIMES),
         (written("%d%m%Y%H%M%S"), "time", "%d%m%Y%H%M%S", [t + 86_400 for t in TIMES]),
-        (without_zeros("%H%M%S"), "date,time", "%Y%m%d %H%M%S", TIMES[:2]),
+        (without_zeros("%H%M%S"), "date,time", "%Y%m%d %H%M%S", TIMES[:1]),
+        (written("%y/%m/%d %H:%M"), "time", "%y/%m/%d %H:%M", [T - 86_400 * d for d in (12, 11)]),
+        (written("%y%m%d,%H:%M"), "date,time", "%y%m%d %H:%M", [T - 86_400 * 12]),
         (without_zeros("%H%M"), "date,time", "%Y%m%d %H%M", TIMES),
     ],
 )
@@ -102,3 +106,25 @@ def test_a_zip_that_cannot_be_opened_says_to_unpack_it(tmp_path, field, value, c
         setattr(archive.getinfo("a.csv"), field, value)
     with pytest.raises(SourceError, match=f"{cause}.*unpack it"):
         read_file(path)
+
+
+def test_seconds_since_midnight_are_not_taken_for_hhmmss(tmp_path):
+    with pytest.raises(SourceError, match="not hhmmss"):
+        read(tmp_path, table(lambda t: f"20240131,{t % 86_400}", head="date,time"))
+
+
+def test_positions_tell_hhmm_from_hhmmss_without_its_zeros(tmp_path):
+    def voyage(step_s):
+        rows = (f"1,20240131,{1200 + i},{5 * step_s * i},0,5,0\n" for i in range(30))
+        return ["track,date,time,x,y,vx,vy\n", *rows]
+
+    assert read(tmp_path, voyage(60)) == [MIDNIGHT + 12 * 3600 + 60 * i for i in range(30)]
+    with pytest.raises(SourceError, match="may be hhmm"):
+        read(tmp_path, voyage(1))
+
+
+@pytest.mark.xfail(reason="one day's 24/01/19 is read with its year last, as is usual")
+def test_a_single_date_with_a_short_year_first_is_not_misread(tmp_path):
+    times = [T - 12 * 86_400]
+    with suppress(SourceError):
+        assert read(tmp_path, table(written("%y/%m/%d %H:%M"), times)) == times

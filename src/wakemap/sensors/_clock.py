@@ -28,6 +28,8 @@ _ZONE_S = 900
 _SLACK_S = 5.0
 _STEP_S = 60.0
 """A clock that moves by more between two readings has stepped, or the stream has a gap."""
+_KEPT_S = 60 * _DAY_S
+"""A receiver without a fix whose date is this near has kept its time."""
 _TRUSTED_S = 60.0
 """How long a live stream's last time is carried forward."""
 _MAX_CLOCKS = 64
@@ -39,9 +41,10 @@ _UNSET = (
     " But its clock is unset: set it by NTP or gpsd, or have the receiver send RMC or tag blocks."
 )
 
-Rank = IntEnum("Rank", "TAG GNSS RELAYED LOGGER ZDA BASE_STATION OF_DAY RADAR NONE VOID")
+Rank = IntEnum("Rank", "TAG GNSS RELAYED LOGGER ZDA BASE_STATION OF_DAY RADAR NONE VOID BLIND")
 """Best first. `RELAYED` is an `RMC` from a plotter or an instrument. `VOID` is a receiver without
-a fix: it never leads, since after a restart it counts from any time."""
+a fix: it never leads, since after a restart it may count from any year. `BLIND` is one that gives
+no date either, so that nothing shows whether it does."""
 
 
 @dataclass(slots=True)
@@ -61,6 +64,8 @@ class Findings:
 
     leader: str = ""
     rank: Rank = Rank.NONE
+    opener: str = ""
+    """The clock that led until the leader was first heard."""
     course: Course = field(default_factory=Course)
     needs_course: bool = False
     """Whether a row's time may have broken rule 2, since the leader's course was not known."""
@@ -120,22 +125,25 @@ class Clock:
         found = self.found
         crowded = len(self._last) >= _MAX_CLOCKS and rank == Rank.BASE_STATION
         wrong = name in found.stopped or (name, t) in found.stations.doubted
-        is_set = SET_AFTER_T < t < LATEST_T or (rank == Rank.VOID and math.isfinite(t))
+        is_set = SET_AFTER_T < t < LATEST_T or (rank >= Rank.VOID and math.isfinite(t))
         if wrong or not is_set or (crowded and name not in self._last):
             return
-        if rank == Rank.VOID:
+        if rank >= Rank.VOID:
             self._void.add(name)
         else:
             self._mend_rollover(name, t + found.rolled_s.get(name, 0))
         as_read, t = t, t + found.rolled_s.get(name, 0)
         # Among many base stations some are wrong, and a live stream has this machine's clock.
         if rank == Rank.BASE_STATION:
-            if found.rank <= Rank.LOGGER or (self._live and time.time() > _MACHINE_SET_T):
+            opens = name == found.opener and found.leader not in self._last
+            if (found.rank <= Rank.LOGGER and not opens) or (
+                self._live and time.time() > _MACHINE_SET_T
+            ):
                 return
             if not self._live:
                 found.stations.heard(name, as_read)
         if rank < found.rank and not (self._live and rank >= Rank.OF_DAY):
-            found.leader, found.rank = name, rank
+            found.opener, found.leader, found.rank = found.opener or found.leader, name, rank
             found.course = Course("" if name in self._last else name)
         before, self._last[name] = self._last.get(name, math.nan), t
         if name == found.leader:
@@ -237,7 +245,9 @@ class Clock:
             latest = now + _STEP_S
         if math.isnan(before) and (self._live or rank == Rank.RADAR):
             latest = min(latest, now + _SLACK_S)
-        elif latest == math.inf and (rank == Rank.VOID or math.isnan(before)):
+        elif latest == math.inf and rank == Rank.VOID:
+            latest = now + _KEPT_S
+        elif latest == math.inf and (rank == Rank.BLIND or math.isnan(before)):
             latest = now + _STEP_S
         moved_s = t + offset_s - now
         if not -_SLACK_S <= moved_s <= min(_STEP_S, latest - now):
@@ -257,21 +267,24 @@ class Clock:
 
     def _ties(self, name: str, rank: Rank, t: float, now: float, latest: float) -> list[float]:
         """The offsets from the leader that a clock may have after a step or a gap, best first."""
-        had_s = self._offsets_s.get(name, 0.0)
-        usual = [had_s, 0.0] if latest < math.inf else [had_s]
-        if math.isnan(now):
-            usual *= rank != Rank.VOID
-        elif t + (zone_s := _ZONE_S * math.ceil((now - _SLACK_S - t) / _ZONE_S)) <= now + _STEP_S:
-            # It goes on in another zone. But a gap may also be of whole quarters of an hour.
-            usual.insert(len(usual) * bool(zone_s), zone_s)
-        last_t = self._ahead.others.get(len(self.found.course.times), {}).get(name)
-        if last_t is None or not self._knows_course():
-            return usual
+        if rank == Rank.BLIND:
+            return []
+        had_s, next_t = self._offsets_s.get(name, 0.0), self._next_t()
+        last_t = self._ahead.others.get(len(self.found.course.times), {}).get(name, math.nan)
         # A logger stamps the leader's own line, and a void sentence comes just before the fix.
-        exact = rank in (Rank.LOGGER, Rank.VOID)
-        back_s = _snapped(self._next_t() - last_t, _SLACK_S if exact else _STEP_S)
+        within_s = _SLACK_S if rank in (Rank.LOGGER, Rank.VOID) else _STEP_S
+        back = [_snapped(next_t - last_t, within_s)] if math.isfinite(next_t - last_t) else []
+        if rank == Rank.VOID:
+            kept = abs(t - now) <= _KEPT_S or abs(t - next_t) <= _KEPT_S
+            return [0.0] * kept + back
+        usual = [had_s, 0.0] if latest < math.inf else [had_s]
+        if math.isfinite(now):
+            zone_s = _ZONE_S * math.ceil((now - _SLACK_S - t) / _ZONE_S)
+            # It may go on in another zone. But a gap may also be of whole quarters of an hour.
+            if t + zone_s <= now + _STEP_S:
+                usual.insert(len(usual) * bool(zone_s), zone_s)
         wrong = name in self.found.notes and math.isnan(now)
-        return [back_s, *usual] if exact or wrong else [*usual, back_s]
+        return back + usual if rank == Rank.LOGGER or wrong else usual + back
 
     def _mend_rollover(self, name: str, t: float) -> None:
         other = self.found.leader

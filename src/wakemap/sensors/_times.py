@@ -7,6 +7,7 @@ from collections.abc import Iterable, Sequence
 from contextlib import suppress
 from datetime import UTC, datetime
 from functools import lru_cache
+from itertools import islice
 
 import numpy as np
 from dateutil import parser as dateutil
@@ -87,24 +88,33 @@ def _compact_forms(sample: Sequence[str], typical: float) -> list[str]:
     return list(filter(fits, _COMPACT.get(length, ())))
 
 
-def digits_of_day(name: str, cells: Iterable[str]) -> int:
+def digits_of_day(name: str, cells: Iterable[str]) -> tuple[int, str]:
     """6 for a column of hhmmss and 4 for hhmm, whose leading zeros a spreadsheet may have dropped.
-    0 if it is not of digits alone."""
-    example, hours_first = "", False
-    for count, cell in enumerate(map(str.strip, cells)):
-        if not (digits := _DIGITS_OF_DAY.fullmatch(cell)):
-            if count < 20 and not _cells.is_empty(cell) and not example:
-                return 0
-        elif len(digits[1]) > 4:
-            return 6
-        else:
-            example, hours_first = cell, hours_first or (len(cell) == 4 and cell[0] == "0")
-    if example and not hours_first:
+    0 if it is not of digits alone. With it, the refusal that is due unless the positions agree."""
+    cells = iter(cells)
+    first = [cell.strip() for cell in islice(cells, 20) if not _cells.is_empty(cell)]
+    if not any(map(_DIGITS_OF_DAY.fullmatch, first)):
+        return 0, ""
+    found = map(_DIGITS_OF_DAY.fullmatch, {*first, *map(str.strip, cells)})
+    times = sorted(digits[1] for digits in found if digits)
+    longest = max(times, key=int)
+    if 10 * sum(one.zfill(4)[-2] > "5" or one.zfill(4)[-4] > "5" for one in times) > len(times):
         raise SourceError(
-            f"times like {example} in column {name!r} may be hhmm, or hhmmss without its zeros: "
-            "give the date's pattern and theirs, as --time-format '%Y%m%d %H%M%S'"
+            f"times like {longest} in column {name!r} are not hhmmss: write them as hh:mm:ss"
         )
-    return 4 * hours_first
+    if max(map(len, times)) > 4 or int(longest) > 2400:
+        return 6, ""
+    if any(len(one) == 4 and one[0] == "0" for one in times):
+        return 4, ""
+    return 4, (
+        f"times like {longest} in column {name!r} may be hhmm, or hhmmss without its zeros: "
+        "give the date's pattern and theirs, as --time-format '%Y%m%d %H%M' or '%Y%m%d %H%M%S'"
+    )
+
+
+def with_dashes(day: str) -> str:
+    """Six digits leave as much in doubt as three pairs do."""
+    return re.sub(r"^\s*(\d\d)(\d\d)(\d\d)\s*$", r"\1-\2-\3", day)
 
 
 def padded(cell: str, digits: int) -> str:
@@ -115,10 +125,11 @@ def padded(cell: str, digits: int) -> str:
 def day_order(texts: Iterable[str]) -> str:
     """The first date that can be read only one way settles it for all.
 
-    A year of two digits is last, unless that is in the future or has dashes, and it can be first.
+    A year of two digits is last, unless that is in the future or has dashes, or is all that
+    changes; and it can be first.
     """
     doubtful = order = year_in_doubt = ""
-    may_be_first = True
+    may_be_first, last_of = True, dict[tuple[int, int], str]()
     for text in texts:
         if date := _YEAR_LAST.search(text):
             first, second = int(date[1]), int(date[3])
@@ -128,7 +139,9 @@ def day_order(texts: Iterable[str]) -> str:
                 doubtful = doubtful or text
             as_first = _parse_one(date[0], date[2].join(("%y", "%m", "%d")))
             may_be_first &= len(date[1]) == len(date[3]) == len(date[4]) == 2 and _is_past(as_first)
-            if may_be_first and (date[2] == "-" or not _is_past(_parse_one(date[4], "%y"))):
+            changes = last_of.setdefault((first, second), date[4]) != date[4]
+            unlikely = changes or date[2] == "-" or not _is_past(_parse_one(date[4], "%y"))
+            if may_be_first and unlikely:
                 year_in_doubt = year_in_doubt or text
             if order and not may_be_first:
                 break

@@ -127,7 +127,7 @@ def _read(blocks: _rows.Blocks, area: Area | None, options: FileOptions) -> Read
                 f"this is not UTF-8 text: save it as CSV in UTF-8, plain or {packings}"
             )
         table = Table(text.blocks, first_lines, options.table)
-        return _gather(str(table), table.read, area, Motion(table.speed_unit), text)
+        return _gather(str(table), table.read, area, Motion(table.speed_unit, table.doubt), text)
 
     form, found, own = options.table.time_format, Findings(), set[int]()
     if not form and _times.has_year_last(map(nmea.logged_time, head[:_HEAD_LINES])):

@@ -20,10 +20,11 @@ _MAX_LEGS = 100_000
 
 
 class Motion:
-    """`unit` is what a table's speeds are taken to be in."""
+    """`unit` is what a table's speeds are taken to be in. A `doubt` about its times is a
+    refusal, unless the legs bear them out."""
 
-    def __init__(self, unit: str | None = None) -> None:
-        self._unit = unit
+    def __init__(self, unit: str | None = None, doubt: str = "") -> None:
+        self._unit, self._doubt = unit, doubt
         self._ratios = np.zeros(0, complex)
         """For each leg, the reported velocity over that made good, as complex numbers."""
         self._moves = self._timeless_moves = 0
@@ -46,6 +47,8 @@ class Motion:
 
     def check(self, skipped: Skipped) -> None:
         """Refuses what all the legs agree is wrong. What is merely doubtful gets a warning."""
+        if self._doubt and not (len(self._ratios) > 2 and 0.1 < np.median(abs(self._ratios)) < 20):
+            raise SourceError(self._doubt)  # Minutes for seconds make a ratio of 60.
         if self._timeless_moves > max(2, self._moves / 2):
             cause = "move while their times stand still: the clock has stopped, or lacks seconds"
             if not len(self._ratios):

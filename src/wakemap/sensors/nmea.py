@@ -250,7 +250,10 @@ class Decoder:
             else:
                 rank, t = Rank.OF_DAY, self._clock.nearest(of_day)
             if kind != "ZDA" and not has_fix(sentence):
-                name, rank = f"{name} without a fix", Rank.VOID
+                name, rank = (
+                    f"{name} without a fix",
+                    Rank.BLIND if rank == Rank.OF_DAY else Rank.VOID,
+                )
             self._clock.read(name, rank, t)
         self.radar.observe(self._clock.now(), sentence)
 

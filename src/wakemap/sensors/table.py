@@ -57,8 +57,10 @@ class Table:
         sample = first.cells
         if "date" in sample and any(map(_WITH_DATE.search, sample["t"][:20])):
             del self._index["date"]  # The time column has the date too.
+        self.doubt = ""
+        """Why it is refused, unless its vessels' positions bear out its times."""
         if "date" in self._index:
-            self._digits_of_day = self._find_digits_of_day()
+            self._digits_of_day, self.doubt = self._find_digits_of_day()
         if "track" in sample and all(map(_cells.is_empty, sample["track"])):
             del self._index["track"]
         if {"x", "course"} <= sample.keys() and "x" not in options.columns:
@@ -106,9 +108,9 @@ class Table:
             )
         return False
 
-    def _find_digits_of_day(self) -> int:
+    def _find_digits_of_day(self) -> tuple[int, str]:
         if "%" in (form := self._options.time_format or ""):
-            return 6 if "%H%M%S" in form else 4 * form.endswith("%H%M")
+            return 6 if "%H%M%S" in form else 4 * form.endswith("%H%M"), ""
         cells = (t for chunk in self._chunks(Skipped()) for t in chunk.cells["t"])
         return _times.digits_of_day(self._header.name("t"), cells)
 
@@ -150,7 +152,10 @@ class Table:
     def _times(self, chunk: Chunk) -> Sequence[str]:
         if "date" not in self._index:
             return chunk.cells["t"]
-        both = zip(chunk.cells["date"], chunk.cells["t"], strict=True)
+        days = chunk.cells["date"]
+        if "%" not in (self._options.time_format or ""):
+            days = _cells.each(days, _times.with_dashes, object).tolist()
+        both = zip(days, chunk.cells["t"], strict=True)
         return [f"{day} {_times.padded(of_day, self._digits_of_day)}" for day, of_day in both]
 
     def _reports(self, chunk: Chunk, skipped: Skipped) -> Reports:
