@@ -47,6 +47,7 @@ Signed acknowledgements would close the rest, at 128 bytes and two signatures fo
 - *Only retired craft's streams need handing over.* Keepers that were retired before their sunk origin then took its batches with them.
 - *One heir is enough, since its neighbours copy it.* On an island it had none, and its loss took 1,000 rows. The command now
   counts three, by name.
+- *What a keeper holds is on its disk.* Two handed over a tail that one had not yet synced, and its origin said saved: one storm of 1,000.
 - *Any tail is worth sending.* One with a single retired keeper is never accepted, so its craft never finished: 2 real
   runs of 6, and 7 storms of 120.
 

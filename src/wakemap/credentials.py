@@ -47,6 +47,13 @@ class Bundle(msgspec.Struct, frozen=True):
     seeds: tuple[str, ...] = ()
     packed_coastline: bytes = b""
     peer_port: int = FIRST_PEER_PORT
+    packed_hosts: bytes = b""
+
+    @property
+    def hosts(self) -> dict[str, str]:
+        """By the craft's name."""
+        packed = zlib.decompress(self.packed_hosts) if self.packed_hosts else b"{}"
+        return msgspec.json.decode(packed, type=dict[str, str])
 
     @property
     def coastline(self) -> bytes | None:

@@ -9,7 +9,7 @@ from click.testing import CliRunner
 from machines import Machines
 
 from wakemap.admin import publish
-from wakemap.admin.authority import Authority
+from wakemap.admin.authority import Authority, seeds_of
 from wakemap.cli import _wakemap
 from wakemap.errors import WakemapError
 
@@ -98,6 +98,20 @@ def test_the_leaving_craft_alone_passes_the_roster_on_unless_it_is_stolen(make_f
     eventually(lambda: Caller(fleet.running, 3).status()["retired"] == ["craft-000"])
 
 
+def test_any_three_craft_find_each_other(tmp_path):
+    with Machines(tmp_path) as lan:
+        hosts = [f"10.7.0.{100 + craft}" for craft in range(20)]
+        lan.init(",".join(hosts))
+        for machine, craft in enumerate(strangers := (4, 11, 17)):
+            assert not {*seeds_of(craft, [*range(20)])} & {*strangers}
+            lan.address(machine, hosts[craft])
+            for kind in ("bundles", "data"):
+                shutil.rmtree(place := lan.fleet / kind / f"craft-00{machine}")
+                (lan.fleet / kind / f"craft-{craft:03}").rename(place)
+        lan.start(0, 1, 2)
+        assert lan.joins(*(hosts[craft] for craft in strangers)) == 15
+
+
 def test_an_added_craft_joins_though_all_its_seeds_have_left(tmp_path):
     with Machines(tmp_path) as lan:
         hosts = "10.7.0.1", "10.7.0.2", "10.7.0.3"
@@ -116,6 +130,6 @@ def test_an_added_craft_joins_though_all_its_seeds_have_left(tmp_path):
                 (path := lan.fleet / f"bundles/craft-00{craft}/craft.json").read_text()
             )
             seeds = ["10.7.0.9:7403", *[f"{hosts[0]}:7403"] * (craft == 1)]
-            path.write_text(json.dumps(bundle | {"seeds": seeds}))
+            path.write_text(json.dumps(bundle | {"seeds": seeds, "packed_hosts": ""}))
         lan.start(0, 1, 2)
         assert lan.joins(*hosts) == 15

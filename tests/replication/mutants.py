@@ -572,6 +572,12 @@ MUTANTS = {
         "",
         partial(hand_over.test_keepers_that_are_retired_before_a_sunk_origin_lose_nothing, 1),
     ),
+    "a tail is handed over only from the disk": Mutant(
+        Bequeathing.items,
+        "carried or self._on_disk",
+        "True",
+        hand_over.test_a_tail_that_is_not_on_a_keepers_disk_saves_no_batch,
+    ),
     "an heir's card waits for its disk": Mutant(
         Estate.review,
         "self._io.when_durable(partial(self._show, frozenset(self._finished)))",

@@ -162,6 +162,34 @@ def test_keepers_that_are_retired_before_a_sunk_origin_lose_nothing(returning):
     end_finely(s, batches=3)
 
 
+def test_a_tail_that_is_not_on_a_keepers_disk_saves_no_batch():
+    s = Script(8)
+    sound, full, off = s.keepers
+    off.crash()
+    full.disk_full = True
+    s.send(s.feed, 2)
+    s.wait(0.05)
+    retire(s, [sound, full])
+    for keeper in sound, full:
+        s.announce_roster(keeper)
+    s.wait(5)
+    assert s.put(s.feed, 2) == "pending"
+    s.boot(off)
+    assert s.decide(s.feed, 2) == "saved"
+
+
+@pytest.mark.xfail(reason="a claim passes over retired keepers, or no wait would end", strict=True)
+def test_keepers_that_return_late_make_up_for_the_origins_lost_disk():
+    s = Script(8)
+    save_on_an_island(s, [s.origin, *(late := s.keepers[:2])], 3)
+    s.wipe(s.origin)
+    s.partition(late)
+    retire(s, late)
+    s.boot(s.origin)
+    s.save(s.origin, within_s=15)
+    s.end(batches=4)
+
+
 def test_craft_that_are_shut_out_hand_over_nothing():
     s = Script(8)
     save_on_an_island(s, island := [s.origin, *s.keepers], 3)

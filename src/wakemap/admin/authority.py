@@ -22,6 +22,7 @@ import unicodedata
 import zlib
 from collections.abc import Iterable, Iterator, Mapping, Sequence, Set
 from contextlib import ExitStack, contextmanager
+from functools import lru_cache
 from pathlib import Path
 from urllib.parse import urlsplit
 
@@ -79,6 +80,10 @@ class _Secrets(msgspec.Struct):
     new_keys: frozenset[str] = frozenset()
     dropped_keys: frozenset[str] = frozenset()
     stamp_ns: int = 0
+
+
+_packed = lru_cache(1)(zlib.compress)
+"""Every bundle gets the same."""
 
 
 def _now() -> Moment:
@@ -454,6 +459,7 @@ class Authority:
             self._seeds(craft, list(self.serving())),
             held.packed_coastline,
             held.peer_port,
+            self._packed_hosts(),
         )
         credentials.make_private_folder(folder)
         write_json(folder / BUNDLE_FILE, bundle)
@@ -461,6 +467,10 @@ class Authority:
             folder / credentials.API_CERTIFICATE_FILE,
             certificates.for_craft(held.fleet, held.tls_key, held.names[craft], bundle.host),
         )
+
+    def _packed_hosts(self) -> bytes:
+        hosts = zip(self._held.names, self._held.hosts, strict=True)
+        return _packed(msgspec.json.encode({name: host for name, host in hosts if host}))
 
     def _seeds(self, craft: int, serving: list[int]) -> tuple[str, ...]:
         hosts = (self._held.hosts[seed] for seed in seeds_of(craft, serving))
@@ -489,11 +499,12 @@ class Authority:
     def _refresh_bundles(self) -> None:
         """Brings the bundles here up to date, for craft that start from them later."""
         roster, land = self.signed_roster(), self._held.packed_coastline
+        hosts = self._packed_hosts()
         for craft in (serving := list(self.serving())):
             if (folder := self.bundle_folder(craft)).exists():
                 old, seeds = Bundle.load(folder), self._seeds(craft, serving)
                 new = msgspec.structs.replace(
-                    old, roster=roster, packed_coastline=land, seeds=seeds
+                    old, roster=roster, packed_coastline=land, seeds=seeds, packed_hosts=hosts
                 )
                 if new != old:
                     write_json(folder / BUNDLE_FILE, new)

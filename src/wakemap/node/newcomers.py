@@ -1,24 +1,36 @@
-"""Seeks the added craft that nobody has heard yet. Those in its bundle may all have left."""
+"""Seeks the craft that nobody here has heard yet. Their seeds may all be off, or have left."""
 
 import asyncio
+import random
 from contextlib import suppress
 
+from wakemap.credentials import Bundle
 from wakemap.errors import WakemapError
 from wakemap.node.driver import Driver
 from wakemap.node.links import addresses
 
-_LOOK_UP_EVERY_S = 5.0
+_LOOK_UP_EVERY_S = 5.0  # By then the seeds have served, as a rule.
+_AT_ONCE = 64
 
 
-async def seek(driver: Driver, port: int) -> None:
+async def seek(driver: Driver, bundle: Bundle) -> None:
     """Until cancelled. Once it has an address, such a craft is probed like any that is silent."""
-    craft = driver.craft
+    craft, port = driver.craft, bundle.peer_port
+
+    def unheard() -> frozenset[int]:
+        return craft.others.difference(craft.cards)
+
+    async def locate(other: int, host: str) -> None:
+        with suppress(WakemapError):
+            found, *_ = await addresses.look_up(addresses.join(host, port))
+            with driver as core:
+                if other in unheard() and other not in core.peers.up:
+                    core.peers.locate(other, addresses.join(found, port))
+
     while True:
         await asyncio.sleep(_LOOK_UP_EVERY_S)
-        for other in sorted(craft.others - craft.cards.keys()):
-            if host := (craft.roster.added_hosts or {}).get(craft.roster.name(other)):
-                with suppress(WakemapError):
-                    found, *_ = await addresses.look_up(addresses.join(host, port))
-                    with driver as core:
-                        if other in craft.others and other not in craft.cards:
-                            core.peers.locate(other, addresses.join(found, port))
+        if others := sorted(unheard()):
+            hosts = bundle.hosts | (craft.roster.added_hosts or {})
+            named = [(c, hosts[name]) for c in others if (name := craft.roster.name(c)) in hosts]
+            some = random.sample(named, min(len(named), _AT_ONCE))
+            await asyncio.gather(*(locate(*pair) for pair in some))

@@ -182,7 +182,7 @@ async def _serve(options: Options, bundle: Bundle, store: Store, place: Place) -
         ends = [group.create_task(end) for end in (stop.wait(), _report(driver, link, troubles))]
         if link:
             chores.append(link.names.follow(lambda: not driver.why_alone))
-            chores.append(newcomers.seek(driver, bundle.peer_port))
+            chores.append(newcomers.seek(driver, bundle))
         tasks = [*ends, *map(group.create_task, chores)]
         async with serving(app, listener, tls):
             await asyncio.wait(ends, return_when=asyncio.FIRST_COMPLETED)

@@ -8,6 +8,7 @@ own id. It is told nothing but how many bytes have come, so it sends them a data
 import zlib
 from collections.abc import Sequence
 from dataclasses import dataclass, field
+from functools import partial
 from math import inf
 from typing import NamedTuple
 
@@ -55,12 +56,15 @@ class Bequeathing(Part):
         self._items: dict[int, Item] = {}
         """By checksum, in the order of sending."""
         self._listed: object = None
+        self._on_disk = False
+        """What it keeps is. A tail counts only then, as an acknowledgement does."""
         self._sought, self._sought_at = 0, -inf
 
     @property
     def heirs(self) -> list[int]:
         """Those that have it all."""
-        return [c for c in self._members.serving(self._heirs) if not self._due(self._heirs[c])]
+        done = (c for c in self._members.serving(self._heirs) if not self._due(self._heirs[c]))
+        return list(done) if self._on_disk else []
 
     def items(self, carried: bool = False) -> list[Item]:
         """With the fine bodies that it has, since no holder may be left to settle them.
@@ -84,6 +88,8 @@ class Bequeathing(Part):
         tails = (s for s in kept if s.version > replica.version(s.key) and none_stays(s, roster))
         items = [Item(self._codec.whole(summary)) for summary in left if summary.n]
         items += (Item(self._codec.whole(tail), True) for tail in tails)
+        if not (carried or self._on_disk) and any(item.is_tail for item in items):
+            return [item for item in items if not item.is_tail]
         return [*items, Item(Whole(self._members.me, 0, 0, b""))]
 
     def heard(self, source: str) -> None:
@@ -103,12 +109,16 @@ class Bequeathing(Part):
             self._seek({heir.address for heir in heirs})
 
     def _list(self) -> None:
-        if self._listed != self._replica.marks.tobytes() + self._replica.epochs.tobytes():
+        def state() -> object:
+            return self._replica.marks.tobytes(), self._replica.epochs.tobytes(), self._on_disk
+
+        if self._listed is None:
+            self._io.when_durable(partial(setattr, self, "_on_disk", True))
+        if self._listed != state():
             signed = self._replica.entries[ROSTER_KEY].register
-            roster = Whole(ROSTER_KEY, signed.epoch, signed.n, signed.signed)
-            items = Item(roster), *self.items()
+            items = Item(Whole(ROSTER_KEY, signed.epoch, signed.n, signed.signed)), *self.items()
             self._items = {zlib.crc32(msgpack.encode(item)): item for item in items}
-            self._listed = self._replica.marks.tobytes() + self._replica.epochs.tobytes()
+            self._listed = state()
 
     def _due(self, heir: _Heir) -> list[int]:
         """Nothing before the roster, and its id only after all else."""

@@ -109,6 +109,7 @@ class Estate(Part):
             if len(holders.intersection(summary.keepers)) < QUORUM:
                 return
         self._merge(summary)
+        self.review()
 
     def on_bequest(self, craft: int, bequest: wire.Bequest) -> wire.Receipt | None:
         part, roster = bequest.part, self._members.roster
