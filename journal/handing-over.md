@@ -51,6 +51,12 @@ Signed acknowledgements would close the rest, at 128 bytes and two signatures fo
 - *Any tail is worth sending.* One with a single retired keeper is never accepted, so its craft never finished: 2 real
   runs of 6, and 7 storms of 120.
 
+## One check is narrower
+
+The simulation demanded that no later term is ever published with fewer batches. A keeper that cannot wait for a sunk island
+must do just that, so it is now allowed where the earlier term's origin and two keepers are retired. There too, no craft's count
+may fall, no two histories may differ, and after the heal every craft must have every batch.
+
 ## The price, and what is left
 
 - `retire` takes 1 to 4 s more, and 10 s for a craft that has just gone silent.

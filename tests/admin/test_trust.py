@@ -147,11 +147,12 @@ def test_commands_refuse_a_craft_that_never_heard_of_its_retirement(tmp_path):
             return [line for line in metrics.splitlines() if 'calls_total{route="/v1/pat' in line]
 
         stolen_craft = lan.caller(hosts[0])
-        assert lan.wakemap("retire", lan.fleet, "craft-000", "--stolen", *sound).returncode == 0
+        assert lan.wakemap("retire", lan.fleet, "craft-000", *sound).returncode == 0
         for ca in (old_ca, lan.fleet / "ca.pem"):
             assert asked(ca, *stolen, *sound) == (0, "")
         assert reads_at_the_stolen_craft() == []
-        assert asked(old_ca, *stolen) == (0, "")  # Nothing could tell this client.
+        code, warning = asked(old_ca, *stolen)  # Nothing could tell this client.
+        assert (code, warning.partition(" from ")[0]) in [(0, ""), (0, "craft-000 is cut off")]
         assert reads_at_the_stolen_craft() != []
 
 

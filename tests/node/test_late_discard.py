@@ -56,7 +56,7 @@ class Origin:
 
     def save(self, lane, batches, stream=OLD, absorbs=(), rows=ROWS):
         for _ in range(batches):
-            self.craft.real_now += 1
+            self.craft.real_now = int(self.craft.real_now) + 1
             self.fold(batch(lane, self.craft.real_now, rows), stream, absorbs)
 
     def hear(self, at, generation=1, dated=True):
@@ -69,13 +69,17 @@ class Origin:
             for stream in self.learners.relearn():
                 self.fold(None, stream)
 
-    def on_the_map(self):
-        """In batches."""
-        fines = {str(key): summary.fine for key, summary in self.summaries.items()}
-        generations = dict.fromkeys(fines, self.craft.roster.generation(0))
-        patterns = model.Fuser().fuse(fines, generations).patterns
-        assert all(pattern.extent[1] > 8000 for pattern in patterns)
-        return pytest.approx(sum(pattern.measurements for pattern in patterns) / ROWS, abs=0.4)
+    def on_the_map(self, lag=0.1):
+        """In batches, by the fine bodies. While batches flow, the coarse ones may lag."""
+        found = []
+        for kind in ("fine", "body"):
+            bodies = {str(key): getattr(its, kind) for key, its in self.summaries.items()}
+            generations = dict.fromkeys(bodies, self.craft.roster.generation(0))
+            patterns = model.Fuser().fuse(bodies, generations).patterns
+            assert all(pattern.extent[1] > 8000 for pattern in patterns)
+            found.append(sum(pattern.measurements for pattern in patterns) / ROWS)
+        assert found[1] == pytest.approx(found[0], rel=lag)
+        return pytest.approx(found[0], abs=1 / 3)
 
     def counted(self):
         return sum(model.measurements(summary.body) for summary in self.summaries.values()) / ROWS
@@ -97,10 +101,47 @@ def test_the_later_rows_come_back_with_or_without_more_batches(origin, batches):
         origin.save(GOOD, 1)
         origin.wait(0.2)
     origin.wait(0 if batches else 3)
-    assert (40 + batches, 60 + batches) == (origin.on_the_map(), origin.counted())
+    mapped = origin.on_the_map() if batches else origin.on_the_map(lag=0.03)
+    assert (mapped, origin.counted()) == (40 + batches, 60 + batches)
     fine = origin.summaries[OLD].fine
-    assert model.totals(fine).cells[0] == pytest.approx(model.measurements(fine), rel=0.02)
+    assert model.totals(fine).cells[0] == pytest.approx(model.measurements(fine), rel=0.011)
     assert BatchLog.found(origin.disk, print)[OLD].replay(fine)
+
+
+@pytest.mark.parametrize("before", [0, 30])
+def test_it_takes_the_rows_from_before_the_command_and_no_others(before):
+    origin = Origin()
+    origin.save(BAD, before)
+    origin.save(GOOD, 100)
+    origin.hear(before + 0.5)
+    for _ in range(2):
+        origin.wait(0.5)
+        origin.save(GOOD, 1)
+    assert (origin.on_the_map(lag=0.03), origin.counted()) == (102, before + 102)
+
+
+def test_the_batch_that_was_in_flight_as_the_discard_came_is_given_back_too(origin):
+    published = origin.summaries[OLD]
+    origin.save(GOOD, 1)
+    origin.summaries[OLD], in_flight = published, origin.summaries[OLD]
+    origin.hear(20.5)
+    for _ in range(5):
+        origin.learners.relearn()
+    assert origin.learners.fold(None, OLD, in_flight.body, in_flight.fine) is None
+    origin.summaries[OLD] = in_flight
+    origin.wait(3)
+    assert origin.on_the_map() == 41
+
+
+def test_a_learner_that_gave_way_to_three_later_streams_costs_no_row(origin):
+    *earlier, heir = OLD, YOUNG, 7 << 16, 8 << 16
+    for stream in (*earlier[1:], heir):
+        origin.save(GOOD, 1, stream)
+    origin.boot()
+    origin.hear(20.5)
+    origin.save(GOOD, 1, heir, earlier)
+    origin.wait(3)
+    assert origin.on_the_map() == 44
 
 
 def test_they_are_kept_however_long_the_command_takes_to_be_finished(origin):

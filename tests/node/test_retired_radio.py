@@ -37,10 +37,11 @@ def play(fleet, _):
     feed = stolen.feed()
 
     retire = "retire", fleet.folder, "craft-003", "--api", members[0].api
-    subprocess.run([sys.executable, "-m", "wakemap", *retire], check=True)
-    for member in members:
-        eventually(lambda member=member: member.status()["retired"])
-    assert stolen.write("PUT", f"/v1/feeds/{feed}/batches/1", rows(100))[0] in (409, 503)
+    with subprocess.Popen([sys.executable, "-m", "wakemap", *retire]) as command:
+        for member in members:
+            eventually(lambda member=member: member.status()["retired"])
+        assert stolen.write("PUT", f"/v1/feeds/{feed}/batches/1", rows(100))[0] == 503
+    assert command.returncode == 0
     token = ",".join(member.save(rows(1))["token"] for member in members)
     time.sleep(3)
     assert [member.status(token)["measurements"] for member in members] == [8] * 3
