@@ -63,6 +63,21 @@ def test_a_slow_link_holds_up_no_fast_one():
         assert near.members.roster.version == fleet.roster.version
 
 
+def test_a_batch_is_not_sent_again_while_a_far_keeper_answers():
+    fleet, sent = Tangle("d" * 8), []
+    fleet.join(clique(range(1, 8)) | both([(0, 1)]) | both([(0, 2)], 1.5))
+    fleet.busy = [0]
+    fleet.clock.run(60)
+    before = len(fleet.sensors[0].saved_at)
+    fleet.network.drops = lambda _, to, message: (
+        isinstance(message, wire.Append) and sent.append(to)
+    )
+    fleet.clock.run(30)
+    saved = len(fleet.sensors[0].saved_at) - before
+    assert saved > 15
+    assert sent.count(fleet.hosts[2].address) <= saved + 1
+
+
 @pytest.mark.parametrize("end", range(3))
 def test_a_busy_bridge_does_not_hide_its_side(end):
     fleet = Tangle("d" * 12)

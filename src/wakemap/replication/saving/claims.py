@@ -315,7 +315,7 @@ class Claims(Part):
                 ):
                     peers.probe(craft, _PROBE_EVERY_S + peers.rtt_s)  # It may only be restarting.
                 waited_s = now - claim.asked_at.get((craft, question), -inf)
-                due = waited_s > peers.timeout_s and not peers.busy(craft)
+                due = waited_s > peers.timeout_for(craft) and not peers.busy(craft)
                 if due or waited_s > LONGEST_RETRY_S:
                     claim.asked_at[craft, question] = now
                     post.ask(craft, question)

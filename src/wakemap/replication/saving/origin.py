@@ -327,7 +327,7 @@ class Origin(Part):
     def _stalled_after_s(self, tip: Summary) -> float:
         """A save takes three commits in turn, each of which may wait for another."""
         slow = self._io.commit_s + _SLOW_KEEPER_S * any(map(self._post.is_slow, tip.keepers))
-        return _STALLED_AFTER_S + 16 * self._peers.rtt_s + 8 * slow
+        return _STALLED_AFTER_S + 16 * max(map(self._peers.rtt_to, tip.keepers)) + 8 * slow
 
     def _takes_batches(self, writer: Writer) -> bool:
         """Below an empty stream that a copy has left, nothing is finished until a new feed."""

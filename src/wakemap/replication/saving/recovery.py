@@ -276,7 +276,9 @@ class Recovery(Part):
         self._witnesses = [*keepers, *others]
         self._inquired = self._pulled_at < inf and not self._witnesses
         for craft in keepers if early and not self._post.short_range else self._witnesses:
-            if now - self._asked_at.get(craft, -inf) > _ASK_EVERY_S + self._peers.timeout_s:
+            if now - self._asked_at.get(craft, -inf) > _ASK_EVERY_S + self._peers.timeout_for(
+                craft
+            ):
                 self._asked_at[craft] = now
                 self._post.ask(craft, self._inquiry)
 

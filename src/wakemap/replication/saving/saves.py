@@ -94,7 +94,8 @@ class Saves(Part):
                     self.on_resignation(keeper, resignation)
             if self._publish(save):
                 continue
-            retry_s = min(self._peers.timeout_s * (1 + save.tries / 4), LONGEST_RETRY_S)
+            timeout_s = sorted(map(self._peers.timeout_for, save.summary.keepers))[QUORUM - 1]
+            retry_s = min(timeout_s * (1 + save.tries / 4), LONGEST_RETRY_S)
             if self._io.now - save.sent_at > retry_s:
                 self._send(save)
 
