@@ -41,6 +41,18 @@ class Network(PrivateNetwork):
         }}; }}"""
         self._replace_table("noise", rules)
 
+    def divert(self, ways: Iterable[tuple[str, str]], port: int, detour: int) -> None:
+        """Turns the UDP of these senders and receivers to another port. What leaves that port
+        seems to come from the first."""
+        rules = ""
+        if pairs := ",".join(f"{sender} . {receiver}" for sender, receiver in ways):
+            rules = f"""table ip detour {{ chain leaving {{
+                type filter hook output priority raw;
+                udp sport {port} ip saddr . ip daddr {{ {pairs} }} udp dport set {detour}
+                udp sport {detour} udp sport set {port}
+            }}; }}"""
+        self._replace_table("detour", rules)
+
     def _replace_table(self, name: str, rules: str) -> None:
         self.run("nft", "-f", "-", script=f"table ip {name}\ndelete table ip {name}\n{rules}")
 

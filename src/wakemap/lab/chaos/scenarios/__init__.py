@@ -1,6 +1,6 @@
 """Every named scenario. Each begins on a healthy fleet under load, and leaves no fault in force."""
 
-from wakemap.lab.chaos.scenarios import crashes, disks, life, load, mix, partitions, shifts
+from wakemap.lab.chaos.scenarios import crashes, disks, life, links, load, mix, partitions, shifts
 from wakemap.lab.chaos.scenarios._registry import FEWEST_CRAFT, SCENARIOS, USUAL_PACE, Scenario
 
 __all__ = [
@@ -11,6 +11,7 @@ __all__ = [
     "crashes",
     "disks",
     "life",
+    "links",
     "load",
     "mix",
     "partitions",
