@@ -32,7 +32,7 @@ _SWEEP_CRAFT_S = 50  # Also the pings a second that the fleet sends to a craft t
 _SWEEP_EVERY_S = 1.5, 12.0  # At least, and at most: what the sum above leaves.
 _REVIEW_EVERY_S = 0.5
 _SILENT_THOUGH_UP_S = 3.0  # A heartbeat: by then gossip would have brought its news.
-_SILENT_IN_A_BACKLOG_S = 10.0  # Silence may then mean a full radio, and no missing link.
+_BACKLOG_S = 3.0  # After a reply that was cut short. Silence may then mean only a full radio.
 _ENOUGH_STRANGERS = 4
 """The sweep waits for so many to be heard of, or invited: after a heal all would answer."""
 _HUNT_BURST_TICKS = 14  # Doubling from 2 to 96 a tick, about 900 pings.
@@ -55,11 +55,21 @@ class Overlay(Part):
         self.guests: list[int] = []
         """Those of the links that are known to be needed."""
         self.checked: list[int] = []
-        self.backlog_at = -inf
-        """When gossip last ran behind."""
+        self._added_at = self.backlog_at = -inf
+        """When it last took a guest, and when gossip last ran behind."""
 
     def invite(self, craft: int) -> None:
-        self._invited_at[craft] = self._io.now
+        """In a backlog the links that it has are full, so new ones come one by one."""
+        now = self._io.now
+        if craft not in self.links:
+            if self._in_backlog and now - self._added_at < _BACKLOG_S * self._peers.patience:
+                return
+            self._added_at = now
+        self._invited_at[craft] = now
+
+    @property
+    def _in_backlog(self) -> bool:
+        return self._io.now - self.backlog_at < _BACKLOG_S * self._peers.patience
 
     def tick(self) -> None:
         self._hunt()
@@ -148,20 +158,20 @@ class Overlay(Part):
         quiet = set(members.silent(_QUIET_AFTER_S))
         strangers = (c for c in self._up() if c in quiet and c not in self.links)
         self._up_but_silent = {c: self._up_but_silent.get(c, now) for c in strangers}
-        backlog = now - self.backlog_at < _SILENT_THOUGH_UP_S
-        patience_s = _SILENT_IN_A_BACKLOG_S if backlog else _SILENT_THOUGH_UP_S
+        patience_s = _SILENT_THOUGH_UP_S * peers.patience
         for craft in self._up_but_silent:
             peers.watch(craft)
         overdue = (c for c, at in self._up_but_silent.items() if now - at >= patience_s)
         for craft in islice(filter(members.is_silent, overdue), 1):  # One may do for all.
             self.invite(craft)
-        if len(self._up_but_silent) < _ENOUGH_STRANGERS:
+        if len(self._up_but_silent) < (1 if self._in_backlog else _ENOUGH_STRANGERS):
             self._sweep(quiet.union(filterfalse(peers.is_linked, peers.pushed_at)), elapsed_s)
 
     def _sweep(self, sought: set[int], elapsed_s: float) -> None:
         """Each craft's ring starts elsewhere, so one that returns is not mobbed."""
         ring, start = self._members.ring(RINGS), self._swept
-        every_s = min(max(len(ring) / _SWEEP_CRAFT_S, _SWEEP_EVERY_S[0]), _SWEEP_EVERY_S[1])
+        least_s, most_s = _SWEEP_EVERY_S
+        every_s = min(max(len(ring) / _SWEEP_CRAFT_S, least_s) * self._peers.patience, most_s)
         self._swept += min(elapsed_s / every_s, 1) * len(ring)
         for place in range(int(start), int(self._swept)):
             if (craft := ring[place % len(ring)]) in sought and craft not in self.links:

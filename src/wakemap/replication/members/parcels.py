@@ -5,19 +5,24 @@ window at a time. So a transfer runs at the pace of the slower radio, and never 
 window in front of a save.
 
 A long round trip may be a queue, or only a long way. The gaps between a burst's fragments tell
-which: where they are short, the window is *wide*, as many as pass in a moment.
+which: where they are short, the window is *wide*, as many as pass in a moment. Where most
+are long, this craft's own radio is *narrow*.
 """
 
 from collections.abc import Callable
 from dataclasses import dataclass, field
+from itertools import islice
 from math import inf
+from statistics import median_low
 
 from wakemap.replication import wire
 from wakemap.replication.effects import Effects
 from wakemap.replication.recent import remember
 
 _WINDOW = 4  # 5 KB: a save waits 40 ms behind it at 1 Mbit/s.
-_LEAST_WINDOW = 2  # One fragment alone shows no gap.
+_GAP_LASTS_S = 10.0  # Then a burst has two fragments again: one alone shows no gap.
+_NARROW_GAP_S = 0.04  # 250 kbit/s.
+_LAST_GAPS = 9
 _WIDE_BURST_S = 0.15  # Under the round trip of any link with a wide window.
 _PUSH_WINDOW = 24
 _MAX_PARCELS = 1024  # Only a bound on memory: a hub has a few for each craft that it serves.
@@ -53,8 +58,9 @@ class Parcels:
         self._outgoing: dict[tuple[str, int], _Outgoing] = {}
         self.incoming: dict[tuple[str, int], _Incoming] = {}
         self._done: dict[tuple[str, int], None] = {}
-        self._gaps_s: dict[str, float] = {}
-        """By address: between the fragments of its last burst."""
+        self._gaps_s: dict[str, tuple[float, float]] = {}
+        """By address: between the fragments of its last burst, and when that came."""
+        self.narrow = False
         self._granted: dict[str, int] = {}
         """By address: the window of its last fetch."""
         self._boot = io.random.getrandbits(16) << 16
@@ -89,8 +95,14 @@ class Parcels:
         """Smaller as queues lengthen the round trip, and wide where only the way does."""
         if (window := int(1.0 / self._timeout_s(address))) >= _WINDOW:
             return _WINDOW
-        gap_s = max(self._gaps_s.get(address, inf), _WIDE_BURST_S / wire.WIDEST_WINDOW)
-        return max(window, int(_WIDE_BURST_S / gap_s), _LEAST_WINDOW)
+        gap_s, at = self._gaps_s.get(address, (inf, -inf))
+        wide = int(_WIDE_BURST_S / max(gap_s, _WIDE_BURST_S / wire.WIDEST_WINDOW))
+        return max(window, wide, 1 if self._io.now - at < _GAP_LASTS_S else 2)
+
+    def _note_gap(self, address: str, gap_s: float) -> None:
+        remember(self._gaps_s, address, (gap_s, self._io.now), _MAX_PARCELS)
+        last = islice(reversed(self._gaps_s.values()), _LAST_GAPS)
+        self.narrow = median_low(its for its, _ in last) > _NARROW_GAP_S
 
     def _is_wide(self, address: str) -> bool:
         return self._window(address) > _WINDOW
@@ -148,8 +160,7 @@ class Parcels:
         parcel.fragments[fragment.index] = fragment.data
         parcel.active_at, parcel.fruitless_fetches = now, 0
         if parcel.burst and fragment.index < parcel.last:  # The last is short.
-            gap_s = (now - parcel.burst[0]) / len(parcel.burst)
-            remember(self._gaps_s, address, gap_s, _MAX_PARCELS)
+            self._note_gap(address, (now - parcel.burst[0]) / len(parcel.burst))
         parcel.burst.append(now)
         if len(parcel.fragments) > parcel.last:
             del self.incoming[key]

@@ -20,6 +20,7 @@ _CHECK_ON_AIR_EVERY_S = 2.2
 _DOWN_AFTER_S = 0.7  # Short, so that a keeper is replaced within a save's 2 s.
 _DOWN_ON_AIR_AFTER_S = 1.6  # There a ping and its reply may each wait for a frame.
 _DOWN_AFTER_MISSES = 6  # With a tenth lost each way, seven in a row are 1 in 100,000.
+_NARROW_PATIENCE = 4.0
 _ALARM_AT_MISSES = 3  # Halfway to down.
 
 
@@ -69,6 +70,12 @@ class Peers:
     def timeout_s(self) -> float:
         """Of a typical link."""
         return self.least_timeout_s + self.rtt_s / 2 + self._long_rtt_s
+
+    @property
+    def patience(self) -> float:
+        """By this much, all that only makes sure of a link is rarer. A narrow radio is soon full,
+        and whatever is added to it then delays the rest."""
+        return _NARROW_PATIENCE if self.parcels.narrow else 1.0
 
     def rtt_to(self, craft: int) -> float:
         """No less than the typical one."""

@@ -23,6 +23,8 @@ LATE_SHARE, LATE_SHARE_AT_REST = 1.4, 3.0
 HANDSHAKE_BYTES = 1000
 """What each end of a new link sends. None overhears it, but it shows in their lists."""
 _LOSS_OVER_FRAMES = 200  # Two seconds of a busy channel, which tell a loss to within 0.03.
+ROOMY_LOAD = 14
+"""125 kbit/s. On the slowest channel, a frame that is lost below it has hardly ever collided."""
 _BUSY_LOAD = 30  # 270 kbit/s: twice a new fleet's steady load, so only a backlog reaches it.
 _OWN_SHARE = 0.55  # Of the limit, among the crowd. A new fleet's steady load fits in it.
 _BURST_S = 0.3  # Just over a beat, so that no allowance is lost between two.

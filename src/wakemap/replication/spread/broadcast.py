@@ -12,7 +12,7 @@ from math import inf
 from wakemap.replication import wire
 from wakemap.replication.part import Part, Shared
 from wakemap.replication.spread import OnExchanged, frames, runs
-from wakemap.replication.spread.airtime import LATE_AFTER_S, Airtime
+from wakemap.replication.spread.airtime import LATE_AFTER_S, ROOMY_LOAD, Airtime
 from wakemap.replication.spread.beat import Beat
 from wakemap.replication.spread.letters import Letters
 from wakemap.replication.spread.neighbours import Neighbour, Neighbours
@@ -195,9 +195,10 @@ class Broadcasting(Part):
         mirrored = [n for n in near if not (n.unmirrored or n.is_deaf_to(self._members.me))]
         covered = frozenset[int]().union(*(n.hears for n in mirrored))
         needed = [n for n in unmirrored if n.craft not in covered]
-        few, busy = len(mirrored) < _ENOUGH_MIRRORS, self._airtime.busy
-        strained = self._beat.lossy or len(self._wants.lacks) > _FAR_BEHIND
-        pace = 0 if few else 1 if needed or not busy else 3 if strained else 2
+        few, lossy = len(mirrored) < _ENOUGH_MIRRORS, self._beat.lossy
+        busy = self._airtime.load > ROOMY_LOAD if lossy else self._airtime.busy
+        strained = lossy or len(self._wants.lacks) > _FAR_BEHIND
+        pace = 0 if few else 1 if not busy else 3 if strained and not needed else 2
         last, began = self._fetching
         if now - began > _SNAPSHOTS_APART_S[pace]:
             last = min(

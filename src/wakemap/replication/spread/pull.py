@@ -110,11 +110,12 @@ class Pulling(Part):
         return _Source(empty, [self._io.now - _CHECK_EVERY_S] * wire.LANES)
 
     def _is_far(self, craft: int) -> bool:
-        return self._peers.timeout_for(craft) > _FAR_TIMEOUTS * self._peers.timeout_s
+        peers = self._peers
+        return peers.timeout_for(craft) > _FAR_TIMEOUTS * peers.patience * peers.timeout_s
 
     def _is_free(self, craft: int) -> bool:
         source, timeout_s = self._sources[craft], self._peers.timeout_for(craft)
-        back_off_s = min(min(timeout_s, _BACK_OFF_S) * source.unanswered, _LONGEST_BACK_OFF_S)
+        back_off_s = min(min(timeout_s, _BACK_OFF_S * self._peers.patience) * source.unanswered, _LONGEST_BACK_OFF_S)
         return not source.unanswered or (
             self._io.now - source.sent_at > timeout_s + back_off_s and not self._peers.busy(craft)
         )
@@ -125,7 +126,7 @@ class Pulling(Part):
             free &= ~awaited.lanes
         if not free or (self._awaited and not slow):
             return
-        overlay, checked_by = self._overlay, self._io.now - _CHECK_EVERY_S
+        overlay, checked_by = self._overlay, self._io.now - _CHECK_EVERY_S * self._peers.patience
         turns = sorted(
             (at, craft, lane)
             for craft, source in self._sources.items()
@@ -144,7 +145,7 @@ class Pulling(Part):
 
     def _is_late(self, craft: int) -> bool:
         """On a full radio, a guest waits like any other: more pulls would only queue."""
-        waited_s = self._io.now - self._sources[craft].waits_since
+        waited_s = (self._io.now - self._sources[craft].waits_since) / self._peers.patience
         return waited_s > _LONGEST_WAIT_S or (
             waited_s > _GUESTS_TURN_S
             and craft in self._overlay.guests

@@ -81,7 +81,7 @@ class Replies(Part):
         """The askers that have long had what this craft still lacks. It forgets idle ones."""
         now, needed = self._io.now, []
         for address, asker in list(self._askers.items()):
-            if asker.shown and now - asker.shown[0] > _LACK_S:
+            if asker.shown and now - asker.shown[0] > _LACK_S * self._peers.patience:
                 (_, vector), asker.shown = asker.shown, None
                 self._match(asker, vector.keys)
                 needed += [address] * bool(vector.ahead_of(self._replica, asker.own_slots))
@@ -110,6 +110,7 @@ class Replies(Part):
         if not caught_up:
             extent = wire.Extent.ALL_OF_A_NEWCOMER
         far = [e for e in asker.lacking if lanes >> e.key % wire.LANES & 1 and e.key not in given]
+        apart_s = asker.apart_s / self._peers.patience
         short: list[runs.Run] = []
         long: list[tuple[int, Entry]] = []
         theirs = vector.ranked, vector.epochs, vector.marks
@@ -122,7 +123,7 @@ class Replies(Part):
                 short.append((rank, steps))
             elif entry.log and entry.log[0][:2] <= (epoch, mark):
                 long.append((rank, entry))
-            elif caught_up and _others_have_steps(entry, vector, slot, asker.apart_s):
+            elif caught_up and _others_have_steps(entry, vector, slot, apart_s):
                 extent = wire.Extent.NEARLY_ALL
             else:
                 far.append(entry)
