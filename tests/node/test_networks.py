@@ -3,6 +3,7 @@
 import json
 import random
 import shutil
+import socket
 import subprocess
 from pathlib import Path
 
@@ -10,9 +11,16 @@ import pytest
 from calls import eventually
 from machines import Machines
 
+from wakemap.admin.authority import Authority
+from wakemap.area import Area
+from wakemap.credentials import Bundle
+from wakemap.node.links import addresses
+from wakemap.node.links.direct import Direct
+
 NAMES = "boat-a", "boat-b", "boat-c"
 V4 = "10.7.0.1", "10.7.0.2", "10.7.0.3"
 V6 = "fd07::1", "fd07::2", "fd07::3"
+DEAD = "10.6.0.1", "10.6.0.2", "10.6.0.3"
 
 
 @pytest.fixture
@@ -160,3 +168,38 @@ def test_a_fleet_keeps_its_port(lan, released):
     for machine, host in enumerate(V4):
         lan.says(machine, f"other craft reach it at {host}:{port}")
     assert lan.joins(*V4) == 15
+
+
+@pytest.mark.long
+@pytest.mark.parametrize("working", [V4, V6])
+def test_names_whose_first_address_is_dead(lan, working):
+    assign(lan, V4, V6)
+    for machine in ("hub", 0, 1, 2):
+        lines = zip((*DEAD, *working), NAMES * 2, strict=True)
+        lan.names(machine, "\n".join(map(" ".join, lines)))
+    for machine in range(3):
+        lan.sh(machine, "ip route add 10.6.0.0/24 dev lan")
+    lan.init(",".join(NAMES))
+    lan.start(0, 1, 2)
+    for machine, host in enumerate(working):
+        lan.says(machine, f"other craft reach it at {addresses.join(host, 7403)}")
+        lan.says(machine, "answering reads; unreachable: none")
+
+
+def test_pings_to_machines_that_are_off_leave_room_for_the_others(lan, tmp_path):
+    lan.sh("hub", "ip route add 10.6.0.0/24 dev lan")
+    bundle = Bundle.load(Authority.create(tmp_path / "other", 3, Area()).bundle_folder(0))
+
+    def sent_after_a_hunt():
+        port = Direct(bundle, "0.0.0.0", 7403, "10.7.0.254")
+        with port.socket, socket.socket(type=socket.SOCK_DGRAM) as other:
+            other.settimeout(1)
+            other.bind(("10.7.0.254", 7500))
+            other.sendto(b"here", ("10.7.0.254", 7403))
+            eventually(lambda: [*port.receive(0.0, 1)] or port.received_bytes)
+            for number in range(900):
+                port.sessions.send(f"10.6.0.{1 + number % 30}:{1 + number}", b"ping", 0.0)
+            port.sessions.send("10.7.0.254:7500", b"batch", 0.0)
+            return other.recv(2048)
+
+    assert lan.at_hub(sent_after_a_hunt)

@@ -76,6 +76,15 @@ def is_on_route(own: str, host: str) -> bool:
     return any({own, source} <= {entry.address for entry in each} for each in interfaces)
 
 
+def _working_hosts() -> set[str]:
+    """This machine's, on interfaces that are up and have a carrier."""
+    import psutil
+
+    running = {name for name, stats in psutil.net_if_stats().items() if stats.isup}
+    interfaces = psutil.net_if_addrs().items()
+    return {entry.address for name, each in interfaces if name in running for entry in each}
+
+
 async def look_up(address: str) -> list[str]:
     """Its hosts: those that have a route first, then IPv4 first."""
     if known := numeric(address):
@@ -100,10 +109,10 @@ class Names:
         self._hosts: dict[str, list[str]] = {}
         self._errors: dict[str, str] = {}
         self.seeds: list[str] = []
-        """Their addresses. It is changed in place."""
+        """All their addresses, since any may be dead. It is changed in place."""
 
-    def _address(self, name: str) -> str | None:
-        return join(self._hosts[name][0], self._ports[name]) if name in self._hosts else None
+    def _addresses(self, name: str) -> list[str]:
+        return [join(host, self._ports[name]) for host in self._hosts.get(name, ())]
 
     async def _look_up(self, name: str) -> None:
         """A name that stops resolving keeps its last address."""
@@ -111,7 +120,7 @@ class Names:
             self._hosts[name] = await look_up(name)
         except WakemapError as error:
             self._errors[name] = str(error)
-        self.seeds[:] = filter(None, map(self._address, self._seeds))
+        self.seeds[:] = [address for seed in self._seeds for address in self._addresses(seed)]
 
     async def look_up_all(self) -> None:
         await asyncio.gather(*map(self._look_up, self._ports))
@@ -135,6 +144,9 @@ class Names:
         Debian resolves a machine's own name to loopback. The route to a seed then tells.
         """
         named = self._hosts.get(self._own, [])
+        if named[1:]:
+            working = _working_hosts()
+            named = sorted(named, key=lambda host: host not in working)
         seeds = [self._hosts[seed][0] for seed in self._seeds if seed in self._hosts]
         remote = [seed for seed in seeds if not is_loopback(seed)]
         if not (self._may_route and remote):
@@ -146,8 +158,11 @@ class Names:
         """Why each seed gives no contact."""
         found = []
         for seed in dict.fromkeys(self._seeds):
-            if (address := self._address(seed)) is None:
+            whys = {address: of_address(address) for address in self._addresses(seed)}
+            if not whys:
                 found.append(self._errors[seed])
-            elif why := of_address(address):
-                found.append(f"{seed}{'' if seed == address else f' at {address}'}: {why}")
+            elif all(whys.values()):
+                found += [
+                    f"{seed}{'' if seed == at else f' at {at}'}: {why}" for at, why in whys.items()
+                ]
         return found if self._seeds else ["it knows no other craft's address; give --seed"]

@@ -2,9 +2,15 @@
 
 Links are known by their addresses. So a socket on all interfaces answers from the address at which
 it was reached, and otherwise sends from the advertised one wherever that is on the route.
+
+A datagram for a machine that is off waits 3 s for ARP, in the socket's buffer. So those for
+addresses that have been silent get only half of that.
 """
 
+import fcntl
 import socket
+import sys
+import termios
 import time
 from collections.abc import Iterator
 
@@ -13,7 +19,8 @@ from wakemap.errors import WakemapError
 from wakemap.node.links import addresses
 from wakemap.node.links.port import IP_PKTINFO, Port, header_bytes
 
-_MOST_REMEMBERED = 4096
+_MOST_REMEMBERED = 8192
+_SEND_BYTES = 1 << 18  # Linux doubles it, up to twice its stock size: 500 short datagrams.
 _MAPPED = "::ffff:"  # How an IPv6 socket writes an IPv4 address.
 
 _Source = list[tuple[int, int, bytes]]
@@ -23,6 +30,8 @@ class Direct(Port):
     def __init__(self, bundle: Bundle, host: str, port: int, advertised: str) -> None:
         self.socket = socket.socket(addresses.family(host), socket.SOCK_DGRAM)
         self.socket.setblocking(False)
+        self.socket.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, _SEND_BYTES)
+        self._room_bytes = self.socket.getsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF) // 2
         self._is_ipv6 = self.socket.family == socket.AF_INET6
         self._advertised = advertised if addresses.is_any(host) else None
         try:
@@ -38,9 +47,17 @@ class Direct(Port):
         super().__init__(bundle)
         self._sources: dict[str, _Source] = {}
         self._heard: set[str] = set()
+        self._heard_before: set[str] = set()
+        """Since the last sweep, and since the one before."""
+
+    def _has_room_for(self, address: str) -> bool:
+        if address in self._heard or address in self._heard_before or sys.platform != "linux":
+            return True
+        queued = fcntl.ioctl(self.socket, termios.TIOCOUTQ, bytes(4))
+        return int.from_bytes(queued, sys.byteorder) < self._room_bytes
 
     def _emit(self, address: str, packet: bytes) -> None:
-        if (target := addresses.numeric(address)) is None:
+        if (target := addresses.numeric(address)) is None or not self._has_room_for(address):
             return
         host, port = target
         if (source := self._sources.get(address)) is None:
@@ -65,7 +82,7 @@ class Direct(Port):
 
     def receive(self, now: float, most: int) -> Iterator[tuple[int, str, bytes]]:
         """The messages that have arrived, each with its craft and address."""
-        if len(self._sources) + len(self._troubles) > _MOST_REMEMBERED:
+        if len(self._sources) + len(self._troubles) + len(self._heard) > _MOST_REMEMBERED:
             self._sources, self._troubles, self._heard = {}, {}, set()
         for _ in range(most):
             try:
@@ -79,7 +96,7 @@ class Direct(Port):
                 level, kind, info = reached[0]  # Without its interface, which routing is to choose.
                 info = info[:16] + bytes(4) if self._is_ipv6 else bytes(4) + info[4:]
                 self._sources[address] = [(level, kind, info)]
-                self._heard.add(address)
+            self._heard.add(address)
             try:
                 if opened := self.sessions.receive(address, packet, now):
                     yield opened[0], address, opened[1]
@@ -90,7 +107,7 @@ class Direct(Port):
         """Forgets idle links, and the way to silent addresses, since routes change."""
         super().sweep(now)
         self._sources = {a: source for a, source in self._sources.items() if a in self._heard}
-        self._heard = set()
+        self._heard_before, self._heard = self._heard, set()
 
     def trouble(self, address: str) -> str | None:
         """Why nothing has come from this address lately, if so."""
