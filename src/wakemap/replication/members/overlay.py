@@ -67,6 +67,9 @@ class Overlay(Part):
             self._added_at = now
         self._invited_at[craft] = now
 
+    def has_used(self, craft: int) -> bool:
+        return craft in self._invited_at or craft in self.links
+
     @property
     def _in_backlog(self) -> bool:
         return self._io.now - self.backlog_at < _BACKLOG_S * self._peers.patience

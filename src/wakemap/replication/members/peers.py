@@ -21,6 +21,7 @@ _DOWN_AFTER_S = 0.7  # Short, so that a keeper is replaced within a save's 2 s.
 _DOWN_ON_AIR_AFTER_S = 1.6  # There a ping and its reply may each wait for a frame.
 _DOWN_AFTER_MISSES = 6  # With a tenth lost each way, seven in a row are 1 in 100,000.
 _NARROW_PATIENCE = 4.0
+_CAUTIOUS_RTT_S = 0.05
 _ALARM_AT_MISSES = 3  # Halfway to down.
 
 
@@ -77,10 +78,16 @@ class Peers:
         and whatever is added to it then delays the rest."""
         return _NARROW_PATIENCE if self.parcels.narrow else 1.0
 
+    @property
+    def caution(self) -> float:
+        """The same before a link is added, which costs a handshake and a whole vector. Long round
+        trips may be the first sign of a narrow radio."""
+        return min(self.patience + self.rtt_s / _CAUTIOUS_RTT_S, _NARROW_PATIENCE)
+
     def rtt_to(self, craft: int) -> float:
-        """No less than the typical one."""
+        """No less than the typical one. A lone sample may have waited for a handshake."""
         peer = self._peers.get(craft)
-        return max(self.rtt_s, peer.rtt_s if peer else 0.0)
+        return max(self.rtt_s, peer.rtt_s if peer and peer.samples_s[1:] else 0.0)
 
     def timeout_for(self, craft: int) -> float:
         return max(self.timeout_s, self.least_timeout_s + 1.25 * self.rtt_to(craft))
@@ -252,11 +259,14 @@ class Peers:
         self.parcels.tick()
         quiet = (c for c, peer in self.up.items() if now - peer.answered_at > _UP_FOR_S)
         for craft in [
-            c for c in quiet if now - self.up[c].answered_at > _UP_FOR_S + 8 * self.rtt_to(c)
+            c
+            for c in quiet
+            if now - self.up[c].answered_at > _UP_FOR_S + 4 * (self.rtt_s + self.rtt_to(c))
         ]:
             del self.up[craft]
             self.changes += 1
-        if self._sampled and (timed := [peer for peer in self.up.values() if peer.samples_s]):
+        lately = (peer for peer in self.up.values() if now - peer.answered_at < _UP_FOR_S)
+        if self._sampled and (timed := [peer for peer in lately if peer.samples_s]):
             self._sampled = False
             self.rtt_s = median_low([peer.rtt_s for peer in timed])
             self._long_rtt_s = min(median_low([max(peer.samples_s) for peer in timed]), 2.0)

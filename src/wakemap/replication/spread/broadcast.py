@@ -40,12 +40,13 @@ _EARLY_RUNS = 8  # A gap that lasts for more of a stream's steps is asked for as
 _SLIGHT_BYTES = 150  # Two asks with their headers, which the repeat would spare.
 _ASK_EVERY_S = 0.25  # A beat.
 _SNAPSHOT_RETRY_S = 1.5  # A lossy channel's beats take that long over one.
-_SNAPSHOTS_APART_S = 0.2, 1.0, 4.0, 10.0
-"""Where one is needed; on a channel with room; on a full one; and on one that is also lossy."""
-_HEAD_START_S = 30.0  # Of a snapshot that is needed. One that never comes yields to the rest.
+_SNAPSHOTS_APART_S = 0.2, 1.0, 4.0, 10.0, 25.0
+"""With too few mirrors; with room; on a full channel; on one also lossy; and while far behind."""
+_HEAD_START_S = 30.0
+"""Of a snapshot that is needed, or begun. One that never comes then yields to the rest."""
 _ENOUGH_MIRRORS = 3  # As many relays as cover a craft, as a rule.
 _FAR_BEHIND = 20
-"""Lacks. On a full channel, further mirrors then come at the slowest pace."""
+"""Lacks. On a full channel, they come before further mirrors."""
 _NEWCOMERS_WAIT_S = 3.0  # For the first handshakes, which may find a craft that has caught up.
 _TARGET_LASTS_S = 60.0  # Twice the time for agreement. By then it asks for something that is gone.
 
@@ -197,13 +198,17 @@ class Broadcasting(Part):
         needed = [n for n in unmirrored if n.craft not in covered]
         few, lossy = len(mirrored) < _ENOUGH_MIRRORS, self._beat.lossy
         busy = self._airtime.load > ROOMY_LOAD if lossy else self._airtime.busy
-        strained = lossy or len(self._wants.lacks) > _FAR_BEHIND
-        pace = 0 if few else 1 if not busy else 3 if strained and not needed else 2
+        pace = 0 if few else 1 if not busy else 3 if lossy and not needed else 2
+        if not few and self._airtime.busy and len(self._wants.lacks) > _FAR_BEHIND:
+            pace = 4
+
+        def waits_since(n: Neighbour) -> float:
+            begun = self._assembly.held((n.address, False)) is not None
+            return max(n.asked_at, n.met_at) - _HEAD_START_S * (begun + (n in needed))
+
         last, began = self._fetching
         if now - began > _SNAPSHOTS_APART_S[pace]:
-            last = min(
-                unmirrored, key=lambda n: max(n.asked_at, n.met_at) - _HEAD_START_S * (n in needed)
-            )
+            last = min(unmirrored, key=waits_since)
             self._fetching = last, now
         return last
 

@@ -88,7 +88,7 @@ class Pulling(Part):
         for craft, sent in list(self._awaited.items()):
             if io.now - sent.at > peers.timeout_s and not peers.busy(craft):
                 del self._awaited[craft]
-        for address in self.replies.take_needed():
+        for address in self.replies.take_needed(self._overlay.has_used):
             if (asker := peers.craft_at.get(address)) is not None:
                 self._overlay.invite(asker)
         self._review_sources()
@@ -111,11 +111,14 @@ class Pulling(Part):
 
     def _is_far(self, craft: int) -> bool:
         peers = self._peers
-        return peers.timeout_for(craft) > _FAR_TIMEOUTS * peers.patience * peers.timeout_s
+        return peers.timeout_for(craft) > _FAR_TIMEOUTS * peers.caution * peers.timeout_s
 
     def _is_free(self, craft: int) -> bool:
         source, timeout_s = self._sources[craft], self._peers.timeout_for(craft)
-        back_off_s = min(min(timeout_s, _BACK_OFF_S * self._peers.patience) * source.unanswered, _LONGEST_BACK_OFF_S)
+        back_off_s = min(
+            min(timeout_s, _BACK_OFF_S * self._peers.patience) * source.unanswered,
+            _LONGEST_BACK_OFF_S,
+        )
         return not source.unanswered or (
             self._io.now - source.sent_at > timeout_s + back_off_s and not self._peers.busy(craft)
         )
@@ -126,7 +129,7 @@ class Pulling(Part):
             free &= ~awaited.lanes
         if not free or (self._awaited and not slow):
             return
-        overlay, checked_by = self._overlay, self._io.now - _CHECK_EVERY_S * self._peers.patience
+        overlay, checked_by = self._overlay, self._io.now - _CHECK_EVERY_S * self._peers.caution
         turns = sorted(
             (at, craft, lane)
             for craft, source in self._sources.items()
@@ -144,13 +147,11 @@ class Pulling(Part):
                 return
 
     def _is_late(self, craft: int) -> bool:
-        """On a full radio, a guest waits like any other: more pulls would only queue."""
-        waited_s = (self._io.now - self._sources[craft].waits_since) / self._peers.patience
-        return waited_s > _LONGEST_WAIT_S or (
-            waited_s > _GUESTS_TURN_S
-            and craft in self._overlay.guests
-            and not self._peers.parcels.paced
-        )
+        """On a narrow or full radio, a guest waits like any other: more pulls would only queue."""
+        waited_s, parcels = self._io.now - self._sources[craft].waits_since, self._peers.parcels
+        if craft in self._overlay.guests and not (parcels.narrow or parcels.paced):
+            return waited_s > _GUESTS_TURN_S
+        return waited_s > _LONGEST_WAIT_S * self._peers.patience
 
     def _pull_guests(self) -> None:
         guests = sorted(self._overlay.guests, key=lambda craft: self._sources[craft].waits_since)

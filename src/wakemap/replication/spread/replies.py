@@ -1,7 +1,7 @@
 """Answers other craft's pulls, and notices those that have what this craft lacks."""
 
 from array import array
-from collections.abc import Container
+from collections.abc import Callable, Container
 from dataclasses import dataclass, field
 from operator import attrgetter
 from typing import TypeVar
@@ -77,11 +77,13 @@ class Replies(Part):
         asker.given = {base.tag: asker.given.get(base.tag, {}), vector.tag: sent}
         self._peers.parcels.send(address, news)
 
-    def take_needed(self) -> list[str]:
+    def take_needed(self, has_used: Callable[[int], bool]) -> list[str]:
         """The askers that have long had what this craft still lacks. It forgets idle ones."""
-        now, needed = self._io.now, []
+        now, peers, needed = self._io.now, self._peers, []
+        patience, caution = peers.patience, peers.caution
         for address, asker in list(self._askers.items()):
-            if asker.shown and now - asker.shown[0] > _LACK_S * self._peers.patience:
+            lack_s = _LACK_S * (patience if has_used(peers.craft_at.get(address, -1)) else caution)
+            if asker.shown and now - asker.shown[0] > lack_s:
                 (_, vector), asker.shown = asker.shown, None
                 self._match(asker, vector.keys)
                 needed += [address] * bool(vector.ahead_of(self._replica, asker.own_slots))
