@@ -4,7 +4,7 @@ An independent model that tested the radios timed 33 to 36 s, with bodies of 11 
 did not add up with the last one's, and under traffic each try was of another version.
 
 Now a piece names its register, and pieces add up whoever sends them. A craft asks for those that it lacks by number, and the sender keeps its last 32 long parts, so the version stands still.
-A full channel used to stop every ask for a whole; now one goes every 3 s.
+A full channel used to stop every ask for a whole; now one goes every 5 s.
 
 | Eight simulated craft, five seeds, s | 0.5.0 | Now |
 |---|---|---|

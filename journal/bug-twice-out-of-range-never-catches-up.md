@@ -6,6 +6,6 @@ Its first catch-up left it without the landmark that its helpers had. At the sec
 reviews a waiting ask against the asker's mirror, and turned this one back into the leap, for ever.
 
 Now an ask is changed only if the mirror has moved since it was made. A leap that does not fit counts from any helper that was asked, and not only the last.
-And after ten fruitless asks of any kind, a craft asks for the whole. That costs one whole for each such stall.
+And after 12 s of fruitless asks of any kind, or longer on a full channel, a craft asks for the whole. That costs one whole for each such stall.
 
 The test is `test_a_radio_that_was_twice_out_of_range_catches_up` in `tests/replication/test_tangles.py`, with a mutant.

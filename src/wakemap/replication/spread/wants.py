@@ -27,9 +27,9 @@ _MOST_NEAR_WHEN_FULL = 3  # Enough for the gaps that loss makes. A backlog's wou
 _MOST_FAR = 24  # Of day-old leaps, a few frames: what helpers can answer before the next beat.
 _FAR_WHEN_FULL_S = 5.0  # Between such asks. Saves alone can keep a channel full.
 _STEPS_TRIES = 7  # At 30% loss each way, all of them fail once in a hundred times.
-_SHORTCUT_TRIES = 10  # Then it is no loss that keeps them from working.
-_CROWDED_TRY = 0.2
-"""What one counts for where a channel lacks room: its answer may be waiting, or have collided."""
+_SHORTCUTS_FOR_S = 12.0  # Of asking in vain. Then it is no loss that keeps them from working.
+_CROWDED_SHARE = 0.1
+"""Of that time, which counts where a channel lacks room: an answer may wait there, or collide."""
 _PIECES_TRIES = 4  # Without one more piece. Then their sender no longer has them, or has gone.
 # Where the asker stands: the low bits of its mark, in the helper's epoch or an earlier one.
 # If the helper lacks the steps from there, another may have them; but not at a fourth try.
@@ -54,7 +54,7 @@ class _Lack:
     since: float
     due_at: float
     tries: int = 0
-    failures: float = 0.0
+    in_vain_s: float = 0.0
     helpers: set[int] = field(default_factory=set)
     """Those that were asked, since any leap that did not fit."""
     begun: _Begun | None = None
@@ -147,9 +147,10 @@ class Wants:
             asked[helper.craft][helper.their_slots[key]] = place
             near, far = near - (not is_far), far - is_far
             lack.tries, self._far_at = lack.tries + 1, now if is_far else self._far_at
-            lack.failures += 1 if helper.beacon.load <= ROOMY_LOAD else _CROWDED_TRY
             lack.helpers.add(helper.craft)
-            lack.due_at = now + (_FAR_RETRY_S if is_far else RETRY_S) * (1 if spare else 3)
+            retry_s = _FAR_RETRY_S if is_far else RETRY_S
+            lack.in_vain_s += retry_s * (1 if helper.beacon.load <= ROOMY_LOAD else _CROWDED_SHARE)
+            lack.due_at = now + retry_s * (1 if spare else 3)
         return asks + [frames.Wants(craft, _pack(places)) for craft, places in asked.items()]
 
     def read(self, wants: frames.Wants) -> list[tuple[Entry, tuple[int, int]]]:
@@ -182,7 +183,7 @@ def _unfolded(place: int, most: int) -> int:
 
 
 def _place(entry: Entry | None, theirs: tuple[int, int], lack: _Lack, insists: bool) -> int:
-    if entry is None or lack.failures >= _SHORTCUT_TRIES:
+    if entry is None or lack.in_vain_s >= _SHORTCUTS_FOR_S:
         return _NOWHERE
     mark, earlier = theirs[1], entry.epoch != theirs[0]
     ambiguous = earlier and lack.tries >= _STEPS_TRIES  # Its low bits may name another epoch's.
