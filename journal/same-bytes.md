@@ -36,7 +36,7 @@ same name, or radar targets at the very times at which the run's batches begin a
 |---|---|
 | Wait for a majority of the craft given | One craft is a majority of one, and loses its disk |
 | Replicate the marks | 2,000 of 400 bytes, on every radio and in every catching up |
-| **The craft that is asked shows the mark on its card, and three witnesses keep it and answer** | Costs nothing between files, and about a second before and after each |
+| **The craft that is asked shows the mark on its card, and three witnesses keep it and answer** | Costs nothing between files, and 1 to 3 s with each: one row took 2.4 and 2.8 s where it took 1.2 and 1.0, and the New York week 18.2 and 17.2 for 15.2 and 16.3 |
 
 A run looks first, then leaves its claim, and only then plans. So a refused run leaves nothing, and of two that cross, each sees the other and
 withdraws. A claim is a random number, new for each run, so a clone or a restored ledger does not take later runs for its own.
