@@ -24,8 +24,8 @@ in doubt was enough to be stuck, and a quiet minute would then have ended the fe
 | Reply | Not in doubt | In doubt |
 |---|---|---|
 | 400, 404 | Tried once on a new feed, then kept while the craft rests | `pending`: asked elsewhere |
-| 413 | Halved, as are all later batches | `unknown` |
-| 422 | Halved until one row is left, which is tried on a new feed before it is given up | `unknown` |
+| 413 | Halved, as are all later batches | The same, since a craft judges the number first |
+| 422 | Halved until one row is left, which is tried on a new feed before it is given up | The same |
 
 Opening a new feed after every `invalid` is simpler. But a sensor with a bad batch now and then would push the craft's other
 feeds out of their table of 64, and make their doubts unknown. So the old feed is taken up again if the rows prove wrong.

@@ -23,7 +23,7 @@ vessel's old fingerprints were those of its next reports. A row that is found by
 They hold only fingerprints. Refusing whenever some were missing would have stopped every daily `today.csv`. But the hash is
 one to one in each step. Undone with a row's vessel and position, it gives a time, or 64 bits of noise. So one pass over the
 file finds the row that a fingerprint was, and one more finds all that moved by as much. A ferry can be at yesterday's exact
-position, so a run counts as these rows only if three under way are found before three are missed. If a drifting clock uses up
+position, so a run counts as these rows only if three under way are found before three are missed. That was not enough: see [the ferry](bug-old-ledger-swallows-next-day.md). If a drifting clock uses up
 a few seconds of this, the file is refused.
 
 A row that such a release put elsewhere, by a wrong heading, or read half written, has no word to undo it by. If the run's other rows are here, its lost ones are
@@ -42,7 +42,7 @@ A run looks first, then leaves its claim, and only then plans. So a refused run 
 withdraws. A claim is a random number, new for each run, so a clone or a restored ledger does not take later runs for its own.
 
 A file that only overlaps another ledger's cannot be told apart row by row: the craft would have to hold 8 bytes a row. A mark
-has 32 fingerprints, the first and last among them, and any that is found refuses the file.
+has 64 fingerprints, half spread over its hours and half of its busiest vessels, and any that is found refuses the file.
 
-**Not solved.** Both sides of a partition can claim one file. So can senders whose witnesses differ wholly, because the three
-lowest-numbered craft were all off for one of them. An excerpt that falls between the samples counts twice.
+**Not solved.** Both sides of a partition can claim one file. So can senders whose witnesses differ wholly, while the three
+lowest-numbered craft are all off. An excerpt that falls between the samples counts twice.

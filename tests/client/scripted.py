@@ -121,8 +121,6 @@ class ScriptedCraft:
         feed, number = request.match_info["feed"], int(request.match_info["number"])
         batch = msgspec.msgpack.decode(await request.read())
         self.calls.append((feed, number, batch["t"][0]))
-        if len(batch["t"]) > self.max_rows:
-            return reply(413, state="invalid", error="too many rows")
         if feed not in self.feeds:
             known = self.foreign in STATUS
             return self._answer(self.foreign) if known else reply(400, error=self.foreign)
@@ -130,6 +128,8 @@ class ScriptedCraft:
             fate = "pending"
         elif number <= self.feeds[feed]:
             return self._answer("saved")
+        elif len(batch["t"]) > self.max_rows:
+            return reply(413, state="invalid", error="too many rows")
         elif number > self.feeds[feed] + 1:
             fate = "invalid"
         else:

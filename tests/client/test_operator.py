@@ -156,3 +156,13 @@ def test_a_reply_may_take_any_time_while_it_keeps_coming():
             return await AsyncOperator(http, api, "key", timeout_s=1, patience_s=0).read("/")
 
     assert asyncio.run(run()) == {"slow": True}
+
+
+def test_calls_that_wait_behind_one_that_finds_no_craft_give_up_with_it():
+    async def play(operator, craft):
+        craft[0].awake.clear()
+        found = await asyncio.gather(*(operator.status() for _ in range(4)), return_exceptions=True)
+        assert ({type(error) for error in found}, len(attempts)) == ({Unavailable}, 1)
+
+    attempts = []
+    among(1, play, timeout_s=1, patience_s=1, on_attempt=attempts.append)

@@ -159,9 +159,10 @@ def test_a_batch_that_may_be_counted_is_never_called_invalid():
     craft = ScriptedCraft(["cut"])
     craft.on_fold = craft.replace
     assert scenario(craft, play) == "pending"
-    craft = ScriptedCraft(["cut"])
-    craft.on_fold = lambda: setattr(craft, "max_rows", 0)
-    assert scenario(craft, play) == "unknown"
+
+
+def test_a_craft_that_finds_the_number_free_and_the_rows_wrong_ends_a_doubt():
+    assert scenario(ScriptedCraft(["cut-early", "invalid"]), lambda s: states(s, 1)) == ["invalid"]
 
 
 def test_invalid_batches_leave_the_good_ones_on_one_feed():

@@ -1,6 +1,7 @@
 """Who counts an AIS report, on the simulated fleet's clock and radio."""
 
 from collections import Counter, defaultdict
+from contextlib import closing
 from random import Random
 
 import pytest
@@ -9,7 +10,7 @@ from wakemap.lab.dst.fleet import Fleet
 from wakemap.node import ages
 from wakemap.node.api.sharing import SHORT_MARKS, UNIQUE, Sharing
 from wakemap.node.storage.marks import Marks
-from wakemap.sensors.marker import Marker
+from wakemap.sensors.marker import LastingMarker, Marker
 
 VESSELS = 4
 
@@ -364,3 +365,18 @@ def test_a_stall_doubles_no_report_where_all_vessels_are_at_rest():
     harbour.late_s.update({("4a", held): harbour.second - held[0] for held in harbour.held["4a"]})
     harbour.stopped = set()
     assert harbour.doubled_s() <= 3
+
+
+def test_a_restarted_feed_does_not_give_a_repeat_the_mark_of_the_one_before(tmp_path):
+    marks = set()
+    for now_s in 0, 10, 20:
+        with closing(LastingMarker(tmp_path / "marks")) as marker:
+            marks.add(marker.marked((0.0, -4.0, 53.8, 0.0, 0.0, 7, 99), now_s)[6])
+    assert len(marks) == 3
+
+
+@pytest.mark.xfail(reason="it looks like a log that is replayed fast", strict=True)
+def test_a_repeat_that_a_stall_held_up_keeps_its_mark():
+    rows = [(t, -4.0, 53.8, 0.0, 0.0, 7, 99) for t in (0, 60)]
+    prompt, stalled = Marker(), Marker()
+    assert [stalled.marked(row, 80) for row in rows] == [prompt.marked(row, row[0]) for row in rows]

@@ -17,6 +17,7 @@ from sensors.feeding import boat_log, finish, listening, write_table
 from sensors.sentences import T, framed, vdm
 
 from wakemap import WakemapError
+from wakemap.node.api import files
 from wakemap.node.api.files import Mark
 from wakemap.sensors import FileOptions, TableOptions, _old_runs, read_file
 from wakemap.sensors.file_marks import new_mark, saved_elsewhere
@@ -149,8 +150,8 @@ def test_old_fingerprints_are_found_under_a_drifting_clock_but_not_in_another_da
 def test_an_earlier_releases_files_are_not_counted_again_and_its_backlog_goes_out(
     archive, feed, tmp_path
 ):
-    with tarfile.open(archive) as files:
-        files.extractall(tmp_path, filter="data")
+    with tarfile.open(archive) as packed:
+        packed.extractall(tmp_path, filter="data")
     then = json.loads((tmp_path / "craft.json").read_text())
     with serving(ScriptedCraft()) as craft:
         craft.feeds = then["feeds"]
@@ -263,7 +264,7 @@ def test_a_craft_of_0_5_0_does_not_turn_a_ledger_away_with_its_own_mark(read, tm
         assert ledger.made(as_kept)
 
 
-@pytest.mark.xfail(reason="a mark has only 32 of its file's rows", strict=True)
+@pytest.mark.xfail(reason="a mark has only 64 of its file's rows", strict=True)
 def test_a_short_excerpt_of_another_ledgers_file_is_not_taken_for_new(read):
     with pytest.raises(WakemapError):
         known(read(HEADER + ais_rows([3])), saved_mark(read(HEADER + ais_rows(range(500)))))
@@ -309,3 +310,52 @@ def test_other_vessels_of_0_5_0s_hours_are_new_unless_the_file_has_its_name(read
     assert known_to(old_run(read(FIRST).reports), others) == []
     with pytest.raises(WakemapError, match="an earlier release may have sent"):
         known_to(old_run(read(FIRST).reports, same_name=True), others)
+
+
+def test_a_ferry_at_yesterdays_positions_is_not_taken_for_yesterdays_rows(read):
+    def day(number):
+        rng, seconds = random.Random(number), range(86_400 * number, 86_400 * number + 4000, 10)
+        return HEADER + "".join(
+            f"{np.datetime64(T + s, 's')},{53.8 + rng.randrange(20) / 1e4:.4f},-4,0.0,0,367000001\n"
+            for s in seconds
+        ).replace(",0.0,", ",1.5,")
+
+    assert known_to(old_run(read(day(0)).reports, same_name=True), read(day(1))) == []
+
+
+def test_one_vessels_rows_of_another_ledgers_file_are_refused(read):
+    lines = ais_rows(range(310), 10).splitlines(keepends=True)
+    mark = saved_mark(read(HEADER + "".join(lines)))
+    for vessel in range(10):
+        with pytest.raises(WakemapError):
+            known(read(HEADER + "".join(lines[vessel::10])), mark)
+
+
+def test_a_log_of_the_hours_of_a_mark_of_0_5_0_that_it_cannot_match_is_refused(read):
+    with pytest.raises(WakemapError):
+        known(read(boat_log(90)), saved_mark(read(boat_log(60).split("\n", 2)[2]), "0.5.0"))
+
+
+def test_craft_pass_on_no_version_from_before_the_last_that_is_saved(read):
+    marks = [saved_mark(read(HEADER + ais_rows(range(seconds)))) for seconds in range(1, 6)]
+    assert files._relevant(structs.replace(marks[3], saved=False), marks[:3] + marks[4:]) == [
+        marks[2],
+        marks[4],
+    ]
+
+
+@pytest.mark.long
+def test_a_file_that_was_fed_while_the_first_craft_were_off_becomes_known_to_them(
+    feed, make_fleet, tmp_path
+):
+    fleet, table = make_fleet(7), write_table(tmp_path / "a.csv", 250)
+    for craft in range(4):
+        fleet.kill(craft)
+    finish(feed(table, fleet.folder, "--state-dir", tmp_path / "ann", "--craft", "craft-006"))
+    for craft in range(4):
+        fleet.start(craft)
+    fleet.wait_ready()
+    look = to_builtins(new_mark(read_file(table), "bob")) | {"rows": 0}
+    caller = Caller(fleet.running, 1)
+    until(lambda: any(m.get("saved") for m in caller.write("POST", "/v1/files", look)[1]["files"]))
+    assert finish(feed(table, fleet.folder, "--craft", "craft-000"))["saved_earlier"] == 250

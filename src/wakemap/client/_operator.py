@@ -1,6 +1,7 @@
 """An operator's session: reads that never go backwards, from whichever craft answers."""
 
 import asyncio
+import math
 import time
 from collections.abc import AsyncGenerator, AsyncIterator, Callable, Iterable, Mapping, Sequence
 from typing import Any
@@ -46,10 +47,12 @@ class _Event(msgspec.Struct):
 class _Search:
     """One call's way through the craft."""
 
-    def __init__(self, endpoints: Sequence[Endpoint], timeout_s: float, patience_s: float) -> None:
+    def __init__(
+        self, endpoints: Sequence[Endpoint], timeout_s: float, patience_s: float, started_s: float
+    ) -> None:
         self.untried = set(endpoints)
         self._timeout_s, self._patience_s = timeout_s, patience_s
-        self._started_s, self._pauses = time.monotonic(), pauses_s()
+        self._started_s, self._pauses = started_s, pauses_s()
         self._failure: Attempt | None = None
         self._first = True
 
@@ -116,6 +119,7 @@ class AsyncOperator:
         self._patience_s = patience_s
         self._on_attempt = on_attempt
         self._turn = asyncio.Lock()
+        self._answered_s, self._failure = -math.inf, (-math.inf, Unavailable(""))
         self._announced: dict[str, int] = {}
         self._version: dict[str, int] = {}
         """That of the last read."""
@@ -160,20 +164,32 @@ class AsyncOperator:
     ) -> Reply:
         """Any read of the API: a GET, or a POST of `body`."""
         method, data = ("GET", None) if body is None else ("POST", encode(body))
+        called_s = time.monotonic()
         async with self._turn:
+            # Waiting behind calls that found no craft is part of this one's patience.
+            search = self._search(since_s := max(called_s, self._answered_s))
+            failed_s, failure = self._failure
+            if failed_s > since_s and 0 < self._patience_s < time.monotonic() - since_s + _SLOW_S:
+                raise Unavailable(str(failure), failure.status, failure.reply)
             token = ",".join(filter(None, [self.token, *tokens]))
             announced = dict(self._announced)
-            search = self._search()
             while True:
                 endpoint = self._endpoints[self._current]
                 attempt = await endpoint.call(method, path, search.timeout_s, data, token)
                 if self._on_attempt:
                     self._on_attempt(attempt)
                 if attempt.status == 200 and self._take(attempt.reply, announced):
+                    self._answered_s = attempt.ended_s
                     return attempt.reply
                 if 400 <= attempt.status < 500 and attempt.status != 429 and not attempt.denied:
                     raise ClientError(attempt.error, attempt.status, attempt.reply)
-                await self._move_on(search, endpoint, None if attempt.status == 200 else attempt)
+                try:
+                    await self._move_on(
+                        search, endpoint, attempt if attempt.status != 200 else None
+                    )
+                except Unavailable as error:
+                    self._failure = time.monotonic(), error
+                    raise
 
     def _take(self, reply: Reply, announced: Mapping[str, int]) -> bool:
         if "version" not in reply:  # The area, say.
@@ -186,8 +202,9 @@ class AsyncOperator:
                 del self._announced[stream]
         return True
 
-    def _search(self) -> _Search:
-        return _Search(self._endpoints, self._timeout_s, self._patience_s)
+    def _search(self, started_s: float | None = None) -> _Search:
+        started_s = time.monotonic() if started_s is None else started_s
+        return _Search(self._endpoints, self._timeout_s, self._patience_s, started_s)
 
     async def _move_on(self, search: _Search, endpoint: Endpoint, attempt: Attempt | None) -> None:
         """To the next craft; but after a silence to any that answers, since more may be silent."""

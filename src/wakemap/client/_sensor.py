@@ -7,7 +7,8 @@
 3. A batch in doubt (`pending`, or no reply) keeps its feed, and is settled in the background.
    Fresh batches go on a new feed.
 4. A refusal, or a craft that takes no connection, costs no feed: the same call is tried again.
-5. After a doubt, `invalid` says nothing of the earlier call, which may have been counted.
+5. A craft judges the number before the rows, so 413 and 422 end a doubt. A 400 does not: that
+   craft did not make the feed.
 """
 
 import asyncio
@@ -321,9 +322,8 @@ def _receipt(attempt: Attempt, after_doubt: bool) -> Receipt:
     state, reply = _state(attempt), attempt.reply
     if state == "saved":
         return Receipt(state, reply["stream"], reply["n"], reply["token"])
-    if after_doubt:  # A craft that rejects the rows always will. One that did not make the feed
-        # leaves it to the craft that did.
-        state = "unknown" if state == "unknown" or attempt.status in (413, 422) else "pending"
+    if after_doubt and state != "unknown" and attempt.status not in (413, 422):
+        state = "pending"
     return Receipt(state, error=attempt.error, status=attempt.status * (state == "invalid"))
 
 

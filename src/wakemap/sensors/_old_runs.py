@@ -3,13 +3,15 @@
 Such a ledger has only fingerprints, which include the time; and later lines, or a later release,
 may date a row anew. A fingerprint can be undone: with the right row's vessel and position, what is
 left is a time. A moored vessel has the same position every day, and a ferry now and then. So an
-earlier run had these rows only if its vessels under way are found here far more often than not.
+earlier run had these rows only if nearly all of its own are found here, each once. A table's coarse
+positions recur more often, so its rows must also have moved together.
 
 A row that had another position or vessel cannot be found so. If a run's other rows are here, and
 its lost ones fill the gaps among them, they are taken for those. Any other doubt refuses the file.
 """
 
 from collections.abc import Iterable, Sequence
+from itertools import islice
 from typing import NamedTuple
 
 import numpy as np
@@ -24,6 +26,8 @@ from wakemap.sensors.sectors import Rows
 _WORK = 100_000_000
 """Rows times tries: a few seconds."""
 _LEAST_TRIES, _MOST_TRIES = 100, 20_000
+_TABLE_SHIFTS = 3
+_NEARLY_ALL = 0.99
 _TO_DECIDE = 3
 """Fingerprints that are found under way, or that are not found."""
 
@@ -51,7 +55,7 @@ def old_names(reading: Reading, runs: Sequence[Run], keyed: Mask) -> tuple[Rows,
     every = np.concatenate([names[:0], *held])
     if len(rest := np.flatnonzero(~keyed & ~np.isin(names, every))) and runs:
         missing = (np.setdiff1d(its, reading.fingerprints) for its in held)
-        names[rest] = as_held(reading.reports[rest], names[rest], missing)
+        names[rest] = as_held(reading.reports[rest], names[rest], missing, not reading.is_log)
         known = keyed | np.isin(names, every)
         for run in runs:
             _fill_gaps(reading, run, names, known, keyed)
@@ -83,31 +87,45 @@ def _fill_gaps(reading: Reading, run: Run, names: Keys, known: Mask, keyed: Mask
 
 def _has_targets(reading: Reading, rows: Rows) -> bool:
     track = reading.reports.track
-    return "NMEA" in reading.format and track is not None and track[rows].max() >= _RADAR_TRACKS
+    return reading.is_log and track is not None and track[rows].max() >= _RADAR_TRACKS
 
 
-def as_held(reports: Reports, prints: Keys, runs: Iterable[Keys]) -> Keys:
+def as_held(reports: Reports, prints: Keys, runs: Iterable[Keys], is_table: bool = False) -> Keys:
     """The rows' fingerprints, but for those that a run holds under another. Each of `runs` is what
     that run sent and this file lacks, in no order of time. The likeliest come first."""
     prints, unmatched = prints.copy(), np.arange(len(prints))
     tries = iter(range(int(np.clip(_WORK / (len(prints) + 1), _LEAST_TRIES, _MOST_TRIES))))
-    rows = reports
     for missing in runs:
-        if not (len(rows) and _has_moved(rows, missing, tries)):
-            continue
-        while len(missing) and len(rows):
-            if next(tries, None) is None:
+        if (
+            len(missing)
+            and len(unmatched)
+            and _has_moved(rows := reports[unmatched], missing, tries)
+        ):
+            names, absent = _match(
+                rows, missing, islice(tries, _TABLE_SHIFTS if is_table else None)
+            )
+            found = names > 0
+            if found.sum() >= _NEARLY_ALL * len(missing):
+                prints[unmatched[found]], unmatched = names[found], unmatched[~found]
+            elif found.sum() > absent and not is_table:
                 raise WakemapError(_IN_DOUBT)
-            shifts_ms = rows.shifts_ms(int(missing[0]))
-            if np.isnan(shifts_ms).all():
-                missing = missing[1:]
-                continue
-            # Its neighbours have usually moved by as much.
+    return prints
+
+
+def _match(rows: Reports, missing: Keys, tries: Iterable[int]) -> tuple[Keys, int]:
+    """For each row, its fingerprint among these or 0; and how many proved to be of no row."""
+    names, left, absent = np.zeros(len(rows), np.uint64), np.arange(len(rows)), 0
+    for _ in tries:
+        if np.isnan(shifts_ms := rows.shifts_ms(int(missing[0]))).all():
+            missing, absent = missing[1:], absent + 1
+        else:  # Its neighbours have usually moved by as much.
             shifted = rows.fingerprints(shifts_ms[np.nanargmin(abs(shifts_ms))])
             same = np.isin(shifted, missing)
-            prints[unmatched[same]] = shifted[same]
-            missing, unmatched, rows = np.setdiff1d(missing, shifted), unmatched[~same], rows[~same]
-    return prints
+            names[left[same]] = shifted[same]
+            missing, left, rows = np.setdiff1d(missing, shifted), left[~same], rows[~same]
+        if not (len(missing) and len(rows)):
+            break
+    return names, absent
 
 
 def _has_moved(rows: Reports, missing: Keys, tries: Iterable[int]) -> bool:

@@ -20,7 +20,11 @@ from wakemap.sensors.reports import ROWS_IN_LINE, Mask
 
 def new_mark(reading: Reading, sender: str) -> Mark:
     t, prints, lines = reading.reports.t, reading.fingerprints, reading.places // ROWS_IN_LINE
-    sample = prints[np.unique(np.linspace(0, len(t) - 1, SAMPLES).astype(int))]
+    sampled = np.linspace(0, len(t) - 1, SAMPLES // 2).astype(int)
+    if (track := reading.reports.track) is not None:  # An excerpt may be of some vessels.
+        _, firsts, counts = np.unique(track, return_index=True, return_counts=True)
+        sampled = np.r_[sampled, firsts[np.argsort(-counts)[: SAMPLES // 2]]]
+    sample = prints[np.unique(sampled)]
     return Mark(
         *(_digest(prints), float(t[0]), float(t[-1]), len(t), sender),
         claim=secrets.randbits(62) + 1,
@@ -57,7 +61,7 @@ class _Rows:
     def __init__(self, reading: Reading, marks: list[Mark]) -> None:
         self._text, self._t, self._prints = reading.lines, reading.reports.t, reading.fingerprints
         self._lines = reading.places // ROWS_IN_LINE
-        self._reports = reading.reports
+        self._reports, self._is_log = reading.reports, reading.is_log
         self._as_written = np.argsort(reading.places)
         self._held = self._text.held(Ending(*mark.ending) for mark in marks)
         heads = [mark.head for mark in marks]
@@ -100,7 +104,8 @@ class _Rows:
             return rows
         if mark.head in self._heads or mark.ending in self._held:
             rows |= self._lines <= mark.ending[0]
-        if np.isin(self._prints >> np.uint64(1), np.array(mark.sample, np.uint64)).any():
+        sampled = np.isin(self._prints >> np.uint64(1), np.array(mark.sample, np.uint64)).any()
+        if sampled or (self._is_log and not mark.claim):  # 0.5.0 read logs otherwise.
             rows |= (mark.first_t <= self._t) & (self._t <= mark.last_t)
         first = self._as_written[: mark.rows]  # A mark of 0.5.0 says no more than this.
         if (len(first), self._t[first].min(), self._t[first].max()) == _span(mark):

@@ -75,6 +75,10 @@ class Reading:
         return np.frombuffer(self._prints.read(), np.uint64)
 
     @property
+    def is_log(self) -> bool:
+        return self.format.startswith("NMEA")
+
+    @property
     def places(self) -> Ids:
         return np.asarray(self.reports.place)
 

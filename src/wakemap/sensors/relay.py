@@ -25,8 +25,10 @@ from wakemap.sensors.backlog import Backlog, Held, Label
 from wakemap.sensors.courier import Courier, Fleet, Tally
 from wakemap.sensors.elsewhere import FollowedElsewhere
 from wakemap.sensors.live import LiveSource
-from wakemap.sensors.marker import Marker
+from wakemap.sensors.marker import LastingMarker
+from wakemap.sensors.outbox import explained
 from wakemap.sensors.radar import Row
+from wakemap.sensors.reports import track_number
 from wakemap.sensors.sectors import Sectors
 from wakemap.sensors.tracks import Tracker
 from wakemap.sensors.verdicts import MOST_ROWS, Verdicts
@@ -55,7 +57,6 @@ class Relay:
         self._source = source
         self._tracker = tracker
         self._tally = tally
-        self._marker = Marker()
         self._label = Label(source.url, frozenset(target.apis))
         self._inherited: list[Backlog] = []
         self._elsewhere = FollowedElsewhere()
@@ -68,6 +69,9 @@ class Relay:
         What is heard is committed twice a second, whatever the delivery is waiting for.
         """
         self._own = Backlog.own(folder, self._label)
+        name = track_number(str([self._label.url, *sorted(self._label.apis)]))
+        with explained(path := folder / f"live-{name:x}.marks"):
+            self._marker = LastingMarker(path)
         self._tally.total = self._own.count()
         self._source.on_rows = self._hear
         task = asyncio.create_task(self._deliver(stop))
@@ -81,6 +85,7 @@ class Relay:
             self._source.on_rows = None
             task.cancel()
             await asyncio.gather(task, return_exceptions=True)
+            self._marker.close()
             with ExitStack() as stack:
                 for backlog in self._own, *self._inherited:
                     stack.callback(backlog.close)

@@ -3,6 +3,7 @@
 A sender leaves a mark at every craft that it reaches. One of those shows it on its card to the
 *witnesses*, the first three other living craft, which keep it too and answer with what they hold.
 So the marks outlast a lost disk, and reach senders at other craft, at no cost between files.
+Those that stood in for lower craft hand the mark on when these are back.
 """
 
 import asyncio
@@ -24,8 +25,9 @@ from wakemap.credentials import write_private
 from wakemap.node.api.http import Refusal, read_body, reply
 from wakemap.node.driver import Driver
 from wakemap.replication import Notice
+from wakemap.roster import CraftId
 
-SAMPLES = 32
+SAMPLES = 64
 ASKING_S = 12.0
 """For a question to cross the radios, and its answers to come back."""
 _ENOUGH_S = 6.0
@@ -60,6 +62,7 @@ class Mark(Struct, omit_defaults=True):
     ending: tuple[_Hash, _Hash, _Hash] = (0, 0, 0)
     sample: Annotated[list[_Hash], Meta(max_length=SAMPLES)] = []
     witnessed: bool = False
+    keepers: Annotated[frozenset[CraftId], Meta(description="Set by craft.")] = frozenset()
 
     def concerns(self, other: "Mark") -> bool:
         meet = self.first_t <= other.last_t and other.first_t <= self.last_t
@@ -88,7 +91,7 @@ def newest(marks: Iterable[Mark]) -> list[Mark]:
     found: dict[tuple[int, int], Mark] = {}
     for mark in marks:
         known = found.setdefault((mark.claim, mark.digest), mark)
-        if _rank(mark) > _rank(known):
+        if (_rank(mark), mark.keepers > known.keepers) > (_rank(known), False):
             found[mark.claim, mark.digest] = mark
     return list(found.values())
 
@@ -102,19 +105,19 @@ class Files:
         self._questions: dict[int, Notice] = {}
         self._answers: dict[bytes, Notice] = {}
         """By the question that each is for, while that is shown."""
-        self._answering = asyncio.create_task(self._answer_forever())
+        self._tasks = list(map(asyncio.create_task, [self._answer_forever(), self._hand_on()]))
 
     async def mark(self, request: web.Request) -> web.Response:
         """Note that a file is being fed, or has been. Gives the files that may share its rows."""
         asked = await read_body(request, Mark)
-        mark, only_looks = replace(asked, witnessed=False), not asked.rows
+        mark, only_looks = replace(asked, witnessed=False, keepers=frozenset()), not asked.rows
         marks = await self._keep([] if only_looks else [mark])
         if not (self._written or only_looks):
             raise Refusal(503, "this craft cannot keep the file's mark on its disk; use another")
         if asked.witnessed:
             marks = await self._ask(mark, marks)
-        marks = list(filter(mark.concerns, marks))
-        if not asked.witnessed:  # Hundreds of craft may each hold a thousand versions of one log.
+        marks = _relevant(mark, marks)
+        if not asked.witnessed:  # Hundreds of craft may each hold the same.
             latest = set([m.claim for m in marks if m.claim][-_MARKS_IN_ANSWER:])
             marks = [m for m in marks if m.claim in latest or not m.claim]
         if not asked.head:  # A feed of 0.5.0 knows no other fields, and no other marks.
@@ -143,9 +146,10 @@ class Files:
     async def _ask(self, mark: Mark, marks: list[Mark]) -> list[Mark]:
         if len(self._questions) >= _MOST_QUESTIONS:
             raise Refusal(429, "too many files are being fed through this craft; retry later")
-        ours = list(filter(mark.concerns, marks))
+        ours, whom = _relevant(mark, marks), self._living()[:_WITNESSES]
         has = frozenset(_name(m, rank) for m in ours for rank in range(_rank(m) + 1))
-        question = _Question(secrets.randbits(62), self._living()[:_WITNESSES], mark, has)
+        mark = replace(mark, keepers=mark.keepers | {self._driver.craft.me, *whom})
+        question = _Question(secrets.randbits(62), whom, mark, has)
         answers: dict[int, _Answer] = {}
         self._questions[question.nonce] = Notice(_QUESTION + msgpack.encode(question))
         try:
@@ -164,7 +168,8 @@ class Files:
         finally:
             del self._questions[question.nonce]
             self._show()
-        marks = await self._keep([mark for answer in answers.values() for mark in answer.marks])
+        news = [its for answer in answers.values() for its in answer.marks]
+        marks = await self._keep(news + [mark] * (len(answers) >= 2))
         if len(answers) < 2:
             raise Refusal(503, "this craft cannot reach two others that know what was fed")
         if any(len(answer.marks) >= _MARKS_IN_ANSWER for answer in answers.values()):
@@ -187,8 +192,24 @@ class Files:
                 self._show()
             await asyncio.sleep(_TICK_S if may_be_asked else _IDLE_TICK_S)
 
+    async def _hand_on(self) -> None:
+        """One at a time, the marks of which the first three living craft may have no two copies."""
+        done_for: list[int] = []
+        while True:
+            await asyncio.sleep(_IDLE_TICK_S)
+            me, retired = self._driver.craft.me, self._driver.craft.roster.retired
+            if (first := sorted([me, *self._living()])[:_WITNESSES]) == done_for:
+                continue
+            with suppress(Refusal):
+                for mark in await self._keep([]):
+                    stood_in = me in mark.keepers and len(mark.keepers.intersection(first)) < 2
+                    # Not because lower craft are off: these keep their marks.
+                    if stood_in and first < [*sorted(mark.keepers - retired), 1 << 16]:
+                        await self._ask(mark, await self._keep([]))
+                done_for = first
+
     async def _answer(self, question: _Question) -> Notice:
-        marks = filter(question.mark.concerns, await self._keep([question.mark]))
+        marks = _relevant(question.mark, await self._keep([question.mark]))
         news = [mark for mark in marks if _name(mark, _rank(mark)) not in question.has]
         return Notice(_ANSWER + msgpack.encode(_Answer(question.nonce, news[:_MARKS_IN_ANSWER])))
 
@@ -204,6 +225,14 @@ class Files:
     def _show(self) -> None:
         with self._driver as core:
             core.show_notices([*self._questions.values(), *self._answers.values()], Files)
+
+
+def _relevant(mark: Mark, marks: Iterable[Mark]) -> list[Mark]:
+    """Without the versions of its file that came before the last one which is saved."""
+    marks, line = list(filter(mark.concerns, marks)), mark.ending[0]
+    versions = (m.ending[0] for m in marks if m.saved and m.head == mark.head)
+    last = max((its for its in versions if its <= line), default=0) if mark.head else 0
+    return [m for m in marks if m.head != mark.head or m.ending[0] >= last]
 
 
 def _rank(mark: Mark) -> int:
