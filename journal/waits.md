@@ -12,7 +12,12 @@ and Y returned with an image from before. A read must hold b in run 2, and nobod
 
 **A quorum of voters.** Let two sets both be enough, and share at most one craft, V. O claims with the first, and saves. O and V
 return with images, and O claims with the second. Nobody there knows of the first term, so history forks. Any two quorums
-must therefore share two. Of an odd number, the voters that a bare majority lacks make another bare majority with any one of its members, so not every bare majority can be one.
+must therefore share two. Of an odd number, the voters that a bare majority lacks make another with any one of its members, so not every bare majority can be one.
+
+Some can. We let one count if it had the same two voters as any other, keepers first. Spin and 200 storms passed, and three of five then
+ended the wait. But quorums of an odd number had shared three voters, and now shared two. An image of the origin with two bad voters, which had been
+survived, could fork, and the storms' budget had to shrink to match. A fault may cost time, never a right answer, so it was undone.
+No rule is quicker at the same safety: three of five share only two with some four.
 
 **The keepers of a bid that a quorum recorded.** Run 1: O died before it heard the votes. Run 2: it heard them, saved b with the
 absent keeper and one other, and both O and that other returned with images.

@@ -376,8 +376,8 @@ MUTANTS = {
     ),
     "two quorums share two voters": Mutant(
         is_quorum,
-        " and all(voted[:2])",
-        "",
+        "votes_needed(len(term.voters))",
+        "len(term.voters) // 2 + 1",
         terms.test_a_bare_majority_of_voters_is_too_few,
     ),
     "a claim yields to a later bid": Mutant(

@@ -7,14 +7,6 @@ from wakemap.replication.saving.keeper import RESIGN_AFTER_S
 from wakemap.replication.state.registers import Term
 
 
-def test_a_bare_majority_with_the_keepers_decides_a_batch():
-    s = Script(6)
-    for host in (s.origin, *s.others):
-        host.crash()
-    s.boot(s.origin)
-    assert s.decide(s.feed, 2) == "absent"
-
-
 def test_the_keepers_of_a_bid_that_could_not_win_are_not_awaited():
     s = Script(9)
     off, other = s.others[:2]

@@ -22,13 +22,10 @@
 #endif
 #define published(v) (has(written, v) && size((acks[v] | BAD) & keepers[(v) / 2]) >= ACKS)
 #ifdef NO_OVERLAP_OF_TWO
-#define pair(s) 0
+#define quorum(s) (size(s) / 2 + 1)
 #else
-#define pair(s) ((s) == 12 -> 12 : 3)
+#define quorum(s) ((size(s) + 3) / 2)
 #endif
-/* A majority. If that is a bare one of an odd number, it has the first two. */
-#define carries(v, s) (size((v) & (s)) >= (size(s) + 3) / 2 || \
-  (2 * size((v) & (s)) > size(s) && ((v) & pair(s)) == pair(s)))
 #ifdef NO_FENCE
 #define fenced(k, v) 0
 #else
@@ -168,7 +165,7 @@ end_wait:
          for (i : 0 .. e - 1) {
            if
            :: has(known, i) && i >= k / 2 ->
-              ok = ok && carries(votes | BAD, voters[i]);
+              ok = ok && size((votes | BAD) & voters[i]) >= quorum(voters[i]);
               if
               :: i == mine ->
 #ifndef NO_DOUBT_OF_THE_DISK

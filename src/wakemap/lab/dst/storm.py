@@ -21,11 +21,11 @@ from wakemap.lab.dst.world import CALM, InRange, Trace, Weather, is_kind
 from wakemap.replication import wire
 from wakemap.replication.craft import Craft
 from wakemap.replication.saving.keeper import RESIGN_AFTER_S
+from wakemap.replication.saving.placement import votes_needed
 from wakemap.replication.state.registers import Answer, Bid, Dismissal, Resignation, Term, Vote
 from wakemap.replication.state.streams import owner, round_of
 
 BAD_DISKS = 2
-_SHARED_VOTERS = 2
 _MAX_CRAFT = 9
 _FRESH_SAVE_S = 5.0
 _ANSWER_S = 2.5
@@ -54,8 +54,9 @@ _KINDS: list[tuple[type, ...]] = [
 
 
 def _survives(stream: int, term: Term, bad: set[int]) -> bool:
+    shared_voters = 2 * votes_needed(len(term.voters)) - len(term.voters)
     return len(bad & {owner(stream), *term.keepers}) <= BAD_DISKS and (
-        owner(stream) not in bad or len(bad.intersection(term.voters)) < _SHARED_VOTERS
+        owner(stream) not in bad or len(bad.intersection(term.voters)) < shared_voters
     )
 
 

@@ -32,10 +32,7 @@ def votes_needed(voters: int) -> int:
 
 
 def is_quorum(term: Term, votes: Collection[int]) -> bool:
-    """Of an odd number, a bare majority does as well if it has the same two as any other."""
-    voted = [voter in votes for voter in sorted(term.voters, key=lambda v: v not in term.keepers)]
-    bare = 2 * sum(voted) > len(voted) and all(voted[:2])
-    return bare or sum(voted) >= votes_needed(len(voted))
+    return sum(voter in votes for voter in term.voters) >= votes_needed(len(term.voters))
 
 
 class Placement(Part):
