@@ -15,7 +15,8 @@ tombstone that dropped the live stream (3,000 rows gone). Sums cannot be subtrac
 
 The ledger's own files are stamped too. A craft's write leaves ctime equal to mtime, and `cp -p` or `tar` does not.
 A test found that a missing journal, made anew, gets its old inode. So the mark's name holds the number of files.
-Unnoticed: an image, a folder with no stamp yet, and a plain `cp` of only the ledger's files over those of the same boot.
+A folder of an earlier release has no stamp, but its last written file shows the same sign.
+Unnoticed: an image, such a folder copied without its times, and a plain `cp` of only the ledger's files over those of the same boot.
 A `chown` or a move to another file system costs a needless roll call.
 
 ## What a craft in doubt may do

@@ -16,7 +16,7 @@ from wakemap.node.storage.store import Store
 def boot(folder, meanwhile=lambda: None, dies_at=None):
     """Whether it took the folder for a copy. It ends as if it were killed."""
     place, store = Place(folder), Store(folder, "fleet/0")
-    copied = place.is_copy(store.records.get(RECORD))
+    copied = place.is_copy(store.records)
     record = place.bind()
     if dies_at != "mark":
         store.commit({RECORD: record})
@@ -46,6 +46,15 @@ def test_a_provisioned_folder_may_be_copied_before_its_first_boot(tmp_path):
         store.commit({"state": b"new"})
     shutil.copytree(tmp_path / "made", tmp_path / "data")
     assert not any(boot(tmp_path / "data") for _ in range(3))
+
+
+@pytest.mark.parametrize("restored", [False, True])
+def test_a_copy_from_an_earlier_release_is_noticed_if_it_kept_its_times(tmp_path, restored):
+    with Store(tmp_path / "data", "fleet/0") as store:
+        store.commit({"state": b"used", "last": b"stream"})
+    time.sleep(0.02)
+    shutil.copytree(tmp_path / "data", tmp_path / "copy")
+    assert boot(tmp_path / ("copy" if restored else "data")) == restored
 
 
 @pytest.mark.parametrize(

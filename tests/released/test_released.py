@@ -20,8 +20,14 @@ def folder(request, tmp_path):
     return tmp_path
 
 
-@pytest.mark.parametrize("checkpoints", [True, False], ids=["whole", "ledgers alone"])
-def test_its_craft_give_the_same_answers_and_go_on(folder, checkpoints):
+@pytest.mark.parametrize(
+    ("checkpoints", "restored"),
+    [(True, False), (False, False), pytest.param(True, True, marks=pytest.mark.long)],
+    ids=["whole", "ledgers alone", "restored"],
+)
+def test_its_craft_give_the_same_answers_and_go_on(folder, checkpoints, restored):
+    for path in () if restored else folder.glob("data/*/ledger.*"):
+        path.touch()  # As a craft leaves them. Unpacked, they are a copy.
     said = json.loads((folder / "said.json").read_text())
     for path in () if checkpoints else folder.glob("data/*/checkpoint"):
         path.unlink()

@@ -150,7 +150,7 @@ async def _serve(options: Options, bundle: Bundle, store: Store, place: Place) -
         bool(link),
         confined,
         None if options.machine else moments.KERNEL,
-        copied=place.is_copy(store.records.get(RECORD)),
+        copied=place.is_copy(store.records),
     )
     tls = _tls(options, api[0])
     driver = Driver(bundle, settings, link.port if link else None, radio, store)

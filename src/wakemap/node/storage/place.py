@@ -9,7 +9,7 @@ An image of the whole device keeps all this. Whoever restores one adds the file 
 
 import logging
 import os
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping
 from contextlib import suppress
 from pathlib import Path
 
@@ -50,16 +50,21 @@ class Place:
                     found[path.name] = path.stat()
         return found
 
-    def is_copy(self, record: bytes | None) -> bool:
-        """A folder that is new, or of an earlier release, has no record."""
-        stamps = msgpack.decode(record, type=_Stamps) if record else {}
-        copy = _RESTORED in self._found or (
-            not all(self._is_same(name, *stamp) for name, stamp in stamps.items())
-            or (not record and _BOUND in self._found)
-        )
+    def is_copy(self, records: Mapping[str, bytes]) -> bool:
+        if record := records.get(RECORD):
+            stamps = msgpack.decode(record, type=_Stamps)
+            copy = not all(self._is_same(name, *stamp) for name, stamp in stamps.items())
+        else:  # It is new, or of an earlier release. A new one has one record, and may be copied.
+            copy = _BOUND in self._found or (len(records) > 1 and self._was_put_back())
+        copy = copy or _RESTORED in self._found
         if copy:
             log.warning("its data is a copy, which may be old; calling the roll of the fleet")
         return copy
+
+    def _was_put_back(self) -> bool:
+        files = [self._found[name] for name in _ledger(self._found)]
+        last = max(files, key=lambda file: file.st_mtime_ns, default=None)
+        return last is not None and last.st_ctime_ns != last.st_mtime_ns
 
     def _is_same(self, name: str, inode: int, changed_ns: int) -> bool:
         if (found := self._found.get(name)) is None or found.st_ino != inode:
