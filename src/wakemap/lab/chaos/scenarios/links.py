@@ -23,7 +23,7 @@ async def _keep_up(
     cut = set(permutations(stage.living, 2)).difference(ways, one_way)
     slow = {(stage.host(a), stage.host(b)): its for (a, b), its in ways.items() if its}
     port = int(stage.fleet.running.craft[0].peer.rpartition(":")[2])
-    with delayed(stage.means.network(), port, slow):
+    async with delayed(stage.means.network(), port, slow):
         await stage.cut((([a], [b]) for a, b in cut), f"{len(rtts_s)} links")
         for _ in range(2):
             await sleep(_FALLING_SILENT_S)
