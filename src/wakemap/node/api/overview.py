@@ -64,7 +64,8 @@ def describe(area: Area, craft: Face, loss_with: Callable[[int], float]) -> dict
         if one in news_at and age_s(news_at[one]) > _STALE_S:  # Its packets may still come.
             member.link_loss = loss_with(one) or None
         if reachable and member.receiver_silent_s is not None:
-            silences.append(_Silence(member.receiver_silent_s, True))
+            # Any other figure is rounded down, and may count from the start of its feed.
+            silences.append(_Silence(member.receiver_silent_s, not member.receiver_silent_s))
         if one in sectors:
             x0, y0, x1, y1, last_t = zip(*sectors[one], strict=True)
             member.sector = answers.box(area, min(x0), min(y0), max(x1), max(y1))
