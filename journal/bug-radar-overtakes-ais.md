@@ -1,9 +1,5 @@
-# A radar's rows overtook their vessel's AIS
+# Radar rows that overtook AIS made 60 vessels of 20
 
-An independent model that tested the clients found it. 20 vessels read 69.
+An independent model that tested the whole system found it. One track's rows came 10 s out of order. The cause and the fix are those of [the backlog](bug-backlog-multiplies-vessels.md).
 
-**Cause.** Reports waited for a verdict, and targets of the same track did not.
-
-**Fix.** A target waits behind its vessel's earlier reports: 10 to 33 s at any craft but the first.
-
-**Test.** `test_a_radars_row_does_not_overtake_its_vessels_report` in `tests/sensors/test_no_row_lost.py`.
+**Test.** `tests/model/test_weights.py`, order `overtaken`.

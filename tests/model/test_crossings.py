@@ -4,7 +4,7 @@ from itertools import product
 
 import numpy as np
 import pytest
-from passages import Fleet, cut, in_order, lane
+from passages import HOUR_S, START_T, Fleet, cut, in_order, lane
 from sizes import FULL
 
 MIDDLE = 15_000 + 22_000j
@@ -56,3 +56,25 @@ def test_no_weight_goes_to_the_closed_way_of_a_reversed_lane_that_crosses_anothe
     assert len(fleet_map.patterns) == 2
     assert abs(way[0] + 1) < 0.1
     assert found.weight[np.abs(np.angle(way)) < 0.3].sum() < 0.01
+
+
+@pytest.mark.long
+@pytest.mark.parametrize("seed", range(4))
+def test_a_new_lane_across_four_of_sixty_days_has_its_water_and_its_share_within_the_hour(seed):
+    rng, now_h = np.random.default_rng(seed), 60 * 24
+    courses = rng.uniform(0, 2 * np.pi) + np.radians([0, 50, 130, 200, 275])
+    new, *old = rng.uniform(4, 10, 5) * np.exp(1j * courses)
+    way, sensor = new / abs(new), (30, 0.3, 60, 4000)
+    spans_h = [(hour, hour + 0.5) for hour in range(0, now_h - 24, 24)] + [(now_h - 2, now_h + 1)]
+    rows = [
+        lane(rng, MIDDLE + way * along_m, velocity, hours, *sensor)
+        for velocity, along_m in zip(old, (-1500, -500, 500, 1500), strict=True)
+        for hours in spans_h
+    ]
+    rows = in_order(*rows, lane(rng, MIDDLE, new, (now_h, now_h + 1), *sensor))
+    fleet_map = watched(rng, rows[rows[:, 0] < START_T + (now_h + 1) * HOUR_S], 1).map()
+    (index,) = np.flatnonzero(np.abs(np.array(velocities(fleet_map)) / new - 1) < 0.12)
+    at = MIDDLE + way * np.linspace(-1800, 1800, 20)
+    found = fleet_map.velocity(at.real, at.imag)
+    assert len(found.point[found.pattern == index]) == len(at)
+    assert fleet_map.patterns[index].vessels == pytest.approx(4000 / 60 / abs(new), rel=0.5)

@@ -220,9 +220,17 @@ def test_land_has_answers_only_where_traffic_was_measured():
     assert (answered(), answered(rough=True)) == ([0, 2, 3], [0, 1, 2, 3])
 
 
+def test_the_present_is_not_much_faster_than_any_measured_speed():
+    def drift(x, y):
+        return np.full(len(x), np.log(6)), np.zeros(len(x)), 0.0, 8.0
+
+    found = posterior([Exact(lane(500, 25), 50)], 3600, drift=drift).velocity([2500], [500])
+    assert 25 < found.mean[0, 0] < 35
+
+
 def test_the_present_scales_the_speed_and_adds_its_doubt(sailed):
     def drift(x, y):
-        return np.full(len(x), np.log(0.85)), np.full(len(x), 0.03**2), 0.0
+        return np.full(len(x), np.log(0.85)), np.full(len(x), 0.03**2), 0.0, 0.0
 
     xy = points(50).T
     before, now = (posterior([sailed], 300, drift=d).velocity(*xy) for d in (None, drift))
@@ -264,3 +272,11 @@ def test_only_untidy_water_has_parts_and_they_predict_better(sailed):
         np.bincount(parts.candidate, parts.weight)[mixed], found.weight[mixed]
     )
     assert likelihood(parts, found.point[parts.candidate]) > likelihood(found, found.point) + 0.3
+
+
+def test_a_lane_is_not_offered_far_beyond_its_end():
+    crossing = lane(7000, 5, 2)[:, [0, 2, 1, 4, 3, 5]] - (0, 0, 2000, 0, 0, 0)
+    cells = [Exact(lane(500, 5, 3), 50), Exact(crossing, 50, FIRST + 1)]
+    found = posterior(cells, 3600).velocity([4700, 7000], [500, 500])
+    assert found.pattern[found.point == 0][0] == 0
+    assert found.pattern[found.point == 1].tolist() == [1]

@@ -85,10 +85,21 @@ def _links(pieces: Pieces, ends: Ints, apart: Floats, odds: Floats) -> Links:
         first_s, last_s = pieces.ago_s.take(ends, 1)
         never_met = (last_s > first_s[::-1] + settings.CLOSED_S).any(axis=0)
         kept &= (odds < 0) | ~never_met | (2 * apart < settings.OVERLAP)
+    kept &= ~_bridges(pieces, ends, odds * kept)
     ends, odds = ends.compress(kept, 1), odds[kept]
     n, few = pieces.flow.n[ends], np.where(odds > 0, settings.FRIEND_VESSELS, settings.FOE_VESSELS)
     say = (n / (n + few)).prod(axis=0)
     return Links(ends, odds * say, say)
+
+
+def _bridges(pieces: Pieces, ends: Ints, odds: Floats) -> NDArray[np.bool_]:
+    """A few rows may join a much larger piece, but not two: these are the links beyond the best."""
+    rows, found = pieces.rows[ends], np.zeros(len(odds), bool)
+    few = (rows < settings.FEW_ROWS) & (settings.FEW_ROWS * rows < rows[::-1]) & (odds > 0)
+    side, link = few.nonzero()
+    order = np.lexsort((-odds[link], ends[side, link]))
+    found[link[order][1:]] = np.diff(ends[side, link][order]) == 0
+    return found
 
 
 def _judged(extra: Callable[[Pieces, _Meeting], Floats], pieces: Pieces, ends: Ints) -> Floats:

@@ -26,6 +26,7 @@ class Pieces(NamedTuple):
     flow: process.Fits
     shape: Floats  # (15, n) its moments at weight one
     speed: Floats  # (n,)
+    rows: Ints  # (n,)
     track_m: Floats  # (n,) all that its vessels have sailed in it
     ago_s: Ints  # (2, n) how long its stream has watched since it was first, and last, seen
     travel_m: Floats  # (n,) how far one could have sailed since it began, to a power of two
@@ -95,7 +96,19 @@ def of(census: Census) -> Pieces:
     key = np.array([hash(key) >> 8 << 8 for key in census.keys], np.int64)[census.stream[at]]
     content = np.vstack([shape, n, travel_m, census.noise_m_s[at], disorder]).T.copy()
     return Pieces(
-        *(at, flow, shape, speed, track_m, ago_s, travel_m, ripeness, disorder, alike),
+        *(
+            at,
+            flow,
+            shape,
+            speed,
+            records["count"][at],
+            track_m,
+            ago_s,
+            travel_m,
+            ripeness,
+            disorder,
+            alike,
+        ),
         *(np.sqrt(along2), reach, size2, area, vessels, blur2),
         *(adopted, key + records["id"][at], content),
     )

@@ -63,6 +63,8 @@ _IN_SIGHT_BATCHES = 30  # A track that has missed more has left, whatever the ro
 _SLACK = 100  # Atoms are let go of so many at a time, since that renumbers all their paths.
 _RUN_BLOCK_M = 8 * moments.LEAF_M  # A new cell's size.
 _LATEST_T = 1e12  # Keeps the powers of a wait finite.
+_FIRST_INTERVAL_S, _LOST_SHARE = 20.0, 0.02
+"""The interval that is guessed at first, and again once so few rows continue a track."""
 _SENSOR_ROWS = 100
 """How many rows the estimates of the sensor remember."""
 _PRIOR_ROWS = np.array([10, 10, 0, 10])  # What the first guesses are worth. No interval is usual.
@@ -116,7 +118,9 @@ class Followed(NamedTuple):
 
 class Tracks(msgspec.Struct):
     atoms: NDArray[np.void] = msgspec.field(default_factory=lambda: np.zeros(0, ATOM))
-    sensor: Floats = msgspec.field(default_factory=lambda: np.array([400.0, 0.1, 20.0, 0.1]))
+    sensor: Floats = msgspec.field(
+        default_factory=lambda: np.array([400, 0.1, _FIRST_INTERVAL_S, 0.1])
+    )
     """The variances of position and velocity, the interval, and the variance of a step in speed."""
     sensor_rows: int = 0
     speed_steps: Floats = msgspec.field(default_factory=lambda: np.zeros(0))
@@ -139,6 +143,8 @@ class Tracks(msgspec.Struct):
         room = np.frombuffer(bytearray(self.atoms.data) + bytes(size * ATOM.itemsize), ATOM)
         atom, steps = np.zeros(size, np.int64), np.zeros((size, 7))
         sensor = Gates(*self.sensor[:3].tolist())
+        if lost := self.followed_share < _LOST_SHARE:  # A slower sensor may have taken over.
+            sensor = sensor._replace(interval_s=max(sensor.interval_s, _FIRST_INTERVAL_S))
         gates = np.array(sensor._replace(id_s=np.inf) if self._slow else sensor)
         rows = np.ascontiguousarray(rows)
         used, self.vessels = follow(
@@ -150,7 +156,9 @@ class Tracks(msgspec.Struct):
         self.followed_share += (int(likely.sum()) - size * self.followed_share) / (
             size + _SENSOR_ROWS
         )
-        if self.batches < _SENSOR_ROWS or self.batches % 4 == 0:
+        if found := lost and (likely & (steps[:, 0] != 0)).sum() >= settings.CONFIRMED_HITS:
+            self.sensor[2], self.sensor_rows = sensor.interval_s, 0
+        if found or self.batches < _SENSOR_ROWS or self.batches % 4 == 0:
             self._learn(rows[:, 1:5], steps, likely)
         rise = int(self._confirmed()[atom].sum()) / size - self.tracked_share
         self.tracked_share += rise * (0.1 if rise > 0 else 1 / settings.QUIET_BATCHES)

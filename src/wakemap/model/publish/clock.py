@@ -115,9 +115,8 @@ class Clock(msgspec.Struct):
             moved = self._redate(run, by_s is not None)
         elif run.offset_s and run.leads:
             outlasts = 2 * self.watched.since(self.offset_t) > self.watched.seconds
-            moved = (
-                self._move_all(run) if outlasts and (self.lag_s or not outside.fleet_t) else None
-            )
+            confirmed = outside.fleet_t and not self.lag_s
+            moved = self._move_all(run) if outlasts and not confirmed else None
         if previous and previous[0].offset_s != run.offset_s:
             self.offset_t = self.now
         return Dates((t + run.offset_s).clip(0, MAX_TIME_S), bulk, moved)
@@ -179,7 +178,8 @@ class Clock(msgspec.Struct):
             return by_s
         due_t, proven = outside.fleet_t - self.lag_s, last - self.waiting_t > run.proof_s
         if outside.fleet_t and due_t >= self.now - run.slack_s:
-            if self.lag_s and abs(outside.fleet_t - last) <= run.slack_s:  # It has been put right.
+            put_right = run.batches == 1 and abs(outside.fleet_t - last) <= run.slack_s
+            if put_right and self.lag_s:
                 return float(-self.lag_s)
             if proven and run.in_step[1]:
                 return due_t - last

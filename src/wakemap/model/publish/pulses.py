@@ -131,7 +131,9 @@ class Pulses(msgspec.Struct):
         own = ids[firsts := starts(ids)]
         born = own[table[own, _SECONDS] <= 0]
         table[born, _FIRST_T:], self.paused[born] = (np.inf, t[0]), 0
-        faded = np.exp(-age_s[:, None] / self.memory_s)
+        # A row stands for the time before it. That matters where all vessels report at once.
+        apart_s = min((tick.at_t - tick.before_t) / len(set(t.tolist())), float(seconds.mean()))
+        faded = np.exp(-(age_s[:, None] + apart_s / 2) / self.memory_s)
         weights = np.column_stack(
             [np.ones(len(t)), faded, faded * (t < watched.spans[-1][0])[:, None]]
         )

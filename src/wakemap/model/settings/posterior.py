@@ -28,6 +28,8 @@ SPREAD_TRUST_S = 1000.0
 """The vessel time at which a place's own spread counts as much as the pattern's."""
 MOST_DRIFTED = 0.9
 """The present takes at most this much from the spread of speeds, as the work of past changes."""
+MOST_FASTER = 1.3
+"""No speed of the present is over this times the fastest cell's, or the fastest piece's now."""
 SLOWEST_M_S, MOST_SCATTER = 0.1, 2.0
 """A cell that hardly moves would have any log speed, and any scatter as a share of its speed."""
 
@@ -53,6 +55,8 @@ CELL_M, WIDTHS_M = 1024.0, (3000.0, 5500.0)
 REACH_M, REACH_CELLS = 600.0, 4.0
 """Footprints end at this distance plus a cell size, and so many more while tracks are few. A longer
 reach offers a thin pattern at more points, and makes each point weigh more cells."""
+END_M = 1000.0
+"""A lane's footprints end this far past its last cell: its vessels were seen to go no farther."""
 LEAST_SHARE = 1e-4
 """A pattern with less of a point's traffic is not offered there."""
 

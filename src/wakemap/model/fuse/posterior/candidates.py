@@ -57,7 +57,7 @@ class Solver:
         for key, own in every.items():
             was = earlier.get(key) or Water([], Equations())
             same = was.pieces == own.pieces
-            self._waters[key] = was if same else Water(own.pieces, was.equations)
+            self._waters[key] = was if same else Water(own.pieces, was.equations, ends=key != "")
         return Posterior(list(every.values()), list(self._waters.values()), self._land)
 
 
@@ -159,8 +159,9 @@ class Posterior:
             speed, course, doubt[own], spread[own], misfit[own] = self._fields[index].at(places)
             mean[own] = np.minimum(speed, self._waters[index].fastest)[:, None] * course
             if drift := self._traffic[index].drift:
-                log_ratio, variance, drifted = drift(*places.T)
-                faster[own] = np.exp(log_ratio)
+                log_ratio, variance, drifted, fastest_now = drift(*places.T)
+                most = settings.MOST_FASTER * max(self._waters[index].fastest, fastest_now)
+                faster[own] = np.minimum(np.exp(log_ratio), most / np.hypot(*mean[own].T))
                 doubt[own, 0] += variance
                 spread[own, 0] -= np.minimum(drifted, settings.MOST_DRIFTED * spread[own, 0])
         mean *= faster[:, None]

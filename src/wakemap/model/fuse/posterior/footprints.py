@@ -25,6 +25,7 @@ Land = Callable[[Floats], Mask]
 """Whether each of (n, 2) points is ashore."""
 
 _CELLS_AT_ONCE = 4000  # A megabyte of scratch memory.
+_HEADINGS = 32
 _PAIRS_IN_TILE = 60_000
 """Of points and cells. Fewer would leave numpy's overhead, and more the processor's cache."""
 
@@ -86,6 +87,19 @@ def reaching(box: Floats, place: Floats) -> Ints:
 
 def places(cells: Cells) -> Floats:
     return np.array([*cells["mean"].T[:2], cells["reach_m"]], float)
+
+
+def within_ends(cells: Cells) -> Cells:
+    """A lane's cells, none of which reaches over END_M past all of them, ahead or astern."""
+    cells, turns = cells.copy(), 2 * np.pi * np.arange(_HEADINGS) / _HEADINGS
+    way = np.array([np.cos(turns), np.sin(turns)])
+    along_m = cells["mean"][:, :2] @ way
+    end_m = (along_m + cells["size_m"][:, None] / 2).max(axis=0)
+    course = (cells["mean"][:, 2:] @ way).argmax(axis=1)
+    both = np.array([course, (course + _HEADINGS // 2) % _HEADINGS])
+    left_m = (end_m[both] - along_m[np.arange(len(cells)), both]).min(axis=0)
+    cells["reach_m"] = np.minimum(cells["reach_m"], left_m + settings.END_M)
+    return cells
 
 
 def tiles(xy: Floats, near: Near) -> Iterator[Tile]:

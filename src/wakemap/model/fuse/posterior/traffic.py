@@ -24,20 +24,24 @@ class Traffic(NamedTuple):
     """In watched time."""
     trust: Callable[[], tuple[float, bool]] = lambda: (1, False)
     """See `Present.trust`."""
-    drift: Callable[[Floats, Floats], tuple[Floats, Floats, float]] | None = None
+    drift: Callable[[Floats, Floats], tuple[Floats, Floats, float, float]] | None = None
     """See `Present.speed`. The long run has none."""
 
 
 class Water:
     """All that follows from some pieces alone. It serves for as long as they stay the same."""
 
-    def __init__(self, pieces: Sequence[bytes], equations: Equations) -> None:
+    def __init__(self, pieces: Sequence[bytes], equations: Equations, ends: bool = False) -> None:
+        """With `ends`, they are a pattern's, which reaches only so far past its ends if a lane."""
         self.pieces, self.equations, self.cells = pieces, equations, stored.joined(pieces)
         sizes = np.fromiter(map(len, pieces), int) // stored.STORED.itemsize
         self.piece = np.arange(len(pieces)).repeat(sizes)
         """Of each cell."""
         self.seconds = np.bincount(self.piece, self.cells["seconds"], len(pieces))
         self.places = footprints.places(self.cells)
+        if ends and len(self.cells) and not self.breadth:
+            self.cells = footprints.within_ends(self.cells)
+            self.places = footprints.places(self.cells)
         self.solved: tuple[object, Field] | None = None
         """The last field, and what else it was solved with."""
 

@@ -58,15 +58,17 @@ class Present:
         """(c,): a cell's seconds times this are the vessels to expect in it."""
         return self.vessels(long_run) / self._cells_s.clip(1e-9)
 
-    def speed(self, pattern: int, x: Floats, y: Floats) -> tuple[Floats, Floats, float]:
+    def speed(self, pattern: int, x: Floats, y: Floats) -> tuple[Floats, Floats, float, float]:
         """The log of its speed now over the long run's, and the variance of that. Then the variance
-        of log speed that its changes have added to the long run's spread."""
+        of log speed that its changes have added to the long run's spread, and the speed of its
+        fastest piece now."""
         at, change = self._change(pattern)
         steps, seconds = self._records["drift"][at], self._cells_s[at]
         drift = (steps + (steps > 0) / 2) * pulses.DRIFT_STEP  # It was rounded down.
         drifted = drift**2 @ seconds / seconds.sum()
         mean, variance = change.at(np.column_stack([x, y])) if change else np.zeros((2, len(x)))
-        return mean, variance, float(drifted)
+        fastest = (self._speed[at] * np.exp(self._speeds[:, at].max(axis=0))).max()
+        return mean, variance, float(drifted), float(fastest)
 
     def faster(self, pattern: int) -> float:
         """Its mean speed now, over the long run's."""

@@ -1,0 +1,29 @@
+# Lanes that cross
+
+**Problem.** A lane at 9.5 m/s was one pattern with a lane at 4 m/s that it crossed. A slow sensor stated no noise, so its noise counted as a harbour's
+disorder. That blurs velocities by 38%, and the older lane then took in the younger.
+
+The yardstick was a grid: 0 to 135 degrees, 2 to 9.5 m/s, one lane 0 to 24 hours older, reports every 5 to 60 s, and noise of 0.1 to 1 m/s. Later grids add
+4 degrees of spread in course, and four craft. Against it stood the New York week at 30 craft, which 0.5.0 lists as 44 patterns with 0.979 of the track.
+
+| Tried | Joined | New York |
+|---|---|---|
+| 0.5.0 | 61 on the first grid | 44, 0.979 |
+| Take 0.5 m/s of noise for granted | 32 on it: no help at 1 m/s | |
+| Measure noise by the misfit of distance and velocity | 50 of 240 on the second, harder grid | |
+| And no blur for established pieces on one water, which also repel | 8 of 240 | 74, 0.974 |
+| And end a piece's tail at 45% | | 77, 0.967 |
+| Noise from the median step of speed | 2 of a fresh 240 | 97, 0.892 |
+| From its lowest tenth | 4 of those | 77, 0.933 |
+| **From the median, only if the steps spread as noise does; no repulsion** | 3 of those | 50, 0.975 |
+
+Real ferries change speed by 0.8 m/s from one report to the next, so every plain estimate took manoeuvres for noise, and the harbour came apart. Their steps
+spread far more widely than a normal's: the ninth decile is 10 to 70 times the first quartile in most sectors, against 5.2. The rest are over 1.5 m/s, but for two.
+
+Six of the eight that were left came from the origin, not the join: an old piece's heavy tail took in a lane of half its speed, one vessel at a time.
+The three that remain cross at 20 degrees and one speed, with noise or spread of a like size.
+
+The grid also showed 12% of the weight on a closed direction, by another road. In untidy water each pool is mirrored, "for vessels that come back", and noise
+makes water untidy. A pattern that nothing runs against is no longer mirrored.
+
+`tests/model/test_crossings.py` draws 96 cases of the grid, and has 16 reversed lanes, and a new lane across four of 60 days.
