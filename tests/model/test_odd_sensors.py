@@ -41,8 +41,9 @@ def test_lone_rows_across_parallel_lanes_neither_join_them_nor_make_another(seed
     assert len(scenes.fuse(fleet.bodies).patterns) == 8
 
 
-def test_twenty_batches_dated_next_year_cost_no_accuracy_later():
-    rows = in_order(lane(np.random.default_rng(0), 8000 + 8000j, 6, (0, 3), 30, an_hour=120))
+@pytest.mark.parametrize("seed", range(4))
+def test_twenty_batches_dated_next_year_cost_no_accuracy(seed):
+    rows = in_order(lane(np.random.default_rng(seed), 8000 + 8000j, 6, (0, 3), 30, an_hour=120))
     batches, answers = cut(rows[rows[:, 0] < START_T + 3 * HOUR_S], 60), []
     for off_s in 0, 365 * 24 * HOUR_S:
         wrong = [its + off_s * np.eye(6)[0] * (40 <= k < 60) for k, its in enumerate(batches)]

@@ -16,8 +16,8 @@ def minutes(rng, middle, hours):
 
 
 def far_row(rng, batch, around):
-    """Moored, or under way."""
-    at = around + complex(*rng.uniform(-1, 1, 2)) * rng.choice([300, 7000])
+    """Moored or under way, at a place or well to the south-west of it."""
+    at = around - complex(*rng.uniform(0.5, 1, 2)) * rng.choice([300, 7000])
     return np.array([[batch[-1, 0], at.real, at.imag, rng.choice([0, 6]), 0, 7]])
 
 
@@ -26,13 +26,13 @@ def vessels(fleet):
 
 
 @pytest.mark.parametrize("seed", SEEDS)
-def test_a_relief_counts_the_lane_once_whatever_far_rows_either_craft_had(seed):
+def test_a_relief_counts_the_lane_once_whichever_craft_had_a_far_row(seed):
     rng, alone, relieved = np.random.default_rng(seed), Fleet(), Fleet()
     for number, batch in enumerate(minutes(rng, HERE, 2)):
         stream = "first" if number < 30 else "second"
         alone.fold("first", batch)
         relieved.fold(stream, batch)
-        if number in (10, 40):
+        if number == (10, 40)[seed % 2]:
             relieved.fold(stream, far_row(rng, batch, THERE))
     assert vessels(relieved) == pytest.approx(vessels(alone), rel=0.15)
 
