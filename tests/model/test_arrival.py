@@ -7,6 +7,9 @@ import pytest
 from passages import HOUR_S, START_T, Fleet, cut, in_order, lane
 from sizes import FULL
 
+from wakemap import model
+from wakemap.batch import Batch
+
 SEEDS = range(6 if FULL else 1)
 DAY_S, YEAR_S = 24 * HOUR_S, 365 * 24 * HOUR_S
 TIME = np.eye(6)[0]
@@ -49,8 +52,24 @@ def live(seed):
 
 
 @cache
-def truth(seed, ids=True):
-    return described(Fleet().fold("craft", *live(seed), ids=ids))
+def truth(seed):
+    return described(Fleet().fold("craft", *live(seed)))
+
+
+def followed(seed, fold):
+    """As `described`, once `fold` has had each live batch. But the vessels now are the mean of the
+    last ten batches, since a pulse is rounded in steps of a sixth."""
+    fleet, batches, seen = Fleet(), live(seed), []
+    for number, batch in enumerate(batches):
+        fold(fleet, batch)
+        seen += [described(fleet)] if number >= len(batches) - 10 else []
+    now = np.mean([[each[1] for each in lanes] for lanes in seen], axis=0)
+    return [(own[0], vessels, *own[2:]) for own, vessels in zip(seen[-1], now, strict=True)]
+
+
+@cache
+def live_truth(seed, ids=True):
+    return followed(seed, lambda fleet, batch: fleet.fold("craft", batch, ids=ids))
 
 
 def late(rng, batches, _):
@@ -127,10 +146,12 @@ CLOCKS = {
 @pytest.mark.parametrize("where", ["same batch", "own batches", "another craft"])
 @pytest.mark.parametrize("clock", CLOCKS)
 def test_a_minority_with_a_wrong_clock_changes_no_other_lane(clock, where, seed):
-    rng, fleet, span_s = np.random.default_rng(seed), Fleet(), story(seed)[1]
+    rng, span_s = np.random.default_rng(seed), story(seed)[1]
     hours = rng.uniform(0, 2), 3
     bad = lane(rng, 30_000 + 30_000j, 6, hours, span_s, an_hour=rng.choice([10, 30]))
-    for batch in live(seed):
+
+    def fold(fleet, batch):
+        nonlocal bad
         own = bad[bad[:, 0] // span_s == batch[0, 0] // span_s]
         bad = bad[bad[:, 0] // span_s != batch[0, 0] // span_s]
         if len(own):
@@ -140,7 +161,8 @@ def test_a_minority_with_a_wrong_clock_changes_no_other_lane(clock, where, seed)
         else:
             fleet.fold("craft", batch)
             fleet.fold("craft" if where == "own batches" else "other", *[own][: len(own)])
-    assert_alike(described(fleet), truth(seed))
+
+    assert_alike(followed(seed, fold), live_truth(seed))
 
 
 @pytest.mark.parametrize("seed", SEEDS[:3])
@@ -149,8 +171,11 @@ def test_a_minority_with_a_wrong_clock_changes_no_other_lane(clock, where, seed)
 def test_a_clock_that_is_wrong_for_a_while_changes_nothing(off_s, ids, seed):
     start_t = START_T + HOUR_S * np.random.default_rng(seed).uniform(2, 2.6)
     end_t = start_t + (1200 if off_s > 0 else np.inf)
-    batches = [rows + off_s * TIME * (start_t < rows[0, 0] < end_t) for rows in live(seed)]
-    found, right = described(Fleet().fold("craft", *batches, ids=ids)), truth(seed, ids)
+
+    def fold(fleet, rows):
+        fleet.fold("craft", rows + off_s * TIME * (start_t < rows[0, 0] < end_t), ids=ids)
+
+    found, right = followed(seed, fold), live_truth(seed, ids)
     if not ids:  # Slow reports take some batches to show the step, and those keep their dates.
         found = [(*own[:3], true[3], own[4]) for own, true in zip(found, right, strict=True)]
     assert_alike(found, right)
@@ -189,3 +214,32 @@ def test_two_sensors_of_one_craft_whose_clocks_differ_both_count():
         halves = (rows[rows[:, 5] % 2 == half] + 120 * half * TIME for half in (1, 0))
         fleet.fold("craft", *(half for half in halves if len(half)))
     assert_alike(described(fleet), truth(0))
+
+
+@pytest.mark.parametrize("seed", range(24 if FULL else 3))
+def test_no_jumble_of_clocks_orders_and_restarts_breaks_a_body(seed):
+    rng, batches = np.random.default_rng(seed), live(seed % 3)
+    learner, fine, coarse, at, off_s, pace = model.Learner(), b"", b"", 0, 0, 1
+    for step in range(200):
+        if rng.random() < 0.15:
+            off_s = rng.choice([0, 0, 30, -100, 400, -4000, YEAR_S, -START_T, -1e9, 2e9, 2e12])
+        if rng.random() < 0.05:
+            at, pace = rng.integers(len(batches)), rng.choice([0, 1, 1, 1])
+        rows = batches[(at := at + 1) % len(batches)][: rng.choice([1, 9, 200, 200])]
+        t = (START_T + (rows[:, 0] - START_T) * pace + off_s).clip(0)
+        t[: rng.choice([0, 0, 0, 1, 5])] = rng.choice([0, START_T, 4e9])
+        fleet_t = int(rng.choice([0, START_T + 60 * step, t[-1]]))
+        hint = model.Hint(b"", step // 150, (), fleet_t, 60 * step * (seed % 2))
+        if rng.random() < 0.03:
+            learner = model.Learner.resume(fine)
+        elif rng.random() < 0.03:
+            learner.absorb(Fleet().fold("other", rows + off_s * TIME).fine["other"], hint)
+        track = rows[:, 5].astype(np.int64) if seed % 4 else None
+        old, fine = (fine, coarse), learner.fold(Batch(t, *rows.T[1:5].copy(), track), hint)
+        for before, after in zip(old, (fine, coarse := model.publish(coarse, fine)), strict=True):
+            assert model.patch(before, model.diff(before, after)) == after
+        if step % 20 == 0:
+            assert model.Learner.restore(learner.state()).state() == learner.state()
+            for pattern in model.Fuser().fuse({"craft": coarse}).patterns:
+                assert np.isfinite(pattern.vessels)
+                assert 0 <= pattern.first_seen <= pattern.last_seen

@@ -142,6 +142,18 @@ def test_a_young_stream_takes_over_a_finished_one(fate, monkeypatch):
     assert origin.learners.fold(traffic[33], YOUNG, *both) == after
 
 
+def test_a_batch_that_the_model_fails_on_takes_no_absorbed_stream_with_it(monkeypatch):
+    origin, traffic, young = Origin(), batches(61), (b"", b"")
+    for batch in traffic[:30]:
+        origin.save(batch)
+    for batch in traffic[30:60]:
+        young = origin.learners.fold(batch, YOUNG, *young)
+    monkeypatch.setattr(model.Learner, "_settle", lambda _: monkeypatch.undo() or 1 / 0)
+    _, fine = origin.learners.fold(traffic[60], YOUNG, *young, {STREAM: origin.bodies[1]})
+    assert (origin.learners.failures, model.measurements(fine)) == (1, sum(map(len, traffic)))
+    assert model.Fuser().fuse({"a": fine}).other < 0.2 * model.measurements(fine)
+
+
 def test_slow_folds_bring_the_checkpoint_forward(monkeypatch):
     monkeypatch.setattr(learners, "time", SimpleNamespace(thread_time=itertools.count().__next__))
     origin = Origin()

@@ -5,10 +5,12 @@ import logging
 import time
 from collections.abc import Mapping
 from contextlib import suppress
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
+
+import numpy as np
 
 from wakemap import model
-from wakemap.batch import Batch
+from wakemap.batch import ONLY_COUNTED, Batch
 from wakemap.node import moments
 from wakemap.node.adoption import Adoption
 from wakemap.node.relearning import Relearning
@@ -98,6 +100,10 @@ class Learners:
                 stream_name(key),
             )
             self.failures += 1
+        if batch:  # The streams that it absorbs, and the rows given back, need not go with it.
+            with suppress(Exception):
+                counted = replace(batch, track=np.full(len(batch), ONLY_COUNTED))
+                return self._learn(counted, key, body, fines, largest, rows, hint, later)
         kept = body if largest == key else fines[largest], fines[largest]
         return Folded(*(model.only_counted(old, rows - model.measurements(old)) for old in kept))
 
