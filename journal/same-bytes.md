@@ -20,15 +20,17 @@ vessel's old fingerprints were those of its next reports. A row that is found by
 
 ## Ledgers of 0.5.0 and before
 
-They hold only fingerprints. Refusing whenever some were missing would have stopped every daily `today.csv`. But the hash is
-one to one in each step. Undone with a row's vessel and position, it gives a time, or 64 bits of noise. So one pass over the
-file finds the row that a fingerprint was, and one more finds all that moved by as much. A ferry can be at yesterday's exact
-position, so a run counts as these rows only if three under way are found before three are missed. That was not enough: see [the ferry](bug-old-ledger-swallows-next-day.md). If a drifting clock uses up
-a few seconds of this, the file is refused.
+They hold only fingerprints, and rows may now be dated or placed otherwise. Refusing whenever some are missing would stop every daily `today.csv`.
+But the hash is one to one in each step. Undone with a row's vessel and position, it gives a time, or 64 bits of noise. So one pass over the file
+finds the row that a fingerprint was.
 
-A row that such a release put elsewhere, by a wrong heading, or read half written, has no word to undo it by. If the run's other rows are here, its lost ones are
-taken for the first unknown rows of the same seconds, provided that none is left over among the known. If none of its rows is here, the file is refused when it has the
-same name, or radar targets at the very times at which the run's batches begin and end. Another boat's log can be refused so, and `--again` is then exact.
+| Design | Result |
+|---|---|
+| Pass over the rows that are found at other times | Lost 558 of 720 rows of [a ferry's next day](bug-old-ledger-swallows-next-day.md) |
+| Take unknown rows for a run's lost ones of the same seconds | Lost all 800 rows of [other vessels](bug-old-ledger-swallows-other-vessels.md) |
+| **Pass over a row only on an exact match; use both signs only to refuse** | A wrong guess costs a refusal, and `--again` is then exact unless rows are shared |
+
+So a growing log that 0.5.0 dated otherwise, or caught in half a line, has to be split once. The signs are listed in `sensors/_old_runs.py`.
 
 ## Other ledgers
 

@@ -105,6 +105,8 @@ hear them give each mark equally often.
 **The only feed** told nobody what it counted, and judged that it was alone by what it had seen since its boot. Always offering is simplest, but
 drains a million rows in four hours and not four minutes. So counted reports are always named, and witnesses remember which craft have had feeds.
 Only if none knows of another are offers left out. The only feed now costs 7 bytes a report, where it cost none.
+That rule, and its test, had to go: a feed cannot know that it is the only one, since another may be listening while its craft is off. If the counter is then off
+when that craft returns, only witnesses who were told can stop the backlog from counting twice.
 
 **Partitions cannot be mended.** A side cannot know what the other heard, and a saved row is never taken back. So one side must wait until the
 heal. A harbour with no majority would then learn nothing, and beyond 50,000 reports it would double all the same.

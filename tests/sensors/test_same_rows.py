@@ -5,6 +5,7 @@ import random
 import subprocess
 import tarfile
 import time
+from dataclasses import replace
 
 import numpy as np
 import pytest
@@ -114,11 +115,11 @@ def test_other_vessels_of_the_same_hours_are_new(read):
 
 
 def test_a_mark_of_0_5_0_is_found_past_a_late_row_and_refuses_a_mended_line(read):
-    for before, after, rows in GROWN["a late row"], GROWN["a clock that starts late"]:
-        assert known(read(after), saved_mark(read(before), "0.5.0")) == rows
-    before, after, _ = GROWN["half a line"]
-    with pytest.raises(WakemapError):
-        known(read(after), saved_mark(read(before), "0.5.0"))
+    before, after, rows = GROWN["a late row"]
+    assert known(read(after), saved_mark(read(before), "0.5.0")) == rows
+    for before, after, _ in GROWN["half a line"], GROWN["a clock that starts late"]:
+        with pytest.raises(WakemapError):
+            known(read(after), saved_mark(read(before), "0.5.0"))
 
 
 def test_an_interrupted_again_goes_on_where_it_was(feed, tmp_path):
@@ -133,15 +134,13 @@ def test_an_interrupted_again_goes_on_where_it_was(feed, tmp_path):
             assert craft.rows() == sorted([*range(T, T + 1000)] * times)
 
 
-def test_old_fingerprints_are_found_under_a_drifting_clock_but_not_in_another_days_berths(read):
-    rows = read(boat_log(90)).reports
-    drifted = np.concatenate([rows[i : i + 1].fingerprints(7 * i) for i in range(len(rows))])
-    held = _old_runs.as_held(rows, rows.fingerprints(), [np.sort(drifted)])
-    assert set(held) == set(drifted)
-    next_day = read(boat_log(90, first_s=86_400)).reports
-    next_day.north[next_day.vx > 1] += 1e-4
-    prints = next_day.fingerprints()
-    assert (_old_runs.as_held(next_day, prints, [np.sort(rows.fingerprints())]) == prints).all()
+def test_an_old_run_is_found_under_a_drifting_clock_but_not_in_another_days_berths(read):
+    rows = (reading := read(boat_log(90))).reports
+    assert refuses(old_run(replace(rows, t=rows.t + 7200 + np.arange(len(rows)) / 100)), reading)
+    elsewhere = replace(rows, t=rows.t - 86_400, north=rows.north + 1e-4 * (rows.vx > 1))
+    assert not refuses(old_run(elsewhere), reading)
+    rows = (reading := read(FIRST)).reports
+    assert refuses(old_run(replace(rows, t=rows.t - 43_200)), reading)
 
 
 @pytest.mark.parametrize(
@@ -159,9 +158,11 @@ def test_an_earlier_releases_files_are_not_counted_again_and_its_backlog_goes_ou
         until(lambda: len(craft.rows()) >= 15)
         assert finish(feed(write_table(tmp_path / "whole.csv", 310), craft))["saved"] == 10
         finish(feed(write_table(tmp_path / "part.csv", 1000, first=10_000), craft))
-        (tmp_path / "boat.log").write_text(boat_log(200, first_s=20_000))
-        for saved in 420, 0:
-            assert finish(feed(tmp_path / "boat.log", craft))["saved"] == saved
+        (log := tmp_path / "boat.log").write_text(boat_log(200, first_s=20_000))  # Dated anew.
+        assert "an earlier release may have" in finish(feed(log, craft), code=1)["stderr"]
+        for seconds, saved in (80, 60), (200, 360):  # Its old rows now have keys.
+            log.write_text(boat_log(seconds, first_s=20_000))
+            assert finish(feed(log, craft))["saved"] == saved
     seconds = sorted(round(t) - T for t in then["rows"] + craft.rows())
     assert [s for s in seconds if not 20_000 <= s < 30_000] == [
         *range(310),
@@ -275,11 +276,12 @@ def old_run(reports, same_name=False):
     return _old_runs.Run(same_name, [(its.fingerprints(), its.t[0], its.t[-1]) for its in parts])
 
 
-def known_to(run, reading):
-    rows, names = _old_runs.old_names(reading, [run], np.zeros(len(reading.reports), bool))
-    found = np.isin(reading.fingerprints, run.held)
-    found[rows] |= np.isin(names, run.held)
-    return np.flatnonzero(found).tolist()
+def refuses(run, reading):
+    try:
+        _old_runs.check(reading, [run], np.zeros(len(reading.reports), bool))
+    except WakemapError:
+        return True
+    return False
 
 
 def radar_log(seconds, heading, ais=False):
@@ -293,23 +295,19 @@ def radar_log(seconds, heading, ais=False):
     return "\n".join(lines)
 
 
-def test_a_line_that_0_5_0_read_half_written_is_known_when_whole(read):
-    grown = read(FIRST + ais_rows([19], 7).splitlines()[-1])
-    assert known_to(old_run(read(FIRST[:-2]).reports), grown) == list(range(100))
+def test_a_line_that_0_5_0_read_half_written_refuses_its_file(read):
+    assert refuses(old_run(read(FIRST[:-2]).reports), read(FIRST))
 
 
-def test_targets_that_0_5_0_put_elsewhere_are_known_among_its_other_rows_or_else_refused(read):
-    run = old_run(read(radar_log(50, heading=0, ais=True)).reports)
-    assert known_to(run, read(radar_log(80, heading=90, ais=True))) == list(range(100))
-    with pytest.raises(WakemapError, match="an earlier release may have sent"):
-        known_to(old_run(read(radar_log(50, heading=0)).reports), read(radar_log(80, heading=90)))
+@pytest.mark.parametrize("ais", [False, True])
+def test_targets_that_0_5_0_put_elsewhere_refuse_their_log(read, ais):
+    assert refuses(old_run(read(radar_log(50, 0, ais)).reports), read(radar_log(80, 90, ais)))
 
 
 def test_other_vessels_of_0_5_0s_hours_are_new_unless_the_file_has_its_name(read):
-    others = read(FIRST.replace(",3670", ",3680"))
-    assert known_to(old_run(read(FIRST).reports), others) == []
-    with pytest.raises(WakemapError, match="an earlier release may have sent"):
-        known_to(old_run(read(FIRST).reports, same_name=True), others)
+    others = read(FIRST.replace(",3670", ",3680").replace("368000000", "367000000"))
+    assert not refuses(old_run(read(FIRST).reports), others)
+    assert refuses(old_run(read(FIRST).reports, same_name=True), others)
 
 
 def test_a_ferry_at_yesterdays_positions_is_not_taken_for_yesterdays_rows(read):
@@ -320,7 +318,7 @@ def test_a_ferry_at_yesterdays_positions_is_not_taken_for_yesterdays_rows(read):
             for s in seconds
         ).replace(",0.0,", ",1.5,")
 
-    assert known_to(old_run(read(day(0)).reports, same_name=True), read(day(1))) == []
+    assert not refuses(old_run(read(day(0)).reports, same_name=True), read(day(1)))
 
 
 def test_one_vessels_rows_of_another_ledgers_file_are_refused(read):

@@ -92,10 +92,6 @@ class _Rows:
             if _digest(self._prints[its]) == mark.digest:
                 rows[its] = True
                 return rows
-        if not mark.claim:  # 0.5.0 may have dated them all earlier or later.
-            first = self._reports[its := self._as_written[: mark.rows]]
-            later_ms = np.rint(mark.first_t * 1e3) - np.rint(first.t.min() * 1e3)
-            rows[its] = _digest(first.fingerprints(later_ms)) == mark.digest
         return rows
 
     def suspected(self, mark: Mark) -> Mask:
@@ -107,9 +103,11 @@ class _Rows:
         sampled = np.isin(self._prints >> np.uint64(1), np.array(mark.sample, np.uint64)).any()
         if sampled or (self._is_log and not mark.claim):  # 0.5.0 read logs otherwise.
             rows |= (mark.first_t <= self._t) & (self._t <= mark.last_t)
-        first = self._as_written[: mark.rows]  # A mark of 0.5.0 says no more than this.
-        if (len(first), self._t[first].min(), self._t[first].max()) == _span(mark):
-            rows[first] |= not mark.claim
+        if not mark.claim:  # It says no more than this. Its rows may all be dated otherwise.
+            first = self._reports[its := self._as_written[: mark.rows]]
+            moved = first.fingerprints(np.rint(mark.first_t * 1e3) - np.rint(first.t.min() * 1e3))
+            span = len(first), first.t.min(), first.t.max()
+            rows[its] |= span == _span(mark) or _digest(moved) == mark.digest
         return rows
 
 

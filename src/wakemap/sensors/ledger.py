@@ -136,7 +136,7 @@ class Ledger(Outbox):
             batches += self._batches(f"{old} AND {_DURING}", first_t - _DAY_S, last_t + _DAY_S)
             batches += self._batches(f"{old} AND substr(source, ?) = ?", -len(name), name)
             batches = list({batch.id: batch for batch in batches}.values())
-            names.append(_old_runs.old_names(reading, _runs_without_keys(batches, name), keyed))
+            _old_runs.check(reading, _runs_without_keys(batches, name), keyed)
         return self._history(batches, names, keyed)
 
     def note_saved(self, reading: Reading, rows: Mask) -> None:

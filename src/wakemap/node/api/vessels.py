@@ -15,7 +15,7 @@ from wakemap.node.driver import Driver
 from wakemap.node.storage.marks import Marks
 
 _IDLE_TICK_S = 3.0  # It only looks whether it has become a witness, one of three.
-_DEAF_S = 120.0  # Until then, a receiver that has yet to give a line is neither live nor silent.
+_DEAF_S = 60.0  # Until then, a receiver that has yet to give a line is neither live nor silent.
 _MOST_FEEDS = 1000
 _Seconds = Annotated[float, Meta(ge=0, le=1e10)]
 _Mark = Annotated[int, Meta(ge=0, lt=1 << 8 * MARK_BYTES)]
