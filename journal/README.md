@@ -4,6 +4,21 @@ One entry for each design decision: the problem, the options with their numbers,
 records its own time, so its figures and file names may be older than the code. [The manual](../README.md#documentation)
 has today's.
 
+## Bugs
+
+Each `bug-NAME.md` says who found one bug, how it showed, its cause, its fix and its test. Bugs with one cause point to one of these accounts:
+
+- [A retired craft hands over by itself](handing-over.md)
+- [Rows go back in the fold that heeds a discard](late-discards.md)
+- [Two rosters, of which neither has all of the other](rival-rosters.md)
+- [A restore, and its era](a-restore-and-its-era.md)
+- [Why the remaining waits are needed](waits.md)
+- [Spreading on any links](spreading-on-any-links.md)
+- [Lanes that cross](crossing-lanes.md)
+- [Rows in any order, on any clock](order-and-clocks.md)
+- [A row leaves the disk only once its fate is known](a-rows-fate.md)
+- [The same bytes are the same rows](same-bytes.md)
+
 ## The job, and how it is measured
 
 - [The job and its number](the-job.md)

@@ -8,4 +8,6 @@ and as an island never again.
 **Fix.** That state is gone: a craft is retired or it is not. [The hand-over](handing-over.md) has the design and its
 cost.
 
+The first script now fails, since the command that it kills has already retired the craft.
+
 **Test.** The storms of `tests/replication/test_hand_over.py`.

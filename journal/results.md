@@ -554,3 +554,22 @@ those on radios. `baseline` was not run again: it had 69.8 kbit/s, 831 ms of fre
 | kbit/s | Fresh, ms | As read, ms | Save, ms | Point p50, p99, ms | 10,000 points, p50, ms | Cores | MB | Right of 12 |
 |---|---|---|---|---|---|---|---|---|
 | 38.7 | 910 | 1,916 | 24.2 | 102, 142 | 685 | 18.8 | 183 | 12 |
+
+## Release 0.6.0
+
+What the fixes cost on direct links. `wakemap bench --craft 300 --seconds 65 --warm-up 30 --seed 51 --no-maps` ran on 0.5.0 (`b9d47c1`) and on
+`5939859` alternately, three times each, on 32 cores that ran nothing else. `5939859` has most of the fixes, but not the last.
+
+| | 0.5.0 | `5939859` |
+|---|---|---|
+| Busiest craft, kbit/s | 38.3, 38.2, 38.0 | 38.8, 39.5, 42.0 |
+| Freshness, p99, ms | 924, 918, 916 | 947, 954, 941 |
+| Save, p99, ms | 47, 44, 43 | 48, 51, 61 |
+| Point query, p50, ms | 139, 135, 130 | 142, 148, 151 |
+| The same, p99 | 217, 200, 186 | 262, 313, 366 |
+| The same, during the cold start | 2,282, 757, 560 | 2,168, 2,985, 5,463 |
+| Cores | 20.4, 19.9, 19.1 | 22.7, 23.1, 23.3 |
+| Largest craft, MB | 199, 202, 199 | 200, 202, 203 |
+
+In every run all craft agreed, 7.6 to 8.0 s after the traffic. The cost was not divided among the fixes. The runs are too short to fill
+the rows that each craft now retains. Radios, partitions and old fleets were not timed.
