@@ -9,15 +9,16 @@ tombstone that dropped the live stream (3,000 rows gone). Sums cannot be subtrac
 | Option | Verdict |
 |---|---|
 | A flag that the operator gives | Forgotten when it matters. Kept only for images, as the file `restored` |
-| Inode and birth time | Python has no birth time on Linux, and a copy written in place keeps both |
-| An empty file for each boot, whose inode and ctime are in the ledger | Chosen: no program can set a ctime, and an empty file fits a full disk |
+| Inodes and ctimes, which no program can set | Built first, and broken by an independent model within the hour: a `chown` that changed nothing made a healthy fleet save nothing |
+| Inodes and times of birth, from `statx` | Chosen. Where a file system has none, one empty file's ctime stands in |
 | Ask two keepers and the voters after every boot | A minority would answer no read after a reboot, and an island's new stream is still missed |
 
-The ledger's own files are stamped too. A craft's write leaves ctime equal to mtime, and `cp -p` or `tar` does not.
-A test found that a missing journal, made anew, gets its old inode. So the mark's name holds the number of files.
-A folder of an earlier release has no stamp, but its last written file shows the same sign.
-Unnoticed: an image, such a folder copied without its times, and a plain `cp` of only the ledger's files over those of the same boot.
-A `chown` or a move to another file system costs a needless roll call.
+A copy that is written over the files in place keeps both. So each boot replaces an empty file that the ledger names, and every
+10 s another is named after the last saved batch. Empty files fit a full disk. A folder of an earlier release has no stamp, but
+files that were written before they were born are a copy.
+
+Unnoticed: an image; an earlier release's folder, copied without its times; and a copy written in place that lacks at most the last
+10 s of own batches before a crash. A move to another file system costs a needless roll call.
 
 ## What a craft in doubt may do
 
@@ -45,12 +46,15 @@ Left open, each needing such a late copy:
 - It comes between a sensor's `absent` and its craft's first absorption, a few batches later. That one batch may count twice.
 - Copies from two different restores of the whole fleet are mixed.
 
-A craft that is added before the last copy has been up also counts as a witness, though it knows nothing.
+The same model showed that a spare which had never run was taken for a witness, so 1,000 saved rows were erased. An added craft
+now counts as one only after it has asked one. A craft that no other copy's roster lists is still not awaited: what only its copy holds is dropped.
+It also found a circle, now cut: a sensor that was ahead needed a claim, which a full keeper held up while the disk was in doubt.
 
 ## Checks, and cost
 
 `tests/replication/test_restores.py`, `tests/node/test_place.py`, `models/restores.pml`, and `python -m wakemap.lab.dst --restores`.
 The first 45 such storms left batches `pending` in four: their stream was in no copy. They are now `absent`.
+Another left a closed stream whose fine body no copy had, which is now claimed and so settled.
 
 A restored craft answers no read until every craft has been up. A restored fleet saves nothing until then either.
 Each answer to a roll call is about 25 bytes longer for each stream of the caller.

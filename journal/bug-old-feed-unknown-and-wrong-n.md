@@ -10,4 +10,5 @@ read off published summaries. Noting what this craft folded would have been simp
 
 **Test.** `test_a_feed_that_left_the_table_is_still_answered_truly`, `test_a_repeat_is_told_its_own_place`. Every checker now demands the batch's own place.
 
-**Cost.** About 40 bytes in a commit that happens anyway, whenever the feed changes. After a lost disk, feeds beyond the 64 are still `unknown`.
+**Cost.** Up to 2 KB in a commit that happens anyway, whenever the feed changes. A record for each fact, without
+a limit of 128 boots, failed the tests that the ledger levels off. After a lost disk, feeds beyond the 64 are still `unknown`.

@@ -1,6 +1,7 @@
 """A craft tells its own data folder from a copy, however that was put back."""
 
 import shutil
+import signal
 import subprocess
 import time
 from pathlib import Path
@@ -41,6 +42,21 @@ def test_a_folder_that_is_renamed_or_copied_from_is_no_copy(tmp_path):
     assert not boot((tmp_path / "a").rename(tmp_path / "b"))
 
 
+@pytest.mark.parametrize("command", ["chown -R $(id -u) .", "chmod -R go= .", "cp -al . ../links"])
+def test_a_folder_whose_files_only_changed_hands_is_no_copy(tmp_path, command):
+    boot(tmp_path / "data")
+    subprocess.run(command, shell=True, cwd=tmp_path / "data", check=True)
+    assert not boot(tmp_path / "data")
+
+
+def test_a_copy_of_an_earlier_boot_is_noticed_although_it_was_written_in_place(tmp_path):
+    boot(tmp_path / "data")
+    shutil.copytree(tmp_path / "data", tmp_path / "backup")
+    boot(tmp_path / "data")
+    subprocess.run("cp -r backup/. data", shell=True, cwd=tmp_path, check=True)
+    assert boot(tmp_path / "data")
+
+
 def test_a_provisioned_folder_may_be_copied_before_its_first_boot(tmp_path):
     with Store(tmp_path / "made", "fleet/0") as store:
         store.commit({"state": b"new"})
@@ -61,8 +77,6 @@ def test_a_copy_from_an_earlier_release_is_noticed_if_it_kept_its_times(tmp_path
     "restore",
     [
         "rm -r data; cp -a backup data",
-        "cp -r backup/. data",
-        "cp -p backup/ledger.db backup/ledger.recent* data",
         "tar -C backup -c . | tar -C data -x",
         "rm data/ledger.recent*",
         "touch data/restored",
@@ -95,3 +109,25 @@ def test_a_craft_that_may_know_less_than_before_awaits_every_craft(tmp_path, fau
         assert craft.get("/v1/status")[0] == 503
         fleet.start(3)
         assert craft.status(token)["batches"] == 2
+
+
+def test_a_copy_of_the_same_boot_is_noticed_although_it_was_written_in_place(tmp_path):
+    with LocalFleet(tmp_path / "fleet", 5) as fleet:
+        fleet.kill(3)
+        fleet.kill(4)
+        craft, data = Caller(fleet.running), Path(fleet.running.craft[0].data)
+        craft.save(rows())
+        fleet.kill(0, signal.SIGSTOP)
+        subprocess.run(["cp", "-a", data, tmp_path / "backup"], check=True)
+        fleet.kill(0, signal.SIGCONT)
+        craft.save(rows())
+        eventually(lambda: [*data.glob("ledger.saved-*-2")])
+        for index in range(3):
+            fleet.kill(index)
+        subprocess.run(["cp", "-r", f"{tmp_path}/backup/.", data], check=True)
+        for index in 0, 3, 4:
+            fleet.start(index)
+        absent = ["craft-001", "craft-002"]
+        eventually(lambda: craft.get("/v1/status")[1].get("waiting_for") == absent)
+        time.sleep(10)
+        assert craft.get("/v1/status")[0] == 503

@@ -650,6 +650,9 @@ MUTANTS = {
         "False and ",
         partial(restores.test_nothing_is_written_before_the_newest_copy_has_been_up, True, False),
     ),
+    "an added craft is a witness only once it has asked one": Mutant(
+        Roll.answer, " or self._is_new", "", restores.test_a_spare_that_has_never_run_is_no_witness
+    ),
     "no claim ends below an answer": Mutant(
         Claims._is_newest,
         "self._has(claim)[:2] >= named and ",

@@ -91,3 +91,15 @@ def test_what_a_full_disk_holds_only_in_memory_saves_nothing():
     assert {s.put(s.feed, 2) for _ in range(20)} == {"pending"}
     full.disk_full = False
     assert s.decide(s.feed, 2) == "saved"
+
+
+def test_a_full_keeper_holds_up_no_reads_of_a_restored_craft_whose_sensor_is_ahead():
+    s = Script(6)
+    backup = s.backup(s.origin)
+    s.keepers[0].disk_full = True
+    assert s.put(s.feed, 2) == "saved"
+    s.restore_files(s.origin, backup)
+    s.boot(s.origin)
+    s.send(s.feed, 3)
+    assert s.ready(s.origin, within_s=10)
+    assert s.decide(s.feed, 3) == "absent"

@@ -40,6 +40,6 @@ def test_every_boot_finds_the_last_summaries_and_the_records_stay_few(monkeypatc
         if call and before.epoch == summary.epoch:
             assert found.published[STREAM].version == before.version
         runs = sum(key.startswith("runs/") for key in disk)
-        assert runs <= 50
+        assert runs <= 3
         assert len(disk) - runs <= 3 * 33
     assert wholes < 25

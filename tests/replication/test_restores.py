@@ -125,6 +125,17 @@ def test_a_copy_from_a_history_that_the_fleet_has_left_harms_nothing(absorbed, b
     assert len(s.origin.craft.replica.summaries) == 1
 
 
+def test_a_spare_that_has_never_run_is_no_witness():
+    s = Loss(absorbed=True)
+    s.lose_all(s.monday | {s.last: s.tuesday[s.last]}, off=[s.last])
+    s.add()
+    for _ in range(20):
+        s.sensors[0].submit()
+        s.wait(1)
+    s.boot(s.last)
+    s.end(batches=s.on_tuesday + 20)
+
+
 def test_an_era_does_not_wait_for_a_craft_that_is_off():
     s = Loss(absorbed=True)
     s.lose_all(s.monday)

@@ -31,6 +31,7 @@ from wakemap.node.storage.store import Store
 from wakemap.replication import Face, Settings
 
 _REPORT_EVERY_S = 2.0
+_NOTE_SAVED_EVERY_S = 10.0  # Each costs the flash a commit of the file system's journal.
 
 log = logging.getLogger(__name__)
 
@@ -163,8 +164,10 @@ async def _serve(options: Options, bundle: Bundle, store: Store, place: Place) -
     monitor = Monitor(driver, f"{scheme}://{addresses.join(named, api[1])}")
     served = options.max_rows, options.coastline, options.data, options.pattern_metrics
     app = application(bundle, driver, monitor, *served)
-    if record := place.bind():
-        with driver as craft:
+    with driver as craft:
+        for token in place.saved():
+            craft.lacks(token)  # If so, it doubts its disk.
+        if record := place.bind():
             craft.io.write(RECORD, record)
             craft.io.when_durable(place.on_bound)
     stop, loop = asyncio.Event(), asyncio.get_running_loop()
@@ -178,7 +181,12 @@ async def _serve(options: Options, bundle: Bundle, store: Store, place: Place) -
     gc.freeze()
     memory.keep_for_reuse()
     async with asyncio.TaskGroup() as group:
-        chores = [driver.run(), driver.checkpoint_regularly(), monitor.run()]
+        chores = [
+            driver.run(),
+            driver.checkpoint_regularly(),
+            monitor.run(),
+            _note_saved(driver, place),
+        ]
         ends = [group.create_task(end) for end in (stop.wait(), _report(driver, link, troubles))]
         if link:
             chores.append(link.names.follow(lambda: not driver.why_alone))
@@ -187,10 +195,22 @@ async def _serve(options: Options, bundle: Bundle, store: Store, place: Place) -
         async with serving(app, listener, tls):
             await asyncio.wait(ends, return_when=asyncio.FIRST_COMPLETED)
         await driver.write_checkpoint()
+        await _note_last(driver.craft, place)
         for task in tasks:
             task.cancel()
     log.info("stopped")
     return not stop.is_set()
+
+
+async def _note_saved(driver: Driver, place: Place) -> None:
+    while True:
+        await asyncio.sleep(_NOTE_SAVED_EVERY_S)
+        await _note_last(driver.craft, place)
+
+
+async def _note_last(craft: Face, place: Place) -> None:
+    if craft.ready and (last := craft.last_saved()):
+        await asyncio.to_thread(place.note_saved, *last)
 
 
 async def _report(driver: Driver, link: _Link | None, troubles: Callable[[], list[str]]) -> None:

@@ -24,6 +24,7 @@ class Face(Part):
         """By craft."""
         self.cards: Mapping[int, Card] = shared.members.cards
         self.waiting_for: Callable[[], list[str]] = recovery.waiting_for
+        self.saves_await: Callable[[], list[int]] = recovery.saves_await
         self.silent: Callable[[], list[int]] = shared.members.silent
         self.sure_of: Callable[[int, bool], bool] = shared.members.sure_of
 
@@ -117,6 +118,12 @@ class Face(Part):
         """By craft: when its card or a count last rose here. A radio may hear it, yet no news."""
         entries = (entry for entry in self._replica.entries.values() if entry.key != ROSTER_KEY)
         return dict(sorted((entry.craft, entry.advanced_at or entry.came_at) for entry in entries))
+
+    def last_saved(self) -> tuple[int, int] | None:
+        """Its greatest stream with a batch, and the count, once that is on its disk."""
+        floors = (floor for floor in self._ledger.floors.values() if floor and floor.n)
+        last = max(((floor.key, floor.n) for floor in floors), default=None)
+        return last if last and self._ledger.may_say_saved(*last) else None
 
     def streams(self) -> set[int]:
         """All that it knows of, published or not, but for the finished ones."""

@@ -93,6 +93,11 @@ class Writes:
             why = "this craft is retired; use another"
         elif craft.disk_is_slow:
             why = "this craft's disk is slow or full; retry later"
+        elif craft.in_reach >= QUORUM and (absent := craft.saves_await()):
+            why = (
+                "all craft in reach have restored or empty disks, and another may have a newer one;"
+                f" start or retire {craft.roster.name(absent[0])} and {len(absent) - 1} more"
+            )
         elif awaited := craft.awaited_machines:
             why = (
                 "all craft in reach are on this machine, whose loss would lose a batch; start or"

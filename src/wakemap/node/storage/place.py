@@ -1,17 +1,23 @@
 """Tells a craft's own data folder from a copy of it, by what copying a file cannot keep.
 
-Each boot makes an empty file, and records in the ledger its inode and the time of its last change
-(ctime), which no program can set. It records the same of the ledger's files. A craft's own write
-leaves their ctime equal to their mtime; a program that puts an old file back as it was does not.
+1. The ledger records the inode and the time of birth of each of its files. No program can set
+   those, and `chown` or `chmod` leaves them.
+2. It records the same of an empty file that each boot replaces. That shows a copy of an earlier
+   boot which was written over the files in place.
+3. Another empty file is named after the last batches that the craft saved. Writing over a folder
+   removes no file, so that shows a copy of the same boot.
 
 An image of the whole device keeps all this. Whoever restores one adds the file `restored`.
 """
 
+import ctypes
 import logging
 import os
-from collections.abc import Iterable, Mapping
+import struct
+from collections.abc import Mapping
 from contextlib import suppress
 from pathlib import Path
+from typing import NamedTuple
 
 from msgspec import msgpack
 
@@ -19,17 +25,36 @@ from wakemap.credentials import sync
 
 RECORD = "place"
 _MARKS = "ledger.place-"
-"""Each ends in the number of the ledger's files."""
+_SAVED = "ledger.saved-"
 _BOUND = "ledger.placed"
 """The ledger has had the record, so one that lacks it is older than its folder."""
 _RESTORED = "restored"
-_Stamps = dict[str, tuple[int, int]]
+_AT_FDCWD, _STATX_BTIME, _STATX_BYTES, _BTIME_AT = -100, 0x800, 256, 80
+_statx = getattr(ctypes.CDLL(None), "statx", None)
 
 log = logging.getLogger(__name__)
 
 
-def _ledger(names: Iterable[str]) -> list[str]:
-    return [name for name in names if name == "ledger.db" or name.startswith("ledger.recent")]
+class _File(NamedTuple):
+    inode: int
+    born_ns: int
+    """0 on a file system that does not say. A mark's last change then stands in for it."""
+    written_ns: int
+
+    @classmethod
+    def at(cls, path: Path) -> "_File":
+        found, answer, born_ns = path.stat(), ctypes.create_string_buffer(_STATX_BYTES), 0
+        asked = _statx and _statx(_AT_FDCWD, os.fsencode(path), 0, _STATX_BTIME, answer) == 0
+        if asked and struct.unpack_from("I", answer)[0] & _STATX_BTIME:
+            seconds, nanoseconds = struct.unpack_from("qI", answer, _BTIME_AT)
+            born_ns = seconds * 10**9 + nanoseconds
+        elif path.name.startswith(_MARKS):
+            born_ns = found.st_ctime_ns
+        return cls(found.st_ino, born_ns, found.st_mtime_ns)
+
+
+def _is_ledger(name: str) -> bool:
+    return name == "ledger.db" or name.startswith("ledger.recent")
 
 
 class Place:
@@ -37,44 +62,48 @@ class Place:
         """Before the store opens the folder, since that makes the files which are missing."""
         self._folder = folder
         self._found = self._look()
-        for name in self._found:
-            if name.startswith(_MARKS) and not name.endswith(f"-{len(_ledger(self._found))}"):
-                with suppress(OSError):  # A new file may get the inode of the missing one.
-                    (folder / name).unlink()
+        self._saved = {name for name in self._found if name.startswith(_SAVED)}
 
-    def _look(self) -> dict[str, os.stat_result]:
+    def _look(self) -> dict[str, _File]:
         found = {}
         with suppress(OSError):  # The store says what is wrong with the folder.
             for path in self._folder.iterdir():
                 with suppress(FileNotFoundError):
-                    found[path.name] = path.stat()
+                    found[path.name] = _File.at(path)
         return found
 
     def is_copy(self, records: Mapping[str, bytes]) -> bool:
         if record := records.get(RECORD):
-            stamps = msgpack.decode(record, type=_Stamps)
-            copy = not all(self._is_same(name, *stamp) for name, stamp in stamps.items())
+            stamps = msgpack.decode(record, type=dict[str, tuple[int, int]])
+            copy = any(self._found.get(name, ())[:2] != stamp for name, stamp in stamps.items())
         else:  # It is new, or of an earlier release. A new one has one record, and may be copied.
             copy = _BOUND in self._found or (len(records) > 1 and self._was_put_back())
-        copy = copy or _RESTORED in self._found
-        if copy:
+        if copy := copy or _RESTORED in self._found:
             log.warning("its data is a copy, which may be old; calling the roll of the fleet")
         return copy
 
     def _was_put_back(self) -> bool:
-        files = [self._found[name] for name in _ledger(self._found)]
-        last = max(files, key=lambda file: file.st_mtime_ns, default=None)
-        return last is not None and last.st_ctime_ns != last.st_mtime_ns
+        """With its times: the files were last written before they were born."""
+        files = [file for name, file in self._found.items() if _is_ledger(name)]
+        return bool(files) and all(file.written_ns < file.born_ns for file in files)
 
-    def _is_same(self, name: str, inode: int, changed_ns: int) -> bool:
-        if (found := self._found.get(name)) is None or found.st_ino != inode:
-            return False
-        written = not name.startswith(_MARKS) and found.st_ctime_ns == found.st_mtime_ns
-        return written or found.st_ctime_ns == changed_ns
+    def saved(self) -> list[dict[int, int]]:
+        """Each a stream and a count that the ledger has once had."""
+        names = (name.removeprefix(_SAVED).partition("-") for name in self._saved)
+        return [{int(stream): int(n)} for stream, _, n in names if (stream + n).isdecimal()]
+
+    def note_saved(self, stream: int, n: int) -> None:
+        """Once the ledger has that. It needs no fsync, since an older name is still true."""
+        if self._saved != {name := f"{_SAVED}{stream}-{n}"}:
+            with suppress(OSError):
+                (self._folder / name).touch(0o600)
+                for old in self._saved - {name}:
+                    (self._folder / old).unlink(missing_ok=True)
+                self._saved = {name}
 
     def bind(self) -> bytes | None:
         """The new record, once the store is open. None if the disk takes no file."""
-        mark = f"{_MARKS}{os.urandom(8).hex()}-{len(_ledger(self._look()))}"
+        mark = _MARKS + os.urandom(8).hex()
         try:
             (self._folder / mark).touch(0o600, exist_ok=False)
             sync(self._folder / mark)
@@ -82,10 +111,9 @@ class Place:
         except OSError as error:
             log.warning("cannot mark the data folder: %s", error)
             return None
-        found = self._look()
-        names = mark, *_ledger(found)
+        found = self._look().items()
         return msgpack.encode(
-            {name: (found[name].st_ino, found[name].st_ctime_ns) for name in names}
+            {name: its[:2] for name, its in found if name == mark or _is_ledger(name)}
         )
 
     def on_bound(self) -> None:

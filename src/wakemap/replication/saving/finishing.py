@@ -46,14 +46,16 @@ class Finishing(Part):
     def absorb(self, summary: Summary) -> tuple[Summary, dict[int, bytes]]:
         """The summary that the next batch follows, and the fine bodies that its fold must add."""
         own, fines, plain = self._ledger.own, {}, summary
+        state, finished = self._ledger.state, self._ledger.absorbed[owner(summary.key)].before
+        era = state.era if finished < state.era <= round_of(summary.key) else 0
         for stream in sorted(own, reverse=True) if self._io.now >= self._absorb_at else ():
             closed = self._replica.summaries.get(stream)
-            if closed and closed.heir in (summary.key, *dict(summary.absorbed.listed)):
+            orphan = closed and closed.heir and round_of(closed.heir) < era  # No copy may have it.
+            if closed and (orphan or closed.heir in (summary.key, *dict(summary.absorbed.listed))):
                 copies = (c.exact for c in (closed, own[stream]) if c.version == closed.version)
                 if (fine := next((fine for fine in copies if fine is not None), None)) is not None:
                     summary, fines[stream] = summary.absorbing(closed), fine
-        state, finished = self._ledger.state, self._ledger.absorbed[owner(summary.key)].before
-        if finished < state.era <= round_of(summary.key):
+        if era:
             if state.in_doubt or any(round_of(s) < state.era for s in own.keys() - fines.keys()):
                 return plain, {}
             return replace(summary, absorbed=summary.absorbed.finished(state.era)), fines

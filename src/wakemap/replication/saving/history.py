@@ -4,19 +4,22 @@
     runs/I    some batches of one feed that follow each other in their stream
 
 Each is read off published summaries, and so stays true whatever becomes of this disk. They are
-numbered as they come, and the oldest are dropped.
+numbered as they come, a record holds several, and the oldest are dropped.
 """
 
+from collections import Counter
 from collections.abc import Iterator
 from typing import Generic, TypeVar
 
-from msgspec import Struct, msgpack
+from msgspec import Struct, convert, msgpack
 
 from wakemap.replication.effects import Effects
 from wakemap.replication.state.registers import FEED_TABLE_SIZE, Feed, Summary
 
 MOST_ENDED = 4096  # As many as a writer keeps open.
 MOST_RUNS = 1024  # Eight minutes of two sensors that take turns. One sensor alone makes none.
+_MOST_WRITERS = 128  # Boots, as a rule. No sensor holds a feed through so many.
+_IN_A_RECORD = 32  # About a kilobyte, which a batch's commit has room for.
 _FIRST, _LAST = (0, 0), (1 << 62, 0)
 
 
@@ -29,7 +32,8 @@ class _Ended(Struct, frozen=True, array_like=True, gc=False):
 
 class _Run(Struct, frozen=True, array_like=True, gc=False):
     stream: int
-    last: Feed
+    feed: Feed
+    """As of its last batch."""
     first: int
     """The number of its first batch."""
 
@@ -41,19 +45,29 @@ class _Ring(Generic[_F]):
     def __init__(self, name: str, kind: type[_F], most: int, io: Effects) -> None:
         self._name, self._most, self._io = name, most, io
         self._kind: type[_F] = kind
-        self._next = 0
+        self._writers = Counter[tuple[int, int]]()
+        self._first = self._next = 0
         self.facts: dict[int, _F] = {}
 
-    def read(self, index: int, record: bytes) -> None:
-        self.facts[index] = msgpack.decode(record, type=self._kind)
-        self._next = max(self._next, index + 1)
+    def read(self, record: bytes) -> None:
+        found = {number: convert(its, self._kind) for number, its in msgpack.decode(record).items()}
+        self.facts |= found
+        self._writers.update((fact.stream, fact.feed.epoch) for fact in found.values())
+        self._first, self._next = min(self.facts), max(self.facts) + 1
 
     def add(self, fact: _F) -> None:
-        self.facts[self._next] = fact
-        self._io.write(f"{self._name}/{self._next}", msgpack.encode(fact))
-        if self.facts.pop(oldest := self._next - self._most, None):
-            self._io.write(f"{self._name}/{oldest}", b"")
+        self.facts[self._next], changed = fact, {self._next // _IN_A_RECORD}
+        self._writers[fact.stream, fact.feed.epoch] += 1
         self._next += 1
+        while len(self.facts) > self._most or len(self._writers) > _MOST_WRITERS:
+            oldest = self.facts.pop(self._first)
+            self._writers -= Counter([(oldest.stream, oldest.feed.epoch)])
+            changed.add(self._first // _IN_A_RECORD)
+            self._first += 1
+        for index in changed:
+            numbers = range(index * _IN_A_RECORD, (index + 1) * _IN_A_RECORD)
+            facts = {number: self.facts[number] for number in numbers if number in self.facts}
+            self._io.write(f"{self._name}/{index}", msgpack.encode(facts) if facts else b"")
 
 
 def _rank(feed: Feed) -> tuple[int, int]:
@@ -111,7 +125,7 @@ class History:
         if number == counted.batches:
             return counted.n
         for run in (*_last_run(published), *self.runs.facts.values()):
-            same = (run.stream, _rank(run.last)) == (stream, _rank(counted))
-            if same and run.first <= number <= run.last.batches:
-                return run.last.n - (run.last.batches - number)
+            same = (run.stream, _rank(run.feed)) == (stream, _rank(counted))
+            if same and run.first <= number <= run.feed.batches:
+                return run.feed.n - (run.feed.batches - number)
         return None

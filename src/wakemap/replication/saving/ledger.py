@@ -58,6 +58,8 @@ class Standing(Struct, frozen=True):
     """The nonce of the roll call that will end the doubt."""
     intact: bool = True
     """It has never been in doubt."""
+    informed: bool = True
+    """Unless it has never heard from a craft that knows the fleet's rounds."""
     concluded: int | None = None
     """The last roll call that all answered."""
     round: int = 0
@@ -74,7 +76,7 @@ class _Kept(Struct, array_like=True):
 
 def provisioned() -> dict[str, bytes]:
     """The records of a craft that has never run."""
-    return {"state": msgpack.encode(Standing())}
+    return {"state": msgpack.encode(Standing(informed=False))}
 
 
 def _advance(codec: Codec, old: Summary, new: Summary) -> bytes:
@@ -132,10 +134,10 @@ class Ledger:
                     self.absorbed[int(craft)] = msgpack.decode(value, type=Absorbed)
                 case ["heir", _]:
                     self.heirs.append(codec.read_summary(msgpack.decode(value, type=Whole)))
-                case ["ended", index]:
-                    self.history.ended.read(int(index), value)
-                case ["runs", index]:
-                    self.history.runs.read(int(index), value)
+                case ["ended", _]:
+                    self.history.ended.read(value)
+                case ["runs", _]:
+                    self.history.runs.read(value)
                 case ["fences"]:
                     self.fences = msgpack.decode(value, type=dict[int, int])
                 case ["model" | "estate" | "place" | "retained" | "heard" | "marks", *_]:

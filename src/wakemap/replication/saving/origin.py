@@ -259,7 +259,9 @@ class Origin(Part):
                 due = stream < self._heir and not writer.tip.heir
             else:
                 quiet_s = self._io.now - (entry.advanced_at or entry.came_at) if entry else inf
-                closed = entry and entry.register.heir
+                copies = (entry.register, self._ledger.own[stream]) if entry else ()
+                # One whose fine body is lost gets settled by a claim, or is never absorbed.
+                closed = entry and entry.register.heir and any(c.exact is not None for c in copies)
                 due = not closed and quiet_s > RESIGN_AFTER_S
             if due:
                 self._claims.begin(stream)

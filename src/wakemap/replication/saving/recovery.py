@@ -89,8 +89,8 @@ class Recovery(Part):
         """Those that it still awaits."""
         self._asked_at: dict[int, float] = {}
         self._inquired = False
-        self._ahead: dict[FeedId, int] = {}
-        """Feeds whose sensors are ahead of this disk, each with its batches here."""
+        self._ahead: dict[FeedId, tuple[int, int]] = {}
+        """Feeds whose sensors are ahead of this disk, with their batches here and by the sensor."""
         self._called = False
         """Whether a roll call began in this boot."""
         self._awaited: list[int] = []
@@ -138,18 +138,20 @@ class Recovery(Part):
         elif own and feed.epoch == own.since and not self._origin.writes(feed):
             counted = own.feed(feed.epoch, feed.serial)
             if counted is not None and number > counted.batches + 1:
-                self._ahead[feed], self.ready = counted.batches, False
+                self._ahead[feed], self.ready = (counted.batches, number - 1), False
 
     def _check_feeds(self) -> None:
-        for feed, batches in list(self._ahead.items()):
+        for feed, (batches, said) in list(self._ahead.items()):
             published = self._replica.summaries.get(feed.stream)
+            counted = published.feed(feed.epoch, feed.serial) if published else None
             if self._ledger.absorbed.cover(feed.stream):  # Its heir has shown any old disk.
+                del self._ahead[feed]
+            elif self._called and counted and counted.batches >= said:  # Gossip has shown it.
                 del self._ahead[feed]
             elif published is None or published.since <= feed.epoch:
                 self._origin.take_over(feed.stream, feed.term)
             else:
                 del self._ahead[feed]
-                counted = published.feed(feed.epoch, feed.serial)
                 if counted is None or counted.batches > batches:
                     self._doubt_once(feed.stream)
 
@@ -311,6 +313,10 @@ class Recovery(Part):
         if len(recent) == self._rivals.maxlen:
             return [f"a second copy of this craft, at {recent[-1] or 'a radio'}, to be stopped"]
         return self._awaits()
+
+    def saves_await(self) -> list[int]:
+        """The craft that it must hear from before it can make a stream."""
+        return self._roll.absent if self._roll.least_round() is None else []
 
     def _awaits(self) -> list[str]:
         if self._pulled_at == inf:

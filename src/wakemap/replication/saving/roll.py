@@ -6,7 +6,8 @@ never write after a history that some other disk has gone beyond.
 1. An answer names all that its craft has of the caller's streams. No claim ends below that.
 2. Until all have answered, a claim leans only on *intact* disks, which were never in doubt.
 3. A new stream is of a round above all that a craft which is not in doubt knows of. No round is
-   finished without every craft, so no older copy can have finished that one.
+   finished without every craft, so no older copy can have finished that one. An added craft first
+   asks such a craft itself.
 4. If most were in doubt, a newer copy may yet turn up that nobody used. So an *era* begins, far
    above every round so far. Streams from before it take no batch, and are finished as they are
    absorbed: the history that the fleet has left is then ignored.
@@ -60,7 +61,7 @@ class Roll(Part):
             ledger.absorbed[craft],
             tuple((key, *summaries[key].version) for key in summaries if owner(key) == craft),
             max([state.round, *map(round_of, streams), *finished]),
-            state.in_doubt and state.concluded != state.call,
+            (state.in_doubt and state.concluded != state.call) or self._is_new,
             state.intact,
             state.era,
         )
@@ -68,6 +69,17 @@ class Roll(Part):
     def on_answer(self, craft: int, answer: Answer) -> None:
         if answer.nonce == self._call:
             self._direct[craft] = answer
+        if self._is_new and not answer.in_doubt:
+            state = self._ledger.state
+            self._ledger.put_state(
+                replace(state, informed=True, round=max(state.round, answer.round))
+            )
+
+    @property
+    def _is_new(self) -> bool:
+        """It was added, so rounds were finished without it, and it has yet to hear of them."""
+        founders = self._members.roster.founders or inf
+        return not self._ledger.state.informed and self._members.me >= founders
 
     def tick(self) -> None:
         state = self._ledger.state
@@ -76,7 +88,10 @@ class Roll(Part):
         others = sorted(self._members.others) if state.in_doubt else []
         self._answers = {craft: its for craft in others if (its := self._on_card(craft))}
         self.absent = [craft for craft in others if craft not in self._answers]
-        if self.absent and self.least_round() is None:
+        if self._is_new and not state.in_doubt:
+            for craft in self._io.random.sample(sorted(self._peers.up), bool(self._peers.up)):
+                self._ask(craft)
+        elif self.absent and self.least_round() is None:
             up = (craft for craft in self._peers.up if craft not in self._heard)
             for craft in sorted(up)[:_WITNESSES_AT_ONCE]:
                 self._ask(craft)
@@ -96,17 +111,26 @@ class Roll(Part):
         greatest = max([0, *(answer.round for answer in answers)])
         era = max([state.era, *(answer.era for answer in answers)])
         doubting = sum(answer.in_doubt for answer in answers)
-        if doubting > max(len(answers) / 2, 1) and self._call != state.concluded:
+        begun = self._call == state.concluded or any(
+            not a.in_doubt and a.era > state.era for a in answers
+        )
+        if doubting > max(len(answers) / 2, 1) and not begun:
             era = (max(greatest, state.round) // _ERA_ROUNDS + 2) * _ERA_ROUNDS
-        after = replace(state, round=max(state.round, greatest, era), era=era, concluded=self._call)
+        after = replace(
+            state,
+            round=max(state.round, greatest, era),
+            era=era,
+            concluded=self._call,
+            informed=True,
+        )
         if after != state:
             self._ledger.put_state(after)
 
     def _ask(self, craft: int) -> None:
         due = self._io.now - self._asked_at.get(craft, -inf) > _ASK_EVERY_S + self._peers.timeout_s
-        if due and self._call is not None and craft != self._members.me:
+        if due and craft != self._members.me:
             self._asked_at[craft] = self._io.now
-            self._post.ask(craft, Call(self._call))
+            self._post.ask(craft, Call(self._call or 0))
 
     @property
     def _heard(self) -> dict[int, Answer]:
