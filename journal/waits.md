@@ -5,7 +5,7 @@ disk that its craft cannot tell from its own. O is the origin.
 
 **A keeper is off with its origin.** The keepers are A, B and K, and K is off. Run 1: batch b was never sent. Run 2: O saved b with B and K.
 Before it spread, all three went off; O returned with an image from before b, and B with one too. `absent` is wrong in run 2,
-and `saved` in run 1. Four keepers, three to a save, would move the wait to two absent ones, for a third more traffic.
+and `saved` in run 1. Saving b again in its place takes a term without K, which would erase any later batch of run 2 that only K holds. Four keepers, three to a save, would move the wait to two absent ones, for a third more traffic.
 
 **A roll call awaits the last craft, X.** O has lost its disk. Run 1: X was simply off. Run 2: O saved b on an island with X and Y,
 and Y returned with an image from before. A read must hold b in run 2, and nobody who answers has it. Only giving up saves on islands, or the second bad disk, would shorten it.
@@ -25,6 +25,10 @@ absent keeper and one other, and both O and that other returned with images.
 **A crashed craft of 0.2.0, upgraded before its keepers.** Its disk has a last batch b. Run 1: b was saved, so a read must hold it.
 Run 2: b reached no keeper; O lost its disk, claimed the stream, and told the sensor `absent`; b was saved anew; then O was restored
 from the disk with b, and upgraded, while its new side had heard none of this. Counting b doubles it.
+
+**Not proved, but chosen for safety.** A fleet that is all copies saves nothing until all are up: a stream outside the rounds could, but would
+need a new form of `finished`. A lost disk's old feeds await disks that were never in doubt, however long ago the others recovered: terms would have to
+record their members' lives. And two full keepers of one stream leave its old feed `pending`, since with the origin's they could make three bad disks.
 
 **A saved batch with one running holder** is no such case. That holder cannot tell it from a batch that only the origin shares, and
 which two bad disks would take back off the map. But `saved` could wait until two keepers have written that it is published.

@@ -3,6 +3,7 @@
 import pytest
 from replication.script import Script
 from replication.test_reads import saved_on_an_island
+from replication.test_terms import rest, save_on_a_new_feed
 
 from wakemap.lab.dst.restores import RestoredChecker
 
@@ -187,3 +188,63 @@ def test_a_copy_that_nobody_used_harms_nothing_although_some_craft_were_only_off
     s.boot(s.last)
     s.wait(5)
     s.settle()
+
+
+@pytest.mark.xfail(reason="no other copy's roster lists it, so nobody awaits it", strict=True)
+def test_the_newest_copy_is_used_although_its_craft_was_added_after_the_others():
+    s = Loss(absorbed=False)
+    added = s.add()
+    s.announce_roster(s.origin)
+    s.wait(5)
+    s.go_on(2)
+    s.lose_all(s.monday | {added: s.copies()[added]}, off=[added])
+    s.go_on(12)
+    s.boot(added)
+    s.end(batches=s.on_tuesday + 14)
+
+
+@pytest.mark.xfail(reason="the old stream is not finished until the second batch", strict=True)
+def test_a_late_copy_does_not_double_a_batch_that_was_just_called_absent():
+    s = Script(7, checker=RestoredChecker)
+    monday = Loss.copies(s)
+    assert s.put(s.feed, 2) == "saved"
+    for _ in range(4):
+        s.restart(s.origin)
+        s.open(s.origin)
+    tuesday = Loss.copies(s)[s.others[0]]
+    Loss.lose_all(s, monday)
+    assert s.decide(s.feed, 2) == "absent"
+    s.restore_files(s.others[0], tuesday)
+    s.boot(s.others[0])
+    s.wait(10)
+    assert s.counted(s.keepers[0]) == 1
+
+
+@pytest.mark.xfail(reason="each copy's new card makes the other call the roll", strict=True)
+def test_two_copies_of_a_craft_both_answer_most_reads():
+    s = Script()
+    copies = s.origin, s.clone(s.origin, s.backup(s.origin))
+    s.wait(10)
+    answered = 0
+    for _ in range(100):
+        s.wait(0.25)
+        answered += all(host.craft.ready for host in copies)
+    assert answered > 75
+
+
+@pytest.mark.xfail(reason="three bad disks: an image of the origin, and two voters'", strict=True)
+def test_a_stream_does_not_fork_although_all_shared_voters_have_images():
+    s = Script(9)
+    s.wait(12)
+    s.origin.write_checkpoint()
+    shared, near = s.others[:2], s.others[2:]
+    rest(s)
+    backups = {host: s.backup(host) for host in (s.origin, *shared)}
+    for side in (near, s.keepers):
+        s.partition([s.origin, *shared, *side])
+        for host, backup in backups.items():
+            s.restore(host, backup)
+            s.boot(host)
+        save_on_a_new_feed(s)
+        s.wait(2)
+    s.end(batches=3)

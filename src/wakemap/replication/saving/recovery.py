@@ -144,9 +144,8 @@ class Recovery(Part):
         for feed, (batches, said) in list(self._ahead.items()):
             published = self._replica.summaries.get(feed.stream)
             counted = published.feed(feed.epoch, feed.serial) if published else None
-            if self._ledger.absorbed.cover(feed.stream):  # Its heir has shown any old disk.
-                del self._ahead[feed]
-            elif self._called and counted and counted.batches >= said:  # Gossip has shown it.
+            gossiped = self._called and counted and counted.batches >= said
+            if gossiped or self._ledger.absorbed.cover(feed.stream):  # Either has shown the disk.
                 del self._ahead[feed]
             elif published is None or published.since <= feed.epoch:
                 self._origin.take_over(feed.stream, feed.term)
