@@ -49,7 +49,7 @@ class ScriptedCraft:
         self.max_rows, self.verdict, self.key = 200, "send", "key"
         self.most_held = 10_000
         """A call that names more reports takes longer than any feed waits."""
-        self.news = {}
+        self.news, self.more_routes = {}, []
         self.awake = asyncio.Event()
         self.awake.set()
 
@@ -69,6 +69,7 @@ class ScriptedCraft:
         app.router.add_post("/v1/feeds", self._open)
         app.router.add_put("/v1/feeds/{feed}/batches/{number}", self._put)
         app.router.add_post("/v1/vessels", self._vessels)
+        app.router.add_routes(self.more_routes)
         app.router.add_get("/v1/area", self._area)
         app.router.add_get("/v1/status", self._read)
         app.router.add_get("/v1/watch", self._watch)

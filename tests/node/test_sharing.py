@@ -380,3 +380,18 @@ def test_a_repeat_that_a_stall_held_up_keeps_its_mark():
     rows = [(t, -4.0, 53.8, 0.0, 0.0, 7, 99) for t in (0, 60)]
     prompt, stalled = Marker(), Marker()
     assert [stalled.marked(row, 80) for row in rows] == [prompt.marked(row, row[0]) for row in rows]
+
+
+@pytest.mark.parametrize(
+    "remembered",
+    [1000, pytest.param(200, marks=pytest.mark.xfail(reason="they are forgotten", strict=True))],
+)
+def test_a_backlog_from_before_all_that_is_remembered_counts_once(remembered, monkeypatch):
+    monkeypatch.setattr("wakemap.node.api.sharing._REMEMBERED", remembered)
+    harbour = Harbour("1a", "4a")
+    harbour.run(20, {"1a", "4a"})
+    harbour.hosts[4].crash()
+    harbour.run(15, {"1a", "4a"})
+    harbour.run(70, {"1a"})
+    harbour.hosts[4].boot()
+    assert harbour.doubled_s() <= 3
