@@ -29,11 +29,12 @@ def test_another_craft_does_not_call_a_pending_batch_invalid(tmp_path):
 @pytest.mark.long
 @pytest.mark.xfail(reason="only the feed's craft knows what it holds, and is not asked")
 def test_another_craft_does_not_call_a_batch_invalid_that_has_only_just_stalled(tmp_path):
-    with LocalFleet(tmp_path, 5, cuttable=True) as fleet:
+    with LocalFleet(tmp_path, 4) as fleet:
         craft, other = Caller(fleet.running), Caller(fleet.running, 1)
         feed = craft.feed()
         other.status(craft.put(feed, 1, rows())[1]["token"])
-        fleet.partition([[0], [1, 2, 3, 4]])
+        for keeper in 2, 3:
+            fleet.kill(keeper)
         path = f"/v1/feeds/{feed}/batches/2"
-        craft.write("PUT", path, rows())
+        assert craft.write("PUT", path, rows())[1]["state"] == "pending"
         assert (reply := other.write("PUT", path, rows())[1])["state"] != "invalid", reply
