@@ -1,6 +1,7 @@
 """Whatever one craft holds crosses any two-way link, in time, also while traffic flows."""
 
 from itertools import pairwise
+from random import Random
 
 import pytest
 from replication.test_landmarks import versions
@@ -10,6 +11,8 @@ from wakemap.lab.dst import tangles
 from wakemap.lab.dst.tangles import Tangle, both, clique
 from wakemap.lab.dst.world import Weather
 from wakemap.replication import wire
+from wakemap.replication.effects import Effects
+from wakemap.replication.members.parcels import Parcels
 from wakemap.replication.spread.vectors import Vector
 
 EDGE = both([(3, 12)], loss=0.75)
@@ -27,14 +30,16 @@ def star(hub, leaves, **weather):
     return both([(hub, leaf) for leaf in leaves], **weather)
 
 
-@pytest.mark.parametrize("seed", range(60 if FULL else 1))
+@pytest.mark.parametrize("seed", [*range(60), 7020, 7021] if FULL else [7021])
 def test_everything_spreads_in_every_tangle(seed):
     tangles.weather_one(seed)
 
 
-@pytest.mark.parametrize("rtt_s", [0.3, 1.0])
-def test_slow_links_carry_every_lane(rtt_s):
+@pytest.mark.parametrize(("rtt_s", "narrow"), [(0.3, False), (1.0, False), (0.3, True)])
+def test_slow_links_carry_every_lane(rtt_s, narrow):
     fleet = Tangle("d" * 8)
+    for host in fleet.hosts:  # Its bridges then get no pull out of turn.
+        host.craft.peers.parcels.narrow = narrow
     fleet.busy = range(8)
     fleet.join(both([(a, (a + step) % 8) for a in range(8) for step in (1, 4)], rtt_s))
     keeps_spreading(fleet, 40)
@@ -49,6 +54,15 @@ def test_long_summaries_cross_one_slow_link_between_fast_sites(rtt_s, loss):
     fleet.clock.run(10)
     fleet.join(sites | both([(0, 4)], rtt_s, loss))
     fleet.spreads(30)
+
+
+def test_a_fragment_that_was_overtaken_does_not_make_the_radio_look_narrow():
+    io = Effects(0.0, Random(0))
+    parcels = Parcels(io, lambda _: 0.5)
+    for now, index, ends_burst in ((0.3, 1, True), (0.302, 0, False), (0.6, 2, True)):
+        io.now = now
+        parcels.on_fragment("far", wire.Fragment(7, index, 9, b"x", ends_burst))
+    assert not parcels.narrow
 
 
 def test_a_slow_link_holds_up_no_fast_one():

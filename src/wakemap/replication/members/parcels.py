@@ -47,6 +47,8 @@ class _Incoming:
     fragments: dict[int, bytes] = field(default_factory=dict)
     burst: list[float] = field(default_factory=list)
     """When each fragment came, since the last fetch."""
+    answer_at: float = -inf
+    """What comes before then is a straggler of the burst before, and would look like a gap."""
 
 
 class Parcels:
@@ -161,7 +163,8 @@ class Parcels:
         parcel.active_at, parcel.fruitless_fetches = now, 0
         if parcel.burst and fragment.index < parcel.last:  # The last is short.
             self._note_gap(address, (now - parcel.burst[0]) / len(parcel.burst))
-        parcel.burst.append(now)
+        if now >= parcel.answer_at:
+            parcel.burst.append(now)
         if len(parcel.fragments) > parcel.last:
             del self.incoming[key]
             remember(self._done, key, None, _MAX_PARCELS)
@@ -189,5 +192,5 @@ class Parcels:
 
     def _fetch(self, key: tuple[str, int], parcel: _Incoming, count: int) -> None:
         missing = [i for i in range(parcel.last + 1) if i not in parcel.fragments][:count]
-        parcel.burst = []
+        parcel.burst, parcel.answer_at = [], self._io.now + self._timeout_s(key[0]) / 4
         self.send(key[0], wire.Fetch(key[1], missing, self._window(key[0])))

@@ -29,7 +29,7 @@ _LONGEST_BACK_OFF_S = 2.0  # A neighbour that is back is pulled from this soon.
 _BACK_OFF_S = 0.5  # At most, for each pull that was not answered.
 _CHECK_EVERY_S = 3.0  # A heartbeat.
 _GUESTS_TURN_S = 2.0  # So a chain of ten lone links still agrees in time.
-_LONGEST_WAIT_S = 15.0  # Of any lane, which may be taken whenever its link is free.
+_PASSED_OVER_S = 1.5  # Two rounds of the lanes, on links of a quarter of a second.
 _FAR_TIMEOUTS = 3  # Of a typical link. Loss and jitter alone make no link so slow.
 _AWAITED_PULLS = 3  # On one link. A reply to any of them is taken.
 
@@ -137,21 +137,29 @@ class Pulling(Part):
             if free >> lane & 1
             and (craft in overlay.links or (at < checked_by and craft in overlay.checked))
         )
-        for _, craft, lane in turns:
+        for at, craft, lane in turns:
             if self._is_free(craft):
                 far, self._due = self._is_far(craft), False
                 one = slow and not far and not self._is_late(craft)
-                sent = self._pull(craft, 1 << lane if one else wire.ALL_LANES)
+                sent = self._pull(craft, self._lane(craft, lane, at) if one else wire.ALL_LANES)
                 if not far:
                     self._awaited[craft] = sent._replace(lanes=1 << lane) if slow else sent
                 return
 
+    def _lane(self, craft: int, free: int, its_at: float) -> int:
+        """The free one, unless another keeps being taken just when this link is free."""
+        source = self._sources[craft]
+        passed_over = its_at - source.waits_since > _PASSED_OVER_S * self._peers.patience
+        return 1 << (source.pulled_at.index(source.waits_since) if passed_over else free)
+
     def _is_late(self, craft: int) -> bool:
         """On a narrow or full radio, a guest waits like any other: more pulls would only queue."""
-        waited_s, parcels = self._io.now - self._sources[craft].waits_since, self._peers.parcels
-        if craft in self._overlay.guests and not (parcels.narrow or parcels.paced):
-            return waited_s > _GUESTS_TURN_S
-        return waited_s > _LONGEST_WAIT_S * self._peers.patience
+        parcels = self._peers.parcels
+        return (
+            self._io.now - self._sources[craft].waits_since > _GUESTS_TURN_S
+            and craft in self._overlay.guests
+            and not (parcels.narrow or parcels.paced)
+        )
 
     def _pull_guests(self) -> None:
         guests = sorted(self._overlay.guests, key=lambda craft: self._sources[craft].waits_since)
