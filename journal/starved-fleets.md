@@ -55,5 +55,13 @@ The scenario used to leave the craft that it kills out of its limits, and waited
 | Two cores of a busy one | 189 | 48 |
 
 In the second run only that craft missed the minute; the first run's details were not kept. It is killed every 80 s. On a fiftieth of a core its
-imports take about 50 s. Catching up then took 40 s the first time, was cut short the second, and took 79 s the third. No count was wrong. Nothing was tried against it yet.
+imports take about 50 s. Catching up then took 40 s the first time, was cut short the second, and took 79 s the third. No count was wrong.
 A start that imports less, and a catch-up that does not wait its turn behind gossip, are the leads.
+
+## One attempt since
+
+Two changes were tried together, in one run of the same command. The collector was off during imports, which takes 0.55 s of them to 0.45. And a craft's clock slowed at most threefold until it answered reads,
+so that its catch-up would not wait for its own timers.
+
+The restarted craft went 142 s without a save, and all agreed 37 s after the stop. No other craft missed the minute. That is better than 175 to 189 s, but one run on other cores, and far from 60, so neither change was kept.
+`tests/chaos/test_limits.py` has the case, expected to fail.

@@ -1,0 +1,36 @@
+"""Where the 30 s for agreement, or the minute for a save, are known to be missed."""
+
+import re
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+
+from wakemap.lab.chaos import runs
+from wakemap.lab.chaos.trial import Plan
+
+AIR_MODEL = Path(__file__).parents[2] / "benchmarks/air_model.py"
+pytestmark = pytest.mark.long
+
+
+@pytest.mark.xfail(reason="a third of all frames collide", raises=AssertionError)
+@pytest.mark.parametrize(
+    "scenario", ["heal --kbit 500 --kbit-from 25 --stay 4", "empty --kbit 500 --craft 100"]
+)
+def test_radios_whose_frames_collide_catch_up_in_30_s(scenario, tmp_path):
+    command = ["nice", sys.executable, AIR_MODEL, *scenario.split(), "--cache", tmp_path]
+    said = subprocess.run(command, capture_output=True, text=True, check=True).stdout
+    took = re.search(r"after (\d+) s", said)
+    assert took and int(took[1]) <= 30, said
+
+
+@pytest.mark.xfail(
+    reason="a restarted craft takes minutes; --runxfail runs it, and starves the last two cores",
+    run=False,
+)
+def test_every_craft_of_a_starved_fleet_saves_within_a_minute(tmp_path):
+    (result,) = runs.play(["starved"], Plan(100, world="fields12", seconds=240), tmp_path, jobs=1)
+    (gap,) = (figure for figure in result.figures if "when starved" in figure.name)
+    assert not result.broken
+    assert gap.value <= gap.limit
