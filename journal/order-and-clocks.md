@@ -37,11 +37,14 @@ was off meanwhile, its rows still keep in step with the fleet, or with real time
 rows that lie behind, so the state of a stream that is in order does not depend on it.
 
 A leap ahead is believed at once, since an ordinary outage looks the same and nothing ages across one. It is undone if the clock comes back.
+Only one of over eight days waits for a second batch: `benchmarks/service.py` showed a `last_seen` in next year without that.
 
 **Wrong guesses.**
 
 - A second clock and a backlog that drains one for one both keep in step. They differ only in that the backlog fills time which the leading run skipped.
   A first version also took a sensor in 1970 for such a backlog, since its own first rows had made a "gap" of 56 years: long runs read half.
+- That alone hid every lane of a sensor for five hours, beside one nearly as busy whose clock was five hours ahead. A backlog also lies in the same water.
+- Undoing a leap from ten seconds before it landed lost all its watched time, where the span began a report earlier. It is now undone from its middle.
 - "The minority is whoever sends fewer rows" fails for fresh rows beside a fast backlog. It goes by vessels in sight.
 - A slight sensor can take the lead while the main one dips by chance. It has to be able to lose it again.
 - Shuffled batches of one sensor passed for two, since rows that were paid for look like few vessels. Runs that share a track are now one sensor.

@@ -208,6 +208,20 @@ def test_a_clock_that_is_reset_while_the_sensor_is_off_goes_on_as_it_keeps_step(
         assert own[:2] == (true[0], pytest.approx(true[1], rel=0.1, abs=0.3))
 
 
+def test_one_batch_that_is_dated_next_year_moves_no_date():
+    *earlier, last = live(0)
+    assert_alike(described(Fleet().fold("craft", *earlier, last + YEAR_S * TIME)), truth(0))
+
+
+def test_a_second_sensor_that_is_nearly_as_busy_and_hours_ahead_hides_no_lane():
+    rng, fleet = np.random.default_rng(0), Fleet()
+    right = cut(in_order(lane(rng, 8000 + 8000j, 6, (0, 2), an_hour=200)), 60)
+    wrong = cut(in_order(lane(rng, 8000 + 8000j + 8000j, 6, (0, 2), an_hour=170)), 60)
+    for own, other in zip(right[10:110], wrong[10:110], strict=True):
+        fleet.fold("craft", own, other + 5 * HOUR_S * TIME)
+    assert len(fleet.map().patterns) == 2
+
+
 def test_two_sensors_of_one_craft_whose_clocks_differ_both_count():
     fleet = Fleet()
     for rows in live(0):

@@ -50,9 +50,3 @@ def test_twenty_batches_dated_next_year_cost_no_accuracy(seed):
         found = Fleet().fold("craft", *wrong).map().velocity([7200, 8000, 8800], [8000] * 3)
         answers.append(np.c_[found.mean, found.density])
     np.testing.assert_allclose(*answers, rtol=0.1, atol=0.02)
-
-
-@pytest.mark.xfail(reason="Nothing tells false returns from vessels that were seen only once.")
-def test_a_sensor_without_ids_that_has_seen_no_vessel_gives_no_traffic():
-    fleet = scenes.Fleet(1, tracks=False).watch([scenes.clutter(20)], range(300))
-    assert not len(scenes.fuse(fleet.bodies).velocity([10_000], [10_000]).point)

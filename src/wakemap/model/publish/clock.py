@@ -5,6 +5,7 @@ date, and ages nothing. The exceptions rest on evidence, and no sender has to ma
 
     the rows                        the evidence                            they count
     a few of a batch                the rest of it lies elsewhere           with the rest
+    one batch, days ahead           no second has followed it               from now on
     few, in time not yet watched    a busier sensor has not gone there      in the long run only
     on a second clock               they keep in step with the stream's     as now
     on a clock that stands          their vessels repeat at one time        at the usual pace
@@ -53,6 +54,8 @@ class Dates(NamedTuple):
     t: Floats
     """By their sensor's clock, less its steps."""
     bulk: NDArray[np.bool_]
+    confirmed: bool
+    """Or else the batch lies far ahead, and is taken to follow on."""
     moved: tuple[float, int] | None
     """From which time on the stream's dates have just been moved back, and by how much."""
 
@@ -80,6 +83,8 @@ class Clock(msgspec.Struct):
     """Since when, by their own clock, batches have come that did not move the stream's time."""
     at_t: int = 0
     """The latest time of the last batch that was believed."""
+    far_t: float = 0.0
+    """That of the last one that lay far ahead."""
     offset_t: int = 0
     """The stream's time when two batches last differed in their offsets."""
     row_s: float = 0.0
@@ -99,6 +104,10 @@ class Clock(msgspec.Struct):
     def date(self, batch: Batch, outside: Outside, sailed_on: SailedOn) -> Dates:
         bulk = bulk_of(batch := replace(batch, t=batch.t.clip(0, MAX_TIME_S)))
         first, last = float(batch.t[bulk].min()), float(batch.t[bulk].max())
+        confirmed = first < self.now + settings.DOUBTED_S or self._confirms(first, last)
+        if not confirmed:
+            batch = replace(batch, t=batch.t + (self.now - first))
+            first, last = float(self.now), last + (self.now - first)
         previous, run = self.runs[-1:], self._run(first, last)
         # So that real time has no part in the state while all is in order.
         steady_s = outside.steady_s * (last + run.offset_s < self.now - settings.SLACK_S)
@@ -115,15 +124,15 @@ class Clock(msgspec.Struct):
             moved = self._redate(run, by_s is not None)
         elif run.offset_s and run.leads:
             outlasts = 2 * self.watched.since(self.offset_t) > self.watched.seconds
-            confirmed = outside.fleet_t and not self.lag_s
-            moved = self._move_all(run) if outlasts and not confirmed else None
+            on_time = outside.fleet_t and not self.lag_s
+            moved = self._move_all(run) if outlasts and not on_time else None
         if previous and previous[0].offset_s != run.offset_s:
             self.offset_t = self.now
-        return Dates((t + run.offset_s).clip(0, MAX_TIME_S), bulk, moved)
+        return Dates((t + run.offset_s).clip(0, MAX_TIME_S), bulk, confirmed, moved)
 
     def tick(self, dates: Dates, seconds: Floats, fleet_t: int) -> Tick:
         """Takes the batch that was last dated, with its weights, for watched time."""
-        run, watched, now, (t, bulk, _) = self.runs[-1], self.watched, self.now, dates
+        run, watched, now, (t, bulk, *_) = self.runs[-1], self.watched, self.now, dates
         first, last = int(t[bulk].min()), int(t[bulk].max())
         spans, lead = run.sight(t[bulk], seconds[bulk]), self._lead
         if lead and lead is not run:
@@ -143,7 +152,8 @@ class Clock(msgspec.Struct):
         firm = bulk | (apart_s <= settings.GAP_S) & (apart_s[bulk].min() > settings.GAP_S)
         self.at_t = last
         t = np.where(firm, t, last)
-        return Tick(t, watched.since(t).clip(0), firm, now if last > now else spans[0][0], last)
+        before_t = now if last > now else spans[0][0]
+        return Tick(t, watched.since(t).clip(0), firm & dates.confirmed, before_t, last)
 
     def succeed(self, other: "Clock") -> None:
         """Goes on with another stream's sensors."""
@@ -153,6 +163,11 @@ class Clock(msgspec.Struct):
     def _lead(self) -> Run | None:
         """The run that last moved the stream's time."""
         return next((run for run in self.runs if run.leads), None)
+
+    def _confirms(self, first: float, last: float) -> bool:
+        """Whether a batch that lies far ahead is long, or not the first there."""
+        again, self.far_t = abs(first - self.far_t) <= settings.QUIET_S, last
+        return again or self.now < 0 or last - first > settings.GAP_S or self._lead is None
 
     def _run(self, first: float, last: float) -> Run:
         runs = self.runs[::-1]
@@ -191,7 +206,7 @@ class Clock(msgspec.Struct):
             self.runs = [each for each in self.runs if not each.leads or each is run]
             for landed_t, length_s in reversed(self.leaps):
                 if abs(run.offset_s - length_s) <= settings.GAP_S:
-                    return self._move(run, landed_t - settings.SLACK_S, round(run.offset_s))
+                    return self._move(run, landed_t - length_s / 2, round(run.offset_s))
             fleets = self.lag_s < 0 and abs(run.offset_s + self.lag_s) <= run.slack_s
             return self._move_all(run) if fleets else None
         start, end, _ = self.watched.spans[-1]
@@ -217,9 +232,11 @@ class Clock(msgspec.Struct):
         return after_t, by_s
 
     def _is_second_clock(self, run: Run, lead: Run, last: int) -> bool:
-        """A backlog may keep in step too, but it fills time that the leading run has skipped."""
+        """A backlog may keep in step too, but it fills time that the leading run has skipped, and
+        in the same water."""
         earliest_t = max(self.watched.spans[0][0], self.now - settings.DOUBTED_S)
         skipped = earliest_t < last <= lead.began_t + lead.offset_s and last <= self.now
+        skipped = skipped and not run.is_apart_from(lead)
         if run.is_slight_beside(lead):
             return run.in_step[0] and not (skipped and run.has_led)
         return run.in_step[0] and not skipped and last <= self.now

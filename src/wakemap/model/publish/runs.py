@@ -11,6 +11,8 @@ from wakemap.batch import Batch
 from wakemap.model.publish.watched import Span, longest_gap_s
 from wakemap.model.settings import present as settings
 
+_SQUARE_M, _SQUARES = 1000, 64
+
 
 def bulk_of(batch: Batch) -> NDArray[np.bool_]:
     """The rows that no long gap parts from the one in the middle. A thin batch, as of a file, may
@@ -79,6 +81,8 @@ class Run(msgspec.Struct):
     """The mean weight of its last batch's rows."""
     tracks: list[int] = []
     """Those of that batch."""
+    squares: list[int] = []
+    """The latest that its rows lay in."""
     repeats: int = 0
     """How often its vessels have been measured since it last moved."""
     stood_s: float = 0.0
@@ -101,6 +105,7 @@ class Run(msgspec.Struct):
             if near.t < first:
                 run.seen[:, 1:], run.seen_t = near.seen[:, 1:], near.seen_t
             if 0 < first - near.t <= settings.GAP_S:
+                run.squares = near.squares
                 run.paces = [msgspec.structs.replace(pace) for pace in near.paces]
         return run
 
@@ -127,6 +132,12 @@ class Run(msgspec.Struct):
         fewer = self.vessels[0] < settings.SLIGHT * most and most > settings.FEW_VESSELS
         return bool(fewer) and set(self.tracks).isdisjoint(other.tracks)
 
+    def is_apart_from(self, other: "Run") -> bool:
+        """Whether most of it lies in other water."""
+        return 2 * len(set(self.squares) & set(other.squares)) < min(
+            len(self.squares), len(other.squares)
+        )
+
     def is_followed_by(self, first: float, last: float) -> bool:
         ahead_s = settings.SLACK_S + self.report_s
         return last >= self.t - settings.SLACK_S and -settings.GAP_S <= first - self.t <= ahead_s
@@ -134,6 +145,10 @@ class Run(msgspec.Struct):
     def advance(self, batch: Batch, first: float, last: float, readings: tuple[int, ...]) -> None:
         self.began_now = self.began_now if self.batches else readings[0]
         self.tracks = [] if batch.track is None else sorted(set(batch.track.tolist()))
+        squares = sorted(
+            set((batch.x // _SQUARE_M * 1000 + batch.y // _SQUARE_M).astype(int).tolist())
+        )
+        self.squares = list(dict.fromkeys(squares + self.squares))[:_SQUARES]
         if last > self.t:
             self.step_s = last - self.t
             self.stride_s = max(self.step_s, 0.9 * self.stride_s)
