@@ -254,3 +254,14 @@ def test_a_retired_craft_folds_nothing_more():
     s.announce_roster(s.keepers[0])
     assert s.put(s.feed, 2) == "absent"
     s.end(batches=1)
+
+
+def test_a_writer_that_is_stopped_within_a_tick_answers_no_call_twice():
+    s = Script()
+    s.lose([wire.Kept])
+    call = s.send(s.feed, 2)
+    s.wait(0.1)
+    (writer,) = s.origin.craft._origin._writers.values()
+    s.origin.step(lambda _: writer.stop())
+    s.wait(3)
+    assert call.outcome.state == "pending"

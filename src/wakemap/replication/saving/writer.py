@@ -243,3 +243,4 @@ class Writer(Part):
         self._stopped = True
         for batch in (*self._awaiting_flight, *self._queue):
             batch.done(PENDING)
+        self._awaiting_flight, self._queue = [], deque()
