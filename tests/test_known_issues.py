@@ -20,7 +20,12 @@ OPEN = [
     ),
 ]
 # These expect what a fix now refuses, or does otherwise. Their entries in the journal say how.
-OUTDATED = ["dead_retire_stops_an_island", "restore_of_mixed_ages_doubles", "token_ignores_discard"]
+OUTDATED = [
+    "busy_edge_craft_is_never_heard",
+    "dead_retire_stops_an_island",
+    "restore_of_mixed_ages_doubles",
+    "token_ignores_discard",
+]
 
 
 @pytest.mark.long
