@@ -53,11 +53,26 @@ Only one of over eight days waits for a second batch: `benchmarks/service.py` sh
 - The reader took "the shorter reading" of two lags, which counted an ended stream and its successor both. With a robust lag it takes the difference.
 - Rows in step, every 30 s, read 18% high straight after a scan. A row is now aged by half the time between scans.
 
+**A second reading.** An independent model that read the change found five ways in which right clocks now went wrong, and two older ones. Each is in
+`tests/model/test_odd_sensors.py`.
+
+| Rows | Got | Now |
+|---|---|---|
+| One scan in over 17 batches | Its clock "stood": 13.7 vessels for 30 | Only a track that recurs is a repeat |
+| A lane that is always 30 s behind its batch | No first date, and no pauses | Strays are dated with the bulk, unless they lie ahead for the first time |
+| Scans every 360 s | 13.3 for 40: a span began 120 s early, so the gap passed for short | The gap is between rows |
+| A polled table with stale moored rows | They were the bulk: 34 for 3 | The bulk is among the new rows |
+| A second sensor that trails by five minutes, and ends last | 37 for 15: its tail was added to pulses that stood for it | That tail counts in the long run only |
+| Newest first | Up to 130 for 20 | Rows just before watched time are never doubted, and pay forward over 600 s |
+| One wrong row among seven | 0.54 for 6 | Three rows make a majority if they are of one instant |
+
+It also found that the long run is too high where a craft is relieved and then comes back: 30 for 20. That is as in 0.5.0, and open.
+
 **Tests.** `tests/model/test_arrival.py` holds six orders of arrival and seven wrong clocks, in three places, against the same rows in order.
 `test_weights.py` holds the weights against the independent sums.
 
 `test_a_live_feed_with_a_wrong_clock_hides_no_lane` began new vessels at each step of its clock, which only the old rule could follow. Its vessels now
-sail on. It also compares the mean of six minutes, at the same 5%: an offset that was one second out moved a pulse from 11 to 12, and the answer by 10%.
+sail on.
 The old case, with new vessels, is `test_a_clock_that_is_reset_while_the_sensor_is_off_goes_on_as_it_keeps_step`.
 
 **Left.** `test_a_few_slow_vessels_are_no_change_of_speed` holds for its seed only. With three vessels that are 17% slow, 0.5.0 saw a change on 5 seeds of 12,

@@ -34,6 +34,70 @@ def test_vessels_that_report_in_step_are_not_overcounted(every_s):
     assert [p.vessels for p in fleet.map().patterns] == [pytest.approx(20, rel=0.1)]
 
 
+def boats(t, count):
+    return np.column_stack(
+        np.broadcast_arrays(t, 50.0 * np.arange(count), 500, 0, 0, -2 - np.arange(count))
+    )
+
+
+def row_by_row(some):
+    return [row[None] for rows in some for row in rows]
+
+
+def behind_its_batch(some):
+    return [np.vstack([rows, boats(rows[0, 0] + 40, 30)]) for rows in some]
+
+
+def among_stale_rows(some):
+    times = [rows[0, 0] - (rows[0, 0] + 3 * np.arange(60)) % 180 for rows in some]
+    return [np.vstack([rows, boats(t, 60)]) for rows, t in zip(some, times, strict=True)]
+
+
+def newest_first(some):
+    return some[::-1]
+
+
+def newest_first_in_full_batches(some):
+    return cut(np.vstack(some))[::-1]
+
+
+@pytest.mark.parametrize(
+    ("sent", "every_s"),
+    [
+        (row_by_row, 20),
+        (behind_its_batch, 10),
+        (among_stale_rows, 10),
+        (list, 360),
+        (newest_first, 10),
+        (newest_first_in_full_batches, 10),
+    ],
+)
+def test_rightly_dated_scans_give_their_vessels_and_dates_however_they_are_sent(sent, every_s):
+    some = list(scans(np.random.default_rng(0), 10_000, 0, 60, every_s))
+    (found,) = Fleet().fold("craft", *sent(some)).map("all").patterns
+    assert found.vessels == pytest.approx(20, rel=0.15)
+    assert (found.first_seen, found.last_seen) == pytest.approx(
+        (START_T, some[-1][0, 0]), abs=60 + every_s
+    )
+
+
+def test_one_wrong_row_in_a_small_batch_changes_nothing():
+    some = [rows[:6] for rows in scans(np.random.default_rng(0), 10_000, 0, 360, 10)]
+    wrong = (np.vstack([rows, boats(rows[0, 0] + HOUR_S, 1)]) for rows in some)
+    assert [p.vessels for p in Fleet().fold("craft", *wrong).map().patterns] == [
+        pytest.approx(6, rel=0.15)
+    ]
+
+
+def test_a_sensor_that_trails_another_and_ends_last_counts_once():
+    rng = np.random.default_rng(0)
+    first, second = (list(scans(rng, middle, 0, 120, 10)) for middle in (10_000, 20_000))
+    second = [rows + 1000 * np.eye(6)[5] for rows in second]
+    both = [rows for pair in zip(first[30:], second, strict=False) for rows in pair]
+    fleet = Fleet().fold("craft", *first[:30], *both, *second[90:])
+    assert [p.vessels for p in fleet.map().patterns] == pytest.approx([20, 20], rel=0.2)
+
+
 @pytest.mark.parametrize("seed", range(40 if FULL else 4))
 def test_lone_rows_across_parallel_lanes_neither_join_them_nor_make_another(seed):
     fleet = scenes.Fleet(1, seed=seed)

@@ -41,8 +41,9 @@ def test_noisy_lanes_of_one_speed_that_cross_at_twenty_degrees_stay_apart():
 
 
 @pytest.mark.long
-def test_twelve_crossing_lanes_that_are_replaced_in_turn_are_always_twelve():
-    rng, fleet = np.random.default_rng(0), Fleet()
+@pytest.mark.parametrize("seed", range(1, 4))
+def test_twelve_crossing_lanes_that_are_replaced_in_turn_are_always_twelve(seed):
+    rng, fleet = np.random.default_rng(seed), Fleet()
     arcs = [random_arc(rng, 12_000, 30) for _ in range(36)]
     for change in range(24):
         rows = in_order(*(arc.voyages(rng, 2 * HOUR_S, 40) for arc in arcs[change : change + 12]))
@@ -67,6 +68,13 @@ def test_a_second_sensor_that_is_nearly_as_busy_and_hours_ahead_counts_on_the_sa
     assert sum(p.vessels for p in fleet.map().patterns) == pytest.approx(
         370 * 433 / HOUR_S, rel=0.25
     )
+
+
+def test_a_craft_that_is_relieved_and_comes_back_counts_the_long_run_once():
+    rows, fleet = in_order(lane(np.random.default_rng(0), MIDDLE, 6, (0, 3), an_hour=200)), Fleet()
+    for batch in cut(rows[rows[:, 0] < START_T + 3 * HOUR_S], 60):
+        fleet.fold("relief" if (batch[0, 0] - START_T) // HOUR_S == 1 else "first", batch)
+    assert fleet.map("all").patterns[0].vessels == pytest.approx(200 * 433 / HOUR_S, rel=0.2)
 
 
 def test_a_relief_that_sees_only_empty_water_on_a_lane_puts_it_to_sleep():

@@ -229,14 +229,10 @@ def sail_live(sea, lanes, hours, offs_s):
 def test_a_live_feed_with_a_wrong_clock_hides_no_lane(off_s, good_hours):
     right, sea, lanes = Sea(), Sea(), [LANE, CROSSING]
     for hours, wrong_s in [(1, 0)] * good_hours + [(0.5, off_s), (1, off_s), (0.2, 0)]:
-        true, found = [], []
-        # The mean of six minutes, since a second either way can move a pulse by a step of a sixth.
-        for some_h in [hours - 5 / 60] + [1 / 60] * 5:
-            for seen, own, own_s in (true, right, 0), (found, sea, wrong_s):
-                patterns = sail_live(own, lanes, some_h, (own_s, 0)).map().patterns
-                seen.append(sorted(p.vessels for p in patterns))
-        assert {len(each) for each in found} == {2}
-        assert np.mean(found, axis=0) == pytest.approx(np.mean(true, axis=0), rel=0.05)
+        true = [p.vessels for p in sail_live(right, lanes, hours, (0, 0)).map().patterns]
+        found = [p.vessels for p in sail_live(sea, lanes, hours, (wrong_s, 0)).map().patterns]
+        assert sorted(found) == pytest.approx(sorted(true), rel=0.05)
+        assert len(found) == 2
 
 
 @pytest.mark.parametrize("gap_s", [3 * HOUR_S, 63 * HOUR_S, 2000 * DAY_S])

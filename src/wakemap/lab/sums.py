@@ -81,7 +81,7 @@ class _Track:
         if t - before <= _GAP_S:
             start, end = max(before, t - _MOST_S), t
         else:
-            start, end = t, after if after - t <= _MOST_S else t
+            start, end = t, min(after, t + _MOST_S) if after - t <= _GAP_S else t
         touching = [each for each in self.paid if each[1] == start or each[0] == end]
         self.paid = [each for each in self.paid if each not in touching]
         self.paid.append([min(sum(touching, [start])), max(sum(touching, [end]))])

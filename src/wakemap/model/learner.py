@@ -126,9 +126,9 @@ class Learner:
             statistics.count(int(spare.sum()))
             if not len(batch := batch[~spare]):
                 return statistics.body(self._movable)
-        dates = statistics.when(
-            batch, Outside(hint.fleet_t, hint.steady_s), memory.tracks.sailed_on
-        )
+        new = None if batch.track is None else memory.weigher.are_new(batch.t, batch.track)
+        outside = Outside(hint.fleet_t, hint.steady_s)
+        dates = statistics.when(batch, outside, memory.tracks.sailed_on, new)
         if dates.moved:
             memory.tracks.redate(*dates.moved)
             memory.weigher.forget()

@@ -4,7 +4,7 @@
 
 A row pays for those seconds, and one within seconds that are paid for weighs LEAST_S. So a track
 weighs about its span in whatever order its rows come. A row with none in the GAP_S before it pays
-up to the track's next, if that is within MOST_S. Else it gets the mean w of the rows that followed
+up to the track's next, if that is within GAP_S. Else it gets the mean w of the rows that followed
 another, in the latest batch that had any.
 """
 
@@ -12,6 +12,7 @@ from bisect import bisect_left
 
 import msgspec
 import numpy as np
+from numpy.typing import NDArray
 
 from wakemap.area import Floats
 from wakemap.model.learn.moments import Ints
@@ -58,6 +59,11 @@ class Weigher(msgspec.Struct):
                 paid[at] = max([now - self.usual_s, *paid[max(at - 1, 0) : at]])
         return np.where(seconds < 0, self.usual_s, seconds.clip(LEAST_S))
 
+    def are_new(self, t: Floats, track: Ints) -> NDArray[np.bool_]:
+        """Whether each row has another time than its track's latest."""
+        latest = [(self.known.get(key) or self.once.get(key, [-1]))[-1] for key in track.tolist()]
+        return np.not_equal(t, latest)
+
     def forget(self) -> None:
         """Of times that no longer hold."""
         self.once, self.known = {}, {}
@@ -71,8 +77,8 @@ def _pay(paid: Paid, t: float) -> float:
     start = end = t
     if at and t - paid[at - 1] <= GAP_S:
         start = max(paid[at - 1], t - MOST_S)
-    elif at < len(paid) and paid[at] - t <= MOST_S:
-        end = paid[at]
+    elif at < len(paid) and 0 <= paid[at] - t <= GAP_S:
+        end = min(paid[at], t + MOST_S)
     paid[at:at] = start, end
     for joint in at + 1, at - 1:
         if 0 < joint < len(paid) - 1 and paid[joint] == paid[joint + 1]:

@@ -101,8 +101,11 @@ class Clock(msgspec.Struct):
         """When it would have begun, had it watched without a break."""
         return max(self.now - self.watched.seconds + 1, 0)
 
-    def date(self, batch: Batch, outside: Outside, sailed_on: SailedOn) -> Dates:
-        bulk = bulk_of(batch := replace(batch, t=batch.t.clip(0, MAX_TIME_S)))
+    def date(
+        self, batch: Batch, outside: Outside, sailed_on: SailedOn, new: NDArray[np.bool_] | None
+    ) -> Dates:
+        """`new` are the rows that repeat no earlier one, if that is known."""
+        bulk = bulk_of(batch := replace(batch, t=batch.t.clip(0, MAX_TIME_S)), new)
         first, last = float(batch.t[bulk].min()), float(batch.t[bulk].max())
         confirmed = first < self.now + settings.DOUBTED_S or self._confirms(first, last)
         if not confirmed:
@@ -136,10 +139,13 @@ class Clock(msgspec.Struct):
         first, last = int(t[bulk].min()), int(t[bulk].max())
         spans, lead = run.sight(t[bulk], seconds[bulk]), self._lead
         if lead and lead is not run:
-            if self._is_second_clock(run, lead, last):
-                run.doubted = []
+            goes_on = run.t - self.waiting_t <= max(lead.stride_s - run.step_s / 2, 0)
+            if goes_on and self._is_second_clock(run, lead, last):
+                run.doubted, run.is_second = [], True
                 t = np.where(bulk, t + (now - last), now).clip(0)
                 return Tick(t, now - t.clip(max=now), bulk, now - math.ceil(run.step_s), now)
+            if run.is_second and watched.holds(last):  # Its rows have stood for that time already.
+                return Tick(t.clip(max=now), np.full(len(t), np.inf), bulk, now, now)
             if self._is_doubted(run, lead, last):
                 run.doubted = (run.doubted + spans)[-_TRIALS:]
                 return Tick(t.clip(max=now), np.full(len(t), np.inf), ~np.ones_like(bulk), now, now)
@@ -151,7 +157,9 @@ class Clock(msgspec.Struct):
         apart_s = np.abs(t - self.at_t)
         firm = bulk | (apart_s <= settings.GAP_S) & (apart_s[bulk].min() > settings.GAP_S)
         self.at_t = last
-        t = np.where(firm, t, last)
+        ahead = ~firm & (t > last)  # They may be the first of a later time, unless they recur.
+        t, firm = np.where(firm, t, last), ~ahead | run.had_strays
+        run.had_strays = bool(ahead.any())
         before_t = now if last > now else spans[0][0]
         return Tick(t, watched.since(t).clip(0), firm & dates.confirmed, before_t, last)
 
@@ -245,7 +253,8 @@ class Clock(msgspec.Struct):
         """Until the busier run has missed a batch, or one is so much faster as to be a backlog."""
         missed = run.t - self.waiting_t > 1.5 * lead.stride_s + settings.SLACK_S
         resumed = run.has_led and self.now - settings.DOUBTED_S < last < self.now
-        if missed or resumed or not run.is_slight_beside(lead) or self.watched.holds(last):
+        near = self.watched.holds(last, settings.GAP_S)
+        if missed or resumed or not run.is_slight_beside(lead) or near:
             return False
         return run.stands or abs(self.now - run.began_now - run.t + run.began_t) <= settings.GAP_S
 

@@ -7,14 +7,24 @@ import numpy as np
 from numpy.typing import NDArray
 
 from wakemap.area import Floats
-from wakemap.batch import Batch
+from wakemap.batch import MAX_ROWS, Batch
 from wakemap.model.publish.watched import Span, longest_gap_s
 from wakemap.model.settings import present as settings
 
 _SQUARE_M, _SQUARES = 1000, 64
+_MOST_MET = 8192
 
 
-def bulk_of(batch: Batch) -> NDArray[np.bool_]:
+def bulk_of(batch: Batch, new: NDArray[np.bool_] | None = None) -> NDArray[np.bool_]:
+    """Among the `new` rows, if there are any: a table that is polled repeats its stale ones."""
+    if new is None or not new.any():
+        return _bulk_of(batch)
+    bulk = np.zeros(len(batch), bool)
+    bulk[new] = _bulk_of(batch[new])
+    return bulk | (batch.t >= batch.t[bulk].min()) & (batch.t <= batch.t[bulk].max())
+
+
+def _bulk_of(batch: Batch) -> NDArray[np.bool_]:
     """The rows that no long gap parts from the one in the middle. A thin batch, as of a file, may
     well span a night: there only a vessel or two cannot take it over a gap."""
     t = batch.t
@@ -25,7 +35,8 @@ def bulk_of(batch: Batch) -> NDArray[np.bool_]:
     spread_s = float(np.median(np.abs(times - middle)))
     near = np.abs(t - middle) < settings.DOUBTED_S
     gaps = np.flatnonzero(np.diff(times) > settings.SLACK_S + settings.FENCE * spread_s)
-    if len(t) < settings.MAJORITY_ROWS or not len(gaps):
+    few = len(t) < (settings.MAJORITY_ROWS if spread_s > 1 else 3)
+    if few or not len(gaps):
         return near
     part = times[gaps].searchsorted(t)
     bulk = part == times[gaps].searchsorted(middle)
@@ -73,6 +84,10 @@ class Run(msgspec.Struct):
     """What it will have watched, if it comes to be believed."""
     leads: bool = False
     has_led: bool = False
+    is_second: bool = False
+    """Whether it has counted as a second clock."""
+    had_strays: bool = False
+    """Whether its last batch had rows ahead of the bulk."""
     step_s: float = 0.0
     """By how much its last batch moved it."""
     stride_s: float = 0.0
@@ -83,10 +98,12 @@ class Run(msgspec.Struct):
     """Those of that batch."""
     squares: list[int] = []
     """The latest that its rows lay in."""
-    repeats: int = 0
+    repeats: float = 0.0
     """How often its vessels have been measured since it last moved."""
+    met: list[int] = []
+    """Their tracks."""
     stood_s: float = 0.0
-    """The time that is put down to those."""
+    """The time that is put down to those repeats."""
     paces: list[Pace] = msgspec.field(default_factory=lambda: [Pace(), Pace(), Pace()])
     in_step: list[bool] = []
     """With the stream's time, with the fleet's and with real time."""
@@ -153,9 +170,15 @@ class Run(msgspec.Struct):
             self.step_s = last - self.t
             self.stride_s = max(self.step_s, 0.9 * self.stride_s)
             self.offset_s += max(self.stood_s - self.step_s, 0)
-            self.t, self.repeats, self.stood_s = last, 0, 0.0
+            self.t, self.repeats, self.stood_s = last, 0.0, 0.0
+            self.met = []
         elif first == self.t:
-            self.repeats += len(batch) // len(self.tracks or batch)
+            met = sorted({*self.met, *self.tracks})
+            if met:
+                self.repeats += (len(batch) - len(met) + len(self.met)) / len(met)
+            else:
+                self.repeats += len(batch) / max(float(self.vessels[0]), MAX_ROWS)
+            self.met = [] if self.stands else met[:_MOST_MET]
         self.batches += 1
         self.in_step = [
             pace.keeps_step(self.t, reading, self.stride_s)
@@ -189,7 +212,8 @@ class Run(msgspec.Struct):
             left = np.exp(-passed_s / memory_s)
             seen_s = seconds[own] @ np.exp((t[own, None] - end_t) / memory_s)
             self.seen = self.seen * left + [seen_s, memory_s * (1 - left)]
-            gap_s = longest_gap_s(*self.vessels[1:])
+            # The next span will begin as long before its first row.
+            gap_s = longest_gap_s(*self.vessels[1:]) - round(first_t - start_t)
             self.seen_t = end_t, end_t + gap_s
             spans.append((min(round(start_t), int(end_t) - 1), int(end_t), gap_s))
         return spans

@@ -8,6 +8,7 @@ from typing import Self
 
 import msgspec
 import numpy as np
+from numpy.typing import NDArray
 
 from wakemap.area import Floats
 from wakemap.batch import Batch
@@ -158,10 +159,16 @@ class Statistics:
     def succeed(self, other: "Statistics") -> None:
         self._state.clock.succeed(other._state.clock)
 
-    def when(self, batch: Batch, outside: Outside, sailed_on: SailedOn) -> Dates:
+    def when(
+        self,
+        batch: Batch,
+        outside: Outside,
+        sailed_on: SailedOn,
+        new: NDArray[np.bool_] | None = None,
+    ) -> Dates:
         """See `Clock.date`."""
         state = self._state
-        dates = state.clock.date(batch, outside, sailed_on)
+        dates = state.clock.date(batch, outside, sailed_on, new)
         if dates.moved:
             state.pulse.redate(*dates.moved)
             state.tree.redate(*dates.moved)

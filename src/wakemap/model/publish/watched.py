@@ -96,8 +96,8 @@ class Watched(msgspec.Struct):
         upto = (np.diff(edges, prepend=0) * (np.arange(len(edges)) % 2)).cumsum()
         return edges, upto[-1] - upto
 
-    def holds(self, t: int) -> bool:
-        return any(start < t <= end for start, end, _ in self.spans)
+    def holds(self, t: int, early_s: int = 0) -> bool:
+        return any(start - early_s < t <= end for start, end, _ in self.spans)
 
     def join(self, spans: list[Span]) -> None:
         merged: list[Span] = []
