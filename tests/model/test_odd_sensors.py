@@ -73,7 +73,8 @@ def newest_first_in_full_batches(some):
     ],
 )
 def test_rightly_dated_scans_give_their_vessels_and_dates_however_they_are_sent(sent, every_s):
-    some = list(scans(np.random.default_rng(0), 10_000, 0, 60, every_s))
+    count = 360 if sent is among_stale_rows else 60  # The first stale rows add three minutes.
+    some = list(scans(np.random.default_rng(0), 10_000, 0, count, every_s))
     (found,) = Fleet().fold("craft", *sent(some)).map("all").patterns
     assert found.vessels == pytest.approx(20, rel=0.15)
     assert (found.first_seen, found.last_seen) == pytest.approx(
