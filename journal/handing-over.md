@@ -51,6 +51,13 @@ Signed acknowledgements would close the rest, at 128 bytes and two signatures fo
 - *Any tail is worth sending.* One with a single retired keeper is never accepted, so its craft never finished: 2 real
   runs of 6, and 7 storms of 120.
 
+## Storms
+
+Of 2,000 fresh seeds of `lab/dst/retirements.py`, none lost or doubled a saved batch, and five failed otherwise. On radios, a
+keeper waited out its slack before it saved a term that it had won, and claimed again 2 s later, for 100 s; it now saves at
+once. One call was answered twice, by a writer that had just been stopped. Three on radios missed 30 s: one was traced, and had
+a backlog that ended 0.6 s late.
+
 ## One check is narrower
 
 The simulation demanded that no later term is ever published with fewer batches. A keeper that cannot wait for a sunk island

@@ -99,7 +99,7 @@ MUTANTS = {
         saves.test_a_saved_batch_outlives_its_origin_and_a_keeper,
     ),
     "a tail needs two keepers too": Mutant(
-        Keeper.tick,
+        Keeper._finish,
         "self._saves.start, held",
         "self._replica.offer, held",
         saves.test_a_keeper_does_not_publish_on_its_own_word,

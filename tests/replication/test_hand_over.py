@@ -190,6 +190,20 @@ def test_keepers_that_return_late_make_up_for_the_origins_lost_disk():
     s.end(batches=4)
 
 
+def test_a_keeper_saves_the_term_that_it_has_won_without_a_wait():
+    s = Script(8)
+    holder, *rest = s.keepers
+    s.partition([s.origin, holder])
+    s.send(s.feed, 2)
+    s.wait(0.1)
+    for host in (s.origin, *rest):
+        s.destroy(host)
+    s.mend()
+    retire(s, [s.origin, *rest])
+    assert s.clock.run_until(lambda: holder.craft._ledger.held(s.feed.stream).epoch, 20)
+    assert s.clock.run_until(lambda: s.counted(holder) == 2, 0.5)
+
+
 def test_craft_that_are_shut_out_hand_over_nothing():
     s = Script(8)
     save_on_an_island(s, island := [s.origin, *s.keepers], 3)

@@ -144,6 +144,11 @@ class Keeper(Part):
         """Takes the opening of a term that this craft has won for a retired one."""
         if summary.epoch >= self._lowest_epoch(summary.key):
             self._hold(summary)
+            self._finish(summary)  # At once, or its next claim may overtake it time and again.
+
+    def _finish(self, held: Summary) -> None:
+        self._resent[held.key], self._review_at = held, self._io.now
+        self._io.when_durable(partial(self._saves.start, held))
 
     def on_published(self, craft: int, published: wire.Published) -> None:
         held = self._held(published.stream)
@@ -208,8 +213,7 @@ class Keeper(Part):
             elif held.version == EMPTY:
                 self._replica.offer(held)
             elif waited_s > _TAIL_AFTER_S and self._resent.get(stream) is not held:
-                self._resent[stream], self._review_at = held, now
-                self._io.when_durable(partial(self._saves.start, held))
+                self._finish(held)
             elif waited_s > _INHERIT_AFTER_S and owner(stream) in self._members.roster.retired:
                 self._claims.begin(stream)
         if now >= self._review_at:
