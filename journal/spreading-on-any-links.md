@@ -12,7 +12,7 @@ or work one way. Bodies reach 11 kB, craft go away again and again, and the load
 A line of links of 2 s cannot keep a flat 30 s. It has no ciphers and no limit on bandwidth. `chaos` has three such fleets of real craft: `lone-links`, `hub` and `slow-links`.
 
 0.5.0 failed 13 of the first 40 seeds. After the first fixes five still failed, from two causes that no script had shown: [a lane that was always taken](bug-slow-links-never-agree.md), and
-[a stream that counted as sent](bug-repeated-pull-hides-a-stream.md). Some 110 fresh seeds later, two more failed, from a fault of our own (see below). In a few, slow chains take over 30 s. A seed takes 5 s of processor time, and 2,000 have not been run.
+[a stream that counted as sent](bug-repeated-pull-hides-a-stream.md). Some 110 fresh seeds later, two more failed, from a fault of our own (see below). Since then one of 120 has failed: fourteen busy radios in one range, untraced. In a few, slow chains take over 30 s. A seed takes 5 s of processor time, and 2,000 have not been run.
 
 ## Finding the links that matter
 

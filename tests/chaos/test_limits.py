@@ -34,3 +34,11 @@ def test_every_craft_of_a_starved_fleet_saves_within_a_minute(tmp_path):
     (gap,) = (figure for figure in result.figures if "when starved" in figure.name)
     assert not result.broken
     assert gap.value <= gap.limit
+
+
+@pytest.mark.xfail(reason="wholes fill the links; --runxfail runs it, for five minutes", run=False)
+def test_direct_links_that_are_nearly_full_heal_in_30_s():
+    model = AIR_MODEL.with_name("radio_model.py")
+    command = [sys.executable, model, "--craft", "120", "--kbit", "60", "--fault", "split"]
+    said = subprocess.run(command, capture_output=True, text=True, check=True).stdout
+    assert float(re.search(r"healed in ([\d.]+) s", said)[1]) <= 30, said

@@ -1,5 +1,6 @@
 """Radios of short range: what reaches whom, at what cost, and what a neighbour cannot do."""
 
+import dataclasses
 from random import Random
 
 import pytest
@@ -190,3 +191,16 @@ def test_only_the_pieces_that_some_reader_lacks_are_sent_again():
     again = frames.decode(frames.encode(0, 0, b"", again))[3]
     assert [piece.index for piece in again] == [1, 3]
     assert frames.encode_part(readers[0].add("a", again[0])) == part
+
+
+def test_a_newcomer_does_not_await_what_its_neighbour_has_lost():
+    fleet = chain(4)
+    newcomer, neighbour = fleet.hosts[:2]
+    fleet.restart(newcomer)
+    radio = newcomer.craft._radio
+    assert fleet.clock.run_until(lambda: radio._target, 10)
+    its, vector, *rest = radio._target
+    marks = vector.marks[:]
+    marks[vector.keys.index(neighbour.me)] += 1000
+    radio._target = its, dataclasses.replace(vector, marks=marks), *rest
+    assert fleet.clock.run_until(lambda: newcomer.craft.ready, 10)

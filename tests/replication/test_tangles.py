@@ -8,6 +8,7 @@ from replication.test_landmarks import versions
 from sizes import FULL
 
 from wakemap.lab.dst import tangles
+from wakemap.lab.dst.checker import Violation
 from wakemap.lab.dst.tangles import Tangle, both, clique
 from wakemap.lab.dst.world import Weather
 from wakemap.replication import wire
@@ -269,3 +270,18 @@ def test_long_summaries_cross_a_lossy_radio_also_while_they_change(loss, busy):
     fleet.busy = busy
     fleet.join({}, clique(range(8), loss=loss))
     fleet.spreads(30)
+
+
+@pytest.mark.xfail(reason="each link adds several of its round trips", raises=Violation)
+def test_a_chain_of_slow_links_agrees_in_30_s():
+    fleet = Tangle("d" * 10, whole_bytes=11_000)
+    fleet.join(clique(range(3)))
+    fleet.pour(60, range(3))
+    fleet.join(clique(range(3)) | both(pairwise(range(2, 10)), 2.0, 0.15))
+    fleet.spreads(30)
+
+
+@pytest.mark.long
+@pytest.mark.xfail(reason="one craft still lacks one stream at 30 s", raises=Violation)
+def test_fourteen_busy_radios_in_one_range_catch_up_in_30_s():
+    tangles.weather_one(8062)

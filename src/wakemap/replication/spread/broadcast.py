@@ -370,7 +370,11 @@ class Broadcasting(Part):
             neighbour, vector, caught_up, since = self._target
             if neighbour.bit not in self._neighbours.by_bit or now - since > _TARGET_LASTS_S:
                 self._target = None
-            elif not self._wants.behind(neighbour, vector):
+            elif slots := self._wants.behind(neighbour, vector):
+                then = ((vector.keys[s], (vector.epochs[s], vector.marks[s])) for s in slots)
+                if any(neighbour.version(key) < version for key, version in then):
+                    self._target = None  # It has restarted without that, and perhaps none has it.
+            else:
                 self._target = None
                 self._on_exchanged(
                     wire.Extent.ALL if caught_up else wire.Extent.ALL_OF_A_NEWCOMER, since
