@@ -1,0 +1,55 @@
+# Scores after the repairs to the model
+
+`python benchmarks/kinds.py` on seeds 77101 to 77103, which nothing was tuned on. Each pair is this version, then 0.5.0.
+They were taken before the last repairs to the clock; seed 77101 was run again after them.
+
+```
+               |exact sets |   RMSE, m/s |       cov |  mean_cov |  unanswered |   step, B
+lanes        3 |      3  2 | 0.116 0.125 | 0.96 0.96 | 1.00 0.98 | 0.000 0.000 |  1.4  1.4
+fields       3 |      3  3 | 0.110 0.110 | 0.96 0.96 | 1.00 1.00 | 0.000 0.000 |  3.6  3.6
+fields4      3 |      3  3 | 0.096 0.096 | 0.96 0.96 | 1.00 1.00 | 0.000 0.000 |  2.5  2.5
+fields12     3 |      3  3 | 0.171 0.171 | 0.96 0.96 | 0.99 0.99 | 0.000 0.000 |  4.7  4.7
+narrow       3 |      1  1 | 0.277 0.306 | 0.95 0.94 | 0.93 0.92 | 0.000 0.000 |  1.9  1.9
+hub          3 |      3  3 | 0.267 0.267 | 0.96 0.96 | 0.98 0.98 | 0.000 0.000 |  2.5  2.6
+forks        3 |      1  1 | 0.217 0.280 | 0.97 0.97 | 0.97 0.96 | 0.000 0.000 |  2.3  2.3
+opposed      3 |      3  3 | 0.124 0.124 | 0.97 0.97 | 1.00 1.00 | 0.000 0.000 |  2.4  2.4
+overtaking   3 |      1  1 | 0.144 0.144 | 0.97 0.97 | 0.96 0.96 | 0.000 0.000 |  2.3  2.3
+mixed        3 |      3  3 | 0.114 0.114 | 0.97 0.97 | 0.99 0.99 | 0.002 0.003 |  2.5  2.5
+rare         3 |      3  3 | 0.135 0.135 | 0.97 0.97 | 0.99 0.99 | 0.001 0.001 |  2.1  2.1
+uneven       3 |      3  3 | 0.114 0.114 | 0.96 0.96 | 1.00 1.00 | 0.001 0.001 |  2.9  2.9
+spread       3 |      1  1 | 0.137 0.146 | 0.96 0.96 | 0.99 0.99 | 0.000 0.000 |  2.4  2.4
+many         3 |      1  1 | 0.204 0.208 | 0.97 0.97 | 0.95 0.95 | 0.001 0.001 |  2.8  2.8
+offsets      3 |      3  3 | 0.189 0.189 | 0.95 0.95 | 0.97 0.97 | 0.000 0.000 |  3.9  3.9
+birth        3 |      3  3 | 0.125 0.125 | 0.97 0.97 | 0.99 0.99 | 0.001 0.001 |  3.1  3.1
+gradual      3 |      1  1 | 0.101 0.101 | 0.97 0.97 | 1.00 1.00 | 0.002 0.002 |  2.7  2.7
+partition    3 |      3  3 | 0.098 0.098 | 0.96 0.96 | 1.00 1.00 | 0.001 0.001 |  3.1  3.1
+tide         3 |      3  3 | 0.178 0.178 | 0.95 0.95 | 0.92 0.92 | 0.001 0.001 |  2.7  2.7
+weekend      3 |      3  3 | 0.109 0.109 | 0.97 0.97 | 0.99 0.99 | 0.000 0.000 |  3.7  3.7
+clock        3 |      3  3 | 0.080 0.080 | 0.96 0.96 | 1.00 1.00 | 0.002 0.002 |  3.4  3.4
+noisy        3 |      3  3 | 0.142 0.141 | 0.95 0.95 | 0.99 0.99 | 0.000 0.000 |  3.0  3.0
+slow         3 |      3  3 | 0.143 0.143 | 0.98 0.98 | 1.00 1.00 | 0.005 0.005 |  3.8  3.8
+untracked    3 |      3  3 | 0.093 0.093 | 0.95 0.95 | 1.00 1.00 | 0.001 0.001 |  2.7  2.7
+clutter      3 |      2  2 | 0.120 0.120 | 0.96 0.96 | 0.99 0.99 | 0.002 0.002 |  2.9  2.9
+radar        3 |      2  3 | 0.159 0.158 | 0.95 0.96 | 0.98 0.99 | 0.002 0.002 |  3.4  3.4
+ragged       3 |      3  3 | 0.107 0.111 | 0.97 0.97 | 0.99 0.99 | 0.001 0.001 |  3.0  3.0
+biased       3 |      3  3 | 0.130 0.130 | 0.97 0.97 | 0.99 0.99 | 0.002 0.002 |  3.4  3.4
+harbour      3 |      2  2 | 0.267 0.267 | 0.94 0.94 | 0.94 0.94 | 0.000 0.000 |  2.4  2.3
+all         87 |     72 72 | 0.139 0.142 | 0.96 0.96 | 0.98 0.98 | 0.001 0.001 |  2.9  2.9
+
+seed 77101, again:
+all         29 |     21 21 | 0.149 0.153 | 0.96 0.96 | 0.98 0.98 | 0.001 0.001 |  3.0  3.0
+```
+
+`radar` lost one exact set and `lanes` gained one. Neither was traced.
+
+`wakemap score --file FILE --ahead` on the New York week, for the present:
+
+| | 0.5.0 | Now |
+|---|---|---|
+| Error in vessels, RMS | 3.364 | 3.310 |
+| Places, nats a row | -3.810 | -3.821 |
+| Velocities, nats a row | -3.942 | -3.945 |
+| Error in speed, m/s | 1.796 | 1.804 |
+| Rows that lose their flow | 0.4% | 0.2% |
+
+`benchmarks/service.py turnover` found 23 of 24 new lanes, for 20, and listed 12 or 13 patterns after 11 changes of 24, for 5. It still misses.
