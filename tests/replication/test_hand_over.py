@@ -248,6 +248,11 @@ def test_no_storm_of_retirements_loses_a_batch(seed):
     Retirements(seed).run()
 
 
+@pytest.mark.xfail(reason="three batches stay pending for 30.6 s")
+def test_batches_are_decided_in_30_s_after_a_storm_of_retirements_on_radios():
+    Retirements(5734).run()
+
+
 def test_rosters_of_two_folders_both_hold_at_every_craft():
     s = Script(8)
     s.partition([s.origin, *s.keepers])

@@ -282,6 +282,6 @@ def test_a_chain_of_slow_links_agrees_in_30_s():
 
 
 @pytest.mark.long
-@pytest.mark.xfail(reason="one craft still lacks one stream at 30 s", raises=Violation)
+@pytest.mark.xfail(reason="one stream takes 30.5 s to reach one craft", raises=Violation)
 def test_fourteen_busy_radios_in_one_range_catch_up_in_30_s():
     tangles.weather_one(8062)
