@@ -31,6 +31,7 @@ Each `bug-NAME.md` says who found one bug, how it showed, its cause, its fix and
 - [On separate machines](separate-machines.md)
 - [How accuracy is judged](judging-accuracy.md)
 - [Accuracy on unseen seeds: every run](accuracy-results.md)
+- [Scores after the repairs to the model](scores-after-the-repairs.md)
 
 ## Learning
 

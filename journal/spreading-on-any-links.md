@@ -60,3 +60,8 @@ One run each, 300 craft unless said. Direct links are from `benchmarks/radio_mod
 [The guess](turns.md#an-empty-disk) was that an empty disk waits for pieces that never add up. They now do, and it did not help: most bytes on that channel are letters, batches and acknowledgements that are
 repeated because they collided. For the heal we tried three orders and paces of snapshots. They sent 506 to 712 kB of them, against 444 and 602, and the two later ones left 56 and 123 of 47,000 pairs at 75 s.
 The leads in [turns.md](turns.md#what-to-try-next) stand. `tests/chaos/test_limits.py` has both cases, expected to fail.
+
+## One seed is late
+
+Of the last 120 fresh seeds, 8062 failed: among fourteen busy radios, one craft lacked one stream at 30 s. With a longer limit it had it at 30.5 s.
+Why it took so long was not traced.

@@ -257,6 +257,17 @@ def test_the_unsolvable_case_loses_nothing():
     s.end(batches=2)
 
 
+@pytest.mark.xfail(reason="an image is the disk as it was, bit for bit", strict=True)
+def test_a_craft_that_boots_from_an_image_answers_no_read_without_its_own_batches():
+    s = Script(6)
+    backup = s.backup(s.origin)
+    saved_on_an_island(s)
+    s.restore(s.origin, backup)
+    s.boot(s.origin)
+    s.ready(s.origin)
+    assert not s.checker.excused_reads
+
+
 def test_an_old_disk_calls_a_batch_saved_only_once_it_holds_it():
     s = Script()
     backup = s.backup(s.origin)
