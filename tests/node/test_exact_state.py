@@ -102,6 +102,20 @@ def test_a_restart_refolds_a_batch_at_a_time_and_a_fold_may_cut_in(turns, monkey
     assert state(crashing.disk, STREAM, fine) == state(steady.disk, STREAM, fine)
 
 
+def test_a_stream_keeps_its_learner_through_many_later_ones_until_it_is_absorbed():
+    steady, parted, traffic = Origin(), Origin(), batches(27)
+    for batch, origin in itertools.product(traffic[:20], (steady, parted)):
+        origin.save(batch)
+    for number, batch in enumerate(traffic[20:25]):
+        body, _ = parted.learners.fold(batch, YOUNG + number, b"", b"")
+        parted.summaries[YOUNG + number] = SimpleNamespace(body=body)
+    earlier = parted.bodies[1]
+    assert state(parted.disk, STREAM, earlier) == state(steady.disk, STREAM, earlier)
+    del parted.summaries[STREAM]
+    parted.learners.fold(traffic[25], YOUNG + 5, b"", b"")
+    assert STREAM not in BatchLog.found(parted.disk, print)
+
+
 def test_a_batch_that_the_model_fails_on_is_counted_and_the_stream_goes_on(monkeypatch, caplog):
     origin, traffic = Origin(), batches(40)
     for number, batch in enumerate(traffic):

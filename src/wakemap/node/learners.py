@@ -18,7 +18,7 @@ from wakemap.node.retained import Retained
 from wakemap.node.storage.batch_log import MOST_BATCHES, BatchLog, Packed, Write
 from wakemap.replication import Face, Folded, stream_name
 
-_MAX_STREAMS = 3
+_MAX_IN_MEMORY = 3
 _LONGEST_REPLAY_S = 3.0
 """Where folds are slow, a checkpoint comes early: a restart matters more than the flash."""
 
@@ -56,7 +56,9 @@ class Learners:
         A fold that cannot wait for this replays the log by itself.
         """
         with suppress(Exception):  # The next fold meets the same error, and reports it.
-            for key in self._streams.keys() & self._craft.summaries.keys():
+            for key in sorted(self._streams.keys() & self._craft.summaries.keys())[
+                -_MAX_IN_MEMORY:
+            ]:
                 stream = self._streams[key]
                 for stage in stream.log.refolds():
                     stream.learner, stream.fine = stage
@@ -166,12 +168,14 @@ class Learners:
         return stream.log.replay(fine) or self._resume(key, fine)
 
     def _stream(self, key: int) -> _Stream:
-        """Only the few that were used last keep a learner."""
+        """The few that were used last keep a learner. The others keep its log until absorbed."""
         streams = self._streams
         known = streams.pop(key, None)
         streams[key] = known or _Stream(BatchLog(key, {}, self._write))
-        while len(streams) > _MAX_STREAMS:
-            streams.pop(next(iter(streams))).log.clear()
+        for earlier in list(streams)[:-_MAX_IN_MEMORY]:
+            streams[earlier].learner = None
+            if earlier not in self._craft.summaries:
+                streams.pop(earlier).log.clear()
         return streams[key]
 
     def _resume(self, key: int, fine: bytes) -> model.Learner:
