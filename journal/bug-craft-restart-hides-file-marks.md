@@ -4,6 +4,6 @@ An independent model that tested the clients found it. 200,000 for 100,000, with
 
 **Cause.** No reply was taken for "never fed".
 
-**Fix.** No row goes out before a craft and two witnesses have answered. See [The same bytes](same-bytes.md).
+**Fix.** No row goes out before most craft have answered. See [The same bytes](same-bytes.md).
 
 **Test.** `test_the_fleet_remembers_a_file_at_other_craft_and_past_a_lost_disk` in `tests/sensors/test_same_rows.py`.

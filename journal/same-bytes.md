@@ -37,14 +37,37 @@ So a growing log that 0.5.0 dated otherwise, or caught in half a line, has to be
 | Design | Why not, or why |
 |---|---|
 | Wait for a majority of the craft given | One craft is a majority of one, and loses its disk |
-| Replicate the marks | 2,000 of 400 bytes, on every radio and in every catching up |
-| **The craft that is asked shows the mark on its card, and three witnesses keep it and answer** | Costs nothing between files, and 1 to 3 s with each: one row took 2.4 and 2.8 s where it took 1.2 and 1.0, and the New York week 18.2 and 17.2 for 15.2 and 16.3 |
+| The craft that is asked shows the mark on its card, and the three lowest living craft keep it and answer | Built first. Both sides of a partition have three lowest craft, so both fed one file. Stand-ins had to hand marks on, and learning old marks evicted others for ever |
+| Most of the five lowest-numbered craft | Refuses every file while three boats are in the yard |
+| All living craft answer each question | The question reaches every card anyway. But a craft that was off, new or wiped answers "nothing", and as a fleet turns over, so do all |
+| **Every craft keeps every mark, and its card shows their digest. A run goes on when most craft show the digest of a set that has its claim** | One step of 15 bytes a craft is both the answer and the sign that somebody is behind. Any two majorities share a craft |
+
+The shared craft may have lost its disk. So a craft that answers no reads, because it has not met every other since, still stores a claim but does not count
+as one that would know. Catching up is paced at 2 kB a second, because a card reaches every radio.
 
 A run looks first, then leaves its claim, and only then plans. So a refused run leaves nothing, and of two that cross, each sees the other and
 withdraws. A claim is a random number, new for each run, so a clone or a restored ledger does not take later runs for its own.
 
-A file that only overlaps another ledger's cannot be told apart row by row: the craft would have to hold 8 bytes a row. A mark
-has 64 fingerprints, half spread over its hours and half of its busiest vessels, and any that is found refuses the file.
+**The cost** is that a minority cannot take a file. No rule avoids that: a side that hears nothing cannot tell whether the other is off, or is being fed the same file.
+`--as-new` is the user's word that it is not.
 
-**Not solved.** Both sides of a partition can claim one file. So can senders whose witnesses differ wholly, while the three
-lowest-numbered craft are all off. An excerpt that falls between the samples counts twice.
+### Which rows a mark may have had
+
+| Design | Why not, or why |
+|---|---|
+| 32, then 64 sampled fingerprints | Built first. They prove that two files overlap, never that they do not: one vessel's rows, and then any short excerpt, counted twice |
+| A Bloom filter of all rows | To clear 400,000 rows with no false hit takes over 30 bits a row: 1.5 MB on every radio |
+| Samples under a hash threshold, to show that two sources differ | A small excerpt among many new rows still passes |
+| **Up to 24 spans of time, 256 cells of water and 256 MMSIs. A row that is in all three refuses the file** | It never clears a row that the file had, in under 3 kB. It does refuse two radars' logs of the same hours and water from two ledgers |
+
+Only MMSIs clear a row, since a radar's numbers and a table's names depend on the excerpt and the options. Spans and not two ends, since one stray row of 2099 would claim
+every later file. The rows of a file's first and last moment are listed exactly, or every log that is rotated in the middle of a second would be refused.
+
+### Forgetting nothing in bounded space
+
+A run that ends replaces the marks of its file's earlier versions, so a log that is fed each minute holds one mark. Beyond 2,000, the oldest are folded into their hours, one fold for each
+of 16 ledgers. A fold refuses other ledgers' rows of those hours, and not its own ledger's. So a ledger that is cloned or put back, and then runs 2,000 times,
+takes its twin's folded rows for new. A mark with rows of unknown fate proves nothing saved, and refuses like an unfinished one.
+
+A mark of 0.5.0 has a sum, a count and two times. It refuses all rows of its hours. Unless a file has ISO or Unix times, which every release reads alike,
+it also refuses one that has as many rows, or whose first rows have its sum at another time, or its times of day at both ends.

@@ -1,85 +1,152 @@
-"""Where a second ledger is known to be told the wrong thing about a file."""
+"""A second ledger is told that a row is saved, or that it is new, only where that is proved."""
 
-import asyncio
-from contextlib import suppress
+import random
 
 import numpy as np
 import pytest
 from aiohttp import web
 from client.scripted import ScriptedCraft, serving
 from msgspec import msgpack, structs
-from sensors.feeding import finish, write_table
+from sensors.feeding import boat_log, finish, write_table
+from sensors.sentences import T
 
 from wakemap import WakemapError
-from wakemap.node.api.files import Files, Mark
+from wakemap.node.fed.marks import Mark, joined
 from wakemap.sensors import FileOptions, TableOptions, read_file
 from wakemap.sensors.file_marks import new_mark, saved_elsewhere
+from wakemap.sensors.ledger import Ledger
+
+HEADER = "BaseDateTime,LAT,LON,SOG,COG,MMSI\n"
 
 
-def known_issue(reason):
-    return pytest.mark.xfail(reason=reason, raises=AssertionError, strict=True)
+@pytest.fixture
+def read(tmp_path):
+    def read(lines, head=HEADER, **options):
+        (path := tmp_path / f"{len(list(tmp_path.iterdir()))}.txt").write_text(
+            head + "".join(lines)
+        )
+        return read_file(path, options=FileOptions(TableOptions(**options)))
+
+    return read
+
+
+def moored(seconds, vessels=range(3), lon=-4.0, first_mmsi=367_000_000):
+    return [
+        f"{np.datetime64(T + s, 's')},{53.7 + v / 900:.5f},{lon + v % 23 / 90:.5f},"
+        f"0,0,{first_mmsi + v}\n"
+        for s in seconds
+        for v in vessels
+    ]
+
+
+def saved(reading, **fields):
+    return structs.replace(new_mark(reading, "ann"), saved=True, **fields)
+
+
+def is_refused(reading, marks, is_own=lambda mark: False):
+    try:
+        saved_elsewhere(reading, marks, np.ones(len(reading.reports), bool), is_own)
+    except WakemapError as error:
+        return "--as-new" in str(error)
+    return False
 
 
 @pytest.mark.long
-@pytest.mark.xfail(reason="each half has its own witnesses")
 def test_halves_of_a_fleet_that_do_not_meet_save_a_file_once(feed, make_fleet, tmp_path):
-    fleet, table, saved = make_fleet(6), write_table(tmp_path / "a.csv", 250), []
+    fleet, table = make_fleet(6), write_table(tmp_path / "a.csv", 250)
 
-    def send(craft):
-        own = "--state-dir", tmp_path / craft, "--craft", craft
-        saved.append(finish(feed(table, fleet.folder, *own))["saved"])
+    def start(craft, *options):
+        return feed(
+            table, fleet.folder, "--state-dir", tmp_path / craft, "--craft", craft, *options
+        )
 
-    for number in 3, 4, 5:
+    for number in 4, 5:
         fleet.kill(number)
-    send("craft-000")
-    for number in 0, 1, 2:
+    assert finish(start("craft-000"))["saved"] == 250
+    for number in 0, 1, 2, 3:
         fleet.kill(number)
-    for number in 3, 4, 5:
+    for number in 4, 5:
         fleet.start(number)
-    send("craft-003")
-    assert saved == [250, 0]
+    table, fed = write_table(tmp_path / "b.csv", 100, first=9000), table
+    fleet.start(2)
+    assert "most craft must say" in finish(start("craft-004", "--patience", "15"), code=1)["stderr"]
+    assert finish(start("craft-004", "--as-new"))["saved"] == 100
+    table = fed
+    fleet.start(3)
+    assert finish(start("craft-005"))["saved_earlier"] == 250
+
+
+@pytest.mark.parametrize("vessels", [3, 400])
+@pytest.mark.parametrize("first_mmsi", [367_000_000, 1])
+def test_any_excerpt_is_refused_also_among_other_rows(read, vessels, first_mmsi):
+    rng = random.Random(vessels)
+    seconds = [*range(0, 300, 10), *(rng.randrange(10**7) for _ in range(40))]
+    lines = moored(seconds, range(vessels), first_mmsi=first_mmsi)
+    mark, others = saved(read(lines)), moored(range(-9000, -8990))
+    for line in lines[0], max(lines), *rng.sample(lines, 15):
+        assert is_refused(read([line]), [mark])
+        assert is_refused(read([*others, line]), [mark])
+    assert not is_refused(read(others), [mark])
+
+
+def test_an_excerpt_of_a_log_is_refused_though_it_is_dated_by_another_clock(read):
+    lines = boat_log(300).splitlines(keepends=True)
+    assert is_refused(read(lines[30:33], ""), [saved(read(lines, ""))])
 
 
 @pytest.mark.parametrize(
-    "later", [1999, pytest.param(2000, marks=known_issue("a craft keeps 2,000 marks"))]
+    "other",
+    [
+        moored(range(40, 90)),
+        moored(range(40), lon=-4.3),
+        moored(range(40), first_mmsi=368_000_000),
+        moored(range(86_400, 86_440)),
+        moored([39], [1, 2]) + moored([40]),
+    ],
+    ids=["later", "other water", "other vessels", "before a stray row", "rest of its last second"],
 )
-def test_a_file_is_remembered_after_many_others(later, tmp_path):
-    marks = [Mark(number, number, number, 1, "ann") for number in range(1 + later)]
-
-    async def kept():
-        files = Files(None, tmp_path)
-        for task in files._tasks:
-            task.cancel()
-        return await files._keep(marks)
-
-    assert marks[0] in asyncio.run(kept())
+def test_rows_that_a_mark_rules_out_are_new(read, other):
+    stray = moored([10**8]) * (other == moored(range(86_400, 86_440)))
+    assert not is_refused(read(other), [saved(read(moored(range(39)) + moored([39], [0]) + stray))])
 
 
-@known_issue("a mark of 0.5.0 has only a sum of its rows")
-def test_a_table_that_0_5_0_dated_otherwise_is_not_taken_for_new(tmp_path):
-    (path := tmp_path / "a.csv").write_text(
-        "BaseDateTime,LAT,LON,SOG,COG,MMSI\n"
-        + "".join(f"0{day}/06/2024 12:00,53.7{day},-4,10,0,367000001\n" for day in (1, 2, 3))
-    )
-    then, now = (
-        read_file(path, options=FileOptions(TableOptions(time_format=f"{order}/%Y %H:%M")))
-        for order in ("%m/%d", "%d/%m")
-    )
-    mark = Mark(*structs.astuple(new_mark(then, "ann"))[:5], saved=True)
-    with suppress(WakemapError):  # A refusal is right too.
-        assert saved_elsewhere(now, [mark], np.ones(3, bool), lambda mark: False).all()
+def test_a_file_is_remembered_after_many_others(read, tmp_path):
+    reading = read(moored(range(9)))
+    later = [
+        Mark(n, n, n, 1, "cat", True, claim=n, ledger=n % 40, serial=n) for n in range(2, 4000)
+    ]
+    with Ledger(tmp_path, "fleet", "a.csv") as ann, Ledger(tmp_path / "b", "fleet", "a.csv") as bob:
+        marks = joined([saved(reading, ledger=ann.id, serial=1), *later])
+        assert len(marks) <= 2017
+        assert is_refused(reading, marks, bob.made)
+        assert not is_refused(reading, marks, ann.made)
+        assert not is_refused(read(moored(range(10, 20))), marks, bob.made)
 
 
-@known_issue("a mark says that its file is saved once no row is waiting")
+@pytest.mark.parametrize("days", [(1, 2, 3), (1, 2, 3, 4)], ids=["the same", "grown"])
+def test_a_table_that_0_5_0_dated_otherwise_is_not_taken_for_new(read, days):
+    lines = [f"0{day}/07/2024 12:0{day},53.7{day},-4,10,0,367000001\n" for day in days]
+    mark = Mark(*structs.astuple(saved(read(lines[:3], time_format="%m/%d/%Y %H:%M")))[:6])
+    assert is_refused(read(lines, time_format="%d/%m/%Y %H:%M"), [mark])
+
+
+def test_a_mark_of_0_5_0_rules_out_no_row_of_its_hours_but_another_plain_days(read):
+    mark = Mark(*structs.astuple(saved(read(moored(range(9)))))[:6])
+    assert is_refused(read(moored([4], [1])), [mark])
+    assert not is_refused(read(moored(range(86_400, 86_409))), [mark])
+
+
 def test_rows_of_unknown_fate_are_not_called_saved_at_another_ledger(feed, tmp_path):
     table, scripted, marks = write_table(tmp_path / "a.csv", 300), ScriptedCraft(["unknown"]), []
 
     async def keep(request):
-        if (mark := msgpack.decode(await request.read())).get("witnessed"):
-            marks.append(mark)
-        return web.json_response({"files": marks})
+        if "msgpack" in request.content_type:
+            marks.append(msgpack.decode(await request.read(), type=Mark))
+        body = msgpack.encode({"files": joined(m for m in marks if m.rows), "witnessed": True})
+        return web.Response(body=body, content_type="application/msgpack")
 
     scripted.more_routes = [web.post("/v1/files", keep)]
     with serving(scripted) as craft:
         finish(feed(table, craft), code=1)
-        assert feed(table, craft, "--state-dir", tmp_path / "bob").wait(60) == 1
+        said = finish(feed(table, craft, "--state-dir", tmp_path / "bob"), code=1)["stderr"]
+    assert "of its rows may not be counted" in said

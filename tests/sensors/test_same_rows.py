@@ -18,10 +18,9 @@ from sensors.feeding import boat_log, finish, listening, write_table
 from sensors.sentences import T, framed, vdm
 
 from wakemap import WakemapError
-from wakemap.node.api import files
-from wakemap.node.api.files import Mark
+from wakemap.node.fed.marks import Mark, joined
 from wakemap.sensors import FileOptions, TableOptions, _old_runs, read_file
-from wakemap.sensors.file_marks import new_mark, saved_elsewhere
+from wakemap.sensors.file_marks import earlier_versions, new_mark, saved_elsewhere
 from wakemap.sensors.ledger import Ledger
 
 HEADER = "BaseDateTime,LAT,LON,SOG,COG,MMSI\n"
@@ -265,7 +264,6 @@ def test_a_craft_of_0_5_0_does_not_turn_a_ledger_away_with_its_own_mark(read, tm
         assert ledger.made(as_kept)
 
 
-@pytest.mark.xfail(reason="a mark has only 64 of its file's rows", strict=True)
 def test_a_short_excerpt_of_another_ledgers_file_is_not_taken_for_new(read):
     with pytest.raises(WakemapError):
         known(read(HEADER + ais_rows([3])), saved_mark(read(HEADER + ais_rows(range(500)))))
@@ -334,12 +332,13 @@ def test_a_log_of_the_hours_of_a_mark_of_0_5_0_that_it_cannot_match_is_refused(r
         known(read(boat_log(90)), saved_mark(read(boat_log(60).split("\n", 2)[2]), "0.5.0"))
 
 
-def test_craft_pass_on_no_version_from_before_the_last_that_is_saved(read):
-    marks = [saved_mark(read(HEADER + ais_rows(range(seconds)))) for seconds in range(1, 6)]
-    assert files._relevant(structs.replace(marks[3], saved=False), marks[:3] + marks[4:]) == [
-        marks[2],
-        marks[4],
-    ]
+def test_craft_keep_no_version_from_before_the_last_that_is_saved(read):
+    versions = [read(HEADER + ais_rows(range(seconds))) for seconds in range(1, 6)]
+    marks = [*map(saved_mark, versions), saved_mark(read(HEADER + ais_rows([0, 9])))]
+    marks[3] = structs.replace(marks[3], replaces=earlier_versions(versions[3], marks))
+    assert set(joined(marks)) == set(marks[3:])
+    marks[3] = structs.replace(marks[3], saved=False)
+    assert set(joined(marks)) == set(marks)
 
 
 @pytest.mark.long
@@ -349,7 +348,8 @@ def test_a_file_that_was_fed_while_the_first_craft_were_off_becomes_known_to_the
     fleet, table = make_fleet(7), write_table(tmp_path / "a.csv", 250)
     for craft in range(4):
         fleet.kill(craft)
-    finish(feed(table, fleet.folder, "--state-dir", tmp_path / "ann", "--craft", "craft-006"))
+    ann = "--state-dir", tmp_path / "ann", "--craft", "craft-006"
+    finish(feed(table, fleet.folder, *ann, "--as-new"))
     for craft in range(4):
         fleet.start(craft)
     fleet.wait_ready()

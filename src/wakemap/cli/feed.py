@@ -102,6 +102,9 @@ def _place(_ctx: Any, _param: Any, place: tuple[float, float] | None) -> Any:
 )
 @click.option("--join-senders", is_flag=True, help="All UDP senders are on one craft.")
 @click.option("--again", is_flag=True, help="Count rows once more that were saved before.")
+@click.option(
+    "--as-new", is_flag=True, help="Send rows though another account or machine may have sent them."
+)
 @duration("--patience", POSITIVE, "Give up on a file after this long without a save.", 900)
 @click.option(
     "--state-dir",
@@ -121,6 +124,7 @@ def command(
     senders: Sequence[str],
     join_senders: bool,
     again: bool,
+    as_new: bool,
     patience_s: float,
     state_dir: Path,
     as_json: bool,
@@ -146,7 +150,7 @@ def command(
             else:
                 tally = summary.tally or Tally()
                 delivery = FileDelivery(
-                    state_dir, source, tally, again, patience_s, display.sending
+                    state_dir, source, tally, again, patience_s, display.sending, as_new
                 )
                 signal.signal(signal.SIGTERM, signal.default_int_handler)
                 _file(source, options, target, delivery, display)

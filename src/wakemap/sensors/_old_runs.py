@@ -54,8 +54,8 @@ def check(reading: Reading, runs: Sequence[Run], keyed: Mask) -> None:
         ):
             raise WakemapError(
                 "an earlier release may have sent some of these rows, and read them otherwise. "
-                "Put the lines added since in a file of their own, or give --again to count all "
-                "that this one has"
+                "Put the lines added since in a file of their own, or give --as-new if they are "
+                "other rows"
             )
 
 

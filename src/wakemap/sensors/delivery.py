@@ -1,4 +1,4 @@
-"""Takes a file to a fleet. No row goes out before the fleet has a claim to it on its disks."""
+"""Takes a file to a fleet. No row goes out before most craft have a claim to it on disk."""
 
 import asyncio
 import time
@@ -16,7 +16,8 @@ from msgspec.structs import replace
 
 from wakemap.client import ClientError, Target, Unavailable
 from wakemap.errors import WakemapError
-from wakemap.node.api.files import ASKING_S, Mark, Marks, newest
+from wakemap.node.api.files import ASKING_S, Marks
+from wakemap.node.fed.marks import Mark, joined
 from wakemap.sensors import file_marks
 from wakemap.sensors.courier import Courier, Fleet, Tally
 from wakemap.sensors.files import Reading
@@ -38,6 +39,8 @@ class FileDelivery:
     """Send the rows that were saved before too, so that they count twice."""
     patience_s: float = 900.0
     on_tick: Callable[[], Any] = lambda: None
+    as_new: bool = False
+    """Send every row that is not known to be saved, though another ledger may have sent it."""
 
     async def find(self, http: aiohttp.ClientSession, target: Target) -> Fleet:
         return await self._patiently(partial(Fleet.find, http, target), self.patience_s)
@@ -45,7 +48,8 @@ class FileDelivery:
     async def run(self, http: aiohttp.ClientSession, fleet: Fleet, reading: Reading) -> None:
         """Returns when nothing is waiting, or nothing has settled for `patience_s`."""
         with Ledger(self.state_dir, fleet.id, self.source) as ledger:
-            post, mark = _Post(http, fleet), file_marks.new_mark(reading, ledger.sender)
+            post, mark = _Post(http, fleet), file_marks.new_mark(reading, ledger.sender, ledger.id)
+            mark = replace(mark, anyway=self.again or self.as_new)
             marks = await post.look(mark)
             try:
                 with ledger.transaction():  # Most refusals come here, and leave no claim behind.
@@ -57,18 +61,20 @@ class FileDelivery:
                     ledger.claim(mark, again=False)
                 parcels = self._plan(ledger, fleet, reading, marks)
             except Unavailable:
-                await post.at_each(replace(mark, withdrawn=True))
+                await post.tell(replace(mark, withdrawn=True))
                 raise
             except WakemapError:
                 for idle in filter(ledger.is_idle, marks):
-                    if not (idle.saved or idle.withdrawn):
+                    if not idle.rank:
                         await self._end(post, replace(idle, withdrawn=True))
                 raise
             await self._send(http, fleet, ledger, parcels)
             if not self.tally.waiting:
-                known = any(m.saved and (m.digest, m.ending) == _text(mark) for m in marks)
-                if parcels or not known:
-                    await self._end(post, replace(mark, saved=True))
+                unsure = self.tally.outcomes["unknown"] + self.tally.outcomes["invalid"]
+                replaces = file_marks.earlier_versions(reading, marks)
+                mark = replace(mark, saved=not unsure, unsure=unsure, replaces=replaces)
+                if parcels or _outcome(mark) not in map(_outcome, marks):
+                    await self._end(post, mark)
             if parcels:
                 working = sorted(fleet.reached, key=lambda craft: craft not in self.tally.craft)
                 await fleet.target.renewed().order_settling(http, working)
@@ -76,9 +82,11 @@ class FileDelivery:
                 ledger.finish_again(reading)
 
     def _history(self, ledger: Ledger, reading: Reading, marks: Iterable[Mark]) -> History:
-        past = ledger.history(reading, self.again)
+        past = ledger.history(reading, self.again, self.as_new)
         if not self.again:
-            past.saved |= file_marks.saved_elsewhere(reading, marks, past.fresh, ledger.made)
+            past.saved |= file_marks.saved_elsewhere(
+                reading, marks, past.fresh, lambda mark: self.as_new or ledger.made(mark)
+            )
         return past
 
     def _plan(
@@ -134,8 +142,8 @@ class FileDelivery:
             await asyncio.sleep(0.25)
 
 
-def _text(mark: Mark) -> tuple[int, tuple[int, ...]]:
-    return mark.digest, mark.ending
+def _outcome(mark: Mark) -> tuple[object, ...]:
+    return mark.digest, mark.ending, mark.rank
 
 
 class _Post:
@@ -146,11 +154,10 @@ class _Post:
 
     async def look(self, mark: Mark) -> list[Mark]:
         """At whatever answers, and without leaving it. It proves nothing to be new."""
-        return await self.at_each(replace(mark, rows=0))
+        return await self.tell(replace(mark, rows=0))
 
     async def leave(self, mark: Mark) -> list[Mark]:
-        """Raises `Unavailable` unless one craft and its witnesses have it, and have answered."""
-        marks = await self.at_each(mark)
+        """Raises `Unavailable` unless enough craft have it, and have said what else they have."""
         endpoint = self._target.renewed().endpoint(self._http, self._reached[0])
         body = msgspec.msgpack.encode(replace(mark, witnessed=True))
         attempt = await endpoint.call("POST", "/v1/files", ASKING_S + 5, body)
@@ -159,13 +166,15 @@ class _Post:
             self._reached.append(self._reached.pop(0))
             failure = ClientError if attempt.denied and len(self._reached) == 1 else Unavailable
             raise failure(f"cannot learn whether this file was fed before. {attempt.error}")
-        return newest([*marks, *_marks(attempt.reply)])
+        if attempt.reply.get("witnessed"):
+            return _marks(attempt.reply)
+        return await self.tell(mark, len(self._reached))  # Up to 0.5.0, each craft kept its own.
 
-    async def at_each(self, mark: Mark) -> list[Mark]:
-        target = self._target.renewed().only(self._reached)
+    async def tell(self, mark: Mark, craft: int = 3) -> list[Mark]:
+        target = self._target.renewed().only(self._reached[:craft])
         polled = await target.poll(self._http, "/v1/files", 5, "POST", msgspec.to_builtins(mark))
-        self._reached.sort(key=lambda craft: polled[craft].status != 200)
-        return newest(mark for attempt in polled.values() for mark in _marks(attempt.reply))
+        self._reached.sort(key=lambda craft: craft in polled and polled[craft].status != 200)
+        return joined(mark for attempt in polled.values() for mark in _marks(attempt.reply))
 
 
 def _marks(reply: dict[str, Any]) -> list[Mark]:

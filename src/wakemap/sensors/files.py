@@ -51,6 +51,8 @@ class Reading:
 
     def __init__(self, form: str, skipped: Skipped, reports: SortedReports, lines: Lines) -> None:
         self.format, self.skipped, self.lines = form, skipped, lines
+        self.plainly_dated = False
+        """Every release has read its times alike."""
         self._parts, self._prints, tracker = SortedReports(), scratch_file(self), Tracker()
         for part in reports:
             fingerprints = part.fingerprints()
@@ -131,7 +133,9 @@ def _read(blocks: _rows.Blocks, area: Area | None, options: FileOptions) -> Read
                 f"this is not UTF-8 text: save it as CSV in UTF-8, plain or {packings}"
             )
         table = Table(text.blocks, first_lines, options.table)
-        return _gather(str(table), table.read, area, Motion(table.speed_unit, table.doubt), text)
+        reading = _gather(str(table), table.read, area, Motion(table.speed_unit, table.doubt), text)
+        reading.plainly_dated = table.plainly_dated
+        return reading
 
     form, found, own = options.table.time_format, Findings(), set[int]()
     if not form and _times.has_year_last(map(nmea.logged_time, head[:_HEAD_LINES])):

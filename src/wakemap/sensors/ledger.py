@@ -18,7 +18,7 @@ import msgspec
 import numpy as np
 
 from wakemap.errors import WakemapError
-from wakemap.node.api.files import Mark
+from wakemap.node.fed.marks import Mark
 from wakemap.sensors import _old_runs
 from wakemap.sensors._lines import Ending
 from wakemap.sensors._mixing import Keys
@@ -77,6 +77,8 @@ class Ledger(Outbox):
         """For people to find it by. Clones share it, and a container's changes."""
         with self.transaction():
             self._db.execute(_CLAIMS)
+            self._db.execute("CREATE TABLE IF NOT EXISTS own AS SELECT abs(random() / 2) + 1 AS id")
+            self.id: int = self._db.execute("SELECT id FROM own").fetchone()[0]
             # Within a transaction, so that no other run sees the file before it is locked.
             self._lock = lock_path(self.path, self._run).open("w")
             fcntl.flock(self._lock, fcntl.LOCK_EX)
@@ -96,11 +98,14 @@ class Ledger(Outbox):
         """Before any craft hears of it."""
         with self.transaction():
             self._claim = mark.claim
-            values = mark.claim, self._run, msgspec.msgpack.encode(mark), again
+            brief = msgspec.structs.replace(mark, hours=(), water=b"", vessels=b"", edges=b"")
+            values = mark.claim, self._run, msgspec.msgpack.encode(brief), again
             self._db.execute("INSERT INTO claims VALUES (?, ?, ?, ?)", values)
 
     def made(self, mark: Mark) -> bool:
         """Up to 0.5.0, a mark had only its sender's name, which is no proof by itself."""
+        if mark.folded:
+            return mark.ledger == self.id
         if mark.claim:
             return self._has("claims WHERE id = ?", mark.claim)
         own = (its for its in self._marks(again=False) if its.sender == mark.sender)
@@ -119,7 +124,7 @@ class Ledger(Outbox):
         over = found and (found[0] == self._run or has_ended(self.path, found[0]))
         return bool(over) and not self._has("batches WHERE claim = ?", mark.claim)
 
-    def history(self, reading: Reading, again: bool) -> History:
+    def history(self, reading: Reading, again: bool, as_new: bool = False) -> History:
         """Within a transaction, which keeps another run from planning the same rows. It takes over
         the batches in doubt that hold any. `again`, only unfinished runs of that kind count."""
         self._bury_dead_runs()
@@ -136,7 +141,7 @@ class Ledger(Outbox):
             batches += self._batches(f"{old} AND {_DURING}", first_t - _DAY_S, last_t + _DAY_S)
             batches += self._batches(f"{old} AND substr(source, ?) = ?", -len(name), name)
             batches = list({batch.id: batch for batch in batches}.values())
-            _old_runs.check(reading, _runs_without_keys(batches, name), keyed)
+            _old_runs.check(reading, [] if as_new else _runs_without_keys(batches, name), keyed)
         return self._history(batches, names, keyed)
 
     def note_saved(self, reading: Reading, rows: Mask) -> None:

@@ -1,0 +1,205 @@
+"""Every craft keeps every mark, and its card shows their digest.
+
+1. A new mark is shown on one card for a while, and all who see it keep it.
+2. Where digests still differ, the first craft with each shows the names of its marks to one with
+   another. That one shows those that are missing, at a pace that a radio bears, and all keep them.
+3. A set is *agreed* once most craft show its digest, from their disks. Any two such majorities
+   share a craft. Those that may have lost their marks with a disk do not count as that craft.
+"""
+
+import math
+from collections import deque
+from collections.abc import Iterable, Sequence
+from contextlib import suppress
+from typing import NamedTuple, TypeVar
+
+from msgspec import DecodeError, msgpack
+
+from wakemap.node.fed.marks import Mark, joined, name
+from wakemap.replication import Face, Notice
+
+_DIGEST, _WANT, _GIFT = b"d", b"w", b"g"
+"""A notice's first byte."""
+_LEAST_KEEPERS = 3
+_SHOWN_S, _AWAITED_S, _AGAIN_S = 8.0, 8.0, 30.0
+_QUIET_TICKS = 6
+"""Until then, a digest may differ only because a new mark is on its way."""
+_MOST_WANTS = 2
+_BYTES_A_SECOND, _AT_ONCE_S = 2000, 8.0
+"""About 100 kbit/s on the busiest channel of 300 radios."""
+_GOLDEN = 0x9E3779B97F4A7C15
+_T = TypeVar("_T")
+
+
+class Vote(NamedTuple):
+    digest: int
+    stored: bool
+    whole: bool
+    """The craft has lost no disk, or has met every other since."""
+
+
+class _Want(NamedTuple):
+    whom: int
+    salt: int
+    has: frozenset[int]
+
+
+class Exchange:
+    """Without I/O. Call it as the craft itself is called, with its clock set."""
+
+    def __init__(self, craft: Face) -> None:
+        self._craft = craft
+        self.marks: list[Mark] = []
+        self.digest = 0
+        self.stored = 0
+        """The digest of what is on this disk."""
+        self._changed_s = -math.inf
+        self._read: dict[int, Sequence[object]] = {}
+        """The notes of each living craft, when last read."""
+        self._votes: dict[int, tuple[Vote, float]] = {}
+        """With when it came."""
+        self._wants: dict[int, _Want] = {}
+        self._owed: dict[int, list[Mark]] = {}
+        """By the craft whose want is for this one."""
+        self._gifts: deque[tuple[float, Notice]] = deque()
+        self._busy_until_s = -math.inf
+        self._want: Notice | None = None
+        self._wanted_of, self._want_until_s = 0, -math.inf
+        self._tried_s: dict[int, float] = {}
+        """By the other digest."""
+
+    @property
+    def tick_s(self) -> float:
+        """Each tick looks at every card."""
+        return min(max(len(self._craft.others) / 300, 0.25), 1.0)
+
+    @property
+    def notices(self) -> list[Notice]:
+        vote = [_notice(_DIGEST, self._vote)] if self.marks else []
+        return [*vote, *filter(None, [self._want]), *(notice for _, notice in self._gifts)]
+
+    @property
+    def _vote(self) -> Vote:
+        return Vote(self.digest, self.stored == self.digest, self._craft.ready)
+
+    @property
+    def living(self) -> list[int]:
+        """This craft too."""
+        craft = self._craft
+        return [craft.me, *craft.others.difference(craft.silent()).intersection(craft.cards)]
+
+    @property
+    def majority(self) -> int:
+        return max((len(self._craft.others) + 1) // 2 + 1, _LEAST_KEEPERS)
+
+    def votes(self, digests: set[int]) -> dict[int, Vote]:
+        """Of the living craft that have one of these sets on their disks."""
+        votes = {self._craft.me: self._vote} | {c: vote for c, (vote, _) in self._votes.items()}
+        return {c: vote for c, vote in votes.items() if vote.stored and vote.digest in digests}
+
+    def are_enough(self, votes: dict[int, Vote], anyway: bool = False) -> bool:
+        if anyway:
+            return len(votes) >= _LEAST_KEEPERS
+        unheard = len(self._craft.others) + 1 - sum(vote.whole for vote in votes.values())
+        return len(votes) >= self.majority > unheard
+
+    def leave(self, mark: Mark) -> None:
+        before = self.digest
+        self.add([mark])
+        if self.digest != before and mark.claim:  # A feed of 0.5.0 tells every craft itself.
+            self._gifts.append((self._craft.now, _notice(_GIFT, [mark])))
+
+    def tick(self, urgent: bool = False) -> None:
+        """`urgent` while a caller waits here."""
+        now, me, living = self._craft.now, self._craft.me, self.living[1:]
+        before, self._read = self._read, {c: self._craft.cards[c].presence.notes for c in living}
+        for other in before.keys() | self._read.keys():
+            if (notes := self._read.get(other, ())) is not before.get(other):
+                self._hear(other, notes, before.get(other, ()))
+        while self._gifts and now - self._gifts[0][0] > _SHOWN_S:
+            self._gifts.popleft()
+        self._give()
+        theirs = self._votes.get(self._wanted_of)
+        if now > self._want_until_s or not theirs or theirs[0].digest == self.digest:
+            self._want = None
+        if not self._want and (self.marks or self._votes):
+            digests = {c: self._votes[c][0].digest if c in self._votes else 0 for c in living}
+            firsts = {digest: c for c, digest in sorted(digests.items(), reverse=True)}
+            if urgent or firsts.get(self.digest, math.inf) > me:
+                self._ask(firsts, 0 if urgent else sum(c < me for c in firsts.values()))
+
+    def add(self, marks: Iterable[Mark]) -> None:
+        self.marks = joined([*self.marks, *marks])
+        if (digest := sum(map(name, self.marks)) % (1 << 63)) != self.digest:
+            self.digest, self._changed_s = digest, self._craft.now
+
+    def _hear(self, other: int, notes: Sequence[object], before: Sequence[object]) -> None:
+        now, known = self._craft.now, set(_notices(before))
+        kinds = {notice.data[:1] for notice in _notices(notes)}
+        if _DIGEST not in kinds:
+            self._votes.pop(other, None)
+        if _WANT not in kinds:
+            self._wants.pop(other, None)
+            self._owed.pop(other, None)
+        gifts: list[Mark] = []
+        for notice in (notice for notice in _notices(notes) if notice not in known):
+            gifts += _decoded(notice, _GIFT, list[Mark]) or []
+            if vote := _decoded(notice, _DIGEST, Vote):
+                self._votes[other] = vote, now
+            elif want := _decoded(notice, _WANT, _Want):
+                self._wants[other] = want
+                if want.whom == self._craft.me:
+                    lacks = (m for m in self.marks if _short(m, want.salt) not in want.has)
+                    self._owed[other] = list(lacks)
+        if gifts:
+            self.add(gifts)
+            if other == self._wanted_of:
+                self._want_until_s = now + _AWAITED_S
+
+    def _give(self) -> None:
+        now, gifts = self._craft.now, []
+        self._busy_until_s = max(self._busy_until_s, now - _AT_ONCE_S)
+        for owed in self._owed.values():
+            while owed and self._busy_until_s < now:
+                gifts.append(owed.pop())
+                self._busy_until_s += len(msgpack.encode(gifts[-1])) / _BYTES_A_SECOND
+        if gifts:
+            self._gifts.append((now, _notice(_GIFT, gifts)))
+
+    def _ask(self, firsts: dict[int, int], turn: int) -> None:
+        """`firsts` has the first other craft with each digest."""
+        now = self._craft.now
+        self._tried_s = {d: at_s for d, at_s in self._tried_s.items() if now - at_s < _AGAIN_S}
+        if len(self._wants) >= _MOST_WANTS:
+            return
+        for digest, other in firsts.items():
+            if digest in (0, self.digest) or digest in self._tried_s:
+                continue
+            quiet_s = now - max(self._changed_s, self._votes[other][1])
+            if quiet_s >= (_QUIET_TICKS + 2 * turn) * self.tick_s:
+                salt = (self.digest + round(now)) * _GOLDEN % (1 << 64) | 1
+                has = frozenset(_short(mark, salt) for mark in self.marks)
+                self._want = _notice(_WANT, _Want(other, salt, has))
+                self._wanted_of, self._want_until_s = other, now + _AWAITED_S
+                self._tried_s[digest] = now
+                return
+
+
+def _short(mark: Mark, salt: int) -> int:
+    """Names that are alike under one salt are not under the next."""
+    return name(mark) * salt % (1 << 64) >> 32
+
+
+def _notices(notes: Sequence[object]) -> list[Notice]:
+    kinds = _DIGEST, _WANT, _GIFT
+    return [note for note in notes if isinstance(note, Notice) and note.data[:1] in kinds]
+
+
+def _notice(kind: bytes, content: object) -> Notice:
+    return Notice(kind + msgpack.encode(content))
+
+
+def _decoded(notice: Notice, kind: bytes, shape: type[_T]) -> _T | None:
+    with suppress(DecodeError):
+        return msgpack.decode(notice.data[1:], type=shape) if notice.data[:1] == kind else None
+    return None
