@@ -9,7 +9,7 @@ has today's.
 Each `bug-NAME.md` says who found one bug, how it showed, its cause, its fix and its test. Bugs with one cause point to one of these accounts:
 
 - [A retired craft hands over by itself](handing-over.md)
-- [Rows go back in the fold that heeds a discard](late-discards.md)
+- [A discard is exact, or refused](late-discards.md)
 - [Two rosters, of which neither has all of the other](rival-rosters.md)
 - [A restore, and its era](a-restore-and-its-era.md)
 - [Why the remaining waits are needed](waits.md)

@@ -1,4 +1,4 @@
-# Rows go back in the fold that heeds a discard
+# A discard is exact, or refused
 
 ## The problem
 
@@ -12,7 +12,7 @@ rows while no craft was silent, counted 20 rows of overhead for each batch, coul
 | Option | Verdict |
 |---|---|
 | More signs of an old disk | Not built. Two scripts had each got past the one that there was |
-| The command calls the craft, which cuts first; a craft out of reach is refused | Not built. Exact and smaller, but the manual promises a late discard, and a faulty craft is often the one out of reach |
+| The command calls the craft, which cuts first; a craft out of reach is refused | Not built at first: the manual promises a late discard, and a faulty craft is often the one out of reach. [The refusal came later](#no-late-discard-is-always-exact) |
 | The body lists the ranges given back | Not built. Ranges are positions on one disk, and mean nothing after a fork |
 | **Rows go back only in the fold that raises the body's generation** | Chosen. The replicated body already says whether that has happened |
 
@@ -24,8 +24,13 @@ Small batches share a record of up to 200 rows. 140,000 rows in batches of 20 we
 
 ## Dates
 
-Nothing can be given back a second time, so a date that proves earlier comes too late. A roster without ages is therefore not
-heeded while a craft is silent, for up to five minutes.
+At first nothing could be given back a second time, so a roster without ages was not heeded while a craft was silent, for up to five
+minutes. An earlier date after that brought nothing back, which was worse than release 0.5.0. Now the disk notes from which
+position it has given rows back, with the hash of the body that it last made, and gives more only into that very body. An old disk
+never has that hash, so it cannot double a row. The wait is gone.
+
+That opened a new way for bad rows to return. A craft takes the earliest date that it is told, and after a month a crystal that is
+100 ppm fast tells one that is four minutes too early. So an age from another craft counts for 200 ppm less.
 
 Only `adjtimex` says whether a clock is steered. The unit now allows it. One that is not copied again still kills for it, so
 under any filter a child process tries the call first.
@@ -35,20 +40,50 @@ and against the administrator's. It seemed to err only for a clock that was fast
 that a fast clock which is put right does just that, and that a second administrator's machine dated a discard at its own boot. Each
 put 3,000 of 3,000 bad rows back. So rows from before a reboot without NTP still go to `other`.
 
-## A lost disk: not mended
+## A backlog
 
-A craft that is cut off cannot tell a run with a discard at any one batch from a run with none, so all its messages are the
-same. For the later rows to outlast its disk, its keepers must therefore be able to part its sums at every batch, in every partition.
+A live feed says how long it has held each row, and a row from before the command is only counted. The ages are retained too, since a
+backlog may drain before its craft hears, beside a second feed that has none.
 
-| Way | Why not |
+The fleet's age of a discard is only a least age: after a power cut it starts again from 0. By that date, a discard of last year would
+take the backlog of every outage. So a craft trusts only the date that it noted while the discard was still news to its own streams.
+If a lost disk or a reboot has taken that, the backlog is learned: a second `discard` mends that mistake, and nothing mends the other.
+
+## No late discard is always exact
+
+Exact means that the map ends with all rows from after the command, and none from before. Take three craft beyond a cut. They must go
+on saving, and nothing that they do can depend on when the command is given.
+
+**Without a clock it is impossible.** In one run they are off for 100 s, save for 10 s, and are off for 1 s before the heal. In another,
+1 s and 100 s. The command is given 50 s after the cut in both. Every disk, uptime and message is the same in the two runs, and sensors'
+clocks are not promised to be right. Yet the rows are later than the command in the first, and earlier in the second.
+
+**In bounded state it is impossible.** Let each of N batches lie on one of two lanes. The command may prove to lie after any of them, so the
+three must be able to tell the first lane's count from each batch on. Those counts tell every batch's lane: N bits, for any N.
+
+**With a lost disk it is only costly.** By the same argument, the keepers must be able to part the sums at every batch.
+
+| Way | Result |
 |---|---|
 | Keepers get the rows | 6,077 bytes for 200 rows, or 1,150 rounded to a metre and 3 cm/s, where the step that they get is 24 (one sector of `fields4`). To two keepers that is 97 or 18 kbit/s, on a load of 21 |
-| The same, only while half the fleet is silent | That rate in every partition, when saves need the link most. It misses radios and the larger side |
-| Keepers keep past bodies, and subtract | Rounded cells and moved atoms leave garbage, as was found before |
-| Spare streams or pieces that began after the command | A cut-off craft's stream begins at the cut, which is before it. Pieces have only their sensor's time |
-| Refuse a discard of a silent craft | A craft is silent only after 8 s, and it would end late discards for all |
+| The same, only while many are silent | Not built. A silence shows after 8 s, and the script that found this loses its disk after 3 |
+| Keepers keep past bodies, and subtract | Tried on one lane, with a minute of good rows after rows that were 1 m/s too fast. After 10 minutes of bad rows, weights were off by 11%. After 100 minutes by 130%, and speeds by 0.46 m/s. After ten hours, 9 of 16 kilometres had no weight left. Rounding is relative to the whole |
+| The craft ends its stream every so often | Not built. It bounds the loss by that period, and keeps a stream for each: inexact, and unbounded |
 
-These are arguments and one measurement; none was built. The rows stay counted, in `other`, and the command says so of a craft that is silent.
+So even at the price of rows for keepers, two of the three faults would remain. The command therefore signs a discard only if its craft
+cannot save unheard, which is one rule for all three (`admin/discarding.py`).
+
+| The craft | The command |
+|---|---|
+| Answers it, or has sent news since 1.5 s after it began | Goes on, and waits until the craft's card shows the discard |
+| Is out of reach, with at most one other | Goes on. A save takes two keepers, and one of them would tell it |
+| Is retired, or no craft is known to run | Goes on |
+| Otherwise | Refuses, and prints the same command with `--late` |
+
+`status` would not do for this, since it calls a craft reachable for 8 s after a cut.
+
+Left: a cut within the second that the roster is on its way, or a command that is cut short. The command then says so, and the discard is a
+late one. Closing that would take an order that is void unless the craft hears it in time, in three rounds of gossip.
 
 ## The price
 

@@ -1,6 +1,7 @@
 import itertools
 import json
 import shlex
+import shutil
 import signal
 import socket
 import ssl
@@ -118,14 +119,13 @@ def test_a_craft_that_retires_with_its_keepers_loses_no_row_to_a_power_cut(make_
         assert status["totals"]["cells"][0] > 0
 
 
-def save_lane(craft, y):
+def save_lane(craft, y, **more):
     for k in range(5):
         vessel, step = np.divmod(np.arange(200), 20)
         lane = {"t": 1.7e9 + k + 4 * step, "x": 5000 + 150 * k + 20 * step, "y": y + 10 * vessel}
         lane["track"] = int(y) + 20 * k + vessel
-        craft.save(
-            rows(200, vx=[5] * 200, vy=[0] * 200, **{k: v.tolist() for k, v in lane.items()})
-        )
+        columns = {name: column.tolist() for name, column in lane.items()} | more
+        craft.save(rows(200, vx=[5] * 200, vy=[0] * 200, **columns))
 
 
 @pytest.mark.parametrize("witness", ["its own clock", "the fleet", "the administrator"])
@@ -139,7 +139,7 @@ def test_a_discard_that_a_craft_reads_in_its_bundle_spares_the_later_rows(
     fleet.partition([range(5), [5]])
     late, told = Caller(fleet.running, 0), fleet.running.craft[5].api
     save_lane(late, 3000.0)
-    assert run("discard", fleet.folder, "craft-000", "--api", told).exit_code == 0
+    assert run("discard", fleet.folder, "craft-000", "--api", told, "--late").exit_code == 0
     time.sleep(0.2)  # An age leaves out its time on the way.
     save_lane(late, 9000.0)
     fleet.kill(0)
@@ -155,6 +155,58 @@ def test_a_discard_that_a_craft_reads_in_its_bundle_spares_the_later_rows(
 
     eventually(lambda: lane_at(9000), within_s=30)
     assert not lane_at(3000)
+
+
+def test_a_discard_is_refused_while_its_craft_may_be_saving_out_of_reach(make_fleet):
+    fleet = make_fleet(6, cuttable=True)
+    apis = [f"--api={craft.api}" for craft in fleet.running.craft]
+    fleet.partition([range(3), range(3, 6)])
+    for _ in "before a silence shows", "after":
+        refused = run("discard", fleet.folder, "craft-000", "craft-004", apis[5])
+        assert refused.exit_code == 1
+        assert "nothing is discarded: craft-000 may be" in refused.output
+        assert f"craft-000 craft-004 {apis[5]} --late" in refused.output
+    assert not roster_of(fleet.folder).discards
+    assert "Not heard" in run("discard", fleet.folder, "craft-001", apis[5], "--late").output
+    for taken in ("craft-004", apis[5]), ("craft-000", apis[0], apis[5]):
+        done = run("discard", fleet.folder, *taken)
+        assert (done.exit_code, "Not heard" in done.output) == (0, False)
+
+
+def test_a_craft_that_cannot_save_unheard_is_discarded_as_before(make_fleet):
+    fleet = make_fleet(5)
+    fleet.kill(0)
+    fleet.kill(1)
+    done = run("discard", fleet.folder, "craft-000", "--api", fleet.running.craft[4].api)
+    assert (done.exit_code, "Not heard" in done.output) == (0, False)
+    fleet.kill(2)
+    assert run("discard", fleet.folder, "craft-000").exit_code == 1
+    assert run("retire", fleet.folder, "craft-000").exit_code == 0
+    assert run("discard", fleet.folder, "craft-000").exit_code == 0
+
+
+def test_later_rows_outlast_a_lost_disk_and_a_backlog_goes(make_fleet):
+    fleet = make_fleet(6, cuttable=True)
+    craft = Caller(fleet.running, 0)
+    save_lane(craft, 3000.0)
+    assert (
+        run("discard", fleet.folder, "craft-000", "--api", fleet.running.craft[5].api).exit_code
+        == 0
+    )
+    fleet.partition([range(3), range(3, 6)])
+    save_lane(craft, 6000.0, age_s=[60] * 200)
+    save_lane(craft, 9000.0, age_s=[0] * 200)
+    assert craft.put(craft.feed(), 1, rows(1, age_s=[-1]))[0] == 422
+    fleet.kill(0)
+    shutil.rmtree(fleet.running.craft[0].data)
+    fleet.heal()
+    fleet.start(0)
+
+    def lanes():
+        reads = (f"/v1/velocity?x=5400&y={y}&period=all" for y in (3040, 6040, 9040))
+        return [bool(Caller(fleet.running, 5).get(read)[1]["candidates"]) for read in reads]
+
+    eventually(lambda: lanes() == [False, False, True], within_s=30)
 
 
 def test_an_operator_cannot_ask_for_a_hand_over(fleet):

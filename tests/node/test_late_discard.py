@@ -1,5 +1,6 @@
 """A discard that a craft hears of late takes the rows from before the command, and no others."""
 
+from dataclasses import astuple
 from random import Random
 from types import SimpleNamespace
 
@@ -14,6 +15,7 @@ from wakemap import model
 from wakemap.batch import Batch
 from wakemap.node import moments, retained
 from wakemap.node.learners import Learners
+from wakemap.node.retained import Delayed
 from wakemap.node.storage.batch_log import BatchLog, Packed
 from wakemap.replication import Absorbed
 from wakemap.roster import Roster
@@ -33,7 +35,7 @@ class Origin:
 
     def __init__(self):
         self.disk, self.summaries = {}, {}
-        self.craft = SimpleNamespace(me=0, summaries=self.summaries, real_now=0.0, silent=list)
+        self.craft = SimpleNamespace(me=0, summaries=self.summaries, real_now=0.0)
         self.craft.roster = Roster(1, ("a",))
         self.boot()
 
@@ -59,9 +61,9 @@ class Origin:
             self.craft.real_now = int(self.craft.real_now) + 1
             self.fold(batch(lane, self.craft.real_now, rows), stream, absorbs)
 
-    def hear(self, at, generation=1, dated=True):
+    def hear(self, at, generation=1):
         self.craft.roster = Roster(2, ("a",), discards={"a": generation})
-        self.craft.discarded_at, self.craft.discard_is_dated = at, dated
+        self.craft.discarded_at = at
 
     def wait(self, span_s):
         for _ in range(round(10 * span_s)):
@@ -158,7 +160,7 @@ def test_they_outlast_a_restart(origin, after_s):
         origin.hear(20.5)
         origin.wait(after_s)
     origin.boot()
-    origin.hear(origin.craft.real_now if after_s else 20.5, dated=not after_s)
+    origin.hear(origin.craft.real_now if after_s else 20.5)
     origin.wait(3)
     assert origin.on_the_map() == 40
 
@@ -221,20 +223,9 @@ def test_a_second_discard_may_come_at_any_time(origin, after_s):
     assert (origin.on_the_map(), origin.counted()) == (25, 60)
 
 
-def test_a_discard_without_a_date_waits_for_one_while_a_craft_is_out_of_reach(origin):
-    origin.craft.silent = lambda: [1]
-    origin.hear(60, dated=False)
+def test_without_a_date_it_takes_all_rows_from_before_it_was_heard(origin):
+    origin.hear(60)
     origin.save(GOOD, 20)
-    origin.wait(30)
-    origin.hear(20.5)
-    origin.wait(3)
-    assert origin.on_the_map() == 60
-
-
-def test_if_none_comes_it_takes_all_rows_from_before_it_was_heard(origin):
-    origin.hear(60, dated=False)
-    origin.save(GOOD, 20)
-    origin.wait(12)
     assert origin.on_the_map() == 20
 
 
@@ -254,12 +245,47 @@ def test_only_a_steered_clock_dates_rows_across_a_reboot(first, second, batches,
     assert origin.on_the_map() == batches
 
 
-@pytest.mark.xfail(reason="a body heeds a discard once, by the date known then", strict=True)
-def test_a_date_that_comes_after_the_discard_was_heeded_brings_the_rest_back(origin):
-    for at in 50.5, 20.5:
+@pytest.mark.parametrize("meanwhile", ["nothing", "batches", "a restart", "an heir"])
+def test_a_date_that_comes_after_the_discard_was_heeded_brings_the_rest_back(origin, meanwhile):
+    good = 40
+    for stream, at in zip((YOUNG, 7 << 16, 8 << 16), (60, 50.5, 20.5), strict=True):
         origin.hear(at)
         origin.wait(3)
-    assert origin.on_the_map() == 40
+        if meanwhile == "an heir":
+            origin.save(GOOD, 1, stream, list(origin.summaries))
+        elif meanwhile != "nothing":
+            origin.save(GOOD, 1)
+        if meanwhile == "a restart":
+            origin.boot()
+        good += meanwhile != "nothing"
+    assert (origin.on_the_map(), origin.counted()) == (good, 20 + good)
+
+
+def test_an_old_disk_does_not_follow_an_earlier_date_twice(origin):
+    origin.hear(50.5)
+    origin.wait(3)
+    backup = dict(origin.disk)
+    origin.hear(20.5)
+    origin.wait(3)
+    origin.disk = backup
+    origin.boot()
+    origin.wait(3)
+    origin.save(GOOD, 1)
+    assert origin.on_the_map() == 41
+
+
+def test_a_date_that_comes_while_the_heeding_fold_is_in_flight_doubles_nothing(origin):
+    origin.hear(50.5)
+    published = origin.summaries[OLD]
+    origin.save(GOOD, 1)
+    origin.summaries[OLD], in_flight = published, origin.summaries[OLD]
+    origin.hear(20.5)
+    for _ in range(5):
+        origin.learners.relearn()
+    origin.summaries[OLD] = in_flight
+    origin.save(GOOD, 1)
+    origin.wait(3)
+    assert origin.on_the_map() == 42
 
 
 def test_the_limit_is_in_rows_however_small_the_batches(monkeypatch):
@@ -292,7 +318,9 @@ def test_no_order_of_restarts_old_disks_and_new_streams_doubles_a_row_or_spares_
     origin, random, stream, good, backups, old_disks = Origin(), Random(seed), OLD, 0, [], seed % 2
     origin.save(BAD, 20)
     for step in range(30):
-        if step == seed % 25:
+        if step == seed % 20:
+            origin.hear(origin.craft.real_now if seed % 3 else 20.5)
+        if step == seed % 20 + 9:
             origin.hear(20.5)
         match random.randrange(6):
             case 0:
@@ -320,7 +348,7 @@ def test_no_order_of_restarts_old_disks_and_new_streams_doubles_a_row_or_spares_
         assert origin.on_the_map() == good
 
 
-@pytest.mark.xfail(reason="only the craft's own disk has rows; its keepers have sums", strict=True)
+@pytest.mark.xfail(reason="with --late: its keepers have only sums", strict=True)
 def test_the_later_rows_outlast_a_lost_disk(origin):
     origin.disk = {}
     origin.boot()
@@ -329,11 +357,48 @@ def test_the_later_rows_outlast_a_lost_disk(origin):
     assert origin.on_the_map() == 40
 
 
-@pytest.mark.xfail(reason="a batch does not say how long its feed has held it", strict=True)
-def test_a_discard_takes_the_rows_that_a_feed_still_held():
+def held(lane, read_at, rows=ROWS):
+    return Delayed(*astuple(batch(lane, read_at, rows)), read_at=np.full(rows, read_at))
+
+
+@pytest.mark.parametrize("rows", [12, ROWS])
+@pytest.mark.parametrize("hears", ["first", "midway", "last"])
+def test_a_discard_takes_the_rows_that_a_feed_still_held(hears, rows):
+    """Beside a second feed, which has no backlog."""
     origin = Origin()
-    origin.hear(origin.craft.real_now + 20.5)
-    origin.craft.real_now += 21
+    origin.craft.real_now = 100
+    for second in range(60):
+        if second == {"first": 0, "midway": 10, "last": 59}[hears]:
+            origin.hear(19.5)
+        origin.fold(held(BAD if second < 20 else GOOD, second, rows), OLD)
+        origin.save(GOOD, 1)
+    origin.wait(3)
+    assert origin.counted() == pytest.approx(60 + rows)
+    assert origin.on_the_map() == 60 + 40 * rows / ROWS
+
+
+def test_a_batch_that_spans_the_command_is_parted():
+    origin = Origin()
+    origin.hear(-1)
     for second in range(20):
-        origin.fold(batch(BAD, second), OLD)
-    assert origin.on_the_map() == 0
+        bad, good = astuple(held(BAD, second - 30)), astuple(held(GOOD, second))
+        *columns, read_at = map(np.hstack, zip(bad, good, strict=True))
+        origin.fold(Delayed(*columns, read_at=read_at), OLD)
+    assert (origin.on_the_map(), origin.counted()) == (20, 40)
+
+
+@pytest.mark.parametrize("what", ["restart", "reboot", "lost disk"])
+def test_an_old_discard_takes_no_backlog_of_a_later_power_cut(origin, what, monkeypatch):
+    monkeypatch.setattr(moments, "_booted_at", lambda: None)
+    origin.hear(20.5)
+    origin.wait(3)
+    if what == "reboot":
+        monkeypatch.setattr(moments, "_BOOT", "the next")
+    if what == "lost disk":
+        origin.disk = {}
+    origin.craft.real_now = 100
+    origin.boot()
+    origin.hear(100)
+    for second in range(70, 90):
+        origin.fold(held(GOOD, second), OLD)
+    assert origin.on_the_map() == 60

@@ -22,9 +22,17 @@ def test_the_age_of_a_discard_adds_up_over_hops_whatever_their_clocks_say():
         elapsed_s += 100
         sent = msgpack.decode(msgpack.encode(entry.whole(sender)), type=Whole)
         entry = Entry(1, receiver.read(sent), 0)
-    assert third.discards.at("b", 1) == pytest.approx(3.0)
+    assert third.discards.at("b", 1) == pytest.approx(3.06, abs=1e-3)  # 200 ppm a hop.
     third.read_roster(msgpack.encode(Roster(3, ("a", "b"), discards={"a": 1, "b": 1})))
-    assert (third.discards.at("a", 1), third.discards.at("b", 1)) == pytest.approx((203, 3))
+    assert third.discards.at("a", 1) == 203
+    assert third.discards.at("b", 1) == pytest.approx(3.06, abs=1e-3)
+
+
+def test_a_fast_clock_does_not_date_a_discard_too_early_after_a_month():
+    month_s, roster = 30 * 86_400, Roster(2, ("a",), discards={"a": 1})
+    discards = Discards(lambda: month_s)
+    discards.note(roster, (round(1000 * month_s * (1 + 100e-6)),))
+    assert discards.at("a", 1) >= 0
 
 
 def test_a_roster_without_ages_is_dated_by_the_moment_that_it_states_if_that_can_be_placed():

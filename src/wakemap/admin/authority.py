@@ -113,6 +113,8 @@ class Authority:
         self._stamp = self.folder / "stamp"
         stamp_ns = self._stamp.stat().st_ctime_ns if self._stamp.exists() else None
         self._may_be_old = held is None and stamp_ns != self._held.stamp_ns
+        self.reached: dict[str, int | None] = {}
+        """By API, the craft that answered the command."""
         self.silent: frozenset[int] = frozenset()
         """The craft of which those that the command reached had no news."""
         self.handed_over: Set[int] = frozenset()

@@ -47,6 +47,9 @@ def changing(folder: Path, apis: Sequence[str], offline: bool = False) -> Iterat
         earlier = Calls(authority.own_key(), Path(shutil.copy(authority.ca, scratch)))
         names = {craft.api: craft.name for craft in authority.listed_craft()}
         calls.older.update(api for api, reply in reached.items() if reply.craft is None)
+        for api, reply in reached.items():
+            is_older = reply.craft is None and api in names
+            authority.reached[api] = authority.find(names[api]) if is_older else reply.craft
         yield authority
         _refuse_to_strand(authority, [names[api] for api in names if api in calls.older])
         roster = authority.roster()

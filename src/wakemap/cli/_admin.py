@@ -6,6 +6,7 @@ from pathlib import Path
 import click
 
 from wakemap.admin.authority import KEY_KINDS, Authority
+from wakemap.admin.discarding import Discarding
 from wakemap.admin.publish import changing
 from wakemap.cli import _fleet
 from wakemap.cli._options import Command
@@ -14,6 +15,10 @@ from wakemap.errors import WakemapError
 from wakemap.lab.launcher import command_to_join
 from wakemap.node.retained import MOST_ROWS
 
+_LATE_RISK = (
+    "Good rows that a craft saves before it hears are discarded too if it loses its disk,"
+    f" reboots without NTP, or saves over {MOST_ROWS:,}."
+)
 _craft_names = click.argument("names", metavar="NAME...", nargs=-1, required=True)
 
 
@@ -69,22 +74,27 @@ def retire(folder: Path, names: tuple[str, ...], stolen: bool, apis: tuple[str, 
 
 @_change
 @_craft_names
-def discard(folder: Path, names: tuple[str, ...], apis: tuple[str, ...]) -> None:
-    """Take all that these craft have saved so far out of the map, for good.
+@click.option("--late", is_flag=True, help="Also if they are out of reach, and may be saving.")
+def discard(folder: Path, names: tuple[str, ...], late: bool, apis: tuple[str, ...]) -> None:
+    """Take all that these craft have measured so far out of the map, for good.
 
-    It stays counted, in `other`. They go on learning afresh, so first mend the sensor, and let
-    its feed empty its backlog.
+    It stays counted, in `other`. They go on learning afresh, so first mend the sensor.
     """
     with changing(folder, apis) as authority:
-        authority.discard(set(map(authority.find, names)))
+        crafts = {authority.find(name): name for name in names}
+        discarding = Discarding(authority, crafts.keys())
+        if not late and (away := discarding.out_of_reach()):
+            again = ["wakemap", "discard", str(folder), *names, *(f"--api={api}" for api in apis)]
+            raise WakemapError(
+                f"nothing is discarded: {', '.join(crafts[craft] for craft in sorted(away))} may be"
+                f" saving out of reach. {_LATE_RISK} Wait until it is back, give its own --api too,"
+                f" or retire it if it is gone. To take that risk: {shlex.join(again)} --late"
+            )
+        authority.discard(crafts.keys())
     click.echo(f"Discarded what {', '.join(names)} measured so far. It now counts as `other`.")
-    unheard = authority.silent.intersection(authority.serving())
-    if late := [name for name in names if authority.find(name) in unheard]:
-        click.echo(
-            f"Out of reach: {', '.join(late)}. Each keeps on the map the last {MOST_ROWS:,} rows"
-            " that it saves before it hears, unless it loses its disk first."
-            " Without NTP, a reboot there, or of all that have heard, costs rows too."
-        )
+    if unheard := discarding.unheard():
+        click.echo(f"Not heard yet by {', '.join(map(crafts.__getitem__, sorted(unheard)))}.")
+        click.echo(_LATE_RISK)
 
 
 @_change

@@ -89,6 +89,7 @@ class Learners:
             return None
         fines = {key: fine, **finished}
         largest = max(fines, key=lambda stream: model.measurements(fines[stream]))
+        batch = batch and self._relearning.sift(batch)
         generation, later = self._relearning.heed(fines)
         if not (batch or later):
             return None
@@ -150,8 +151,9 @@ class Learners:
             stream.log.checkpoint(learner, finer)
         else:
             stream.log.append(fines[key], packed, hint)
-        if packed:
-            self._retained.keep(key, moments.moment(self._craft.real_now), packed, finer)
+        if batch and packed:
+            self._retained.keep(key, moments.moment(self._craft.real_now), batch, packed, finer)
+        self._relearning.on_folded(key, fines, finer)
         stream.learner, stream.fine = learner, finer
         return folded
 

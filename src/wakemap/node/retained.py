@@ -3,16 +3,19 @@
 They are in the ledger, and so outlast a restart. A row's *position* is the count of those before.
 
     retained/rows/P   the batches from position P on, in the same commit as their summary
-    retained/state    the position of the last discard, and the batches that may not be saved
+    retained/state    the position of the last discard, what each body has had back since, and the
+                      batches that may not be saved
 """
 
 from collections import deque
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Iterable, Mapping
+from dataclasses import dataclass
 from typing import NamedTuple
 
 import numpy as np
 from msgspec import Struct, msgpack
 
+from wakemap.area import Floats
 from wakemap.batch import MAX_ROWS, Batch
 from wakemap.node.storage.batch_log import Packed, Write, mark
 from wakemap.roster import Moment
@@ -24,6 +27,14 @@ _MOST_RECORDS = 24_000
 _ROWS, _STATE = "retained/rows/", "retained/state"
 
 
+@dataclass(frozen=True, slots=True, kw_only=True)
+class Delayed(Batch):
+    """A batch that says how long its feed has held each row."""
+
+    read_at: Floats
+    """By this machine's uptime."""
+
+
 class Kept(NamedTuple):
     first: int
     stream: int
@@ -32,6 +43,14 @@ class Kept(NamedTuple):
     earlier: tuple[tuple[int, float], ...]
     """Its other batches, each with the position of its end, and its uptime."""
     packed: Packed
+    delays: bytes = b""
+    """`read_at`, if any of its batches was `Delayed`."""
+
+    @property
+    def read_at(self) -> Floats:
+        return (
+            np.frombuffer(self.delays, "<f8") if self.delays else np.full(self.packed.rows, np.inf)
+        )
 
     @property
     def end(self) -> int:
@@ -42,8 +61,15 @@ class Cut(Struct, frozen=True, array_like=True):
     generation: int = 0
     position: int = 0
     """The rows from here on came after the command."""
-    dated: bool = False
-    """Otherwise the command may prove to be earlier."""
+    at: Moment | None = None
+    """Of the command, if this disk had it as news. It errs late."""
+
+
+class Given(Struct, frozen=True, array_like=True):
+    """A body has, on the map, these streams' rows from this position on and none before."""
+
+    position: int = 0
+    streams: frozenset[int] = frozenset()
 
 
 class _State(Struct, array_like=True):
@@ -51,6 +77,8 @@ class _State(Struct, array_like=True):
     end: int = 0
     tips: dict[int, tuple[int, bytes]] = {}
     """By stream: the position of its last batch, and the mark of the body that this made."""
+    given: dict[int, tuple[Given, bytes]] = {}
+    """By stream, with the mark of the body of which it is true."""
 
 
 class Retained:
@@ -80,8 +108,21 @@ class Retained:
         return self._state.cut
 
     def put_cut(self, cut: Cut) -> None:
+        if cut.generation != self.cut.generation:
+            self._state.given = {}
         self._state.cut = cut
         self._save()
+
+    def given(self, stream: int) -> Given | None:
+        return self._state.given.get(stream, (None,))[0]
+
+    def put_given(self, stream: int, absorbed: Iterable[int], given: Given, fine: bytes) -> None:
+        """It is forgotten once no earlier row is left to give."""
+        known = [self._state.given.pop(each, None) for each in (stream, *absorbed)]
+        if given.streams and self.kept and self.kept[0].first < given.position:
+            self._state.given[stream] = given, mark(fine)
+        if any(known) or stream in self._state.given:
+            self._save()
 
     def first_after(self, is_after: Callable[[Moment], bool]) -> int:
         """The position from which all batches are."""
@@ -98,17 +139,21 @@ class Retained:
     def confirm(self, stream: int, fine: bytes) -> None:
         """The stream goes on from this body. If its last batch here did not make that, then that
         batch was never saved, or this disk is old and cannot tell."""
+        if (given := self._state.given.get(stream)) and given[1] != mark(fine):
+            del self._state.given[stream]
+            self._save()
         if tip := self._state.tips.pop(stream, None):
             self._save()
             if tip[1] != mark(fine):
                 self.kept.remove(last := next(k for k in reversed(self.kept) if k.first == tip[0]))
                 self._drop(last)
 
-    def keep(self, stream: int, at: Moment, packed: Packed, fine: bytes) -> None:
+    def keep(self, stream: int, at: Moment, batch: Batch, packed: Packed, fine: bytes) -> None:
         """A batch that has made `fine`."""
         self._join_last()
         self._state.tips[stream] = self._state.end, mark(fine)
-        self._append(stream, at, packed)
+        delays = batch.read_at.astype("<f8").tobytes() if isinstance(batch, Delayed) else b""
+        self._append(stream, at, packed, delays)
         kept = self.kept
         while self._rows - kept[0].packed.rows >= MOST_ROWS or len(kept) > _MOST_RECORDS:
             if not self.is_sure(kept[0]):
@@ -126,10 +171,12 @@ class Retained:
                 self._drop(self.kept.pop())
                 self._drop(self.kept.pop())
                 earlier = *old.earlier, (old.end, old.at.uptime_s), *new.earlier
-                self._put(Kept(old.first, old.stream, new.at, earlier, Packed.of(both)))
+                read_at = np.r_[old.read_at, new.read_at].astype("<f8")
+                delays = read_at.tobytes() if old.delays or new.delays else b""
+                self._put(Kept(old.first, old.stream, new.at, earlier, Packed.of(both), delays))
 
-    def _append(self, stream: int, at: Moment, packed: Packed) -> None:
-        self._put(Kept(self._state.end, stream, at, (), packed))
+    def _append(self, stream: int, at: Moment, packed: Packed, delays: bytes = b"") -> None:
+        self._put(Kept(self._state.end, stream, at, (), packed, delays))
         self._state.end += packed.rows
 
     def _put(self, kept: Kept) -> None:

@@ -18,6 +18,7 @@ from wakemap.replication.state.discards import Discards
 from wakemap.replication.state.registers import (
     ROSTER_KEY,
     Codec,
+    Discarded,
     HandedOver,
     Health,
     Notice,
@@ -50,6 +51,7 @@ __all__ = [
     "Absorbed",
     "Codec",
     "Craft",
+    "Discarded",
     "Discards",
     "Effects",
     "Face",

@@ -11,7 +11,9 @@ from numpy.typing import NDArray
 from wakemap.area import MARGIN_M, MAX_SPEED_M_S, Area, Floats
 from wakemap.batch import LATEST_T, ONLY_COUNTED, Batch
 from wakemap.model import Period
+from wakemap.node import moments
 from wakemap.node.api.http import Refusal
+from wakemap.node.retained import Delayed
 from wakemap.velocities import MAX_POINTS
 
 
@@ -69,12 +71,14 @@ class Positions(msgspec.Struct, kw_only=True):
 class Rows(Positions):
     """A batch: positions as x and y or as lon and lat, Unix seconds, and metres a second east and
     north, in columns of one length. `track` means something only within one craft.
-    A row of track -2^63 is only counted, in `other`."""
+    A row of track -2^63 is only counted, in `other`. So is one whose `age_s`, the seconds for
+    which the caller has held it, dates it before the craft's last `discard`."""
 
     t: list[float]
     vx: list[float]
     vy: list[float]
     track: list[int | str] | None = None
+    age_s: list[float] | None = None
 
 
 def query(request: web.Request, kind: type[_Q]) -> _Q:
@@ -149,7 +153,10 @@ def batch(body: Rows, area: Area, max_rows: int) -> Batch:
         )
         _require(np.hypot(vx, vy) <= MAX_SPEED_M_S, f"moves faster than {MAX_SPEED_M_S:g} m/s")
     track = None if body.track is None else np.array(list(map(_track_number, body.track)))
-    return Batch(columns["t"], x, y, vx, vy, track)
+    if (age_s := columns.get("age_s")) is None:
+        return Batch(columns["t"], x, y, vx, vy, track)
+    _require(age_s >= 0, "has an `age_s` below 0")
+    return Delayed(columns["t"], x, y, vx, vy, track, read_at=moments.uptime() - age_s)
 
 
 def _track_number(track: int | str) -> int:

@@ -10,7 +10,7 @@ from wakemap.credentials import Bundle
 from wakemap.node.api import inputs, shapes
 from wakemap.node.api.http import OPERATOR, Handler, Refusal, bearer, keyed, read_body, reply
 from wakemap.node.driver import Driver
-from wakemap.replication import HandedOver, Item, SignedRoster, Site
+from wakemap.replication import Discarded, HandedOver, Item, SignedRoster, Site
 
 
 class Rosters:
@@ -42,12 +42,16 @@ class Rosters:
             if isinstance(note, HandedOver) and heir not in craft.roster.retired
             for giver in note.crafts
         ]
+        news_at = craft.news_at().items()
         news = shapes.RosterNews(
             b64encode(self._held.signed).decode(),
             craft.me,
             sorted({*craft.silent(), *craft.roster.retired}),
             heirs + [(craft.me, heir) for heir in own_heirs],
             [(c, note.api) for c, note in notes if isinstance(note, Site)],
+            [(c, round(craft.age_s(at), 3)) for c, at in news_at if craft.sure_of(c, False)],
+            [(c, note.generation) for c, note in notes if isinstance(note, Discarded)]
+            + [(craft.me, craft.roster.generation(craft.me))],
         )
         return reply(request, news)
 

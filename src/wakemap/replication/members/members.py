@@ -15,7 +15,7 @@ from msgspec.structs import replace
 
 from wakemap.replication.effects import Effects
 from wakemap.replication.members.peers import Peers
-from wakemap.replication.state.registers import Card, Pinned, Presence, SignedRoster
+from wakemap.replication.state.registers import Card, Discarded, Pinned, Presence, SignedRoster
 from wakemap.replication.state.replica import Replica
 from wakemap.replication.wire import Pong
 
@@ -72,6 +72,8 @@ class Members:
         """Called after the ledger has been told of it."""
         self.roster, self._admitted = signed.roster, None
         self._io.when_durable(partial(setattr, self, "_listed", len(self.roster.names)))
+        generation = self.roster.generation(self.me)
+        self.pin(Discarded, [Discarded(generation)] if generation else [])
         self._list_others()
         self._elsewhere -= self.roster.retired
         for craft in self.roster.retired:

@@ -13,6 +13,9 @@ from itertools import chain, repeat
 
 from wakemap.roster import Moment, Roster
 
+_SURE = 1 - 2e-4
+"""Of another's age. Two crystals differ by less, and over months they would bring bad rows back."""
+
 
 class Discards:
     def __init__(
@@ -38,7 +41,7 @@ class Discards:
         for each, age_ms in zip(_listed(roster), chain(ages_ms, repeat(0)), strict=False):
             moment = (roster.discarded_at or {}).get(each[0])
             placed = self._place(moment) if moment else None
-            times = self.at(*each), self._clock() - age_ms / 1000, placed
+            times = self.at(*each), self._clock() - _SURE * age_ms / 1000, placed
             self._at[each] = min(at for at in times if at is not None)
             if ages_ms or placed is not None:
                 self.dated.add(each)

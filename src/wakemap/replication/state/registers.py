@@ -368,6 +368,12 @@ class HandedOver(_Note, frozen=True, tag=17):
     crafts: frozenset[CraftId]
 
 
+class Discarded(_Note, frozen=True, tag=18):
+    """This craft has heard of so many discards of its rows."""
+
+    generation: Count
+
+
 class Unwritten(_Note, frozen=True, tag=20):
     """This card's epoch is not on the craft's disk, which has only this earlier one."""
 
@@ -379,7 +385,7 @@ class SlowDisk(_Note, frozen=True, tag=21):
 
 
 Pinned = (
-    Health | Site | Fence | Leaving | HandedOver | Asking | Reply | Order | Notice
+    Health | Site | Fence | Leaving | HandedOver | Discarded | Asking | Reply | Order | Notice
     | Unwritten | SlowDisk
 )  # fmt: skip
 
