@@ -22,6 +22,7 @@ from wakemap.lab.launcher import LocalFleet
 from wakemap.lab.worlds import make_world
 
 RANGE_KM = 5
+_SIGNS_OF_A_BAD_DISK = "the ledger is damaged", "this disk lacks the learner"
 
 
 def wakemap(python=sys.executable):
@@ -71,7 +72,7 @@ class Bed:
         self._craft = fleet.running.craft
         self.keys = {"sensor": fleet.running.sensor_key, "operator": fleet.running.operator_key}
         self.all = set(range(len(self._craft)))
-        self.up, self.retired, self.boots = set(), set(), [0] * len(self._craft)
+        self.up, self.retired = set(), set()
         self._spoilt = set()
         for craft in self._craft:
             at = craft.command.index("--peer")
@@ -86,6 +87,9 @@ class Bed:
     def use_release(self, craft, python):
         for one in craft:
             self._craft[one].command[0] = str(python)
+
+    def runs_old_release(self, craft):
+        return self._craft[craft].command[0] != sys.executable
 
     def is_joined(self, craft):
         """Whether these form one group, in which each reaches three others."""
@@ -103,9 +107,7 @@ class Bed:
 
     async def start(self, craft):
         craft = sorted(set(craft) - self.up)
-        forked = [
-            c for c in craft if len(craft) > 3 and self._craft[c].command[0] == sys.executable
-        ]
+        forked = [c for c in craft if len(craft) > 3 and not self.runs_old_release(c)]
         if forked:
             await asyncio.to_thread(self._fleet.start_all, forked)
         for one in set(craft) - set(forked):
@@ -118,12 +120,8 @@ class Bed:
         craft, number = set(craft) & self.up, signal.SIGTERM if gently else signal.SIGKILL
         self._note_deaths(craft)
         self.up -= craft
-        for one in craft:
-            self.boots[one] += 1
         self._signal(craft, signal.SIGCONT if gently else signal.SIGSTOP)  # All at one moment.
         await asyncio.to_thread(lambda: [self._fleet.kill(one, number) for one in craft])
-        for one in craft:
-            self.boots[one] += 1
         self._note("stop" if gently else "kill", craft)
 
     def _signal(self, craft, number):
@@ -211,6 +209,6 @@ class Bed:
         self._note_deaths(self.up)
         for log in sorted((self.folder / "logs").iterdir()):
             text = log.read_text(errors="replace")
-            for sign in "Traceback", *["the ledger is damaged"] * (log.stem not in self._spoilt):
+            for sign in "Traceback", *_SIGNS_OF_A_BAD_DISK * (log.stem not in self._spoilt):
                 if (at := text.find(sign)) >= 0:
                     self._record.note("trouble", what=f"{log.name}: {text[at : at + 1500]}")

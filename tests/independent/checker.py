@@ -69,6 +69,11 @@ class Floor:
         }
 
 
+def of_this_release(entries):
+    """An earlier one, in an upgrade, forgets in a crash what it has answered."""
+    return [entry for entry in entries if not entry["old_release"]]
+
+
 def differs(a, b):
     if isinstance(a, dict) and isinstance(b, dict):
         return a != b and (a.keys() != b.keys() or any(differs(a[k], b[k]) for k in a))
@@ -259,18 +264,18 @@ class _Judge:
                 self.fail(read, f"with all up, an old token gets {read['status']} {read['reply']}")
         self.figures["longest token"] = max(len(read["reply"]["token"]) for read in self.reads)
 
-    def _behind(self, earlier, key):
-        """The reads that do not reflect all `earlier` entries of the same key."""
+    def _behind(self, earlier):
+        """The reads that do not reflect all `earlier` entries of the same craft."""
         floors, waiting = defaultdict(Floor), sorted(earlier, key=lambda entry: -entry["at"])
         for read in sorted(self.reads, key=lambda read: read["sent"]):
             while waiting and waiting[-1]["at"] < read["sent"]:
-                floors[key(waiting[-1])].add(waiting.pop()["reply"])
-            if None not in key(read) and (lacking := floors[key(read)].lacking(read["reply"])):
+                floors[waiting[-1]["craft"]].add(waiting.pop()["reply"])
+            if lacking := floors[read["craft"]].lacking(read["reply"]):
                 yield read, lacking
 
     def rule_own_batches(self):
         """Old disks too: they are copies of the files, which a craft can tell."""
-        for read, lacking in self._behind(self.saves, lambda entry: (entry["craft"],)):
+        for read, lacking in self._behind(self.saves):
             self.fail(read, f"lacks its own {lacking}")
 
     def _was_whole(self, since, until):
@@ -288,12 +293,12 @@ class _Judge:
         return not off and not cut
 
     def rule_never_backwards(self):
-        """No entry and no round falls between two reads at a running craft."""
-        for read, lacking in self._behind(self.reads, lambda read: (read["craft"], read["boot"])):
+        """No entry and no round falls between two reads at a craft, whatever befell it."""
+        for read, lacking in self._behind(of_this_release(self.reads)):
             self.fail(read, f"fell: {lacking}")
 
     def rule_events(self):
-        for read, lacking in self._behind(self.of["event"], lambda e: (e["craft"], e["boot"])):
+        for read, lacking in self._behind(of_this_release(self.of["event"])):
             self.fail(read, f"behind an event: {lacking}")
         announced = defaultdict(Floor)
         for event in self.of["event"]:
@@ -523,11 +528,10 @@ class _Judge:
                 self.fail(doubled[0], f"restarts alone doubled {doubled_s} s, not {most_s}")
 
     def rule_saving(self):
-        """With a quarter off, each craft that is offered a fresh batch saves."""
+        """With a quarter off, each running craft saves."""
         for span in self.of["resumed"]:
             savers = {put["craft"] for put in self.saves if span["sent"] < put["at"] <= span["at"]}
-            offered = {b["craft"] for b in self.of["batch"] if span["sent"] < b["at"] <= span["at"]}
-            if idle := set(span["running"]) & offered - savers:
+            if idle := set(span["running"]) - savers:
                 self.fail(
                     span, f"{sorted(idle)} saved nothing in {span['at'] - span['sent']:.0f} s"
                 )

@@ -30,6 +30,8 @@ class Clients:
         self.sensing, self.wrong, self.writing = set(), set(), asyncio.Event()
         self.open, self.in_flight = defaultdict(int), 0
         self.saved_at, self.period_s = defaultdict(float), 1
+        self.owed = set()
+        """The craft that get their next fresh batch, however many they have open."""
         self.queried = random.sample(sorted(bed.all), 4)
         self.tokens = []
         """The id and token of replies, oldest first."""
@@ -69,7 +71,7 @@ class Clients:
         headers |= {"Content-Type": "application/json"} | (
             {"Wakemap-Token": token} if token else {}
         )
-        sent, boot = self.record.now(), self.bed.boots[craft]
+        sent, old = self.record.now(), self.bed.runs_old_release(craft)
         status, reply, retry_after = 0, {}, False
         with suppress(aiohttp.ClientError, TimeoutError):
             async with asyncio.timeout(wait_s or _PATIENCE_S):
@@ -77,8 +79,7 @@ class Clients:
                 async with self.http.request(method, url, data=body, headers=headers) as response:
                     reply, status = msgspec.json.decode(await response.read()), response.status
                     retry_after = "Retry-After" in response.headers
-        boot = boot if boot == self.bed.boots[craft] and boot % 2 == 0 else None
-        fields |= {"craft": craft, "sent": sent, "boot": boot, "retry_after": retry_after}
+        fields |= {"craft": craft, "sent": sent, "old_release": old, "retry_after": retry_after}
         entry = self.record.note(kind, path=path, status=status, reply=reply, **fields)
         if "token" in reply and self.random.random() < 0.1:
             self.tokens.append((entry["id"], reply["token"]))
@@ -91,7 +92,8 @@ class Clients:
             due = self.record.now() + self.period_s
             batches = await asyncio.to_thread(self.bed.traffic.second) if self.sensing else {}
             for craft in self.sensing & self.bed.up & batches.keys():
-                if self.open[craft] < _OPEN_BATCHES:
+                if self.open[craft] < _OPEN_BATCHES or craft in self.owed:
+                    self.owed.discard(craft)
                     self.open[craft] += 1
                     self.spawn(self._deliver(craft, batches[craft]))
             await asyncio.sleep(due - self.record.now())
@@ -211,9 +213,9 @@ class Clients:
     async def watch(self, craft, only=()):
         query = f"?stream={','.join(only)}" if only else ""
         for attempt in count():
-            url, boot = f"{self.bed.api(craft)}/v1/watch{query}", self.bed.boots[craft]
+            url, old = f"{self.bed.api(craft)}/v1/watch{query}", self.bed.runs_old_release(craft)
             name = f"{craft}/{attempt}{query}"
-            fields = {"craft": craft, "boot": boot, "watch": name, "only": only}
+            fields = {"craft": craft, "old_release": old, "watch": name, "only": only}
             with suppress(aiohttp.ClientError, TimeoutError):
                 async with self.http.get(url, headers=self._headers("operator")) as response:
                     async for line in response.content:

@@ -11,6 +11,8 @@ from independent.clients import hanging_up_on_rosters
 _STAYING_S = 6
 _LATE_S = 90
 _DRAIN_S = 60
+_MISSED_REPORTS_S = 33 + 3
+"""The longest that the manual lets a feed hold a report, and the quiet after its last call."""
 _SAVING_S = 20
 
 
@@ -115,6 +117,7 @@ class Run:
         """After a calm, until each running craft has saved again."""
         self.load()
         sent, running = self.record.now(), sorted(self.bed.up - self.bed.retired)
+        self.clients.owed = set(running)
         while min(self.clients.saved_at[craft] for craft in running) < sent:
             if self.record.now() > sent + _SAVING_S:
                 break
@@ -138,11 +141,11 @@ class Run:
         await self.start(self.bed.all)
         self.load()
         await sleep(self._recovering_s)
-        self.clients.sensing, deadline = set(), self.record.now() + _DRAIN_S
+        self.clients.sensing, since = set(), self.record.now()
         serving = self.bed.all - self.bed.retired
-        while self.ais.has_backlog() or any(self.clients.open[craft] for craft in serving):
-            if self.record.now() > deadline:
-                break
+        while self.ais.has_backlog() and self.record.now() < since + _MISSED_REPORTS_S:
+            await sleep(0.5)
+        while any(self.clients.open[c] for c in serving) and self.record.now() < since + _DRAIN_S:
             await sleep(0.5)
 
     async def end(self):

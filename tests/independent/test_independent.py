@@ -50,9 +50,8 @@ class Doctor:
 
     def _stale(self, craft, **fields):
         """At the end, that craft gives the fleet's first answer."""
-        boot = [read for read in self.statuses if read["craft"] == craft][-1]["boot"]
         late = {"sent": self.calm["at"] + 1, "at": self.calm["at"] + 1.1}
-        self._add(self.statuses[0], craft=craft, boot=boot, **late, **fields)
+        self._add(self.statuses[0], craft=craft, **late, **fields)
 
     def one_row_too_many(self):
         self.last["reply"]["measurements"] += 1
@@ -164,7 +163,6 @@ class Doctor:
         self._add(self.saves[0], status=422, reply={"state": "invalid", "error": "row 0"})
 
     def a_craft_that_cannot_save(self):
-        self._add(self._all("batch", craft=0)[0], at=1001)
         self._add({"kind": "resumed", "sent": 1000, "at": 1020, "running": [0]})
 
     def a_batch_that_stays_pending(self):
