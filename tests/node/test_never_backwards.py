@@ -3,6 +3,7 @@
 import json
 import os
 import shutil
+import signal
 import subprocess
 import sys
 from urllib.request import Request, urlopen
@@ -50,6 +51,27 @@ def test_a_killed_craft_answers_no_less_than_before(tmp_path, read):
         assert reader.status()["batches"] == 11
 
 
+def test_a_craft_whose_checkpoint_was_deleted_catches_up_before_it_answers(tmp_path):
+    with LocalFleet(tmp_path, 5) as fleet:
+        fleet.kill(3)
+        fleet.kill(4)
+        origin, reader = Caller(fleet.running, 0), Caller(fleet.running, 3)
+        token = origin.save(rows())["token"]
+        fleet.start(3)
+        assert reader.status(token)["batches"] == 1
+        for craft in 0, 1, 2:
+            fleet.kill(craft)
+        fleet.kill(3, signal.SIGTERM)
+        os.remove(f"{fleet.running.craft[3].data}/checkpoint")
+        fleet.start(3)
+        fleet.start(4)
+        assert Caller(fleet.running, 4).status()["batches"] == 0
+        eventually(lambda: "craft-000" in reader.get("/v1/status")[1].get("waiting_for", ()))
+        for craft in 0, 1, 2:
+            fleet.start(craft)
+        assert reader.status()["batches"] == 1
+
+
 @pytest.mark.skipif(os.geteuid() != 0, reason="needs root, to mount a small disk")
 def test_a_craft_with_a_full_disk_says_so_and_answers_again_once_there_is_room(tmp_path):
     with LocalFleet(tmp_path, 4) as fleet:
@@ -78,13 +100,17 @@ def test_a_craft_with_a_full_disk_says_so_and_answers_again_once_there_is_room(t
 
 
 @pytest.mark.long
-def test_a_token_covers_a_discard(tmp_path):
+@pytest.mark.parametrize("rival", [False, True])
+def test_a_token_covers_a_discard(tmp_path, tmp_path_factory, rival):
+    """With a `rival`, a copy of the folder has discarded another craft on the far side."""
     with LocalFleet(tmp_path, 6, cuttable=True) as fleet:
         near, far = Caller(fleet.running, 0), Caller(fleet.running, 3)
         far.status(near.save(rows())["token"])
         for craft in 3, 4, 5:  # The command would reach them.
             fleet.kill(craft)
         fleet.partition([[0, 1, 2], [3, 4, 5]])
+        copy = tmp_path_factory.mktemp("rival") / "fleet"
+        shutil.copytree(tmp_path, copy, ignore=shutil.ignore_patterns("data"))
         bundles = shutil.copytree(tmp_path / "bundles", tmp_path / "before")
         command = [sys.executable, "-m", "wakemap", "discard", tmp_path, "craft-000"]
         subprocess.run(command, check=True, capture_output=True)
@@ -93,6 +119,9 @@ def test_a_token_covers_a_discard(tmp_path):
         for craft in 3, 4, 5:
             fleet.start(craft)
         far.status()
+        if rival:
+            command[-2:] = copy, "craft-003", "--api", far.api
+            subprocess.run(command, check=True, capture_output=True)
         status, reply, _ = far.get("/v1/patterns", token)
         assert status == 503
         assert "a newer roster" in reply["waiting_for"]

@@ -19,7 +19,7 @@ from wakemap.node import moments
 from wakemap.node.clock import Clock
 from wakemap.node.links.direct import Direct
 from wakemap.node.links.radio import Radio
-from wakemap.node.storage.store import Store
+from wakemap.node.storage.store import CHECKPOINTED, Store
 from wakemap.replication import (
     ON_AIR,
     TICK_S,
@@ -79,6 +79,7 @@ class Driver:
         self._commits: SimpleQueue[dict[str, bytes] | None] = SimpleQueue()
         self._checkpoint_bytes = 0
         """Of the last one, less what the time since has paid for."""
+        self._checkpointed = CHECKPOINTED in store.records
         self._checkpointer = ThreadPoolExecutor(1, "checkpoint")
         self._stopping = Event()
         self._timer: asyncio.Handle | None = None
@@ -319,4 +320,7 @@ class Driver:
             self._failing.add("checkpoint")
         else:
             self._failing.discard("checkpoint")
+            if not self._checkpointed:
+                self._checkpointed = True
+                self.write(CHECKPOINTED, b"1")
             self._advance(on_written)

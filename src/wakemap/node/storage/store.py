@@ -26,6 +26,8 @@ from wakemap.node.storage.journal import Damaged, Journal
 from wakemap.replication import Whole, upgrade
 
 FORMAT = 5
+CHECKPOINTED = "place/checkpointed"
+"""The record which says that there was a checkpoint, so that a missing one has been lost."""
 _SEAL = "seal"
 _SHORT_LIVED = "retained/", "heard/"
 _EARLIER_LAPS = (
@@ -231,9 +233,9 @@ class Store:
         try:
             data = _unchecked((self._folder / "checkpoint").read_bytes())
             version, holder, wholes = msgpack.decode(data, type=tuple[int, str, list[Whole]])
-        except FileNotFoundError:
-            return []
         except (OSError, Damaged, DecodeError) as error:
+            if isinstance(error, FileNotFoundError) and CHECKPOINTED not in self.records:
+                return []
             log.warning("ignoring the checkpoint (%s); calling the roll of the fleet", error)
             self.lost_checkpoint = True
             return []
