@@ -3,9 +3,15 @@
 An independent model that tested whole fleets saw a lane discarded, took its token to a craft that had not heard, and was shown the lane again.
 A token held only counts, and a discard changes none.
 
-A read's token now also has the number of discards in its roster, as a second token after a comma. Tokens could always be joined so, and a fleet without
-discards has the same tokens as before. A craft that has fewer waits two seconds for the roster, and then answers 503.
+A read's token now also has the discards of its roster, as a second token after a comma. Tokens could always be joined so, and a fleet without
+discards has the same tokens as before. A craft that lacks one waits two seconds for the roster, and then answers 503.
 The roster's version was not used: a new API key would then make readers wait across a partition for nothing that they can see.
 
 The first script expects the Python client to get an answer from the craft that is cut off. It now rightly raises `Unavailable`.
 The test is `test_a_token_covers_a_discard` in `tests/node/test_never_backwards.py`.
+
+## A count was not enough
+
+An independent model that tested the core split a fleet, and discarded another craft on each side, from two copies of the fleet's folder.
+Each side then had one discard, so each accepted the other's token, and showed the lane that was gone. The second token now has each
+discarded craft's generation, which costs about three characters a discarded craft. The same test shows it, with `rival`.

@@ -19,11 +19,11 @@ from wakemap.node.api.held import HeldMaps, Maps
 from wakemap.node.api.http import Refusal, read_body, reply
 from wakemap.node.api.recall import Recall
 from wakemap.node.api.tokens import Tokens
-from wakemap.node.api.views import Snapshot, Views, Watcher, discards_in
+from wakemap.node.api.views import Snapshot, Views, Watcher
 from wakemap.node.api.watch import Watch
 from wakemap.node.driver import Driver
 from wakemap.node.health import Monitor
-from wakemap.replication import ROSTER_KEY, owner
+from wakemap.replication import owner
 from wakemap.roster import Roster
 from wakemap.velocities import Velocities
 
@@ -88,12 +88,10 @@ class Reads:
         return self._behind(await asyncio.to_thread(decode) if many else decode())
 
     def _behind(self, version: dict[int, int]) -> dict[int, int]:
-        discards = version.pop(ROSTER_KEY, 0)
         with self._driver as core:  # A token can show that this craft's disk is old.
-            lacking = core.lacks(version)
-        return lacking | (
-            {ROSTER_KEY: discards} if discards > discards_in(self._craft.roster) else {}
-        )
+            lacking = core.lacks({stream: n for stream, n in version.items() if stream >= 0})
+        generation = self._craft.roster.generation
+        return lacking | {key: n for key, n in version.items() if key < 0 and n > generation(~key)}
 
     async def _admit(self, request: web.Request) -> None:
         """Returns once the replica may be read and covers the token. Nothing may yield after."""
@@ -119,9 +117,9 @@ class Reads:
                         same = streams == self._craft.summaries.keys()
                         lacking = self._behind(lacking) if same else await self._lacks(tokens)
         except TimeoutError:
-            streams = lacking.keys() - {ROSTER_KEY}
+            streams = {stream for stream in lacking if stream >= 0}
             names = sorted({self._craft.roster.name(owner(stream)) for stream in streams})
-            names += ["a newer roster"] * (ROSTER_KEY in lacking)
+            names += ["a newer roster"] * (min(lacking) < 0)
             why = "this craft is behind the token; retry, or ask another"
             raise Refusal(503, why, waiting_for=names) from None
         self._require_ready()

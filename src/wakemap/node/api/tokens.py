@@ -4,8 +4,8 @@ Both carry a checksum keyed to the fleet. One that proves a craft's disk to be o
 answering, so a mistyped one, or one from another fleet, must not pass.
 
 A token names the streams that no other has absorbed, since a stream's count covers all that it had
-absorbed by then. A discard changes answers but no count, so a second token after a comma says how
-many there have been.
+absorbed by then. A discard changes answers but no count, so a second token after a comma has each
+discarded craft's generation.
 
 Release 0.3.0 gave each stream a short name: its craft, and 16 of its 40 random bits. A checksum of
 the full names tells whether the reader has the very same ones, until some of them are finished.
@@ -20,7 +20,7 @@ from itertools import accumulate, chain, combinations, groupby, islice, pairwise
 from msgspec import msgpack
 
 from wakemap.kernels import rice
-from wakemap.replication import ROSTER_KEY, FeedId, Term, joined, owner, split
+from wakemap.replication import FeedId, Term, joined, owner, split
 
 _FORMAT = b"\1"
 _CHECK_BYTES = 8  # No typing error passes, and no guess.
@@ -58,7 +58,7 @@ class Tokens:
             raise ValueError("not from this fleet")
         return content[1:]
 
-    def token(self, version: Mapping[int, int], discards: int = 0) -> str:
+    def token(self, version: Mapping[int, int], discards: Mapping[int, int] = {}) -> str:
         if discards:
             return f"{self.token(version)},{self._seal(b'discards', msgpack.encode(discards))}"
         if len(version) == 1:
@@ -71,8 +71,8 @@ class Tokens:
     def version(self, tokens: str, known: Collection[int]) -> dict[int, int]:
         """What all of the comma-separated tokens cover. `known` is the reader's streams.
 
-        Their discards are under `ROSTER_KEY`. For a stream that is not among them, the result may
-        hold a made-up one of the same craft.
+        A craft's generation is under `~craft`, as no stream is below 0. For a stream that is not
+        among them, the result may hold a made-up one of the same craft.
         """
         version: dict[int, int] = {}
         for token in filter(None, map(str.strip, tokens.split(","))):
@@ -88,7 +88,8 @@ class Tokens:
             gaps, counts = rice.unpack(self._open(b"token", token), 2)
             return dict(zip(accumulate(gaps), counts, strict=True))
         with suppress(ValueError):
-            return {ROSTER_KEY: msgpack.decode(self._open(b"discards", token), type=int)}
+            discards = msgpack.decode(self._open(b"discards", token), type=dict[int, int])
+            return {~craft: generation for craft, generation in discards.items()}
         return self._by_short_names(self._open(b"short", token), known)
 
     def _by_short_names(self, content: bytes, known: Collection[int]) -> dict[int, int]:

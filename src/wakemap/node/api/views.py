@@ -54,9 +54,10 @@ Answer = Callable[["Snapshot", model.FleetMap], _T]
 name_of = lru_cache(1 << 14)(stream_name)
 
 
-def discards_in(roster: Roster) -> int:
-    """It only grows."""
-    return sum((roster.discards or {}).values())
+def _discards_in(roster: Roster) -> dict[int, int]:
+    """Generations above 0, by craft."""
+    discards = roster.discards or {}
+    return {craft: discards[name] for craft, name in enumerate(roster.names) if name in discards}
 
 
 def finished(absorbed: Absorbed) -> dict[str, int]:
@@ -224,7 +225,7 @@ class Views:
         self._take_in(streams)
         self._named.clear()
         roster, digest = self._craft.roster, sum(self._hashes.values())
-        self._own_tokens.append(token := self._tokens.token(self._counts, discards_in(roster)))
+        self._own_tokens.append(token := self._tokens.token(self._counts, _discards_in(roster)))
         if roster.discards or roster.labels:  # All else in a roster leaves answers alone.
             decreed = roster.discards or {}, roster.pattern_names
             digest += _hash(msgpack.encode(decreed, order="sorted"))
