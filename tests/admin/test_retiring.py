@@ -11,7 +11,9 @@ from machines import Machines
 from wakemap.admin import publish
 from wakemap.admin.authority import Authority, seeds_of
 from wakemap.cli import _wakemap
+from wakemap.credentials import Bundle
 from wakemap.errors import WakemapError
+from wakemap.node.storage.store import CHECKPOINTED, Store
 
 pytestmark = pytest.mark.long
 ISLAND = "craft-000", "craft-001", "craft-002"
@@ -36,11 +38,15 @@ def staying(fleet):
 
 
 def counts_without_the_island(fleet):
-    """After a power cut that takes the checkpoints too."""
+    """After a power cut that comes before any checkpoint."""
+    name = Bundle.load(fleet.folder / "bundles/craft-000").fleet
     for craft in range(6):
         fleet.kill(craft)
     for craft in range(3, 6):
-        (fleet.folder / f"data/craft-00{craft}/checkpoint").unlink(missing_ok=True)
+        data = fleet.folder / f"data/craft-00{craft}"
+        (data / "checkpoint").unlink(missing_ok=True)
+        with Store(data, f"{name}/{craft}") as disk:
+            disk.commit({CHECKPOINTED: b""})
         fleet.start(craft)
     eventually(lambda: Caller(fleet.running, 5).status()["measurements"] == 5)
     return Caller(fleet.running, 5).status()["totals"]["cells"][0] > 0
