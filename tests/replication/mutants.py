@@ -32,12 +32,14 @@ from wakemap.replication.saving.finishing import Finishing
 from wakemap.replication.saving.history import History
 from wakemap.replication.saving.keeper import Keeper
 from wakemap.replication.saving.ledger import Ledger
+from wakemap.replication.saving.lives import Lineage
 from wakemap.replication.saving.origin import Origin
 from wakemap.replication.saving.placement import Placement, is_quorum
 from wakemap.replication.saving.recovery import Recovery
 from wakemap.replication.saving.roll import Roll
 from wakemap.replication.saving.saves import Saves
 from wakemap.replication.saving.settling import Settling
+from wakemap.replication.saving.trial import Trial
 from wakemap.replication.saving.writer import Writer
 from wakemap.replication.spread.pull import Pulling
 from wakemap.replication.spread.relay import Relay
@@ -69,6 +71,7 @@ def old_disk(sign):
 left_history = partial(
     restores.test_a_copy_from_a_history_that_the_fleet_has_left_harms_nothing, True, 10, "last"
 )
+other_restore = partial(restores.test_a_copy_from_after_another_restore_is_set_aside, "last", True)
 
 MUTANTS = {
     "the origin fsyncs before it sends": Mutant(
@@ -682,6 +685,36 @@ MUTANTS = {
         "finished < state.era <=",
         "False and 0 <=",
         restores.test_an_era_does_not_wait_for_a_craft_that_is_off,
+    ),
+    "a copy from a life that the fleet has left is set aside": Mutant(
+        Trial._fits, "fleets.ended not in (own.ended, own.call, UNKNOWN)", "False", other_restore
+    ),
+    "a copy asks a craft whose call may have ended": Mutant(
+        Trial._fits,
+        "craft in self._awaited_by or None",
+        "True",
+        restores.test_a_copy_asks_a_craft_whose_roll_call_may_have_ended,
+    ),
+    "a copy serves a call that is open": Mutant(
+        Trial._fits,
+        "craft in self._awaited_by or None",
+        "False",
+        restores.test_a_moved_folder_gives_what_it_alone_has_to_a_roll_call_that_is_open,
+    ),
+    "a copy's checkpoint stays set aside": Mutant(
+        Trial.usable, "self._left_out = state.aside", "pass", other_restore
+    ),
+    "calls are remembered on disk": Mutant(
+        Ledger.put_memory,
+        "msgpack.encode(memory)",
+        "msgpack.encode(Memory(memory.sure))",
+        restores.test_a_copy_asks_a_craft_whose_roll_call_may_have_ended,
+    ),
+    "copies that are all unsure go by one of them": Mutant(
+        Lineage.unheard,
+        "rank > own",
+        "False",
+        partial(restores.test_of_copies_from_two_restores_only_one_history_is_used, 3),
     ),
     "one unwritten reply at most": Mutant(
         Claims._takes_its_word,

@@ -70,12 +70,21 @@ class Loss(Script):
             if host not in off:
                 self.boot(host)
 
+    def lose_all_while_the_newest_copy_is_only_seen(self):
+        """The others' trials end, but `last` goes off before it has released anything."""
+        self.lose_all(self.monday | {self.last: self.tuesday[self.last]}, off=[self.origin])
+        self.wait(6)
+        self.last.crash()
+        self.boot(self.origin)
+        self.wait(6)
+        assert not any(host.craft.is_on_trial for host in self.hosts if host.craft)
+
 
 @pytest.mark.parametrize("absorbed", [False, True])
 @pytest.mark.parametrize("empty", [False, True])
 def test_nothing_is_written_before_the_newest_copy_has_been_up(absorbed, empty):
     s = Loss(absorbed)
-    s.lose_all(s.monday | {s.last: s.tuesday[s.last]}, off=[s.last])
+    s.lose_all_while_the_newest_copy_is_only_seen()
     if empty:
         s.wipe(s.origin)
         s.boot(s.origin)
@@ -91,9 +100,9 @@ def test_nothing_is_written_before_the_newest_copy_has_been_up(absorbed, empty):
 @pytest.mark.parametrize("absorbed", [False, True])
 def test_an_answer_that_comes_before_its_summary_is_heeded(absorbed):
     s = Loss(absorbed)
+    newest = [(key, its.version) for key, its in s.last.craft.replica.summaries.items()]
     s.lose_all(s.monday | {s.last: s.tuesday[s.last]})
     replicas = [host.craft.replica for host in s.hosts if host is not s.last]
-    newest = [(key, its.version) for key, its in s.last.craft.replica.summaries.items()]
     for replica in replicas:
         replica.offer = lambda new, take=replica.offer: (
             (new.key, new.version) in newest or take(new)
@@ -128,7 +137,7 @@ def test_a_copy_from_a_history_that_the_fleet_has_left_harms_nothing(absorbed, b
 
 def test_a_spare_that_has_never_run_is_no_witness():
     s = Loss(absorbed=True)
-    s.lose_all(s.monday | {s.last: s.tuesday[s.last]}, off=[s.last])
+    s.lose_all_while_the_newest_copy_is_only_seen()
     s.add()
     for _ in range(20):
         s.sensors[0].submit()
@@ -175,12 +184,10 @@ def restored_but_for(craft):
 
 def test_a_feed_of_a_stream_that_no_disk_has_does_not_stay_pending():
     s, feed = restored_but_for(4)
-    assert s.decide(feed, 7) == "unknown"
+    assert s.decide(feed, 7) == "absent"
 
 
-@pytest.mark.parametrize(
-    "off", [1, pytest.param(4, marks=pytest.mark.xfail(reason="no era begins", strict=True))]
-)
+@pytest.mark.parametrize("off", [1, 4])
 def test_a_copy_that_nobody_used_harms_nothing_although_some_craft_were_only_off(off):
     s, _ = restored_but_for(off)
     assert s.put(s.open(s.origin), 1) == "saved"
@@ -190,20 +197,100 @@ def test_a_copy_that_nobody_used_harms_nothing_although_some_craft_were_only_off
     s.settle()
 
 
-@pytest.mark.xfail(reason="no other copy's roster lists it, so nobody awaits it", strict=True)
-def test_the_newest_copy_is_used_although_its_craft_was_added_after_the_others():
+@pytest.mark.parametrize("batches", [1, 12])
+def test_the_copy_of_a_craft_that_no_other_lists_brings_only_its_own_batches(batches):
     s = Loss(absorbed=False)
     added = s.add()
     s.announce_roster(s.origin)
     s.wait(5)
+    s.save(added, within_s=10)
     s.go_on(2)
     s.lose_all(s.monday | {added: s.copies()[added]}, off=[added])
-    s.go_on(12)
+    s.checker.forgive(s.origin.me)
+    s.go_on(batches)
     s.boot(added)
-    s.end(batches=s.on_tuesday + 14)
+    s.end(batches=1 + batches + 1)
+    assert added.craft.set_aside == {s.origin.me}
 
 
-@pytest.mark.xfail(reason="the old stream is not finished until the second batch", strict=True)
+def restored_twice():
+    """With the copies of the first restore's history, which is the longer."""
+    s = Loss(absorbed=True)
+    s.lose_all(s.monday)
+    s.settle()
+    for _ in range(3):
+        s.restart(s.origin)
+        s.go_on(4)
+    first = s.copies()
+    s.lose_all(s.monday)
+    s.settle()
+    s.go_on(5)
+    return s, first
+
+
+@pytest.mark.parametrize("whose", ["last", "origin"])
+@pytest.mark.parametrize("restarts", [False, True])
+def test_a_copy_from_after_another_restore_is_set_aside(whose, restarts):
+    s, first = restored_twice()
+    host = getattr(s, whose)
+    s.restore_files(host, first[host])
+    s.boot(host)
+    assert s.clock.run_until(lambda: not host.disk.state.on_trial and not host.disk.copied, 10)
+    assert host.craft.set_aside == {s.origin.me}
+    if restarts:  # With the copy's checkpoint.
+        s.restart(host)
+    s.go_on(3)
+    s.end(batches=1 + 5 + 3)
+
+
+@pytest.mark.parametrize("of_the_first", [1, 3, 6])
+def test_of_copies_from_two_restores_only_one_history_is_used(of_the_first):
+    s, first = restored_twice()
+    s.lose_all(s.copies() | {host: first[host] for host in s.hosts[:of_the_first]})
+    s.checker.forgive(s.origin.me)
+    s.settle()
+    s.go_on(3)
+    s.settle()
+    assert s.counted(s.origin) - 3 in (1 + 5, 1 + 12)
+
+
+def test_a_copy_asks_a_craft_whose_roll_call_may_have_ended():
+    s = Loss(absorbed=False)
+    witness = next(host for host in s.others if host is not s.last)
+    s.lose_all(s.monday, off=[s.origin, s.last])
+    s.restore(witness, s.monday[witness])  # As if it had been off since then.
+    for host in (witness, s.origin):
+        s.boot(host)
+    s.wait(10)
+    witness.crash()
+    s.boot(s.last)
+    assert s.clock.run_until(lambda: s.origin.craft.ready, 20)
+    s.go_on(2)
+    s.restore_files(s.last, s.tuesday[s.last])
+    s.partition([witness, s.last])
+    for host in (witness, s.last):
+        s.boot(host)
+    s.wait(20)
+    assert "craft-000" in s.last.craft.face.waiting_for()
+    s.end(batches=1 + 2)
+
+
+def test_a_moved_folder_gives_what_it_alone_has_to_a_roll_call_that_is_open():
+    s = Script(7, checker=RestoredChecker)
+    s.partition([s.origin, *s.keepers[:2]])
+    assert s.put(s.feed, 2) == "saved"
+    moved = s.keepers[:2]
+    for host in moved:
+        s.restore_files(host, s.backup(host))
+    s.wipe(s.origin)
+    s.mend()
+    s.boot(s.origin)
+    s.wait(5)
+    for host in moved:
+        s.boot(host)
+    s.end(batches=2)
+
+
 def test_a_late_copy_does_not_double_a_batch_that_was_just_called_absent():
     s = Script(7, checker=RestoredChecker)
     monday = Loss.copies(s)

@@ -121,6 +121,10 @@ class Driver:
         self._start_writes()
 
     @property
+    def set_aside(self) -> frozenset[int]:
+        return self._core.set_aside
+
+    @property
     def kept(self) -> int:
         """How many of the craft's `changes` a boot from this disk would know."""
         return self._core.heard.kept
@@ -139,7 +143,7 @@ class Driver:
         return bool(needed & self._failing)
 
     def _start_writes(self) -> None:
-        if self._core.heard.needs_checkpoint:
+        if self._core.heard.needs_checkpoint and not self._core.is_on_trial:
             self._checkpoint_needed.set()
         if (records := self._io.take_commit()) is not None:
             self._commits.put(records)  # Last, or its thread would take turns with this one.
@@ -309,6 +313,8 @@ class Driver:
             self._store.write_checkpoint(wholes := pack())
             self._checkpoint_bytes = sum(len(whole.data) for whole in wholes)
 
+        if self._core.is_on_trial:
+            return
         with self as core:
             pack, on_written = core.checkpoint(), core.heard.begin_checkpoint()
         try:

@@ -23,6 +23,7 @@ from wakemap.replication.saving.claims import Claims
 from wakemap.replication.saving.estate import Estate
 from wakemap.replication.saving.keeper import Keeper
 from wakemap.replication.saving.ledger import Ledger
+from wakemap.replication.saving.lives import Lineage
 from wakemap.replication.saving.origin import FeedId, Origin
 from wakemap.replication.saving.placement import Placement
 from wakemap.replication.saving.recovery import Recovery
@@ -30,7 +31,8 @@ from wakemap.replication.saving.roll import Roll
 from wakemap.replication.saving.saves import Saves
 from wakemap.replication.saving.settling import Settling
 from wakemap.replication.saving.speed import Speed
-from wakemap.replication.saving.writer import Outcome, Submission
+from wakemap.replication.saving.trial import Trial
+from wakemap.replication.saving.writer import PENDING, Outcome, Submission
 from wakemap.replication.spread import Spread
 from wakemap.replication.spread.broadcast import Broadcasting
 from wakemap.replication.spread.pace import TICK_S
@@ -43,6 +45,7 @@ from wakemap.replication.state.registers import (
     Card,
     Codec,
     Health,
+    Lives,
     Notice,
     Presence,
     Question,
@@ -52,6 +55,7 @@ from wakemap.replication.state.registers import (
     SignedRoster,
     Site,
     Summary,
+    Survey,
     Term,
     Whole,
 )
@@ -112,16 +116,19 @@ class Craft:
         self.overlay = overlay = Overlay(shared, settings.seeds)
         self._saves = saves = Saves(shared)
         placement = Placement(shared)
-        self._roll = roll = Roll(shared)
+        self._lineage = lineage = Lineage(shared)
+        self._trial = trial = Trial(shared, lineage, settings.copied, self._on_tried)
+        self._roll = roll = Roll(shared, lineage)
         self._claims = claims = Claims(shared, placement, roll, self._on_won)
         self._keeper = Keeper(shared, saves, claims)
         post.answer, post.on_reply = self._answer, self._on_reply
         self._settling, self._speed = Settling(shared), Speed(shared)
-        self.estate = Estate(shared, records)
+        self._shared = shared
+        self.estate = Estate(shared, {} if trial.is_open else ledger.take_estate())
         self.bequeathing = Bequeathing(shared, settings.seeds)
         self._origin = origin = Origin(shared, placement, saves, claims, roll)
         presence = Presence(settings.address if settings.direct else "", settings.machine)
-        self._recovery = Recovery(shared, presence, overlay, origin, roll, settings.copied)
+        self._recovery = Recovery(shared, presence, overlay, origin, roll, trial, settings.copied)
         self.face = Face(shared, overlay, self._recovery)
         self._spreads: list[Spread] = []
         on_exchanged, self._direct = self._on_exchanged, settings.direct
@@ -134,9 +141,12 @@ class Craft:
         replica.offer(roster)
         replica.on_change, replica.on_absorbed = self._on_change, self._on_absorbed
         self.heard = heard = Heard(io, replica, codec)
-        replica.restore(checkpoint, heard.read(records), [*ledger.published.values()])
+        found = Replica(me, io, codec) if trial.is_open else replica
+        found.restore(trial.usable(checkpoint), heard.read(records), [*ledger.published.values()])
         while ledger.heirs:
-            replica.offer(ledger.heirs.pop())
+            found.offer(ledger.heirs.pop())
+        if trial.is_open:
+            trial.hold(found)
         self.estate.restore()
         io.before_commit = heard.ride
         self._chores_at = self._calm_chores_at = self._stirred_at = io.now
@@ -146,6 +156,16 @@ class Craft:
     @property
     def ready(self) -> bool:
         return self.face.ready
+
+    @property
+    def is_on_trial(self) -> bool:
+        """Its replica then lacks what its disk has, so no checkpoint may be written."""
+        return self._trial.is_open
+
+    @property
+    def set_aside(self) -> frozenset[int]:
+        """The craft that had gone on without this one's copy, if this boot has found any."""
+        return self._trial.set_aside
 
     @property
     def tick_at(self) -> float:
@@ -174,13 +194,16 @@ class Craft:
         With `instead`, it folds nothing, and answers that if the number is still free.
         """
         batch = Submission(feed.serial, number, rows, self._waiting(done), self.io.now, instead)
+        if self._trial.is_open:
+            batch.done(PENDING)
+            return
         if owner(feed.stream) == self.me:
             self._recovery.on_feed(feed, number)
         self._origin.submit(feed, batch)
 
     def verdict(self, feed: FeedId, number: int) -> Outcome | None:
         """What is known of a call without asking anybody, on any craft's feed."""
-        return self._origin.verdict(feed, number)
+        return None if self._trial.is_open else self._origin.verdict(feed, number)
 
     def _waiting(self, done: Callable[[_T], None]) -> Callable[[_T], None]:
         def answer(result: _T) -> None:
@@ -250,12 +273,16 @@ class Craft:
         )
 
     def _do_chores(self) -> None:
+        if self._trial.is_open:
+            self._trial.tick()
         if self.face.retired:
             self._origin.tick()
             self.bequeathing.tick()
             return
         self.peers.tick()
-        self.estate.tick()
+        self._lineage.tick()
+        if not self._trial.is_open:
+            self.estate.tick()
         self.heard.tick()
         if self._direct:
             self.overlay.tick()
@@ -268,6 +295,9 @@ class Craft:
             self._speed.tick()
             self._claims.tick()
             self._origin.finishing.tick()
+            self.members.tick()
+        elif self._recovery.has_pulled:
+            self._recovery.tick()
             self.members.tick()
         self._saves.tick()
         self._origin.tick()
@@ -305,7 +335,7 @@ class Craft:
         if isinstance(message, wire.Receipt):
             self.bequeathing.on_receipt(craft, address, message)
         elif isinstance(message, wire.Bequest) and not self.members.roster.shuts_out(craft):
-            if receipt := self.estate.on_bequest(craft, message):
+            if not self._trial.is_open and (receipt := self.estate.on_bequest(craft, message)):
                 self.io.datagrams.append((address, wire.encode(receipt)))
         elif isinstance(message, wire.Ping | wire.Bequest):
             if address.startswith(wire.ON_AIR):
@@ -347,6 +377,8 @@ class Craft:
             case wire.Note(note) if isinstance(note, Reply):
                 self.peers.answered(craft)
                 self._on_reply(craft, note)
+            case wire.Note(note) if isinstance(note, Survey):
+                reply(address, wire.Note(self._lineage.answer(craft, note)))
             case wire.Note(note) if isinstance(note, Call):
                 self._post.on_question(craft, address, note)
             case wire.Append() | wire.Keep() | wire.Note() if not self._able():
@@ -379,11 +411,18 @@ class Craft:
                 self._saves.on_need_whole(craft, message)
 
     def _answer(self, craft: int, question: Question) -> Reply | None:
+        if isinstance(question, Survey):
+            return Lives(craft, question.nonce)
+        if isinstance(question, Call) and self._trial.is_open:  # Only directly, so no roll ends.
+            return Answer(craft, question.nonce, (), in_doubt=True)
         if isinstance(question, Call):
             return self._roll.answer(craft, question)
         return self._keeper.answer(craft, question)
 
     def _on_reply(self, craft: int, reply: Reply) -> None:
+        if isinstance(reply, Lives):
+            self._lineage.on_lives(reply)
+            return
         if isinstance(reply, Answer):
             self._roll.on_answer(craft, reply)
             self._recovery.on_answer(craft, reply)
@@ -399,20 +438,33 @@ class Craft:
             self._keeper.inherit(best.opening(term, same_writer=False))
 
     def _on_absorbed(self, heir: Summary) -> None:
-        self._ledger.forget(heir)
-        self._origin.on_absorbed()
+        if not self._trial.is_open:
+            self._ledger.forget(heir)
+            self._origin.on_absorbed()
+
+    def _on_tried(self) -> None:
+        """Only now does its ledger hear of what has come since the boot."""
+        for _, summary in sorted(self.replica.summaries.items()):
+            if owner(summary.key) == self.me:
+                self._recovery.on_own_summary(summary)
+            self._on_absorbed(summary)
+        self.estate = Estate(self._shared, self._ledger.take_estate())
+        self.estate.restore()
+        self._recovery.start()
 
     def _on_change(self, register: Register) -> None:
         if isinstance(register, SignedRoster):
             self._ledger.put_roster(register)
             self.members.on_roster(register)
-            self.estate.review()
+            if not self._trial.is_open:
+                self.estate.review()
         elif isinstance(register, Card):
             self._stirred_at = self.io.now
             self.members.on_card(register)
+            self._lineage.on_card(register)
             self._post.on_card(register)
             self._settling.on_card(register)
             if register.key == self.me:
                 self._recovery.on_own_card(register)
-        else:
+        elif not self._trial.is_open:
             self._recovery.on_own_summary(register)

@@ -153,7 +153,7 @@ class Host:
             self.crash()
 
     def write_checkpoint(self) -> None:
-        if self.craft and not self.disk_full:
+        if self.craft and not (self.disk_full or self.craft.is_on_trial):
             self.disk.checkpoint = self.craft.checkpoint()()
             self.craft.heard.begin_checkpoint()()
 

@@ -2,6 +2,7 @@
 
 They start in any order, under the faults of a storm, and some only when it is over. Later, one may
 be restored again from any copy, also one that is newer than all which the fleet began again from.
+In some seeds all are then lost again, and the copies of both histories are mixed.
 """
 
 from collections import Counter, defaultdict
@@ -31,11 +32,16 @@ class RestoredChecker(Checker):
 
     def on_total_loss(self, copies: list[Disk]) -> None:
         self._restored = True
+        self._owed.clear()
         for disk in copies:
             floors = filter(None, read_ledger(disk.records).floors.values())
             others = (its for its in map(toy.CODEC.read, _firsts(disk)) if isinstance(its, Summary))
             for summary in (*floors, *others):
                 self._owed[owner(summary.key)].update(self._batches(summary))
+
+    def forgive(self, craft: int) -> None:
+        """Its batches in the copies need not be counted. Those saved from now on must be."""
+        self._owed[craft].clear()
 
     def _batches(self, summary: Summary) -> list[int]:
         calls = toy.calls(summary.body) + toy.calls(summary.body, absorbed=True)
@@ -94,17 +100,17 @@ class Restores(Storm):
         for _ in range(2):
             self._rage(random.uniform(8, 20))
             self._heal()
-        self._lose_all()
-        self._rage(random.uniform(5, 20))
-        self._heal()
-        for _ in range(3):  # So that every craft has a batch in the new era.
-            fleet.save(*fleet.serving, within_s=10)
-            self._clock.run(2)
-        self._await_era()
-        host = random.choice(fleet.hosts)
-        fleet.restore_files(host, random.choice(self._backups[host.me] or [Disk()]))
-        self._rage(random.uniform(3, 10))
-        self._heal()
+        first = {craft: [*copies] for craft, copies in self._backups.items()}
+        for again in range(random.choice((1, 1, 2))):
+            self._lose_all(first, mixed=bool(again))
+            self._rage(random.uniform(5, 20))
+            self._heal()
+            if random.random() < 0.5:
+                self._await_era()
+            for host in random.sample(fleet.hosts, random.choice((1, 1, 2))):
+                fleet.restore_files(host, random.choice(self._backups[host.me] or [Disk()]))
+            self._rage(random.uniform(3, 10))
+            self._heal()
 
     def _await_era(self) -> None:
         fleet = self.fleet
@@ -123,17 +129,19 @@ class Restores(Storm):
             self._clock.run(3)
         raise Violation("unbounded: the streams from before the restore are not finished")
 
-    def _lose_all(self) -> None:
+    def _lose_all(self, first: dict[int, list[Disk]], mixed: bool) -> None:
+        """`first` has the copies from before any loss."""
         random, fleet = self._random, self.fleet
-        copies = [
-            random.choice([Disk(), *self._backups[host.me][:9], *self._backups[host.me][-9:]])
+        pools = [
+            (self._backups if mixed and random.random() < 0.5 else first).get(host.me, [])
             for host in fleet.hosts
         ]
+        copies = [random.choice([Disk(), *pool[:9], *pool[-9:]]) for pool in pools]
         for host, copy in zip(fleet.hosts, copies, strict=True):
             fleet.restore_files(host, copy)
             self._after(random.choice((1, 5, 30)) * random.random(), partial(fleet.boot, host))
         assert isinstance(fleet.checker, RestoredChecker)
-        fleet.checker.on_total_loss(copies)
+        fleet.checker.on_total_loss([] if mixed else copies)
         for reader in self._readers:
             reader.token = {}
         for sensor in fleet.sensors:

@@ -3,7 +3,8 @@
 A card is replicated, so it crosses any number of hops, and can be read while its craft is off. A
 craft shows its reply for as long as the asker's card shows the question. No reply leaves before
 the disk has what it says, with two exceptions, so that a full disk holds up nobody. The answer to
-a `Call` promises nothing. And while the disk is stuck, the card shows the others as not `written`.
+a `Call` or a `Survey` promises nothing. And while the disk is stuck, the card shows the others as
+not `written`.
 """
 
 from collections.abc import Callable, Iterator
@@ -21,11 +22,13 @@ from wakemap.replication.state.registers import (
     Asking,
     Call,
     Card,
+    Lives,
     Pinned,
     Question,
     Reply,
     Resignation,
     SlowDisk,
+    Survey,
 )
 
 LONGEST_RETRY_S = 2.0  # A reply that a heal allows then comes within a call's wait.
@@ -69,7 +72,9 @@ class Post:
         if craft == self._members.me:
             if reply := self.answer(craft, question):
                 self._own.append(reply)
-        elif self.reaches(craft) or (isinstance(question, Call) and craft in self._peers.up):
+        elif self.reaches(craft) or (
+            isinstance(question, Call | Survey) and craft in self._peers.up
+        ):
             self._peers.ask(craft, wire.Note(question))
         else:
             self.watch(craft)
@@ -115,7 +120,7 @@ class Post:
             self._reply_to_cards(retired)
         shown = list[Pinned]()
         for reply in self._replies:
-            if isinstance(reply, Answer) or reply in self._written:
+            if isinstance(reply, Answer | Lives) or reply in self._written:
                 shown.append(reply)
             elif self._io.overdue_s > _STUCK_AFTER_S:
                 shown.append(replace(reply, written=False))

@@ -64,6 +64,14 @@ class _Ring(Generic[_F]):
             self._writers -= Counter([(oldest.stream, oldest.feed.epoch)])
             changed.add(self._first // _IN_A_RECORD)
             self._first += 1
+        self._write(changed)
+
+    def clear(self) -> None:
+        changed = {number // _IN_A_RECORD for number in self.facts}
+        self.facts, self._writers, self._first = {}, Counter(), self._next
+        self._write(changed)
+
+    def _write(self, changed: set[int]) -> None:
         for index in changed:
             numbers = range(index * _IN_A_RECORD, (index + 1) * _IN_A_RECORD)
             facts = {number: self.facts[number] for number in numbers if number in self.facts}
@@ -87,6 +95,10 @@ class History:
     def __init__(self, io: Effects) -> None:
         self.ended = _Ring("ended", _Ended, MOST_ENDED, io)
         self.runs = _Ring("runs", _Run, MOST_RUNS, io)
+
+    def clear(self) -> None:
+        self.ended.clear()
+        self.runs.clear()
 
     def note(self, old: Summary | None, new: Summary) -> None:
         """Takes each published summary of an own stream, and the one that it had before."""

@@ -2,6 +2,7 @@
 
     state       the epoch of its last card, and whether it doubts its disk
     roster      the newest signed roster
+    lives       the roll calls that it has heard of: see `lives`
     last        the stream that it last wrote to
     own/S       the newest summary of its own stream S
     floor/S     the newest published one, which holds every batch of S that it has called saved.
@@ -26,7 +27,7 @@ the checkpoint instead.
 """
 
 from collections import Counter
-from collections.abc import Mapping
+from collections.abc import Callable, Collection, Mapping
 from contextlib import suppress
 from functools import partial
 from itertools import chain
@@ -40,6 +41,7 @@ from wakemap.replication.state.landmarks import after_leap, leap
 from wakemap.replication.state.registers import (
     Advance,
     Codec,
+    Life,
     SignedRoster,
     Summary,
     Term,
@@ -66,6 +68,17 @@ class Standing(Struct, frozen=True):
     """The greatest that any craft knew of then."""
     era: int = 0
     """The round with which the fleet began again from copies. See `roll`."""
+    on_trial: bool = False
+    """It is a copy, and has yet to hear whether the fleet has gone on without it. See `trial`."""
+    copy_epoch: int = 0
+    """Of the last card before that."""
+    aside: frozenset[int] = frozenset()
+    """The craft whose registers are of no use in the checkpoint from before that."""
+
+
+class Memory(Struct, frozen=True):
+    sure: bool = False
+    lives: dict[int, Life] = {}
 
 
 class _Kept(Struct, array_like=True):
@@ -95,6 +108,7 @@ class Ledger:
         self._io = io
         self._codec = codec
         self.state = Standing(in_doubt=True)
+        self.memory = Memory(sure="state" in records)
         self.roster: SignedRoster | None = None
         self.last: int | None = None
         self.own: dict[int, Summary] = {}
@@ -108,6 +122,9 @@ class Ledger:
         """As this boot found them, until the replica has taken them."""
         self.fences: dict[int, int] = {}
         self.history = History(io)
+        self._estate: dict[str, bytes] = {}
+        self._heard: list[str] = []
+        """Both as this boot found them."""
         self._advances = Counter[str]()
         """By a summary's record, how many follow it."""
         self._last: tuple[Summary | None, Summary | None, bytes] = None, None, b""
@@ -115,6 +132,8 @@ class Ledger:
             match key.split("/"):
                 case ["state"]:
                     self.state = msgpack.decode(value, type=Standing)
+                case ["lives"]:
+                    self.memory = msgpack.decode(value, type=Memory)
                 case ["roster"]:
                     self.roster = codec.read_roster(value)
                 case ["last"]:
@@ -140,7 +159,11 @@ class Ledger:
                     self.history.runs.read(value)
                 case ["fences"]:
                     self.fences = msgpack.decode(value, type=dict[int, int])
-                case ["model" | "estate" | "place" | "retained" | "heard" | "marks", *_]:
+                case ["estate", *_]:
+                    self._estate[key] = value
+                case ["heard", *_]:
+                    self._heard.append(key)
+                case ["model" | "place" | "retained" | "marks", *_]:
                     pass
                 case _:
                     raise ValueError(f"an unknown record {key!r}")
@@ -169,12 +192,20 @@ class Ledger:
         else:
             (self.own if kind == "own" else self.floors)[stream] = new
 
+    def take_estate(self) -> dict[str, bytes]:
+        records, self._estate = self._estate, {}
+        return records
+
     def held(self, stream: int) -> Summary | None:
         return self.kept.get(stream, (0, None))[1]
 
     def put_state(self, state: Standing) -> None:
         self.state = state
         self._io.write("state", msgpack.encode(state))
+
+    def put_memory(self, memory: Memory) -> None:
+        self.memory = memory
+        self._io.write("lives", msgpack.encode(memory))
 
     def put_roster(self, roster: SignedRoster) -> None:
         self.roster = roster
@@ -249,11 +280,31 @@ class Ledger:
         if self.absorbed.lack(craft, absorbed):
             self.absorbed[craft] |= absorbed
             self._io.write(f"absorbed/{craft}", msgpack.encode(self.absorbed[craft]))
-            for stream in filter(self.absorbed.cover, sorted({*chain(*self.by_stream)})):
-                for table in self.by_stream:
-                    table.pop(stream, None)
-                for kind in ("own", "floor", "kept", "bids", "heir"):
-                    self._replace(f"{kind}/{stream}", b"")
+            self._drop(self.absorbed.cover)
+
+    def _drop(self, is_gone: Callable[[int], bool]) -> None:
+        for stream in filter(is_gone, sorted({*chain(*self.by_stream)})):
+            for table in self.by_stream:
+                table.pop(stream, None)
+            for kind in ("own", "floor", "kept", "bids", "heir"):
+                self._replace(f"{kind}/{stream}", b"")
+
+    def set_aside(self, crafts: Collection[int], me: int) -> None:
+        """Leaves no more of their streams than an empty disk has."""
+        if not crafts:
+            return
+        self._drop(lambda stream: owner(stream) in crafts)
+        for craft in sorted(self.absorbed.keys() & {*crafts}):
+            del self.absorbed[craft]
+            self._io.write(f"absorbed/{craft}", b"")
+        self.fences = {craft: its for craft, its in self.fences.items() if craft not in crafts}
+        self._io.write("fences", msgpack.encode(self.fences))
+        estate = [key for key in self._estate if owner(int(key.split("/")[1])) in crafts]
+        for key in (*estate, *self._heard):
+            self._estate.pop(key, None)
+            self._io.write(key, b"")
+        if me in crafts:
+            self.history.clear()
 
     def put_kept(self, stream: int, lowest: int, held: Summary | None) -> None:
         """A term's writer folds a batch only once the one before it is published."""

@@ -187,7 +187,8 @@ class Origin(Part):
         if published is None and self._went_with_its_era(feed.stream):
             return ABSENT
         if self._claims.finds_nothing(feed.stream) and not self._ledger.state.in_doubt:
-            return UNKNOWN
+            # Its craft has called the roll since, and a copy that has it would be set aside.
+            return ABSENT if owner(feed.stream) == self._me else UNKNOWN
         if published is None or (published.since < feed.epoch and not absorbed):
             return self._of_the_retired() if self._is_left_behind(feed) else None
         listed = published.feed(feed.epoch, feed.serial, feed.stream if absorbed else 0)

@@ -27,6 +27,7 @@ from wakemap.replication.part import Part, Shared
 from wakemap.replication.saving.origin import FeedId, Origin
 from wakemap.replication.saving.roll import Roll
 from wakemap.replication.saving.saves import QUORUM
+from wakemap.replication.saving.trial import Trial
 from wakemap.replication.state.registers import (
     EMPTY,
     Answer,
@@ -63,6 +64,7 @@ class Recovery(Part):
         overlay: Overlay,
         origin: Origin,
         roll: Roll,
+        trial: Trial,
         copied: bool,
     ) -> None:
         super().__init__(shared)
@@ -71,8 +73,11 @@ class Recovery(Part):
         self._overlay = overlay
         self._origin = origin
         self._roll = roll
+        self._trial = trial
         self._booted_at = self._partial_pull_at = self._introduced_at = io.now
+        self.has_pulled = False
         self.caught_up = False
+        """It has pulled, and is not on trial."""
         self.ready = False
         self._pulled_at = inf
         """When it had pulled all that was in transit."""
@@ -110,9 +115,13 @@ class Recovery(Part):
         elif extent == wire.Extent.ALL or asked_at - self._partial_pull_at > _ALL_NEWCOMERS_S:
             if asked_at - self._booted_at > _IN_TRANSIT_S:
                 self._pulled_at = self._io.now
-            if not self.caught_up:
-                self.caught_up = True
-                self._origin.start()
+            self.has_pulled = True
+            self.start()
+
+    def start(self) -> None:
+        if self.has_pulled and not (self.caught_up or self._trial.is_open):
+            self.caught_up = True
+            self._origin.start()
 
     # Signs that the disk is old.
 
@@ -206,14 +215,15 @@ class Recovery(Part):
 
     def tick(self) -> None:
         state, now = self._ledger.state, self._io.now
-        self._members.pin(self, [] if state.call is None else [Asking(Call(state.call))])
+        call = state.call if self._trial.is_written else None
+        self._members.pin(self, [] if call is None else [Asking(Call(call))])
         overtaken = self._replica.version(self._members.me)[0] > state.card_epoch
         if (self._card_due or overtaken) and now - self._card_at > _NEW_CARD_EVERY_S:
             self._new_card()
         self._show_unwritten()
         if now - self._introduced_at > _NEW_CARD_EVERY_S:
             self._introduce(filter(self._members.may_not_know_me, self._overlay.links))
-        if self.ready:
+        if self.ready or not self.caught_up:
             return
         if not self._inquired:
             self._inquire()
@@ -315,12 +325,16 @@ class Recovery(Part):
 
     def saves_await(self) -> list[int]:
         """The craft that it must hear from before it can make a stream."""
+        if self._trial.is_open:
+            return self._trial.awaited()
         return self._roll.absent if self._roll.least_round() is None else []
 
     def _awaits(self) -> list[str]:
         if self._pulled_at == inf:
             return ["a full exchange with another craft"]
         name = self._members.roster.name
+        if self._trial.is_open:
+            return [*map(name, self._trial.awaited())]
         streams = {holding.stream: holding.term.keepers for holding in self._needed}
         streams |= {feed.stream: feed.term.keepers for feed in self._ahead}
         return (

@@ -21,6 +21,7 @@ from math import inf
 from msgspec.structs import replace
 
 from wakemap.replication.part import Part, Shared
+from wakemap.replication.saving.lives import Lineage
 from wakemap.replication.state.registers import Answer, Call, Holding, Version
 from wakemap.replication.state.streams import owner, round_of
 
@@ -31,8 +32,9 @@ _WITNESSES_AT_ONCE = 3
 
 
 class Roll(Part):
-    def __init__(self, shared: Shared) -> None:
+    def __init__(self, shared: Shared, lineage: Lineage) -> None:
         super().__init__(shared)
+        self._lineage = lineage
         self.absent: list[int] = []
         self._call: int | None = None
         """The one that `absent` and the answers are of."""
@@ -64,6 +66,7 @@ class Roll(Part):
             (state.in_doubt and state.concluded != state.call) or self._is_new,
             state.intact,
             state.era,
+            self._lineage.of(craft).count,
         )
 
     def on_answer(self, craft: int, answer: Answer) -> None:
@@ -123,6 +126,8 @@ class Roll(Part):
             concluded=self._call,
             informed=True,
         )
+        if self._call is not None and self._call != state.concluded:
+            self._lineage.end(self._call, max([0, *(answer.lives for answer in answers)]))
         if after != state:
             self._ledger.put_state(after)
 

@@ -304,6 +304,39 @@ class Answer(_Note, frozen=True, tag=5):
     intact: bool = False
     """Its disk has never been in doubt."""
     era: Count = 0
+    lives: Count = 0
+    """How many of the caller's it knows of."""
+
+
+class Life(_Note, frozen=True, tag=22):
+    """How many roll calls a craft has ended. See `lives`."""
+
+    count: Count = 0
+    ended: int = -2
+    """The nonce of the last of those."""
+    call: int = -2
+    """The nonce of the last that it began."""
+
+
+class Unsure(_Note, frozen=True, tag=23):
+    """This craft does not know the fleet's lives, or its disk is a copy that is on trial."""
+
+    rank: tuple[Count, bytes] | None
+    """The sum and the digest of the lives that its copy knows. None once it knows the fleet's."""
+    on_trial: bool
+
+
+class Survey(_Note, frozen=True, tag=24):
+    """Which lives do you know of?"""
+
+    nonce: Serial
+
+
+class Lives(_Note, frozen=True, tag=25):
+    caller: CraftId
+    nonce: Serial
+    lives: tuple[tuple[CraftId, Life], ...] | None = None
+    """None on a card, and from a craft that is not sure."""
 
 
 class Tail(_Note, frozen=True, tag=7):
@@ -312,8 +345,8 @@ class Tail(_Note, frozen=True, tag=7):
     whole: Whole
 
 
-Question = Dismissal | Bid | Call | Tail
-Reply = Resignation | Vote | Answer
+Question = Dismissal | Bid | Call | Tail | Survey
+Reply = Resignation | Vote | Answer | Lives
 
 
 class Asking(_Note, frozen=True, tag=6):
@@ -386,7 +419,7 @@ class SlowDisk(_Note, frozen=True, tag=21):
 
 Pinned = (
     Health | Site | Fence | Leaving | HandedOver | Discarded | Asking | Reply | Order | Notice
-    | Unwritten | SlowDisk
+    | Unwritten | SlowDisk | Life | Unsure
 )  # fmt: skip
 
 
