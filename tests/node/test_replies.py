@@ -1,6 +1,5 @@
 """What a sensor is told of a batch is true, whatever else is wrong with its call."""
 
-import pytest
 from calls import Caller, eventually, rows
 
 from wakemap.lab.launcher import LocalFleet
@@ -26,8 +25,18 @@ def test_another_craft_does_not_call_a_pending_batch_invalid(tmp_path):
         assert other.write("PUT", f"/v1/feeds/{feed}/batches/1", rows())[1]["state"] == "pending"
 
 
-@pytest.mark.long
-@pytest.mark.xfail(reason="only the feed's craft knows what it holds, and is not asked")
+def test_another_craft_calls_no_batch_invalid_that_it_cannot_place(fleet):
+    craft, other = Caller(fleet.running), Caller(fleet.running, 1)
+    feeds = [craft.feed() for _ in range(66)]
+    for feed in feeds:
+        token = craft.put(feed, 1, rows())[1]["token"]
+    other.status(token)
+    for feed, number in (feeds[0], 1), (feeds[-1], 2):
+        status, reply = other.write("PUT", f"/v1/feeds/{feed}/batches/{number}", rows())
+        assert (status, reply["state"]) == (503, "pending")
+        assert "belongs to craft-000" in reply["error"]
+
+
 def test_another_craft_does_not_call_a_batch_invalid_that_has_only_just_stalled(tmp_path):
     with LocalFleet(tmp_path, 4) as fleet:
         craft, other = Caller(fleet.running), Caller(fleet.running, 1)

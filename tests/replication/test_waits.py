@@ -75,6 +75,16 @@ def test_a_batch_that_retired_craft_may_still_hand_over_stays_pending():
     assert s.decide(s.feed, 2, s.others[0]) == "saved"
 
 
+def test_no_other_craft_calls_a_batch_saved_that_its_own_crafts_reads_lack():
+    s = Script(7)
+    s.cut((host, s.origin) for host in s.hosts[1:])
+    assert s.put(s.feed, 2) == "pending"
+    s.wait(5)
+    keeper = s.keepers[0].craft
+    assert (s.counted(s.keepers[0]), s.counted(s.origin)) == (2, 1)
+    assert (keeper.verdict(s.feed, 1).state, keeper.verdict(s.feed, 2)) == ("saved", None)
+
+
 def test_two_streams_of_one_round_are_finished():
     s = Script(9)
     s.origin.write_checkpoint()

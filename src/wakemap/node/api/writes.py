@@ -36,7 +36,6 @@ _STATUS = {
 _OVERLOADED_LAG_S = 0.15
 _SHED_FOR_S = 10.0
 """After a save. Others may be the cause of the lag, so that no refusal would ever end it."""
-_LOOKS, _LOOK_EVERY_S = 15, 0.1
 _FREE = Outcome(State.INVALID)
 _T = TypeVar("_T")
 
@@ -152,18 +151,12 @@ class Writes:
         roster, maker = self._driver.craft.roster, owner(feed.stream)
         if maker in roster.retired:
             return await self._ask(lambda craft, done: craft.submit(feed, number, None, done))
-        for _ in range(_LOOKS):  # A craft that is up publishes what it holds within this.
-            with self._driver as craft:
-                verdict = craft.verdict(feed, number)
-            if verdict and verdict.state != State.UNKNOWN:
-                return verdict
-            await asyncio.sleep(_LOOK_EVERY_S)
-        face, why = self._driver.craft, f"this feed belongs to {roster.name(maker)}"
-        silent, last = {*face.silent()}, face.summaries.get(feed.stream)
-        keepers = (last or feed.term).keepers
-        if not face.ready or maker in silent or len({*keepers} - silent) < QUORUM:
-            return Outcome(State.PENDING, f"{why}, which may yet count the batch; retry there")
-        raise _invalid(f"{why}; send its batches there")
+        with self._driver as craft:
+            verdict = craft.verdict(feed, number)
+        if verdict and verdict.state != State.UNKNOWN:
+            return verdict
+        why = f"this feed belongs to {roster.name(maker)}, which may count the batch; retry there"
+        return Outcome(State.PENDING, why)
 
     def _after_save(self, stream: int, batch: Batch) -> None:
         with self._driver:

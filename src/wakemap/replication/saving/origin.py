@@ -196,10 +196,14 @@ class Origin(Part):
         if counted is None:
             return UNKNOWN
         if number <= counted.batches:
-            n, foreign = published.n if absorbed else counted.n, owner(feed.stream) != self._me
-            if not (foreign or self._ledger.may_say_saved(published.key, n)):
-                return None
-            return saved_at(history.place(feed.stream, counted, number, published), counted)
+            place = history.place(feed.stream, counted, number, published)
+            if owner(feed.stream) == self._me:
+                n = published.n if absorbed else counted.n
+                known = self._ledger.may_say_saved(published.key, n)
+            else:  # Its craft's reads must have it. That is sure once another batch has followed.
+                followed = absorbed or number < counted.batches or counted.n < published.n
+                known = followed or owner(feed.stream) in self._members.roster.retired
+            return saved_at(place, counted) if known else None
         goes_on = published.since == feed.epoch and listed and not absorbed
         if self._is_left_behind(feed) or (not goes_on and self._may_be_longer(feed)):
             return self._of_the_retired()
