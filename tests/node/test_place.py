@@ -10,13 +10,14 @@ import pytest
 from calls import Caller, eventually, rows
 
 from wakemap.lab.launcher import LocalFleet
-from wakemap.node.storage.place import RECORD, Place
+from wakemap.node.storage.place import RECORD, PlacedStore
 from wakemap.node.storage.store import Store
 
 
 def boot(folder, meanwhile=lambda: None, dies_at=None):
     """Whether it took the folder for a copy. It ends as if it were killed."""
-    place, store = Place(folder), Store(folder, "fleet/0")
+    store = PlacedStore(folder, "fleet/0")
+    place = store.place
     copied = place.is_copy(store.records)
     record = place.bind()
     if dies_at != "mark":
@@ -55,6 +56,22 @@ def test_a_copy_of_an_earlier_boot_is_noticed_although_it_was_written_in_place(t
     boot(tmp_path / "data")
     subprocess.run("cp -r backup/. data", shell=True, cwd=tmp_path, check=True)
     assert boot(tmp_path / "data")
+
+
+@pytest.mark.parametrize("before", [1, 62, 63, 200])
+def test_a_copy_that_lacks_only_the_last_save_is_noticed_in_place(tmp_path, before):
+    data = tmp_path / "data"
+    store = PlacedStore(data, "fleet/0")
+    store.commit({RECORD: store.place.bind()})
+    for number in range(before + 1):
+        if number == before:
+            shutil.copytree(data, tmp_path / "backup")
+        store.commit({"floor/1": b"%d" % number})
+    store._close()
+    assert len([*data.glob("ledger.saved-*")]) <= 64
+    subprocess.run("cp -r backup/. data", shell=True, cwd=tmp_path, check=True)
+    assert boot(data)
+    assert not boot(data)
 
 
 def test_a_provisioned_folder_may_be_copied_before_its_first_boot(tmp_path):
@@ -121,7 +138,6 @@ def test_a_copy_of_the_same_boot_is_noticed_although_it_was_written_in_place(tmp
         subprocess.run(["cp", "-a", data, tmp_path / "backup"], check=True)
         fleet.kill(0, signal.SIGCONT)
         craft.save(rows())
-        eventually(lambda: [*data.glob("ledger.saved-*-2")])
         for index in range(3):
             fleet.kill(index)
         subprocess.run(["cp", "-r", f"{tmp_path}/backup/.", data], check=True)

@@ -32,7 +32,7 @@ def test_another_craft_calls_no_batch_invalid_that_it_cannot_place(fleet):
         token = craft.put(feed, 1, rows())[1]["token"]
     other.status(token)
     for feed, number in (feeds[0], 1), (feeds[-1], 2):
-        status, reply = other.write("PUT", f"/v1/feeds/{feed}/batches/{number}", rows())
+        status, reply, _ = other.write("PUT", f"/v1/feeds/{feed}/batches/{number}", rows())
         assert (status, reply["state"]) == (503, "pending")
         assert "belongs to craft-000" in reply["error"]
 

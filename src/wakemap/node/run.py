@@ -26,12 +26,10 @@ from wakemap.node.links import addresses
 from wakemap.node.links.direct import Direct
 from wakemap.node.links.radio import Radio
 from wakemap.node.storage.journal import Damaged
-from wakemap.node.storage.place import RECORD, Place
-from wakemap.node.storage.store import Store
+from wakemap.node.storage.place import RECORD, PlacedStore
 from wakemap.replication import Face, Settings
 
 _REPORT_EVERY_S = 2.0
-_NOTE_SAVED_EVERY_S = 10.0  # Each costs the flash a commit of the file system's journal.
 
 log = logging.getLogger(__name__)
 
@@ -57,10 +55,9 @@ def run(options: Options) -> None:
     name = bundle.open_roster(bundle.roster).name(bundle.craft)
     logging.basicConfig(level=logging.INFO, format=f"%(asctime)s {name} %(levelname)s %(message)s")
     sys.setswitchinterval(0.0001)  # A save must not wait long for a thread that is fusing.
-    place = Place(options.data)
     try:
-        with Store(options.data, f"{bundle.fleet}/{bundle.craft}") as store:
-            again = uvloop.run(_serve(options, bundle, store, place))
+        with PlacedStore(options.data, f"{bundle.fleet}/{bundle.craft}") as store:
+            again = uvloop.run(_serve(options, bundle, store))
     except* Damaged as found:
         log.error("the ledger is damaged (%s); starting again", found.exceptions[0])
         again = True
@@ -130,7 +127,7 @@ class _Link:
         return moved
 
 
-async def _serve(options: Options, bundle: Bundle, store: Store, place: Place) -> bool:
+async def _serve(options: Options, bundle: Bundle, store: PlacedStore) -> bool:
     """Whether it ended because the craft's address has changed."""
     api_host, peer_host = _default_hosts(bundle)
     api = await _listening(options.api, api_host, API_PORT)
@@ -151,7 +148,7 @@ async def _serve(options: Options, bundle: Bundle, store: Store, place: Place) -
         bool(link),
         confined,
         None if options.machine else moments.KERNEL,
-        copied=place.is_copy(store.records),
+        copied=store.place.is_copy(store.records),
     )
     tls = _tls(options, api[0])
     driver = Driver(bundle, settings, link.port if link else None, radio, store)
@@ -165,11 +162,9 @@ async def _serve(options: Options, bundle: Bundle, store: Store, place: Place) -
     served = options.max_rows, options.coastline, options.data, options.pattern_metrics
     app = application(bundle, driver, monitor, *served)
     with driver as craft:
-        for token in place.saved():
-            craft.lacks(token)  # If so, it doubts its disk.
-        if record := place.bind():
+        if record := store.place.bind():
             craft.io.write(RECORD, record)
-            craft.io.when_durable(place.on_bound)
+            craft.io.when_durable(store.place.on_bound)
     stop, loop = asyncio.Event(), asyncio.get_running_loop()
     for number in (signal.SIGTERM, signal.SIGINT):
         loop.add_signal_handler(number, stop.set)
@@ -181,12 +176,7 @@ async def _serve(options: Options, bundle: Bundle, store: Store, place: Place) -
     gc.freeze()
     memory.keep_for_reuse()
     async with asyncio.TaskGroup() as group:
-        chores = [
-            driver.run(),
-            driver.checkpoint_regularly(),
-            monitor.run(),
-            _note_saved(driver, place),
-        ]
+        chores = [driver.run(), driver.checkpoint_regularly(), monitor.run()]
         ends = [group.create_task(end) for end in (stop.wait(), _report(driver, link, troubles))]
         if link:
             chores.append(link.names.follow(lambda: not driver.why_alone))
@@ -195,22 +185,10 @@ async def _serve(options: Options, bundle: Bundle, store: Store, place: Place) -
         async with serving(app, listener, tls):
             await asyncio.wait(ends, return_when=asyncio.FIRST_COMPLETED)
         await driver.write_checkpoint()
-        await _note_last(driver.craft, place)
         for task in tasks:
             task.cancel()
     log.info("stopped")
     return not stop.is_set()
-
-
-async def _note_saved(driver: Driver, place: Place) -> None:
-    while True:
-        await asyncio.sleep(_NOTE_SAVED_EVERY_S)
-        await _note_last(driver.craft, place)
-
-
-async def _note_last(craft: Face, place: Place) -> None:
-    if craft.ready and (last := craft.last_saved()):
-        await asyncio.to_thread(place.note_saved, *last)
 
 
 async def _report(driver: Driver, link: _Link | None, troubles: Callable[[], list[str]]) -> None:

@@ -114,12 +114,6 @@ class Face(Part):
         entries = (entry for entry in self._replica.entries.values() if entry.key != ROSTER_KEY)
         return dict(sorted((entry.craft, entry.advanced_at or entry.came_at) for entry in entries))
 
-    def last_saved(self) -> tuple[int, int] | None:
-        """Its greatest stream with a batch, and the count, once that is on its disk."""
-        floors = (floor for floor in self._ledger.floors.values() if floor and floor.n)
-        last = max(((floor.key, floor.n) for floor in floors), default=None)
-        return last if last and self._ledger.may_say_saved(*last) else None
-
     def streams(self) -> set[int]:
         """All that it knows of, published or not, but for the finished ones."""
         listed = (stream for absorbed in self.absorbed.values() for stream, _ in absorbed.listed)

@@ -4,8 +4,8 @@
    those, and `chown` or `chmod` leaves them.
 2. It records the same of an empty file that each boot replaces. That shows a copy of an earlier
    boot which was written over the files in place.
-3. Another empty file is named after the last batches that the craft saved. Writing over a folder
-   removes no file, so that shows a copy of the same boot.
+3. Before a batch is called saved, another empty file is named after the commit that has it.
+   Writing over a folder removes no file, so that shows a copy of the same boot.
 
 An image of the whole device keeps all this. Whoever restores one adds the file `restored`.
 """
@@ -22,10 +22,14 @@ from typing import NamedTuple
 from msgspec import msgpack
 
 from wakemap.credentials import sync
+from wakemap.node.storage.store import Store
 
 RECORD = "place"
+_TURN = "place/turn"
 _MARKS = "ledger.place-"
 _SAVED = "ledger.saved-"
+_MOST_TURNS = 64
+"""They are removed together, since a file that vanishes makes a backup fail that has listed it."""
 _BOUND = "ledger.placed"
 """The ledger has had the record, so one that lacks it is older than its folder."""
 _RESTORED = "restored"
@@ -62,7 +66,9 @@ class Place:
         """Before the store opens the folder, since that makes the files which are missing."""
         self._folder = folder
         self._found = self._look()
-        self._saved = {name for name in self._found if name.startswith(_SAVED)}
+        names = (name.removeprefix(_SAVED) for name in self._found if name.startswith(_SAVED))
+        self._turns = {int(name) for name in names if name.isdecimal()}
+        self.turn = max(self._turns, default=0)
 
     def _look(self) -> dict[str, _File]:
         found = {}
@@ -78,7 +84,8 @@ class Place:
             copy = any(self._found.get(name, ())[:2] != stamp for name, stamp in stamps.items())
         else:  # It is new, or of an earlier release. A new one has one record, and may be copied.
             copy = _BOUND in self._found or (len(records) > 1 and self._was_put_back())
-        if copy := copy or _RESTORED in self._found:
+        behind = self.turn > int(records.get(_TURN, 0))
+        if copy := copy or behind or _RESTORED in self._found:
             log.warning("its data is a copy, which may be old; calling the roll of the fleet")
         return copy
 
@@ -87,19 +94,15 @@ class Place:
         files = [file for name, file in self._found.items() if _is_ledger(name)]
         return bool(files) and all(file.written_ns < file.born_ns for file in files)
 
-    def saved(self) -> list[dict[int, int]]:
-        """Each a stream and a count that the ledger has once had."""
-        names = (name.removeprefix(_SAVED).partition("-") for name in self._saved)
-        return [{int(stream): int(n)} for stream, _, n in names if (stream + n).isdecimal()]
-
-    def note_saved(self, stream: int, n: int) -> None:
-        """Once the ledger has that. It needs no fsync, since an older name is still true."""
-        if self._saved != {name := f"{_SAVED}{stream}-{n}"}:
-            with suppress(OSError):
-                (self._folder / name).touch(0o600)
-                for old in self._saved - {name}:
-                    (self._folder / old).unlink(missing_ok=True)
-                self._saved = {name}
+    def note_turn(self) -> None:
+        """Once the ledger has `turn`. A power cut may lose the name, but an older one is true."""
+        with suppress(OSError):
+            (self._folder / f"{_SAVED}{self.turn}").touch(0o600)
+            if len(self._turns) >= _MOST_TURNS:
+                for turn in self._turns:
+                    (self._folder / f"{_SAVED}{turn}").unlink(missing_ok=True)
+                self._turns.clear()
+            self._turns.add(self.turn)
 
     def bind(self) -> bytes | None:
         """The new record, once the store is open. None if the disk takes no file."""
@@ -123,3 +126,20 @@ class Place:
             for name in self._found:
                 if name == _RESTORED or name.startswith(_MARKS):
                     (self._folder / name).unlink(missing_ok=True)
+
+
+class PlacedStore(Store):
+    """Numbers each commit that a `saved` may follow, in the ledger and then in a file's name."""
+
+    def __init__(self, folder: Path, holder: str) -> None:
+        self.place = Place(folder)
+        super().__init__(folder, holder)
+        self.place.turn = max(self.place.turn, int(self.records.get(_TURN, 0)))
+
+    def commit(self, records: Mapping[str, bytes]) -> None:
+        if RECORD in records or any(key.startswith("floor/") for key in records):
+            super().commit({**records, _TURN: b"%d" % (self.place.turn + 1)})
+            self.place.turn += 1
+            self.place.note_turn()
+        else:
+            super().commit(records)
