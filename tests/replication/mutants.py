@@ -68,9 +68,7 @@ def old_disk(sign):
     return partial(test, sign)
 
 
-left_history = partial(
-    restores.test_a_copy_from_a_history_that_the_fleet_has_left_harms_nothing, True, 10, "last"
-)
+left_history = restores.test_nor_does_an_image_once_an_era_has_begun
 other_restore = partial(restores.test_a_copy_from_after_another_restore_is_set_aside, "last", True)
 
 MUTANTS = {
@@ -715,6 +713,12 @@ MUTANTS = {
         "rank > own",
         "False",
         partial(restores.test_of_copies_from_two_restores_only_one_history_is_used, 3),
+    ),
+    "a stream that is made in doubt skips rounds": Mutant(
+        Roll.skip_rounds,
+        "_UNHEARD_ROUNDS",
+        "0",
+        restores.test_witnesses_that_were_retired_unawares_do_not_get_new_batches_erased,
     ),
     "one unwritten reply at most": Mutant(
         Claims._takes_its_word,

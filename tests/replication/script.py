@@ -1,5 +1,7 @@
 """The few verbs that scenarios add to `Fleet`. The checker watches every step of every scenario."""
 
+from unittest.mock import patch
+
 from wakemap.lab.dst.clients import put
 from wakemap.lab.dst.fleet import Fleet
 from wakemap.lab.dst.world import is_kind
@@ -7,6 +9,9 @@ from wakemap.replication import wire
 
 GOSSIP = (wire.News, wire.Push, wire.Published, wire.Fragment)
 """Every way by which a craft hears that something is published."""
+
+skipping_no_rounds = patch("wakemap.replication.saving.roll._UNHEARD_ROUNDS", 0)
+"""For a test: as if the history that a lost disk has forgotten had as many rounds as it skips."""
 
 
 class Script(Fleet):

@@ -3,7 +3,7 @@
 from collections import Counter
 
 import pytest
-from replication.script import Script
+from replication.script import Script, skipping_no_rounds
 
 from wakemap.lab.dst.cuts import Cuts
 from wakemap.lab.dst.world import is_kind
@@ -207,6 +207,7 @@ def fenced_island_that_has_forgotten(s):
     return copy, island
 
 
+@skipping_no_rounds
 def test_no_stream_appears_in_a_round_that_is_finished():
     s = Script(14)
     copy, island = fenced_island_that_has_forgotten(s)

@@ -1,7 +1,7 @@
 """Disks that come back from copies: one, or all at once, each of another age."""
 
 import pytest
-from replication.script import Script
+from replication.script import Script, skipping_no_rounds
 from replication.test_reads import saved_on_an_island
 from replication.test_terms import rest, save_on_a_new_feed
 
@@ -120,13 +120,15 @@ def test_an_answer_that_comes_before_its_summary_is_heeded(absorbed):
 @pytest.mark.parametrize("absorbed", [False, True])
 @pytest.mark.parametrize("batches", [1, 2, 10])
 @pytest.mark.parametrize("whose", ["last", "origin"])
-def test_a_copy_from_a_history_that_the_fleet_has_left_harms_nothing(absorbed, batches, whose):
+def test_a_copy_from_a_history_that_the_fleet_has_left_harms_nothing(
+    absorbed, batches, whose, image=False
+):
     s = Loss(absorbed)
     s.lose_all(s.monday)
     s.settle()
     s.go_on(batches)
     host = getattr(s, whose)
-    s.restore_files(host, s.tuesday[host])
+    (s.restore if image else s.restore_files)(host, s.tuesday[host])
     s.boot(host)
     s.wait(10)
     s.go_on(30)
@@ -135,6 +137,33 @@ def test_a_copy_from_a_history_that_the_fleet_has_left_harms_nothing(absorbed, b
     assert len(s.origin.craft.replica.summaries) == 1
 
 
+def test_nor_does_an_image_once_an_era_has_begun():
+    test_a_copy_from_a_history_that_the_fleet_has_left_harms_nothing(True, 10, "last", image=True)
+
+
+def test_witnesses_that_were_retired_unawares_do_not_get_new_batches_erased():
+    s = Script(9, checker=RestoredChecker)
+    unaware, s.others = s.others[3:], s.others[:3]
+    for host in unaware:
+        host.crash()
+        s.retire(host.me, told=s.origin)
+    for island in (s.others[:2], s.keepers[1:]):
+        s.partition([s.origin, *island])
+        s.wait(10)
+        s.save(s.origin, within_s=8)
+        s.mend()
+        Loss.go_on(s, 25)
+    assert s.origin.craft.replica.absorbed[s.origin.me].before > 2
+    s.wipe(s.origin)
+    s.checker.on_total_loss([])
+    s.partition([s.origin, *unaware])
+    for host in (s.origin, *unaware):
+        s.boot(host)
+    assert s.put(s.open(s.origin), 1) == "saved"
+    s.end(batches=1 + 2 * 26 + 1)
+
+
+@skipping_no_rounds
 def test_a_spare_that_has_never_run_is_no_witness():
     s = Loss(absorbed=True)
     s.lose_all_while_the_newest_copy_is_only_seen()
@@ -152,7 +181,7 @@ def test_an_era_does_not_wait_for_a_craft_that_is_off():
     s.settle()
     s.last.crash()
     s.go_on(25)
-    s.restore_files(s.last, s.tuesday[s.last])
+    s.restore(s.last, s.tuesday[s.last])
     s.boot(s.last)
     s.end(batches=1 + 25)
 
@@ -271,7 +300,8 @@ def test_a_copy_asks_a_craft_whose_roll_call_may_have_ended():
     for host in (witness, s.last):
         s.boot(host)
     s.wait(20)
-    assert "craft-000" in s.last.craft.face.waiting_for()
+    assert s.last.craft.is_on_trial
+    assert s.counted(witness) == 1
     s.end(batches=1 + 2)
 
 

@@ -9,6 +9,7 @@ roll call that ends begins a *life* of that craft, which its card shows.
    taken to be.
 """
 
+from functools import cached_property
 from hashlib import blake2b
 from math import inf
 
@@ -29,7 +30,6 @@ _NO_COPY = 0, b""
 class Lineage(Part):
     def __init__(self, shared: Shared) -> None:
         super().__init__(shared)
-        self.survey = Survey(shared.io.random.getrandbits(32))
         self._memory = shared.ledger.memory
         self._own: dict[int, Life] | None = None
         """A copy's own word, while it is on trial. It then writes nothing."""
@@ -42,6 +42,10 @@ class Lineage(Part):
         """And has yet to hear of the roll calls that ended without it."""
         founders = self._members.roster.founders or inf
         return not self._ledger.state.informed and self._members.me >= founders
+
+    @cached_property
+    def survey(self) -> Survey:
+        return Survey(self._io.random.getrandbits(32))
 
     @property
     def is_sure(self) -> bool:

@@ -6,11 +6,11 @@ never write after a history that some other disk has gone beyond.
 1. An answer names all that its craft has of the caller's streams. No claim ends below that.
 2. Until all have answered, a claim leans only on *intact* disks, which were never in doubt.
 3. A new stream is of a round above all that a craft which is not in doubt knows of. No round is
-   finished without every craft, so no older copy can have finished that one. An added craft first
-   asks such a craft itself.
-4. If most were in doubt, a newer copy may yet turn up that nobody used. So an *era* begins, far
-   above every round so far. Streams from before it take no batch, and are finished as they are
-   absorbed: the history that the fleet has left is then ignored.
+   finished without every craft that serves, so no older copy can have finished that one. But that
+   craft may be retired unawares, so many rounds are skipped. An added craft first asks one itself.
+4. If most were in doubt, a newer disk may yet turn up that escapes the `trial` of copies. So an
+   *era* begins, far above every round so far. Streams from before it take no batch, and are
+   finished as they are absorbed: the history that the fleet has left is then ignored.
 
 `tests/replication/models/restores.pml` checks these rules.
 """
@@ -27,6 +27,8 @@ from wakemap.replication.state.streams import owner, round_of
 
 _ERA_ROUNDS = 1 << 14
 """More than a craft makes between two copies of a fleet. About 250 eras fit."""
+_UNHEARD_ROUNDS = 1 << 10
+"""More than a craft makes while another is off, and then retired without hearing of it."""
 _ASK_EVERY_S = 0.2  # Two ticks: saves wait for these answers.
 _WITNESSES_AT_ONCE = 3
 
@@ -42,6 +44,7 @@ class Roll(Part):
         self._direct: dict[int, Answer] = {}
         """They come sooner than cards, but do not say whom their craft knows."""
         self._asked_at: dict[int, float] = {}
+        self._has_skipped = False
 
     def answer(self, craft: int, call: Call) -> Answer:
         ledger, summaries, me = self._ledger, self._replica.summaries, self._members.me
@@ -156,6 +159,12 @@ class Roll(Part):
             return None
         era = round_of(max(self._replica.summaries, default=0)) // _ERA_ROUNDS * _ERA_ROUNDS
         return max([state.round, era, *(answer.round for answer in answers)])
+
+    def skip_rounds(self) -> int:
+        """How many, for a new stream. Once in a boot, or two running copies would use up all."""
+        skips = self.is_open and not self._has_skipped
+        self._has_skipped |= skips
+        return _UNHEARD_ROUNDS * skips
 
     def trusted(self, crafts: Iterable[int]) -> set[int]:
         """Those that cannot have forgotten a later history. All, unless the roll is open."""
