@@ -720,6 +720,12 @@ MUTANTS = {
         "0",
         restores.test_witnesses_that_were_retired_unawares_do_not_get_new_batches_erased,
     ),
+    "a claim in doubt awaits most craft": Mutant(
+        Roll.trusted,
+        "2 * len(heard) <= len(self._members.others)",
+        "False",
+        partial(restores.test_voters_that_were_retired_unawares_do_not_fork_a_stream, 2),
+    ),
     "one unwritten reply at most": Mutant(
         Claims._takes_its_word,
         "claim.unwritten is None and ",

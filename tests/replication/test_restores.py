@@ -163,6 +163,34 @@ def test_witnesses_that_were_retired_unawares_do_not_get_new_batches_erased():
     s.end(batches=1 + 2 * 26 + 1)
 
 
+MOST = pytest.mark.xfail(reason="most craft are retired, and none has heard of it", strict=True)
+
+
+@pytest.mark.parametrize("retired", [2, pytest.param(5, marks=MOST)])
+def test_voters_that_were_retired_unawares_do_not_fork_a_stream(retired):
+    s = Script(9, checker=RestoredChecker)
+    s.partition([s.origin, *s.others[:2]])
+    s.wait(10)
+    s.save(s.origin, within_s=8)
+    unaware, s.others = s.others[:retired], s.keepers
+    for host in unaware:
+        host.crash()
+        s.retire(host.me, told=s.origin)
+    s.mend()
+    s.wait(5)
+    for _ in range(4):
+        s.restart(s.origin)
+        Loss.go_on(s, 3)
+    s.wipe(s.origin)
+    s.checker.on_total_loss([])
+    s.partition([s.origin, *unaware])
+    for host in (s.origin, *unaware):
+        s.boot(host)
+    s.wait(3)
+    assert s.put(s.open(s.origin), 1) == "saved"
+    s.end(batches=2 + 12 + 1)
+
+
 @skipping_no_rounds
 def test_a_spare_that_has_never_run_is_no_witness():
     s = Loss(absorbed=True)

@@ -5,6 +5,7 @@ never write after a history that some other disk has gone beyond.
 
 1. An answer names all that its craft has of the caller's streams. No claim ends below that.
 2. Until all have answered, a claim leans only on *intact* disks, which were never in doubt.
+   And on none until most have: a few may be retired unawares, and later terms have passed them by.
 3. A new stream is of a round above all that a craft which is not in doubt knows of. No round is
    finished without every craft that serves, so no older copy can have finished that one. But that
    craft may be retired unawares, so many rounds are skipped. An added craft first asks one itself.
@@ -174,6 +175,8 @@ class Roll(Part):
         for craft in serving:
             if craft not in heard:
                 self._ask(craft)
+        if 2 * len(heard) <= len(self._members.others):
+            return set()
         return {craft for craft in serving if craft in heard and heard[craft].intact}
 
     def holdings(self) -> list[Holding]:
