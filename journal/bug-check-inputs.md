@@ -51,4 +51,4 @@ The cost: most logs with several clocks are read twice.
 | A Deflate64 zip gave a traceback | | It says to unpack it |
 | A damaged or padded later stream of a `.bz2` or `.xz` ended the file, with exit 0 | Python's readers take it for trailing garbage | The streams are read one by one |
 
-A single day of `24/01/15` is still read with its year last, as `DD/MM/YY` files must go on working; over two days it is refused. The tests are `tests/sensors/test_misread_tables.py`, and the last ones of `test_nmea.py`.
+A single day of `24/01/15` [is refused too](bug-short-year-is-read-last.md). The tests are `tests/sensors/test_misread_tables.py`, and the last ones of `test_nmea.py`.

@@ -3,11 +3,11 @@
 import bz2
 import lzma
 import zipfile
-from contextlib import suppress
+from contextlib import nullcontext, suppress
 from datetime import UTC, datetime
 
 import pytest
-from sensors.sentences import T, vdm
+from sensors.sentences import T, framed, vdm
 
 from wakemap.sensors import FileOptions, SourceError, TableOptions, read_file
 
@@ -123,8 +123,81 @@ def test_positions_tell_hhmm_from_hhmmss_without_its_zeros(tmp_path):
         read(tmp_path, voyage(1))
 
 
-@pytest.mark.xfail(reason="one day's 24/01/19 is read with its year last, as is usual")
-def test_a_single_date_with_a_short_year_first_is_not_misread(tmp_path):
-    times = [T - 12 * 86_400]
-    with suppress(SourceError):
-        assert read(tmp_path, table(written("%y/%m/%d %H:%M"), times)) == times
+@pytest.mark.parametrize("between", "/.")
+@pytest.mark.parametrize("days", [[12], [12, 42], [12, 400]])
+def test_dates_that_may_begin_or_end_with_their_year_are_refused(tmp_path, between, days):
+    times = sorted(T - 86_400 * day for day in days)
+    for order, told in ("ymd", None), ("dmy", "day-first"):
+        form = between.join(f"%{part}" for part in order) + " %H:%M"
+        with suppress(SourceError):
+            assert read(tmp_path, table(written(form), times)) == times
+        assert read(tmp_path, table(written(form), times), form=told or form) == times
+
+
+@pytest.mark.parametrize("days", [[0], [7], [13, 12]], ids=["31", "24", "18 and 19"])
+def test_short_years_are_read_last_where_nothing_else_is_likely(tmp_path, days):
+    times = [T - 86_400 * day for day in days]
+    assert read(tmp_path, table(written("%d/%m/%y %H:%M"), times)) == times
+
+
+@pytest.mark.parametrize("has_gps", [True, False])
+def test_a_loggers_date_is_in_doubt_only_if_no_better_clock_dates_the_log(tmp_path, has_gps):
+    times = [T - 12 * 86_400 + s for s in range(9)]
+    rmc = written("GPRMC,%H%M%S.00,A,5348.0,N,00400.0,W,0,0,%d%m%y,,,A")
+    lines = [
+        f"{written('%y/%m/%d %H:%M:%S')(t)} {line}\n"
+        for t in times
+        for line in [vdm(second=t % 60), *[framed(rmc(t))] * (has_gps and t > times[3])]
+    ]
+    with nullcontext() if has_gps else pytest.raises(SourceError, match="first or last"):
+        assert read(tmp_path, lines, "a.log") == times
+
+
+@pytest.mark.parametrize(
+    "head",
+    ["mmsi,time,lat,lon,cog,sog", "time,mmsi,lat,lon,sog,cog", "mmsi,time,lat,lon,sog_kmh,cog"],
+)
+def test_joined_tables_are_read_only_if_their_headers_agree(tmp_path, head):
+    first, *rows = table(lambda t: t)
+    assert read(tmp_path, [first, *rows[:9], first.upper(), *rows[9:]]) == TIMES
+    with pytest.raises(SourceError, match="line 11 is the header of another table"):
+        read(tmp_path, [first, *rows[:9], head + "\n", *rows[9:]])
+
+
+@pytest.mark.parametrize("zone", ["UTC+2", "GMT-05:00", "local time", "CEST", "+0100"])
+def test_a_zone_in_the_row_of_units_is_not_ignored(tmp_path, zone):
+    head, *rows = table(written("%Y-%m-%d %H:%M"))
+    for utc in "UTC", "UTC+0", "YYYY-MM-DD hh:mm":
+        assert read(tmp_path, [head, f",{utc},deg,deg,kn,deg\n", *rows]) == TIMES
+    with pytest.raises(SourceError, match="in UTC"):
+        read(tmp_path, [head, f",{zone},deg,deg,kn,deg\n", *rows])
+
+
+def test_one_time_that_is_none_does_not_turn_hhmm_into_hhmmss(tmp_path):
+    lines = table(written("%Y%m%d,%H%M"), head="date,time")
+    assert read(tmp_path, [*lines, "367000001,20240131,9999,53.8,-4.0,10,90\n"]) == TIMES
+
+
+def test_the_jitter_of_a_vessel_at_rest_does_not_make_seconds_minutes(tmp_path):
+    rows = (f"1,20240131,{1200 + i},{i % 2 * 40},{i % 3 * 30},0.2,0\n" for i in range(30))
+    with pytest.raises(SourceError, match="may be hhmm"):
+        read(tmp_path, ["track,date,time,x,y,vx,vy\n", *rows])
+
+
+@pytest.mark.parametrize("kind", ["table", "log", "log with GPS", "table with offsets"])
+@pytest.mark.parametrize("hours", [(1, 2), (2, 1)], ids=["spring", "autumn"])
+def test_daylight_saving_is_overruled_by_a_better_clock_or_else_named(tmp_path, hours, kind):
+    times, lines = range(T, T + 9000, 10), ["mmsi,time,lat,lon,sog,cog\n"] * ("table" in kind)
+    rmc = written("GPRMC,%H%M%S.00,A,5348.0,N,00400.0,W,0,0,%d%m%y,,,A")
+    for t in times:
+        ahead, lon = hours[t > T + 4500], -4 + (t - T) * 2.35e-5
+        local = written("%Y-%m-%d %H:%M:%S")(t + 3600 * ahead) + f"+0{ahead}:00" * ("offs" in kind)
+        lines += [f"{local} {framed(rmc(t))}\n"] * ("GPS" in kind and (t - T) % 600 == 0)
+        row, sentence = (
+            f"367000001,{local},53.8,{lon:.6f},3,90",
+            vdm(lon=lon, speed=3, second=t % 60),
+        )
+        lines.append(f"{row}\n" if "table" in kind else f"{local} {sentence}\n")
+    is_right = read(tmp_path, lines) == list(times)
+    is_named = "summer" in read_file(tmp_path / "a.csv").skipped.notes
+    assert (is_right, is_named) == ("with" in kind, "with" not in kind)

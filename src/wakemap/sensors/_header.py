@@ -40,6 +40,9 @@ _UNITS = {
     **dict.fromkeys(("speed", "vx", "vy"), tuple(_SPEED_WORDS)),
 }
 """What may follow a name. A column in any other unit is not taken for that field."""
+_ZONE = re.compile(
+    r"(UTC|GMT) ?[+\-\u2212] ?0*[1-9]|^\W*[+-]0*[1-9]|(?i:local)|\b(LT|[A-Z]{1,2}[ESD]T)\b"
+)
 _WANTED = {"t": "the time", "lon": "the longitude", "lat": "the latitude"}
 _WANTED |= {name: f"the {name} over ground" for name in ("speed", "course")}
 _WANTED |= {name: name for name in ("x", "y", "vx", "vy")}
@@ -61,6 +64,13 @@ class Header:
 
     def name(self, field: str) -> str:
         return self.cells[self.index[field]].strip() if field in self.index else ""
+
+    def differs(self, row: Sequence[str]) -> bool:
+        """Whether it is another table's header, under which these columns mean something else."""
+        if len(_match(row, {}).keys() & _WANTED.keys()) < 3:
+            return False
+        theirs = [word(row[at]) if at < len(row) else "" for at in self.index.values()]
+        return theirs != [word(self.cells[at]) for at in self.index.values()]
 
     def speed_unit(self, field: str) -> str | None:
         """The unit that the table itself gives."""
@@ -102,6 +112,12 @@ def find(lines: Sequence[str], mapping: Mapping[str, str]) -> Header:
             raise SourceError(
                 f"column {header.name(field)!r} is in {unit.strip()!r}, "
                 f"which is not a known unit for {_WANTED[field]}"
+            )
+    for field in index.keys() & {"t", "date"}:
+        if _ZONE.search(unit := "".join(header.units[index[field] :][:1])):
+            raise SourceError(
+                f"column {header.name(field)!r} is in {unit.strip()!r}: write its times in UTC, "
+                "or each with its offset, and take that word out"
             )
     return header
 

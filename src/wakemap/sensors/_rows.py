@@ -53,6 +53,11 @@ def chunks(
         for at, row in _rows(block, header.line * (first == 1), header.delimiter, least):
             if not any(map(str.strip, row)):
                 continue
+            if _is_wordy(row, header) and header.differs(row):
+                raise SourceError(
+                    f"line {first + at} is the header of another table, with other columns: "
+                    "feed each table as a file of its own"
+                )
             if least <= len(row) <= header.width:
                 lines.append(first + at)
                 cells += used(row)
@@ -60,6 +65,12 @@ def chunks(
                 skipped.add("wrong number of cells", f"line {first + at}: {len(row)}, not {named}")
         if lines:
             yield Chunk(lines, {name: cells[at :: len(index)] for at, name in enumerate(index)})
+
+
+def _is_wordy(row: list[str], header: Header) -> bool:
+    """A quick look at its time's cell."""
+    at = header.index["t"]
+    return at >= len(row) or (not row[at][-1:].isdigit() and not row[at][:1].isdigit())
 
 
 def _rows(block: list[str], at: int, delimiter: str, least: int) -> Iterator[tuple[int, list[str]]]:

@@ -102,7 +102,8 @@ def digits_of_day(name: str, cells: Iterable[str]) -> tuple[int, str]:
         raise SourceError(
             f"times like {longest} in column {name!r} are not hhmmss: write them as hh:mm:ss"
         )
-    if max(map(len, times)) > 4 or int(longest) > 2400:
+    # Not by one such as 9999, which may stand for no time.
+    if 10 * sum(len(one) > 4 or int(one) > 2400 for one in times) > len(times):
         return 6, ""
     if any(len(one) == 4 and one[0] == "0" for one in times):
         return 4, ""
@@ -125,11 +126,11 @@ def padded(cell: str, digits: int) -> str:
 def day_order(texts: Iterable[str]) -> str:
     """The first date that can be read only one way settles it for all.
 
-    A year of two digits is last, unless that is in the future or has dashes, or is all that
-    changes; and it can be first.
+    Where every date could begin with a year of two digits, it must be shown to end with one: by
+    days of one month, with no dashes, and with no day that comes in two years.
     """
     doubtful = order = year_in_doubt = ""
-    may_be_first, last_of = True, dict[tuple[int, int], str]()
+    may_be_first, dates = True, set[tuple[str, str, str, str]]()
     for text in texts:
         if date := _YEAR_LAST.search(text):
             first, second = int(date[1]), int(date[3])
@@ -139,13 +140,12 @@ def day_order(texts: Iterable[str]) -> str:
                 doubtful = doubtful or text
             as_first = _parse_one(date[0], date[2].join(("%y", "%m", "%d")))
             may_be_first &= len(date[1]) == len(date[3]) == len(date[4]) == 2 and _is_past(as_first)
-            changes = last_of.setdefault((first, second), date[4]) != date[4]
-            unlikely = changes or date[2] == "-" or not _is_past(_parse_one(date[4], "%y"))
-            if may_be_first and unlikely:
-                year_in_doubt = year_in_doubt or text
-            if order and not may_be_first:
+            if may_be_first:
+                dates.add((date[1], date[2], date[3], date[4]))
+                year_in_doubt = year_in_doubt or text * (date[1] != date[4])
+            elif order:
                 break
-    if year_in_doubt and may_be_first:
+    if year_in_doubt and may_be_first and not _end_with_years(dates):
         raise SourceError(
             f"the date {year_in_doubt!r} may have its year first or last: give --time-format "
             "day-first or month-first, or a pattern such as '%y-%m-%d %H:%M:%S'"
@@ -158,6 +158,13 @@ def day_order(texts: Iterable[str]) -> str:
             "give --time-format day-first or --time-format month-first"
         )
     return "day-first"
+
+
+def _end_with_years(dates: set[tuple[str, str, str, str]]) -> bool:
+    usual = all(
+        between != "-" and _is_past(_parse_one(last, "%y")) for _, between, _, last in dates
+    )
+    return usual and len({date[1:] for date in dates}) < len(dates) == len({d[:3] for d in dates})
 
 
 def has_year_last(texts: Iterable[str]) -> bool:

@@ -16,6 +16,7 @@ SPEED_UNITS_M_S = {
 _LEG_S = (15, 600)
 _LEG_M = 30
 """Over less, the error of a fix outweighs the way made."""
+_HOUR_S = 3600
 _MAX_LEGS = 100_000
 
 
@@ -28,9 +29,14 @@ class Motion:
         self._ratios = np.zeros(0, complex)
         """For each leg, the reported velocity over that made good, as complex numbers."""
         self._moves = self._timeless_moves = 0
+        self._hours = self._leaps = 0
+        """Legs of about an hour; and those that took an hour more or less than they say."""
 
     def add(self, reports: Reports) -> None:
-        if reports.track is None or len(reports) < 2 or len(self._ratios) > _MAX_LEGS:
+        if reports.track is None or len(reports) < 2:
+            return
+        self._add_hours(reports)
+        if len(self._ratios) > _MAX_LEGS:
             return
         order = np.lexsort((reports.t, reports.track))
         r, vessel = reports[order], np.unique(reports.track[order], return_inverse=True)[1]
@@ -45,10 +51,27 @@ class Motion:
         self._moves += int(moved.sum())
         self._timeless_moves += int((moved & (np.diff(r.t) == 0)).sum())
 
+    def _add_hours(self, reports: Reports) -> None:
+        """In the order in which they were written."""
+        order = np.argsort(track := np.asarray(reports.track), kind="stable")
+        dt = np.diff(reports.t[order])
+        at = np.flatnonzero((abs(abs(dt) - _HOUR_S) < _LEG_S[1]) & (np.diff(track[order]) == 0))
+        a, b = Fix.of(reports[order[at]]), Fix.of(reports[order[at + 1]])
+        said, true_s = (a.vx + b.vx + 1j * (a.vy + b.vy)) / 2, dt[at] - np.sign(dt[at]) * _HOUR_S
+        miss_m = abs(np.dot([1, 1j], b.moved_m(a)) - said * true_s)
+        under_way = abs(said) > 1
+        self._hours += int(under_way.sum())
+        self._leaps += int((under_way & (miss_m < _LEG_M + 0.3 * abs(said * true_s))).sum())
+
     def check(self, skipped: Skipped) -> None:
         """Refuses what all the legs agree is wrong. What is merely doubtful gets a warning."""
-        if self._doubt and not (len(self._ratios) > 2 and 0.1 < np.median(abs(self._ratios)) < 20):
-            raise SourceError(self._doubt)  # Minutes for seconds make a ratio of 60.
+        if self._doubt and 2 * np.sum(abs(self._ratios - 1) < 0.5) <= max(len(self._ratios), 4):
+            raise SourceError(self._doubt)
+        if 2 * self._leaps > self._hours:
+            skipped.notes["summer"] = (
+                "The clock leaps by an hour while the vessels sail on, as local time does for "
+                "daylight saving. Its times are taken for UTC: write each with its offset."
+            )
         if self._timeless_moves > max(2, self._moves / 2):
             cause = "move while their times stand still: the clock has stopped, or lacks seconds"
             if not len(self._ratios):
