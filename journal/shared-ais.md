@@ -80,7 +80,6 @@ With 3.75 s it was 138 kbit/s, and 19 and 34 s. The other runs on this page had 
 - Where every craft has a feed, most notices name one or two reports, and craft of nearly equal rank offer the same ones.
 - What is heard while the first craft's receiver is deaf for under two minutes is learned by the next, and its gap is
   weighed by the first as well.
-- A crash just as a backlog drains can double the 150 rows of that second.
 
 ## Knowing a report without its age
 
@@ -108,8 +107,31 @@ Only if none knows of another are offers left out. The only feed now costs 7 byt
 That rule, and its test, had to go: a feed cannot know that it is the only one, since another may be listening while its craft is off. If the counter is then off
 when that craft returns, only witnesses who were told can stop the backlog from counting twice.
 
-**Partitions cannot be mended.** A side cannot know what the other heard, and a saved row is never taken back. So one side must wait until the
-heal. A harbour with no majority would then learn nothing, and beyond 50,000 reports it would double all the same.
+## Partitions, and old backlogs
+
+An earlier version of this page said that partitions cannot be mended. It had shown only that one side must wait, and that waiting is useless beyond what is remembered.
+
+| Design | Why not, or why |
+|---|---|
+| Both sides count, and the doubles are taken back after the heal | A row is in sums that are replicated and settled. Craft would have to keep and exchange every row, which is replay |
+| Only a majority counts | A harbour with most boats off would have no AIS, even with one receiver |
+| The side with the lowest feed counts | Nobody could take over from a dead one |
+| **A side counts if it has most craft, or all that have lately had a feed. The other holds its reports, and offers them after the heal** | Two sides cannot both qualify, unless one has a feed that the other never knew of |
+
+On seven real craft, a cut of 45 s doubled 4 s. That is the time to notice: a craft stops at 4 s of silence, just over a heartbeat.
+
+**The hold ends after 20 minutes.** A minority cannot tell a partition from boats that are off for the night. If it never counts, its backlog fills and drops reports, and its map
+has no AIS meanwhile. If it ever counts, a partition of that length doubles. So no rule has neither, and 20 minutes is a judgement: twice the partition that the fleet is built for.
+
+**An upgrade** is a partition in which one side knows no such rule. But a new feed holds its rows at an old craft, so feeds go first.
+
+**A million marks** are now kept, as many as a backlog holds, for 14 MB. Only the newest are objects. The rest are found by four bytes each, when a report over 20 s old is offered.
+No bound is enough for all cases, since a feed that hears little can hold a report for any time.
+
+**A crash as a backlog drains** is still open. The counter must either name reports before they are in a batch, and a crash loses them, or after, and a crash doubles them.
+Smaller calls would bound it at 3 s, but an hour's backlog would then take half an hour.
+
+**Equal hashes** cannot be ruled out in fewer bytes than the report has. At 55 bits, a full channel loses one report a century.
 
 ## A vessel on AIS and radar
 

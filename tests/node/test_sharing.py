@@ -10,7 +10,10 @@ from wakemap.lab.dst.fleet import Fleet
 from wakemap.node import ages
 from wakemap.node.api.sharing import SHORT_MARKS, UNIQUE, Sharing
 from wakemap.node.storage.marks import Marks
+from wakemap.sensors.backlog import Held
 from wakemap.sensors.marker import LastingMarker, Marker
+from wakemap.sensors.stalls import Stalls
+from wakemap.sensors.verdicts import Verdicts
 
 VESSELS = 4
 
@@ -24,7 +27,7 @@ class Harbour(Fleet):
         self.sharing, self.held, self.stopped = {}, {feed: [] for feed in feeds}, set()
         self.heard, self.counted, self.senders, self.second = set(), Counter(), set(), 0
         self.order, self.disks, self.fed = [], defaultdict(list), {}
-        self.late_s = Counter()
+        self.at_hand, self.late_s = 50_000, Counter()
         """How much younger than it is a feed takes a report for."""
         self.mark = lambda second, vessel: second * VESSELS + vessel
 
@@ -49,10 +52,11 @@ class Harbour(Fleet):
                 kept = [(mark, self.clock.now - heard_s) for mark, heard_s in disk]
                 self.sharing[craft] = Sharing(
                     craft.face,
-                    kept,
+                    kept[-self.at_hand :],
                     lambda row: disk.append((row[0], self.clock.now - row[1])),
                     self.fed.get(number, ()),
                     lambda fed: self.fed.update({number: fed}),
+                    lambda marks: [(mark, self.clock.now - heard_s) for mark, heard_s in disk],
                 )
             call(self.sharing[craft])
             craft.show_notices(self.sharing[craft].notices)
@@ -173,17 +177,45 @@ def test_a_craft_that_dies_for_good_is_taken_over_within_30_s():
     assert harbour.doubled_s() <= 3
 
 
-def test_both_sides_of_a_partition_count_and_then_one_yields():
+@pytest.mark.parametrize("restarts", [False, True])
+@pytest.mark.parametrize(("cut", "counts"), [(3, "1a"), (2, "4a"), (4, "1a")])
+def test_one_side_of_a_partition_counts_and_the_other_catches_up_after_it(cut, counts, restarts):
     harbour = Harbour("1a", "4a")
+    harbour.mark = under_way_and_moored
     harbour.run(20, {"1a", "4a"})
-    harbour.partition(harbour.hosts[:3], harbour.hosts[3:])
+    harbour.partition(harbour.hosts[:cut], harbour.hosts[cut:])
     harbour.run(30, {"1a", "4a"})
-    assert harbour.senders == {"1a", "4a"}
+    for host in harbour.hosts * restarts:
+        host.crash()
+        host.boot()
+    for heard_by in {"1a"}, {"4a"}, {"1a", "4a"}:
+        harbour.run(20, heard_by)
+    assert harbour.senders == {counts}
     harbour.mend()
-    harbour.run(15, {"1a", "4a"})
+    harbour.run(40, {"1a", "4a"})
     harbour.run(10, {"1a", "4a"})
     assert harbour.senders == {"1a"}
-    assert harbour.doubled_s() <= 45
+    assert harbour.doubled_s() <= 5
+
+
+def test_a_few_craft_go_on_counting_if_all_that_have_had_feeds_are_among_them():
+    harbour = Harbour("3a", "4a")
+    harbour.run(20, {"3a", "4a"})
+    harbour.partition(harbour.hosts[:3], harbour.hosts[3:])
+    harbour.run(30, {"3a", "4a"})
+    assert harbour.doubled_s() == 0
+
+
+def test_a_few_craft_count_at_last_if_the_others_stay_off(monkeypatch):
+    monkeypatch.setattr("wakemap.node.api.sharing._HELD_S", 60)
+    harbour = Harbour("1a", "4a")
+    harbour.run(20, {"1a", "4a"})
+    for host in harbour.hosts[:3]:
+        host.crash()
+    harbour.run(60, {"4a"})
+    assert not harbour.senders
+    harbour.run(20, {"4a"})
+    assert harbour.doubled_s() <= 3
 
 
 def test_a_source_that_is_faster_than_ais_is_kept_up_with(monkeypatch):
@@ -343,28 +375,58 @@ def test_kept_marks_keep_their_ages_when_the_wall_clock_steps(monkeypatch):
     records = {}
     Marks({}, records.__setitem__).keep((7, 50))
     monkeypatch.setattr(ages.time, "time", lambda: 0)
-    assert Marks(records, None).take_found() == [(7, pytest.approx(50, abs=5))]
+    assert Marks(records, None).newest() == [(7, pytest.approx(50, abs=5))]
 
 
-@pytest.mark.xfail(reason="neither side can know what the other hears", strict=True)
-def test_a_partition_doubles_no_report():
+@pytest.mark.xfail(reason="the others may be off for good, so it counts at last", strict=True)
+def test_a_partition_of_any_length_doubles_no_report(monkeypatch):
+    monkeypatch.setattr("wakemap.node.api.sharing._HELD_S", 20)
     harbour = Harbour("1a", "4a")
     harbour.run(20, {"1a", "4a"})
     harbour.partition(harbour.hosts[:3], harbour.hosts[3:])
-    harbour.run(30, {"1a", "4a"})
+    harbour.run(60, {"1a", "4a"})
     harbour.mend()
-    assert harbour.doubled_s() <= 3
+    assert harbour.doubled_s() <= 5
 
 
-@pytest.mark.xfail(reason="a late copy of such a report looks like its repeat", strict=True)
-def test_a_stall_doubles_no_report_where_all_vessels_are_at_rest():
-    harbour = Harbour("1a", "4a")
+@pytest.mark.parametrize(
+    "has_times",
+    [
+        True,
+        pytest.param(False, marks=pytest.mark.xfail(reason="it looks like a repeat", strict=True)),
+    ],
+)
+def test_a_stall_doubles_no_report_where_all_vessels_are_at_rest(has_times):
+    harbour, stalls = Harbour("1a", "4a"), Stalls()
     harbour.run(20, {"1a", "4a"})
+    stalls.late_s(20, 20)
     harbour.stopped = {"4a"}
     harbour.run(70, {"1a", "4a"})
-    harbour.late_s.update({("4a", held): harbour.second - held[0] for held in harbour.held["4a"]})
+    for held in harbour.held["4a"]:
+        known_s = stalls.late_s(held[0] if has_times else 90, 90)
+        harbour.late_s["4a", held] = 90 - held[0] - known_s
     harbour.stopped = set()
     assert harbour.doubled_s() <= 3
+
+
+@pytest.mark.xfail(reason="nobody knows whether its last call was acted on", strict=True)
+def test_a_crash_as_a_backlog_drains_doubles_at_most_3_s():
+    harbour = Harbour("1a", "4a")
+    harbour.run(20, {"1a", "4a"})
+    harbour.stopped = {"1a", "4a"}
+    harbour.run(30, {"1a", "4a"})
+    harbour.stopped = {"4a"}
+    while harbour.held["1a"]:
+        harbour.run(1)
+    harbour.hosts[1].crash()
+    harbour.stopped = set()
+    assert harbour.doubled_s() <= 3
+
+
+@pytest.mark.xfail(reason="without an age, such a report looks like its repeat", strict=True)
+def test_a_report_at_rest_is_offered_after_a_reboot_that_lost_the_clock():
+    held = Held(1, (1, 100.0, 2e9), (0.0, -4.0, 53.8, 0.0, 0.0, 7, 99))
+    assert Verdicts(None, None, "")._row(held, (2, 30.0, 30.0))
 
 
 def test_a_restarted_feed_does_not_give_a_repeat_the_mark_of_the_one_before(tmp_path):
@@ -375,23 +437,54 @@ def test_a_restarted_feed_does_not_give_a_repeat_the_mark_of_the_one_before(tmp_
     assert len(marks) == 3
 
 
-@pytest.mark.xfail(reason="it looks like a log that is replayed fast", strict=True)
 def test_a_repeat_that_a_stall_held_up_keeps_its_mark():
-    rows = [(t, -4.0, 53.8, 0.0, 0.0, 7, 99) for t in (0, 60)]
-    prompt, stalled = Marker(), Marker()
-    assert [stalled.marked(row, 80) for row in rows] == [prompt.marked(row, row[0]) for row in rows]
+    def marks(*came_s):
+        marker, stalls = Marker(), Stalls()
+        return [
+            marker.marked((t, -4.0, 53.8, 0.0, 0.0, 7, 99), now_s - stalls.late_s(t, now_s))[6]
+            for t, now_s in zip((0, 60, 120, 180), came_s, strict=True)
+        ]
+
+    assert marks(0, 140, 140, 180) == marks(0, 60, 120, 180)
+    assert len(set(marks(0, 1, 2, 3))) == 4  # A log that is replayed fast.
 
 
 @pytest.mark.parametrize(
-    "remembered",
+    "times", [(0, 100, 101), (0, -3600, -3599), (0, 3600, 3601)], ids=["deaf", "back", "ahead"]
+)
+def test_lines_are_not_late_after_a_silence_that_their_times_do_not_explain(times):
+    assert list(map(Stalls().late_s, times, (0, 100, 101))) == [0, 0, 0]
+
+
+@pytest.mark.parametrize("counter_stays_on", [True, False])
+@pytest.mark.parametrize(
+    "kept",
     [1000, pytest.param(200, marks=pytest.mark.xfail(reason="they are forgotten", strict=True))],
 )
-def test_a_backlog_from_before_all_that_is_remembered_counts_once(remembered, monkeypatch):
-    monkeypatch.setattr("wakemap.node.api.sharing._REMEMBERED", remembered)
+def test_a_backlog_from_before_all_that_is_at_hand_counts_once(kept, counter_stays_on, monkeypatch):
+    monkeypatch.setattr("wakemap.node.api.sharing._REMEMBERED", 200)
     harbour = Harbour("1a", "4a")
+    harbour.mark, harbour.at_hand = under_way_and_moored, 100
     harbour.run(20, {"1a", "4a"})
     harbour.hosts[4].crash()
     harbour.run(15, {"1a", "4a"})
     harbour.run(70, {"1a"})
+    for disk in harbour.disks.values():
+        del disk[:-kept]
+    if not counter_stays_on:
+        harbour.run(3)
+        harbour.hosts[1].crash()
     harbour.hosts[4].boot()
     assert harbour.doubled_s() <= 3
+
+
+def test_marks_are_recalled_from_the_whole_ring_also_after_a_restart(monkeypatch):
+    monkeypatch.setattr("wakemap.node.storage.marks._RECORDS", 8)
+    monkeypatch.setattr("wakemap.node.storage.marks._AT_HAND", 2)
+    marks = Marks(records := {}, records.__setitem__)
+    for mark in range(1, 1051):
+        marks.keep((UNIQUE + mark, 2000 - mark))
+    for its in marks, Marks(records, None):
+        found = dict(its.recall([UNIQUE + 1, UNIQUE + 400, UNIQUE + 1050, 5000]))
+        assert found == pytest.approx({UNIQUE + 400: 1600, UNIQUE + 1050: 950}, abs=5)
+    assert [mark - UNIQUE for mark, _ in its.newest()] == [*range(901, 1051)]

@@ -275,3 +275,20 @@ def test_a_stream_without_line_ends_loses_no_sentence(feed):
                 line.sendall(data[start : start + 1500])
                 time.sleep(0.1)
             until(lambda: counted(craft) == list(range(100)))
+
+
+def test_a_batch_says_how_long_a_live_feed_has_held_its_rows_and_a_files_does_not(feed, tmp_path):
+    with serving(ScriptedCraft()) as craft:
+        craft.verdict = "wait"
+        _, address = listening(feed, craft)
+        began_s = time.monotonic()
+        broadcast([report(0)], address)
+        until(lambda: craft.news.get("held"))
+        craft.chance, craft.verdict = lambda: "refused", "send"
+        until(lambda: craft.calls)
+        time.sleep(3)
+        craft.chance = lambda: "saved"
+        until(lambda: craft.folded)
+        assert 3 <= craft.folded[0]["age_s"][0] <= time.monotonic() - began_s
+        finish(feed(write_table(tmp_path / "a.csv", 9), craft))
+    assert craft.folded[1].keys() == craft.folded[0].keys() - {"age_s"}

@@ -1,9 +1,10 @@
-from itertools import combinations
+from itertools import combinations, compress
 
 import numpy as np
 import pytest
 
 from wakemap.area import Area
+from wakemap.model.learn.weights import Weigher
 from wakemap.sensors import Reports, Sectors, share_out
 from wakemap.sensors.elsewhere import FollowedElsewhere
 from wakemap.sensors.tracks import Tracker
@@ -74,3 +75,20 @@ def test_a_radars_rows_are_only_counted_while_another_craft_follows_their_vessel
     elsewhere = FollowedElsewhere()
     assert elsewhere.judge([row(3, 0)], left=[row(0, 1)]).tolist() == [True]
     assert elsewhere.judge([row(6, 2), row(9, 0)], left=[]).tolist() == [False, False]
+
+
+@pytest.mark.parametrize("share", [0.1, 0.2, 0.5])
+def test_a_vessel_that_a_poor_receiver_follows_weighs_about_once_in_all(share):
+    rng, elsewhere = np.random.default_rng(1), FollowedElsewhere()
+    learned = {"poor": [], "good": []}
+    for t in range(0, 3600, 10):
+        rows = [(float(t), -4.0, 53.8, 5.0, 0.0, vessel, 1) for vessel in range(60)]
+        left = [row for row in rows if rng.random() < share]
+        taken = [row for row in rows if row not in left]
+        learned["poor"] += left
+        learned["good"] += compress(taken, ~elsewhere.judge(taken, left))
+    weights_s = [
+        Weigher().weigh(*np.array([(row[0], row[5]) for row in rows]).reshape(-1, 2).T).sum()
+        for rows in learned.values()
+    ]
+    assert sum(weights_s) / 3600 == pytest.approx(60, rel=0.2)

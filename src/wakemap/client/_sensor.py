@@ -16,7 +16,7 @@ import math
 import time
 from collections import Counter, deque
 from collections.abc import Awaitable, Callable, Coroutine, Mapping
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import Any, Self
 
 import aiohttp
@@ -26,6 +26,8 @@ from wakemap.client._http import Attempt, Endpoint, encode, pauses_s
 MAX_IN_DOUBT = 16
 """Well below the 64 feeds that a stream remembers, so our own new feeds do not evict these."""
 _PATIENT_TIMEOUT_S = 5.0
+_YOUNG_S = 2.0
+"""Ages below this are not worth their bytes."""
 _STATES_BY_STATUS = {200: "saved", 409: "absent", 410: "unknown", 429: "refused"}
 
 
@@ -61,6 +63,18 @@ class _Job:
     in_doubt: bool = False
     rejected_on: tuple[str, int] | None = None
     """The feed and number that were free when it was first called invalid."""
+    aging: Mapping[str, Any] | None = None
+    """Its columns, if they have an `age_s`, which grows from `queued_s` on."""
+    queued_s: float = field(default_factory=time.monotonic)
+
+    def body_now(self) -> bytes:
+        if self.aging is None:
+            return self.body
+        columns, waited_s = dict(self.aging), time.monotonic() - self.queued_s
+        ages_s = [age_s + waited_s for age_s in columns.pop("age_s")]
+        return encode(
+            columns | {"age_s": ages_s} if max(ages_s, default=0) >= _YOUNG_S else columns
+        )
 
 
 class AsyncSensor:
@@ -235,7 +249,7 @@ class AsyncSensor:
         pauses = pauses_s()
         while True:
             doubted_before, job.in_doubt = job.in_doubt, True
-            attempt = await self._call("PUT", job.path, timeout_s, job.body, job.tag)
+            attempt = await self._call("PUT", job.path, timeout_s, job.body_now(), job.tag)
             state = _state(attempt)
             self.replies[state] += 1
             if state in ("refused", "unreachable", "denied"):
@@ -268,6 +282,7 @@ class AsyncSensor:
 
     def _job(self, columns: Mapping[str, Any], tag: Any) -> _Job:
         job = _Job(encode(columns), tag, asyncio.get_running_loop().create_future())
+        job.aging = dict(columns) if "age_s" in columns else None
         self._unsettled.add(job)
         return job
 

@@ -19,3 +19,8 @@ def age_s(then: Stamp, now: Stamp) -> float | None:
         return max(now[1] - then[1], 0.0)
     by_wall_s = now[2] - then[2]
     return by_wall_s if (now[1] if then[0] else 0) <= by_wall_s < 1e9 else None
+
+
+def least_age_s(then: Stamp, now: Stamp) -> float:
+    """It trusts no wall clock."""
+    return max(now[1] - then[1], 0.0) if then[0] == now[0] else now[1] * bool(then[0])

@@ -13,6 +13,7 @@ import secrets
 import struct
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from contextlib import suppress
+from itertools import count, repeat
 from pathlib import Path
 from typing import Any, NamedTuple, Self
 
@@ -30,6 +31,7 @@ _SCHEMA = (
     "CREATE INDEX IF NOT EXISTS in_turn ON heard (mark > 0, id)",
     "CREATE TABLE IF NOT EXISTS label (label BLOB)",
 )
+_PROMPT = repeat(0.0)
 _SPOOLED = struct.Struct("<2q7d2q")
 
 
@@ -164,9 +166,9 @@ class Backlog(Outbox):
         """The batches that earlier runs left for its fleet."""
         return self._parcels("source = ?", self._source)
 
-    def hear(self, rows: Sequence[Row]) -> None:
-        now = stamp()
-        heard = [(number, *now, *row) for number, row in enumerate(rows, self._next_id)]
+    def hear(self, rows: Sequence[Row], lates_s: Iterable[float] = _PROMPT) -> None:
+        (boot, now_s, now_t), late = stamp(), zip(count(self._next_id), rows, lates_s)
+        heard = [(number, boot, now_s - by_s, now_t - by_s, *row) for number, row, by_s in late]
         self._next_id += len(heard)
         self._spooled += heard
         with suppress(OSError):  # The next commit reports a full disk.
@@ -191,9 +193,9 @@ class Backlog(Outbox):
             update = "UPDATE batches SET state = 'sent', api = ?, feed = ?, number = ? WHERE id = ?"
             self._db.executemany(update, calls)
 
-    def oldest(self, count: int, marked: bool) -> list[Held]:
+    def oldest(self, most: int, marked: bool) -> list[Held]:
         query = f"SELECT {_COLUMNS} FROM heard WHERE mark > 0 = ? ORDER BY id LIMIT ?"
-        return list(map(_held, self._db.execute(query, (marked, count))))
+        return list(map(_held, self._db.execute(query, (marked, most))))
 
     def next_marked(self, after_id: int | None) -> float:
         query = "SELECT id FROM heard WHERE mark > 0 = 1 AND id > ? ORDER BY id LIMIT 1"

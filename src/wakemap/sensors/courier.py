@@ -19,6 +19,7 @@ import aiohttp
 from wakemap.area import Area
 from wakemap.batch import MAX_ROWS, Batch
 from wakemap.client import AsyncSensor, ClientError, Endpoint, Receipt, Target, repeat
+from wakemap.node.ages import Stamp
 from wakemap.sensors._mixing import Keys
 from wakemap.sensors.outbox import Outbox, Parcel
 from wakemap.sensors.sectors import Rows, batches
@@ -53,7 +54,11 @@ class Fleet:
         return cls(fleet_id, area, target, reached)
 
     def parcels(
-        self, rows: Batch, shares: Sequence[Rows], keys: Sequence[Keys] = ()
+        self,
+        rows: Batch,
+        shares: Sequence[Rows],
+        keys: Sequence[Keys] = (),
+        heard: Sequence[Stamp] = (),
     ) -> list[Parcel]:
         """`shares` has the rows of each craft's sector; `keys` a file's fingerprints and places."""
         names = ("t", "x", "y", "vx", "vy") + (() if rows.track is None else ("track",))
@@ -62,6 +67,8 @@ class Fleet:
             for chosen in batches(share):
                 prints, places = [its[chosen] for its in keys] or (None, None)
                 columns = {name: getattr(rows, name)[chosen] for name in names}
+                if heard:
+                    columns["heard"] = [heard[row] for row in chosen]
                 parcels.append(Parcel(craft, columns, prints, places))
         return parcels
 
@@ -210,7 +217,7 @@ class Courier:
             if len(parcel) > self._most_rows:
                 self._divide(lane, load, self._most_rows)
             else:
-                receipt = lane.sensor.submit(parcel.columns, load)
+                receipt = lane.sensor.submit(parcel.to_send(), load)
                 receipt.add_done_callback(partial(self._on_receipt, craft, outbox, parcel))
 
     def _divide(self, lane: _Lane, load: _Load, most_rows: int) -> None:
@@ -280,7 +287,7 @@ class Courier:
             target = self._target.renewed()
             endpoint = Endpoint(self._http, api, target.key, target.reread_key)
             call = parcel.feed or "", parcel.number
-            receipt = await repeat(endpoint, parcel.columns, *call, 3 * _TIMEOUT_S)
+            receipt = await repeat(endpoint, parcel.to_send(), *call, 3 * _TIMEOUT_S)
             if receipt.state != "pending":
                 del self._doubts[parcel]
                 self._settle(outbox, parcel, receipt, None)

@@ -11,6 +11,9 @@ from wakemap.sensors.reports import Mask
 _MAX_KNOWN = 100_000
 _SLOT_S = 30
 """A vessel under way reports at least so often."""
+_GAPS, _MOST_SLOTS, _FADING = 4, 8, 0.9
+"""A poor receiver misses many reports in a row, and its next row stands for up to two minutes. So
+the vessel stays its craft's for a few of its longest recent gaps."""
 _FORGET_S = 400.0
 """One at rest reports every three minutes."""
 
@@ -21,15 +24,22 @@ class FollowedElsewhere:
         """The last time of a row that was left; vessels sent, and slots in which one was left."""
         self._theirs_t: dict[int, float] = {}
         """Of each vessel whose last report was not learned from here."""
+        self._gaps: dict[int, tuple[float, float]] = {}
+        """Of each vessel, the time of the last row that was left, and the gap between such."""
 
     def judge(self, taken: Sequence[Row], left: Sequence[Row]) -> Mask:
         """For each of `taken`, which are in time order: whether it is a report that the vessel's
         own craft missed, or a radar's row of that vessel. While other craft count, any vessel's
         first report may be one."""
         if len(self._known) > _MAX_KNOWN:
-            self._known, self._theirs_t = set(), {}
+            self._known, self._theirs_t, self._gaps = set(), {}, {}
         known, spare = self._known, []
-        known.update((row[5], row[0] // _SLOT_S + by) for row in left for by in (-1, 0, 1))
+        for t, *_, vessel, _ in left:
+            last_t, gap_s = self._gaps.get(vessel, (t, 0.0))
+            gap_s = max(_FADING * gap_s, t - last_t) if t - last_t < 2 * _FORGET_S else 0.0
+            self._gaps[vessel] = max(t, last_t), gap_s
+            slots = min(max(int(_GAPS * gap_s / _SLOT_S), 1), _MOST_SLOTS)
+            known.update((vessel, t // _SLOT_S + by) for by in range(-1, slots + 1))
         self._theirs_t |= {row[5]: row[0] for row in left}
         self._left_t = max([self._left_t, *(row[0] for row in left)])
         for t, *_, vessel, mark in taken:

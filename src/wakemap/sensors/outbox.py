@@ -18,6 +18,7 @@ import msgspec
 import numpy as np
 
 from wakemap.errors import WakemapError
+from wakemap.node.ages import least_age_s, stamp
 from wakemap.sensors._mixing import Keys
 
 VERSION = 2
@@ -43,7 +44,7 @@ _MIGRATIONS = (
 @dataclass(slots=True, eq=False)
 class Parcel:
     """One batch. `feed` and `number` are set while a call to `craft` may have counted it.
-    Otherwise `craft` is only where it would best go."""
+    Otherwise `craft` is only where it would best go. A live batch's column `heard` has stamps."""
 
     craft: str
     columns: dict[str, Any]
@@ -59,6 +60,13 @@ class Parcel:
 
     def encoded(self) -> bytes:
         return msgspec.msgpack.encode(self.columns, enc_hook=np.ndarray.tolist)
+
+    def to_send(self) -> dict[str, Any]:
+        """A `discard` takes the rows that were heard before it."""
+        columns, now = dict(self.columns), stamp()
+        if heard := columns.pop("heard", None):
+            columns["age_s"] = [least_age_s(then, now) for then in heard]
+        return columns
 
     def cut(self, most_rows: int) -> list["Parcel"]:
         parts = (slice(start, start + most_rows) for start in range(0, len(self), most_rows))

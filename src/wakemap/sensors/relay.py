@@ -30,6 +30,7 @@ from wakemap.sensors.outbox import explained
 from wakemap.sensors.radar import Row
 from wakemap.sensors.reports import track_number
 from wakemap.sensors.sectors import Sectors
+from wakemap.sensors.stalls import Stalls
 from wakemap.sensors.tracks import Tracker
 from wakemap.sensors.verdicts import MOST_ROWS, Verdicts
 
@@ -59,7 +60,7 @@ class Relay:
         self._tally = tally
         self._label = Label(source.url, frozenset(target.apis))
         self._inherited: list[Backlog] = []
-        self._elsewhere = FollowedElsewhere()
+        self._elsewhere, self._stalls = FollowedElsewhere(), Stalls()
         self._moved_s, self._settled = time.monotonic(), 0
         """When a row was last settled, or none was waiting; and how many were settled by then."""
 
@@ -100,7 +101,9 @@ class Relay:
             self._source.skipped.add("backlog full", count=len(rows) - room)
         if rows := rows[:room]:
             now_s = stamp()[1]
-            self._own.hear([self._marker.marked(row, now_s) for row in rows])
+            lates_s = [self._stalls.late_s(row[0], now_s) for row in rows]
+            marked = map(self._marker.marked, rows, (now_s - late_s for late_s in lates_s))
+            self._own.hear(list(marked), lates_s)
             self._tally.total += len(rows)
 
     async def _find(self, stop: asyncio.Event) -> Fleet | None:
@@ -210,15 +213,18 @@ class Relay:
     ) -> None:
         if not (taken or left):
             return
-        heard = sorted(one.row for one in taken)
+        taken = sorted(taken, key=lambda one: one.row)
+        heard = [one.row for one in taken]
         reports = replace(nmea.to_reports(heard), place=np.arange(len(heard)))
         reports = reports.acceptable(fleet.area, self._source.skipped)
         rows = self._tracker.follow(reports).in_area(fleet.area)
         spare = self._elsewhere.judge(heard, [one.row for one in left])[np.asarray(reports.place)]
         rows = replace(rows, track=np.where(spare, ONLY_COUNTED, np.asarray(rows.track)))
+        stamps = [taken[place].heard for place in np.asarray(reports.place)]
+        parcels = fleet.parcels(rows, self._sectors.share(rows.x, rows.y), heard=stamps)
         with backlog.transaction():
             backlog.remove(taken + left)
-            backlog.plan(parcels := fleet.parcels(rows, self._sectors.share(rows.x, rows.y)))
+            backlog.plan(parcels)
         courier.send(backlog, parcels)
         self._tally.total -= len(taken) - len(rows)
         self._tally.outcomes["left"] += len(left)

@@ -12,6 +12,8 @@ Craft name reports in notices on their cards, as offered or as counted.
 4. Whoever counted an offered report says so again. If it does not, a witness does.
 5. The counting craft and the witnesses keep on their disks what is counted.
 6. Offers are needless while no craft remembers a feed at another.
+7. A craft counts only while it reaches most craft, or all that have had a feed. Else its feed
+   holds its reports, and offers them after the heal; but not for ever.
 
 So a fault can have a report counted twice, but not lost. No two clocks are compared.
 """
@@ -19,7 +21,7 @@ So a fault can have a report counted twice, but not lost. No two clocks are comp
 import math
 from bisect import bisect
 from collections import defaultdict, deque
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from contextlib import suppress
 from dataclasses import dataclass
 from itertools import islice, product, starmap
@@ -30,7 +32,7 @@ from msgspec import DecodeError, Meta, msgpack
 from wakemap.replication import Face, Notice
 
 MARK_BYTES = 7
-"""Among those remembered, one report in 300,000 million is taken for another: a century's."""
+"""Among those at hand, one report in 300,000 million is taken for another: a century's."""
 UNIQUE = 1 << 8 * MARK_BYTES - 1
 """This bit says that the report is no repeat, and so the same one at any age."""
 SHORT_MARKS = 1 << 40
@@ -52,6 +54,12 @@ _SHOWN_S = 8.0
 _OFFERS_IN_CALL, _OFFERED_IN_CALL_S = 150, 2
 """A backlog drains at twice a full AIS channel, or twice its own pace, and swamps no radio."""
 _REMEMBERED = 100_000
+_RECALLED_FROM_S = 20.0
+"""A younger report is looked for only among those that are `_REMEMBERED`."""
+_UNSURE_S = 4.0
+"""A heartbeat, and its way. A craft that is silent for so long may be beyond a partition."""
+_HELD_S = 1200.0
+"""Then the others may simply be off, and a map without AIS is worse than one with some twice."""
 _OTHERS_BOOT_S = 10.0
 """After a power cut, a backlog waits this long for the craft that remember it."""
 _NAMED_ALONE = 300
@@ -78,6 +86,8 @@ class _Report:
     ours: bool = False
     kept: bool = False
     """It is on this disk, and this craft answers for it."""
+    sought: bool = False
+    """It was looked for among the older marks."""
     rival: int = 0
     rival_until_s: float = -math.inf
     listener: str = ""
@@ -99,8 +109,11 @@ class Sharing:
         keep: Callable[[Row], None],
         fed: Iterable[int] = (),
         keep_fed: Callable[[list[int]], None] = lambda craft: None,
+        recall: Callable[[list[int]], Iterable[Row]] = lambda marks: (),
     ) -> None:
-        """`kept` is what earlier boots gave to `keep`, with the ages of now; `fed` likewise."""
+        """`kept` is what earlier boots gave to `keep`, with the ages of now; `fed` likewise.
+        Older rows are left to `recall`."""
+        self._recall_older = recall
         self._craft, self._keep_on_disk, self._keep_fed = craft, keep, keep_fed
         self._reports: dict[int, _Report] = {}
         """By mark and time."""
@@ -108,8 +121,7 @@ class Sharing:
         self._counted = 0
         self._fed = dict.fromkeys(fed, 0)
         """The craft that have had a feed, with how many reports had been `_counted` by then."""
-        self._fed_shown = sorted(self._fed)[:2]
-        """Two are enough for any craft to find another."""
+        self._fed_kept = sorted(self._fed)
         self._read: dict[int, Sequence[object]] = {}
         """The notes of each living craft, when last read."""
         self._shown: deque[tuple[float, Notice]] = deque()
@@ -118,17 +130,21 @@ class Sharing:
         self.idle = False
         """It has no feed, witnesses nothing, and never did."""
         self._rank, self._alone, self._witness = 0, False, False
+        self._apart_since_s, self._may_count = math.inf, False
         self.unable = ""
         """Why this craft gives no feed a report to count."""
         for report in starmap(self._report, kept):
             report.told_s, report.kept = -math.inf, True
+        self._forgot_s = next((report.heard_s for report in self._reports.values()), -math.inf)
+        """What was heard until then may be on the disk alone."""
 
     @property
     def notices(self) -> list[Notice]:
         """For this craft's card, after each call."""
         listening = [_LISTENING] if self._listening_since_s < math.inf else []
-        knows = self._fed_shown and (self._witness or self._craft.me in self._fed)
-        fed = [_fed_notice(self._fed_shown)] if knows else []
+        knows = self._fed and (self._witness or self._craft.me in self._fed)
+        # Two are enough for any craft to find another.
+        fed = [_fed_notice(self._fed_kept[:2])] if knows else []
         return [*listening, *fed, *(notice for _, notice in self._shown)]
 
     @property
@@ -142,6 +158,7 @@ class Sharing:
         """By index, how much earlier than it says others heard a report that may be a repeat.
         That is told by the nearest one which cannot be, and is counted."""
         now_s, places, errors_s = self._craft.real_now, [], []
+        self._recall(self._report(*row) for row in held if row[0] >= UNIQUE)
         for place, (mark, age_s) in enumerate(held):
             known = self._by_mark.get(mark - UNIQUE)
             if known and known.told_s is not None and now_s - known.heard_s < _DATED_S:
@@ -171,7 +188,8 @@ class Sharing:
         offers: list[_Report] = []
         verdicts: list[Verdict] = []
         behind, judged = False, set()
-        for report in starmap(self._report, held):
+        self._recall(reports := list(starmap(self._report, held)))
+        for report in reports:
             if report in judged and report.told_s is None:  # Two backlogs in one feed.
                 verdicts.append("wait")
                 continue
@@ -187,10 +205,12 @@ class Sharing:
         living = sorted(craft.others.difference(craft.silent()).intersection(craft.cards))
         fed = now - self._asked_s < FEED_GONE_S
         self.unable = _why_unable(craft, len(living))
+        if fed or self._apart_since_s < math.inf:
+            self._weigh_side(living)
         able = fed and not self.unable
         self._listening_since_s = min(self._listening_since_s, now) if able else math.inf
         witness = self._witness = sum(other < craft.me for other in living) < _WITNESSES
-        before, self._read = self._read, {}
+        before, self._read, offered = self._read, {}, []
         self.idle = not (witness or self._asked_s > -math.inf or self._reports)
         for other in () if self.idle else living:
             notes = self._read[other] = craft.cards[other].presence.notes
@@ -199,7 +219,11 @@ class Sharing:
                 known = {note.data for note in before[other] if isinstance(note, Notice)}
                 for note in notes:
                     if isinstance(note, Notice) and note.data not in known:
-                        self._hear(other, note, witness)
+                        offered += self._hear(other, note, witness)
+        self._recall(offered)
+        self._to_answer += [
+            (now, its) for its in offered if its.told_s is not None and (its.kept or witness)
+        ]
         listening = [other for other, notes in self._read.items() if _LISTENING in notes]
         self._rank = sum(other < craft.me for other in listening)
         self._note_feeds([*listening, *[craft.me] * able])
@@ -213,15 +237,59 @@ class Sharing:
                 answers.append(report)
         self._name(answers, [])
         if (extra := len(self._reports) - _REMEMBERED) > _REMEMBERED // 10:
+            gone = islice(self._reports.values(), extra)
+            self._forgot_s = max(self._forgot_s, *(report.heard_s for report in gone))
             self._reports = dict(islice(self._reports.items(), extra, None))
             self._by_mark = {its.mark % UNIQUE: its for its in reversed(self._reports.values())}
+
+    def _weigh_side(self, living: list[int]) -> None:
+        craft, now = self._craft, self._craft.now
+        every = craft.others | {craft.me}
+
+        def leads(side: frozenset[int]) -> bool:
+            most = 2 * len(side) + (min(every) in side) > len(every)
+            return most or every.intersection(self._all_fed()) <= side
+
+        apart = not leads(frozenset([craft.me, *living]))
+        self._apart_since_s = min(self._apart_since_s, now) if apart else math.inf
+        given_up = now - self._apart_since_s > _HELD_S
+        unsure = craft.silent(_UNSURE_S)  # type: ignore[call-arg]
+        self._may_count = given_up or leads(every.difference(unsure))
+        if apart and not (given_up or self.unable):
+            self.unable = (
+                "most craft are out of reach, and one of them may be counting the same AIS; its "
+                f"reports wait for them, for up to {_HELD_S / 60:g} minutes"
+            )
+
+    def _all_fed(self) -> Iterator[int]:
+        yield from self._fed
+        for note in (note for notes in self._read.values() for note in notes):
+            if isinstance(note, Notice) and note.data[:1] == _FED:
+                with suppress(DecodeError):
+                    yield from msgpack.decode(note.data[1:], type=list[int])
+
+    def _recall(self, reports: Iterable[_Report]) -> None:
+        now_s = self._craft.real_now
+        until_s = self._forgot_s + _SAME_WITHIN_S, now_s - _RECALLED_FROM_S
+        old = (its for its in reports if its.heard_s < until_s[its.mark >= UNIQUE])
+        if not (sought := [its for its in old if its.told_s is None and not its.sought]):
+            return
+        found = defaultdict(list)
+        for mark, age_s in self._recall_older([report.mark for report in sought]):
+            found[mark % UNIQUE].append(now_s - age_s)
+        for report in sought:
+            report.sought = True
+            for heard_s in found.get(report.mark % UNIQUE, ()):
+                if report.mark >= UNIQUE or abs(heard_s - report.heard_s) <= _SAME_WITHIN_S:
+                    report.told_s, report.kept = -math.inf, True
+                    report.heard_s = heard_s if report.mark >= UNIQUE else report.heard_s
 
     def _note_feeds(self, listening: list[int]) -> None:
         self._fed = {c: at for c, at in self._fed.items() if self._counted - at < _REMEMBERED}
         self._fed |= dict.fromkeys(listening, self._counted)
-        if (lowest := sorted(self._fed)[:2]) != self._fed_shown:
-            self._fed_shown = lowest
-            self._keep_fed(lowest)
+        if sorted(self._fed) != self._fed_kept:
+            self._fed_kept = sorted(self._fed)
+            self._keep_fed(self._fed_kept)
         only_me = _fed_notice([self._craft.me])
         self._alone = self._fed.keys() == {self._craft.me} and not any(
             isinstance(note, Notice) and note.data[:1] == _FED and note != only_me
@@ -242,7 +310,8 @@ class Sharing:
         if report.listener != listener:  # Two receivers on this craft.
             return "wait"
         report.asked_s = now
-        if listened_s < SPREAD_S:  # It must first know the other feeds, and they this one.
+        # It must first know the other feeds, and they this one.
+        if listened_s < SPREAD_S or not self._may_count:
             return "wait"
         if (
             listened_s < _OTHERS_BOOT_S
@@ -285,8 +354,9 @@ class Sharing:
             report.kept = True
             self._keep_on_disk((report.mark, self._craft.real_now - report.heard_s))
 
-    def _hear(self, other: int, notice: Notice, witness: bool) -> None:
-        now, kind, named = self._craft.now, notice.data[:1], {}
+    def _hear(self, other: int, notice: Notice, witness: bool) -> list[_Report]:
+        """Gives the reports that it offers."""
+        now, kind, named, offered = self._craft.now, notice.data[:1], {}, []
         with suppress(DecodeError):
             named = _named.decode(notice.data[1:]) if kind in (_OFFERED, _COUNTED) else {}
         for age, marks in named.items():
@@ -300,11 +370,11 @@ class Sharing:
                     report.told_s = now
                     if witness:
                         self._keep(report)
-                elif report.told_s is None:
-                    if now >= report.rival_until_s or other <= report.rival:
-                        report.rival, report.rival_until_s = other, now + 2 * _ANSWER_S
-                elif report.kept or witness:
-                    self._to_answer.append((now, report))
+                    continue
+                offered.append(report)
+                if now >= report.rival_until_s or other <= report.rival:
+                    report.rival, report.rival_until_s = other, now + 2 * _ANSWER_S
+        return offered
 
     def _name(self, counted: list[_Report], offered: list[_Report]) -> None:
         now, shown = self._craft.now, self._shown

@@ -49,9 +49,9 @@ class Verdicts(Struct):
 class Vessels:
     def __init__(self, driver: Driver, records: Mapping[str, bytes]) -> None:
         self._driver, marks = driver, Marks(records, driver.write)
-        found = marks.take_found()
+        found = marks.newest()
         fed = marks.fed or [driver.craft.me] * bool(found)  # 0.5.0 did not say whose they were.
-        self._sharing = Sharing(driver.craft, found, marks.keep, fed, marks.keep_fed)
+        self._sharing = Sharing(driver.craft, found, marks.keep, fed, marks.keep_fed, marks.recall)
         self._feeds: dict[str, tuple[float, Heard]] = {}
         """When each last called, and how it fared."""
         self._heard_s: float | None = None

@@ -1,0 +1,10 @@
+# A poor receiver doubled its vessels
+
+An independent model that tested the answers found it. The lowest-numbered craft heard one report in ten: rows were exact, but there were 55 vessels for 30.
+
+**Cause.** The good receiver learned a vessel again from 30 to 60 s after the poor one's last row, whose next row stands for up to 120 s.
+
+**Fix.** A vessel stays the other craft's for four of its longest recent gaps there, up to four minutes. A fixed four minutes would leave a hole in every lane that sails out of the first craft's range.
+Of 60 vessels, the weights add up to 51, 58 and 60 where the poor receiver hears a tenth, a fifth and half.
+
+**Test.** `test_a_vessel_that_a_poor_receiver_follows_weighs_about_once_in_all`.
