@@ -136,17 +136,46 @@ def test_a_mark_of_0_5_0_rules_out_no_row_of_its_hours_but_another_plain_days(re
     assert not is_refused(read(moored(range(86_400, 86_409))), [mark])
 
 
-def test_rows_of_unknown_fate_are_not_called_saved_at_another_ledger(feed, tmp_path):
-    table, scripted, marks = write_table(tmp_path / "a.csv", 300), ScriptedCraft(["unknown"]), []
+def keeping(marks, *script):
+    """A craft with these marks, to which it adds."""
 
     async def keep(request):
-        if "msgpack" in request.content_type:
-            marks.append(msgpack.decode(await request.read(), type=Mark))
-        body = msgpack.encode({"files": joined(m for m in marks if m.rows), "witnessed": True})
+        if (mark := msgpack.decode(await request.read(), type=Mark)).rows:
+            marks.append(mark)
+        body = msgpack.encode({"files": joined(marks), "witnessed": True})
         return web.Response(body=body, content_type="application/msgpack")
 
-    scripted.more_routes = [web.post("/v1/files", keep)]
-    with serving(scripted) as craft:
+    craft = ScriptedCraft(script)
+    craft.more_routes = [web.post("/v1/files", keep)]
+    return serving(craft)
+
+
+def test_a_refused_file_leaves_no_mark(feed, tmp_path):
+    with keeping(marks := []) as craft:
+        finish(feed(write_table(tmp_path / "a.csv", 300), craft))
+        excerpt = write_table(tmp_path / "b.csv", 1, first=150)
+        finish(feed(excerpt, craft, "--state-dir", tmp_path / "bob"), code=1)
+    assert {mark.rows for mark in marks} == {300}
+
+
+def test_rows_of_unknown_fate_are_not_called_saved_at_another_ledger(feed, tmp_path):
+    table = write_table(tmp_path / "a.csv", 300)
+    with keeping([], "unknown") as craft:
         finish(feed(table, craft), code=1)
         said = finish(feed(table, craft, "--state-dir", tmp_path / "bob"), code=1)["stderr"]
     assert "of its rows may not be counted" in said
+
+
+def test_rows_that_a_restore_took_from_the_fleet_are_not_called_saved(feed, tmp_path):
+    table, marks = tmp_path / "a.csv", []
+    with keeping(marks) as craft:
+        for rows in 100, 200:
+            finish(feed(write_table(table, rows), craft))
+        copies = len(marks), len(craft.folded)
+        for rows in 300, 300:
+            finish(feed(write_table(table, rows), craft))
+        del marks[copies[0] :], craft.folded[copies[1] :]
+        assert "after a restore" in finish(feed(table, craft), code=1)["stderr"]
+        assert finish(feed(table, craft, "--state-dir", tmp_path / "new"))["saved"] == 100
+        assert finish(feed(table, craft))["saved_earlier"] == 300
+    assert craft.rows() == list(range(T, T + 300))

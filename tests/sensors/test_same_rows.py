@@ -357,3 +357,12 @@ def test_a_file_that_was_fed_while_the_first_craft_were_off_becomes_known_to_the
     caller = Caller(fleet.running, 1)
     until(lambda: any(m.get("saved") for m in caller.write("POST", "/v1/files", look)[1]["files"]))
     assert finish(feed(table, fleet.folder, "--craft", "craft-000"))["saved_earlier"] == 250
+
+
+def test_two_radars_logs_share_no_track_and_a_grown_one_keeps_its_own(feed, tmp_path):
+    with serving(ScriptedCraft()) as craft:
+        for seconds, heading in (20, 0), (40, 0), (20, 90):
+            (tmp_path / "log").write_text(radar_log(seconds, heading))
+            finish(feed(tmp_path / "log", craft))
+    first, grown, other = ({*batch["track"]} for batch in craft.folded)
+    assert first == grown != other

@@ -8,7 +8,7 @@ from numpy.typing import NDArray
 from wakemap.node.fed.marks import MOST_HASHES, Mark, spans_of
 from wakemap.sensors._mixing import Keys, mix
 from wakemap.sensors.files import Reading
-from wakemap.sensors.reports import Mask, Reports
+from wakemap.sensors.reports import NAMED_TRACKS, Mask, Reports
 from wakemap.sensors.tracks import DEGREE_M
 
 _LEAST_CELL_M = 128
@@ -60,7 +60,7 @@ def _mmsis(rows: Reports) -> _Hashes:
     """0 for any other id, since only an MMSI names a vessel alike in every file and excerpt."""
     if rows.track is None:
         return np.zeros(len(rows), np.uint32)
-    unbroken = np.where(rows.track >> 48 == 0, rows.track % (1 << 32), 0)
+    unbroken = np.where((rows.track >= 0) & (rows.track < NAMED_TRACKS), rows.track % (1 << 32), 0)
     return np.where((unbroken >= 10**8) & (unbroken < 10**9), unbroken, 0).astype(np.uint32)
 
 

@@ -19,7 +19,7 @@ from wakemap.area import KNOT_M_S
 from wakemap.errors import WakemapError
 from wakemap.sensors._mixing import Keys
 from wakemap.sensors.files import Reading
-from wakemap.sensors.reports import Mask, Reports
+from wakemap.sensors.reports import NAMED_TRACKS, Mask, Reports
 
 _WORK = 100_000_000
 """Rows times tries: a few seconds."""
@@ -27,7 +27,6 @@ _LEAST_TRIES, _MOST_TRIES = 100, 5000
 _LOG_TRIES, _TABLE_SHIFTS, _NEARLY_ALL = 40, 3, 0.99
 _TO_DECIDE = 3
 """Fingerprints that are found under way, or that are not found."""
-_RADAR_TRACKS = 1 << 48
 
 
 class Run(NamedTuple):
@@ -70,7 +69,7 @@ def _are_in_its_place(reading: Reading, run: Run, lost: Keys, unknown: Mask, key
     if (keyed & during).any() or not (gaps := during & unknown).any():
         return False
     in_part = len(lost) < len(run.held)
-    targets = reading.is_log and track is not None and track[gaps].max() >= _RADAR_TRACKS
+    targets = reading.is_log and track is not None and track[gaps].max() >= NAMED_TRACKS
     return run.same_name or (in_part and len(lost) == 1) or (targets and (in_part or ends_are_here))
 
 

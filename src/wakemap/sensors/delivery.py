@@ -54,7 +54,7 @@ class FileDelivery:
             try:
                 with ledger.transaction():  # Most refusals come here, and leave no claim behind.
                     past = self._history(ledger, reading, marks)
-                if self.again or past.fresh.any():
+                if self.again or past.fresh.any() or self._is_forgotten(past, marks):
                     ledger.claim(mark, self.again)
                     marks = await self._patiently(partial(post.leave, mark), self.patience_s)
                 else:
@@ -71,10 +71,13 @@ class FileDelivery:
             await self._send(http, fleet, ledger, parcels)
             if not self.tally.waiting:
                 unsure = self.tally.outcomes["unknown"] + self.tally.outcomes["invalid"]
-                replaces = file_marks.earlier_versions(reading, marks)
+                others = [other for other in marks if other.claim != mark.claim]
+                replaces = file_marks.earlier_versions(reading, others)
                 mark = replace(mark, saved=not unsure, unsure=unsure, replaces=replaces)
                 if parcels or _outcome(mark) not in map(_outcome, marks):
-                    await self._end(post, mark)
+                    marks = await self._end(post, mark)
+                if _outcome(mark) in map(_outcome, marks):
+                    ledger.note_end(mark)
             if parcels:
                 working = sorted(fleet.reached, key=lambda craft: craft not in self.tally.craft)
                 await fleet.target.renewed().order_settling(http, working)
@@ -89,15 +92,24 @@ class FileDelivery:
             )
         return past
 
+    def _is_forgotten(self, past: History, marks: list[Mark]) -> bool:
+        return not (self.again or self.as_new) and file_marks.are_forgotten(past.ended, marks)
+
     def _plan(
         self, ledger: Ledger, fleet: Fleet, reading: Reading, marks: list[Mark]
     ) -> list[Parcel]:
-        rows, tally = reading.reports.in_area(fleet.area), self.tally
+        rows, tally = reading.with_own_targets().in_area(fleet.area), self.tally
         tally.outside = int(np.count_nonzero(fleet.area.distance_m(rows.x, rows.y)))
         # Cut on all the rows, so that a second run gives each craft the same water.
         sectors = Sectors.balanced(rows, len(fleet.target.craft))
         with ledger.transaction():
             past = self._history(ledger, reading, marks)
+            if self._is_forgotten(past, marks):
+                raise WakemapError(
+                    "this ledger has saved some of these rows, but the fleet does not know of "
+                    "that, as after a restore from older copies. Give a new --state-dir to send "
+                    "what the fleet lacks"
+                )
             ledger.note_saved(reading, past.saved & ~past.keyed)
             shares = sectors.share(rows.x, rows.y, np.flatnonzero(past.fresh))
             ledger.plan(
@@ -122,10 +134,12 @@ class FileDelivery:
                 if self.tally.waiting != waiting:
                     waiting, moved_s = self.tally.waiting, time.monotonic()
 
-    async def _end(self, post: "_Post", mark: Mark) -> None:
+    async def _end(self, post: "_Post", mark: Mark) -> list[Mark]:
         """If it fails, other ledgers are refused until this one is run again."""
         with suppress(ClientError):
-            await self._patiently(partial(post.leave, mark), min(self.patience_s, _LAST_WORD_S))
+            patience_s = min(self.patience_s, _LAST_WORD_S)
+            return await self._patiently(partial(post.leave, mark), patience_s)
+        return []
 
     async def _patiently(self, attempt: Callable[[], Awaitable[_T]], patience_s: float) -> _T:
         deadline_s = time.monotonic() + patience_s
@@ -172,7 +186,8 @@ class _Post:
 
     async def tell(self, mark: Mark, craft: int = 3) -> list[Mark]:
         target = self._target.renewed().only(self._reached[:craft])
-        polled = await target.poll(self._http, "/v1/files", 5, "POST", msgspec.to_builtins(mark))
+        body = msgspec.to_builtins(mark, builtin_types=[bytes])
+        polled = await target.poll(self._http, "/v1/files", 5, "POST", body)
         self._reached.sort(key=lambda craft: craft in polled and polled[craft].status != 200)
         return joined(mark for attempt in polled.values() for mark in _marks(attempt.reply))
 

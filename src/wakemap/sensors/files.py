@@ -11,7 +11,7 @@ import numpy as np
 
 from wakemap.area import Area, Floats
 from wakemap.sensors import _header, _rows, _times, nmea
-from wakemap.sensors._clock import Clock, Findings
+from wakemap.sensors._clock import Clock, Findings, Rank
 from wakemap.sensors._lines import Lines
 from wakemap.sensors._mixing import Keys
 from wakemap.sensors._packings import DAMAGE, UNPACK
@@ -19,6 +19,7 @@ from wakemap.sensors._sorted import SortedReports, scratch_file
 from wakemap.sensors.motion import Motion
 from wakemap.sensors.radar import Radar
 from wakemap.sensors.reports import (
+    NAMED_TRACKS,
     REPEATED,
     ROWS_IN_LINE,
     TOO_FAR,
@@ -70,6 +71,14 @@ class Reading:
     @cached_property
     def reports(self) -> Reports:
         return Reports.join(list(self._parts))
+
+    def with_own_targets(self) -> Reports:
+        """Every radar numbers its targets from 1, so a log's are told from another's by its first
+        lines. Not in `reports`, since ledgers hold fingerprints of the plain numbers."""
+        if not self.is_log or (track := self.reports.track) is None:
+            return self.reports
+        own = self.lines.digest(int(self.places.min()) // ROWS_IN_LINE) % NAMED_TRACKS
+        return replace(self.reports, track=np.where(track >= NAMED_TRACKS, track ^ own, track))
 
     @cached_property
     def fingerprints(self) -> Keys:
@@ -138,8 +147,12 @@ def _read(blocks: _rows.Blocks, area: Area | None, options: FileOptions) -> Read
         return reading
 
     form, found, own = options.table.time_format, Findings(), set[int]()
+    doubt = None
     if not form and _times.has_year_last(map(nmea.logged_time, head[:_HEAD_LINES])):
-        form = _times.day_order(nmea.logged_time(line) for _, lines in blocks() for line in lines)
+        try:
+            form = _times.day_order(nmea.logged_time(it) for _, lines in blocks() for it in lines)
+        except SourceError as error:  # Beside a better clock, it only shows how time passes.
+            form, doubt = "day-first", error
 
     def read_log(skipped: Skipped) -> Iterator[Reports]:
         radar = Radar(at=options.radar_at, reference=options.radar_reference)
@@ -165,6 +178,8 @@ def _read(blocks: _rows.Blocks, area: Area | None, options: FileOptions) -> Read
         found = found if turn else found.after_vote(options.start_t)
         if found is before and len(found.notes) == known and not found.needs_course:
             break
+    if doubt and found.rank >= Rank.LOGGER:
+        raise doubt
     if isinstance(result, SourceError):
         raise result
     return result

@@ -58,6 +58,8 @@ class History:
     """The ledger has its key, and not only its fingerprint."""
     parcels: list[Parcel]
     """The batches of the rows in doubt."""
+    ended: list[Mark]
+    """The runs that saved some of these rows, and whose end the fleet has noted."""
 
     @property
     def fresh(self) -> Mask:
@@ -98,9 +100,13 @@ class Ledger(Outbox):
         """Before any craft hears of it."""
         with self.transaction():
             self._claim = mark.claim
-            brief = msgspec.structs.replace(mark, hours=(), water=b"", vessels=b"", edges=b"")
-            values = mark.claim, self._run, msgspec.msgpack.encode(brief), again
+            values = mark.claim, self._run, _brief(mark), again
             self._db.execute("INSERT INTO claims VALUES (?, ?, ?, ?)", values)
+
+    def note_end(self, mark: Mark) -> None:
+        """Once the fleet has."""
+        with self.transaction():
+            self._db.execute("UPDATE claims SET mark = ? WHERE id = ?", (_brief(mark), mark.claim))
 
     def made(self, mark: Mark) -> bool:
         """Up to 0.5.0, a mark had only its sender's name, which is no proof by itself."""
@@ -180,8 +186,8 @@ class Ledger(Outbox):
             return ours[np.searchsorted(ours, names) % len(ours)] == names
 
         found: dict[str, list[Keys]] = {"saved": [], "unknown": [], "sent": [], "planned": []}
-        parcels = []
-        for batch, run, state, _, prints, places, *_ in batches:
+        parcels, claims = [], set()
+        for batch, run, state, claim, prints, places, *_ in batches:
             held = _joined([prints])
             if places:  # Once dated anew, a row's old fingerprint may be a moored vessel's next.
                 held = np.where(are_ours(by_key := _joined([places])), by_key, held)
@@ -191,6 +197,7 @@ class Ledger(Outbox):
                         "another `wakemap feed` is sending these rows: let it finish"
                     )
                 found[state].append(held)
+                claims.add(claim if state == "saved" else None)
                 if state == "sent":
                     self._db.execute("UPDATE batches SET run = ? WHERE id = ?", (self._run, batch))
                     parcels += self._parcels("id = ?", batch)
@@ -198,7 +205,9 @@ class Ledger(Outbox):
         for mask, parts in zip(masks, found.values(), strict=False):
             for rows, names in keys if parts else ():
                 mask[rows] |= np.isin(names, np.concatenate(parts))
-        return History(saved, unknown & ~saved & ~in_doubt, in_doubt & ~saved, keyed, parcels)
+        ended = [mark for mark in self._marks(False) if mark.claim in claims and mark.rank]
+        unknown &= ~saved & ~in_doubt
+        return History(saved, unknown, in_doubt & ~saved, keyed, parcels, ended)
 
     def _bury_dead_runs(self) -> None:
         """Leaves their open batches without an owner, and drops those that were only plans. Those
@@ -231,6 +240,11 @@ def _runs_without_keys(batches: list[_Batch], name: str) -> list[_old_runs.Run]:
             run = runs.setdefault(batch.run, _old_runs.Run(Path(batch.source).name == name, []))
             run.batches.append((_joined([batch.fingerprints]), batch.first_t, batch.last_t))
     return list(runs.values())
+
+
+def _brief(mark: Mark) -> bytes:
+    mark = msgspec.structs.replace(mark, hours=(), water=b"", vessels=b"", edges=b"")
+    return msgspec.msgpack.encode(mark)
 
 
 def _joined(blobs: Iterable[bytes | None]) -> Keys:

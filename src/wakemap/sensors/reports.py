@@ -22,6 +22,8 @@ REPEATED = "repeated report"
 NOT_A_VESSEL = "not a vessel"
 ROWS_IN_LINE = 1 << 16
 """More than the longest line holds."""
+NAMED_TRACKS = 1 << 48
+"""From here on, a track's number is the hash of its name."""
 
 
 class SourceError(WakemapError):
@@ -149,4 +151,4 @@ def velocity(speed_m_s: Any, course_deg: Any) -> tuple[Any, Any]:
 
 def track_number(name: str) -> int:
     """The same on every run, and well above any MMSI."""
-    return int.from_bytes(hashlib.blake2b(name.encode(), digest_size=6).digest()) | 1 << 48
+    return int.from_bytes(hashlib.blake2b(name.encode(), digest_size=6).digest()) | NAMED_TRACKS
