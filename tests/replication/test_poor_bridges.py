@@ -1,46 +1,78 @@
-"""Two sites learn apart, and then one poor link joins them. The window of its parcels collapses."""
+"""Craft learn apart, and then links that are narrow, long or uneven join them."""
 
-from functools import partial
+from itertools import pairwise
 
 import pytest
 
-from wakemap.lab.dst.checker import Violation
 from wakemap.lab.dst.tangles import Tangle, clique
 from wakemap.lab.dst.world import Weather
+from wakemap.replication.members.paths import Paths, Times
 
-collapses = pytest.mark.xfail(reason="about one fragment crosses each round trip", raises=Violation)
+WHOLE_BYTES = 11_000
+POOR = {
+    "narrow": Weather(0.001, 0, kbit=128),
+    "narrow and long": Weather(0.5, 0, kbit=128),
+    "lossy": Weather(0.3, 0, loss=0.05),
+    "reordering": Weather(0.05, 0.5, loss=0.05),
+}
 
 
-def joined(weather):
-    fleet, sites = Tangle("d" * 12, whole_bytes=11_000), clique(range(6)) | clique(range(6, 12))
+def links(pairs, weather):
+    return {way: weather for a, b in pairs for way in ((a, b), (b, a))}
+
+
+@pytest.mark.parametrize("name", POOR)
+def test_one_poor_link_carries_a_backlog_in_30_s_and_about_once(name):
+    fleet = Tangle("d" * 12, whole_bytes=WHOLE_BYTES)
+    sites = clique(range(6)) | clique(range(6, 12))
     fleet.join(sites)
     fleet.pour(150, range(12))
-    fleet.join(sites | {(0, 6): weather, (6, 0): weather})
-    return fleet
-
-
-def narrow(fleet, kbit):
-    send, free_at = fleet.network.send, {}
-    ends = {fleet.hosts[0].address, fleet.hosts[6].address}
-
-    def queue(craft, source, target, datagram):
-        go, now = partial(send, craft, source, target, datagram), fleet.clock.now
-        if {source, target} != ends:
-            return go()
-        free_at[source] = max(now, free_at.get(source, 0)) + len(datagram) * 8 / kbit / 1000
-        fleet.clock.after(free_at[source] - now, go)
-
-    fleet.network.send = queue
-    return fleet
-
-
-@pytest.mark.parametrize("delay_s", [0.001, pytest.param(0.5, marks=collapses)])
-def test_a_narrow_link_carries_a_backlog_in_30_s(delay_s):
-    narrow(joined(Weather(delay_s, 0)), kbit=128).spreads(30)
+    fleet.join(sites | links([(0, 6)], POOR[name]))
+    fleet.network.sent_bytes.clear()
+    fleet.spreads(30)
+    crossed = fleet.network.sent_bytes[fleet.hosts[0].address, fleet.hosts[6].address]
+    assert crossed < 2 * 6 * WHOLE_BYTES
 
 
 @pytest.mark.parametrize(
-    ("delay_s", "jitter_s"), [(0.3, 0), pytest.param(0.05, 0.5, marks=collapses)]
+    "name", ["narrow and long", pytest.param("reordering", marks=pytest.mark.long)]
 )
-def test_a_link_that_reorders_datagrams_carries_a_backlog_in_30_s(delay_s, jitter_s):
-    joined(Weather(delay_s, jitter_s, loss=0.05)).spreads(30)
+def test_a_hub_on_poor_links_serves_all_in_30_s(name):
+    fleet = Tangle("d" * 13, whole_bytes=WHOLE_BYTES)
+    groups = (clique(range(first, last)) for first, last in pairwise(range(1, 14, 3)))
+    fleet.join({way: its for group in groups for way, its in group.items()})
+    fleet.pour(70, range(1, 13))
+    fleet.join(links([(0, leaf) for leaf in range(1, 13)], POOR[name]))
+    fleet.spreads(30)
+
+
+def paths_after(arrivals, least_s):
+    paths = Paths(lambda _: Times(least_s, 2 * least_s))
+    for before, now in pairwise([None, *arrivals]):
+        paths.on_fragment("far", now, before)
+    return paths
+
+
+def test_a_window_covers_the_round_trip_of_a_narrow_link():
+    arrivals = [0.08 * fragment for fragment in range(20)]
+    assert paths_after(arrivals, 0.02).window("far") <= 2
+    assert 1.0 <= paths_after(arrivals, 1.0).window("far") * 0.08 <= 2.0
+
+
+def test_a_fragment_that_was_overtaken_does_not_make_the_radio_look_narrow():
+    assert not paths_after([0.3, 0.302, 0.6, 0.9], 0.3).are_narrow
+
+
+def test_a_craft_that_took_a_whole_serves_one_that_is_close_behind_with_steps():
+    fleet = Tangle("dddd", whole_bytes=2000)
+    fleet.join(clique([0, 1, 2]))
+    fleet.pour(100, [0])
+    fleet.clock.run(2)
+    (stream,) = (key for key in fleet.hosts[0].craft.replica.summaries if not key & 0xFFFF)
+    taker = fleet.hosts[3].craft.replica
+    fleet.join(clique(range(4)))
+    goal = fleet.hosts[0].craft.replica.entries[stream]
+    assert fleet.clock.run_until(lambda: taker.version(stream) == (goal.epoch, goal.n), 3)
+    wanted = goal.epoch, 2 * (goal.n - 3)
+    assert len(steps := goal.steps_from(*wanted)) == 3
+    assert taker.entries[stream].steps_from(*wanted) == steps

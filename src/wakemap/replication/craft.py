@@ -312,7 +312,7 @@ class Craft:
             return
         self.peers.heard(craft, address)
         if isinstance(message, wire.Fragment):
-            whole = self.peers.parcels.on_fragment(address, message)
+            whole = self.peers.on_fragment(craft, address, message)
             if whole is None:
                 return
             message = wire.decode(whole)

@@ -20,6 +20,7 @@ FRAGMENT_BYTES = 1196
 """With its headers, a fragment fits the 1,280 bytes that every IPv6 path carries."""
 MAX_FRAGMENTS = 2048
 WIDEST_WINDOW = 32  # Of fragments. A third of a socket's stock buffer.
+AWAITED_PULLS = 4  # On one link. A reply to any of them is taken.
 LANES = 3
 ALL_LANES = (1 << LANES) - 1
 MAX_ADVANCES = 16  # A keeper that missed more gets the whole summary.
@@ -27,6 +28,10 @@ MAX_ADVANCES = 16  # A keeper that missed more gets the whole summary.
 Stamp = Annotated[int, Meta(ge=0, lt=1 << 16)]
 Slot = Annotated[int, Meta(ge=1, lt=MAX_REGISTERS)]
 Tag = Annotated[int, Meta(ge=-(1 << 31), lt=1 << 32)]
+Mark = Annotated[int, Meta(ge=0, lt=1 << 50)]
+Step = Annotated[bytes, Meta(min_length=1)]
+Trail = list[tuple[Epoch, Mark, list[Step]]]
+"""Consecutive steps. They are given a new start wherever the mark has not risen by one batch."""
 FragmentIndex = Annotated[int, Meta(ge=0, lt=MAX_FRAGMENTS)]
 
 
@@ -48,7 +53,7 @@ class Pong(_Message, tag=1):
     """It tells clones apart. A card cannot, since a reboot changes it."""
 
 
-class Pull(_Message, tag=2):
+class Pull(_Message, tag=2, omit_defaults=True):
     """The asker's version vector, as a change to an earlier one. See `vectors`."""
 
     base: Tag
@@ -56,6 +61,8 @@ class Pull(_Message, tag=2):
     counts: bytes
     lanes: Annotated[int, Meta(ge=1, le=ALL_LANES)] = ALL_LANES
     """A bit for each remainder of a key by `LANES`: the registers that it asks for."""
+    turn: Count = 0
+    """Tells apart pulls from one base, so that a reply's tag says which it answers."""
 
 
 class Extent(IntEnum):
@@ -73,6 +80,8 @@ class News(_Message, tag=3):
     extent: Extent
     steps: bytes
     wholes: list[Whole]
+    trails: list[Trail] = []
+    """One for each whole."""
 
 
 class Forgotten(_Message, tag=4):
@@ -124,7 +133,9 @@ class Fragment(_Message, tag=16):
     index: FragmentIndex
     last: FragmentIndex
     data: Annotated[bytes, Meta(max_length=FRAGMENT_BYTES)]
-    ends_burst: bool = True
+    """Empty in a reminder."""
+    unasked: Annotated[int, Meta(ge=0, le=WIDEST_WINDOW)] = 1
+    """How many of the first fragments are on their way without a fetch."""
 
 
 class Fetch(_Message, tag=17):

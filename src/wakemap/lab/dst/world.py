@@ -6,11 +6,14 @@ from collections.abc import Callable
 from dataclasses import dataclass
 from functools import partial
 from itertools import count
+from math import inf
 from random import Random
 
 from wakemap.replication import wire
 from wakemap.replication.spread import frames
 
+_QUEUE_S = 5.0  # 64 fragments at 128 kbit/s.
+_HEADER_BYTES = 47  # IP and UDP, and the cipher's.
 Trace = Callable[[str], None]
 Drops = Callable[[str, str, wire.Message], bool]
 InRange = Callable[[int, int], bool]
@@ -64,6 +67,8 @@ class Weather:
     repeats: float = 0.0
     stragglers: float = 0.0
     """The share of datagrams that come up to ten seconds late."""
+    kbit: float = inf
+    """The rate of each way, behind a queue of `_QUEUE_S`."""
 
 
 CALM = Weather()
@@ -88,6 +93,7 @@ class Network:
         self._cut: set[tuple[str, str]] = set()
         self._mended_at: dict[tuple[str, str], float] = {}
         self._calm_since = 0.0
+        self._free_at: dict[tuple[str, str], float] = {}
 
     @property
     def drops(self) -> Drops | None:
@@ -168,9 +174,16 @@ class Network:
         lost = lost or bool(drops and any(drops(source, target, message) for message in messages))
         for message in messages if self.log_messages else ():
             self._clock.log(f"    {source} {'-x' if lost else '->'} {target} {message!r:.160}")
-        if lost or weather is None:
+        now = self._clock.now
+        wait_s = max(self._free_at.get((source, target), now) - now, 0)
+        if weather is None or wait_s > _QUEUE_S:
+            return
+        if weather.kbit < inf:
+            wait_s += (size + _HEADER_BYTES) * 8e-3 / weather.kbit
+            self._free_at[source, target] = now + wait_s
+        if lost:
             return
         self.sent_bytes[source, target] += size
         for _ in range(1 + (random.random() < weather.repeats)):
             spread_s = 10.0 if random.random() < weather.stragglers else weather.jitter_s
-            self._clock.after(weather.delay_s + random.random() * spread_s, arrive)
+            self._clock.after(wait_s + weather.delay_s + random.random() * spread_s, arrive)

@@ -67,6 +67,10 @@ class Overlay(Part):
             self._added_at = now
         self._invited_at[craft] = now
 
+    def needs(self, craft: int) -> bool:
+        """Whether that link may be the only way to some craft."""
+        return craft in self.guests or (len(self.links) < _FEWEST_LINKS and craft in self.links)
+
     def has_used(self, craft: int) -> bool:
         return craft in self._invited_at or craft in self.links
 

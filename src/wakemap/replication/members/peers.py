@@ -12,6 +12,7 @@ from statistics import median_low
 from wakemap.replication import wire
 from wakemap.replication.effects import Effects
 from wakemap.replication.members.parcels import Parcels
+from wakemap.replication.members.paths import Paths, Times
 
 _UP_FOR_S = 6.0  # Two checks.
 _CHECK_EVERY_S = 3.0  # Only for a craft that is watched, and has answered nothing else.
@@ -21,7 +22,10 @@ _DOWN_AFTER_S = 0.7  # Short, so that a keeper is replaced within a save's 2 s.
 _DOWN_ON_AIR_AFTER_S = 1.6  # There a ping and its reply may each wait for a frame.
 _DOWN_AFTER_MISSES = 6  # With a tenth lost each way, seven in a row are 1 in 100,000.
 _NARROW_PATIENCE = 4.0
+_NARROW_RTT_S = 0.005  # A ping and its reply take longer on any narrow radio.
 _CAUTIOUS_RTT_S = 0.05
+_DISTANT_S = 0.25
+_LEAST_LASTS_S = 15.0  # Routes change. A queue seldom stands for so long.
 _ALARM_AT_MISSES = 3  # Halfway to down.
 
 
@@ -41,6 +45,8 @@ class _Peer:
     machine: int | None = None
     rtt_s: float = 0.0
     samples_s: list[float] = field(default_factory=list)
+    least: tuple[float, float] = 0.0, -inf
+    """Its least round trip, and when that was timed."""
 
 
 class Peers:
@@ -65,7 +71,8 @@ class Peers:
         """On radios, a reply may wait for a frame that goes anyway."""
         self._long_rtt_s = 0.0
         self._sampled = False
-        self.parcels = Parcels(io, lambda address: self.timeout_for(self.craft_at.get(address, -1)))
+        self._paths = Paths(self._times)
+        self.parcels = Parcels(io, self._paths)
 
     @property
     def timeout_s(self) -> float:
@@ -73,10 +80,15 @@ class Peers:
         return self.least_timeout_s + self.rtt_s / 2 + self._long_rtt_s
 
     @property
+    def narrow(self) -> bool:
+        """Whether this craft's own radio is."""
+        return self._paths.are_narrow and self.rtt_s > _NARROW_RTT_S
+
+    @property
     def patience(self) -> float:
         """By this much, all that only makes sure of a link is rarer. A narrow radio is soon full,
         and whatever is added to it then delays the rest."""
-        return _NARROW_PATIENCE if self.parcels.narrow else 1.0
+        return _NARROW_PATIENCE if self.narrow else 1.0
 
     @property
     def caution(self) -> float:
@@ -90,7 +102,18 @@ class Peers:
         return max(self.rtt_s, peer.rtt_s if peer and peer.samples_s[1:] else 0.0)
 
     def timeout_for(self, craft: int) -> float:
-        return max(self.timeout_s, self.least_timeout_s + 1.25 * self.rtt_to(craft))
+        """By its second longest round trip of the last few, which jitter raises."""
+        peer = self._peers.get(craft)
+        long_s = sorted(peer.samples_s)[-2] if peer and peer.samples_s[1:] else 0.0
+        return max(self.timeout_s, self.least_timeout_s + 1.25 * max(self.rtt_s, long_s))
+
+    def is_distant(self, craft: int) -> bool:
+        """Whether its round trip is long even without a queue."""
+        return self._times(self.address(craft)).least_s > _DISTANT_S
+
+    def _times(self, address: str | None) -> Times:
+        peer = self._peers.get(craft := self.craft_at.get(address, -1))
+        return Times(peer.least[0] if peer and peer.samples_s[1:] else 0.0, self.timeout_for(craft))
 
     @property
     def worried(self) -> bool:
@@ -181,7 +204,7 @@ class Peers:
         if peer is None or craft in self._awaited:
             return
         peer.wanted_at = self._io.now
-        check_s = _CHECK_EVERY_S if self.is_linked(craft) else _CHECK_ON_AIR_EVERY_S
+        check_s = _CHECK_EVERY_S * self.patience if self.is_linked(craft) else _CHECK_ON_AIR_EVERY_S
         if peer.down:
             self.probe(craft, 1 + 4 * self.rtt_s)
         elif self._io.now - peer.answered_at > check_s or (
@@ -220,9 +243,18 @@ class Peers:
             self._sampled = True
             peer.samples_s = [*peer.samples_s[-4:], min(rtt_s, 4.0)]
             peer.rtt_s = sorted(peer.samples_s)[(len(peer.samples_s) - 1) // 3]
+            lasts_s = _LEAST_LASTS_S * self.patience
+            if rtt_s <= peer.least[0] or self._io.now - peer.least[1] > lasts_s:
+                peer.least = min(peer.samples_s), self._io.now
         if craft not in self.up:
             self.up[craft] = peer
             self.changes += 1
+
+    def on_fragment(self, craft: int, address: str, fragment: wire.Fragment) -> bytes | None:
+        """The whole message, once this completes it."""
+        if fragment.index >= fragment.unasked:
+            self.answered(craft)
+        return self.parcels.on_fragment(address, fragment)
 
     def on_pong(self, craft: int, pong: wire.Pong) -> None:
         sent_ms = pong.stamp_ms
@@ -257,11 +289,12 @@ class Peers:
     def tick(self) -> None:
         now = self._io.now
         self.parcels.tick()
-        quiet = (c for c, peer in self.up.items() if now - peer.answered_at > _UP_FOR_S)
+        up_for_s = _UP_FOR_S * self.patience
+        quiet = (c for c, peer in self.up.items() if now - peer.answered_at > up_for_s)
         for craft in [
             c
             for c in quiet
-            if now - self.up[c].answered_at > _UP_FOR_S + 4 * (self.rtt_s + self.rtt_to(c))
+            if now - self.up[c].answered_at > up_for_s + 4 * (self.rtt_s + self.rtt_to(c))
         ]:
             del self.up[craft]
             self.changes += 1
@@ -279,9 +312,11 @@ class Peers:
         # Misses count ticks, so a pause of this craft condemns nobody.
         now = self._io.now
         peer.misses += 1
-        patience_s = _DOWN_AFTER_S if self.is_linked(craft) else _DOWN_ON_AIR_AFTER_S
+        patience_s = (
+            _DOWN_AFTER_S * self.patience if self.is_linked(craft) else _DOWN_ON_AIR_AFTER_S
+        )
         if peer.misses > _DOWN_AFTER_MISSES and now - peer.asked_at > patience_s:
-            peer.down = True
+            peer.down, peer.samples_s, peer.least = True, [], (0.0, -inf)
             del self._awaited[craft]
             self.up.pop(craft, None)
             self.changes += 1

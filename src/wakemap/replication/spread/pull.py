@@ -9,6 +9,8 @@ split into lanes, and each lane is pulled from another neighbour at the same tim
 
 Whatever has waited longest goes next, so every lane of every link has its turn. A link that is far
 slower than the rest holds up no other. A guest whose turn is late is pulled from out of turn.
+On a long bridge several pulls are awaited at once, so that neither a round trip nor a loss adds up
+along a chain. While a long reply is on its way, the other end answers no other.
 """
 
 from dataclasses import dataclass, field
@@ -20,7 +22,7 @@ from wakemap.replication import wire
 from wakemap.replication.members.overlay import Overlay
 from wakemap.replication.part import Part, Shared
 from wakemap.replication.recent import remember
-from wakemap.replication.spread import OnExchanged, pace, runs
+from wakemap.replication.spread import OnExchanged, pace, runs, trails
 from wakemap.replication.spread.replies import REMEMBERED_S, Replies
 from wakemap.replication.spread.vectors import Vector
 
@@ -31,7 +33,6 @@ _CHECK_EVERY_S = 3.0  # A heartbeat.
 _GUESTS_TURN_S = 2.0  # So a chain of ten lone links still agrees in time.
 _PASSED_OVER_S = 1.5  # Two rounds of the lanes, on links of a quarter of a second.
 _FAR_TIMEOUTS = 3  # Of a typical link. Loss and jitter alone make no link so slow.
-_AWAITED_PULLS = 3  # On one link. A reply to any of them is taken.
 
 
 class _Sent(NamedTuple):
@@ -91,6 +92,8 @@ class Pulling(Part):
         for address in self.replies.take_needed(self._overlay.has_used):
             if (asker := peers.craft_at.get(address)) is not None:
                 self._overlay.invite(asker)
+        if peers.narrow and peers.parcels.paced:
+            self._overlay.backlog_at = io.now
         self._review_sources()
         self._pull_next()
         self._pull_guests()
@@ -111,10 +114,21 @@ class Pulling(Part):
 
     def _is_far(self, craft: int) -> bool:
         peers = self._peers
-        return peers.timeout_for(craft) > _FAR_TIMEOUTS * peers.caution * peers.timeout_s
+        usual_s = _FAR_TIMEOUTS * peers.caution * peers.timeout_s
+        return peers.timeout_for(craft) > usual_s or self._is_long_bridge(craft)
+
+    def _is_long_bridge(self, craft: int) -> bool:
+        """On a narrow radio, several would bring the same steps and crowd each other out."""
+        peers = self._peers
+        is_alone = len(self._overlay.links) == 1
+        is_open = (is_alone or not peers.narrow) and not peers.is_down(craft)
+        return peers.is_distant(craft) and is_open and self._overlay.needs(craft)
 
     def _is_free(self, craft: int) -> bool:
         source, timeout_s = self._sources[craft], self._peers.timeout_for(craft)
+        if self._is_long_bridge(craft):
+            due = source.has_more or self._io.now - source.sent_at > timeout_s / wire.AWAITED_PULLS
+            return due and not self._peers.parcels.is_coming(self._peers.address(craft))
         back_off_s = min(
             min(timeout_s, _BACK_OFF_S * self._peers.patience) * source.unanswered,
             _LONGEST_BACK_OFF_S,
@@ -154,11 +168,10 @@ class Pulling(Part):
 
     def _is_late(self, craft: int) -> bool:
         """On a narrow or full radio, a guest waits like any other: more pulls would only queue."""
-        parcels = self._peers.parcels
         return (
             self._io.now - self._sources[craft].waits_since > _GUESTS_TURN_S
             and craft in self._overlay.guests
-            and not (parcels.narrow or parcels.paced)
+            and not (self._peers.narrow or self._peers.parcels.paced)
         )
 
     def _pull_guests(self) -> None:
@@ -169,10 +182,10 @@ class Pulling(Part):
 
     def _pull(self, craft: int, lanes: int) -> _Sent:
         replica, source, now = self._replica, self._sources[craft], self._io.now
-        pull, vector = source.agreed.pull_to(replica.keys, replica.epochs, replica.marks, lanes)
+        versions = replica.keys, replica.epochs, replica.marks
+        pull, vector = source.agreed.pull_to(*versions, lanes, source.unanswered)
         sent = _Sent(vector, lanes, now)
-        # A reply to a repeat may be one to the original.
-        remember(source.sent, vector.tag, source.sent.get(vector.tag, sent), _AWAITED_PULLS)
+        remember(source.sent, vector.tag, sent, wire.AWAITED_PULLS)
         source.pulled_at = [now if lanes >> i & 1 else at for i, at in enumerate(source.pulled_at)]
         source.unanswered, source.has_more = source.unanswered + 1, False
         self._peers.ask(craft, pull)
@@ -188,22 +201,30 @@ class Pulling(Part):
         source = self._sources.get(craft)
         if source is None or news.tag not in source.sent:
             self._peers.answered(craft)
+            self._take_wholes(news)
             return
-        latest, sent = news.tag == next(reversed(source.sent)), source.sent.pop(news.tag)
-        self._time_reply(craft, source, news, sent, repeated=latest and sent.at < source.sent_at)
-        if latest:  # The other end may have forgotten an earlier one.
-            source.agreed, source.sent, source.unanswered = sent.vector, {}, 0
-            self._awaited.pop(craft, None)
+        sent = source.sent[news.tag]
+        self._time_reply(craft, source, news, sent)
+        source.agreed = sent.vector
+        source.sent = {tag: its for tag, its in source.sent.items() if its.at > sent.at}
+        source.unanswered = 0
+        self._awaited.pop(craft, None)
         misfit = self._take(sent.vector, runs.unpack(news.steps, len(sent.vector.ranked)))
-        for whole in news.wholes:
-            self._replica.offer_whole(whole)
+        self._take_wholes(news)
         self._count_reply(sent, news.extent)
-        source.has_more = latest and news.extent == wire.Extent.PART and not misfit
+        source.has_more = news.extent == wire.Extent.PART and not misfit
         links = filter(None, map(self._sources.get, self._overlay.links))
         if self._due or any(link.has_more for link in links):
             self._pull_next()
         if misfit:
             raise misfit
+
+    def _take_wholes(self, news: wire.News) -> None:
+        for whole in news.wholes:
+            self._replica.offer_whole(whole)
+        for whole, trail in zip(news.wholes, news.trails, strict=False):
+            if entry := self._replica.entries.get(whole.key):
+                trails.extend_log(entry, whole, trail)
 
     def _take(self, vector: Vector, taken: list[runs.Run]) -> ValueError | None:
         """A malformed step ends its run and no other: it may come in every reply."""
@@ -219,12 +240,10 @@ class Pulling(Part):
                 misfit = error
         return misfit
 
-    def _time_reply(
-        self, craft: int, source: _Source, news: wire.News, sent: _Sent, repeated: bool
-    ) -> None:
-        took_s = self._io.now - (source.sent_at if repeated else sent.at)
+    def _time_reply(self, craft: int, source: _Source, news: wire.News, sent: _Sent) -> None:
+        took_s = self._io.now - sent.at
         one_datagram = not news.wholes and len(news.steps) < wire.FRAGMENT_BYTES - 100
-        timed = one_datagram and source.agreed.tag >= 0 and not repeated
+        timed = one_datagram and source.agreed.tag >= 0
         self._peers.answered(craft, took_s if timed else None)
         if self._is_far(craft):
             return

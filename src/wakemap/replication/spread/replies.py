@@ -3,29 +3,32 @@
 from array import array
 from collections.abc import Callable, Container
 from dataclasses import dataclass, field
-from operator import attrgetter
-from typing import TypeVar
+
+from msgspec.structs import replace
 
 from wakemap.kernels import scans
 from wakemap.replication import wire
 from wakemap.replication.part import Part, Shared
 from wakemap.replication.recent import remember, since
-from wakemap.replication.spread import runs
+from wakemap.replication.spread import runs, trails
 from wakemap.replication.spread.vectors import Vector
-from wakemap.replication.state.registers import Whole
 from wakemap.replication.state.replica import LOGGED_STEPS, Entry
 
 REMEMBERED_S = 30.0  # Of a link that is not pulled. Its next pull then names every register.
 _MOST_ASKERS = 4096  # Only a bound on memory.
 _LACK_S = 2.0  # Twice what gossip takes, where the links that are pulled suffice.
-_REPLY_BYTES = 16_000  # An eighth of a second at 1 Mbit/s.
-_KEPT_VECTORS = 3  # The base, and two successors whose replies may be lost.
+_REPLY_WINDOWS = 2  # Nothing of a reply is passed on before its end, and a pull costs a round trip.
+_KEPT_VECTORS = 2 * wire.AWAITED_PULLS + 1  # Those that are awaited, and the base of each.
 _SHORT_GAP = 4  # So few steps are smaller than a whole, without packing it to see.
 _STUCK_AFTER_PULLS = 4  # By then no other neighbour has had the steps either.
 _STUCK_AFTER_S = 2.0  # The same, where pulls are rare.
 _GIVEN_FOR_S = 10.0  # This craft has heard by then that it is absorbed, or it is not.
 _WHOLE_HEAD_BYTES = 24
-_T = TypeVar("_T")
+_FRESH_MARKS = LOGGED_STEPS
+"""Half of the log. Such steps wait for the wholes, which have been lacking longer. Older ones do
+not, or they would turn into wholes too."""
+_Lack = tuple[int, Entry]
+"""Its rank in the asker's vector; -1 if it is not there."""
 
 
 @dataclass(slots=True)
@@ -37,6 +40,8 @@ class _Asker:
     """Between its last two pulls."""
     shown: tuple[float, Vector] | None = None
     """What it had then, and this craft should soon have too."""
+    owed: tuple[int, int] | None = None
+    """The tag and the parcel of a long reply that it has not yet built on."""
     vectors: dict[int, Vector] = field(default_factory=dict)
     matched: "tuple[array[int], int] | None" = None
     """The asker's keys and this replica's `rekeyed`, for which the next two hold."""
@@ -62,6 +67,9 @@ class Replies(Part):
             self._peers.parcels.send(address, wire.Forgotten(pull.base))
             return
         remember(asker.vectors, base.tag, base, _KEPT_VECTORS)
+        owed, parcels = asker.owed, self._peers.parcels
+        if owed and owed[0] != pull.base and parcels.remind(address, owed[1]):
+            return
         vector = base.after(pull)
         repeated = vector.tag in asker.vectors
         remember(asker.vectors, vector.tag, vector, _KEPT_VECTORS)
@@ -69,13 +77,14 @@ class Replies(Part):
         given = since(asker.given.get(base.tag, {}), now - _GIVEN_FOR_S)
         if vector.keys is not base.keys:  # What it has dropped is absorbed.
             given |= dict.fromkeys({*base.keys} - {*vector.keys}, now)
-        room = max(_REPLY_BYTES, 2 * self._peers.parcels.burst_bytes(address))
+        room = _REPLY_WINDOWS * parcels.window_to(address) * wire.FRAGMENT_BYTES
         news = self._news(asker, vector, pull.lanes, caught_up, given, room)
         sent = given | {whole.key: now for whole in news.wholes}
         if repeated:  # It may take either reply.
             sent = {key: at for key, at in asker.given.get(vector.tag, {}).items() if key in sent}
         asker.given = {base.tag: asker.given.get(base.tag, {}), vector.tag: sent}
-        self._peers.parcels.send(address, news)
+        parcel = parcels.send_numbered(address, news)
+        asker.owed = None if parcel is None else (vector.tag, parcel)
 
     def take_needed(self, has_used: Callable[[int], bool]) -> list[str]:
         """The askers that have long had what this craft still lacks. It forgets idle ones."""
@@ -111,10 +120,12 @@ class Replies(Part):
         replica, extent = self._replica, wire.Extent.ALL
         if not caught_up:
             extent = wire.Extent.ALL_OF_A_NEWCOMER
-        far = [e for e in asker.lacking if lanes >> e.key % wire.LANES & 1 and e.key not in given]
+        lacking = (e for e in asker.lacking if lanes >> e.key % wire.LANES & 1)
+        far: list[_Lack] = [(-1, entry) for entry in lacking if entry.key not in given]
         apart_s = asker.apart_s / self._peers.patience
         short: list[runs.Run] = []
-        long: list[tuple[int, Entry]] = []
+        logged: list[_Lack] = []
+        unlogged: list[_Lack] = []
         theirs = vector.ranked, vector.epochs, vector.marks
         for rank, own in scans.behind(*theirs, asker.own_slots, replica.epochs, replica.marks):
             entry, slot = replica.slots[own - 1], vector.ranked[rank]
@@ -123,59 +134,61 @@ class Replies(Part):
             epoch, mark = vector.epochs[slot], vector.marks[slot]
             if entry.mark - mark <= 2 * _SHORT_GAP and (steps := entry.steps_from(epoch, mark)):
                 short.append((rank, steps))
+            elif entry.mark - mark > 2 * LOGGED_STEPS:
+                far.append((rank, entry))
             elif entry.log and entry.log[0][:2] <= (epoch, mark):
-                long.append((rank, entry))
+                logged.append((rank, entry))
             elif caught_up and _others_have_steps(entry, vector, slot, apart_s):
                 extent = wire.Extent.NEARLY_ALL
             else:
-                far.append(entry)
-        if not long and not far:
-            parts = runs.pack(short)
-            if len(parts) < room:
-                return wire.News(vector.tag, extent, parts, [])
+                unlogged.append((rank, entry))
+        if not (logged or unlogged or far) and len(parts := runs.pack(short)) < room:
+            return wire.News(vector.tag, extent, parts, [])
         near = [
             (rank, replica.slots[asker.own_slots[vector.ranked[rank]] - 1]) for rank, _ in short
         ]
-        long = self._turned(near) + self._turned(long)
-        far = sorted(self._turned(far), key=attrgetter("is_stream"))
-        taken, wholes = self._fill(vector, long, far, room)
-        if len(taken) + len(wholes) < len(long) + len(far):
-            extent = wire.Extent.PART
-        return wire.News(vector.tag, extent, runs.pack(sorted(taken)), wholes)
+        urgent: list[_Lack] = []
+        fresh: list[_Lack] = []
+        for rank, entry in logged + near:
+            is_fresh = entry.mark - vector.marks[vector.ranked[rank]] < _FRESH_MARKS
+            (fresh if is_fresh and entry.is_stream else urgent).append((rank, entry))
+        turns = [self._turned(lacks) for lacks in (urgent, far, fresh, unlogged)]
+        news = self._fill(vector, turns, room)
+        return replace(news, extent=max(news.extent, extent))
 
-    def _turned(self, things: list[_T]) -> list[_T]:
+    def _turned(self, lacks: list[_Lack]) -> list[_Lack]:
         """From a random one on, so that what does not fit a reply does not starve for long."""
-        first = int(self._io.random.random() * len(things))
-        return things[first:] + things[:first]
+        first = int(self._io.random.random() * len(lacks))
+        return sorted(lacks[first:] + lacks[:first], key=lambda lack: lack[1].is_stream)
 
-    def _fill(
-        self, vector: Vector, logged: list[tuple[int, Entry]], far: list[Entry], room: int
-    ) -> tuple[list[tuple[int, list[bytes]]], list[Whole]]:
+    def _fill(self, vector: Vector, turns: list[list[_Lack]], room: int) -> wire.News:
         """One reply's worth. It touches nothing else, or a backlog would slow its own cure.
 
-        Steps go first, so that a bulk catch-up does not starve fresh batches; but one whole
-        always goes.
+        The first of each list always goes, so that none starves.
         """
         taken, wholes = [], []
-        for rank, entry in logged:
-            if room <= 0:
-                break
-            slot = vector.ranked[rank]
-            steps = entry.steps_from(vector.epochs[slot], vector.marks[slot]) or []
-            size = sum(map(len, steps))
-            may_be_larger = len(steps) > _SHORT_GAP and size > entry.whole_bytes
-            if not steps or (may_be_larger and size > len(entry.whole(self._codec).data)):
-                wholes.append(entry.whole(self._codec))
-                room -= len(wholes[-1].data) + _WHOLE_HEAD_BYTES
-            else:
-                taken.append((rank, steps))
-                room -= size
-        for entry in far:
-            wholes.append(entry.whole(self._codec))
-            room -= len(wholes[-1].data) + _WHOLE_HEAD_BYTES
-            if room <= 0:
-                break
-        return taken, wholes
+        for lacks in turns:
+            for place, (rank, entry) in enumerate(lacks):
+                if place and room <= 0:
+                    break
+                slot = vector.ranked[rank] if rank >= 0 else 0
+                steps = entry.steps_from(vector.epochs[slot], vector.marks[slot]) or []
+                size = sum(map(len, steps))
+                may_be_larger = len(steps) > _SHORT_GAP and size > entry.whole_bytes
+                if not steps or (may_be_larger and size > len(entry.whole(self._codec).data)):
+                    wholes.append(entry)
+                    room -= len(entry.whole(self._codec).data) + _WHOLE_HEAD_BYTES
+                else:
+                    taken.append((rank, steps))
+                    room -= size
+        is_all = len(taken) + len(wholes) == sum(map(len, turns))
+        return wire.News(
+            vector.tag,
+            wire.Extent.ALL if is_all else wire.Extent.PART,
+            runs.pack(sorted(taken)),
+            [entry.whole(self._codec) for entry in wholes],
+            [trails.of(entry) for entry in wholes],
+        )
 
 
 def _others_have_steps(entry: Entry, vector: Vector, slot: int, apart_s: float) -> bool:
@@ -183,7 +196,6 @@ def _others_have_steps(entry: Entry, vector: Vector, slot: int, apart_s: float) 
 
     Sent whole, the summary would leave it without steps to pass on, and so on through the fleet.
     """
-    close_behind = entry.mark - vector.marks[slot] <= 2 * LOGGED_STEPS
     quiet = vector.quiet[slot]
     stuck = quiet >= _STUCK_AFTER_PULLS or quiet * apart_s >= _STUCK_AFTER_S
-    return entry.is_stream and close_behind and not stuck
+    return entry.is_stream and not stuck
