@@ -182,6 +182,7 @@ def test_timings_come_from_the_record():
         "first answer after a restart": 0.71,
         "caught up after a heal": 1.41,
         "last refusal after an overload": 6.01,
+        "caught up once quiet": 1.01,
         "identical once quiet": 1.01,
     }
     assert [name for name in figures if figures[name].missed] == ["last refusal after an overload"]

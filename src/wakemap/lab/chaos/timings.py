@@ -115,6 +115,8 @@ TIMINGS = (
     Timing("longest without a save, when starved", "starved", _longest_without_a_save, 60),
     Timing("identical after starving", "starved", _until_identical_afterwards, 30),
     Timing("last refusal after an overload", "relief", _until_last_refusal, 5),
+    Timing("caught up once quiet", "quiet", _until_caught_up, 5),
+    # A stream settles after 6 s of quiet, which changes the digest once more.
     Timing("identical once quiet", "quiet", until_identical, 10),
 )
 
