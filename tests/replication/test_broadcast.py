@@ -84,12 +84,14 @@ def test_a_backlog_does_not_fill_the_channel_or_hold_up_saves():
     for nonce in range(2, 402):
         long = Summary(nonce << 16 | 999, 1, 1, (0, 1), (0, 1), 1, (), bytes(1000))
         fleet.hosts[0].step(lambda craft, long=long: craft.replica.offer(long))
-    heard = overheard(fleet)
-    for _ in range(10):
-        fleet.save(*fleet.hosts, within_s=0.4)
-        fleet.clock.run(0.75)
+    heard, began = overheard(fleet), fleet.clock.now
+    for host in fleet.hosts:
+        fleet.save(*fleet.hosts, within_s=0.4)  # Its replies wait for a beat, backlog or not.
+        fleet.save(host, within_s=0.4)
+        fleet.save(host, within_s=0.2)  # Those for a sensor in a hurry do not.
+        fleet.clock.run(0.4)
     channel = sum(len(frame) + airtime.HEADER_BYTES for craft, frame in heard if craft <= 8)
-    assert 0.3 < channel / 10 / airtime.LIMIT_BYTES_S < 1.15
+    assert 0.3 < channel / (fleet.clock.now - began) / airtime.LIMIT_BYTES_S < 1.15
     far = fleet.hosts[9].craft.replica.summaries
     assert fleet.clock.run_until(lambda: len(far) == 410, 60)
 

@@ -35,7 +35,7 @@ _PROD_EVERY_S = 0.5  # Several times in a handshake's life.
 _IN_ALL = 200.0, 200
 _WITH_ONE_HOST = 40.0, 40
 _BEGUN_ON_AIR = 0.4, 2  # At 1.7 KB each, 25 craft in range then take 140 kbit/s.
-_KNOCKS_ON_AIR = 4.0, 1
+_KNOCKS_ON_AIR = 1.0, 2  # More would only be lost in a crowd that boots.
 
 
 class _Pace:

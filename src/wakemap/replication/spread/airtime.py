@@ -4,9 +4,12 @@ Each craft has a small share of its own. Beyond that, all in range draw on one a
 each tracks by counting what it hears. That misses senders who are hidden from one another, so the
 allowance shrinks while any neighbour reports a full channel. And since collisions show as loss,
 the whole limit falls while much is lost.
+
+A channel that is both loaded and lossy is *jammed*. Each repair there spoils other frames, which
+call for more repairs. So all that can wait then does: see `beat`, `letters`, `wants` and `mirrors`.
 """
 
-from math import exp, sqrt
+from math import exp, inf, sqrt
 
 from numpy import interp
 
@@ -16,6 +19,8 @@ USUAL_CROWD = 20  # The most senders on a channel of 300 craft at 5 km, which th
 HEADER_BYTES = 28 + 11  # IP and UDP, and the cipher's.
 LOSSES, SHARES = (0.17, 0.27, 0.5), (1, 0.85, 0.4)
 """Of the limit. At 500 kbit/s, hidden senders spoil a sixth of the frames of a steady fleet."""
+SHARES_AT_REST = 1, 1, 0.8
+"""Once batches have stopped, no save needs the room, and more frames still bring more through."""
 LATE_AFTER_S = 20.0
 """A channel is *late* once it has been full for so long, or has heard a boot in that time."""
 LATE_SHARE, LATE_SHARE_AT_REST = 1.4, 3.0
@@ -25,6 +30,9 @@ HANDSHAKE_BYTES = 1000
 _LOSS_OVER_FRAMES = 200  # Two seconds of a busy channel, which tell a loss to within 0.03.
 ROOMY_LOAD = 14
 """125 kbit/s. On the slowest channel, a frame that is lost below it has hardly ever collided."""
+LOSSY_FROM = 0.08
+_JAMMED_LOAD = 24  # 215 kbit/s: well over a new fleet's steady load.
+_JAM_LASTS_S = 10.0  # What a jam holds back lowers the load, which must not end it at once.
 _BUSY_LOAD = 30  # 270 kbit/s: twice a new fleet's steady load, so only a backlog reaches it.
 _OWN_SHARE = 0.55  # Of the limit, among the crowd. A new fleet's steady load fits in it.
 _BURST_S = 0.3  # Just over a beat, so that no allowance is lost between two.
@@ -36,9 +44,10 @@ class Airtime:
     def __init__(self, now: float) -> None:
         self.share = 1.0
         self.loss = 0.0
+        self.jammed = False
         self._limit = LIMIT_BYTES_S
         self._own_bytes_s = self._own = self._common = self._load_bytes_s = 0.0
-        self._scale = 0.6
+        self._scale, self._jammed_at = 0.6, -inf
         self._at = self._roomy_at = self.newcomer_at = now
 
     @property
@@ -87,14 +96,17 @@ class Airtime:
 
     def review(self, craft: int, crowd: int, worst_load: int, flowing: bool) -> None:
         """About once a second. `crowd` is the most senders on any channel that this craft loads."""
-        self.share = float(interp(self.loss, LOSSES, SHARES))
+        if self.loss > LOSSY_FROM and max(worst_load, self.load) > _JAMMED_LOAD:
+            self._jammed_at = self._at
+        self.jammed = self._at - self._jammed_at < _JAM_LASTS_S
+        self.share = float(interp(self.loss, LOSSES, SHARES if flowing else SHARES_AT_REST))
         size = sqrt(max(craft / 450, crowd / USUAL_CROWD, 1))
         if max(worst_load, self.load) * self._limit < _BUSY_LOAD * LIMIT_BYTES_S * size:
             self._roomy_at = self._at
         late = (
             self._at - self._roomy_at > LATE_AFTER_S or self._at - self.newcomer_at < LATE_AFTER_S
         )
-        if late and self.share == 1:
+        if late and self.loss <= LOSSES[0]:
             size = max(size, LATE_SHARE if flowing else LATE_SHARE_AT_REST)
         self._limit = LIMIT_BYTES_S * size * self.share
         self._own_bytes_s = _OWN_SHARE * self._limit / crowd

@@ -3,6 +3,8 @@
 from math import inf
 from random import Random
 
+from wakemap.replication.spread.airtime import LOSSY_FROM, Airtime
+
 USUAL = 0.25, 4
 """A period, and the beats from one vector to the next: whole seconds, in which most counts rise
 alike. An acknowledgement waits for a beat, so a longer period would take saves over 400 ms."""
@@ -10,7 +12,8 @@ LOSSY = 0.2, 5
 """There nothing goes between beats, since every added frame may collide."""
 CROWDED = 0.5, 4
 """Among many, some neighbour's frame is always about to come."""
-LOSSY_FROM = 0.08
+JAMMED = 1 / 3, 6
+"""A long frame gets through only if no hidden sender has a beat meanwhile."""
 CROWDED_FROM = 27
 STRAY = 0.25
 """Of a period. Else two senders who cannot hear each other could collide for minutes on end."""
@@ -33,17 +36,16 @@ class Beat:
         else:
             self.due_at = min(self.due_at, at)
 
-    def strike(self, now: float, neighbours: int, loss: float) -> bool | None:
+    def strike(self, now: float, neighbours: int, airtime: Airtime) -> bool | None:
         """None if no frame is due; else whether the vector goes in it."""
         if now < self.due_at:
             return None
         if now < self._beat_at:
             self.due_at, self._added_at = self._beat_at, now
             return False
-        self.lossy = loss > LOSSY_FROM
-        self.period_s, beats = (
-            CROWDED if neighbours >= CROWDED_FROM else LOSSY if self.lossy else USUAL
-        )
+        self.lossy = airtime.loss > LOSSY_FROM
+        pace = JAMMED if airtime.jammed else LOSSY if self.lossy else USUAL
+        self.period_s, beats = CROWDED if neighbours >= CROWDED_FROM else pace
         self._grid_at = max(self._grid_at + self.period_s, now)
         self.due_at = self._beat_at = self._grid_at + STRAY * self.period_s * self._random.random()
         self._beats = (self._beats + 1) % beats

@@ -12,9 +12,10 @@ from math import inf
 from wakemap.replication import wire
 from wakemap.replication.part import Part, Shared
 from wakemap.replication.spread import OnExchanged, frames, runs
-from wakemap.replication.spread.airtime import LATE_AFTER_S, ROOMY_LOAD, Airtime
+from wakemap.replication.spread.airtime import LATE_AFTER_S, Airtime
 from wakemap.replication.spread.beat import Beat
 from wakemap.replication.spread.letters import Letters
+from wakemap.replication.spread.mirrors import Mirrors
 from wakemap.replication.spread.neighbours import Neighbour, Neighbours
 from wakemap.replication.spread.pace import TICK_S
 from wakemap.replication.spread.relay import Relay
@@ -34,19 +35,10 @@ FLOWING_S = 2.0
 _PING_EVERY_S = 5.0  # Often enough to keep a round trip's time current.
 _JUST_HEARD_S = 0.5  # Two beats.
 _LIST_EVERY_VECTORS = 8  # A change is told twice at once. This only mends the loss of both.
-LOSSY_BEAT_BYTES = 860
+LOSSY_BEAT_BYTES, JAMMED_BEAT_BYTES = 860, 500
 """A burst of frames would collide with every hidden sender's beat."""
 _EARLY_RUNS = 8  # A gap that lasts for more of a stream's steps is asked for as one.
 _SLIGHT_BYTES = 150  # Two asks with their headers, which the repeat would spare.
-_ASK_EVERY_S = 0.25  # A beat.
-_SNAPSHOT_RETRY_S = 1.5  # A lossy channel's beats take that long over one.
-_SNAPSHOTS_APART_S = 0.2, 1.0, 4.0, 10.0, 25.0
-"""With too few mirrors; with room; on a full channel; on one also lossy; and while far behind."""
-_HEAD_START_S = 30.0
-"""Of a snapshot that is needed, or begun. One that never comes then yields to the rest."""
-_ENOUGH_MIRRORS = 3  # As many relays as cover a craft, as a rule.
-_FAR_BEHIND = 20
-"""Lacks. On a full channel, they come before further mirrors."""
 _NEWCOMERS_WAIT_S = 3.0  # For the first handshakes, which may find a craft that has caught up.
 _TARGET_LASTS_S = 60.0  # Twice the time for agreement. By then it asks for something that is gone.
 
@@ -75,8 +67,7 @@ class Broadcasting(Part):
         self._beat = Beat(now, shared.io.random)
         self._pinged_at, self._saved_at = -inf, now + LATE_AFTER_S
         """While nobody can save yet, it presumes that batches flow."""
-        self._fetching: tuple[Neighbour | None, float] = None, -inf
-        """Whose snapshot it asks for, and since when."""
+        self._mirrors = Mirrors(self._neighbours, self._assembly, self._airtime, shared.members.me)
         shared.replica.on_step, shared.replica.on_vacated = self._relay.on_change, self._on_vacated
         shared.peers.parcels.on_air = self._post_letter
 
@@ -112,16 +103,18 @@ class Broadcasting(Part):
         self._tick_at = now + TICK_S * 1.3
         if not ready:
             self._catch_up()
-        if (with_vector := beat.strike(now, len(self._neighbours), self._airtime.loss)) is None:
+        if (with_vector := beat.strike(now, len(self._neighbours), self._airtime)) is None:
             return
         self._peers.least_timeout_s = beat.period_s + BATCH_WITHIN_S
         budget, tag = self._airtime.budget(now), self._shown.vector.tag
-        parts = self._letters.take(now, self._airtime.share, random.uniform(0.7, 1.3))
-        asks: list[frames.Lost | frames.Wants | frames.Missing] = [*self._lost(now)]
-        asks += self._wants.due(now, caught_up, self._airtime.spare)
+        parts = self._letters.take(now, self._airtime, random.uniform(0.7, 1.3))
+        asks: list[frames.Lost | frames.Wants | frames.Missing] = []
+        asks += self._mirrors.due(now, len(self._wants.lacks))
+        asks += self._wants.due(now, caught_up, self._airtime)
         parts += [(frames.encode_part(ask), [ask.craft]) for ask in asks]  # A tag wakes its reader.
         if beat.lossy:
-            budget = min(budget, LOSSY_BEAT_BYTES * self._airtime.bursts)
+            most = JAMMED_BEAT_BYTES if self._airtime.jammed else LOSSY_BEAT_BYTES
+            budget = min(budget, most * self._airtime.bursts)
         steps, budget = self._relay.take_short(self._shown.vector, self._shown.ranks, budget)
         plain = self._shown.take_repairs(now, budget)
         plain += self._relay.take_long(budget - sum(map(len, plain)))
@@ -168,49 +161,13 @@ class Broadcasting(Part):
         lists = self._lists_due or not self._vectors % _LIST_EVERY_VECTORS
         hears = neighbours.listed() if lists else None
         beacon = frames.Beacon(caught_up, self._able(), self._airtime.load, hears)
+        if self._airtime.jammed and self._vectors % 2:  # Two changes in one cost little more.
+            return [frames.encode_part(beacon)]
         change = self._shown.advance(self._replica)
         if self._airtime.loss * len(neighbours) > REPEAT_AT_MISSES and len(change) < _SLIGHT_BYTES:
             self._shown.repeat()
         # With nobody to hear it, the first change would be the largest part that a craft sends.
         return [frames.encode_part(beacon), *[change] * bool(neighbours)]
-
-    def _lost(self, now: float) -> list[frames.Lost]:
-        """Asks for the vectors that it missed, of whoever can hear that."""
-        me, near = self._members.me, self._neighbours.by_bit.values()
-        lost = [n for n in near if n.lost and not n.is_deaf_to(me)]
-        due = [n for n in lost if now - n.asked_at >= _ASK_EVERY_S * 1.5 ** min(n.asks, 6)]
-        unmirrored = [n for n in due if n.unmirrored and now - n.asked_at >= _SNAPSHOT_RETRY_S]
-        chosen, asks = unmirrored and self._next_snapshot(unmirrored, now), []
-        for neighbour in due:
-            if not neighbour.unmirrored or neighbour is chosen:
-                neighbour.asked_at, neighbour.asks = now, neighbour.asks + 1
-                tag = neighbour.mirror.tag if neighbour.mirror else None
-                held = self._assembly.held((neighbour.address, False))
-                asks.append(frames.Lost(neighbour.craft, tag, neighbour.later(), held))
-        return asks
-
-    def _next_snapshot(self, unmirrored: list[Neighbour], now: float) -> Neighbour | None:
-        """A new mirror is costly, so they take turns. One is needed where there are too few, or
-        where no mirrored neighbour hears its craft: that may be the only way to its side."""
-        near = self._neighbours.by_bit.values()
-        mirrored = [n for n in near if not (n.unmirrored or n.is_deaf_to(self._members.me))]
-        covered = frozenset[int]().union(*(n.hears for n in mirrored))
-        needed = [n for n in unmirrored if n.craft not in covered]
-        few, lossy = len(mirrored) < _ENOUGH_MIRRORS, self._beat.lossy
-        busy = self._airtime.load > ROOMY_LOAD if lossy else self._airtime.busy
-        pace = 0 if few else 1 if not busy else 3 if lossy and not needed else 2
-        if not few and self._airtime.busy and len(self._wants.lacks) > _FAR_BEHIND:
-            pace = 4
-
-        def waits_since(n: Neighbour) -> float:
-            begun = self._assembly.held((n.address, False)) is not None
-            return max(n.asked_at, n.met_at) - _HEAD_START_S * (begun + (n in needed))
-
-        last, began = self._fetching
-        if now - began > _SNAPSHOTS_APART_S[pace]:
-            last = min(unmirrored, key=waits_since)
-            self._fetching = last, now
-        return last
 
     # Receiving.
 
@@ -289,14 +246,15 @@ class Broadcasting(Part):
 
     def _take_piece(self, neighbour: Neighbour, piece: frames.Piece, vouched: bool) -> None:
         """A letter needs a tag on every piece. A register's add up, whoever sends them."""
-        if piece.key is None:
+        if piece.register is None:
             for trusted in (True, False)[not vouched :]:
                 if entire := self._assembly.add((neighbour.address, trusted), piece):
                     return self._on_part(neighbour, entire, trusted)
             return
-        entire = self._assembly.add(piece.key, piece)
-        missing = self._assembly.missing(piece.key, piece.blob, piece.last)
-        self._wants.on_piece(neighbour, piece, missing, self._io.now)
+        entire = self._assembly.add(key := piece.register[0], piece)
+        if self._replica.lacks(*piece.register):  # Else its own repairs would call for it again.
+            missing = self._assembly.missing(key, piece.blob, piece.last)
+            self._wants.on_piece(neighbour, key, piece.blob, missing, self._io.now)
         if entire:
             self._on_part(neighbour, entire, False)
 

@@ -26,7 +26,7 @@ ROOM_BYTES = 1150
 MOST_TAGS = 6  # Three keepers, and the three craft that this one keeps for.
 SERIALS = 32
 """Frames count round to this, so that their loss shows."""
-_PIECE_BYTES = ROOM_BYTES - 32  # Room for a piece's own fields.
+_PIECE_BYTES = ROOM_BYTES - 48  # Room for a piece's own fields.
 MOST_MISSING = 32  # Of one part at a time.
 _MOST_BLOBS = 64  # Three for each neighbour on a busy channel.
 _MOST_BLOB_BYTES = 8 << 20  # Only a bound on memory.
@@ -84,8 +84,8 @@ class Wants(_Part, tag=4):
 class Steps(_Part, tag=5):
     key: Key
     epoch: Epoch
-    mark: Annotated[int, Meta(ge=0, lt=1 << 50)]
-    steps: list[Annotated[bytes, Meta(min_length=1)]]
+    mark: wire.Mark
+    steps: list[wire.Step]
 
 
 class Entire(_Part, tag=6):
@@ -104,8 +104,8 @@ class Piece(_Part, tag=8):
     index: wire.FragmentIndex
     last: wire.FragmentIndex
     data: bytes
-    key: Key | None = None
-    """Of the register that the part carries."""
+    register: tuple[Key, Epoch, wire.Mark] | None = None
+    """The version that the part leads to."""
 
 
 class Missing(_Part, tag=10):
@@ -218,11 +218,11 @@ def pieces(part: bytes, held: Sequence[tuple[int, list[int]] | None] = (None,)) 
             yield encode_part(piece)
 
 
-def cut(part: bytes, key: int | None = None) -> list[Piece]:
+def cut(part: bytes, register: tuple[int, int, int] | None = None) -> list[Piece]:
     data = part[_varint(part, 0)[1] :]
     blob, last = zlib.crc32(data), (len(data) - 1) // _PIECE_BYTES
     return [
-        Piece(blob, index, last, data[index * _PIECE_BYTES :][:_PIECE_BYTES], key)
+        Piece(blob, index, last, data[index * _PIECE_BYTES :][:_PIECE_BYTES], register)
         for index in range(last + 1)
     ]
 

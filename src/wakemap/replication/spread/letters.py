@@ -13,6 +13,7 @@ from msgspec import Raw
 from wakemap.replication import wire
 from wakemap.replication.recent import remember
 from wakemap.replication.spread import frames
+from wakemap.replication.spread.airtime import Airtime
 from wakemap.replication.state.registers import Advance
 
 _REPEAT_BYTES_S = 5000  # Of one letter's repeats: under a tenth of the channel's limit.
@@ -22,6 +23,9 @@ LETTER_BYTES_S = 10_000
 """Of all a craft's letters. It falls faster than the channel's share."""
 _BURST_S = 2.0  # Of that rate: a few day-old wholes.
 _USUAL_BYTES = 400  # Between a batch's steps and a whole summary.
+_NEEDED_AFTER_S = 2.0
+"""In a jam, a long letter goes only if its sender still has it after so long. Most are for a third
+keeper that is behind. The batch is saved without it, and the next would bring another letter."""
 _SLIGHT_BYTES = 32  # Less than a frame's headers, so holding it back saves nothing.
 _IN_A_HURRY_S = 0.15
 """A batch that comes so soon after the last one's save was waiting for it."""
@@ -101,19 +105,18 @@ class Letters:
                 return wire.Append(*version, advances)
         return None
 
-    def take(self, now: float, share: float, chance: float) -> list[tuple[bytes, list[int]]]:
+    def take(self, now: float, airtime: Airtime, chance: float) -> list[tuple[bytes, list[int]]]:
         """Encoded parts, each with those who must be able to tell who sent it.
 
-        `share` is how much of the channel may be used. `chance` is random and near 1, so that
-        repeats which collided do not collide again. What is not due is dropped, since its sender
-        retries as on a direct link.
+        `chance` is random and near 1, so that repeats which collided do not collide again. What is
+        not due is dropped, since its sender retries as on a direct link.
         """
         for version, appends in self._appends.items():
             self._merge(appends)
             remember(self._sent, _check(version), version, _SENT)
         parts = [(frames.encode_part(part), to) for part, to in self._short]
         for message, everyone in sorted(self._waiting.items(), key=lambda item: len(item[0])):
-            if self._is_due(message, now, share, chance):
+            if self._is_due(message, now, airtime, chance):
                 for first in range(0, len(everyone), frames.MOST_TAGS):
                     to = everyone[first : first + frames.MOST_TAGS]
                     parts.append((frames.encode_part(frames.Letter(to, Raw(message))), to))
@@ -147,9 +150,11 @@ class Letters:
             return None
         return frames.Batch(_check(version), steps)
 
-    def _is_due(self, message: bytes, now: float, share: float, chance: float) -> bool:
+    def _is_due(self, message: bytes, now: float, airtime: Airtime, chance: float) -> bool:
         """Each repeat waits longer, and a long letter yields to those of a usual batch."""
-        due_at, tries = self._repeats.get(message, (now, 0))
+        if airtime.jammed and len(message) >= _USUAL_BYTES and message not in self._repeats:
+            remember(self._repeats, message, (now + _NEEDED_AFTER_S, 0), _SENT)
+        (due_at, tries), share = self._repeats.get(message, (now, 0)), airtime.share
         credit_s = _BURST_S if len(message) < _USUAL_BYTES else _BURST_S / 4
         if now < due_at or (self._owed_until > now + credit_s and len(message) > _SLIGHT_BYTES):
             return False

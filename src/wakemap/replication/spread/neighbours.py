@@ -62,6 +62,10 @@ class Neighbour:
         """Whether only a snapshot would do."""
         return self.lost and self.behind() > LOGGED_CHANGES
 
+    def as_helper(self) -> tuple[int, int]:
+        """All craft sort their neighbours by this, and so prefer the same ones."""
+        return -len(self.hears), self.craft
+
     def is_deaf_to(self, craft: int) -> bool:
         """By its last list, if one has come."""
         return bool(self.hears) and craft not in self.hears
@@ -161,6 +165,14 @@ class Neighbours:
                 self._worths.clear()
             worth = self._worths[bits] = sum(1 / (len(n.hears) or 1) for n in self.among(bits))
         return worth
+
+    def in_range_of_each_other(self) -> list[Neighbour]:
+        """Some of the best helpers. They wait for each other's frames, which so never collide."""
+        chosen: list[Neighbour] = []
+        for neighbour in sorted(self.by_bit.values(), key=Neighbour.as_helper):
+            if not neighbour.unmirrored and all(neighbour.reach & n.bit for n in chosen):
+                chosen.append(neighbour)
+        return chosen
 
     def among(self, bits: int) -> list[Neighbour]:
         return [neighbour for bit, neighbour in self.by_bit.items() if bit & bits]

@@ -147,15 +147,15 @@ class Relay:
             item = self.items.pop(long.pop().entry.slot)
             if self._is_needed(item, WORTH_SENDING):
                 part = self._part(item)
-                parts += self._pieces(part, item.entry.key)
+                parts += self._pieces(part, item.entry)
                 budget -= len(part)
         self.backlog = bool(long or self._missed)
         return parts
 
-    def _pieces(self, part: bytes, key: int) -> list[bytes]:
+    def _pieces(self, part: bytes, entry: Entry) -> list[bytes]:
         if len(part) <= frames.ROOM_BYTES:
             return [part]
-        pieces = frames.cut(part, key)
+        pieces = frames.cut(part, (entry.key, entry.epoch, entry.mark))
         remember(self._cut, pieces[0].blob, pieces, _KEPT_PARTS)
         return list(map(frames.encode_part, pieces))
 

@@ -12,11 +12,12 @@ from math import inf
 
 from wakemap.kernels import rice
 from wakemap.replication.spread import frames
-from wakemap.replication.spread.airtime import ROOMY_LOAD
+from wakemap.replication.spread.airtime import ROOMY_LOAD, Airtime
 from wakemap.replication.spread.neighbours import Neighbour, Neighbours
 from wakemap.replication.spread.vectors import Vector
 from wakemap.replication.state.landmarks import EVERY
 from wakemap.replication.state.replica import LOGGED_STEPS, Entry, Replica
+from wakemap.replication.state.streams import FIRST_STREAM_KEY
 
 PATIENCE_S = 0.15  # A relayed step follows its vector within a beat, and most within half of one.
 RETRY_S = 0.3  # An ask and its answer. At 0.6 s, 15% loss made freshness 3.6 s, not 2.2.
@@ -25,6 +26,8 @@ _FAR_RETRY_S = 1.0  # A leap may wait for the helper's airtime, of which it save
 _MOST_NEAR = 150  # At two bytes each, asks then take a quarter of a frame.
 _MOST_NEAR_WHEN_FULL = 3  # Enough for the gaps that loss makes. A backlog's would only queue.
 _MOST_FAR = 24  # Of day-old leaps, a few frames: what helpers can answer before the next beat.
+_WHOLES_IN_A_JAM = 10  # Awaited at once: a second of the channel.
+_TRIES_IN_A_JAM = 3  # Of one helper for a whole. A second one would send it again.
 _FAR_WHEN_FULL_S = 5.0  # Between such asks. Saves alone can keep a channel full.
 _STEPS_TRIES = 7  # At 30% loss each way, all of them fail once in a hundred times.
 _SHORTCUTS_FOR_S = 12.0  # Of asking in vain. Then it is no loss that keeps them from working.
@@ -54,6 +57,8 @@ class _Lack:
     since: float
     due_at: float
     tries: int = 0
+    is_whole: bool = False
+    """Whether it last asked for a whole summary."""
     in_vain_s: float = 0.0
     helpers: set[int] = field(default_factory=set)
     """Those that were asked, since any leap that did not fit."""
@@ -99,21 +104,27 @@ class Wants:
             lack.due_at, lack.helpers = 0, set()
 
     def on_piece(
-        self, sender: Neighbour, piece: frames.Piece, missing: list[int], now: float
+        self, sender: Neighbour, key: int, blob: int, missing: list[int], now: float
     ) -> None:
         """It stays with the part that is nearest to its end, for as long as pieces come."""
-        lack = None if piece.key is None else self.lacks.get(piece.key)
+        lack = self.lacks.get(key)
         if lack is None or sender.is_deaf_to(self._me):
             return
         begun = lack.begun
-        if begun is None or begun.blob == piece.blob or len(missing) < len(begun.missing):
-            lack.begun = _Begun(sender, piece.blob, missing) if missing else None
+        if begun is None or begun.blob == blob or len(missing) < len(begun.missing):
+            lack.begun = _Begun(sender, blob, missing) if missing else None
             lack.due_at = now + RETRY_S
 
-    def due(self, now: float, caught_up: bool, spare: bool) -> list[frames.Wants | frames.Missing]:
+    def due(
+        self, now: float, caught_up: bool, airtime: Airtime
+    ) -> list[frames.Wants | frames.Missing]:
+        spare, jammed = airtime.spare, airtime.jammed
+        orderly = self._neighbours.in_range_of_each_other() if jammed else []
+        awaited = sum(lack.is_whole and now < lack.due_at for lack in self.lacks.values())
+        wholes = _WHOLES_IN_A_JAM - awaited if jammed else inf
         asks: list[frames.Wants | frames.Missing] = []
         asked: defaultdict[int, dict[int, int]] = defaultdict(dict)
-        helpers = sorted(self._neighbours.by_bit.values(), key=lambda n: (-len(n.hears), n.craft))
+        helpers = sorted(self._neighbours.by_bit.values(), key=Neighbour.as_helper)
         near = _MOST_NEAR if spare else _MOST_NEAR_WHEN_FULL
         far = _MOST_FAR if spare or not caught_up else int(now - self._far_at > _FAR_WHEN_FULL_S)
         far_patience_s = _FAR_PATIENCE_S * caught_up
@@ -136,16 +147,21 @@ class Wants:
                     asks.append(frames.Missing(begun.sender.craft, begun.blob, missing))
                 continue
             lack.begun, able = None, [n for n in able if self._me in n.hears] or able
+            able = [n for n in able if n in orderly] or able
             if not caught_up:  # It needs more than one helper can send. Other newcomers pick alike.
                 able.sort(key=lambda n: hash((key, n.craft)))
-            helper = able[lack.tries % len(able)]
+            turn = lack.tries // _TRIES_IN_A_JAM if jammed and lack.is_whole else lack.tries
+            helper = able[turn % len(able)]
             place = _place(entry, helper.version(key), lack, lack.tries > 2 or not caught_up)
-            is_far = place >= _NOWHERE
+            is_far, is_whole = place >= _NOWHERE, place == _NOWHERE and key >= FIRST_STREAM_KEY
+            if is_whole and wholes <= 0:
+                continue
             if not (far if is_far else near) or (is_far and now - lack.since < far_patience_s):
                 lack.due_at = now + _FAR_PATIENCE_S
                 continue
             asked[helper.craft][helper.their_slots[key]] = place
             near, far = near - (not is_far), far - is_far
+            lack.is_whole, wholes = is_whole, wholes - is_whole
             lack.tries, self._far_at = lack.tries + 1, now if is_far else self._far_at
             lack.helpers.add(helper.craft)
             retry_s = _FAR_RETRY_S if is_far else RETRY_S
