@@ -1,7 +1,6 @@
 """Whatever one craft holds crosses any two-way link, in time, also while traffic flows."""
 
 from itertools import pairwise
-from random import Random
 
 import pytest
 from replication.test_landmarks import versions
@@ -12,8 +11,8 @@ from wakemap.lab.dst.checker import Violation
 from wakemap.lab.dst.tangles import Tangle, both, clique
 from wakemap.lab.dst.world import Weather
 from wakemap.replication import wire
-from wakemap.replication.effects import Effects
-from wakemap.replication.members.parcels import Parcels
+from wakemap.replication.members.peers import Peers
+from wakemap.replication.spread import frames
 from wakemap.replication.spread.vectors import Vector
 
 EDGE = both([(3, 12)], loss=0.75)
@@ -31,16 +30,15 @@ def star(hub, leaves, **weather):
     return both([(hub, leaf) for leaf in leaves], **weather)
 
 
-@pytest.mark.parametrize("seed", [*range(60), 7020, 7021] if FULL else [7021])
+@pytest.mark.parametrize("seed", [*range(60), 7020, 7021, 8062] if FULL else [7021])
 def test_everything_spreads_in_every_tangle(seed):
     tangles.weather_one(seed)
 
 
 @pytest.mark.parametrize(("rtt_s", "narrow"), [(0.3, False), (1.0, False), (0.3, True)])
-def test_slow_links_carry_every_lane(rtt_s, narrow):
+def test_slow_links_carry_every_lane(rtt_s, narrow, monkeypatch):
+    monkeypatch.setattr(Peers, "narrow", narrow)  # Its bridges then get no pull out of turn.
     fleet = Tangle("d" * 8)
-    for host in fleet.hosts:  # Its bridges then get no pull out of turn.
-        host.craft.peers.parcels.narrow = narrow
     fleet.busy = range(8)
     fleet.join(both([(a, (a + step) % 8) for a in range(8) for step in (1, 4)], rtt_s))
     keeps_spreading(fleet, 40)
@@ -55,15 +53,6 @@ def test_long_summaries_cross_one_slow_link_between_fast_sites(rtt_s, loss):
     fleet.clock.run(10)
     fleet.join(sites | both([(0, 4)], rtt_s, loss))
     fleet.spreads(30)
-
-
-def test_a_fragment_that_was_overtaken_does_not_make_the_radio_look_narrow():
-    io = Effects(0.0, Random(0))
-    parcels = Parcels(io, lambda _: 0.5)
-    for now, index, ends_burst in ((0.3, 1, True), (0.302, 0, False), (0.6, 2, True)):
-        io.now = now
-        parcels.on_fragment("far", wire.Fragment(7, index, 9, b"x", ends_burst))
-    assert not parcels.narrow
 
 
 def test_a_slow_link_holds_up_no_fast_one():
@@ -187,7 +176,7 @@ def test_a_summary_that_only_the_repeat_of_a_pull_brought_is_sent_again():
     source, asker = (host.craft for host in fleet.hosts[:2])
     for entry in source.replica.slots:
         asker.replica.offer(entry.register)
-    source.peers.parcels.send = lambda _, news: replies.append(news)
+    source.peers.parcels.send_numbered = lambda _, news: replies.append(news)
 
     def pull(base):
         message, vector = base.pull_to(
@@ -255,14 +244,7 @@ def test_a_returning_bridge_on_a_lossy_radio_soon_mirrors_the_far_side(seed):
     fleet.spreads(15)
 
 
-@pytest.mark.parametrize(
-    ("loss", "busy"),
-    [
-        (0.3, ()),
-        (0.15, range(8)),
-        pytest.param(0.3, range(8), marks=pytest.mark.xfail(reason="it takes up to 80 s")),
-    ],
-)
+@pytest.mark.parametrize(("loss", "busy"), [(0.3, ()), (0.15, range(8)), (0.3, range(8))])
 def test_long_summaries_cross_a_lossy_radio_also_while_they_change(loss, busy):
     fleet = Tangle("r" * 8, whole_bytes=11_000)
     fleet.join({}, clique(range(4)) | clique(range(4, 8)))
@@ -281,7 +263,31 @@ def test_a_chain_of_slow_links_agrees_in_30_s():
     fleet.spreads(30)
 
 
-@pytest.mark.long
-@pytest.mark.xfail(reason="one stream takes 30.5 s to reach one craft", raises=Violation)
-def test_fourteen_busy_radios_in_one_range_catch_up_in_30_s():
-    tangles.weather_one(8062)
+def test_pieces_of_a_version_that_a_craft_holds_call_for_no_others():
+    """Else two craft that hear each other's repairs fetch that version for ever, and no newer."""
+    fleet, asked = Tangle("rrr"), []
+    fleet.save(fleet.hosts[0])
+    fleet.clock.run(2)
+    sender, reader = (host.craft for host in fleet.hosts[:2])
+    (entry,) = (its for its in reader.replica.slots if its.is_stream and its.craft == 0)
+    reader._radio._wants.on_gap(entry, entry.mark + 2, reader.io.now)
+    neighbour = reader._radio._neighbours.by_address[reader.peers.address(sender.me)]
+    for mark in (entry.mark, entry.mark + 2):
+        piece = frames.Piece(mark, 0, 9, b"x", (entry.key, entry.epoch, mark))
+        reader._radio._on_part(neighbour, piece, False)
+        asks = reader._radio._wants.lacks[entry.key].begun
+        asked.append(asks and asks.missing)
+    assert asked == [None, [*range(1, 10)]]
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_many_deaf_radios_do_not_starve_a_bridge(seed):
+    fleet, live = Tangle("r" * 12, seed, whole_bytes=2000), range(6)
+    sides = clique(range(3), loss=0.1) | clique(range(3, 6), loss=0.1)
+    deaf = {(craft, end): Weather(loss=0.1) for craft in range(6, 12) for end in (0, 3)}
+    fleet.join({}, sides | deaf)
+    fleet.pour(80, live)
+    fleet.busy = live
+    fleet.clock.run(15)
+    fleet.join({}, sides | deaf | both([(0, 3)], loss=0.1))
+    fleet.spreads(30, among=live)

@@ -99,19 +99,20 @@ class Tangle(Fleet):
         self._change_roster()
         self.announce_roster(told)
 
-    def _running(self) -> list[tuple[Host, Craft]]:
-        return [(host, host.craft) for host in self.serving if host.craft]
+    def _running(self, among: Collection[int]) -> list[tuple[Host, Craft]]:
+        hosts = (host for host in self.serving if host.me in among or not among)
+        return [(host, host.craft) for host in hosts if host.craft]
 
-    def spreads(self, within_s: float | None = None) -> float:
+    def spreads(self, within_s: float | None = None, among: Collection[int] = ()) -> float:
         """How long it takes until all have the summaries, cards and roster that any has now."""
         newest: dict[int, tuple[int, int]] = {}
-        for _, craft in self._running():
+        for _, craft in self._running(among):
             for key, entry in craft.replica.entries.items():
                 newest[key] = max((entry.epoch, entry.mark), newest.get(key, (-1, 0)))
         began, within_s = self.clock.now, within_s or CONVERGE_S + _ROUND_TRIPS * self._slowest_s
         while lacking := {
             host.me: keys
-            for host, craft in self._running()
+            for host, craft in self._running(among)
             if (keys := [key for key in newest if craft.replica.lacks(key, *newest[key])])
         }:
             if self.clock.now - began >= within_s:
@@ -154,6 +155,19 @@ def _ways(random: Random, crafts: list[int], rtts_s: list[float]) -> Ways:
     return ways
 
 
+def _worsened(random: Random, ways: Ways) -> Ways:
+    """Some links are narrow, or their delay varies by half a second, or both."""
+    rates = random.choice([[inf], [inf], [inf, 1000.0, 128.0], [128.0]])
+    jitters_s = random.choice([[0.0], [0.0], [0.0, 0.5]])
+    pairs = sorted({(min(way), max(way)) for way in ways})
+    drawn = {pair: (random.choice(rates), random.choice(jitters_s)) for pair in pairs}
+    worse = {}
+    for way, weather in ways.items():
+        kbit, jitter_s = drawn[min(way), max(way)]
+        worse[way] = replace(weather, kbit=kbit, jitter_s=max(weather.jitter_s, jitter_s))
+    return worse
+
+
 def _kinds(random: Random) -> str:
     size = random.choice([4, 6, 8, 10, 14])
     mixed = GATEWAY + "".join(random.choices([DIRECT, RADIO, GATEWAY], k=size - 1))
@@ -162,7 +176,7 @@ def _kinds(random: Random) -> str:
 
 def weather_one(seed: int, trace: Trace | None = None) -> float:
     """The longest that anything took to spread. Raises Violation."""
-    random = Random(seed)
+    random, worse = Random(seed), Random(f"{seed} worse")
     kinds = _kinds(random)
     fleet = Tangle(kinds, seed, random.choice([0, 2000, 11_000]), trace)
     everyone = range(len(kinds))
@@ -173,6 +187,7 @@ def weather_one(seed: int, trace: Trace | None = None) -> float:
         if not turn or random.random() < 0.3:
             rtts_s = random.choice([[0.002], [0.3], [0.002, 0.002, 0.002, 1.2], [0.02, 0.6, 2.0]])
             wires, air = _ways(random, wired, rtts_s), _ways(random, heard, [0.002])
+            wires = _worsened(worse, wires)
             away = set(random.sample(everyone, random.randint(1, len(kinds) // 2)))
             fleet.clock.log(f"{kinds}: wires {sorted(wires)} of {rtts_s} s; air {sorted(air)}")
         fleet.join(*(_without(ways, away) for ways in (wires, air)))
