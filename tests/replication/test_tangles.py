@@ -107,7 +107,7 @@ def test_a_craft_that_is_only_pulled_by_its_neighbour_pulls_back():
     leaf = next(c for c in range(1, 14) if c not in hub.overlay.links + hub.overlay.checked)
     fleet.join(clique(set(range(14)) - {leaf}) | both([(0, leaf)]))
     fleet.renew_roster(fleet.hosts[leaf])
-    fleet.spreads(7)
+    fleet.spreads(5)  # Silence takes 8 s from a heartbeat, which may be 3 s old.
 
 
 def test_a_new_craft_is_the_only_link():
