@@ -49,7 +49,7 @@ def test_a_hub_on_poor_links_serves_all_in_30_s(name):
 def paths_after(arrivals, least_s):
     paths = Paths(lambda _: Times(least_s, 2 * least_s))
     for before, now in pairwise([None, *arrivals]):
-        paths.on_fragment("far", now, before)
+        paths.on_fragment("far", now, before, together=True)
     return paths
 
 
@@ -76,3 +76,13 @@ def test_a_craft_that_took_a_whole_serves_one_that_is_close_behind_with_steps():
     wanted = goal.epoch, 2 * (goal.n - 3)
     assert len(steps := goal.steps_from(*wanted)) == 3
     assert taker.entries[stream].steps_from(*wanted) == steps
+
+
+def test_a_long_bridge_that_grows_longer_is_still_pulled():
+    """Pulls that went at its old pace would each be forgotten before their replies came."""
+    fleet = Tangle("dddd")
+    fleet.busy = [0]
+    for delay_s in (0.15, 1.0):
+        fleet.join(clique(range(3)) | links([(0, 3)], Weather(delay_s, 0)))
+        fleet.clock.run(15)
+        fleet.spreads(10)

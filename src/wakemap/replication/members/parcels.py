@@ -52,6 +52,8 @@ class _Incoming:
     active_at: float
     bursts: list[_Burst]
     came_at: float | None = None
+    came_in: _Burst | None = None
+    """Of its last fragment."""
     fruitless_fetches: int = 0
     fragments: dict[int, bytes] = field(default_factory=dict)
 
@@ -80,7 +82,7 @@ class Parcels:
             return None
         data = wire.encode(message)
         if len(data) <= wire.FRAGMENT_BYTES:
-            self._io.datagrams.append((address, data))
+            self._emit(address, data)
             return None
         self._serial = (self._serial + 1) & 0xFFFF
         parcel, outgoing = self._boot | self._serial, self._outgoing
@@ -93,6 +95,10 @@ class Parcels:
             del outgoing[min(outgoing, key=lambda key: outgoing[key].active_at)]
         self._send_burst(address, parcel, list(range(window)))
         return parcel
+
+    def _emit(self, address: str, datagram: bytes) -> None:
+        self._paths.count(len(datagram), self._io.now, outward=True)
+        self._io.datagrams.append((address, datagram))
 
     def window_to(self, address: str) -> int:
         """What it has lately said that it can take. Else the way there is like the way back."""
@@ -141,11 +147,12 @@ class Parcels:
         for index in indices:
             if data := parcel.data[index * size : (index + 1) * size]:
                 fragment = wire.Fragment(serial, index, parcel.last, data, parcel.unasked)
-                self._io.datagrams.append((address, wire.encode(fragment)))
+                self._emit(address, wire.encode(fragment))
 
     def on_fragment(self, address: str, fragment: wire.Fragment) -> bytes | None:
         """The whole message, once this completes it."""
         key = address, fragment.parcel
+        self._paths.count(len(fragment.data), self._io.now, outward=False)
         if not (parcel := self.incoming.get(key) or self._begin(key, fragment)):
             return None
         if fragment.last != parcel.last or fragment.index > parcel.last:
@@ -174,8 +181,9 @@ class Parcels:
     def _take(self, address: str, parcel: _Incoming, fragment: wire.Fragment) -> None:
         now, index, paths = self._io.now, fragment.index, self._paths
         if index < parcel.last:  # The last is short.
-            paths.on_fragment(address, now, parcel.came_at)
-            parcel.came_at = now
+            its = next((burst for burst in parcel.bursts if index in burst.awaited), None)
+            paths.on_fragment(address, now, parcel.came_at, its is parcel.came_in is not None)
+            parcel.came_at, parcel.came_in = now, its
         parcel.fragments[index], parcel.active_at, parcel.fruitless_fetches = fragment.data, now, 0
         least_s, timeout_s = paths.times(address)
         over_at = now + _GAPS_OF_QUIET * paths.gap_s(address) + (timeout_s - least_s) / 2

@@ -10,6 +10,7 @@ A queue lengthens the round trip, but not the least one, and so cannot widen the
 
 from collections import deque
 from collections.abc import Callable
+from math import exp, inf
 from typing import NamedTuple
 
 from wakemap.replication import wire
@@ -23,6 +24,9 @@ _PRESUMED_GAP_S = 0.08  # 128 kbit/s.
 _NARROW_GAP_S = 0.04  # 250 kbit/s.
 _INTERVALS = 16
 _SURE_INTERVALS = 3  # One or two may have waited for a fragment that was lost.
+_CROWDED_SHARE = 0.25  # Of a radio's rate.
+_LOAD_OVER_S = 5.0
+_HEADER_BYTES = 47  # IP and UDP, and the cipher's.
 _MOST_WAYS = 1024  # Only a bound on memory.
 
 
@@ -38,9 +42,10 @@ class _Gap:
         self.intervals_s = deque[float](maxlen=_INTERVALS)
         self.s = 0.0
 
-    def add(self, interval_s: float) -> None:
-        self.intervals_s.append(interval_s)
-        self.s = max(sorted(self.intervals_s)[(len(self.intervals_s) - 1) // 4], _LEAST_GAP_S)
+    def add(self, interval_s: float, sent_together: bool) -> None:
+        if sent_together or interval_s < self.s:
+            self.intervals_s.append(interval_s)
+            self.s = max(sorted(self.intervals_s)[(len(self.intervals_s) - 1) // 4], _LEAST_GAP_S)
 
 
 class Paths:
@@ -50,18 +55,36 @@ class Paths:
         self._own = _Gap()
         """Between fragments of any parcels."""
         self._came_at = 0.0
+        self._loads = {True: (0.0, -inf), False: (0.0, -inf)}
+        """Outward and inward: the bytes a second, as of when."""
 
     @property
     def are_narrow(self) -> bool:
         """All together."""
         return self._own.s > _NARROW_GAP_S and len(self._own.intervals_s) >= _SURE_INTERVALS
 
-    def on_fragment(self, address: str, now: float, before: float | None) -> None:
-        """A full one, and when the last of its parcel came."""
-        if before is not None:
-            remember(self._gaps, address, gap := self._gaps.get(address) or _Gap(), _MOST_WAYS)
-            gap.add(now - before)
-            self._own.add(now - self._came_at)
+    def are_crowded(self, now: float) -> bool:
+        """Narrow, and well used."""
+        if not self.are_narrow:
+            return False
+        bytes_s = max(self._load(now, outward) for outward in self._loads)
+        return bytes_s * self._own.s > _CROWDED_SHARE * (wire.FRAGMENT_BYTES + _HEADER_BYTES)
+
+    def _load(self, now: float, outward: bool) -> float:
+        bytes_s, at = self._loads[outward]
+        return bytes_s * exp((at - now) / _LOAD_OVER_S)
+
+    def count(self, size: int, now: float, outward: bool) -> None:
+        if self.are_narrow:
+            bytes_s = self._load(now, outward) + (size + _HEADER_BYTES) / _LOAD_OVER_S
+            self._loads[outward] = bytes_s, now
+
+    def on_fragment(self, address: str, now: float, before: float | None, together: bool) -> None:
+        """A full one; when the last of its parcel came; and whether the two were sent together."""
+        if before is not None and (gap := self._gaps.get(address) or (together and _Gap())):
+            remember(self._gaps, address, gap, _MOST_WAYS)
+            gap.add(now - before, together)
+            self._own.add(now - self._came_at, together)
         self._came_at = now
 
     def gap_s(self, address: str) -> float:

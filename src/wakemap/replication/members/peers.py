@@ -46,7 +46,7 @@ class _Peer:
     rtt_s: float = 0.0
     samples_s: list[float] = field(default_factory=list)
     least: tuple[float, float] = 0.0, -inf
-    """Its least round trip, and when that was timed."""
+    """The least of `rtt_s` lately, and when it was that."""
 
 
 class Peers:
@@ -81,8 +81,8 @@ class Peers:
 
     @property
     def narrow(self) -> bool:
-        """Whether this craft's own radio is."""
-        return self._paths.are_narrow and self.rtt_s > _NARROW_RTT_S
+        """Whether this craft's own radio is, for what it carries."""
+        return self._paths.are_crowded(self._io.now) and self.rtt_s > _NARROW_RTT_S
 
     @property
     def patience(self) -> float:
@@ -244,8 +244,8 @@ class Peers:
             peer.samples_s = [*peer.samples_s[-4:], min(rtt_s, 4.0)]
             peer.rtt_s = sorted(peer.samples_s)[(len(peer.samples_s) - 1) // 3]
             lasts_s = _LEAST_LASTS_S * self.patience
-            if rtt_s <= peer.least[0] or self._io.now - peer.least[1] > lasts_s:
-                peer.least = min(peer.samples_s), self._io.now
+            if peer.rtt_s <= peer.least[0] or self._io.now - peer.least[1] > lasts_s:
+                peer.least = peer.rtt_s, self._io.now
         if craft not in self.up:
             self.up[craft] = peer
             self.changes += 1

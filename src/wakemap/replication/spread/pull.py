@@ -126,7 +126,7 @@ class Pulling(Part):
 
     def _is_free(self, craft: int) -> bool:
         source, timeout_s = self._sources[craft], self._peers.timeout_for(craft)
-        if self._is_long_bridge(craft):
+        if source.unanswered < wire.AWAITED_PULLS and self._is_long_bridge(craft):
             due = source.has_more or self._io.now - source.sent_at > timeout_s / wire.AWAITED_PULLS
             return due and not self._peers.parcels.is_coming(self._peers.address(craft))
         back_off_s = min(
