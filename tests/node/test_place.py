@@ -74,6 +74,28 @@ def test_a_copy_that_lacks_only_the_last_save_is_noticed_in_place(tmp_path, befo
     assert not boot(data)
 
 
+@pytest.mark.parametrize("keeps_times", [False, True])
+def test_a_copy_is_noticed_that_was_written_in_place_and_removed_newer_files(tmp_path, keeps_times):
+    """As by `rsync --inplace --delete`, which with `-a` leaves what has not changed."""
+    data, backup = tmp_path / "data", tmp_path / "backup"
+    store = PlacedStore(data, "fleet/0")
+    store.commit({RECORD: store.place.bind()})
+    shutil.copytree(data, backup)
+    time.sleep(0.02)
+    store.commit({"floor/1": b"1"})
+    store._close()
+    time.sleep(0.02)
+    for path in [*data.iterdir()]:
+        if not (old := backup / path.name).exists():
+            path.unlink()
+        elif not keeps_times:
+            shutil.copyfile(old, path)
+        elif old.stat().st_mtime_ns != path.stat().st_mtime_ns:
+            shutil.copy2(old, path)
+    assert boot(data)
+    assert not boot(data)
+
+
 def test_a_provisioned_folder_may_be_copied_before_its_first_boot(tmp_path):
     with Store(tmp_path / "made", "fleet/0") as store:
         store.commit({"state": b"new"})

@@ -5,7 +5,8 @@
 2. It records the same of an empty file that each boot replaces. That shows a copy of an earlier
    boot which was written over the files in place.
 3. Before a batch is called saved, another empty file is named after the commit that has it.
-   Writing over a folder removes no file, so that shows a copy of the same boot.
+   That shows a copy of the same boot, if writing it over the folder removed no file.
+4. If it did, it has written to the boot's file too, or set back the time of a ledger's file alone.
 
 An image of the whole device keeps all this. Whoever restores one adds the file `restored`.
 """
@@ -44,6 +45,7 @@ class _File(NamedTuple):
     born_ns: int
     """0 on a file system that does not say. A mark's last change then stands in for it."""
     written_ns: int
+    changed_ns: int
 
     @classmethod
     def at(cls, path: Path) -> "_File":
@@ -54,7 +56,7 @@ class _File(NamedTuple):
             born_ns = seconds * 10**9 + nanoseconds
         elif path.name.startswith(_MARKS):
             born_ns = found.st_ctime_ns
-        return cls(found.st_ino, born_ns, found.st_mtime_ns)
+        return cls(found.st_ino, born_ns, found.st_mtime_ns, found.st_ctime_ns)
 
 
 def _is_ledger(name: str) -> bool:
@@ -80,8 +82,7 @@ class Place:
 
     def is_copy(self, records: Mapping[str, bytes]) -> bool:
         if record := records.get(RECORD):
-            stamps = msgpack.decode(record, type=dict[str, tuple[int, int]])
-            copy = any(self._found.get(name, ())[:2] != stamp for name, stamp in stamps.items())
+            copy = self._differs(msgpack.decode(record, type=dict[str, _File]))
         else:  # It is new, or of an earlier release. A new one has one record, and may be copied.
             copy = _BOUND in self._found or (len(records) > 1 and self._was_put_back())
         behind = self.turn > int(records.get(_TURN, 0))
@@ -93,6 +94,15 @@ class Place:
         """With its times: the files were last written before they were born."""
         files = [file for name, file in self._found.items() if _is_ledger(name)]
         return bool(files) and all(file.written_ns < file.born_ns for file in files)
+
+    def _differs(self, stamps: Mapping[str, _File]) -> bool:
+        """A change of owner or mode touches the mark too, and leaves the time of its writing."""
+        if any(self._found.get(name, ())[:2] != stamp[:2] for name, stamp in stamps.items()):
+            return True
+        mark, was = next((self._found[n], its) for n, its in stamps.items() if not _is_ledger(n))
+        files = ((self._found[name], stamp) for name, stamp in stamps.items())
+        set_back = any(now.changed_ns not in (now.written_ns, its.changed_ns) for now, its in files)
+        return mark.written_ns != was.written_ns or (set_back and mark == was)
 
     def note_turn(self) -> None:
         """Once the ledger has `turn`. A power cut may lose the name, but an older one is true."""
@@ -116,7 +126,7 @@ class Place:
             return None
         found = self._look().items()
         return msgpack.encode(
-            {name: its[:2] for name, its in found if name == mark or _is_ledger(name)}
+            {name: its for name, its in found if name == mark or _is_ledger(name)}
         )
 
     def on_bound(self) -> None:
