@@ -70,12 +70,14 @@ def old_disk(sign):
 
 left_history = restores.test_nor_does_an_image_once_an_era_has_begun
 other_restore = partial(restores.test_a_copy_from_after_another_restore_is_set_aside, "last", True)
+lone_holder = partial(waits.test_a_saved_batch_is_counted_while_only_one_of_its_holders_runs, None)
+unaware_witnesses = restores.test_witnesses_that_were_retired_unawares_do_not_get_new_batches_erased
 
 MUTANTS = {
     "the origin fsyncs before it sends": Mutant(
         Writer._save,
-        "self._io.when_durable(partial(self._saves.start, summary, advances, done))",
-        "self._saves.start(summary, advances, done)",
+        "self._io.when_durable(start)",
+        "start()",
         saves.test_a_batch_lost_with_its_fsync_was_not_marked_as_seen,
     ),
     "a keeper fsyncs before it answers": Mutant(
@@ -625,7 +627,7 @@ MUTANTS = {
         Relay._review_asks,
         "item.shown[asker.bit]",
         "(-1, 0)",
-        tangles.test_a_radio_that_was_twice_out_of_range_catches_up,
+        lambda: [*map(tangles.test_a_radio_that_was_twice_out_of_range_catches_up, range(5))],
     ),
     "a copy calls the roll": Mutant(
         Recovery.__init__,
@@ -718,13 +720,19 @@ MUTANTS = {
         Roll.skip_rounds,
         "_UNHEARD_ROUNDS",
         "0",
-        restores.test_witnesses_that_were_retired_unawares_do_not_get_new_batches_erased,
+        partial(unaware_witnesses, False),
     ),
     "a claim in doubt awaits most craft": Mutant(
         Roll.trusted,
         "2 * len(heard) <= len(self._members.others)",
         "False",
         partial(restores.test_voters_that_were_retired_unawares_do_not_fork_a_stream, 2),
+    ),
+    "a batch with two keepers is announced before it is called saved": Mutant(
+        Saves._publish, "save.is_awaited", "False", lone_holder
+    ),
+    "an announcement is on disk": Mutant(
+        Ledger.put_published, "msgpack.encode(held.version)", 'b""', lone_holder
     ),
     "one unwritten reply at most": Mutant(
         Claims._takes_its_word,

@@ -67,7 +67,13 @@ class Script(Fleet):
         raise AssertionError("never decided")
 
     def lose(self, *rules):
-        """Each rule is (kinds of message, senders, receivers); None, or nothing, is any."""
+        """Each rule is (kinds of message, senders, receivers); None, or nothing, is any.
+
+        With GOSSIP lost, a sensor is told without announcements, as after its craft's restart.
+        """
+        for host in self.hosts:
+            if host.craft and any(rule[0] is GOSSIP for rule in rules):
+                host.craft._saves._outlasts_two = lambda save: True
 
         def among(address, hosts):
             return hosts is None or any(host.address == address for host in hosts)

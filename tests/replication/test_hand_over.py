@@ -173,7 +173,7 @@ def test_a_tail_that_is_not_on_a_keepers_disk_saves_no_batch():
     for keeper in sound, full:
         s.announce_roster(keeper)
     s.wait(5)
-    assert s.put(s.feed, 2) == "pending"
+    assert (s.put(s.feed, 2), s.counted(s.origin)) == ("pending", 1)
     s.boot(off)
     assert s.decide(s.feed, 2) == "saved"
 

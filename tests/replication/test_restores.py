@@ -141,14 +141,22 @@ def test_nor_does_an_image_once_an_era_has_begun():
     test_a_copy_from_a_history_that_the_fleet_has_left_harms_nothing(True, 10, "last", image=True)
 
 
-def test_witnesses_that_were_retired_unawares_do_not_get_new_batches_erased():
+TWICE = pytest.mark.xfail(reason="the first lost disk has skipped as many rounds", strict=True)
+
+
+@pytest.mark.parametrize("lost_before", [False, pytest.param(True, marks=TWICE)])
+def test_witnesses_that_were_retired_unawares_do_not_get_new_batches_erased(lost_before):
     s = Script(9, checker=RestoredChecker)
     unaware, s.others = s.others[3:], s.others[:3]
     for host in unaware:
         host.crash()
         s.retire(host.me, told=s.origin)
+    s.wait(2)
     for island in (s.others[:2], s.keepers[1:]):
         s.partition([s.origin, *island])
+        if lost_before and island == s.others[:2]:
+            s.wipe(s.origin)
+            s.boot(s.origin)
         s.wait(10)
         s.save(s.origin, within_s=8)
         s.mend()
@@ -320,6 +328,7 @@ def test_a_copy_asks_a_craft_whose_roll_call_may_have_ended():
         s.boot(host)
     s.wait(10)
     witness.crash()
+    witness.disk.checkpoint = s.monday[witness].checkpoint
     s.boot(s.last)
     assert s.clock.run_until(lambda: s.origin.craft.ready, 20)
     s.go_on(2)

@@ -26,6 +26,7 @@ def test_one_keeper_is_not_enough():
     s = Script()
     s.partition([s.origin, s.keepers[0]])
     assert s.put(s.feed, 2) == "pending"
+    assert s.counted(s.origin) == 1
     s.mend()
     assert s.decide(s.feed, 2) == "saved"
     s.end(batches=2)

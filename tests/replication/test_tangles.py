@@ -76,7 +76,7 @@ def test_a_batch_is_not_sent_again_while_a_far_keeper_answers():
     fleet.network.drops = lambda _, to, message: (
         isinstance(message, wire.Append) and sent.append(to)
     )
-    fleet.clock.run(30)
+    fleet.clock.run(60)  # With two keepers, a save takes two round trips.
     saved = len(fleet.sensors[0].saved_at) - before
     assert saved > 15
     assert sent.count(fleet.hosts[2].address) <= saved + 1
@@ -203,8 +203,9 @@ def test_gateways_that_met_by_radio_use_their_direct_link(left):
     fleet.spreads(30)
 
 
-def test_a_radio_that_was_twice_out_of_range_catches_up():
-    fleet, batches = Tangle("r" * 7), 0
+@pytest.mark.parametrize("seed", range(3))
+def test_a_radio_that_was_twice_out_of_range_catches_up(seed):
+    fleet, batches = Tangle("r" * 7, seed), 0
     for absent, present in ((70, 2), (50, 0)):
         fleet.join({}, clique(range(6)))
         for _ in range(absent):

@@ -105,9 +105,12 @@ def test_two_streams_of_one_round_are_finished():
     assert (summary.all_batches, summary.absorbed.listed) == (73, ())
 
 
-@pytest.mark.xfail(reason="one holder cannot tell a saved batch from one that is not", strict=True)
-def test_a_saved_batch_is_counted_while_only_one_of_its_holders_runs():
-    s = Script(7)
+RADIO = pytest.param(lambda a, b: True, id="radio")
+
+
+@pytest.mark.parametrize("in_range", [None, RADIO])
+def test_a_saved_batch_is_counted_while_only_one_of_its_holders_runs(in_range):
+    s = Script(7, in_range)
     holder, other, _ = s.keepers
     s.partition([s.origin, holder, other])
     assert s.put(s.feed, 2) == "saved"
@@ -116,5 +119,21 @@ def test_a_saved_batch_is_counted_while_only_one_of_its_holders_runs():
     s.mend()
     s.wait(RESIGN_AFTER_S + 5)
     s.boot(holder)
+    s.wait(30)
+    assert s.counted(s.others[0]) == 2
+
+
+@pytest.mark.parametrize("in_range", [None, RADIO])
+@pytest.mark.parametrize("off", range(3))
+def test_a_batch_that_three_keepers_took_is_counted_while_any_two_craft_are_off(in_range, off):
+    s = Script(7, in_range)
+    s.partition([s.origin, *s.keepers])
+    assert s.put(s.feed, 2) == "saved"
+    for host in (s.origin, *s.keepers):
+        host.crash()
+        assert not any(key.startswith("told/") for key in host.disk.records)
+    s.mend()
+    for host in (*s.keepers[:off], *s.keepers[off + 1 :]):
+        s.boot(host)
     s.wait(30)
     assert s.counted(s.others[0]) == 2

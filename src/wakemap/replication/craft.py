@@ -46,6 +46,7 @@ from wakemap.replication.state.registers import (
     Codec,
     Health,
     Lives,
+    Noted,
     Notice,
     Presence,
     Question,
@@ -422,6 +423,9 @@ class Craft:
     def _on_reply(self, craft: int, reply: Reply) -> None:
         if isinstance(reply, Lives):
             self._lineage.on_lives(reply)
+            return
+        if isinstance(reply, Noted):
+            self._saves.on_noted(craft, reply)
             return
         if isinstance(reply, Answer):
             self._roll.on_answer(craft, reply)

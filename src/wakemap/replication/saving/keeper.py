@@ -22,9 +22,11 @@ from wakemap.replication.saving.claims import NOTHING, Claims
 from wakemap.replication.saving.saves import Saves
 from wakemap.replication.state.registers import (
     EMPTY,
+    Announcement,
     Asking,
     Bid,
     Dismissal,
+    Noted,
     Pinned,
     Reply,
     Resignation,
@@ -159,13 +161,23 @@ class Keeper(Part):
         ):
             self._replica.offer(held)
 
-    def answer(self, craft: int, question: Dismissal | Bid | Tail) -> Reply | None:
+    def answer(self, craft: int, question: Dismissal | Bid | Tail | Announcement) -> Reply | None:
         """None for now, if the asker may know of a retirement that this craft does not."""
         if isinstance(question, Tail):
             return self._take_tail(craft, question)
         if not self._speaks_for(craft, question.stream):
             return None
+        if isinstance(question, Announcement):
+            return self._note(question)
         return self._vote(question) if isinstance(question, Bid) else self._resign(question)
+
+    def _note(self, told: Announcement) -> Noted | None:
+        held = self._held(told.stream)
+        if held is None or held.version != (told.epoch, told.n):
+            return None
+        self._ledger.put_published(held)
+        self._replica.offer(held)
+        return Noted(told)
 
     def _take_tail(self, craft: int, tail: Tail) -> Resignation | None:
         """As if it had been sent directly. On a card, only a resignation can acknowledge it."""

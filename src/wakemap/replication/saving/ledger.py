@@ -10,6 +10,7 @@
     kept/S      as a keeper of S: the lowest epoch that it takes, the summary that it holds, and a
                 leap back to the last one that it knows to be published
     .../S/I     the I-th batch after the summary in one of those three, as an `Advance`
+    told/S      the version that it was last asked to note as published: see `saves`
     bids/S      as a voter of S: the terms that it knows of
     absorbed/C  the streams of craft C that it has forgotten, and takes no further part in
     heir/S      the summary that absorbed them, which may be their only copy after a power cut
@@ -45,6 +46,7 @@ from wakemap.replication.state.registers import (
     SignedRoster,
     Summary,
     Term,
+    Version,
     Whole,
 )
 from wakemap.replication.state.streams import NONE_ABSORBED, Absorbed, Tombstones, owner
@@ -149,6 +151,10 @@ class Ledger:
                     self._read_kept(int(stream), msgpack.decode(value, type=_Kept))
                 case ["own" | "floor" | "kept" as kind, stream, _]:
                     self._read_advance(kind, int(stream), msgpack.decode(value, type=Advance))
+                case ["told", stream]:
+                    held = self.held(int(stream))
+                    if held and held.version == msgpack.decode(value, type=Version):
+                        self.published[held.key] = held.public()
                 case ["absorbed", craft]:
                     self.absorbed[int(craft)] = msgpack.decode(value, type=Absorbed)
                 case ["heir", _]:
@@ -259,6 +265,10 @@ class Ledger:
         """Whether a boot from this disk would count batch `n` without anybody's help."""
         return self._synced.get(stream, 0) >= n
 
+    def put_published(self, held: Summary) -> None:
+        self.published[held.key] = held.public()
+        self._io.write(f"told/{held.key}", msgpack.encode(held.version))
+
     def put_bids(self, stream: int, terms: tuple[Term, ...]) -> None:
         if terms != self.bids.get(stream):
             self.bids[stream] = terms
@@ -286,7 +296,7 @@ class Ledger:
         for stream in filter(is_gone, sorted({*chain(*self.by_stream)})):
             for table in self.by_stream:
                 table.pop(stream, None)
-            for kind in ("own", "floor", "kept", "bids", "heir"):
+            for kind in ("own", "floor", "kept", "told", "bids", "heir"):
                 self._replace(f"{kind}/{stream}", b"")
 
     def set_aside(self, crafts: Collection[int], me: int) -> None:

@@ -3,6 +3,10 @@
 It serves a fresh batch, a term's opening and a tail alike. A tail is a summary that somebody holds
 but that nobody is known to have published; it is sent again unchanged, never refolded.
 
+A keeper cannot tell whether its tail was saved, unless another keeper has it too. So a sensor is
+told only once any two craft may go off: a third keeper has the batch, or two have *noted* on their
+disks that it is published. That second round is made only while the third is missing or late.
+
 Anybody may publish a new stream's empty summary. So its writer goes by acknowledgements alone: they
 show that the stream is known, and cannot be left out when its round is finished.
 """
@@ -10,13 +14,22 @@ show that the stream is known, and cannot be left out when its round is finished
 from collections import Counter, defaultdict
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field
+from functools import partial
 
 from msgspec.structs import replace
 
 from wakemap.replication import wire
 from wakemap.replication.members.post import LONGEST_RETRY_S
 from wakemap.replication.part import Part, Shared
-from wakemap.replication.state.registers import EMPTY, Advance, Resignation, Summary, Version
+from wakemap.replication.state.registers import (
+    EMPTY,
+    Advance,
+    Announcement,
+    Noted,
+    Resignation,
+    Summary,
+    Version,
+)
 
 QUORUM = 2  # With the origin's, three disks: any two may be lost.
 
@@ -28,6 +41,11 @@ class _Save:
     """The last few batches that led to it, where they are known."""
     done: Callable[[], None]
     kept_by: set[int]
+    is_awaited: bool
+    """By a sensor."""
+    announced_to: set[int] | None = None
+    """None while it hopes for the third keeper."""
+    noted_by: set[int] = field(default_factory=set)
     misfits: Counter[int] = field(default_factory=Counter)
     """By keeper. After one it gets what the coarse body lacks: a round trip, for fewer bytes."""
     refused_by: set[int] = field(default_factory=set)
@@ -53,12 +71,13 @@ class Saves(Part):
         summary: Summary,
         advances: Sequence[Advance] = (),
         done: Callable[[], None] = lambda: None,
+        is_awaited: bool = False,
     ) -> None:
         """`summary` is on this craft's disk. `done` follows once it is published or superseded.
 
         It takes the place of an earlier save of the same stream.
         """
-        save = _Save(summary, advances, done, {self._members.me})
+        save = _Save(summary, advances, done, {self._members.me}, is_awaited)
         self._saves[summary.key] = save
         if not self._publish(save):
             self._send(save)
@@ -71,6 +90,11 @@ class Saves(Part):
             self._acknowledged[kept.stream][craft] = kept.epoch, kept.n
         if save := self._current(kept):
             save.kept_by.add(craft)
+            self._publish(save)
+
+    def on_noted(self, craft: int, noted: Noted) -> None:
+        if noted.written and (save := self._current(noted.announcement)):
+            save.noted_by.add(craft)
             self._publish(save)
 
     def on_need_whole(self, craft: int, need: wire.NeedWhole) -> None:
@@ -98,8 +122,14 @@ class Saves(Part):
             retry_s = min(timeout_s * (1 + save.tries / 4), LONGEST_RETRY_S)
             if self._io.now - save.sent_at > retry_s:
                 self._send(save)
+                if (
+                    save.is_awaited
+                    and self._replica.version(save.summary.key) == save.summary.version
+                ):
+                    save.announced_to = set()
+                    self._announce(save)
 
-    def _current(self, reply: wire.Kept | wire.NeedWhole) -> _Save | None:
+    def _current(self, reply: wire.Kept | wire.NeedWhole | Announcement) -> _Save | None:
         save = self._saves.get(reply.stream)
         return save if save and save.summary.version == (reply.epoch, reply.n) else None
 
@@ -130,6 +160,26 @@ class Saves(Part):
         save.sent_at = self._io.now
         save.tries += 1
 
+    def _announce(self, save: _Save) -> None:
+        """To each keeper that has it, and has not been told since the last try."""
+        summary, told = save.summary, save.announced_to or set()
+        if self._saves.get(summary.key) is save:
+            save.announced_to = told | save.kept_by
+            for keeper in self._members.serving(summary.keepers):
+                if keeper in save.kept_by - save.noted_by - told:
+                    self._post.ask(keeper, Announcement(summary.key, *summary.version))
+
+    def _outlasts_two(self, save: _Save) -> bool:
+        keepers = {*self._members.serving(save.summary.keepers)}
+        if len(keepers & save.kept_by) > QUORUM or len(keepers & save.noted_by) >= QUORUM:
+            return True
+        hoped = any(map(self._post.reaches, keepers - save.kept_by - save.refused_by))
+        if save.announced_to is not None or not hoped:
+            self._announce(save)
+        elif not self._post.short_range:  # There frames are dear, so it waits for the next try.
+            self._io.when_durable(partial(self._announce, save))
+        return False
+
     def _publish(self, save: _Save) -> bool:
         summary = save.summary
         if self._replica.version(summary.key) < summary.version or summary.version == EMPTY:
@@ -140,6 +190,9 @@ class Saves(Part):
             for keeper in keepers:
                 if self._post.reaches(keeper):
                     self._peers.tell(keeper, wire.Published(summary.key, *summary.version))
+        is_newest = self._replica.version(summary.key) == summary.version
+        if save.is_awaited and is_newest and not self._outlasts_two(save):
+            return False
         if self._saves.get(summary.key) is save:
             del self._saves[summary.key]
             save.done()

@@ -208,7 +208,8 @@ class Writer(Part):
         self.tip, self._sent_at = summary, self._io.now
         self._ledger.put_own(summary)
         done = partial(self._on_published, summary)
-        self._io.when_durable(partial(self._saves.start, summary, advances, done))
+        start = partial(self._saves.start, summary, advances, done, self._flight is not None)
+        self._io.when_durable(start)
 
     def _on_published(self, summary: Summary) -> None:
         """Publishing has written the floor."""

@@ -339,14 +339,27 @@ class Lives(_Note, frozen=True, tag=25):
     """None on a card, and from a craft that is not sure."""
 
 
+class Announcement(_Note, frozen=True, tag=26):
+    """To a keeper: write down that this version is published."""
+
+    stream: Stream
+    epoch: Epoch
+    n: Count
+
+
+class Noted(_Note, frozen=True, tag=27):
+    announcement: Announcement
+    written: bool = True
+
+
 class Tail(_Note, frozen=True, tag=7):
     """From one keeper to others out of its range: keep this unpublished summary, then resign."""
 
     whole: Whole
 
 
-Question = Dismissal | Bid | Call | Tail | Survey
-Reply = Resignation | Vote | Answer | Lives
+Question = Dismissal | Bid | Call | Tail | Survey | Announcement
+Reply = Resignation | Vote | Answer | Lives | Noted
 
 
 class Asking(_Note, frozen=True, tag=6):
