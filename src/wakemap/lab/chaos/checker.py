@@ -221,6 +221,7 @@ def _progress(history: History) -> Breaches:
         if mark.kind != "quiet" and (late := [c for c, s in waits.items() if s > PROGRESS_S]):
             yield f"{timing.name}: {len(late)} craft, such as {late[0]}, from {mark.at_s:.1f} s"
     living = set() if history.marked("lost") else set(history.quiet.craft)
+    living -= {craft for mark in history.marked("stranded") for craft in mark.craft}
     for offer, call in history.all_calls():
         if offer.craft in living and offer.valid and call.open and not call.told("unknown"):
             yield f"{offer.craft} never settled batch {offer.batch}, from {offer.at_s:.1f} s"

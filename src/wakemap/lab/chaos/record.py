@@ -29,6 +29,7 @@ MarkKind = Literal[
     "hidden",  # Only in records of earlier releases. It excuses nothing.
     "retired",  # Every other craft knows these to be retired.
     "lost",  # These craft are gone but not retired, so batches that they kept may stay in doubt.
+    "stranded",  # These restarted as a keeper of theirs may have gone, so their batches may too.
     "failure",  # These craft did what the note says: ended, say, or logged a traceback.
     "quiet",  # Inputs have stopped and links are whole. These craft must agree.
 ]

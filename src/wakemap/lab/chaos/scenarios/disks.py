@@ -176,4 +176,4 @@ async def lost_origin(stage: Stage) -> None:
     await stage.cut([], "heal")
     await stage.restart(holders[2:])
     await stage.heal()
-    await stage.administer("retire", *stage.trial.witness.names(holders[:2]))
+    stage.mark("stranded", holders[2:])
