@@ -15,7 +15,7 @@ Each `bug-NAME.md` says who found one bug, how it showed, its cause, its fix and
 - [Why the remaining waits are needed](waits.md)
 - [Spreading on any links](spreading-on-any-links.md)
 - [Lanes that cross](crossing-lanes.md)
-- [Rows in any order, on any clock](order-and-clocks.md)
+- [Rows in any order, on any clock](order-and-clocks.md), and then [a book for each clock](books-of-time.md)
 - [A row leaves the disk only once its fate is known](a-rows-fate.md)
 - [The same bytes are the same rows](same-bytes.md)
 

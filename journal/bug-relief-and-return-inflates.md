@@ -1,6 +1,5 @@
-# A craft that is relieved and comes back inflates the long run
+# A craft that was relieved and came back counted the long run twice
 
-An independent model that read the new clock found it: 30 vessels for 20 in `period=all`, as in 0.5.0. A piece's water counts as watched for its own stream's
-time and what others watched after it, but not what they watched during its outage. It is open, and was not tried. A body tells only its last outage.
+An independent model that read the repairs to the clock found it: 30 vessels for 20. A reader knew only how long each stream had watched, so it could not tell turns from watching side by side. A body now lists its last eight outages, and the reader takes the union. See [books of time](books-of-time.md).
 
-**Test.** `test_a_craft_that_is_relieved_and_comes_back_counts_the_long_run_once` in `tests/model/test_open_faults.py` is expected to fail.
+**Test.** `tests/model/test_watching.py`, `test_craft_that_take_turns_count_the_lane_once`.

@@ -1,5 +1,7 @@
 # Rows in any order, on any clock
 
+The first repair. [A book for each clock](books-of-time.md) has since replaced its one table and its undoing.
+
 **Problem.** An independent model that tested the answers found ten ways to get a plainly wrong map from time alone.
 A backlog made 2,056 vessels of 20. One row an hour ahead put a busy lane to sleep. Last month's file redated today's lane.
 They had three causes.

@@ -7,7 +7,7 @@ from wakemap import model
 from wakemap.batch import Batch
 from wakemap.model.learn import moments, paths
 from wakemap.model.publish import body as bodies
-from wakemap.model.publish.clock import Outside
+from wakemap.model.publish.placing import Outside
 from wakemap.model.publish.statistics import Component, Statistics
 
 

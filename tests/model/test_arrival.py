@@ -4,6 +4,7 @@ from functools import cache
 
 import numpy as np
 import pytest
+from mixes import described
 from passages import HOUR_S, START_T, Fleet, cut, in_order, lane
 from sizes import FULL
 
@@ -29,16 +30,6 @@ def story(seed):
     return lanes, rng.choice([20, 60])
 
 
-def described(fleet, south_of_m=20_000):
-    """By lane: its state, its vessels now and in the long run, and its first and last time."""
-    ever, now = fleet.map("all"), fleet.map()
-    found = [p for p in ever.patterns if p.extent[1] < south_of_m]
-    return [
-        (p.state, now.resolve(p.id).vessels, p.vessels, p.first_seen, p.last_seen)
-        for p in sorted(found, key=lambda pattern: pattern.extent[1])
-    ]
-
-
 def assert_alike(found, right):
     assert [each[0] for each in found] == [each[0] for each in right]
     for own, true in zip(found, right, strict=True):
@@ -57,14 +48,11 @@ def truth(seed):
 
 
 def followed(seed, fold):
-    """As `described`, once `fold` has had each live batch. But the vessels now are the mean of the
-    last ten batches, since a pulse is rounded in steps of a sixth."""
-    fleet, batches, seen = Fleet(), live(seed), []
-    for number, batch in enumerate(batches):
+    """As `described`, once `fold` has had each live batch."""
+    fleet = Fleet()
+    for batch in live(seed):
         fold(fleet, batch)
-        seen += [described(fleet)] if number >= len(batches) - 10 else []
-    now = np.mean([[each[1] for each in lanes] for lanes in seen], axis=0)
-    return [(own[0], vessels, *own[2:]) for own, vessels in zip(seen[-1], now, strict=True)]
+    return described(fleet)
 
 
 @cache
@@ -113,10 +101,7 @@ def two_receivers(rng, batches, _):
 @pytest.mark.parametrize(
     "order", [late, resent, backlog, files_in_any_order, a_file_for_each_lane, two_receivers]
 )
-def test_the_order_of_arrival_does_not_matter(order, seed, request):
-    if (order, seed) == (late, 5):
-        reason = "A pulse that is 3% off rounds to its next step, which moves `vessels` by 11%."
-        request.applymarker(pytest.mark.xfail(reason=reason))
+def test_the_order_of_arrival_does_not_matter(order, seed):
     batches = order(np.random.default_rng(seed), live(seed), story(seed)[0])
     assert [each[0] for each in truth(seed)] == ["active", "dormant", "active"]
     assert_alike(described(Fleet().fold("craft", *batches)), truth(seed))

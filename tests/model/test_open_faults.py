@@ -51,36 +51,29 @@ def test_twelve_crossing_lanes_that_are_replaced_in_turn_are_always_twelve(seed)
         assert len(fleet.fold("craft", *cut(rows)).map().patterns) in (12, 13)
 
 
-def test_a_lone_sensor_that_comes_back_in_1970_faster_than_real_time_is_the_present():
+def test_a_craft_that_has_moved_to_other_water_no_longer_watches_the_first():
     rng = np.random.default_rng(0)
-    before, after = (in_order(lane(rng, MIDDLE, way, (0, 2), an_hour=120)) for way in (6, 6j))
-    after = after - START_T * TIME
-    fleet = Fleet().fold("craft", *cut(before, 60), *cut(after, 60))
-    assert [round(p.course_deg / 90) % 4 for p in fleet.map().patterns] == [0]
-
-
-def test_a_second_sensor_that_is_nearly_as_busy_and_hours_ahead_counts_on_the_same_lane():
-    rng, fleet = np.random.default_rng(0), Fleet()
-    right = cut(in_order(lane(rng, MIDDLE, 6, (0, 2), an_hour=200)), 60)
-    wrong = cut(in_order(lane(rng, MIDDLE, 6, (0, 2), an_hour=170)), 60)
-    for own, other in zip(right[10:110], wrong[10:110], strict=True):
-        fleet.fold("craft", own, other + 5 * HOUR_S * TIME)
-    assert sum(p.vessels for p in fleet.map().patterns) == pytest.approx(
-        370 * 433 / HOUR_S, rel=0.25
+    here, there = (
+        in_order(lane(rng, middle, 6, (day, day + 2), an_hour=120))
+        for middle, day in ((MIDDLE, 0), (MIDDLE + 20_000, 24))
     )
+    fleet = Fleet().fold("craft", *cut(here[here[:, 0] < START_T + 2 * HOUR_S]), *cut(there))
+    assert [p.state for p in fleet.map("all").patterns] == ["active", "active"]
 
 
-def test_a_craft_that_is_relieved_and_comes_back_counts_the_long_run_once():
-    rows, fleet = in_order(lane(np.random.default_rng(0), MIDDLE, 6, (0, 3), an_hour=200)), Fleet()
-    for batch in cut(rows[rows[:, 0] < START_T + 3 * HOUR_S], 60):
-        fleet.fold("relief" if (batch[0, 0] - START_T) // HOUR_S == 1 else "first", batch)
-    assert fleet.map("all").patterns[0].vessels == pytest.approx(200 * 433 / HOUR_S, rel=0.2)
+def test_an_outage_of_all_craft_is_not_watched_however_few_vessels_each_had():
+    rows = in_order(lane(np.random.default_rng(0), MIDDLE, 6, (0, 7), an_hour=120, length_m=3000))
+    hours, fleet = (rows[:, 0] - START_T) / HOUR_S, Fleet()
+    rows = rows[(hours < 1) | (hours > 6) & (hours < 7)]
+    for craft in range(12):
+        own = rows[(rows[:, 1] - MIDDLE.real + 1500).clip(0, 2999) // 250 == craft]
+        fleet.fold(str(craft), *cut(own))
+    vessels = sum(p.vessels for p in fleet.map("all").patterns)
+    assert vessels == pytest.approx(120 * 500 / HOUR_S, rel=0.2)
 
 
-def test_a_relief_that_sees_only_empty_water_on_a_lane_puts_it_to_sleep():
-    rows = in_order(lane(np.random.default_rng(0), MIDDLE, 6, (0, 2), an_hour=120))
-    fleet = Fleet().fold("first", *cut(rows[rows[:, 0] < START_T + 2 * HOUR_S]))
-    for t in START_T + np.arange(2 * HOUR_S, 5 * HOUR_S, 120):
-        boats = [[t, 15_000 + side, 22_000 + side, 0, 0, 3000 + side] for side in (-2000, 2000)]
-        fleet.fold("relief", np.array(boats, float))
-    assert not fleet.map().patterns
+def test_two_sensors_of_one_craft_that_use_the_same_ids_both_count():
+    rows = in_order(lane(np.random.default_rng(0), MIDDLE, 6, (0, 1), an_hour=120))
+    fleet = Fleet().fold("craft", *cut(rows), *cut(rows + 10_000 * np.eye(6)[2]))
+    first, second = (p.vessels for p in fleet.map("all").patterns)
+    assert first == pytest.approx(second, rel=0.2)

@@ -334,9 +334,13 @@ def test_the_vessels_follow_a_harbour_that_breathes_and_its_thin_lanes_last_the_
     assert list(sea.states().values()) == ["active"] * 2
 
 
-def test_a_few_slow_vessels_are_no_change_of_speed():
+@pytest.mark.parametrize("seed", SEEDS)
+def test_a_few_slow_vessels_are_no_change_of_speed(seed):
     thin = replace(LANE, vessels_an_hour=6)
-    sea = Sea().sail([thin], 24, 1200).sail([replace(thin, speed_m_s=5)], 0.5)
+    sea = Sea(seed).sail([thin], 24, 1200)
+    slow = replace(LANE, speed_m_s=5).voyages(sea.rng, 1800, 30) + sea.now * TIME
+    sea.under_way = np.vstack([sea.under_way, slow[np.isin(slow[:, 5], np.unique(slow[:, 5])[:3])]])
+    sea.sail([], 0.5)
     assert sea.ask(thin)[2] == sea.ask(thin, period="all")[2]
 
 

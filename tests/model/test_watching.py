@@ -60,3 +60,76 @@ def test_a_silent_stream_that_is_dated_ahead_sets_nobodys_time(off_s):
             fleet.fold("closing", *closing[number : number + 1])
     assert sorted(p.state for p in fleets[1].map("all").patterns) == ["active", "dormant"]
     assert vessels(fleets[1]) == pytest.approx(vessels(fleets[0]), rel=0.05)
+
+
+def minutes_of(rows, hours):
+    return cut(rows[(rows[:, 0] > START_T) & (rows[:, 0] < START_T + hours * HOUR_S)], 120)
+
+
+@pytest.mark.parametrize("seed", SEEDS[:3])
+@pytest.mark.parametrize("shift_s", [600, 1800, HOUR_S])
+def test_craft_that_take_turns_count_the_lane_once(shift_s, seed):
+    alone, turns = Fleet(), Fleet()
+    for batch in minutes(np.random.default_rng(seed), HERE, 4.3):
+        alone.fold("first", batch)
+        turns.fold(("first", "relief")[int(batch[0, 0] - START_T) // shift_s % 2], batch)
+    assert vessels(turns) == pytest.approx(vessels(alone), rel=0.1)
+
+
+def test_craft_that_share_a_lane_and_their_nights_off_count_all_of_it():
+    alone, shared = Fleet(), Fleet()
+    for day in range(12):
+        for batch in minutes(np.random.default_rng(day), HERE, 0.4):
+            alone.fold("first", batch := batch + day * 24 * HOUR_S * np.eye(6)[0])
+            for half in 0, 1:
+                shared.fold(str(half), batch[batch[:, 5] % 2 == half])
+    assert vessels(shared) == pytest.approx(vessels(alone), rel=0.1)
+
+
+@pytest.mark.parametrize("boats_m", [(-2000, 2000), (100,)], ids=["around it", "within it"])
+def test_a_relief_that_sees_only_empty_water_on_a_lane_puts_it_to_sleep(boats_m):
+    rows = in_order(lane(np.random.default_rng(0), HERE, 6, (0, 2), an_hour=120))
+    fleet = Fleet().fold("first", *minutes_of(rows, 2))
+    for t in START_T + np.arange(2 * HOUR_S, 5 * HOUR_S, 120):
+        boats = [[t, HERE.real + side, HERE.imag + side, 0, 0, 3000 + side] for side in boats_m]
+        fleet.fold("relief", np.array(boats, float))
+    assert [p.state for p in fleet.map("all").patterns] == ["dormant"]
+
+
+def test_a_neighbour_that_never_saw_a_lane_does_not_watch_it_whatever_lies_around_it():
+    rng, fleet = np.random.default_rng(0), Fleet()
+    fleet.fold("failed", *minutes(rng, HERE, 1))
+    for t in START_T + np.arange(0, 3 * HOUR_S, 120):
+        boats = [
+            [t, HERE.real + side, HERE.imag + side, 0, 0, 3000 + side] for side in (-3000, 3000)
+        ]
+        fleet.fold("neighbour", np.array(boats, float))
+    assert [p.state for p in fleet.map("all").patterns] == ["active"]
+
+
+def test_a_relief_on_one_lane_also_watches_those_that_had_closed_or_were_yet_to_open():
+    rng, alone, relieved = np.random.default_rng(0), Fleet(), Fleet()
+    lanes = [
+        lane(rng, HERE + north, 6, hours, 30, an_hour=120)
+        for north, hours in ((0, (-0.2, 3)), (6000j, (-0.2, 0.8)), (-6000j, (2, 3)))
+    ]
+    for number, batch in enumerate(minutes_of(in_order(*lanes), 3)):
+        alone.fold("first", batch)
+        relieved.fold("first" if number < 36 else "relief", batch)
+    right, found = (
+        sorted(f.map("all").patterns, key=lambda p: p.extent[1]) for f in (alone, relieved)
+    )
+    assert [p.state for p in found] == [p.state for p in right] == ["active", "active", "dormant"]
+    assert [p.vessels for p in found] == pytest.approx([p.vessels for p in right], rel=0.1)
+
+
+def test_a_craft_whose_sector_is_narrowed_has_still_watched_the_rest():
+    rng, alone, parted = np.random.default_rng(0), Fleet(), Fleet()
+    rows = in_order(lane(rng, HERE, 6, (-0.6, 4), 60, an_hour=60, length_m=12_000))
+    for batch in minutes_of(rows, 4):
+        alone.fold("0", batch)
+        thirds = (batch[:, 1] - HERE.real + 6000).clip(0, 11_999) // 4000
+        thirds *= batch[0, 0] > START_T + 2 * HOUR_S
+        for third in np.unique(thirds):
+            parted.fold(f"{third:.0f}", batch[thirds == third])
+    assert vessels(parted) == pytest.approx(vessels(alone), rel=0.1)

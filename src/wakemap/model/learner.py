@@ -22,7 +22,7 @@ from wakemap.model.learn.tracks import Tracks
 from wakemap.model.learn.weights import Weigher
 from wakemap.model.publish import body as bodies
 from wakemap.model.publish.body import REST, STRAY
-from wakemap.model.publish.clock import Outside
+from wakemap.model.publish.placing import Outside
 from wakemap.model.publish.statistics import Component, Statistics
 from wakemap.model.settings import learn as settings
 
@@ -129,12 +129,9 @@ class Learner:
         new = None if batch.track is None else memory.weigher.are_new(batch.t, batch.track)
         outside = Outside(hint.fleet_t, hint.steady_s)
         dates = statistics.when(batch, outside, memory.tracks.sailed_on, new)
-        if dates.moved:
-            memory.tracks.redate(*dates.moved)
-            memory.weigher.forget()
         rows, ids = memory.tracks.follow(replace(batch, t=dates.t)), batch.track
         seconds = rows.seconds if ids is None else memory.weigher.weigh(dates.t, ids)
-        t = statistics.cover(batch, dates, seconds, hint.fleet_t)
+        t = statistics.cover(batch, dates, seconds)
 
         filed = memory.tracks.atoms["component"]
         earlier = memory.tracks.atoms["rows"] - np.bincount(rows.atom, minlength=len(filed))
@@ -180,6 +177,7 @@ class Learner:
     def _heed(self, hint: Hint) -> None:
         if hint.generation > self._statistics.generation:
             self._statistics.discard(hint.generation)
+            self._memory.weigher.forget()
             self._memory = _Memory(weigher=self._memory.weigher, stamp=self._memory.stamp)
         for key, adopted in hint.adopted:
             if key >= FIRST_PIECE and key in self._statistics.components:

@@ -20,7 +20,12 @@ def offset_s(atoms: NDArray[np.void], interval_s: float, rows: Batch, now: int) 
     """What to add to the rows' times, if by their places most of them come soon after `now`."""
     early = rows.t <= rows.t.min() + min(_FIRST_S, np.inf if rows.track is not None else interval_s)
     rows = rows[early & (np.hypot(rows.vx, rows.vy) > 2 * settings.MOVING_M_S)]
-    atoms = atoms[(atoms["live"] > 0) & (atoms["last_t"] > now - settings.GAP_S)]
+    if rows.track is not None:  # A ferry is at the same place after each round of its timetable.
+        row, atom = (rows.track[:, None] == atoms["track"]).nonzero()
+        back = rows.vx[row] * atoms["z"][atom, 2] + rows.vy[row] * atoms["z"][atom, 3] < 0
+        rows = rows[~np.isin(rows.track, rows.track[row[back]])]
+    ago_s = now - atoms["last_t"]
+    atoms = atoms[(atoms["live"] > 0) & (ago_s < settings.GAP_S) & (ago_s > -SLACK_S)]
     if rows.track is None:
         names, longest_s = np.arange(len(rows)), 4 * interval_s
         row, atom = np.indices((len(rows), len(atoms))).reshape(2, -1)

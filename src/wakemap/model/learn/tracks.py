@@ -171,11 +171,6 @@ class Tracks(msgspec.Struct):
     def sailed_on(self, rows: Batch, now: int) -> float | None:
         return sailing.offset_s(self.atoms, self.interval_s, rows, now)
 
-    def redate(self, after_t: float, by_s: int) -> None:
-        moved = self.atoms["last_t"] >= after_t
-        for name in "first_t", "last_t":
-            self.atoms[name][moved] -= by_s
-
     @property
     def interval_s(self) -> float:
         return float(self.sensor[2]) if self.sensor_rows else 1.0

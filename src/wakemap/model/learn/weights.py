@@ -65,8 +65,9 @@ class Weigher(msgspec.Struct):
         return np.not_equal(t, latest)
 
     def forget(self) -> None:
-        """Of times that no longer hold."""
-        self.once, self.known = {}, {}
+        """Of what was paid, since those rows are gone and may come again. Tracks still go on."""
+        for paid in (*self.once.values(), *self.known.values()):
+            paid[:] = paid[-1:] * 2
 
 
 def _pay(paid: Paid, t: float) -> float:

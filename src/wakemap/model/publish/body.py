@@ -57,7 +57,7 @@ FIELDS = {
     "recent": (-32, 255),
     "now_speed": (-511, 511),
     "recent_speed": (-511, 511),
-    "drift": (0, 63),
+    "drift": (0, 4095),
 }
 PULSE = list(FIELDS)[5:]
 

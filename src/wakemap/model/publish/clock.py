@@ -1,19 +1,7 @@
-"""When a stream's rows were measured, given that they come in any order and some clocks are wrong.
+"""Dates a stream's batches, which may come in any order and from any clock.
 
-A row's own time is believed. One that is older than the stream's is *history*: it counts at its
-date, and ages nothing. The exceptions rest on evidence, and no sender has to mark anything:
-
-    the rows                        the evidence                            they count
-    a few of a batch                the rest of it lies elsewhere           with the rest
-    one batch, days ahead           no second has followed it               from now on
-    few, in time not yet watched    a busier sensor has not gone there      in the long run only
-    on a second clock               they keep in step with the stream's     as now
-    on a clock that stands          their vessels repeat at one time        at the usual pace
-    on a clock that stepped back    their vessels sail on; or they keep in  from now on
-                                    step with the fleet, or with real time
-
-A step back that undoes a leap, lands on the fleet's time, or outlasts all before it, shows that the
-earlier dates were wrong. Those are then moved instead.
+Each batch belongs to a run, and each run keeps its own book on its own clock. `placing` then says
+where the books lie. Nothing is lost by a move, so it does no harm if that is found out late.
 """
 
 import math
@@ -26,80 +14,65 @@ import numpy as np
 from numpy.typing import NDArray
 
 from wakemap.area import Floats
-from wakemap.batch import Batch
+from wakemap.batch import MAX_ROWS, Batch
+from wakemap.model.learn.weights import LEAST_S
 from wakemap.model.publish.body import MAX_TIME_S
-from wakemap.model.publish.runs import Run, bulk_of
-from wakemap.model.publish.watched import Watched
+from wakemap.model.publish.book import Book, laid
+from wakemap.model.publish.placing import Outside, Placing
+from wakemap.model.publish.runs import MAX_RUNS, Run, bulk_of, fast_memory_s
+from wakemap.model.publish.timeline import Timeline
 from wakemap.model.settings import present as settings
 
-_MAX_RUNS = _MAX_LEAPS = 8
+_MOST_IDLE = 1024
+"""Batches of other runs, after which a run's book is closed. An open one costs time."""
 _TRIALS = 8
 """The batches of a run that are asked whether their vessels sail on. One may hold too few."""
 
-
 SailedOn = Callable[[Batch, int], float | None]
 """What to add to some rows' times if their vessels are those last seen at a time, farther on."""
-
-
-class Outside(NamedTuple):
-    """Two more clocks that rows may keep in step with. Zero is unknown."""
-
-    fleet_t: int = 0
-    steady_s: int = 0
 
 
 class Dates(NamedTuple):
     """Of a batch, before its rows are weighed."""
 
     t: Floats
-    """By their sensor's clock, less its steps."""
+    """For the tracker: by their sensor's clock, less its steps."""
+    shift_s: float
+    """What has been added for those."""
     bulk: NDArray[np.bool_]
-    confirmed: bool
-    """Or else the batch lies far ahead, and is taken to follow on."""
-    moved: tuple[float, int] | None
-    """From which time on the stream's dates have just been moved back, and by how much."""
+    sailed_s: float
+    """How far it lies behind the vessels that it shows sailing on, or zero."""
+    outside: Outside
 
 
 class Tick(NamedTuple):
-    """What a batch means for the stream's time. The arrays have an entry for each row."""
+    """What a batch means for the stream's time."""
 
+    book: Book
     t: Floats
-    age_s: Floats
-    """Watched since. It is infinite for a row that says nothing of the present."""
+    """Of each row, on that book's clock."""
     firm: NDArray[np.bool_]
-    """Whether its date is its own."""
-    before_t: int
-    at_t: int
-    """The batch stands for the time between these two."""
+    """Whether each row's date may begin a life."""
+    step_s: float
+    """The watched time that the batch stands for,"""
+    age_s: float
+    """and that since."""
+    passed_s: float
+    """By how much it has moved the present on."""
 
 
-class Clock(msgspec.Struct):
-    watched: Watched = msgspec.field(default_factory=Watched)
-    runs: list[Run] = []
-    """The last batch's is last."""
-    leaps: list[tuple[int, int]] = []
-    """The latest leaps ahead: where each landed, and how long it was."""
-    waiting_t: float = math.inf
-    """Since when, by their own clock, batches have come that did not move the stream's time."""
-    at_t: int = 0
-    """The latest time of the last batch that was believed."""
-    far_t: float = 0.0
-    """That of the last one that lay far ahead."""
-    offset_t: int = 0
-    """The stream's time when two batches last differed in their offsets."""
+class Clock(Timeline):
     row_s: float = 0.0
     """The usual time that goes by for each row."""
-    lag_s: int = 0
-    """By how much the stream's time lags the fleet's, while it is live."""
+    at_t: float = 0.0
+    """The latest time of the last batch."""
 
-    @property
-    def now(self) -> int:
-        return self.watched.now
-
-    @property
-    def since_t(self) -> int:
-        """When it would have begun, had it watched without a break."""
-        return max(self.now - self.watched.seconds + 1, 0)
+    def succeed(self, other: "Clock") -> None:
+        """Goes on with another stream's sensors."""
+        for run in self.runs:
+            self.closed.close(run.book)
+        self.runs = [msgspec.structs.replace(r, book=Book(r.book.offset_s)) for r in other.runs]
+        self.row_s, self.lag_s = other.row_s, other.lag_s
 
     def date(
         self, batch: Batch, outside: Outside, sailed_on: SailedOn, new: NDArray[np.bool_] | None
@@ -107,168 +80,109 @@ class Clock(msgspec.Struct):
         """`new` are the rows that repeat no earlier one, if that is known."""
         bulk = bulk_of(batch := replace(batch, t=batch.t.clip(0, MAX_TIME_S)), new)
         first, last = float(batch.t[bulk].min()), float(batch.t[bulk].max())
-        confirmed = first < self.now + settings.DOUBTED_S or self._confirms(first, last)
-        if not confirmed:
-            batch = replace(batch, t=batch.t + (self.now - first))
-            first, last = float(self.now), last + (self.now - first)
-        previous, run = self.runs[-1:], self._run(first, last)
-        # So that real time has no part in the state while all is in order.
-        steady_s = outside.steady_s * (last + run.offset_s < self.now - settings.SLACK_S)
-        run.advance(batch, first, last, (self.now, outside.fleet_t, steady_s))
-        if not 0 <= last - self.waiting_t <= settings.QUIET_S:
-            self.waiting_t = last if last - first <= settings.GAP_S else first
+        previous, run = self.runs[-1:], self._run(batch, first, last, outside.fleet_t)
+        run.advance(batch, first, last, (self.now, *outside))
         alone = not previous or previous[0] is run or previous[0].stands
-        t, moved = run.times(batch, self.row_s, alone), None
-        if t[bulk].max() + run.offset_s < self.now - settings.SLACK_S:
-            by_s = self._due_offset(run, batch[bulk], last, outside, sailed_on)
+        batch, sailed_s = replace(batch, t=run.times(batch, self.row_s, alone)), 0.0
+        run.trials = run.trials + 1 if run.end_t < self.now - settings.SLACK_S else 0
+        for other in self.current(but=run) if 0 < run.trials <= _TRIALS else ():
+            by_s = sailed_on(batch[bulk], int(other.tracker_t))
             if by_s is not None:
-                run.offset_s, self.offset_t = by_s - run.stood_s, self.now
-                run.seen_t, run.doubted = (-math.inf, -math.inf), []
-            moved = self._redate(run, by_s is not None)
-        elif run.offset_s and run.leads:
-            outlasts = 2 * self.watched.since(self.offset_t) > self.watched.seconds
-            on_time = outside.fleet_t and not self.lag_s
-            moved = self._move_all(run) if outlasts and not on_time else None
-        if previous and previous[0].offset_s != run.offset_s:
-            self.offset_t = self.now
-        return Dates((t + run.offset_s).clip(0, MAX_TIME_S), bulk, confirmed, moved)
+                behind_s = by_s - other.shift_s + other.book.offset_s - run.book.offset_s
+                if behind_s > settings.SLACK_S:
+                    run.shift_s, sailed_s = by_s, behind_s
+                break
+        shift_s, far = run.shift_s, first + run.book.offset_s > self.now + settings.DOUBTED_S
+        for other in self.current(but=run)[:1] if far and last - first <= settings.GAP_S else ():
+            shift_s = other.tracker_t - first  # One such batch must not break the tracks.
+        return Dates(batch.t + shift_s, shift_s, bulk, sailed_s, outside)
 
-    def tick(self, dates: Dates, seconds: Floats, fleet_t: int) -> Tick:
+    def tick(self, dates: Dates, seconds: Floats) -> Tick:
         """Takes the batch that was last dated, with its weights, for watched time."""
-        run, watched, now, (t, bulk, *_) = self.runs[-1], self.watched, self.now, dates
-        first, last = int(t[bulk].min()), int(t[bulk].max())
-        spans, lead = run.sight(t[bulk], seconds[bulk]), self._lead
-        if lead and lead is not run:
-            goes_on = run.t - self.waiting_t <= max(lead.stride_s - run.step_s / 2, 0)
-            if goes_on and self._is_second_clock(run, lead, last):
-                run.doubted, run.is_second = [], True
-                t = np.where(bulk, t + (now - last), now).clip(0)
-                return Tick(t, now - t.clip(max=now), bulk, now - math.ceil(run.step_s), now)
-            if run.is_second and watched.holds(last):  # Its rows have stood for that time already.
-                return Tick(t.clip(max=now), np.full(len(t), np.inf), bulk, now, now)
-            if self._is_doubted(run, lead, last):
-                run.doubted = (run.doubted + spans)[-_TRIALS:]
-                return Tick(t.clip(max=now), np.full(len(t), np.inf), ~np.ones_like(bulk), now, now)
-        watched.join(run.doubted + spans)
-        run.doubted = []
-        if last > now:
-            self._advance(run, now, first, len(t), fleet_t)
+        run, bulk, front = self.runs[-1], dates.bulk, self.front
+        t, book, was_t = (dates.t - dates.shift_s).round(6), run.book, front.watched.now
+        last, before_t = int(t[bulk].max()), book.watched.now
+        if run.stands and last <= before_t and any(each.idle == 1 for each in self.runs):
+            return Tick(front, np.full(len(t), float(was_t)), bulk, 0, 0, 0)  # By another's time.
+        if run.end_t < self.now:  # Late rows weigh little, but show as many vessels in sight.
+            seconds = np.where(seconds > LEAST_S, seconds, run.report_s)
+        spans = run.sight(t[bulk], seconds[bulk])
+        book.watch(spans, fast_memory_s(float(seconds.mean())))
+        filed = 2 * len(t) > MAX_ROWS and run.step_s > settings.THIN_S
+        Placing(self, dates.outside).place(dates.sailed_s, filed)
+
+        self.watched = laid(self.books)
+        began_t = before_t if 0 <= before_t < last else spans[0][0]
+        times = was_t + front.offset_s, began_t + book.offset_s, last + book.offset_s
+        passed_s, began_s, age_s = self.watched.since(np.array(times, float)).tolist()
+        if passed_s > 0 == age_s:
+            began_s = passed_s
+            self._lead(run, len(t), dates.outside.fleet_t)
+        step_s, age_s = began_s - age_s, age_s * (not self.is_abreast(run))
+        return Tick(book, *self._with_strays(run, t, bulk), step_s, age_s, passed_s)
+
+    def _with_strays(
+        self, run: Run, t: Floats, bulk: NDArray[np.bool_]
+    ) -> tuple[Floats, NDArray[np.bool_]]:
+        """The rows' times, and which are firm. Those that are not of the bulk are dated with it."""
         # Rows that end the last batch's time are no strays, if this one has left that time.
-        apart_s = np.abs(t - self.at_t)
-        firm = bulk | (apart_s <= settings.GAP_S) & (apart_s[bulk].min() > settings.GAP_S)
-        self.at_t = last
-        ahead = ~firm & (t > last)  # They may be the first of a later time, unless they recur.
-        t, firm = np.where(firm, t, last), ~ahead | run.had_strays
-        run.had_strays = bool(ahead.any())
-        before_t = now if last > now else spans[0][0]
-        return Tick(t, watched.since(t).clip(0), firm & dates.confirmed, before_t, last)
+        apart_s, self.at_t = np.abs(t - self.at_t), float(t[bulk].max())
+        own = bulk | (apart_s <= settings.GAP_S) & (apart_s[bulk].min() > settings.GAP_S)
+        ahead = ~own & (t > self.at_t)  # They may be the first of a later time, unless they recur.
+        firm, run.had_strays = ~ahead | run.had_strays, bool(ahead.any())
+        return np.where(own, t, math.floor(self.at_t)), firm
 
-    def succeed(self, other: "Clock") -> None:
-        """Goes on with another stream's sensors."""
-        self.runs, self.row_s, self.lag_s = other.runs, other.row_s, other.lag_s
-
-    @property
-    def _lead(self) -> Run | None:
-        """The run that last moved the stream's time."""
-        return next((run for run in self.runs if run.leads), None)
-
-    def _confirms(self, first: float, last: float) -> bool:
-        """Whether a batch that lies far ahead is long, or not the first there."""
-        again, self.far_t = abs(first - self.far_t) <= settings.QUIET_S, last
-        return again or self.now < 0 or last - first > settings.GAP_S or self._lead is None
-
-    def _run(self, first: float, last: float) -> Run:
-        runs = self.runs[::-1]
-        if fitting := [run for run in runs if run.is_followed_by(first, last)]:
-            run = min(fitting, key=lambda each: abs(first - each.t))
+    def _run(self, batch: Batch, first: float, last: float, fleet_t: int) -> Run:
+        near = [run for run in self.runs[::-1] if abs(first - run.t) <= settings.QUIET_S]
+        near.sort(key=lambda run: abs(first - run.t))
+        tracks = set() if batch.track is None else set(batch.track.tolist())
+        if own := {run.book.offset_s for run in near if not tracks.isdisjoint(run.tracks)}:
+            # A run with the same vessels is of the same sensor, so one on another clock is not.
+            near = [run for run in near if run.book.offset_s in own or not run.book.offset_s]
+        fitting = [run for run in near if run.is_followed_by(first, last)]
+        fitting += [run for run in near[:1] if first > run.t and self._goes_on(run, first)]
+        if fitting:  # A clock that is behind may pass the time at which an old run ended.
+            run = min(fitting, key=lambda run: not run.is_sending)
         else:
-            near = [each for each in runs if abs(first - each.t) <= settings.QUIET_S]
-            run = Run.after(min(near, key=lambda each: abs(first - each.t), default=None), first)
-            run.offset_s *= first < self.now - settings.GAP_S  # Or its clock has been put right.
+            run = Run.after(near[0] if near else None, first)
+            if kin := self._kin([each for each in near if not each.is_presumed], first, fleet_t):
+                run.book.offset_s, run.shift_s = kin.book.offset_s, kin.shift_s
         others = [each for each in self.runs if each is not run]
-        if len(others) >= _MAX_RUNS:
-            others.remove(min(others, key=lambda each: (each.leads, each.batches > 1)))
+        for each in others:
+            each.idle += 1
+        spare = [each for each in others if each.book is not self.front]
+        if spare and (len(others) >= MAX_RUNS or spare[0].idle > _MOST_IDLE):
+            gone = min(spare, key=lambda each: each.batches > 1 and each.idle <= _MOST_IDLE)
+            self.closed.close(gone.book)
+            others = [each for each in others if each is not gone]
         self.runs = [*others, run]
         return run
 
-    def _due_offset(
-        self, run: Run, rows: Batch, last: float, outside: Outside, sailed_on: SailedOn
-    ) -> float | None:
-        """What to add to the times of a run that lies behind, if it is no history."""
-        run.trials += 1
-        by_s = sailed_on(rows, self.now) if run.trials <= _TRIALS else None
-        if by_s is not None and by_s > run.offset_s + settings.SLACK_S:
-            return by_s
-        due_t, proven = outside.fleet_t - self.lag_s, last - self.waiting_t > run.proof_s
-        if outside.fleet_t and due_t >= self.now - run.slack_s:
-            put_right = run.batches == 1 and abs(outside.fleet_t - last) <= run.slack_s
-            if put_right and self.lag_s:
-                return float(-self.lag_s)
-            if proven and run.in_step[1]:
-                return due_t - last
-        return self.now + run.step_s - last if proven and run.in_step[2] else None
+    def _goes_on(self, run: Run, first: float) -> bool:
+        """Whether a batch after a gap is the same run's. It is if it makes no leap."""
+        ahead_s = first + run.book.offset_s - self.now
+        soon = ahead_s >= -2 * run.slack_s or (run.is_sending and first - run.t <= settings.GAP_S)
+        return run.is_presumed or (soon and ahead_s <= run.slack_s * bool(run.idle or run.loan))
 
-    def _redate(self, run: Run, stepped: bool) -> tuple[float, int] | None:
-        """Undoes a leap ahead that a run behind it shows to have been wrong."""
-        if stepped:
-            self.runs = [each for each in self.runs if not each.leads or each is run]
-            for landed_t, length_s in reversed(self.leaps):
-                if abs(run.offset_s - length_s) <= settings.GAP_S:
-                    return self._move(run, landed_t - length_s / 2, round(run.offset_s))
-            fleets = self.lag_s < 0 and abs(run.offset_s + self.lag_s) <= run.slack_s
-            return self._move_all(run) if fleets else None
-        start, end, _ = self.watched.spans[-1]
-        ahead_s = end - round(t := run.t + run.offset_s)
-        lead = self._lead
-        if ahead_s > run.slack_s and run.in_step[0] and lead and lead.is_slight_beside(run):
-            return self._move(run, t + settings.SLACK_S, ahead_s)
-        outrun = run.t - self.waiting_t > settings.OUTRUN * (end - start)
-        if outrun and end - start <= settings.EPISODE_S and ahead_s > settings.DOUBTED_S:
-            return self._move(run, start, ahead_s)
-        return None
+    def _kin(self, near: list[Run], first: float, fleet_t: int) -> Run | None:
+        """The run on whose clock a new one is: one by which it is on time, or else the busiest."""
+        due_t = max(self.now, fleet_t and fleet_t - self.lag_s)
 
-    def _move_all(self, run: Run) -> tuple[float, int] | None:
-        by_s = round(run.offset_s)
-        return self._move(run, -math.inf, by_s) if self.watched.spans[0][0] > by_s else None
+        def misfit_s(run: Run | None) -> float:
+            return min(abs(first + (run.book.offset_s if run else 0) - due_t), settings.GAP_S)
 
-    def _move(self, run: Run, after_t: float, by_s: int) -> tuple[float, int]:
-        self.watched.redate(after_t, by_s)
-        self.leaps = [leap for leap in self.leaps if leap[0] < after_t]
-        run.seen_t = -math.inf, -math.inf
-        self.runs, self.lag_s = [run], self.lag_s and self.lag_s + by_s
-        run.offset_s, run.leads = run.offset_s * (abs(run.offset_s - by_s) > 1), True
-        return after_t, by_s
+        busiest = max(self.current(), key=lambda run: run.vessels[2], default=None)
+        usual = next((run for run in near if run is busiest), near[0] if near else None)
+        if usual and usual.book.offset_s > 0 and first >= self.now - settings.GAP_S:
+            usual = None  # Its clock may have been put right.
+        return min([usual, None, *near], key=misfit_s)
 
-    def _is_second_clock(self, run: Run, lead: Run, last: int) -> bool:
-        """A backlog may keep in step too, but it fills time that the leading run has skipped, and
-        in the same water."""
-        earliest_t = max(self.watched.spans[0][0], self.now - settings.DOUBTED_S)
-        skipped = earliest_t < last <= lead.began_t + lead.offset_s and last <= self.now
-        skipped = skipped and not run.is_apart_from(lead)
-        if run.is_slight_beside(lead):
-            return run.in_step[0] and not (skipped and run.has_led)
-        return run.in_step[0] and not skipped and last <= self.now
-
-    def _is_doubted(self, run: Run, lead: Run, last: int) -> bool:
-        """Until the busier run has missed a batch, or one is so much faster as to be a backlog."""
-        missed = run.t - self.waiting_t > 1.5 * lead.stride_s + settings.SLACK_S
-        resumed = run.has_led and self.now - settings.DOUBTED_S < last < self.now
-        near = self.watched.holds(last, settings.GAP_S)
-        if missed or resumed or not run.is_slight_beside(lead) or near:
-            return False
-        return run.stands or abs(self.now - run.began_now - run.t + run.began_t) <= settings.GAP_S
-
-    def _advance(self, run: Run, before_t: int, first: int, rows: int, fleet_t: int) -> None:
-        if run.leads and not run.stands:
+    def _lead(self, run: Run, rows: int, fleet_t: int) -> None:
+        """Of the run that has just moved the present on."""
+        if run.batches > 1 and not run.stands:
             self.row_s += (run.step_s / rows - self.row_s) / (4 if self.row_s else 1)
-        elif not run.leads:
-            if before_t >= 0 and first - before_t > settings.SLACK_S:
-                self.leaps = [*self.leaps, (first, first - before_t)][-_MAX_LEAPS:]
-            for each in self.runs:
-                each.leads, each.trials = each is run, 0
-            run.has_led = True
-        self.waiting_t, lag_s = math.inf, fleet_t - self.now
+        lag_s, pace = fleet_t - self.now, run.paces[1]
         if fleet_t and abs(lag_s) <= run.slack_s:
             self.lag_s = 0
-        elif run.in_step[1] and run.paces[1].moved and abs(lag_s - self.lag_s) > run.slack_s:
+        elif pace.in_step and not pace.stood_s and abs(lag_s - self.lag_s) > run.slack_s:
             self.lag_s = lag_s

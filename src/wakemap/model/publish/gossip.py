@@ -80,6 +80,7 @@ def _records(
     due |= (old["usual"] == 0) & (new["usual"] > 0)
     if due.any():
         records[due] = new[due]
+        records["drift"] = pulses.drift_steps(records)
         records["last_t"][due & (new["last_t"] > now - present.PULSE_S)] = now
         for name, band in present.PULSE_BANDS.items():
             near = np.abs(new[name] - old[name]) <= band

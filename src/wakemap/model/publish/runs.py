@@ -8,9 +8,11 @@ from numpy.typing import NDArray
 
 from wakemap.area import Floats
 from wakemap.batch import MAX_ROWS, Batch
+from wakemap.model.publish.book import Book
 from wakemap.model.publish.watched import Span, longest_gap_s
 from wakemap.model.settings import present as settings
 
+MAX_RUNS = 8
 _SQUARE_M, _SQUARES = 1000, 64
 _MOST_MET = 8192
 
@@ -54,38 +56,54 @@ class Pace(msgspec.Struct, array_like=True):
     """The other's latest."""
     step_s: int = 0
     """The most by which that has lately moved."""
-    moved: bool = False
+    stood_s: float = 0.0
+    """By how much the run's has moved since."""
     apart_s: float = math.inf
-    since_t: float = math.inf
+    kept_s: float = 0.0
+    """For how long they have been so far apart."""
+    in_step: bool = False
 
-    def keeps_step(self, t: float, reading: int, step_s: float) -> bool:
-        self.moved = reading != self.reading
-        if self.moved:
-            moved_s = reading - self.reading
+    def compare(self, t: float, step_s: float, stride_s: float, reading: int) -> None:
+        """The run has moved by `step_s` to `t`."""
+        self.stood_s += step_s
+        if moved_s := reading - self.reading:
             self.step_s = max(moved_s * (moved_s <= settings.GAP_S), self.step_s * 9 // 10)
-            self.reading = reading
-        slack_s = settings.SLACK_S + max(step_s, self.step_s)
-        if reading <= 0 or step_s > settings.GAP_S or abs(t - reading - self.apart_s) > slack_s:
-            self.apart_s, self.since_t = t - reading, t
-        return t - self.since_t >= settings.PROOF * slack_s
+            self.reading, self.stood_s = reading, 0.0
+        self.kept_s += step_s
+        slack_s = settings.SLACK_S + max(stride_s, self.step_s)
+        if reading <= 0 or stride_s > settings.GAP_S or abs(t - reading - self.apart_s) > slack_s:
+            self.apart_s, self.kept_s = t - reading, 0.0
+        self.in_step = self.kept_s >= settings.PROOF * slack_s
+
+
+class Loan(msgspec.Struct):
+    """An offset that a run may yet lose."""
+
+    home_s: int
+    """The one to which it would go back."""
+    since_t: float
+    proven: bool
+    by_fleet: bool = False
+    """Whether it keeps step with the fleet, or else with the stream's other runs."""
 
 
 class Run(msgspec.Struct):
-    began_t: float
     t: float
-    """Its first and latest time, by its own clock."""
-    offset_s: float = 0.0
-    """What makes up for that clock's steps."""
-    began_now: int = 0
-    """The stream's time at its first batch."""
+    """Its latest time, by its own clock."""
+    book: Book
+    loan: Loan | None = None
+    shift_s: float = 0.0
+    """What the tracker adds to its times, so that tracks go on across its clock's steps."""
     batches: int = 0
+    idle: int = 0
+    """The other runs' batches since its last."""
     trials: int = 0
-    doubted: list[Span] = []
-    """What it will have watched, if it comes to be believed."""
-    leads: bool = False
-    has_led: bool = False
-    is_second: bool = False
-    """Whether it has counted as a second clock."""
+    behind_s: float = 0.0
+    """By how much it has moved since it was last at the stream's time."""
+    live_t: float = -math.inf
+    """The stream's time at its last batch, if that was live beside another run's."""
+    trails: bool = False
+    """Whether it has been so from behind."""
     had_strays: bool = False
     """Whether its last batch had rows ahead of the bulk."""
     step_s: float = 0.0
@@ -103,10 +121,9 @@ class Run(msgspec.Struct):
     met: list[int] = []
     """Their tracks."""
     stood_s: float = 0.0
-    """The time that is put down to those repeats."""
+    """The time that is put down to all such repeats."""
     paces: list[Pace] = msgspec.field(default_factory=lambda: [Pace(), Pace(), Pace()])
-    in_step: list[bool] = []
-    """With the stream's time, with the fleet's and with real time."""
+    """Beside the stream's time, the fleet's and real time."""
     seen: Floats = msgspec.field(default_factory=lambda: np.zeros((2, 3)))
     """Vessel time and watched time: its own faded as now, and with those of the run that it follows
     as now and as recently."""
@@ -116,27 +133,40 @@ class Run(msgspec.Struct):
     @classmethod
     def after(cls, near: "Run | None", first: float) -> "Run":
         """A new one, which may be the same sensor as one that is near in time."""
-        run = cls(first, first)
+        run = cls(first, Book())
         if near:
-            run.offset_s, run.report_s, run.stride_s = near.offset_s, near.report_s, near.stride_s
-            if near.t < first:
-                run.seen[:, 1:], run.seen_t = near.seen[:, 1:], near.seen_t
+            run.report_s, run.stride_s = near.report_s, near.stride_s
+            run.seen[:, 1:] = near.seen[:, 1:]
+            run.seen_t = near.seen_t if near.t < first else run.seen_t
             if 0 < first - near.t <= settings.GAP_S:
-                run.squares = near.squares
+                run.t, run.behind_s, run.squares = near.t, near.behind_s, near.squares
                 run.paces = [msgspec.structs.replace(pace) for pace in near.paces]
         return run
+
+    @property
+    def end_t(self) -> int:
+        """On the stream's time."""
+        return int(self.t + self.stood_s) + self.book.offset_s
+
+    @property
+    def tracker_t(self) -> float:
+        return self.t + self.stood_s + self.shift_s
 
     @property
     def slack_s(self) -> float:
         return settings.SLACK_S + min(self.stride_s, settings.GAP_S)
 
     @property
-    def proof_s(self) -> float:
-        return settings.PROOF * self.slack_s
-
-    @property
     def stands(self) -> bool:
         return self.repeats > settings.MOST_REPEATS
+
+    @property
+    def is_sending(self) -> bool:
+        return self.idle <= MAX_RUNS and bool(self.book.watched.spans)
+
+    @property
+    def is_presumed(self) -> bool:
+        return self.loan is not None and not self.loan.proven
 
     @property
     def vessels(self) -> Floats:
@@ -160,18 +190,16 @@ class Run(msgspec.Struct):
         return last >= self.t - settings.SLACK_S and -settings.GAP_S <= first - self.t <= ahead_s
 
     def advance(self, batch: Batch, first: float, last: float, readings: tuple[int, ...]) -> None:
-        self.began_now = self.began_now if self.batches else readings[0]
         self.tracks = [] if batch.track is None else sorted(set(batch.track.tolist()))
         squares = sorted(
             set((batch.x // _SQUARE_M * 1000 + batch.y // _SQUARE_M).astype(int).tolist())
         )
         self.squares = list(dict.fromkeys(squares + self.squares))[:_SQUARES]
-        if last > self.t:
-            self.step_s = last - self.t
+        self.step_s = max(last - self.t, 0.0)
+        if self.step_s:
             self.stride_s = max(self.step_s, 0.9 * self.stride_s)
-            self.offset_s += max(self.stood_s - self.step_s, 0)
-            self.t, self.repeats, self.stood_s = last, 0.0, 0.0
-            self.met = []
+            self.stood_s -= min(self.stood_s, self.step_s) * self.stands
+            self.t, self.repeats, self.met = last, 0.0, []
         elif first == self.t:
             met = sorted({*self.met, *self.tracks})
             if met:
@@ -179,11 +207,9 @@ class Run(msgspec.Struct):
             else:
                 self.repeats += len(batch) / max(float(self.vessels[0]), MAX_ROWS)
             self.met = [] if self.stands else met[:_MOST_MET]
-        self.batches += 1
-        self.in_step = [
-            pace.keeps_step(self.t, reading, self.stride_s)
-            for pace, reading in zip(self.paces, readings, strict=True)
-        ]
+        self.batches, self.idle = self.batches + 1, 0
+        for pace, reading in zip(self.paces, readings, strict=True):
+            pace.compare(self.t, self.step_s, self.stride_s, reading)
 
     def times(self, batch: Batch, row_s: float, alone: bool) -> Floats:
         """A clock that stands is taken to go on at `row_s` a row, if no other keeps the time."""

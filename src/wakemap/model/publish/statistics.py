@@ -20,8 +20,8 @@ from wakemap.model.learn.paths import Entries
 from wakemap.model.publish import body as bodies
 from wakemap.model.publish import pulses, rounding
 from wakemap.model.publish.body import MAX_COMPONENTS, REST, STRAY
-from wakemap.model.publish.clock import Clock, Dates, Outside, SailedOn, Tick
-from wakemap.model.publish.runs import fast_memory_s
+from wakemap.model.publish.clock import Clock, Dates, SailedOn, Tick
+from wakemap.model.publish.placing import Outside
 from wakemap.model.publish.tree import ID_SHIFT, MAX_LEAVES, Passage, Tree
 from wakemap.model.publish.watched import Watched, longest_gap_s, told
 from wakemap.model.settings import present
@@ -77,6 +77,8 @@ class Statistics:
         )
         self._observed: list[moments.Keyed] = []
         self._moved: list[moments.Keyed] = []
+        self._born: list[int] = []
+        """The components that began with what was moved."""
         self._dated: tuple[Tick, Floats] | None = None
         """The rows' times and weights, while a batch is being folded."""
 
@@ -93,25 +95,23 @@ class Statistics:
                     kept.inherit(Component(count, vessels, tag[:size], adopted))
                     kept.vessels += vessels
                 kept.count += count
-        resumed_t, outage_s, lag_s = told(records, 0 * records["id"], 1)[:, 0].tolist()
+        lag_s = int(told(records, 0 * records["id"], 1)[2, 0])
         gap_s = longest_gap_s(*np.sum(pulses.vessels(records)[:2], axis=1))
-        its = Watched.of(int(head["since_t"]), int(head["last_t"]), resumed_t, outage_s, gap_s)
-        clock = state.clock
+        its = Watched.of(head, records, gap_s)
+        rows, homes = bodies.rows(fine).copy(), homes[records["id"]]
+        at = records["id"].searchsorted(rows[:, rounding.COMPONENT])
+        seconds = np.bincount(at, rounding.restore(rows)[0], len(records)).astype(float)
+        clock, book = state.clock, state.pulse.absorb(records, seconds, homes, its)
         if bodies.generation(fine) == state.generation:
             box = np.reshape(head[list(_EXTRAS[:4])].item(), (2, 2))
             state.box[:] = np.minimum(state.box[0], box[0]), np.maximum(state.box[1], box[1])
             state.noise = state.noise or int(head["noise"])
-            was = Watched(clock.watched.spans)
-            clock.lag_s = clock.lag_s if clock.now >= its.now else lag_s
-            clock.watched.join(its.spans if head["last_t"] or head["cells"] else [])
-            state.tree.fade(state.pulse.follow(was, clock.watched, its.now))
-        rows, homes = bodies.rows(fine).copy(), homes[records["id"]]
-        at = records["id"].searchsorted(rows[:, rounding.COMPONENT])
-        seconds = np.bincount(at, rounding.restore(rows)[0], len(records)).astype(float)
-        state.pulse.absorb(records, seconds, homes, its, clock.watched)
+            if head["last_t"] or head["cells"]:
+                state.tree.fade(clock.absorb(book, lag_s), clock.memory_s)
         rows[:, rounding.COMPONENT], speeds = homes[at], np.zeros((MAX_COMPONENTS, 2))
-        speeds[homes], new = pulses.speeds(records), state.tree.absorb(rows, its)
-        state.tree.guess_fading(state.pulse, speeds, new)
+        speeds[homes] = pulses.speeds(records)
+        new = state.tree.absorb(rows, its.seconds, clock.watched.since(its.now))
+        state.tree.guess_fading(state.pulse.fading(state.tree.ids[new], clock), speeds, new)
         state.uncut_m = _RECUT_M
 
     def release(self, fine: bytes) -> None:
@@ -167,26 +167,18 @@ class Statistics:
         new: NDArray[np.bool_] | None = None,
     ) -> Dates:
         """See `Clock.date`."""
-        state = self._state
-        dates = state.clock.date(batch, outside, sailed_on, new)
-        if dates.moved:
-            state.pulse.redate(*dates.moved)
-            state.tree.redate(*dates.moved)
-        return dates
+        return self._state.clock.date(batch, outside, sailed_on, new)
 
-    def cover(self, batch: Batch, dates: Dates, seconds: Floats, fleet_t: int = 0) -> int:
+    def cover(self, batch: Batch, dates: Dates, seconds: Floats) -> int:
         """Takes note of a batch's place, time and size. Returns the stream's time."""
         state = self._state
         state.rows += len(batch)
         if batch.track is None:
             state.untracked += (seconds * [np.ones(len(batch)), batch.vx, batch.vy]).sum(axis=1)
         self._widen(np.array([batch.x, batch.y]))
-        clock, was = state.clock, Watched(state.clock.watched.spans)
-        self._dated = (tick := clock.tick(dates, seconds, fleet_t)), seconds
-        if clock.now > was.now:
-            state.pulse.memory_s[0] = fast_memory_s(float(seconds.mean()))
-        state.tree.fade(state.pulse.follow(was, clock.watched, tick.at_t))
-        return clock.now
+        self._dated = (tick := state.clock.tick(dates, seconds)), seconds
+        state.tree.fade(tick.passed_s, state.clock.memory_s)
+        return state.clock.now
 
     def count(self, rows: int) -> None:
         """Adds rows to REST, with nothing of what they say."""
@@ -200,12 +192,14 @@ class Statistics:
     def date(self, ids: Ints) -> None:
         """Takes note of each new row's component."""
         if self._dated:
-            self._state.pulse.observe(ids, *self._dated, self._state.clock.watched)
+            self._state.pulse.observe(ids, *self._dated, self._state.clock)
 
     def add(self, ids: Ints, leaves: Ints, sums: Floats) -> None:
         """Absorbs the sums of earlier rows, whose negatives take them out of where they were."""
         self._moved.append((keys := _keys(ids, leaves), sums))
-        self._state.pulse.move(_seconds(keys, sums), self._passage.at_t, self._state.clock.watched)
+        seconds, pulse = _seconds(keys, sums), self._state.pulse
+        self._born += np.flatnonzero((seconds > 0) & (pulse.seconds <= 0)).tolist()
+        pulse.move(seconds, self._passage.age_s, self._state.clock)
 
     def merge(self, source: int, target: int) -> None:
         """Moves all of one component into another, which inherits its names."""
@@ -216,13 +210,13 @@ class Statistics:
         kept.vessels += moved.vessels
         leaves, sums = self.cells(source)
         self._moved += [(_keys(source, leaves), -sums), (_keys(target, leaves), sums)]
-        self._state.pulse.merge(source, target, self._state.clock.watched)
+        self._state.pulse.merge(source, target, self._state.clock)
 
     def remove(self, component: int) -> None:
         """Of one whose rows have all been moved."""
         leaves, sums = self.cells(component)
         self._moved.append((_keys(component, leaves), -sums))
-        self._state.pulse.table[component] = 0
+        self._state.pulse.remove(np.array([component]), self._state.clock)
         del self.components[component]
 
     def discard(self, generation: int) -> None:
@@ -257,7 +251,7 @@ class Statistics:
             (key, p.count, p.vessels, p.adopted, len(p.tag), p.tag)
             for key, p in zip(ids, held, strict=True)
         ]
-        live = clock.watched.since(self._passage.before_t) < present.NOW_S
+        live = self._passage.began_s < present.NOW_S
         state.pulse.fill(records, speeds[ids], new_s[ids], live, clock)
         self._dated = None
         step = bodies.position(state.header)[1] + 1
@@ -275,31 +269,31 @@ class Statistics:
             return np.zeros(MAX_COMPONENTS)
         keys, sums = moments.joined(due)
         self._observed, self._moved = [], []
-        state.tree.add(keys, sums, fresh, self._passage, state.clock.watched)
-        if len(keys) > fresh:
-            state.pulse.backdate(state.tree.last_seen())
+        state.tree.add(keys, sums, fresh, self._passage)
+        if self._born:
+            born, self._born = np.intersect1d(self._born, state.tree.ids), []
+            state.pulse.backdate(state.tree.ages_s(), born, state.clock)
         state.uncut_m += float(np.abs(sums[:, 3:5]).max(initial=0))
         return _seconds(keys[:fresh], sums[:fresh])
 
     @property
     def _passage(self) -> Passage:
         if not self._dated:
-            return Passage(self._state.clock.now, self._state.clock.now, np.ones(2))
+            return Passage(0, 0, np.ones(2))
         tick = self._dated[0]
-        left = np.exp(-tick.age_s.min() / self._state.pulse.memory_s)
-        return Passage(tick.before_t, tick.at_t, left)
+        left = np.exp(-tick.age_s / self._state.clock.memory_s)
+        return Passage(tick.age_s + tick.step_s, tick.age_s, left)
 
     def _recut(self, speeds: Floats) -> None:
         state, tree = self._state, self._state.tree
         state.uncut_m = 0.0
-        if (new := tree.recut(state.clock.now)).any():
-            tree.guess_fading(state.pulse, speeds, new)
+        if (new := tree.recut()).any():
+            tree.guess_fading(state.pulse.fading(tree.ids[new], state.clock), speeds, new)
         vessels = np.zeros(MAX_COMPONENTS, np.int64)
         vessels[list(self.components)] = [own.vessels for own in self.components.values()]
-        watched = state.clock.watched
         # Amid history, cells may be yet to have their later rows.
-        current = watched.since(self._passage.at_t) <= present.GAP_S
-        if current and tree.put_to_sleep(watched, state.pulse.patience_s(vessels, watched)):
+        current = self._passage.age_s <= present.GAP_S
+        if current and tree.put_to_sleep(state.pulse.patience_s(vessels, state.clock)):
             # A bad sensor may have stretched the box.
             rows = tree.rows[(tree.rows[:, rounding.DORMANT] == 0) & (tree.ids != REST)]
             if len(rows):

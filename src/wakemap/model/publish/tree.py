@@ -14,10 +14,9 @@ from wakemap.area import Floats
 from wakemap.model.learn import moments
 from wakemap.model.learn.moments import Ints
 from wakemap.model.publish import pulses, rounding, significance
-from wakemap.model.publish.body import MAX_CELLS, MAX_COMPONENTS, REST
+from wakemap.model.publish.body import MAX_CELLS, MAX_COMPONENTS, MAX_TIME_S, REST
 from wakemap.model.publish.body import rows as rows_of
 from wakemap.model.publish.leaves import EMPTY_SECONDS, Leaves
-from wakemap.model.publish.watched import Watched
 from wakemap.model.settings import present
 from wakemap.model.settings import publish as settings
 
@@ -35,10 +34,11 @@ _MOTION = [0, 3, 4, 0, 3, 4]
 
 
 class Passage(NamedTuple):
-    """The time that a batch stands for, and what is left of it as now and as recently."""
+    """The time watched since a batch began and since it ended, and what is left of it as now and
+    as recently."""
 
-    before_t: int
-    at_t: int
+    began_s: float
+    age_s: float
     left: Floats
 
 
@@ -50,16 +50,18 @@ class Tree(msgspec.Struct):
     rows: rounding.Rows = msgspec.field(default_factory=lambda: rows_of(b""))
     waiting: list[moments.Keyed] = []
     """What is in the cells, and not yet in the leaves."""
+    now: float = float(MAX_TIME_S)
+    """The tree's own time. It goes on as the present does, and no date moves it."""
 
     @property
     def ids(self) -> Ints:
         return self.nodes >> ID_SHIFT + _LEVEL_BITS
 
-    def last_seen(self) -> Floats:
-        """By id."""
+    def ages_s(self) -> Floats:
+        """By id, since it was last seen."""
         latest = np.zeros(MAX_COMPONENTS)
         np.maximum.at(latest, self.ids, self.table[:, _LAST_T])
-        return latest
+        return self.now - latest
 
     def cells(self) -> rounding.Rows:
         """In a body's order."""
@@ -72,13 +74,13 @@ class Tree(msgspec.Struct):
         own = keys >> ID_SHIFT == component
         return moments.sum_by(keys[own] - (component << ID_SHIFT), sums[own])
 
-    def add(self, keys: Ints, sums: Floats, fresh: int, batch: Passage, watched: Watched) -> None:
+    def add(self, keys: Ints, sums: Floats, fresh: int, batch: Passage) -> None:
         """Absorbs sums, of which the first `fresh` are of new rows, and rounds their cells."""
         self.waiting.append((keys, sums))
         nodes, free = self._nodes_over(keys)
         if free.any():
             new = np.unique(nodes[free])
-            self._replace(new[:0], new, batch.before_t)
+            self._replace(new[:0], new, self.now - batch.began_s)
             if free[fresh:].any():
                 self._inherit(keys[fresh:], nodes[fresh:], free[fresh:], sums[fresh:, 0] < 0)
         added = np.hstack([sums, sums[:, _MOTION]])
@@ -87,21 +89,20 @@ class Tree(msgspec.Struct):
         at, added = moments.sum_by(self.nodes.searchsorted(nodes), added)
         own = self.table[at]
         own[:, : _FADING.stop] += added
-        seen = (added[:, _FADING.start] > 0) & (own[:, _LAST_T] <= batch.at_t)
-        age_s = watched.since(batch.at_t)
-        busy_s = added[seen, 0].clip(0, watched.since(batch.before_t) - age_s)
+        at_t = self.now - batch.age_s
+        seen = (added[:, _FADING.start] > 0) & (own[:, _LAST_T] <= at_t)
+        busy_s = added[seen, 0].clip(0, batch.began_s - batch.age_s)
         own[seen, _SILENCE] = np.maximum(
-            own[seen, _SILENCE] - busy_s / present.FORGETTING,
-            watched.since(own[seen, _LAST_T]) - age_s,
+            own[seen, _SILENCE] - busy_s / present.FORGETTING, at_t - own[seen, _LAST_T]
         )
-        own[seen, _LAST_T], self.rows[at[seen], rounding.DORMANT] = batch.at_t, 0
+        own[seen, _LAST_T], self.rows[at[seen], rounding.DORMANT] = at_t, 0
         self.table[at] = own
         self._round(at)
         if (empty := np.abs(own[:, 0]) < EMPTY_SECONDS).any():
-            self._replace(self.nodes[at[empty]], at[:0], batch.at_t)
+            self._replace(self.nodes[at[empty]], at[:0], at_t)
 
-    def absorb(self, rows: rounding.Rows, its: Watched) -> NDArray[np.bool_]:
-        """Adds the cells of a body with this watch. Where they meet its own, the finer cut stays.
+    def absorb(self, rows: rounding.Rows, watched_s: int, age_s: float) -> NDArray[np.bool_]:
+        """Adds the cells of a body of this length and age. Where they meet, the finer cut stays.
 
         Returns which cells are new.
         """
@@ -112,8 +113,9 @@ class Tree(msgspec.Struct):
         # A body does not say when a cell was visited, but how often gives its likely silences.
         rows = rows.repeat(4, axis=0)
         passes = 4 * np.hypot(*sums[:, 3:5].T) / rounding.size_m(rows)
-        silence_s = 3 * its.seconds / np.maximum(passes, 3)
-        seen = np.column_stack([np.full(len(rows), its.now), silence_s, -rows[:, rounding.DORMANT]])
+        silence_s = 3 * watched_s / np.maximum(passes, 3)
+        last_t = np.full(len(rows), self.now - age_s)
+        seen = np.column_stack([last_t, silence_s, -rows[:, rounding.DORMANT]])
         seen = np.vstack([self._seen()[before.searchsorted(self._nodes_over(own)[0])], seen])
         levels = np.where(keys >> ID_SHIFT == REST, moments.DEPTH, rows[:, rounding.LEVEL])
         theirs, keys = _node(keys, levels), np.r_[own, keys]
@@ -130,11 +132,9 @@ class Tree(msgspec.Struct):
         self.rows[at[intact]] = rows[intact]
         return ~np.isin(self.nodes, before)
 
-    def fade(self, left: Floats) -> None:
-        self.table[:, _FADING] *= left.repeat(3)
-
-    def redate(self, after_t: float, by_s: int) -> None:
-        self.table[:, _LAST_T] -= by_s * (self.table[:, _LAST_T] >= after_t)
+    def fade(self, seconds: float, memory_s: Floats) -> None:
+        self.now += seconds
+        self.table[:, _FADING] *= np.exp(-seconds / memory_s).repeat(3)
 
     def speeds(self) -> Floats:
         """(ids, 2): the logarithm of the speed now and recently, over that of the cells.
@@ -149,19 +149,19 @@ class Tree(msgspec.Struct):
         sums = np.maximum(sums, 0) + 1e-3
         return np.log(sums[:2] / sums[2:]).T
 
-    def guess_fading(self, pulse: pulses.Pulses, speeds: Floats, at: NDArray[np.bool_]) -> None:
-        """Gives these cells their components' pulses. `speeds` are by id, as above."""
-        faded = pulse.fading(self.ids[at])[..., None] * self.table[at][:, _MOTION].reshape(-1, 2, 3)
+    def guess_fading(self, shares: Floats, speeds: Floats, at: NDArray[np.bool_]) -> None:
+        """Gives these cells their components' pulses: `Pulses.fading` of each, and `speeds`."""
+        faded = shares[..., None] * self.table[at][:, _MOTION].reshape(-1, 2, 3)
         faded[:, :, 1:] *= np.exp(speeds[self.ids[at]])[..., None]
         self.table[at, _FADING] = faded.reshape(-1, 6)
 
-    def recut(self, now: int) -> NDArray[np.bool_]:
+    def recut(self) -> NDArray[np.bool_]:
         """Splits cells that deserve it, and keeps to MAX_CELLS. Returns which cells are new."""
         self._flush()
         before = self.nodes
-        self._split(now)
+        self._split()
         while len(self.nodes) > (MAX_CELLS if self.nodes is before else _ROOMY_CELLS):
-            self._coarsen(now)
+            self._coarsen()
         return np.isin(self.nodes, before, True, True) if self.nodes is not before else before < 0
 
     def compact(self, keys: Ints, movable: Floats) -> None:
@@ -177,14 +177,14 @@ class Tree(msgspec.Struct):
         pooled = _leaves_within(quarters, sums[:, 1:3] / sums[:, :1])
         self.leaves = Leaves.of(np.r_[pooled, keys], np.vstack([sums, movable]))
 
-    def put_to_sleep(self, watched: Watched, patience_s: Floats) -> bool:
+    def put_to_sleep(self, patience_s: Floats) -> bool:
         """Marks the water that a component has left. Returns whether there was any.
 
         A cell has its component's `patience_s`, by id, and then its own. While the component only
         pauses, so do its cells. Those that fell silent together must have held much track.
         """
-        ids, last_t = self.ids, -watched.since(self.table[:, _LAST_T])
-        latest = np.where((ago_s := watched.since(self.last_seen())) > patience_s, 0, -ago_s)
+        ids, last_t = self.ids, self.table[:, _LAST_T] - self.now
+        latest = np.where((ago_s := self.ages_s()) > patience_s, 0, -ago_s)
         latest = np.where(np.arange(len(latest)) == REST, -np.inf, latest)
         track_m, awake = np.hypot(*self.table[:, 3:5].T), self.rows[:, rounding.DORMANT] == 0
         passes = track_m / rounding.size_m(self.rows)
@@ -245,12 +245,12 @@ class Tree(msgspec.Struct):
             rows[rest, rounding.ROOT.start : rounding.VALUES.stop] = rows[rest, 5:7] = 0
         self.rows[at] = rows
 
-    def _replace(self, old: Ints, new: Ints, now: int) -> None:
+    def _replace(self, old: Ints, new: Ints, seen_t: float) -> None:
         """Withdraws some nodes, and adds empty ones."""
         kept = np.ones(len(self.nodes), bool)
         kept[self.nodes.searchsorted(old)] = False
         table = np.zeros((len(new), _SILENCE + 1))
-        table[:, _LAST_T] = now
+        table[:, _LAST_T] = seen_t
         starts, levels = _ranges(new)[0], _levels(new)
         column, row = moments.deinterleave(starts)
         rows = np.zeros((len(new), rounding.COLUMNS), np.int16)
@@ -260,13 +260,13 @@ class Tree(msgspec.Struct):
         self.nodes, self.rows = nodes[order], np.concatenate([self.rows[kept], rows])[order]
         self.table = np.concatenate([self.table[kept], table])[order]
 
-    def _cut(self, old: Ints, new: Ints, now: int) -> None:
+    def _cut(self, old: Ints, new: Ints) -> None:
         """Puts other nodes over the same leaves. Each was seen whenever one that it meets was."""
         new = new[self.leaves.totals(*_ranges(new))[:, 0] >= EMPTY_SECONDS]
         (starts, stops), (first, last) = _ranges(self.nodes), _ranges(new)
         met = np.column_stack([stops.searchsorted(first, "right"), starts.searchsorted(last)])
         seen = np.maximum.reduceat(np.pad(self._seen(), ((0, 1), (0, 0))), met.ravel())[::2]
-        self._replace(old, new, now)
+        self._replace(old, new, 0)
         self._fill(self.nodes.searchsorted(new), seen)
 
     def _seen(self) -> Floats:
@@ -279,7 +279,7 @@ class Tree(msgspec.Struct):
         self.table[at, _LAST_T:], self.rows[at, rounding.DORMANT] = seen[:, :2], -seen[:, 2]
         self._round(at)
 
-    def _split(self, now: int) -> None:
+    def _split(self) -> None:
         size_m, table = rounding.size_m(self.rows), self.table
         able = np.hypot(table[:, 3], table[:, 4]) >= settings.SPLIT_PASSES * size_m
         able &= (table[:, 0] > table[:, _TRIED]) & (size_m > moments.LEAF_M) & (self.ids != REST)
@@ -291,9 +291,9 @@ class Tree(msgspec.Struct):
         quarters = _node(_ranges(self.nodes[at])[0][:, None] + (np.arange(4) << 2 * below), below)
         sums = self.leaves.totals(*_ranges(quarters.ravel())).reshape(-1, 4, moments.CELL_SUMS)
         if (worth := significance.is_worth_splitting(size_m[at], sums)).any():
-            self._cut(self.nodes[at[worth]], quarters[worth].ravel(), now)
+            self._cut(self.nodes[at[worth]], quarters[worth].ravel())
 
-    def _coarsen(self, now: int) -> None:
+    def _coarsen(self) -> None:
         """Lifts the lightest quarter of the cells by a level, the dormant ones first."""
         able = np.flatnonzero(_levels(self.nodes) < moments.DEPTH)
         order = np.lexsort((self.table[able, 0], -self.rows[able, rounding.DORMANT]))
@@ -303,7 +303,7 @@ class Tree(msgspec.Struct):
         order = np.lexsort((-stops, starts))
         reach = np.maximum.accumulate(np.append(0, stops[order]))[:-1]
         outermost = nodes[order][stops[order] > reach]
-        self._cut(np.setdiff1d(self.nodes, outermost), np.setdiff1d(outermost, self.nodes), now)
+        self._cut(np.setdiff1d(self.nodes, outermost), np.setdiff1d(outermost, self.nodes))
 
 
 def _node(keys: Ints, levels: Ints) -> Ints:

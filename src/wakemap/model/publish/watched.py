@@ -10,12 +10,16 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
+from wakemap.area import Floats
 from wakemap.model.learn.moments import Ints
-from wakemap.model.publish.body import REST
+from wakemap.model.publish.body import MAX_TAG_BYTES, REST, tag
 from wakemap.model.settings import present as settings
 
 WATCH = ["first_t", "vessels", "adopted"]
-"""REST is in no pattern. These fields of its record hold what `Watched.told` gives."""
+"""REST is in no pattern. These fields of its record hold what `Watched.told` gives, and its
+tag `Watched.outages`."""
+_EDGE = ">u4"
+LISTED_OUTAGES = MAX_TAG_BYTES // 8
 MAX_SPANS = 128
 """Beyond that the oldest is moved up to the next."""
 _LAGS = 1 << 40  # A lag is stated modulo this, since it may be negative.
@@ -52,13 +56,19 @@ class Watched(msgspec.Struct):
     """In order."""
 
     @classmethod
-    def of(cls, since_t: int, now: int, resumed_t: int, outage_s: int, gap_s: int) -> "Watched":
-        """From a body. Its earlier outages are left out, and the time before them moved up."""
-        watched, resumed_t = cls(), min(max(resumed_t, since_t), now) - 1
-        if resumed_t >= since_t:
-            watched.join([(since_t - 1 - outage_s, resumed_t - outage_s, settings.GAP_S)])
-        watched.join([(resumed_t, now, gap_s)])
-        return watched
+    def of(cls, head: np.void, records: NDArray[np.void], gap_s: int = settings.GAP_S) -> "Watched":
+        """From a body. The time before the outages that it lists is moved up to them."""
+        since_t, now = int(head["since_t"]), int(head["last_t"])
+        listed = b"".join(map(tag, records[records["id"] == REST]))
+        edges = np.frombuffer(listed, _EDGE, len(listed) // 8 * 2).tolist()
+        resumed_t, outage_s, _ = told(records, 0 * records["id"], 1)[:, 0].tolist()
+        if not edges and outage_s and resumed_t > since_t:  # As before 0.6.0.
+            edges = [min(resumed_t, now) - 1 - outage_s, min(resumed_t, now) - 1]
+        starts, ends = [since_t - 1, *edges[1::2]], [*edges[::2], now]
+        starts[0] -= sum(starts[1:]) - sum(ends[:-1])
+        spans = [(start, end, 0) for start, end in zip(starts, ends, strict=True) if start < end]
+        (watched := cls()).join([*spans, (now - 1, now, gap_s)])
+        return cls([(start, end, max(gap, settings.GAP_S)) for start, end, gap in watched.spans])
 
     @property
     def now(self) -> int:
@@ -76,7 +86,13 @@ class Watched(msgspec.Struct):
             if outage_s and end - start >= settings.QUIET_S:
                 break
             outage_s += start - left_t
-        return later[0][0] + 1 if later else 0, min(outage_s, 1 << 31), lag_s % _LAGS
+        return max(later[0][0] + 1, 0) if later else 0, min(outage_s, 1 << 31), lag_s % _LAGS
+
+    def outages(self) -> bytes:
+        """The starts and ends of the latest, if their dates are possible."""
+        spans = self.spans[-1 - LISTED_OUTAGES :]
+        edges = np.array([t for span in spans for t in span[:2]][1:-1], np.int64)
+        return b"" if (edges >> 32).any() else edges.astype(_EDGE).tobytes()
 
     def since(self, t: Any) -> Any:
         """The seconds watched from each time on."""
@@ -84,6 +100,14 @@ class Watched(msgspec.Struct):
             start, end, _ = self.spans[0] if self.spans else (0, 0, 0)
             return end - np.minimum(np.maximum(t, start), end)
         return np.interp(t, *self._scale())
+
+    def faded(self, spans: list[Span], memory_s: Floats) -> Floats:
+        """The seconds of some of its time, each faded by those watched since."""
+        left = np.exp(-self.since(np.array(spans)[:, :2, None]) / memory_s)
+        return memory_s * (left[:, 1] - left[:, 0]).sum(axis=0)
+
+    def faded_all(self, memory_s: Floats) -> Floats:
+        return -memory_s * np.expm1(-self.seconds / memory_s)
 
     def before(self, t: Any, seconds: Any) -> Any:
         """The times from which so many seconds were watched, up to `t`."""
@@ -96,6 +120,9 @@ class Watched(msgspec.Struct):
         upto = (np.diff(edges, prepend=0) * (np.arange(len(edges)) % 2)).cumsum()
         return edges, upto[-1] - upto
 
+    def until(self, t: int) -> "Watched":
+        return Watched([(start, min(end, t), gap) for start, end, gap in self.spans if start < t])
+
     def holds(self, t: int, early_s: int = 0) -> bool:
         return any(start - early_s < t <= end for start, end, _ in self.spans)
 
@@ -104,6 +131,12 @@ class Watched(msgspec.Struct):
         for start, end, gap_s in sorted(self.spans + spans, key=lambda span: span[0]):
             if not merged or start > merged[-1][1] + merged[-1][2]:
                 merged.append((start, end, gap_s))
+            elif (
+                start + settings.GAP_S < merged[-1][1]
+                and abs(end - merged[-1][1]) <= settings.GAP_S
+            ):
+                # Of two sensors, both must have seen their vessels leave.
+                merged[-1] = merged[-1][0], max(end, merged[-1][1]), min(gap_s, merged[-1][2])
             elif end >= merged[-1][1]:
                 merged[-1] = merged[-1][0], end, gap_s
         while len(merged) > MAX_SPANS:

@@ -14,15 +14,27 @@ FEW_VESSELS, FEW_SHARE = 2.0, 0.25
 so with its usual number in sight."""
 SAILED_M = 2000
 """It watches a square once its vessels have sailed this far in it; less in its first RECENT_S."""
+SIGHT_M = 10_000
+"""Rows that spread no farther may be one sensor's, which then watches the water between them."""
+EMPTY_VESSELS = 0.1
+"""With fewer under way, a stream has no traffic by which to show its water."""
 
 # Its clock.
 
 SLACK_S = 10
 """Times that differ by less are not out of order."""
 DOUBTED_S = 8 * 86_400
-"""No batch spans more. A short run that lies so far ahead may be of a wrong clock,"""
+"""No batch spans more, and a short one that lies so far ahead is not believed by itself."""
+UNSET_T = 1e9
+"""In 2001. Clocks that have not been set begin in 1970, 1980 or 2000."""
 OUTRUN = 10
-"""and is taken for that once a run behind it has lasted so many times as long."""
+"""A short leap ahead was wrong if the run that it broke into goes on for so many times as long."""
+BACKLOG_S = 3300
+"""Rows that fill a longer gap at the pace of a live sensor are more likely in another time zone."""
+ABREAST_S = 1200
+"""A live sensor that trails another by less may be merely late, so it keeps its dates."""
+OUTWEIGH = 1.25
+"""A clock dates the stream once it has so many times the vessel time of the one that did."""
 FENCE, MAJORITY_ROWS, THIN_S = 6, 8, 60
 """A gap of so many median deviations parts rows from their batch, if that has so many rows. One
 whose deviation is more than the last is thin."""
@@ -43,7 +55,7 @@ RECENT_S = 1800.0
 """That of the slow one. Two hours leave 2% of an old flow, and one shows 86% of a new one."""
 PULSE_S = 32
 """Seconds between pulses. Half of it adds to the lag of the present."""
-PULSE_BANDS = {"usual": 1, "recent": 1, "recent_speed": 1, "drift": 0}
+PULSE_BANDS = {"usual": 1, "recent": 1, "recent_speed": 1}
 """By how many steps the slow parts of a pulse may be off."""
 
 # Silence.

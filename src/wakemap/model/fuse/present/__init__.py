@@ -44,9 +44,16 @@ class Present:
         passes = np.maximum(records["vessels"], self._track_m / self._length_m)
         began_s = watch.since(stream, records["first_t"])
         life_s = began_s - watch.since(stream, records["last_t"])
+        # Its traffic may also have passed while other streams had the watch.
+        first_t = records["first_t"] + watch.behind_s[stream]
+        began_t = first_t.max(initial=0) - _latest(labels + 1, (first_t.max(initial=0) - first_t))
+        whole_s = self._last_t(labels + 1) + watch.behind_s[stream] - began_t[labels + 1]
+        others_s = np.minimum(whole_s - life_s, watch.water_s - watch.own_s[stream]).clip(0)
+        passes = passes * (1 + others_s * (labels >= 0) / life_s.clip(settings.EPISODE_S))
         self._vessels = np.array(pulses.vessels(records))
         self._history = pulses.silence_s(records), life_s, passes
-        self.age_s = _latest(labels + 1, began_s + watch.after_s.astype(np.int64))[1:]
+        others_s = watch.relieved_s(records["first_t"]) + watch.after_s
+        self.age_s = _latest(labels + 1, began_s + others_s.astype(np.int64))[1:]
         """For how long each pattern's water has been watched since it began."""
         self.dormant = self._are_dormant(labels + 1)[1:]
 
@@ -63,7 +70,7 @@ class Present:
         of log speed that its changes have added to the long run's spread, and the speed of its
         fastest piece now."""
         at, change = self._change(pattern)
-        steps, seconds = self._records["drift"][at], self._cells_s[at]
+        steps, seconds = pulses.drift_steps(self._records[at]), self._cells_s[at]
         drift = (steps + (steps > 0) / 2) * pulses.DRIFT_STEP  # It was rounded down.
         drifted = drift**2 @ seconds / seconds.sum()
         mean, variance = change.at(np.column_stack([x, y])) if change else np.zeros((2, len(x)))
@@ -96,7 +103,7 @@ class Present:
         """For each group. Those whose water was watched since its last vessel vote, by weight."""
         watch, stream, last_t = self._watch, self._stream, self._last_t(groups)
         after_s = watch.after_s - (last_t - watch.last_t[stream]).clip(0)
-        silent_s = watch.since(stream, last_t) + after_s
+        silent_s = watch.since(stream, last_t) + watch.relieved_s(last_t) + after_s
         late = silent_s > pulses.patience_s(*self._history, settings.QUIET_S)
         votes = np.where(late, 1, -1) * (silent_s > settings.LEAST_SILENCE_S)
         return np.bincount(groups, votes * self._cells_s, 1) > 0
@@ -126,11 +133,7 @@ class Present:
     def _shares(self) -> Floats:
         """(2, c): how much of the watch over its water was its own stream's, now and recently."""
         watch = self._watch
-        after, own, water = np.exp(
-            -np.array([watch.after_s, watch.own_s[self._stream], watch.water_s]) / settings.RECENT_S
-        )
-        now = np.exp(-watch.after_s / settings.NOW_S)
-        shares = np.array([now, after * (1 - own) / (1 - water)])
+        shares = np.array([np.exp(-watch.after_s / settings.NOW_S), watch.recent_share])
         return shares * (self._cells_s > 0)
 
     @cached_property

@@ -11,6 +11,9 @@ from wakemap.area import Floats
 from wakemap.model.learn.moments import Ints
 from wakemap.model.settings import present as settings
 
+_FRESH = 1.5
+"""In the recent pulse, a vessel that has just passed counts for about so many."""
+
 
 class Change(NamedTuple):
     """The posterior of the weights of `_features`."""
@@ -34,7 +37,7 @@ def fit(xy: Floats, y: Floats, vessels: Floats, spread: float, window_s: float) 
     `spread` is the variance between vessels, and `window_s` the span of the recent pulse.
     """
     features = _features(knots := _knots(xy), xy)
-    slow = _regress(features, y[1], vessels[1], spread, settings.STEADY_NATS)
+    slow = _regress(features, y[1], vessels[1], spread, settings.STEADY_NATS, _FRESH)
     recently = slow[0] if slow else np.zeros(features.shape[1])
     nats = 1 if slow else settings.STEADY_NATS
     limits = float(y.min(initial=0)), float(y.max(initial=0))
@@ -58,7 +61,7 @@ def sums_around(xy: Floats, groups: Ints, columns: Floats) -> Floats:
 
 
 def _regress(
-    features: Floats, y: Floats, vessels: Floats, spread: float, nats: float
+    features: Floats, y: Floats, vessels: Floats, spread: float, nats: float, fresh: float = 1
 ) -> tuple[Floats, Floats] | None:
     """The posterior under the likeliest of the DRIFTS, if that beats no change by `nats`.
 
@@ -68,7 +71,7 @@ def _regress(
     # If nothing has changed, y is itself spread between vessels. By that measure each vessel
     # adds at most one to the squared score, so fewer than `nats` slow tugs cannot pass.
     weighted = features.T * vessels
-    if ((weighted @ y) ** 2 <= nats * ((weighted * features.T) @ (spread + y * y))).all():
+    if ((weighted @ y) ** 2 <= fresh * nats * ((weighted * features.T) @ (spread + y * y))).all():
         return None
     weighted /= spread
     scales = np.repeat(settings.DRIFTS, (1, features.shape[1] - 1), axis=1)  # (h, f)

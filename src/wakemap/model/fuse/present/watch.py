@@ -1,29 +1,30 @@
 """For how long each component's water has been watched. No other time counts.
 
-It is watched by its own stream, and by each whose own traffic has sailed in the squares that hold
-most of it. So a row tells only of its square. A stream that saw its vessels leave has nothing to
-send, and watches on while the fleet does, for up to QUIET_S.
+It is watched by its own stream and by its `watchers`. A stream that saw its vessels leave has
+nothing to send, and watches on while the fleet does, for up to QUIET_S.
 """
 
+from collections import defaultdict
 from collections.abc import Sequence
+from functools import cache
 
 import numpy as np
+from numpy.typing import NDArray
 
 from wakemap.area import Floats
 from wakemap.model.fuse.census import Census
-from wakemap.model.fuse.grouping import sum_by_pair
-from wakemap.model.learn import moments
+from wakemap.model.fuse.present.watchers import watchers
 from wakemap.model.learn.moments import Ints
 from wakemap.model.publish import body as bodies
 from wakemap.model.publish import pulses, watched
+from wakemap.model.publish.watched import Watched
 from wakemap.model.settings import present as settings
 
-_MOST_WATCHERS = 8
-"""Of a square, the latest. It bounds the pairs where all craft roam."""
+_RECENT = np.array([settings.RECENT_S])
 
 
 class Watch:
-    """The arrays have a row for each stream, but for `after_s` and `water_s`."""
+    """The arrays have a row for each stream, unless they say otherwise."""
 
     def __init__(self, held: Sequence[bytes], census: Census) -> None:
         heads = np.frombuffer(b"".join([b[: bodies.HEADER.itemsize] for b in held]), bodies.HEADER)
@@ -31,12 +32,15 @@ class Watch:
         self.own_s = (self.last_t - heads["since_t"]).clip(0) + 1
         self._resumed_t, self._outage_s, self.behind_s = watched.told(census.records, stream, count)
 
-        at, other = self._watchers(census, heads)
+        at, other = watchers(census, heads)
         seconds, reached_s = self._after(stream[at], other), np.zeros(len(stream))
-        # A live stream may seem two of its batches behind.
+        # A live stream may seem two of its batches behind, but not behind its relief.
         slack_s = (2 * self.own_s / heads["step"].clip(1)).clip(settings.SLACK_S, settings.GAP_S)
         # The others may have watched side by side, or one after another.
-        np.maximum.at(reached_s, at, seconds - slack_s[stream[at]])
+        began_t = np.maximum(heads["since_t"], self._resumed_t) + self.behind_s
+        gap_s = began_t[other] - (self.last_t + self.behind_s)[stream[at]]
+        relief = (gap_s >= 0) & (gap_s <= settings.THIN_S)
+        np.maximum.at(reached_s, at, seconds - slack_s[stream[at]] * ~relief)
         others_s = np.bincount(at, np.minimum(seconds, self.own_s[other]), len(stream))
 
         now, recent, _ = (np.bincount(stream, n, count) for n in pulses.vessels(census.records))
@@ -50,6 +54,13 @@ class Watch:
         """(c,): in all."""
         np.maximum.at(longest_s := np.zeros(count), stream, self.water_s)
         np.maximum.at(self.water_s, at, longest_s[other])
+        after, own, water = np.exp(
+            -np.array([self.after_s, self.own_s[stream], self.water_s]) / _RECENT
+        )
+        self.recent_share: Floats = after * (1 - own) / (1 - water)
+        """(c,): how much of the recent watch was its own stream's."""
+        self._shifts: list[tuple[list[int], Watched, Watched]] = []
+        self._take_turns(heads, census, at, other)
 
     def since(self, stream: Ints, t: Ints) -> Ints:
         """The seconds that these streams have watched, from these times of their own clocks on."""
@@ -60,27 +71,48 @@ class Watch:
         """From one stream's last row to another's."""
         return self.since(other, self.last_t[own] + self.behind_s[own] - self.behind_s[other])
 
-    def _watchers(self, census: Census, heads: np.ndarray) -> tuple[Ints, Ints]:
-        """Pairs of a component and another stream that watches its water."""
-        at, square, seconds, track_m = census.squares
-        at, square = at.astype(np.int64), square.astype(np.int64)
-        squares, streams, sailed_m = sum_by_pair(square, census.stream[at], track_m)
-        sailed = sailed_m >= settings.SAILED_M * np.minimum(
-            self.own_s[streams] / settings.RECENT_S, 1
+    def relieved_s(self, t: Ints) -> Floats:
+        """(c,): what others have watched in each one's stream's outages, from these times on."""
+        seconds = np.zeros(len(t))
+        for at, own, together in self._shifts:
+            seconds[at] = together.since(t[at]) - together.since(own.now) - own.since(t[at])
+        return seconds.clip(0)
+
+    def _take_turns(self, heads: NDArray[np.void], census: Census, at: Ints, other: Ints) -> None:
+        """Where a stream or its watcher had outages, their spans are laid over each other."""
+        broken = (self._outage_s[census.stream[at]] > 0) | (self._outage_s[other] > 0)
+        sets, groups = (
+            defaultdict[int, list[int]](list),
+            defaultdict[tuple[int, ...], list[int]](list),
         )
-        squares, streams = squares[sailed], streams[sailed]
-        streams = streams[np.lexsort((-(self.last_t + self.behind_s)[streams], squares))]
-        first = squares.searchsorted(square)
-        many = np.minimum(squares.searchsorted(square, "right") - first, _MOST_WATCHERS)
-        other, at, seconds = (
-            streams[moments.runs(first, many)],
-            at.repeat(many),
-            seconds.repeat(many),
-        )
-        foreign = other != census.stream[at]
-        at, other, shared_s = sum_by_pair(at[foreign], other[foreign], seconds[foreign])
-        # Neighbours share the squares along their border, but not their boxes.
-        x, y = moments.leaf_index(census.sums[at, 1:3] / census.sums[at, :1]).T
-        x0, y0, x1, y1 = (heads[edge][other] for edge in ("x0", "y0", "x1", "y1"))
-        most = (2 * shared_s > census.sums[at, 0]) & (x0 <= x) & (x <= x1) & (y0 <= y) & (y <= y1)
-        return at[most], other[most]
+        for component, watcher in np.c_[at, other][np.isin(at, at[broken])].tolist():
+            sets[component].append(watcher)
+        for component, others in sets.items():
+            groups[int(census.stream[component]), *others].append(component)
+
+        @cache
+        def its(stream: int, lag_s: int) -> Watched:
+            records = census.records[census.starts[stream] : census.starts[stream + 1]]
+            spans = Watched.of(heads[stream], records).spans
+            return Watched([(start + lag_s, end + lag_s, 0) for start, end, _ in spans])
+
+        for streams, own in groups.items():
+            every = [its(k, int(self.behind_s[k] - self.behind_s[streams[0]])) for k in streams]
+            (together := Watched()).join([span for each in every for span in each.spans])
+            waited_s = (self.after_s[own] - together.since(every[0].now)).clip(0)
+            self.water_s[own] = np.maximum(self.water_s[own], _seconds(every, together) + waited_s)
+            share = together.faded(every[0].spans, _RECENT) / together.faded_all(_RECENT)
+            self.recent_share[own] = share * np.exp(-waited_s / _RECENT)
+            self._shifts.append((own, every[0], together))
+
+
+def _seconds(every: list[Watched], together: Watched) -> float:
+    """Before the outages that they list, they are taken to have overlapped as much as since."""
+    cut = [each.spans[0][1] for each in every if len(each.spans) > watched.LISTED_OUTAGES]
+    if not cut:
+        return together.seconds
+    since_s = np.array([each.since(max(cut)) for each in (together, *every)])
+    earlier_s = [each.seconds for each in every] - since_s[1:]
+    return float(
+        since_s[0] + max(earlier_s.max(), earlier_s.sum() * since_s[0] / since_s[1:].sum())
+    )

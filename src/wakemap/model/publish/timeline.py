@@ -1,0 +1,97 @@
+"""A stream's time: its books, laid side by side."""
+
+import msgspec
+import numpy as np
+
+from wakemap.area import Floats
+from wakemap.model.learn.moments import Ints
+from wakemap.model.publish import pauses
+from wakemap.model.publish.body import MAX_TIME_S
+from wakemap.model.publish.book import Book, laid
+from wakemap.model.publish.runs import Run
+from wakemap.model.publish.watched import Watched
+
+
+class Leap(msgspec.Struct, array_like=True):
+    """A gap that a run left when it began ahead."""
+
+    from_t: int
+    to_t: int
+    on_time: bool
+    """Whether real time or the fleet's has shown as long a gap."""
+
+    @property
+    def length_s(self) -> int:
+        return self.to_t - self.from_t
+
+
+class Timeline(msgspec.Struct):
+    runs: list[Run] = []
+    """The last batch's is last."""
+    closed: Book = msgspec.field(default_factory=Book)
+    """Of the runs that are no longer kept, and of absorbed bodies."""
+    watched: Watched = msgspec.field(default_factory=Watched)
+    """That of all books."""
+    leaps: list[Leap] = []
+    lag_s: int = 0
+    """By how much the stream's time lags the fleet's, while it is live."""
+
+    @property
+    def now(self) -> int:
+        return self.watched.now
+
+    @property
+    def since_t(self) -> int:
+        """When it would have begun, had it watched without a break."""
+        return min(max(self.now - self.watched.seconds + 1, 0), MAX_TIME_S)
+
+    @property
+    def books(self) -> list[Book]:
+        return [b for b in (self.closed, *(run.book for run in self.runs)) if b.watched.spans]
+
+    @property
+    def front(self) -> Book:
+        """The book that holds the stream's time."""
+        return max(self.books, key=lambda book: book.end_t, default=self.closed)
+
+    @property
+    def memory_s(self) -> Floats:
+        return self.front.memory_s
+
+    def current(self, but: Run | None = None) -> list[Run]:
+        """The runs that have come as far as the stream's time, the latest first."""
+        near = [r for r in self.runs if r is not but and r.end_t >= self.now - 2 * r.slack_s]
+        return sorted(near, key=lambda run: -run.end_t)
+
+    def is_abreast(self, run: Run) -> bool:
+        """Whether it is live, and so not past, though it may lie a little behind."""
+        return abs(self.now - run.live_t) <= 2 * run.slack_s
+
+    def vessels(self, ids: Ints) -> Floats:
+        """(n, 2): those of some components that are present now and recently."""
+        found = np.zeros((len(ids), 2))
+        abreast = [run.book for run in self.runs if self.is_abreast(run)]
+        for book in self.books:
+            late = any(book is each for each in abreast)
+            found += book.vessels(ids, self.watched.until(book.end_t) if late else self.watched)
+        return found
+
+    def seen(self, ids: Ints) -> Floats:
+        """As in `pauses`."""
+        seen = [book.seen[ids] + book.offset_s for book in self.books] or [pauses.never(len(ids))]
+        return pauses.of_all(seen, self.watched) if len(seen) > 1 else seen[0]
+
+    def note(self, ids: Ints, ages_s: Floats) -> None:
+        """Gives components lives that began and ended so long ago, and no others."""
+        if len(ids) and (books := self.books):
+            for book in books:
+                book.seen[ids] = np.nan
+            t = self.watched.before(self.now, ages_s).clip(max=books[-1].end_t)
+            books[-1].seen[ids, 0] = t - books[-1].offset_s
+
+    def absorb(self, book: Book, lag_s: int) -> float:
+        """Returns by how much the present has moved on."""
+        was_t = self.now
+        self.closed.close(book)
+        self.watched, self.lag_s = laid(self.books), self.lag_s if was_t >= book.end_t else lag_s
+        return float(self.watched.since(was_t))

@@ -1,0 +1,108 @@
+"""Rows that may be history, or live on a wrong clock, are taken for the likelier."""
+
+import numpy as np
+import pytest
+from mixes import TIME, Mix
+from passages import HOUR_S, START_T, Fleet, cut, in_order, lane
+from sizes import FULL
+
+from wakemap import model
+from wakemap.batch import Batch
+
+HERE, THERE, DAY_S = 15_000 + 12_000j, 15_000 + 30_000j, 24 * HOUR_S
+MISREAD = 1, 4, 9, 13, 16, 25, 27, 45, 46, 50, 51
+"""The mixes that are still read wrongly. `python tests/mixes.py 0 60` says how."""
+
+
+def minutes(seed, middle, hours, an_hour=120, velocity=6):
+    rows = in_order(lane(np.random.default_rng(seed), middle, velocity, hours, an_hour=an_hour))
+    return cut(rows[rows[:, 0] < START_T + hours[1] * HOUR_S], 60)
+
+
+def south_first(fleet):
+    return sorted(fleet.map("all").patterns, key=lambda pattern: pattern.extent[1])
+
+
+@pytest.mark.parametrize("seed", range(60 if FULL else 8))
+def test_any_mix_of_sensors_orders_reliefs_and_clocks_reads_as_the_rows_in_order(seed, request):
+    request.applymarker(pytest.mark.xfail(seed in MISREAD, reason="open", raises=AssertionError))
+    assert not Mix(seed).errors()
+
+
+def test_a_lone_sensor_that_comes_back_in_1970_faster_than_real_time_is_the_present():
+    after = [rows - START_T * TIME for rows in minutes(1, HERE, (0, 2), velocity=6j)]
+    (found,) = Fleet().fold("craft", *minutes(0, HERE, (0, 2)), *after).map().patterns
+    assert round(found.course_deg / 90) % 4 == 0
+    assert found.last_seen == pytest.approx(START_T + 4 * HOUR_S, abs=600)
+
+
+@pytest.mark.parametrize("off_s", [HOUR_S, 5 * HOUR_S, 300 * DAY_S, -5 * HOUR_S])
+def test_a_second_sensor_that_is_nearly_as_busy_and_hours_off_counts_on_the_same_lane(off_s):
+    right, wrong, pairs = (
+        Fleet(),
+        Fleet(),
+        (minutes(k, HERE, (0, 1.5), 200 - 30 * k) for k in (0, 1)),
+    )
+    for own, other in zip(*(each[-85:] for each in pairs), strict=True):
+        right.fold("craft", own, other)
+        wrong.fold("craft", own, other + off_s * TIME)
+    for period in "present", "all":
+        (true,), (found,) = right.map(period).patterns, wrong.map(period).patterns
+        assert found.vessels == pytest.approx(true.vessels, rel=0.1)
+
+
+@pytest.mark.parametrize("witness", [True, False], ids=["in real time", "faster"])
+def test_a_backlog_of_an_hour_that_drains_at_the_live_pace_leaves_no_trace(witness):
+    batches, fleet = minutes(0, HERE, (0, 3)), Fleet()
+    sent = [(k, k) for k in range(40)] + [(k, k) for k in range(105, len(batches))]
+    for minute, k in sorted(sent + [(k + 65.5, k) for k in range(40, 105)]):
+        fleet.fold("craft", batches[k], steady_s=int(60 * minute + 1) * witness)
+    for period in "present", "all":
+        (true,), (found,) = (f.map(period).patterns for f in (Fleet().fold("a", *batches), fleet))
+        assert found.vessels == pytest.approx(true.vessels, rel=0.1)
+        assert (found.first_seen, found.last_seen) == (true.first_seen, true.last_seen)
+
+
+def test_an_older_file_that_keeps_another_craft_s_pace_for_a_while_keeps_its_dates():
+    fleet = Fleet().fold("craft", *minutes(0, HERE, (0, 1)))
+    older = iter(minutes(1, THERE, (-24, -22)))
+    for number, rows in enumerate(minutes(2, HERE + 15_000, (1, 2))):
+        fleet.fold("other", rows)
+        fleet.fold("craft", *(next(older) for _ in range(1 if number < 20 else 2)))
+    assert south_first(fleet)[-1].first_seen == pytest.approx(START_T - DAY_S, abs=600)
+
+
+@pytest.mark.parametrize("ahead_s", [2 * HOUR_S, 180 * DAY_S])
+def test_a_file_that_is_dated_ahead_does_not_redate_a_live_sensor(ahead_s):
+    fleet, batches = Fleet(), minutes(0, HERE, (0, 1))
+    filed = cut(np.vstack(minutes(1, THERE, (-0.5, 0.5), 240)) + ahead_s * TIME)
+    for number, rows in enumerate(batches):
+        fleet.fold("craft", rows, *filed * (number == 30), steady_s=60 * number + 1)
+    live = south_first(fleet)[0]
+    assert live.state == "active"
+    assert (live.first_seen, live.last_seen) == pytest.approx((START_T, START_T + HOUR_S), abs=120)
+
+
+def ferries(start_t, hours):
+    """Six, which each cross and come back in half an hour."""
+    t, ferry = (each.ravel() for each in np.mgrid[start_t : start_t + hours * HOUR_S : 10, :6])
+    back, seconds = np.divmod((t + 300 * ferry) % 1800, 900)
+    x, way = 6 * np.minimum(seconds, 780) - 2340, 1 - 2 * back
+    rows = np.c_[t, 10_000 + way * x, 10_000 + 200 * back, 6 * way * (seconds < 780), 0 * t, ferry]
+    return cut(rows + np.random.default_rng(0).normal(0, (0, 5, 15, 0.05, 0.05, 0), rows.shape))
+
+
+def test_ferries_on_a_timetable_do_not_make_an_older_file_the_present():
+    fleet = Fleet().fold("craft", *ferries(START_T + 4 * DAY_S, 2), *ferries(START_T, 3))
+    dates = [(p.first_seen, p.last_seen) for p in fleet.map("all").patterns]
+    assert dates == [pytest.approx((START_T, START_T + 4 * DAY_S + 2 * HOUR_S), abs=600)] * 2
+
+
+def test_rows_that_come_again_after_a_discard_weigh_what_they_did():
+    learner, found = model.Learner(), []
+    for generation in 0, 1:
+        for rows in minutes(0, HERE, (0, 1)):
+            batch = Batch(*rows.T[:5].copy(), rows[:, 5].astype(np.int64))
+            body = learner.fold(batch, model.Hint(generation=generation))
+        found += [p.vessels for p in model.Fuser().fuse({"craft": body}).during("all").patterns]
+    assert found == [pytest.approx(found[0], rel=0.1)] * 2
