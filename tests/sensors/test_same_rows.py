@@ -2,9 +2,11 @@
 
 import json
 import random
+import sqlite3
 import subprocess
 import tarfile
 import time
+from contextlib import closing, suppress
 from dataclasses import replace
 
 import numpy as np
@@ -14,7 +16,7 @@ from client.scripted import ScriptedCraft, serving
 from msgspec import structs, to_builtins
 from sensors import old_ledgers
 from sensors.eight_rows import until
-from sensors.feeding import boat_log, finish, listening, write_table
+from sensors.feeding import boat_log, broadcast, finish, listening, report, write_table
 from sensors.sentences import T, framed, vdm
 
 from wakemap import WakemapError
@@ -168,6 +170,30 @@ def test_an_earlier_releases_files_are_not_counted_again_and_its_backlog_goes_ou
         *range(10_000, 11_000),
         *range(30_000, 30_015),
     ]
+
+
+def has_heard(backlog):
+    with suppress(sqlite3.Error), closing(sqlite3.connect(backlog)) as db:
+        return db.execute("SELECT 1 FROM heard").fetchone()
+
+
+def test_a_feed_goes_on_reading_while_it_moves_an_old_backlog(feed, tmp_path):
+    with tarfile.open(old_ledgers.FOLDER / "0.5.0.tar.xz") as packed:
+        packed.extractall(tmp_path, filter="data")
+    folder = tmp_path / "wakemap"
+    with serving(ScriptedCraft()) as craft:
+        craft.feeds = json.loads((tmp_path / "craft.json").read_text())["feeds"]
+        with closing(sqlite3.connect(folder / "feed-scripted.sqlite")) as slow:
+            slow.execute("BEGIN IMMEDIATE")
+            process, address = listening(feed, craft, address=old_ledgers.ADDRESS)
+            time.sleep(3)
+            broadcast([report(7)], address)
+            until(lambda: any(map(has_heard, folder.glob("live-*.sqlite"))))
+            process.kill()
+            process.wait()
+        listening(feed, craft, address=address)
+        until(lambda: len(craft.rows()) >= 16)
+    assert [round(t) - T for t in craft.rows()] == [7, *range(30_000, 30_015)]
 
 
 @pytest.mark.long

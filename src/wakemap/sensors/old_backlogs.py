@@ -4,6 +4,7 @@ import struct
 import zlib
 from collections import defaultdict
 from collections.abc import Iterator
+from contextlib import closing, suppress
 from heapq import merge
 from itertools import groupby
 from operator import itemgetter
@@ -13,15 +14,24 @@ from typing import Any
 from wakemap.sensors.backlog import Backlog, Held, Label
 from wakemap.sensors.marker import Marker
 from wakemap.sensors.outbox import OPEN, Outbox, Parcel, explained, has_ended
+from wakemap.sensors.reports import track_number
 
 _SPOOLED = struct.Struct("<q5d2q")
 _FIRST_ID = -(1 << 63)
 
 
-def move_in(backlog: Backlog, label: Label) -> None:
+def move_out(folder: Path, label: Label) -> None:
+    """Into a backlog that any feed of the fleet may inherit. It can take a minute. After a kill,
+    the same feed must find the same backlog, and before it is drained."""
+    name = track_number(str([label.url, label.fleet, *sorted(label.apis)]))
     for fleet in label.fleet, "unmet":
-        if (path := backlog.path.with_name(f"feed-{fleet}.sqlite")).exists():
-            _OldLedger(path, label, met=fleet == label.fleet).hand_to(backlog)
+        if (path := folder / f"feed-{fleet}.sqlite").exists():
+            with (
+                suppress(BlockingIOError),
+                closing(Backlog(folder / f"live-{name:x}.sqlite")) as to,
+            ):
+                to.relabel(Label("", frozenset(), label.fleet))
+                _OldLedger(path, label, met=fleet == label.fleet).hand_to(to)
 
 
 class _OldLedger(Outbox):

@@ -123,7 +123,7 @@ class Relay:
         tally, own = self._tally, self._own
         self._sectors = Sectors.even(fleet.area, len(fleet.target.craft))
         verdicts = Verdicts(self._http, fleet.target, own.path.stem)
-        old_backlogs.move_in(own, self._label)
+        await asyncio.to_thread(old_backlogs.move_out, own.path.parent, self._label)
         tally.total = 0
         async with Courier(self._http, fleet, tally) as courier:
             self._take_up(own, courier)
