@@ -42,8 +42,12 @@ So a growing log that 0.5.0 dated otherwise, or caught in half a line, has to be
 | All living craft answer each question | The question reaches every card anyway. But a craft that was off, new or wiped answers "nothing", and as a fleet turns over, so do all |
 | **Every craft keeps every mark, and its card shows their digest. A run goes on when most craft show the digest of a set that has its claim** | One step of 15 bytes a craft is both the answer and the sign that somebody is behind. Any two majorities share a craft |
 
-The shared craft may have lost its disk. So a craft that answers no reads, because it has not met every other since, still stores a claim but does not count
-as one that would know. Catching up is paced at 2 kB a second, because a card reaches every radio.
+The shared craft may have lost its disk, or be new. So it counts only once it has had the digest of one that does, and not while it answers no reads.
+**A wrong guess:** that answering reads is enough. Four craft that were added to three caught up together, shared a partial digest, and [outvoted the marks](bug-added-craft-outvote-marks.md).
+Craft that are added while all who know a mark are off can still do so.
+
+Catching up was first paced at 2 kB a second, because a card reaches every radio. A fleet of three then took no file for minutes after a lost disk. Now each part follows the last one's arrival,
+at up to 32 kB, and the pace falls with the fleet's size: 2 kB a second at 300 craft.
 
 A run looks first, then leaves its claim, and only then plans. So a refused run leaves nothing, and of two that cross, each sees the other and
 withdraws. A claim is a random number, new for each run, so a clone or a restored ledger does not take later runs for its own.
@@ -65,7 +69,7 @@ every later file. The rows of a file's first and last moment are listed exactly,
 
 ### Forgetting nothing in bounded space
 
-A run that ends replaces the marks of its file's earlier versions, so a log that is fed each minute holds one mark. Beyond 2,000, the oldest are folded into their hours, one fold for each
+A run that ends replaces the marks of its file's earlier versions, and only the last 32 of those stay. So a log that is fed each minute pushes out no other. Beyond 2,000, the oldest are folded into their hours, one fold for each
 of 16 ledgers. A fold refuses other ledgers' rows of those hours, and not its own ledger's. So a ledger that is cloned or put back, and then runs 2,000 times,
 takes its twin's folded rows for new. A mark with rows of unknown fate proves nothing saved, and refuses like an unfinished one.
 

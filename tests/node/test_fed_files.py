@@ -20,7 +20,7 @@ class Harbour(Fleet):
     def __init__(self, size):
         super().__init__(size)
         self.settle()
-        self.exchanges, self.disks = {}, defaultdict(list)
+        self.exchanges, self.disks, self.caught_up = {}, defaultdict(list), defaultdict(bool)
 
     def at(self, number, call):
         found = []
@@ -29,8 +29,10 @@ class Harbour(Fleet):
             if craft not in self.exchanges:
                 self.exchanges[craft] = Exchange(craft.face)
                 self.exchanges[craft].add(self.disks[number])
+                self.exchanges[craft].caught_up = self.caught_up[number]
             found.append(call(exchange := self.exchanges[craft]))
             self.disks[number], exchange.stored = exchange.marks, exchange.digest
+            self.caught_up[number] = exchange.caught_up
             craft.show_notices(exchange.notices)
 
         if self.hosts[number].craft:
@@ -69,7 +71,7 @@ def test_a_craft_that_has_lost_its_disk_does_not_link_two_majorities():
     for number in 0, 1, 2:
         harbour.hosts[number].crash()
     harbour.wipe(harbour.hosts[2])
-    harbour.disks[2] = []
+    harbour.disks[2], harbour.caught_up[2] = [], False
     for number in 2, 3, 4:
         harbour.hosts[number].boot()
     assert harbour.claim(4, 2, 40) is None
@@ -82,9 +84,25 @@ def test_a_craft_that_was_away_for_many_runs_catches_up_and_then_all_are_quiet()
     for number in range(4):
         harbour.disks[number] = joined(mark(n, saved=True) for n in range(1, 2300))
     harbour.disks[4] = [mark(n) for n in range(1, 2200)]
-    harbour.run(150)
+    harbour.run(45)
     assert harbour.disks[4] == harbour.disks[0]
     assert [len(exchange.notices) for exchange in harbour.exchanges.values()] == [1] * 5
+
+
+@pytest.mark.parametrize("first_stay_on", [True, False])
+def test_added_craft_that_are_still_catching_up_outvote_no_mark(first_stay_on):
+    harbour, old = Harbour(3), set(range(1, 900))
+    for number in range(3):
+        harbour.disks[number] = [mark(n, saved=True, water=bytes(1024)) for n in old]
+    harbour.run(3)
+    for _ in range(4):
+        harbour.add()
+    harbour.announce_roster(harbour.hosts[0])
+    while not harbour.disks[6]:
+        harbour.run(0.25)
+    for host in harbour.hosts[:3] * (not first_stay_on):
+        host.crash()
+    assert harbour.claim(6, 999, 60) == ({*old, 999} if first_stay_on else None)
 
 
 @pytest.mark.parametrize("seed", range(4))
@@ -123,8 +141,11 @@ def test_the_marks_of_0_5_0_are_taken_over_and_a_damaged_file_is_replaced(tmp_pa
     (tmp_path / "files.msgpack").write_bytes(msgpack.encode([fields]))
     disk = Disk(tmp_path)
     for more in [mark(1)], [mark(2)]:
-        assert disk.write(joined([old, *more]) if disk.read()[:1] else [])
-        assert set(Disk(tmp_path).read()) == {old, *more}
+        assert old in disk.read()[0]
+        assert disk.write([old, *more], True)
+        found, whole = Disk(tmp_path).read()
+        assert (set(found), whole) == ({old, *more}, True)
     (tmp_path / "files.db").write_bytes(b"damage" * 999)
-    assert (disk := Disk(tmp_path)).read() == []
-    assert [disk.write([old]), disk.write([old]), disk.read()] == [False, True, [old]]
+    assert (disk := Disk(tmp_path)).read() == ([], False)
+    assert [disk.write([old], False) for _ in range(2)] == [False, True]
+    assert disk.read() == ([old], False)

@@ -5,8 +5,9 @@ import random
 import numpy as np
 import pytest
 from aiohttp import web
+from calls import Caller
 from client.scripted import ScriptedCraft, serving
-from msgspec import msgpack, structs
+from msgspec import msgpack, structs, to_builtins
 from sensors.feeding import boat_log, finish, write_table
 from sensors.sentences import T
 
@@ -148,6 +149,34 @@ def keeping(marks, *script):
     craft = ScriptedCraft(script)
     craft.more_routes = [web.post("/v1/files", keep)]
     return serving(craft)
+
+
+def test_other_options_that_find_other_rows_in_the_same_text_send_them(feed, tmp_path):
+    usual, odd = moored(range(20)), [row.replace("T", "_") for row in moored(range(20, 30))]
+    (table := tmp_path / "a.csv").write_text(HEADER + "".join(usual[:30] + odd + usual[30:]))
+    form = "--time-format", "%Y-%m-%d_%H:%M:%S"
+    with keeping([]) as craft:
+        assert finish(feed(table, craft))["saved"] == 60
+        table.write_text(table.read_text() + odd[0].replace("367", "368"))
+        finish(feed(table, craft, *form, "--state-dir", tmp_path / "bob"), code=1)
+        assert finish(feed(table, craft, *form))["saved"] == 31
+
+
+def test_a_copy_of_an_earlier_version_is_known_at_another_ledger(feed, tmp_path):
+    with keeping([]) as craft:
+        for rows in 100, 200, 300:
+            finish(feed(write_table(tmp_path / "a.csv", rows), craft))
+        copy = write_table(tmp_path / "b.csv", 100)
+        assert finish(feed(copy, craft, "--state-dir", tmp_path / "bob"))["saved_earlier"] == 100
+
+
+@pytest.mark.long
+def test_a_feed_of_0_5_0_is_told_who_has_begun_a_file(make_fleet, read):
+    caller, begun = Caller(make_fleet(3).running), new_mark(read(moored(range(9))), "ann")
+    old = Mark(*structs.astuple(begun)[:4], "bob")
+    for mark in begun, old:
+        found = caller.write("POST", "/v1/files", to_builtins(mark))[1]["files"]
+    assert [mark["sender"] for mark in found] == ["ann"]
 
 
 def test_a_refused_file_leaves_no_mark(feed, tmp_path):

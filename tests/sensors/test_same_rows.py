@@ -172,9 +172,10 @@ def test_an_earlier_releases_files_are_not_counted_again_and_its_backlog_goes_ou
     ]
 
 
-def has_heard(backlog):
+def heard(backlog):
     with suppress(sqlite3.Error), closing(sqlite3.connect(backlog)) as db:
-        return db.execute("SELECT 1 FROM heard").fetchone()
+        return db.execute("SELECT count(*) FROM heard").fetchone()[0]
+    return 0
 
 
 def test_a_feed_goes_on_reading_while_it_moves_an_old_backlog(feed, tmp_path):
@@ -187,13 +188,14 @@ def test_a_feed_goes_on_reading_while_it_moves_an_old_backlog(feed, tmp_path):
             slow.execute("BEGIN IMMEDIATE")
             process, address = listening(feed, craft, address=old_ledgers.ADDRESS)
             time.sleep(3)
-            broadcast([report(7)], address)
-            until(lambda: any(map(has_heard, folder.glob("live-*.sqlite"))))
+            for i in 1, 2:
+                broadcast([report(i)], address)
+                until(lambda i=i: sum(map(heard, folder.glob("live-*.sqlite"))) == i)
             process.kill()
             process.wait()
         listening(feed, craft, address=address)
-        until(lambda: len(craft.rows()) >= 16)
-    assert [round(t) - T for t in craft.rows()] == [7, *range(30_000, 30_015)]
+        until(lambda: len(craft.rows()) >= 17)
+    assert [round(t) - T for t in craft.rows()] == [1, 2, *range(30_000, 30_015)]
 
 
 @pytest.mark.long
@@ -358,11 +360,13 @@ def test_a_log_of_the_hours_of_a_mark_of_0_5_0_that_it_cannot_match_is_refused(r
         known(read(boat_log(90)), saved_mark(read(boat_log(60).split("\n", 2)[2]), "0.5.0"))
 
 
-def test_craft_keep_no_version_from_before_the_last_that_is_saved(read):
+def test_craft_keep_few_versions_from_before_the_last_that_is_saved(read, monkeypatch):
+    monkeypatch.setattr("wakemap.node.fed.marks._VERSIONS", 1)
     versions = [read(HEADER + ais_rows(range(seconds))) for seconds in range(1, 6)]
     marks = [*map(saved_mark, versions), saved_mark(read(HEADER + ais_rows([0, 9])))]
+    marks = [structs.replace(mark, serial=serial) for serial, mark in enumerate(marks)]
     marks[3] = structs.replace(marks[3], replaces=earlier_versions(versions[3], marks))
-    assert set(joined(marks)) == set(marks[3:])
+    assert set(joined(marks)) == set(marks[2:])
     marks[3] = structs.replace(marks[3], saved=False)
     assert set(joined(marks)) == set(marks)
 

@@ -14,7 +14,7 @@ from wakemap.errors import WakemapError
 from wakemap.node.fed.marks import MOST_REPLACED, Mark
 from wakemap.sensors import _footprint
 from wakemap.sensors._lines import Ending
-from wakemap.sensors._mixing import Keys
+from wakemap.sensors._mixing import Keys, mix
 from wakemap.sensors.files import Reading
 from wakemap.sensors.reports import ROWS_IN_LINE, Mask
 
@@ -29,6 +29,7 @@ def new_mark(reading: Reading, sender: str, ledger: int = 0) -> Mark:
         ledger=ledger,
         head=reading.lines.digest(int(lines.min())),
         ending=tuple(reading.lines.ending(int(lines.max()))),  # type: ignore[arg-type]
+        placed=_placed(reading, int(lines.max())),
         **_footprint.of(reading),
     )
 
@@ -36,8 +37,8 @@ def new_mark(reading: Reading, sender: str, ledger: int = 0) -> Mark:
 def earlier_versions(reading: Reading, marks: list[Mark]) -> tuple[int, ...]:
     """The claims to files whose rows this one has too."""
     known = _Rows(reading, marks)
-    lines = reading.places // ROWS_IN_LINE
-    held = [m.claim for m in marks if known.begins(m) and np.sum(lines <= m.ending[0]) >= m.rows]
+    replaced = {claim for mark in marks for claim in mark.replaces}
+    held = [mark.claim for mark in marks if mark.claim not in replaced and known.begins(mark)]
     return tuple(held[-MOST_REPLACED:])
 
 
@@ -113,8 +114,8 @@ class _Rows:
         return self.whole(mark)
 
     def begins(self, mark: Mark) -> bool:
-        """Other options may find more rows in the same text."""
-        return mark.ending in self._held and bool(np.sum(self._lines < mark.ending[0]) < mark.rows)
+        """Other options may find other rows in the same text."""
+        return mark.ending in self._held and mark.placed == _placed(self._reading, mark.ending[0])
 
     def whole(self, mark: Mark) -> Mask:
         """The marked file's rows, if this one holds them all; else none."""
@@ -148,6 +149,12 @@ class _Rows:
         moved = first.fingerprints(np.rint(mark.first_t * 1e3) - np.rint(first.t.min() * 1e3))
         of_day = {*(first.t[[0, -1]] % _DAY_S)} == {mark.first_t % _DAY_S, mark.last_t % _DAY_S}
         return mark.rows == len(self._t) or of_day or _digest(moved) == mark.digest
+
+
+def _placed(reading: Reading, last_line: int) -> int:
+    """The last line may have been cut, and had fewer rows."""
+    places = reading.places[reading.places // ROWS_IN_LINE < last_line]
+    return _digest(mix(places.astype(np.uint64)))
 
 
 def _digest(prints: Keys) -> int:

@@ -44,8 +44,8 @@ class Files:
         if asked.witnessed:
             if self._calls >= _MOST_CALLS:
                 raise Refusal(429, "too many files are being fed through this craft; retry later")
-            if not exchange.are_enough(dict.fromkeys(exchange.living, Vote(0, True, True)), anyway):
-                raise self._too_few(len(exchange.living), anyway, "are in reach")
+            if len(exchange.living) < exchange.majority and not anyway:
+                raise self._too_few(len(exchange.living), "are in reach")
         if asked.rows:
             self._leave(replace(asked, witnessed=False, anyway=False, serial=0, folded=False))
             self._calls += 1
@@ -62,7 +62,10 @@ class Files:
 
     def _leave(self, mark: Mark) -> None:
         marks, run = self._exchange.marks, (mark.claim, mark.digest)
-        if not any((m.claim, m.digest) == run and m.rank >= mark.rank for m in marks):
+        same = [m for m in marks if (m.claim, m.digest) == run]
+        if not (mark.claim or mark.saved):  # To a feed of 0.5.0, a file's first sender owns it.
+            same = [m for m in marks if m.digest == mark.digest and not m.withdrawn]
+        if not any(m.rank >= mark.rank for m in same):
             serial = min(max((m.serial for m in marks), default=0) + 1, 1 << 62)
             self._exchange.leave(replace(mark, serial=serial * bool(mark.claim)))
             self._show()
@@ -79,38 +82,36 @@ class Files:
             if me in votes and not witnessed:
                 return
             all_in = waited_s > _ENOUGH_S or votes.keys() >= set(exchange.living)
-            if me in votes and all_in and exchange.are_enough(votes, anyway):
+            if me in votes and all_in and (anyway or exchange.are_enough(votes)):
                 return
             await asyncio.sleep(0.05)
         if self._disk_fails or me not in votes:
             raise Refusal(503, "this craft cannot keep the file's mark on its disk; use another")
-        whole = sum(vote.whole for vote in votes.values())
-        raise self._too_few(len(votes) if anyway else whole, anyway, "have caught up on that")
+        raise self._too_few(sum(vote.whole for vote in votes.values()), "have caught up on that")
 
-    def _too_few(self, count: int, anyway: bool, state: str) -> Refusal:
+    def _too_few(self, count: int, state: str) -> Refusal:
         some = f"only {count} of {len(self._driver.craft.others) + 1} craft {state}"
-        if anyway:
-            return Refusal(503, f"three craft must note what is fed, and {some}")
         return Refusal(503, f"most craft must say what was fed, and {some}. {_WAY_OUT}")
 
     async def _tick_forever(self) -> None:
         exchange = self._exchange
-        exchange.add(await asyncio.to_thread(self._disk.read))
+        marks, exchange.caught_up = await asyncio.to_thread(self._disk.read)
+        exchange.add(marks)
         self._loaded.set()
         while True:
             exchange.tick(urgent=self._calls > 0)
             self._show()
-            if exchange.stored != exchange.digest:
-                self._changed.set()
+            self._changed.set()
             await asyncio.sleep(exchange.tick_s)
 
     async def _store_forever(self) -> None:
-        exchange = self._exchange
+        exchange, stored = self._exchange, (0, False)
         while await self._changed.wait():
             self._changed.clear()
-            if (digest := exchange.digest) != exchange.stored:
-                self._disk_fails = not await asyncio.to_thread(self._disk.write, exchange.marks)
-                exchange.stored = 0 if self._disk_fails else digest
+            if (state := (exchange.digest, exchange.caught_up)) != stored:
+                done = await asyncio.to_thread(self._disk.write, exchange.marks, state[1])
+                stored = state if done else (0, False)
+                self._disk_fails, exchange.stored = not done, stored[0]
                 self._show()
                 await asyncio.sleep(1.0 * self._disk_fails)
 

@@ -17,22 +17,24 @@ class Disk:
         self._names: set[int] | None = None
         """Of the marks that are there. None if that is not known."""
 
-    def read(self) -> list[Mark]:
-        marks: list[Mark] = []
+    def read(self) -> tuple[list[Mark], bool]:
+        """With whether they are all of a set that had caught up."""
+        marks, whole = list[Mark](), False
         if self._path.exists():
             with suppress(sqlite3.Error), closing(sqlite3.connect(self._path)) as db:
                 for key, data in db.execute("SELECT name, mark FROM marks"):
                     with suppress(DecodeError, TypeError, UnicodeError):
                         mark = msgpack.decode(data, type=Mark)
                         marks += [mark] * (name(mark) == key)
+                whole = db.execute("PRAGMA user_version").fetchone()[0] == len(marks) + 1
         with suppress(OSError, DecodeError):
             marks += msgpack.decode(self._before_0_6.read_bytes(), type=list[Mark])
-        return marks
+        return marks, whole
 
-    def write(self, marks: list[Mark]) -> bool:
+    def write(self, marks: list[Mark], whole: bool) -> bool:
         """Whether just these are there now."""
         try:
-            self._write({name(mark): mark for mark in marks})
+            self._write({name(mark): mark for mark in marks}, whole)
         except (sqlite3.Error, OSError) as error:
             self._names = None
             if type(error) is sqlite3.DatabaseError:  # Damage, and not a full or failing disk.
@@ -40,7 +42,7 @@ class Disk:
                     self._path.unlink()
         return self._names is not None
 
-    def _write(self, marks: dict[int, Mark]) -> None:
+    def _write(self, marks: dict[int, Mark], whole: bool) -> None:
         self._path.touch(0o600)
         with closing(sqlite3.connect(self._path)) as db, db:
             db.execute("PRAGMA synchronous = EXTRA")
@@ -51,5 +53,6 @@ class Disk:
             db.executemany("DELETE FROM marks WHERE name = ?", zip(there - marks.keys()))
             new = ((key, msgpack.encode(marks[key])) for key in marks.keys() - there)
             db.executemany("INSERT OR REPLACE INTO marks VALUES (?, ?)", new)
+            db.execute(f"PRAGMA user_version = {whole * (len(marks) + 1)}")
         self._before_0_6.unlink(missing_ok=True)
         self._names = set(marks)

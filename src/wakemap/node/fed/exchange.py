@@ -2,9 +2,11 @@
 
 1. A new mark is shown on one card for a while, and all who see it keep it.
 2. Where digests still differ, the first craft with each shows the names of its marks to one with
-   another. That one shows those that are missing, at a pace that a radio bears, and all keep them.
+   another. That one shows those that are missing, as fast as they arrive, and all keep them.
 3. A set is *agreed* once most craft show its digest, from their disks. Any two such majorities
-   share a craft. Those that may have lost their marks with a disk do not count as that craft.
+   share a craft. Only one that is *whole* counts as that craft.
+4. A craft is whole once it has had the digest of a whole one; or, while no card shows such a one,
+   that of most craft and of all in reach. It is not while its disk may be an old one.
 """
 
 import math
@@ -21,12 +23,14 @@ from wakemap.replication import Face, Notice
 _DIGEST, _WANT, _GIFT = b"d", b"w", b"g"
 """A notice's first byte."""
 _LEAST_KEEPERS = 3
-_SHOWN_S, _AWAITED_S, _AGAIN_S = 8.0, 8.0, 30.0
+_SHOWN_S, _AWAITED_S, _AGAIN_S = 8.0, 20.0, 30.0
 _QUIET_TICKS = 6
 """Until then, a digest may differ only because a new mark is on its way."""
 _MOST_WANTS = 2
-_BYTES_A_SECOND, _AT_ONCE_S = 2000, 8.0
-"""About 100 kbit/s on the busiest channel of 300 radios."""
+_BYTES_A_SECOND, _AT_ONCE_S = 600_000, 4.0
+"""Times the craft, since a card reaches all. On 300 radios, 100 kbit/s of the busiest channel."""
+_LEAST_PART, _MOST_PART, _QUICK_S, _PART_AWAITED_S = 2000, 32_000, 1.5, 6.0
+"""In bytes. A part is twice the last if that arrived quickly, and else half."""
 _GOLDEN = 0x9E3779B97F4A7C15
 _T = TypeVar("_T")
 
@@ -35,7 +39,6 @@ class Vote(NamedTuple):
     digest: int
     stored: bool
     whole: bool
-    """The craft has lost no disk, or has met every other since."""
 
 
 class _Want(NamedTuple):
@@ -53,6 +56,8 @@ class Exchange:
         self.digest = 0
         self.stored = 0
         """The digest of what is on this disk."""
+        self.caught_up = False
+        """It has been whole. That belongs on the disk too."""
         self._changed_s = -math.inf
         self._read: dict[int, Sequence[object]] = {}
         """The notes of each living craft, when last read."""
@@ -62,7 +67,9 @@ class Exchange:
         self._owed: dict[int, list[Mark]] = {}
         """By the craft whose want is for this one."""
         self._gifts: deque[tuple[float, Notice]] = deque()
-        self._busy_until_s = -math.inf
+        self._busy_until_s, self._part_bytes = -math.inf, _LEAST_PART
+        self._part: tuple[float, Notice] | None = None
+        """The last of what is owed, with when it was first shown."""
         self._want: Notice | None = None
         self._wanted_of, self._want_until_s = 0, -math.inf
         self._tried_s: dict[int, float] = {}
@@ -76,11 +83,12 @@ class Exchange:
     @property
     def notices(self) -> list[Notice]:
         vote = [_notice(_DIGEST, self._vote)] if self.marks else []
-        return [*vote, *filter(None, [self._want]), *(notice for _, notice in self._gifts)]
+        gifts = [notice for _, notice in filter(None, [*self._gifts, self._part])]
+        return [*vote, *filter(None, [self._want]), *gifts]
 
     @property
     def _vote(self) -> Vote:
-        return Vote(self.digest, self.stored == self.digest, self._craft.ready)
+        return Vote(self.digest, self.stored == self.digest, self.caught_up and self._craft.ready)
 
     @property
     def living(self) -> list[int]:
@@ -97,9 +105,7 @@ class Exchange:
         votes = {self._craft.me: self._vote} | {c: vote for c, (vote, _) in self._votes.items()}
         return {c: vote for c, vote in votes.items() if vote.stored and vote.digest in digests}
 
-    def are_enough(self, votes: dict[int, Vote], anyway: bool = False) -> bool:
-        if anyway:
-            return len(votes) >= _LEAST_KEEPERS
+    def are_enough(self, votes: dict[int, Vote]) -> bool:
         unheard = len(self._craft.others) + 1 - sum(vote.whole for vote in votes.values())
         return len(votes) >= self.majority > unheard
 
@@ -119,6 +125,7 @@ class Exchange:
         while self._gifts and now - self._gifts[0][0] > _SHOWN_S:
             self._gifts.popleft()
         self._give()
+        self.caught_up = self.caught_up or self._has_caught_up()
         theirs = self._votes.get(self._wanted_of)
         if now > self._want_until_s or not theirs or theirs[0].digest == self.digest:
             self._want = None
@@ -132,6 +139,16 @@ class Exchange:
         self.marks = joined([*self.marks, *marks])
         if (digest := sum(map(name, self.marks)) % (1 << 63)) != self.digest:
             self.digest, self._changed_s = digest, self._craft.now
+
+    def _has_caught_up(self) -> bool:
+        votes = [vote for vote, _ in self._votes.values()]
+        if any(vote.whole and vote.digest == self.digest for vote in votes):
+            return True
+        if len(votes) + 1 < self.majority or any(vote.digest != self.digest for vote in votes):
+            return False
+        cards = (card for c, card in self._craft.cards.items() if c in self._craft.others)
+        shown = (notice for card in cards for notice in _notices(card.presence.notes))
+        return not any(vote.whole for it in shown if (vote := _decoded(it, _DIGEST, Vote)))
 
     def _hear(self, other: int, notes: Sequence[object], before: Sequence[object]) -> None:
         now, known = self._craft.now, set(_notices(before))
@@ -157,14 +174,23 @@ class Exchange:
                 self._want_until_s = now + _AWAITED_S
 
     def _give(self) -> None:
-        now, gifts = self._craft.now, []
+        now = self._craft.now
+        whom = next((craft for craft, owed in self._owed.items() if owed), None)
+        if self._part:
+            waited_s = now - self._part[0]
+            arrived = whom in self._votes and self._votes[whom][1] > self._part[0]
+            if not (arrived or waited_s > _PART_AWAITED_S):
+                return
+            size = self._part_bytes * 2 if waited_s < _QUICK_S else self._part_bytes // 2
+            self._part, self._part_bytes = None, min(max(size, _LEAST_PART), _MOST_PART)
         self._busy_until_s = max(self._busy_until_s, now - _AT_ONCE_S)
-        for owed in self._owed.values():
-            while owed and self._busy_until_s < now:
-                gifts.append(owed.pop())
-                self._busy_until_s += len(msgpack.encode(gifts[-1])) / _BYTES_A_SECOND
-        if gifts:
-            self._gifts.append((now, _notice(_GIFT, gifts)))
+        if whom is not None and self._busy_until_s < now:
+            owed, part, size = self._owed[whom], [], 0
+            while owed and size < self._part_bytes:
+                part.append(owed.pop())
+                size += len(msgpack.encode(part[-1]))
+            self._part = now, _notice(_GIFT, part)
+            self._busy_until_s += size * (len(self._craft.others) + 1) / _BYTES_A_SECOND
 
     def _ask(self, firsts: dict[int, int], turn: int) -> None:
         """`firsts` has the first other craft with each digest."""
@@ -180,7 +206,7 @@ class Exchange:
                 salt = (self.digest + round(now)) * _GOLDEN % (1 << 64) | 1
                 has = frozenset(_short(mark, salt) for mark in self.marks)
                 self._want = _notice(_WANT, _Want(other, salt, has))
-                self._wanted_of, self._want_until_s = other, now + _AWAITED_S
+                self._wanted_of, self._want_until_s = other, now + _SHOWN_S
                 self._tried_s[digest] = now
                 return
 

@@ -19,6 +19,8 @@ from wakemap.batch import LATEST_T
 MOST_HASHES, MOST_REPLACED = 256, 16
 _MOST_SPANS, _LEAST_GAP_S = 24, 600.0
 _REMEMBERED, _MOST_FOLDS = 2000, 16
+_VERSIONS = 32
+"""Replaced marks that are still kept, since only they show a copy of such a version saved."""
 _Hash = Annotated[int, Meta(ge=0, le=(1 << 63) - 1)]
 _Count = Annotated[int, Meta(ge=0, lt=1 << 48)]
 _Time = Annotated[float, Meta(ge=0, le=LATEST_T)]
@@ -31,11 +33,12 @@ class Mark(Struct, omit_defaults=True, frozen=True, cache_hash=True):
     when it has `withdrawn` with nothing sent. Up to 0.5.0 it had only the first six fields.
 
     `digest` stands for the rows. `head` stands for the text up to the first row, and `ending` up
-    to the last. Every row lies in its `hours` and `water`, and is of its `vessels`; any that is
-    empty says nothing. `edges` are the rows of its first and last moment.
+    to the last; `placed` for where in that text rows were found. Every row lies in its `hours` and
+    `water`, and is of its `vessels`; any that is empty says nothing. `edges` are the rows of its
+    first and last moment.
 
-    If `witnessed`, the call waits until most craft have it; `anyway`, for two others if most are
-    out of reach. A mark of 0 `rows` only asks, and is not kept.
+    If `witnessed`, the call waits until most craft have it; `anyway`, only for those in reach.
+    A mark of 0 `rows` only asks, and is not kept.
     """
 
     digest: _Hash
@@ -50,6 +53,7 @@ class Mark(Struct, omit_defaults=True, frozen=True, cache_hash=True):
     ledger: _Hash = 0
     head: _Hash = 0
     ending: tuple[_Hash, _Hash, _Hash] = (0, 0, 0)
+    placed: _Hash = 0
     hours: Annotated[Spans, Meta(max_length=_MOST_SPANS)] = ()
     cell_m: Annotated[int, Meta(ge=1, le=1 << 40)] = 1
     water: _Hashes = b""
@@ -85,8 +89,10 @@ def joined(marks: Iterable[Mark]) -> list[Mark]:
     """Oldest first. The order in which they are given does not matter."""
     marks = sorted(marks, key=lambda mark: (mark.rank, mark.serial, name(mark)))
     gone = {claim for m in marks for claim in m.replaces if m.rank >= 2 and claim != m.claim} - {0}
-    runs = {(m.claim, m.digest): m for m in marks if not (m.folded or m.claim in gone)}
+    runs = {(mark.claim, mark.digest): mark for mark in marks if not mark.folded}
     kept = sorted(runs.values(), key=lambda mark: (mark.serial, name(mark)))
+    gone -= {*[mark.claim for mark in kept if mark.saved and mark.claim in gone][-_VERSIONS:]}
+    kept = [mark for mark in kept if mark.claim not in gone]
     oldest = [mark for mark in kept[:-_REMEMBERED] if not mark.withdrawn]
     return _folds([*(mark for mark in marks if mark.folded), *oldest]) + kept[-_REMEMBERED:]
 

@@ -1,0 +1,11 @@
+# Five faults in the first marks that every craft kept
+
+An independent model that tested that design found them, within half an hour.
+
+| How it showed | Cause | Fix | Test |
+|---|---|---|---|
+| Four craft were added to three, and a file counted twice | A craft voted before it had caught up | [It must first be whole](same-bytes.md#other-ledgers) | `test_added_craft_that_are_still_catching_up_outvote_no_mark` |
+| A rerun with `--time-format` called 300 rows saved that the first run had skipped | The same text with no more rows was taken for the same rows | A mark has a digest of its rows' places | `test_other_options_that_find_other_rows_in_the_same_text_send_them` |
+| A feed of 0.5.0 sent a file that a new one had begun | It was shown its own mark first | Its mark is not kept beside an earlier one | `test_a_feed_of_0_5_0_is_told_who_has_begun_a_file` |
+| After a lost disk, three craft took no file for minutes | Two marks a second | Parts follow their arrival, and `--as-new` needs no other craft's digest | `test_a_craft_that_was_away_for_many_runs_catches_up_and_then_all_are_quiet` |
+| A copy of a log's first version was refused | Its mark was replaced | The last 32 such marks stay | `test_a_copy_of_an_earlier_version_is_known_at_another_ledger` |
