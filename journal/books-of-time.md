@@ -21,7 +21,7 @@ a wrong or late guess no longer leaves anything behind.
 |---|---|---|---|
 | A sensor that came back in 1970, sent faster than real time | A file from 1970 | The sensor | There are no such files. From 2001 on it is a file |
 | Yesterday's file, at another craft's pace throughout | A live clock that is a day behind | The clock | Real files lose the pace, and then get their dates back |
-| A second sensor that is hours ahead, on the same water | Fresh rows beside a backlog at the live pace | A backlog under 55 minutes, or if real time or the fleet saw the outage. Else a sensor | Time zones are common, and senders drain backlogs at full speed. Both guesses are put right when the gap is filled or passed |
+| A second sensor that is hours ahead, on the same water | Fresh rows beside a backlog at the live pace | A backlog under 55 minutes, or if the fleet saw the outage. Else a sensor | Time zones are common, and senders drain backlogs at full speed. Both guesses are put right when the gap is filled or passed |
 | A clock that leaps ahead for good | An outage | An outage | Nothing ages across either, and the dates are kept |
 | A sensor that is five minutes late | One whose clock is five minutes behind | Neither | It keeps its dates and counts as present, which is nearly right for both |
 | A lane that closes as its craft is relieved | One that the relief cannot see | The second, unless the relief's rows lie around it | A lane that stays harms less than one that is taken off the map |
@@ -33,6 +33,7 @@ a wrong or late guess no longer leaves anything behind.
 - A run that ended at each short gap left one sensor in many fragments, of which a tie moved only the last. A run now ends only where it would leap.
 - Late rows weigh little, since the next row has paid for them. They then looked like vessels that had left, and made the next outage count as watched.
 - A sensor that is behind passes the time at which an old run ended, and took that run over. One that is still sending now comes first.
+- Reading real time at every batch would show an outage at a lone craft too. But the state after a crash then differs from that without one. It is read only for rows that lie behind.
 - Vessels that sail on across a leap *ahead* would show a step at once. But replayed traffic does that too, and all earlier dates would move. It is not used.
 
 **Reliefs** failed 62 of the first 67 mixes, for reasons that lay in the reader. It now takes the union of the watchers' spans, from the last eight outages that

@@ -51,12 +51,13 @@ def test_a_second_sensor_that_is_nearly_as_busy_and_hours_off_counts_on_the_same
         assert found.vessels == pytest.approx(true.vessels, rel=0.1)
 
 
-@pytest.mark.parametrize("witness", [True, False], ids=["in real time", "faster"])
+@pytest.mark.parametrize("witness", [True, False], ids=["beside another craft", "alone"])
 def test_a_backlog_of_an_hour_that_drains_at_the_live_pace_leaves_no_trace(witness):
     batches, fleet = minutes(0, HERE, (0, 3)), Fleet()
     sent = [(k, k) for k in range(40)] + [(k, k) for k in range(105, len(batches))]
     for minute, k in sorted(sent + [(k + 65.5, k) for k in range(40, 105)]):
-        fleet.fold("craft", batches[k], steady_s=int(60 * minute + 1) * witness)
+        boat = np.array([[batches[min(int(minute), 170)][-1, 0], 30_000, 30_000, 0, 0, 1]])
+        fleet.fold("other", *[boat] * witness).fold("craft", batches[k])
     for period in "present", "all":
         (true,), (found,) = (f.map(period).patterns for f in (Fleet().fold("a", *batches), fleet))
         assert found.vessels == pytest.approx(true.vessels, rel=0.1)

@@ -81,7 +81,9 @@ class Clock(Timeline):
         bulk = bulk_of(batch := replace(batch, t=batch.t.clip(0, MAX_TIME_S)), new)
         first, last = float(batch.t[bulk].min()), float(batch.t[bulk].max())
         previous, run = self.runs[-1:], self._run(batch, first, last, outside.fleet_t)
-        run.advance(batch, first, last, (self.now, *outside))
+        # So that real time has no part in the state while all is in order.
+        behind = last + run.stood_s + run.book.offset_s < self.now - settings.SLACK_S
+        run.advance(batch, first, last, (self.now, outside.fleet_t, outside.steady_s * behind))
         alone = not previous or previous[0] is run or previous[0].stands
         batch, sailed_s = replace(batch, t=run.times(batch, self.row_s, alone)), 0.0
         run.trials = run.trials + 1 if run.end_t < self.now - settings.SLACK_S else 0
@@ -109,7 +111,7 @@ class Clock(Timeline):
         spans = run.sight(t[bulk], seconds[bulk])
         book.watch(spans, fast_memory_s(float(seconds.mean())))
         filed = 2 * len(t) > MAX_ROWS and run.step_s > settings.THIN_S
-        Placing(self, dates.outside).place(dates.sailed_s, filed)
+        Placing(self, dates.outside.fleet_t).place(dates.sailed_s, filed)
 
         self.watched = laid(self.books)
         began_t = before_t if 0 <= before_t < last else spans[0][0]
@@ -179,6 +181,7 @@ class Clock(Timeline):
 
     def _lead(self, run: Run, rows: int, fleet_t: int) -> None:
         """Of the run that has just moved the present on."""
+        run.has_led = True
         if run.batches > 1 and not run.stands:
             self.row_s += (run.step_s / rows - self.row_s) / (4 if self.row_s else 1)
         lag_s, pace = fleet_t - self.now, run.paces[1]

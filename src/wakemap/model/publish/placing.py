@@ -34,11 +34,11 @@ class Outside(NamedTuple):
 class Placing:
     """For one batch, which is in the last run's book. The line's `now` is still as before it."""
 
-    def __init__(self, line: Timeline, outside: Outside) -> None:
-        self._line, self._outside, self._run = line, outside, line.runs[-1]
+    def __init__(self, line: Timeline, fleet_t: int) -> None:
+        self._line, self._fleet_t, self._run = line, fleet_t, line.runs[-1]
         self._others = line.current(but=self._run)
         self._slack_s = max(each.slack_s for each in (self._run, *self._others))
-        self._due_t = outside.fleet_t and outside.fleet_t - line.lag_s
+        self._due_t = fleet_t and fleet_t - line.lag_s
         """The stream's time, going by the fleet's."""
 
     def place(self, sailed_s: float, filed: bool) -> None:
@@ -74,11 +74,7 @@ class Placing:
         start_t = book.start_t + round(min(run.report_s, book.watched.seconds))
         on_time = False
         if start_t > line.now + settings.SLACK_S:
-            on_time = any(
-                pace.in_step and abs(run.t - reading - pace.apart_s) <= 2 * self._slack_s
-                for other in self._others
-                for pace, reading in zip(other.paces[1:], self._outside, strict=True)
-            )
+            on_time = bool(self._due_t) and abs(run.end_t - self._due_t) <= 2 * self._slack_s
             if len(line.leaps) >= _MAX_LEAPS:
                 line.leaps.remove(min(line.leaps, key=lambda leap: leap.length_s))
             line.leaps.append(Leap(line.now, start_t, on_time))
@@ -134,9 +130,7 @@ class Placing:
             run.trails and behind_s <= settings.ABREAST_S
         ):
             return
-        elif any(
-            pace.kept_s > run.behind_s + settings.PROOF * run.slack_s for pace in (fleet, real)
-        ):
+        elif run.has_led and (real.in_step or fleet.kept_s > run.behind_s + proof_s):
             self._push_back(round(behind_s + alone_s))
         elif alone_s >= proof_s:
             leap, fleet_s = self._leap(follow_s), max(self._due_t - run.end_t, behind_s)
@@ -197,7 +191,7 @@ class Placing:
 
     def _choose_dates(self) -> None:
         """Moves all, so that the run lies at its own dates, if its clock is the best."""
-        line, run, fleet_t = self._line, self._run, self._outside.fleet_t
+        line, run, fleet_t = self._line, self._run, self._fleet_t
         by_s, books = run.book.offset_s, line.books
 
         def weight_s(offset_s: int) -> float:

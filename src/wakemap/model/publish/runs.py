@@ -102,8 +102,10 @@ class Run(msgspec.Struct):
     """By how much it has moved since it was last at the stream's time."""
     live_t: float = -math.inf
     """The stream's time at its last batch, if that was live beside another run's."""
+    has_led: bool = False
+    """Whether it has ever moved the present on."""
     trails: bool = False
-    """Whether it has been so from behind."""
+    """Whether it has been live from a little behind."""
     had_strays: bool = False
     """Whether its last batch had rows ahead of the bulk."""
     step_s: float = 0.0

@@ -18,7 +18,7 @@ class Leap(msgspec.Struct, array_like=True):
     from_t: int
     to_t: int
     on_time: bool
-    """Whether real time or the fleet's has shown as long a gap."""
+    """Whether it landed on the fleet's time."""
 
     @property
     def length_s(self) -> int:
