@@ -28,16 +28,35 @@ craft of eight retired at once, in simulation, each had three heirs after 0.5 to
 ## What a thief can do
 
 A craft that may hand over learns only whether an heir has a summary that it names. With the program unchanged it can add
-nothing, since it cannot save. Summaries are not signed, so a changed program can lie. That is bounded:
+nothing, since it cannot save. Summaries are not signed, so a changed program can lie, as it could before the command. That ends
+when it has handed over, and the command shuts it out, or with `retire --stolen`.
 
-- Alone, only about streams of retired craft. A living craft's takes two of its keepers, with the same bytes.
-- Only in a summary that names two retired keepers. Otherwise a keeper that stays has the batch, and no hand-over is needed.
-  So the first craft that a fleet retires can add nothing.
-- Only until it has handed over, when the command shuts it out, or until `retire --stolen`.
-- A craft whose API the command reaches is believed as before, that once. What the command carries is signed, since a
-  craft that it once called knows its key.
+At first an heir believed only summaries with two retired keepers, since a keeper that stays has any other batch. That kept the first
+craft ever retired from adding anything. But [the keeper that stays can lose its disk](bug-hand-over-is-not-believed.md), and a thief
+who names the keepers itself was hardly hindered. Signed acknowledgements would give both, at 128 bytes and two signatures for each
+batch. They were not built.
 
-Signed acknowledgements would close the rest, at 128 bytes and two signatures for each batch. They were not built.
+## A claim that skips retired craft
+
+A claim cannot wait for retired craft, which may be sunk. So its term could be shorter than one that they had saved on an island. Four
+rules made up for that afterwards, the simulation's check had to be eased for them, and they left a feed pending for good, a stream
+coarse for good, and a loss if the origin had lost its disk. One rule replaces three of them:
+
+**No claim opens a term past one that retired craft alone could have taken further**: two of its keepers, or a quorum of its voters.
+It publishes the best copy that it has found, in the old term, and no more.
+
+| Who claims | When that holds | Then |
+|---|---|---|
+| A craft that stays, for a retired origin | Always | A batch that it cannot find is `pending` for 30 s, and then `unknown` |
+| The origin | If its roll call skipped one of them, until that one is shut out | It saves in a new stream |
+
+Every later term thus had its witnesses, so any craft may say `absent` from it, and the simulation again demands that no later term is
+ever shorter. The longer history is still put into a keeper's term, for when a third disk is bad.
+
+`tests/replication/models/hand_over.pml` has these rules, in 1.4 million states. It found a hole in my first form, which counted only the
+keepers that had yet to hand over: one that had done so with a tail, and one that had not, made a quorum after the claim. With two
+batches it did not end in nine minutes, and showed one more thing: a tail counts only if two keepers hand over the same one. A keeper that
+is sold with any other is a bad disk for that batch.
 
 ## Wrong guesses
 
@@ -58,16 +77,20 @@ keeper waited out its slack before it saved a term that it had won, and claimed 
 once. One call was answered twice, by a writer that had just been stopped. Three on radios missed 30 s: one was traced, and had
 a backlog that ended 0.6 s late.
 
-## One check is narrower
+## An island that nobody tells
 
-The simulation demanded that no later term is ever published with fewer batches. A keeper that cannot wait for a sunk island
-must do just that, so it is now allowed where the earlier term's origin and two keepers are retired. There too, no craft's count
-may fall, no two histories may differ, and after the heal every craft must have every batch.
+Release 0.5.0 had craft stop saving when they were marked as leaving, and a test relied on it: the retired half of a fleet, cut off in the
+middle of the command, could vanish without a loss. That stop is what [left an island unable to save](bug-dead-retire-stops-an-island.md)
+when the command was killed. The two cannot both be had. An island cannot tell a command that died from one that went on beyond the
+cut. If it saves in the first case it saves in the second, and if all its disks then vanish, so do those batches. Nor did 0.5.0 spare an
+island that was cut off a second before the command.
 
 ## The price, and what is left
 
 - `retire` takes 1 to 4 s more, and 10 s for a craft that has just gone silent.
 - Every craft's ledger has each retired stream, as its checkpoint had.
-- A craft that loses its disk, and claims its stream while its keepers are retired and out of reach, goes on without
-  what only they hold. That is three bad disks.
+- A stream that only its origin and two retired keepers ever knew is lost if the origin loses its disk, and finishes that round before they
+  return. Waiting for them would let every craft's `version` grow for good once two craft have sunk.
+- A craft that has lost its disk answers reads without what only retired craft hold. If they never hand over, that stream stays open, and its
+  rounds unfinished, until `retire --stolen`.
 - A command of release 0.5.0 shuts craft out without a hand-over, so the administrator's machine is upgraded first.

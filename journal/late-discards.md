@@ -65,7 +65,7 @@ three must be able to tell the first lane's count from each batch on. Those coun
 
 | Way | Result |
 |---|---|
-| Keepers get the rows | 6,077 bytes for 200 rows, or 1,150 rounded to a metre and 3 cm/s, where the step that they get is 24 (one sector of `fields4`). To two keepers that is 97 or 18 kbit/s, on a load of 21 |
+| Keepers get the rows | 6,077 bytes for 200 rows, or 1,150 rounded to a metre and 3 cm/s, where the step that they get is 24 (one sector of `fields4`). Tried with the rounded size, on 100 modelled radios of 2 Mbit/s and 8 km: the busiest channel went from 552 to 959 kbit/s, and agreement from 14 s to 23 (one run each) |
 | The same, only while many are silent | Not built. A silence shows after 8 s, and the script that found this loses its disk after 3 |
 | Keepers keep past bodies, and subtract | Tried on one lane, with a minute of good rows after rows that were 1 m/s too fast. After 10 minutes of bad rows, weights were off by 11%. After 100 minutes by 130%, and speeds by 0.46 m/s. After ten hours, 9 of 16 kilometres had no weight left. Rounding is relative to the whole |
 | The craft ends its stream every so often | Not built. It bounds the loss by that period, and keeps a stream for each: inexact, and unbounded |

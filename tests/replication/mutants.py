@@ -27,14 +27,14 @@ from wakemap.replication.members.members import Members
 from wakemap.replication.members.peers import Peers
 from wakemap.replication.saving.bequest import Bequeathing
 from wakemap.replication.saving.claims import Claims
-from wakemap.replication.saving.estate import Estate, none_stays
+from wakemap.replication.saving.estate import Estate
 from wakemap.replication.saving.finishing import Finishing
 from wakemap.replication.saving.history import History
 from wakemap.replication.saving.keeper import Keeper
 from wakemap.replication.saving.ledger import Ledger
 from wakemap.replication.saving.lives import Lineage
 from wakemap.replication.saving.origin import Origin
-from wakemap.replication.saving.placement import Placement, is_quorum
+from wakemap.replication.saving.placement import Placement, could_go_on, is_quorum
 from wakemap.replication.saving.recovery import Recovery
 from wakemap.replication.saving.roll import Roll
 from wakemap.replication.saving.saves import Saves
@@ -549,7 +549,7 @@ MUTANTS = {
         Estate._longest,
         "earlier.n > later.n",
         "False",
-        hand_over.test_a_term_that_a_keeper_opened_meanwhile_hides_no_batch,
+        partial(hand_over.test_a_hand_over_makes_up_for_the_lost_disk_of_a_keeper_that_stays, True),
     ),
     "a tail is handed over by two keepers": Mutant(
         Estate.take,
@@ -557,23 +557,35 @@ MUTANTS = {
         "< 1",
         partial(hand_over.test_a_tail_counts_only_if_two_keepers_hand_it_over, 1),
     ),
-    "a craft that is retired alone is not believed": Mutant(
-        none_stays,
+    "retired keepers bar a term": Mutant(
+        could_go_on,
         ">= QUORUM",
-        ">= 0",
-        hand_over.test_a_craft_that_is_retired_alone_can_add_nothing,
+        "> 3",
+        hand_over.test_a_keeper_publishes_its_tail_and_opens_no_term_before_an_island_returns,
+    ),
+    "retired voters bar a term": Mutant(
+        could_go_on,
+        " or is_quorum(term, crafts)",
+        "",
+        hand_over.test_a_term_that_retired_voters_elected_hides_no_batch,
+    ),
+    "a barred claim publishes its best copy": Mutant(
+        Claims._advance,
+        "self._replica.offer(claim.best)",
+        "pass",
+        hand_over.test_an_origin_that_lost_its_disk_publishes_the_tail_of_its_one_keeper_that_stays,
+    ),
+    "a lost disk remembers whom its roll call skipped": Mutant(
+        Roll._conclude,
+        "unasked=self.unasked,",
+        "",
+        partial(hand_over.test_keepers_that_return_late_make_up_for_the_origins_lost_disk, "later"),
     ),
     "a retired keeper hands over a living craft's stream": Mutant(
         Bequeathing.items,
         "key in needed or ",
         "",
         partial(hand_over.test_keepers_that_are_retired_before_a_sunk_origin_lose_nothing, 2),
-    ),
-    "one retired craft cannot write a living stream": Mutant(
-        Estate._gather,
-        " or is_living",
-        "",
-        partial(hand_over.test_keepers_that_are_retired_before_a_sunk_origin_lose_nothing, 1),
     ),
     "a tail is handed over only from the disk": Mutant(
         Bequeathing.items,
@@ -761,9 +773,9 @@ MUTANTS = {
         waits.test_the_keepers_of_a_bid_that_could_not_win_are_not_awaited,
     ),
     "what may be handed over is not absent": Mutant(
-        Origin._is_left_behind,
-        "max(gone) >= QUORUM",
-        "False",
+        Claims._advance,
+        "if self.is_barred(claim.stream):",
+        "if False:",
         waits.test_a_batch_that_retired_craft_may_still_hand_over_stays_pending,
     ),
 }

@@ -6,6 +6,7 @@ from replication.script import GOSSIP, Script
 from sizes import FULL
 
 from wakemap.lab.dst import toy
+from wakemap.lab.dst.checker import Checker
 from wakemap.lab.dst.retirements import Retirements
 from wakemap.lab.dst.world import Weather
 from wakemap.replication import HandedOver, Item, Whole, wire
@@ -113,7 +114,7 @@ def test_a_stream_outlives_all_its_holders_and_every_checkpoint(origin_too):
     end_finely(s, batches=1)
 
 
-def test_a_term_that_a_keeper_opened_meanwhile_hides_no_batch():
+def test_a_keeper_publishes_its_tail_and_opens_no_term_before_an_island_returns():
     s = Script(9)
     *gone, staying = s.keepers
     s.lose([GOSSIP])
@@ -122,8 +123,90 @@ def test_a_term_that_a_keeper_opened_meanwhile_hides_no_batch():
     save_on_an_island(s, island := [s.origin, *gone], 4)
     retire(s, island)
     s.network.drops = None
-    assert s.clock.run_until(lambda: staying.craft.replica.version(s.feed.stream)[0], 20)
+    assert s.clock.run_until(lambda: s.counted(staying) == 2, 20)
+    s.wait(20)
+    assert staying.craft.replica.version(s.feed.stream) == (0, 2)
     end_finely(s, batches=4)
+
+
+def test_a_term_that_retired_voters_elected_hides_no_batch():
+    s = Script(12)
+    voters = [host for host in s.others if host.me in s.feed.term.voters][:7]
+    s.partition(island := [s.origin, *voters])
+    assert s.clock.run_until(lambda: s.origin.craft.replica.version(s.feed.stream)[0], 20)
+    s.save(s.origin, within_s=10)
+    for host in island:
+        s.retire(host.me, told=s.keepers[0])
+    assert {s.put(s.feed, 2, s.keepers[0]) for _ in range(10)} == {"pending"}
+    s.end(batches=2)
+
+
+class ReadsAwaitNoRetiredCraft(Checker):
+    def _unsolvable(self, host, saved):
+        return self.retired.issuperset(saved.call.place[0].term.keepers[:2])
+
+
+class LaterTermsMayBeShorter(Checker):
+    """With three bad disks. No craft's count may fall even so."""
+
+    def _on_published(self, summary):
+        self._stream(summary).published.clear()
+        super()._on_published(summary)
+
+
+@pytest.mark.parametrize("claimed", [False, True])
+def test_a_hand_over_makes_up_for_the_lost_disk_of_a_keeper_that_stays(claimed):
+    s = Script(8, checker=LaterTermsMayBeShorter if claimed else Checker)
+    gone, staying, _ = s.keepers
+    save_on_an_island(s, [s.origin, gone, staying], 5)
+    s.wipe(staying)
+    s.partition(island := [s.origin, gone])
+    s.boot(staying)
+    retire(s, island)
+    if claimed:
+        near, told = s.others[0], []
+        near.step(lambda craft: craft.submit(s.feed, 9, None, told.append))
+        assert s.clock.run_until(lambda: near.craft.replica.version(s.feed.stream)[0], 20)
+    s.mend()
+    s.wait(15)
+    s.end(batches=5)
+
+
+def test_a_keeper_that_has_handed_over_is_no_bad_disk():
+    s = Script(8)
+    leaving, staying, _ = s.keepers
+    save_on_an_island(s, [s.origin, leaving, staying], 5)
+    s.wait(1)
+    s.partition([s.origin, staying])
+    retire(s, [leaving])
+    assert s.clock.run_until(lambda: heirs_of(s, leaving) >= 3, 20)
+    s.destroy(leaving)
+    for host in s.origin, staying:
+        s.wipe(host)
+        s.boot(host)
+    s.end(batches=5)
+
+
+@pytest.mark.parametrize("stolen", [False, True])
+def test_every_craft_decides_the_feed_of_a_craft_that_is_retired_after_others(stolen):
+    s = Script(9)
+    for host in s.others[2:4]:
+        s.destroy(host)
+        retire(s, [host], stolen=stolen)
+    retire(s, [s.origin])
+    s.wait(3)
+    assert [s.decide(s.feed, 2, host) for host in s.others[:2]] == ["absent"] * 2
+
+
+def test_the_wait_for_an_island_that_is_sunk_ends():
+    s = Script(8)
+    for host in (island := [s.origin, *s.keepers]):
+        s.destroy(host)
+    retire(s, island)
+    s.wait(32)
+    told = []
+    s.others[0].step(lambda craft: craft.submit(s.feed, 2, None, told.append))
+    assert [outcome.state for outcome in told] == ["unknown"]
 
 
 @pytest.mark.parametrize("keepers", [1, 2])
@@ -156,8 +239,7 @@ def test_keepers_that_are_retired_before_a_sunk_origin_lose_nothing(returning):
         s.announce_roster(keeper)
     s.mend()
     s.wait(20)
-    done = returning == 2
-    assert (s.counted(s.others[0]), heirs_of(s, s.keepers[0]) > 0) == (3 if done else 1, done)
+    assert (s.counted(s.others[0]), heirs_of(s, s.keepers[0]) > 0) == (3, True)
     retire(s, [s.origin])
     end_finely(s, batches=3)
 
@@ -178,28 +260,86 @@ def test_a_tail_that_is_not_on_a_keepers_disk_saves_no_batch():
     assert s.decide(s.feed, 2) == "saved"
 
 
-@pytest.mark.xfail(reason="a claim passes over retired keepers, or no wait would end", strict=True)
-def test_keepers_that_return_late_make_up_for_the_origins_lost_disk():
-    s = Script(8)
+@pytest.mark.parametrize("then", ["later", "after a restart", "they are shut out"])
+def test_keepers_that_return_late_make_up_for_the_origins_lost_disk(then):
+    s = Script(8, checker=ReadsAwaitNoRetiredCraft)
     save_on_an_island(s, [s.origin, *(late := s.keepers[:2])], 3)
     s.wipe(s.origin)
     s.partition(late)
     retire(s, late)
     s.boot(s.origin)
-    s.save(s.origin, within_s=15)
-    s.end(batches=4)
+    assert s.ready(s.origin, 15)
+    if then == "after a restart":
+        s.wait(1)
+        s.restart(s.origin)
+    for _ in range(10):
+        s.save(s.origin, within_s=15)
+        s.wait(4)
+    assert s.origin.craft.replica.version(s.feed.stream) == (0, 1)
+    if then == "they are shut out":
+        s.checker.streams[s.feed.stream].published.clear()  # They are given up.
+        retire(s, late, stolen=True)
+        assert s.clock.run_until(lambda: s.origin.craft.replica.summaries[s.feed.stream].heir, 20)
+    else:
+        s.mend()
+        s.wait(15)
+        s.end(batches=13)
+
+
+@pytest.mark.xfail(
+    reason="rounds are finished without retired craft, which may be sunk", strict=True
+)
+def test_keepers_that_return_late_bring_a_stream_that_its_origin_has_forgotten():
+    s = Script(9, checker=ReadsAwaitNoRetiredCraft)
+    late = s.others[:2]
+    for island in late, s.others[2:4], s.keepers[:2]:
+        s.partition([s.origin, *island])
+        s.wait(10)
+        s.save(s.origin, within_s=15)
+        if island is late:
+            s.wipe(s.origin)
+            for host in late:
+                host.crash()
+            retire(s, late)
+        s.mend()
+        s.boot(s.origin)
+        s.sensors[s.origin.me]._idle.clear()
+        for _ in range(15):
+            s.wait(2)
+            s.save(s.origin, within_s=15)
+    for host in late:
+        s.boot(host)
+    s.wait(15)
+    assert s.counted(s.others[-1]) == 49
+
+
+def test_an_origin_that_lost_its_disk_publishes_the_tail_of_its_one_keeper_that_stays():
+    s = Script(8)
+    sunk = s.keepers[:2]
+    s.lose([GOSSIP])
+    assert s.put(s.feed, 2) == "saved"
+    s.wait(0.01)
+    s.wipe(s.origin)
+    for host in sunk:
+        s.destroy(host)
+    s.mend()
+    retire(s, sunk)
+    s.boot(s.origin)
+    assert s.ready(s.origin, 20)
+    s.end(batches=2)
 
 
 def test_a_keeper_saves_the_term_that_it_has_won_without_a_wait():
     s = Script(8)
-    holder, *rest = s.keepers
+    holder, gone, _ = s.keepers
     s.partition([s.origin, holder])
     s.send(s.feed, 2)
     s.wait(0.1)
-    for host in (s.origin, *rest):
+    for host in (s.origin, gone):
         s.destroy(host)
+    s.wait(20)
     s.mend()
-    retire(s, [s.origin, *rest])
+    retire(s, [s.origin, gone])
     assert s.clock.run_until(lambda: holder.craft._ledger.held(s.feed.stream).epoch, 20)
     assert s.clock.run_until(lambda: s.counted(holder) == 2, 0.5)
 
@@ -218,9 +358,9 @@ def test_craft_that_are_shut_out_hand_over_nothing():
     assert not s.origin.craft.face.roster.handing_over
 
 
-def test_a_craft_that_is_retired_alone_can_add_nothing():
+def test_a_stolen_craft_can_add_nothing():
     s = Script(6)
-    retire(s, [s.origin])
+    retire(s, [s.origin], stolen=True)
     s.wait(3)
     summary = s.origin.craft.replica.summaries[s.feed.stream]
     whole = toy.CODEC.whole(replace(summary, n=2, body=toy.fold(summary.body, 0)))

@@ -145,8 +145,7 @@ class Checker:
         least, most = stream.published.get(epoch, (n, n))
         stream.published[epoch] = min(least, n), max(most, n)
         for other, (least, most) in stream.published.items():
-            shorter = (other < epoch and most > n) or (other > epoch and least < n)
-            if shorter and not self._left_behind(summary.key, stream.terms[min(other, epoch)]):
+            if (other < epoch and most > n) or (other > epoch and least < n):
                 raise Violation(f"backwards: {_name(summary)} against epoch {other >> 32}")
         body = toy.smoothed(summary.body)
         if stream.history.startswith(body):
@@ -167,10 +166,6 @@ class Checker:
             if call.place in self._absent:
                 raise Violation(f"absent, yet counted: {call}")
             self.counted[call.batch] = call, position
-
-    def _left_behind(self, stream: int, term: Term) -> bool:
-        """Whether a keeper may open the next term before this one's batches are handed over."""
-        return owner(stream) in self.retired and len(self.retired.intersection(term.keepers)) > 1
 
     def _on_absorbed(self, heir: Summary) -> None:
         """It must hold exactly the batches of the streams that it names, and no rival may."""

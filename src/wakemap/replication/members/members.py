@@ -62,6 +62,8 @@ class Members:
         """As of each one's last change other than a heartbeat, but for this craft's own."""
         self.others: frozenset[int] = frozenset()
         """Every other craft that is not retired."""
+        self.roster, self.retired_at = roster.roster, io.now
+        """When it last heard of a retirement, or else booted."""
         self.on_roster(roster)
 
     @property
@@ -70,6 +72,8 @@ class Members:
 
     def on_roster(self, signed: SignedRoster) -> None:
         """Called after the ledger has been told of it."""
+        if signed.roster.retired != self.roster.retired:
+            self.retired_at = self._io.now
         self.roster, self._admitted = signed.roster, None
         self._io.when_durable(partial(setattr, self, "_listed", len(self.roster.names)))
         generation = self.roster.generation(self.me)

@@ -18,14 +18,14 @@ from msgspec.structs import replace
 from wakemap.replication import wire
 from wakemap.replication.part import Part, Shared
 from wakemap.replication.recent import remember
-from wakemap.replication.saving.estate import none_stays
+from wakemap.replication.saving.saves import QUORUM
 from wakemap.replication.state.registers import ROSTER_KEY, Whole
 from wakemap.replication.state.streams import owner
 
 HEIRS = 3  # One more than the bad disks that are survived.
 _CHUNK_BYTES = wire.FRAGMENT_BYTES - 64
 _RETRY_S = 0.3, 3.0
-"""The longest is for an heir that awaits the summary from a keeper that stays."""
+"""The longest is for an heir whose disk is slow."""
 _GIVE_UP_S = 10.0
 _SEEK_EVERY_S = 0.5
 _SWEEP_S = 10.0  # Every address is tried within this, so a heal is found in time to agree.
@@ -69,7 +69,7 @@ class Bequeathing(Part):
     def items(self, carried: bool = False) -> list[Item]:
         """With the fine bodies that it has, since no holder may be left to settle them.
 
-        If the administrator is to carry them, they include all that it keeps.
+        If the administrator has them `carried`, its reply waits for the disk.
         """
         ledger, replica, roster = self._ledger, self._replica, self._members.roster
         floors = [floor for floor in ledger.floors.values() if floor]
@@ -79,13 +79,14 @@ class Bequeathing(Part):
         for copy in (*floors, *ledger.own.values(), *kept):
             if copy.exact is not None and copy.version == replica.version(copy.key):
                 replica.offer(copy.settle() if copy.n else copy)
-        needed = {held.key for held in kept if carried or none_stays(held, roster)}
+        needed = {held.key for held in kept}
         left = (
             s
             for key, s in replica.summaries.items()
             if key in needed or owner(key) in roster.retired
         )
-        tails = (s for s in kept if s.version > replica.version(s.key) and none_stays(s, roster))
+        unpublished = (s for s in kept if s.version > replica.version(s.key))
+        tails = (s for s in unpublished if len(roster.retired & {*s.keepers}) >= QUORUM)
         items = [Item(self._codec.whole(summary)) for summary in left if summary.n]
         items += (Item(self._codec.whole(tail), True) for tail in tails)
         if not (carried or self._on_disk) and any(item.is_tail for item in items):

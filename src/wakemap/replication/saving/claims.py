@@ -14,6 +14,10 @@ outlast a bad disk; `tests/replication/models/terms.pml` checks it.
 
 A craft that doubts its disk must also heed its `roll` call. One that does not may take the word of
 one craft whose disk is stuck: if that restarts before it can write, it is a bad disk.
+
+A claim skips retired craft. If those alone could have taken a term further, and no disk of the
+origin would show it, the term is *barred*. The claim then publishes its best copy as it is, and
+opens no term, so that what they hand over can still follow. `models/hand_over.pml` checks that.
 """
 
 from collections import defaultdict
@@ -23,9 +27,8 @@ from math import inf
 
 from wakemap.replication.members.post import LONGEST_RETRY_S
 from wakemap.replication.part import Part, Shared
-from wakemap.replication.saving.placement import Placement, is_quorum
+from wakemap.replication.saving.placement import Placement, could_go_on, is_quorum
 from wakemap.replication.saving.roll import Roll
-from wakemap.replication.saving.saves import QUORUM
 from wakemap.replication.state.registers import (
     EMPTY,
     Asking,
@@ -92,9 +95,7 @@ class Claims(Part):
         self._claims: dict[int, _Claim] = {}
         self._written: dict[int, int] = {}
         """By stream, the epoch of the last term that this process opened."""
-        self.ended: dict[int, int] = {}
-        """By stream, the writer whose every batch this process's claim is sure to have found."""
-        shared.ledger.by_stream += self._claims, self._written, self.ended
+        shared.ledger.by_stream += self._claims, self._written
 
     def on_opened(self, stream: int, epoch: int) -> None:
         self._written[stream] = epoch
@@ -129,6 +130,18 @@ class Claims(Part):
         """Every keeper has resigned without a copy, which takes more than two bad disks."""
         claim = self._claims.get(stream)
         return bool(claim and claim.terms and not (claim.best or self._unresigned(claim)))
+
+    def is_barred(self, stream: int, *terms: Term) -> bool:
+        """Whether one of these is, or any that its claim must get past."""
+        claim, own = self._claims.get(stream), owner(stream) == self._members.me
+        retired = self._members.roster.retired
+        awaited = self._roll.unasked if own else retired
+        return any(
+            term.epoch != self._written.get(stream)
+            and could_go_on(term, retired)
+            and not awaited.isdisjoint((*term.keepers, *term.voters))
+            for term in (*terms, *(self._ahead(claim) if claim else ()))
+        )
 
     def may_vote(self, term: Term, voted: Iterable[int] = ()) -> bool:
         for voter in term.voters:
@@ -209,11 +222,6 @@ class Claims(Part):
             and not is_quorum(term, {*term.voters} - voters.intersection(claim.votes))
         )
 
-    def _had_witnesses(self, claim: _Claim, term: Term) -> bool:
-        """A claim skips retired craft, which may be all that know of a batch or a term."""
-        retired = self._members.roster.retired.intersection(term.keepers)
-        return len(retired) < QUORUM and is_quorum(term, claim.votes)
-
     def _is_newest(self, claim: _Claim) -> bool:
         """Whether no answer to a roll call names a published summary beyond its best."""
         named = self._roll.published().get(claim.stream, EMPTY)
@@ -239,8 +247,10 @@ class Claims(Part):
         return all(self._carries(term, claim.heard) for term in ahead)
 
     def _hopeful(self, claim: _Claim) -> bool:
-        return all(map(self._post.may_reply, self._unresigned(claim))) and all(
-            self.may_vote(term, claim.votes) for term in self._ahead(claim)
+        return (
+            all(map(self._post.may_reply, self._unresigned(claim)))
+            and all(self.may_vote(term, claim.votes) for term in self._ahead(claim))
+            and not self.is_barred(claim.stream)
         )
 
     def _gather(self, claim: _Claim) -> None:
@@ -273,9 +283,11 @@ class Claims(Part):
             claim.bid = self._bid(claim, claim.best, max([last, *claim.lost]))
         unvoted = [term for term in ahead if not self._is_past(claim, term)]
         if claim.best and claim.bid and not (unresigned or unvoted) and self._is_newest(claim):
+            if self.is_barred(claim.stream):
+                claim.on_card = {}
+                self._replica.offer(claim.best)
+                return
             del self._claims[claim.stream]
-            if all(self._had_witnesses(claim, term) for term in ahead):
-                self.ended[claim.stream] = claim.best.since
             self.on_opened(claim.stream, claim.bid.term.epoch)
             self._on_won(claim.best, claim.bid.term)
             return

@@ -3,12 +3,10 @@
 1. It writes to its ledger every summary whose origin or a keeper is retired. So every craft that
    stays takes their place, through any number of retirements, and with no new term.
 2. It is an *heir*: it takes what a retired craft hands over (see `bequest`), until the roster
-   shuts that craft out. Over a link, that is only a summary with a quorum of retired keepers. Any
-   other is on a disk that stays, so a craft that is retired alone is never believed.
-3. It takes a tail only from a quorum of its keepers, as any save does. Over a link, so too any
-   summary of a craft that is not retired: no one thief can write a living stream.
-4. A keeper may have opened a term for a retired craft that went on saving out of reach. Such a
-   term never takes a batch, so the longer history goes on in it.
+   shuts that craft out. The holders that stay may have lost their disks, or lose them next.
+3. It takes a tail only from a quorum of its keepers, as any save does.
+4. With one more bad disk, a keeper may have opened a term for a retired craft that went on saving
+   out of reach. Such a term never takes a batch, so the longer history goes on in it.
 """
 
 from collections.abc import Mapping
@@ -23,16 +21,10 @@ from wakemap.replication.recent import remember
 from wakemap.replication.saving.saves import QUORUM
 from wakemap.replication.state.registers import ROSTER_KEY, HandedOver, Summary, Whole
 from wakemap.replication.state.streams import owner
-from wakemap.roster import Roster
 
 _RECORD = "estate/"
 _REVIEW_EVERY_S = 2.0  # It reads every summary. Meanwhile their holders have them.
 _MOST_AT_ONCE = 64  # Only a bound on memory: a bequest that is forgotten starts again.
-
-
-def none_stays(summary: Summary, roster: Roster) -> bool:
-    """Whether its last batch may be with no keeper that stays."""
-    return len(roster.retired.intersection(summary.keepers)) >= QUORUM
 
 
 class Estate(Part):
@@ -46,7 +38,7 @@ class Estate(Part):
         self._coming: dict[tuple[int, int], bytes] = {}
         """By craft and checksum, the bytes so far."""
         self._holders: dict[Summary, set[int]] = {}
-        """Of those that need a quorum, the retired craft that have handed them over."""
+        """Of each tail, the retired craft that have handed it over."""
         self._finished: set[int] = set()
         shared.replica.longest = self._longest
 
@@ -93,7 +85,7 @@ class Estate(Part):
                 return replace(earlier.in_term(later.term, same_writer=False), heir=later.heir)
         return summary
 
-    def take(self, craft: int, whole: Whole, needs_quorum: bool) -> None:
+    def take(self, craft: int, whole: Whole, is_tail: bool) -> None:
         """An item of its bequest. Raises ValueError if that is malformed."""
         if craft not in self._members.roster.handing_over:
             return
@@ -103,7 +95,7 @@ class Estate(Part):
             return
         summary = self._codec.read_summary(whole)
         summary = summary if summary.exact is None else summary.settle()
-        if needs_quorum:
+        if is_tail:
             holders = self._holders.get(summary, set()) | {craft}
             remember(self._holders, summary, holders, _MOST_AT_ONCE)
             if len(holders.intersection(summary.keepers)) < QUORUM:
@@ -147,7 +139,6 @@ class Estate(Part):
             whole = replace(bequest.part, data=data)
             if whole.key == ROSTER_KEY:
                 self._replica.offer(self._codec.read(whole))
-            elif none_stays(self._codec.read_summary(whole), self._members.roster):
-                is_living = owner(whole.key) not in self._members.roster.retired
-                self.take(craft, whole, bequest.is_tail or is_living)
+            else:
+                self.take(craft, whole, bequest.is_tail)
         return len(data)

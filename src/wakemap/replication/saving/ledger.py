@@ -76,6 +76,8 @@ class Standing(Struct, frozen=True):
     """Of the last card before that."""
     aside: frozenset[int] = frozenset()
     """The craft whose registers are of no use in the checkpoint from before that."""
+    unasked: frozenset[int] = frozenset()
+    """The retired craft that its last roll call skipped, and that had yet to hand over."""
 
 
 class Memory(Struct, frozen=True):

@@ -43,6 +43,7 @@ _STALLED_AFTER_S = 4.0  # Two calls have been told `pending` by then.
 _SLOW_KEEPER_S = 4.0  # Its card gives no figure, and it says by itself when it is stuck.
 _CONTESTED_S = 30.0  # Longer than the longest turn of two copies, 16 s.
 _REVIEW_EVERY_S = 2.0  # Choosing keepers goes through the whole fleet.
+_HAND_OVER_S = 30.0  # A retired craft in reach has handed over by then. Others may be sunk.
 _MAX_OPENING = 256  # Only a bound on memory: a craft has a few sensors.
 
 
@@ -190,7 +191,7 @@ class Origin(Part):
             # Its craft has called the roll since, and a copy that has it would be set aside.
             return ABSENT if owner(feed.stream) == self._me else UNKNOWN
         if published is None or (published.since < feed.epoch and not absorbed):
-            return self._of_the_retired() if self._is_left_behind(feed) else None
+            return self._if_barred(feed)
         listed = published.feed(feed.epoch, feed.serial, feed.stream if absorbed else 0)
         counted = listed or history.feed(feed.stream, feed.epoch, feed.serial)
         if counted is None:
@@ -205,18 +206,19 @@ class Origin(Part):
                 known = followed or owner(feed.stream) in self._members.roster.retired
             return saved_at(place, counted) if known else None
         goes_on = published.since == feed.epoch and listed and not absorbed
-        if self._is_left_behind(feed) or (not goes_on and self._may_be_longer(feed)):
-            return self._of_the_retired()
-        return None if goes_on else ABSENT
+        return self._if_barred(feed) if goes_on else ABSENT
 
-    def _of_the_retired(self) -> Outcome | None:
-        return None if self._members.roster.handing_over else UNKNOWN
+    def _if_barred(self, feed: FeedId) -> Outcome | None:
+        """Only retired craft can tell, and a retirement ends every wait."""
+        members = self._members
+        awaited = members.roster.handing_over and self._io.now - members.retired_at < _HAND_OVER_S
+        return UNKNOWN if self._is_barred(feed) and not (awaited or self._roll.is_open) else None
 
-    def _is_left_behind(self, feed: FeedId) -> bool:
-        """No claim can find its last batches, since their origin and two keepers are retired."""
-        retired, last = self._members.roster.retired, self._replica.summaries.get(feed.stream)
-        gone = (len(retired.intersection(term.keepers)) for term in (feed.term, last or feed.term))
-        return owner(feed.stream) in retired and max(gone) >= QUORUM
+    def _is_barred(self, feed: FeedId) -> bool:
+        last = self._replica.summaries.get(feed.stream)
+        term = last.term if last and last.epoch > feed.term.epoch else feed.term
+        claimable = owner(feed.stream) in (self._me, *self._members.roster.retired)
+        return claimable and self._claims.is_barred(feed.stream, term)
 
     def _went_with_its_era(self, stream: int) -> bool:
         """The fleet began again from copies that were all older than this stream."""
@@ -225,12 +227,6 @@ class Origin(Part):
         return (
             earlier and stream not in self._ledger.own and not self._ledger.absorbed.cover(stream)
         )
-
-    def _may_be_longer(self, feed: FeedId) -> bool:
-        """With an origin and two keepers retired, a later term may lack batches. See `estate`."""
-        retired = self._members.roster.retired
-        enough = len(retired) > QUORUM and owner(feed.stream) in retired
-        return enough and self._claims.ended.get(feed.stream) != feed.epoch
 
     def _published(self, stream: int) -> Summary | None:
         """Or its heir. The floors tell of it even before this craft has caught up."""
@@ -295,7 +291,7 @@ class Origin(Part):
             finishing = held and held.version > self._replica.version(feed.stream)
             last = self._replica.summaries.get(feed.stream)
             decided = last and last.since > feed.epoch and owner(feed.stream) != self._me
-            if not (verdict or finishing or decided or self._is_left_behind(feed)):
+            if not (verdict or finishing or decided):
                 self.take_over(feed.stream, feed.term)
             if verdict or now - batch.since > _VERDICT_WAIT_S:
                 batch.done(verdict or PENDING)

@@ -10,7 +10,7 @@ them are silent, only those that are heard stay.
 """
 
 from collections import Counter
-from collections.abc import Collection, Iterable
+from collections.abc import Collection, Iterable, Set
 from itertools import filterfalse
 from math import inf
 
@@ -33,6 +33,11 @@ def votes_needed(voters: int) -> int:
 
 def is_quorum(term: Term, votes: Collection[int]) -> bool:
     return sum(voter in votes for voter in term.voters) >= votes_needed(len(term.voters))
+
+
+def could_go_on(term: Term, crafts: Set[int]) -> bool:
+    """Whether these alone could have saved a batch of the term, or elected the next."""
+    return len(crafts & {*term.keepers}) >= QUORUM or is_quorum(term, crafts)
 
 
 class Placement(Part):

@@ -129,6 +129,7 @@ class Roll(Part):
             era=era,
             concluded=self._call,
             informed=True,
+            unasked=self.unasked,
         )
         if self._call is not None and self._call != state.concluded:
             self._lineage.end(self._call, max([0, *(answer.lives for answer in answers)]))
@@ -149,6 +150,12 @@ class Roll(Part):
     def is_open(self) -> bool:
         state = self._ledger.state
         return state.in_doubt and (self._call != state.call or bool(self.absent))
+
+    @property
+    def unasked(self) -> frozenset[int]:
+        """The retired craft that may yet hand over what this craft's disk has lost."""
+        state, awaited = self._ledger.state, self._members.roster.handing_over
+        return awaited if state.in_doubt else awaited & state.unasked
 
     def least_round(self) -> int | None:
         """What a new stream's must exceed, beside those of its own. None if nobody can say yet.
