@@ -73,5 +73,5 @@ A run that ends replaces the marks of its file's earlier versions, and only the 
 of 16 ledgers. A fold refuses other ledgers' rows of those hours, and not its own ledger's. So a ledger that is cloned or put back, and then runs 2,000 times,
 takes its twin's folded rows for new. A mark with rows of unknown fate proves nothing saved, and refuses like an unfinished one.
 
-A mark of 0.5.0 has a sum, a count and two times. It refuses all rows of its hours. Unless a file has ISO or Unix times, which every release reads alike,
+A mark of 0.5.0 has a sum, a count and two times. It refuses all rows of its hours. Unless a file has ISO, Unix, tag or GPS times, which every release reads alike,
 it also refuses one that has as many rows, or whose first rows have its sum at another time, or its times of day at both ends.

@@ -105,6 +105,25 @@ def test_added_craft_that_are_still_catching_up_outvote_no_mark(first_stay_on):
     assert harbour.claim(6, 999, 60) == ({*old, 999} if first_stay_on else None)
 
 
+def test_marks_whose_craft_are_retired_too_early_still_refuse_their_hours():
+    harbour = Harbour(3)
+    for number in range(3):
+        harbour.disks[number] = [mark(n, saved=True, water=bytes(1024)) for n in range(1, 900)]
+    harbour.run(3)
+    for _ in range(3):
+        harbour.add()
+    harbour.announce_roster(harbour.hosts[0])
+    while not harbour.disks[5]:
+        harbour.run(0.25)
+    for number in range(3):
+        harbour.retire(number, harbour.hosts[4])
+        harbour.hosts[number].crash()
+    assert len(harbour.claim(5, 999, 60)) < 900
+    assert any(
+        its.folded and its.first_t <= 1000 < 899_000 <= its.last_t for its in harbour.disks[5]
+    )
+
+
 @pytest.mark.parametrize("seed", range(4))
 def test_of_two_agreed_claims_the_later_knows_the_earlier(seed):
     rng, harbour, agreed = random.Random(seed), Harbour(6), set()

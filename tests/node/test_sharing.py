@@ -21,8 +21,8 @@ VESSELS = 4
 class Harbour(Fleet):
     """A feed is a craft's number and a letter. A report is its second and its vessel."""
 
-    def __init__(self, *feeds):
-        super().__init__(6)
+    def __init__(self, *feeds, size=6):
+        super().__init__(size)
         self.settle()
         self.sharing, self.held, self.stopped = {}, {feed: [] for feed in feeds}, set()
         self.heard, self.counted, self.senders, self.second = set(), Counter(), set(), 0
@@ -195,6 +195,19 @@ def test_one_side_of_a_partition_counts_and_the_other_catches_up_after_it(cut, c
     harbour.run(40, {"1a", "4a"})
     harbour.run(10, {"1a", "4a"})
     assert harbour.senders == {"1a"}
+    assert harbour.doubled_s() <= 5
+
+
+def test_a_boat_that_crosses_to_the_smaller_side_does_not_release_what_that_holds():
+    harbour = Harbour("1a", "5a", size=9)
+    harbour.run(20, {"1a", "5a"})
+    harbour.partition(harbour.hosts[:4], harbour.hosts[4:])
+    harbour.run(60, {"1a", "5a"})
+    harbour.mend()
+    harbour.partition([*harbour.hosts[:4], harbour.hosts[8]], harbour.hosts[4:8])
+    harbour.run(40, {"1a", "5a"})
+    harbour.mend()
+    harbour.run(20)
     assert harbour.doubled_s() <= 5
 
 

@@ -137,13 +137,13 @@ def test_a_mark_of_0_5_0_rules_out_no_row_of_its_hours_but_another_plain_days(re
     assert not is_refused(read(moored(range(86_400, 86_409))), [mark])
 
 
-def keeping(marks, *script):
+def keeping(marks, *script, agreed=True):
     """A craft with these marks, to which it adds."""
 
     async def keep(request):
         if (mark := msgpack.decode(await request.read(), type=Mark)).rows:
             marks.append(mark)
-        body = msgpack.encode({"files": joined(marks), "witnessed": True})
+        body = msgpack.encode({"files": joined(marks), "witnessed": True, "agreed": agreed})
         return web.Response(body=body, content_type="application/msgpack")
 
     craft = ScriptedCraft(script)
@@ -177,6 +177,19 @@ def test_a_feed_of_0_5_0_is_told_who_has_begun_a_file(make_fleet, read):
     for mark in begun, old:
         found = caller.write("POST", "/v1/files", to_builtins(mark))[1]["files"]
     assert [mark["sender"] for mark in found] == ["ann"]
+
+
+def test_an_end_that_only_a_few_craft_took_is_not_missed_at_the_others(feed, tmp_path):
+    table = write_table(tmp_path / "a.csv", 100)
+    with keeping([], agreed=False) as craft:
+        finish(feed(table, craft, "--as-new"))
+    with keeping([]) as craft:
+        assert finish(feed(table, craft))["saved_earlier"] == 100
+
+
+def test_a_gps_log_of_another_day_is_not_refused_for_its_number_of_rows(read):
+    then, now = (read(boat_log(20, first_s, 0), "") for first_s in (0, 86_400))
+    assert not is_refused(now, [Mark(*structs.astuple(saved(then))[:6])])
 
 
 def test_a_refused_file_leaves_no_mark(feed, tmp_path):

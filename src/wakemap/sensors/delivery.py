@@ -75,8 +75,8 @@ class FileDelivery:
                 replaces = file_marks.earlier_versions(reading, others)
                 mark = replace(mark, saved=not unsure, unsure=unsure, replaces=replaces)
                 if parcels or _outcome(mark) not in map(_outcome, marks):
-                    marks = await self._end(post, mark)
-                if _outcome(mark) in map(_outcome, marks):
+                    await self._end(post, mark)
+                if _outcome(mark) in map(_outcome, post.agreed):
                     ledger.note_end(mark)
             if parcels:
                 working = sorted(fleet.reached, key=lambda craft: craft not in self.tally.craft)
@@ -134,12 +134,10 @@ class FileDelivery:
                 if self.tally.waiting != waiting:
                     waiting, moved_s = self.tally.waiting, time.monotonic()
 
-    async def _end(self, post: "_Post", mark: Mark) -> list[Mark]:
+    async def _end(self, post: "_Post", mark: Mark) -> None:
         """If it fails, other ledgers are refused until this one is run again."""
         with suppress(ClientError):
-            patience_s = min(self.patience_s, _LAST_WORD_S)
-            return await self._patiently(partial(post.leave, mark), patience_s)
-        return []
+            await self._patiently(partial(post.leave, mark), min(self.patience_s, _LAST_WORD_S))
 
     async def _patiently(self, attempt: Callable[[], Awaitable[_T]], patience_s: float) -> _T:
         deadline_s = time.monotonic() + patience_s
@@ -165,6 +163,8 @@ class _Post:
 
     def __init__(self, http: aiohttp.ClientSession, fleet: Fleet) -> None:
         self._http, self._target, self._reached = http, fleet.target, list(fleet.reached)
+        self.agreed: list[Mark] = []
+        """Those that most craft were last said to have."""
 
     async def look(self, mark: Mark) -> list[Mark]:
         """At whatever answers, and without leaving it. It proves nothing to be new."""
@@ -181,7 +181,9 @@ class _Post:
             failure = ClientError if attempt.denied and len(self._reached) == 1 else Unavailable
             raise failure(f"cannot learn whether this file was fed before. {attempt.error}")
         if attempt.reply.get("witnessed"):
-            return _marks(attempt.reply)
+            marks = _marks(attempt.reply)
+            self.agreed = marks if attempt.reply.get("agreed") else []
+            return marks
         return await self.tell(mark, len(self._reached))  # Up to 0.5.0, each craft kept its own.
 
     async def tell(self, mark: Mark, craft: int = 3) -> list[Mark]:

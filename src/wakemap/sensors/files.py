@@ -53,7 +53,7 @@ class Reading:
     def __init__(self, form: str, skipped: Skipped, reports: SortedReports, lines: Lines) -> None:
         self.format, self.skipped, self.lines = form, skipped, lines
         self.plainly_dated = False
-        """Every release has read its times alike."""
+        """Every release has put its rows in about the same hours."""
         self._parts, self._prints, tracker = SortedReports(), scratch_file(self), Tracker()
         for part in reports:
             fingerprints = part.fingerprints()
@@ -182,6 +182,7 @@ def _read(blocks: _rows.Blocks, area: Area | None, options: FileOptions) -> Read
         raise doubt
     if isinstance(result, SourceError):
         raise result
+    result.plainly_dated = found.rank <= Rank.GNSS and not found.rolled_s
     return result
 
 

@@ -59,7 +59,7 @@ class History:
     parcels: list[Parcel]
     """The batches of the rows in doubt."""
     ended: list[Mark]
-    """The runs that saved some of these rows, and whose end the fleet has noted."""
+    """The runs that saved some of these rows, and whose end most craft have noted."""
 
     @property
     def fresh(self) -> Mask:
@@ -104,7 +104,7 @@ class Ledger(Outbox):
             self._db.execute("INSERT INTO claims VALUES (?, ?, ?, ?)", values)
 
     def note_end(self, mark: Mark) -> None:
-        """Once the fleet has."""
+        """Once most craft have."""
         with self.transaction():
             self._db.execute("UPDATE claims SET mark = ? WHERE id = ?", (_brief(mark), mark.claim))
 

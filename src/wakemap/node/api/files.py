@@ -25,6 +25,8 @@ _WAY_OUT = "If no other account or machine has fed these rows, give --as-new"
 class Marks(Struct, omit_defaults=True):
     files: list[Mark]
     witnessed: bool = False
+    agreed: bool = False
+    """Most craft have these."""
 
 
 class Files:
@@ -46,11 +48,12 @@ class Files:
                 raise Refusal(429, "too many files are being fed through this craft; retry later")
             if len(exchange.living) < exchange.majority and not anyway:
                 raise self._too_few(len(exchange.living), "are in reach")
+        agreed = False
         if asked.rows:
             self._leave(replace(asked, witnessed=False, anyway=False, serial=0, folded=False))
             self._calls += 1
             try:
-                await self._kept(asked.witnessed, anyway)
+                agreed = await self._kept(asked.witnessed, anyway)
             finally:
                 self._calls -= 1
         marks = list(filter(asked.concerns, exchange.marks))
@@ -58,7 +61,7 @@ class Files:
             known = (m for m in marks if not (m.withdrawn or m.folded))
             within = (m for m in known if asked.first_t <= m.first_t and m.last_t <= asked.last_t)
             marks = [Mark(*astuple(m)[:6]) for m in within]
-        return reply(request, Marks(marks, asked.witnessed))
+        return reply(request, Marks(marks, asked.witnessed, agreed))
 
     def _leave(self, mark: Mark) -> None:
         marks, run = self._exchange.marks, (mark.claim, mark.digest)
@@ -72,18 +75,18 @@ class Files:
         self._disk_fails = False
         self._changed.set()
 
-    async def _kept(self, witnessed: bool, anyway: bool) -> None:
-        """Every set that this craft has from now on holds the mark."""
+    async def _kept(self, witnessed: bool, anyway: bool) -> bool:
+        """Whether most craft have it. Every set that this craft has from now on holds the mark."""
         exchange, me, loop = self._exchange, self._driver.craft.me, asyncio.get_running_loop()
         digests, votes, began_s = set(), dict[int, Vote](), loop.time()
         while (waited_s := loop.time() - began_s) < ASKING_S and not self._disk_fails:
             digests.add(exchange.digest)
             votes |= exchange.votes(digests)
             if me in votes and not witnessed:
-                return
+                return False
             all_in = waited_s > _ENOUGH_S or votes.keys() >= set(exchange.living)
             if me in votes and all_in and (anyway or exchange.are_enough(votes)):
-                return
+                return exchange.are_enough(votes)
             await asyncio.sleep(0.05)
         if self._disk_fails or me not in votes:
             raise Refusal(503, "this craft cannot keep the file's mark on its disk; use another")

@@ -13,7 +13,7 @@ Craft name reports in notices on their cards, as offered or as counted.
 5. The counting craft and the witnesses keep on their disks what is counted.
 6. Offers are needless while no craft remembers a feed at another.
 7. A craft counts only while it reaches most craft, or all that have had a feed. Else its feed
-   holds its reports, and offers them after the heal; but not for ever.
+   holds its reports, and offers them once one is back that may know them; but not for ever.
 
 So a fault can have a report counted twice, but not lost. No two clocks are compared.
 """
@@ -60,6 +60,8 @@ _UNSURE_S = 4.0
 """A heartbeat, and its way. A craft that is silent for so long may be beyond a partition."""
 _HELD_S = 1200.0
 """Then the others may simply be off, and a map without AIS is worse than one with some twice."""
+_BOOTS_S = 20.0
+"""A craft that is among few for no longer may just have booted before the rest."""
 _OTHERS_BOOT_S = 10.0
 """After a power cut, a backlog waits this long for the craft that remember it."""
 _NAMED_ALONE = 300
@@ -131,6 +133,8 @@ class Sharing:
         """It has no feed, witnesses nothing, and never did."""
         self._rank, self._alone, self._witness = 0, False, False
         self._apart_since_s, self._may_count = math.inf, False
+        self._knowing: set[int] = set()
+        """Those beyond a partition that may know what was counted there."""
         self.unable = ""
         """Why this craft gives no feed a report to count."""
         for report in starmap(self._report, kept):
@@ -250,14 +254,19 @@ class Sharing:
             most = 2 * len(side) + (min(every) in side) > len(every)
             return most or every.intersection(self._all_fed()) <= side
 
-        apart = not leads(frozenset([craft.me, *living]))
+        side = frozenset([craft.me, *living])
+        if apart := not leads(side):
+            beyond = every - side
+            self._knowing = {*sorted(beyond)[:_WITNESSES], *beyond.intersection(self._all_fed())}
+        elif now - self._apart_since_s > _BOOTS_S:  # One boat that crosses brings no memory.
+            apart = not any(craft.sure_of(other, False) for other in side & self._knowing)
         self._apart_since_s = min(self._apart_since_s, now) if apart else math.inf
         given_up = now - self._apart_since_s > _HELD_S
         unsure = craft.silent(_UNSURE_S)  # type: ignore[call-arg]
-        self._may_count = given_up or leads(every.difference(unsure))
+        self._may_count = given_up or (not apart and leads(every.difference(unsure)))
         if apart and not (given_up or self.unable):
             self.unable = (
-                "most craft are out of reach, and one of them may be counting the same AIS; its "
+                "craft that may be counting the same AIS, on a larger side, are out of reach; its "
                 f"reports wait for them, for up to {_HELD_S / 60:g} minutes"
             )
 

@@ -7,16 +7,18 @@
    share a craft. Only one that is *whole* counts as that craft.
 4. A craft is whole once it has had the digest of a whole one; or, while no card shows such a one,
    that of most craft and of all in reach. It is not while its disk may be an old one.
+5. If the whole craft were retired before that, a fold of all their days stands for their marks.
 """
 
 import math
 from collections import deque
 from collections.abc import Iterable, Sequence
 from contextlib import suppress
-from typing import NamedTuple, TypeVar
+from typing import Annotated, NamedTuple, TypeVar
 
-from msgspec import DecodeError, msgpack
+from msgspec import DecodeError, Meta, msgpack
 
+from wakemap.batch import LATEST_T
 from wakemap.node.fed.marks import Mark, joined, name
 from wakemap.replication import Face, Notice
 
@@ -32,6 +34,8 @@ _BYTES_A_SECOND, _AT_ONCE_S = 600_000, 4.0
 _LEAST_PART, _MOST_PART, _QUICK_S, _PART_AWAITED_S = 2000, 32_000, 1.5, 6.0
 """In bytes. A part is twice the last if that arrived quickly, and else half."""
 _GOLDEN = 0x9E3779B97F4A7C15
+_DAY_S = 86_400
+_Day = Annotated[int, Meta(ge=0, le=int(LATEST_T) // _DAY_S + 1)]
 _T = TypeVar("_T")
 
 
@@ -39,6 +43,8 @@ class Vote(NamedTuple):
     digest: int
     stored: bool
     whole: bool
+    days: tuple[_Day, _Day]
+    """The first of its marks, and the one after their last."""
 
 
 class _Want(NamedTuple):
@@ -58,7 +64,9 @@ class Exchange:
         """The digest of what is on this disk."""
         self.caught_up = False
         """It has been whole. That belongs on the disk too."""
-        self._changed_s = -math.inf
+        self._changed_s, self._days = -math.inf, (0, 0)
+        self._missed: Vote | None = None
+        """The last that it saw of a whole craft's, before it had caught up."""
         self._read: dict[int, Sequence[object]] = {}
         """The notes of each living craft, when last read."""
         self._votes: dict[int, tuple[Vote, float]] = {}
@@ -88,7 +96,8 @@ class Exchange:
 
     @property
     def _vote(self) -> Vote:
-        return Vote(self.digest, self.stored == self.digest, self.caught_up and self._craft.ready)
+        whole = self.caught_up and self._craft.ready
+        return Vote(self.digest, self.stored == self.digest, whole, self._days)
 
     @property
     def living(self) -> list[int]:
@@ -125,7 +134,8 @@ class Exchange:
         while self._gifts and now - self._gifts[0][0] > _SHOWN_S:
             self._gifts.popleft()
         self._give()
-        self.caught_up = self.caught_up or self._has_caught_up()
+        if not self.caught_up:
+            self._catch_up()
         theirs = self._votes.get(self._wanted_of)
         if now > self._want_until_s or not theirs or theirs[0].digest == self.digest:
             self._want = None
@@ -139,16 +149,24 @@ class Exchange:
         self.marks = joined([*self.marks, *marks])
         if (digest := sum(map(name, self.marks)) % (1 << 63)) != self.digest:
             self.digest, self._changed_s = digest, self._craft.now
+            first_t, last_t = min(m.first_t for m in self.marks), max(m.last_t for m in self.marks)
+            self._days = int(first_t // _DAY_S), int(last_t // _DAY_S) + 1
 
-    def _has_caught_up(self) -> bool:
+    def _catch_up(self) -> None:
         votes = [vote for vote, _ in self._votes.values()]
-        if any(vote.whole and vote.digest == self.digest for vote in votes):
-            return True
-        if len(votes) + 1 < self.majority or any(vote.digest != self.digest for vote in votes):
-            return False
+        self.caught_up = any(vote.whole and vote.digest == self.digest for vote in votes)
+        alike = all(vote.digest == self.digest for vote in votes)
+        few = len(votes) + 1 < self.majority and not self._missed
+        if self.caught_up or few or not alike:
+            return
         cards = (card for c, card in self._craft.cards.items() if c in self._craft.others)
         shown = (notice for card in cards for notice in _notices(card.presence.notes))
-        return not any(vote.whole for it in shown if (vote := _decoded(it, _DIGEST, Vote)))
+        if any(vote.whole for it in shown if (vote := _decoded(it, _DIGEST, Vote))):
+            return
+        if self._missed and self._missed.digest != self.digest:
+            first_t, last_t = (min(float(day * _DAY_S), LATEST_T) for day in self._missed.days)
+            self.add([Mark(0, first_t, last_t, 1, "that retired craft knew", folded=True)])
+        self.caught_up, self._missed = not self._missed, None
 
     def _hear(self, other: int, notes: Sequence[object], before: Sequence[object]) -> None:
         now, known = self._craft.now, set(_notices(before))
@@ -163,6 +181,7 @@ class Exchange:
             gifts += _decoded(notice, _GIFT, list[Mark]) or []
             if vote := _decoded(notice, _DIGEST, Vote):
                 self._votes[other] = vote, now
+                self._missed = vote if vote.whole else self._missed
             elif want := _decoded(notice, _WANT, _Want):
                 self._wants[other] = want
                 if want.whom == self._craft.me:
