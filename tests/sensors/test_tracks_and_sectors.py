@@ -81,8 +81,8 @@ def test_a_radars_rows_are_only_counted_while_another_craft_follows_their_vessel
 def test_a_vessel_that_a_poor_receiver_follows_weighs_about_once_in_all(share):
     rng, elsewhere = np.random.default_rng(1), FollowedElsewhere()
     learned = {"poor": [], "good": []}
-    for t in range(0, 3600, 10):
-        rows = [(float(t), -4.0, 53.8, 5.0, 0.0, vessel, 1) for vessel in range(60)]
+    for t in range(3600):
+        rows = [(float(t), -4.0, 53.8, 5.0, 0.0, vessel, 1) for vessel in range(t % 10, 60, 10)]
         left = [row for row in rows if rng.random() < share]
         taken = [row for row in rows if row not in left]
         learned["poor"] += left
