@@ -27,7 +27,9 @@ class Fleet:
         trace: Trace | None = None,
         in_range: InRange | None = None,
         checker: type[Checker] = Checker,
+        kind: type[Host] = Host,
     ) -> None:
+        self._kind = kind
         self.clock = Clock(seed, trace)
         self.network = Network(self.clock, in_range)
         self.hosts: list[Host] = []
@@ -47,7 +49,7 @@ class Fleet:
         return [host for host in self.hosts if host.me not in self.roster.retired]
 
     def _new_host(self, settings: Settings, disk: Disk) -> Host:
-        self.hosts.append(Host(settings, disk, self.clock, self.network, self.checker))
+        self.hosts.append(self._kind(settings, disk, self.clock, self.network, self.checker))
         return self.hosts[-1]
 
     def _provision(self, craft: int) -> Host:
@@ -135,6 +137,11 @@ class Fleet:
         handing_over = self.roster.handing_over - {craft} | (set() if stolen else {craft})
         self._change_roster(retired=self.roster.retired | {craft}, handing_over=handing_over)
         self.announce_roster(told)
+
+    def discard(self, craft: int) -> None:
+        """Tells nobody."""
+        generations = {self.roster.name(craft): self.roster.generation(craft) + 1}
+        self._change_roster(discards=(self.roster.discards or {}) | generations)
 
     def _change_roster(self, **changes: object) -> None:
         self.roster = structs.replace(self.roster, version=self.roster.version + 1, **changes)

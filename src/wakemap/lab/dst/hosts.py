@@ -11,7 +11,7 @@ from typing import Protocol
 from wakemap.lab.dst.toy import CODEC
 from wakemap.lab.dst.world import Clock, Network
 from wakemap.replication.craft import Craft, Settings
-from wakemap.replication.effects import Effects, Folded
+from wakemap.replication.effects import Effects, Fold, Folded
 from wakemap.replication.saving.ledger import Ledger, Standing
 from wakemap.replication.state.registers import Whole
 from wakemap.replication.wire import ON_AIR
@@ -131,8 +131,8 @@ class Host:
         craft.io.now = self._local_time()
         was_ready = craft.ready
         call(craft)
-        while fold := craft.take_fold():  # Here a batch is the function that adds it.
-            fold.done(fold.rows(fold) if fold.rows else Folded(fold.fine, fold.fine))
+        while fold := craft.take_fold():
+            fold.done(self._fold(craft, fold))
         if craft.ready != was_ready:
             clock.log(f"{self} {'is ready' if craft.ready else 'stops answering'}")
         self._observer.on_step(self, craft)
@@ -151,6 +151,11 @@ class Host:
         self._set_timer(craft)
         if self.steps_to_live <= 0:
             self.crash()
+
+    def _fold(self, craft: Craft, fold: Fold) -> Folded:
+        """Here a batch is the function that adds it."""
+        folded: Folded = fold.rows(fold) if fold.rows else Folded(fold.fine, fold.fine)
+        return folded
 
     def write_checkpoint(self) -> None:
         if self.craft and not (self.disk_full or self.craft.is_on_trial):

@@ -62,10 +62,11 @@ def _survives(stream: int, term: Term, bad: set[int]) -> bool:
 
 class Storm:
     checker: type[Checker] = Checker
+    host: type[Host] = Host
 
     def __init__(self, seed: int, trace: Trace | None = None) -> None:
         size, in_range = _FLEETS[seed % len(_FLEETS)]
-        self.fleet = fleet = Fleet(size, seed, trace, in_range, self.checker)
+        self.fleet = fleet = Fleet(size, seed, trace, in_range, self.checker, self.host)
         self.faults: Counter[str] = Counter()
         self._clock, self._random = fleet.clock, fleet.clock.random
         self._readers = [Reader(), Reader()]

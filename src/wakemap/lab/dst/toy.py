@@ -17,7 +17,7 @@ from wakemap.replication.state.registers import Codec
 from wakemap.roster import Roster
 
 _MAX_BODY_BYTES = 1 << 20
-_ROUGH, _ABSORBED = 1 << 31, 1 << 30
+_ROUGH, _ABSORBED, _AMENDED = 1 << 31, 1 << 30, 1 << 29
 
 
 class _Delta(Struct, array_like=True):
@@ -34,9 +34,15 @@ def fold_both(body: bytes, fine: bytes, call: int, absorbed: Iterable[bytes] = (
     return Folded(fold(body + earlier, call | _ROUGH), fold(fine + earlier, call))
 
 
+def amended(fine: bytes, serial: int) -> Folded:
+    """Other bodies with the same calls."""
+    return Folded(marked := fold(fine, serial | _AMENDED), marked)
+
+
 def calls(body: bytes, absorbed: bool = False) -> list[int]:
     """Its stream's own, or else those of the streams that it has absorbed."""
     ids = np.frombuffer(smoothed(body), np.uint32)
+    ids = ids[ids & _AMENDED == 0]
     found: list[int] = (ids[(ids >= _ABSORBED) == absorbed] % _ABSORBED).tolist()
     return found
 
