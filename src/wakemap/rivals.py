@@ -27,11 +27,12 @@ class Joined(NamedTuple):
 
 
 def join(newer: Roster, other: Roster) -> Roster:
-    """Where they cannot both hold, as with patterns' names, the newer does."""
+    """Where they cannot both hold, as with patterns' names or one id, the newer does."""
     retired = newer.retired | other.retired
     shut_out = (newer.retired - newer.handing_over) | (other.retired - other.handing_over)
     added, dropped = other.names[len(newer.names) :], newer.dropped_keys | other.dropped_keys
     hosts = {name: host for name, host in (other.added_hosts or {}).items() if name in added}
+    nonces = {name: nonce for name, nonce in (other.nonces or {}).items() if name in added}
     generations, moments = dict(newer.discards or {}), dict(newer.discarded_at or {})
     for name, generation in (other.discards or {}).items():
         own, moment = moments.get(name), (other.discarded_at or {}).get(name)
@@ -52,6 +53,7 @@ def join(newer: Roster, other: Roster) -> Roster:
         names=newer.names + added,
         founders=newer.founders or (other.founders if added else UNSET),
         added_hosts=(newer.added_hosts or {}) | hosts or UNSET,
+        nonces=(newer.nonces or {}) | nonces or UNSET,
         retired=retired,
         handing_over=retired - shut_out,
         discards=generations or UNSET,

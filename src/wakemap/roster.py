@@ -38,6 +38,15 @@ class Roster(msgspec.Struct, frozen=True):
     new_keys: frozenset[str] = frozenset()
     dropped_keys: frozenset[str] = frozenset()
     """Hashes of keys that commands have made and dropped, since release 0.6.0. See `rivals`."""
+    nonces: dict[str, int] | msgspec.UnsetType = msgspec.UNSET
+    """By name, of craft added since then. Two copies of the folder may pick one name and id."""
+
+    def disputes(self, other: "Roster", craft: int) -> bool:
+        """Whether the two have given this id to different craft."""
+        if craft >= min(len(self.names), len(other.names)):
+            return False
+        nonces = {(roster.nonces or {}).get(roster.names[craft]) for roster in (self, other)}
+        return self.names[craft] != other.names[craft] or len(nonces - {None}) > 1
 
     def shuts_out(self, craft: int | None) -> bool:
         return craft in self.retired and craft not in self.handing_over

@@ -1,11 +1,13 @@
 """An authority's folder that is restored from a backup catches up by itself."""
 
 import json
+import shlex
 import shutil
+import subprocess
 from base64 import b64encode
 
 import pytest
-from calls import Caller, call, eventually
+from calls import Caller, call, eventually, rows
 from click.testing import CliRunner
 
 from wakemap import rivals
@@ -189,10 +191,46 @@ def test_craft_of_an_earlier_release_are_not_retired_with_their_last_batches(tmp
     run(*command, "--stolen")
 
 
-@pytest.mark.xfail(reason="a craft's id is its place in the roster", strict=True)
-def test_copies_that_each_add_a_craft_give_it_an_id_of_its_own(tmp_path):
-    first, second = two_copies(tmp_path)
-    assert first.add("tender", None) != second.add("launch", None)
+@pytest.mark.parametrize("names", [("tender", "launch"), (None, None)])
+def test_of_copies_that_give_one_id_to_two_craft_one_goes_on_and_one_is_told(tmp_path, names):
+    copies = first, second = two_copies(tmp_path)
+    for authority, name in zip(copies, names, strict=True):
+        authority.add(name, None)
+    second.retire(0)
+    first.discard({1})
+    first.discard({1})
+    signed = first.signed_roster(), second.signed_roster()
+    held = rivals.opened(signed, Bundle.load(first.bundle_folder(0)).open_roster)
+    with pytest.raises(WakemapError, match="under one id"):
+        second.catch_up([held.signed])
+    first.catch_up([held.signed])
+    assert first.roster().retired == {0}
+    assert [its.roster().disputes(held.roster, 5) for its in copies] == [False, True]
+
+
+def test_a_craft_whose_id_went_to_another_stops_and_its_batches_stay(make_fleet, tmp_path):
+    fleet = make_fleet(4)
+    shutil.copytree(
+        fleet.folder, other := tmp_path / "other", ignore=shutil.ignore_patterns("data")
+    )
+    command = shlex.split(run("add", fleet.folder).splitlines()[-1])
+    with subprocess.Popen(command, stderr=subprocess.PIPE, text=True) as process:
+        try:
+            added = Caller(fleet.running)
+            added.api = f"http://{command[command.index('--api') + 1]}"
+            added.status()
+            token = added.save(rows(7))["token"]
+            winner = Authority(other)  # As if it had reached no craft that knew of the first.
+            winner.add(None, None)
+            winner.add_key("sensor")
+            told = [fleet.running.craft[0].api]
+            Calls(winner.own_key(), winner.ca).ask(told, roster=winner.signed_roster())
+            assert "gave this craft's id to its own craft-004" in process.communicate(timeout=30)[1]
+        finally:
+            process.kill()
+    again = subprocess.run(command, capture_output=True, text=True, timeout=30)
+    assert (again.returncode, "Traceback" in again.stderr) == (1, False)
+    assert Caller(fleet.running, 1).status(token)["measurements"] == 7
 
 
 def test_a_copied_folder_replaces_two_sunk_craft_of_three(tmp_path):

@@ -79,6 +79,7 @@ class _Secrets(msgspec.Struct):
     handing_over: frozenset[int] = frozenset()
     new_keys: frozenset[str] = frozenset()
     dropped_keys: frozenset[str] = frozenset()
+    nonces: dict[str, int] = {}
     stamp_ns: int = 0
 
 
@@ -248,6 +249,7 @@ class Authority:
             held.handing_over,
             held.new_keys,
             held.dropped_keys,
+            dict(held.nonces) or msgspec.UNSET,
         )
 
     def signed_roster(self) -> bytes:
@@ -290,9 +292,13 @@ class Authority:
         authority, before = credentials.public_key(self._held.signing_key), self.roster()
         try:
             parts = {part for signed in set(signed_rosters) for part in rivals.parts(signed)}
-            rosters = [credentials.open_roster(authority, part) for part in sorted(parts)]
+            opened = {part: credentials.open_roster(authority, part) for part in sorted(parts)}
         except ValueError as error:
             raise WakemapError(f"{self.folder} cannot catch up: {error}") from None
+        rosters = list(opened.values())
+        if rosters:
+            self._refuse_dispute(followed := rivals.opened(parts, opened.__getitem__).roster)
+            self._take_in_craft(followed)
         for theirs in sorted(rosters, key=lambda roster: roster.version, reverse=True):
             self._merge(theirs)
         for craft, api in apis.items():
@@ -310,19 +316,27 @@ class Authority:
             self.save()
             log.warning("%s was out of date, and has caught up with the fleet.", self.folder)
 
-    def _merge(self, theirs: Roster) -> None:
-        held, mine = self._held, self.roster()
-        for own, other in zip(mine.names, theirs.names, strict=False):
-            if own != other:
+    def _refuse_dispute(self, followed: Roster) -> None:
+        mine = self.roster()
+        for craft, name in enumerate(mine.names):
+            if mine.disputes(followed, craft):
                 raise WakemapError(
-                    f"two copies of this folder added {own} and {other} under one id;"
-                    " go back to a copy from before both, or to the one that the fleet follows"
+                    f"two copies of this folder added craft under one id: {name} here, and"
+                    f" {followed.names[craft]} in the one that the fleet follows. Go on with that"
+                    f" one, or with a copy from before both, and add {name} again"
                 )
-        both = rivals.join(*((mine, theirs) if theirs.version < mine.version else (theirs, mine)))
-        held.added_hosts = (theirs.added_hosts or {}) | held.added_hosts
-        for name in both.names[len(held.names) :]:
+
+    def _take_in_craft(self, followed: Roster) -> None:
+        held = self._held
+        held.added_hosts = (followed.added_hosts or {}) | held.added_hosts
+        held.nonces = (followed.nonces or {}) | held.nonces
+        for name in followed.names[len(held.names) :]:
             held.names.append(name)
             held.hosts.append(held.added_hosts.get(name))
+
+    def _merge(self, theirs: Roster) -> None:
+        held, mine = self._held, self.roster()
+        both = rivals.join(*((mine, theirs) if theirs.version < mine.version else (theirs, mine)))
         held.founders = held.founders or theirs.founders
         held.retired, held.handing_over = sorted(both.retired), both.handing_over
         held.discards, held.discarded_at = dict(both.discards or {}), dict(both.discarded_at or {})
@@ -378,6 +392,7 @@ class Authority:
             )
         self._held.founders = self._held.founders or len(self._held.names)
         craft = self._enrol(name, host)
+        self._held.nonces[self._held.names[craft]] = secrets.randbits(32)
         if host:
             self._held.added_hosts[self._held.names[craft]] = host
         self._changed()

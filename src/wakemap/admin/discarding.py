@@ -14,8 +14,8 @@ from wakemap.replication import QUORUM
 from wakemap.roster import Roster
 
 _LOOK_EVERY_S = 0.5
-_PATIENCE_S = 10.0  # Three heartbeats.
-_ON_THE_WAY_S = 1.5  # News that comes sooner may be from before the command.
+PATIENCE_S = 10.0  # Three heartbeats.
+ON_THE_WAY_S = 1.5  # News that comes sooner may be from before the command.
 
 
 def may_save_unheard(roster: Roster, crafts: Set[int], in_reach: Set[int]) -> set[int]:
@@ -38,7 +38,7 @@ class Discarding:
         roster, began = self._authority.roster(), time.monotonic()
 
         def in_doubt(told: Iterable[Reply], asked_at: float) -> set[int]:
-            fresh_s = asked_at - began - _ON_THE_WAY_S
+            fresh_s = asked_at - began - ON_THE_WAY_S
             self._in_reach.update(c for its in told for c, age_s in its.news if age_s < fresh_s)
             return may_save_unheard(roster, self._crafts, self._in_reach)
 
@@ -60,7 +60,7 @@ class Discarding:
         return self._await(in_doubt) | may_save_unheard(roster, self._crafts, self._in_reach)
 
     def _await(self, in_doubt: Callable[[Iterable[Reply], float], set[int]]) -> set[int]:
-        until, left = time.monotonic() + _PATIENCE_S, in_doubt((), 0.0)
+        until, left = time.monotonic() + PATIENCE_S, in_doubt((), 0.0)
         while left and (asked_at := time.monotonic()) < until:
             told = replies(asyncio.run(self._calls.attempts(list(self._authority.reached))))
             if left := in_doubt(told.values(), asked_at):

@@ -1,4 +1,4 @@
-"""Seeks the craft that nobody here has heard yet. Their seeds may all be off, or have left."""
+"""Added craft: finds those whose seeds are off or have left, and stops one whose id is taken."""
 
 import asyncio
 import random
@@ -11,6 +11,25 @@ from wakemap.node.links import addresses
 
 _LOOK_UP_EVERY_S = 5.0  # By then the seeds have served, as a rule.
 _AT_ONCE = 64
+_CHECK_EVERY_S = 0.5
+
+
+async def keep_identity(driver: Driver, bundle: Bundle) -> None:
+    """Raises if two copies of the fleet's folder gave this craft's id out, and the other won.
+
+    To the fleet, this craft was then a second copy of the other, so what it saved stays counted.
+    """
+    own, craft = bundle.open_roster(bundle.roster), driver.craft
+    while not own.disputes(craft.roster, craft.me):
+        await asyncio.sleep(_CHECK_EVERY_S)
+    durable = asyncio.Event()
+    with driver as core:  # So that no later boot disturbs the other.
+        core.io.when_durable(durable.set)
+    await durable.wait()
+    raise WakemapError(
+        "another copy of the fleet's folder gave this craft's id to its own"
+        f" {craft.roster.name(craft.me)}. Run `wakemap add` there, and install what it makes"
+    )
 
 
 async def seek(driver: Driver, bundle: Bundle) -> None:

@@ -61,6 +61,8 @@ def run(options: Options) -> None:
     except* Damaged as found:
         log.error("the ledger is damaged (%s); starting again", found.exceptions[0])
         again = True
+    except* WakemapError as found:
+        raise found.exceptions[0] from None
     if again:  # Only a boot gives an address, or sets a ledger aside. A restart is always safe.
         os.execv(sys.executable, [sys.executable, "-m", "wakemap", *sys.argv[1:]])
 
@@ -177,6 +179,7 @@ async def _serve(options: Options, bundle: Bundle, store: PlacedStore) -> bool:
     memory.keep_for_reuse()
     async with asyncio.TaskGroup() as group:
         chores = [driver.run(), driver.checkpoint_regularly(), monitor.run()]
+        chores.append(newcomers.keep_identity(driver, bundle))
         ends = [group.create_task(end) for end in (stop.wait(), _report(driver, link, troubles))]
         if link:
             chores.append(link.names.follow(lambda: not driver.why_alone))
