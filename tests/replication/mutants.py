@@ -655,9 +655,15 @@ MUTANTS = {
     ),
     "intact disks will do for a claim": Mutant(
         Roll.trusted,
-        "heard[craft].intact",
+        "after and after < (stream, epoch)",
         "False",
         restores.test_a_lost_disk_ends_its_old_feed_while_a_craft_is_off,
+    ),
+    "disks that were replaced since a term began will not": Mutant(
+        Roll.trusted,
+        " and after < (stream, epoch)",
+        "",
+        waits.test_a_lost_disks_old_feed_awaits_all_if_its_keepers_lost_theirs_in_its_term,
     ),
     "a new stream awaits a craft that is not in doubt": Mutant(
         Roll.least_round,

@@ -58,7 +58,7 @@ def test_a_craft_that_boots_on_a_full_disk_is_heard_of_and_does_not_doubt_its_di
     s.restart(s.origin)
     assert s.ready(s.origin)
     s.wait(3)
-    assert s.origin.disk.state.intact
+    assert s.origin.disk.state.concluded is None and not s.origin.disk.state.in_doubt
 
 
 @pytest.mark.parametrize("full", range(3))

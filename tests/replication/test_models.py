@@ -20,6 +20,7 @@ SOUND = [
     "reads",
     "heard",
     "restores",
+    "trial",
     "hand_over",
     ROUNDS,
     "rounds ROUNDS=122",
@@ -34,7 +35,7 @@ if os.environ.get("ALL_SHAPES") == "true":
 ELSEWHERE = {"NO_OVERLAP_OF_TWO": NARROW, "NO_PUBLISHED_BEFORE_FORGETTING": LONG}
 REMOVALS = [
     f"{ELSEWHERE.get(rule, run)} {rule}"
-    for run in ("reads", "heard", "restores", "hand_over", ROUNDS, USUAL)
+    for run in ("reads", "heard", "restores", "trial", "hand_over", ROUNDS, USUAL)
     for rule in sorted({*re.findall(r"NO_\w+", (MODELS / f"{run.split()[0]}.pml").read_text())})
 ]
 

@@ -374,16 +374,39 @@ def test_a_late_copy_does_not_double_a_batch_that_was_just_called_absent():
     assert s.counted(s.keepers[0]) == 1
 
 
-@pytest.mark.xfail(reason="each copy's new card makes the other call the roll", strict=True)
-def test_two_copies_of_a_craft_both_answer_most_reads():
+def test_two_running_copies_refuse_reads_until_one_is_stopped():
+    """Either may have saved a batch that the other lacks."""
     s = Script()
-    copies = s.origin, s.clone(s.origin, s.backup(s.origin))
+    copy = s.clone(s.origin, s.backup(s.origin))
     s.wait(10)
-    answered = 0
     for _ in range(100):
         s.wait(0.25)
-        answered += all(host.craft.ready for host in copies)
-    assert answered > 75
+        assert not (s.origin.craft.ready and copy.craft.ready)
+    s.destroy(copy)
+    assert s.ready(s.origin, within_s=8)
+    for _ in range(40):
+        s.wait(0.25)
+        assert s.origin.craft.ready
+
+
+@pytest.mark.parametrize("all_at_once", [False, True])
+def test_disks_that_were_restored_before_a_term_began_will_do_for_its_end(all_at_once):
+    s = Loss(absorbed=False, size=9)
+    if all_at_once:
+        s.lose_all(s.tuesday)
+    for host in () if all_at_once else s.hosts[1:]:
+        s.wipe(host)
+        s.boot(host)
+        assert s.ready(host, within_s=10)
+    s.settle()
+    s.restart(s.origin)
+    s.go_on(5)
+    feed = s.open(s.origin)
+    next(host for host in s.hosts[1:] if host.me not in feed.term.keepers).crash()
+    s.wipe(s.origin)
+    s.boot(s.origin)
+    assert s.decide(feed, 1) == "absent"
+    assert not s.origin.craft.ready
 
 
 @pytest.mark.xfail(reason="three bad disks: an image of the origin, and two voters'", strict=True)

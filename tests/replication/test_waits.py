@@ -1,10 +1,136 @@
-"""A batch that is pending waits for no craft that it need not."""
+"""A batch or a read waits for no craft that it need not. `journal/waits.md` proves the rest."""
+
+from dataclasses import replace
 
 import pytest
+from msgspec import msgpack
 from replication.script import Script
 
 from wakemap.replication.saving.keeper import RESIGN_AFTER_S
 from wakemap.replication.state.registers import Term
+
+
+def stays_pending(s, feed=None, number=2):
+    for _ in range(30):
+        assert s.put(feed or s.feed, number) == "pending"
+        s.wait(1)
+
+
+def test_an_old_feed_awaits_a_keeper_that_went_off_with_its_craft_and_no_other():
+    s = Script(9)
+    for host in (s.origin, s.keepers[0], s.others[0]):
+        host.crash()
+    s.boot(s.origin)
+    stays_pending(s)
+    assert s.origin.craft.ready
+    s.save(s.origin)
+    s.boot(s.keepers[0])
+    assert s.decide(s.feed, 2) == "absent"
+
+
+@pytest.mark.parametrize("size", [6, 7, 10])
+def test_an_old_feed_awaits_a_quorum_of_voters_and_no_more(size):
+    s = Script(size)
+    voters = len(s.feed.term.voters)
+    assert voters == size - 1
+    off = s.others[: voters - (voters + 3) // 2 + 1]
+    for host in (s.origin, *off):
+        host.crash()
+    s.boot(s.origin)
+    stays_pending(s)
+    s.boot(off[0])
+    assert s.decide(s.feed, 2) == "absent"
+
+
+@pytest.mark.parametrize("end", ["it is up once", "it is retired"])
+def test_after_a_lost_disk_reads_await_the_last_craft_and_saves_do_not(end):
+    s = Script(6)
+    last = s.others[0]
+    last.crash()
+    s.wipe(s.origin)
+    s.boot(s.origin)
+    assert s.put(s.open(s.origin), 1) == "saved"
+    assert not s.ready(s.origin, within_s=40)
+    assert s.origin.craft.face.waiting_for() == [s.roster.name(last.me)]
+    if end == "it is retired":
+        s.retire(last.me, told=s.keepers[0])
+    else:
+        s.origin.crash()
+        s.boot(last)
+        s.wait(5)
+        last.crash()
+        s.boot(s.origin)
+    assert s.ready(s.origin, within_s=5)
+
+
+def test_a_lost_disks_old_feed_awaits_all_if_its_keepers_lost_theirs_in_its_term():
+    s = Script(9)
+    for host in s.keepers[:2]:
+        s.wipe(host)
+        s.boot(host)
+        assert s.ready(host, within_s=10)
+    assert s.origin.craft.replica.summaries[s.feed.stream].epoch == s.feed.term.epoch
+    s.others[0].crash()
+    s.wipe(s.origin)
+    s.boot(s.origin)
+    stays_pending(s)
+    s.boot(s.others[0])
+    assert s.decide(s.feed, 2) == "absent"
+
+
+def test_a_lost_disks_old_feed_awaits_most_craft():
+    s = Script(25)
+    term = s.feed.term
+    up = [s.hosts[craft] for craft in dict.fromkeys((*term.keepers, *term.voters))][:13]
+    for host in s.hosts:
+        if host not in up[:12]:
+            host.crash()
+    s.wipe(s.origin)
+    s.origin.settings = replace(s.origin.settings, seeds=[up[0].address])
+    s.origin.boot()
+    stays_pending(s)
+    s.boot(up[12])
+    assert s.decide(s.feed, 2) == "absent"
+
+
+@pytest.mark.parametrize("freed", [0, 1])
+def test_an_old_feed_awaits_one_of_two_keepers_whose_disks_are_full(freed):
+    s = Script(9)
+    s.origin.crash()
+    for host in s.keepers[:2]:
+        host.disk_full = True
+    s.boot(s.origin)
+    stays_pending(s)
+    s.keepers[freed].disk_full = False
+    assert s.decide(s.feed, 2) == "absent"
+
+
+def test_a_crashed_craft_of_0_2_0_awaits_two_keepers_and_saves_meanwhile():
+    s = Script(7)
+    s.partition([s.origin, *s.keepers])
+    assert s.put(s.feed, 2) == "saved"
+    s.origin.crash()
+    s.partition(s.keepers)  # They are still of that release.
+    records = {k: v for k, v in s.origin.disk.records.items() if not k.startswith("floor/")}
+    s.origin.disk.records = records | {f"floor/{s.feed.stream}": msgpack.encode(None)}
+    s.origin.disk.checkpoint = []
+    s.origin.settings = replace(s.origin.settings, seeds=[s.others[0].address])
+    s.origin.boot()
+    assert not s.ready(s.origin, within_s=40)
+    assert s.put(s.open(s.origin), 1) == "saved"
+    s.partition(s.keepers[2:])
+    assert s.ready(s.origin, within_s=15)
+    assert s.counted(s.origin) == 3
+
+
+@pytest.mark.xfail(reason="a term is opened only with two keepers in direct reach", strict=True)
+def test_an_old_feed_ends_at_a_craft_with_one_neighbour():
+    s = Script(6)
+    far = s.hosts[2:]
+    s.cut([*((s.origin, host) for host in far), *((host, s.origin) for host in far)])
+    s.restart(s.origin)
+    s.wait(20)
+    assert s.decide(s.feed, 2) == "absent"
 
 
 def test_the_keepers_of_a_bid_that_could_not_win_are_not_awaited():

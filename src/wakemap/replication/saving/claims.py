@@ -215,7 +215,8 @@ class Claims(Part):
         """Whether it has heard of all that followed this term, and will of its last batch."""
         if not self._roll.is_open or term.epoch == self._written.get(claim.stream):
             return self._carries(term, claim.votes)
-        keepers, voters = map(self._roll.trusted, (term.keepers, term.voters))
+        keepers = self._roll.trusted(term.keepers, claim.stream, term.epoch)
+        voters = self._roll.trusted(term.voters, claim.stream, term.epoch)
         return (
             self._carries(term, claim.votes)
             and len(keepers) + 1 >= len(term.keepers)
@@ -253,6 +254,10 @@ class Claims(Part):
             and not self.is_barred(claim.stream)
         )
 
+    def _writes_again(self, craft: int, stream: int) -> bool:
+        notes = (n for n in self._members.notes(craft) if isinstance(n, Resignation | Vote))
+        return {note.written for note in notes if note.stream == stream} == {True}
+
     def _gather(self, claim: _Claim) -> None:
         stream = claim.stream
         held = self._ledger.own.get(stream) or self._ledger.held(stream)
@@ -261,6 +266,10 @@ class Claims(Part):
         for holding in self._roll.holdings():
             if holding.stream == stream:
                 claim.terms.setdefault(holding.term.epoch, holding.term)
+        if claim.unwritten is not None and self._writes_again(claim.unwritten, stream):
+            claim.resigned.pop(claim.unwritten, None)  # It is heard anew, and another may be stuck.
+            claim.votes.discard(claim.unwritten)
+            claim.unwritten = None
         for keeper in self._unresigned(claim):
             for resignation in self._post.replies(keeper, Resignation):
                 if resignation.stream == stream:

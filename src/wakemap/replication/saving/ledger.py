@@ -60,8 +60,6 @@ class Standing(Struct, frozen=True):
     in_doubt: bool = False
     call: int | None = None
     """The nonce of the roll call that will end the doubt."""
-    intact: bool = True
-    """It has never been in doubt."""
     informed: bool = True
     """Unless it has never heard from a craft that knows the fleet's rounds."""
     concluded: int | None = None
@@ -70,6 +68,8 @@ class Standing(Struct, frozen=True):
     """The greatest that any craft knew of then."""
     era: int = 0
     """The round with which the fleet began again from copies. See `roll`."""
+    whole_after: dict[int, tuple[int, int]] = {}
+    """By craft, the last stream and epoch that an earlier disk of this one may have known."""
     on_trial: bool = False
     """It is a copy, and has yet to hear whether the fleet has gone on without it. See `trial`."""
     copy_epoch: int = 0

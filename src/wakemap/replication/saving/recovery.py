@@ -210,7 +210,7 @@ class Recovery(Part):
     def _call_roll(self) -> None:
         self.ready, self._called = False, True
         nonce = self._io.random.getrandbits(32)
-        self._ledger.put_state(replace(self._ledger.state, in_doubt=True, call=nonce, intact=False))
+        self._ledger.put_state(replace(self._ledger.state, in_doubt=True, call=nonce))
         self._ledger.put_last(None)
 
     def tick(self) -> None:

@@ -4,7 +4,7 @@ Every disk of the fleet may be a copy, each of another age. Sums cannot be parte
 never write after a history that some other disk has gone beyond.
 
 1. An answer names all that its craft has of the caller's streams. No claim ends below that.
-2. Until all have answered, a claim leans only on *intact* disks, which were never in doubt.
+2. Until all have answered, a claim leans only on disks that were not replaced since its term began.
    And on none until most have: a few may be retired unawares, and later terms have passed them by.
 3. A new stream is of a round above all that a craft which is not in doubt knows of. No round is
    finished without every craft that serves, so no older copy can have finished that one. But that
@@ -24,7 +24,7 @@ from msgspec.structs import replace
 from wakemap.replication.part import Part, Shared
 from wakemap.replication.saving.lives import Lineage
 from wakemap.replication.state.registers import Answer, Call, Holding, Version
-from wakemap.replication.state.streams import owner, round_of
+from wakemap.replication.state.streams import joined, owner, round_of
 
 _ERA_ROUNDS = 1 << 14
 """More than a craft makes between two copies of a fleet. About 250 eras fit."""
@@ -59,7 +59,7 @@ class Roll(Part):
         }
         streams = (*summaries, *ledger.kept, *ledger.own, *ledger.fences.values())
         finished = (absorbed.before for absorbed in ledger.absorbed.values())
-        state = ledger.state
+        state, terms = ledger.state, ((key, own.epoch) for key, own in ledger.own.items())
         return Answer(
             craft,
             call.nonce,
@@ -68,9 +68,10 @@ class Roll(Part):
             tuple((key, *summaries[key].version) for key in summaries if owner(key) == craft),
             max([state.round, *map(round_of, streams), *finished]),
             (state.in_doubt and state.concluded != state.call) or self._is_new,
-            state.intact,
+            None if state.in_doubt else state.whole_after.get(craft, (0, 0)),
             state.era,
             self._lineage.of(craft).count,
+            None if state.in_doubt else max(terms, default=(0, 0)),
         )
 
     def on_answer(self, craft: int, answer: Answer) -> None:
@@ -123,9 +124,15 @@ class Roll(Part):
         )
         if doubting > max(len(answers) / 2, 1) and not begun:
             era = (max(greatest, state.round) // _ERA_ROUNDS + 2) * _ERA_ROUNDS
+        last = max(state.round, greatest, era)
+        newest = {
+            craft: answer.newest or (joined(craft, last + 1, 0) - 1, 0)
+            for craft, answer in self._answers.items()
+        }
         after = replace(
             state,
-            round=max(state.round, greatest, era),
+            whole_after=state.whole_after if self._call == state.concluded else newest,
+            round=last,
             era=era,
             concluded=self._call,
             informed=True,
@@ -174,8 +181,8 @@ class Roll(Part):
         self._has_skipped |= skips
         return _UNHEARD_ROUNDS * skips
 
-    def trusted(self, crafts: Iterable[int]) -> set[int]:
-        """Those that cannot have forgotten a later history. All, unless the roll is open."""
+    def trusted(self, crafts: Iterable[int], stream: int, epoch: int) -> set[int]:
+        """Those that cannot have forgotten what followed that term. All, once the roll is over."""
         if not self.is_open:
             return {*crafts}
         heard, serving = self._heard, self._members.serving(crafts)
@@ -184,7 +191,8 @@ class Roll(Part):
                 self._ask(craft)
         if 2 * len(heard) <= len(self._members.others):
             return set()
-        return {craft for craft in serving if craft in heard and heard[craft].intact}
+        since = ((craft, heard[craft].whole_after) for craft in serving if craft in heard)
+        return {craft for craft, after in since if after and after < (stream, epoch)}
 
     def holdings(self) -> list[Holding]:
         held = (holding for answer in self._answers.values() for holding in answer.holdings)

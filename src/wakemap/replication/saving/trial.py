@@ -9,7 +9,7 @@ all that it has, and neither keeps, votes nor saves, until it knows each craft's
    craft's card without an answer, and so awaits one. If it cannot say, that is as in 1.
 3. All else is released, and only then does the copy call the roll, or answer one.
 
-`tests/replication/models/restores.pml` checks these rules.
+`tests/replication/models/trial.pml` checks these rules.
 """
 
 from collections.abc import Callable, Iterable

@@ -301,11 +301,13 @@ class Answer(_Note, frozen=True, tag=5):
     """The greatest of any craft's streams that it has known of."""
     in_doubt: bool = False
     """It has yet to hear all answers to a roll call of its own."""
-    intact: bool = False
-    """Its disk has never been in doubt."""
+    whole_after: tuple[Key, Epoch] | None = None
+    """It has forgotten none of the caller's terms after this stream's. None while in doubt."""
     era: Count = 0
     lives: Count = 0
     """How many of the caller's it knows of."""
+    newest: tuple[Key, Epoch] | None = None
+    """The greatest stream of its own, and that one's epoch. None while it is in doubt."""
 
 
 class Life(_Note, frozen=True, tag=22):
