@@ -705,17 +705,17 @@ MUTANTS = {
         restores.test_an_era_does_not_wait_for_a_craft_that_is_off,
     ),
     "a copy from a life that the fleet has left is set aside": Mutant(
-        Trial._fits, "fleets.ended not in (own.ended, own.call, UNKNOWN)", "False", other_restore
+        Trial._fits, "return own.follows(fleets)", "return True", other_restore
     ),
     "a copy asks a craft whose call may have ended": Mutant(
         Trial._fits,
-        "craft in self._awaited_by or None",
-        "True",
+        " and not fleets.is_open",
+        "",
         restores.test_a_copy_asks_a_craft_whose_roll_call_may_have_ended,
     ),
     "a copy serves a call that is open": Mutant(
         Trial._fits,
-        "craft in self._awaited_by or None",
+        "None if own.follows(fleets) or own.count > fleets.count else False",
         "False",
         restores.test_a_moved_folder_gives_what_it_alone_has_to_a_roll_call_that_is_open,
     ),
@@ -728,10 +728,10 @@ MUTANTS = {
         "msgpack.encode(Memory(memory.sure))",
         restores.test_a_copy_asks_a_craft_whose_roll_call_may_have_ended,
     ),
-    "copies that are all unsure go by one of them": Mutant(
-        Lineage.unheard,
-        "rank > own",
-        "False",
+    "a craft among copies settles on the latest of its lives": Mutant(
+        Lineage._settle,
+        "[running, *later]",
+        "[running]",
         partial(restores.test_of_copies_from_two_restores_only_one_history_is_used, 3),
     ),
     "a stream that is made in doubt skips rounds": Mutant(

@@ -72,11 +72,10 @@ class Loss(Script):
 
     def lose_all_while_the_newest_copy_is_only_seen(self):
         """The others' trials end, but `last` goes off before it has released anything."""
-        self.lose_all(self.monday | {self.last: self.tuesday[self.last]}, off=[self.origin])
-        self.wait(6)
+        self.lose_all(self.monday | {self.last: self.tuesday[self.last]})
+        self.last.craft._trial._end = lambda aside: None
+        self.wait(8)
         self.last.crash()
-        self.boot(self.origin)
-        self.wait(6)
         assert not any(host.craft.is_on_trial for host in self.hosts if host.craft)
 
 
@@ -356,6 +355,52 @@ def test_a_moved_folder_gives_what_it_alone_has_to_a_roll_call_that_is_open():
     for host in moved:
         s.boot(host)
     s.end(batches=2)
+
+
+def move(s, hosts):
+    for host in hosts:
+        host.write_checkpoint()
+        s.restore_files(host, s.backup(host))
+
+
+def test_folders_that_are_newer_than_their_witness_are_not_set_aside():
+    s = Script(6, checker=RestoredChecker)
+    holders, (witness, off) = [s.origin, *s.keepers], s.others
+    off.crash()
+    for _ in range(2):
+        move(s, [s.origin])
+        s.boot(s.origin)
+        assert s.put(s.open(s.origin), 1) == "saved"
+        s.wait(3)
+        witness.crash()
+    move(s, holders)
+    for host in (witness, *s.keepers, s.origin):
+        s.boot(host)
+        s.wait(5)
+    s.boot(off)
+    s.end(batches=3)
+
+
+def test_a_fleet_that_is_moved_after_a_partition_goes_by_each_crafts_latest_life():
+    s = Script(7, checker=RestoredChecker)
+    for _ in range(2):
+        move(s, s.hosts)
+        for host in s.hosts:
+            s.boot(host)
+        s.settle()
+        assert not any(host.craft.set_aside for host in s.hosts)
+        s.keepers[0].crash()
+        s.wipe(s.origin)
+        s.boot(s.origin)
+        s.wait(5)
+        s.partition(s.others)
+        s.boot(s.keepers[0])
+        assert s.ready(s.origin, within_s=10)
+        for host in (s.origin, *s.others):
+            assert s.put(s.open(host), 1, host) == "saved"
+        s.wait(1)
+        s.mend()
+    s.end(batches=1 + 2 * 4)
 
 
 def test_a_late_copy_does_not_double_a_batch_that_was_just_called_absent():

@@ -298,6 +298,7 @@ class Craft:
             self._origin.finishing.tick()
             self.members.tick()
         elif self._recovery.has_pulled:
+            self._post.tick()
             self._recovery.tick()
             self.members.tick()
         self._saves.tick()
@@ -379,7 +380,9 @@ class Craft:
                 self.peers.answered(craft)
                 self._on_reply(craft, note)
             case wire.Note(note) if isinstance(note, Survey):
-                reply(address, wire.Note(self._lineage.answer(craft, note)))
+                reply(address, wire.Note(self._lineage.answer(craft, note, in_full=True)))
+            case wire.Note(note) if isinstance(note, Call) and self._trial.is_open:
+                reply(address, wire.Note(Answer(craft, note.nonce, (), in_doubt=True)))
             case wire.Note(note) if isinstance(note, Call):
                 self._post.on_question(craft, address, note)
             case wire.Append() | wire.Keep() | wire.Note() if not self._able():
@@ -413,9 +416,9 @@ class Craft:
 
     def _answer(self, craft: int, question: Question) -> Reply | None:
         if isinstance(question, Survey):
-            return Lives(craft, question.nonce)
-        if isinstance(question, Call) and self._trial.is_open:  # Only directly, so no roll ends.
-            return Answer(craft, question.nonce, (), in_doubt=True)
+            return self._lineage.answer(craft, question, in_full=False)
+        if self._trial.is_open:
+            return None
         if isinstance(question, Call):
             return self._roll.answer(craft, question)
         return self._keeper.answer(craft, question)

@@ -2,7 +2,8 @@
  *
  * Two origins have had their disks replaced, and call the roll. Craft X answers from the disk that
  * it has, which may be replaced by the newer copy at any moment. Two witnesses keep their disks.
- * Cards spread late, so each reader has a copy of its own. Each NO_... removes one rule.
+ * Cards spread late, so each reader has a copy of its own. The witness that the copy asks is taken
+ * to pass on the copy's card with its own. Each NO_... removes one rule.
  */
 #define ORIGINS 2
 #define WITNESSES 2
@@ -22,6 +23,7 @@ bool answered[WITNESSES * ORIGINS];
 byte card[ORIGINS], seen[ORIGINS];   /* X's card, and what each origin has of it */
 byte told[ORIGINS];                  /* the origin's life on the card that replied to X's survey */
 byte known[ORIGINS];                 /* what the copy has heard */
+byte asked;                          /* the witness that the copy has asked */
 bool replaced, sure, released[ORIGINS], left[ORIGINS];
 
 active [ORIGINS] proctype origin() {
@@ -32,11 +34,11 @@ end:
   :: d_step { seen[o] = card[o] }
   :: d_step { seen[o] >= ON_TRIAL && !told[o] -> told[o] = max(life[o], CALLING) }
   :: d_step {
-       life[o] == CALLING && (seen[o] == OLD_ANSWER || seen[o] == NEW_ANSWER)
 #ifndef NO_ANSWER_OF_EVERY_WITNESS
-       && answered[at(0, o)] && answered[at(1, o)]
+       answered[at(0, o)] && answered[at(1, o)] &&
 #endif
-       -> life[o] = ENDED; left[o] = seen[o] == OLD_ANSWER; assert(!(left[o] && released[o]))
+       life[o] == CALLING && (seen[o] == OLD_ANSWER || seen[o] == NEW_ANSWER) ->
+       life[o] = ENDED; left[o] = seen[o] == OLD_ANSWER; assert(!(left[o] && released[o]))
      }
   od
 }
@@ -48,6 +50,7 @@ end:
   :: atomic {
        select(o : 0 .. ORIGINS - 1);
        answered[at(w, o)] = life[o] != NOTHING;
+       seen[o] = (asked == w + 1 -> card[o] : seen[o]);
 #ifdef NO_MEMORY_OF_CALLS
        heard[at(w, o)] = (life[o] == ENDED -> ENDED : NOTHING);
 #else
@@ -56,7 +59,8 @@ end:
        o = 0
      }
   :: d_step {
-       replaced && !sure -> sure = 1; known[0] = heard[at(w, 0)]; known[1] = heard[at(w, 1)]
+       replaced && !sure -> sure = 1; asked = w + 1;
+       known[0] = heard[at(w, 0)]; known[1] = heard[at(w, 1)]
      }
   od
 }

@@ -12,7 +12,7 @@ import click
 from wakemap.lab.dst.cuts import Cuts
 from wakemap.lab.dst.flights import Flights
 from wakemap.lab.dst.restores import Restores
-from wakemap.lab.dst.storm import Storm, attempt
+from wakemap.lab.dst.storm import Moves, Storm, attempt
 
 
 def _seeds(_: click.Context, __: click.Parameter, text: str) -> range:
@@ -49,6 +49,7 @@ def _cut(life: Cuts, cuts: int) -> None:
 @click.option("--seed", "seeds", required=True, callback=_seeds, help="N, or FIRST-LAST.")
 @click.option("--messages", is_flag=True, help="With one seed, trace every datagram too.")
 @click.option("--restores", is_flag=True, help="In each storm, restore all craft from copies.")
+@click.option("--moves", is_flag=True, help="In each storm, also move data folders.")
 @click.option("--flights", default=0, help="In place of storms, so many flights in each fleet.")
 @click.option("--cuts", default=0, help="In place of storms, so many cuts of each fleet.")
 @click.option("--craft", default=16, show_default=True, help="With --flights or --cuts.")
@@ -59,6 +60,7 @@ def main(
     seeds: range,
     messages: bool,
     restores: bool,
+    moves: bool,
     flights: int,
     cuts: int,
     craft: int,
@@ -75,7 +77,7 @@ def main(
         for seed in seeds:
             _cut(Cuts(craft, seed, gone), cuts)
         return
-    kind = Restores if restores else Storm
+    kind = Restores if restores else Moves if moves else Storm
     if len(seeds) == 1:
         storm = kind(seeds[0], click.echo)
         storm.fleet.network.log_messages = messages

@@ -63,6 +63,7 @@ def _survives(stream: int, term: Term, bad: set[int]) -> bool:
 class Storm:
     checker: type[Checker] = Checker
     host: type[Host] = Host
+    moves_folders = False
 
     def __init__(self, seed: int, trace: Trace | None = None) -> None:
         size, in_range = _FLEETS[seed % len(_FLEETS)]
@@ -143,6 +144,7 @@ class Storm:
         if random.random() < 0.25:
             chosen.append(self._recharge)
             span_s += RESIGN_AFTER_S
+        chosen += [self._move_folders] * self.moves_folders
         victims = random.sample(fleet.hosts, random.randint(2, len(fleet.hosts)))
 
         def strike() -> None:
@@ -317,6 +319,14 @@ class Storm:
             self.fleet.restore(host, backup)
             self._crash(host)
 
+    def _move_folders(self, host: Host) -> None:
+        """To another file system, which makes each a copy, but no bad disk."""
+        hosts = self.fleet.hosts
+        for moved in (host, *self._random.sample(hosts, self._random.choice((0, 2, len(hosts))))):
+            moved.crash()
+            moved.disk.copied = True
+            self._crash(moved)
+
     def _clone(self, host: Host) -> None:
         alone = sum(other.me == host.me for other in self.fleet.hosts) == 1
         if alone and self._spend(host.me, lasting=True):
@@ -372,6 +382,10 @@ class Storm:
             raise Violation(f"unbounded: streams by craft are {dict(made)}")
         self._bad.clear()
         self._lasting.clear()
+
+
+class Moves(Storm):
+    moves_folders = True
 
 
 def attempt(seed: int, kind: type[Storm] = Storm) -> tuple[str | None, Counter[str]]:

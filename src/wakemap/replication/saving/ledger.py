@@ -81,7 +81,10 @@ class Standing(Struct, frozen=True):
 
 
 class Memory(Struct, frozen=True):
+    """See `lives`."""
+
     sure: bool = False
+    settled: bool = False
     lives: dict[int, Life] = {}
 
 
@@ -112,7 +115,7 @@ class Ledger:
         self._io = io
         self._codec = codec
         self.state = Standing(in_doubt=True)
-        self.memory = Memory(sure="state" in records)
+        self.memory = Memory("state" in records, "state" in records)
         self.roster: SignedRoster | None = None
         self.last: int | None = None
         self.own: dict[int, Summary] = {}

@@ -5,8 +5,8 @@ all that it has, and neither keeps, votes nor saves, until it knows each craft's
 
 1. If a craft has ended a roll call that the copy never heard of, all that the copy has of that
    craft is *set aside*. The fleet took no notice of it then, and may have written over it.
-2. If that call may still be open, the craft itself must say so, on a card. It has then seen this
-   craft's card without an answer, and so awaits one. If it cannot say, that is as in 1.
+2. If such a call may have ended, the craft itself must say, on a card. It has then seen this
+   craft's card without an answer, and so awaits one. Nothing is set aside on a guess.
 3. All else is released, and only then does the copy call the roll, or answer one.
 
 `tests/replication/models/trial.pml` checks these rules.
@@ -18,8 +18,8 @@ from functools import partial
 from msgspec.structs import replace
 
 from wakemap.replication.part import Part, Shared
-from wakemap.replication.saving.lives import FIRST, UNKNOWN, Lineage
-from wakemap.replication.state.registers import ROSTER_KEY, Asking, Card, Lives, Summary, Whole
+from wakemap.replication.saving.lives import FIRST, Lineage
+from wakemap.replication.state.registers import ROSTER_KEY, Card, Summary, Whole
 from wakemap.replication.state.replica import Replica
 from wakemap.replication.state.streams import owner
 
@@ -37,7 +37,6 @@ class Trial(Part):
         """The craft of which this boot has set aside what its copy had."""
         self._own = shared.ledger.memory.lives
         self._held: list[Summary | Card] = []
-        self._awaited_by: set[int] = set()
         self._left_out: frozenset[int] = frozenset()
 
     def usable(self, checkpoint: Iterable[Whole]) -> list[Whole]:
@@ -71,48 +70,41 @@ class Trial(Part):
         )
 
     def awaited(self) -> list[int]:
-        """Any one that is sure will do for the rest."""
         if not self.is_open:
             return []
-        if not self._lineage.is_sure:
-            return self._lineage.unheard()
-        return [craft for craft in sorted(self._members.others) if self._fits(craft) is None]
+        undecided = {craft for craft in self._members.others if self._fits(craft) is None}
+        if self._fits(self._members.me) is None:
+            undecided.update(self._lineage.unheard())
+        return sorted(undecided)
 
     def _fits(self, craft: int) -> bool | None:
-        """Whether its copy is of that craft's present life. None until the craft has said."""
-        own, fleets = self._own.get(craft, FIRST), self._lineage.of(craft)
-        if own.call == fleets.call or fleets == FIRST:
+        """Whether its copy is of that craft's present life. None until somebody can say."""
+        own, fleets, lineage = self._own.get(craft, FIRST), self._lineage.of(craft), self._lineage
+        if fleets.is_open and lineage.is_sure and fleets.calls[-1] in own.calls:
             return True
-        if fleets.ended not in (own.ended, own.call, UNKNOWN):
-            return False
-        if fleets.call in (fleets.ended, FIRST.call) or craft in self._members.roster.retired:
-            return True
-        unsure = self._lineage.unsure(craft)
-        if craft == self._members.me or (unsure and unsure.on_trial):
-            return False
-        if Lives(self._members.me, self._lineage.survey.nonce) in self._members.notes(craft):
-            self._awaited_by.add(craft)
-        return craft in self._awaited_by or None
+        is_present = lineage.is_sure and not fleets.is_open
+        if is_present or lineage.has_spoken(craft) or craft in self._members.roster.retired:
+            return own.follows(fleets)
+        return None if own.follows(fleets) or own.count > fleets.count else False
 
     def tick(self) -> None:
         members, state = self._members, self._ledger.state
         if members.retired:  # Nobody tells it anything, and its heirs take only what they must.
             self._end(frozenset())
             return
-        awaited, sure = self.awaited(), self._lineage.is_sure
-        members.pin(self, [Asking(self._lineage.survey, tuple(awaited))] * bool(awaited and sure))
-        if sure and not awaited and self._replica.version(members.me)[0] > state.copy_epoch:
-            crafts = range(len(members.roster.names))
-            self._end(frozenset(craft for craft in crafts if not self._fits(craft)))
+        fits = {craft: self._fits(craft) for craft in range(len(members.roster.names))}
+        self._lineage.wanted = [craft for craft, its in fits.items() if its is None]
+        if not self._lineage.wanted and self._replica.version(members.me)[0] > state.copy_epoch:
+            self._end(frozenset(craft for craft, its in fits.items() if not its))
 
     def _end(self, aside: frozenset[int]) -> None:
         ledger, held, self._held = self._ledger, self._held, []
-        self._members.pin(self, [])
+        self._lineage.wanted = []
         had = {owner(register.key) for register in held if isinstance(register, Summary)}
         self.set_aside = aside & (had | {*map(owner, (*ledger.own, *ledger.kept))})
         ledger.set_aside(aside, self._members.me)
         ledger.put_state(replace(ledger.state, on_trial=False, aside=aside | self._left_out))
-        self._lineage.believe()
+        self._lineage.believe({c: life for c, life in self._own.items() if c not in aside})
         retired, heard_at = self._members.roster.retired, self._replica.heard_at[:]
         for register in held:
             is_of_use = isinstance(register, Summary) or register.key in retired

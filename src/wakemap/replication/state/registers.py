@@ -314,18 +314,25 @@ class Life(_Note, frozen=True, tag=22):
     """How many roll calls a craft has ended. See `lives`."""
 
     count: Count = 0
-    ended: int = -2
+    ended: Serial = 0
     """The nonce of the last of those."""
-    call: int = -2
-    """The nonce of the last that it began."""
+    calls: Annotated[tuple[Serial, ...], Meta(max_length=16)] = ()
+    """The last few that it is known to have begun. A card has none."""
+
+    @property
+    def is_open(self) -> bool:
+        return bool(self.calls) and self.calls[-1] != self.ended
+
+    def follows(self, other: "Life") -> bool:
+        """Whether whoever knows this had heard the call that began the other."""
+        return not other.count or other.ended in (self.ended, *self.calls)
 
 
-class Unsure(_Note, frozen=True, tag=23):
-    """This craft does not know the fleet's lives, or its disk is a copy that is on trial."""
-
-    rank: tuple[Count, bytes] | None
-    """The sum and the digest of the lives that its copy knows. None once it knows the fleet's."""
+class Unsettled(_Note, frozen=True, tag=23):
     on_trial: bool
+    """This craft's disk is a copy: see `trial`."""
+    of_its_life: bool
+    """It may have ended a roll call that it has forgotten."""
 
 
 class Survey(_Note, frozen=True, tag=24):
@@ -337,8 +344,9 @@ class Survey(_Note, frozen=True, tag=24):
 class Lives(_Note, frozen=True, tag=25):
     caller: CraftId
     nonce: Serial
-    lives: tuple[tuple[CraftId, Life], ...] | None = None
-    """None on a card, and from a craft that is not sure."""
+    lives: tuple[tuple[CraftId, Life], ...] = ()
+    sure: bool = False
+    """On a card, only that these are not a copy's."""
 
 
 class Announcement(_Note, frozen=True, tag=26):
@@ -434,7 +442,7 @@ class SlowDisk(_Note, frozen=True, tag=21):
 
 Pinned = (
     Health | Site | Fence | Leaving | HandedOver | Discarded | Asking | Reply | Order | Notice
-    | Unwritten | SlowDisk | Life | Unsure
+    | Unwritten | SlowDisk | Life | Unsettled
 )  # fmt: skip
 
 
