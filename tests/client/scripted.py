@@ -121,6 +121,9 @@ class ScriptedCraft:
     async def _put(self, request):
         feed, number = request.match_info["feed"], int(request.match_info["number"])
         batch = msgspec.msgpack.decode(await request.read())
+        if not batch:  # It only asks.
+            counted = number <= self.feeds.get(feed, number)
+            return self._answer("saved" if counted else self.ended.get(feed, "invalid"))
         self.calls.append((feed, number, batch["t"][0]))
         if feed not in self.feeds:
             known = self.foreign in STATUS

@@ -208,7 +208,20 @@ def test_rows_of_unknown_fate_are_not_called_saved_at_another_ledger(feed, tmp_p
     assert "of its rows may not be counted" in said
 
 
-def test_rows_that_a_restore_took_from_the_fleet_are_not_called_saved(feed, tmp_path):
+@pytest.mark.parametrize("kept", [0, 2])
+def test_batches_that_a_restore_took_are_sent_again(feed, tmp_path, kept):
+    table, marks = write_table(tmp_path / "a.csv", 1000), []
+    with keeping(marks) as craft:
+        finish(feed(table, craft))
+        sent_on = craft.calls[0][0]
+        craft.feeds[sent_on], craft.ended[sent_on] = kept, "absent"
+        del marks[bool(kept) :], craft.folded[kept:]
+        for earlier in 200 * kept, 1000:
+            assert finish(feed(table, craft))["saved_earlier"] == earlier
+    assert craft.rows() == list(range(T, T + 1000))
+
+
+def test_a_restore_that_only_the_marks_show_refuses_the_file(feed, tmp_path):
     table, marks = tmp_path / "a.csv", []
     with keeping(marks) as craft:
         for rows in 100, 200:

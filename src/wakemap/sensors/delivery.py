@@ -18,7 +18,7 @@ from wakemap.client import ClientError, Target, Unavailable
 from wakemap.errors import WakemapError
 from wakemap.node.api.files import ASKING_S, Marks
 from wakemap.node.fed.marks import Mark, joined
-from wakemap.sensors import file_marks
+from wakemap.sensors import audit, file_marks
 from wakemap.sensors.courier import Courier, Fleet, Tally
 from wakemap.sensors.files import Reading
 from wakemap.sensors.ledger import History, Ledger
@@ -26,6 +26,7 @@ from wakemap.sensors.outbox import Parcel
 from wakemap.sensors.sectors import Sectors
 
 _T = TypeVar("_T")
+_AUDITS = 5
 _LAST_WORD_S = 30.0
 """How long it tries to tell the fleet that a claim has ended."""
 
@@ -52,13 +53,17 @@ class FileDelivery:
             mark = replace(mark, anyway=self.again or self.as_new)
             marks = await post.look(mark)
             try:
+                undecided = await self._audit(http, fleet, ledger, reading)
                 with ledger.transaction():  # Most refusals come here, and leave no claim behind.
                     past = self._history(ledger, reading, marks)
-                if self.again or past.fresh.any() or self._is_forgotten(past, marks):
+                if self.again or past.fresh.any() or undecided or self._is_forgotten(past, marks):
                     ledger.claim(mark, self.again)
                     marks = await self._patiently(partial(post.leave, mark), self.patience_s)
                 else:
                     ledger.claim(mark, again=False)
+                for _ in range(_AUDITS):
+                    if undecided := undecided and await self._audit(http, fleet, ledger, reading):
+                        await asyncio.sleep(1)
                 parcels = self._plan(ledger, fleet, reading, marks)
             except Unavailable:
                 await post.tell(replace(mark, withdrawn=True))
@@ -74,7 +79,7 @@ class FileDelivery:
                 others = [other for other in marks if other.claim != mark.claim]
                 replaces = file_marks.earlier_versions(reading, others)
                 mark = replace(mark, saved=not unsure, unsure=unsure, replaces=replaces)
-                if parcels or _outcome(mark) not in map(_outcome, marks):
+                if parcels or others != marks or _outcome(mark) not in map(_outcome, marks):
                     await self._end(post, mark)
                 if _outcome(mark) in map(_outcome, post.agreed):
                     ledger.note_end(mark)
@@ -83,6 +88,21 @@ class FileDelivery:
                 await fleet.target.renewed().order_settling(http, working)
             if self.again and not self.tally.waiting:
                 ledger.finish_again(reading)
+
+    async def _audit(
+        self, http: aiohttp.ClientSession, fleet: Fleet, ledger: Ledger, reading: Reading
+    ) -> bool:
+        """Whether it should be done again, as just after a restore."""
+        with ledger.transaction():
+            saved = ledger.history(reading, self.again, as_new=True).calls
+        lost, undecided = await audit.lost(http, fleet, saved)
+        if lost:
+            ledger.forget(lost)
+            reading.skipped.notes["restored"] = (
+                "The fleet has lost rows of this file that it had saved, as in a restore from "
+                "older copies. They are sent again."
+            )
+        return undecided
 
     def _history(self, ledger: Ledger, reading: Reading, marks: Iterable[Mark]) -> History:
         past = ledger.history(reading, self.again, self.as_new)

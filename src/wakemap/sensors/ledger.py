@@ -22,6 +22,7 @@ from wakemap.node.fed.marks import Mark
 from wakemap.sensors import _old_runs
 from wakemap.sensors._lines import Ending
 from wakemap.sensors._mixing import Keys
+from wakemap.sensors.audit import Call
 from wakemap.sensors.files import Reading
 from wakemap.sensors.outbox import OPEN, Outbox, Parcel, has_ended, lock_path, packed
 from wakemap.sensors.reports import Mask
@@ -45,6 +46,9 @@ class _Batch(NamedTuple):
     source: str
     first_t: float
     last_t: float
+    craft: str
+    feed: str | None
+    number: int
 
 
 @dataclass(slots=True)
@@ -58,6 +62,8 @@ class History:
     """The ledger has its key, and not only its fingerprint."""
     parcels: list[Parcel]
     """The batches of the rows in doubt."""
+    calls: list[Call]
+    """Those that saved some of these rows."""
     ended: list[Mark]
     """The runs that saved some of these rows, and whose end most craft have noted."""
 
@@ -107,6 +113,18 @@ class Ledger(Outbox):
         """Once most craft have."""
         with self.transaction():
             self._db.execute("UPDATE claims SET mark = ? WHERE id = ?", (_brief(mark), mark.claim))
+
+    def forget(self, lost: Iterable[Call]) -> None:
+        """Their rows are fresh again, and their runs have not ended."""
+        with self.transaction():
+            its = "batches WHERE id = ? AND craft = ? AND feed = ? AND number = ?"
+            claims = set[int]()
+            for call in lost:
+                claims.update(*self._db.execute(f"SELECT claim FROM {its}", call))
+                self._db.execute(f"DELETE FROM {its}", call)
+            for mark in (mark for mark in self._marks(again=False) if mark.claim in claims):
+                begun = _brief(msgspec.structs.replace(mark, saved=False, unsure=0)), mark.claim
+                self._db.execute("UPDATE claims SET mark = ? WHERE id = ?", begun)
 
     def made(self, mark: Mark) -> bool:
         """Up to 0.5.0, a mark had only its sender's name, which is no proof by itself."""
@@ -186,8 +204,8 @@ class Ledger(Outbox):
             return ours[np.searchsorted(ours, names) % len(ours)] == names
 
         found: dict[str, list[Keys]] = {"saved": [], "unknown": [], "sent": [], "planned": []}
-        parcels, claims = [], set()
-        for batch, run, state, claim, prints, places, *_ in batches:
+        parcels, calls, claims = [], [], set()
+        for batch, run, state, claim, prints, places, *_, craft, feed, number in batches:
             held = _joined([prints])
             if places:  # Once dated anew, a row's old fingerprint may be a moored vessel's next.
                 held = np.where(are_ours(by_key := _joined([places])), by_key, held)
@@ -197,7 +215,9 @@ class Ledger(Outbox):
                         "another `wakemap feed` is sending these rows: let it finish"
                     )
                 found[state].append(held)
-                claims.add(claim if state == "saved" else None)
+                if state == "saved":
+                    claims.add(claim)
+                    calls += [Call(batch, craft, feed, number)] if feed else []
                 if state == "sent":
                     self._db.execute("UPDATE batches SET run = ? WHERE id = ?", (self._run, batch))
                     parcels += self._parcels("id = ?", batch)
@@ -207,7 +227,7 @@ class Ledger(Outbox):
                 mask[rows] |= np.isin(names, np.concatenate(parts))
         ended = [mark for mark in self._marks(False) if mark.claim in claims and mark.rank]
         unknown &= ~saved & ~in_doubt
-        return History(saved, unknown, in_doubt & ~saved, keyed, parcels, ended)
+        return History(saved, unknown, in_doubt & ~saved, keyed, parcels, calls, ended)
 
     def _bury_dead_runs(self) -> None:
         """Leaves their open batches without an owner, and drops those that were only plans. Those
