@@ -127,3 +127,22 @@ def test_a_token_covers_a_discard(tmp_path, tmp_path_factory, rival):
         assert "a newer roster" in reply["waiting_for"]
         fleet.heal()
         assert far.status(token)
+
+
+@pytest.mark.parametrize("path", ["/v1/grid.csv", "/v1/flows"])
+def test_a_bare_file_says_which_version_it_shows(make_fleet, path):
+    craft = Caller(make_fleet(3).running, 0)
+    craft.save(rows())
+    key = f"Bearer {craft.running.operator_key}"
+
+    def headers(**more):
+        sent = {"Authorization": key, "Accept": "application/geo+json, text/csv"} | more
+        with urlopen(Request(craft.api + path, headers=sent), timeout=60) as file:
+            return file.headers
+
+    def is_the_statuses():
+        got, status = headers(**{"Wakemap-Token": ""}), craft.status()
+        return (got["Wakemap-Digest"], got["Wakemap-Token"]) == (status["digest"], status["token"])
+
+    eventually(is_the_statuses)
+    assert "Wakemap-Token" not in headers()

@@ -40,6 +40,12 @@ Answer = Callable[[dict[str, Any], model.FleetMap, Roster], shapes.MapRead]
 """It is given the fields of a `MapRead`, and the map that they describe with its roster."""
 
 
+def _version_headers(request: web.Request, digest: str, token: str) -> dict[str, str]:
+    """For a bare file. A token may be longer than a caller's proxy allows, so it must be wanted."""
+    wanted = {http.TOKEN_HEADER: token} if http.TOKEN_HEADER in request.headers else {}
+    return {"Wakemap-Digest": digest} | wanted
+
+
 def _tokens_of(request: web.Request) -> str:
     return ",".join(request.headers.getall(http.TOKEN_HEADER, ()))
 
@@ -271,9 +277,10 @@ class Reads:
         points = x.ravel(), y.ravel()
         async with (
             self._turn(request, query) as maps,
-            self._downloads.solved(maps, query.period, *points, len(lon)) as (_, parts),
+            self._downloads.solved(maps, query.period, *points, len(lon)) as (fields, parts),
         ):
-            response = web.StreamResponse(headers={"Content-Type": "text/csv"})
+            headers = _version_headers(request, fields["digest"], fields["token"])
+            response = web.StreamResponse(headers=headers | {"Content-Type": "text/csv"})
             response.enable_compression()
             await response.prepare(request)
             for row in range(len(lat)):
@@ -297,7 +304,8 @@ class Reads:
                     _, flows = self._flows[period]
             if _GEOJSON in request.headers.get("Accept", ""):
                 file = gis.geojson(msgspec.to_builtins(flows.flows))
-                return web.Response(body=file, content_type=_GEOJSON)
+                headers = _version_headers(request, flows.digest, flows.token)
+                return web.Response(body=file, content_type=_GEOJSON, headers=headers)
             return reply(request, flows)
 
     async def _draw(self, maps: Maps, period: model.Period) -> tuple[int, shapes.Flows]:
