@@ -51,8 +51,6 @@ class Pace:
     """Each sensor sends only one scan in so many."""
     drain_s: float = 30.0
     """How long the sensors go on retrying after the last batch."""
-    drops_backlog: bool = False
-    """At the end they give up the batches that they have not sent yet."""
     first_second: int = 0
     """Of the world. To go on from an earlier simulation, give `start` its `start_t` too."""
     prepared_seconds: int = 0
@@ -244,16 +242,10 @@ class _Adder:
             self._saved.clear()
 
 
-class _Sensor(AsyncSensor):
-    def drop_backlog(self) -> None:
-        while len(self._queue) > 1:  # Its sender may be waiting to take the first.
-            self._settle(self._queue.pop(), Receipt("refused", error="the inputs stopped"))
-
-
 class _Sensors:
     def __init__(self, link: Link, share: _Share, vessels: Connection) -> None:
         self._link, self._share, self._vessels = link, share, vessels
-        self._sensors: dict[int, _Sensor] = {}
+        self._sensors: dict[int, AsyncSensor] = {}
         self._refusals: Counter[Any] = Counter()
         self._held: set[int] = set()
         self._adders = defaultdict[int, _Adder](_Adder)
@@ -266,7 +258,7 @@ class _Sensors:
             for i in self._share.craft:
                 api, key = running.craft[i].api, running.sensor_key
                 self._sensors[i] = await stack.enter_async_context(
-                    _Sensor(http, api, key, max_queue=_QUEUE_BATCHES, on_attempt=self._attempt)
+                    AsyncSensor(http, api, key, max_queue=_QUEUE_BATCHES, on_attempt=self._attempt)
                 )
             started_s, self._start_t = await self._link.ready()
             gap_s = pace.ramp_s / len(running.craft)
@@ -276,8 +268,6 @@ class _Sensors:
             await asyncio.wait([sending, stopped], return_when=asyncio.FIRST_COMPLETED)
             if not sending.cancel():
                 sending.result()
-            for sensor in self._sensors.values() if pace.drops_backlog else ():
-                sensor.drop_backlog()
             with contextlib.suppress(TimeoutError):
                 await asyncio.wait_for(self._drain(), pace.drain_s)
         await asyncio.sleep(0)  # The receipts of closed sensors.

@@ -10,9 +10,15 @@ from bisect import bisect
 from collections import deque
 from math import inf
 
+from wakemap.node.crowding import Crowding
+
 _HARMLESS_LAG_S = 0.03
 """A third of the shortest timeouts. The clock slows until ticks are only this late by it."""
 _SLOWEST = 20.0
+_OVERLOADED_LAG_S = 0.15
+_LONGEST_SHED_S = 10.0
+"""Others may be the cause of the lag, so that no refusal would ever end it."""
+_SHED_FOR_A_FACTOR_S = 0.5
 _AGES_WITHIN_S = 0.25
 
 
@@ -20,6 +26,7 @@ class Clock:
     def __init__(self) -> None:
         self._real = self._now = time.monotonic()
         self._strain_s = 0.0
+        self._crowding = Crowding()
         self._lost = deque([(self._now, 0.0)], maxlen=10_000)
         """At some of its own times, how far it had fallen behind."""
         self.slowness = 1.0
@@ -42,4 +49,13 @@ class Clock:
         late_s = max(self._now - due_at, 0.0) * self.slowness
         self.lag_s += (min(late_s, 0.4) - self.lag_s) * 0.3
         self._strain_s += (min(late_s, 3 * _HARMLESS_LAG_S * self.slowness) - self._strain_s) * 0.2
-        self.slowness = min(max(self._strain_s / _HARMLESS_LAG_S, 1.0), _SLOWEST)
+        self._crowding.on_tick(self._real)
+        strain = self._strain_s / _HARMLESS_LAG_S
+        self.slowness = min(max(strain, self._crowding.gives_way), _SLOWEST)
+
+    def on_offer(self) -> float:
+        """A sensor offers a batch. Returns for how long after a save fresh ones are refused."""
+        self._crowding.on_offer()
+        if self.lag_s > _OVERLOADED_LAG_S:
+            return _LONGEST_SHED_S
+        return (self._crowding.gives_way - 1) * _SHED_FOR_A_FACTOR_S

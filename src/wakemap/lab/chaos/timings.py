@@ -91,7 +91,7 @@ def until_identical(history: History, mark: Mark) -> Waits:
 
 
 def _until_identical_afterwards(history: History, mark: Mark) -> Waits:
-    return until_identical(history, Mark(mark.kind, mark.until_s, mark.craft))
+    return until_identical(history, Mark("quiet", mark.until_s, mark.craft))
 
 
 @dataclass(frozen=True)

@@ -165,7 +165,7 @@ class Trial:
         self.witness.mark("quiet", self.living)
         latest: dict[int, Reply] = {}
         polling = self.spawn(self.readers.poll(self.living, latest.__setitem__))
-        await asyncio.gather(asyncio.to_thread(self.sim.wait), self.patiently(self._drain()))
+        await self.drain(PROGRESS_S)
         if self.plan.range_km:
             await self._order_settling(latest)
         await self.patiently(self._agree(latest), CONVERGENCE_S + PROGRESS_S)
@@ -188,7 +188,12 @@ class Trial:
         self.witness.mark("order", self.living)
         await order_settling(self._http, running, [running.craft[c] for c in self.living])
 
-    async def _drain(self) -> None:
+    async def drain(self, patience_s: float) -> None:
+        """Until the stopped sensors have sent all that they hold."""
+        extras = self.patiently(self._drain_extras(), patience_s)
+        await asyncio.gather(asyncio.to_thread(self.sim.wait), extras)
+
+    async def _drain_extras(self) -> None:
         for _, extra in self._extras:
             await extra.sensor.drain()
 

@@ -3,6 +3,7 @@
 import asyncio
 import time
 from collections.abc import Callable
+from math import inf
 from typing import TypeVar
 
 from aiohttp import web
@@ -33,9 +34,6 @@ _STATUS = {
     State.UNKNOWN: 410,
     State.INVALID: 422,
 }
-_OVERLOADED_LAG_S = 0.15
-_SHED_FOR_S = 10.0
-"""After a save. Others may be the cause of the lag, so that no refusal would ever end it."""
 _FREE = Outcome(State.INVALID)
 _T = TypeVar("_T")
 
@@ -60,7 +58,7 @@ class Writes:
         self._tokens = tokens
         self._learners = learners
         self._max_rows = max_rows
-        self._sheds_until = 0.0
+        self._saved_at = -inf
         self._restoring = asyncio.create_task(learners.restore())
 
     async def _ask(self, call: Callable[[Craft, Callable[[_T], None]], None]) -> _T:
@@ -111,14 +109,10 @@ class Writes:
     async def put_batch(self, request: web.Request) -> web.Response:
         """Save a feed's batch 1, 2, 3 and so on. Repeating a call counts nothing twice."""
         feed, number = self._place(request.match_info["feed"], request.match_info["number"])
-        lagging = self._driver.clock.lag_s > _OVERLOADED_LAG_S
         if owner(feed.stream) != self._driver.craft.me:
             outcome = await self._of_another_craft(feed, number)
-        elif lagging and time.monotonic() < self._sheds_until:
-            with self._driver as craft:
-                outcome = craft.verdict(feed, number) or OVERLOADED
         else:
-            outcome = await self._save(request, feed, number)
+            outcome = self._shed(feed, number) or await self._save(request, feed, number)
         if outcome.state != State.SAVED:
             waits = outcome.state in (State.PENDING, State.REFUSED)
             why = outcome.why + self._monitor.trouble * waits
@@ -126,6 +120,16 @@ class Writes:
         place = {"stream": stream_name(feed.stream), "n": outcome.n if outcome.placed else None}
         token = self._tokens.token({feed.stream: outcome.n})
         return reply(request, {"state": outcome.state, **place, "token": token})
+
+    def _shed(self, feed: FeedId, number: int) -> Outcome | None:
+        """Under overload, a repeat gets its answer without taking a fresh batch's turn."""
+        if not (shed_s := self._driver.clock.on_offer()):
+            return None
+        with self._driver as craft:
+            verdict = craft.verdict(feed, number)
+        if time.monotonic() < self._saved_at + shed_s:
+            return verdict or OVERLOADED
+        return verdict if verdict and verdict.state == State.SAVED else None
 
     async def _save(self, request: web.Request, feed: FeedId, number: int) -> Outcome:
         """The number is judged before the body: an earlier call may have counted that."""
@@ -142,7 +146,7 @@ class Writes:
             raise
         outcome = await self._ask(lambda craft, done: craft.submit(feed, number, batch, done))
         if outcome.state == State.SAVED:
-            self._sheds_until = time.monotonic() + _SHED_FOR_S
+            self._saved_at = time.monotonic()
             asyncio.get_running_loop().call_soon(self._after_save, feed.stream, batch)
         return outcome
 

@@ -13,7 +13,9 @@ from wakemap.lab.chaos.stage import Craft, Stage
 from wakemap.lab.worker import sleep_until
 
 _TENFOLD = replace(USUAL_PACE, load=10, load_from_s=8, load_until_s=28)
-_STARVED = replace(USUAL_PACE, load=10, load_from_s=20, load_until_s=80, drops_backlog=True)
+_STARVED_DRAIN_S = 900
+"""A sensor holds 64 batches, and one is let in each 10 s at the worst."""
+_STARVED = replace(USUAL_PACE, load=10, load_from_s=20, load_until_s=80, drain_s=_STARVED_DRAIN_S)
 _STARVED_CRAFT_PER_CORE = 50
 _FLOODING_SENSORS = 48
 _FLOOD_S = 12
@@ -69,6 +71,7 @@ async def starved(stage: Stage) -> None:
     asking.cancel()
     stage.mark("starved", stage.living, since_s=since_s)
     trial.stop_inputs()
+    await trial.drain(_STARVED_DRAIN_S)
     await trial.patiently(trial.readers.poll(stage.living, lambda *_: False), CONVERGENCE_S + 2)
     stage.confine(stage.living, every_core)  # The last check has every craft build its map.
 
