@@ -438,19 +438,19 @@ MUTANTS = {
         terms.test_a_keeper_settles_for_an_origin_that_is_gone,
     ),
     "only its heir absorbs a stream": Mutant(
-        Finishing.absorb,
+        Finishing._absorbing,
         "closed.heir in (summary.key, *dict(summary.absorbed.listed))",
         "closed.heir",
         finishing.test_two_copies_do_not_both_absorb_a_stream,
     ),
     "a stream is closed before it is absorbed": Mutant(
-        Finishing.absorb,
+        Finishing._absorbing,
         "closed.heir in (summary.key, *dict(summary.absorbed.listed))",
         "closed.key < summary.key",
         finishing.test_a_stream_that_another_copy_still_writes_is_not_absorbed,
     ),
     "an heir's heir absorbs what that left": Mutant(
-        Finishing.absorb,
+        Finishing._absorbing,
         ", *dict(summary.absorbed.listed)",
         ",",
         finishing.test_a_stream_whose_heir_never_absorbed_it_goes_to_the_next,
@@ -480,9 +480,9 @@ MUTANTS = {
         finishing.test_no_stream_appears_in_a_round_that_is_finished,
     ),
     "what is forgotten is on disk": Mutant(
-        Ledger.forget,
-        "msgpack.encode(self.absorbed[craft])",
-        "msgpack.encode(Absorbed())",
+        Ledger.__init__,
+        "msgpack.decode(value, type=Absorbed)",
+        "Absorbed()",
         finishing.test_craft_that_forgot_a_stream_let_no_old_copy_write_to_it,
     ),
     "a witness that has forgotten a stream shows an old disk": Mutant(

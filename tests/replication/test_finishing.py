@@ -3,9 +3,11 @@
 from collections import Counter
 
 import pytest
+from msgspec import msgpack
 from replication.script import Script, skipping_no_rounds
 
 from wakemap.lab.dst.cuts import Cuts
+from wakemap.lab.dst.hosts import read_ledger
 from wakemap.lab.dst.world import is_kind
 from wakemap.replication import wire
 from wakemap.replication.saving.keeper import RESIGN_AFTER_S
@@ -40,8 +42,8 @@ def test_a_stream_that_was_left_in_a_cut_is_finished_and_forgotten(in_range):
     s.wait(12)
     feed = new_stream_on_an_island(s)
     s.mend()
-    go_on(s, feed, 2, 12)
-    s.end(batches=14)
+    go_on(s, feed, 2, 10)
+    s.end(batches=12)
     for host in s.hosts:
         assert host.craft.replica.summaries.keys() == {feed.stream}
         assert absorbed(s, host) == Absorbed(before=2, batches=1)
@@ -184,7 +186,9 @@ def test_a_round_is_not_finished_while_a_stream_of_it_is_open():
 def fall_back(host, checkpoint):
     """As a ledger of format 4 may: it has tombstones, but not their heirs."""
     host.disk.checkpoint = checkpoint
+    tombstones = read_ledger(host.disk.records).absorbed
     host.disk.records = {k: v for k, v in host.disk.records.items() if not k.startswith("heir/")}
+    host.disk.records |= {f"absorbed/{c}": msgpack.encode(its) for c, its in tombstones.items()}
 
 
 def fenced_island_that_has_forgotten(s):

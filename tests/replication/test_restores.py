@@ -221,6 +221,29 @@ def test_an_era_does_not_wait_for_a_craft_that_is_off():
     s.end(batches=1 + 25)
 
 
+def test_an_old_stream_that_cannot_be_closed_holds_up_no_later_ones_absorption():
+    s = Loss(absorbed=False, size=9)
+    (old,) = s.origin.craft.replica.summaries.values()
+    for keeper in old.keepers[:2]:
+        s.destroy(s.hosts[[host.me for host in s.hosts].index(keeper)])
+        s.retire(keeper, told=s.last)
+    s.origin.crash()
+    s.wait(2)
+    s.lose_all({host: s.backup(host) for host in s.hosts})
+    s.announce_roster(s.last)
+    s.settle()
+    s.sensors[0]._idle.clear()
+    s.go_on(2)
+    keepers = s.open(s.origin).term.keepers
+    s.partition([s.origin, *[host for host in s.hosts[1:] if host.me not in keepers][:2]])
+    s.wait(10)
+    s.go_on(1)
+    assert len(s.origin.craft.replica.summaries) == 3
+    s.mend()
+    s.go_on(25)
+    assert len(s.origin.craft.replica.summaries) == 2
+
+
 def test_a_feed_of_a_stream_that_no_copy_has_is_absent():
     s = Loss(absorbed=True)
     feed = s.open(s.origin)

@@ -4,10 +4,10 @@ from dataclasses import replace
 
 import pytest
 from msgspec import msgpack
-from replication.script import Script
+from replication.script import GOSSIP, Script
 
 from wakemap.replication.saving.keeper import RESIGN_AFTER_S
-from wakemap.replication.state.registers import Term
+from wakemap.replication.state.registers import Announcement, Term
 
 
 def stays_pending(s, feed=None, number=2):
@@ -263,3 +263,21 @@ def test_a_batch_that_three_keepers_took_is_counted_while_any_two_craft_are_off(
         s.boot(host)
     s.wait(30)
     assert s.counted(s.others[0]) == 2
+
+
+@pytest.mark.xfail(reason="its floor does not say whether keepers have noted it", strict=True)
+def test_a_batch_that_a_restarted_craft_calls_saved_is_counted_while_two_craft_are_off():
+    s = Script(7)
+    holder, other, _ = s.keepers
+    s.partition([s.origin, holder, other])
+    s.lose([(*GOSSIP, Announcement)])
+    assert s.put(s.feed, 2) == "pending"
+    s.restart(s.origin)
+    if s.put(s.feed, 2) == "saved":
+        for host in (s.origin, holder, other):
+            host.crash()
+        s.mend()
+        s.wait(RESIGN_AFTER_S + 5)
+        s.boot(holder)
+        s.wait(30)
+        assert s.counted(s.others[0]) == 2

@@ -387,6 +387,11 @@ class Storm:
 class Moves(Storm):
     moves_folders = True
 
+    def _retire(self, host: Host) -> None:
+        """One at most. With two retired keepers, a moved origin's stream is barred."""
+        if not self.fleet.roster.retired:
+            super()._retire(host)
+
 
 def attempt(seed: int, kind: type[Storm] = Storm) -> tuple[str | None, Counter[str]]:
     """What went wrong in this seed, if anything, and counts of what happened in it."""

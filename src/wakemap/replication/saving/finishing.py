@@ -45,24 +45,34 @@ class Finishing(Part):
 
     def absorb(self, summary: Summary) -> tuple[Summary, dict[int, bytes]]:
         """The summary that the next batch follows, and the fine bodies that its fold must add."""
-        own, fines, plain = self._ledger.own, {}, summary
+        own = self._ledger.own
         state, finished = self._ledger.state, self._ledger.absorbed[owner(summary.key)].before
         era = state.era if finished < state.era <= round_of(summary.key) else 0
-        for stream in sorted(own, reverse=True) if self._io.now >= self._absorb_at else ():
+        streams = sorted(own, reverse=True) if self._io.now >= self._absorb_at else []
+        if era:
+            heir, fines = self._absorbing(summary, streams, era)
+            if not (state.in_doubt or any(round_of(s) < era for s in own.keys() - fines.keys())):
+                return replace(heir, absorbed=heir.absorbed.finished(era)), fines
+            # One that is barred may never be closed.
+            return self._absorbing(summary, [s for s in streams if round_of(s) >= era], 0)
+        summary, fines = self._absorbing(summary, streams, 0)
+        if summary.absorbed.listed and own.keys() - fines.keys() == {summary.key}:
+            absorbed = summary.absorbed.finished(self._before())
+            if absorbed.listed != summary.absorbed.listed:
+                summary = replace(summary, absorbed=absorbed)
+        return summary, fines
+
+    def _absorbing(
+        self, summary: Summary, streams: list[int], era: int
+    ) -> tuple[Summary, dict[int, bytes]]:
+        own, fines = self._ledger.own, {}
+        for stream in streams:
             closed = self._replica.summaries.get(stream)
             orphan = closed and closed.heir and round_of(closed.heir) < era  # No copy may have it.
             if closed and (orphan or closed.heir in (summary.key, *dict(summary.absorbed.listed))):
                 copies = (c.exact for c in (closed, own[stream]) if c.version == closed.version)
                 if (fine := next((fine for fine in copies if fine is not None), None)) is not None:
                     summary, fines[stream] = summary.absorbing(closed), fine
-        if era:
-            if state.in_doubt or any(round_of(s) < state.era for s in own.keys() - fines.keys()):
-                return plain, {}
-            return replace(summary, absorbed=summary.absorbed.finished(state.era)), fines
-        if summary.absorbed.listed and own.keys() - fines.keys() == {summary.key}:
-            absorbed = summary.absorbed.finished(self._before())
-            if absorbed.listed != summary.absorbed.listed:
-                summary = replace(summary, absorbed=absorbed)
         return summary, fines
 
     def _before(self) -> int:

@@ -10,10 +10,11 @@
     kept/S      as a keeper of S: the lowest epoch that it takes, the summary that it holds, and a
                 leap back to the last one that it knows to be published
     .../S/I     the I-th batch after the summary in one of those three, as an `Advance`
-    told/S      the version that it was last asked to note as published: see `saves`
+    told/S      the version that it holds, if it was asked to note that as published: see `saves`
     bids/S      as a voter of S: the terms that it knows of
-    absorbed/C  the streams of craft C that it has forgotten, and takes no further part in
-    heir/S      the summary that absorbed them, which may be their only copy after a power cut
+    heir/S      a summary that absorbed streams, which it has forgotten and takes no part in.
+                It may be their only copy after a power cut
+    absorbed/C  all such streams of craft C, unless one heir names them
     fences      by craft, the stream below which it has resigned from every first term
     estate/S    a summary whose origin or a keeper is retired: see `estate`
     ended/I, runs/I  its old feeds: see `history`
@@ -129,6 +130,7 @@ class Ledger:
         """As this boot found them, until the replica has taken them."""
         self.fences: dict[int, int] = {}
         self.history = History(io)
+        self._told: dict[int, None] = {}
         self._estate: dict[str, bytes] = {}
         self._heard: list[str] = []
         """Both as this boot found them."""
@@ -157,7 +159,7 @@ class Ledger:
                 case ["own" | "floor" | "kept" as kind, stream, _]:
                     self._read_advance(kind, int(stream), msgpack.decode(value, type=Advance))
                 case ["told", stream]:
-                    held = self.held(int(stream))
+                    held, self._told[int(stream)] = self.held(int(stream)), None
                     if held and held.version == msgpack.decode(value, type=Version):
                         self.published[held.key] = held.public()
                 case ["absorbed", craft]:
@@ -180,9 +182,11 @@ class Ledger:
                     raise ValueError(f"an unknown record {key!r}")
         self._synced = {stream: floor.n for stream, floor in self.floors.items() if floor}
         self._heirs = {heir.key: heir.absorbed for heir in self.heirs}
+        for heir in self.heirs:
+            self.absorbed[owner(heir.key)] |= heir.absorbed
         self.by_stream: list[dict[int, Any]] = [self.own, self.floors, self.kept, self.bids]
         """The tables that `forget` clears. Other parts add theirs."""
-        self.by_stream += self.published, self._synced, self._heirs
+        self.by_stream += self.published, self._synced, self._heirs, self._told
 
     def _read_kept(self, stream: int, kept: _Kept) -> None:
         held = self._codec.read_summary(kept.held) if kept.held else None
@@ -272,6 +276,7 @@ class Ledger:
 
     def put_published(self, held: Summary) -> None:
         self.published[held.key] = held.public()
+        self._told[held.key] = None
         self._io.write(f"told/{held.key}", msgpack.encode(held.version))
 
     def put_bids(self, stream: int, terms: tuple[Term, ...]) -> None:
@@ -286,7 +291,7 @@ class Ledger:
             self._io.write("fences", msgpack.encode(self.fences))
 
     def forget(self, heir: Summary) -> None:
-        """Replaces all records of the streams that it has absorbed by itself, and a tombstone."""
+        """Replaces all records of the streams that it has absorbed by itself."""
         craft, absorbed = owner(heir.key), heir.absorbed
         had = self._heirs.get(heir.key, NONE_ABSORBED)
         if had | absorbed != had and not self.absorbed.cover(heir.key):
@@ -294,8 +299,10 @@ class Ledger:
             self._io.write(f"heir/{heir.key}", msgpack.encode(self._codec.whole(heir)))
         if self.absorbed.lack(craft, absorbed):
             self.absorbed[craft] |= absorbed
-            self._io.write(f"absorbed/{craft}", msgpack.encode(self.absorbed[craft]))
             self._drop(self.absorbed.cover)
+            in_heir = self._heirs.get(heir.key) == self.absorbed[craft]
+            tombstone = b"" if in_heir else msgpack.encode(self.absorbed[craft])
+            self._io.write(f"absorbed/{craft}", tombstone)
 
     def _drop(self, is_gone: Callable[[int], bool]) -> None:
         for stream in filter(is_gone, sorted({*chain(*self.by_stream)})):
@@ -324,6 +331,9 @@ class Ledger:
     def put_kept(self, stream: int, lowest: int, held: Summary | None) -> None:
         """A term's writer folds a batch only once the one before it is published."""
         was, before = self.kept.get(stream, (0, None))
+        if stream in self._told and held is not before:
+            del self._told[stream]
+            self._io.write(f"told/{stream}", b"")
         if before and held and before.epoch == held.epoch and before.n < held.n:
             self.published[stream] = before.public()
         self.kept[stream], published = (lowest, held), self.published.get(stream)

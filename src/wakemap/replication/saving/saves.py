@@ -32,6 +32,8 @@ from wakemap.replication.state.registers import (
 )
 
 QUORUM = 2  # With the origin's, three disks: any two may be lost.
+_TRIES_ON_AIR = 2
+"""Before a second round. There a third keeper's silence is a lost frame, as a rule."""
 
 
 @dataclass(slots=True)
@@ -122,10 +124,8 @@ class Saves(Part):
             retry_s = min(timeout_s * (1 + save.tries / 4), LONGEST_RETRY_S)
             if self._io.now - save.sent_at > retry_s:
                 self._send(save)
-                if (
-                    save.is_awaited
-                    and self._replica.version(save.summary.key) == save.summary.version
-                ):
+                is_published = self._replica.version(save.summary.key) == save.summary.version
+                if is_published and save.tries > _TRIES_ON_AIR * self._post.short_range:
                     save.announced_to = set()
                     self._announce(save)
 
