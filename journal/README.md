@@ -12,6 +12,8 @@ Each `bug-NAME.md` says who found one bug, how it showed, its cause, its fix and
 - [A discard is exact, or refused](late-discards.md)
 - [Two rosters, of which neither has all of the other](rival-rosters.md)
 - [A restore, and its era](a-restore-and-its-era.md)
+- [A copy on trial](a-copy-on-trial.md)
+- [A saved batch with one running holder](bug-lone-holder-hides-a-saved-batch.md)
 - [Why the remaining waits are needed](waits.md)
 - [Spreading on any links](spreading-on-any-links.md)
 - [Lanes that cross](crossing-lanes.md)

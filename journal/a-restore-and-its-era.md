@@ -13,12 +13,12 @@ tombstone that dropped the live stream (3,000 rows gone). Sums cannot be subtrac
 | Inodes and times of birth, from `statx` | Chosen. Where a file system has none, one empty file's ctime stands in |
 | Ask two keepers and the voters after every boot | A minority would answer no read after a reboot, and an island's new stream is still missed |
 
-A copy that is written over the files in place keeps both. So each boot replaces an empty file that the ledger names, and every
-10 s another is named after the last saved batch. Empty files fit a full disk. A folder of an earlier release has no stamp, but
+A copy that is written over the files in place keeps both. So each boot replaces an empty file that the ledger names, and another
+is named after each commit that saves a batch. `rsync --inplace --delete` removes those, as an independent model showed, but sets back the time of the ledger's files alone. Empty files fit a full disk. A folder of an earlier release has no stamp, but
 files that were written before they were born are a copy.
 
 Unnoticed: an image; an earlier release's folder, copied without its times; and a copy written in place that lacks at most the last
-10 s of own batches before a crash. A move to another file system costs a needless roll call.
+5 s of own batches before a power cut. A move to another file system costs a needless roll call.
 
 ## What a craft in doubt may do
 
@@ -26,7 +26,7 @@ Unnoticed: an image; an earlier release's folder, copied without its times; and 
 |---|---|
 | Nothing until all have answered | Safe. But with one drone charging, a lost disk would stop saves for hours |
 | Lean on any craft that is not in doubt now | Not safe for claims: one that has ended its own roll call has not got back its votes or what it kept |
-| Claims lean on disks that were never in doubt; a new stream on any that is not in doubt now | Chosen. A living fleet behaves as before, and a restored one waits for its last copy |
+| Claims lean on disks that were not replaced since the term began; a new stream on any that is not in doubt now | Chosen. A living fleet behaves as before, and a restored one waits for its last copy |
 
 A new stream needs only a round that nobody has finished. Every craft takes part in finishing, so one witness will do.
 A craft that lost its disk learns the fleet's greatest round from its own roll call.
@@ -40,11 +40,8 @@ streams for good keeps them in `version` for ever. Instead, if most answers are 
 history made is covered. About 250 such eras fit. The storms found that a craft which had heard all answers still said
 that it was in doubt, so that its neighbours jumped twice.
 
-Left open, each needing such a late copy:
-
-- Half of the craft were only off, for as long as the copies are old. No era begins, and the late copy can double or erase batches. A test is expected to fail.
-- It comes between a sensor's `absent` and its craft's first absorption, a few batches later. That one batch may count twice.
-- Copies from two different restores of the whole fleet are mixed.
+Eras left three holes: half of the craft merely off, the seconds before the first absorption, and copies from two restores. [A trial](a-copy-on-trial.md) closed
+them for copies. Eras remain for a late disk that is no copy: an image, or an added craft that was only off.
 
 The same model showed that a spare which had never run was taken for a witness, so 1,000 saved rows were erased. An added craft
 now counts as one only after it has asked one. A craft that no other copy's roster lists is still not awaited: what only its copy holds is dropped.

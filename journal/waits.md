@@ -26,13 +26,46 @@ absent keeper and one other, and both O and that other returned with images.
 Run 2: b reached no keeper; O lost its disk, claimed the stream, and told the sensor `absent`; b was saved anew; then O was restored
 from the disk with b, and upgraded, while its new side had heard none of this. Counting b doubles it.
 
-**Not proved, but chosen for safety.** A fleet that is all copies saves nothing until all are up: a stream outside the rounds could, but would
-need a new form of `finished`. A lost disk's old feeds await disks that were never in doubt, however long ago the others recovered: terms would have to
-record their members' lives. And two full keepers of one stream leave its old feed `pending`, since with the origin's they could make three bad disks.
+**Two keepers with full disks.** Neither can write that it has resigned, so a restart undoes it, with no harm to either disk. Run 1: nothing
+else happens. Run 2: a second copy of O is beyond a cut, with b in flight. Both keepers restart on its side, and take b. `absent` is wrong
+in run 2, with one bad disk. One such keeper cannot make a quorum, so its word is taken. The test for this wait found that a claim kept
+to the first of the two even after that one could write again. It now turns to the other.
 
-**A saved batch with one running holder** is no such case. That holder cannot tell it from a batch that only the origin shares, and
-which two bad disks would take back off the map. But `saved` could wait until two keepers have written that it is published.
-That doubles each save's round trips and the keepers' commits, and has not been built. A test is expected to fail.
+**A fleet that is all copies saves nothing until all are up.** The API gives each craft's finished streams as one round, and the manual
+has the fleet go on from the newest copy. Let O pick round r while X is off. Run 1: X's copy is as old as the rest. Run 2: it is from a history that
+had finished r. Then either O's new batches are covered by that, or X's copy is not used. This holds for today's API only: with a `finished` for each
+life, the wait could go.
+
+**A lost disk's old feeds await keepers that lost theirs in the same term.** If two have, O's is the third bad disk. Run 1: b was never sent. Run 2: it was
+saved with those two, and spread only to X, which is off. This wait used to apply however long ago they had recovered, and so to every stream after a restore of the fleet.
+Now each roll call notes every craft's newest term, and a disk is trusted for all later ones.
+
+**And they await most craft.** Retired craft that have not heard of it answer as any others, though later terms have passed them by. So with any craft unheard, all who
+answered may be such. Only awaiting all is safe. We await most, since one craft that is off is common, and most of a fleet retired unawares
+is not. That rest is [open](bug-unaware-retired-craft-mislead-a-lost-disk.md).
+
+**Two running copies of a craft.** Either can save a batch with two keepers at any moment, without the other hearing of it in time. A read at the other that starts
+next must hold it, and looks the same as if there were none. So a copy that knows of its twin can only refuse.
+
+**A craft with one neighbour** cannot open a term, so its old feeds stay `pending`. That is not proved, and [is open](bug-leaf-never-decides.md).
+
+## What images can do
+
+**A fork.** Let a stream be extended, or absorbed, with the word of a set of craft that is not all. Two such sets then differ. O and the craft
+that they share come back from images, and O asks the second set. Everybody there sees what they would see if the first had never been asked. So any protocol forks under
+enough images, unless one craft that is off stops every stream from going on after a restart, and from being absorbed. A quorum sets how many are
+enough: the origin's and two voters', or three if the voters are odd in number.
+
+**One name for two streams.** Two boots from one image, each cut off, have the same bits and hear the same. Only chance can name their streams apart, and
+no finite name is sure to. The key has 24 bits left for that, so it is one such pair in 17 million. A disk that is known to be lost or copied takes a round above all that its witness knows.
+
+**A copy that is written over the same files** leaves no trace only if it is an image of the folder. An empty file is now made before each `saved`, where it was
+every 10 s. It is not synced: a commit of the file system's journal for each batch would add about 1.7 GB a day, by estimate. So a power cut may take the last 5 s of those files.
+That window is a choice, not a proof.
+
+`tests/replication/test_waits.py` pins each wait's condition, and its end.
+
+## Others
 
 **`version` while a craft is off** is in [Bounded streams](bounded-streams.md#a-craft-that-is-off).
 

@@ -1,0 +1,10 @@
+# A copy that was written over the same files was not noticed
+
+We knew of one from the last 10 s before a crash. An independent model showed one of any age, with `rsync -a --inplace --delete`: a read had 100 of its own 600 rows.
+
+**Fix.** See [Telling a copy](a-restore-and-its-era.md#telling-a-copy). The times are only compared for equality with those of the last boot, since a clock may step back.
+A marker that was renamed at each batch would have made every running `cp` fail on a vanished file, so 64 are removed at once.
+
+**Cost.** An empty file for each batch. A `chown` of one ledger file alone costs a needless roll call.
+
+**Tests.** `tests/node/test_place.py`.
