@@ -14,7 +14,7 @@ tombstone that dropped the live stream (3,000 rows gone). Sums cannot be subtrac
 | Ask two keepers and the voters after every boot | A minority would answer no read after a reboot, and an island's new stream is still missed |
 
 A copy that is written over the files in place keeps both. So each boot replaces an empty file that the ledger names, and another
-is named after each commit that saves a batch. `rsync --inplace --delete` removes those, as an independent model showed, but sets back the time of the ledger's files alone. Empty files fit a full disk. A folder of an earlier release has no stamp, but
+is named after each commit that saves a batch. `rsync --inplace --delete` removes those, as an independent model showed, but sets back the time of the last that it leaves. Empty files fit a full disk. A folder of an earlier release has no stamp, but
 files that were written before they were born are a copy.
 
 Unnoticed: an image; an earlier release's folder, copied without its times; and a copy written in place that lacks at most the last

@@ -5,6 +5,8 @@ We knew of one from the last 10 s before a crash. An independent model showed on
 **Fix.** See [Telling a copy](a-restore-and-its-era.md#telling-a-copy). The times are only compared for equality with those of the last boot, since a clock may step back.
 A marker that was renamed at each batch would have made every running `cp` fail on a vanished file, so 64 are removed at once.
 
-**Cost.** An empty file for each batch. A `chown` of one ledger file alone costs a needless roll call.
+We first went by the ledger's own files. Another independent model showed that `tar --atime-preserve` then made every craft a copy. It skips empty files, so those are used.
+
+**Cost.** An empty file for each batch.
 
 **Tests.** `tests/node/test_place.py`.

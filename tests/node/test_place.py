@@ -43,7 +43,16 @@ def test_a_folder_that_is_renamed_or_copied_from_is_no_copy(tmp_path):
     assert not boot((tmp_path / "a").rename(tmp_path / "b"))
 
 
-@pytest.mark.parametrize("command", ["chown -R $(id -u) .", "chmod -R go= .", "cp -al . ../links"])
+@pytest.mark.parametrize(
+    "command",
+    [
+        "chown -R $(id -u) .",
+        "chmod -R go= .",
+        "cp -al . ../links",
+        "chmod 600 ledger.db",
+        "tar --atime-preserve -cf ../backup.tar .",
+    ],
+)
 def test_a_folder_whose_files_only_changed_hands_is_no_copy(tmp_path, command):
     boot(tmp_path / "data")
     subprocess.run(command, shell=True, cwd=tmp_path / "data", check=True)

@@ -25,6 +25,11 @@ def test_a_restore_of_every_craft_doubles_and_erases_nothing():
     assert result.returncode == 0, result.stdout + result.stderr
 
 
+def test_moving_data_folders_loses_nothing():
+    result = simulate(f"0-{SEEDS // 8}", "--moves")
+    assert result.returncode == 0, result.stdout + result.stderr
+
+
 def test_a_seed_replays_exactly_whatever_the_hash_seed():
     first, second = (simulate("8", PYTHONHASHSEED=value).stdout for value in "12")
     assert first == second

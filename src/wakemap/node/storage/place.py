@@ -6,7 +6,7 @@
    boot which was written over the files in place.
 3. Before a batch is called saved, another empty file is named after the commit that has it.
    That shows a copy of the same boot, if writing it over the folder removed no file.
-4. If it did, it has written to the boot's file too, or set back the time of a ledger's file alone.
+4. If it did, it has written to the boot's file too, or set back the time of the last such file.
 
 An image of the whole device keeps all this. Whoever restores one adds the file `restored`.
 """
@@ -100,14 +100,16 @@ class Place:
         if any(self._found.get(name, ())[:2] != stamp[:2] for name, stamp in stamps.items()):
             return True
         mark, was = next((self._found[n], its) for n, its in stamps.items() if not _is_ledger(n))
-        files = ((self._found[name], stamp) for name, stamp in stamps.items())
-        set_back = any(now.changed_ns not in (now.written_ns, its.changed_ns) for now, its in files)
+        last = self._found.get(f"{_SAVED}{self.turn}")
+        set_back = last is not None and last.changed_ns != last.written_ns
         return mark.written_ns != was.written_ns or (set_back and mark == was)
 
     def note_turn(self) -> None:
         """Once the ledger has `turn`. A power cut may lose the name, but an older one is true."""
         with suppress(OSError):
             (self._folder / f"{_SAVED}{self.turn}").touch(0o600)
+            if self.turn - 1 in self._turns:  # So that no copy has it as it is now.
+                (self._folder / f"{_SAVED}{self.turn - 1}").touch(0o600)
             if len(self._turns) >= _MOST_TURNS:
                 for turn in self._turns:
                     (self._folder / f"{_SAVED}{turn}").unlink(missing_ok=True)
