@@ -107,3 +107,14 @@ def test_rows_that_come_again_after_a_discard_weigh_what_they_did():
             body = learner.fold(batch, model.Hint(generation=generation))
         found += [p.vessels for p in model.Fuser().fuse({"craft": body}).during("all").patterns]
     assert found == [pytest.approx(found[0], rel=0.1)] * 2
+
+
+@pytest.mark.parametrize("later_s", [5 * HOUR_S, 30 * DAY_S])
+@pytest.mark.parametrize(("archived", "live"), [(12, 120), (60, 12), (240, 60)])
+def test_live_rows_after_a_thin_archive_keep_their_dates(archived, live, later_s):
+    rng = np.random.default_rng(0)
+    fleet = Fleet().fold("craft", *cut(in_order(lane(rng, HERE, 6, (0, 3), 120, an_hour=archived))))
+    rows = np.vstack(minutes(1, HERE, (-0.2, 0.2), live)) + (3 * HOUR_S + later_s) * TIME
+    rows = rows[rows[:, 0] > rows[-1, 0] - 240]
+    (found,) = fleet.fold("craft", *cut(rows, 5)).map().patterns
+    assert found.last_seen == pytest.approx(rows[-1, 0], abs=2)

@@ -105,9 +105,13 @@ class Placing:
         ahead_s = book.end_t - rest_t
         if loan.proven:
             return abs(ahead_s) <= 2 * slack_s or (ahead_s > 0 and alone)
-        loan.proven = lasted_s > 2 * settings.PROOF * slack_s
-        stride_s = max((each.stride_s for each in others), default=0)
-        return -2 * slack_s <= ahead_s <= 1.5 * stride_s + settings.SLACK_S
+        # Only the others can prove it, by going on too. They may be files that ended long ago.
+        loan.proven = min(lasted_s, rest_t - book.start_t) > 2 * settings.PROOF * slack_s
+        stride_s = max((each.stride_s for each in others if each.is_sending), default=0)
+        if not others or others[-1].idle >= run.batches:
+            far = start_t > book.start_t + settings.DOUBTED_S
+            stride_s = 0 if far else min(stride_s, settings.THIN_S)
+        return -2 * slack_s <= ahead_s <= 1.5 * min(stride_s, settings.GAP_S) + settings.SLACK_S
 
     def _tie_if_live(self) -> None:
         """Of a run that lies behind."""
