@@ -16,6 +16,8 @@ from contextlib import suppress
 from functools import partial
 from math import inf
 
+from msgspec.structs import replace
+
 from wakemap.replication import wire
 from wakemap.replication.part import Part, Shared
 from wakemap.replication.saving.claims import NOTHING, Claims
@@ -96,6 +98,9 @@ class Keeper(Part):
             summary = base if fits else None
             for advance in advances[base.n - n :]:
                 summary = summary and self._codec.advanced(summary, advance)
+            if follows == epoch and base.version == (epoch, n) and base.exact is None:
+                # The others have published it meanwhile, so only its fine body is lacking.
+                summary = replace(base, fine=self._codec.patch(base.body, advances[-1].fine))
             if summary and summary.version == (epoch, n):
                 self._keep(craft, address, summary)
                 return
