@@ -366,9 +366,9 @@ class Origin(Part):
         old = None if contested and not take_turns else self._ledger.own.get(greatest)
         if old and old.version > EMPTY and self._may_go_on(old) and old.n + 1 < COUNTS:
             self._claims.begin(greatest)
+        hopes_s = _OLD_STREAMS_WAIT_S * (1 + 8 * self._peers.rtt_s)
         old_stream_may_do = old and (
-            self._claims.may_win_soon(greatest)
-            or waited_s < _OLD_STREAMS_WAIT_S * (1 + 8 * self._peers.rtt_s)
+            (self._may_go_on(old) and (self._claims.may_win_soon(greatest) or waited_s < hopes_s))
             or now - self._booted_at < _OLD_STREAMS_WAIT_AT_BOOT_S
             # Taking turns, or a network that keeps changing, would otherwise cost many.
             or (

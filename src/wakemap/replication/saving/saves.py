@@ -180,6 +180,10 @@ class Saves(Part):
             self._io.when_durable(partial(self._announce, save))
         return False
 
+    def _tell(self, summary: Summary) -> None:
+        for keeper in filter(self._post.reaches, self._members.serving(summary.keepers)):
+            self._peers.tell(keeper, wire.Published(summary.key, *summary.version))
+
     def _publish(self, save: _Save) -> bool:
         summary = save.summary
         if self._replica.version(summary.key) < summary.version or summary.version == EMPTY:
@@ -187,13 +191,13 @@ class Saves(Part):
             if len(save.kept_by.intersection(keepers)) < QUORUM:
                 return False
             self._replica.offer(summary)
-            for keeper in keepers:
-                if self._post.reaches(keeper):
-                    self._peers.tell(keeper, wire.Published(summary.key, *summary.version))
+            self._tell(summary)
         is_newest = self._replica.version(summary.key) == summary.version
         if save.is_awaited and is_newest and not self._outlasts_two(save):
             return False
         if self._saves.get(summary.key) is save:
             del self._saves[summary.key]
+            if save.is_awaited and is_newest and self._post.short_range:
+                self._tell(summary)  # It costs no frame, and a backlog is told by the time since.
             save.done()
         return True
