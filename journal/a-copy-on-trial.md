@@ -34,12 +34,17 @@ An independent model broke both within twenty minutes, with no disk lost:
 Our storms had missed these, as they counted each copy as a bad disk, and forgave what a mixed restore dropped. Setting aside is a loss too. Now only proof leads to it, and doubt to a wait.
 Each craft settles its own life, if need be from every craft's word. `python -m wakemap.lab.dst --moves` moves folders under the ordinary checker, at no cost in bad disks.
 
+The same model then found that an added craft, which the restored copies did not list, stayed a witness of the history that the fleet had left. It had 20 later batches set aside.
+A craft that sees a life whose call it never heard now vouches for neither. And a craft with no copy, which was retired and then handed over, brought a batch that had been
+called `absent`. A restored fleet now opens no term for a craft that may hand over, so that call gets `unknown`.
+
 A smaller mistake: the copy took each craft off its card's question once that had replied, so the reply vanished, and it asked again for ever.
 
 ## What is left
 
 - Copies from two restores are judged craft by craft. A file that was fed through one craft in the first, and through another in the second, may count twice.
 - A craft is restored twice while another's roll call is open, and the second copy is cut off just after it has asked a witness. `models/trial.pml` assumes that a witness passes the copy's card on.
+- Such an added craft still misleads if it never meets the restored fleet before all the holders of a stream are moved, and that stream's craft had called the roll in the history that was left.
 - A retired craft is told nothing, so its copy is not tried.
 - A fleet that was started on empty folders has gone on. Copies that are then put in one by one are all set aside, with a warning. The manual says to stop every craft first.
 
@@ -47,6 +52,6 @@ None of these has been shown on real craft.
 
 ## Checks, and cost
 
-`tests/replication/test_restores.py`, six mutants, `models/trial.pml`, and the storms with `--restores` and `--moves`.
+`tests/replication/test_restores.py`, eight mutants, `models/trial.pml`, and the storms with `--restores` and `--moves`.
 A copy waits for a round trip to a neighbour before it keeps or saves. A restored fleet needs a second exchange of cards among all, of about 12 bytes for each pair.
 The card of a craft that has ever called the roll is about 10 bytes longer.

@@ -22,7 +22,10 @@ On radios a second round is dear. With `benchmarks/air_model.py steady --craft 1
 
 With only two keepers, each save takes two round trips. Over a link of 1.5 s that halved a sensor's batches, so the test of a far keeper now runs twice as long for as many.
 
-**Left.** Another independent model showed that a craft which restarts between the two rounds answers a repeat from its floor. Gating that would make batches `pending` again that were
-already called saved, at any restart without keepers. A test is expected to fail.
+**Left.** On a lossy radio, frames go only on a beat, and the slowest keeper misses one more. A backlog then drained at 3 batches a second, and a storm missed its 30 s.
+An early second round was no quicker. So a radio's backlog waits for no third keeper that seems to be in reach, and its last batch can still hide.
+
+Another independent model showed that a craft which restarts between the two rounds answers a repeat from its floor. Gating that would make batches `pending` again that were
+already called saved, at any restart without keepers. A test of each is expected to fail.
 
 **Tests.** `tests/replication/test_waits.py`. `wakemap chaos lost-origin` now ends with nobody retired. It excuses only the restarted keeper's own batches, which [await a keeper](waits.md).

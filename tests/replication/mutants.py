@@ -70,7 +70,9 @@ def old_disk(sign):
 
 left_history = restores.test_nor_does_an_image_once_an_era_has_begun
 other_restore = partial(restores.test_a_copy_from_after_another_restore_is_set_aside, "last", True)
-lone_holder = partial(waits.test_a_saved_batch_is_counted_while_only_one_of_its_holders_runs, None)
+lone_holder = partial(
+    waits.test_a_saved_batch_is_counted_while_only_one_of_its_holders_runs, None, 2
+)
 unaware_witnesses = restores.test_witnesses_that_were_retired_unawares_do_not_get_new_batches_erased
 
 MUTANTS = {
@@ -747,10 +749,22 @@ MUTANTS = {
         partial(restores.test_voters_that_were_retired_unawares_do_not_fork_a_stream, 2),
     ),
     "a batch with two keepers is announced before it is called saved": Mutant(
-        Saves._publish, "save.is_awaited", "False", lone_holder
+        Saves._publish, "not self._outlasts_two(save)", "False", lone_holder
     ),
     "an announcement is on disk": Mutant(
         Ledger.put_published, "msgpack.encode(held.version)", 'b""', lone_holder
+    ),
+    "a life whose call was never heard is disputed": Mutant(
+        Lineage.on_card,
+        "self.is_sure and not life.follows(shown)",
+        "False",
+        restores.test_a_craft_that_the_copies_did_not_list_is_no_witness_against_their_history,
+    ),
+    "a restored fleet opens no term for a craft that may hand over": Mutant(
+        Claims.is_barred,
+        "restored and ",
+        "False and ",
+        restores.test_a_batch_that_a_retired_craft_may_bring_to_a_restored_fleet_is_not_absent,
     ),
     "one unwritten reply at most": Mutant(
         Claims._takes_its_word,

@@ -426,6 +426,46 @@ def test_a_fleet_that_is_moved_after_a_partition_goes_by_each_crafts_latest_life
     s.end(batches=1 + 2 * 4)
 
 
+def test_a_craft_that_the_copies_did_not_list_is_no_witness_against_their_history():
+    s = Loss(absorbed=False, size=5)
+    added = s.add()
+    s.announce_roster(s.origin)
+    s.wait(5)
+    move(s, [s.origin])
+    s.boot(s.origin)
+    s.wait(10)
+    added.crash()
+    s.lose_all(s.tuesday)
+    s.settle()
+    for _ in range(3):  # So that its card replaces the one that the added craft has.
+        s.restart(s.origin)
+        s.wait(3)
+    s.boot(added)
+    s.wait(10)
+    added.crash()
+    s.go_on(5)
+    s.wait(2)
+    move(s, s.hosts[:-1])
+    for host in s.hosts:
+        s.boot(host)
+    s.end(batches=s.on_tuesday + 5)
+
+
+def test_a_batch_that_a_retired_craft_may_bring_to_a_restored_fleet_is_not_absent():
+    s = Script(6, checker=RestoredChecker)
+    copies, other = Loss.copies(s), s.others[0]
+    assert s.put(s.feed, 2) == "saved"
+    s.origin.crash()
+    del copies[s.origin]
+    Loss.lose_all(s, copies)
+    s.retire(s.origin.me, told=other)
+    assert s.ready(other, within_s=15)
+    assert {s.put(s.feed, 2, other) for _ in range(10)} <= {"pending", "unknown"}
+    s.boot(s.origin)
+    s.wait(20)
+    s.end(batches=2)
+
+
 def test_a_late_copy_does_not_double_a_batch_that_was_just_called_absent():
     s = Script(7, checker=RestoredChecker)
     monday = Loss.copies(s)

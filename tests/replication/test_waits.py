@@ -231,28 +231,38 @@ def test_two_streams_of_one_round_are_finished():
     assert (summary.all_batches, summary.absorbed.listed) == (73, ())
 
 
-RADIO = pytest.param(lambda a, b: True, id="radio")
+def in_range(a, b):
+    return True
 
 
-@pytest.mark.parametrize("in_range", [None, RADIO])
-def test_a_saved_batch_is_counted_while_only_one_of_its_holders_runs(in_range):
+IN_A_BACKLOG = pytest.mark.xfail(reason="that waits for no third keeper", strict=True)
+
+
+@pytest.mark.parametrize(
+    ("in_range", "last"),
+    [(None, 2), (None, 3), (in_range, 2), pytest.param(in_range, 3, marks=IN_A_BACKLOG)],
+)
+def test_a_saved_batch_is_counted_while_only_one_of_its_holders_runs(in_range, last):
     s = Script(7, in_range)
     holder, other, _ = s.keepers
+    s.wait(1)
+    assert last == 2 or s.put(s.feed, 2) == "saved"
     s.partition([s.origin, holder, other])
-    assert s.put(s.feed, 2) == "saved"
+    assert s.put(s.feed, last) == "saved"
     for host in (s.origin, holder, other):
         host.crash()
     s.mend()
     s.wait(RESIGN_AFTER_S + 5)
     s.boot(holder)
     s.wait(30)
-    assert s.counted(s.others[0]) == 2
+    assert s.counted(s.others[0]) == last
 
 
-@pytest.mark.parametrize("in_range", [None, RADIO])
+@pytest.mark.parametrize("in_range", [None, in_range])
 @pytest.mark.parametrize("off", range(3))
 def test_a_batch_that_three_keepers_took_is_counted_while_any_two_craft_are_off(in_range, off):
     s = Script(7, in_range)
+    s.wait(1)
     s.partition([s.origin, *s.keepers])
     assert s.put(s.feed, 2) == "saved"
     for host in (s.origin, *s.keepers):

@@ -42,7 +42,7 @@ from wakemap.replication.state.registers import (
     Vote,
     epoch_after,
 )
-from wakemap.replication.state.streams import owner
+from wakemap.replication.state.streams import owner, round_of
 
 NOTHING = 0, 0, False
 """The worth of no copy at all."""
@@ -136,6 +136,9 @@ class Claims(Part):
         claim, own = self._claims.get(stream), owner(stream) == self._members.me
         retired = self._members.roster.retired
         awaited = self._roll.unasked if own else retired
+        restored = round_of(stream) < self._ledger.state.era
+        if restored and owner(stream) in self._members.roster.handing_over:
+            return True  # Its keepers' disks are copies, and its own may have more.
         return any(
             term.epoch != self._written.get(stream)
             and could_go_on(term, retired)

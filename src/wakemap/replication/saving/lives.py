@@ -5,7 +5,8 @@ roll call that ends begins a *life* of that craft, which its card shows.
 
 1. A craft writes down each call and each life that a card shows. No call ends without every
    craft, so a disk that was never replaced has heard all that did. It is *sure*.
-2. Any other takes over what one that is sure has heard.
+2. Any other takes over what one that is sure has heard. If a sure one sees a life whose call it
+   never heard, two histories have met, as when copies did not list it. It then vouches for neither.
 3. A call that it has heard of may have ended since. Only the caller can say, once it is *settled*:
    it knows its own life. After a replaced disk, that may take the word of every craft.
 """
@@ -109,7 +110,9 @@ class Lineage(Part):
     def on_card(self, card: Card) -> None:
         life, notes = self.of(card.key), card.presence.notes
         for shown in (note for note in notes if isinstance(note, Life)):
-            if shown.count > life.count:
+            if self.is_sure and not life.follows(shown):
+                life = _heard(Life(max(life.count, shown.count), 0, life.calls), shown.ended)
+            elif shown.count > life.count:
                 life = _heard(replace(shown, calls=life.calls), shown.ended)
         questions = (note.question for note in notes if isinstance(note, Asking))
         life = _heard(life, *(call.nonce for call in questions if isinstance(call, Call)))

@@ -6,6 +6,7 @@ but that nobody is known to have published; it is sent again unchanged, never re
 A keeper cannot tell whether its tail was saved, unless another keeper has it too. So a sensor is
 told only once any two craft may go off: a third keeper has the batch, or two have *noted* on their
 disks that it is published. That second round is made only while the third is missing or late.
+But a backlog on a radio waits for no third keeper in reach: it would drain a third more slowly.
 
 Anybody may publish a new stream's empty summary. So its writer goes by acknowledgements alone: they
 show that the stream is known, and cannot be left out when its round is finished.
@@ -15,6 +16,7 @@ from collections import Counter, defaultdict
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field
 from functools import partial
+from math import inf
 
 from msgspec.structs import replace
 
@@ -34,6 +36,7 @@ from wakemap.replication.state.registers import (
 QUORUM = 2  # With the origin's, three disks: any two may be lost.
 _TRIES_ON_AIR = 2
 """Before a second round. There a third keeper's silence is a lost frame, as a rule."""
+_BACKLOG_S = 0.15  # A batch that comes so soon after a save was waiting for it.
 
 
 @dataclass(slots=True)
@@ -45,6 +48,8 @@ class _Save:
     kept_by: set[int]
     is_awaited: bool
     """By a sensor."""
+    in_backlog: bool
+    """On a radio, and straight after the one before."""
     announced_to: set[int] | None = None
     """None while it hopes for the third keeper."""
     noted_by: set[int] = field(default_factory=set)
@@ -61,6 +66,7 @@ class Saves(Part):
         self._saves: dict[int, _Save] = {}
         self._acknowledged: defaultdict[int, dict[int, Version]] = defaultdict(dict)
         """By own stream and keeper. One that missed a few batches is sent those, not the whole."""
+        self._done_at = -inf
         shared.ledger.by_stream += self._saves, self._acknowledged
 
     def refused_by(self, stream: int) -> set[int]:
@@ -79,7 +85,8 @@ class Saves(Part):
 
         It takes the place of an earlier save of the same stream.
         """
-        save = _Save(summary, advances, done, {self._members.me}, is_awaited)
+        in_backlog = self._post.short_range and self._io.now - self._done_at < _BACKLOG_S
+        save = _Save(summary, advances, done, {self._members.me}, is_awaited, in_backlog)
         self._saves[summary.key] = save
         if not self._publish(save):
             self._send(save)
@@ -174,6 +181,8 @@ class Saves(Part):
         if len(keepers & save.kept_by) > QUORUM or len(keepers & save.noted_by) >= QUORUM:
             return True
         hoped = any(map(self._post.reaches, keepers - save.kept_by - save.refused_by))
+        if hoped and save.in_backlog:
+            return True
         if save.announced_to is not None or not hoped:
             self._announce(save)
         elif not self._post.short_range:  # There frames are dear, so it waits for the next try.
@@ -198,6 +207,7 @@ class Saves(Part):
         if self._saves.get(summary.key) is save:
             del self._saves[summary.key]
             if save.is_awaited and is_newest and self._post.short_range:
-                self._tell(summary)  # It costs no frame, and a backlog is told by the time since.
+                self._done_at = self._io.now
+                self._tell(summary)  # It costs no frame, and `letters` times a backlog from it.
             save.done()
         return True

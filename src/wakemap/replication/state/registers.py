@@ -315,7 +315,7 @@ class Life(_Note, frozen=True, tag=22):
 
     count: Count = 0
     ended: Serial = 0
-    """The nonce of the last of those."""
+    """The nonce of the last of those. 0 if that is disputed."""
     calls: Annotated[tuple[Serial, ...], Meta(max_length=16)] = ()
     """The last few that it is known to have begun. A card has none."""
 
@@ -325,7 +325,7 @@ class Life(_Note, frozen=True, tag=22):
 
     def follows(self, other: "Life") -> bool:
         """Whether whoever knows this had heard the call that began the other."""
-        return not other.count or other.ended in (self.ended, *self.calls)
+        return not other.ended or other.ended in (self.ended, *self.calls)
 
 
 class Unsettled(_Note, frozen=True, tag=23):
