@@ -121,7 +121,7 @@ An earlier version of this page said that partitions cannot be mended. It had sh
 On seven real craft, a cut of 45 s doubled 4 s. That is the time to notice: a craft stops at 4 s of silence, just over a heartbeat.
 
 **A wrong guess:** that any majority may end the hold. An independent model sailed one boat across a cut of four and five: the small side now led, nobody there remembered, and 62 s doubled.
-So a hold of over 20 s ends only when a feed's craft from beyond is back, or one of the three lowest.
+So a hold of over 20 s ends only when a feed's craft from beyond is back, or one of the three lowest. That is not on disk, so a restart after such a crossing still doubles: 46 s in the same test.
 
 **The hold ends after 20 minutes.** A minority cannot tell a partition from boats that are off for the night. If it never counts, its backlog fills and drops reports, and its map
 has no AIS meanwhile. If it ever counts, a partition of that length doubles. So no rule has neither, and 20 minutes is a judgement: twice the partition that the fleet is built for.

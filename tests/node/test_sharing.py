@@ -198,14 +198,22 @@ def test_one_side_of_a_partition_counts_and_the_other_catches_up_after_it(cut, c
     assert harbour.doubled_s() <= 5
 
 
-def test_a_boat_that_crosses_to_the_smaller_side_does_not_release_what_that_holds():
+@pytest.mark.parametrize(
+    "restarts",
+    [False, pytest.param(True, marks=pytest.mark.xfail(reason="it forgets the hold", strict=True))],
+)
+def test_a_boat_that_crosses_to_the_smaller_side_does_not_release_what_that_holds(restarts):
     harbour = Harbour("1a", "5a", size=9)
     harbour.run(20, {"1a", "5a"})
     harbour.partition(harbour.hosts[:4], harbour.hosts[4:])
     harbour.run(60, {"1a", "5a"})
     harbour.mend()
     harbour.partition([*harbour.hosts[:4], harbour.hosts[8]], harbour.hosts[4:8])
-    harbour.run(40, {"1a", "5a"})
+    harbour.run(10, {"1a", "5a"})
+    for host in [harbour.hosts[1]] * restarts:
+        host.crash()
+        host.boot()
+    harbour.run(30, {"1a", "5a"})
     harbour.mend()
     harbour.run(20)
     assert harbour.doubled_s() <= 5
