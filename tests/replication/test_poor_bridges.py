@@ -6,6 +6,7 @@ import pytest
 
 from wakemap.lab.dst.tangles import Tangle, clique
 from wakemap.lab.dst.world import Weather
+from wakemap.replication import wire
 from wakemap.replication.members.paths import Paths, Times
 
 WHOLE_BYTES = 11_000
@@ -82,7 +83,9 @@ def test_a_long_bridge_that_grows_longer_is_still_pulled():
     """Pulls that went at its old pace would each be forgotten before their replies came."""
     fleet = Tangle("dddd")
     fleet.busy = [0]
-    for delay_s in (0.15, 1.0):
-        fleet.join(clique(range(3)) | links([(0, 3)], Weather(delay_s, 0)))
-        fleet.clock.run(15)
-        fleet.spreads(10)
+    fleet.join(clique(range(3)) | links([(0, 3)], Weather(0.15, 0)))
+    fleet.clock.run(30)
+    fleet.network.drops = lambda _, __, message: isinstance(message, wire.Ping)  # They time it too.
+    fleet.join(clique(range(3)) | links([(0, 3)], Weather(0.6, 0)))
+    fleet.clock.run(5)
+    fleet.spreads(10)

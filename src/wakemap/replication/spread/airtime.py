@@ -31,7 +31,7 @@ _LOSS_OVER_FRAMES = 200  # Two seconds of a busy channel, which tell a loss to w
 ROOMY_LOAD = 14
 """125 kbit/s. On the slowest channel, a frame that is lost below it has hardly ever collided."""
 LOSSY_FROM = 0.08
-_JAMMED_LOAD = 24  # 215 kbit/s: well over a new fleet's steady load.
+_JAMMED_LOAD = 18  # 160 kbit/s: over a new fleet's steady load.
 _JAM_LASTS_S = 10.0  # What a jam holds back lowers the load, which must not end it at once.
 _BUSY_LOAD = 30  # 270 kbit/s: twice a new fleet's steady load, so only a backlog reaches it.
 _OWN_SHARE = 0.55  # Of the limit, among the crowd. A new fleet's steady load fits in it.

@@ -21,20 +21,16 @@ _ENOUGH_MIRRORS = 3  # As many relays as cover a craft, as a rule.
 _MIRRORS_IN_A_JAM = 4
 _STALE_IN_A_JAM_S = 16.0
 """For which the others are not mended. A change that all must get is sent four times there."""
-_TOGETHER_S = 10.0  # A crowd's handshakes take so long.
-_SPARE_WAITS_S = 25.0
+_SPARE_WAITS_S = 5.0, 40.0
+"""In a jam, for a snapshot that is not needed: to see whether a backlog comes without it; and if
+one does, until that is over."""
 _FAR_BEHIND = 20
 """Lacks. On a full channel, they come before further mirrors."""
 
 
 def _uncovered(neighbours: list[Neighbour], by: list[Neighbour]) -> list[Neighbour]:
-    """Those that none of the others hears. One that was met long before does not count: it is on
-    this side of whatever has healed, and may count on this craft in turn."""
-    return [
-        n
-        for n in neighbours
-        if not any(n.craft in other.hears and other.met_at > n.met_at - _TOGETHER_S for other in by)
-    ]
+    covered = frozenset[int]().union(*(n.hears for n in by))
+    return [n for n in neighbours if n.craft not in covered]
 
 
 class Mirrors:
@@ -42,12 +38,14 @@ class Mirrors:
         self, neighbours: Neighbours, assembly: frames.Assembly, airtime: Airtime, me: int
     ) -> None:
         self._neighbours, self._assembly, self._airtime = neighbours, assembly, airtime
-        self._me = me
+        self._me, self._behind_at = me, -inf
         self._fetching: tuple[Neighbour | None, float] = None, -inf
         """Whose snapshot it asks for, and since when."""
 
     def due(self, now: float, lacks: int) -> list[frames.Lost]:
         """Of whoever can hear that."""
+        if lacks > _FAR_BEHIND:
+            self._behind_at = now
         near = [n for n in self._neighbours.by_bit.values() if not n.is_deaf_to(self._me)]
         due = [
             n for n in near if n.lost and now - n.asked_at >= _ASK_EVERY_S * 1.5 ** min(n.asks, 6)
@@ -67,6 +65,9 @@ class Mirrors:
             asked += [chosen] * (chosen in unmirrored)
         return [self._ask(neighbour, now) for neighbour in asked]
 
+    def _spare_waits_s(self, neighbour: Neighbour) -> float:
+        return _SPARE_WAITS_S[self._behind_at > neighbour.met_at - _SPARE_WAITS_S[0]]
+
     def _ask(self, neighbour: Neighbour, now: float) -> frames.Lost:
         neighbour.asked_at, neighbour.asks = now, neighbour.asks + 1
         tag = neighbour.mirror.tag if neighbour.mirror else None
@@ -85,15 +86,16 @@ class Mirrors:
         if not few and ((airtime.busy and lacks > _FAR_BEHIND) or (airtime.jammed and not needed)):
             pace = 4
 
+        if airtime.jammed and not few:
+            waited = (n for n in unmirrored if now - n.met_at > self._spare_waits_s(n))
+            if not (unmirrored := needed or [*waited]):
+                return None
+
         def waits_since(n: Neighbour) -> float:
             begun = self._assembly.held((n.address, False)) is not None
             return max(n.asked_at, n.met_at) - _HEAD_START_S * (begun + (n in needed))
 
         last, began = self._fetching
-        if airtime.jammed and not few:
-            unmirrored = needed or [n for n in unmirrored if now - n.met_at > _SPARE_WAITS_S]
-            if last not in unmirrored and not unmirrored:
-                return None
         if now - began > _SNAPSHOTS_APART_S[pace]:
             last = min(unmirrored, key=waits_since)
             self._fetching = last, now

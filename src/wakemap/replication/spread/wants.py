@@ -27,6 +27,7 @@ _MOST_NEAR = 150  # At two bytes each, asks then take a quarter of a frame.
 _MOST_NEAR_WHEN_FULL = 3  # Enough for the gaps that loss makes. A backlog's would only queue.
 _MOST_FAR = 24  # Of day-old leaps, a few frames: what helpers can answer before the next beat.
 _WHOLES_IN_A_JAM = 10  # Awaited at once: a second of the channel.
+_FEW_LACKS = 12  # In a jam, three asks in four fail. So few are repeated soon, room or not.
 _TRIES_IN_A_JAM = 3  # Of one helper for a whole. A second one would send it again.
 _FAR_WHEN_FULL_S = 5.0  # Between such asks. Saves alone can keep a channel full.
 _STEPS_TRIES = 7  # At 30% loss each way, all of them fail once in a hundred times.
@@ -118,7 +119,8 @@ class Wants:
     def due(
         self, now: float, caught_up: bool, airtime: Airtime
     ) -> list[frames.Wants | frames.Missing]:
-        spare, jammed = airtime.spare, airtime.jammed
+        is_tail = airtime.jammed and len(self.lacks) <= _FEW_LACKS
+        spare, jammed = airtime.spare or is_tail, airtime.jammed
         orderly = self._neighbours.in_range_of_each_other() if jammed else []
         awaited = sum(lack.is_whole and now < lack.due_at for lack in self.lacks.values())
         wholes = _WHOLES_IN_A_JAM - awaited if jammed else inf
@@ -164,7 +166,8 @@ class Wants:
             lack.is_whole, wholes = is_whole, wholes - is_whole
             lack.tries, self._far_at = lack.tries + 1, now if is_far else self._far_at
             lack.helpers.add(helper.craft)
-            retry_s = _FAR_RETRY_S if is_far else RETRY_S
+            far_retry_s = 2 * RETRY_S if is_tail and not is_whole else _FAR_RETRY_S
+            retry_s = far_retry_s if is_far else RETRY_S
             lack.in_vain_s += retry_s * (1 if helper.beacon.load <= ROOMY_LOAD else _CROWDED_SHARE)
             lack.due_at = now + retry_s * (1 if spare else 3)
         return asks + [frames.Wants(craft, _pack(places)) for craft, places in asked.items()]
