@@ -46,7 +46,7 @@ class _Peer:
     rtt_s: float = 0.0
     samples_s: list[float] = field(default_factory=list)
     least: tuple[float, float] = 0.0, -inf
-    """The least of `rtt_s` lately, and when it was that."""
+    """Its least round trip of late, and when that was timed."""
 
 
 class Peers:
@@ -243,9 +243,11 @@ class Peers:
             self._sampled = True
             peer.samples_s = [*peer.samples_s[-4:], min(rtt_s, 4.0)]
             peer.rtt_s = sorted(peer.samples_s)[(len(peer.samples_s) - 1) // 3]
+            # The very least is luck on a link with jitter. Among queues, it shows the way.
+            low_s = min(peer.samples_s) if self.narrow else peer.rtt_s
             lasts_s = _LEAST_LASTS_S * self.patience
-            if peer.rtt_s <= peer.least[0] or self._io.now - peer.least[1] > lasts_s:
-                peer.least = peer.rtt_s, self._io.now
+            if low_s <= peer.least[0] or self._io.now - peer.least[1] > lasts_s:
+                peer.least = low_s, self._io.now
         if craft not in self.up:
             self.up[craft] = peer
             self.changes += 1

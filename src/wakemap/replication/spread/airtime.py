@@ -31,6 +31,7 @@ _LOSS_OVER_FRAMES = 200  # Two seconds of a busy channel, which tell a loss to w
 ROOMY_LOAD = 14
 """125 kbit/s. On the slowest channel, a frame that is lost below it has hardly ever collided."""
 LOSSY_FROM = 0.08
+_JAMMED_LOSS = 0.2  # More than a poor radio loses without collisions.
 _JAMMED_LOAD = 18  # 160 kbit/s: over a new fleet's steady load.
 _JAM_LASTS_S = 10.0  # What a jam holds back lowers the load, which must not end it at once.
 _BUSY_LOAD = 30  # 270 kbit/s: twice a new fleet's steady load, so only a backlog reaches it.
@@ -96,7 +97,7 @@ class Airtime:
 
     def review(self, craft: int, crowd: int, worst_load: int, flowing: bool) -> None:
         """About once a second. `crowd` is the most senders on any channel that this craft loads."""
-        if self.loss > LOSSY_FROM and max(worst_load, self.load) > _JAMMED_LOAD:
+        if self.loss > _JAMMED_LOSS and max(worst_load, self.load) > _JAMMED_LOAD:
             self._jammed_at = self._at
         self.jammed = self._at - self._jammed_at < _JAM_LASTS_S
         self.share = float(interp(self.loss, LOSSES, SHARES if flowing else SHARES_AT_REST))
