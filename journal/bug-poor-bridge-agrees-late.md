@@ -1,6 +1,6 @@
-# One poor link between two sites takes over 30 s
+# One poor link between two sites took over 30 s
 
-Open. An independent model that tested the spreading found two cases on real craft. Two sites learned apart for 25 s, and then one link joined them.
+An independent model that tested the spreading found two cases on real craft. Two sites learned apart for 25 s, and then one link joined them.
 
 | The link | Seconds to agree | 0.5.0, one run |
 |---|---|---|
@@ -10,8 +10,9 @@ Open. An independent model that tested the spreading found two cases on real cra
 | 300 ms each way, 5% loss | 7.8 | |
 | 50 to 550 ms each way, 5% loss | **37, 42** | 27 |
 
-**Causes,** from reading only. `Parcels._window` ignores the product of rate and round trip, so about one fragment crosses in each round trip.
-And `on_fragment` takes the spread of arrivals for the link's rate; with the timeout that each address now has, jitter shrinks the window to one or two.
-So the second case is worse than in 0.5.0.
+**Cause.** The window ignored the product of rate and round trip, so about one fragment crossed in each round trip. And the mean spread of a burst's arrivals
+was taken for the link's rate, so jitter shrank the window to one or two.
 
-No fix has been tried. `tests/replication/test_poor_bridges.py` shows both in the simulation, at 58 and 47 s.
+**Fix.** [A window from the rate and the least round trip](what-a-link-can-carry.md).
+
+**Test.** `tests/replication/test_poor_bridges.py`. In the simulation the two cases took 58 and 47 s, and now 10 to 17 and 5 to 8.
