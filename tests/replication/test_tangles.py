@@ -255,12 +255,14 @@ def test_long_summaries_cross_a_lossy_radio_also_while_they_change(loss, busy):
     fleet.spreads(30)
 
 
-@pytest.mark.xfail(reason="each link adds several of its round trips", raises=Violation)
-def test_a_chain_of_slow_links_agrees_in_30_s():
+@pytest.mark.parametrize(
+    "loss", [0, pytest.param(0.15, marks=pytest.mark.xfail(reason="35 s", raises=Violation))]
+)
+def test_a_chain_of_slow_links_agrees_in_30_s(loss):
     fleet = Tangle("d" * 10, whole_bytes=11_000)
     fleet.join(clique(range(3)))
     fleet.pour(60, range(3))
-    fleet.join(clique(range(3)) | both(pairwise(range(2, 10)), 2.0, 0.15))
+    fleet.join(clique(range(3)) | both(pairwise(range(2, 10)), 2.0, loss))
     fleet.spreads(30)
 
 

@@ -2,7 +2,7 @@
 
 Storms demand agreement only once all links are perfect and the sensors quiet. Here the demand is
 the rule of spreading itself: whatever one craft holds at any moment reaches every craft that a
-chain of two-way links joins to it, within 30 s and a few round trips of the slowest such chain.
+chain of two-way links joins to it, within 30 s, unless the chain is very long.
 
 `python -m wakemap.lab.dst.tangles 7` replays one; `0 999` searches many.
 """
@@ -32,13 +32,18 @@ Pair = tuple[int, int]
 Ways = dict[Pair, Weather]
 """By sending and receiving craft."""
 DIRECT, RADIO, GATEWAY = "drg"
-_ROUND_TRIPS = 10
-"""On each link of a chain. At 15% loss, a pull and its fetches fail a few times in a row."""
+_FINDING_S, _ROUND_TRIPS = 15.0, 3
+"""To find the links of a chain; and on each, since at 15% loss a fetch or two must follow a pull.
+Only a chain whose round trips add up to over 5 s thus gets more than the 30 s."""
 
 
 def both(pairs: Iterable[Pair], rtt_s: float = 0.002, loss: float = 0.0) -> Ways:
     weather = Weather(rtt_s / 2, 0.002 + rtt_s / 50, loss)
     return {way: weather for a, b in pairs for way in ((a, b), (b, a))}
+
+
+def _mean_s(weather: Weather) -> float:
+    return weather.delay_s + weather.jitter_s / 2
 
 
 def clique(crafts: Iterable[int], rtt_s: float = 0.002, loss: float = 0.0) -> Ways:
@@ -81,7 +86,7 @@ class Tangle(Fleet):
         for ways in (wires, air):
             for (a, b), weather in ways.items():
                 if (b, a) in ways:
-                    rtts_s[a, b] = min(rtts_s[a, b], weather.delay_s + ways[b, a].delay_s)
+                    rtts_s[a, b] = min(rtts_s[a, b], _mean_s(weather) + _mean_s(ways[b, a]))
         chains_s = shortest_path(rtts_s)
         self._slowest_s = chains_s[chains_s < inf].max()
 
@@ -109,7 +114,8 @@ class Tangle(Fleet):
         for _, craft in self._running(among):
             for key, entry in craft.replica.entries.items():
                 newest[key] = max((entry.epoch, entry.mark), newest.get(key, (-1, 0)))
-        began, within_s = self.clock.now, within_s or CONVERGE_S + _ROUND_TRIPS * self._slowest_s
+        began = self.clock.now
+        within_s = within_s or max(CONVERGE_S, _FINDING_S + _ROUND_TRIPS * self._slowest_s)
         while lacking := {
             host.me: keys
             for host, craft in self._running(among)
