@@ -10,6 +10,7 @@ from replication.test_fleet_life import load
 from wakemap.lab.dst import toy
 from wakemap.lab.dst.fleet import Fleet
 from wakemap.lab.dst.flights import sectors
+from wakemap.lab.dst.tangles import Tangle, clique
 from wakemap.lab.dst.world import Weather
 from wakemap.replication import wire
 from wakemap.replication.spread import airtime, frames
@@ -17,8 +18,8 @@ from wakemap.replication.state.registers import Summary
 from wakemap.replication.state.streams import FIRST_STREAM_KEY, owner
 
 
-def chain(size, reach=3):
-    fleet = Fleet(size, in_range=lambda a, b: abs(a - b) <= reach)
+def chain(size, reach=3, seed=0):
+    fleet = Fleet(size, seed, in_range=lambda a, b: abs(a - b) <= reach)
     fleet.settle()
     load(fleet, 3)
     fleet.settle()
@@ -167,8 +168,9 @@ def test_a_sensor_with_a_backlog_is_answered_at_once():
     assert fleet.clock.run_until(lambda: batches[-1] in fleet.sensors[0].saved_at, 2)
 
 
-def test_a_keeper_that_fell_far_behind_is_not_sent_the_whole():
-    fleet = chain(6, reach=5)
+@pytest.mark.parametrize("seed", range(8))
+def test_a_keeper_that_fell_far_behind_is_not_sent_the_whole(seed):
+    fleet = chain(6, reach=5, seed=seed)
     origin = fleet.hosts[0]
     (stream,) = (s for key, s in origin.craft.replica.summaries.items() if owner(key) == 0)
     keeper = fleet.hosts[stream.keepers[0]]
@@ -206,3 +208,27 @@ def test_a_newcomer_does_not_await_what_its_neighbour_has_lost():
     marks[vector.keys.index(neighbour.me)] += 1000
     radio._target = its, dataclasses.replace(vector, marks=marks), *rest
     assert fleet.clock.run_until(lambda: newcomer.craft.ready, 10)
+
+
+def test_a_quiet_channel_soon_forgets_a_spell_of_loss():
+    air = airtime.Airtime(0.0)
+    for frame in range(1, 200):
+        air.on_heard(50, 1, frame / 8)
+    assert air.loss > 0.4
+    for frame in range(200, 300):
+        air.on_heard(50, 0, frame / 8)
+    assert air.loss < airtime.LOSSY_FROM
+
+
+def test_a_whole_brings_its_last_steps():
+    fleet = Tangle("rrrr", whole_bytes=2000)
+    fleet.join({}, clique(range(3)))
+    fleet.pour(40, [0])
+    fleet.clock.run(2)
+    fleet.wipe(fleet.hosts[3])
+    fleet.boot(fleet.hosts[3])
+    fleet.join({}, clique(range(4)))
+    (goal,) = (e for e in fleet.hosts[0].craft.replica.slots if e.is_stream and e.craft == 0)
+    taker, wanted = fleet.hosts[3].craft.replica, (goal.epoch, 2 * (goal.n - 3))
+    assert fleet.clock.run_until(lambda: taker.version(goal.key) == (goal.epoch, goal.n), 5)
+    assert taker.entries[goal.key].steps_from(*wanted)[:3] == goal.steps_from(*wanted)[:3]

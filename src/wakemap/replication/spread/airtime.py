@@ -28,6 +28,8 @@ LATE_SHARE, LATE_SHARE_AT_REST = 1.4, 3.0
 HANDSHAKE_BYTES = 1000
 """What each end of a new link sends. None overhears it, but it shows in their lists."""
 _LOSS_OVER_FRAMES = 200  # Two seconds of a busy channel, which tell a loss to within 0.03.
+_LOSS_OVER_S, _FEWEST_FRAMES = 5.0, 40
+"""On a quiet channel. A spell of loss would else slow its saves for half a minute."""
 ROOMY_LOAD = 14
 """125 kbit/s. On the slowest channel, a frame that is lost below it has hardly ever collided."""
 LOSSY_FROM = 0.08
@@ -44,12 +46,12 @@ _LOAD_OVER_S = 1.5  # Longer than from one beacon to the next, which report it.
 class Airtime:
     def __init__(self, now: float) -> None:
         self.share = 1.0
-        self.loss = 0.0
+        self.loss = self._missed = self._frames = 0.0
         self.jammed = False
         self._limit = LIMIT_BYTES_S
         self._own_bytes_s = self._own = self._common = self._load_bytes_s = 0.0
         self._scale, self._jammed_at = 0.6, -inf
-        self._at = self._roomy_at = self.newcomer_at = now
+        self._at = self._heard_at = self._roomy_at = self.newcomer_at = now
 
     @property
     def load(self) -> int:
@@ -83,10 +85,13 @@ class Airtime:
         self._count(size := size + HEADER_BYTES)
         self._own = max(self._own - size, -self._own_bytes_s * (self._common <= 0))
 
-    def on_heard(self, size: int, missed: int) -> None:
+    def on_heard(self, size: int, missed: int, now: float) -> None:
         """The sender's frames that were missed took their time on the air too."""
         self._count((size + HEADER_BYTES) * (1 + missed))
-        self.loss += (missed - self.loss * (1 + missed)) / _LOSS_OVER_FRAMES
+        kept = exp(-max((now - self._heard_at) / _LOSS_OVER_S, (1 + missed) / _LOSS_OVER_FRAMES))
+        self._missed, self._frames = kept * self._missed + missed, kept * self._frames + 1 + missed
+        self.loss = self._missed / max(self._frames, _FEWEST_FRAMES)
+        self._heard_at = now
 
     def on_links(self, count: int) -> None:
         self._count(count * HANDSHAKE_BYTES)

@@ -11,7 +11,7 @@ from math import inf
 
 from wakemap.replication import wire
 from wakemap.replication.part import Part, Shared
-from wakemap.replication.spread import OnExchanged, frames, runs
+from wakemap.replication.spread import OnExchanged, frames, runs, trails
 from wakemap.replication.spread.airtime import LATE_AFTER_S, Airtime
 from wakemap.replication.spread.beat import Beat
 from wakemap.replication.spread.letters import Letters
@@ -175,7 +175,7 @@ class Broadcasting(Part):
         """`vouched` says that the frame has a pairwise tag for this craft."""
         tag, serial, steps, parts = frames.decode(frame)
         neighbour = self._neighbours.heard(craft, address, self._io.now)
-        self._airtime.on_heard(len(frame), neighbour.missed_before(serial))
+        self._airtime.on_heard(len(frame), neighbour.missed_before(serial), self._io.now)
         if craft < len(self._replica.heard_at):  # On a full channel, its news may be slow to come.
             self._replica.heard_at[craft] = self._io.now
         self._peers.pushed(craft)
@@ -235,9 +235,10 @@ class Broadcasting(Part):
                 self._answer_soon()
             case frames.Steps() if known := replica.entries.get(part.key):
                 self._take_run(known, part.epoch, part.mark, part.steps)
-            case frames.Entire(whole):
+            case frames.Entire(whole, trail):
                 replica.offer_whole(whole)
                 if (held := replica.entries.get(whole.key)) and held.epoch == whole.epoch:
+                    trails.extend_log(held, whole, trail)
                     self._on_leapt(held, 0)
             case frames.Leap() if (known := replica.entries.get(part.key)) and known.is_stream:
                 self._take_leap(neighbour, known, part)
