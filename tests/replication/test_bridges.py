@@ -1,9 +1,13 @@
 """Any chain of direct links brings agreement within a bound."""
 
 from itertools import product
+from random import Random
 
 import pytest
 from replication.script import Script
+
+from wakemap.replication.effects import Effects
+from wakemap.replication.members.peers import Peers
 
 
 @pytest.mark.long
@@ -23,3 +27,14 @@ def test_a_lone_link_is_found_within_one_sweep(size, beyond, linked_after_s):
         lambda: all(host.craft.members.roster.retired for host in s.serving),
         falling_silent_s + 12 + 3 + 3,
     )
+
+
+def test_a_straggler_from_an_old_address_does_not_hide_the_new_one():
+    io = Effects(100.0, Random(0))
+    peers = Peers(io)
+    peers.heard(1, "old")
+    peers.answered(1)
+    peers.ask(1, peers.ping())
+    io.now += 1
+    peers.heard(1, "new")
+    assert peers.address(1) == "new"

@@ -225,9 +225,13 @@ class Peers:
             self.probe(craft, 0.3 + 2 * self.rtt_s)
 
     def _left(self, craft: int) -> bool:
-        """On the air, a neighbour's frames keep coming for as long as it has that address."""
-        quiet_s = self._io.now - self._peers[craft].answered_at
-        return not self.is_linked(craft) and quiet_s > _CHECK_EVERY_S
+        """On the air, a neighbour's frames keep coming for as long as it has that address. A direct
+        one that has never been timed may be up only on the word of a straggler."""
+        peer = self._peers[craft]
+        quiet_s = self._io.now - peer.answered_at
+        if self.is_linked(craft):
+            return not peer.samples_s and craft in self._awaited and quiet_s > _DOWN_AFTER_S
+        return quiet_s > _CHECK_EVERY_S
 
     def answered(self, craft: int, rtt_s: float | None = None) -> None:
         """A reply from the address on its card has that one used."""
