@@ -10,7 +10,6 @@ from replication.test_fleet_life import load
 from wakemap.lab.dst import toy
 from wakemap.lab.dst.fleet import Fleet
 from wakemap.lab.dst.flights import sectors
-from wakemap.lab.dst.tangles import Tangle, clique
 from wakemap.lab.dst.world import Weather
 from wakemap.replication import wire
 from wakemap.replication.spread import airtime, frames
@@ -218,17 +217,3 @@ def test_a_quiet_channel_soon_forgets_a_spell_of_loss():
     for frame in range(200, 300):
         air.on_heard(50, 0, frame / 8)
     assert air.loss < airtime.LOSSY_FROM
-
-
-def test_a_whole_brings_its_last_steps():
-    fleet = Tangle("rrrr", whole_bytes=2000)
-    fleet.join({}, clique(range(3)))
-    fleet.pour(40, [0])
-    fleet.clock.run(2)
-    fleet.wipe(fleet.hosts[3])
-    fleet.boot(fleet.hosts[3])
-    fleet.join({}, clique(range(4)))
-    (goal,) = (e for e in fleet.hosts[0].craft.replica.slots if e.is_stream and e.craft == 0)
-    taker, wanted = fleet.hosts[3].craft.replica, (goal.epoch, 2 * (goal.n - 3))
-    assert fleet.clock.run_until(lambda: taker.version(goal.key) == (goal.epoch, goal.n), 5)
-    assert taker.entries[goal.key].steps_from(*wanted)[:3] == goal.steps_from(*wanted)[:3]

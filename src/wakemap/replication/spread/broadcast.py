@@ -11,7 +11,7 @@ from math import inf
 
 from wakemap.replication import wire
 from wakemap.replication.part import Part, Shared
-from wakemap.replication.spread import OnExchanged, frames, runs, trails
+from wakemap.replication.spread import OnExchanged, frames, runs
 from wakemap.replication.spread.airtime import LATE_AFTER_S, Airtime
 from wakemap.replication.spread.beat import Beat
 from wakemap.replication.spread.letters import Letters
@@ -235,10 +235,9 @@ class Broadcasting(Part):
                 self._answer_soon()
             case frames.Steps() if known := replica.entries.get(part.key):
                 self._take_run(known, part.epoch, part.mark, part.steps)
-            case frames.Entire(whole, trail):
+            case frames.Entire(whole):
                 replica.offer_whole(whole)
                 if (held := replica.entries.get(whole.key)) and held.epoch == whole.epoch:
-                    trails.extend_log(held, whole, trail)
                     self._on_leapt(held, 0)
             case frames.Leap() if (known := replica.entries.get(part.key)) and known.is_stream:
                 self._take_leap(neighbour, known, part)

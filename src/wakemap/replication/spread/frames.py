@@ -90,7 +90,6 @@ class Steps(_Part, tag=5):
 
 class Entire(_Part, tag=6):
     whole: Whole
-    trail: wire.Trail = []
 
 
 class Letter(_Part, tag=7):

@@ -9,7 +9,7 @@ from dataclasses import dataclass, field
 from operator import itemgetter
 
 from wakemap.replication.recent import remember
-from wakemap.replication.spread import frames, runs, trails
+from wakemap.replication.spread import frames, runs
 from wakemap.replication.spread.neighbours import Neighbour, Neighbours
 from wakemap.replication.spread.vectors import Vector
 from wakemap.replication.state import landmarks
@@ -31,7 +31,6 @@ _FOLLOWING_BYTES = 600
 """Of steps after a leap. Beyond it, one of them is a settling, which a leap spans for less."""
 _MIRRORS_LAG = 8
 """In marks: a neighbour that seems no further behind than this may well be up to date."""
-_TRAIL_SHARE = 0.5  # All that overhear a whole lose their steps. A new stream's are long.
 _KEPT_PARTS = 32  # Of those that went in pieces: several seconds of a full channel.
 _by_mark = itemgetter(1, 0)
 
@@ -230,4 +229,4 @@ class Relay:
                 return frames.encode_part(
                     frames.Leap(entry.key, base.n, entry.n - base.n, data, rest)
                 )
-        return frames.encode_part(frames.Entire(entry.whole(codec), trails.of(entry, _TRAIL_SHARE)))
+        return frames.encode_part(frames.Entire(entry.whole(codec)))

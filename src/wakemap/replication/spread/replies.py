@@ -24,7 +24,6 @@ _STUCK_AFTER_PULLS = 4  # By then no other neighbour has had the steps either.
 _STUCK_AFTER_S = 2.0  # The same, where pulls are rare.
 _GIVEN_FOR_S = 10.0  # This craft has heard by then that it is absorbed, or it is not.
 _WHOLE_HEAD_BYTES = 24
-_TRAIL_SHARE = 0.1
 _FRESH_MARKS = LOGGED_STEPS
 """Half of the log. Such steps wait for the wholes, which have been lacking longer. Older ones do
 not, or they would turn into wholes too."""
@@ -188,7 +187,7 @@ class Replies(Part):
             wire.Extent.ALL if is_all else wire.Extent.PART,
             runs.pack(sorted(taken)),
             [entry.whole(self._codec) for entry in wholes],
-            [trails.of(entry, _TRAIL_SHARE) for entry in wholes],
+            [trails.of(entry) for entry in wholes],
         )
 
 

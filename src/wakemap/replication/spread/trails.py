@@ -8,11 +8,12 @@ from wakemap.replication.state.registers import Whole
 from wakemap.replication.state.replica import Entry
 from wakemap.replication.wire import Trail
 
+_SHARE = 0.1  # Of the whole's bytes.
 
-def of(entry: Entry, share: float) -> Trail:
-    """Up to that share of its whole's bytes."""
+
+def of(entry: Entry) -> Trail:
     trail: Trail = []
-    room = share * entry.whole_bytes * entry.is_stream
+    room = _SHARE * entry.whole_bytes * entry.is_stream
     for epoch, mark, step in reversed(entry.log):
         if (room := room - len(step) - 2) < 0:
             break
