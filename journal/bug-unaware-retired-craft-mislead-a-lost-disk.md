@@ -11,6 +11,7 @@ An independent model that tested the core found three cases. Two craft are retir
 **Open.** The third case, or any in which they are most of the roster. And a craft that has lost a disk before, since they left: it has skipped as far once already.
 On such an island a craft hears the same whether or not the others are retired. So only saving nothing there would be safe, until every craft has been up, after each lost disk.
 
-**Cost.** After a lost disk, old feeds stay `pending` on a minority's side. About 4,000 lost disks fit in a fleet's rounds.
+**Cost.** After a lost disk, old feeds stay `pending` on a minority's side. We first skipped from the fleet's greatest round, so moving 300 folders
+in turn 13 times would have used up all four million. From the craft's own, each craft can lose about 4,000 disks.
 
 **Tests.** Those with `unawares` in `tests/replication/test_restores.py`. Two are expected to fail.

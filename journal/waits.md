@@ -1,6 +1,6 @@
 # Why the remaining waits are needed
 
-Each proof gives two runs that look the same to every craft that answers, with at most two bad disks. An *image* is an old
+An independent model checked this page, and those that it found to be choices say so. Each proof gives two runs that look the same to every craft that answers, with at most two bad disks. An *image* is an old
 disk that its craft cannot tell from its own. O is the origin.
 
 **A keeper is off with its origin.** The keepers are A, B and K, and K is off. Run 1: batch b was never sent. Run 2: O saved b with B and K.
@@ -17,7 +17,7 @@ must therefore share two. Of an odd number, the voters that a bare majority lack
 Some can. We let one count if it had the same two voters as any other, keepers first. Spin and 200 storms passed, and three of five then
 ended the wait. But quorums of an odd number had shared three voters, and now shared two. An image of the origin with two bad voters, which had been
 survived, could fork, and the storms' budget had to shrink to match. A fault may cost time, never a right answer, so it was undone.
-No rule is quicker at the same safety: three of five share only two with some four.
+No rule is quicker at the same safety: three of five share only two with some four. But that safety is more than the two bad disks that are promised, so for odd numbers the last vote is a choice.
 
 **The keepers of a bid that a quorum recorded.** Run 1: O died before it heard the votes. Run 2: it heard them, saved b with the
 absent keeper and one other, and both O and that other returned with images.
@@ -28,7 +28,7 @@ from the disk with b, and upgraded, while its new side had heard none of this. C
 
 **Two keepers with full disks.** Neither can write that it has resigned, so a restart undoes it, with no harm to either disk. Run 1: nothing
 else happens. Run 2: a second copy of O is beyond a cut, with b in flight. Both keepers restart on its side, and take b. `absent` is wrong
-in run 2, with one bad disk. One such keeper cannot make a quorum, so its word is taken. The test for this wait found that a claim kept
+in run 2. The manual counts those two as bad disks, so this is beyond the promise, and a choice. One such keeper cannot make a quorum, so its word is taken. The test for this wait found that a claim kept
 to the first of the two even after that one could write again. It now turns to the other.
 
 **A fleet that is all copies saves nothing until all are up.** The API gives each craft's finished streams as one round, and the manual
@@ -37,7 +37,7 @@ had finished r. Then either O's new batches are covered by that, or X's copy is 
 life, the wait could go.
 
 **A lost disk's old feeds await keepers that lost theirs in the same term.** If two have, O's is the third bad disk. Run 1: b was never sent. Run 2: it was
-saved with those two, and spread only to X, which is off. This wait used to apply however long ago they had recovered, and so to every stream after a restore of the fleet.
+saved with those two, and spread only to X, which is off. Three are beyond the promise, so this is a choice too. This wait used to apply however long ago they had recovered, and so to every stream after a restore of the fleet.
 Now each roll call notes every craft's newest term, and a disk is trusted for all later ones.
 
 **And they await most craft.** Retired craft that have not heard of it answer as any others, though later terms have passed them by. So with any craft unheard, all who
@@ -45,7 +45,7 @@ answered may be such. Only awaiting all is safe. We await most, since one craft 
 is not. That rest is [open](bug-unaware-retired-craft-mislead-a-lost-disk.md).
 
 **Two running copies of a craft.** Either can save a batch with two keepers at any moment, without the other hearing of it in time. A read at the other that starts
-next must hold it, and looks the same as if there were none. So a copy that knows of its twin can only refuse.
+next must hold it, and looks the same as if there were none. So a copy that knows of its twin must refuse, or ask every craft before each read. That would work only while all are up, and was not built: stopping one copy ends it.
 
 **A craft with one neighbour** cannot open a term, so its old feeds stay `pending`. That is not proved, and [is open](bug-leaf-never-decides.md).
 
@@ -57,7 +57,7 @@ enough images, unless one craft that is off stops every stream from going on aft
 enough: the origin's and two voters', or three if the voters are odd in number.
 
 **One name for two streams.** Two boots from one image, each cut off, have the same bits and hear the same. Only chance can name their streams apart, and
-no finite name is sure to. The key has 24 bits left for that, so it is one such pair in 17 million. A disk that is known to be lost or copied takes a round above all that its witness knows.
+no finite name is sure to. The key has 24 bits left for that, so it is one such pair in 17 million. More would take a wider key, in every token. A disk that is known to be lost or copied takes a round above all that its witness knows.
 
 **A copy that is written over the same files** leaves no trace only if it is an image of the folder. An empty file is now made before each `saved`, where it was
 every 10 s. It is not synced: a commit of the file system's journal for each batch would add about 1.7 GB a day, by estimate. So a power cut may take the last 5 s of those files.

@@ -6,6 +6,7 @@ from replication.test_reads import saved_on_an_island
 from replication.test_terms import rest, save_on_a_new_feed
 
 from wakemap.lab.dst.restores import RestoredChecker
+from wakemap.replication.state.streams import round_of
 
 
 def test_a_copy_answers_no_read_without_the_batches_that_it_lacks():
@@ -168,6 +169,16 @@ def test_witnesses_that_were_retired_unawares_do_not_get_new_batches_erased(lost
         s.boot(host)
     assert s.put(s.open(s.origin), 1) == "saved"
     s.end(batches=1 + 2 * 26 + 1)
+
+
+def test_disks_that_are_lost_in_turn_skip_the_same_rounds():
+    s = Script(7)
+    s.others[0].crash()
+    for host in s.keepers:
+        s.wipe(host)
+        s.boot(host)
+        assert 1024 < round_of(s.open(host).stream) < 1040
+        s.wait(2)
 
 
 MOST = pytest.mark.xfail(reason="most craft are retired, and none has heard of it", strict=True)

@@ -383,7 +383,7 @@ class Origin(Part):
     def _make_stream(self, keepers: tuple[int, ...], cut_off: bool) -> None:
         if (above := self._roll.least_round()) is not None:
             term = self._placement.first_term(keepers, cut_off)
-            above += self._roll.skip_rounds()
+            above = max(above, self._roll.skip_rounds())
             stream = new_stream(self._me, max(self._ledger.own, default=0), self._io.random, above)
             self._made_streams_at.append(self._io.now)
             self._claims.on_opened(stream, 0)

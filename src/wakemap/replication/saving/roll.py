@@ -176,10 +176,13 @@ class Roll(Part):
         return max([state.round, era, *(answer.round for answer in answers)])
 
     def skip_rounds(self) -> int:
-        """How many, for a new stream. Once in a boot, or two running copies would use up all."""
-        skips = self.is_open and not self._has_skipped
-        self._has_skipped |= skips
-        return _UNHEARD_ROUNDS * skips
+        """Another round for a new stream to exceed. Lest all be used up, it counts from this
+        craft's own, not the fleet's, and only once in a boot."""
+        if self._has_skipped or not self.is_open:
+            return 0
+        self._has_skipped = True
+        named = (stream for answer in self._heard.values() for stream, _, _ in answer.published)
+        return round_of(max([0, *named, *self._ledger.own])) + _UNHEARD_ROUNDS
 
     def trusted(self, crafts: Iterable[int], stream: int, epoch: int) -> set[int]:
         """Those that cannot have forgotten what followed that term. All, once the roll is over."""
