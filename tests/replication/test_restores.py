@@ -493,6 +493,18 @@ def test_a_late_copy_does_not_double_a_batch_that_was_just_called_absent():
     assert s.counted(s.keepers[0]) == 1
 
 
+@pytest.mark.xfail(reason="each read would have to ask every craft first", strict=True)
+def test_one_of_two_running_copies_answers_most_reads_in_a_whole_fleet():
+    s = Script()
+    copies = s.origin, s.clone(s.origin, s.backup(s.origin))
+    s.wait(10)
+    answered = [0, 0]
+    for _ in range(100):
+        s.wait(0.25)
+        answered = [n + host.craft.ready for n, host in zip(answered, copies, strict=True)]
+    assert max(answered) > 75
+
+
 def test_two_running_copies_refuse_reads_until_one_is_stopped():
     """Either may have saved a batch that the other lacks."""
     s = Script()

@@ -42,6 +42,15 @@ def test_an_old_feed_awaits_a_quorum_of_voters_and_no_more(size):
     assert s.decide(s.feed, 2) == "absent"
 
 
+@pytest.mark.xfail(reason="a fourth vote is chosen, to outlast a third bad disk", strict=True)
+def test_an_old_feed_ends_with_three_of_five_voters():
+    s = Script(6)
+    for host in (s.origin, *s.others):
+        host.crash()
+    s.boot(s.origin)
+    assert s.decide(s.feed, 2) == "absent"
+
+
 @pytest.mark.parametrize("end", ["it is up once", "it is retired"])
 def test_after_a_lost_disk_reads_await_the_last_craft_and_saves_do_not(end):
     s = Script(6)
