@@ -16,6 +16,8 @@ Each `bug-NAME.md` says who found one bug, how it showed, its cause, its fix and
 - [A saved batch with one running holder](bug-lone-holder-hides-a-saved-batch.md)
 - [Why the remaining waits are needed](waits.md)
 - [Spreading on any links](spreading-on-any-links.md)
+- [What a direct link can carry](what-a-link-can-carry.md)
+- [Jammed radios](jammed-radios.md)
 - [Lanes that cross](crossing-lanes.md)
 - [Rows in any order, on any clock](order-and-clocks.md), and then [a book for each clock](books-of-time.md)
 - [A row leaves the disk only once its fate is known](a-rows-fate.md)

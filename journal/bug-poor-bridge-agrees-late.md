@@ -15,4 +15,4 @@ was taken for the link's rate, so jitter shrank the window to one or two.
 
 **Fix.** [A window from the rate and the least round trip](what-a-link-can-carry.md).
 
-**Test.** `tests/replication/test_poor_bridges.py`. In the simulation the two cases took 58 and 47 s, and now 10 to 17 and 5 to 8.
+**Test.** `tests/replication/test_poor_bridges.py`. In the simulation the two cases took 58 and 47 s, and now 10 to 17 and 5 to 8. The finder's script, with three craft a site, now gives 4.3 and 5.3 s on the narrow links, and 3.1 and 4.3 with jitter.

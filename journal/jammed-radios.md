@@ -63,6 +63,17 @@ In the 40 s that follow such a boot, half of the batches had not reached all cra
 
 Short names would halve the snapshots, which are now under a tenth of a heal. Letters that can wait are the rule above, without the keeper's part. Slots were not tried again.
 
-## Open
+## A wrong guess
 
-FINAL
+A new fleet of 300 at 15% loss sends mostly wholes for half a minute. We gave each its last steps, as on direct links. In the fourth ten seconds the median batch then took 9.6 s, against 7.3 without, so that was taken out.
+
+## Where it stands
+
+| | Before | Now |
+|---|---|---|
+| The heal at 500 kbit/s, two seeds | Over 75 s | 28 and 32 s |
+| At 1 Mbit/s | 21 s | 15 s |
+| A power cut, without collisions | 16 s | 11 s, before the last changes |
+
+So the 30 s are kept at 500 kbit/s only about half of the time. The last dozen pairs take a third of it, at a few craft that hear many hidden senders.
+`tests/chaos/test_limits.py` demands that both cases end, and is expected to fail where they take over 30 s. In a jam a craft saves more slowly, since its keepers beat less often.

@@ -8,11 +8,11 @@ demanded agreement only once every link was perfect and the load was off.
 ## The check came first
 
 `lab/dst/tangles.py` heals a fleet to a random connected graph that stays: lines, stars of 30, trees, lone links, radios and gateways. Links have their own round trips up to 2 s, lose up to 15%,
-or work one way. Bodies reach 11 kB, craft go away again and again, and the load goes on. Whatever any craft holds must reach all within 30 s and ten round trips of the slowest chain.
-A line of links of 2 s cannot keep a flat 30 s. It has no ciphers and no limit on bandwidth. `chaos` has three such fleets of real craft: `lone-links`, `hub` and `slow-links`.
+or work one way. Bodies reach 11 kB, craft go away again and again, and the load goes on. Whatever any craft holds must reach all within 30 s, [unless the chain is very long](what-a-link-can-carry.md#chains).
+It has no ciphers, and at first had no limit on bandwidth. `chaos` has three such fleets of real craft: `lone-links`, `hub` and `slow-links`.
 
 0.5.0 failed 13 of the first 40 seeds. After the first fixes five still failed, from two causes that no script had shown: [a lane that was always taken](bug-slow-links-never-agree.md), and
-[a stream that counted as sent](bug-repeated-pull-hides-a-stream.md). Some 110 fresh seeds later, two more failed, from a fault of our own (see below). Since then one of 120 has failed: fourteen busy radios in one range, untraced. In a few, slow chains take over 30 s. A seed takes 5 s of processor time, and 2,000 have not been run.
+[a stream that counted as sent](bug-repeated-pull-hides-a-stream.md). Some 110 fresh seeds later, two more failed, from a fault of our own (see below). Since then one of 120 has failed: [fourteen busy radios in one range](bug-held-version-fetched-again.md). A seed takes 5 s of processor time.
 
 ## Finding the links that matter
 
@@ -42,7 +42,7 @@ All of that adds load exactly when a fleet is behind. On fast links it did not m
 
 One run each, 300 craft unless said. Direct links are from `benchmarks/radio_model.py`, and radios from `benchmarks/air_model.py`, a day old. † is from before the changes of the last section.
 
-| | 0.5.0 | Now |
+| | 0.5.0 | After these changes |
 |---|---|---|
 | Direct, steady: busiest and median craft, kbit/s; freshness p99 | 51.9, 48.1; 0.92 s | 54.8, 48.9; 0.94 s |
 | Direct, split in halves: busiest and median craft; of it pings | 87, 77; 8.9 | 105, 82; 13.8 † |
@@ -55,13 +55,24 @@ One run each, 300 craft unless said. Direct links are from `benchmarks/radio_mod
 | Colliding at 500 kbit/s: heal | 59 and 65 s | **Over 75 s**, in each of three versions |
 | Colliding at 500 kbit/s, 100 craft: an empty disk | 96 s; 137 in an earlier run | **162 s** |
 
-## Colliding radios are not mended
+## Colliding radios were not mended by this
 
 [The guess](turns.md#an-empty-disk) was that an empty disk waits for pieces that never add up. They now do, and it did not help: most bytes on that channel are letters, batches and acknowledgements that are
 repeated because they collided. For the heal we tried three orders and paces of snapshots. They sent 506 to 712 kB of them, against 444 and 602, and the two later ones left 56 and 123 of 47,000 pairs at 75 s.
-The leads in [turns.md](turns.md#what-to-try-next) stand. `tests/chaos/test_limits.py` has both cases, expected to fail.
+Both cases were [taken up later](jammed-radios.md), and so were [full direct links](what-a-link-can-carry.md).
 
-## One seed is late
+## Leads that showed nothing
 
-Of the last 120 fresh seeds, 8062 failed: among fourteen busy radios, one craft lacked one stream at 30 s. With a longer limit it had it at 30.5 s.
-Why it took so long was not traced.
+| Lead | Result |
+|---|---|
+| Several radios that are heard but deaf starve a bridge | With six of them, 2 to 6 s in the simulation. It is now a test |
+| `pending` takes a minute at 30% loss | After a restart among eight busy craft, at most 3 s on direct links and 9 s on radios, in twelve seeds each |
+| Pings to silent addresses are dropped while half of the socket's buffer is full | Only read. It takes about 250 datagrams that await ARP, which the sweep reaches with 500 of 1,000 craft off. The next sweep pings again |
+
+## Three limits that had been eased
+
+| Test | Verdict |
+|---|---|
+| Saves beside a radio's backlog: 0.2 s became 0.4 | The old limit no longer tested the backlog. A keeper's reply now waits for its beat of 0.25 s, with or without one. A sensor in a hurry is answered at once, and the test again holds that to 0.2 s |
+| Identical once quiet: 5 s became 10 | A stream settles after 6 s of quiet, which changes the digest, so 5 s cannot be kept. `chaos` now also times the counts, against 5 s |
+| The radio benchmark's start: 30 s became 100 | Not put back. It is how long the harness waits. In the model, 300 new craft at 15% loss refuse their last batch after 27 to 37 s, as each begins only 0.4 handshakes a second |

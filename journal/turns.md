@@ -5,7 +5,7 @@
 times: 1,070 of 2,186 kB, against 213 of 523 kB without collisions. A prototype whose slots came from
 an oracle had healed in 17 s.
 
-**Outcome: the 30 s are still missed there.** The slots work, but the protocol does not fit in them. They
+**Outcome: the 30 s were still missed there,** until [another way](jammed-radios.md) came close. The slots work, but the protocol does not fit in them. They
 are in the commit "Take turns on a slow channel", and the next commit removes them.
 
 Figures are from `benchmarks/air_model.py`, a day old, 5 km and 2% loss, one run each. Most of these

@@ -26,7 +26,7 @@ We did not pace the sender. A hub that had only ever received from one narrow li
 |---|---|---|---|
 | 128 kbit/s, a round trip of 1 s | 6 | 58 | 10 to 17 |
 | 50 to 550 ms each way, 5% loss | 2 | 47 | 5 to 8 |
-| 128 kbit/s, 1 to 2 s, 15% loss | 8 | | 18 to 36 |
+| 128 kbit/s, 1 to 2 s, 15% loss | 8 | | 17 to 24 |
 | A hub and twelve craft on 128 kbit/s and 1 s, 100 kB each | 12 | | 18 to 22 |
 
 ## Chains
@@ -54,14 +54,16 @@ The tangles now allow 30 s, or 15 s and three round trips of the slowest chain i
 | Replies of two windows; steps up to a tenth of a whole | 57 |
 | The same without those steps | Over 72 |
 | Narrow only while in use, with the usual round trip in place of the least | 80, 87 |
-| The least again, where the radio is narrow | FINAL |
+| The least again, where the radio is narrow; two seeds | 66, 82 |
+| With the wait for a third keeper, which came meanwhile | **79** |
 
 Longer replies, wider windows and more patience with missing steps gained nothing. Runs differ by as much as most changes, since each keeper that is wrongly given up makes a new term or stream, which all must then get.
 
 **Our guess was half wrong.** Wholes do cascade, but most of those that were sent were needed. The rest of the time goes to idle links, as three fragments in flight keep a radio only 75% busy and more overflow its queue of a second,
 and to the fleet's finishing of the partition's streams. The model is also harsh: there a settling can only go as a whole of 1,200 B, where a real one is a step of about 760.
 
-**Open.** Real summaries are twice as large, but the difference over ten minutes is 130 B. Radios send that, as *leaps*. Direct links could, at the cost of landmarks in every craft's memory. This model's stand-in bodies cannot show it.
+**Open.** So this case is back at 0.5.0's time, and far from 30 s. The best run had a window of one on every link, by the fault that starved the link with jitter. A window of one only where a narrow radio has many links was not run to its end.
+`tests/chaos/test_limits.py` shows it with 50 craft on 40 kbit/s. Real summaries are twice as large, but the difference over ten minutes is 130 B. Radios send that, as *leaps*. Direct links could, at the cost of landmarks in every craft's memory. This model's stand-in bodies cannot show it.
 
 ## What it costs
 
