@@ -15,6 +15,7 @@ Each `bug-NAME.md` says who found one bug, how it showed, its cause, its fix and
 - [A copy on trial](a-copy-on-trial.md)
 - [A saved batch with one running holder](bug-lone-holder-hides-a-saved-batch.md)
 - [Why the remaining waits are needed](waits.md)
+- [Where the manual promised less than the brief](promises-and-the-brief.md)
 - [Spreading on any links](spreading-on-any-links.md)
 - [What a direct link can carry](what-a-link-can-carry.md)
 - [Jammed radios](jammed-radios.md)

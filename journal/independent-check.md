@@ -13,6 +13,17 @@ python -m independent run upgrade OUT --ais 0 --old-python OLD/.venv/bin/python
 python -m independent check OUT      # judge a record again
 ```
 
+## Rules that were put back for 0.6.0
+
+| Rule | Had become | Is |
+|---|---|---|
+| Reads never go backwards, and reflect events | Within one boot | Across restarts and bad disks, with or without a token |
+| Each running craft saves after a calm | Only one that was offered a batch | Every one. A sensor with twelve open batches offers one more |
+| "This disk lacks the learner", on an intact disk | No rule, as three later streams pushed a learner out | Fails the run. A learner's log now stays until its stream is absorbed |
+| The wait for a feed's reports before a calm | A minute | The 33 s that the manual allows. The first 3 s were less than that |
+
+`late` with seed 505, on a machine at a load of 180, held streams back for 12.1 s after a restart, where 10 are promised. That is finding 10 again.
+
 ## The check of 0.5.0
 
 In 29 runs of 6 to 300 craft, with 224,352 saved batches and 202,512 answered reads, no batch was lost or doubled, and no
