@@ -43,16 +43,23 @@ Single runs on a busy machine.
 |---|---|---|---|---|---|---|
 | 0.3.0 | All hear all | 6,480 | 6,480 | 9 | | 1,017 |
 | 0.3.0 | Each misses 20% | 6,320 | 5,187 | 9 | | 1,036 |
-| Now | One receiver | 6,480 | 6,480 | 9 | 225 | 1,010 |
-| Now | All hear all | 6,480 | 6,480 | 9 | 225 | 1,479 |
-| Now | Each misses 20% | 6,320 | 6,320 | 9 | 225 | 1,749 |
-| Now | Each misses 40% | 6,062 | 6,062 | 2 | 212 | 1,821 |
-| Now | The first craft and its feed killed at 30 s | 6,480 | 6,480 | 9 | 241 | 1,647 |
+| 0.4.0 | One receiver | 6,480 | 6,480 | 9 | 225 | 1,010 |
+| 0.4.0 | All hear all | 6,480 | 6,480 | 9 | 225 | 1,479 |
+| 0.4.0 | Each misses 20% | 6,320 | 6,320 | 9 | 225 | 1,749 |
+| 0.4.0 | Each misses 40% | 6,062 | 6,062 | 2 | 212 | 1,821 |
+| 0.4.0 | The first craft and its feed killed at 30 s | 6,480 | 6,480 | 9 | 241 | 1,647 |
+| 0.6.0 | One receiver | 6,480 | 6,480 | 9 | 216 | 1,555 |
+| 0.6.0 | All hear all | 6,480 | 6,480 | 9 | 216 | 1,669 |
+| 0.6.0 | Each misses 20% | 6,320 | 6,320 | 9 | 215 | 2,003 |
+| 0.6.0 | Each misses 40% | 6,034 | 6,034 | 9 | 213 | 2,036 |
+| 0.6.0 | The first craft and its feed killed at 30 s | 6,480 | 6,544 | 9 | 241 | 1,892 |
+
+A mark had five bytes in 0.4.0, and has seven in 0.6.0. With ten receivers that miss 40%, 6,181 of 6,193 were counted, and the other 12 were on the last feed's disk when it was stopped.
 
 Six restarts of the counting craft doubled 1.1, 0, 0, 0, 1.0 and 0 s of traffic.
 
 `python benchmarks/shared_ais_air.py`: the same rules on 300 modelled radios of 5 km, a day old, beside full traffic.
-Every report was counted once in each run.
+Every report was counted once in each run. The first four rows are of five-byte marks, and the last two of 0.6.0, whose other traffic differs too.
 
 | Feeds | Reports a second | Busiest channel, kbit/s | A row's wait, p50 and p99 |
 |---|---|---|---|
@@ -60,8 +67,10 @@ Every report was counted once in each run.
 | 10 that hear all | 25 | 112 | 0.5 s, 1 s |
 | 10 that hear all | 75 | 114 | 0.5 s, 1 s |
 | 300 that hear 20 km, and miss 20% | 25 | 137 | 16 s, 26 s |
+| 0.6.0: 10 that hear all | 75 | 94 | 0.5 s, 1 s |
+| 0.6.0: 300 that hear 20 km, and miss 20% | 25 | 119 | 18 s, 27 s |
 
-In the last row, a craft waits 2.5 s longer for each doubling of its rank. With 1.25 s it was 148 kbit/s, and 13 and 18 s.
+With 300 feeds, a craft waits 2.5 s longer for each doubling of its rank. With 1.25 s it was 148 kbit/s, and 13 and 18 s.
 With 3.75 s it was 138 kbit/s, and 19 and 34 s. The other runs on this page had 1.25 s, which matters only for rows that the first craft misses.
 
 ## Wrong guesses
