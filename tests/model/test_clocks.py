@@ -10,7 +10,7 @@ from wakemap import model
 from wakemap.batch import Batch
 
 HERE, THERE, DAY_S = 15_000 + 12_000j, 15_000 + 30_000j, 24 * HOUR_S
-MISREAD = 1, 4, 9, 13, 16, 25, 27, 45, 46, 50, 51
+MISREAD = 1, 4, 9, 13, 25, 27, 45, 46, 50, 51
 """The mixes that are still read wrongly. `python tests/mixes.py 0 60` says how."""
 
 
@@ -118,3 +118,48 @@ def test_live_rows_after_a_thin_archive_keep_their_dates(archived, live, later_s
     rows = rows[rows[:, 0] > rows[-1, 0] - 240]
     (found,) = fleet.fold("craft", *cut(rows, 5)).map().patterns
     assert found.last_seen == pytest.approx(rows[-1, 0], abs=2)
+
+
+def test_an_older_file_for_the_whole_fleet_does_not_move_a_newer_one_at_one_craft():
+    fleet = Fleet()
+    for day in 0, 1:
+        days = (minutes(k, HERE + 9000 * k, (24 * day, 24 * day + 1))[-50:] for k in range(3))
+        for batches in zip(*days, strict=True):
+            for craft, rows in enumerate(batches):
+                fleet.fold(str(craft), rows)
+        fleet.fold("0", *cut(np.vstack(minutes(9, THERE, (48, 49)))) * (day == 0))
+    assert south_first(fleet)[-1].last_seen == pytest.approx(START_T + 49 * HOUR_S, abs=60)
+
+
+@pytest.mark.parametrize("late_s", [600, 1800])
+def test_a_source_that_is_polled_seldom_and_late_beside_a_live_one_is_present(late_s):
+    polls = cut(np.vstack(minutes(1, THERE, (0, 2))), 600)
+    sent = [(rows[-1, 0], rows) for rows in minutes(0, HERE, (0, 2))]
+    sent += [(rows[0, 0] // 600 * 600 + 600 + late_s, rows) for rows in polls]
+    sent = sorted((each for each in sent if each[0] < START_T + 2 * HOUR_S), key=lambda it: it[0])
+    found = Fleet().fold("craft", *(rows for _, rows in sent)).map().patterns
+    alone = [
+        Fleet().fold("craft", *(rows for _, rows in sent if (rows[0, 2] > 20_000) == north)).map()
+        for north in (False, True)
+    ]
+    found.sort(key=lambda pattern: pattern.extent[1])
+    assert [p.vessels for p in found] == pytest.approx(
+        [m.patterns[0].vessels for m in alone], rel=0.2
+    )
+
+
+@pytest.mark.parametrize("late_s", [0, 15, 30, 60, 120])
+def test_two_sensors_that_start_together_after_a_day_off_keep_their_dates(late_s):
+    before, after = (
+        np.vstack(minutes(day, HERE, (24 * day - 0.2, 24 * day + 0.2), 600)) for day in (0, 1)
+    )
+    after = after[after[:, 0] > START_T + DAY_S]
+    sent = [
+        (rows[-1, 0] + late_s * half, rows)
+        for half in (0, 1)
+        for rows in cut(after[after[:, 5] % 2 == half], 10)
+    ]
+    fleet = Fleet().fold(
+        "craft", *cut(before, 60), *(rows for _, rows in sorted(sent, key=lambda it: it[0]))
+    )
+    assert fleet.map().patterns[0].last_seen == pytest.approx(after[-1, 0], abs=10)

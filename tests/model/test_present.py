@@ -3,6 +3,7 @@
 from collections import defaultdict
 from copy import deepcopy
 from dataclasses import replace
+from functools import cache
 from itertools import islice
 
 import numpy as np
@@ -24,6 +25,8 @@ SEEDS = range(12 if FULL else 2)
 TIME = np.eye(6)[0]
 LANE = Arc(6000 + 6000j, 0.3, vessels_an_hour=120)
 CROSSING = Arc(6000 + 6000j, 2.0, speed_m_s=8, vessels_an_hour=120)
+TIDE_M_S = 1.5 * 0.119
+"""`central_rmse` gives 0.119 for the tide at 600 s, and takes half a minute."""
 
 
 class Sea:
@@ -288,7 +291,7 @@ def test_vessels_that_another_craft_takes_over_are_counted_once():
         sea.fold("first" if second < 930 else "second", due + START_T * TIME)
     for period in ("present", "all"):
         vessels = sum(pattern.vessels for pattern in sea.map(period).patterns)
-        assert vessels == pytest.approx(2 * len(due), rel=0.2)
+        assert vessels == pytest.approx(np.isin(rows[:, 0] // 1, (988, 989)).sum(), rel=0.2)
 
 
 @pytest.mark.parametrize("off_s", [-2 * HOUR_S, -3 * DAY_S, 1000 - START_T])
@@ -381,23 +384,38 @@ def test_a_discard_empties_the_map_keeps_the_count_and_learning_goes_on():
 
 
 @pytest.mark.long
-@pytest.mark.parametrize(("seconds", "most_m_s"), [(200, 0.2), (600, 1.5 * 0.119)])
-def test_speeds_are_followed_through_a_tide(seconds, most_m_s):
+@pytest.mark.parametrize("seconds", [200, 600])
+def test_speeds_are_followed_through_a_tide(seconds):
+    now, long_run, settled = tide(seconds)
+    # At 200 s the pulses show no change yet, and slopes that take the tide's haste for the field's
+    # give 0.29.
+    assert now.rmse_m_s < (0.2 if seconds < 600 else TIDE_M_S)
+    assert settled.rmse_m_s < TIDE_M_S
+    assert seconds < 600 or long_run.rmse_m_s > TIDE_M_S
+    assert now.mean_coverage > 0.85
+
+
+@pytest.mark.long
+@pytest.mark.xfail(raises=AssertionError, reason="What gossip holds back adds 9% to the error.")
+def test_a_young_tide_is_followed_as_closely_before_its_streams_settle():
+    assert tide(200)[0].rmse_m_s < TIDE_M_S
+
+
+@cache
+def tide(seconds):
+    """The scores of the present, of the long run, and of the present once settled."""
     world = make_world(
         "tide", 5, Area(width_m=8000, height_m=8000), 6, fields=0, lanes=2, opposed=0
     )
-    learners, coarse = {}, {}
+    learners, coarse, fine = {}, {}, {}
     for scans in islice(world.traffic(range(6), START_T), seconds):
         for sector, batch, _ in scans:
-            fine = learners.setdefault(sector, model.Learner()).fold(batch)
-            coarse[str(sector)] = model.publish(coarse.get(str(sector), b""), fine)
+            key = str(sector)
+            fine[key] = learners.setdefault(key, model.Learner()).fold(batch)
+            coarse[key] = model.publish(coarse.get(key, b""), fine[key])
     exam, fleet_map = Exam(world, seconds), model.Fuser().fuse(coarse)
-    now, long_run = (exam.score(from_map(fleet_map.during(p))) for p in ("present", "all"))
-    # `central_rmse` gives 0.119 at 600 s, and takes half a minute. At 200 s the pulses show no
-    # change yet, and slopes that take the tide's haste for the field's give 0.29.
-    assert now.rmse_m_s < most_m_s
-    assert seconds < 600 or long_run.rmse_m_s > 1.5 * 0.119
-    assert now.mean_coverage > 0.85
+    maps = fleet_map, fleet_map.during("all"), model.Fuser().fuse(fine)
+    return [exam.score(from_map(each)) for each in maps]
 
 
 def test_a_batch_that_spans_minutes_dates_each_lane_by_its_first_row():

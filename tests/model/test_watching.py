@@ -133,3 +133,28 @@ def test_a_craft_whose_sector_is_narrowed_has_still_watched_the_rest():
         for third in np.unique(thirds):
             parted.fold(f"{third:.0f}", batch[thirds == third])
     assert vessels(parted) == pytest.approx(vessels(alone), rel=0.1)
+
+
+@pytest.mark.parametrize("days_alone", [3, 7, 10])
+def test_craft_that_shared_a_lane_and_are_laid_up_do_not_thin_its_long_run(days_alone):
+    alone, shared = Fleet(), Fleet()
+    for day in range(12 + days_alone):
+        for batch in minutes(np.random.default_rng(day), HERE, 0.2):
+            alone.fold("0", batch := batch + day * 24 * HOUR_S * np.eye(6)[0])
+            craft = batch[:, 5] % 2 * (day < 12)
+            for each in np.unique(craft):
+                shared.fold(f"{each:.0f}", batch[craft == each])
+    assert vessels(shared)[1] == pytest.approx(vessels(alone)[1], rel=0.1)
+
+
+def test_the_last_pulses_of_a_lane_that_has_since_closed_go_to_no_other():
+    rng, fleets = np.random.default_rng(0), (Fleet(), Fleet())
+    closing = lane(rng, HERE, 6, (-0.6, 1.2), 60, an_hour=120, length_m=12_000)
+    steady = minutes(rng, THERE, 3)
+    for fleet, craft in zip(fleets, (1, 3), strict=True):
+        thirds = (closing[:, 1] - HERE.real + 6000).clip(0, 11_999) // 4000 % craft
+        for third in range(craft):
+            own = minutes_of(in_order(closing[thirds == third]), 1 if third else 3)
+            fleet.fold(str(third), *own)
+        fleet.fold("other", *steady)
+    assert vessels(fleets[1])[0] == pytest.approx(vessels(fleets[0])[0], rel=0.1)

@@ -54,8 +54,11 @@ class Placing:
                 line.watched = laid([b for b in line.books if b is not run.book] or line.books)
         behind = run.end_t < line.now - run.slack_s
         run.behind_s = (run.behind_s + run.step_s) * behind
-        beside = run.batches > 1 and any(each.is_sending for each in self._others)
-        live = not behind and beside and run.paces[0].in_step
+        beside = run.batches > 1 and any(
+            each.is_sending and each.book.start_t + run.slack_s < run.end_t for each in self._others
+        )
+        near = run.is_second and run.end_t > line.now - settings.ABREAST_S
+        live = (near or (beside and not behind)) and run.paces[0].in_step
         run.live_t = float(max(line.now, run.end_t)) if live else -math.inf
         if sailed_s:
             self._tie(sailed_s)
@@ -86,7 +89,8 @@ class Placing:
 
     def _lasts(self, run: Run, loan: Loan) -> bool:
         line, book, slack_s = self._line, run.book, max(self._slack_s, run.slack_s)
-        others = [each for each in line.runs if each is not run]
+        # Runs that are themselves in doubt are no witnesses.
+        others = [each for each in line.runs if each is not run and not each.is_presumed]
         start_t = book.start_t - book.offset_s + loan.home_s
         if run is not self._run:  # One that was never proven is history once its time has come.
             past = not loan.proven and run.end_t < line.now - slack_s
@@ -101,7 +105,8 @@ class Placing:
             return True
         if loan.by_fleet:
             return not self._due_t or abs(book.end_t - self._due_t) <= 2 * slack_s
-        rest_t = max((each.end_t for each in line.books if each is not book), default=book.end_t)
+        rest = [each for each in (line.closed, *(r.book for r in others)) if each.watched.spans]
+        rest_t = max((each.end_t for each in rest), default=book.end_t)
         ahead_s = book.end_t - rest_t
         if loan.proven:
             return abs(ahead_s) <= 2 * slack_s or (ahead_s > 0 and alone)
@@ -134,13 +139,15 @@ class Placing:
             run.trails and behind_s <= settings.ABREAST_S
         ):
             return
-        elif run.has_led and (real.in_step or fleet.kept_s > run.behind_s + proof_s):
+        elif run.has_led and real.in_step:
             self._push_back(round(behind_s + alone_s))
         elif alone_s >= proof_s:
             leap, fleet_s = self._leap(follow_s), max(self._due_t - run.end_t, behind_s)
+            # What is ahead of the fleet may be a newer file, unless it kept step or is short.
+            suspect = leap and (self._line.lag_s < 0 or now - leap.to_t <= settings.EPISODE_S)
             if real.in_step:
                 self._tie(follow_s, up_s=fleet_s if fleet.in_step else follow_s)
-            elif fleet.in_step and fleet.kept_s >= needed_s and (leap or fleet_s > behind_s):
+            elif fleet.in_step and fleet.kept_s >= needed_s and (suspect or fleet_s > behind_s):
                 self._tie(follow_s, None if leap else Loan(0, 0, True, by_fleet=True), fleet_s)
             elif leap and self._has_outrun(leap, alone_s, follow_s):
                 self._tie(follow_s, Loan(0, 0, proven=False))

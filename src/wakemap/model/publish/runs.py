@@ -15,6 +15,8 @@ from wakemap.model.settings import present as settings
 MAX_RUNS = 8
 _SQUARE_M, _SQUARES = 1000, 64
 _MOST_MET = 8192
+_STRIDES_S = settings.POLL_S, settings.GAP_S, settings.POLL_S
+"""For each of a run's paces. Thin files at several craft keep step with the fleet too easily."""
 
 
 def bulk_of(batch: Batch, new: NDArray[np.bool_] | None = None) -> NDArray[np.bool_]:
@@ -63,15 +65,15 @@ class Pace(msgspec.Struct, array_like=True):
     """For how long they have been so far apart."""
     in_step: bool = False
 
-    def compare(self, t: float, step_s: float, stride_s: float, reading: int) -> None:
-        """The run has moved by `step_s` to `t`."""
+    def compare(self, t: float, step_s: float, stride_s: float, reading: int, most_s: int) -> None:
+        """The run has moved by `step_s` to `t`. Longer strides than `most_s` tell nothing."""
         self.stood_s += step_s
         if moved_s := reading - self.reading:
-            self.step_s = max(moved_s * (moved_s <= settings.GAP_S), self.step_s * 9 // 10)
+            self.step_s = max(moved_s * (moved_s <= most_s), self.step_s * 9 // 10)
             self.reading, self.stood_s = reading, 0.0
         self.kept_s += step_s
         slack_s = settings.SLACK_S + max(stride_s, self.step_s)
-        if reading <= 0 or stride_s > settings.GAP_S or abs(t - reading - self.apart_s) > slack_s:
+        if reading <= 0 or stride_s > most_s or abs(t - reading - self.apart_s) > slack_s:
             self.apart_s, self.kept_s = t - reading, 0.0
         self.in_step = self.kept_s >= settings.PROOF * slack_s
 
@@ -167,6 +169,11 @@ class Run(msgspec.Struct):
         return self.idle <= MAX_RUNS and bool(self.book.watched.spans)
 
     @property
+    def is_second(self) -> bool:
+        """Whether it has shown itself to be live, though its dates are not the stream's."""
+        return self.trails or (self.loan is not None and self.loan.proven)
+
+    @property
     def is_presumed(self) -> bool:
         return self.loan is not None and not self.loan.proven
 
@@ -210,8 +217,8 @@ class Run(msgspec.Struct):
                 self.repeats += len(batch) / max(float(self.vessels[0]), MAX_ROWS)
             self.met = [] if self.stands else met[:_MOST_MET]
         self.batches, self.idle = self.batches + 1, 0
-        for pace, reading in zip(self.paces, readings, strict=True):
-            pace.compare(self.t, self.step_s, self.stride_s, reading)
+        for pace, *other in zip(self.paces, readings, _STRIDES_S, strict=True):
+            pace.compare(self.t, self.step_s, self.stride_s, *other)
 
     def times(self, batch: Batch, row_s: float, alone: bool) -> Floats:
         """A clock that stands is taken to go on at `row_s` a row, if no other keeps the time."""

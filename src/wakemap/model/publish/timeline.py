@@ -65,7 +65,8 @@ class Timeline(msgspec.Struct):
 
     def is_abreast(self, run: Run) -> bool:
         """Whether it is live, and so not past, though it may lie a little behind."""
-        return abs(self.now - run.live_t) <= 2 * run.slack_s
+        wait_s = max(run.slack_s, run.paces[0].step_s * run.is_second)
+        return abs(self.now - run.live_t) <= 2 * wait_s
 
     def vessels(self, ids: Ints) -> Floats:
         """(n, 2): those of some components that are present now and recently."""

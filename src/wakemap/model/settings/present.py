@@ -40,6 +40,8 @@ FENCE, MAJORITY_ROWS, THIN_S = 6, 8, 60
 whose deviation is more than the last is thin."""
 SLIGHT = 0.6
 """A run with under this share of another's vessels cannot take the stream's time from it."""
+POLL_S = 900
+"""A source that is polled so seldom may still be live."""
 PROOF = 2
 """Two clocks keep in step if they do so for this many times the slack that they are given."""
 MOST_REPEATS = 16
@@ -81,6 +83,10 @@ CREDIBILITY = (
     ("now", "harbour", 8.0),
 )
 """The corrections in their order: a pulse, a level, and the vessels at which it counts by half."""
+
+FALSE_ROWS, FALSE_SHARE = 200, 0.9
+"""So many rows that form no track and no flow are false returns, if they are this share of their
+stream's traffic. A flow among them would have opened a piece by then."""
 
 # Speed.
 

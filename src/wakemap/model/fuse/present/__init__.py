@@ -19,6 +19,7 @@ from wakemap.model.fuse.present import speeds
 from wakemap.model.fuse.present.watch import Watch
 from wakemap.model.learn.moments import Ints
 from wakemap.model.publish import pulses
+from wakemap.model.publish.body import STRAY
 from wakemap.model.settings import present as settings
 
 
@@ -63,7 +64,7 @@ class Present:
 
     def rates(self, long_run: bool) -> Floats:
         """(c,): a cell's seconds times this are the vessels to expect in it."""
-        return self.vessels(long_run) / self._cells_s.clip(1e-9)
+        return self.vessels(long_run) / self._cells_s.clip(1e-9) * ~self._false
 
     def speed(self, pattern: int, x: Floats, y: Floats) -> tuple[Floats, Floats, float, float]:
         """The log of its speed now over the long run's, and the variance of that. Then the variance
@@ -92,6 +93,15 @@ class Present:
         fuller = self._usual[at] @ watch.water_s[at] / self._cells_s[at].sum()
         others_s = (watch.water_s[at] - watch.own_s[self._stream[at]]).max()
         return fuller, bool(others_s > settings.RECENT_S)
+
+    @cached_property
+    def _false(self) -> NDArray[np.bool_]:
+        """The strays of a sensor whose many rows have shown neither a vessel nor a flow."""
+        stray, stream = self._records["id"] == STRAY, self._stream
+        nearly_all = (
+            self._cells_s > settings.FALSE_SHARE * np.bincount(stream, self._cells_s)[stream]
+        )
+        return stray & nearly_all & (self._records["count"] >= settings.FALSE_ROWS)
 
     def _last_t(self, groups: Ints) -> Ints:
         """When each one's group was last seen, by its own clock."""
@@ -149,7 +159,9 @@ class Present:
         expected *= np.maximum(self._watch.water_s / life_s, 1)
         pattern = np.where(self._labels < 0, len(self.dormant) + own, self._labels)
         levels = {"harbour": 0 * own, "pattern": pattern, "piece": own}
-        seen = dict(zip(("now", "recent"), self._vessels[:2] * self._shares, strict=True))
+        seen = dict(
+            zip(("now", "recent"), self._vessels[:2] * self._shares * ~self._gone, strict=True)
+        )
         for pulse, level, credible in settings.CREDIBILITY:
             groups = levels[level]
             new, old = np.bincount(groups, seen[pulse]), np.bincount(groups, expected) + 1e-12

@@ -107,12 +107,13 @@ class Watch:
 
 
 def _seconds(every: list[Watched], together: Watched) -> float:
-    """Before the outages that they list, they are taken to have overlapped as much as since."""
+    """Before the outages that they list, they are taken to have overlapped as they have since, up
+    to the end of the first to end. Without such a time, they are taken to have overlapped fully."""
     cut = [each.spans[0][1] for each in every if len(each.spans) > watched.LISTED_OUTAGES]
     if not cut:
         return together.seconds
-    since_s = np.array([each.since(max(cut)) for each in (together, *every)])
-    earlier_s = [each.seconds for each in every] - since_s[1:]
-    return float(
-        since_s[0] + max(earlier_s.max(), earlier_s.sum() * since_s[0] / since_s[1:].sum())
-    )
+    times = np.array([max(cut), min(each.now for each in every if each.now > max(cut))])
+    since_s = np.array([each.since(times) for each in (together, *every)])
+    earlier_s, both_s = [each.seconds for each in every] - since_s[1:, 0], since_s @ (1, -1)
+    apart_s = earlier_s[both_s[1:] > 0].sum() * both_s[0] / both_s[1:].sum()
+    return float(since_s[0, 0] + max(earlier_s.max(), apart_s))
