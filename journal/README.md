@@ -20,6 +20,7 @@ Each `bug-NAME.md` says who found one bug, how it showed, its cause, its fix and
 - [What a direct link can carry](what-a-link-can-carry.md)
 - [Jammed radios](jammed-radios.md)
 - [Lanes that cross](crossing-lanes.md)
+- [The model's eased tests, put back](eased-tests-of-the-model.md)
 - [Rows in any order, on any clock](order-and-clocks.md), and then [a book for each clock](books-of-time.md)
 - [A row leaves the disk only once its fate is known](a-rows-fate.md)
 - [The same bytes are the same rows](same-bytes.md)

@@ -27,3 +27,24 @@ The grid also showed 12% of the weight on a closed direction, by another road. I
 makes water untidy. A pattern that nothing runs against is no longer mirrored.
 
 `tests/model/test_crossings.py` draws 96 cases of the grid, and has 16 reversed lanes, and a new lane across four of 60 days.
+
+## What was left: twenty degrees, and twelve lanes
+
+**Noisy lanes at 20 degrees** (3 m/s, noise of 1 m/s) were two patterns on 3 seeds of 8. The guess was the tail, which reaches to 26 degrees. But with the true
+partition in hand the origin still scored the split at -24 nats, because the old piece's settled atoms spread by 0.6 m/s and its recent ones by 0.3. The tracker's
+estimate of noise rose by at most half a batch, and until it was right each noisy row began an atom. Those scraps weighed a vessel each, for good. The first batch
+with ids now teaches as much as its scans would have. The origin then parted the lanes, and the reader seated them together again, since a noise of 0.94 for 1.0
+leaves 0.35 m/s as spread. Rivals are now judged without what may be left of the noise. All of 16 seeds give two.
+
+**Twelve curved lanes**, of which one is replaced every two hours, were listed as 11 after 28 changes of 96. In five of the six joins the origin's pieces were pure, and
+the links had refused them. Seating joined them: a lane of a day has ten times the track of one of two hours, which made up for a likeness of a tenth. That is meant for a
+lane's odd vessels, but those are few beside what the lane has had *meanwhile*. Only that track now counts, for established pieces that run side by side in tidy water.
+
+| Seeds | 10 or 11 | 12 or 13 | 14 or 15 |
+|---|---|---|---|
+| 1 to 4, before | 28 | 65 | 3 |
+| 1 to 4, with the change to seating | 13 | 80 | 3 |
+| 5 and 6, with it | 17 | 31 | 0 |
+
+The joins that remain are of lanes at one speed: 280 to 340 m apart on one course, at 7 to 11 degrees, or with one beginning 480 m from the other's end. Links and corners
+exist to join just such pieces of one lane, so they were left. The test is still expected to fail.

@@ -53,3 +53,43 @@ all         29 |     21 21 | 0.149 0.153 | 0.96 0.96 | 0.98 0.98 | 0.001 0.001 |
 | Rows that lose their flow | 0.4% | 0.2% |
 
 `benchmarks/service.py turnover` found 23 of 24 new lanes, for 20, and listed 12 or 13 patterns after 11 changes of 24, for 5. It still misses.
+
+## After the books of time and the second repair to the join
+
+Seeds 88201 to 88203, which nothing was tuned on, as above. Later changes touched only wrong clocks, reliefs and dormant pieces.
+
+```
+               |exact sets |   RMSE, m/s |       cov |  mean_cov |  unanswered |   step, B
+lanes        3 |      1  1 | 0.133 0.117 | 0.97 0.97 | 0.98 0.98 | 0.001 0.001 |  1.4  1.4
+fields       3 |      3  3 | 0.149 0.149 | 0.96 0.96 | 0.99 0.99 | 0.000 0.000 |  4.1  4.2
+fields4      3 |      3  3 | 0.080 0.080 | 0.96 0.96 | 1.00 1.00 | 0.000 0.000 |  2.2  2.2
+fields12     3 |      3  3 | 0.193 0.193 | 0.96 0.96 | 0.97 0.97 | 0.000 0.000 |  4.9  4.9
+narrow       3 |      3  3 | 0.310 0.309 | 0.97 0.97 | 0.96 0.96 | 0.001 0.001 |  1.8  1.8
+hub          3 |      2  2 | 0.160 0.143 | 0.97 0.97 | 0.98 0.98 | 0.001 0.001 |  2.6  2.6
+forks        3 |      1  1 | 0.245 0.400 | 0.96 0.96 | 0.96 0.95 | 0.000 0.000 |  2.1  2.1
+opposed      3 |      2  2 | 0.177 0.177 | 0.98 0.98 | 0.99 0.99 | 0.000 0.000 |  2.5  2.5
+overtaking   3 |      3  3 | 0.113 0.113 | 0.97 0.97 | 0.99 0.99 | 0.000 0.000 |  2.6  2.6
+mixed        3 |      3  3 | 0.101 0.101 | 0.97 0.97 | 1.00 1.00 | 0.001 0.001 |  2.5  2.5
+rare         3 |      2  2 | 0.147 0.144 | 0.96 0.96 | 0.98 0.99 | 0.002 0.002 |  2.1  2.1
+uneven       3 |      3  3 | 0.162 0.149 | 0.97 0.97 | 0.99 0.99 | 0.002 0.002 |  2.7  2.7
+spread       3 |      3  3 | 0.116 0.116 | 0.98 0.98 | 1.00 1.00 | 0.000 0.000 |  2.6  2.6
+many         3 |      0  0 | 0.208 0.196 | 0.96 0.96 | 0.95 0.95 | 0.001 0.001 |  2.8  2.8
+offsets      3 |      3  3 | 0.158 0.158 | 0.95 0.95 | 0.99 0.99 | 0.000 0.000 |  3.6  3.5
+birth        3 |      3  3 | 0.125 0.125 | 0.97 0.97 | 0.99 0.99 | 0.000 0.000 |  3.3  3.3
+gradual      3 |      1  1 | 0.108 0.107 | 0.97 0.97 | 1.00 1.00 | 0.001 0.001 |  2.5  2.5
+partition    3 |      3  3 | 0.134 0.133 | 0.97 0.97 | 1.00 1.00 | 0.000 0.000 |  3.1  3.1
+tide         3 |      2  2 | 0.224 0.225 | 0.97 0.97 | 0.90 0.90 | 0.001 0.001 |  2.8  2.8
+weekend      3 |      2  2 | 0.105 0.105 | 0.96 0.96 | 1.00 1.00 | 0.002 0.002 |  3.4  3.3
+clock        3 |      3  3 | 0.090 0.090 | 0.97 0.97 | 0.99 0.99 | 0.002 0.002 |  3.5  3.5
+noisy        3 |      3  3 | 0.137 0.137 | 0.96 0.96 | 0.98 0.98 | 0.002 0.002 |  2.7  2.7
+slow         3 |      2  2 | 0.175 0.156 | 0.96 0.96 | 0.99 0.98 | 0.001 0.001 |  3.7  3.7
+untracked    3 |      3  3 | 0.107 0.107 | 0.97 0.97 | 1.00 1.00 | 0.001 0.001 |  2.6  2.6
+clutter      3 |      2  1 | 0.117 0.121 | 0.94 0.94 | 0.99 0.99 | 0.000 0.000 |  3.2  3.2
+radar        3 |      2  2 | 0.242 0.304 | 0.94 0.93 | 0.96 0.96 | 0.001 0.001 |  2.7  2.7
+ragged       3 |      3  3 | 0.113 0.113 | 0.97 0.97 | 1.00 1.00 | 0.003 0.003 |  2.6  2.6
+biased       3 |      3  3 | 0.127 0.127 | 0.96 0.96 | 0.99 0.99 | 0.001 0.001 |  3.5  3.5
+harbour      3 |      1  1 | 0.272 0.305 | 0.96 0.96 | 0.97 0.97 | 0.009 0.009 |  3.5  3.4
+all         87 |     68 67 | 0.147 0.149 | 0.96 0.96 | 0.98 0.98 | 0.001 0.001 |  2.9  2.9
+```
+
+No kind lost an exact set. The error is 12 to 14% higher for `lanes`, `hub` and `slow`, and 11 to 39% lower for `harbour`, `radar` and `forks`. None was traced.

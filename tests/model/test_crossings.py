@@ -78,3 +78,10 @@ def test_a_new_lane_across_four_of_sixty_days_has_its_water_and_its_share_within
     found = fleet_map.velocity(at.real, at.imag)
     assert len(found.point[found.pattern == index]) == len(at)
     assert fleet_map.patterns[index].vessels == pytest.approx(4000 / 60 / abs(new), rel=0.5)
+
+
+@pytest.mark.parametrize("seed", range(8 if FULL else 2))
+def test_noisy_lanes_of_one_speed_that_cross_at_twenty_degrees_stay_apart(seed):
+    rng, flows = np.random.default_rng(seed), ((3, (0, 15)), (3 * np.exp(0.35j), (12, 15)))
+    rows = in_order(*(lane(rng, MIDDLE, *flow, 20, 1.0, sheer=4) for flow in flows))
+    assert len(Fleet().fold("craft", *cut(rows)).map().patterns) == 2

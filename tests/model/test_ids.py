@@ -10,6 +10,8 @@ from wakemap.lab.accuracy import holdout
 from wakemap.lab.accuracy.voyages import Voyages
 from wakemap.lab.worlds.estuary import Estuary
 from wakemap.model.fuse import names
+from wakemap.model.learn import stamps
+from wakemap.model.publish.statistics import Component
 
 
 def adopt(fleet, second):
@@ -98,8 +100,9 @@ def test_only_a_small_fleet_adopts_often_while_it_is_young():
 
 
 @pytest.mark.long
-def test_an_estuary_fed_a_day_at_a_time_has_few_whole_and_lasting_patterns():
-    rows = Estuary(100).reports(3)
+@pytest.mark.parametrize("seed", range(100, 104))
+def test_an_estuary_fed_a_day_at_a_time_has_few_whole_and_lasting_patterns(seed):
+    rows = Estuary(seed).reports(3)
     voyages, given = Voyages(rows), []
     for source in holdout.learn_offline(holdout.days(rows), 6, 2):
         answers = source(voyages.xy)
@@ -144,3 +147,14 @@ def test_every_id_that_an_estuary_has_listed_resolves_at_every_later_hour(seed):
         listed |= set(fleet_map.ids)
         assert all(map(fleet_map.resolve, listed))
     assert len(listed) > 5
+
+
+@pytest.mark.parametrize("named", [{"vessels": 8}, {"vessels": 2, "adopted": 7}])
+def test_scraps_that_a_piece_takes_in_never_cost_it_the_stamp_of_a_pattern(named):
+    piece, listed = Component(vessels=64, tag=stamps.at(START_T)), []
+    for number in range(1, 101):
+        stamp = stamps.at(START_T + number)
+        piece.inherit(Component(tag=stamp, **({"vessels": 2} if number % 20 != 10 else named)))
+        listed += [stamp] * (number % 20 == 10)
+    assert stamps.split(piece.tag)[0] == stamps.at(START_T)
+    assert set(listed) <= set(stamps.split(piece.tag))

@@ -2,10 +2,8 @@
 
 import numpy as np
 import pytest
-import scenes
 from passages import HOUR_S, START_T, Fleet, cut, in_order, lane
 
-from wakemap import model
 from wakemap.lab.worlds.voyages import random_arc
 from wakemap.model.learn import stamps
 from wakemap.model.publish import body as bodies
@@ -15,29 +13,9 @@ pytestmark = pytest.mark.xfail(raises=AssertionError)
 MIDDLE, TIME = 15_000 + 22_000j, np.eye(6)[0]
 
 
-def test_a_sensor_without_ids_that_has_seen_no_vessel_gives_no_traffic():
-    fleet = scenes.Fleet(1, tracks=False).watch([scenes.clutter(20)], range(300))
-    assert not len(scenes.fuse(fleet.bodies).velocity([10_000], [10_000]).point)
-
-
-def test_vessels_in_sight_count_once_towards_the_listing_when_a_stream_is_absorbed():
-    flow = scenes.lane((1, 8), (19, 9), vessels=8)
-    old = scenes.Fleet(1).watch([flow], range(30))
-    young = scenes.Fleet(1).watch([flow], range(30, 60))
-    body = old.learners["craft-0"].absorb(young.bodies["craft-0"])
-    assert model.components(body)["vessels"].sum() <= 8
-
-
-def test_a_piece_keeps_the_stamp_of_every_pattern_that_it_takes_in():
+def test_a_piece_keeps_the_stamp_of_every_listed_pattern_that_it_takes_in():
     given = [stamps.at(START_T + k) for k in range(bodies.MAX_TAG_BYTES)]
-    assert stamps.split(stamps.inherit(*given)) == given
-
-
-def test_noisy_lanes_of_one_speed_that_cross_at_twenty_degrees_stay_apart():
-    for seed in range(4):
-        rng, flows = np.random.default_rng(seed), ((3, (0, 15)), (3 * np.exp(0.35j), (12, 15)))
-        rows = in_order(*(lane(rng, MIDDLE, *flow, 20, 1.0, sheer=4) for flow in flows))
-        assert len(Fleet().fold("craft", *cut(rows)).map().patterns) == 2
+    assert stamps.split(stamps.inherit(*((stamp, True) for stamp in given))) == given
 
 
 @pytest.mark.long
@@ -77,3 +55,24 @@ def test_two_sensors_of_one_craft_that_use_the_same_ids_both_count():
     fleet = Fleet().fold("craft", *cut(rows), *cut(rows + 10_000 * np.eye(6)[2]))
     first, second = (p.vessels for p in fleet.map("all").patterns)
     assert first == pytest.approx(second, rel=0.2)
+
+
+def test_craft_that_shared_a_lane_and_now_take_turns_keep_its_long_run():
+    alone, two = Fleet(), Fleet()
+    for day in range(40):
+        rows = in_order(lane(np.random.default_rng(day), MIDDLE, 6, (-0.2, 0.2), 60, an_hour=120))
+        rows = rows[np.abs(rows[:, 0] - START_T - 360) < 360] + 24 * HOUR_S * day * TIME
+        craft = (rows[:, 5] if day < 20 else day + 0 * rows[:, 5]) % 2
+        alone.fold("0", *cut(rows))
+        for each in np.unique(craft):
+            two.fold(f"{each:.0f}", *cut(rows[craft == each]))
+    (found,), (right,) = two.map("all").patterns, alone.map("all").patterns
+    assert found.vessels == pytest.approx(right.vessels, rel=0.1)
+
+
+def test_two_files_of_different_days_that_are_sent_at_once_keep_their_dates():
+    rows, fleet = in_order(lane(np.random.default_rng(0), MIDDLE, 6, (0, 2), an_hour=240)), Fleet()
+    for batch in cut(rows):
+        fleet.fold("craft", batch, batch + np.array([48 * HOUR_S, 0, 10_000, 0, 0, 1]))
+    first, second = sorted(p.first_seen for p in fleet.map("all").patterns)
+    assert second - first == pytest.approx(48 * HOUR_S, abs=600)

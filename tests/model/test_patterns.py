@@ -4,6 +4,9 @@ import numpy as np
 import pytest
 import scenes
 from scenes import EAST, NORTH, SCENES, START_T, WEST, Fleet, clutter, fuse, lane, wanderers
+from sizes import FULL
+
+from wakemap import model
 
 
 @pytest.mark.parametrize("across", [1, 2, 5])
@@ -36,10 +39,26 @@ def test_noise_is_no_pattern_and_hides_none(noise):
     assert pattern.measurements == pytest.approx(60 * 60, rel=0.05)
 
 
-def test_twelve_crossing_lanes_in_one_sector_are_listed_as_the_oldest_are_replaced():
+@pytest.mark.parametrize("seed", range(4))
+@pytest.mark.parametrize("rate", [5, 20, 100])
+def test_a_sensor_without_ids_that_has_seen_no_vessel_gives_no_traffic(rate, seed):
+    fleet = Fleet(1, seed=seed, tracks=False).watch([clutter(rate)], range(120))
+    assert not len(fuse(fleet.bodies).velocity([10_000], [10_000]).point)
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_vessels_in_sight_count_once_towards_the_listing_when_a_stream_is_absorbed(seed):
+    flow = lane((1, 8), (19, 9), vessels=8)
+    old, young = (Fleet(1, seed=seed).watch([flow], range(start, start + 30)) for start in (0, 30))
+    body = old.learners["craft-0"].absorb(young.bodies["craft-0"])
+    assert 6 <= model.components(body)["vessels"].sum() <= 8
+
+
+@pytest.mark.parametrize("seed", range(12 if FULL else 1))
+def test_twelve_crossing_lanes_in_one_sector_are_listed_as_the_oldest_are_replaced(seed):
     fleet = Fleet(1)
-    next(scenes.twelve_lanes(fleet, np.random.default_rng(7)))
-    assert 11 <= len(fuse(fleet.bodies).patterns) <= 13
+    next(scenes.twelve_lanes(fleet, np.random.default_rng(seed)))
+    assert len(fuse(fleet.bodies).patterns) == 12
 
 
 def test_a_pattern_tells_where_when_and_how_fast():

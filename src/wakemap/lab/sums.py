@@ -15,7 +15,7 @@ from wakemap.area import Floats
 from wakemap.batch import Batch
 from wakemap.model import Totals
 
-WEIGHT_ROUNDING = 2 ** (1 / 64) - 1
+WEIGHT_ROUNDING = 2 ** (1 / 128) - 1
 VELOCITY_ROUNDING_M_S = 1 / 128
 _LEAST_S, _MOST_S, _GAP_S, _FIRST_S = 0.02, 120.0, 600.0, 1.0
 _NAMES = "seconds", "seconds times vx", "seconds times vy"

@@ -6,6 +6,7 @@ An atom's rows are counted and summed in exactly one component. When it changes 
 move with it.
 """
 
+from collections.abc import Iterable
 from dataclasses import replace
 from typing import Self
 
@@ -21,6 +22,7 @@ from wakemap.model.learn.seating import Seating
 from wakemap.model.learn.tracks import Tracks
 from wakemap.model.learn.weights import Weigher
 from wakemap.model.publish import body as bodies
+from wakemap.model.publish import pulses
 from wakemap.model.publish.body import REST, STRAY
 from wakemap.model.publish.placing import Outside
 from wakemap.model.publish.statistics import Component, Statistics
@@ -150,6 +152,7 @@ class Learner:
     def _take(self, fine: bytes) -> None:
         self._heed(Hint(generation=bodies.generation(fine)))
         homes, memory = np.full(_COMPONENTS, REST), self._memory
+        twice: Iterable[tuple[int, int]] = ()
         if bodies.generation(fine) == self._statistics.generation:
             cells, records = bodies.read(fine).cells, bodies.components(fine)
             sums = moments.gaussian_sums(cells.seconds, cells.mean, cells.cov)
@@ -160,8 +163,20 @@ class Learner:
             seating = self._seating(np.flatnonzero(memory.tracks.atoms["component"] >= FIRST_PIECE))
             seats = memory.mixture.absorb(seating, tables, ids - FIRST_PIECE)
             homes[STRAY], homes[ids] = STRAY, np.where(seats >= 0, seats + FIRST_PIECE, STRAY)
+            if self._statistics.adjoins(fine):  # Both have counted the vessels then in sight.
+                known = np.isin(seats, seating.occupied)
+                in_sight = np.rint(pulses.vessels(records[pieces])[0]).astype(np.int64)
+                twice = zip(
+                    homes[ids].tolist(),
+                    (np.minimum(in_sight, vessels) * known).tolist(),
+                    strict=True,
+                )
             np.add.at(memory.settled_vessels, homes[ids], vessels)
         self._statistics.absorb(fine, homes)
+        for key, count in twice:
+            if count:
+                memory.settled_vessels[key] -= count
+                self._statistics.components[key].vessels -= count
 
     def _movable(self) -> paths.Entries:
         filed = self._memory.tracks.atoms["component"]

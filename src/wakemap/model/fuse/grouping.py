@@ -50,7 +50,10 @@ class Grouper:
             onward = (np.abs(ahead) > 1) & np.equal(*self._linked[ends])
             self._loose[1 * (ahead[onward] > 0), ends[onward]] = False
         far = self._joiner.far(pieces, self._loose)
-        grounds += [each.tobytes() for each in (*far, pieces.track_m)]
+        grounds += [
+            each.tobytes()
+            for each in (*far, pieces.track_m, pieces.life_t, pieces.ago_s[0] // settings.RIVAL_S)
+        ]
         if grounds != before:
             links = [np.concatenate(each, -1) for each in zip(close, far, strict=True)]
             seam = np.not_equal(*self._linked[links[0]])
@@ -142,7 +145,7 @@ def _seated(pieces: Pieces, ends: Ints, likeness: Floats, groups: Ints) -> Ints:
     """
     near, track_m = np.flatnonzero(likeness), pieces.track_m
     a, b = ends[:, near].ravel(), ends[::-1, near].ravel()
-    pull = np.tile(likeness[near], 2) * track_m[b]
+    pull = np.tile(likeness[near], 2) * track_m[b] * _meanwhile(pieces, a, b)
     seated = pull * (track_m / (np.bincount(a, pull, len(groups)) + track_m))[a]
     away = groups[a] != groups[b]
     edges = graph.by_source(len(groups), a[away], b[away], *np.outer([1, 0], seated[away]))
@@ -154,6 +157,15 @@ def _seated(pieces: Pieces, ends: Ints, likeness: Floats, groups: Ints) -> Ints:
         return own.astype(float) * np.sqrt(1 + total * total / by_flux / settings.STRETCH_M)
 
     return _merged(edges, groups, own_table, 1 + _LEVELS)
+
+
+def _meanwhile(pieces: Pieces, guests: Ints, hosts: Ints) -> Floats:
+    """The share of a host's track that counts. A lane's odd vessels are few beside those that it
+    has had meanwhile. A new lane's are not, however few beside all that an old one ever had."""
+    (first_t, last_t), ages = pieces.life_t, pieces.ago_s[0] // settings.RIVAL_S + 1
+    rivals = np.minimum(last_t[guests], last_t[hosts]) > first_t[guests] + 1
+    rivals &= (pieces.flow.n[guests] >= settings.ESTABLISHED) & (pieces.disorder[guests] < 0.5)
+    return np.where(rivals, np.minimum(ages[guests] / ages[hosts], 1), 1)
 
 
 def sum_by_pair(first: Ints, second: Ints, values: Floats) -> tuple[Ints, Ints, Floats]:

@@ -181,7 +181,8 @@ def _likeness(pieces: Pieces, met: _Meeting) -> Floats:
     near = (1 - met.apart / settings.CLOSE).clip(0) * (met.cosine > _OPPOSED)
     rivals = (met.apart < settings.OVERLAP) & ~met.in_turn
     rivals &= pieces.flow.n[ends].min(axis=0) >= settings.ESTABLISHED
-    rivals &= process.wasserstein2(*sharp) > settings.DISTINCT
+    least = [process.Normals(*pieces.least.take(end, 1)) for end in ends]
+    rivals &= process.wasserstein2(*least) > settings.DISTINCT
     return weight * ~rivals * near * 2 * np.sqrt(near * area.prod(axis=0)) / area.sum(axis=0)
 
 

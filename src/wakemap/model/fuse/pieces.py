@@ -29,6 +29,7 @@ class Pieces(NamedTuple):
     rows: Ints  # (n,)
     track_m: Floats  # (n,) all that its vessels have sailed in it
     ago_s: Ints  # (2, n) how long its stream has watched since it was first, and last, seen
+    life_t: Ints  # (2, n) when that was, in whole RIVAL_S
     travel_m: Floats  # (n,) how far one could have sailed since it began, to a power of two
     ripeness: Floats  # (n,) from 0, where only scattered vessels are known, to 1
     disorder: Floats  # (n,) from 0, where its stream's vessels sail alike, to 1
@@ -38,6 +39,7 @@ class Pieces(NamedTuple):
     size2: Floats  # (2, n) the same along and across the flow
     area: Floats  # (n,) the root of its determinant
     vessels: Floats  # (5, n) the Gaussian over its vessels' velocities, to the resolution
+    least: Floats  # (5, n) the same, without what may be left of its sensor's noise
     blur2: Floats  # (n,) the variance that disorder adds to it
     adopted: Ints  # (n,)
     key: Ints  # (n,) tells it from the others, within this process
@@ -64,7 +66,8 @@ def of(census: Census) -> Pieces:
     watch = np.vstack([now, watched.told(records, census.stream, len(now))[:2]])[
         :, census.stream[at]
     ]
-    ago_s = watched.watched_since(np.array([records["first_t"][at], records["last_t"][at]]), *watch)
+    life_t = np.array([records["first_t"][at], records["last_t"][at]])
+    ago_s = watched.watched_since(life_t, *watch)
     # Water that was only glimpsed is young, whatever the times of the glimpses.
     glimpsed_m = settings.GLIMPSES * track_m / records["vessels"][at].clip(1)
     travel_m = np.ldexp(0.7, np.frexp(np.minimum(ago_s[0] * speed, glimpsed_m) + 1)[1])
@@ -89,8 +92,14 @@ def of(census: Census) -> Pieces:
     )
     size2 = np.array([along2 + ahead, (xx + yy - along2 + aside) * (1 + 1 / n)])
     area = np.sqrt(reach[0] * reach[2] - reach[1] * reach[1])
-    vessels = np.array(process.predict(flow, flow.place))
-    vessels[[2, 4]] += settings.RESOLUTION**2 * flow.pace2
+    clean = (flow.variance - np.square(settings.NOISE_DOUBT * census.noise_m_s[at])).clip(0)
+    clean = np.maximum(clean, np.minimum(flow.variance, flow.prior_variance))
+    vessels, least = (
+        np.array(process.predict(each, flow.place))
+        for each in (flow, flow._replace(variance=clean))
+    )
+    for each in vessels, least:
+        each[[2, 4]] += settings.RESOLUTION**2 * flow.pace2
     blur2 = disorder * settings.RESOLUTION_IN_DISORDER**2 * flow.pace2
     adopted = records["adopted"][at]
     key = np.array([hash(key) >> 8 << 8 for key in census.keys], np.int64)[census.stream[at]]
@@ -104,12 +113,13 @@ def of(census: Census) -> Pieces:
             records["count"][at],
             track_m,
             ago_s,
+            life_t // settings.RIVAL_S,
             travel_m,
             ripeness,
             disorder,
             alike,
         ),
-        *(np.sqrt(along2), reach, size2, area, vessels, blur2),
+        *(np.sqrt(along2), reach, size2, area, vessels, least, blur2),
         *(adopted, key + records["id"][at], content),
     )
 

@@ -1,7 +1,7 @@
 """Stamps, which order pieces by age without a shared clock.
 
 A piece gets one once it holds a few vessels: the fleet's time and its count of measurements, as its
-craft knew them. A component's *tag* is its stamps, oldest first: it inherits those that it absorbs.
+craft knew them. A component's *tag* is its oldest stamp, and then those that it has inherited.
 """
 
 from collections.abc import Iterable
@@ -35,6 +35,13 @@ def split(tag: bytes) -> list[bytes]:
     return [tag[start : start + STAMP_BYTES] for start in range(0, len(tag), STAMP_BYTES)]
 
 
-def inherit(*tags: bytes) -> bytes:
-    """One tag with the oldest stamps of them all."""
-    return b"".join(sorted({stamp for tag in tags for stamp in split(tag)})[:_KEPT_STAMPS])
+def inherit(*tags: tuple[bytes, bool]) -> bytes:
+    """One tag from several, each with whether its piece may have named a pattern. There is no room
+    for all stamps, so after the oldest come those that are likeliest to have been listed."""
+    ranks: dict[bytes, int] = {}
+    for tag, named in tags:
+        for rank, stamp in enumerate(split(tag)):
+            ranks.setdefault(stamp, rank or _KEPT_STAMPS * (not named))
+    oldest = min(ranks, default=b"")
+    kept = sorted(ranks, key=lambda stamp: (stamp != oldest, ranks[stamp], stamp))
+    return b"".join(kept[:_KEPT_STAMPS])

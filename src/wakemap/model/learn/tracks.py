@@ -73,6 +73,7 @@ _CLIP = np.array([1, 1, 4, 9])
 one would widen the gates, which would then take more for one."""
 _UNCLIP = np.array([1.58, 1.58, 1, 1])
 """1 / E min(x, 1), for the exponential x that a squared error in the plane is."""
+_LESSON_ROWS, _MOST_LESSONS = 20, 8
 _SPEED_STEPS = 400
 _MEDIAN_STEP, _NOISE_SPREAD = 0.954, 7.5
 """Of the distance between two standard normal draws: its median, and a generous bound on its ninth
@@ -159,7 +160,7 @@ class Tracks(msgspec.Struct):
         if found := lost and (likely & (steps[:, 0] != 0)).sum() >= settings.CONFIRMED_HITS:
             self.sensor[2], self.sensor_rows = sensor.interval_s, 0
         if found or self.batches < _SENSOR_ROWS or self.batches % 4 == 0:
-            self._learn(rows[:, 1:5], steps, likely)
+            self._learn(rows[:, 1:5], steps, likely, ids is not None and not self.sensor_rows)
         rise = int(self._confirmed()[atom].sum()) / size - self.tracked_share
         self.tracked_share += rise * (0.1 if rise > 0 else 1 / settings.QUIET_BATCHES)
         seconds = np.where(steps[:, 0] != 0, np.abs(steps[:, 0]), self.interval_s)
@@ -270,8 +271,9 @@ class Tracks(msgspec.Struct):
         intensity = clutter.log_intensity(rows[:, 1:5], self.atoms["last"][false], _SECTOR_M2)
         return intensity - np.log(ago_s[false].max(initial=1))
 
-    def _learn(self, z: Floats, steps: Floats, trusted: NDArray[np.bool_]) -> None:
-        """Moves `sensor` towards what successive rows of one vessel show."""
+    def _learn(self, z: Floats, steps: Floats, trusted: NDArray[np.bool_], first: bool) -> None:
+        """Moves `sensor` towards what successive rows of one vessel show. The `first` with
+        ids count several times."""
         trusted &= steps[:, 0] != 0
         if not (count := np.count_nonzero(trusted)):
             return
@@ -291,7 +293,10 @@ class Tracks(msgspec.Struct):
                 faster * faster / 2 + 1e-4,
             ]
         )
-        mean = np.minimum(samples, (self.sensor * _CLIP)[:, None]).sum(axis=1) / count * _UNCLIP
-        self.sensor += (mean - self.sensor) * count / (count + self.sensor_rows + _PRIOR_ROWS)
+        # One long batch must teach as much as its scans would have, one by one. Until the noise is
+        # known, it cuts tracks into scraps, which would widen their pieces for good.
+        for _ in range(1 + min(int(count) // _LESSON_ROWS, _MOST_LESSONS) * first):
+            mean = np.minimum(samples, (self.sensor * _CLIP)[:, None]).sum(axis=1) / count * _UNCLIP
+            self.sensor += (mean - self.sensor) * count / (count + self.sensor_rows + _PRIOR_ROWS)
         self.sensor[:2] = np.minimum(self.sensor[:2], np.square(settings.WORST_NOISE))
         self.sensor_rows = min(self.sensor_rows + int(count), _SENSOR_ROWS)

@@ -39,6 +39,8 @@ SCATTER_STEP_M_S = 1 / 32
 MOST_REMAINDER = 1 << 14
 _REMAINDER_STEPS = np.array([2.0**-20, *[VELOCITY_STEP_M_S / MOST_REMAINDER] * 2])
 """As a share of the weight, and in m/s. A learner that adds nothing errs by at most half of one."""
+_WEIGHT_UNIT = 1 << 13
+"""Every fine cell states its weight's remainder at least so finely, in those steps: to 0.4%."""
 SLOPE_STEP = 1 / 32_000
 """For the change of speed along tracks, in m/s a metre. Its information goes in fourfold steps."""
 _LEAST_INFORMATION = 1 / 256 / SLOPE_STEP**2
@@ -112,13 +114,16 @@ def fill(rows: Rows, sums: Floats) -> None:
     values[:, DORMANT] = rows[:, DORMANT]
     rows[:, VALUES] = to_grain(values[:, VALUES], grains(seconds, mean, size), rows[:, VALUES])
     rows[:, REMAINDERS] = 0
+    left = seconds / LEAST_SECONDS / power(rows[:, WEIGHT], WEIGHT_STEPS) - 1
+    halves = np.rint(left / _REMAINDER_STEPS[0] / _WEIGHT_UNIT).clip(-1, 1)
     if (taken := sums[:, moments.ROUNDED] > 0).any():
         own, stated = np.maximum(1 - sums[:, moments.ROUNDED] / seconds, 0), restore(rows)
         left = np.column_stack([seconds / stated[0] - 1, (mean - stated[1])[:, 2:]])
         left = np.clip(left / _REMAINDER_STEPS, -MOST_REMAINDER, MOST_REMAINDER)
-        allowed = own * (_OCTAVE[1] - 1) / _REMAINDER_STEPS[0]
+        allowed = own * _WEIGHT_UNIT
         unit = 2 ** np.floor(np.log2(np.maximum(allowed, 1)))[:, None]
         rows[taken, REMAINDERS] = (np.rint(left / unit) * unit)[taken]
+    rows[~taken, REMAINDERS.start] = halves[~taken] * _WEIGHT_UNIT
 
 
 def to_grain(values: Floats | Rows, grain: Ints, old: Rows) -> Floats:

@@ -27,6 +27,7 @@ from wakemap.model.publish.watched import Watched, longest_gap_s, told
 from wakemap.model.settings import present
 
 _RECUT_BATCHES, _RECUT_M = 16, 200.0  # Sooner than either, little can have changed in a cell.
+_NAMING_VESSELS = 4  # A smaller piece has seldom named a pattern, unless it has adopted the id.
 _LEARNERS = ["id", "count", "vessels", "adopted", "tag_bytes", "tag"]
 _EXTRAS = "x0", "y0", "x1", "y1", *bodies.UNTRACKED
 
@@ -41,7 +42,8 @@ class Component(msgspec.Struct, array_like=True):
 
     def inherit(self, gone: "Component") -> None:
         """Takes on the names of one whose rows it is about to get."""
-        self.tag = stamps.inherit(self.tag, gone.tag)
+        tags = ((p.tag, bool(p.adopted) or p.vessels >= _NAMING_VESSELS) for p in (self, gone))
+        self.tag = stamps.inherit(*tags)
         if gone.adopted and (not self.adopted or gone.count > self.count):
             self.adopted = gone.adopted
 
@@ -113,6 +115,18 @@ class Statistics:
         new = state.tree.absorb(rows, its.seconds, clock.watched.since(its.now))
         state.tree.guess_fading(state.pulse.fading(state.tree.ids[new], clock), speeds, new)
         state.uncut_m = _RECUT_M
+
+    def adjoins(self, fine: bytes) -> bool:
+        """Whether a body has watched just before this stream, or just after."""
+        its, own = (
+            Watched.of(bodies.header(fine), bodies.components(fine)),
+            self._state.clock.watched,
+        )
+        return any(
+            own.holds(t, present.GAP_S) or own.holds(t - present.GAP_S)
+            for span in its.spans
+            for t in span[:2]
+        )
 
     def release(self, fine: bytes) -> None:
         """Takes the rows of a body out of REST, where they have been counted."""

@@ -105,6 +105,8 @@ RESOLUTION_IN_DISORDER = 0.38
 DISTINCT = 18
 ESTABLISHED = 8
 """Pieces of so many vessels that share water have no likeness beyond this W^2, before the blur."""
+RIVAL_S = 900
+"""Two pieces have run side by side once they have done so for more than this."""
 
 # Listing.
 EVIDENCE = 22
