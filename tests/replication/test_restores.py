@@ -494,7 +494,7 @@ def test_a_late_copy_does_not_double_a_batch_that_was_just_called_absent():
 
 
 @pytest.mark.xfail(reason="each read would have to ask every craft first", strict=True)
-def test_one_of_two_running_copies_answers_most_reads_in_a_whole_fleet():
+def test_two_running_copies_both_answer_most_reads_in_a_whole_fleet():
     s = Script()
     copies = s.origin, s.clone(s.origin, s.backup(s.origin))
     s.wait(10)
@@ -502,7 +502,7 @@ def test_one_of_two_running_copies_answers_most_reads_in_a_whole_fleet():
     for _ in range(100):
         s.wait(0.25)
         answered = [n + host.craft.ready for n, host in zip(answered, copies, strict=True)]
-    assert max(answered) > 75
+    assert min(answered) > 75
 
 
 def test_two_running_copies_refuse_reads_until_one_is_stopped():
