@@ -10,3 +10,5 @@ We first went by the ledger's own files. Another independent model showed that `
 **Cost.** An empty file for each batch.
 
 **Tests.** `tests/node/test_place.py`.
+
+The script for an upgrade from 0.2.0 then showed that a migration's own commit made the ledger seem behind its folder, so upgraded craft saved nothing. The names are now taken from before the opening.

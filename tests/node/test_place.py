@@ -8,6 +8,7 @@ from pathlib import Path
 
 import pytest
 from calls import Caller, eventually, rows
+from msgspec import msgpack
 
 from wakemap.lab.launcher import LocalFleet
 from wakemap.node.storage.place import RECORD, PlacedStore
@@ -103,6 +104,15 @@ def test_a_copy_is_noticed_that_was_written_in_place_and_removed_newer_files(tmp
             shutil.copy2(old, path)
     assert boot(data)
     assert not boot(data)
+
+
+def test_a_ledger_that_is_migrated_as_it_opens_is_no_copy(tmp_path, monkeypatch):
+    with monkeypatch.context() as earlier:
+        earlier.setattr("wakemap.node.storage.store.FORMAT", 1)
+        earlier.setattr("wakemap.node.storage.store.upgrade.records", lambda records, _: records)
+        with Store(tmp_path, "fleet/0") as store:
+            store.commit({"state": b"used", "floor/1": msgpack.encode(None)})
+    assert not any(boot(tmp_path) for _ in range(2))
 
 
 def test_a_provisioned_folder_may_be_copied_before_its_first_boot(tmp_path):

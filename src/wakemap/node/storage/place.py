@@ -70,7 +70,7 @@ class Place:
         self._found = self._look()
         names = (name.removeprefix(_SAVED) for name in self._found if name.startswith(_SAVED))
         self._turns = {int(name) for name in names if name.isdecimal()}
-        self.turn = max(self._turns, default=0)
+        self.turn = self._found_turn = max(self._turns, default=0)
 
     def _look(self) -> dict[str, _File]:
         found = {}
@@ -85,7 +85,7 @@ class Place:
             copy = self._differs(msgpack.decode(record, type=dict[str, _File]))
         else:  # It is new, or of an earlier release. A new one has one record, and may be copied.
             copy = _BOUND in self._found or (len(records) > 1 and self._was_put_back())
-        behind = self.turn > int(records.get(_TURN, 0))
+        behind = self._found_turn > int(records.get(_TURN, 0))
         if copy := copy or behind or _RESTORED in self._found:
             log.warning("its data is a copy, which may be old; calling the roll of the fleet")
         return copy
@@ -100,7 +100,7 @@ class Place:
         if any(self._found.get(name, ())[:2] != stamp[:2] for name, stamp in stamps.items()):
             return True
         mark, was = next((self._found[n], its) for n, its in stamps.items() if not _is_ledger(n))
-        last = self._found.get(f"{_SAVED}{self.turn}")
+        last = self._found.get(f"{_SAVED}{self._found_turn}")
         set_back = last is not None and last.changed_ns != last.written_ns
         return mark.written_ns != was.written_ns or (set_back and mark == was)
 
