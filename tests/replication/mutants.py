@@ -559,6 +559,12 @@ MUTANTS = {
         "< 1",
         partial(hand_over.test_a_tail_counts_only_if_two_keepers_hand_it_over, 1),
     ),
+    "a tail that is published after all settles it": Mutant(
+        Bequeathing.items,
+        "tail.settle()",
+        "tail",
+        hand_over.test_a_keeper_that_takes_a_published_batch_for_a_tail_still_settles_it,
+    ),
     "retired keepers bar a term": Mutant(
         could_go_on,
         ">= QUORUM",

@@ -227,6 +227,20 @@ def test_a_tail_counts_only_if_two_keepers_hand_it_over(keepers):
     s.end(batches=keepers)
 
 
+def test_a_keeper_that_takes_a_published_batch_for_a_tail_still_settles_it():
+    s = Script(8)
+    holder = s.keepers[0]
+    s.lose([GOSSIP, None, [holder]])
+    assert s.put(s.feed, 2) == "saved"
+    s.partition([holder])
+    s.wait(1)
+    for host in (s.origin, *s.keepers[1:]):
+        s.destroy(host)
+    retire(s, [s.origin, *s.keepers])
+    s.announce_roster(holder)
+    end_finely(s, batches=2)
+
+
 @pytest.mark.parametrize("returning", [1, 2])
 def test_keepers_that_are_retired_before_a_sunk_origin_lose_nothing(returning):
     s = Script(8)

@@ -88,7 +88,7 @@ class Bequeathing(Part):
         unpublished = (s for s in kept if s.version > replica.version(s.key))
         tails = (s for s in unpublished if len(roster.retired & {*s.keepers}) >= QUORUM)
         items = [Item(self._codec.whole(summary)) for summary in left if summary.n]
-        items += (Item(self._codec.whole(tail), True) for tail in tails)
+        items += (Item(self._codec.whole(tail.settle()), True) for tail in tails)
         if not (carried or self._on_disk) and any(item.is_tail for item in items):
             return [item for item in items if not item.is_tail]
         return [*items, Item(Whole(self._members.me, 0, 0, b""))]

@@ -95,7 +95,7 @@ class Estate(Part):
             return
         summary = self._codec.read_summary(whole)
         summary = summary if summary.exact is None else summary.settle()
-        if is_tail:
+        if is_tail and summary.version != self._replica.version(summary.key):
             holders = self._holders.get(summary, set()) | {craft}
             remember(self._holders, summary, holders, _MOST_AT_ONCE)
             if len(holders.intersection(summary.keepers)) < QUORUM:
