@@ -79,11 +79,15 @@ a backlog that ended 0.6 s late.
 
 ## An island that nobody tells
 
-Release 0.5.0 had craft stop saving when they were marked as leaving, and a test relied on it: the retired half of a fleet, cut off in the
-middle of the command, could vanish without a loss. That stop is what [left an island unable to save](bug-dead-retire-stops-an-island.md)
-when the command was killed. The two cannot both be had. An island cannot tell a command that died from one that went on beyond the
-cut. If it saves in the first case it saves in the second, and if all its disks then vanish, so do those batches. Nor did 0.5.0 spare an
-island that was cut off a second before the command.
+`tests/independent` has a retirement whose roster is never delivered, after which half the fleet is an island, saves, and is switched off. Under
+release 0.5.0 that half could vanish without a loss; now it must return. The old command had made one more call first, which marked them as
+leaving and stopped their saves, and the test let that call through. That stop is what [left an island unable to
+save](bug-dead-retire-stops-an-island.md) when the command was killed.
+
+Both cannot be had. An island cannot tell a command that died from one that went on beyond the cut. If it saves in the first case it saves in
+the second, and if all its disks then vanish, so do those batches. Nor did 0.5.0 spare an island that was cut off a second before the command.
+What the old test showed still holds in this form: a craft that any call of the command has reached saves no more, since that call is now the
+roster itself. `test_a_power_cut_at_any_call_of_the_command_loses_nothing`, in `tests/admin/test_retiring.py`, cuts the power of all after such calls.
 
 ## The price, and what is left
 
@@ -93,4 +97,6 @@ island that was cut off a second before the command.
   return. Waiting for them would let every craft's `version` grow for good once two craft have sunk.
 - A craft that has lost its disk answers reads without what only retired craft hold. If they never hand over, that stream stays open, and its
   rounds unfinished, until `retire --stolen`.
+- A retired craft that boots with no checkpoint knows only its seeds. With under three among those that stay, its batches are counted, but it is
+  never shut out by itself.
 - A command of release 0.5.0 shuts craft out without a hand-over, so the administrator's machine is upgraded first.

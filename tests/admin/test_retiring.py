@@ -10,6 +10,7 @@ from machines import Machines
 
 from wakemap.admin import publish
 from wakemap.admin.authority import Authority, seeds_of
+from wakemap.admin.calls import Calls
 from wakemap.cli import _wakemap
 from wakemap.credentials import Bundle
 from wakemap.errors import WakemapError
@@ -25,8 +26,11 @@ def run(*arguments):
 
 @pytest.fixture
 def split(make_fleet):
+    return with_an_island(make_fleet(6, cuttable=True))
+
+
+def with_an_island(fleet):
     """The first three craft of six are an island, and have saved five rows there."""
-    fleet = make_fleet(6, cuttable=True)
     fleet.partition([range(3), range(3, 6)])
     eventually(lambda: len(Caller(fleet.running).status()["unreachable"]) == 3)
     Caller(fleet.running).save(rows(5))
@@ -83,6 +87,37 @@ def test_a_command_that_is_cut_short_is_finished_by_keys(split, monkeypatch):
     assert run("keys", split.folder).exit_code == 0
     eventually(
         lambda: run("keys", split.folder) and not Authority(split.folder).roster().handing_over
+    )
+    assert counts_without_the_island(split)
+
+
+@pytest.mark.parametrize("calls", [1, 4, 7])
+def test_a_power_cut_at_any_call_of_the_command_loses_nothing(make_fleet, monkeypatch, calls):
+    """A retired craft finds its heirs by the cards in its checkpoint, or among its seeds."""
+    fleet = make_fleet(6, cuttable=True)
+    eventually(lambda: not any(Caller(fleet.running, c).status()["unreachable"] for c in range(3)))
+    split, attempts, left = with_an_island(fleet), Calls.attempts, [calls]
+    checkpoints = [split.folder / "data" / name / "checkpoint" for name in ISLAND]
+    eventually(lambda: all(path.exists() for path in checkpoints), within_s=40)
+
+    async def until_the_power_goes(self, *arguments, **decree):
+        replies = await attempts(self, *arguments, **decree)
+        left[0] -= bool(decree) or left[0] < calls
+        if not left[0]:
+            for craft in range(6):
+                split.kill(craft)
+            raise WakemapError("the power is cut")
+        return replies
+
+    with monkeypatch.context() as patch:
+        patch.setattr(Calls, "attempts", until_the_power_goes)
+        assert "the power is cut" in run("retire", split.folder, *ISLAND).output
+    split.heal()
+    for craft in range(6):
+        split.start(craft)
+    eventually(
+        lambda: run("keys", split.folder) and not Authority(split.folder).roster().handing_over,
+        within_s=40,
     )
     assert counts_without_the_island(split)
 

@@ -252,9 +252,9 @@ class Claims(Part):
 
     def _hopeful(self, claim: _Claim) -> bool:
         return (
-            all(map(self._post.may_reply, self._unresigned(claim)))
+            not self.is_barred(claim.stream)
+            and all(map(self._post.may_reply, self._unresigned(claim)))
             and all(self.may_vote(term, claim.votes) for term in self._ahead(claim))
-            and not self.is_barred(claim.stream)
         )
 
     def _writes_again(self, craft: int, stream: int) -> bool:
