@@ -61,9 +61,9 @@ class Origin:
             self.craft.real_now = int(self.craft.real_now) + 1
             self.fold(batch(lane, self.craft.real_now, rows), stream, absorbs)
 
-    def hear(self, at, generation=1):
+    def hear(self, at, generation=1, dated=True):
         self.craft.roster = Roster(2, ("a",), discards={"a": generation})
-        self.craft.discarded_at = at
+        self.craft.discarded_at, self.craft.discard_is_dated = at, dated
 
     def wait(self, span_s):
         for _ in range(round(10 * span_s)):
@@ -398,7 +398,19 @@ def test_an_old_discard_takes_no_backlog_of_a_later_power_cut(origin, what, monk
         origin.disk = {}
     origin.craft.real_now = 100
     origin.boot()
-    origin.hear(100)
+    origin.hear(100, dated=False)
     for second in range(70, 90):
         origin.fold(held(GOOD, second), OLD)
     assert origin.on_the_map() == 60
+
+
+def test_a_discard_that_nothing_has_dated_takes_no_backlog():
+    origin = Origin()
+    origin.save(BAD, 20)
+    origin.craft.real_now = 100
+    origin.hear(100, dated=False)
+    for second in range(70, 90):
+        origin.fold(held(GOOD, second), OLD)
+    origin.hear(20.5)
+    origin.fold(held(BAD, 15), OLD)
+    assert (origin.on_the_map(), origin.counted()) == (20, 41)

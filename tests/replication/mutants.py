@@ -571,6 +571,15 @@ MUTANTS = {
         "> 3",
         hand_over.test_a_keeper_publishes_its_tail_and_opens_no_term_before_an_island_returns,
     ),
+    "so do keepers whose disks were replaced": Mutant(
+        Claims.is_barred,
+        "retired |= claim.may_lack",
+        "pass",
+        partial(
+            hand_over.test_keepers_with_replaced_disks_call_nothing_absent_that_the_origin_may_hand_over,
+            "has ended",
+        ),
+    ),
     "retired voters bar a term": Mutant(
         could_go_on,
         " or is_quorum(term, crafts)",

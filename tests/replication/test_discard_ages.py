@@ -16,16 +16,24 @@ def test_the_age_of_a_discard_adds_up_over_hops_whatever_their_clocks_say():
         Codec(max, max, msgpack.Decoder(Roster).decode, Discards(lambda at=at: at + elapsed_s))
         for at in (5e8, -70.0, 3.0)
     )
-    entry = Entry(1, first.read_roster(signed, (0,)), 0)
+    entry = Entry(1, first.read_roster(signed, (1,)), 0)
     for sender, receiver in (first, second), (second, third):
         entry.whole(sender)
         elapsed_s += 100
         sent = msgpack.decode(msgpack.encode(entry.whole(sender)), type=Whole)
         entry = Entry(1, receiver.read(sent), 0)
-    assert third.discards.at("b", 1) == pytest.approx(3.06, abs=1e-3)  # 200 ppm a hop.
+    assert third.discards.at("b", 1) == pytest.approx(3.059, abs=2e-3)  # 200 ppm a hop.
     third.read_roster(msgpack.encode(Roster(3, ("a", "b"), discards={"a": 1, "b": 1})))
     assert third.discards.at("a", 1) == 203
-    assert third.discards.at("b", 1) == pytest.approx(3.06, abs=1e-3)
+    assert third.discards.at("b", 1) == pytest.approx(3.059, abs=2e-3)
+
+
+def test_a_discard_without_a_date_gets_none_from_its_neighbour_in_the_roster():
+    roster = Roster(2, ("a", "b"), discards={"a": 1, "b": 1})
+    first, second = Discards(lambda: 50.0), Discards()
+    first.note(roster, (0, 7000))
+    second.note(roster, first.ages_ms(roster))
+    assert second.dated == {("b", 1)}
 
 
 def test_a_fast_clock_does_not_date_a_discard_too_early_after_a_month():

@@ -7,6 +7,7 @@ from sizes import FULL
 
 from wakemap.lab.dst import toy
 from wakemap.lab.dst.checker import Checker
+from wakemap.lab.dst.hosts import Disk
 from wakemap.lab.dst.retirements import Retirements
 from wakemap.lab.dst.world import Weather
 from wakemap.replication import HandedOver, Item, Whole, wire
@@ -158,8 +159,9 @@ class LaterTermsMayBeShorter(Checker):
 def test_a_hand_over_makes_up_for_the_lost_disk_of_a_keeper_that_stays(claimed):
     s = Script(8, checker=LaterTermsMayBeShorter if claimed else Checker)
     gone, staying, _ = s.keepers
+    image = s.backup(staying)
     save_on_an_island(s, [s.origin, gone, staying], 5)
-    s.wipe(staying)
+    s.restore(staying, image if claimed else Disk())
     s.partition(island := [s.origin, gone])
     s.boot(staying)
     retire(s, island)
@@ -170,6 +172,24 @@ def test_a_hand_over_makes_up_for_the_lost_disk_of_a_keeper_that_stays(claimed):
     s.mend()
     s.wait(15)
     s.end(batches=5)
+
+
+@pytest.mark.parametrize("roll_call", ["is open", "has ended"])
+def test_keepers_with_replaced_disks_call_nothing_absent_that_the_origin_may_hand_over(roll_call):
+    s = Script(8)
+    save_on_an_island(s, [s.origin, *s.keepers], 2)
+    for host in (s.origin, *s.others[1:2] * (roll_call == "is open")):
+        host.crash()
+    for keeper in s.keepers:
+        s.wipe(keeper)
+        s.boot(keeper)
+    s.mend()
+    retire(s, [s.origin])
+    s.wait(8)
+    assert {s.put(s.feed, 2, s.others[0]) for _ in range(12)} == {"pending"}
+    s.boot(s.origin)
+    s.boot(s.others[1])
+    s.end(batches=2)
 
 
 def test_a_keeper_that_has_handed_over_is_no_bad_disk():

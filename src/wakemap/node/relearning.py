@@ -9,7 +9,7 @@ Sums cannot be parted by time, so a body that *heeds* a discard moves all its ro
    disk last made. Of any other it cannot tell what it has had back.
 3. No body heeds it before they are learned. Until then it is off the map, and takes batches.
 4. A stream that gets no batch is amended, even if it is closed.
-5. A row that its feed has held since before the command is only counted.
+5. A row that its feed has held since before the command is only counted, if that is dated.
 """
 
 import logging
@@ -62,9 +62,7 @@ class Relearning:
         now, cut = self._craft.real_now, self._note_cut()
         if not cut.generation or now < self._review_at:
             return []
-        if own := self._generations():
-            self._note_command(own)
-        behind = self._behind(own)
+        behind = self._behind(self._generations())
         if due := self._due(self._debts(behind)):
             self._learn(due[:_AT_ONCE])
             return []
@@ -80,7 +78,6 @@ class Relearning:
         """As it is to be folded."""
         if not (isinstance(batch, Delayed) and self._note_cut().generation):
             return batch
-        self._note_command(self._generations())
         return self._sifted(batch, batch.read_at)
 
     def heed(self, fines: Mapping[int, bytes]) -> tuple[int, list[bytes]]:
@@ -90,7 +87,7 @@ class Relearning:
         cut, self._giving = self._note_cut(), Given()
         if not cut.generation:
             return 0, []
-        self._note_command(own := self._generations())
+        own = self._generations()
         had = {stream: model.generation(fine) for stream, fine in fines.items() if fine}
         behind, given = self._behind(had), [*filter(None, map(self._retained.given, had))]
         alike = len(had) < 2 or (len({*had.values()}) == 1 and not given)  # Others cannot wait.
@@ -111,7 +108,7 @@ class Relearning:
         craft, cut = self._craft, self._retained.cut
         if not (generation := craft.roster.generation(craft.me)):
             return Cut()
-        if (news := (generation, craft.discarded_at)) != self._noted:
+        if (news := (generation, craft.discarded_at, craft.discard_is_dated)) != self._noted:
             self._noted, self._review_at = news, -inf
             self._amend_at = craft.real_now + _REVIEW_EVERY_S
             position = self._retained.first_after(self._is_later)
@@ -119,6 +116,7 @@ class Relearning:
                 self._later = {}
                 at = cut.at if generation == cut.generation else None
                 self._retained.put_cut(Cut(generation, position, at))
+            self._note_command()
         return self._retained.cut
 
     def _is_later(self, at: Moment) -> bool:
@@ -126,13 +124,11 @@ class Relearning:
         uptime_s = moments.place(at)
         return uptime_s is not None and uptime_s > self._craft.discarded_at
 
-    def _note_command(self, own: Mapping[int, int]) -> None:
-        """Once a body has heeded it, only this disk's date will do. The fleet's starts again with
-        every power cut, and would take the backlog of each."""
-        cut, told = self._retained.cut, self._craft.discarded_at
-        is_news = max(own.values(), default=0) < cut.generation
-        if told < self._command_at() or (is_news and self._command_at() == -inf):
-            self._retained.put_cut(structs.replace(cut, at=moments.moment(told)))
+    def _note_command(self) -> None:
+        """Never by a guess: rows that are only counted do not come back."""
+        told, known = self._craft.discarded_at, self._command_at()
+        if self._craft.discard_is_dated and (told < known or known == -inf):
+            self._retained.put_cut(structs.replace(self._retained.cut, at=moments.moment(told)))
 
     def _command_at(self) -> float:
         at = self._retained.cut.at

@@ -62,7 +62,7 @@ class Cut(Struct, frozen=True, array_like=True):
     position: int = 0
     """The rows from here on came after the command."""
     at: Moment | None = None
-    """Of the command, if this disk had it as news. It errs late."""
+    """Of the command, if anything has dated it."""
 
 
 class Given(Struct, frozen=True, array_like=True):

@@ -53,6 +53,12 @@ class Face(Part):
         return self._codec.discards.at(self.roster.name(self.me), self.roster.generation(self.me))
 
     @property
+    def discard_is_dated(self) -> bool:
+        """Whether that is the command's time, and not only when some craft heard or booted."""
+        discard = self.roster.name(self.me), self.roster.generation(self.me)
+        return discard in self._codec.discards.dated
+
+    @property
     def changes(self) -> int:
         """How often the summaries or the roster have changed in this boot."""
         return self._replica.changes

@@ -66,6 +66,8 @@ class Truth:
     """By generation, those that it was told."""
     real: dict[bytes, Folded] = field(default_factory=lambda: {b"": Folded(b"", b"")})
     """By the toy's fine body."""
+    undated: bool = False
+    """It has folded a backlog since that command, with no date for it. That is learned."""
     sent_at: dict[int, float] = field(default_factory=dict)
     measured: dict[int, _Measured] = field(default_factory=dict)
     """By call."""
@@ -132,7 +134,7 @@ class _LearningHost(Host):
         if not (generation := craft.face.roster.generation(self.me)):
             return -inf
         date, dates = craft.face.discarded_at, self._truth.dates.setdefault(generation, [])
-        if date < self._truth.commands[generation - 1]:
+        if date < self._truth.commands[generation - 1] - 0.001:  # No age is less.
             raise Violation(f"{self} dates discard {generation} too early")
         dates += [date] * (date not in dates)
         return date
@@ -144,6 +146,8 @@ class _LearningHost(Host):
         if fold.rows:
             call = cast(Checker, self._observer).calls[toy.calls(folded.fine)[-1]]
             batch = truth.batch(call, self._clock.now, self.disk, self._date(craft))
+            heard = craft.face.roster.generation(self.me) == len(truth.commands) > 0
+            truth.undated |= truth.has_backlog and heard and not craft.face.discard_is_dated
         absorbed = {key: truth.real[fine].fine for key, fine in fold.absorbed.items()}
         if real := self._learners.fold(batch, fold.stream, *truth.real[fold.fine], absorbed):
             folded = folded if batch else toy.amended(fold.fine, len(truth.real))
@@ -200,7 +204,7 @@ class Discarding(Storm):
         self.faults["late discard" if in_reach is None else "discard"] += 1
         truth.commands.append(self._clock.now)
         running = {host.disk for host in fleet.hosts if host.me == _FAULTY}
-        truth.sure_from, truth.disks = inf, running
+        truth.sure_from, truth.disks, truth.undated = inf, running, False
         fleet.discard(_FAULTY)
         self.tell(told, dated=True)
         if in_reach is not None:
@@ -219,7 +223,7 @@ class Discarding(Storm):
     def tell(self, told: Host, dated: bool) -> None:
         """As `keys` does, or a bundle."""
         signed, now = toy.sign_roster(self.fleet.roster), self._clock.now
-        ages_ms = [int(1000 * (now - at)) for at in self.truth.commands[-1:] if dated]
+        ages_ms = [int(1000 * (now - at)) or 1 for at in self.truth.commands[-1:] if dated]
         told.step(lambda craft: craft.offer_roster(signed, tuple(ages_ms)))
 
     def _heal(self) -> None:
@@ -233,8 +237,7 @@ class Discarding(Storm):
         counted = (truth.measured.get(call.id) for call, _ in self.fleet.checker.counted.values())
         good = [each for each in counted if each and each.lane == generation]
         mapped, lanes = self._on_the_map(generation)
-        undated = truth.has_backlog and len(truth.disks) > 1  # Such a backlog is learned.
-        if not undated and (lanes - {generation} or mapped > len(good) * truth.rows):
+        if not truth.undated and (lanes - {generation} or mapped > len(good) * truth.rows):
             raise Violation(f"back or doubled: {mapped} rows on lanes {lanes} of {generation}")
         if _FAULTY in self.fleet.roster.retired:
             return

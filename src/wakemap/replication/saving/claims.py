@@ -17,7 +17,8 @@ one craft whose disk is stuck: if that restarts before it can write, it is a bad
 
 A claim skips retired craft. If those alone could have taken a term further, and no disk of the
 origin would show it, the term is *barred*. The claim then publishes its best copy as it is, and
-opens no term, so that what they hand over can still follow. `models/hand_over.pml` checks that.
+opens no term, so that what they hand over can still follow. Until a retired origin has, a keeper
+whose disk was replaced is as good as skipped. `models/hand_over.pml` checks that.
 """
 
 from collections import defaultdict
@@ -66,6 +67,8 @@ class _Claim:
     terms: dict[int, Term] = field(default_factory=dict)
     resigned: dict[int, int] = field(default_factory=dict)
     """By keeper, the last epoch that it has resigned from with nothing better than `best`."""
+    may_lack: set[int] = field(default_factory=set)
+    """Those of them that may have lost what only the stream's craft can hand over."""
     bid: Bid | None = None
     bid_after: float = -inf
     votes: set[int] = field(default_factory=set)
@@ -135,6 +138,8 @@ class Claims(Part):
         """Whether one of these is, or any that its claim must get past."""
         claim, own = self._claims.get(stream), owner(stream) == self._members.me
         retired = self._members.roster.retired
+        if claim and owner(stream) in self._members.roster.handing_over:
+            retired |= claim.may_lack
         awaited = self._roll.unasked if own else retired
         restored = round_of(stream) < self._ledger.state.era
         if restored and owner(stream) in self._members.roster.handing_over:
@@ -189,6 +194,7 @@ class Claims(Part):
         elif any(craft in term.keepers for term in terms):
             if reply.better and reply.better.key == claim.stream and reply.has > self._has(claim):
                 self._consider(claim, self._codec.read_summary(reply.better))
+            (claim.may_lack.add if reply.may_lack else claim.may_lack.discard)(craft)
             if reply.has <= self._has(claim):
                 claim.resigned[craft] = max(reply.epoch, claim.resigned.get(craft, 0))
 

@@ -5,8 +5,8 @@
 2. It is an *heir*: it takes what a retired craft hands over (see `bequest`), until the roster
    shuts that craft out. The holders that stay may have lost their disks, or lose them next.
 3. It takes a tail only from a quorum of its keepers, as any save does.
-4. With one more bad disk, a keeper may have opened a term for a retired craft that went on saving
-   out of reach. Such a term never takes a batch, so the longer history goes on in it.
+4. If a keeper's disk is an image, a term may have been opened for a retired craft that went on
+   saving out of reach. Such a term never takes a batch, so the longer history goes on in it.
 """
 
 from collections.abc import Mapping

@@ -35,6 +35,7 @@ from wakemap.replication.state.registers import (
     Summary,
     Tail,
     Vote,
+    Whole,
 )
 from wakemap.replication.state.streams import owner
 
@@ -125,8 +126,7 @@ class Keeper(Part):
             self._reply(address, wire.Kept(stream, epoch, n))
             return False
         if epoch < (lowest := self._lowest_epoch(stream)):
-            has = newest.worth if newest else NOTHING
-            self._reply(address, wire.Note(Resignation(stream, lowest - 1, has)))
+            self._reply(address, wire.Note(self._resignation(stream, lowest, newest)))
             return False
         return newest is None or (epoch, n) >= newest.version
 
@@ -200,13 +200,20 @@ class Keeper(Part):
             self._dismissed_at[stream] = self._io.now
         newest = self._newest(stream)
         if newest is None:
-            return Resignation(stream, lowest - 1, NOTHING)
+            return self._resignation(stream, lowest, None)
         # A later term reaches the asker by gossip. On a card, the copy would go to every craft.
         needed = (
             newest.worth > dismissal.has and self._replica.version(stream)[0] <= dismissal.epoch
         )
         better = self._codec.whole(newest) if needed else None
-        return Resignation(stream, lowest - 1, newest.worth, better)
+        return self._resignation(stream, lowest, newest, better)
+
+    def _resignation(
+        self, stream: int, lowest: int, newest: Summary | None, better: Whole | None = None
+    ) -> Resignation:
+        state, has = self._ledger.state, newest.worth if newest else NOTHING
+        may_lack = state.in_doubt or owner(stream) in state.unasked
+        return Resignation(stream, lowest - 1, has, better, may_lack=may_lack)
 
     def _vote(self, bid: Bid) -> Vote | None:
         stream, bids = bid.stream, self._ledger.bids
@@ -279,5 +286,5 @@ class Keeper(Part):
             if lowest > (newest.epoch if newest else 0) and (
                 not retired or stream in self._unpublished
             ):
-                notes.append(Resignation(stream, lowest - 1, newest.worth if newest else NOTHING))
+                notes.append(self._resignation(stream, lowest, newest))
         return notes

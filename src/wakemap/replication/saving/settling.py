@@ -84,11 +84,11 @@ class Settling(Part):
         for summary, as_keeper in (*own, *((held, True) for _, held in ledger.kept.values())):
             if not summary or not summary.n or summary.exact is None:
                 continue
+            batch = summary.key, summary.n  # Also once it is settled, as it may yet be amended.
+            quiet = self._quiet[batch] = before.get(batch) or _Quiet(self._io.now, self._flowed_s)
             entry = self._replica.entries.get(summary.key)
             if entry and (entry.epoch, entry.mark) > (summary.epoch, 2 * summary.n):
                 continue
-            batch = summary.key, summary.n
-            quiet = self._quiet[batch] = before.get(batch) or _Quiet(self._io.now, self._flowed_s)
             published = self._replica.version(summary.key) == summary.version
             if published and self._is_due(summary, quiet, as_keeper):
                 self._replica.offer(summary.settle())

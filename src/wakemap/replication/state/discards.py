@@ -33,8 +33,10 @@ class Discards:
         return self._at.get((name, generation), self._clock())
 
     def ages_ms(self, roster: Roster) -> tuple[int, ...]:
+        """0 for one that is not dated."""
         now = self._clock()
-        return tuple(max(int(1000 * (now - self.at(*each))), 0) for each in _listed(roster))
+        ages_ms = ((each, int(1000 * (now - self.at(*each)))) for each in _listed(roster))
+        return tuple(max(age_ms, 1) * (each in self.dated) for each, age_ms in ages_ms)
 
     def note(self, roster: Roster, ages_ms: tuple[int, ...] = ()) -> None:
         """A discard of which nothing tells the time is taken to be new."""
@@ -43,7 +45,7 @@ class Discards:
             placed = self._place(moment) if moment else None
             times = self.at(*each), self._clock() - _SURE * age_ms / 1000, placed
             self._at[each] = min(at for at in times if at is not None)
-            if ages_ms or placed is not None:
+            if age_ms or placed is not None:
                 self.dated.add(each)
 
 

@@ -253,6 +253,8 @@ class Resignation(_Note, frozen=True, tag=1):
     """Its copy, if that is better than the asker's."""
     written: bool = True
     """False if its disk is stuck, so that a restart would forget this."""
+    may_lack: bool = False
+    """Its disk was replaced, and the stream's craft has not answered its roll call since."""
 
 
 class Bid(_Note, frozen=True, tag=2):
