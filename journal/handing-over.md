@@ -51,7 +51,8 @@ It publishes the best copy that it has found, in the old term, and no more.
 | The origin | If its roll call skipped one of them, until that one is shut out | It saves in a new stream |
 
 Every later term thus had its witnesses, so any craft may say `absent` from it, and the simulation again demands that no later term is
-ever shorter. The longer history is still put into a keeper's term, for when a third disk is bad.
+ever shorter. Until a retired origin has handed over, [a keeper whose disk was replaced](bug-retired-craft-doubles-after-restore.md) counts as skipped too.
+The longer history is still put into a keeper's term, for a disk that is an image, and cannot tell.
 
 `tests/replication/models/hand_over.pml` has these rules, in 1.4 million states. It found a hole in my first form, which counted only the
 keepers that had yet to hand over: one that had done so with a tail, and one that had not, made a quorum after the claim. With two
@@ -67,6 +68,8 @@ is sold with any other is a bad disk for that batch.
 - *One heir is enough, since its neighbours copy it.* On an island it had none, and its loss took 1,000 rows. The command now
   counts three, by name.
 - *What a keeper holds is on its disk.* Two handed over a tail that one had not yet synced, and its origin said saved: one storm of 1,000.
+- *A retired craft knows three that stay.* After a power cut it knew only its seeds, and was never shut out. An heir now names its neighbours.
+- *A tail that is published needs no hand-over.* Its keeper had missed the news, and held the only fine body: one storm of 800.
 - *Any tail is worth sending.* One with a single retired keeper is never accepted, so its craft never finished: 2 real
   runs of 6, and 7 storms of 120.
 
@@ -97,6 +100,4 @@ roster itself. `test_a_power_cut_at_any_call_of_the_command_loses_nothing`, in `
   return. Waiting for them would let every craft's `version` grow for good once two craft have sunk.
 - A craft that has lost its disk answers reads without what only retired craft hold. If they never hand over, that stream stays open, and its
   rounds unfinished, until `retire --stolen`.
-- A retired craft that boots with no checkpoint knows only its seeds. With under three among those that stay, its batches are counted, but it is
-  never shut out by itself.
 - A command of release 0.5.0 shuts craft out without a hand-over, so the administrator's machine is upgraded first.

@@ -45,9 +45,11 @@ put 3,000 of 3,000 bad rows back. So rows from before a reboot without NTP still
 A live feed says how long it has held each row, and a row from before the command is only counted. The ages are retained too, since a
 backlog may drain before its craft hears, beside a second feed that has none.
 
-The fleet's age of a discard is only a least age: after a power cut it starts again from 0. By that date, a discard of last year would
-take the backlog of every outage. So a craft trusts only the date that it noted while the discard was still news to its own streams.
-If a lost disk or a reboot has taken that, the backlog is learned: a second `discard` mends that mistake, and nothing mends the other.
+After a power cut, the fleet's age of a discard starts again from 0. By that date, a discard of last year would take the backlog of every outage. My
+first rule trusted the date while the discard was news to the craft's streams, and [that took a good backlog too](bug-good-backlog-never-comes-back.md).
+Now only a date that has come from the command by running clocks, or steered ones, takes a backlog, which the age's last bit tells.
+Clearing it for a roster from the ledger was not enough: the checkpoint has ages too.
+Without one the backlog is learned: a second `discard` mends that mistake, and nothing mends the other.
 
 ## No late discard is always exact
 
@@ -79,6 +81,9 @@ cannot save unheard, which is one rule for all three (`admin/discarding.py`).
 | Is out of reach, with at most one other | Goes on. A save takes two keepers, and one of them would tell it |
 | Is retired, or no craft is known to run | Goes on |
 | Otherwise | Refuses, and prints the same command with `--late` |
+
+My first form ended its wait as soon as at most two craft were unheard, and took the discarded one for absent if its heartbeat was merely among the
+last. A cut right after the command then took the later rows, in half the runs of a test. It now awaits the card of any craft that is not silent.
 
 `status` would not do for this, since it calls a craft reachable for 8 s after a cut.
 

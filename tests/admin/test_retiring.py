@@ -26,11 +26,8 @@ def run(*arguments):
 
 @pytest.fixture
 def split(make_fleet):
-    return with_an_island(make_fleet(6, cuttable=True))
-
-
-def with_an_island(fleet):
     """The first three craft of six are an island, and have saved five rows there."""
+    fleet = make_fleet(6, cuttable=True)
     fleet.partition([range(3), range(3, 6)])
     eventually(lambda: len(Caller(fleet.running).status()["unreachable"]) == 3)
     Caller(fleet.running).save(rows(5))
@@ -92,13 +89,8 @@ def test_a_command_that_is_cut_short_is_finished_by_keys(split, monkeypatch):
 
 
 @pytest.mark.parametrize("calls", [1, 4, 7])
-def test_a_power_cut_at_any_call_of_the_command_loses_nothing(make_fleet, monkeypatch, calls):
-    """A retired craft finds its heirs by the cards in its checkpoint, or among its seeds."""
-    fleet = make_fleet(6, cuttable=True)
-    eventually(lambda: not any(Caller(fleet.running, c).status()["unreachable"] for c in range(3)))
-    split, attempts, left = with_an_island(fleet), Calls.attempts, [calls]
-    checkpoints = [split.folder / "data" / name / "checkpoint" for name in ISLAND]
-    eventually(lambda: all(path.exists() for path in checkpoints), within_s=40)
+def test_a_power_cut_at_any_call_of_the_command_loses_nothing(split, monkeypatch, calls):
+    attempts, left = Calls.attempts, [calls]
 
     async def until_the_power_goes(self, *arguments, **decree):
         replies = await attempts(self, *arguments, **decree)

@@ -414,3 +414,13 @@ def test_a_discard_that_nothing_has_dated_takes_no_backlog():
     origin.hear(20.5)
     origin.fold(held(BAD, 15), OLD)
     assert (origin.on_the_map(), origin.counted()) == (20, 41)
+
+
+@pytest.mark.xfail(reason="without a date, a bad backlog looks like a good one", strict=True)
+def test_a_discard_that_nothing_has_dated_takes_a_bad_backlog():
+    origin = Origin()
+    origin.craft.real_now = 100
+    origin.hear(100, dated=False)
+    for second in range(20):
+        origin.fold(held(BAD, second), OLD)
+    assert origin.on_the_map() == 0

@@ -36,6 +36,17 @@ def test_a_discard_without_a_date_gets_none_from_its_neighbour_in_the_roster():
     assert second.dated == {("b", 1)}
 
 
+def test_an_age_that_has_lain_on_a_disk_is_passed_on_but_is_no_longer_exact():
+    roster = Roster(2, ("a",), discards={"a": 1})
+    first, second, third = Discards(), Discards(), Discards()
+    first.note(roster, (7001,))
+    second.note(roster, first.ages_ms(roster))
+    first.on_restored(roster)
+    third.note(roster, first.ages_ms(roster))
+    assert (second.exact, third.exact) == ({("a", 1)}, set())
+    assert third.at("a", 1) == pytest.approx(-7, abs=0.01)
+
+
 def test_a_fast_clock_does_not_date_a_discard_too_early_after_a_month():
     month_s, roster = 30 * 86_400, Roster(2, ("a",), discards={"a": 1})
     discards = Discards(lambda: month_s)

@@ -1,5 +1,7 @@
 """A retirement loses nothing that any craft still has, however late that craft hears of it."""
 
+import dataclasses
+
 import pytest
 from msgspec.structs import replace
 from replication.script import GOSSIP, Script
@@ -81,6 +83,17 @@ def test_the_origin_alone_hands_over_after_a_power_cut():
     s.wait(0.01)
     power_cut(s)
     end_finely(s, batches=3)
+
+
+def test_a_retired_craft_that_knows_one_address_finds_three_heirs():
+    s = Script(8)
+    s.origin.crash()
+    retire(s, [s.origin])
+    s.wait(3)
+    s.origin.disk.checkpoint = []
+    s.origin.settings = dataclasses.replace(s.origin.settings, seeds=[s.others[0].address])
+    s.origin.boot()
+    assert s.clock.run_until(lambda: heirs_of(s, s.origin) >= 3, 20)
 
 
 def test_busy_craft_that_are_retired_through_another_lose_nothing():

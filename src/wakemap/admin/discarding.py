@@ -30,7 +30,8 @@ class Discarding:
         self._calls = Calls(authority.own_key(), authority.ca)
         self._answered = {craft for craft in authority.reached.values() if craft is not None}
         everybody = range(len(authority.roster().names) if authority.reached else 0)
-        self._in_reach = set(everybody) - authority.silent | self._answered
+        self._not_silent = set(everybody) - authority.silent | self._answered
+        self._in_reach = set(self._not_silent)
 
     def out_of_reach(self) -> set[int]:
         """Those that may be saving beyond a cut. A silence takes seconds to show, so a craft is in
@@ -50,14 +51,18 @@ class Discarding:
         return self._await(in_doubt)
 
     def unheard(self) -> set[int]:
-        """After the command: those that have not confirmed it, and may be saving."""
+        """After the command: those that have not confirmed it, and may be saving.
+
+        It also waits for one whose news has merely not come yet, lest a cut follow at once.
+        """
         roster, heard = self._authority.roster(), set[int]()
 
         def in_doubt(told: Iterable[Reply], _: float) -> set[int]:
             heard.update(c for its in told for c, n in its.discarded if n >= roster.generation(c))
-            return (self._crafts & self._in_reach) - roster.retired - heard
+            return (self._crafts & self._not_silent) - roster.retired - heard
 
-        return self._await(in_doubt) | may_save_unheard(roster, self._crafts, self._in_reach)
+        lost = self._await(in_doubt) & self._in_reach
+        return lost | may_save_unheard(roster, self._crafts, self._in_reach) - heard
 
     def _await(self, in_doubt: Callable[[Iterable[Reply], float], set[int]]) -> set[int]:
         until, left = time.monotonic() + PATIENCE_S, in_doubt((), 0.0)

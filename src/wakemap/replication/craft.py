@@ -149,6 +149,7 @@ class Craft:
         if trial.is_open:
             trial.hold(found)
         self.estate.restore()
+        codec.discards.on_restored(members.roster)
         io.before_commit = heard.ride
         self._chores_at = self._calm_chores_at = self._stirred_at = io.now
         self._callers = 0

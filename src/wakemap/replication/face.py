@@ -56,7 +56,7 @@ class Face(Part):
     def discard_is_dated(self) -> bool:
         """Whether that is the command's time, and not only when some craft heard or booted."""
         discard = self.roster.name(self.me), self.roster.generation(self.me)
-        return discard in self._codec.discards.dated
+        return discard in self._codec.discards.exact
 
     @property
     def changes(self) -> int:

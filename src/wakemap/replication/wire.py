@@ -9,7 +9,15 @@ from typing import Annotated
 
 from msgspec import Meta, Struct, msgpack
 
-from wakemap.replication.state.registers import Advance, Epoch, Question, Reply, Serial, Whole
+from wakemap.replication.state.registers import (
+    Address,
+    Advance,
+    Epoch,
+    Question,
+    Reply,
+    Serial,
+    Whole,
+)
 from wakemap.replication.state.streams import Count, Stream
 
 VERSION = 5
@@ -159,6 +167,8 @@ class Receipt(_Message, tag=31):
     checksum: Serial
     has: Count | None
     """How many of its bytes. None once that, or something better, is on disk."""
+    others: Annotated[tuple[Address, ...], Meta(max_length=3)] = ()
+    """With the last: where more heirs are."""
 
 
 Message = (

@@ -223,7 +223,7 @@ class Discarding(Storm):
     def tell(self, told: Host, dated: bool) -> None:
         """As `keys` does, or a bundle."""
         signed, now = toy.sign_roster(self.fleet.roster), self._clock.now
-        ages_ms = [int(1000 * (now - at)) or 1 for at in self.truth.commands[-1:] if dated]
+        ages_ms = [int(1000 * (now - at)) | 1 for at in self.truth.commands[-1:] if dated]
         told.step(lambda craft: craft.offer_roster(signed, tuple(ages_ms)))
 
     def _heal(self) -> None:

@@ -2,7 +2,8 @@
 
 It begins whenever it hears of its retirement, be that a year late, and goes on through any boots.
 It sends each of three *heirs* (see `estate`) the roster, each summary that they lack, and last its
-own id. It is told nothing but how many bytes have come, so it sends them a datagram at a time.
+own id. It is told only how many bytes have come, so it sends them a datagram at a time, and at the
+end where more heirs are.
 """
 
 import zlib
@@ -29,7 +30,7 @@ _RETRY_S = 0.3, 3.0
 _GIVE_UP_S = 10.0
 _SEEK_EVERY_S = 0.5
 _SWEEP_S = 10.0  # Every address is tried within this, so a heal is found in time to agree.
-_MOST_ON_AIR = 64
+_MOST_NEARBY = 64
 
 
 class Item(NamedTuple):
@@ -51,7 +52,8 @@ class Bequeathing(Part):
     def __init__(self, shared: Shared, seeds: Sequence[str]) -> None:
         super().__init__(shared)
         self._seeds = seeds
-        self._on_air: dict[str, None] = {}
+        self._nearby: dict[str, None] = {}
+        """Addresses that it hears on the radio, or that heirs have named."""
         self._heirs: dict[int, _Heir] = {}
         self._items: dict[int, Item] = {}
         """By checksum, in the order of sending."""
@@ -95,7 +97,7 @@ class Bequeathing(Part):
 
     def heard(self, source: str) -> None:
         """A neighbour on the radio, whose frames it may no longer read."""
-        remember(self._on_air, wire.ON_AIR + source, None, _MOST_ON_AIR)
+        remember(self._nearby, wire.ON_AIR + source, None, _MOST_NEARBY)
 
     def tick(self) -> None:
         if self._members.me not in self._members.roster.handing_over:
@@ -135,7 +137,7 @@ class Bequeathing(Part):
         cards = (
             card for c, card in sorted(self._members.cards.items()) if c in self._members.others
         )
-        listed = (*self._on_air, *(card.presence.address for card in cards), *self._seeds)
+        listed = (*self._nearby, *(card.presence.address for card in cards), *self._seeds)
         addresses = [
             address for address in dict.fromkeys(listed) if address and address not in known
         ]
@@ -161,6 +163,8 @@ class Bequeathing(Part):
         checksum, has, now = receipt.checksum, receipt.has, self._io.now
         if checksum not in self._items or craft in self._members.roster.retired:
             return
+        for other in receipt.others:
+            remember(self._nearby, other, None, _MOST_NEARBY)
         heir = self._heirs.setdefault(craft, _Heir(address, now, now))
         heir.address, heir.answered_at, before = address, now, heir.has.get(checksum, -1)
         if before is None or before == has:

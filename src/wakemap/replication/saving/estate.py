@@ -24,6 +24,7 @@ from wakemap.replication.state.streams import owner
 
 _RECORD = "estate/"
 _REVIEW_EVERY_S = 2.0  # It reads every summary. Meanwhile their holders have them.
+_TOLD_OF = 3
 _MOST_AT_ONCE = 64  # Only a bound on memory: a bequest that is forgotten starts again.
 
 
@@ -110,12 +111,18 @@ class Estate(Part):
         held = self._replica.summaries.get(part.key)
         if part.key == craft:
             self.take(craft, part, False)
-        elif self._lacks(craft, bequest):
+            return wire.Receipt(bequest.checksum, None, self._neighbours())
+        if self._lacks(craft, bequest):
             return wire.Receipt(bequest.checksum, self._gather(craft, bequest))
         elif held and self._is_left(held) and held != self._durable.get(part.key):
             self.review()
             return wire.Receipt(bequest.checksum, bequest.size)
         return wire.Receipt(bequest.checksum, None)
+
+    def _neighbours(self) -> tuple[str, ...]:
+        """A craft that has been away may know the addresses of too few that stay."""
+        cards = filter(None, map(self._members.cards.get, sorted(self._peers.up)))
+        return tuple(filter(None, (card.presence.address for card in cards)))[:_TOLD_OF]
 
     def _lacks(self, craft: int, bequest: wire.Bequest) -> bool:
         part, retired = bequest.part, self._members.roster.retired

@@ -28,15 +28,25 @@ class Discards:
         self._at: dict[tuple[str, int], float] = {}
         self.dated: set[tuple[str, int]] = set()
         """Those of which something has told the time."""
+        self.exact: set[tuple[str, int]] = set()
+        """Those whose age leaves out no time for which its holders were off."""
 
     def at(self, name: str, generation: int) -> float:
         return self._at.get((name, generation), self._clock())
 
     def ages_ms(self, roster: Roster) -> tuple[int, ...]:
-        """0 for one that is not dated."""
-        now = self._clock()
-        ages_ms = ((each, int(1000 * (now - self.at(*each)))) for each in _listed(roster))
-        return tuple(max(age_ms, 1) * (each in self.dated) for each, age_ms in ages_ms)
+        """0 for one that is not dated, and odd for one that is exact."""
+
+        def age_ms(each: tuple[str, int]) -> int:
+            ms = int(1000 * (self._clock() - self.at(*each)))
+            return max(ms - 1, 0) | 1 if each in self.exact else max(ms, 0) & ~1
+
+        return tuple(age_ms(each) * (each in self.dated) for each in _listed(roster))
+
+    def on_restored(self, roster: Roster) -> None:
+        """All ages so far were read from the disk."""
+        self.exact.clear()
+        self.note(roster)
 
     def note(self, roster: Roster, ages_ms: tuple[int, ...] = ()) -> None:
         """A discard of which nothing tells the time is taken to be new."""
@@ -47,6 +57,8 @@ class Discards:
             self._at[each] = min(at for at in times if at is not None)
             if age_ms or placed is not None:
                 self.dated.add(each)
+            if age_ms & 1 or placed is not None:
+                self.exact.add(each)
 
 
 def _listed(roster: Roster) -> list[tuple[str, int]]:

@@ -40,6 +40,7 @@ Epoch = Annotated[int, Meta(ge=0, lt=_EPOCHS)]
 Serial = Annotated[int, Meta(ge=0, lt=1 << 32)]
 Keepers = Annotated[tuple[CraftId, ...], Meta(min_length=2, max_length=3)]
 Voters = Annotated[tuple[CraftId, ...], Meta(min_length=2, max_length=64)]
+Address = Annotated[str, Meta(pattern=r"^([0-9a-f.:\[\]]{3,47}:[0-9]{1,5})?$")]
 Version = tuple[int, int]
 EMPTY = 0, 0
 """The version of a new stream."""
@@ -449,7 +450,7 @@ Pinned = (
 
 
 class Presence(Struct, frozen=True, array_like=True):
-    address: Annotated[str, Meta(pattern=r"^([0-9a-f.:\[\]]{3,47}:[0-9]{1,5})?$")]
+    address: Address
     """Empty if it has only a radio."""
     machine: Serial
     listed: Serial = 0
