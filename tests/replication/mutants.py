@@ -775,12 +775,6 @@ MUTANTS = {
         "False",
         restores.test_a_craft_that_the_copies_did_not_list_is_no_witness_against_their_history,
     ),
-    "a restored fleet opens no term for a craft that may hand over": Mutant(
-        Claims.is_barred,
-        "restored and ",
-        "False and ",
-        restores.test_a_batch_that_a_retired_craft_may_bring_to_a_restored_fleet_is_not_absent,
-    ),
     "one unwritten reply at most": Mutant(
         Claims._takes_its_word,
         "claim.unwritten is None and ",

@@ -360,6 +360,26 @@ def test_keepers_that_return_late_bring_a_stream_that_its_origin_has_forgotten()
     assert s.counted(s.others[-1]) == 49
 
 
+@pytest.mark.parametrize(
+    "shut_out",
+    [True, pytest.param(False, marks=pytest.mark.xfail(reason="they may return", strict=True))],
+)
+def test_a_lost_disks_stream_is_finished_though_two_of_its_keepers_have_sunk(shut_out):
+    s = Script(8)
+    s.wipe(s.origin)
+    for host in (sunk := s.keepers[:2]):
+        s.destroy(host)
+    retire(s, sunk)
+    s.boot(s.origin)
+    assert s.ready(s.origin, 15)
+    s.save(s.origin, within_s=15)
+    retire(s, sunk, stolen=shut_out)
+    for _ in range(20):
+        s.save(s.origin, within_s=15)
+        s.wait(3)
+    assert s.origin.craft.replica.absorbed[s.origin.me].before
+
+
 def test_an_origin_that_lost_its_disk_publishes_the_tail_of_its_one_keeper_that_stays():
     s = Script(8)
     sunk = s.keepers[:2]

@@ -43,7 +43,7 @@ from wakemap.replication.state.registers import (
     Vote,
     epoch_after,
 )
-from wakemap.replication.state.streams import owner, round_of
+from wakemap.replication.state.streams import owner
 
 NOTHING = 0, 0, False
 """The worth of no copy at all."""
@@ -141,9 +141,6 @@ class Claims(Part):
         if claim and owner(stream) in self._members.roster.handing_over:
             retired |= claim.may_lack
         awaited = self._roll.unasked if own else retired
-        restored = round_of(stream) < self._ledger.state.era
-        if restored and owner(stream) in self._members.roster.handing_over:
-            return True  # Its keepers' disks are copies, and its own may have more.
         return any(
             term.epoch != self._written.get(stream)
             and could_go_on(term, retired)
