@@ -12,3 +12,4 @@ We first went by the ledger's own files. Another independent model showed that `
 **Tests.** `tests/node/test_place.py`.
 
 The script for an upgrade from 0.2.0 then showed that a migration's own commit made the ledger seem behind its folder, so upgraded craft saved nothing. The names are now taken from before the opening.
+It also showed an older fault: a crashed craft of 0.2.0 has written only to SQLite's log, so its installed database looked put back. The log now counts.

@@ -11,7 +11,7 @@ from calls import Caller, eventually, rows
 from msgspec import msgpack
 
 from wakemap.lab.launcher import LocalFleet
-from wakemap.node.storage.place import RECORD, PlacedStore
+from wakemap.node.storage.place import RECORD, Place, PlacedStore
 from wakemap.node.storage.store import Store
 
 
@@ -113,6 +113,16 @@ def test_a_ledger_that_is_migrated_as_it_opens_is_no_copy(tmp_path, monkeypatch)
         with Store(tmp_path, "fleet/0") as store:
             store.commit({"state": b"used", "floor/1": msgpack.encode(None)})
     assert not any(boot(tmp_path) for _ in range(2))
+
+
+def test_an_installed_ledger_of_which_only_sqlites_log_was_written_is_no_copy(tmp_path):
+    (tmp_path / "made").touch()
+    time.sleep(0.02)
+    shutil.copy2(tmp_path / "made", tmp_path / "ledger.db")
+    records = {"state": b"used", "last": b"stream"}
+    assert Place(tmp_path).is_copy(records)
+    (tmp_path / "ledger.db-wal").write_bytes(b"commits")
+    assert not Place(tmp_path).is_copy(records)
 
 
 def test_a_provisioned_folder_may_be_copied_before_its_first_boot(tmp_path):

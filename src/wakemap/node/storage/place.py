@@ -92,7 +92,8 @@ class Place:
 
     def _was_put_back(self) -> bool:
         """With its times: the files were last written before they were born."""
-        files = [file for name, file in self._found.items() if _is_ledger(name)]
+        found = self._found.items()  # A crash of 0.2.0 may have left all that it wrote in the log.
+        files = [file for name, file in found if _is_ledger(name) or name == "ledger.db-wal"]
         return bool(files) and all(file.written_ns < file.born_ns for file in files)
 
     def _differs(self, stamps: Mapping[str, _File]) -> bool:
