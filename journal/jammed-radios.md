@@ -72,6 +72,7 @@ A new fleet of 300 at 15% loss sends mostly wholes for half a minute. We gave ea
 | | Before | Now |
 |---|---|---|
 | The heal at 500 kbit/s, two seeds | Over 75 s | 28 and 32 s |
+| The empty disk, just after a boot | Over 180 s | 33 s |
 | At 1 Mbit/s | 21 s | 15 s |
 | A power cut, without collisions | 16 s | 11 s, before the last changes |
 

@@ -68,3 +68,5 @@ and to the fleet's finishing of the partition's streams. The model is also harsh
 ## What it costs
 
 On a narrow radio that is in use, a dead keeper is given up after 2.8 s, not 0.7, and a link is checked every 12 s, not 3. In a backlog, fresh batches wait for the older wholes, by up to 32 batches. A whole is up to a tenth longer.
+
+On fast links little changed. Among 300 craft the busiest sends 55.6 kbit/s, not 54.8; freshness p99 is 0.93 s, not 0.94; and a split heals in 1.0 s, not 1.5.
