@@ -14,7 +14,7 @@ from wakemap.lab.chaos.scenarios import FEWEST_CRAFT, SCENARIOS
 from wakemap.lab.chaos.trial import Plan
 
 PLAN = Plan(30, restarts=60)
-ON_RADIOS = "bridged", "lost-origin", "retire", "bad-disks-in-power-cut", "mix"
+ON_RADIOS = "bridged", "sunk-origin", "retire", "bad-disks-in-power-cut", "mix"
 RADIOS = replace(PLAN, range_km=5, loss=0.02)
 LONG = {name: (name, PLAN) for name in reversed(SCENARIOS)}  # The longest are last.
 LONG |= {f"{name}-on-radios": (name, RADIOS) for name in ON_RADIOS}

@@ -111,6 +111,7 @@ class Restores(Storm):
                 fleet.restore_files(host, random.choice(self._backups[host.me] or [Disk()]))
             self._rage(random.uniform(3, 10))
             self._heal()
+        self._await_era()
 
     def _await_era(self) -> None:
         fleet = self.fleet

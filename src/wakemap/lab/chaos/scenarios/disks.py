@@ -163,9 +163,7 @@ async def slow_disk(stage: Stage) -> None:
     await stage.restart(craft)
 
 
-@scenario(Means.network)
-async def lost_origin(stage: Stage) -> None:
-    """An origin and a keeper are lost for good straight after a reply. One disk has the batch."""
+async def _lose_origin(stage: Stage) -> list[int]:
     origin = stage.living[0]
     extra = stage.trial.extra_sensor(origin)
     holders = [origin, *(await _keepers(stage, extra))[:2]]
@@ -176,4 +174,16 @@ async def lost_origin(stage: Stage) -> None:
     await stage.cut([], "heal")
     await stage.restart(holders[2:])
     await stage.heal()
-    stage.mark("stranded", holders[2:])
+    return holders
+
+
+@scenario(Means.network)
+async def lost_origin(stage: Stage) -> None:
+    """An origin and a keeper are lost for good straight after a reply. One disk has the batch."""
+    stage.mark("stranded", (await _lose_origin(stage))[2:])
+
+
+@scenario(Means.network)
+async def sunk_origin(stage: Stage) -> None:
+    """As lost-origin, and the two are then retired. No batch may stay in doubt."""
+    await stage.administer("retire", *stage.trial.witness.names((await _lose_origin(stage))[:2]))
