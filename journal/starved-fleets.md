@@ -97,4 +97,4 @@ In the last two rows the sensors also send their 6,400 queued batches after the 
 
 **The price** is throughput under starvation: the queued batches took 558 s to save, and 300 s in the row before. A craft that other programs crowd out
 twelve to one also saves less often than it could. With fewer than twelve runnable programs to a core, the second condition is seldom met.
-The tests are in `tests/node/test_crowding.py`, and `chaos starved` runs in CI with 30 craft.
+The tests are in `tests/node/test_crowding.py`, and `chaos starved` runs in CI with 30 craft. `tests/chaos/test_starved.py` has all 100, on request.
