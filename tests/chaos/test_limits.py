@@ -27,7 +27,14 @@ def test_radios_whose_frames_collide_catch_up_in_30_s(scenario, tmp_path):
         pytest.xfail(f"a third of all frames collide, and it takes {took[1]} s")
 
 
-@pytest.mark.xfail(reason="each link idles between fetches", raises=AssertionError)
-def test_direct_links_that_are_nearly_full_heal_in_30_s():
-    said = run("radio_model.py", "--craft", "50", "--kbit", "40", "--fault", "split")
+idles = pytest.mark.xfail(reason="each link idles between fetches", raises=AssertionError)
+is_slow = pytest.mark.xfail(reason="the same; --runxfail runs it, for six minutes", run=False)
+
+
+@pytest.mark.parametrize(
+    ("craft", "kbit"),
+    [pytest.param("50", "40", marks=idles), pytest.param("120", "60", marks=is_slow)],
+)
+def test_direct_links_that_are_nearly_full_heal_in_30_s(craft, kbit):
+    said = run("radio_model.py", "--craft", craft, "--kbit", kbit, "--fault", "split")
     assert float(re.search(r"healed in ([\d.]+) s", said)[1]) <= 30, said
