@@ -69,7 +69,7 @@ is sold with any other is a bad disk for that batch.
   counts three, by name.
 - *What a keeper holds is on its disk.* Two handed over a tail that one had not yet synced, and its origin said saved: one storm of 1,000.
 - *A retired craft knows three that stay.* After a power cut it knew only its seeds, and was never shut out. An heir now names its neighbours.
-- *A tail that is published needs no hand-over.* Its keeper had missed the news, and held the only fine body: one storm of 800.
+- *A tail that is published needs no hand-over.* Its keeper had missed the news, and held the only fine body: two storms of 1,650.
 - *Any tail is worth sending.* One with a single retired keeper is never accepted, so its craft never finished: 2 real
   runs of 6, and 7 storms of 120.
 
@@ -77,8 +77,14 @@ is sold with any other is a bad disk for that batch.
 
 Of 2,000 fresh seeds of `lab/dst/retirements.py`, none lost or doubled a saved batch, and five failed otherwise. On radios, a
 keeper waited out its slack before it saved a term that it had won, and claimed again 2 s later, for 100 s; it now saves at
-once. One call was answered twice, by a writer that had just been stopped. Three on radios missed 30 s: one was traced, and had
-a backlog that ended 0.6 s late.
+once. One call was answered twice, by a writer that had just been stopped. Three on radios missed 30 s.
+
+Two of those had a queue of 100 batches that drained at one a beat. A radio's estimate of loss spanned 200 frames, which with few neighbours is half a
+minute, and while it is lossy nothing goes between beats. The third also made no stream for 13 s after its boot, which was not explained.
+
+With barred terms, 1,650 fresh seeds were run. None lost or doubled a saved batch, and 14 failed: two left a stream coarse, as above, and twelve on radios
+missed 30 s. The two of those that were traced had such a queue. After the radios' changes those twelve seeds pass, though they now run differently, and so do 135 fresh ones
+on six radios, where 9 of 206 had failed. The other kinds of fleet were not run again in such numbers.
 
 ## An island that nobody tells
 

@@ -90,6 +90,12 @@ last. A cut right after the command then took the later rows, in half the runs o
 Left: a cut within the second that the roster is on its way, or a command that is cut short. The command then says so, and the discard is a
 late one. Closing that would take an order that is void unless the craft hears it in time, in three rounds of gossip.
 
+## In the simulation
+
+`lab/dst/discards.py` runs the node's real learners at one craft, among all the other faults. Of 350 seeds, none brought a bad row back or took a good
+one; one missed 30 s on radios, by [a slow queue](handing-over.md#storms). It has one boot of each machine, and so no reboot without a clock. It
+found none of the faults above: real craft did.
+
 ## The price
 
 Every craft now keeps 240,000 rows, about 12 MB of memory, where that was only while some craft was silent.

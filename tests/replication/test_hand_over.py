@@ -455,7 +455,6 @@ def test_no_storm_of_retirements_loses_a_batch(seed):
     Retirements(seed).run()
 
 
-@pytest.mark.xfail(reason="three batches stay pending for 30.6 s")
 def test_batches_are_decided_in_30_s_after_a_storm_of_retirements_on_radios():
     Retirements(5734).run()
 
