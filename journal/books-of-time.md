@@ -6,7 +6,18 @@ an independent model broke them eight ways in fifteen minutes.
 
 **The yardstick came first.** `tests/mixes.py` draws three lanes, one or two sensors, rates, outages, lateness, backlogs, files in any order, reliefs,
 clocks that step or are off, a bad minority and far rows, in real time or faster, alone or beside other craft. It holds the answer against the same
-rows in order on a right clock: the same states, vessels within a tenth, and dates within ten minutes. The first repair failed 133 of 300 mixes.
+rows in order on a right clock: the same states, vessels within a tenth, and dates within ten minutes.
+
+| | Mixes that fail |
+|---|---|
+| The first repair | 133 of 300 |
+| Books, the union of watches and finer pulses | 23 of 120 |
+| And runs that go on across gaps | 43 of 240 |
+| And late sensors left at their dates. From here the bad minority also keeps the outage and the turns | 29 of 240 |
+| And late rows that show their vessels, and passes that add up | 24 of 240 |
+
+The later rows are on the seeds that were debugged, so they flatter. What fails now has mostly three faults or more, or a relief, and is off by a tenth to a fifth; some have wrong dates or a
+wrong state. No mix has a thin archive before live rows, and an independent model broke the design there at once, [twice](bug-two-sensors-prove-each-other.md).
 
 **Choice.** Separate keeping from deciding. Each run writes its own book on its own clock, and a body is the books laid side by side. All that is left to
 decide is one offset for each run, and that may be decided late or taken back. Doubted rows, second clocks, redating and the part of a pulse from before an
