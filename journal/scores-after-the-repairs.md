@@ -93,3 +93,5 @@ all         87 |     68 67 | 0.147 0.149 | 0.96 0.96 | 0.98 0.98 | 0.001 0.001 |
 ```
 
 No kind lost an exact set. The error is 12 to 14% higher for `lanes`, `hub` and `slow`, and 11 to 39% lower for `harbour`, `radar` and `forks`. None was traced.
+
+The New York week's present, as above: an error in vessels of 3.238, for 0.5.0's 3.364; places -3.817 for -3.810; velocities -3.949 for -3.942; an error in speed of 1.802 for 1.796.
