@@ -86,13 +86,16 @@ class Clock(Timeline):
         run.advance(batch, first, last, (self.now, outside.fleet_t, outside.steady_s * behind))
         alone = not previous or previous[0] is run or previous[0].stands
         batch, sailed_s = replace(batch, t=run.times(batch, self.row_s, alone)), 0.0
-        run.trials = run.trials + 1 if run.end_t < self.now - settings.SLACK_S else 0
+        home_s = run.loan.home_s if run.loan and run.is_presumed else run.book.offset_s
+        behind = run.end_t - run.book.offset_s + home_s < self.now - settings.SLACK_S
+        run.trials = run.trials + 1 if behind else 0
         for other in self.current(but=run) if 0 < run.trials <= _TRIALS else ():
             by_s = sailed_on(batch[bulk], int(other.tracker_t))
             if by_s is not None:
-                behind_s = by_s - other.shift_s + other.book.offset_s - run.book.offset_s
+                behind_s = by_s - other.shift_s + other.book.offset_s - home_s
                 if behind_s > settings.SLACK_S:
                     run.shift_s, sailed_s = by_s, behind_s
+                    run.book.offset_s, run.loan = home_s, None
                 break
         shift_s, far = run.shift_s, first + run.book.offset_s > self.now + settings.DOUBTED_S
         for other in self.current(but=run)[:1] if far and last - first <= settings.GAP_S else ():
