@@ -42,6 +42,9 @@ Before, each repeated pull brought the same wholes again. The last few lost frag
 With loss, nearly every hop still needs one round trip for its lost fragments, and one in three needs two. An erasure code would spare them. We did not build one.
 The tangles now allow 30 s, or 15 s and three round trips of the slowest chain if that is more. They had allowed 30 s and ten.
 
+**Open.** Fresh seed 10231 misses that: ten busy craft with long summaries, on links of 128 kbit/s with 15% loss and round trips up to 2 s. Everything arrives, after 76 s. Why it takes so long was not traced.
+It is a test in `tests/replication/test_tangles.py`, expected to fail.
+
 ## Links that traffic nearly fills
 
 `radio_model.py --craft 120 --kbit 60 --fault split`: at the heal each craft lacks some 75 wholes, or 92 kB. Steps and saves take 18 kbit/s, so it needs 18 s at least. It took 77 s in 0.5.0, and then over 90.

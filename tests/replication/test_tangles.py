@@ -294,3 +294,9 @@ def test_many_deaf_radios_do_not_starve_a_bridge(seed):
     fleet.clock.run(15)
     fleet.join({}, sides | deaf | both([(0, 3)], loss=0.1))
     fleet.spreads(30, among=live)
+
+
+@pytest.mark.long
+@pytest.mark.xfail(reason="it takes 76 s", raises=Violation)
+def test_long_summaries_cross_several_links_that_are_narrow_long_and_lossy():
+    tangles.weather_one(10231)
