@@ -14,12 +14,14 @@ from wakemap.replication import Outcome, State, joined
 @pytest.fixture
 def live(monkeypatch):
     """Runs seconds with these shares of running and of waiting. Returns how far it gives way."""
-    kernel = SimpleNamespace(now=0.0, ran=0.0, waited=0.0)
+    kernel = SimpleNamespace(now=0.0, ran=0.0, waited=0.0, craft=50)
     monkeypatch.setattr(crowding, "time", SimpleNamespace(monotonic=lambda: kernel.now))
     monkeypatch.setattr(crowding, "_ran_and_waited_s", lambda: (kernel.ran, kernel.waited))
-    craft = crowding.Crowding()
+    monkeypatch.setattr(crowding, "os", SimpleNamespace(sched_getaffinity=lambda _: {0}))
+    craft = crowding.Crowding(lambda: kernel.craft)
 
-    def run(seconds, running, waiting, offered=True):
+    def run(seconds, running, waiting, offered=True, craft_here=50):
+        kernel.craft = craft_here
         for _ in range(seconds * 4):
             kernel.now += 0.25
             kernel.ran += running / 4
@@ -40,6 +42,10 @@ def test_it_gives_way_while_it_mostly_waits_and_no_longer(live):
 @pytest.mark.parametrize(("running", "waiting"), [(0.9, 0.1), (0.3, 0.7), (0.1, 0.9), (0.005, 0.1)])
 def test_a_craft_that_is_only_busy_or_seldom_waits_does_not(live, running, waiting):
     assert live(60, running, waiting) == 1
+
+
+def test_it_does_not_give_way_to_other_programs(live):
+    assert live(60, 0.02, 0.9, craft_here=3) == 1
 
 
 def test_it_stops_once_no_sensor_asks(live):

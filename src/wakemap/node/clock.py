@@ -8,6 +8,7 @@ grows with the delays, and all periodic work shrinks. No rule of safety depends 
 import time
 from bisect import bisect
 from collections import deque
+from collections.abc import Callable
 from math import inf
 
 from wakemap.node.crowding import Crowding
@@ -23,10 +24,11 @@ _AGES_WITHIN_S = 0.25
 
 
 class Clock:
-    def __init__(self) -> None:
+    def __init__(self, craft_here: Callable[[], int] = lambda: 1) -> None:
+        """`craft_here` counts the fleet's craft on this machine."""
         self._real = self._now = time.monotonic()
         self._strain_s = 0.0
-        self._crowding = Crowding()
+        self._crowding = Crowding(craft_here)
         self._lost = deque([(self._now, 0.0)], maxlen=10_000)
         """At some of its own times, how far it had fallen behind."""
         self.slowness = 1.0

@@ -59,7 +59,7 @@ class Driver:
         self.ports = [port for port in (direct, radio) if port]
         self._store = store
         self._loop = asyncio.get_running_loop()
-        self.clock = Clock()
+        self.clock = Clock(self._craft_here)
         self._io = Effects(self.clock.now(), Random())
         self._io.age_s = self.clock.age_s
         self._io.real_clock = moments.uptime
@@ -97,6 +97,10 @@ class Driver:
         self.disk_errors = 0
         self.why_alone = ""
         """Sentences to end a refusal with, while this craft reaches fewer than two others."""
+
+    def _craft_here(self) -> int:
+        mine = self._core.members.my_machine
+        return sum(card.presence.machine == mine for card in self.craft.cards.values())
 
     def take_records(self) -> dict[str, bytes]:
         """The ledger as this boot found it. Only once, so that its memory is freed."""
