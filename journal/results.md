@@ -573,3 +573,17 @@ What the fixes cost on direct links. `wakemap bench --craft 300 --seconds 65 --w
 
 In every run all craft agreed, 7.6 to 8.0 s after the traffic. The cost was not divided among the fixes. The runs are too short to fill
 the rows that each craft now retains. Radios, partitions and old fleets were not timed.
+
+The same command, later, on 0.5.0 and on `190e169`. The host was busy during the first pair.
+
+| | 0.5.0 | `190e169` |
+|---|---|---|
+| Busiest craft, kbit/s | 38.0, 38.4, 38.5 | 41.6, 40.8, 40.7 |
+| Freshness, p99, ms | 988, 931, 929 | 7,729, 1,115, 1,042 |
+| Save, p99, ms | 131, 55, 53 | 6,596, 308, 237 |
+| Point query, p50, ms | 1,600, 155, 149 | **10,835, 10,149, 4,978** |
+| Point queries missed, of 1,750 | 0, 0, 0 | **815, 326, 31** |
+| A query without its wait in the queue, p50, ms | 186, 124, 120 | 287, 183, 169 |
+| Cores | 22.8, 21.9, 21.4 | 23.1, 24.5, 25.4 |
+
+Every count was right, and all agreed within 8.2 s. A query takes about half as long again, which seems to be more than each operator's pace leaves room for. That was not profiled.

@@ -300,3 +300,10 @@ def test_many_deaf_radios_do_not_starve_a_bridge(seed):
 @pytest.mark.xfail(reason="it takes 76 s", raises=Violation)
 def test_long_summaries_cross_several_links_that_are_narrow_long_and_lossy():
     tangles.weather_one(10231)
+
+
+@pytest.mark.long
+@pytest.mark.xfail(reason="they take 30.5 to 57 s", raises=Violation)
+@pytest.mark.parametrize("seed", [10487, 10617])
+def test_tangles_that_are_late_for_no_known_cause(seed):
+    tangles.weather_one(seed)
