@@ -3,6 +3,7 @@
 import asyncio
 import json
 import socket
+import time
 import weakref
 from contextlib import asynccontextmanager
 from types import SimpleNamespace
@@ -268,5 +269,31 @@ def test_events_wait_for_the_next_snapshot_where_a_fuse_is_too_slow(fused, monke
                 replica.views.snapshot()
             assert await next_event(reader) == {stream_name(B): 3}
             assert await read(replica) == (1, 3) and len(fused) == 2
+
+    uvloop.run(scenario())
+
+
+def test_a_watched_craft_keeps_up_with_a_reader_when_its_fuses_wait_for_a_processor(monkeypatch):
+    """Each fuse takes a little longer than an operator's pace allows, and next to no CPU."""
+    monkeypatch.setattr(views, "_AHEAD_FOR_S", 60)
+    monkeypatch.setattr(views, "_MOST_BEHIND_S", 60)
+    fuses = []
+    fuser = SimpleNamespace(fuse=lambda *_: fuses.append(time.sleep(0.21)))
+    monkeypatch.setattr(model, "Fuser", lambda land: fuser)
+
+    async def scenario():
+        replica = Replica()
+        replica.craft.me = 7
+        replica.publish({A: 1, B: 1})
+        async with watching(replica) as (reader, _):
+            await next_event(reader)
+            for n in range(2, 62):
+                replica.publish({B: n})
+                await read(replica, "point")
+            assert len(fuses) < 30
+            replica.views.snapshot()
+            while await next_event(reader) != {stream_name(B): 61}:
+                pass
+            assert await read(replica) == (1, 61)
 
     uvloop.run(scenario())

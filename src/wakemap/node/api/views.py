@@ -40,9 +40,10 @@ _AHEAD_APART_S = 0.5
 """A file's batches come far faster than reads."""
 _FEW_NAMED = 4
 """With more craft named between two reads, a map fused ahead saves the next read little."""
-_SLOW_READ_S = 0.2
-"""Of CPU. A fuse for each read could then not keep up with an operator. At 0, a craft that is both
-read and watched needs less CPU, but its events are a second late: journal/waiting-events.md."""
+_SLOW_READ_S = 0.16
+"""By the clock, which counts waits for a processor too. With the rest of a call, a fuse for each
+read could then not keep up with five reads a second. At 0, a craft that is both read and watched
+needs less CPU, but its events are a second late: journal/waiting-events.md."""
 _SMOOTHING = 0.1
 """The weight of the latest fuse, so that the first few, from nothing, make no event wait."""
 
@@ -259,12 +260,13 @@ class Views:
             if self._fused and self._fused[0].serial >= needed.serial:
                 return answer(*self._fused)
             # Readers that wait behind a slow fuse share the next one.
-            newest, began = self._snapshot or needed, time.thread_time()
+            newest = self._snapshot or needed
+            began, cpu_before = time.monotonic(), time.thread_time()
             self._fused = None  # Its solved fields need not add to the peak of memory.
             self._fused = newest, self._fuser.fuse(newest.bodies, newest.generations)
-            self.fuse_s += time.thread_time() - began
+            self.fuse_s += time.thread_time() - cpu_before
             answered = answer(*self._fused)
-            self._fusing_read_s += _SMOOTHING * (time.thread_time() - began - self._fusing_read_s)
+            self._fusing_read_s += _SMOOTHING * (time.monotonic() - began - self._fusing_read_s)
             return answered
 
         if self._forgetting:
