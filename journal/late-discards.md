@@ -53,17 +53,31 @@ Without one the backlog is learned: a second `discard` mends that mistake, and n
 
 ## No late discard is always exact
 
-Exact means that the map ends with all rows from after the command, and none from before. Take three craft beyond a cut. They must go
-on saving, and nothing that they do can depend on when the command is given.
+*Exact* means that the map ends with all rows that came after the command, and none that came before. The proofs use only this:
 
-**Without a clock it is impossible.** In one run they are off for 100 s, save for 10 s, and are off for 1 s before the heal. In another,
-1 s and 100 s. The command is given 50 s after the cut in both. Every disk, uptime and message is the same in the two runs, and sensors'
-clocks are not promised to be right. Yet the rows are later than the command in the first, and earlier in the second.
+1. A group G of three craft beyond a cut must go on saving, and no message crosses the cut.
+2. A machine without NTP or GPS knows its uptime, and not how long it was off. A row's `t` may be anything, so it proves nothing.
+3. A pattern's count is exact once the fleet is quiet.
 
-**In bounded state it is impossible.** Let each of N batches lie on one of two lanes. The command may prove to lie after any of them, so the
-three must be able to tell the first lane's count from each batch on. Those counts tell every batch's lane: N bits, for any N.
+Fix every random choice. Until the heal, G's state then depends only on its inputs by its own uptimes, and the state outside only on when the
+command was given. After the heal, the map depends only on those two states.
 
-**With a lost disk it is only costly.** By the same argument, the keepers must be able to part the sums at every batch.
+**Without a clock it is impossible.** The cut is at 0 s, G loses power at 10, and the command is at 60. In run A, G is up from 110 to 120. In run B it
+is up from 11 to 21. In both it saves the same batch after 5 s of that boot, boots again at 121, and is healed then. Both states are the same
+in the two runs, and so is the map. But the batch came after the command in A, and before it in B. So one of the runs is not exact.
+
+**So it is for a backlog,** even if the craft hears at once. Let G be a feed's machine that does not reach its craft, and let it read a row where
+it saved a batch. It then sends the same call at the same time in both runs. A design can only choose which of the two it gets wrong.
+
+**In bounded state it is impossible.** G saves N batches of one size, each on one of two lanes, as the N bits of s say. Its state at the heal
+depends on s alone. The command may prove to lie after any batch j, and the map must then give the first lane's count from j on. Those counts,
+for all j, tell s. So no two s may share a state, which takes N bits, for a cut of any length.
+
+These show that some runs must fail, and not that all of today's must. The limit of 240,000 rows is a choice. And the first two proofs take a
+reboot before the command and one after it, while today the one after is enough. To date rows across that, every card would carry its machine's uptime,
+every craft would keep on disk how its own compares with each, and the command would be dated by one that had stayed up. That was not built.
+
+**With a lost disk it is only costly.** By the third argument, the keepers must be able to part the sums at every batch.
 
 | Way | Result |
 |---|---|
@@ -78,7 +92,7 @@ cannot save unheard, which is one rule for all three (`admin/discarding.py`).
 | The craft | The command |
 |---|---|
 | Answers it, or has sent news since 1.5 s after it began | Goes on, and waits until the craft's card shows the discard |
-| Is out of reach, with at most one other | Goes on. A save takes two keepers, and one of them would tell it |
+| Is out of reach, with at most one other, [retired or not](bug-discard-overlooks-shut-out-keeper.md) | Goes on. A save takes two keepers, and one of them would tell it |
 | Is retired, or no craft is known to run | Goes on |
 | Otherwise | Refuses, and prints the same command with `--late` |
 
@@ -87,8 +101,25 @@ last. A cut right after the command then took the later rows, in half the runs o
 
 `status` would not do for this, since it calls a craft reachable for 8 s after a cut.
 
-Left: a cut within the second that the roster is on its way, or a command that is cut short. The command then says so, and the discard is a
-late one. Closing that would take an order that is void unless the craft hears it in time, in three rounds of gossip.
+## A command that is cut short
+
+The folder used to record a discard first. One that was never sent then waited there for the next command, and was a late one however well its
+craft had been in reach. Now each craft's discard has a roster of its own, which goes first to a *messenger*: the craft itself if its API
+answered, or else one craft for which the table above holds by its own news. Only then does the folder record it.
+
+So at any step either nobody has the discard, or its craft has, or a craft in touch with it. One roster for all would not do: the first
+messenger may be in another partition than the second craft. The folder does note the generation and the versions beforehand. Otherwise a repeat could
+sign the same generation again, and [two of those make a third](bug-two-folders-discard-one-craft.md) whenever they meet.
+
+Left: a messenger other than the craft, which is cut off from it or dies in the second before it has passed the roster on. The command then says so, and the
+discard is a late one. Closing that would take an order that is void unless the craft hears it in time.
+
+## Leads that came to nothing
+
+| Lead | Tried |
+|---|---|
+| A second discard races an amendment | `test_a_second_discard_may_come_while_the_first_amendment_is_in_flight`: exact, whether the amendment is saved or not |
+| Two rosters of one version give 409 for good | 300 random histories of three folders and three holders, with 14 commands each. Every folder's next roster was taken. Ten such are in `tests/admin/test_restoring.py` |
 
 ## In the simulation
 

@@ -5,13 +5,15 @@ import shlex
 import shutil
 import subprocess
 from base64 import b64encode
+from contextlib import suppress
+from random import Random
 
 import pytest
 from calls import Caller, call, eventually, rows
 from click.testing import CliRunner
 
 from wakemap import rivals
-from wakemap.admin.authority import Authority
+from wakemap.admin.authority import KEY_KINDS, Authority
 from wakemap.admin.calls import Calls, Reply
 from wakemap.admin.publish import changing
 from wakemap.area import Area
@@ -252,3 +254,31 @@ def test_two_discards_of_one_generation_make_a_third(tmp_path):
     for _ in range(2):
         first.catch_up([held.signed])
     assert held.roster.generation(0) == first.roster().generation(0) == 2
+
+
+@pytest.mark.parametrize("seed", range(10))
+def test_whatever_two_copies_have_signed_a_craft_takes_the_next_roster_of_each(tmp_path, seed):
+    """Or its reply would be 409, however often the folder caught up."""
+    copies, random = two_copies(tmp_path), Random(seed)
+    open_roster = Bundle.load(copies[0].bundle_folder(0)).open_roster
+    held = rivals.opened([copies[0].signed_roster()], open_roster)
+    for _ in range(12):
+        folder, craft, kind = random.choice(copies), random.randrange(5), random.choice(KEY_KINDS)
+        if random.random() < 0.3:
+            folder.catch_up([held.signed])
+        changes = (
+            (folder.retire, craft),
+            (folder.shut_out, {craft}),
+            (folder.discard, {craft}),
+            (folder.add_key, kind),
+            (folder.drop_old_keys, kind),
+            (folder.name_pattern, "abcd2345", kind),
+        )
+        change, *arguments = random.choice(changes)
+        with suppress(WakemapError):  # Three craft must remain.
+            change(*arguments)
+        held = rivals.opened([held.signed, folder.signed_roster()], open_roster)
+    for folder in copies:
+        folder.catch_up([held.signed])
+        held = rivals.opened([held.signed, folder.signed_roster()], open_roster)
+        assert held.roster == open_roster(folder.signed_roster())

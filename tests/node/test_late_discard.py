@@ -223,6 +223,23 @@ def test_a_second_discard_may_come_at_any_time(origin, after_s):
     assert (origin.on_the_map(), origin.counted()) == (25, 60)
 
 
+@pytest.mark.parametrize("saved", [True, False])
+@pytest.mark.parametrize("batches", [0, 1])
+def test_a_second_discard_may_come_while_the_first_amendment_is_in_flight(origin, saved, batches):
+    published = origin.summaries[OLD]
+    origin.hear(20.5)
+    while origin.summaries[OLD] is published:
+        origin.wait(0.1)
+    origin.summaries[OLD], in_flight = published, origin.summaries[OLD]
+    origin.hear(35.5, generation=2)
+    for _ in range(5):
+        origin.learners.relearn()
+    origin.summaries[OLD] = in_flight if saved else published
+    origin.save(GOOD, batches)
+    origin.wait(5)
+    assert (origin.on_the_map(), origin.counted()) == (25 + batches, 60 + batches)
+
+
 def test_without_a_date_it_takes_all_rows_from_before_it_was_heard(origin):
     origin.hear(60)
     origin.save(GOOD, 20)

@@ -81,6 +81,9 @@ class _Secrets(msgspec.Struct):
     dropped_keys: frozenset[str] = frozenset()
     nonces: dict[str, int] = {}
     stamp_ns: int = 0
+    stopped: frozenset[int] = frozenset()
+    reserved: dict[str, int] = {}
+    """Generations that a craft may hold, from a `discard` that was cut short."""
 
 
 _packed = lru_cache(1)(zlib.compress)
@@ -407,17 +410,37 @@ class Authority:
         self._held.handing_over |= {craft}
         self._changed()
 
-    def shut_out(self, crafts: Set[int]) -> None:
+    @property
+    def stopped(self) -> frozenset[int]:
+        """The retired craft that are known to have heard of that."""
+        return self._held.stopped
+
+    def shut_out(self, crafts: Set[int], stopped: bool = False) -> None:
         """Nothing more is taken from these retired craft."""
+        if stopped:
+            self._held.stopped |= crafts
         if self._held.handing_over & crafts:
             self._held.handing_over -= crafts
             self._changed()
 
     def discard(self, crafts: Set[int]) -> None:
-        roster = self.roster()
-        self._held.discards |= {roster.name(c): roster.generation(c) + 1 for c in crafts}
-        self._held.discarded_at |= dict.fromkeys(map(roster.name, crafts), _now())
+        generations = self._next_generations(crafts)
+        self._held.discards |= generations
+        self._held.discarded_at |= dict.fromkeys(generations, _now())
         self._changed()
+
+    def reserve_discards(self, crafts: Set[int]) -> None:
+        """For discards that craft get before this folder does. Should it never, its later rosters
+        must outrank theirs: two of one generation would make a third whenever they met."""
+        held = self._held
+        reserved, version = held.reserved | self._next_generations(crafts), held.version
+        spent = msgspec.structs.replace(held, reserved=reserved, version=version + len(crafts) + 1)
+        write_json(self.folder / FLEET_FILE, spent)
+
+    def _next_generations(self, crafts: Set[int]) -> dict[str, int]:
+        held = self._held
+        names = (held.names[craft] for craft in crafts)
+        return {n: max(held.discards.get(n, 0), held.reserved.get(n, 0)) + 1 for n in names}
 
     def name_pattern(self, pattern: str, name: str | None) -> None:
         """None takes its name away."""

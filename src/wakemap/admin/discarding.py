@@ -1,15 +1,19 @@
 """Makes sure that a craft hears of its discard before it can save much more.
 
 Only a craft's own disk can part its rows at the command, and that may be lost, overrun or unable to
-date them before it hears. No design escapes that: see journal/late-discards.md.
+date them before it hears. So each discard is first given to a *messenger*: its craft, or else one
+that is in touch with it. No folder, bundle or other craft has it before, so a command that dies
+leaves none waiting. See journal/late-discards.md.
 """
 
 import asyncio
 import time
-from collections.abc import Callable, Iterable, Set
+from collections.abc import Callable, Mapping, Set
 
 from wakemap.admin.authority import Authority
 from wakemap.admin.calls import Calls, Reply, replies
+from wakemap.admin.publish import decree
+from wakemap.errors import WakemapError
 from wakemap.replication import QUORUM
 from wakemap.roster import Roster
 
@@ -18,9 +22,12 @@ PATIENCE_S = 10.0  # Three heartbeats.
 ON_THE_WAY_S = 1.5  # News that comes sooner may be from before the command.
 
 
-def may_save_unheard(roster: Roster, crafts: Set[int], in_reach: Set[int]) -> set[int]:
-    """A save takes two keepers, and any that is in reach would pass the roster on."""
-    absent = {c for c in range(len(roster.names)) if not roster.shuts_out(c)} - in_reach
+def may_save_unheard(
+    roster: Roster, crafts: Set[int], in_reach: Set[int], stopped: Set[int] = frozenset()
+) -> set[int]:
+    """A save takes two keepers, and any that is in reach would pass the roster on. A retired craft
+    goes on keeping until it hears of that, as the `stopped` have."""
+    absent = set(range(len(roster.names))) - stopped - in_reach
     return (absent & crafts) - roster.retired if len(absent) > QUORUM else set()
 
 
@@ -28,46 +35,92 @@ class Discarding:
     def __init__(self, authority: Authority, crafts: Set[int]) -> None:
         self._authority, self._crafts = authority, set(crafts)
         self._calls = Calls(authority.own_key(), authority.ca)
-        self._answered = {craft for craft in authority.reached.values() if craft is not None}
-        everybody = range(len(authority.roster().names) if authority.reached else 0)
-        self._not_silent = set(everybody) - authority.silent | self._answered
+        roster, reached = authority.roster(), authority.reached
+        self._serving = self._crafts - roster.retired
+        answered = {craft for craft in reached.values() if craft is not None}
+        everybody = range(len(roster.names) if reached else 0)
+        self._not_silent = set(everybody) - authority.silent | answered
         self._in_reach = set(self._not_silent)
+        self._in_touch = {
+            api: {craft}
+            for api, craft in reached.items()
+            if craft is not None and craft not in roster.retired
+        }
+        """By API: its craft, and those whose news has come there since the command began."""
 
     def out_of_reach(self) -> set[int]:
-        """Those that may be saving beyond a cut. A silence takes seconds to show, so a craft is in
-        reach only if it has answered, or has sent news since the command began."""
-        roster, began = self._authority.roster(), time.monotonic()
+        """Those that may be saving beyond a cut, and so have no messenger. A silence takes seconds
+        to show, so only news from after the command began counts."""
+        began = time.monotonic()
 
-        def in_doubt(told: Iterable[Reply], asked_at: float) -> set[int]:
+        def in_doubt(told: Mapping[str, Reply], asked_at: float) -> set[int]:
             fresh_s = asked_at - began - ON_THE_WAY_S
-            self._in_reach.update(c for its in told for c, age_s in its.news if age_s < fresh_s)
-            return may_save_unheard(roster, self._crafts, self._in_reach)
+            for api in told.keys() & self._in_touch.keys():
+                self._in_touch[api].update(c for c, age_s in told[api].news if age_s < fresh_s)
+            return {craft for craft in self._serving if not self._messenger(craft)}
 
         if not self._authority.reached:
             return set()
-        if silent := in_doubt((), began):
+        if silent := self._may_save_unheard(self._not_silent):
             return silent
-        self._in_reach = set(self._answered)
-        return self._await(in_doubt)
+        left = self._await(in_doubt)
+        self._in_reach = set().union(*self._in_touch.values())
+        return left
+
+    def send(self) -> None:
+        """One by one, as their messengers may be in different partitions. For one that has none,
+        any craft will do."""
+        authority, anyone = self._authority, next(iter(self._in_touch), None)
+        found = ((craft, self._messenger(craft) or anyone) for craft in sorted(self._serving))
+        messengers = {craft: api for craft, api in found if api}
+        authority.reserve_discards(messengers.keys())
+        for craft, api in messengers.items():
+            authority.discard({craft})
+            try:
+                self._calls.ask([api], **decree(authority))
+            except WakemapError as error:
+                if self._unconfirmed({craft}):  # With a full disk, it hears and gives no reply.
+                    left = [authority.serving()[c] for c in messengers if c >= craft]
+                    raise WakemapError(
+                        f"{left[0]} may not be discarded, as {error}."
+                        f" Discard these again: {', '.join(left)}"
+                    ) from error
+        if rest := self._crafts - messengers.keys():
+            authority.discard(rest)
 
     def unheard(self) -> set[int]:
         """After the command: those that have not confirmed it, and may be saving.
 
         It also waits for one whose news has merely not come yet, lest a cut follow at once.
         """
-        roster, heard = self._authority.roster(), set[int]()
+        lost = self._unconfirmed(self._serving & self._not_silent)
+        confirmed = self._not_silent - lost
+        return lost & self._in_reach | self._may_save_unheard(self._in_reach) - confirmed
 
-        def in_doubt(told: Iterable[Reply], _: float) -> set[int]:
-            heard.update(c for its in told for c, n in its.discarded if n >= roster.generation(c))
-            return (self._crafts & self._not_silent) - roster.retired - heard
+    def _may_save_unheard(self, in_reach: Set[int]) -> set[int]:
+        authority = self._authority
+        return may_save_unheard(authority.roster(), self._crafts, in_reach, authority.stopped)
 
-        lost = self._await(in_doubt) & self._in_reach
-        return lost | may_save_unheard(roster, self._crafts, self._in_reach) - heard
+    def _messenger(self, craft: int) -> str | None:
+        """Itself, or one that has news of it, or of all but one of those that could keep for it."""
+        reached, in_touch = self._authority.reached, self._in_touch
+        nearest = sorted(in_touch, key=lambda a: (reached[a] != craft, craft not in in_touch[a]))
+        return next((a for a in nearest if craft not in self._may_save_unheard(in_touch[a])), None)
 
-    def _await(self, in_doubt: Callable[[Iterable[Reply], float], set[int]]) -> set[int]:
-        until, left = time.monotonic() + PATIENCE_S, in_doubt((), 0.0)
+    def _unconfirmed(self, crafts: Set[int]) -> set[int]:
+        roster, left = self._authority.roster(), set(crafts)
+
+        def in_doubt(told: Mapping[str, Reply], _: float) -> set[int]:
+            for its in told.values():
+                left.difference_update(c for c, n in its.discarded if n >= roster.generation(c))
+            return left
+
+        return self._await(in_doubt)
+
+    def _await(self, in_doubt: Callable[[Mapping[str, Reply], float], set[int]]) -> set[int]:
+        until, left = time.monotonic() + PATIENCE_S, in_doubt({}, 0.0)
         while left and (asked_at := time.monotonic()) < until:
             told = replies(asyncio.run(self._calls.attempts(list(self._authority.reached))))
-            if left := in_doubt(told.values(), asked_at):
+            if left := in_doubt(told, asked_at):
                 time.sleep(_LOOK_EVERY_S)
         return left

@@ -95,8 +95,8 @@ def _spread(authority: Authority, calls: Calls, earlier: Calls, reached: dict[st
     staying = [api for api, reply in reached.items() if reply.craft not in roster.retired]
     apis = {its.craft: api for api, its in reached.items() if its.craft in roster.handing_over}
     leaving = Leaving(earlier, {craft: api for craft, api in apis.items() if craft is not None})
-    told = leaving.ask(roster.handing_over, **_decree(authority))
-    staying = list(calls.ask(staying, **_decree(authority))) if staying else []
+    told = leaving.ask(roster.handing_over, **decree(authority))
+    staying = list(calls.ask(staying, **decree(authority))) if staying else []
     staying.sort(key=lambda api: reached[api].craft is None)  # An earlier release is no heir.
     hoped = roster.handing_over - authority.silent | told.keys()
     if not roster.handing_over:
@@ -106,12 +106,12 @@ def _spread(authority: Authority, calls: Calls, earlier: Calls, reached: dict[st
         raise WakemapError("it has reached only retired craft, and they have not handed over")
     authority.handed_over = handed
     if staying and handed:
-        authority.shut_out(handed)
+        authority.shut_out(handed, stopped=True)
         authority.save()
-        calls.ask(staying, **_decree(authority))
+        calls.ask(staying, **decree(authority))
 
 
-def _decree(authority: Authority) -> dict[str, object]:
+def decree(authority: Authority) -> dict[str, object]:
     """A craft may have been out of reach since a discard, and cannot tell its age."""
     discards, roster = Discards(moments.uptime, moments.place), authority.roster()
     discards.note(roster)

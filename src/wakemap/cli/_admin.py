@@ -90,7 +90,7 @@ def discard(folder: Path, names: tuple[str, ...], late: bool, apis: tuple[str, .
                 f" saving out of reach. {_LATE_RISK} Wait until it is back, give its own --api too,"
                 f" or retire it if it is gone. To take that risk: {shlex.join(again)} --late"
             )
-        authority.discard(crafts.keys())
+        discarding.send()
     click.echo(f"Discarded what {', '.join(names)} measured so far. It now counts as `other`.")
     if unheard := discarding.unheard():
         click.echo(f"Not heard yet by {', '.join(map(crafts.__getitem__, sorted(unheard)))}.")
