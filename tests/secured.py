@@ -25,7 +25,10 @@ def secure(fleet):
         running.craft[index] = replace(craft, api=str(api.with_scheme("https")), command=command)
         fleet.kill(index, signal.SIGTERM)
         fleet.start(index)
-    fleet.running = replace(running, ca=str(fleet.folder / "ca.pem"))
+    hosts = [name for craft in running.craft for name in (craft.name, URL(craft.api).host)]
+    ca = fleet.folder / "ca.pem"
+    ca.write_bytes(certificates.for_programs(held["fleet"], held["tls_key"], [], hosts))
+    fleet.running = replace(running, ca=str(ca))
     fleet.running.save(fleet.folder)
     for index in range(len(running.craft)):
         caller(fleet, index).status()

@@ -19,6 +19,8 @@ from wakemap.roster import Roster
 FORMAT = 1
 BUNDLE_FILE = "craft.json"
 API_CERTIFICATE_FILE = "api.pem"
+AUTHORITY_TITLE = "wakemap fleet "
+"""The name on an authority's certificates is this and its fleet."""
 API_PORT = 7400
 PEER_PORT = 7403
 """DDS, and so ROS 2, holds UDP 7400, 7401, and those from 7410 on."""

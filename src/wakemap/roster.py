@@ -30,7 +30,7 @@ class Roster(msgspec.Struct, frozen=True):
     added_hosts: dict[str, str] | msgspec.UnsetType = msgspec.UNSET
     """By name, for an authority whose folder is restored from before they were added."""
     ca: str | msgspec.UnsetType = msgspec.UNSET
-    """`ca.pem`, once it excludes a retired craft. Clients fetch it."""
+    """A certificate that names the retired craft, once there are any. Clients fetch it."""
     discarded_at: dict[str, Moment] | msgspec.UnsetType = msgspec.UNSET
     """Of each craft's last discard, on the administrator's machine."""
     handing_over: frozenset[int] = frozenset()

@@ -11,6 +11,7 @@ from random import Random
 import pytest
 from calls import Caller, call, eventually, rows
 from click.testing import CliRunner
+from cryptography import x509
 
 from wakemap import rivals
 from wakemap.admin.authority import KEY_KINDS, Authority
@@ -172,7 +173,12 @@ def test_a_roster_of_release_0_2_0_gets_the_ca_that_excludes_its_retired_craft(t
     run("retire", tmp_path, "craft-003")
     assert not as_of_release_0_2_0(tmp_path).roster().ca
     run("keys", tmp_path)
-    assert Authority(tmp_path).roster().ca == (tmp_path / "ca.pem").read_text()
+    served = x509.load_pem_x509_certificate(Authority(tmp_path).roster().ca.encode())
+    limits = served.extensions.get_extension_for_class(x509.NameConstraints).value
+    assert (
+        x509.DirectoryName(x509.Name.from_rfc4514_string("CN=craft-003"))
+        in limits.excluded_subtrees
+    )
 
 
 def test_a_host_that_a_roster_of_release_0_2_0_lacks_is_read_on_its_card(tmp_path):

@@ -8,10 +8,13 @@ import socket
 import ssl
 import subprocess
 from contextlib import AsyncExitStack, suppress
+from itertools import product
+from pathlib import Path
 
 import pytest
 from aiohttp import web
 from calls import eventually
+from cryptography import x509
 from machines import WAKEMAP, Machines
 
 from wakemap.admin import certificates
@@ -27,8 +30,16 @@ def serving(pem):
     return context
 
 
-def trusts(ca, pem, host):
-    context = ssl.create_default_context(cafile=ca)
+def as_any_program(ca):
+    return ssl.create_default_context(cafile=ca)
+
+
+def as_wakemap(ca):
+    return _trust.context(x509.load_pem_x509_certificates(Path(ca).read_bytes()))
+
+
+def trusts(ca, pem, host, read=as_any_program):
+    context = read(ca)
     context.verify_flags |= ssl.VERIFY_X509_STRICT
     up, down = ssl.MemoryBIO(), ssl.MemoryBIO()
     client = context.wrap_bio(down, up, server_hostname=host)
@@ -42,12 +53,13 @@ def trusts(ca, pem, host):
     return True
 
 
+@pytest.mark.parametrize("file", ["browser.pem", "ca.pem"])
 @pytest.mark.parametrize(
     "hosts", [["boats", "Boat-b", "pilot.boat-b"], ["boats", "10.7.0.2", "fd07::3"]]
 )
-def test_a_browser_trusts_the_fleets_hosts_and_no_other_site(tmp_path, hosts):
+def test_a_browser_trusts_the_fleets_hosts_and_no_other_site(tmp_path, hosts, file):
     fleet = Authority.create(tmp_path, 3, Area(), hosts)
-    browser, forged = tmp_path / "browser.pem", tmp_path / "forged.pem"
+    browser, forged = tmp_path / file, tmp_path / "forged.pem"
     for craft, host in enumerate(hosts):
         assert trusts(browser, fleet.bundle_folder(craft) / "api.pem", host)
     held = json.loads((tmp_path / "fleet.json").read_text())
@@ -55,7 +67,7 @@ def test_a_browser_trusts_the_fleets_hosts_and_no_other_site(tmp_path, hosts):
         forged.write_bytes(
             certificates.for_craft(held["fleet"], held["tls_key"], "craft-000", site)
         )
-        assert trusts(fleet.ca, forged, site)
+        assert trusts(fleet.ca, forged, site, as_wakemap)
         assert not trusts(browser, forged, site)
 
 
@@ -67,10 +79,20 @@ def test_any_host_can_be_added_and_a_retired_craft_is_refused_even_at_a_reused_h
     fleet.retire(0)
     fleet.save()
     retired, far, heir = (fleet.bundle_folder(craft) / "api.pem" for craft in (0, 3, 4))
-    assert trusts(first_ca, far, "far.example.org")
-    for ca in (fleet.ca, tmp_path / "browser.pem"):
-        assert trusts(ca, far, "far.example.org") and trusts(ca, heir, "boat-a")
-        assert not trusts(ca, retired, "boat-a")
+    assert trusts(first_ca, far, "far.example.org", as_wakemap)
+    for ca, read in product((fleet.ca, tmp_path / "browser.pem"), (as_any_program, as_wakemap)):
+        assert trusts(ca, far, "far.example.org", read) and trusts(ca, heir, "boat-a", read)
+        assert not trusts(ca, retired, "boat-a", read)
+
+
+def test_wakemap_trusts_only_the_fleets_key_and_only_at_the_host_that_it_has_signed(tmp_path):
+    fleet = Authority.create(tmp_path, 3, Area(), ["boat-a", "boat-b", "boat-c"])
+    held, forged = json.loads((tmp_path / "fleet.json").read_text()), tmp_path / "forged.pem"
+    forged.write_bytes(
+        certificates.for_craft(held["fleet"], certificates.new_key(), "craft-000", "boat-a")
+    )
+    assert not trusts(fleet.ca, forged, "boat-a", as_wakemap)
+    assert not trusts(fleet.ca, fleet.bundle_folder(1) / "api.pem", "boat-a", as_wakemap)
 
 
 def test_a_craft_may_take_the_host_that_a_retired_one_was_named_after(tmp_path):
@@ -79,7 +101,9 @@ def test_a_craft_may_take_the_host_that_a_retired_one_was_named_after(tmp_path):
     fleet.save()
     ca = shutil.copy(fleet.ca, tmp_path / "then.pem")
     fleet.provision(heir := fleet.add(None, "tender"))
-    assert trusts(ca, fleet.bundle_folder(heir) / "api.pem", "tender")
+    fleet.save()
+    assert trusts(ca, fleet.bundle_folder(heir) / "api.pem", "tender", as_wakemap)
+    assert trusts(fleet.ca, fleet.bundle_folder(heir) / "api.pem", "tender")
 
 
 def test_a_session_leaves_a_craft_that_is_retired_meanwhile_and_believes_no_forgery(
@@ -91,7 +115,7 @@ def test_a_session_leaves_a_craft_that_is_retired_meanwhile_and_believes_no_forg
     old_ca = shutil.copy(fleet.ca, tmp_path / "old.pem")
     held = json.loads((tmp_path / "fleet.json").read_text())
     served = [
-        certificates.for_programs(held["fleet"], certificates.new_key(), ["craft-001"], []),
+        certificates.of_retired(held["fleet"], certificates.new_key(), ["craft-001"]),
         b"",
     ]
 
@@ -197,10 +221,12 @@ def test_a_host_may_end_in_a_dot(tmp_path):
         assert trusts(ca, fleet.bundle_folder(0) / "api.pem", "boat-a")
 
 
-@pytest.mark.xfail(reason="programs with the first ca.pem must reach any added host", strict=True)
 def test_ca_pem_vouches_for_no_other_website(tmp_path):
     fleet = Authority.create(tmp_path, 3, Area(), ["boat-a", "boat-b", "boat-c"])
     held = json.loads((tmp_path / "fleet.json").read_text())
     forged = certificates.for_craft(held["fleet"], held["tls_key"], "bank", "bank.example.org")
     (tmp_path / "forged.pem").write_bytes(forged)
     assert not trusts(fleet.ca, tmp_path / "forged.pem", "bank.example.org")
+    fleet.retire(fleet.add(None, None))
+    (served := tmp_path / "served.pem").write_text(fleet.roster().ca)
+    assert not trusts(served, tmp_path / "forged.pem", "bank.example.org")

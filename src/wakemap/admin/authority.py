@@ -262,8 +262,8 @@ class Authority:
         return credentials.sign(self._held.signing_key, b"bequest", craft.to_bytes(2) + item)
 
     def publish_ca(self) -> None:
-        """A roster of release 0.2.0 lacks it."""
-        if self._held.retired and not self._held.ca:
+        """A roster of release 0.2.0 lacks it, and up to 0.5.0 it vouched for any host."""
+        if self._held.retired and self._held.ca != self._of_retired():
             self._changed()
 
     def note_silent(self, silent: frozenset[int]) -> None:
@@ -275,14 +275,18 @@ class Authority:
         held = self._held
         held.version += 1
         if held.retired:
-            held.ca = self._ca().decode()
+            held.ca = self._of_retired()
 
-    def _ca(self) -> bytes:
+    def _of_retired(self) -> str:
         held = self._held
-        return certificates.for_programs(held.fleet, held.tls_key, self._retired(), self._in_use())
+        return certificates.of_retired(held.fleet, held.tls_key, self._retired()).decode()
 
-    def _in_use(self) -> list[str]:
-        return [*self.serving().values(), *filter(None, self._held.hosts)]
+    def _refused_hosts(self) -> list[str]:
+        """The names of retired craft that are not in use."""
+        if not (retired := self._retired()):
+            return []
+        in_use = [*self.serving().values(), *filter(None, self._held.hosts)]
+        return certificates.free_names(retired, in_use)
 
     def _retired(self) -> list[str]:
         return [self._held.names[craft] for craft in sorted(self._held.retired)]
@@ -378,8 +382,7 @@ class Authority:
         self._held.hosts[craft] = host
 
     def _refuse_excluded(self, host: str) -> None:
-        retired = self._retired()
-        for name in certificates.free_names(retired, self._in_use()) if retired else ():
+        for name in self._refused_hosts():
             if certificates.is_within(host, name):
                 raise WakemapError(
                     f"ca.pem refuses {host}, since a retired craft was named {name}; choose another"
@@ -527,11 +530,12 @@ class Authority:
     def _write_derived(self) -> None:
         self._refresh_bundles()
         held, serving = self._held, self.serving()
-        hosts = filter(None, (*serving.values(), *(held.hosts[craft] for craft in serving)))
-        for_browsers = certificates.for_browsers(held.fleet, held.tls_key, self._retired(), hosts)
+        hosts = [*serving.values(), *filter(None, (held.hosts[craft] for craft in serving))]
+        vouched = held.fleet, held.tls_key, self._retired(), hosts
+        for_programs = certificates.for_programs(*vouched, self._refused_hosts())
         others = certificates.of_others(held.fleet, self.ca) if self.ca.exists() else b""
-        write_private(self.ca, self._ca() + others, 0o644)
-        write_private(self.folder / "browser.pem", for_browsers, 0o644)
+        write_private(self.ca, for_programs + others, 0o644)
+        write_private(self.folder / "browser.pem", certificates.for_browsers(*vouched), 0o644)
         for kind in KEY_KINDS:
             write_private(self.folder / f"{kind}.key", self.key(kind).encode() + b"\n")
         self.list_craft(self.local_craft())

@@ -1,9 +1,9 @@
 """X.509 certificates for the craft's HTTPS API, signed by the fleet's own authority.
 
-The authority has two certificates for one key. Programs trust `for_programs` for the fleet's
-connections alone, so it may vouch for any host that is added later. A browser would trust it for
-every website, so `for_browsers` vouches only for the hosts that the fleet has. Both exclude retired
-craft by name, which every TLS client that knows name constraints enforces.
+The authority has several certificates for one key. Any may end up in a browser or a system's store,
+which would trust it for every website, so none vouches for more than the hosts that the fleet has.
+Wakemap's own clients take only the key from them, and so reach hosts that are added later. All
+exclude retired craft by name, which every TLS client that knows name constraints enforces.
 """
 
 import ipaddress
@@ -17,6 +17,7 @@ from cryptography.hazmat.primitives import hashes, serialization
 from cryptography.hazmat.primitives.asymmetric import ec
 from cryptography.x509.oid import ExtendedKeyUsageOID, NameOID
 
+from wakemap.credentials import AUTHORITY_TITLE
 from wakemap.errors import WakemapError
 
 # Clocks may be unset, and a craft is trusted until it is retired.
@@ -37,12 +38,22 @@ def new_key() -> str:
     ).decode()
 
 
-def for_programs(fleet: str, key: str, retired: Sequence[str], hosts: Sequence[str]) -> bytes:
-    # Go, and so Prometheus, knows no constraint on subjects, and refuses one that is critical. It
-    # goes by the craft's name as a DNS name, which can be excluded unless it is also a host's.
-    limits = [*_subjects(retired), *map(x509.DNSName, free_names(retired, hosts))]
-    excluded = [x509.NameConstraints(None, limits)] if retired else []
-    return _issue(fleet, key, _title(fleet), key, _SIGNS_CRAFT, excluded)
+def for_programs(
+    fleet: str, key: str, retired: Sequence[str], hosts: Iterable[str], refused: Sequence[str] = ()
+) -> bytes:
+    """Go, and so Prometheus, knows no constraint on subjects, and refuses one that is critical. It
+    goes by a retired craft's name as a DNS name, which can be `refused` unless it is a host's."""
+    return _issue(fleet, key, _title(fleet), key, _SIGNS_CRAFT, [_limits(retired, hosts, refused)])
+
+
+def for_browsers(fleet: str, key: str, retired: Sequence[str], hosts: Iterable[str]) -> bytes:
+    critical = [*_SIGNS_CRAFT, _limits(retired, hosts)]
+    return _issue(fleet, key, _title(fleet), key, critical, [_SERVERS])
+
+
+def of_retired(fleet: str, key: str, retired: Sequence[str]) -> bytes:
+    """Only names them. It goes into every roster, so it lists no host, and vouches for none."""
+    return for_programs(fleet, key, retired, ["invalid"])
 
 
 def free_names(retired: Sequence[str], hosts: Sequence[str]) -> list[str]:
@@ -53,18 +64,20 @@ def is_within(host: str, domain: str) -> bool:
     return f".{host}".lower().removesuffix(".").endswith(f".{domain}".lower())
 
 
-def for_browsers(fleet: str, key: str, retired: Sequence[str], hosts: Iterable[str]) -> bytes:
+def _limits(
+    retired: Sequence[str], hosts: Iterable[str], refused: Sequence[str] = ()
+) -> x509.NameConstraints:
     named = [_alternative(host) for host in sorted({host.lower() for host in hosts})]
     domains = [name.value for name in named if isinstance(name, x509.DNSName)]
     networks = [ipaddress.ip_network(n.value) for n in named if isinstance(n, x509.IPAddress)]
     # A permitted name takes in its subdomains, and a boat may share its name with a domain.
     parents = {d.split(".", depth)[-1] for d in domains for depth in range(1, d.count(".") + 1)}
-    below = [x509.DNSName(f".{domain}") for domain in domains if domain not in parents]
-    limits = x509.NameConstraints(
+    below = [f".{domain}" for domain in domains if domain not in parents]
+    excluded = [*map(x509.DNSName, (*below, *refused)), *_subjects(retired)]
+    return x509.NameConstraints(
         [*map(x509.DNSName, domains), *map(x509.IPAddress, networks)],
-        [*below, *_subjects(retired), *([] if networks else _EVERY_ADDRESS)] or None,
+        [*excluded, *([] if networks else _EVERY_ADDRESS)] or None,
     )
-    return _issue(fleet, key, _title(fleet), key, [*_SIGNS_CRAFT, limits], [_SERVERS])
 
 
 def for_craft(fleet: str, authority_key: str, name: str, host: str | None) -> bytes:
@@ -87,7 +100,7 @@ def of_others(fleet: str, pem: Path) -> bytes:
 
 
 def _title(fleet: str) -> str:
-    return f"wakemap fleet {fleet}"
+    return AUTHORITY_TITLE + fleet
 
 
 def _name(common: str) -> x509.Name:

@@ -19,6 +19,7 @@ _LATE_RISK = (
     "Good rows that a craft saves before it hears are discarded too if it loses its disk,"
     f" reboots without NTP, or saves over {MOST_ROWS:,}."
 )
+_NEW_HOST = "To reach it, browsers need the new browser.pem, and other programs the new ca.pem."
 _craft_names = click.argument("names", metavar="NAME...", nargs=-1, required=True)
 
 
@@ -43,7 +44,7 @@ def add(folder: Path, name: str | None, host: str | None, apis: tuple[str, ...])
         click.echo(f"Start it with:\n{shlex.join(start)}")
     else:
         click.echo(f"Copy that and {data} to the craft, and run `wakemap node` there.")
-        click.echo("docs/deployment.md has the steps.")
+        click.echo(f"docs/deployment.md has the steps. {_NEW_HOST}")
 
 
 @_change
@@ -127,6 +128,7 @@ def move(folder: Path, name: str, host: str, apis: tuple[str, ...]) -> None:
         authority.move(craft, host)
         authority.write_bundle(craft)
     click.echo(f"Copy {authority.bundle_folder(craft)} to {host}, and restart the craft there.")
+    click.echo(_NEW_HOST)
 
 
 @_change

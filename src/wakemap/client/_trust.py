@@ -2,12 +2,16 @@
 
 The fleet's authority names them in its certificate. Each craft serves the newest one without a key,
 and it counts only if the authority signed it, so a retired craft can hide news but make up none.
+
+`ca.pem` vouches only for the hosts that the fleet had, lest a browser trust it for every website.
+A client uses it for craft alone, so it trusts the fleet's key at any host.
 """
 
 import asyncio
 import random
 import ssl
 import time
+from collections.abc import Iterable
 from contextlib import suppress
 from math import inf
 from pathlib import Path
@@ -16,6 +20,11 @@ from typing import Any
 import aiohttp
 from cryptography import x509
 from cryptography.exceptions import InvalidSignature
+from cryptography.hazmat.primitives.asymmetric import ec
+from cryptography.hazmat.primitives.hashes import SHA256
+from cryptography.hazmat.primitives.serialization import Encoding
+
+from wakemap.credentials import AUTHORITY_TITLE
 
 _ASK_EVERY_S = 20.0
 _CRAFT_ASKED = 3
@@ -29,11 +38,36 @@ class Retired(aiohttp.ClientConnectionError):
         return "this craft is retired; use another"
 
 
+def context(authorities: Iterable[x509.Certificate]) -> ssl.SSLContext:
+    anchors = (_at_any_host(each).public_bytes(Encoding.DER) for each in authorities)
+    return ssl.create_default_context(cadata=b"".join(anchors))
+
+
+def _at_any_host(authority: x509.Certificate) -> x509.Certificate:
+    """TLS checks no signature on what it trusts, so any key may sign this copy."""
+    if not authority.subject.rfc4514_string().startswith(f"CN={AUTHORITY_TITLE}"):
+        return authority
+    valid = authority.not_valid_before_utc, authority.not_valid_after_utc
+    copy = x509.CertificateBuilder(
+        authority.issuer, authority.subject, authority.public_key(), authority.serial_number, *valid
+    )
+    for each in authority.extensions:
+        if not isinstance(each.value, x509.NameConstraints):
+            copy = copy.add_extension(each.value, each.critical)
+        elif retired := _retired_in(each.value):
+            copy = copy.add_extension(x509.NameConstraints(None, retired), each.critical)
+    return copy.sign(ec.generate_private_key(ec.SECP256R1()), SHA256())
+
+
+def _retired_in(limits: x509.NameConstraints) -> list[x509.DirectoryName]:
+    return [name for name in limits.excluded_subtrees or () if isinstance(name, x509.DirectoryName)]
+
+
 class Connector(aiohttp.TCPConnector):
     def __init__(self, ca: Path) -> None:
-        self._ca, self._context = ca, ssl.create_default_context(cafile=ca)
+        self._ca, self._authorities = ca, x509.load_pem_x509_certificates(ca.read_bytes())
+        self._context = context(self._authorities)
         super().__init__(limit=0, ssl=self._context)
-        self._authorities = x509.load_pem_x509_certificates(ca.read_bytes())
         self._retired: set[str] = set()
         self._asked_at = self._wait_until = -inf
         self._asking: asyncio.Task[None] | None = None
@@ -86,6 +120,5 @@ class Connector(aiohttp.TCPConnector):
                 newer = x509.load_pem_x509_certificate(pem)
                 newer.verify_directly_issued_by(authority)
                 limits = newer.extensions.get_extension_for_class(x509.NameConstraints).value
-                for name in limits.excluded_subtrees or ():
-                    if isinstance(name, x509.DirectoryName):
-                        self._retired.update(str(part.value) for part in name.value)
+                for name in _retired_in(limits):
+                    self._retired.update(str(part.value) for part in name.value)

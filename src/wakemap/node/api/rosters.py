@@ -82,5 +82,5 @@ class Rosters:
         return reply(request, shapes.RosterHeld(held.version, items))
 
     async def ca(self, request: web.Request) -> web.Response:
-        """The authority's newest certificate, which excludes retired craft; empty if none is."""
+        """The authority's certificate that names the retired craft; empty if none is."""
         return web.Response(text=self._held.roster.ca or "")
