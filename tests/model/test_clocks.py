@@ -10,7 +10,7 @@ from wakemap import model
 from wakemap.batch import Batch
 
 HERE, THERE, DAY_S = 15_000 + 12_000j, 15_000 + 30_000j, 24 * HOUR_S
-MISREAD = 1, 4, 9, 25, 27, 45, 50, 51
+MISREAD = 1, 4, 9, 27, 45, 50, 51
 """The mixes that are still read wrongly. `python tests/mixes.py 0 60` says how."""
 
 
@@ -163,3 +163,50 @@ def test_two_sensors_that_start_together_after_a_day_off_keep_their_dates(late_s
         "craft", *cut(before, 60), *(rows for _, rows in sorted(sent, key=lambda it: it[0]))
     )
     assert fleet.map().patterns[0].last_seen == pytest.approx(after[-1, 0], abs=10)
+
+
+@pytest.mark.parametrize("days", [2, -2, 30, -30])
+@pytest.mark.parametrize("an_hour", [60, 240])
+def test_two_files_of_different_days_that_are_sent_at_once_keep_their_dates(an_hour, days):
+    rows = in_order(lane(np.random.default_rng(0), HERE, 6, (0, 2), an_hour=an_hour))
+    fleet, other = Fleet(), np.array([days * DAY_S, 0, 10_000, 0, 0, 1])
+    for batch in cut(rows):
+        fleet.fold("craft", batch, batch + other)
+    found = [p.first_seen - START_T for p in south_first(fleet)]
+    assert found == pytest.approx([0, days * DAY_S], abs=600)
+
+
+@pytest.mark.parametrize("every_s", [1, 10])
+def test_a_file_that_reaches_its_craft_some_batches_apart_gives_none_a_lag(every_s):
+    rng, fleets = np.random.default_rng(0), (Fleet(), Fleet())
+    rows = in_order(lane(rng, HERE, 6, (-0.3, every_s / 5), every_s, an_hour=240, length_m=6000))
+    rows = rows[(rows[:, 0] > START_T) & (rows[:, 0] < START_T + 720 * every_s)]
+    shares = [cut(rows[rows[:, 5] % 3 == craft]) for craft in range(3)]
+    for fleet, apart_s in zip(fleets, (0, 60 * every_s), strict=True):
+        sent = [(b[-1, 0] + apart_s * k, str(k), b) for k, own in enumerate(shares) for b in own]
+        for t, craft, batch in sorted(sent, key=lambda each: each[0]):
+            fleet.fold(craft, batch, steady_s=int(1 + (t - START_T) / 100))
+    for period in "present", "all":
+        (true,), (found,) = (fleet.map(period).patterns for fleet in fleets)
+        assert found.vessels == pytest.approx(true.vessels, rel=0.03)
+
+
+@pytest.mark.parametrize("off_s", [-HOUR_S, -3 * DAY_S, -START_T + 1000])
+def test_a_clock_that_began_behind_and_is_put_right_leaves_no_wrong_date(off_s):
+    fleet = Fleet()
+    for minute, rows in enumerate(minutes(0, HERE, (0, 1))):
+        for craft in "east", "west":
+            fleet.fold(craft, np.array([[rows[-1, 0], 35_000, 1000, 0, 0, 1]]))
+        fleet.fold("craft", rows + off_s * (minute < 20) * TIME, steady_s=1 + 60 * minute)
+    assert fleet.map().patterns[0].first_seen == pytest.approx(START_T, abs=600)
+
+
+def test_a_thin_sensor_on_another_clock_does_not_watch_through_the_outage_of_both():
+    right, wrong = Fleet(), Fleet()
+    for rows in minutes(0, HERE, (0, 5), 240):
+        if not START_T + HOUR_S < rows[0, 0] < START_T + 4 * HOUR_S:
+            boat = np.array([[rows[-1, 0], HERE.real, HERE.imag + 500, 0, 0, 1]])
+            right.fold("craft", rows, boat)
+            wrong.fold("craft", rows, boat + HOUR_S * 10 * TIME)
+    (true,), (found,) = (fleet.map("all").patterns for fleet in (right, wrong))
+    assert found.vessels == pytest.approx(true.vessels, rel=0.1)

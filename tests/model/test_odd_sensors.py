@@ -82,8 +82,10 @@ def test_rightly_dated_scans_give_their_vessels_and_dates_however_they_are_sent(
     )
 
 
-def test_one_wrong_row_in_a_small_batch_changes_nothing():
+@pytest.mark.parametrize("apart_s", [0, 1.5])
+def test_one_wrong_row_in_a_small_batch_changes_nothing(apart_s):
     some = [rows[:6] for rows in scans(np.random.default_rng(0), 10_000, 0, 360, 10)]
+    some = [rows + np.outer(apart_s * np.arange(6), (1, 6, 0, 0, 0, 0)) for rows in some]
     wrong = (np.vstack([rows, boats(rows[0, 0] + HOUR_S, 1)]) for rows in some)
     assert [p.vessels for p in Fleet().fold("craft", *wrong).map().patterns] == [
         pytest.approx(6, rel=0.15)

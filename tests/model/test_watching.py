@@ -5,6 +5,8 @@ import pytest
 from passages import HOUR_S, START_T, Fleet, cut, in_order, lane
 from sizes import FULL
 
+from wakemap import model
+
 SEEDS = range(8 if FULL else 2)
 HERE, THERE = 8000 + 10_000j, 30_000 + 30_000j
 
@@ -158,3 +160,67 @@ def test_the_last_pulses_of_a_lane_that_has_since_closed_go_to_no_other():
             fleet.fold(str(third), *own)
         fleet.fold("other", *steady)
     assert vessels(fleets[1])[0] == pytest.approx(vessels(fleets[0])[0], rel=0.1)
+
+
+def by_day(seed, days, craft_of):
+    """Twelve minutes of a lane each day: at one craft, and at those that `craft_of` gives."""
+    alone, several = Fleet(), Fleet()
+    for day in range(days):
+        for batch in minutes(np.random.default_rng([seed, 0]), HERE, 0.2):
+            alone.fold("0", batch := batch + (24 * HOUR_S * day + 5000 * seed) * np.eye(6)[0])
+            craft = craft_of(day, batch[:, 5])
+            for each in np.unique(craft):
+                several.fold(f"{each:.0f}", batch[craft == each])
+        if day == days - 9:  # What a learner has sampled is in its body too.
+            several.learners["0"] = model.Learner.resume(several.fine["0"])
+    return vessels(several)[1] / vessels(alone)[1]
+
+
+@pytest.mark.parametrize("seed", SEEDS[:3])
+@pytest.mark.parametrize("shared_first", [True, False])
+def test_craft_that_change_between_sharing_and_turns_keep_the_long_run(shared_first, seed):
+    def craft_of(day, tracks):
+        return (tracks if (day < 20) == shared_first else day + 0 * tracks) % 2
+
+    assert by_day(seed, 40, craft_of) == pytest.approx(1, rel=0.1)
+
+
+def days_at(fleet, craft, middle, days):
+    for day in days:
+        rows = minutes(np.random.default_rng(int(middle.real)), middle, 1.5)
+        fleet.fold(craft, *(batch + day * 24 * HOUR_S * np.eye(6)[0] for batch in rows))
+    return fleet
+
+
+@pytest.mark.parametrize("days", [1, 4])
+def test_a_craft_that_has_moved_to_other_water_no_longer_watches_the_first(days):
+    right, moved = (
+        days_at(days_at(Fleet(), "first", HERE, [0]), craft, THERE, range(1, days + 1))
+        for craft in ("second", "first")
+    )
+    for period in "present", "all":
+        true, found = ([p.vessels for p in fleet.map(period).patterns] for fleet in (right, moved))
+        assert found == pytest.approx(true, rel=0.15)
+    true, found = (fleet.map().velocity([HERE.real], [HERE.imag]) for fleet in (right, moved))
+    assert found.mean[0] == pytest.approx(true.mean[0], abs=0.1)
+    for t in START_T + days * 24 * HOUR_S + np.arange(1.5 * HOUR_S, 3 * HOUR_S, 120):
+        moved.fold("first", np.array([[t, THERE.real, THERE.imag, 0, 0, 1]]))
+    assert [p.state for p in moved.map("all").patterns] == ["active", "dormant"]
+
+
+def test_craft_that_swap_their_water_count_each_lane_once():
+    right, swapped = Fleet(), Fleet()
+    for day in 0, 1:
+        for craft, middle in enumerate((HERE, THERE)):
+            days_at(right, str(craft), middle, [day])
+            days_at(swapped, str((craft + day) % 2), middle, [day])
+    assert vessels(swapped) == pytest.approx(vessels(right), rel=0.1)
+
+
+@pytest.mark.parametrize("wide", [True, False], ids=["another lane goes on", "it emptied first"])
+def test_a_far_lane_that_has_closed_is_dormant_though_its_craft_was_off(wide):
+    rng, end_t = np.random.default_rng(0), START_T + HOUR_S * (1 if wide else 9)
+    first = in_order(*(lane(rng, at, 6, (0, 1), 30, an_hour=120) for at in [HERE] + [THERE] * wide))
+    fleet = Fleet().fold("craft", *cut(first[first[:, 0] < end_t], 120))
+    fleet.fold("craft", *cut(in_order(lane(rng, THERE, 6, (8, 10), 30, an_hour=120)), 120))
+    assert [p.state for p in fleet.map("all").patterns if p.extent[0] < HERE.real] == ["dormant"]

@@ -186,7 +186,7 @@ class FleetMap:
 
         def traffic(index: int) -> Traffic:
             at = np.flatnonzero((joined.labels == index) & (rates > 0))
-            at = np.r_[2 * at, 2 * at + 1] if long_run else 2 * at
+            at = np.r_[2 * at, 2 * at[present.left[at] | long_run] + 1]
             known = [joined.census.cells[k] for k in at.tolist()], rates[at // 2]
             if index == NO_PATTERN:
                 return Traffic(*known)

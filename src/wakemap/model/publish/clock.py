@@ -82,8 +82,10 @@ class Clock(Timeline):
         first, last = float(batch.t[bulk].min()), float(batch.t[bulk].max())
         previous, run = self.runs[-1:], self._run(batch, first, last, outside.fleet_t)
         # So that real time has no part in the state while all is in order.
-        behind = last + run.stood_s + run.book.offset_s < self.now - settings.SLACK_S
-        run.advance(batch, first, last, (self.now, outside.fleet_t, outside.steady_s * behind))
+        end_t = last + run.stood_s + run.book.offset_s
+        amiss = end_t < self.now - settings.SLACK_S
+        amiss |= outside.fleet_t > 0 and abs(end_t - outside.fleet_t) > settings.SLACK_S
+        run.advance(batch, first, last, (self.now, outside.fleet_t, outside.steady_s * amiss))
         alone = not previous or previous[0] is run or previous[0].stands
         batch, sailed_s = replace(batch, t=run.times(batch, self.row_s, alone)), 0.0
         home_s = run.loan.home_s if run.loan and run.is_presumed else run.book.offset_s
@@ -111,7 +113,10 @@ class Clock(Timeline):
             return Tick(front, np.full(len(t), float(was_t)), bulk, 0, 0, 0)  # By another's time.
         if run.end_t < self.now:  # Late rows weigh little, but show as many vessels in sight.
             seconds = np.where(seconds > LEAST_S, seconds, run.report_s)
-        spans = run.sight(t[bulk], seconds[bulk])
+        beside = [
+            r for r in self.runs[:-1] if r.is_sending and abs(r.end_t - run.end_t) <= 2 * r.slack_s
+        ]
+        spans = run.sight(t[bulk], seconds[bulk], beside)
         book.watch(spans, fast_memory_s(float(seconds.mean())))
         filed = 2 * len(t) > MAX_ROWS and run.step_s > settings.THIN_S
         Placing(self, dates.outside.fleet_t).place(dates.sailed_s, filed)
@@ -123,6 +128,7 @@ class Clock(Timeline):
         if passed_s > 0 == age_s:
             began_s = passed_s
             self._lead(run, len(t), dates.outside.fleet_t)
+        self.mark(min(times[:2]), times[2])
         step_s, age_s = began_s - age_s, age_s * (not self.is_abreast(run))
         return Tick(book, *self._with_strays(run, t, bulk), step_s, age_s, passed_s)
 
@@ -188,7 +194,8 @@ class Clock(Timeline):
         if run.batches > 1 and not run.stands:
             self.row_s += (run.step_s / rows - self.row_s) / (4 if self.row_s else 1)
         lag_s, pace = fleet_t - self.now, run.paces[1]
+        live = pace.in_step and not pace.stood_s and not run.is_filed
         if fleet_t and abs(lag_s) <= run.slack_s:
             self.lag_s = 0
-        elif pace.in_step and not pace.stood_s and abs(lag_s - self.lag_s) > run.slack_s:
+        elif live and abs(lag_s - self.lag_s) > run.slack_s:
             self.lag_s = lag_s

@@ -46,6 +46,7 @@ class Placing:
         is too full and long to be a slight live sensor's."""
         line, run = self._line, self._run
         if run.batches == 1 and line.now >= 0 and not sailed_s:
+            self._put_right()
             self._begin(filed)
         for each in line.runs:
             if each.loan and each.book.watched.spans and not self._lasts(each, each.loan):
@@ -70,6 +71,18 @@ class Placing:
     @property
     def _is_slight(self) -> bool:
         return any(map(self._run.is_slight_beside, self._others))
+
+    def _put_right(self) -> None:
+        """A new run on the fleet's time shows that the clock which always lagged it was wrong."""
+        line, lag_s = self._line, self._line.lag_s
+        if lag_s > settings.ABREAST_S and abs(self._run.end_t - self._fleet_t) <= 2 * self._slack_s:
+            for each in line.runs[:-1]:
+                pace, book = each.paces[1], each.book
+                lagged = abs(pace.apart_s + book.offset_s + lag_s) <= 2 * each.slack_s
+                if lagged and 2 * pace.kept_s > book.watched.seconds:
+                    book.offset_s, line.lag_s = book.offset_s + lag_s, 0
+            line.watched = laid(line.books[:-1])
+            self._due_t = self._fleet_t - line.lag_s
 
     def _begin(self, filed: bool) -> None:
         """Notes a new run's leap, and lays it where it came if it is not yet to be believed."""
@@ -110,6 +123,8 @@ class Placing:
         ahead_s = book.end_t - rest_t
         if loan.proven:
             return abs(ahead_s) <= 2 * slack_s or (ahead_s > 0 and alone)
+        if run.is_filed and others and others[-1].idle < run.batches and others[-1].is_filed:
+            return False
         # Only the others can prove it, by going on too. They may be files that ended long ago.
         loan.proven = min(lasted_s, rest_t - book.start_t) > 2 * settings.PROOF * slack_s
         stride_s = max((each.stride_s for each in others if each.is_sending), default=0)
@@ -127,6 +142,7 @@ class Placing:
         proof_s = settings.PROOF * self._slack_s
         # Two files may keep step for a while by chance, but not from their start.
         needed_s = max(min(0.75 * run.behind_s, settings.RECENT_S), proof_s)
+        needed_s = math.inf if run.is_filed else needed_s
         if run.end_t < settings.UNSET_T < now - settings.DOUBTED_S:
             self._tie(behind_s if self._is_slight else follow_s)
         elif stream.in_step and alone_s < proof_s <= run.behind_s:

@@ -197,5 +197,6 @@ class Pulses(msgspec.Struct):
         first_t, last_t = np.where(unused[:, None], (line.since_t, line.now), seen[:, 0]).T
         last_t = np.fmin(last_t, line.now).clip(0)
         records["first_t"], records["last_t"] = np.fmin(first_t, last_t).clip(0), last_t
-        records[WATCH][rest], outages = watched.told(line.lag_s), watched.outages()
-        records[["tag_bytes", "tag"]][rest] = len(outages), outages
+        records[WATCH][rest] = watched.told(line.lag_s)
+        for key, tag in (REST, watched.outages()), (STRAY, line.earlier()):
+            records[["tag_bytes", "tag"]][ids == key] = len(tag), tag

@@ -15,6 +15,7 @@ from wakemap.model.settings import present as settings
 MAX_RUNS = 8
 _SQUARE_M, _SQUARES = 1000, 64
 _MOST_MET = 8192
+_FULL_ROWS = 0.9 * MAX_ROWS
 _STRIDES_S = settings.POLL_S, settings.GAP_S, settings.POLL_S
 """For each of a run's paces. Thin files at several craft keep step with the fleet too easily."""
 
@@ -38,9 +39,10 @@ def _bulk_of(batch: Batch) -> NDArray[np.bool_]:
     middle = times[(len(t) - 1) // 2]
     spread_s = float(np.median(np.abs(times - middle)))
     near = np.abs(t - middle) < settings.DOUBTED_S
-    gaps = np.flatnonzero(np.diff(times) > settings.SLACK_S + settings.FENCE * spread_s)
-    few = len(t) < (settings.MAJORITY_ROWS if spread_s > 1 else 3)
-    if few or not len(gaps):
+    few = len(t) < settings.MAJORITY_ROWS and spread_s > 1  # They tell little of their spread.
+    fence_s = (settings.POLL_S if few else settings.SLACK_S) + settings.FENCE * spread_s
+    gaps = np.flatnonzero(np.diff(times) > fence_s)
+    if len(t) < 3 or not len(gaps):
         return near
     part = times[gaps].searchsorted(t)
     bulk = part == times[gaps].searchsorted(middle)
@@ -97,6 +99,8 @@ class Run(msgspec.Struct):
     shift_s: float = 0.0
     """What the tracker adds to its times, so that tracks go on across its clock's steps."""
     batches: int = 0
+    full_share: float = 0.0
+    """Of the last few."""
     idle: int = 0
     """The other runs' batches since its last."""
     trials: int = 0
@@ -169,6 +173,12 @@ class Run(msgspec.Struct):
         return self.idle <= MAX_RUNS and bool(self.book.watched.spans)
 
     @property
+    def is_filed(self) -> bool:
+        """A sensor sends what it has, in real time. Other batches that are full are a file's or a
+        backlog's. Such runs keep step by their density alone, which says nothing of a clock."""
+        return self.full_share > 0.5 and not self.paces[2].in_step
+
+    @property
     def is_second(self) -> bool:
         """Whether it has shown itself to be live, though its dates are not the stream's."""
         return self.trails or (self.loan is not None and self.loan.proven)
@@ -217,6 +227,7 @@ class Run(msgspec.Struct):
                 self.repeats += len(batch) / max(float(self.vessels[0]), MAX_ROWS)
             self.met = [] if self.stands else met[:_MOST_MET]
         self.batches, self.idle = self.batches + 1, 0
+        self.full_share += ((len(batch) >= _FULL_ROWS) - self.full_share) / min(self.batches, 4)
         for pace, *other in zip(self.paces, readings, _STRIDES_S, strict=True):
             pace.compare(self.t, self.step_s, self.stride_s, *other)
 
@@ -228,8 +239,8 @@ class Run(msgspec.Struct):
             t, self.stood_s = t + passed_s, self.stood_s + float(passed_s[-1])
         return t
 
-    def sight(self, t: Floats, seconds: Floats) -> list[Span]:
-        """The spans that a batch has watched."""
+    def sight(self, t: Floats, seconds: Floats, beside: list["Run"]) -> list[Span]:
+        """The spans that a batch has watched. If it is then silent, so may those `beside` it be."""
         self.report_s, spans = float(seconds.mean()), list[Span]()
         memory_s = np.array([fast_memory_s(self.report_s)] * 2 + [settings.RECENT_S])
         ends_t = [float(t.max())]
@@ -248,7 +259,8 @@ class Run(msgspec.Struct):
             seen_s = seconds[own] @ np.exp((t[own, None] - end_t) / memory_s)
             self.seen = self.seen * left + [seen_s, memory_s * (1 - left)]
             # The next span will begin as long before its first row.
-            gap_s = longest_gap_s(*self.vessels[1:]) - round(first_t - start_t)
+            gap_s = min(longest_gap_s(*each.vessels[1:]) for each in (self, *beside))
+            gap_s -= round(first_t - start_t)
             self.seen_t = end_t, end_t + gap_s
             spans.append((min(round(start_t), int(end_t) - 1), int(end_t), gap_s))
         return spans

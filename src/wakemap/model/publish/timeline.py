@@ -5,11 +5,12 @@ import numpy as np
 
 from wakemap.area import Floats
 from wakemap.model.learn.moments import Ints
-from wakemap.model.publish import pauses
+from wakemap.model.publish import marks, pauses
 from wakemap.model.publish.body import MAX_TIME_S
 from wakemap.model.publish.book import Book, laid
 from wakemap.model.publish.runs import Run
-from wakemap.model.publish.watched import Watched
+from wakemap.model.publish.watched import LISTED_OUTAGES, Watched
+from wakemap.model.settings.present import GAP_S
 
 
 class Leap(msgspec.Struct, array_like=True):
@@ -35,6 +36,8 @@ class Timeline(msgspec.Struct):
     leaps: list[Leap] = []
     lag_s: int = 0
     """By how much the stream's time lags the fleet's, while it is live."""
+    sample: list[int] = []
+    """See `marks`."""
 
     @property
     def now(self) -> int:
@@ -90,9 +93,21 @@ class Timeline(msgspec.Struct):
             t = self.watched.before(self.now, ages_s).clip(max=books[-1].end_t)
             books[-1].seen[ids, 0] = t - books[-1].offset_s
 
-    def absorb(self, book: Book, lag_s: int) -> float:
-        """Returns by how much the present has moved on."""
-        was_t = self.now
+    def mark(self, after_t: int, until_t: int) -> None:
+        """Samples what it has watched between two times."""
+        if (after_t + self.lag_s) // GAP_S < (until_t + self.lag_s) // GAP_S:
+            spans = [(max(a, after_t), b, gap) for a, b, gap in self.watched.until(until_t).spans]
+            self.sample = marks.least(self.sample, marks.within(spans, self.lag_s))
+
+    def earlier(self) -> bytes:
+        """The marks of the time before the outages that a body lists, once that list is full."""
+        unlisted = self.watched.spans[:-LISTED_OUTAGES]
+        return marks.encode(self.sample, unlisted[-1][1] + self.lag_s) if unlisted else b""
+
+    def absorb(self, book: Book, lag_s: int, earlier: list[int]) -> float:
+        """Of a body with these marks. Returns by how much the present has moved on."""
+        was_t, listed = self.now, book.spans[bool(earlier) :]
+        self.sample = marks.least(self.sample, earlier, marks.within(listed, lag_s))
         self.closed.close(book)
         self.watched, self.lag_s = laid(self.books), self.lag_s if was_t >= book.end_t else lag_s
         return float(self.watched.since(was_t))

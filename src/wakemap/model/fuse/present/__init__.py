@@ -56,6 +56,8 @@ class Present:
         others_s = watch.relieved_s(records["first_t"]) + watch.after_s
         self.age_s = _latest(labels + 1, began_s + others_s.astype(np.int64))[1:]
         """For how long each pattern's water has been watched since it began."""
+        self.left = watch.left
+        """(c,): whether its craft has moved away, so that its silence tells nothing."""
         self.dormant = self._are_dormant(labels + 1)[1:]
 
     def vessels(self, long_run: bool) -> Floats:
@@ -113,7 +115,7 @@ class Present:
         """For each group. Those whose water was watched since its last vessel vote, by weight."""
         watch, stream, last_t = self._watch, self._stream, self._last_t(groups)
         after_s = watch.after_s - (last_t - watch.last_t[stream]).clip(0)
-        silent_s = watch.since(stream, last_t) + watch.relieved_s(last_t) + after_s
+        silent_s = watch.since(stream, last_t) + watch.relieved_s(last_t) + after_s - watch.away_s
         late = silent_s > pulses.patience_s(*self._history, settings.QUIET_S)
         votes = np.where(late, 1, -1) * (silent_s > settings.LEAST_SILENCE_S)
         return np.bincount(groups, votes * self._cells_s, 1) > 0
@@ -123,9 +125,9 @@ class Present:
         """A piece is dormant with its pattern or, if it has none, with all its stream's traffic.
         A large one also by itself, if its pattern goes on without it."""
         watch, stream, labels = self._watch, self._stream, self._labels
-        beside_s = watch.since(stream, self._last_t(labels + 1))
+        beside_s = np.maximum(watch.since(stream, self._last_t(labels + 1)), watch.away_s)
         silent_s = watch.since(stream, self._records["last_t"])
-        silent_s = np.where(labels < 0, silent_s + watch.after_s, silent_s - beside_s)
+        silent_s = silent_s - np.where(labels < 0, watch.away_s - watch.after_s, beside_s)
         gone = np.where(
             labels < 0, self._are_dormant(stream)[stream], np.r_[self.dormant, 0][labels]
         )
@@ -159,9 +161,8 @@ class Present:
         expected *= np.maximum(self._watch.water_s / life_s, 1)
         pattern = np.where(self._labels < 0, len(self.dormant) + own, self._labels)
         levels = {"harbour": 0 * own, "pattern": pattern, "piece": own}
-        seen = dict(
-            zip(("now", "recent"), self._vessels[:2] * self._shares * ~self._gone, strict=True)
-        )
+        pulsed = np.where(self.left, self._usual, self._vessels[:2] * self._shares)
+        seen = dict(zip(("now", "recent"), pulsed * ~self._gone, strict=True))
         for pulse, level, credible in settings.CREDIBILITY:
             groups = levels[level]
             new, old = np.bincount(groups, seen[pulse]), np.bincount(groups, expected) + 1e-12

@@ -13,10 +13,11 @@ from numpy.typing import NDArray
 
 from wakemap.area import Floats
 from wakemap.model.fuse.census import Census
+from wakemap.model.fuse.present.moves import moves
 from wakemap.model.fuse.present.watchers import watchers
 from wakemap.model.learn.moments import Ints
 from wakemap.model.publish import body as bodies
-from wakemap.model.publish import pulses, watched
+from wakemap.model.publish import marks, pulses, watched
 from wakemap.model.publish.watched import Watched
 from wakemap.model.settings import present as settings
 
@@ -62,6 +63,14 @@ class Watch:
         self._shifts: list[tuple[list[int], Watched, Watched]] = []
         self._take_turns(heads, census, at, other)
 
+        until_t, elsewhere_s = moves(census, heads, self._outage_s)
+        until_t[at], elsewhere_s[at] = self.last_t[stream[at]], 0
+        self.away_s = self.since(stream, until_t)
+        """(c,): since its stream left its water, if that has no watcher."""
+        self.left = until_t < self.last_t[stream]
+        self.water_s = (self.water_s - elsewhere_s - self.after_s * self.left).clip(1)
+        self.after_s[self.left] = 0
+
     def since(self, stream: Ints, t: Ints) -> Ints:
         """The seconds that these streams have watched, from these times of their own clocks on."""
         outage = self._resumed_t[stream], self._outage_s[stream]
@@ -91,29 +100,31 @@ class Watch:
             groups[int(census.stream[component]), *others].append(component)
 
         @cache
-        def its(stream: int, lag_s: int) -> Watched:
+        def its(stream: int, lag_s: int) -> tuple[Watched, list[int]]:
             records = census.records[census.starts[stream] : census.starts[stream + 1]]
             spans = Watched.of(heads[stream], records).spans
-            return Watched([(start + lag_s, end + lag_s, 0) for start, end, _ in spans])
+            return Watched([(a + lag_s, b + lag_s, 0) for a, b, _ in spans]), marks.of(records)
 
         for streams, own in groups.items():
-            every = [its(k, int(self.behind_s[k] - self.behind_s[streams[0]])) for k in streams]
+            lag_s = int(self.behind_s[streams[0]])
+            every, samples = zip(
+                *(its(k, int(self.behind_s[k]) - lag_s) for k in streams), strict=True
+            )
             (together := Watched()).join([span for each in every for span in each.spans])
             waited_s = (self.after_s[own] - together.since(every[0].now)).clip(0)
-            self.water_s[own] = np.maximum(self.water_s[own], _seconds(every, together) + waited_s)
+            union_s = _seconds(every, samples, lag_s)
+            self.water_s[own] = np.maximum(self.water_s[own], union_s + waited_s)
             share = together.faded(every[0].spans, _RECENT) / together.faded_all(_RECENT)
             self.recent_share[own] = share * np.exp(-waited_s / _RECENT)
             self._shifts.append((own, every[0], together))
 
 
-def _seconds(every: list[Watched], together: Watched) -> float:
-    """Before the outages that they list, they are taken to have overlapped as they have since, up
-    to the end of the first to end. Without such a time, they are taken to have overlapped fully."""
-    cut = [each.spans[0][1] for each in every if len(each.spans) > watched.LISTED_OUTAGES]
-    if not cut:
-        return together.seconds
-    times = np.array([max(cut), min(each.now for each in every if each.now > max(cut))])
-    since_s = np.array([each.since(times) for each in (together, *every)])
-    earlier_s, both_s = [each.seconds for each in every] - since_s[1:, 0], since_s @ (1, -1)
-    apart_s = earlier_s[both_s[1:] > 0].sum() * both_s[0] / both_s[1:].sum()
-    return float(since_s[0, 0] + max(earlier_s.max(), apart_s))
+def _seconds(every: Sequence[Watched], samples: Sequence[list[int]], lag_s: int) -> float:
+    """Of the union. A stream with a sample has more outages than it lists, so its first span is
+    only as long as its earlier time."""
+    listed, earlier_s = Watched(), 0
+    for each, sample in zip(every, samples, strict=True):
+        listed.join(each.spans[bool(sample) :])
+        earlier_s += (each.spans[0][1] - each.spans[0][0]) * bool(sample)
+    samples = [sample for sample in samples if sample]
+    return listed.seconds + (earlier_s and earlier_s * marks.new_share(samples, listed, lag_s))
