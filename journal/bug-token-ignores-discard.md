@@ -15,3 +15,10 @@ The test is `test_a_token_covers_a_discard` in `tests/node/test_never_backwards.
 An independent model that tested the core split a fleet, and discarded another craft on each side, from two copies of the fleet's folder.
 Each side then had one discard, so each accepted the other's token, and showed the lane that was gone. The second token now has each
 discarded craft's generation, which costs about three characters a discarded craft. The same test shows it, with `rival`.
+
+## Nor was the roster
+
+A craft that hears of its discard late puts its later rows back, if need be without a batch. An independent model that tested the core saw such a lane,
+took the token to a craft with the same roster and counts, and was shown none. The second token now also has the generation of each body that has heeded a discard,
+for 14 characters a stream of a discarded craft. The stream's epoch would also have covered rows that come back later by an earlier date. But it rises whenever
+keepers change, so readers would wait across a partition for nothing. The test is `test_a_token_covers_the_rows_that_a_late_discard_puts_back`.

@@ -9,8 +9,10 @@ import sys
 from urllib.request import Request, urlopen
 
 import pytest
+from admin.test_fleet_life import save_lane
 from calls import Caller, eventually, rows
 
+from wakemap.admin.publish import changing
 from wakemap.lab.launcher import LocalFleet
 
 
@@ -127,6 +129,29 @@ def test_a_token_covers_a_discard(tmp_path, tmp_path_factory, rival):
         assert "a newer roster" in reply["waiting_for"]
         fleet.heal()
         assert far.status(token)
+
+
+def test_a_token_covers_the_rows_that_a_late_discard_puts_back(make_fleet):
+    fleet = make_fleet(6, cuttable=True)
+    near, far = Caller(fleet.running, 0), Caller(fleet.running, 5)
+    fleet.partition([range(5), [5]])
+    with changing(fleet.folder, [far.api]) as authority:
+        authority.discard({0})
+    save_lane(near, 9000.0)
+    fleet.kill(0)
+    fleet.heal()
+    far.status(Caller(fleet.running, 1).status()["token"])
+    eventually(lambda: far.status()["batches"] == 5)
+    fleet.partition([range(5), [5]])
+    fleet.start(0)
+
+    def lane(craft, token=None):
+        return craft.get("/v1/velocity?x=5400&y=9040&period=all", token)[1]
+
+    token = eventually(lambda: (reply := lane(near)).get("candidates") and reply["token"])
+    assert lane(far, token).get("waiting_for") == ["craft-000"]
+    fleet.heal()
+    assert eventually(lambda: "token" in (reply := lane(far, token)) and reply)["candidates"]
 
 
 @pytest.mark.parametrize("path", ["/v1/grid.csv", "/v1/flows"])

@@ -96,8 +96,18 @@ class Reads:
     def _behind(self, version: dict[int, int]) -> dict[int, int]:
         with self._driver as core:  # A token can show that this craft's disk is old.
             lacking = core.lacks({stream: n for stream, n in version.items() if stream >= 0})
-        generation = self._craft.roster.generation
-        return lacking | {key: n for key, n in version.items() if key < 0 and n > generation(~key)}
+        for key, generation in ((~key, its) for key, its in version.items() if key < 0):
+            if key == owner(key):
+                if self._craft.roster.generation(key) < generation:
+                    lacking[~key] = generation
+            elif key in lacking or self._is_unamended(key, version.get(key, 0), generation):
+                lacking |= {key: version.get(key, 0), ~key: generation}
+        return lacking
+
+    def _is_unamended(self, stream: int, n: int, generation: int) -> bool:
+        """A body may heed a discard without a batch, and so at the same count."""
+        held = self._craft.summaries.get(stream)
+        return held is not None and held.n == n and model.generation(held.body) < generation
 
     async def _admit(self, request: web.Request) -> None:
         """Returns once the replica may be read and covers the token. Nothing may yield after."""
@@ -125,7 +135,7 @@ class Reads:
         except TimeoutError:
             streams = {stream for stream in lacking if stream >= 0}
             names = sorted({self._craft.roster.name(owner(stream)) for stream in streams})
-            names += ["a newer roster"] * (min(lacking) < 0)
+            names += ["a newer roster"] * any(~key == owner(~key) for key in lacking)
             why = "this craft is behind the token; retry, or ask another"
             raise Refusal(503, why, waiting_for=names) from None
         self._require_ready()

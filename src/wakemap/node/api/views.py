@@ -108,6 +108,8 @@ class Views:
         self._named: set[int] = set()
         """The craft whose streams were in an event since the last snapshot."""
         self._counts: dict[int, int] = {}
+        self._heeded: dict[int, int] = {}
+        """By stream, the generation of its body, if that is above 0."""
         self._version: dict[str, int] = {}
         self._bodies: dict[str, bytes] = {}
         self._absorbed: dict[int, Absorbed] = {}
@@ -165,6 +167,7 @@ class Views:
         summaries = self._craft.summaries
         for stream in streams:
             self._hashes.pop(stream, None)
+            self._heeded.pop(stream, None)
             if (summary := summaries.get(stream)) is None:
                 self._drop(stream)
                 continue
@@ -173,6 +176,8 @@ class Views:
                 self._hashes[stream] = _hash(b"%x %x %x" % (stream, summary.mark, crc))
                 self._bodies[name] = summary.body
                 self._counts[stream] = self._version[name] = summary.n
+                if generation := model.generation(summary.body):
+                    self._heeded[stream] = generation
                 (self._holding_back.discard if summary.settled else self._holding_back.add)(stream)
         self._unread -= streams
 
@@ -226,7 +231,8 @@ class Views:
         self._take_in(streams)
         self._named.clear()
         roster, digest = self._craft.roster, sum(self._hashes.values())
-        self._own_tokens.append(token := self._tokens.token(self._counts, _discards_in(roster)))
+        token = self._tokens.token(self._counts, _discards_in(roster) | self._heeded)
+        self._own_tokens.append(token)
         if roster.discards or roster.labels:  # All else in a roster leaves answers alone.
             decreed = roster.discards or {}, roster.pattern_names
             digest += _hash(msgpack.encode(decreed, order="sorted"))
