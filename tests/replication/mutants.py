@@ -14,6 +14,7 @@ from typing import NamedTuple
 from replication import test_admission as admission
 from replication import test_bad_disks as bad_disks
 from replication import test_claims as claims
+from replication import test_eras as eras
 from replication import test_finishing as finishing
 from replication import test_hand_over as hand_over
 from replication import test_reads as reads
@@ -721,8 +722,38 @@ MUTANTS = {
         "False and 0 <=",
         restores.test_an_era_does_not_wait_for_a_craft_that_is_off,
     ),
+    "an era is finished only by the holder of all its batches": Mutant(
+        Finishing.absorb,
+        "other.first_round",
+        "round_of(other.key)",
+        eras.test_an_era_is_not_finished_while_another_stream_holds_its_old_batches,
+    ),
+    "a stream whose heir is in no copy is closed again": Mutant(
+        Origin._has_heir,
+        "may_exist or",
+        "True or",
+        eras.test_a_stream_whose_heir_is_in_no_copy_is_absorbed_once,
+    ),
+    "no round is finished before a skipped craft is shut out": Mutant(
+        Finishing._before,
+        "self._roll.unasked or ",
+        "",
+        hand_over.test_keepers_that_return_late_bring_a_stream_that_its_origin_has_forgotten,
+    ),
+    "a digest from before a hand-over finishes nothing": Mutant(
+        Finishing.tick,
+        "streams + shut_out",
+        "streams",
+        hand_over.test_an_origin_that_hears_of_their_shutting_out_first_awaits_their_heirs,
+    ),
+    "a call that a copy has forgotten proves nothing": Mutant(
+        Trial._fits,
+        "may_follow(own, fleets)",
+        "own.follows(fleets)",
+        restores.test_folders_that_have_forgotten_their_witnesses_last_roll_call_are_not_set_aside,
+    ),
     "a copy from a life that the fleet has left is set aside": Mutant(
-        Trial._fits, "return own.follows(fleets)", "return True", other_restore
+        Trial._fits, "return may_follow(own, fleets)", "return True", other_restore
     ),
     "a copy asks a craft whose call may have ended": Mutant(
         Trial._fits,

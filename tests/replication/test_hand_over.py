@@ -333,10 +333,7 @@ def test_keepers_that_return_late_make_up_for_the_origins_lost_disk(then):
         s.end(batches=13)
 
 
-@pytest.mark.xfail(
-    reason="rounds are finished without retired craft, which may be sunk", strict=True
-)
-def test_keepers_that_return_late_bring_a_stream_that_its_origin_has_forgotten():
+def forgotten_on_retired_keepers():
     s = Script(9, checker=ReadsAwaitNoRetiredCraft)
     late = s.others[:2]
     for island in late, s.others[2:4], s.keepers[:2]:
@@ -354,10 +351,29 @@ def test_keepers_that_return_late_bring_a_stream_that_its_origin_has_forgotten()
         for _ in range(15):
             s.wait(2)
             s.save(s.origin, within_s=15)
+    return s, late
+
+
+def test_keepers_that_return_late_bring_a_stream_that_its_origin_has_forgotten():
+    s, late = forgotten_on_retired_keepers()
     for host in late:
         s.boot(host)
     s.wait(15)
     assert s.counted(s.others[-1]) == 49
+
+
+def test_an_origin_that_hears_of_their_shutting_out_first_awaits_their_heirs():
+    s, late = forgotten_on_retired_keepers()
+    s.partition([s.origin, *s.keepers])
+    for host in late:
+        s.boot(host)
+    assert s.clock.run_until(lambda: all(heirs_of(s, host) for host in late), 30)
+    for host in late:
+        s.retire(host.me, told=s.origin, stolen=True)
+    for _ in range(5):
+        s.wait(1)
+        s.save(s.origin, within_s=15)
+    s.end(batches=49 + 5)
 
 
 @pytest.mark.parametrize(

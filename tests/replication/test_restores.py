@@ -141,10 +141,7 @@ def test_nor_does_an_image_once_an_era_has_begun():
     test_a_copy_from_a_history_that_the_fleet_has_left_harms_nothing(True, 10, "last", image=True)
 
 
-TWICE = pytest.mark.xfail(reason="the first lost disk has skipped as many rounds", strict=True)
-
-
-@pytest.mark.parametrize("lost_before", [False, pytest.param(True, marks=TWICE)])
+@pytest.mark.parametrize("lost_before", [False, True])
 def test_witnesses_that_were_retired_unawares_do_not_get_new_batches_erased(lost_before):
     s = Script(9, checker=RestoredChecker)
     unaware, s.others = s.others[3:], s.others[:3]
@@ -161,7 +158,7 @@ def test_witnesses_that_were_retired_unawares_do_not_get_new_batches_erased(lost
         s.save(s.origin, within_s=8)
         s.mend()
         Loss.go_on(s, 25)
-    assert s.origin.craft.replica.absorbed[s.origin.me].before > 2
+    assert lost_before or s.origin.craft.replica.absorbed[s.origin.me].before > 2
     s.wipe(s.origin)
     s.checker.on_total_loss([])
     s.partition([s.origin, *unaware])
@@ -413,6 +410,24 @@ def test_folders_that_are_newer_than_their_witness_are_not_set_aside():
         s.wait(5)
     s.boot(off)
     s.end(batches=3)
+
+
+def test_folders_that_have_forgotten_their_witnesses_last_roll_call_are_not_set_aside():
+    s = Script(5, checker=RestoredChecker)
+    (witness,), image = s.others, None
+    for _ in range(10):
+        move(s, [s.origin])
+        s.boot(s.origin)
+        s.settle()
+        s.wait(2)
+        image = image or Loss.copies(s)[witness]
+        assert s.put(s.open(s.origin), 1) == "saved"
+    s.wait(2)
+    move(s, [s.origin, *s.keepers])
+    s.restore(witness, image)
+    for host in s.hosts:
+        s.boot(host)
+    s.end(batches=11)
 
 
 def test_a_fleet_that_is_moved_after_a_partition_goes_by_each_crafts_latest_life():

@@ -26,13 +26,8 @@ def test_a_restore_of_every_craft_doubles_and_erases_nothing():
     assert result.returncode == 0, result.stdout + result.stderr
 
 
-OPEN = pytest.mark.xfail(reason="a stream does not hold what it has absorbed")
-MOVES = ["0-46", pytest.param("47", marks=OPEN), "48-50"] if FULL else ["0-1"]
-
-
-@pytest.mark.parametrize("seeds", MOVES)
-def test_moving_data_folders_loses_nothing(seeds):
-    result = simulate(seeds, "--moves")
+def test_moving_data_folders_loses_nothing():
+    result = simulate(f"0-{SEEDS // 8}", "--moves")
     assert result.returncode == 0, result.stdout + result.stderr
 
 

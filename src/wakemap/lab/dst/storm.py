@@ -86,9 +86,16 @@ class Storm:
             self._heal()
         if self._random.random() < 0.25:
             self._finish_streams()
+            if sunk := sorted(self.fleet.roster.handing_over):
+                for craft in sunk:
+                    self.fleet.retire(craft, self.fleet.serving[0], stolen=True)
+                self._finish_streams()
 
     def _finish_streams(self) -> None:
-        """While batches flow in a healthy fleet, each craft comes down to one stream."""
+        """While batches flow in a healthy fleet, each craft comes down to one stream.
+
+        One whose roll call has skipped a retired craft does so once that is shut out.
+        """
         fleet = self.fleet
         for _ in range(_FINISH_S // 3):
             fleet.save(*fleet.serving, within_s=_FRESH_SAVE_S)
@@ -104,7 +111,10 @@ class Storm:
                 exists = stream.history or key in known or names & records
                 if exists and round_of(key) >= fleet.checker.absorbed[owner(key)].before:
                     rounds[owner(key)].append(round_of(key))
-            listing = [host.me for host in fleet.serving if len(rounds[host.me]) > 1]
+            free = (
+                h for h in fleet.serving if not h.disk.state.unasked & fleet.roster.handing_over
+            )
+            listing = [host.me for host in free if len(rounds[host.me]) > 1]
             if not listing:
                 return
         raise Violation(f"unbounded: craft {listing} have not finished their streams")

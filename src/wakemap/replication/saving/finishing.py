@@ -7,7 +7,8 @@
    the streams that it knows, and from then on keeps no new stream below a craft's greatest.
 4. Once every card has shown streams that the heir has all absorbed, no other can appear below them.
    Its next batch turns the list into one number: those rounds are *finished*.
-5. Streams from before an era (see `roll`) are absorbed and finished in one batch.
+   A retired craft shows no card. So one that a roll call has skipped must be shut out first.
+5. Streams from before an era (see `roll`) are finished at once, by an heir that then holds them all.
 
 Nothing waits for 3 and 4, and a craft that is off only lets the list grow.
 `tests/replication/models/rounds.pml` checks these rules.
@@ -21,6 +22,7 @@ from msgspec.structs import replace
 
 from wakemap.replication.part import Part, Shared
 from wakemap.replication.recent import remember
+from wakemap.replication.saving.roll import Roll
 from wakemap.replication.state.registers import Fence, Summary
 from wakemap.replication.state.streams import owner, round_of
 
@@ -34,14 +36,16 @@ _DIGESTS = 64
 
 
 class Finishing(Part):
-    def __init__(self, shared: Shared) -> None:
+    def __init__(self, shared: Shared, roll: Roll) -> None:
         super().__init__(shared)
+        self._roll = roll
         self._review_at = self._show_at = self._absorb_at = shared.io.now
         self._shown = b""
         self._rounds: dict[bytes, int] = {}
         """By each digest that this craft has had lately, its own greatest round then."""
         self._fenced: dict[int, int] = {}
         """By craft, the round below which it keeps no stream that is unknown here."""
+        self._shown_with = self._shut_out()
 
     def absorb(self, summary: Summary) -> tuple[Summary, dict[int, bytes]]:
         """The summary that the next batch follows, and the fine bodies that its fold must add."""
@@ -50,38 +54,44 @@ class Finishing(Part):
         era = state.era if finished < state.era <= round_of(summary.key) else 0
         streams = sorted(own, reverse=True) if self._io.now >= self._absorb_at else []
         if era:
-            heir, fines = self._absorbing(summary, streams, era)
-            if not (state.in_doubt or any(round_of(s) < era for s in own.keys() - fines.keys())):
+            heir, fines = self._absorbing(summary, streams)
+            rest = (own[stream] for stream in own.keys() - fines.keys() - {summary.key})
+            if not (state.in_doubt or any(other.first_round < era for other in rest)):
                 return replace(heir, absorbed=heir.absorbed.finished(era)), fines
             # One that is barred may never be closed.
-            return self._absorbing(summary, [s for s in streams if round_of(s) >= era], 0)
-        summary, fines = self._absorbing(summary, streams, 0)
+            return self._absorbing(summary, [s for s in streams if round_of(s) >= era])
+        summary, fines = self._absorbing(summary, streams)
         if summary.absorbed.listed and own.keys() - fines.keys() == {summary.key}:
             absorbed = summary.absorbed.finished(self._before())
             if absorbed.listed != summary.absorbed.listed:
                 summary = replace(summary, absorbed=absorbed)
         return summary, fines
 
-    def _absorbing(
-        self, summary: Summary, streams: list[int], era: int
-    ) -> tuple[Summary, dict[int, bytes]]:
+    def _absorbing(self, summary: Summary, streams: list[int]) -> tuple[Summary, dict[int, bytes]]:
         own, fines = self._ledger.own, {}
         for stream in streams:
             closed = self._replica.summaries.get(stream)
-            orphan = closed and closed.heir and round_of(closed.heir) < era  # No copy may have it.
-            if closed and (orphan or closed.heir in (summary.key, *dict(summary.absorbed.listed))):
+            if closed and closed.heir in (summary.key, *dict(summary.absorbed.listed)):
                 copies = (c.exact for c in (closed, own[stream]) if c.version == closed.version)
                 if (fine := next((fine for fine in copies if fine is not None), None)) is not None:
                     summary, fines[stream] = summary.absorbing(closed), fine
         return summary, fines
 
     def _before(self) -> int:
+        if self._roll.unasked or self._shown_with != self._shut_out():
+            return 0
         return min((self._fenced.get(craft, 0) for craft in self._members.others), default=0)
+
+    def _shut_out(self) -> list[int]:
+        """A digest has them, since one from before a hand-over may lack what that brought."""
+        return sorted(self._members.roster.retired - self._members.roster.handing_over)
 
     def tick(self) -> None:
         if self._io.now < self._review_at:
             return
         self._review_at = self._io.now + _REVIEW_EVERY_S
+        if (shut_out := self._shut_out()) != self._shown_with:
+            self._shown_with, self._rounds, self._fenced = shut_out, {}, {}
         summaries, own = self._replica.summaries, self._ledger.own.values()
         if self._post.short_range and not any(summary.heir for summary in own):
             turns_s = len(self._members.others) / _ABSORPTIONS_PER_S_ON_AIR
@@ -90,7 +100,7 @@ class Finishing(Part):
         if any(round_of(listed[0][0]) < round_of(key) for key, listed in lists):
             held = (stream for stream, (_, copy) in self._ledger.kept.items() if copy)
             streams = sorted({*summaries, *held})
-            digest = blake2b(array("q", streams), digest_size=8).digest()
+            digest = blake2b(array("q", streams + shut_out), digest_size=8).digest()
             greatest = {owner(stream): stream for stream in streams}
             if digest in self._rounds:  # Others may never have one that lasts only a moment.
                 self._show(digest, greatest)

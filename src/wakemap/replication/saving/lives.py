@@ -12,6 +12,7 @@ roll call that ends begins a *life* of that craft, which its card shows.
 """
 
 from functools import cached_property
+from itertools import takewhile
 from math import inf
 from operator import attrgetter
 
@@ -39,6 +40,13 @@ _count = attrgetter("count")
 
 def _heard(life: Life, *calls: int) -> Life:
     return replace(life, calls=tuple(dict.fromkeys((*life.calls, *calls)))[-_MOST_CALLS:])
+
+
+def may_follow(copy: Life, fleets: Life) -> bool:
+    """Or it is later, and has heard so many calls since that it would have forgotten that one."""
+    earlier = takewhile(lambda call: call != fleets.ended, fleets.calls)
+    forgotten = len(copy.calls) == _MOST_CALLS and {*earlier}.isdisjoint(copy.calls)
+    return copy.follows(fleets) or (forgotten and copy.count > fleets.count)
 
 
 class Lineage(Part):

@@ -62,7 +62,7 @@ class Origin(Part):
         self, shared: Shared, placement: Placement, saves: Saves, claims: Claims, roll: Roll
     ) -> None:
         super().__init__(shared)
-        self.finishing = Finishing(shared)
+        self.finishing = Finishing(shared, roll)
         self._me = shared.members.me
         self._placement = placement
         self._saves = saves
@@ -121,7 +121,7 @@ class Origin(Part):
 
     def on_won(self, best: Summary, term: Term) -> None:
         writer = self._writers.get(best.key)
-        heir = best.heir or (self._heir if best.key < self._heir else 0)
+        heir = self._heir if best.key < self._heir and not self._has_heir(best) else best.heir
         amending = best.key in self._amending
         self._amending.discard(best.key)
         if writer and (writer.tip.version, writer.tip.heir) == (best.version, heir):
@@ -129,6 +129,12 @@ class Origin(Part):
         else:
             self._stop(best.key)
             self._open(replace(best.opening(term, same_writer=False), heir=heir), best, amending)
+
+    def _has_heir(self, summary: Summary) -> bool:
+        """Not if an era has begun from copies of which none had it. It is then closed again."""
+        heir, ledger = summary.heir, self._ledger
+        may_exist = ledger.state.in_doubt or round_of(heir) >= ledger.state.era
+        return bool(heir) and (may_exist or heir in ledger.own or ledger.absorbed.cover(heir))
 
     def _open(self, summary: Summary, best: Summary | None = None, amending: bool = False) -> None:
         writer = self._writers[summary.key] = self._new_writer(summary)
@@ -257,12 +263,13 @@ class Origin(Part):
         for stream in list(self._ledger.own):
             writer, entry = self._writers.get(stream), self._replica.entries.get(stream)
             if writer:
-                due = stream < self._heir and not writer.tip.heir
+                due = stream < self._heir and not self._has_heir(writer.tip)
             else:
                 quiet_s = self._io.now - (entry.advanced_at or entry.came_at) if entry else inf
                 copies = (entry.register, self._ledger.own[stream]) if entry else ()
                 # One whose fine body is lost gets settled by a claim, or is never absorbed.
-                closed = entry and entry.register.heir and any(c.exact is not None for c in copies)
+                is_fine = any(copy.exact is not None for copy in copies)
+                closed = entry and is_fine and self._has_heir(entry.register)
                 due = not closed and quiet_s > RESIGN_AFTER_S
             if due:
                 self._claims.begin(stream)

@@ -18,7 +18,7 @@ from functools import partial
 from msgspec.structs import replace
 
 from wakemap.replication.part import Part, Shared
-from wakemap.replication.saving.lives import FIRST, Lineage
+from wakemap.replication.saving.lives import FIRST, Lineage, may_follow
 from wakemap.replication.state.registers import ROSTER_KEY, Card, Summary, Whole
 from wakemap.replication.state.replica import Replica
 from wakemap.replication.state.streams import owner
@@ -84,7 +84,7 @@ class Trial(Part):
             return True
         is_present = lineage.is_sure and not fleets.is_open
         if is_present or lineage.has_spoken(craft) or craft in self._members.roster.retired:
-            return own.follows(fleets)
+            return may_follow(own, fleets)
         return None if own.follows(fleets) or own.count > fleets.count else False
 
     def tick(self) -> None:

@@ -31,6 +31,7 @@ from wakemap.replication.state.streams import (
     Count,
     Stream,
     owner,
+    round_of,
 )
 from wakemap.roster import CraftId, Roster
 
@@ -137,6 +138,12 @@ class Summary(_Register, frozen=True, gc=False):
     def all_batches(self) -> int:
         """With those of the streams that it has absorbed."""
         return self.n + self.absorbed.batches + sum(n for _, n in self.absorbed.listed)
+
+    @property
+    def first_round(self) -> int:
+        """Of the streams whose batches it may hold."""
+        streams = self.key, *dict(self.absorbed.listed)
+        return 0 if self.absorbed.before else round_of(min(streams))
 
     @classmethod
     def empty(cls, stream: int, term: Term) -> "Summary":

@@ -1,0 +1,70 @@
+"""An era's old streams are absorbed once, and finished only by a stream that holds them all."""
+
+from replication.script import Script
+from replication.test_restores import Loss, move
+
+from wakemap.lab.dst.restores import RestoredChecker
+from wakemap.replication.state.streams import round_of
+
+
+def move_and_boot(s, hosts):
+    move(s, hosts)
+    for host in hosts:
+        s.boot(host)
+    s.settle()
+
+
+def part_from(s, feed):
+    far = [host for host in s.hosts[1:] if host.me not in feed.term.keepers and host.craft]
+    s.partition([s.origin, *far[:2]])
+
+
+def feed_on_an_island(s, left):
+    part_from(s, left)
+    s.wait(10)
+    feed = s.open(s.origin)
+    assert feed.stream > left.stream
+    return feed
+
+
+def test_an_era_is_not_finished_while_another_stream_holds_its_old_batches():
+    s = Script(9)
+    move_and_boot(s, s.hosts[1:])
+    assert s.put(s.open(s.others[0]), 1, s.others[0]) == "saved"
+    s.settle()
+    s.others[-1].crash()  # So that no round is finished.
+    holder = feed_on_an_island(s, s.feed)
+    s.mend()
+    Loss.go_on(s, 25)
+    s.boot(s.others[-1])
+    move_and_boot(s, [s.origin])
+    absorbed, era = s.origin.craft.replica.absorbed[s.origin.me], s.origin.disk.state.era
+    assert s.feed.stream in absorbed
+    assert absorbed.before < era <= round_of(holder.stream)
+    assert s.put(feed_on_an_island(s, s.open(s.origin)), 1) == "saved"
+    s.mend()
+    Loss.go_on(s, 25)
+    s.end(batches=3 + 2 * 25)
+    assert s.origin.craft.replica.absorbed[s.origin.me].before >= era
+
+
+def test_a_stream_whose_heir_is_in_no_copy_is_absorbed_once():
+    s = Script(9, checker=RestoredChecker)
+    monday, keeper = Loss.copies(s), s.keepers[0]
+    heir = feed_on_an_island(s, s.feed).stream
+    s.mend()
+    assert s.clock.run_until(lambda: keeper.craft.replica.summaries[s.feed.stream].heir == heir, 30)
+    later = s.backup(keeper)
+    later.checkpoint = monday[keeper].checkpoint
+    Loss.lose_all(s, monday | {keeper: later})
+    s.settle()
+    first = s.open(s.origin)
+    s.wait(20)
+    assert heir not in s.origin.craft.replica.summaries
+    part_from(s, first)
+    assert s.put(first, 1) == "pending"
+    assert s.put(feed_on_an_island(s, first), 1) == "saved"
+    s.mend()
+    Loss.go_on(s, 25)
+    s.end(batches=3 + 25)
+    assert len(s.origin.craft.replica.summaries) == 1
