@@ -1,5 +1,6 @@
 """A craft tells its own data folder from a copy, however that was put back."""
 
+import os
 import shutil
 import signal
 import subprocess
@@ -11,6 +12,8 @@ from calls import Caller, eventually, rows
 from msgspec import msgpack
 
 from wakemap.lab.launcher import LocalFleet
+from wakemap.node import moments
+from wakemap.node.storage import place
 from wakemap.node.storage.place import RECORD, Place, PlacedStore
 from wakemap.node.storage.store import Store
 
@@ -18,13 +21,12 @@ from wakemap.node.storage.store import Store
 def boot(folder, meanwhile=lambda: None, dies_at=None):
     """Whether it took the folder for a copy. It ends as if it were killed."""
     store = PlacedStore(folder, "fleet/0")
-    place = store.place
-    copied = place.is_copy(store.records)
-    record = place.bind()
+    copied = store.place.is_copy(store.records)
+    record = store.place.bind()
     if dies_at != "mark":
         store.commit({RECORD: record})
         if dies_at != "commit":
-            place.on_bound()
+            store.place.on_bound()
             meanwhile()
             time.sleep(0.02)  # A file's times go in steps.
             store.commit({"last": time.time().hex().encode()})
@@ -104,6 +106,55 @@ def test_a_copy_is_noticed_that_was_written_in_place_and_removed_newer_files(tmp
             shutil.copy2(old, path)
     assert boot(data)
     assert not boot(data)
+
+
+def put_back_what_differs(backup, data):
+    """As by `rsync -a --inplace`."""
+    time.sleep(0.02)
+    for old in backup.iterdir():
+        if old.read_bytes() != (data / old.name).read_bytes():
+            shutil.copy2(old, data / old.name)
+
+
+@pytest.mark.parametrize("new_lap", [False, True])
+@pytest.mark.parametrize("put_back", [False, True])
+def test_a_copy_is_noticed_although_a_power_cut_took_the_last_names(
+    tmp_path, monkeypatch, new_lap, put_back
+):
+    data, backup, durable = tmp_path / "data", tmp_path / "backup", set()
+    store = PlacedStore(data, "fleet/0")
+    store.commit({RECORD: store.place.bind()})
+    store.commit({"floor/1": b"1", "heard/0": b"It keeps this lap's journal from the next."})
+    shutil.copytree(data, backup)
+    durable.update(data.iterdir())
+    monkeypatch.setattr(place, "sync", lambda _: durable.update(data.iterdir()))
+    if new_lap:
+        store.commit({"model/1": os.urandom(1 << 20)})
+    store.commit({"floor/1": b"2"})
+    store._close()
+    for path in {*data.iterdir()} - durable:
+        path.unlink()
+    monkeypatch.setattr(moments, "KERNEL", moments.KERNEL + 1)
+    if put_back:
+        put_back_what_differs(backup, data)
+    assert boot(data) == put_back
+    assert not boot(data)
+
+
+@pytest.mark.parametrize(
+    ("closed", "command"),
+    [(True, "tar --atime-preserve -cf ../backup.tar ."), (False, "chown -R $(id -u) .")],
+)
+def test_a_folder_that_was_only_touched_is_no_copy_after_a_reboot(
+    tmp_path, monkeypatch, closed, command
+):
+    store = PlacedStore(tmp_path / "data", "fleet/0")
+    store.commit({RECORD: store.place.bind()})
+    store.__exit__() if closed else store._close()
+    time.sleep(0.02)
+    subprocess.run(command, shell=True, cwd=tmp_path / "data", check=True)
+    monkeypatch.setattr(moments, "KERNEL", moments.KERNEL + 1)
+    assert not boot(tmp_path / "data")
 
 
 def test_a_ledger_that_is_migrated_as_it_opens_is_no_copy(tmp_path, monkeypatch):

@@ -512,6 +512,12 @@ MUTANTS = {
         "",
         finishing.test_an_empty_stream_that_nobody_kept_never_takes_a_batch,
     ),
+    "a settled stream stays quiet through an amendment": Mutant(
+        Settling.tick,
+        "not summary.n or",
+        "not summary.n or self._replica.summaries.get(summary.key, summary).settled or",
+        terms.test_a_stream_that_had_settled_does_not_wait_again_after_an_amendment,
+    ),
     "an idle craft claims its stream to amend it": Mutant(
         Origin._claim_to_amend,
         "self._claims.begin(stream)",

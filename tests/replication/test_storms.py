@@ -4,7 +4,6 @@ import os
 import subprocess
 import sys
 
-import pytest
 from sizes import FULL
 
 SEEDS = 400 if FULL else 8

@@ -467,6 +467,18 @@ def test_an_amendment_reaches_every_craft_without_a_batch_and_feeds_go_on():
     s.end(batches=2)
 
 
+def test_a_stream_that_had_settled_does_not_wait_again_after_an_amendment():
+    s = Script(6)
+    s.wait(10)
+    summaries = s.others[0].craft.replica.summaries
+    before = summaries[s.feed.stream]
+    s.origin.step(lambda craft: craft.amend())
+    s.wait(2)
+    assert before.settled
+    assert summaries[s.feed.stream].epoch > before.epoch
+    assert summaries[s.feed.stream].settled
+
+
 def test_a_craft_that_is_idle_since_its_boot_claims_its_stream_to_amend_it():
     s = Script(6)
     s.restart(s.origin)

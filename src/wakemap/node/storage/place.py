@@ -7,6 +7,8 @@
 3. Before a batch is called saved, another empty file is named after the commit that has it.
    That shows a copy of the same boot, if writing it over the folder removed no file.
 4. If it did, it has written to the boot's file too, or set back the time of the last such file.
+5. A power cut may take the last few of those files. A copy that lacks their commits has then
+   written to the boot's file, or set back the time of the journal that took them.
 
 An image of the whole device keeps all this. Whoever restores one adds the file `restored`.
 """
@@ -23,10 +25,13 @@ from typing import NamedTuple
 from msgspec import msgpack
 
 from wakemap.credentials import sync
+from wakemap.node import moments
 from wakemap.node.storage.store import Store
 
 RECORD = "place"
 _TURN = "place/turn"
+_RUNNING = "place/running"
+"""The machine's boot, until the store is closed."""
 _MARKS = "ledger.place-"
 _SAVED = "ledger.saved-"
 _MOST_TURNS = 64
@@ -71,6 +76,8 @@ class Place:
         names = (name.removeprefix(_SAVED) for name in self._found if name.startswith(_SAVED))
         self._turns = {int(name) for name in names if name.isdecimal()}
         self.turn = self._found_turn = max(self._turns, default=0)
+        self.cut_short = ""
+        """The journal in use, if the machine went down under the last boot."""
 
     def _look(self) -> dict[str, _File]:
         found = {}
@@ -101,11 +108,11 @@ class Place:
         if any(self._found.get(name, ())[:2] != stamp[:2] for name, stamp in stamps.items()):
             return True
         mark, was = next((self._found[n], its) for n, its in stamps.items() if not _is_ledger(n))
-        last = self._found.get(f"{_SAVED}{self._found_turn}")
-        set_back = last is not None and last.changed_ns != last.written_ns
+        last = map(self._found.get, (f"{_SAVED}{self._found_turn}", self.cut_short))
+        set_back = any(file and file.changed_ns != file.written_ns for file in last)
         return mark.written_ns != was.written_ns or (set_back and mark == was)
 
-    def note_turn(self) -> None:
+    def note_turn(self, durably: bool) -> None:
         """Once the ledger has `turn`. A power cut may lose the name, but an older one is true."""
         with suppress(OSError):
             (self._folder / f"{_SAVED}{self.turn}").touch(0o600)
@@ -116,6 +123,8 @@ class Place:
                     (self._folder / f"{_SAVED}{turn}").unlink(missing_ok=True)
                 self._turns.clear()
             self._turns.add(self.turn)
+            if durably:
+                sync(self._folder)
 
     def bind(self) -> bytes | None:
         """The new record, once the store is open. None if the disk takes no file."""
@@ -146,13 +155,25 @@ class PlacedStore(Store):
 
     def __init__(self, folder: Path, holder: str) -> None:
         self.place = Place(folder)
+        self._kernel, self._bound, self._synced_lap = b"%d" % moments.KERNEL, False, b""
         super().__init__(folder, holder)
         self.place.turn = max(self.place.turn, int(self.records.get(_TURN, 0)))
+        if self.records.get(_RUNNING, self._kernel) != self._kernel:
+            self.place.cut_short = self._journal.name
 
     def commit(self, records: Mapping[str, bytes]) -> None:
+        if RECORD in records:
+            records, self._bound = {**records, _RUNNING: self._kernel}, True
         if RECORD in records or any(key.startswith("floor/") for key in records):
             super().commit({**records, _TURN: b"%d" % (self.place.turn + 1)})
             self.place.turn += 1
-            self.place.note_turn()
+            # A copy from an earlier lap names another journal than the one that it overwrites.
+            self.place.note_turn(durably=self._laps[-1].name != self._synced_lap)
+            self._synced_lap = self._laps[-1].name
         else:
             super().commit(records)
+
+    def __exit__(self, *_: object) -> None:
+        if self._bound:
+            self._note({_RUNNING: b""}, journaled=False)
+        super().__exit__()

@@ -8,7 +8,7 @@
 4. Once every card has shown streams that the heir has all absorbed, no other can appear below them.
    Its next batch turns the list into one number: those rounds are *finished*.
    A retired craft shows no card. So one that a roll call has skipped must be shut out first.
-5. Streams from before an era (see `roll`) are finished at once, by an heir that then holds them all.
+5. Streams from before an era (see `roll`) are finished at once, by an heir that holds them all.
 
 Nothing waits for 3 and 4, and a craft that is off only lets the list grow.
 `tests/replication/models/rounds.pml` checks these rules.
