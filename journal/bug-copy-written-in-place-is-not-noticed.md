@@ -13,3 +13,14 @@ We first went by the ledger's own files. Another independent model showed that `
 
 The script for an upgrade from 0.2.0 then showed that a migration's own commit made the ledger seem behind its folder, so upgraded craft saved nothing. The names are now taken from before the opening.
 It also showed an older fault: a crashed craft of 0.2.0 has written only to SQLite's log, so its installed database looked put back. The log now counts.
+
+## After a power cut
+
+The empty files are not synced, so a cut may take the last 5 s of them. A copy from those seconds, put back by `rsync -a --inplace`, then left no trace. We had listed that ourselves.
+
+**Fix.** The ledger notes the machine's boot until it is closed. If the machine has gone down under it, and the journal in use has had its time set back while the boot's empty file is untouched, it is a copy.
+The folder is synced at the first save of each lap, since a copy from an earlier lap names another journal.
+
+**Cost.** `tar --atime-preserve` between a craft's last commit and its start after a power cut makes a needless roll call.
+
+**Test.** `test_a_copy_is_noticed_although_a_power_cut_took_the_last_names`. It imitates the cut; no machine was switched off.

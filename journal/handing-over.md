@@ -102,8 +102,8 @@ roster itself. `test_a_power_cut_at_any_call_of_the_command_loses_nothing`, in `
 
 - `retire` takes 1 to 4 s more, and 10 s for a craft that has just gone silent.
 - Every craft's ledger has each retired stream, as its checkpoint had.
-- A stream that only its origin and two retired keepers ever knew is lost if the origin loses its disk, and finishes that round before they
-  return. Waiting for them would let every craft's `version` grow for good once two craft have sunk.
+- A stream that only its origin and two retired keepers ever knew is lost if the origin boots from an image, and finishes that round before they
+  return. [A lost disk awaits them.](bug-late-hand-over-after-lost-disk.md)
 - A craft that has lost its disk answers reads without what only retired craft hold. If they never hand over, that stream stays open, and its
   rounds unfinished, until `retire --stolen`.
 - A command of release 0.5.0 shuts craft out without a hand-over, so the administrator's machine is upgraded first.

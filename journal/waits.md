@@ -42,12 +42,16 @@ Now each roll call notes every craft's newest term, and a disk is trusted for al
 
 **And they await most craft.** Retired craft that have not heard of it answer as any others, though later terms have passed them by. So with any craft unheard, all who
 answered may be such. Only awaiting all is safe. We await most, since one craft that is off is common, and most of a fleet retired unawares
-is not. That rest is [open](bug-unaware-retired-craft-mislead-a-lost-disk.md).
+is not. That rest [cannot be had with this wait](what-no-protocol-prevents.md).
 
 **Two running copies of a craft.** Either can save a batch with two keepers at any moment, without the other hearing of it in time. A read at the other that starts
 next must hold it, and looks the same as if there were none. So a copy that knows of its twin must refuse, or ask every craft before each read. That would work only while all are up, and was not built: stopping one copy ends it.
 
-**A craft with one neighbour** cannot open a term, so its old feeds stay `pending`. That is not proved, and [is open](bug-leaf-never-decides.md).
+**A craft with one neighbour** cannot open a term, so its old feeds stay `pending`. That is [a choice](bug-leaf-never-decides.md).
+
+**A restarted craft's last batch.** With two keepers, a save is: floor on disk, both keepers note it, `saved`. Run 1: the craft died just before the notes. Run 2: just after
+`saved`. Its disk is the same, and it restarts out of their reach. `saved` lets the batch hide in run 1, and `pending` takes it back in run 2. A third commit would part the runs, but
+nobody knows at the second whether the third keeper will answer, so nearly every batch would pay. Saying `saved` is a choice: it is true, and the batch shows once its craft or the other keeper is up.
 
 ## What images can do
 
@@ -61,7 +65,7 @@ no finite name is sure to. The key has 24 bits left for that, so it is one such 
 
 **A copy that is written over the same files** leaves no trace only if it is an image of the folder. An empty file is now made before each `saved`, where it was
 every 10 s. It is not synced: a commit of the file system's journal for each batch would add about 1.7 GB a day, by estimate. So a power cut may take the last 5 s of those files.
-That window is a choice, not a proof.
+The journal's times [then tell](bug-copy-written-in-place-is-not-noticed.md#after-a-power-cut), unless only the non-empty files are written back, without their times. That rest is a choice, not a proof.
 
 `tests/replication/test_waits.py` pins each wait's condition, and its end.
 

@@ -117,7 +117,7 @@ MUTANTS = {
         saves.test_an_absent_batch_stays_absent_when_its_stream_recovers,
     ),
     "an old feed is absent only after a later claim": Mutant(
-        Origin.verdict,
+        Origin._verdict,
         "published.since == feed.epoch",
         "False",
         saves.test_a_tail_that_only_the_origin_holds_is_not_called_absent,
@@ -740,11 +740,26 @@ MUTANTS = {
         "True or",
         eras.test_a_stream_whose_heir_is_in_no_copy_is_absorbed_once,
     ),
+    "what a retired craft may bring to a restored fleet is not absent": Mutant(
+        Origin.verdict,
+        "said is ABSENT",
+        "False",
+        partial(eras.test_a_batch_that_a_retired_keeper_brings_was_not_absent, False),
+    ),
     "no round is finished before a skipped craft is shut out": Mutant(
-        Finishing._before,
-        "self._roll.unasked or ",
-        "",
-        hand_over.test_keepers_that_return_late_bring_a_stream_that_its_origin_has_forgotten,
+        Roll.finishable,
+        "self.unasked",
+        "False",
+        partial(
+            hand_over.test_keepers_that_return_late_bring_a_stream_that_its_origin_has_forgotten,
+            False,
+        ),
+    ),
+    "fewer rounds are finished without a retired craft than a lost disk skips": Mutant(
+        Roll.finishable,
+        "min(before, last)",
+        "before",
+        restores.test_nor_do_they_after_more_partitions_than_a_lost_disk_skips_rounds,
     ),
     "a digest from before a hand-over finishes nothing": Mutant(
         Finishing.tick,

@@ -1,5 +1,6 @@
 """An era's old streams are absorbed once, and finished only by a stream that holds them all."""
 
+import pytest
 from replication.script import Script
 from replication.test_restores import Loss, move
 
@@ -68,3 +69,70 @@ def test_a_stream_whose_heir_is_in_no_copy_is_absorbed_once():
     Loss.go_on(s, 25)
     s.end(batches=3 + 25)
     assert len(s.origin.craft.replica.summaries) == 1
+
+
+def restored_but_for_a_retired_keeper(in_a_later_stream):
+    """It has a batch that no copy has."""
+    s = Script(7, checker=RestoredChecker)
+    copies, feed = Loss.copies(s), s.feed
+    if in_a_later_stream:
+        feed = feed_on_an_island(s, feed)
+        assert s.put(feed, 1) == "saved"
+        s.mend()
+    assert s.decide(feed, 2) == "saved"
+    for _ in range(4):
+        s.restart(s.origin)
+        s.open(s.origin)
+    s.settle()
+    retired = s.hosts[s.origin.craft.replica.summaries[feed.stream].keepers[0]]
+    retired.write_checkpoint()
+    retired.crash()
+    del copies[retired]
+    Loss.lose_all(s, copies)
+    s.retire(retired.me, told=s.origin)
+    s.settle()
+    return s, feed, retired
+
+
+@pytest.mark.parametrize("in_a_later_stream", [False, True])
+def test_a_batch_that_a_retired_keeper_brings_was_not_absent(in_a_later_stream):
+    s, feed, retired = restored_but_for_a_retired_keeper(in_a_later_stream)
+    said = {s.put(feed, 2) for _ in range(10)}
+    s.boot(retired)
+    s.wait(20)
+    assert (said, s.decide(feed, 2)) == ({"pending"}, "saved")
+
+
+@pytest.mark.parametrize("in_a_later_stream", [False, True])
+@pytest.mark.parametrize("end", ["a fresh batch", "shutting out"])
+def test_such_a_batch_is_decided_without_that_keeper(in_a_later_stream, end):
+    s, feed, retired = restored_but_for_a_retired_keeper(in_a_later_stream)
+    assert s.put(feed, 2) == "pending"
+    if end == "shutting out":
+        s.retire(retired.me, told=s.origin, stolen=True)
+    for _ in range(5 if end == "a fresh batch" else 0):
+        assert s.put(s.open(s.origin), 1) == "saved"
+        s.wait(4)
+    assert s.decide(feed, 2) == "absent"
+    s.boot(retired)
+    s.wait(20)
+    assert s.decide(feed, 2) == "absent"
+
+
+@pytest.mark.xfail(reason="an era finishes more rounds than a lost disk skips", strict=True)
+def test_craft_that_were_retired_unawares_before_an_era_get_no_new_batch_erased():
+    s = Script(9, checker=RestoredChecker)
+    unaware = s.others[3:]
+    for host in unaware:
+        host.crash()
+        s.retire(host.me, told=s.origin)
+    s.wait(5)
+    move_and_boot(s, s.serving)
+    Loss.go_on(s, 25)
+    s.wipe(s.origin)
+    s.checker.on_total_loss([])
+    s.partition([s.origin, *unaware])
+    for host in (s.origin, *unaware):
+        s.boot(host)
+    assert s.put(s.open(s.origin), 1) == "saved"
+    s.end(batches=1 + 25 + 1)

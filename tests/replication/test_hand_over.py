@@ -333,15 +333,15 @@ def test_keepers_that_return_late_make_up_for_the_origins_lost_disk(then):
         s.end(batches=13)
 
 
-def forgotten_on_retired_keepers():
+def forgotten_on_retired_keepers(image=False):
     s = Script(9, checker=ReadsAwaitNoRetiredCraft)
-    late = s.others[:2]
+    late, disk = s.others[:2], s.backup(s.origin) if image else Disk()
     for island in late, s.others[2:4], s.keepers[:2]:
         s.partition([s.origin, *island])
         s.wait(10)
         s.save(s.origin, within_s=15)
         if island is late:
-            s.wipe(s.origin)
+            s.restore(s.origin, disk)
             for host in late:
                 host.crash()
             retire(s, late)
@@ -354,8 +354,12 @@ def forgotten_on_retired_keepers():
     return s, late
 
 
-def test_keepers_that_return_late_bring_a_stream_that_its_origin_has_forgotten():
-    s, late = forgotten_on_retired_keepers()
+IMAGE = pytest.mark.xfail(reason="its craft cannot tell that it has forgotten one", strict=True)
+
+
+@pytest.mark.parametrize("image", [False, pytest.param(True, marks=IMAGE)])
+def test_keepers_that_return_late_bring_a_stream_that_its_origin_has_forgotten(image):
+    s, late = forgotten_on_retired_keepers(image)
     for host in late:
         s.boot(host)
     s.wait(15)

@@ -16,6 +16,7 @@ USUAL = "terms TERMS=3 SHAPES=441 BAD=1 BAD_ORIGIN"
 NARROW = "terms TERMS=3 SHAPES=442 BAD=1 BAD_ORIGIN"
 LONG = "terms TERMS=4 SHAPES=4424 BAD=4 BAD_ORIGIN"
 ROUNDS = "rounds ROUNDS=123"
+ERA = f"{ROUNDS} ERA"
 SOUND = [
     "reads",
     "heard",
@@ -23,6 +24,7 @@ SOUND = [
     "trial",
     "hand_over",
     ROUNDS,
+    ERA,
     "rounds ROUNDS=122",
     "rounds ROUNDS=112",
     USUAL,
@@ -33,6 +35,7 @@ if os.environ.get("ALL_SHAPES") == "true":
     SOUND += [LONG, "terms TERMS=3 SHAPES=777 BAD=3"]
     SOUND += [f"terms TERMS=3 SHAPES=777 BAD={bad} BAD_ORIGIN" for bad in (1, 4, 8)]
 ELSEWHERE = {"NO_OVERLAP_OF_TWO": NARROW, "NO_PUBLISHED_BEFORE_FORGETTING": LONG}
+ELSEWHERE |= {"NO_SECOND_CLOSING": ERA, "NO_HOLDER_OF_THE_ERA": ERA}
 REMOVALS = [
     f"{ELSEWHERE.get(rule, run)} {rule}"
     for run in ("reads", "heard", "restores", "trial", "hand_over", ROUNDS, USUAL)

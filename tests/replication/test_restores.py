@@ -1,5 +1,7 @@
 """Disks that come back from copies: one, or all at once, each of another age."""
 
+from unittest.mock import patch
+
 import pytest
 from replication.script import Script, skipping_no_rounds
 from replication.test_reads import saved_on_an_island
@@ -166,6 +168,29 @@ def test_witnesses_that_were_retired_unawares_do_not_get_new_batches_erased(lost
         s.boot(host)
     assert s.put(s.open(s.origin), 1) == "saved"
     s.end(batches=1 + 2 * 26 + 1)
+
+
+@patch("wakemap.replication.saving.roll._UNHEARD_ROUNDS", 2)
+def test_nor_do_they_after_more_partitions_than_a_lost_disk_skips_rounds():
+    s = Script(9, checker=RestoredChecker)
+    unaware, s.others = s.others[3:], s.others[:3]
+    for host in unaware:
+        host.crash()
+        s.retire(host.me, told=s.origin)
+    for island in (s.others[:2], s.keepers[1:]) * 2:
+        s.partition([s.origin, *island])
+        s.wait(10)
+        s.save(s.origin, within_s=8)
+        s.mend()
+        Loss.go_on(s, 25)
+    assert round_of(max(s.origin.craft.replica.summaries)) == 5
+    s.wipe(s.origin)
+    s.checker.on_total_loss([])
+    s.partition([s.origin, *unaware])
+    for host in (s.origin, *unaware):
+        s.boot(host)
+    assert s.put(s.open(s.origin), 1) == "saved"
+    s.end(batches=1 + 4 * 26 + 1)
 
 
 def test_disks_that_are_lost_in_turn_skip_the_same_rounds():

@@ -4,9 +4,11 @@
  * line, as terms.pml shows, so a batch and a closing are single steps here. Each saves one batch.
  * Two other craft are good. A third has a bad disk: it acknowledges and shows whatever is wanted.
  * ROUNDS has a digit for each stream, in the order of their keys. Sets are bit sets.
+ * With ERA, the first is from before an era, and may be closed for an heir that no copy has.
  * Each NO_... removes one rule.
  */
 #define STREAMS 3
+#define LOST 3
 #define has(set, i) (((set) >> (i)) & 1)
 #define round(s) (ROUNDS / (s == 0 -> 100 : (s == 1 -> 10 : 1)) % 10)
 #define earlier(r) ((round(0) < r) | (round(1) < r) << 1 | (round(2) < r) << 2)
@@ -96,6 +98,20 @@ end:
        if
        :: true
        :: x < s && !heir[x] -> heir[x] = s; seen[x] = 0; fenced[2 * x] = 0; fenced[2 * x + 1] = 0
+#ifdef ERA
+       :: s == 0 -> heir[s] = LOST
+#ifdef NO_SECOND_CLOSING
+       :: heir[x] == LOST && !has(gone(s), x) -> d_step { absorb(s, x) }
+#else
+       :: heir[x] == LOST -> heir[x] = s
+#endif
+#ifdef NO_HOLDER_OF_THE_ERA
+       :: s && before[s] < round(1) && has(gone_in(7), 0) ->
+#else
+       :: s && before[s] < round(1) && has(gone(s), 0) ->
+#endif
+          d_step { before[s] = round(1); check() }
+#endif
 #if defined(NO_CLOSING)
        :: x < s && !has(gone(s), x) -> d_step { absorb(s, x) }
 #elif defined(NO_ONE_HEIR)

@@ -31,6 +31,7 @@ _FRESH_SAVE_S = 5.0
 _ANSWER_S = 2.5
 _FINISH_S = 60
 _STREAMS_PER_ROUND = 10
+_SKIPPED_ROUNDS = 1000
 _BASE_BYTES = 400_000
 _BYTES_PER_REGISTER = 30_000
 _FLEETS: list[tuple[int, InRange | None]] = [
@@ -92,10 +93,7 @@ class Storm:
                 self._finish_streams()
 
     def _finish_streams(self) -> None:
-        """While batches flow in a healthy fleet, each craft comes down to one stream.
-
-        One whose roll call has skipped a retired craft does so once that is shut out.
-        """
+        """While batches flow in a healthy fleet, each craft comes down to one stream."""
         fleet = self.fleet
         for _ in range(_FINISH_S // 3):
             fleet.save(*fleet.serving, within_s=_FRESH_SAVE_S)
@@ -111,13 +109,20 @@ class Storm:
                 exists = stream.history or key in known or names & records
                 if exists and round_of(key) >= fleet.checker.absorbed[owner(key)].before:
                     rounds[owner(key)].append(round_of(key))
-            free = (
-                h for h in fleet.serving if not h.disk.state.unasked & fleet.roster.handing_over
-            )
-            listing = [host.me for host in free if len(rounds[host.me]) > 1]
+            listing = [
+                host.me
+                for host in fleet.serving
+                if len(rounds[host.me]) > 1 and not self._awaits_retired(host, max(rounds[host.me]))
+            ]
             if not listing:
                 return
         raise Violation(f"unbounded: craft {listing} have not finished their streams")
+
+    def _awaits_retired(self, host: Host, last_round: int) -> bool:
+        """Until they are shut out, if its roll call has skipped them, or it has skipped rounds."""
+        awaited, finished = self.fleet.roster.handing_over, self.fleet.checker.absorbed[host.me]
+        skipped = last_round - finished.before > _SKIPPED_ROUNDS
+        return bool(awaited if skipped else awaited & host.disk.state.unasked)
 
     def _after(self, delay_s: float, event: Callable[[], object]) -> None:
         """Healing cancels it."""

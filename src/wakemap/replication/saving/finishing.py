@@ -7,7 +7,7 @@
    the streams that it knows, and from then on keeps no new stream below a craft's greatest.
 4. Once every card has shown streams that the heir has all absorbed, no other can appear below them.
    Its next batch turns the list into one number: those rounds are *finished*.
-   A retired craft shows no card. So one that a roll call has skipped must be shut out first.
+   A retired craft shows no card. Until it is shut out, the `roll` limits what is finished.
 5. Streams from before an era (see `roll`) are finished at once, by an heir that holds them all.
 
 Nothing waits for 3 and 4, and a craft that is off only lets the list grow.
@@ -78,9 +78,10 @@ class Finishing(Part):
         return summary, fines
 
     def _before(self) -> int:
-        if self._roll.unasked or self._shown_with != self._shut_out():
+        if self._shown_with != self._shut_out():
             return 0
-        return min((self._fenced.get(craft, 0) for craft in self._members.others), default=0)
+        fenced = (self._fenced.get(craft, 0) for craft in self._members.others)
+        return self._roll.finishable(min(fenced, default=0))
 
     def _shut_out(self) -> list[int]:
         """A digest has them, since one from before a hand-over may lack what that brought."""

@@ -189,6 +189,15 @@ class Origin(Part):
 
     def verdict(self, feed: FeedId, number: int) -> Outcome | None:
         """What published summaries show of a call, on any craft's feed."""
+        said = self._verdict(feed, number)
+        return None if said is ABSENT and self._may_be_overtaken(feed.stream) else said
+
+    def _may_be_overtaken(self, stream: int) -> bool:
+        """Until an era has finished it, a retired craft may bring what the copies lacked."""
+        finished = self._ledger.absorbed[owner(stream)].before
+        return finished <= round_of(stream) < self._ledger.state.era and bool(self._roll.unasked)
+
+    def _verdict(self, feed: FeedId, number: int) -> Outcome | None:
         published, history = self._published(feed.stream), self._ledger.history
         absorbed = published is not None and published.key != feed.stream
         if published is None and self._went_with_its_era(feed.stream):

@@ -8,7 +8,8 @@ never write after a history that some other disk has gone beyond.
    And on none until most have: a few may be retired unawares, and later terms have passed them by.
 3. A new stream is of a round above all that a craft which is not in doubt knows of. No round is
    finished without every craft that serves, so no older copy can have finished that one. But that
-   craft may be retired unawares, so many rounds are skipped. An added craft first asks one itself.
+   craft may be retired unawares, so many rounds are skipped: more than are finished until it is
+   shut out. An added craft first asks one itself.
 4. If most were in doubt, a newer disk may yet turn up that escapes the `trial` of copies. So an
    *era* begins, far above every round so far. Streams from before it take no batch, and are
    finished as they are absorbed: the history that the fleet has left is then ignored.
@@ -29,7 +30,7 @@ from wakemap.replication.state.streams import joined, owner, round_of
 _ERA_ROUNDS = 1 << 14
 """More than a craft makes between two copies of a fleet. About 250 eras fit."""
 _UNHEARD_ROUNDS = 1 << 10
-"""More than a craft makes while another is off, and then retired without hearing of it."""
+"""A craft makes so many in months. One that loses or moves its disk 4,000 times has used all."""
 _ASK_EVERY_S = 0.2  # Two ticks: saves wait for these answers.
 _WITNESSES_AT_ONCE = 3
 
@@ -183,6 +184,17 @@ class Roll(Part):
         self._has_skipped = True
         named = (stream for answer in self._heard.values() for stream, _, _ in answer.published)
         return round_of(max([0, *named, *self._ledger.own])) + _UNHEARD_ROUNDS
+
+    def finishable(self, before: int) -> int:
+        """Of the rounds below that, those in which no retired craft can have kept a new stream.
+
+        One that this disk's roll call skipped may have any. Beside the others, a later disk skips.
+        """
+        if self.unasked:
+            return 0
+        finished, block = self._ledger.absorbed[self._members.me].before, max(_UNHEARD_ROUNDS, 1)
+        last = finished // block * block + block - 1
+        return min(before, last) if self._members.roster.handing_over else before
 
     def trusted(self, crafts: Iterable[int], stream: int, epoch: int) -> set[int]:
         """Those that cannot have forgotten what followed that term. All, once the roll is over."""
