@@ -746,6 +746,18 @@ MUTANTS = {
         "False",
         partial(eras.test_a_batch_that_a_retired_keeper_brings_was_not_absent, False),
     ),
+    "an heir takes nothing from before an era": Mutant(
+        Estate._is_before_its_era,
+        "life.era",
+        "0",
+        partial(eras.test_a_retired_keeper_brings_nothing_of_the_history_that_was_left, True),
+    ),
+    "but for a stream that is barred": Mutant(
+        Estate._is_barred,
+        "held is not None",
+        "False",
+        eras.test_retired_keepers_make_up_for_a_lost_disk_although_the_other_folders_were_moved,
+    ),
     "no round is finished before a skipped craft is shut out": Mutant(
         Roll.finishable,
         "self.unasked",

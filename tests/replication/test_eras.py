@@ -1,10 +1,15 @@
 """An era's old streams are absorbed once, and finished only by a stream that holds them all."""
 
+from unittest.mock import patch
+
 import pytest
 from replication.script import Script
+from replication.test_hand_over import ReadsAwaitNoRetiredCraft, heirs_of
 from replication.test_restores import Loss, move
 
 from wakemap.lab.dst.restores import RestoredChecker
+from wakemap.replication import HEIRS
+from wakemap.replication.saving.estate import Estate
 from wakemap.replication.state.streams import round_of
 
 
@@ -95,7 +100,18 @@ def restored_but_for_a_retired_keeper(in_a_later_stream):
 
 
 @pytest.mark.parametrize("in_a_later_stream", [False, True])
+def test_a_retired_keeper_brings_nothing_of_the_history_that_was_left(in_a_later_stream):
+    s, _, retired = restored_but_for_a_retired_keeper(in_a_later_stream)
+    s.wait(2)
+    s.boot(retired)
+    assert s.clock.run_until(lambda: heirs_of(s, retired) >= HEIRS, 20)
+    s.end(batches=1)
+
+
+@pytest.mark.parametrize("in_a_later_stream", [False, True])
+@patch.object(Estate, "_is_before_its_era", lambda *_: False)
 def test_a_batch_that_a_retired_keeper_brings_was_not_absent(in_a_later_stream):
+    """To heirs that have yet to hear of the era."""
     s, feed, retired = restored_but_for_a_retired_keeper(in_a_later_stream)
     said = {s.put(feed, 2) for _ in range(10)}
     s.boot(retired)
@@ -117,6 +133,49 @@ def test_such_a_batch_is_decided_without_that_keeper(in_a_later_stream, end):
     s.boot(retired)
     s.wait(20)
     assert s.decide(feed, 2) == "absent"
+
+
+def test_retired_keepers_make_up_for_a_lost_disk_although_the_other_folders_were_moved():
+    s = Script(8, checker=ReadsAwaitNoRetiredCraft)
+    late = s.keepers[:2]
+    s.partition([s.origin, *late])
+    assert s.put(s.feed, 2) == "saved"
+    s.wait(1)
+    s.wipe(s.origin)
+    for host in late:
+        host.crash()
+        s.retire(host.me, told=s.others[0])
+    s.mend()
+    s.wait(3)
+    move(s, s.serving[1:])
+    for host in s.serving:
+        s.boot(host)
+    s.wait(15)
+    Loss.go_on(s, 25)
+    assert s.origin.disk.state.era
+    for host in late:
+        s.boot(host)
+    s.wait(15)
+    s.end(batches=2 + 25)
+
+
+@pytest.mark.xfail(reason="it is no copy, and an era is finished only by a batch", strict=True)
+def test_a_craft_that_was_added_after_the_copies_and_only_off_brings_no_absent_batch():
+    s = Script(5, checker=RestoredChecker)
+    copies, added = Loss.copies(s), s.add()
+    s.announce_roster(s.origin)
+    s.wait(5)
+    assert s.put(s.feed, 2) == "saved"
+    for _ in range(4):
+        s.restart(s.origin)
+        s.open(s.origin)
+    Loss.copies(s)
+    added.crash()
+    Loss.lose_all(s, copies)
+    said = s.decide(s.feed, 2)
+    s.boot(added)
+    s.wait(15)
+    assert s.decide(s.feed, 2) == said
 
 
 @pytest.mark.xfail(reason="an era finishes more rounds than a lost disk skips", strict=True)

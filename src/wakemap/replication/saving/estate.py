@@ -7,6 +7,8 @@
 3. It takes a tail only from a quorum of its keepers, as any save does.
 4. If a keeper's disk is an image, a term may have been opened for a retired craft that went on
    saving out of reach. Such a term never takes a batch, so the longer history goes on in it.
+5. It takes nothing from before its craft's era (see `roll`), since the fleet may have left that
+   history. A stream that is barred (see `claims`) has not gone on, and is taken.
 """
 
 from collections.abc import Mapping
@@ -18,9 +20,10 @@ from msgspec.structs import replace
 from wakemap.replication import wire
 from wakemap.replication.part import Part, Shared
 from wakemap.replication.recent import remember
+from wakemap.replication.saving.placement import could_go_on
 from wakemap.replication.saving.saves import QUORUM
 from wakemap.replication.state.registers import ROSTER_KEY, HandedOver, Summary, Whole
-from wakemap.replication.state.streams import owner
+from wakemap.replication.state.streams import owner, round_of
 
 _RECORD = "estate/"
 _REVIEW_EVERY_S = 2.0  # It reads every summary. Meanwhile their holders have them.
@@ -95,6 +98,8 @@ class Estate(Part):
             self.review()
             return
         summary = self._codec.read_summary(whole)
+        if self._is_before_its_era(summary.key) and not self._is_barred(summary):
+            return
         summary = summary if summary.exact is None else summary.settle()
         if is_tail and summary.version != self._replica.version(summary.key):
             holders = self._holders.get(summary, set()) | {craft}
@@ -103,6 +108,15 @@ class Estate(Part):
                 return
         self._merge(summary)
         self.review()
+
+    def _is_before_its_era(self, stream: int) -> bool:
+        life = self._ledger.memory.lives.get(origin := owner(stream))
+        serves = origin not in self._members.roster.retired
+        return serves and life is not None and round_of(stream) < life.era
+
+    def _is_barred(self, summary: Summary) -> bool:
+        held, retired = self._replica.summaries.get(summary.key), self._members.roster.retired
+        return held is not None and any(could_go_on(its.term, retired) for its in (held, summary))
 
     def on_bequest(self, craft: int, bequest: wire.Bequest) -> wire.Receipt | None:
         part, roster = bequest.part, self._members.roster
@@ -132,7 +146,7 @@ class Estate(Part):
         )
         if part.key == ROSTER_KEY:
             return craft not in retired
-        if bequest.is_tail:  # It may never have been saved, so it holds up no hand-over.
+        if bequest.is_tail or self._is_before_its_era(part.key):  # It may never be taken.
             return newer and len(self._coming.get((craft, bequest.checksum), b"")) < bequest.size
         return newer or (held is not None and owner(part.key) in retired and part.n > held.n)
 

@@ -109,17 +109,18 @@ class Lineage(Part):
             lives[craft] = _heard(replace(later, calls=own.calls), *self.of(craft).calls)
         self._put(replace(self._memory, sure=True, lives=lives))
 
-    def end(self, call: int, after: int) -> None:
+    def end(self, call: int, after: int, era: int) -> None:
         """All have answered this craft's roll call, and knew of so many of its lives."""
         own = self.of(me := self._members.me)
-        life = _heard(Life(max(after, own.count) + 1, call, own.calls), call)
+        life = _heard(Life(max(after, own.count) + 1, call, own.calls, era), call)
         self._put(Memory(True, True, self._memory.lives | {me: life}))
 
     def on_card(self, card: Card) -> None:
         life, notes = self.of(card.key), card.presence.notes
         for shown in (note for note in notes if isinstance(note, Life)):
             if self.is_sure and not life.follows(shown):
-                life = _heard(Life(max(life.count, shown.count), 0, life.calls), shown.ended)
+                disputed = Life(max(life.count, shown.count), 0, life.calls, shown.era)
+                life = _heard(disputed, shown.ended)
             elif shown.count > life.count:
                 life = _heard(replace(shown, calls=life.calls), shown.ended)
         questions = (note.question for note in notes if isinstance(note, Asking))

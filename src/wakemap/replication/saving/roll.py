@@ -140,7 +140,7 @@ class Roll(Part):
             unasked=self.unasked,
         )
         if self._call is not None and self._call != state.concluded:
-            self._lineage.end(self._call, max([0, *(answer.lives for answer in answers)]))
+            self._lineage.end(self._call, max([0, *(answer.lives for answer in answers)]), era)
         if after != state:
             self._ledger.put_state(after)
 

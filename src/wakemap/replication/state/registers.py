@@ -328,6 +328,8 @@ class Life(_Note, frozen=True, tag=22):
     """The nonce of the last of those. 0 if that is disputed."""
     calls: Annotated[tuple[Serial, ...], Meta(max_length=16)] = ()
     """The last few that it is known to have begun. A card has none."""
+    era: Count = 0
+    """The craft's, as this life began. See `roll`."""
 
     @property
     def is_open(self) -> bool:
