@@ -1,7 +1,5 @@
 """An era's old streams are absorbed once, and finished only by a stream that holds them all."""
 
-from unittest.mock import patch
-
 import pytest
 from replication.script import Script
 from replication.test_hand_over import ReadsAwaitNoRetiredCraft, heirs_of
@@ -9,7 +7,6 @@ from replication.test_restores import Loss, move
 
 from wakemap.lab.dst.restores import RestoredChecker
 from wakemap.replication import HEIRS
-from wakemap.replication.saving.estate import Estate
 from wakemap.replication.state.streams import round_of
 
 
@@ -95,44 +92,30 @@ def restored_but_for_a_retired_keeper(in_a_later_stream):
     del copies[retired]
     Loss.lose_all(s, copies)
     s.retire(retired.me, told=s.origin)
-    s.settle()
     return s, feed, retired
 
 
 @pytest.mark.parametrize("in_a_later_stream", [False, True])
 def test_a_retired_keeper_brings_nothing_of_the_history_that_was_left(in_a_later_stream):
-    s, _, retired = restored_but_for_a_retired_keeper(in_a_later_stream)
-    s.wait(2)
+    s, feed, retired = restored_but_for_a_retired_keeper(in_a_later_stream)
+    assert s.decide(feed, 2) == "absent"
     s.boot(retired)
     assert s.clock.run_until(lambda: heirs_of(s, retired) >= HEIRS, 20)
     s.end(batches=1)
 
 
 @pytest.mark.parametrize("in_a_later_stream", [False, True])
-@patch.object(Estate, "_is_before_its_era", lambda *_: False)
-def test_a_batch_that_a_retired_keeper_brings_was_not_absent(in_a_later_stream):
-    """To heirs that have yet to hear of the era."""
+def test_a_batch_that_a_retired_keeper_brings_beyond_a_cut_was_not_absent(
+    in_a_later_stream,
+):
     s, feed, retired = restored_but_for_a_retired_keeper(in_a_later_stream)
-    said = {s.put(feed, 2) for _ in range(10)}
+    heir = next(host for host in s.others if host is not retired)
+    assert s.clock.run_until(lambda: heir.me in s.origin.craft._roll._answers, 20)
+    s.partition([heir, retired])
     s.boot(retired)
-    s.wait(20)
-    assert (said, s.decide(feed, 2)) == ({"pending"}, "saved")
-
-
-@pytest.mark.parametrize("in_a_later_stream", [False, True])
-@pytest.mark.parametrize("end", ["a fresh batch", "shutting out"])
-def test_such_a_batch_is_decided_without_that_keeper(in_a_later_stream, end):
-    s, feed, retired = restored_but_for_a_retired_keeper(in_a_later_stream)
-    assert s.put(feed, 2) == "pending"
-    if end == "shutting out":
-        s.retire(retired.me, told=s.origin, stolen=True)
-    for _ in range(5 if end == "a fresh batch" else 0):
-        assert s.put(s.open(s.origin), 1) == "saved"
-        s.wait(4)
-    assert s.decide(feed, 2) == "absent"
-    s.boot(retired)
-    s.wait(20)
-    assert s.decide(feed, 2) == "absent"
+    assert {s.put(feed, 2) for _ in range(20)} == {"pending"}
+    s.mend()
+    assert s.decide(feed, 2) == "saved"
 
 
 def test_retired_keepers_make_up_for_a_lost_disk_although_the_other_folders_were_moved():

@@ -97,9 +97,9 @@ class Estate(Part):
             self._finished.add(craft)
             self.review()
             return
-        summary = self._codec.read_summary(whole)
-        if self._is_before_its_era(summary.key) and not self._is_barred(summary):
+        if self._is_abandoned(whole.key):
             return
+        summary = self._codec.read_summary(whole)
         summary = summary if summary.exact is None else summary.settle()
         if is_tail and summary.version != self._replica.version(summary.key):
             holders = self._holders.get(summary, set()) | {craft}
@@ -109,14 +109,13 @@ class Estate(Part):
         self._merge(summary)
         self.review()
 
-    def _is_before_its_era(self, stream: int) -> bool:
-        life = self._ledger.memory.lives.get(origin := owner(stream))
-        serves = origin not in self._members.roster.retired
-        return serves and life is not None and round_of(stream) < life.era
-
-    def _is_barred(self, summary: Summary) -> bool:
-        held, retired = self._replica.summaries.get(summary.key), self._members.roster.retired
-        return held is not None and any(could_go_on(its.term, retired) for its in (held, summary))
+    def _is_abandoned(self, stream: int) -> bool:
+        life, retired = self._ledger.memory.lives.get(owner(stream)), self._members.roster.retired
+        if owner(stream) in retired or life is None or round_of(stream) >= life.era:
+            return False
+        held = self._replica.summaries.get(stream)
+        terms = (held.term, *self._ledger.bids.get(stream, ())) if held else ()
+        return not any(could_go_on(term, retired) for term in terms)
 
     def on_bequest(self, craft: int, bequest: wire.Bequest) -> wire.Receipt | None:
         part, roster = bequest.part, self._members.roster
@@ -146,7 +145,9 @@ class Estate(Part):
         )
         if part.key == ROSTER_KEY:
             return craft not in retired
-        if bequest.is_tail or self._is_before_its_era(part.key):  # It may never be taken.
+        if self._is_abandoned(part.key):
+            return False
+        if bequest.is_tail:  # It may never have been saved, so it holds up no hand-over.
             return newer and len(self._coming.get((craft, bequest.checksum), b"")) < bequest.size
         return newer or (held is not None and owner(part.key) in retired and part.n > held.n)
 

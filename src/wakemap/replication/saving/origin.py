@@ -193,9 +193,10 @@ class Origin(Part):
         return None if said is ABSENT and self._may_be_overtaken(feed.stream) else said
 
     def _may_be_overtaken(self, stream: int) -> bool:
-        """Until an era has finished it, a retired craft may bring what the copies lacked."""
+        """An heir that has yet to hear of the era may take what the copies lacked."""
         finished = self._ledger.absorbed[owner(stream)].before
-        return finished <= round_of(stream) < self._ledger.state.era and bool(self._roll.unasked)
+        is_old = finished <= round_of(stream) < self._ledger.state.era
+        return is_old and bool(self._roll.unasked) and self._roll.is_still_answered()
 
     def _verdict(self, feed: FeedId, number: int) -> Outcome | None:
         published, history = self._published(feed.stream), self._ledger.history

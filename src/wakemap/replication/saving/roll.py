@@ -165,6 +165,12 @@ class Roll(Part):
         state, awaited = self._ledger.state, self._members.roster.handing_over
         return awaited if state.in_doubt else awaited & state.unasked
 
+    def is_still_answered(self) -> bool:
+        """Whether a card shows that its craft has yet to hear how the last roll call ended."""
+        call = self._members.me, self._ledger.state.concluded
+        answers = (a for craft in self._members.others for a in self._post.replies(craft, Answer))
+        return any((answer.caller, answer.nonce) == call for answer in answers)
+
     def least_round(self) -> int | None:
         """What a new stream's must exceed, beside those of its own. None if nobody can say yet.
 
