@@ -7,7 +7,7 @@ import math
 from bisect import bisect_left
 from collections import Counter, defaultdict
 from functools import cache
-from itertools import accumulate
+from itertools import accumulate, pairwise
 
 AGREEMENT_S = 30
 SETTLING_S = 10
@@ -432,9 +432,12 @@ class _Judge:
         if not self.plan["weighed"] or not totals:
             return
         least = most = 0
+        times = sorted({t for entry in self.of["heard"] for _, t in entry["reports"]})
+        gaps_s = {later: later - earlier for earlier, later in pairwise(times)}
         for batch in map(self.by_id.get, self.saved | self.in_doubt):
             if "reports" in batch:
-                most += 2 * batch["rows"]  # Another craft's turn is a gap in each vessel's track.
+                # A second more, as another craft's turn is a gap in each vessel's track.
+                most += sum(gaps_s.get(t, 1) + 1 for _, t in batch["reports"])
             else:
                 most += batch["rows"]
                 least += batch["rows"] * (batch["id"] in self.saved)

@@ -366,11 +366,12 @@ class SharedAis:
         if craft not in self._clients.bed.up:
             return None
         *_, feed, _, number = path.split("/")
-        if (craft, body) not in self._batches:
-            columns = msgspec.json.decode(body)
-            reports = traffic.ais_reports(columns)
-            self._batches[craft, body] = self._clients.note_batch(craft, columns, reports=reports)
-        put = await self._clients.put(craft, self._batches[craft, body], feed, int(number), body)
+        columns = msgspec.json.decode(body)
+        reports = traffic.ais_reports(columns)
+        same = craft, *map(tuple, reports)  # A repeat's body differs in how old it says they are.
+        if same not in self._batches:
+            self._batches[same] = self._clients.note_batch(craft, columns, reports=reports)
+        put = await self._clients.put(craft, self._batches[same], feed, int(number), body)
         if put["status"] == 200:
-            self._unsaved -= set(map(tuple, traffic.ais_reports(msgspec.json.decode(body))))
+            self._unsaved -= set(map(tuple, reports))
         return put
