@@ -586,4 +586,36 @@ The same command, later, on 0.5.0 and on `190e169`. The host was busy during the
 | A query without its wait in the queue, p50, ms | 186, 124, 120 | 287, 183, 169 |
 | Cores | 22.8, 21.9, 21.4 | 23.1, 24.5, 25.4 |
 
-Every count was right, and all agreed within 8.2 s. A query takes about half as long again, which seems to be more than each operator's pace leaves room for. That was not profiled.
+Every count was right, and all agreed within 8.2 s. That was [a cliff](bug-queries-queue-at-a-watched-craft.md). The same again, after its fix; the host was busy during 0.5.0's first run.
+
+| | 0.5.0 | `5a35ebf` |
+|---|---|---|
+| Busiest craft, kbit/s | 38.2, 38.1, 38.2 | 40.3, 40.3, 40.6 |
+| Freshness by events, p99, ms | 936, 926, 919 | **1,767, 1,772, 1,757** |
+| As read, p99, ms | 2,206, 1,984, 1,980 | 2,010, 2,082, 2,067 |
+| Save, p99, ms | 76, 42, 44 | 53, 82, 81 |
+| The same, in the first 30 s | 730, 126, 124 | **788, 997, 745** |
+| Point query, p50, ms | 187, 131, 128 | 96, 132, 134 |
+| The same, p99 | 2,378, 195, 188 | 224, 295, 323 |
+| Point queries missed | 0, 0, 0 | 0, 0, 0 |
+| Cores | 22.9, 19.2, 19.0 | 20.7, 22.4, 22.4 |
+| Largest craft, MB | 201, 200, 198 | 205, 205, 206 |
+
+The slower first half minute was not traced.
+
+On radios, 0.5.0 and `90843c1` ran `wakemap bench --craft 300 --range-km 5 --loss 0.02 --no-maps` alternately, with
+`--age 0.04 --apart 600 --ending heal --seconds 12 --warm-up 6 --seed 8104`, and with `--ending power-cut --seconds 60 --warm-up 45 --seed 8102`.
+The host was busy throughout, and most in the first pair: it kept the machine's cores waiting for 146 and 390 s, and for 63 to 116 in the others.
+
+| | 0.5.0 | `90843c1` |
+|---|---|---|
+| Identical after ten minutes apart, s | 21.0, 21.9, 21.1 | 21.4, 21.5, 20.9 |
+| Identical after a power cut, s | 8.9, 7.9, 8.0 | **21.3**, 7.5, 8.1 |
+| Busiest channel while apart, kbit/s | 73, 73, 71 | 85, 83, 84 |
+| The same, in a new fleet | 164, 168, 170 | 207, 176, 176 |
+| Freshness, p99, s | 2.01, 1.97, 1.95 | **32**, 2.03, 2.00 |
+| Save, p99, ms | 370, 322, 317 | **22,456**, 610, 593 |
+| Point query, p50, ms | 3,201, 165, 153 | **Most were missed**, 61, 23 |
+| Cores | 24.7, 23.8, 23.0 | 24.7, 22.6, 20.4 |
+
+Every count was right, also in the starved run.
