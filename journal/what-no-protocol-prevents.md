@@ -33,7 +33,7 @@ stream of some round r, which depends only on what the three know. Run 2: U and 
 It picks r again, and `finished` claims b without counting it.
 
 So ghosts that are shut out count as bad disks. For those that are not, [fewer rounds are finished than O skips](bug-unaware-retired-craft-mislead-a-lost-disk.md), except by an era. That exception is a choice.
-An era that awaited them would not cover what they hand over from the history that the fleet has left, which [doubles batches](bug-hand-over-doubles-after-restore.md). And a skip past each era would leave a craft 85 lost disks or moves.
+An era that awaited them would not cover what an image or an added craft brings of the history that the fleet has left, which [doubles batches](bug-hand-over-doubles-after-restore.md). And a skip past each era would leave a craft 85 lost disks or moves.
 
 ## An image, and keepers that are retired
 

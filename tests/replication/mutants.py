@@ -33,7 +33,7 @@ from wakemap.replication.saving.finishing import Finishing
 from wakemap.replication.saving.history import History
 from wakemap.replication.saving.keeper import Keeper
 from wakemap.replication.saving.ledger import Ledger
-from wakemap.replication.saving.lives import Lineage
+from wakemap.replication.saving.lives import Lineage, may_follow
 from wakemap.replication.saving.origin import Origin
 from wakemap.replication.saving.placement import Placement, could_go_on, is_quorum
 from wakemap.replication.saving.recovery import Recovery
@@ -71,6 +71,7 @@ def old_disk(sign):
 
 left_history = restores.test_nor_does_an_image_once_an_era_has_begun
 other_restore = partial(restores.test_a_copy_from_after_another_restore_is_set_aside, "last", True)
+forgotten_call = restores.test_folders_that_forgot_their_witnesses_last_roll_call_are_not_set_aside
 lone_holder = partial(
     waits.test_a_saved_batch_is_counted_while_only_one_of_its_holders_runs, None, 2
 )
@@ -783,7 +784,13 @@ MUTANTS = {
         Trial._fits,
         "may_follow(own, fleets)",
         "own.follows(fleets)",
-        restores.test_folders_that_have_forgotten_their_witnesses_last_roll_call_are_not_set_aside,
+        partial(forgotten_call, 2),
+    ),
+    "a copy with more lives is set aside if they came of another": Mutant(
+        may_follow,
+        " and ended in (0, fleets.ended)",
+        "",
+        restores.test_so_is_one_that_has_had_more_lives_since,
     ),
     "a copy from a life that the fleet has left is set aside": Mutant(
         Trial._fits, "return may_follow(own, fleets)", "return True", other_restore

@@ -333,7 +333,7 @@ def test_the_copy_of_a_craft_that_no_other_lists_brings_only_its_own_batches(bat
     assert added.craft.set_aside == {s.origin.me}
 
 
-def restored_twice():
+def restored_twice(more_lives=0):
     """With the copies of the first restore's history, which is the longer."""
     s = Loss(absorbed=True)
     s.lose_all(s.monday)
@@ -341,6 +341,11 @@ def restored_twice():
     for _ in range(3):
         s.restart(s.origin)
         s.go_on(4)
+    for _ in range(more_lives):
+        move(s, [s.origin])
+        s.boot(s.origin)
+        s.settle()
+        s.wait(2)
     first = s.copies()
     s.lose_all(s.monday)
     s.settle()
@@ -361,6 +366,14 @@ def test_a_copy_from_after_another_restore_is_set_aside(whose, restarts):
         s.restart(host)
     s.go_on(3)
     s.end(batches=1 + 5 + 3)
+
+
+def test_so_is_one_that_has_had_more_lives_since():
+    s, first = restored_twice(more_lives=3)
+    s.restore_files(s.last, first[s.last])
+    s.boot(s.last)
+    s.end(batches=1 + 5)
+    assert s.last.craft.set_aside == {s.origin.me}
 
 
 @pytest.mark.parametrize("of_the_first", [1, 3, 6])
@@ -437,14 +450,16 @@ def test_folders_that_are_newer_than_their_witness_are_not_set_aside():
     s.end(batches=3)
 
 
-def test_folders_that_have_forgotten_their_witnesses_last_roll_call_are_not_set_aside():
+@pytest.mark.parametrize("calls_kept", [8, 2])
+def test_folders_that_forgot_their_witnesses_last_roll_call_are_not_set_aside(calls_kept):
     s = Script(5, checker=RestoredChecker)
     (witness,), image = s.others, None
-    for _ in range(10):
+    for _ in range(calls_kept + 2):
         move(s, [s.origin])
         s.boot(s.origin)
-        s.settle()
-        s.wait(2)
+        with patch("wakemap.replication.saving.lives._MOST_CALLS", calls_kept):
+            s.settle()
+            s.wait(2)
         image = image or Loss.copies(s)[witness]
         assert s.put(s.open(s.origin), 1) == "saved"
     s.wait(2)
@@ -452,7 +467,7 @@ def test_folders_that_have_forgotten_their_witnesses_last_roll_call_are_not_set_
     s.restore(witness, image)
     for host in s.hosts:
         s.boot(host)
-    s.end(batches=11)
+    s.end(batches=calls_kept + 3)
 
 
 def test_a_fleet_that_is_moved_after_a_partition_goes_by_each_crafts_latest_life():

@@ -12,7 +12,6 @@ roll call that ends begins a *life* of that craft, which its card shows.
 """
 
 from functools import cached_property
-from itertools import takewhile
 from math import inf
 from operator import attrgetter
 
@@ -34,7 +33,7 @@ from wakemap.replication.state.registers import (
 FIRST = Life()
 _ASK_EVERY_S = 0.2  # Two ticks: a copy's saves wait for the answer.
 _ON_CARD_AFTER_S = 1.0  # A neighbour that is sure has answered by then.
-_MOST_CALLS = 8
+_MOST_CALLS = _MOST_LIVES = 8
 _count = attrgetter("count")
 
 
@@ -43,10 +42,9 @@ def _heard(life: Life, *calls: int) -> Life:
 
 
 def may_follow(copy: Life, fleets: Life) -> bool:
-    """Or it is later, and has heard so many calls since that it would have forgotten that one."""
-    earlier = takewhile(lambda call: call != fleets.ended, fleets.calls)
-    forgotten = len(copy.calls) == _MOST_CALLS and {*earlier}.isdisjoint(copy.calls)
-    return copy.follows(fleets) or (forgotten and copy.count > fleets.count)
+    """Or it is later, and cannot tell that it came of another life. Calls are soon forgotten."""
+    ended = dict(enumerate(reversed(copy.earlier), 1)).get(copy.count - fleets.count, 0)
+    return copy.follows(fleets) or (copy.count > fleets.count and ended in (0, fleets.ended))
 
 
 class Lineage(Part):
@@ -112,7 +110,9 @@ class Lineage(Part):
     def end(self, call: int, after: int, era: int) -> None:
         """All have answered this craft's roll call, and knew of so many of its lives."""
         own = self.of(me := self._members.me)
-        life = _heard(Life(max(after, own.count) + 1, call, own.calls, era), call)
+        unknown = [0] * min(after - own.count, _MOST_LIVES)
+        earlier = (*own.earlier, own.ended, *unknown)[-_MOST_LIVES:] if own.count else ()
+        life = _heard(Life(max(after, own.count) + 1, call, own.calls, era, earlier), call)
         self._put(Memory(True, True, self._memory.lives | {me: life}))
 
     def on_card(self, card: Card) -> None:

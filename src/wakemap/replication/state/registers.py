@@ -330,6 +330,8 @@ class Life(_Note, frozen=True, tag=22):
     """The last few that it is known to have begun. A card has none."""
     era: Count = 0
     """The craft's, as this life began. See `roll`."""
+    earlier: Annotated[tuple[Serial, ...], Meta(max_length=16)] = ()
+    """`ended` of the last few lives before it, or 0 where its craft did not know."""
 
     @property
     def is_open(self) -> bool:
