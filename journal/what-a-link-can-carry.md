@@ -39,11 +39,10 @@ Before, each repeated pull brought the same wholes again. The last few lost frag
 | No loss | 10 | 25 to 32 | 16 |
 | 15% loss | 12 | 48 to 69 | **35 to 36** |
 
-With loss, nearly every hop still needs one round trip for its lost fragments, and one in three needs two. An erasure code would spare them. We did not build one.
+With loss, nearly every hop still needs one round trip for its lost fragments, and one in three needs two. [An erasure code](spare-fragments.md) now spares them.
 The tangles now allow 30 s, or 15 s and three round trips of the slowest chain if that is more. They had allowed 30 s and ten.
 
-**Open.** Fresh seed 10231 misses that: ten busy craft with long summaries, on links of 128 kbit/s with 15% loss and round trips up to 2 s. Everything arrives, after 76 s. Why it takes so long was not traced.
-It is a test in `tests/replication/test_tangles.py`, expected to fail.
+Seven of 800 fresh seeds missed that, [from ten causes](bug-lossy-links-agree-late.md).
 
 ## Links that traffic nearly fills
 

@@ -97,7 +97,7 @@ def test_what_one_craft_packs_another_takes():
     replica = behind.replica
     for craft in ahead, behind:
         craft.replica.offer(FIRST)
-    ahead.peers.parcels.send_numbered = lambda _, news: replies.append(news)
+    ahead.peers.parcels.send_numbered = lambda _, news, *__: replies.append(news)
     for start in range(0, 40, 4):
         take(ahead.replica, summaries[start], steps[start : start + 4])
         pull, vector = Vector.empty(-1).pull_to(replica.keys, replica.epochs, replica.marks)

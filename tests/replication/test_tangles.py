@@ -7,7 +7,6 @@ from replication.test_landmarks import versions
 from sizes import FULL
 
 from wakemap.lab.dst import tangles
-from wakemap.lab.dst.checker import Violation
 from wakemap.lab.dst.tangles import Tangle, both, clique
 from wakemap.lab.dst.world import Weather
 from wakemap.replication import wire
@@ -15,6 +14,7 @@ from wakemap.replication.members.peers import Peers
 from wakemap.replication.spread import frames
 from wakemap.replication.spread.vectors import Vector
 
+ONCE_LATE = 7020, 7021, 8062, 10231, 10433, 10487, 10617, 10710, 10757, 10796
 EDGE = both([(3, 12)], loss=0.75)
 """Enough frames pass that neither end falls silent."""
 
@@ -30,7 +30,7 @@ def star(hub, leaves, **weather):
     return both([(hub, leaf) for leaf in leaves], **weather)
 
 
-@pytest.mark.parametrize("seed", [*range(60), 7020, 7021, 8062] if FULL else [7021])
+@pytest.mark.parametrize("seed", [*range(60), *ONCE_LATE] if FULL else [7021])
 def test_everything_spreads_in_every_tangle(seed):
     tangles.weather_one(seed)
 
@@ -176,7 +176,7 @@ def test_a_summary_that_only_the_repeat_of_a_pull_brought_is_sent_again():
     source, asker = (host.craft for host in fleet.hosts[:2])
     for entry in source.replica.slots:
         asker.replica.offer(entry.register)
-    source.peers.parcels.send_numbered = lambda _, news: replies.append(news)
+    source.peers.parcels.send_numbered = lambda _, news, *__: replies.append(news)
 
     def pull(base):
         message, vector = base.pull_to(
@@ -255,9 +255,7 @@ def test_long_summaries_cross_a_lossy_radio_also_while_they_change(loss, busy):
     fleet.spreads(30)
 
 
-@pytest.mark.parametrize(
-    "loss", [0, pytest.param(0.15, marks=pytest.mark.xfail(reason="35 s", raises=Violation))]
-)
+@pytest.mark.parametrize("loss", [0, 0.15])
 def test_a_chain_of_slow_links_agrees_in_30_s(loss):
     fleet = Tangle("d" * 10, whole_bytes=11_000)
     fleet.join(clique(range(3)))
@@ -294,16 +292,3 @@ def test_many_deaf_radios_do_not_starve_a_bridge(seed):
     fleet.clock.run(15)
     fleet.join({}, sides | deaf | both([(0, 3)], loss=0.1))
     fleet.spreads(30, among=live)
-
-
-@pytest.mark.long
-@pytest.mark.xfail(reason="it takes 76 s", raises=Violation)
-def test_long_summaries_cross_several_links_that_are_narrow_long_and_lossy():
-    tangles.weather_one(10231)
-
-
-@pytest.mark.long
-@pytest.mark.xfail(reason="they take 30.5 to 57 s", raises=Violation)
-@pytest.mark.parametrize("seed", [10487, 10617])
-def test_tangles_that_are_late_for_no_known_cause(seed):
-    tangles.weather_one(seed)

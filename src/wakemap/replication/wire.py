@@ -71,6 +71,8 @@ class Pull(_Message, tag=2, omit_defaults=True):
     """A bit for each remainder of a key by `LANES`: the registers that it asks for."""
     turn: Count = 0
     """Tells apart pulls from one base, so that a reply's tag says which it answers."""
+    spares: Count = 0
+    """At most so many may follow the fragments of a long reply."""
 
 
 class Extent(IntEnum):

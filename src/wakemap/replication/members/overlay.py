@@ -69,10 +69,16 @@ class Overlay(Part):
 
     def needs(self, craft: int) -> bool:
         """Whether that link may be the only way to some craft."""
-        return craft in self.guests or (len(self.links) < _FEWEST_LINKS and craft in self.links)
+        return craft in self.guests or (self.is_sparse and craft in self.links)
 
-    def has_used(self, craft: int) -> bool:
-        return craft in self._invited_at or craft in self.links
+    @property
+    def is_sparse(self) -> bool:
+        """Whether too few craft are in reach to fill the rings."""
+        return len(self.links) < RINGS
+
+    def is_cheap(self, craft: int) -> bool:
+        """Whether pulling from it adds no link, or one to very few."""
+        return self.is_sparse or craft in self._invited_at or craft in self.links
 
     @property
     def _in_backlog(self) -> bool:

@@ -5,27 +5,32 @@ rest as they come, so that a window stays on its way: see `paths`. A transfer th
 narrowest link, and queues little in front of a save.
 
 What one fetch asks for is a *burst*. Once some of it, or of a later one, has come and no more
-follows, the rest is lost. If nothing comes, a timeout decides.
+follows, the rest is lost. If nothing comes, a timeout decides. On a long link that costs a round
+trip, so its receiver may ask for `spares` to follow the last fragment.
 """
 
 from collections.abc import Callable
 from dataclasses import dataclass, field
-from math import inf
+from math import ceil, inf
 
 from wakemap.replication import wire
 from wakemap.replication.effects import Effects
-from wakemap.replication.members.paths import USUAL_WINDOW, Paths
+from wakemap.replication.members import spares
+from wakemap.replication.members.paths import LEAST_WINDOW, USUAL_WINDOW, Paths
 from wakemap.replication.recent import remember
 
 _PUSH_WINDOW = 24
+_NEWS = 1  # The bit of a parcel's number that tells the reply to a pull.
 _MAX_PARCELS = 1024  # Only a bound on memory: a hub has a few for each craft that it serves.
 _MAX_BYTES = 8 << 20  # Three of the longest messages.
 _MAX_FETCHES = 8  # Fruitless ones, ever further apart. Then the sender is taken to be gone.
+_BACK_OFF = 0.25  # Timeouts, for each. At 15% loss, over a quarter are fruitless by chance.
 _PATIENT_FETCHES = 2  # After so many fruitless ones, it holds up no other request.
 _LONGEST_PAUSE_S = 4.0  # Between fetches: twice the longest round trip that is expected.
 _KEEP_S = 15.0  # Three of those pauses.
 _GAPS_OF_QUIET = 3  # A fragment from each lane may come between two of a burst.
 _MOST_COPIES = 3  # At 15% loss each way, all fail once in 45 times.
+_SPARE_SHARE = 0.3  # Of a window, and one more. At 15% loss they suffice 49 times in 50.
 
 
 @dataclass(slots=True)
@@ -34,10 +39,25 @@ class _Outgoing:
     active_at: float
     unasked: int
     """How many fragments went at once."""
+    spares: int
+    """At most so many are yet to follow its last."""
 
     @property
     def last(self) -> int:
         return (len(self.data) - 1) // wire.FRAGMENT_BYTES
+
+    def fragment(self, index: int) -> bytes:
+        return self.data[index * wire.FRAGMENT_BYTES : (index + 1) * wire.FRAGMENT_BYTES]
+
+    def take_spares(self) -> list[tuple[int, bytes]]:
+        """The last fragment is short, so it is repeated instead."""
+        last, wanted, self.spares = self.last, self.spares, 0
+        count = min(wanted, ceil(_SPARE_SHARE * min(last, self.unasked)) + 1)
+        if not count or last + count >= spares.INDICES:
+            return []
+        full = [*map(self.fragment, range(last))]
+        made = [(index, spares.make(full, index)) for index in range(last + 1, last + 1 + count)]
+        return made + [(last, self.fragment(last))] * (_MOST_COPIES - 1)
 
 
 @dataclass(slots=True)
@@ -56,6 +76,21 @@ class _Incoming:
     """Of its last fragment."""
     fruitless_fetches: int = 0
     fragments: dict[int, bytes] = field(default_factory=dict)
+    """Spares too."""
+
+    def fits(self, fragment: wire.Fragment) -> bool:
+        is_full = len(fragment.data) == wire.FRAGMENT_BYTES
+        return (
+            fragment.last == self.last
+            and (is_full or not fragment.data or fragment.index == self.last)
+            and fragment.index < max(self.last + 1, spares.INDICES)
+        )
+
+    def whole(self) -> bytes | None:
+        if len(self.fragments) <= self.last or self.last not in self.fragments:
+            return None
+        full = {index: data for index, data in self.fragments.items() if index != self.last}
+        return b"".join([*spares.restore(full, self.last), self.fragments[self.last]])
 
 
 class Parcels:
@@ -75,7 +110,9 @@ class Parcels:
     def send(self, address: str, message: wire.Message) -> None:
         self.send_numbered(address, message)
 
-    def send_numbered(self, address: str, message: wire.Message) -> int | None:
+    def send_numbered(
+        self, address: str, message: wire.Message, most_spares: int = 0
+    ) -> int | None:
         """The number of its parcel, if it needs one."""
         if self.on_air and address.startswith(wire.ON_AIR):
             self.on_air(address, message)
@@ -84,11 +121,13 @@ class Parcels:
         if len(data) <= wire.FRAGMENT_BYTES:
             self._emit(address, data)
             return None
-        self._serial = (self._serial + 1) & 0xFFFF
-        parcel, outgoing = self._boot | self._serial, self._outgoing
+        self._serial = (self._serial + 1) & 0x7FFF
+        parcel = self._boot | self._serial << 1 | _NEWS * isinstance(message, wire.News)
+        outgoing = self._outgoing
         # A push may be for a retired craft, which cannot fetch.
         window = _PUSH_WINDOW if isinstance(message, wire.Push) else self.window_to(address)
-        outgoing[address, parcel] = _Outgoing(data, self._io.now, window)
+        most_spares *= not self._paths.are_crowded(self._io.now)
+        outgoing[address, parcel] = _Outgoing(data, self._io.now, window, most_spares)
         while (
             len(outgoing) > _MAX_PARCELS or sum(len(p.data) for p in outgoing.values()) > _MAX_BYTES
         ):
@@ -100,6 +139,10 @@ class Parcels:
         self._paths.count(len(datagram), self._io.now, outward=True)
         self._io.datagrams.append((address, datagram))
 
+    def spares_from(self, address: str | None) -> int:
+        """So many fit the round trip for which that link idles after a reply."""
+        return int(self._paths.times(address).least_s / self._paths.gap_s(address or ""))
+
     def window_to(self, address: str) -> int:
         """What it has lately said that it can take. Else the way there is like the way back."""
         window, at = self._granted.get(address, (0, -inf))
@@ -108,7 +151,7 @@ class Parcels:
     def remind(self, address: str, serial: int) -> bool:
         """Whether that parcel may still be on its way. If so, its receiver is told of it."""
         parcel = self._outgoing.get((address, serial))
-        if parcel is None or parcel.active_at < self._lately(address):
+        if parcel is None or self._io.now - parcel.active_at > _LONGEST_PAUSE_S:
             return False
         self.send(address, wire.Fragment(serial, 0, parcel.last, b"", 0))
         return True
@@ -116,24 +159,26 @@ class Parcels:
     def _lately(self, address: str | None) -> float:
         return self._io.now - min(2 * self._paths.times(address).timeout_s, _LONGEST_PAUSE_S)
 
-    def _under_way(self) -> list[str]:
+    def _under_way(self) -> list[tuple[str, int]]:
         parcels = self.incoming.items()
-        return [key[0] for key, parcel in parcels if parcel.fruitless_fetches <= _PATIENT_FETCHES]
+        return [key for key, parcel in parcels if parcel.fruitless_fetches <= _PATIENT_FETCHES]
 
     @property
     def paced(self) -> bool:
         """Whether a transfer to here goes at the pace of a radio, which has then no room."""
-        return any(self._paths.window(address) <= USUAL_WINDOW for address in self._under_way())
+        return any(self._paths.window(key[0]) <= USUAL_WINDOW for key in self._under_way())
 
-    def is_coming(self, address: str | None) -> bool:
-        return address in self._under_way()
+    def news_is_coming(self, address: str | None) -> bool:
+        return any(its == address and serial & _NEWS for its, serial in self._under_way())
+
+    def is_going(self, address: str | None, serial: int | None) -> bool:
+        parcel = self._outgoing.get((address, serial)) if address and serial is not None else None
+        return parcel is not None and parcel.active_at > self._lately(address)
 
     def busy(self, address: str | None) -> bool:
         """Whether a transfer to or from there is making headway."""
-        since = self._lately(address)
-        return self.is_coming(address) or any(
-            key[0] == address and parcel.active_at > since for key, parcel in self._outgoing.items()
-        )
+        going = (self.is_going(*key) for key in self._outgoing if key[0] == address)
+        return any(key[0] == address for key in self._under_way()) or any(going)
 
     def on_fetch(self, address: str, fetch: wire.Fetch) -> None:
         remember(self._granted, address, (fetch.window, self._io.now), _MAX_PARCELS)
@@ -143,11 +188,11 @@ class Parcels:
         parcel = self._outgoing.get((address, serial))
         if parcel is None:
             return
-        parcel.active_at, size = self._io.now, wire.FRAGMENT_BYTES
-        for index in indices:
-            if data := parcel.data[index * size : (index + 1) * size]:
-                fragment = wire.Fragment(serial, index, parcel.last, data, parcel.unasked)
-                self._emit(address, wire.encode(fragment))
+        parcel.active_at = self._io.now
+        burst = [(index, parcel.fragment(index)) for index in indices if index <= parcel.last]
+        for index, data in burst + (parcel.take_spares() if parcel.last in indices else []):
+            fragment = wire.Fragment(serial, index, parcel.last, data, parcel.unasked)
+            self._emit(address, wire.encode(fragment))
 
     def on_fragment(self, address: str, fragment: wire.Fragment) -> bytes | None:
         """The whole message, once this completes it."""
@@ -155,14 +200,14 @@ class Parcels:
         self._paths.count(len(fragment.data), self._io.now, outward=False)
         if not (parcel := self.incoming.get(key) or self._begin(key, fragment)):
             return None
-        if fragment.last != parcel.last or fragment.index > parcel.last:
+        if not parcel.fits(fragment):
             raise ValueError("a fragment that does not fit its parcel")
         if fragment.data and fragment.index not in parcel.fragments:
             self._take(address, parcel, fragment)
-        if len(parcel.fragments) > parcel.last:
+        if whole := parcel.whole():
             del self.incoming[key]
             remember(self._done, key, None, _MAX_PARCELS)
-            return b"".join(data for _, data in sorted(parcel.fragments.items()))
+            return whole
         self._fetch(key, parcel)
         return None
 
@@ -188,8 +233,8 @@ class Parcels:
         least_s, timeout_s = paths.times(address)
         over_at = now + _GAPS_OF_QUIET * paths.gap_s(address) + (timeout_s - least_s) / 2
         for place, burst in enumerate(parcel.bursts):
-            if index in burst.awaited:
-                burst.awaited.remove(index)
+            if index in burst.awaited or index > parcel.last:
+                burst.awaited.discard(index)
                 burst.over_at = over_at
                 for earlier in parcel.bursts[:place]:
                     earlier.over_at = min(earlier.over_at, over_at)
@@ -200,7 +245,9 @@ class Parcels:
             del self._outgoing[key]
         for key, parcel in list(self.incoming.items()):
             tries, timeout_s = parcel.fruitless_fetches + 1, self._paths.times(key[0]).timeout_s
-            pause_s = timeout_s * tries + _GAPS_OF_QUIET * self._paths.gap_s(key[0])
+            pause_s = timeout_s * (
+                1 + _BACK_OFF * (tries - 1)
+            ) + _GAPS_OF_QUIET * self._paths.gap_s(key[0])
             if now - parcel.active_at > min(pause_s, _LONGEST_PAUSE_S):
                 parcel.fruitless_fetches = tries
                 for burst in parcel.bursts:
@@ -215,7 +262,7 @@ class Parcels:
         trip, so the last few that were lost are fetched several times over."""
         now, window = self._io.now, self._paths.window(key[0])
         if self._paths.are_narrow:  # They share one radio.
-            window = max(window // len(self.incoming), 1)
+            window = max(max(window, LEAST_WINDOW) // len(self.incoming), 1)
         lost = any(burst.awaited and burst.over_at <= now for burst in parcel.bursts)
         parcel.bursts = [burst for burst in parcel.bursts if burst.awaited and burst.over_at > now]
         awaited = set[int]().union(*(burst.awaited for burst in parcel.bursts))

@@ -18,7 +18,7 @@ from wakemap.replication.recent import remember
 
 USUAL_WINDOW = 4  # 5 KB: a save waits 40 ms behind it at 1 Mbit/s.
 _GAIN = 1.5  # Fetches wait for half of the window, and some are lost.
-_LEAST_WINDOW = 2  # One fragment alone shows no gap.
+LEAST_WINDOW = 2  # One fragment alone shows no gap.
 _LEAST_GAP_S = 0.01  # 1 Mbit/s. A busy craft reads many at once, which shows no faster link.
 _PRESUMED_GAP_S = 0.08  # 128 kbit/s.
 _NARROW_GAP_S = 0.04  # 250 kbit/s.
@@ -94,5 +94,5 @@ class Paths:
     def window(self, address: str) -> int:
         """In fragments."""
         span_s = _GAIN * self.times(address).least_s + USUAL_WINDOW * _LEAST_GAP_S
-        least = 1 if self.are_narrow else _LEAST_WINDOW if address in self._gaps else USUAL_WINDOW
+        least = 1 if self.are_narrow else LEAST_WINDOW if address in self._gaps else USUAL_WINDOW
         return min(max(round(span_s / self.gap_s(address)), least), wire.WIDEST_WINDOW)

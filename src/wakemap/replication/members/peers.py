@@ -69,7 +69,7 @@ class Peers:
         """The typical round trip, which one slow craft does not move."""
         self.least_timeout_s = 0.06
         """On radios, a reply may wait for a frame that goes anyway."""
-        self._long_rtt_s = 0.0
+        self._long_rtt_s = self._usual_least_s = 0.0
         self._sampled = False
         self._paths = Paths(self._times)
         self.parcels = Parcels(io, self._paths)
@@ -103,17 +103,31 @@ class Peers:
 
     def timeout_for(self, craft: int) -> float:
         """By its second longest round trip of the last few, which jitter raises."""
+        return max(self.timeout_s, self._timeout_by(craft, self.rtt_s))
+
+    def _timeout_by(self, craft: int, least_s: float) -> float:
         peer = self._peers.get(craft)
         long_s = sorted(peer.samples_s)[-2] if peer and peer.samples_s[1:] else 0.0
-        return max(self.timeout_s, self.least_timeout_s + 1.25 * max(self.rtt_s, long_s))
+        return self.least_timeout_s + 1.25 * max(least_s, long_s)
+
+    def retry_s(self, craft: int) -> float:
+        """The same, but a near craft among distant ones goes by its own round trips alone."""
+        least_s = self._least_s(craft)
+        if least_s is not None and least_s < self._usual_least_s - _DISTANT_S:
+            return self._timeout_by(craft, least_s)
+        return self.timeout_for(craft)
+
+    def _least_s(self, craft: int) -> float | None:
+        peer = self._peers.get(craft)
+        return peer.least[0] if peer and peer.samples_s[1:] else None
 
     def is_distant(self, craft: int) -> bool:
         """Whether its round trip is long even without a queue."""
-        return self._times(self.address(craft)).least_s > _DISTANT_S
+        return (self._least_s(craft) or 0.0) > _DISTANT_S
 
     def _times(self, address: str | None) -> Times:
-        peer = self._peers.get(craft := self.craft_at.get(address, -1))
-        return Times(peer.least[0] if peer and peer.samples_s[1:] else 0.0, self.timeout_for(craft))
+        craft = self.craft_at.get(address, -1)
+        return Times(self._least_s(craft) or 0.0, self.retry_s(craft))
 
     @property
     def worried(self) -> bool:
@@ -157,17 +171,21 @@ class Peers:
         if peer := self._peers.get(craft):
             self.parcels.send(peer.address, message)
 
-    def ask(self, craft: int, message: wire.Message) -> None:
-        """Sends a message that calls for a reply. If none comes, pings decide."""
-        if peer := self._peers.get(craft):
-            peer.wanted_at = self._io.now
-            self._ask(craft, peer, message)
+    def ask(self, craft: int, message: wire.Message) -> int | None:
+        """Sends a message that calls for a reply. If none comes, pings decide.
 
-    def _ask(self, craft: int, peer: _Peer, message: wire.Message) -> None:
-        self.parcels.send(peer.address, message)
+        Returns the number of its parcel, if it needs one.
+        """
+        if not (peer := self._peers.get(craft)):
+            return None
+        peer.wanted_at = self._io.now
+        return self._ask(craft, peer, message)
+
+    def _ask(self, craft: int, peer: _Peer, message: wire.Message) -> int | None:
         if not peer.down and craft not in self._awaited:
             peer.asked_at, peer.misses = self._io.now, 0
             self._awaited[craft] = peer
+        return self.parcels.send_numbered(peer.address, message)
 
     def busy(self, craft: int) -> bool:
         return self.parcels.busy(self.address(craft))
@@ -183,6 +201,11 @@ class Peers:
         peer.pinged_at = self._io.now
         self.parcels.send(peer.address, self.ping())
         return True
+
+    def time(self, craft: int) -> None:
+        """Until its round trip is known. Long replies do not show it, and most need it."""
+        if self._least_s(craft) is None:
+            self.probe(craft, self.timeout_for(craft))
 
     def seek(self, craft: int, every_s: float) -> None:
         """Pings it on a direct link: where it was last heard, and where its card says."""
@@ -308,6 +331,7 @@ class Peers:
         if self._sampled and (timed := [peer for peer in lately if peer.samples_s]):
             self._sampled = False
             self.rtt_s = median_low([peer.rtt_s for peer in timed])
+            self._usual_least_s = median_low([peer.least[0] for peer in timed])
             self._long_rtt_s = min(median_low([max(peer.samples_s) for peer in timed]), 2.0)
         for craft, peer in list(self._awaited.items()):
             apart_s = max(self._long_rtt_s, peer.rtt_s)

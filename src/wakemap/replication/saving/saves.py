@@ -66,8 +66,10 @@ class Saves(Part):
         self._saves: dict[int, _Save] = {}
         self._acknowledged: defaultdict[int, dict[int, Version]] = defaultdict(dict)
         """By own stream and keeper. One that missed a few batches is sent those, not the whole."""
+        self._wholes: defaultdict[int, dict[int, int | None]] = defaultdict(dict)
+        """By stream and keeper: the parcel of the last whole that was sent, until it is kept."""
         self._done_at = -inf
-        shared.ledger.by_stream += self._saves, self._acknowledged
+        shared.ledger.by_stream += self._saves, self._acknowledged, self._wholes
 
     def refused_by(self, stream: int) -> set[int]:
         """The keepers that have resigned without the summary that is being saved."""
@@ -95,6 +97,7 @@ class Saves(Part):
         self._saves.pop(stream, None)
 
     def on_kept(self, craft: int, kept: wire.Kept) -> None:
+        self._wholes.get(kept.stream, {}).pop(craft, None)
         if kept.stream in self._ledger.own:
             self._acknowledged[kept.stream][craft] = kept.epoch, kept.n
         if save := self._current(kept):
@@ -110,7 +113,7 @@ class Saves(Part):
         save = self._current(need)
         if save and save.misfits[craft] < 2 and craft in save.summary.keepers:
             save.misfits[craft] += 1 if self._post.short_range else 2
-            self._peers.ask(craft, self._message(save, craft))
+            self._ask(save, craft)
 
     def on_resignation(self, craft: int, resignation: Resignation) -> None:
         save = self._saves.get(resignation.stream)
@@ -156,16 +159,21 @@ class Saves(Part):
         return wire.Append(summary.key, *summary.version, advances)
 
     def _send(self, save: _Save) -> None:
-        peers = self._peers
         for keeper in self._members.serving(save.summary.keepers):
-            if keeper in save.kept_by | save.refused_by or not self._post.reaches(keeper):
-                continue
-            # A whole may be the very transfer that keeps the link busy. A step never is.
-            message = self._message(save, keeper)
-            if not save.tries or isinstance(message, wire.Append) or not peers.busy(keeper):
-                peers.ask(keeper, message)
+            if keeper not in save.kept_by | save.refused_by and self._post.reaches(keeper):
+                self._ask(save, keeper)
         save.sent_at = self._io.now
         save.tries += 1
+
+    def _ask(self, save: _Save, keeper: int) -> None:
+        """One whole at a time. Else a keeper that is behind would be sent one with each batch."""
+        peers, message = self._peers, self._message(save, keeper)
+        if isinstance(message, wire.Append):
+            peers.ask(keeper, message)
+            return
+        wholes = self._wholes[save.summary.key]
+        if not peers.parcels.is_going(peers.address(keeper), wholes.get(keeper)):
+            wholes[keeper] = peers.ask(keeper, message)
 
     def _announce(self, save: _Save) -> None:
         """To each keeper that has it, and has not been told since the last try."""

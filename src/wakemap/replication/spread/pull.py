@@ -32,6 +32,7 @@ _BACK_OFF_S = 0.5  # At most, for each pull that was not answered.
 _CHECK_EVERY_S = 3.0  # A heartbeat.
 _GUESTS_TURN_S = 2.0  # So a chain of ten lone links still agrees in time.
 _PASSED_OVER_S = 1.5  # Two rounds of the lanes, on links of a quarter of a second.
+_KEPT_PULLS = 3 * wire.AWAITED_PULLS  # A long reply may outlast many repeats of its pull.
 _FAR_TIMEOUTS = 3  # Of a typical link. Loss and jitter alone make no link so slow.
 
 
@@ -39,6 +40,8 @@ class _Sent(NamedTuple):
     vector: Vector
     lanes: int
     at: float
+    parcel: int | None
+    """If the pull itself is long."""
 
 
 @dataclass(slots=True)
@@ -50,7 +53,9 @@ class _Source:
     """By lane."""
     sent: dict[int, _Sent] = field(default_factory=dict)
     """Those that are not answered, by tag."""
+    turn: int = 0
     unanswered: int = 0
+    """The same, but not counting those from before it was last out of reach."""
     has_more: bool = False
 
     @property
@@ -87,9 +92,11 @@ class Pulling(Part):
         io, peers = self._io, self._peers
         self._due = True
         for craft, sent in list(self._awaited.items()):
-            if io.now - sent.at > peers.timeout_s and not peers.busy(craft):
+            if io.now - sent.at > min(
+                peers.timeout_s, peers.retry_s(craft)
+            ) and not self._is_under_way(craft):
                 del self._awaited[craft]
-        for address in self.replies.take_needed(self._overlay.has_used):
+        for address in self.replies.take_needed(self._overlay.is_cheap):
             if (asker := peers.craft_at.get(address)) is not None:
                 self._overlay.invite(asker)
         if peers.narrow and peers.parcels.paced:
@@ -104,6 +111,8 @@ class Pulling(Part):
     def _review_sources(self) -> None:
         wanted, since = [*self._overlay.links, *self._overlay.checked], self._io.now - REMEMBERED_S
         self._sources = {c: s for c, s in self._sources.items() if c in wanted or s.sent_at > since}
+        for craft in filter(self._peers.is_down, self._sources):
+            self._sources[craft].unanswered = 0
         for craft in wanted:
             if craft not in self._sources:
                 self._sources[craft] = self._new_source()
@@ -118,24 +127,29 @@ class Pulling(Part):
         return peers.timeout_for(craft) > usual_s or self._is_long_bridge(craft)
 
     def _is_long_bridge(self, craft: int) -> bool:
-        """On a narrow radio, several would bring the same steps and crowd each other out."""
+        """On a narrow radio, many would bring the same steps and crowd each other out."""
         peers = self._peers
-        is_alone = len(self._overlay.links) == 1
-        is_open = (is_alone or not peers.narrow) and not peers.is_down(craft)
+        is_open = (self._overlay.is_sparse or not peers.narrow) and not peers.is_down(craft)
         return peers.is_distant(craft) and is_open and self._overlay.needs(craft)
 
     def _is_free(self, craft: int) -> bool:
-        source, timeout_s = self._sources[craft], self._peers.timeout_for(craft)
-        if source.unanswered < wire.AWAITED_PULLS and self._is_long_bridge(craft):
+        source, timeout_s = self._sources[craft], self._peers.retry_s(craft)
+        if source.unanswered < _KEPT_PULLS and self._is_long_bridge(craft):
             due = source.has_more or self._io.now - source.sent_at > timeout_s / wire.AWAITED_PULLS
-            return due and not self._peers.parcels.is_coming(self._peers.address(craft))
+            return due and not self._peers.parcels.news_is_coming(self._peers.address(craft))
         back_off_s = min(
             min(timeout_s, _BACK_OFF_S * self._peers.patience) * source.unanswered,
             _LONGEST_BACK_OFF_S,
         )
-        return not source.unanswered or (
-            self._io.now - source.sent_at > timeout_s + back_off_s and not self._peers.busy(craft)
-        )
+        is_due = self._io.now - source.sent_at > timeout_s + back_off_s
+        return not source.unanswered or (is_due and not self._is_under_way(craft))
+
+    def _is_under_way(self, craft: int) -> bool:
+        """A long pull, or its reply. What this craft serves meanwhile is no reason to wait."""
+        address, parcels = self._peers.address(craft), self._peers.parcels
+        pulls = self._sources[craft].sent.values() if craft in self._sources else ()
+        is_going = any(parcels.is_going(address, pull.parcel) for pull in pulls)
+        return is_going or parcels.news_is_coming(address)
 
     def _pull_next(self) -> None:
         free, slow = wire.ALL_LANES, self._reply_s > _SLOW_REPLY_S
@@ -182,13 +196,18 @@ class Pulling(Part):
 
     def _pull(self, craft: int, lanes: int) -> _Sent:
         replica, source, now = self._replica, self._sources[craft], self._io.now
-        versions = replica.keys, replica.epochs, replica.marks
-        pull, vector = source.agreed.pull_to(*versions, lanes, source.unanswered)
-        sent = _Sent(vector, lanes, now)
-        remember(source.sent, vector.tag, sent, wire.AWAITED_PULLS)
+        peers, versions = self._peers, (replica.keys, replica.epochs, replica.marks)
+        spares = peers.parcels.spares_from(peers.address(craft)) * self._is_long_bridge(craft)
+        pull, vector = source.agreed.pull_to(*versions, lanes, source.turn, spares)
+        sent = _Sent(vector, lanes, now, peers.ask(craft, pull))
+        peers.time(craft)
+        remember(source.sent, vector.tag, sent, _KEPT_PULLS)
         source.pulled_at = [now if lanes >> i & 1 else at for i, at in enumerate(source.pulled_at)]
-        source.unanswered, source.has_more = source.unanswered + 1, False
-        self._peers.ask(craft, pull)
+        source.unanswered, source.turn, source.has_more = (
+            source.unanswered + 1,
+            source.turn + 1,
+            False,
+        )
         return sent
 
     def on_forgotten(self, craft: int, message: wire.Forgotten) -> None:
@@ -207,7 +226,7 @@ class Pulling(Part):
         self._time_reply(craft, source, news, sent)
         source.agreed = sent.vector
         source.sent = {tag: its for tag, its in source.sent.items() if its.at > sent.at}
-        source.unanswered = 0
+        source.unanswered = source.turn = 0
         self._awaited.pop(craft, None)
         misfit = self._take(sent.vector, runs.unpack(news.steps, len(sent.vector.ranked)))
         self._take_wholes(news)

@@ -66,6 +66,8 @@ class Replies(Part):
         if base is None:
             self._peers.parcels.send(address, wire.Forgotten(pull.base))
             return
+        if base.tag not in asker.vectors:  # It has begun anew.
+            asker.owed = None
         remember(asker.vectors, base.tag, base, _KEPT_VECTORS)
         owed, parcels = asker.owed, self._peers.parcels
         if owed and owed[0] != pull.base and parcels.remind(address, owed[1]):
@@ -82,16 +84,17 @@ class Replies(Part):
         sent = given | {whole.key: now for whole in news.wholes}
         if repeated:  # It may take either reply.
             sent = {key: at for key, at in asker.given.get(vector.tag, {}).items() if key in sent}
-        asker.given = {base.tag: asker.given.get(base.tag, {}), vector.tag: sent}
-        parcel = parcels.send_numbered(address, news)
+        asker.given = {tag: its for tag, its in asker.given.items() if tag in asker.vectors}
+        asker.given[vector.tag] = sent
+        parcel = parcels.send_numbered(address, news, pull.spares)
         asker.owed = None if parcel is None else (vector.tag, parcel)
 
-    def take_needed(self, has_used: Callable[[int], bool]) -> list[str]:
+    def take_needed(self, is_cheap: Callable[[int], bool]) -> list[str]:
         """The askers that have long had what this craft still lacks. It forgets idle ones."""
         now, peers, needed = self._io.now, self._peers, []
         patience, caution = peers.patience, peers.caution
         for address, asker in list(self._askers.items()):
-            lack_s = _LACK_S * (patience if has_used(peers.craft_at.get(address, -1)) else caution)
+            lack_s = _LACK_S * (patience if is_cheap(peers.craft_at.get(address, -1)) else caution)
             if asker.shown and now - asker.shown[0] > lack_s:
                 (_, vector), asker.shown = asker.shown, None
                 self._match(asker, vector.keys)

@@ -50,13 +50,14 @@ class Vector:
         marks: "array[int]",
         lanes: int = wire.ALL_LANES,
         turn: int = 0,
+        spares: int = 0,
     ) -> tuple[wire.Pull, "Vector"]:
         """The pull that tells the other end of these versions, and the vector it will then have."""
         names = scans.unnamed(keys, epochs, marks, self.keys, self.epochs, self.marks)
         vector = self._named(names)
         rises = scans.rises(vector.ranked, vector.marks, marks, vector.quiet)
         packed = naming.pack(names, self.keys, self.epochs)
-        pull = wire.Pull(self.tag, packed, rice.pack(*rises, tight=True), lanes, turn)
+        pull = wire.Pull(self.tag, packed, rice.pack(*rises, tight=True), lanes, turn, spares)
         return pull, vector._risen(pull, rises)
 
     def after(self, pull: wire.Pull) -> "Vector":
