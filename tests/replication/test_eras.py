@@ -53,10 +53,13 @@ def test_an_era_is_not_finished_while_another_stream_holds_its_old_batches():
 
 def test_a_stream_whose_heir_is_in_no_copy_is_absorbed_once():
     s = Script(9, checker=RestoredChecker)
-    monday, keeper = Loss.copies(s), s.keepers[0]
+    monday, summaries = Loss.copies(s), s.origin.craft.replica.summaries
     heir = feed_on_an_island(s, s.feed).stream
     s.mend()
-    assert s.clock.run_until(lambda: keeper.craft.replica.summaries[s.feed.stream].heir == heir, 30)
+    assert s.clock.run_until(lambda: summaries[s.feed.stream].heir == heir, 30)
+    s.wait(0.1)
+    closers = (s.hosts[craft] for craft in summaries[s.feed.stream].keepers)
+    keeper = next(host for host in closers if heir not in host.craft._ledger.kept)
     later = s.backup(keeper)
     later.checkpoint = monday[keeper].checkpoint
     Loss.lose_all(s, monday | {keeper: later})
