@@ -49,7 +49,7 @@ class Grouper:
             self._loose = np.ones((2, count), bool)
             onward = (np.abs(ahead) > 1) & np.equal(*self._linked[ends])
             self._loose[1 * (ahead[onward] > 0), ends[onward]] = False
-        far = self._joiner.far(pieces, self._loose)
+        far = _of_an_age(pieces, self._joiner.far(pieces, self._loose), self._linked)
         grounds += [
             each.tobytes()
             for each in (*far, pieces.track_m, pieces.life_t, pieces.ago_s[0] // settings.RIVAL_S)
@@ -62,6 +62,15 @@ class Grouper:
             self._groups = _seated(pieces, ends, likeness, groups)
         self._grounds = grounds
         return self._groups
+
+
+def _of_an_age(pieces: Pieces, links: join.Links, groups: Ints) -> join.Links:
+    """Without the links to a loose end that its craft saw in use long before the other group began:
+    its vessels ended there, or came from elsewhere."""
+    np.maximum.at(began_s := np.zeros(len(groups)), groups, pieces.ago_s[0])
+    older = pieces.ago_s[0, links.ends] > began_s[groups[links.ends[::-1]]] + settings.CLOSED_S
+    apart = older.any(axis=0) & np.equal(*pieces.stream[links.ends]) & (links.score > 0)
+    return join.Links._make(each.compress(~apart, -1) for each in links)
 
 
 def _edges(count: int, links: join.Links) -> _Edges:

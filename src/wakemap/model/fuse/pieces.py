@@ -23,6 +23,7 @@ class Pieces(NamedTuple):
     """The components that belong to flows. The last axis runs over the n pieces."""
 
     at: Ints  # (n,) its component
+    stream: Ints  # (n,)
     flow: process.Fits
     shape: Floats  # (15, n) its moments at weight one
     speed: Floats  # (n,)
@@ -107,6 +108,7 @@ def of(census: Census) -> Pieces:
     return Pieces(
         *(
             at,
+            census.stream[at],
             flow,
             shape,
             speed,
