@@ -44,9 +44,10 @@ class Book(msgspec.Struct):
     def spans(self) -> list[Span]:
         return [(a + self.offset_s, b + self.offset_s, gap) for a, b, gap in self.watched.spans]
 
-    def vessels(self, ids: Ints, watched: Watched) -> Floats:
-        """(n, 2): what it adds to those present now and recently, by its share of `watched`."""
-        share = watched.faded(self.spans, self.memory_s) / watched.faded_all(self.memory_s)
+    def vessels(self, ids: Ints, watched: Watched, memory_s: Floats) -> Floats:
+        """(n, 2): what it adds to those present now and recently, by its share of `watched`. The
+        shares of several add up only if they have one memory."""
+        share = watched.faded(self.spans, memory_s) / watched.faded_all(memory_s)
         return self.fading[ids] * (share / self.spans_s.clip(1))
 
     def watch(self, spans: list[Span], fast_memory_s: float) -> None:
@@ -102,8 +103,8 @@ class Book(msgspec.Struct):
         if not other.watched.spans:
             return
         watched, ids = laid(books), np.arange(MAX_COMPONENTS)
-        vessels = sum(book.vessels(ids, watched) for book in books)
         self.memory_s = max(books, key=lambda book: book.end_t).memory_s.copy()
+        vessels = sum(book.vessels(ids, watched, self.memory_s) for book in books)
         self.watched, self.spans_s = watched, watched.faded_all(self.memory_s)
         self.fading = vessels * self.spans_s
         self.seen = pauses.of_all([self.seen, other.seen + other.offset_s], watched)

@@ -149,7 +149,8 @@ class Clock(Timeline):
         tracks = set() if batch.track is None else set(batch.track.tolist())
         if own := {run.book.offset_s for run in near if not tracks.isdisjoint(run.tracks)}:
             # A run with the same vessels is of the same sensor, so one on another clock is not.
-            near = [run for run in near if run.book.offset_s in own or not run.book.offset_s]
+            # But a presumed offset is no clock's.
+            near = [r for r in near if r.book.offset_s in {*own, 0} or r.is_presumed and not r.idle]
         fitting = [run for run in near if run.is_followed_by(first, last)]
         fitting += [run for run in near[:1] if first > run.t and self._goes_on(run, first)]
         if fitting:  # A clock that is behind may pass the time at which an old run ended.

@@ -35,6 +35,7 @@ def publish(coarse: bytes, fine: bytes) -> bytes:
         members[np.isin(new["id"], old["id"])] = old[np.isin(old["id"], new["id"])]
         coarse = bodies.write(coarse or codec.guess(b"", 0, 0, 0), members, old_rows)
     rows, extras, pulse = old_rows, dict[str, int](), _is_due(was, head, present.PULSE_S)
+    pulse = pulse or _has_jumped(old, new)
     if review or pulse or _is_due(was, head, settings.REVIEW_S) or _has_news(rows, new_rows):
         rows, extras = _review(rows, new_rows), {name: int(head[name]) for name in _COPIED}
     if pulse:
@@ -59,6 +60,12 @@ def _rebased(
     for name, step in pulses.SPEED_STEPS.items():
         records[name] = np.rint(records[name] + np.log(true_m / sent_m) / step).clip(*FIELDS[name])
     return records
+
+
+def _has_jumped(old: NDArray[np.void], new: NDArray[np.void]) -> bool:
+    """Whether the vessels in sight are far more or fewer than was said, as when a craft takes over."""
+    fewer, more = sorted(int(records["now"] @ records["now"]) / 9 for records in (old, new))
+    return bool(len(old)) and more > present.JUMP * fewer + present.FEW_VESSELS**2
 
 
 def _is_due(was: np.void, head: np.void, period_s: int) -> bool:

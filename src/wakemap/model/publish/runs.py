@@ -122,6 +122,8 @@ class Run(msgspec.Struct):
     """The mean weight of its last batch's rows."""
     tracks: list[int] = []
     """Those of that batch."""
+    known: list[int] = []
+    """Those of its last few, since a batch may hold only some of the vessels in sight."""
     squares: list[int] = []
     """The latest that its rows lay in."""
     repeats: float = 0.0
@@ -196,7 +198,8 @@ class Run(msgspec.Struct):
         """Whether it is another sensor, with far fewer vessels."""
         most = other.vessels[0]
         fewer = self.vessels[0] < settings.SLIGHT * most and most > settings.FEW_VESSELS
-        return bool(fewer) and set(self.tracks).isdisjoint(other.tracks)
+        resumes = 0 < self.end_t - other.end_t <= settings.EPISODE_S
+        return bool(fewer) and set(self.tracks).isdisjoint(other.known if resumes else other.tracks)
 
     def is_apart_from(self, other: "Run") -> bool:
         """Whether most of it lies in other water."""
@@ -210,6 +213,7 @@ class Run(msgspec.Struct):
 
     def advance(self, batch: Batch, first: float, last: float, readings: tuple[int, ...]) -> None:
         self.tracks = [] if batch.track is None else sorted(set(batch.track.tolist()))
+        self.known = (self.tracks + self.known)[:MAX_ROWS]
         squares = sorted(
             set((batch.x // _SQUARE_M * 1000 + batch.y // _SQUARE_M).astype(int).tolist())
         )

@@ -73,11 +73,12 @@ class Timeline(msgspec.Struct):
 
     def vessels(self, ids: Ints) -> Floats:
         """(n, 2): those of some components that are present now and recently."""
-        found = np.zeros((len(ids), 2))
+        found, memory_s = np.zeros((len(ids), 2)), self.memory_s
         abreast = [run.book for run in self.runs if self.is_abreast(run)]
         for book in self.books:
             late = any(book is each for each in abreast)
-            found += book.vessels(ids, self.watched.until(book.end_t) if late else self.watched)
+            watched = self.watched.until(book.end_t) if late else self.watched
+            found += book.vessels(ids, watched, memory_s)
         return found
 
     def seen(self, ids: Ints) -> Floats:

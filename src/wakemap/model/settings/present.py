@@ -57,6 +57,8 @@ RECENT_S = 1800.0
 """That of the slow one. Two hours leave 2% of an old flow, and one shows 86% of a new one."""
 PULSE_S = 32
 """Seconds between pulses. Half of it adds to the lag of the present."""
+JUMP = 1.4
+"""A pulse is sent at once if the stream's vessels have changed so many times over."""
 PULSE_BANDS = {"usual": 1, "recent": 1, "recent_speed": 1}
 """By how many steps the slow parts of a pulse may be off."""
 

@@ -35,8 +35,10 @@ class Watch:
 
         at, other = watchers(census, heads)
         seconds, reached_s = self._after(stream[at], other), np.zeros(len(stream))
+        now, recent, usual = (np.bincount(stream, n, count) for n in pulses.vessels(census.records))
         # A live stream may seem two of its batches behind, but not behind its relief.
-        slack_s = (2 * self.own_s / heads["step"].clip(1)).clip(settings.SLACK_S, settings.GAP_S)
+        slack_s = 2 * _batch_s(heads, self.own_s, usual / recent.clip(1e-9))
+        slack_s = slack_s.clip(settings.SLACK_S, settings.GAP_S)
         # The others may have watched side by side, or one after another.
         began_t = np.maximum(heads["since_t"], self._resumed_t) + self.behind_s
         gap_s = began_t[other] - (self.last_t + self.behind_s)[stream[at]]
@@ -44,7 +46,6 @@ class Watch:
         np.maximum.at(reached_s, at, seconds - slack_s[stream[at]] * ~relief)
         others_s = np.bincount(at, np.minimum(seconds, self.own_s[other]), len(stream))
 
-        now, recent, _ = (np.bincount(stream, n, count) for n in pulses.vessels(census.records))
         quiet, waited_s = np.flatnonzero(watched.saw_them_leave(now, recent)), np.zeros(count)
         seconds = np.minimum(self._after(quiet[:, None], np.arange(count)), self.own_s)
         waited_s[quiet] = seconds.max(axis=1, initial=0).clip(0, settings.QUIET_S)
@@ -117,6 +118,16 @@ class Watch:
             share = together.faded(every[0].spans, _RECENT) / together.faded_all(_RECENT)
             self.recent_share[own] = share * np.exp(-waited_s / _RECENT)
             self._shifts.append((own, every[0], together))
+
+
+def _batch_s(heads: NDArray[np.void], own_s: Ints, slower: Floats) -> Floats:
+    """The time that each stream's batches span: their mean, or less if the latest are smaller than
+    its traffic explains, as after a file. Its rows now come so much `slower` than they did."""
+    rows = (heads["rate"] + 2 * heads["jitter"]) / 16 * slower.clip(1)
+    seconds: Floats = own_s * np.minimum(
+        1 / heads["step"].clip(1), rows / heads["measurements"].clip(1)
+    )
+    return seconds
 
 
 def _seconds(every: Sequence[Watched], samples: Sequence[list[int]], lag_s: int) -> float:

@@ -58,7 +58,9 @@ def _sailing(
     boxes = boxes.copy()
     for side, widen in enumerate((np.minimum, np.minimum, np.maximum, np.maximum)):
         widen.at(boxes[side], census.stream, census.boxes[:, side])
-    most = (2 * shared_s > census.sums[at, 0]) & _holds(boxes[:, other], places[:, at])
+    # A stream's first cells are those of a few of its vessels.
+    needed_s = census.sums[at, 0] / 2 * np.minimum(own_s[other] / settings.EPISODE_S, 1)
+    most = (shared_s > needed_s) & _holds(boxes[:, other], places[:, at])
     return np.array([at[most], other[most]]), np.array([at, other])
 
 

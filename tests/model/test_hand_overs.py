@@ -1,0 +1,44 @@
+"""Live AIS after a file, a batch a second: the present stays steady across a gap or a hand-over."""
+
+from copy import deepcopy
+from functools import cache
+
+import numpy as np
+import pytest
+from passages import HOUR_S, START_T, Fleet, cut, in_order, lane
+
+LIVE_T = START_T + HOUR_S
+
+
+@cache
+def filed():
+    """An hour of a long lane whose vessels report in turn, and the rows that follow."""
+    rng = np.random.default_rng(0)
+    rows = in_order(lane(rng, 20_000 + 20_000j, 6, (-1.2, 1.5), 10, an_hour=40, length_m=24_000))
+    rows[:, 0] //= 1
+    return Fleet().fold("first", *cut(rows[(rows[:, 0] > START_T) & (rows[:, 0] < LIVE_T)])), rows
+
+
+def shown(spans, from_s):
+    """The vessels that gossip gives over those in sight, if each craft hears a span of seconds."""
+    (fleet, rows), ratios = deepcopy(filed()), []
+    for second in range(spans[-1][2]):
+        batch, age_s = rows[rows[:, 0] == LIVE_T + second], LIVE_T + second - rows[:, 0]
+        for craft, start_s, end_s in spans:
+            fleet.fold(craft, *[batch] * (start_s <= second < end_s and len(batch) > 0))
+        if second >= from_s and second % 5 == 0:
+            vessels = sum(p.vessels for p in fleet.map(settled=False).patterns)
+            ratios.append(vessels / np.count_nonzero((age_s >= 0) & (age_s < 10)))
+    return ratios
+
+
+@pytest.mark.parametrize("gap_s", [30, 80, 180, 480, 980])
+def test_a_receiver_that_was_silent_shows_its_vessels_once_each_has_reported(gap_s):
+    ratios = shown([("first", 0, 20), ("first", 20 + gap_s, 110 + gap_s)], 30 + gap_s)
+    assert ratios == pytest.approx([1] * len(ratios), abs=0.3)
+
+
+@pytest.mark.parametrize("start_s", [17, 20, 30])
+def test_vessels_that_another_craft_begins_to_hear_count_once_within_forty_seconds(start_s):
+    ratios = shown([("first", 0, 20), ("second", start_s, 130)], start_s + 40)
+    assert ratios == pytest.approx([1] * len(ratios), abs=0.3)
