@@ -29,17 +29,6 @@ def test_twelve_crossing_lanes_that_are_replaced_in_turn_are_always_twelve(seed)
         assert len(fleet.fold("craft", *cut(rows)).map().patterns) in (12, 13)
 
 
-def test_an_outage_of_all_craft_is_not_watched_however_few_vessels_each_had():
-    rows = in_order(lane(np.random.default_rng(0), MIDDLE, 6, (0, 7), an_hour=120, length_m=3000))
-    hours, fleet = (rows[:, 0] - START_T) / HOUR_S, Fleet()
-    rows = rows[(hours < 1) | (hours > 6) & (hours < 7)]
-    for craft in range(12):
-        own = rows[(rows[:, 1] - MIDDLE.real + 1500).clip(0, 2999) // 250 == craft]
-        fleet.fold(str(craft), *cut(own))
-    vessels = sum(p.vessels for p in fleet.map("all").patterns)
-    assert vessels == pytest.approx(120 * 500 / HOUR_S, rel=0.2)
-
-
 def test_two_sensors_of_one_craft_that_use_the_same_ids_both_count():
     rows = in_order(lane(np.random.default_rng(0), MIDDLE, 6, (0, 1), an_hour=120))
     fleet = Fleet().fold("craft", *cut(rows), *cut(rows + 10_000 * np.eye(6)[2]))

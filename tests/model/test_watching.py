@@ -224,3 +224,34 @@ def test_a_far_lane_that_has_closed_is_dormant_though_its_craft_was_off(wide):
     fleet = Fleet().fold("craft", *cut(first[first[:, 0] < end_t], 120))
     fleet.fold("craft", *cut(in_order(lane(rng, THERE, 6, (8, 10), 30, an_hour=120)), 120))
     assert [p.state for p in fleet.map("all").patterns if p.extent[0] < HERE.real] == ["dormant"]
+
+
+def thinly_shared(rows, craft):
+    fleet, sector = Fleet(), (rows[:, 1] - HERE.real + 1500).clip(0, 2999) * craft // 3000
+    for each in range(craft):
+        fleet.fold(str(each), *cut(rows[sector == each]))
+    return fleet
+
+
+@pytest.mark.parametrize("seed", SEEDS[:4])
+@pytest.mark.parametrize("since_h", [0.2, 1])
+@pytest.mark.parametrize("every_s", [10, 20])
+def test_an_outage_of_all_craft_is_not_watched_however_few_vessels_each_had(every_s, since_h, seed):
+    rng = np.random.default_rng(seed)
+    rows = in_order(lane(rng, HERE, 6, (-0.2, 14), every_s, an_hour=120, length_m=3000))
+    hours = (rows[:, 0] - START_T) / HOUR_S
+    rows = rows[(hours > 0) & (hours % 6 < 1) & (hours < 12 + since_h)]
+    unbroken = rows - np.outer((rows[:, 0] - START_T) // (6 * HOUR_S) * 5 * HOUR_S, np.eye(6)[0])
+    right, found = (vessels(thinly_shared(each, 12)) for each in (unbroken, rows))
+    assert found == pytest.approx(right, rel=0.15)
+
+
+@pytest.mark.parametrize("craft", [6, 12, 20])
+@pytest.mark.parametrize("headway_s", [60, 120])
+def test_a_lane_that_empties_is_watched_however_few_vessels_each_craft_had(headway_s, craft):
+    starts_s = np.r_[0:HOUR_S:headway_s, 6 * HOUR_S : 7 * HOUR_S : headway_s]
+    vessel, age_s = np.mgrid[: len(starts_s), 0:500:10].reshape(2, -1)
+    t, x = START_T + starts_s[vessel] + age_s, HERE.real - 1500 + 6 * age_s
+    rows = np.column_stack(np.broadcast_arrays(t, x, HERE.imag, 6, 0, vessel))
+    rows = in_order(rows + np.random.default_rng(0).normal(0, (0, 5, 30, 0.1, 0.1, 0), rows.shape))
+    assert vessels(thinly_shared(rows, craft))[1] == pytest.approx(10 * len(t) / np.ptp(t), rel=0.1)

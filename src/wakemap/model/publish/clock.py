@@ -116,7 +116,8 @@ class Clock(Timeline):
         beside = [
             r for r in self.runs[:-1] if r.is_sending and abs(r.end_t - run.end_t) <= 2 * r.slack_s
         ]
-        spans = run.sight(t[bulk], seconds[bulk], beside)
+        spans, lulls = run.sight(t[bulk], seconds[bulk], beside)
+        self.note_lulls(book, t[bulk], lulls)
         book.watch(spans, fast_memory_s(float(seconds.mean())))
         filed = 2 * len(t) > MAX_ROWS and run.step_s > settings.THIN_S
         Placing(self, dates.outside.fleet_t).place(dates.sailed_s, filed)
@@ -149,8 +150,9 @@ class Clock(Timeline):
         tracks = set() if batch.track is None else set(batch.track.tolist())
         if own := {run.book.offset_s for run in near if not tracks.isdisjoint(run.tracks)}:
             # A run with the same vessels is of the same sensor, so one on another clock is not.
-            # But a presumed offset is no clock's.
-            near = [r for r in near if r.book.offset_s in {*own, 0} or r.is_presumed and not r.idle]
+            # But an offset that has just been presumed is no clock's.
+            own |= {0, *(run.book.offset_s for run in self.runs[-1:] if run.is_presumed)}
+            near = [run for run in near if run.book.offset_s in own]
         fitting = [run for run in near if run.is_followed_by(first, last)]
         fitting += [run for run in near[:1] if first > run.t and self._goes_on(run, first)]
         if fitting:  # A clock that is behind may pass the time at which an old run ended.

@@ -63,7 +63,7 @@ def _rebased(
 
 
 def _has_jumped(old: NDArray[np.void], new: NDArray[np.void]) -> bool:
-    """Whether the vessels in sight are far more or fewer than was said, as when a craft takes over."""
+    """Whether far more or fewer vessels are in sight than was said, as at a hand-over."""
     fewer, more = sorted(int(records["now"] @ records["now"]) / 9 for records in (old, new))
     return bool(len(old)) and more > present.JUMP * fewer + present.FEW_VESSELS**2
 

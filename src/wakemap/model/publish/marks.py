@@ -12,13 +12,14 @@ import numpy as np
 from numpy.typing import NDArray
 
 from wakemap.model.learn.moments import Ints
+from wakemap.model.publish import lulls
 from wakemap.model.publish.body import MAX_TAG_BYTES, STRAY, tag
 from wakemap.model.publish.watched import Span, Watched
 from wakemap.model.settings.present import GAP_S
 
 _GOLDEN, _RANKS = 2_654_435_769, 1 << 32
 _FIRST, _STEP = ">u4", ">u2"
-_MOST = MAX_TAG_BYTES // 2 - 1
+_MOST = MAX_TAG_BYTES // 2 - 2
 
 
 def _rank(mark: int) -> int:
@@ -45,8 +46,9 @@ def encode(marks: list[int], before_t: int) -> bytes:
 
 
 def of(records: NDArray[np.void]) -> list[int]:
-    """Those that a body states, in the tag of STRAY, which names no pattern."""
+    """Those that a body states, after its lulls."""
     data = b"".join(map(tag, records[records["id"] == STRAY]))
+    data = data[1 + lulls.STATED.itemsize * data[0] :] if data else data
     first, steps = np.frombuffer(data[:4], _FIRST), np.frombuffer(data[4:], _STEP)
     marks: Ints = np.r_[first, -steps.astype(np.int64)].cumsum()
     return marks.tolist()

@@ -198,5 +198,5 @@ class Pulses(msgspec.Struct):
         last_t = np.fmin(last_t, line.now).clip(0)
         records["first_t"], records["last_t"] = np.fmin(first_t, last_t).clip(0), last_t
         records[WATCH][rest] = watched.told(line.lag_s)
-        for key, tag in (REST, watched.outages()), (STRAY, line.earlier()):
+        for key, tag in (REST, watched.outages()), (STRAY, line.tag()):
             records[["tag_bytes", "tag"]][ids == key] = len(tag), tag

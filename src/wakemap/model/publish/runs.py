@@ -9,6 +9,7 @@ from numpy.typing import NDArray
 from wakemap.area import Floats
 from wakemap.batch import MAX_ROWS, Batch
 from wakemap.model.publish.book import Book
+from wakemap.model.publish.lulls import Lull
 from wakemap.model.publish.watched import Span, longest_gap_s
 from wakemap.model.settings import present as settings
 
@@ -243,9 +244,11 @@ class Run(msgspec.Struct):
             t, self.stood_s = t + passed_s, self.stood_s + float(passed_s[-1])
         return t
 
-    def sight(self, t: Floats, seconds: Floats, beside: list["Run"]) -> list[Span]:
-        """The spans that a batch has watched. If it is then silent, so may those `beside` it be."""
-        self.report_s, spans = float(seconds.mean()), list[Span]()
+    def sight(
+        self, t: Floats, seconds: Floats, beside: list["Run"]
+    ) -> tuple[list[Span], list[Lull]]:
+        """What a batch has watched. If it is then silent, so may those `beside` it be."""
+        self.report_s, spans, lulls = float(seconds.mean()), list[Span](), list[Lull]()
         memory_s = np.array([fast_memory_s(self.report_s)] * 2 + [settings.RECENT_S])
         ends_t = [float(t.max())]
         if ends_t[0] - t.min() > settings.GAP_S:
@@ -259,6 +262,9 @@ class Run(msgspec.Struct):
             passed_s = np.full(3, max(end_t - start_t, self.report_s))
             if start_t <= self.seen_t[1]:
                 passed_s[self.batches == 1 and not spans :] = max(end_t - self.seen_t[0], 0)
+                if (length_s := int(first_t - self.seen_t[0])) >= settings.LEAST_SILENCE_S:
+                    eighths = min(round(8 * float(self.vessels[1])), 255)
+                    lulls.append(Lull(int(self.seen_t[0]), length_s, eighths))
             left = np.exp(-passed_s / memory_s)
             seen_s = seconds[own] @ np.exp((t[own, None] - end_t) / memory_s)
             self.seen = self.seen * left + [seen_s, memory_s * (1 - left)]
@@ -267,7 +273,7 @@ class Run(msgspec.Struct):
             gap_s -= round(first_t - start_t)
             self.seen_t = end_t, end_t + gap_s
             spans.append((min(round(start_t), int(end_t) - 1), int(end_t), gap_s))
-        return spans
+        return spans, lulls
 
 
 def fast_memory_s(report_s: float) -> float:

@@ -18,7 +18,7 @@ from wakemap.model.learn import moments, paths, stamps
 from wakemap.model.learn.moments import Ints
 from wakemap.model.learn.paths import Entries
 from wakemap.model.publish import body as bodies
-from wakemap.model.publish import marks, pulses, rounding
+from wakemap.model.publish import pulses, rounding
 from wakemap.model.publish.body import MAX_COMPONENTS, REST, STRAY
 from wakemap.model.publish.clock import Clock, Dates, SailedOn, Tick
 from wakemap.model.publish.placing import Outside
@@ -109,7 +109,7 @@ class Statistics:
             state.box[:] = np.minimum(state.box[0], box[0]), np.maximum(state.box[1], box[1])
             state.noise = state.noise or int(head["noise"])
             if head["last_t"] or head["cells"]:
-                state.tree.fade(clock.absorb(book, lag_s, marks.of(records)), clock.memory_s)
+                state.tree.fade(clock.absorb(book, lag_s, records), clock.memory_s)
         rows[:, rounding.COMPONENT], speeds = homes[at], np.zeros((MAX_COMPONENTS, 2))
         speeds[homes] = pulses.speeds(records)
         new = state.tree.absorb(rows, its.seconds, clock.watched.since(its.now))

@@ -2,12 +2,14 @@
 
 import msgspec
 import numpy as np
+from numpy.typing import NDArray
 
 from wakemap.area import Floats
 from wakemap.model.learn.moments import Ints
-from wakemap.model.publish import marks, pauses
+from wakemap.model.publish import lulls, marks, pauses
 from wakemap.model.publish.body import MAX_TIME_S
 from wakemap.model.publish.book import Book, laid
+from wakemap.model.publish.lulls import Lull
 from wakemap.model.publish.runs import Run
 from wakemap.model.publish.watched import LISTED_OUTAGES, Watched
 from wakemap.model.settings.present import GAP_S
@@ -38,6 +40,7 @@ class Timeline(msgspec.Struct):
     """By how much the stream's time lags the fleet's, while it is live."""
     sample: list[int] = []
     """See `marks`."""
+    longest: list[Lull] = []
 
     @property
     def now(self) -> int:
@@ -100,13 +103,24 @@ class Timeline(msgspec.Struct):
             spans = [(max(a, after_t), b, gap) for a, b, gap in self.watched.until(until_t).spans]
             self.sample = marks.least(self.sample, marks.within(spans, self.lag_s))
 
-    def earlier(self) -> bytes:
-        """The marks of the time before the outages that a body lists, once that list is full."""
-        unlisted = self.watched.spans[:-LISTED_OUTAGES]
-        return marks.encode(self.sample, unlisted[-1][1] + self.lag_s) if unlisted else b""
+    def note_lulls(self, book: Book, t: Floats, new: list[Lull]) -> None:
+        """Of a batch with these times and lulls on a book's clock, before `watched` has it."""
+        if new or self.longest:
+            new = [lull._replace(start_t=lull.start_t + book.offset_s) for lull in new]
+            kept = [lull for lull in self.longest if not lull.holds(t + book.offset_s)]
+            new = [lull for lull in new if not self.watched.holds(lull.start_t + GAP_S)]
+            self.longest = lulls.longest(kept + new)
 
-    def absorb(self, book: Book, lag_s: int, earlier: list[int]) -> float:
-        """Of a body with these marks. Returns by how much the present has moved on."""
+    def tag(self) -> bytes:
+        """Its lulls, and the marks of the time before the outages that a body lists."""
+        unlisted = self.watched.spans[:-LISTED_OUTAGES]
+        earlier = marks.encode(self.sample, unlisted[-1][1] + self.lag_s) if unlisted else b""
+        return lulls.tagged(self.longest, earlier)
+
+    def absorb(self, book: Book, lag_s: int, records: NDArray[np.void]) -> float:
+        """Of a body with these components. Returns by how much the present has moved on."""
+        earlier, stated = marks.of(records), lulls.of(records)[1].tolist()
+        self.longest = lulls.longest([*self.longest, *map(Lull._make, stated)])
         was_t, listed = self.now, book.spans[bool(earlier) :]
         self.sample = marks.least(self.sample, earlier, marks.within(listed, lag_s))
         self.closed.close(book)

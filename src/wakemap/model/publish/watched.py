@@ -12,7 +12,7 @@ from numpy.typing import NDArray
 
 from wakemap.area import Floats
 from wakemap.model.learn.moments import Ints
-from wakemap.model.publish.body import MAX_TAG_BYTES, REST, tag
+from wakemap.model.publish.body import MAX_TAG_BYTES, REST
 from wakemap.model.settings import present as settings
 
 WATCH = ["first_t", "vessels", "adopted"]
@@ -34,6 +34,15 @@ def told(records: NDArray[np.void], stream: Ints, streams: int) -> Ints:
     found[:, stream[rest]] = [records[field][rest] for field in WATCH]
     found[2] = (found[2] + _LAGS // 2) % _LAGS - _LAGS // 2
     return found
+
+
+def listed(records: NDArray[np.void]) -> tuple[Ints, Ints, Ints]:
+    """Of each outage that some bodies list: its record, its start and its end."""
+    at = np.flatnonzero(records["id"] == REST)
+    edges = np.frombuffer(records["tag"][at].tobytes(), _EDGE).reshape(-1, LISTED_OUTAGES, 2)
+    held = 8 * np.arange(LISTED_OUTAGES) < records["tag_bytes"][at, None]
+    start_t, end_t = edges[held].astype(np.int64).T
+    return at[held.nonzero()[0]], start_t, end_t
 
 
 def saw_them_leave(now: Any, recent: Any) -> Any:
@@ -59,8 +68,7 @@ class Watched(msgspec.Struct):
     def of(cls, head: np.void, records: NDArray[np.void], gap_s: int = settings.GAP_S) -> "Watched":
         """From a body. The time before the outages that it lists is moved up to them."""
         since_t, now = int(head["since_t"]), int(head["last_t"])
-        listed = b"".join(map(tag, records[records["id"] == REST]))
-        edges = np.frombuffer(listed, _EDGE, len(listed) // 8 * 2).tolist()
+        edges = np.transpose(listed(records)[1:]).ravel().tolist()
         resumed_t, outage_s, _ = told(records, 0 * records["id"], 1)[:, 0].tolist()
         if not edges and outage_s and resumed_t > since_t:  # As before 0.6.0.
             edges = [min(resumed_t, now) - 1 - outage_s, min(resumed_t, now) - 1]

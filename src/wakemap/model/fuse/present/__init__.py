@@ -161,7 +161,10 @@ class Present:
         expected *= np.maximum(self._watch.water_s / life_s, 1)
         pattern = np.where(self._labels < 0, len(self.dormant) + own, self._labels)
         levels = {"harbour": 0 * own, "pattern": pattern, "piece": own}
-        pulsed = np.where(self.left, self._usual, self._vessels[:2] * self._shares)
+        pulsed = self._vessels[:2] + np.outer(
+            [0, 1], self._usual * self._watch.dark_share[self._stream]
+        )
+        pulsed = np.where(self.left, self._usual, pulsed * self._shares)
         seen = dict(zip(("now", "recent"), pulsed * ~self._gone, strict=True))
         for pulse, level, credible in settings.CREDIBILITY:
             groups = levels[level]

@@ -13,6 +13,7 @@ from numpy.typing import NDArray
 
 from wakemap.area import Floats
 from wakemap.model.fuse.census import Census
+from wakemap.model.fuse.present.blackouts import blackouts
 from wakemap.model.fuse.present.moves import moves
 from wakemap.model.fuse.present.watchers import watchers
 from wakemap.model.learn.moments import Ints
@@ -33,9 +34,11 @@ class Watch:
         self.own_s = (self.last_t - heads["since_t"]).clip(0) + 1
         self._resumed_t, self._outage_s, self.behind_s = watched.told(census.records, stream, count)
 
+        now, recent, usual = (np.bincount(stream, n, count) for n in pulses.vessels(census.records))
+        dark_s = self._black_out(*blackouts(census, self.behind_s, usual.astype(float)))
+
         at, other = watchers(census, heads)
         seconds, reached_s = self._after(stream[at], other), np.zeros(len(stream))
-        now, recent, usual = (np.bincount(stream, n, count) for n in pulses.vessels(census.records))
         # A live stream may seem two of its batches behind, but not behind its relief.
         slack_s = 2 * _batch_s(heads, self.own_s, usual / recent.clip(1e-9))
         slack_s = slack_s.clip(settings.SLACK_S, settings.GAP_S)
@@ -69,8 +72,21 @@ class Watch:
         self.away_s = self.since(stream, until_t)
         """(c,): since its stream left its water, if that has no watcher."""
         self.left = until_t < self.last_t[stream]
-        self.water_s = (self.water_s - elsewhere_s - self.after_s * self.left).clip(1)
+        unwatched_s = np.maximum(dark_s[stream], elsewhere_s) + self.after_s * self.left
+        self.water_s = (self.water_s - unwatched_s).clip(1)
         self.after_s[self.left] = 0
+
+    def _black_out(self, stream: Ints, start_t: Ints, end_t: Ints) -> Floats:
+        """Takes these times for outages of their streams. Returns each stream's seconds of them."""
+        count, ago_s = len(self.last_t), self.last_t[stream] - (start_t, end_t)
+        left = np.exp(-ago_s.clip(0) / _RECENT)
+        self.dark_share = np.bincount(stream, left[1] - left[0], count)
+        """How much of its recent pulse they have left empty."""
+        for each, start, end in sorted(zip(stream, start_t, end_t, strict=True)):
+            if self._resumed_t[each] < end <= self.last_t[each]:
+                self._resumed_t[each], self._outage_s[each] = end, end - start
+        dark_s = np.bincount(stream, end_t - start_t, count).astype(float)
+        return dark_s * (dark_s < self.own_s)  # A clock that was put right may have left them.
 
     def since(self, stream: Ints, t: Ints) -> Ints:
         """The seconds that these streams have watched, from these times of their own clocks on."""
