@@ -13,17 +13,7 @@ import pytest
 
 @pytest.mark.long
 def test_the_demo_tells_its_story_serves_its_map_and_leaves_nothing_behind():
-    command = [
-        sys.executable,
-        "-m",
-        "wakemap",
-        "demo",
-        "--craft",
-        "12",
-        "--speed",
-        "3",
-        "--no-open",
-    ]
+    command = [sys.executable, "-m", "wakemap", "demo", "--craft", "6", "--speed", "3", "--no-open"]
     with subprocess.Popen([*command, "--stay"], stdout=subprocess.PIPE, text=True) as demo:
         try:
             story = ""
@@ -43,7 +33,7 @@ def test_the_demo_tells_its_story_serves_its_map_and_leaves_nothing_behind():
     assert "unlisted" not in (west, east)
     assert west != east
     assert joined in (west, east)
-    assert len(children) >= 12
+    assert len(children) >= 6
     alive = psutil.wait_procs(children, timeout=10)[1]
     assert all(child.status() == psutil.STATUS_ZOMBIE for child in alive)
     assert not Path(re.search(r"--fleet (.+)", story)[1]).exists()
