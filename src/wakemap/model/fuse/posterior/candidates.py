@@ -56,8 +56,9 @@ class Solver:
         every, earlier, self._waters = {**patterns, "": strays}, self._waters, {}
         for key, own in every.items():
             was = earlier.get(key) or Water([], Equations())
-            same = was.pieces == own.pieces
-            self._waters[key] = was if same else Water(own.pieces, was.equations, ends=key != "")
+            ends = key != "" and own.age_s > settings.END_S
+            same = was.pieces == own.pieces and was.ends == ends
+            self._waters[key] = was if same else Water(own.pieces, was.equations, ends)
         return Posterior(list(every.values()), list(self._waters.values()), self._land)
 
 

@@ -34,6 +34,7 @@ class Water:
     def __init__(self, pieces: Sequence[bytes], equations: Equations, ends: bool = False) -> None:
         """With `ends`, they are a pattern's, which reaches only so far past its ends if a lane."""
         self.pieces, self.equations, self.cells = pieces, equations, stored.joined(pieces)
+        self.ends = ends
         sizes = np.fromiter(map(len, pieces), int) // stored.STORED.itemsize
         self.piece = np.arange(len(pieces)).repeat(sizes)
         """Of each cell."""
