@@ -95,6 +95,9 @@ takes 27.6 bits and a serial 24, so whole names cannot fit, even without their r
 checksum that finishing makes untestable. We keep whole names: a token that passes on the wrong stream is a
 wrong answer, and a long one is still accepted. Tokens of 300 craft in cuts have stayed under 2,700 characters.
 
+No other code would do. Take two versions that differ in one stream's serial, and readers that have finished all its craft's earlier rounds, so that nothing
+else of that craft can be checked. Each must accept its own version's token and refuse the other's. So an exact token tells every serial, and every count.
+
 That test's 900 streams now take 8,512 characters, or 9,919 after up to 3,000 rounds; no code could go below 7,750. Nor is it
 a state that lasts any more: a craft's next batch absorbs its older streams, once their voters answer.
 

@@ -7,6 +7,7 @@ documented status of every route must be seen.
 import asyncio
 import base64
 import json
+import resource
 import shutil
 import signal
 from unittest.mock import MagicMock
@@ -186,6 +187,18 @@ async def rosters(call):
         )
 
 
+async def a_full_disk(call):
+    authority, pid = Authority(call.fleet.folder), call.fleet.pid(0)
+    for _ in range(2):
+        authority.add_key("sensor")
+    before = resource.prlimit(pid, resource.RLIMIT_FSIZE, (0, resource.RLIM_INFINITY))
+    body = {"roster": base64.b64encode(authority.signed_roster()).decode()}
+    async with asyncio.timeout(30):
+        await call.expect(503, "PUT", "/v1/roster", body)
+    resource.prlimit(pid, resource.RLIMIT_FSIZE, before)
+    await call.expect(200, "PUT", "/v1/roster", body)
+
+
 async def a_forgotten_feed(call):
     """Only its craft's disk remembers a feed beyond the newest 64."""
     feed = await call.feed(2)
@@ -272,6 +285,7 @@ def test_the_server_gives_every_documented_reply_and_no_other(tmp_path):
                 bad_calls,
                 settling,
                 rosters,
+                a_full_disk,
                 a_forgotten_feed,
                 a_craft_alone,
                 a_lost_disk_and_no_coastline,

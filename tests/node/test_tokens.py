@@ -50,6 +50,14 @@ def test_a_token_of_three_streams_a_craft_is_within_a_tenth_of_what_whole_names_
     assert read(token, []) == version
 
 
+@pytest.mark.parametrize("bit", range(24))
+def test_two_streams_of_one_round_never_share_a_token(bit):
+    """With 16 bits a name, three streams a craft would fit in 7,200 characters."""
+    one, twin, other = joined(3, 2, 0), joined(3, 2, 1 << bit), joined(4, 1, 5)
+    assert read(write({one: 7, other: 1}), [twin, other]) == {one: 7, other: 1}
+    assert read(write({twin: 7, other: 1}), [one, other]) == {twin: 7, other: 1}
+
+
 def test_a_token_holds_streams_of_any_round_or_none():
     version = {joined(3, 0, (1 << 40) - 1): 5, joined(3, 1, 0): 6, LAST_KEY: 7}
     assert read(write(version), []) == version

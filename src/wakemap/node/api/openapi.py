@@ -35,7 +35,10 @@ _PARTICULAR: dict[str, Replies] = {
     "getPattern": {404: ("No pattern has, or had, this id.", Error)},
     "getVelocity": {422: ("The position is incomplete or invalid.", Error)},
     "getCoastline": {404: ("There is none.", Error)},
-    "putRoster": {409: ("The fleet has a newer roster.", Error)},
+    "putRoster": {
+        409: ("The fleet has a newer roster.", Error),
+        503: ("The craft follows and spreads it, but its disk does not have it.", Error),
+    },
     "getHealth": {503: ("/v1/status says why not.", Error)},
     "getStatic": {404: ("None such.", Error)},
 }

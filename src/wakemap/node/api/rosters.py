@@ -12,6 +12,8 @@ from wakemap.node.api.http import OPERATOR, Handler, Refusal, bearer, keyed, rea
 from wakemap.node.driver import Driver
 from wakemap.replication import Discarded, HandedOver, Item, SignedRoster, Site
 
+_DISK_WAIT_S = 5.0  # The commands have given up by then.
+
 
 class Rosters:
     def __init__(self, bundle: Bundle, driver: Driver) -> None:
@@ -78,7 +80,10 @@ class Rosters:
                 items = list(map(msgpack.encode, craft.bequeathing.items(carried=True)))
         durable = asyncio.Event()
         craft.io.when_durable(durable.set)
-        await durable.wait()
+        try:
+            await asyncio.wait_for(durable.wait(), _DISK_WAIT_S)
+        except TimeoutError:
+            raise Refusal(503, "this craft's disk is slow or full; tell another") from None
         return reply(request, shapes.RosterHeld(held.version, items))
 
     async def ca(self, request: web.Request) -> web.Response:
