@@ -420,7 +420,6 @@ def test_a_report_that_comes_again_at_once_is_not_taken_for_its_own_copy(feed, m
 
 
 @pytest.mark.long
-@pytest.mark.xfail(reason="memory has grown by 16 MB, where 15 are allowed", strict=False)
 def test_a_large_file_is_read_in_bounded_memory_and_an_endless_line_is_refused(tmp_path):
     def dry_run(path):
         peak = "atexit.register(lambda: print(open('/proc/self/status').read(), file=sys.stderr))"

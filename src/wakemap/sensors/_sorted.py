@@ -6,13 +6,15 @@ from collections.abc import Iterator
 from typing import IO
 
 import numpy as np
+from numpy.typing import NDArray
 
 from wakemap.area import Floats
 from wakemap.sensors.reports import Reports
 
 _NUMBERS = [(name, float) for name in ("t", "east", "north", "vx", "vy")]
 _ROW = np.dtype([*_NUMBERS, ("track", int), ("place", int)])
-_PART_ROWS = 1 << 16
+_PART_ROWS = 1 << 15
+"""A part is copied several times, while Python may still hold the memory of a block's cells."""
 _SAMPLE_EVERY = 256
 
 
@@ -48,14 +50,18 @@ class SortedReports:
         sample = np.sort(np.concatenate([times for *_, times in self._runs]))
         cuts = np.unique(sample[:: _PART_ROWS // _SAMPLE_EVERY].round(3)) - 0.0005
         for low, high in zip([-np.inf, *cuts[1:]], [*cuts[1:], np.inf], strict=True):
-            parts = []
-            for offset, count, times in self._runs:
-                if times[0] < high and times[-1] >= low:
-                    run = np.memmap(self._file, _ROW, "r", offset, count)
-                    parts.append(np.array(run[slice(*np.searchsorted(run["t"], [low, high]))]))
-            rows = np.concatenate(parts)
-            rows = rows[np.argsort(rows["t"], kind="stable")]
-            t, east, north, vx, vy, track, place = (rows[name].copy() for name in _ROW.names or ())
-            yield Reports(
-                t, east, north, vx, vy, track if self._tracked else None, self._in_degrees, place
-            )
+            yield self._part(low, high)
+
+    def _part(self, low: float, high: float) -> Reports:
+        rows = np.concatenate([*self._slices(low, high)])
+        order = np.argsort(rows["t"], kind="stable")
+        t, east, north, vx, vy, track, place = (rows[name][order] for name in _ROW.names or ())
+        return Reports(
+            t, east, north, vx, vy, track if self._tracked else None, self._in_degrees, place
+        )
+
+    def _slices(self, low: float, high: float) -> Iterator[NDArray[np.void]]:
+        for offset, count, times in self._runs:
+            if times[0] < high and times[-1] >= low:
+                run = np.memmap(self._file, _ROW, "r", offset, count)
+                yield np.array(run[slice(*np.searchsorted(run["t"], [low, high]))])
