@@ -1,6 +1,8 @@
 """A second ledger is told that a row is saved, or that it is new, only where that is proved."""
 
 import random
+import sqlite3
+from contextlib import closing
 
 import numpy as np
 import pytest
@@ -218,6 +220,56 @@ def test_batches_that_a_restore_took_are_sent_again(feed, tmp_path, kept):
         del marks[bool(kept) :], craft.folded[kept:]
         for earlier in 200 * kept, 1000:
             assert finish(feed(table, craft))["saved_earlier"] == earlier
+    assert craft.rows() == list(range(T, T + 1000))
+
+
+def change_ledger(tmp_path, statement):
+    with closing(sqlite3.connect(next(tmp_path.rglob("feed-*.sqlite")))) as db, db:
+        db.execute(statement)
+
+
+@pytest.mark.parametrize(("state", "advice"), [("pending", "can tell"), ("unknown", "--state-dir")])
+def test_after_a_restore_no_call_is_taken_for_saved_that_no_craft_can_tell_of(
+    feed, tmp_path, state, advice
+):
+    table = write_table(tmp_path / "a.csv", 1000)
+    with keeping(marks := []) as craft:
+        finish(feed(table, craft))
+        sent_on = craft.calls[0][0]
+        change_ledger(tmp_path, "UPDATE batches SET craft = 'off', feed = 'its' WHERE number > 3")
+        craft.feeds |= {sent_on: 0, "its": 0}
+        craft.ended |= {sent_on: "absent", "its": state}
+        del marks[:], craft.folded[:]
+        for _ in range(2):
+            assert advice in finish(feed(table, craft), code=1)["stderr"]
+        craft.ended["its"] = "absent"
+        assert finish(feed(table, craft))["saved"] == 1000
+    assert craft.rows() == list(range(T, T + 1000))
+
+
+@pytest.mark.parametrize(("known", "code"), [(4, 0), (2, 1)])
+def test_an_interrupted_run_is_doubted_if_more_than_the_last_call_of_a_craft_is_pending(
+    feed, tmp_path, known, code
+):
+    table = write_table(tmp_path / "a.csv", 1000)
+    with keeping(marks := [], agreed=False) as craft:
+        finish(feed(table, craft))
+        change_ledger(tmp_path, "UPDATE batches SET craft = 'off', feed = 'its'")
+        craft.feeds["its"], craft.ended["its"] = known, "pending"
+        del marks[1:]
+        finish(feed(table, craft), code)
+
+
+@pytest.mark.parametrize("mark_is_newer", [False, True])
+def test_lost_batches_are_found_whatever_order_they_were_saved_in(feed, tmp_path, mark_is_newer):
+    table = write_table(tmp_path / "a.csv", 1000)
+    with keeping(marks := []) as craft:
+        finish(feed(table, craft))
+        change_ledger(tmp_path, "UPDATE batches SET id = 100 - id")
+        sent_on = craft.calls[0][0]
+        craft.feeds[sent_on], craft.ended[sent_on] = 2, "absent"
+        del marks[1 + mark_is_newer :], craft.folded[2:]
+        assert finish(feed(table, craft))["saved"] == 600
     assert craft.rows() == list(range(T, T + 1000))
 
 

@@ -4,6 +4,7 @@ each craft's last batches, and a repeat of such a call is then `absent`."""
 import asyncio
 from collections import defaultdict
 from collections.abc import Iterable
+from dataclasses import dataclass, field
 from typing import NamedTuple
 
 import aiohttp
@@ -12,6 +13,7 @@ from msgspec import msgpack
 from wakemap.sensors.courier import Fleet
 
 _TIMEOUT_S = 3.0
+_NEW_LEDGER = "Give a new --state-dir to send what the fleet lacks"
 
 
 class Call(NamedTuple):
@@ -19,25 +21,69 @@ class Call(NamedTuple):
     craft: str
     feed: str
     number: int
+    run: str
 
 
-async def lost(
-    http: aiohttp.ClientSession, fleet: Fleet, saved: Iterable[Call]
-) -> tuple[list[Call], bool]:
-    """With whether a craft that was reached has yet to decide on a call of its own."""
-    by_craft, found = defaultdict(list), []
+@dataclass(slots=True)
+class Audit:
+    lost: list[Call] = field(default_factory=list)
+    pending: set[str] = field(default_factory=set)
+    """The craft of calls that only they can tell of, and have not."""
+    unheard_of: bool = False
+    """The call before such a one is pending too. Any craft knows that one, if it was counted."""
+    unknown: bool = False
+    """Of some call, nobody will ever tell."""
+
+    def refusal(self) -> str:
+        """For a fleet that is known to have lost rows."""
+        cause = (
+            "this ledger has saved some of these rows, but the fleet does not know of that, as "
+            "after a restore from older copies"
+        )
+        if self.unknown or not self.pending:
+            return f"{cause}. {_NEW_LEDGER}"
+        return (
+            f"{cause}. Only {', '.join(sorted(self.pending))} can tell which are lost: run this "
+            "again with those up and among the craft given. If a retired craft has yet to hand "
+            "over, start it, or shut it out with `wakemap retire --stolen`"
+        )
+
+
+async def audit(http: aiohttp.ClientSession, fleet: Fleet, saved: Iterable[Call]) -> Audit:
+    """Each craft's runs, newest first, as far as one that has left something there."""
+    found, runs = Audit(), defaultdict[str, dict[str, list[Call]]](dict)
     for call in sorted(saved, reverse=True):
-        by_craft[call.craft].append(call)
+        runs[call.craft].setdefault(call.run, []).append(call)
 
-    async def ask(craft: str) -> bool:
-        at = craft if craft in fleet.reached else fleet.reached[0]
+    async def ask(call: Call) -> object:
+        at = call.craft if call.craft in fleet.reached else fleet.reached[0]
         endpoint = fleet.target.renewed().endpoint(http, at)
-        for call in by_craft[craft]:  # Without rows, so that it can count nothing.
-            path = f"/v1/feeds/{call.feed}/batches/{call.number}"
-            attempt = await endpoint.call("PUT", path, _TIMEOUT_S, msgpack.encode({}))
-            if (state := attempt.reply.get("state")) != "absent":
-                return state == "pending" and at == craft
-            found.append(call)
-        return False
+        path = f"/v1/feeds/{call.feed}/batches/{call.number}"
+        # Without rows, so that it can count nothing.
+        attempt = await endpoint.call("PUT", path, _TIMEOUT_S, msgpack.encode({}))
+        return attempt.reply.get("state")
 
-    return found, any(await asyncio.gather(*map(ask, by_craft)))
+    async def go_back(craft: str) -> None:
+        for calls in runs[craft].values():
+            # A stand-in saves a neighbour's batches among its own, so only numbers tell the order.
+            ended = set[str]()
+            for call in sorted(calls, key=lambda call: -call.number):
+                if call.feed in ended:
+                    continue
+                if (state := await ask(call)) == "absent":
+                    found.lost.append(call)
+                    continue
+                ended.add(call.feed)
+                if state in ("unknown", "invalid"):
+                    found.unknown = True
+                elif state != "saved":
+                    found.pending.add(craft)
+                    before = call._replace(number=call.number - 1)
+                    if before.number and await ask(before) == "pending":
+                        found.unheard_of = True
+                    return
+            if ended:
+                return
+
+    await asyncio.gather(*map(go_back, runs))
+    return found

@@ -6,6 +6,7 @@ from collections.abc import Awaitable, Callable, Iterable
 from contextlib import suppress
 from dataclasses import dataclass
 from functools import partial
+from itertools import filterfalse
 from pathlib import Path
 from typing import Any, TypeVar
 
@@ -18,7 +19,8 @@ from wakemap.client import ClientError, Target, Unavailable
 from wakemap.errors import WakemapError
 from wakemap.node.api.files import ASKING_S, Marks
 from wakemap.node.fed.marks import Mark, joined
-from wakemap.sensors import audit, file_marks
+from wakemap.sensors import file_marks
+from wakemap.sensors.audit import Audit, audit
 from wakemap.sensors.courier import Courier, Fleet, Tally
 from wakemap.sensors.files import Reading
 from wakemap.sensors.ledger import History, Ledger
@@ -53,17 +55,17 @@ class FileDelivery:
             mark = replace(mark, anyway=self.again or self.as_new)
             marks = await post.look(mark)
             try:
-                undecided = await self._audit(http, fleet, ledger, reading)
+                found = await self._audit(http, fleet, ledger, reading)
                 with ledger.transaction():  # Most refusals come here, and leave no claim behind.
                     past = self._history(ledger, reading, marks)
-                if self.again or past.fresh.any() or undecided or self._is_forgotten(past, marks):
+                doubted = found.lost or self._are_forgotten(past.runs, marks)
+                if self.again or past.fresh.any() or doubted:
                     ledger.claim(mark, self.again)
                     marks = await self._patiently(partial(post.leave, mark), self.patience_s)
                 else:
                     ledger.claim(mark, again=False)
-                for _ in range(_AUDITS):
-                    if undecided := undecided and await self._audit(http, fleet, ledger, reading):
-                        await asyncio.sleep(1)
+                earlier = [other for other in marks if not ledger.is_idle(other) or other.rank > 1]
+                self._take_back(ledger, reading, found, past.runs, earlier)
                 parcels = self._plan(ledger, fleet, reading, marks)
             except Unavailable:
                 await post.tell(replace(mark, withdrawn=True))
@@ -91,29 +93,42 @@ class FileDelivery:
 
     async def _audit(
         self, http: aiohttp.ClientSession, fleet: Fleet, ledger: Ledger, reading: Reading
-    ) -> bool:
-        """Whether it should be done again, as just after a restore."""
+    ) -> Audit:
         with ledger.transaction():
             saved = ledger.history(reading, self.again, as_new=True).calls
-        lost, undecided = await audit.lost(http, fleet, saved)
-        if lost:
-            ledger.forget(lost)
+        for _ in range(_AUDITS):
+            found = await audit(http, fleet, saved)
+            if found.pending.isdisjoint(fleet.reached):  # Just after a restore, they soon decide.
+                break
+            await asyncio.sleep(1)
+        return found
+
+    def _take_back(
+        self, ledger: Ledger, reading: Reading, found: Audit, runs: list[Mark], marks: list[Mark]
+    ) -> None:
+        """At any sign of a restore, a call is saved only if a craft says so."""
+        cut_short = found.unheard_of and any(not run.rank for run in runs)
+        restored = found.lost or cut_short or self._are_forgotten(runs, marks)
+        if restored and (found.pending or found.unknown):
+            raise WakemapError(found.refusal())
+        if found.lost:
+            ledger.forget(found.lost)
             reading.skipped.notes["restored"] = (
                 "The fleet has lost rows of this file that it had saved, as in a restore from "
                 "older copies. They are sent again."
             )
-        return undecided
 
     def _history(self, ledger: Ledger, reading: Reading, marks: Iterable[Mark]) -> History:
         past = ledger.history(reading, self.again, self.as_new)
         if not self.again:
+            marks = filterfalse(ledger.has_disproved, marks)
             past.saved |= file_marks.saved_elsewhere(
                 reading, marks, past.fresh, lambda mark: self.as_new or ledger.made(mark)
             )
         return past
 
-    def _is_forgotten(self, past: History, marks: list[Mark]) -> bool:
-        return not (self.again or self.as_new) and file_marks.are_forgotten(past.ended, marks)
+    def _are_forgotten(self, runs: list[Mark], marks: list[Mark]) -> bool:
+        return not (self.again or self.as_new) and file_marks.are_forgotten(runs, marks)
 
     def _plan(
         self, ledger: Ledger, fleet: Fleet, reading: Reading, marks: list[Mark]
@@ -124,12 +139,8 @@ class FileDelivery:
         sectors = Sectors.balanced(rows, len(fleet.target.craft))
         with ledger.transaction():
             past = self._history(ledger, reading, marks)
-            if self._is_forgotten(past, marks):
-                raise WakemapError(
-                    "this ledger has saved some of these rows, but the fleet does not know of "
-                    "that, as after a restore from older copies. Give a new --state-dir to send "
-                    "what the fleet lacks"
-                )
+            if self._are_forgotten([run for run in past.runs if run.rank], marks):
+                raise WakemapError(Audit().refusal())
             ledger.note_saved(reading, past.saved & ~past.keyed)
             shares = sectors.share(rows.x, rows.y, np.flatnonzero(past.fresh))
             ledger.plan(

@@ -60,13 +60,13 @@ def saved_elsewhere(
 
 
 def are_forgotten(runs: list[Mark], marks: list[Mark]) -> bool:
-    """Whether the craft lack the end of any of these runs, and all that can take its place."""
+    """Whether the craft lack the mark of any of these runs, and all that can take its place."""
 
     def stands_for(mark: Mark, run: Mark) -> bool:
         grown = mark.head == run.head and mark.ending[0] >= run.ending[0]
         holds = mark.first_t <= run.first_t and run.last_t <= mark.last_t
         saved_anew = (mark.digest, mark.rows) == (run.digest, run.rows)
-        return holds if mark.folded else mark.rank >= 2 and (grown or saved_anew)
+        return holds if mark.folded else mark.rank >= min(run.rank, 2) and (grown or saved_anew)
 
     # A run's successor here stands for it, since the craft's mark replaces both.
     replaced = {claim for mark in (*runs, *marks) for claim in mark.replaces}

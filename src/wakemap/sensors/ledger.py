@@ -64,8 +64,8 @@ class History:
     """The batches of the rows in doubt."""
     calls: list[Call]
     """Those that saved some of these rows."""
-    ended: list[Mark]
-    """The runs that saved some of these rows, and whose end most craft have noted."""
+    runs: list[Mark]
+    """Those that saved some of these rows. One has ended if most craft have noted that."""
 
     @property
     def fresh(self) -> Mask:
@@ -85,6 +85,7 @@ class Ledger(Outbox):
         """For people to find it by. Clones share it, and a container's changes."""
         with self.transaction():
             self._db.execute(_CLAIMS)
+            self._db.execute("CREATE TABLE IF NOT EXISTS disproved (claim INTEGER PRIMARY KEY)")
             self._db.execute("CREATE TABLE IF NOT EXISTS own AS SELECT abs(random() / 2) + 1 AS id")
             self.id: int = self._db.execute("SELECT id FROM own").fetchone()[0]
             # Within a transaction, so that no other run sees the file before it is locked.
@@ -115,9 +116,12 @@ class Ledger(Outbox):
             self._db.execute("UPDATE claims SET mark = ? WHERE id = ?", (_brief(mark), mark.claim))
 
     def forget(self, lost: Iterable[Call]) -> None:
-        """Their rows are fresh again, and their runs have not ended."""
+        """Their rows are fresh again, and their runs have not ended. No earlier mark of this
+        ledger proves a row saved any more: copies of different ages may have kept only that."""
         with self.transaction():
-            its = "batches WHERE id = ? AND craft = ? AND feed = ? AND number = ?"
+            earlier = "SELECT id FROM claims WHERE run != ?"
+            self._db.execute(f"INSERT OR IGNORE INTO disproved {earlier}", (self._run,))
+            its = "batches WHERE id = ? AND craft = ? AND feed = ? AND number = ? AND run = ?"
             claims = set[int]()
             for call in lost:
                 claims.update(*self._db.execute(f"SELECT claim FROM {its}", call))
@@ -141,6 +145,9 @@ class Ledger(Outbox):
                 return False
             old += f" AND {OPEN}"
         return self._has(old, mark.first_t, mark.last_t)
+
+    def has_disproved(self, mark: Mark) -> bool:
+        return self._has("disproved WHERE claim = ?", mark.claim)
 
     def is_idle(self, mark: Mark) -> bool:
         """Whether it is a claim of this ledger under which nothing was sent, or ever will be."""
@@ -217,7 +224,7 @@ class Ledger(Outbox):
                 found[state].append(held)
                 if state == "saved":
                     claims.add(claim)
-                    calls += [Call(batch, craft, feed, number)] if feed else []
+                    calls += [Call(batch, craft, feed, number, run)] if feed else []
                 if state == "sent":
                     self._db.execute("UPDATE batches SET run = ? WHERE id = ?", (self._run, batch))
                     parcels += self._parcels("id = ?", batch)
@@ -225,9 +232,9 @@ class Ledger(Outbox):
         for mask, parts in zip(masks, found.values(), strict=False):
             for rows, names in keys if parts else ():
                 mask[rows] |= np.isin(names, np.concatenate(parts))
-        ended = [mark for mark in self._marks(False) if mark.claim in claims and mark.rank]
+        runs = [mark for mark in self._marks(False) if mark.claim in claims]
         unknown &= ~saved & ~in_doubt
-        return History(saved, unknown, in_doubt & ~saved, keyed, parcels, calls, ended)
+        return History(saved, unknown, in_doubt & ~saved, keyed, parcels, calls, runs)
 
     def _bury_dead_runs(self) -> None:
         """Leaves their open batches without an owner, and drops those that were only plans. Those
