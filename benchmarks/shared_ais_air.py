@@ -48,6 +48,7 @@ class Feeds:
                 self.held[node.me] = {r[0]: held[r[0]] for r, its in judged if its == "wait"}
             sharing.tick()
             node.craft.show_notices(sharing.notices)
+            node.craft.beat(sharing.beat_s)
 
         node.step(call)
         self.air.clock.after(0.5, partial(self.turn, node, sharing, not asks))

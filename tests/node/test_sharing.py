@@ -8,7 +8,8 @@ import pytest
 
 from wakemap.lab.dst.fleet import Fleet
 from wakemap.node import ages
-from wakemap.node.api.sharing import SHORT_MARKS, UNIQUE, Sharing
+from wakemap.node.api.sharing import DATED_S, SHORT_MARKS, UNIQUE, Sharing
+from wakemap.node.api.sides import Hold
 from wakemap.node.storage.marks import Marks
 from wakemap.sensors.backlog import Held
 from wakemap.sensors.marker import LastingMarker, Marker
@@ -16,6 +17,8 @@ from wakemap.sensors.stalls import Stalls
 from wakemap.sensors.verdicts import Verdicts
 
 VESSELS = 4
+RELIEF = "the larger side cannot tell this from the relief of a feed that has sunk"
+FIRST = "the smaller side cannot tell this from a new fleet whose other craft are off"
 
 
 class Harbour(Fleet):
@@ -26,7 +29,7 @@ class Harbour(Fleet):
         self.settle()
         self.sharing, self.held, self.stopped = {}, {feed: [] for feed in feeds}, set()
         self.heard, self.counted, self.senders, self.second = set(), Counter(), set(), 0
-        self.order, self.disks, self.fed = [], defaultdict(list), {}
+        self.order, self.disks, self.fed, self.holds = [], defaultdict(list), {}, {}
         self.at_hand, self.late_s = 50_000, Counter()
         """How much younger than it is a feed takes a report for."""
         self.mark = lambda second, vessel: second * VESSELS + vessel
@@ -57,9 +60,12 @@ class Harbour(Fleet):
                     self.fed.get(number, ()),
                     lambda fed: self.fed.update({number: fed}),
                     lambda marks: [(mark, self.clock.now - heard_s) for mark, heard_s in disk],
+                    self.holds.get(number),
+                    lambda hold: self.holds.update({number: hold}),
                 )
             call(self.sharing[craft])
             craft.show_notices(self.sharing[craft].notices)
+            craft.beat(self.sharing[craft].beat_s)
 
         if self.hosts[number].craft:
             self.hosts[number].step(step)
@@ -195,13 +201,26 @@ def test_one_side_of_a_partition_counts_and_the_other_catches_up_after_it(cut, c
     harbour.run(40, {"1a", "4a"})
     harbour.run(10, {"1a", "4a"})
     assert harbour.senders == {"1a"}
-    assert harbour.doubled_s() <= 5
+    assert harbour.doubled_s() <= 3
 
 
-@pytest.mark.parametrize(
-    "restarts",
-    [False, pytest.param(True, marks=pytest.mark.xfail(reason="it forgets the hold", strict=True))],
-)
+@pytest.mark.long
+@pytest.mark.parametrize("feeds", [("1a", "4a"), ("1a", "4a", "6a")], ids=["all up", "one off"])
+@pytest.mark.parametrize("phase", range(12))
+def test_a_partition_doubles_at_most_3_s_whenever_it_begins(phase, feeds):
+    harbour = Harbour(*feeds, size=7)
+    harbour.run(20, feeds)
+    harbour.hosts[6].crash()
+    harbour.run(12, {"1a", "4a"})
+    harbour.clock.after(0.3 * phase, lambda: harbour.partition(harbour.hosts[:3]))
+    harbour.run(30, {"1a", "4a"})
+    harbour.mend()
+    harbour.hosts[6].boot()
+    harbour.run(20)
+    assert harbour.doubled_s() <= 3
+
+
+@pytest.mark.parametrize("restarts", [False, True])
 def test_a_boat_that_crosses_to_the_smaller_side_does_not_release_what_that_holds(restarts):
     harbour = Harbour("1a", "5a", size=9)
     harbour.run(20, {"1a", "5a"})
@@ -216,7 +235,7 @@ def test_a_boat_that_crosses_to_the_smaller_side_does_not_release_what_that_hold
     harbour.run(30, {"1a", "5a"})
     harbour.mend()
     harbour.run(20)
-    assert harbour.doubled_s() <= 5
+    assert harbour.doubled_s() <= 3
 
 
 def test_a_few_craft_go_on_counting_if_all_that_have_had_feeds_are_among_them():
@@ -227,15 +246,87 @@ def test_a_few_craft_go_on_counting_if_all_that_have_had_feeds_are_among_them():
     assert harbour.doubled_s() == 0
 
 
+def dwindled(monkeypatch):
+    """Three of six are left for the night, with one of two feeds."""
+    monkeypatch.setattr("wakemap.node.api.sides._HELD_S", 60)
+    harbour = Harbour("1a", "4a")
+    harbour.run(20, {"1a", "4a"})
+    harbour.hosts[0].crash()
+    harbour.run(40, {"1a", "4a"})
+    for host in harbour.hosts[1:3]:
+        host.crash()
+    harbour.run(3, {"4a"})
+    harbour.run(57, {"4a"})
+    assert not harbour.senders
+    return harbour
+
+
 def test_a_few_craft_count_at_last_if_the_others_stay_off(monkeypatch):
-    monkeypatch.setattr("wakemap.node.api.sharing._HELD_S", 60)
+    harbour = dwindled(monkeypatch)
+    harbour.run(20, {"4a"})
+    assert harbour.doubled_s() <= 3
+
+
+def test_the_last_news_of_craft_that_are_off_is_not_taken_for_a_partition(monkeypatch):
+    harbour = dwindled(monkeypatch)
+    harbour.restart(harbour.hosts[4])
+    harbour.run(80, {"4a"})
+    assert harbour.doubled_s() <= 3
+
+
+@pytest.mark.parametrize("way_out", ["return", "retire", "full"])
+def test_craft_that_lose_most_others_at_once_wait_for_them_while_they_can(way_out, monkeypatch):
+    monkeypatch.setattr("wakemap.node.api.sides._HELD_S", 20)
     harbour = Harbour("1a", "4a")
     harbour.run(20, {"1a", "4a"})
     for host in harbour.hosts[:3]:
         host.crash()
+    harbour.run(3, {"4a"})
     harbour.run(60, {"4a"})
     assert not harbour.senders
-    harbour.run(20, {"4a"})
+    assert "back or retired" in harbour.sharing[harbour.hosts[4].craft].unable
+    for host in harbour.hosts[:3]:
+        if way_out == "return":
+            host.boot()
+        elif way_out == "retire":
+            harbour.retire(host.me, harbour.hosts[4], stolen=True)
+    harbour.sharing[harbour.hosts[4].craft].backlog_rows = 900_000 * (way_out == "full")
+    assert harbour.doubled_s() <= 3
+
+
+def test_a_heal_ends_a_hold_though_the_lowest_craft_are_off():
+    harbour = Harbour("3a", "9a", size=12)
+    harbour.run(20, {"3a", "9a"})
+    for host in harbour.hosts[:3]:
+        host.crash()
+    harbour.run(20, {"3a", "9a"})
+    harbour.partition(harbour.hosts[9:])
+    harbour.run(40, {"3a", "9a"})
+    harbour.mend()
+    harbour.partition(harbour.hosts[4:9])
+    harbour.run(15)
+    harbour.mend()
+    harbour.run(10, {"9a"})
+    assert harbour.doubled_s() <= 3
+
+
+@pytest.mark.parametrize(
+    ("before", "later"),
+    [
+        ({"1a"}, {"6a"}),
+        pytest.param({"6a"}, {"1a"}, marks=pytest.mark.xfail(reason=RELIEF, strict=True)),
+        pytest.param((), {"1a", "6a"}, marks=pytest.mark.xfail(reason=FIRST, strict=True)),
+    ],
+)
+def test_a_craft_that_gets_its_first_feed_in_a_partition(before, later):
+    harbour = Harbour("1a", "6a", size=7)
+    harbour.stopped = later
+    harbour.run(20, before)
+    harbour.partition(harbour.hosts[:4])
+    harbour.run(20, before)
+    harbour.stopped = set()
+    harbour.run(30, {"1a", "6a"})
+    harbour.mend()
     assert harbour.doubled_s() <= 3
 
 
@@ -357,6 +448,37 @@ def test_a_mark_that_0_5_0_kept_matches_todays_by_its_age():
     assert verdicts == ["leave", "wait"]
 
 
+@pytest.mark.parametrize("old", ["1a", "4a"])
+def test_a_feed_of_0_5_0_beside_an_upgraded_one_doubles_nothing_at_upgraded_craft(old):
+    harbour = Harbour("1a", "4a")
+
+    def ask(sharing, feed):
+        more = 5 * SHORT_MARKS * (feed != old)
+        harbour.mark = lambda *its: (
+            (under_way_and_moored(*its) + more) % (2 * UNIQUE if more else SHORT_MARKS)
+        )
+        Harbour.ask(harbour, sharing, feed)
+
+    harbour.ask = ask
+    for heard_by in {"1a", "4a"}, {"4a"}, {"1a", "4a"}:
+        harbour.run(20, heard_by)
+    assert harbour.doubled_s() == 0
+
+
+def test_reports_whose_marks_only_end_alike_both_count():
+    harbour = Harbour("1a", "4a")
+    harbour.mark = lambda second, vessel: (1 + vessel) * SHORT_MARKS + second
+    harbour.run(20, {"1a"})
+    assert harbour.doubled_s() == 0
+
+
+def test_a_hold_is_read_back_from_the_ledger():
+    Marks(records := {}, records.__setitem__).keep_hold(
+        hold := Hold(frozenset([3]), frozenset([4]))
+    )
+    assert Marks(records, None).hold == hold
+
+
 def test_undated_repeats_count_once_each_whenever_a_feed_began_to_hear_them():
     harbour, markers = Harbour("1a", "2a"), {"1a": Marker(), "2a": Marker()}
     marks = {}
@@ -399,15 +521,30 @@ def test_kept_marks_keep_their_ages_when_the_wall_clock_steps(monkeypatch):
     assert Marks(records, None).newest() == [(7, pytest.approx(50, abs=5))]
 
 
-@pytest.mark.xfail(reason="the others may be off for good, so it counts at last", strict=True)
-def test_a_partition_of_any_length_doubles_no_report(monkeypatch):
-    monkeypatch.setattr("wakemap.node.api.sharing._HELD_S", 20)
+@pytest.mark.parametrize("restarts", [False, True])
+def test_a_partition_of_any_length_doubles_no_report(restarts, monkeypatch):
+    monkeypatch.setattr("wakemap.node.api.sides._HELD_S", 20)
     harbour = Harbour("1a", "4a")
     harbour.run(20, {"1a", "4a"})
     harbour.partition(harbour.hosts[:3], harbour.hosts[3:])
-    harbour.run(60, {"1a", "4a"})
+    harbour.run(15, {"1a", "4a"})
+    for host in harbour.hosts * restarts:
+        harbour.restart(host)
+    harbour.run(45, {"1a", "4a"})
     harbour.mend()
-    assert harbour.doubled_s() <= 5
+    assert harbour.doubled_s() <= 3
+
+
+@pytest.mark.xfail(reason="they may be going off for the night, so it counts at last", strict=True)
+def test_a_long_partition_that_forms_boat_by_boat_doubles_no_report(monkeypatch):
+    monkeypatch.setattr("wakemap.node.api.sides._HELD_S", 20)
+    harbour = Harbour("1a", "4a")
+    harbour.run(20, {"1a", "4a"})
+    for gone in 2, 3:
+        harbour.partition(harbour.hosts[:gone])
+        harbour.run(60, {"1a", "4a"})
+    harbour.mend()
+    assert harbour.doubled_s() <= 3
 
 
 @pytest.mark.parametrize(
@@ -444,10 +581,39 @@ def test_a_crash_as_a_backlog_drains_doubles_at_most_3_s():
     assert harbour.doubled_s() <= 3
 
 
+def rebooted(mark):
+    """Craft 4 was off for 200 s while its feed listened, alone for the last 20. Then their machine
+    lost its clock."""
+    harbour = Harbour("1a", "4a")
+    harbour.mark = mark
+    harbour.run(20, {"1a", "4a"})
+    harbour.hosts[4].crash()
+    harbour.run(200, {"1a", "4a"})
+    harbour.run(20, {"4a"})
+    for second, vessel in harbour.held["4a"]:
+        held = Held(1, (1, second, 2e9), (0.0, -4.0, 53.8, 0.0, 0.0, vessel, 99))
+        _, age_s = Verdicts(None, None, "")._row(held, (2, 30.0, 30.0))
+        harbour.late_s["4a", (second, vessel)] = harbour.second - second - age_s
+    harbour.hosts[4].boot()
+    harbour.run(20)
+    return harbour
+
+
+def test_a_report_at_rest_is_dated_by_its_neighbours_after_a_reboot_that_lost_the_clock():
+    assert rebooted(under_way_and_moored).doubled_s() == 0
+
+
 @pytest.mark.xfail(reason="without an age, such a report looks like its repeat", strict=True)
-def test_a_report_at_rest_is_offered_after_a_reboot_that_lost_the_clock():
-    held = Held(1, (1, 100.0, 2e9), (0.0, -4.0, 53.8, 0.0, 0.0, 7, 99))
-    assert Verdicts(None, None, "")._row(held, (2, 30.0, 30.0))
+def test_a_reboot_that_lost_the_clock_doubles_no_report_where_all_vessels_are_at_rest():
+    assert rebooted(lambda second, vessel: second % 180 * VESSELS + vessel).doubled_s() <= 3
+
+
+@pytest.mark.parametrize("boot", [0, 1])
+def test_repeats_whose_ages_are_lost_stay_as_far_apart_and_match_no_dated_report(boot):
+    row, verdicts = (0.0, -4.0, 53.8, 0.0, 0.0, 7, 99), Verdicts(None, None, "")
+    helds = [Held(1, (boot, boot * s, 2e9 + s), row) for s in (100.0, 280.0)]
+    (_, first_s), (_, second_s) = (verdicts._row(held, (2, 30.0, 30.0)) for held in helds)
+    assert (first_s - second_s, second_s > DATED_S) == (180, True)
 
 
 def test_a_restarted_feed_does_not_give_a_repeat_the_mark_of_the_one_before(tmp_path):

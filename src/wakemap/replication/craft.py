@@ -250,6 +250,10 @@ class Craft:
         """Replaces those of that topic on its card."""
         self.members.pin(topic, [*notices])
 
+    def beat(self, after_s: float) -> None:
+        """Shows that it lives, if nothing has for so long."""
+        self.members.beat(after_s)
+
     def settle(self) -> None:
         """Has the whole fleet settle all its streams now."""
         self._settling.order()

@@ -26,6 +26,7 @@ class Face(Part):
         self.waiting_for: Callable[[], list[str]] = recovery.waiting_for
         self.saves_await: Callable[[], list[int]] = recovery.saves_await
         self.silent: Callable[[], list[int]] = shared.members.silent
+        self.silent_s: Callable[[int], float] = shared.members.silent_s
         self.sure_of: Callable[[int, bool], bool] = shared.members.sure_of
 
     @property

@@ -20,6 +20,7 @@ from msgspec import structs
 from wakemap.batch import ONLY_COUNTED
 from wakemap.client import Target, Unavailable
 from wakemap.node.ages import stamp
+from wakemap.node.api.sides import MOST_BACKLOG_ROWS
 from wakemap.sensors import nmea, old_backlogs
 from wakemap.sensors.backlog import Backlog, Held, Label
 from wakemap.sensors.courier import Courier, Fleet, Tally
@@ -34,7 +35,6 @@ from wakemap.sensors.stalls import Stalls
 from wakemap.sensors.tracks import Tracker
 from wakemap.sensors.verdicts import MOST_ROWS, Verdicts
 
-MAX_BACKLOG_ROWS = 1_000_000
 _MAX_ROWS_IN_BATCHES = 20_000
 _MMSIS = 1 << 30
 _LAST_VERDICTS_S, _LAST_BATCHES_S = 15.0, 5.0
@@ -96,7 +96,7 @@ class Relay:
         self._own.hold()
 
     def _hear(self, rows: list[Row]) -> None:
-        room = max(MAX_BACKLOG_ROWS - self._tally.waiting, 0)
+        room = max(MOST_BACKLOG_ROWS - self._tally.waiting, 0)
         if len(rows) > room:
             self._source.skipped.add("backlog full", count=len(rows) - room)
         if rows := rows[:room]:

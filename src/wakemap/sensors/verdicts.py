@@ -1,7 +1,6 @@
 """A live feed's side of `POST /v1/vessels`: it asks any craft that can save."""
 
 from collections.abc import Mapping, Sequence
-from itertools import compress
 from typing import Any
 
 import aiohttp
@@ -9,8 +8,9 @@ from msgspec import msgpack
 
 from wakemap.client import ClientError, Endpoint, Target
 from wakemap.node.ages import Stamp, age_s, stamp
-from wakemap.node.api.sharing import UNIQUE
+from wakemap.node.api.sharing import DATED_S
 from wakemap.sensors.backlog import Held
+from wakemap.sensors.reports import track_number
 
 MOST_ROWS, _LEAST_ROWS = 5000, 50
 _TIMEOUT_S = 2.5
@@ -44,9 +44,7 @@ class Verdicts:
         if self._craft not in self._endpoints:
             self._endpoints[self._craft] = self._target.renewed().endpoint(self._http, self._craft)
         now, told = stamp(), self.untold[: self._rows]
-        rows = [self._row(one, now) for one in held]
-        asked = list(filter(None, rows))
-        sent = list(filter(None, (self._row(one, now) for one in told)))
+        asked, sent = ([self._row(one, now) for one in some] for some in (held, told))
         body = msgpack.encode({"listener": self._listener, "held": asked, "sent": sent, **news})
         attempt = await self._endpoints[self._craft].call("POST", "/v1/vessels", _TIMEOUT_S, body)
         took_s, size = attempt.ended_s - attempt.started_s, len(asked) + len(sent)
@@ -56,23 +54,28 @@ class Verdicts:
             self._rows = min(self._rows * 3 // 2, MOST_ROWS)
         if attempt.status == 200:
             self.trouble, self.untold = "", self.untold[len(told) :]
-            dated, late_s = list(compress(held, rows)), self._late_s
+            late_s = self._late_s
             for place, by_s in attempt.reply.get("late_s", ()):
-                late_s[dated[place]] = late_s.get(dated[place], 0) + by_s
+                late_s[held[place]] = late_s.get(held[place], 0) + by_s
             if held:
                 self._late_s = {one: late_s[one] for one in (*held, *self.untold) if one in late_s}
-            verdicts = iter(attempt.reply["verdicts"])
-            return [next(verdicts) if row else "send" for row in rows]
+            return list(attempt.reply["verdicts"])
         if attempt.denied and len(craft) == 1:
             raise ClientError(attempt.error, attempt.status, attempt.reply)
         self.trouble = attempt.error
         self._craft = craft[(craft.index(self._craft) + 1) % len(craft)]
         return []
 
-    def _row(self, held: Held, now: Stamp) -> tuple[int, float] | None:
-        """None for a report that may be a repeat, and has no age: nothing proves it counted."""
-        mark, age = held.row[6], age_s(held.heard, now)
-        if age is None:
-            return (mark, round(now[1])) if mark >= UNIQUE else None
-        age = max(age + self._late_s.get(held, 0), 0)
+    def _row(self, held: Held, now: Stamp) -> tuple[int, float]:
+        if (age := age_s(held.heard, now)) is None:
+            age = _undated_s(held.heard, now)
+        mark, age = held.row[6], max(age + self._late_s.get(held, 0), 0)
         return mark, round(age) if age > 10 else age  # An integer takes a third of the bytes.
+
+
+def _undated_s(then: Stamp, now: Stamp) -> float:
+    """For an age that a reboot has lost. It is years from any other boot's, so nothing matches it.
+    But it keeps the gaps between reports, so one that the craft knows dates those beside it."""
+    heard_s = then[1] if then[0] else then[2]
+    shift_s = track_number(f"{then[0]} {now[0]}") % int(6 * DATED_S)
+    return 2 * DATED_S + (shift_s + now[1] - heard_s) % (6 * DATED_S)

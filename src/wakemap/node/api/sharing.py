@@ -12,8 +12,7 @@ Craft name reports in notices on their cards, as offered or as counted.
 4. Whoever counted an offered report says so again. If it does not, a witness does.
 5. The counting craft and the witnesses keep on their disks what is counted.
 6. Offers are needless while no craft remembers a feed at another.
-7. A craft counts only while it reaches most craft, or all that have had a feed. Else its feed
-   holds its reports, and offers them once one is back that may know them; but not for ever.
+7. Only one side of a partition counts. The other offers its reports afterwards (`sides.py`).
 
 So a fault can have a report counted twice, but not lost. No two clocks are compared.
 """
@@ -24,11 +23,12 @@ from collections import defaultdict, deque
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from contextlib import suppress
 from dataclasses import dataclass
-from itertools import islice, product, starmap
+from itertools import islice, starmap
 from typing import Annotated, Literal
 
 from msgspec import DecodeError, Meta, msgpack
 
+from wakemap.node.api.sides import WITNESSES, Hold, Side
 from wakemap.replication import Face, Notice
 
 MARK_BYTES = 7
@@ -42,26 +42,24 @@ SPREAD_S = 2.5
 FEED_GONE_S = 5.0
 _ANSWER_S = 2 * SPREAD_S + 1
 """For an offer to go out, and its answer to come back."""
-_WITNESSES, _WITNESS_WAITS_S = 3, 2.0
-"""The first living craft remember for all. Of three, one has not just restarted."""
+_WITNESS_WAITS_S = 2.0
 _SAME_WITHIN_S = 30
 """A report names its second, so a moored vessel cannot repeat one in under a minute."""
 _AGE_STEP_S = 10
-_DATED_S = 1e8
+DATED_S = 1e8
+"""A greater age only tells how far apart reports were heard."""
 _BESIDE = 20
 """Reports. They take a few seconds at most, where any vessel is under way."""
+_ONE_BOOT_S = 3600.0
+"""Ages that differ by more may not be by one clock."""
 _SHOWN_S = 8.0
 _OFFERS_IN_CALL, _OFFERED_IN_CALL_S = 150, 2
 """A backlog drains at twice a full AIS channel, or twice its own pace, and swamps no radio."""
 _REMEMBERED = 100_000
 _RECALLED_FROM_S = 20.0
 """A younger report is looked for only among those that are `_REMEMBERED`."""
-_UNSURE_S = 4.0
-"""A heartbeat, and its way. A craft that is silent for so long may be beyond a partition."""
-_HELD_S = 1200.0
-"""Then the others may simply be off, and a map without AIS is worse than one with some twice."""
-_BOOTS_S = 20.0
-"""A craft that is among few for no longer may just have booted before the rest."""
+_BEAT_S = 1.1
+"""Other feeds count only while they hear from this one. A sensor's batches stand in for it."""
 _OTHERS_BOOT_S = 10.0
 """After a power cut, a backlog waits this long for the craft that remember it."""
 _NAMED_ALONE = 300
@@ -112,9 +110,11 @@ class Sharing:
         fed: Iterable[int] = (),
         keep_fed: Callable[[list[int]], None] = lambda craft: None,
         recall: Callable[[list[int]], Iterable[Row]] = lambda marks: (),
+        hold: Hold | None = None,
+        keep_hold: Callable[[Hold], None] = lambda hold: None,
     ) -> None:
-        """`kept` is what earlier boots gave to `keep`, with the ages of now; `fed` likewise.
-        Older rows are left to `recall`."""
+        """`kept` is what earlier boots gave to `keep`, with the ages of now; `fed` and `hold`
+        likewise. Older rows are left to `recall`."""
         self._recall_older = recall
         self._craft, self._keep_on_disk, self._keep_fed = craft, keep, keep_fed
         self._reports: dict[int, _Report] = {}
@@ -132,9 +132,9 @@ class Sharing:
         self.idle = False
         """It has no feed, witnesses nothing, and never did."""
         self._rank, self._alone, self._witness = 0, False, False
-        self._apart_since_s, self._may_count = math.inf, False
-        self._knowing: set[int] = set()
-        """Those beyond a partition that may know what was counted there."""
+        self._side = Side(craft, hold or Hold(), keep_hold)
+        self.backlog_rows = 0
+        """Of the feed here that holds most."""
         self.unable = ""
         """Why this craft gives no feed a report to count."""
         for report in starmap(self._report, kept):
@@ -152,6 +152,11 @@ class Sharing:
         return [*listening, *fed, *(notice for _, notice in self._shown)]
 
     @property
+    def beat_s(self) -> float:
+        """The longest silence that this craft should keep."""
+        return _BEAT_S if self._craft.me in self._fed and not self._alone else math.inf
+
+    @property
     def overloaded(self) -> bool:
         """More notices would hold up every craft that reads its card."""
         since_s = self._craft.now - _SHOWN_S
@@ -165,7 +170,7 @@ class Sharing:
         self._recall(self._report(*row) for row in held if row[0] >= UNIQUE)
         for place, (mark, age_s) in enumerate(held):
             known = self._by_mark.get(mark - UNIQUE)
-            if known and known.told_s is not None and now_s - known.heard_s < _DATED_S:
+            if known and known.told_s is not None and now_s - known.heard_s < DATED_S:
                 places.append(place)
                 errors_s.append(now_s - age_s - known.heard_s)
         late = {}
@@ -174,10 +179,13 @@ class Sharing:
             around = range(max(after - 1, 0), min(after + 1, len(places)))
             near = min(around, key=lambda i: abs(places[i] - place))
             beside, by_s = abs(places[near] - place) <= _BESIDE, errors_s[near]
+            beside &= abs(age_s - held[places[near]][1]) < _ONE_BOOT_S
             if mark < UNIQUE and beside and abs(by_s) > _SAME_WITHIN_S / 2:
                 late[place] = by_s
                 if (misdated := self._report(mark, age_s)).told_s is None:  # Offer it anew.
-                    self._reports.pop(mark + int(misdated.heard_s // _SAME_WITHIN_S) * UNIQUE, None)
+                    for key in _keys(mark, misdated.heard_s):
+                        if self._reports.get(key) is misdated:
+                            del self._reports[key]
         return late
 
     def judge(self, listener: str, held: Iterable[Row], sent: Iterable[Row]) -> list[Verdict]:
@@ -199,7 +207,7 @@ class Sharing:
                 continue
             judged.add(report)
             verdicts.append(self._judge(listener, report, offers, behind))
-            behind |= verdicts[-1] == "wait"
+            behind |= verdicts[-1] == "wait" and not (report.first and report.listener == listener)
         self._name(counted[-_NAMED_ALONE:] if self._alone else counted, offers)
         return verdicts
 
@@ -209,11 +217,14 @@ class Sharing:
         living = sorted(craft.others.difference(craft.silent()).intersection(craft.cards))
         fed = now - self._asked_s < FEED_GONE_S
         self.unable = _why_unable(craft, len(living))
-        if fed or self._apart_since_s < math.inf:
-            self._weigh_side(living)
+        if fed and craft.me not in self._fed:  # Its first feed: the others may be out of reach.
+            self._fed |= dict.fromkeys(_last_listening(craft), self._counted)
+        if fed or craft.me in self._fed or self._side.is_apart:
+            self._side.weigh(living, {*self._all_fed()}, self.backlog_rows)
+            self.unable = self.unable or self._side.waits
         able = fed and not self.unable
         self._listening_since_s = min(self._listening_since_s, now) if able else math.inf
-        witness = self._witness = sum(other < craft.me for other in living) < _WITNESSES
+        witness = self._witness = sum(other < craft.me for other in living) < WITNESSES
         before, self._read, offered = self._read, {}, []
         self.idle = not (witness or self._asked_s > -math.inf or self._reports)
         for other in () if self.idle else living:
@@ -246,30 +257,6 @@ class Sharing:
             self._reports = dict(islice(self._reports.items(), extra, None))
             self._by_mark = {its.mark % UNIQUE: its for its in reversed(self._reports.values())}
 
-    def _weigh_side(self, living: list[int]) -> None:
-        craft, now = self._craft, self._craft.now
-        every = craft.others | {craft.me}
-
-        def leads(side: frozenset[int]) -> bool:
-            most = 2 * len(side) + (min(every) in side) > len(every)
-            return most or every.intersection(self._all_fed()) <= side
-
-        side = frozenset([craft.me, *living])
-        if apart := not leads(side):
-            beyond = every - side
-            self._knowing = {*sorted(beyond)[:_WITNESSES], *beyond.intersection(self._all_fed())}
-        elif now - self._apart_since_s > _BOOTS_S:  # One boat that crosses brings no memory.
-            apart = not any(craft.sure_of(other, False) for other in side & self._knowing)
-        self._apart_since_s = min(self._apart_since_s, now) if apart else math.inf
-        given_up = now - self._apart_since_s > _HELD_S
-        unsure = craft.silent(_UNSURE_S)  # type: ignore[call-arg]
-        self._may_count = given_up or (not apart and leads(every.difference(unsure)))
-        if apart and not (given_up or self.unable):
-            self.unable = (
-                "craft that may be counting the same AIS, on a larger side, are out of reach; its "
-                f"reports wait for them, for up to {_HELD_S / 60:g} minutes"
-            )
-
     def _all_fed(self) -> Iterator[int]:
         yield from self._fed
         for note in (note for notes in self._read.values() for note in notes):
@@ -285,11 +272,12 @@ class Sharing:
             return
         found = defaultdict(list)
         for mark, age_s in self._recall_older([report.mark for report in sought]):
-            found[mark % UNIQUE].append(now_s - age_s)
+            found[mark % SHORT_MARKS].append((mark, now_s - age_s))
         for report in sought:
             report.sought = True
-            for heard_s in found.get(report.mark % UNIQUE, ()):
-                if report.mark >= UNIQUE or abs(heard_s - report.heard_s) <= _SAME_WITHIN_S:
+            for mark, heard_s in found.get(report.mark % SHORT_MARKS, ()):
+                near = abs(heard_s - report.heard_s) <= _SAME_WITHIN_S
+                if report.mark == mark | UNIQUE or (near and _same(mark, report.mark)):
                     report.told_s, report.kept = -math.inf, True
                     report.heard_s = heard_s if report.mark >= UNIQUE else report.heard_s
 
@@ -320,7 +308,7 @@ class Sharing:
             return "wait"
         report.asked_s = now
         # It must first know the other feeds, and they this one.
-        if listened_s < SPREAD_S or not self._may_count:
+        if listened_s < SPREAD_S:
             return "wait"
         if (
             listened_s < _OTHERS_BOOT_S
@@ -332,8 +320,10 @@ class Sharing:
             report.free_since_s, report.offered_s, report.first = now, math.inf, False
             return "wait"
         # The model weighs a row by the time since its vessel's last, so none may overtake.
-        if self._alone or (report.first and not behind) or now - report.offered_s >= _ANSWER_S:
-            return "send"
+        at_once = self._alone or (report.first and not behind)
+        ready_s = report.free_since_s if at_once else report.offered_s + _ANSWER_S
+        if now >= ready_s:
+            return "send" if ready_s < self._side.trusted_until_s else "wait"
         # Twice as many craft wait each step longer: 26 s for the last of 1,000.
         turn_s = SPREAD_S * (0.5 + math.log2(1 + self._rank)) if self._rank else 0
         due = report.offered_s == math.inf and now - report.free_since_s >= turn_s
@@ -349,12 +339,11 @@ class Sharing:
         heard_s, plain = self._craft.real_now - age_s, mark % UNIQUE
         if mark >= UNIQUE and plain in self._by_mark:
             return self._by_mark[plain]
-        slot = int(heard_s // _SAME_WITHIN_S)
-        for step, its in product((0, -1, 1), (plain, mark % SHORT_MARKS)):
-            known = self._reports.get(its + (slot + step) * UNIQUE)
-            if known and abs(known.heard_s - heard_s) <= _SAME_WITHIN_S:
+        keys = _keys(mark, heard_s)
+        for known in filter(None, map(self._reports.get, keys)):
+            if abs(known.heard_s - heard_s) <= _SAME_WITHIN_S and _same(known.mark, mark):
                 return known
-        report = self._reports[plain + slot * UNIQUE] = _Report(mark, heard_s)
+        report = self._reports[keys[keys[0] in self._reports]] = _Report(mark, heard_s)
         self._by_mark.setdefault(plain, report)
         return report
 
@@ -398,6 +387,21 @@ class Sharing:
                 marks[age] += report.mark.to_bytes(MARK_BYTES)
             if marks:
                 shown.append((now, Notice(kind + msgpack.encode(marks))))
+
+
+def _keys(mark: int, heard_s: float) -> list[int]:
+    """Where it may be. It takes the first if that is free, since a feed of 0.5.0 looks there."""
+    slot, marks = int(heard_s // _SAME_WITHIN_S), (mark % SHORT_MARKS, mark % UNIQUE)
+    return [its + (slot + step) * UNIQUE for step in (0, -1, 1) for its in marks]
+
+
+def _same(mark: int, other: int) -> bool:
+    """Of two that end alike. A feed of 0.5.0 gives no more than that."""
+    return mark % UNIQUE == other % UNIQUE or min(mark, other) < SHORT_MARKS
+
+
+def _last_listening(craft: Face) -> list[int]:
+    return [c for c, card in craft.cards.items() if _LISTENING in card.presence.notes]
 
 
 def _fed_notice(craft: list[int]) -> Notice:

@@ -51,7 +51,8 @@ class Vessels:
         self._driver, marks = driver, Marks(records, driver.write)
         found = marks.newest()
         fed = marks.fed or [driver.craft.me] * bool(found)  # 0.5.0 did not say whose they were.
-        self._sharing = Sharing(driver.craft, found, marks.keep, fed, marks.keep_fed, marks.recall)
+        kept = found, marks.keep, fed, marks.keep_fed, marks.recall, marks.hold, marks.keep_hold
+        self._sharing = Sharing(driver.craft, *kept)
         self._feeds: dict[str, tuple[float, Heard]] = {}
         """When each last called, and how it fared."""
         self._heard_s: float | None = None
@@ -85,6 +86,7 @@ class Vessels:
         if asked.has_heard or asked.silent_s >= _DEAF_S:
             self._heard_s = max(self._heard_s or -math.inf, now - asked.silent_s)
         self.reported_at = max([self.reported_at, *(now - age_s for _, age_s in asked.held)])
+        self._sharing.backlog_rows = max(feed.backlog for _, feed in self._feeds.values())
         with self._driver as core:
             self._sharing.tick()
             late_s, held = self._sharing.lateness(asked.held), list(asked.held)
@@ -107,3 +109,4 @@ class Vessels:
         with self._driver as core:
             self._sharing.tick()
             core.show_notices(self._sharing.notices)
+            core.beat(self._sharing.beat_s)

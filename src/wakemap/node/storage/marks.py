@@ -2,6 +2,7 @@
 
 marks/I     a serial number, then marks, each with the time at which it was heard
 marks/fed   the craft that have had a feed lately
+marks/hold  whom its feed's reports wait for
 """
 
 from collections.abc import Callable, Iterable, Mapping
@@ -12,13 +13,14 @@ import numpy as np
 from msgspec import Struct, msgpack
 
 from wakemap.node.ages import age_s, stamp
+from wakemap.node.api.sides import Hold
 
 _RECORDS, _IN_RECORD = 10_000, 100
 """As many as a feed's backlog holds. The last record is written again, and fits a page."""
 _AT_HAND = 500
 """Records. Older marks are looked up when they are asked for."""
 _LOW = 1 << 32
-_FED = "marks/fed"
+_FED, _HOLD = "marks/fed", "marks/hold"
 _UNDATED_S = 1e9
 """Older than any report that a feed can date, so only a mark that needs no age will match."""
 
@@ -41,7 +43,7 @@ class Marks:
         self._records = {
             int(key[6:]): data
             for key, data in records.items()
-            if key[:6] == "marks/" and key != _FED
+            if key[:6] == "marks/" and key not in (_FED, _HOLD)
         }
         self._lows = np.zeros((_RECORDS, _IN_RECORD), np.uint32)
         """Each mark's last four bytes. Pages that are never written take no memory."""
@@ -53,6 +55,7 @@ class Marks:
         self._newest = sorted(serials, key=serials.__getitem__)[-_AT_HAND:]
         self._last = _decode(self._records[self._newest[-1]]) if serials else _Record(0, [])
         self.fed: list[int] | None = msgpack.decode(records[_FED]) if _FED in records else None
+        self.hold = msgpack.decode(records[_HOLD], type=Hold) if _HOLD in records else Hold()
 
     def newest(self) -> list[tuple[int, float]]:
         """Of earlier boots: each mark and its age, oldest first."""
@@ -88,3 +91,6 @@ class Marks:
 
     def keep_fed(self, craft: list[int]) -> None:
         self._write(_FED, msgpack.encode(craft))
+
+    def keep_hold(self, hold: Hold) -> None:
+        self._write(_HOLD, msgpack.encode(hold))
