@@ -5,6 +5,7 @@ import lzma
 import zipfile
 from contextlib import nullcontext, suppress
 from datetime import UTC, datetime
+from itertools import product
 
 import pytest
 from sensors.sentences import T, framed, vdm
@@ -201,3 +202,36 @@ def test_daylight_saving_is_overruled_by_a_better_clock_or_else_named(tmp_path, 
     is_right = read(tmp_path, lines) == list(times)
     is_named = "summer" in read_file(tmp_path / "a.csv").skipped.notes
     assert (is_right, is_named) == ("with" in kind, "with" not in kind)
+
+
+@pytest.mark.parametrize("kind", ["table", "log"])
+@pytest.mark.parametrize("hours", [(1, 2), (2, 1)], ids=["spring", "autumn"])
+def test_a_leap_of_an_hour_that_several_vessels_show_is_refused(tmp_path, hours, kind):
+    lines = ["mmsi,time,lat,lon,sog,cog\n"] * (kind == "table")
+    for s, vessel in product(range(0, 7200, 10), range(3)):
+        local = written("%Y-%m-%d %H:%M:%S")(T - T % 3600 + s + 3600 * hours[s >= 3600])
+        mmsi, lon, lat = 367000001 + vessel, -4 + s * 2.35e-5, 53.8 + vessel / 100
+        sentence = vdm(mmsi=mmsi, lon=lon, lat=lat, speed=3, second=s % 60)
+        row = f"{mmsi},{local},{lat},{lon:.6f},3,90"
+        lines.append(f"{row}\n" if kind == "table" else f"{local} {sentence}\n")
+    with pytest.raises(SourceError, match="daylight saving"):
+        read(tmp_path, lines)
+
+
+def test_ferries_that_are_logged_once_in_each_hourly_round_are_not_refused(tmp_path):
+    rows = [f"{v},{T + 3600 * hour},{900 * v},0,5,0\n" for hour in range(9) for v in range(4)]
+    assert len(read(tmp_path, ["track,t,x,y,vx,vy\n", *rows])) == len(rows)
+
+
+@pytest.mark.parametrize(
+    ("name", "seconds", "are_one"),
+    [(7, 2000, False), ("Ada", 2000, False), (7, 60, True), (367000001, 2000, True)],
+)
+def test_long_tables_share_only_mmsis(tmp_path, name, seconds, are_one):
+    def tracks(y, seconds):
+        rows = (f"{name},{T + s},{5 * s},{y},5,0\n" for s in range(0, seconds, 10))
+        (path := tmp_path / "a.csv").write_text("".join(["track,t,x,y,vx,vy\n", *rows]))
+        return set(read_file(path).with_own_targets().track.tolist())
+
+    assert (tracks(0, seconds) == tracks(900, seconds)) == are_one
+    assert tracks(0, seconds) == tracks(0, 2 * seconds)

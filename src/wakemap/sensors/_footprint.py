@@ -8,7 +8,7 @@ from numpy.typing import NDArray
 from wakemap.node.fed.marks import MOST_HASHES, Mark, spans_of
 from wakemap.sensors._mixing import Keys, mix
 from wakemap.sensors.files import Reading
-from wakemap.sensors.reports import NAMED_TRACKS, Mask, Reports
+from wakemap.sensors.reports import Mask, Reports
 from wakemap.sensors.tracks import DEGREE_M
 
 _LEAST_CELL_M = 128
@@ -21,7 +21,7 @@ def of(reading: Reading) -> dict[str, Any]:
     _, firsts = np.unique(_cells(rows, cell_m), return_index=True)
     while not (water := _packed(_short(_cells(rows[firsts], cell_m)))):
         cell_m *= 2
-    mmsis, at_edge = _mmsis(rows), np.isin(rows.t, rows.t[[0, -1]])
+    mmsis, at_edge = rows.mmsis(), np.isin(rows.t, rows.t[[0, -1]])
     return {
         "hours": spans_of(rows.t, rows.t),
         "cell_m": cell_m,
@@ -42,7 +42,7 @@ def within(reading: Reading, mark: Mark, among: Mask) -> Mask:
     if mark.water:
         may &= _has(mark.water, _short(_cells(rows, mark.cell_m)))
     if mark.vessels:
-        may &= _has(mark.vessels, mmsis := _mmsis(rows)) | (mmsis == 0)
+        may &= _has(mark.vessels, mmsis := rows.mmsis()) | (mmsis == 0)
     if mark.edges:  # A log is rotated in the middle of a second.
         inside = (mark.first_t < rows.t) & (rows.t < mark.last_t)
         may &= inside | _has(mark.edges, _short(reading.fingerprints[at]))
@@ -54,14 +54,6 @@ def _cells(rows: Reports, cell_m: int) -> Keys:
     unit_m = DEGREE_M if rows.in_degrees else 1.0
     east, north = (np.floor(its * unit_m / cell_m) + 0.0 for its in (rows.east, rows.north))
     return mix(mix(east.view(np.uint64)) ^ north.view(np.uint64))
-
-
-def _mmsis(rows: Reports) -> _Hashes:
-    """0 for any other id, since only an MMSI names a vessel alike in every file and excerpt."""
-    if rows.track is None:
-        return np.zeros(len(rows), np.uint32)
-    unbroken = np.where((rows.track >= 0) & (rows.track < NAMED_TRACKS), rows.track % (1 << 32), 0)
-    return np.where((unbroken >= 10**8) & (unbroken < 10**9), unbroken, 0).astype(np.uint32)
 
 
 def _short(keys: Keys) -> _Hashes:

@@ -32,6 +32,8 @@ from wakemap.sensors.table import Table, TableOptions
 from wakemap.sensors.tracks import Tracker
 
 _HEAD_LINES = 100
+_LONG_TABLE_S = 1800.0
+"""A shorter one may be one of a series, whose tracks must join up."""
 _MOST_READINGS = 5
 """To find the leader, outvote it, mend a rollover, learn its course, and use that."""
 
@@ -74,11 +76,14 @@ class Reading:
 
     def with_own_targets(self) -> Reports:
         """Every radar numbers its targets from 1, so a log's are told from another's by its first
-        lines. Not in `reports`, since ledgers hold fingerprints of the plain numbers."""
-        if not self.is_log or (track := self.reports.track) is None:
-            return self.reports
+        lines; and so are a table's, but for MMSIs. Not in `reports`, since ledgers hold
+        fingerprints of the plain numbers."""
+        rows = self.reports
+        if (track := rows.track) is None or not (self.is_log or np.ptp(rows.t) > _LONG_TABLE_S):
+            return rows
+        is_own = track >= NAMED_TRACKS if self.is_log else rows.mmsis() == 0
         own = self.lines.digest(int(self.places.min()) // ROWS_IN_LINE) % NAMED_TRACKS
-        return replace(self.reports, track=np.where(track >= NAMED_TRACKS, track ^ own, track))
+        return replace(rows, track=np.where(is_own, track ^ own, track))
 
     @cached_property
     def fingerprints(self) -> Keys:

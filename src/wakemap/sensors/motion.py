@@ -1,5 +1,7 @@
 """Checks a file's speeds, courses and clock against its vessels' successive positions."""
 
+from collections import Counter
+
 import numpy as np
 
 from wakemap.area import KNOT_M_S
@@ -18,6 +20,11 @@ _LEG_M = 30
 """Over less, the error of a fix outweighs the way made."""
 _HOUR_S = 3600
 _MAX_LEGS = 100_000
+_LEAPS_TO_REFUSE = 3
+"""At one moment. Fewer may be ferries that are heard again on their next round."""
+_SUMMER = (
+    "clock leaps by an hour while the vessels sail on, as local time does for daylight saving."
+)
 
 
 class Motion:
@@ -29,8 +36,9 @@ class Motion:
         self._ratios = np.zeros(0, complex)
         """For each leg, the reported velocity over that made good, as complex numbers."""
         self._moves = self._timeless_moves = 0
-        self._hours = self._leaps = 0
-        """Legs of about an hour; and those that took an hour more or less than they say."""
+        self._hours, self._leaps = Counter[float](), Counter[float]()
+        """Legs of about an hour; and those that took an hour more or less than they say. By the
+        full hour that is nearest to their start."""
 
     def add(self, reports: Reports) -> None:
         if reports.track is None or len(reports) < 2:
@@ -59,19 +67,25 @@ class Motion:
         a, b = Fix.of(reports[order[at]]), Fix.of(reports[order[at + 1]])
         said, true_s = (a.vx + b.vx + 1j * (a.vy + b.vy)) / 2, dt[at] - np.sign(dt[at]) * _HOUR_S
         miss_m = abs(np.dot([1, 1j], b.moved_m(a)) - said * true_s)
-        under_way = abs(said) > 1
-        self._hours += int(under_way.sum())
-        self._leaps += int((under_way & (miss_m < _LEG_M + 0.3 * abs(said * true_s))).sum())
+        under_way, hour = abs(said) > 1, np.rint(a.t / _HOUR_S)
+        self._hours.update(hour[under_way].tolist())
+        self._leaps.update(hour[under_way & (miss_m < _LEG_M + 0.3 * abs(said * true_s))].tolist())
+
+    def _check_hours(self, skipped: Skipped) -> None:
+        has_short_legs = len(self._ratios) > self._leaps.total()
+        for hour, leaps in self._leaps.items():
+            if has_short_legs and leaps >= _LEAPS_TO_REFUSE and 2 * leaps > self._hours[hour]:
+                when = np.datetime64(int(hour), "h").astype("datetime64[m]")
+                raise SourceError(f"at {when} the {_SUMMER} Write each time with its offset")
+        if 2 * self._leaps.total() > self._hours.total():
+            cure = "Its times are taken for UTC: write each with its offset."
+            skipped.notes["summer"] = f"The {_SUMMER} {cure}"
 
     def check(self, skipped: Skipped) -> None:
         """Refuses what all the legs agree is wrong. What is merely doubtful gets a warning."""
         if self._doubt and 2 * np.sum(abs(self._ratios - 1) < 0.5) <= max(len(self._ratios), 4):
             raise SourceError(self._doubt)
-        if 2 * self._leaps > self._hours:
-            skipped.notes["summer"] = (
-                "The clock leaps by an hour while the vessels sail on, as local time does for "
-                "daylight saving. Its times are taken for UTC: write each with its offset."
-            )
+        self._check_hours(skipped)
         if self._timeless_moves > max(2, self._moves / 2):
             cause = "move while their times stand still: the clock has stopped, or lacks seconds"
             if not len(self._ratios):

@@ -115,6 +115,13 @@ class Reports:
         skipped.sift(keep, too_fast, f"faster than {MAX_SPEED_M_S:g} m/s")
         return self[keep]
 
+    def mmsis(self) -> NDArray[np.uint32]:
+        """0 for any other id, since only an MMSI names a vessel alike in every file and excerpt."""
+        if (track := self.track) is None:
+            return np.zeros(len(self), np.uint32)
+        unbroken = np.where((track >= 0) & (track < NAMED_TRACKS), track % (1 << 32), 0)
+        return np.where((unbroken >= 10**8) & (unbroken < 10**9), unbroken, 0).astype(np.uint32)
+
     def fingerprints(self, later_ms: float = 0) -> Keys:
         """Equal for one vessel's report of one time and place, however a file spells it.
 
