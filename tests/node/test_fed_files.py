@@ -105,6 +105,24 @@ def test_added_craft_that_are_still_catching_up_outvote_no_mark(first_stay_on):
     assert harbour.claim(6, 999, 60) == ({*old, 999} if first_stay_on else None)
 
 
+@pytest.mark.xfail(reason="majorities of two rosters need not share a craft", strict=True)
+def test_craft_that_are_added_while_all_who_know_a_mark_are_off_do_not_outvote_it():
+    harbour = Harbour(5)
+    harbour.claim(0, 1)
+    harbour.run(5)
+    for number in 0, 1:
+        harbour.hosts[number].crash()
+    harbour.claim(2, 2)
+    for number in 2, 3, 4:
+        harbour.hosts[number].crash()
+    for number in 0, 1:
+        harbour.hosts[number].boot()
+    for _ in range(4):
+        harbour.add()
+    harbour.announce_roster(harbour.hosts[0])
+    assert harbour.claim(0, 3, 60) in (None, {1, 2, 3})
+
+
 def test_marks_whose_craft_are_retired_too_early_still_refuse_their_hours():
     harbour = Harbour(3)
     for number in range(3):

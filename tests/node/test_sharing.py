@@ -1,8 +1,10 @@
 """Who counts an AIS report, on the simulated fleet's clock and radio."""
 
+import math
 from collections import Counter, defaultdict
 from contextlib import closing
 from random import Random
+from unittest.mock import Mock
 
 import pytest
 
@@ -420,6 +422,16 @@ def test_the_only_feed_that_a_fleet_has_had_sends_its_backlog_at_once():
     assert harbour.counted.total() == 200 * VESSELS
 
 
+def test_the_only_feeds_fresh_reports_do_not_overtake_its_backlog():
+    harbour = Harbour("4a")
+    harbour.run(20, {"4a"})
+    harbour.hosts[4].crash()
+    harbour.run(40, {"4a"})
+    harbour.hosts[4].boot()
+    harbour.run(20, {"4a"})
+    assert harbour.order == [second for second in range(1, 81) for _ in range(VESSELS)]
+
+
 def test_a_report_that_one_feed_holds_twice_is_sent_once():
     harbour, verdicts = Harbour("1a"), []
     harbour.run(20, {"1a"})
@@ -470,6 +482,25 @@ def test_reports_whose_marks_only_end_alike_both_count():
     harbour.mark = lambda second, vessel: (1 + vessel) * SHORT_MARKS + second
     harbour.run(20, {"1a"})
     assert harbour.doubled_s() == 0
+
+
+@pytest.mark.xfail(reason="a mark has fewer bits than a report", strict=True)
+def test_two_reports_with_equal_marks_both_count():
+    harbour = Harbour("1a")
+    harbour.mark = lambda second, vessel: UNIQUE + second % 30 * VESSELS + vessel
+    harbour.run(31, {"1a"})
+    assert harbour.doubled_s() == 0
+
+
+@pytest.mark.xfail(reason="it names nothing that an upgraded craft can hear", strict=True)
+def test_a_feed_at_a_craft_of_0_5_0_doubles_nothing_that_upgraded_craft_hear(monkeypatch):
+    harbour = Harbour("1a", "6a", size=7)
+    harbour.run(20, {"1a", "6a"})
+    harbour.partition(harbour.hosts[:4])
+    old = harbour.sharing[harbour.hosts[6].craft]
+    monkeypatch.setattr(old, "_side", Mock(trusted_until_s=math.inf, waits=""))  # It has no hold.
+    harbour.run(30, {"1a", "6a"})
+    assert harbour.doubled_s() <= 3
 
 
 def test_a_hold_is_read_back_from_the_ledger():

@@ -14,7 +14,7 @@ from sensors.feeding import broadcast, finish, listening, report, write_table
 from sensors.sentences import T, framed
 
 from wakemap.sensors import live
-from wakemap.sensors.backlog import Backlog, Label
+from wakemap.sensors.backlog import ECHOES, Backlog, Label
 from wakemap.sensors.files import FileOptions
 
 
@@ -95,7 +95,7 @@ def test_a_spool_that_a_power_cut_brings_back_is_not_heard_again(tmp_path):
         spooled = spool.read_bytes()
         backlog.hold()
         with backlog.transaction():
-            backlog.remove(backlog.oldest(1, marked=False))
+            backlog.remove(backlog.oldest(1, ECHOES))
     spool.write_bytes(spooled)
     with closing(Backlog.own(tmp_path, label)) as backlog:
         assert backlog.count() == 1
@@ -241,6 +241,17 @@ def test_a_radars_row_does_not_overtake_its_vessels_report(feed):
         assert 367000000 not in craft.rows("track")
         craft.verdict = "send"
         until(lambda: craft.rows("track").count(367000000) == 2)
+
+
+def test_radar_rows_that_wait_for_ais_hold_up_no_other_target(feed, tmp_path):
+    backlog = Backlog.own(tmp_path / "wakemap", Label("udp://:1", frozenset(), "scripted"))
+    row = T, -4.0, 53.8, 1.0, 0.0
+    backlog.hear([(*row, 367000000, 9), *[(*row, 367000000, 0)] * 6000, (*row, 1 << 48, 0)])
+    backlog.close()
+    with serving(ScriptedCraft()) as craft:
+        craft.verdict = "wait"
+        listening(feed, craft)
+        until(lambda: craft.rows("track") == [1 << 48])
 
 
 def test_a_new_fleet_at_the_same_addresses_gets_only_what_was_heard_for_it(tmp_path):

@@ -1,6 +1,7 @@
 """A second ledger is told that a row is saved, or that it is new, only where that is proved."""
 
 import random
+import shutil
 import sqlite3
 from contextlib import closing
 
@@ -228,7 +229,7 @@ def change_ledger(tmp_path, statement):
         db.execute(statement)
 
 
-@pytest.mark.parametrize(("state", "advice"), [("pending", "can tell"), ("unknown", "--state-dir")])
+@pytest.mark.parametrize(("state", "advice"), [("pending", "to tell"), ("unknown", "--state-dir")])
 def test_after_a_restore_no_call_is_taken_for_saved_that_no_craft_can_tell_of(
     feed, tmp_path, state, advice
 ):
@@ -286,3 +287,30 @@ def test_a_restore_that_only_the_marks_show_refuses_the_file(feed, tmp_path):
         assert finish(feed(table, craft, "--state-dir", tmp_path / "new"))["saved"] == 100
         assert finish(feed(table, craft))["saved_earlier"] == 300
     assert craft.rows() == list(range(T, T + 300))
+
+
+@pytest.mark.xfail(reason="a fold names only the ledger, which twins share", strict=True)
+def test_a_cloned_ledger_refuses_what_its_twin_fed_2000_runs_ago(tmp_path, read):
+    with Ledger(tmp_path / "ann", "fleet", ""):
+        pass
+    shutil.copytree(tmp_path / "ann", tmp_path / "bob")
+    with Ledger(tmp_path / "ann", "fleet", "") as ann, Ledger(tmp_path / "bob", "fleet", "") as bob:
+        fed, later = (read(moored(range(s, s + 9))) for s in (0, 9000))
+        marks = [saved(fed, ledger=ann.id), last := saved(later, ledger=ann.id)]
+        marks += [structs.replace(last, claim=n, serial=n) for n in range(1, 2001)]
+        assert is_refused(fed, joined(marks), bob.made)
+
+
+@pytest.mark.xfail(reason="a mark is too small to tell them from an excerpt", strict=True)
+def test_another_radars_rows_of_the_same_hours_and_water_are_not_refused(read):
+    first, other = (read(moored(range(start, 90, 2), first_mmsi=1)) for start in range(2))
+    assert not is_refused(other, [saved(first)])
+
+
+@pytest.mark.xfail(reason="0.5.0 may have read the same rows as another day's", strict=True)
+def test_another_days_table_with_as_many_rows_as_one_of_0_5_0_is_not_refused(read):
+    then, now = (
+        read([f"{day}/01/2024 12:00:0{s},53.8,-4,0,0,367000001\n" for s in range(9)])
+        for day in (20, 21)
+    )
+    assert not is_refused(now, [Mark(*structs.astuple(saved(then))[:6])])

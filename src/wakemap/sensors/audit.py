@@ -43,9 +43,9 @@ class Audit:
         if self.unknown or not self.pending:
             return f"{cause}. {_NEW_LEDGER}"
         return (
-            f"{cause}. Only {', '.join(sorted(self.pending))} can tell which are lost: run this "
-            "again with those up and among the craft given. If a retired craft has yet to hand "
-            "over, start it, or shut it out with `wakemap retire --stolen`"
+            f"{cause}. {min(self.pending)} has yet to tell which are lost: run this again with "
+            "every craft up, and give all that the earlier runs had. If a retired craft has yet to "
+            "hand over, start it, or shut it out with `wakemap retire --stolen`"
         )
 
 

@@ -25,10 +25,14 @@ from wakemap.sensors.outbox import Outbox, Parcel, explained
 from wakemap.sensors.radar import Row
 
 _COLUMNS = "id, boot, uptime_s, wall_t, t, lon, lat, vx, vy, track, mark"
+MARKED = "mark > 0 = 1"
+ECHOES, TARGETS = (f"mark > 0 = 0 AND track {its} {1 << 30}" for its in ("<", ">="))
+"""Kinds of rows: AIS reports, a radar's rows that have an MMSI, and its others."""
 _SCHEMA = (
     f"""CREATE TABLE IF NOT EXISTS heard (
         id INTEGER PRIMARY KEY AUTOINCREMENT, {_COLUMNS.removeprefix("id, ")})""",
     "CREATE INDEX IF NOT EXISTS in_turn ON heard (mark > 0, id)",
+    f"CREATE INDEX IF NOT EXISTS targets ON heard (mark > 0, id) WHERE {TARGETS}",
     "CREATE TABLE IF NOT EXISTS label (label BLOB)",
 )
 _PROMPT = repeat(0.0)
@@ -193,12 +197,12 @@ class Backlog(Outbox):
             update = "UPDATE batches SET state = 'sent', api = ?, feed = ?, number = ? WHERE id = ?"
             self._db.executemany(update, calls)
 
-    def oldest(self, most: int, marked: bool) -> list[Held]:
-        query = f"SELECT {_COLUMNS} FROM heard WHERE mark > 0 = ? ORDER BY id LIMIT ?"
-        return list(map(_held, self._db.execute(query, (marked, most))))
+    def oldest(self, most: int, kind: str) -> list[Held]:
+        query = f"SELECT {_COLUMNS} FROM heard WHERE {kind} ORDER BY id LIMIT ?"
+        return list(map(_held, self._db.execute(query, (most,))))
 
     def next_marked(self, after_id: int | None) -> float:
-        query = "SELECT id FROM heard WHERE mark > 0 = 1 AND id > ? ORDER BY id LIMIT 1"
+        query = f"SELECT id FROM heard WHERE {MARKED} AND id > ? ORDER BY id LIMIT 1"
         found = self._db.execute(query, (-math.inf if after_id is None else after_id,)).fetchone()
         return found[0] if found else math.inf
 

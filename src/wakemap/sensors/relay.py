@@ -22,7 +22,7 @@ from wakemap.client import Target, Unavailable
 from wakemap.node.ages import stamp
 from wakemap.node.api.sides import MOST_BACKLOG_ROWS
 from wakemap.sensors import nmea, old_backlogs
-from wakemap.sensors.backlog import Backlog, Held, Label
+from wakemap.sensors.backlog import ECHOES, MARKED, TARGETS, Backlog, Held, Label
 from wakemap.sensors.courier import Courier, Fleet, Tally
 from wakemap.sensors.elsewhere import FollowedElsewhere
 from wakemap.sensors.live import LiveSource
@@ -36,7 +36,6 @@ from wakemap.sensors.tracks import Tracker
 from wakemap.sensors.verdicts import MOST_ROWS, Verdicts
 
 _MAX_ROWS_IN_BATCHES = 20_000
-_MMSIS = 1 << 30
 _LAST_VERDICTS_S, _LAST_BATCHES_S = 15.0, 5.0
 """How long a stop waits for them."""
 _STALLED_S = 45.0
@@ -171,18 +170,18 @@ class Relay:
         self._hold()
         able, backlogs = courier.able, [*self._inherited, self._own]
         has_room = bool(able) and courier.rows < _MAX_ROWS_IN_BATCHES
-        marked = _oldest(backlogs, verdicts.room * has_room, marked=True)
+        marked = _oldest(backlogs, verdicts.room * has_room, MARKED)
         held = [one for some in marked for one in some]
         said = iter(await verdicts.ask(able, held, self._news(courier)))
-        unmarked = _oldest(backlogs, MOST_ROWS * has_room, marked=False)
+        radar = (_oldest(backlogs, MOST_ROWS * has_room, kind) for kind in (ECHOES, TARGETS))
         waiting: list[Held] = []
-        for backlog, asked, echoes in zip(backlogs, marked, unmarked, strict=True):
+        for backlog, asked, echoes, targets in zip(backlogs, marked, *radar, strict=True):
             judged: dict[str, list[Held]] = {"send": [], "leave": [], "wait": []}
             for one, verdict in zip(asked, said, strict=False):
                 judged[verdict].append(one)
             last_id = asked[-1].id if sum(map(len, judged.values())) else None
-            taken = judged["send"] + _in_turn(echoes, judged["wait"], backlog.next_marked(last_id))
-            self._act(fleet, courier, backlog, taken, judged["leave"])
+            due = _in_turn(echoes, judged["wait"], backlog.next_marked(last_id))
+            self._act(fleet, courier, backlog, judged["send"] + due + targets, judged["leave"])
             verdicts.untold += judged["send"]
             waiting += judged["wait"]
         if verdicts.untold and not verdicts.trouble:  # Until they know, others may count them too.
@@ -233,17 +232,13 @@ class Relay:
 def _in_turn(echoes: list[Held], waiting: list[Held], unjudged_id: float) -> list[Held]:
     """A radar's row of an AIS vessel does not overtake that vessel's reports."""
     first_ids = {one.row[5]: one.id for one in reversed(waiting)}
-    return [
-        one
-        for one in echoes
-        if one.row[5] >= _MMSIS or one.id < first_ids.get(one.row[5], unjudged_id)
-    ]
+    return [one for one in echoes if one.id < first_ids.get(one.row[5], unjudged_id)]
 
 
-def _oldest(backlogs: list[Backlog], room: int, marked: bool) -> list[list[Held]]:
+def _oldest(backlogs: list[Backlog], room: int, kind: str) -> list[list[Held]]:
     found = []
     for backlog in backlogs:
-        found.append(backlog.oldest(room, marked))
+        found.append(backlog.oldest(room, kind))
         room -= len(found[-1])
     return found
 

@@ -207,7 +207,10 @@ class Sharing:
                 continue
             judged.add(report)
             verdicts.append(self._judge(listener, report, offers, behind))
-            behind |= verdicts[-1] == "wait" and not (report.first and report.listener == listener)
+            # What follows a `first` is ready later anyway. And without offers, two receivers on
+            # this craft could wait for each other for ever.
+            passable = report.first if report.listener == listener else self._alone
+            behind |= verdicts[-1] == "wait" and not passable
         self._name(counted[-_NAMED_ALONE:] if self._alone else counted, offers)
         return verdicts
 
@@ -320,7 +323,9 @@ class Sharing:
             report.free_since_s, report.offered_s, report.first = now, math.inf, False
             return "wait"
         # The model weighs a row by the time since its vessel's last, so none may overtake.
-        at_once = self._alone or (report.first and not behind)
+        if self._alone:
+            return "wait" if behind else "send"
+        at_once = report.first and not behind
         ready_s = report.free_since_s if at_once else report.offered_s + _ANSWER_S
         if now >= ready_s:
             return "send" if ready_s < self._side.trusted_until_s else "wait"
