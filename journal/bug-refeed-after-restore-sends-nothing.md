@@ -10,4 +10,14 @@ A second model broke it at once: an interrupted run, and one of 0.5.0, have no e
 **Fix.** Before it trusts its ledger, a run repeats each craft's last saved call, without rows. On real craft that is `saved`, or after a restore `absent`, which is a proof. It goes back until one is not,
 and sends those batches again. The first fix stays, for calls that are too old to tell and for rows that another ledger sent. It costs a call to each craft.
 
-**Tests.** `test_batches_that_a_restore_took_are_sent_again`, `test_a_restore_that_only_the_marks_show_refuses_the_file`.
+Two more models then broke that, with exit 0 and up to 80% of the rows missing:
+
+| How it showed | Cause | Fix |
+|---|---|---|
+| A craft was off or retired, or not among those given | `pending` and `unknown` were taken for saved. One `absent` switched the first fix off, and the run's mark then called all rows saved for good | At any sign of a restore, every call must be decided. Else the file is refused, and the ledger stays as it was |
+| A craft had stood in for another | It went back by the order of planning, and stopped early | It goes back by each feed's numbers, in every feed of a run |
+
+The signs are an `absent`, a run that no craft has a mark of, and an unfinished run with two calls in a row that another craft has not heard of. Without a sign, `pending` is trusted, since that is what all say
+of the last batch of a craft that is off. So that one batch can go unnoticed, if the run was cut short and no other craft lost any. A ledger that has seen an `absent` no longer believes its own earlier marks, which a newer copy may have kept.
+
+**Tests.** `test_batches_that_a_restore_took_are_sent_again` and the four after it.

@@ -12,6 +12,6 @@ A logger's date beside a better clock is not refused, since it then only shows h
 And one `9999` no longer turns a column of `hhmm` into `hhmmss`.
 
 **Daylight saving** was tried in both directions. Beside a GPS that is read every 10 to 900 s, or with offsets, every row was right. A local clock alone was read as UTC with no word on its leap.
-That is now a warning, not a refusal: an hourly ferry that is logged once an hour looks the same.
+It is refused if three vessels, and most that have such a gap then, sail on through it. With fewer it is a warning, since an hourly ferry that is heard again on its next round looks the same.
 
 **Tests.** The last ones of `sensors/test_misread_tables.py`.

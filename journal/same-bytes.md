@@ -44,10 +44,22 @@ So a growing log that 0.5.0 dated otherwise, or caught in half a line, has to be
 
 The shared craft may have lost its disk, or be new. So it counts only once it has had the digest of one that does, and not while it answers no reads.
 **A wrong guess:** that answering reads is enough. Four craft that were added to three caught up together, shared a partial digest, and [outvoted the marks](bug-added-craft-outvote-marks.md).
-Craft that are added while all who know a mark are off can still do so.
+Craft that are added while all who know a mark are off can still do so, since majorities of two rosters need not meet. Asking for a majority of every earlier roster would mend it, but a fleet that grew
+from three would then need two of those for every file. Ending that needs an agreed state for each roster, which was not built.
 
 Catching up was first paced at 2 kB a second, because a card reaches every radio. A fleet of three then took no file for minutes after a lost disk. Now each part follows the last one's arrival,
 at up to 32 kB, and the pace falls with the fleet's size: 2 kB a second at 300 craft.
+
+What that costs 300 craft, by the replication's simulation on direct links, with headers, and by arithmetic:
+
+| | A craft's cost | Bound |
+|---|---|---|
+| No file is fed | 0.7 kbit/s more than without marks, on 10.7 (one run of 5 s) | Nothing is sent for marks |
+| A run | 12 kB for each of its two marks, if of the largest size: 4.2 kB of mark, and 300 digests. A real disk shows each digest twice | A feed waits for each mark to be agreed. One every 2 s took 49 kbit/s. Feeds side by side add up, to 64 at a craft |
+| Disk, and about as much memory | 8.4 MB at most | 2,000 marks and 17 folds |
+| Catching up from nothing | 10 kB to ask, then 2 kB a second: 70 minutes at most | Two craft ask at a time |
+
+Radios were not measured. A feed each minute is there, by the 14 kbit/s for a byte a second from all craft, some 25 kbit/s of the busiest channel.
 
 A run looks first, then leaves its claim, and only then plans. So a refused run leaves nothing, and of two that cross, each sees the other and
 withdraws. A claim is a random number, new for each run, so a clone or a restored ledger does not take later runs for its own.
@@ -71,7 +83,7 @@ every later file. The rows of a file's first and last moment are listed exactly,
 
 A run that ends replaces the marks of its file's earlier versions, and only the last 32 of those stay. So a log that is fed each minute pushes out no other. Beyond 2,000, the oldest are folded into their hours, one fold for each
 of 16 ledgers. A fold refuses other ledgers' rows of those hours, and not its own ledger's. So a ledger that is cloned or put back, and then runs 2,000 times,
-takes its twin's folded rows for new. A mark with rows of unknown fate proves nothing saved, and refuses like an unfinished one.
+takes its twin's folded rows for new. If folds refused their own ledger too, nobody could feed ten years of daily files out of order. A mark with rows of unknown fate proves nothing saved, and refuses like an unfinished one.
 
 A mark of 0.5.0 has a sum, a count and two times. It refuses all rows of its hours. Unless a file has ISO, Unix, tag or GPS times, which every release reads alike,
 it also refuses one that has as many rows, or whose first rows have its sum at another time, or its times of day at both ends.

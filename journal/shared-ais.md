@@ -127,23 +127,27 @@ An earlier version of this page said that partitions cannot be mended. It had sh
 | The side with the lowest feed counts | Nobody could take over from a dead one |
 | **A side counts if it has most craft, or all that have lately had a feed. The other holds its reports, and offers them after the heal** | Two sides cannot both qualify, unless one has a feed that the other never knew of |
 
-On seven real craft, a cut of 45 s doubled 4 s. That is the time to notice: a craft stops at 4 s of silence, just over a heartbeat.
+At first a craft stopped at 4 s of silence, just over a heartbeat, and a cut doubled 4 to 5 s. A shorter limit would stop a bare majority for good, since its oldest heartbeat is always
+nearly 3 s old. So the test is on the report: it counts once a leading side has been heard from no more than 2 s before it was ready. Craft that share AIS beat each second, unless their batches do, so that is rarely a wait.
 
 **A wrong guess:** that any majority may end the hold. An independent model sailed one boat across a cut of four and five: the small side now led, nobody there remembered, and 62 s doubled.
-So a hold of over 20 s ends only when a feed's craft from beyond is back, or one of the three lowest. That is not on disk, so a restart after such a crossing still doubles: 46 s in the same test.
+So a hold of over 20 s ends only when a feed's craft from beyond is back, or one of the three lowest. The hold is on disk: without that, a restart after such a crossing doubled 46 s.
 
-**The hold ends after 20 minutes.** A minority cannot tell a partition from boats that are off for the night. If it never counts, its backlog fills and drops reports, and its map
-has no AIS meanwhile. If it ever counts, a partition of that length doubles. So no rule has neither, and 20 minutes is a judgement: twice the partition that the fleet is built for.
+| When a hold ends | Why not, or why |
+|---|---|
+| After 20 minutes | Built first. Three boats that are out of range for an hour doubled all of it |
+| Only when the backlog is full | A harbour whose boats go off for the night has no AIS on its map until morning, every night |
+| Dynamic voting, in which the electorate shrinks as boats go off | Exact for both, but each boat that comes or goes needs a vote of all, on their disks and over the radios. Not built |
+| **A side that lost more craft within 30 s than it kept waits for them, until its backlog is nearly full. Any other waits 20 minutes** | It never counts sooner than the first rule did. Most craft that are switched off at one stroke now cost a wait, until they are back or retired |
+
+A craft that boots gets the last cards of all that are off, and sees them fall silent together 8 s later. So only craft that have seemed alive for 20 s count as lost.
 
 **An upgrade** is a partition in which one side knows no such rule. But a new feed holds its rows at an old craft, so feeds go first.
+At an upgraded craft, an old feed's five bytes find a new one's seven.
 
 **A million marks** are now kept, as many as a backlog holds, for 14 MB. Only the newest are objects. The rest are found by four bytes each, when a report over 20 s old is offered.
-No bound is enough for all cases, since a feed that hears little can hold a report for any time.
 
-**A crash as a backlog drains** is still open. The counter must either name reports before they are in a batch, and a crash loses them, or after, and a crash doubles them.
-Smaller calls would bound it at 3 s, but an hour's backlog would then take half an hour.
-
-**Equal hashes** cannot be ruled out in fewer bytes than the report has. At 55 bits, a full channel loses one report a century.
+What is left is in [AIS that must count twice](ais-that-counts-twice.md).
 
 ## A vessel on AIS and radar
 
@@ -161,8 +165,8 @@ counted those reports. Then all lost power, and with it every memory of the mark
 | The counting feed, in the transaction that plans their batch; it reminds a craft that has booted (0.4.0) | No window at all. But the whole backlog doubles if that one craft stays off, as a quarter of a fleet does |
 | **The counting craft and the three witnesses, in their ledgers** | Any one of four suffices. The feed's table, the reminders and the boot's number are gone. Marks ride the ledger's commits, a page a second at most |
 
-A backlog waits 10 s for them to boot. Marks are aged by the wall clock, so a craft that lost over 30 s
-in the cut still doubles the backlog.
+A backlog waits 10 s for them to boot. Across a reboot, marks are aged by the wall clock. If that is lost, reports at rest are
+[dated by their neighbours](bug-lost-clock-doubles-backlog.md).
 
 ## A killed feed's last half second
 
