@@ -21,7 +21,7 @@ It leaves a partition that forms boat by boat, and one that a craft boots into. 
 ## The start of a partition
 
 No craft knows whether its last notice crossed, and an answer to it only moves the doubt to that answer. So what is counted in the last round trip before a cut doubles under every rule that drops nothing.
-Ours adds 2 s. On direct links that is within 3 s. Over many hops of radio, where news takes up to 2.5 s each way, it is not, and that was not measured.
+Ours adds 1.6 s. On direct links that is within 3 s; but while a feed is off and most craft are idle and beat in step, it can be one heartbeat of 3.4 s. Over many hops of radio, where news takes up to 2.5 s each way, it is not, and that was not measured.
 
 ## A first feed in a partition
 

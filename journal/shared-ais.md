@@ -128,7 +128,7 @@ An earlier version of this page said that partitions cannot be mended. It had sh
 | **A side counts if it has most craft, or all that have lately had a feed. The other holds its reports, and offers them after the heal** | Two sides cannot both qualify, unless one has a feed that the other never knew of |
 
 At first a craft stopped at 4 s of silence, just over a heartbeat, and a cut doubled 4 to 5 s. A shorter limit would stop a bare majority for good, since its oldest heartbeat is always
-nearly 3 s old. So the test is on the report: it counts once a leading side has been heard from no more than 2 s before it was ready. Craft that share AIS beat each second, unless their batches do, so that is rarely a wait.
+nearly 3 s old. So the test is on the report: it counts once a leading side has been heard from no more than 1.6 s before it was ready. With 2 s, real craft doubled 3.05 s. Craft that share AIS beat each second, unless their batches do, so that is rarely a wait.
 
 **A wrong guess:** that any majority may end the hold. An independent model sailed one boat across a cut of four and five: the small side now led, nobody there remembered, and 62 s doubled.
 So a hold of over 20 s ends only when a feed's craft from beyond is back, or one of the three lowest. The hold is on disk: without that, a restart after such a crossing doubled 46 s.
@@ -140,7 +140,10 @@ So a hold of over 20 s ends only when a feed's craft from beyond is back, or one
 | Dynamic voting, in which the electorate shrinks as boats go off | Exact for both, but each boat that comes or goes needs a vote of all, on their disks and over the radios. Not built |
 | **A side that lost more craft within 30 s than it kept waits for them, until its backlog is nearly full. Any other waits 20 minutes** | It never counts sooner than the first rule did. Most craft that are switched off at one stroke now cost a wait, until they are back or retired |
 
-A craft that boots gets the last cards of all that are off, and sees them fall silent together 8 s later. So only craft that have seemed alive for 20 s count as lost.
+A craft that boots gets the last cards of all that are off, and sees them fall silent together 8 s later. A boat that crosses brings such cards too. So only craft that have seemed alive for 15 s count as lost, or as back.
+
+**A wrong guess:** that the three lowest craft out of reach are the ones to wait for. Just after a boot that is the craft's own neighbours. The simulation booted too fast to show it, and real craft doubled 31 s.
+Now only craft that have been away since the hold began can end it.
 
 **An upgrade** is a partition in which one side knows no such rule. But a new feed holds its rows at an old craft, so feeds go first.
 At an upgraded craft, an old feed's five bytes find a new one's seven.

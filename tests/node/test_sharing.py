@@ -240,6 +240,27 @@ def test_a_boat_that_crosses_to_the_smaller_side_does_not_release_what_that_hold
     assert harbour.doubled_s() <= 3
 
 
+@pytest.mark.parametrize(("crosses", "restarts"), [(0, False), (1, True), (3, False)])
+def test_neither_a_boats_old_news_nor_a_slow_boot_ends_a_long_hold(crosses, restarts, monkeypatch):
+    monkeypatch.setattr("wakemap.node.api.sides._HELD_S", 30)
+    harbour = Harbour("1a", "5a", size=12)
+    harbour.run(20, {"1a", "5a"})
+    harbour.partition(harbour.hosts[:4])
+    harbour.run(45, {"1a", "5a"})
+    side = harbour.hosts[:4] + harbour.hosts[11 - crosses :]
+    harbour.partition(side)
+    harbour.run(3, {"1a", "5a"})
+    if restarts:
+        harbour.partition(side, [harbour.hosts[1]])
+        harbour.restart(harbour.hosts[1])
+        harbour.run(2)
+        harbour.partition(side)
+    harbour.run(25)
+    harbour.mend()
+    harbour.run(20)
+    assert harbour.doubled_s() <= 3
+
+
 def test_a_few_craft_go_on_counting_if_all_that_have_had_feeds_are_among_them():
     harbour = Harbour("3a", "4a")
     harbour.run(20, {"3a", "4a"})

@@ -1,5 +1,6 @@
 """A row that `feed` has read leaves its disk only once its fate is known."""
 
+import asyncio
 import socket
 import sqlite3
 import subprocess
@@ -195,6 +196,50 @@ def test_a_radar_that_two_feeds_read_for_different_craft_counts_once(feed):
             for process in feeds:
                 process.terminate()
             assert sum(finish(process)["saved"] for process in feeds) == 3
+
+
+def test_a_radar_counts_once_though_its_two_feeds_have_other_keys_and_a_craft_is_away(
+    feed, tmp_path
+):
+    (key := tmp_path / "new.key").write_text("new")
+    with (
+        socket.create_server(("127.0.0.1", 0)) as radar,
+        serving(ScriptedCraft()) as one,
+        serving(ScriptedCraft()) as other,
+    ):
+        url, other.key = "tcp://{}:{}".format(*radar.getsockname()), "new"
+        feed(url, one, "--radar-at", "-4,53.8")
+        with radar.accept()[0] as first:
+            until(lambda: one.news)
+            first.sendall(target(1))
+            until(one.rows)
+            for is_up in True, False:
+                second = feed(url, other, "--radar-at", "-4,53.8", "--key-file", key)
+                with radar.accept()[0] as line:
+                    until(lambda: other.news)
+                    line.sendall(target(1))
+                    says(second, "Another `wakemap feed` sends")
+                    second.terminate()
+                    assert finish(second)["waiting"] == 0
+                other.run(other.stop() if is_up else other.start())
+    assert not other.rows()
+
+
+def test_a_feed_skips_only_the_radars_that_another_sends():
+    async def check():
+        url = "udp://239.192.0.7:10177"
+        one, other = (
+            live.LiveSource(url, FileOptions(radar_at=(-4, 53.8)), [], False) for _ in "ab"
+        )
+        async with (
+            one.receiving(["http://127.0.0.1:1"], "key"),
+            other.receiving(["http://127.0.0.1:2"], "key"),
+        ):
+            for source, host in (one, "10.0.0.2"), (other, "10.0.0.3"), (other, "10.0.0.2"):
+                source.datagram_received(target(int(host[-1])), (host, 1))
+            assert [len(source.take()) for source in (one, other)] == [1, 1]
+
+    asyncio.run(check())
 
 
 def test_two_radars_of_one_craft_do_not_share_tracks(feed):

@@ -274,6 +274,32 @@ def test_lost_batches_are_found_whatever_order_they_were_saved_in(feed, tmp_path
     assert craft.rows() == list(range(T, T + 1000))
 
 
+@pytest.mark.long
+def test_a_copy_that_is_set_aside_calls_no_file_saved(feed, make_fleet, tmp_path):
+    fleet, table = make_fleet(3), write_table(tmp_path / "a.csv", 300)
+    data = [craft.data for craft in fleet.running.craft]
+
+    def restart(numbers, copy_to="", restore_from=""):
+        for number in numbers:
+            fleet.kill(number)
+        for number in numbers:
+            if copy_to:
+                shutil.copytree(data[number], tmp_path / copy_to / str(number))
+            if restore_from:
+                shutil.rmtree(data[number])
+                shutil.copytree(tmp_path / restore_from / str(number), data[number])
+        for number in numbers:
+            fleet.start(number)
+        fleet.wait_ready()
+
+    restart(range(3), copy_to="monday")
+    assert finish(feed(table, fleet.folder))["saved"] == 300
+    restart(range(3), copy_to="wednesday", restore_from="monday")
+    restart([2], restore_from="wednesday")
+    finish(feed(table, fleet.folder, "--state-dir", tmp_path / "bob"), code=1)
+    assert finish(feed(table, fleet.folder))["saved"] == 300
+
+
 def test_a_restore_that_only_the_marks_show_refuses_the_file(feed, tmp_path):
     table, marks = tmp_path / "a.csv", []
     with keeping(marks) as craft:

@@ -59,11 +59,12 @@ class LiveSource(asyncio.DatagramProtocol):
         self._skipped_before: Counter[str] = Counter()
         """As of the last report."""
         self._held: dict[tuple[object, str], socket.socket] = {}
-        self._unlock = ExitStack()
+        self._unlock, self._radars = ExitStack(), set[str]()
         self._addresses: set[str] = set()
         """Those that it listens on, or its receiver's."""
         self._apis: list[str] = []
-        self._key = ""
+        self._key = self.fleet = ""
+        """Both tell fleets apart. The key may be rotated, and the id not known yet."""
         self._options = options
         self._joined = joined
         self._named = [network for name in senders for network in _networks(name)]
@@ -98,7 +99,7 @@ class LiveSource(asyncio.DatagramProtocol):
 
     @asynccontextmanager
     async def receiving(self, apis: Sequence[str], key: str = "") -> AsyncIterator[None]:
-        """`apis` are the craft that the rows go to, if any. The `key` tells fleets apart."""
+        """`apis` are the craft that the rows go to, if any."""
         loop, self._key = asyncio.get_running_loop(), key
         crafts = [urlsplit(api) for api in apis]
         self._apis = sorted(
@@ -135,6 +136,13 @@ class LiveSource(asyncio.DatagramProtocol):
             if name not in self._held:
                 self._held[name] = self._unlock.enter_context(lock)
         return True
+
+    def _has_radar(self, sender: str) -> bool:
+        """Whether no other feed of this machine sends that host's targets to this fleet."""
+        if sender not in self._radars and len(self._radars) < _MAX_SENDERS:  # Each takes sockets.
+            self._radars.add(sender)
+        sender *= sender in self._radars
+        return all(self._alone((name, sender)) for name in (self._key, self.fleet) if name)
 
     def _listen(self, stack: ExitStack) -> socket.socket:
         try:
@@ -218,7 +226,7 @@ class LiveSource(asyncio.DatagramProtocol):
 
     def _receive(self, host: str, origin: Any, data: bytes) -> None:
         """Each host has its own time and place, and each of its sockets its unfinished line."""
-        host, options = "" if self._joined else host, self._options
+        sender, host, options = host, "" if self._joined else host, self._options
         decoder = self._decoders.pop(host, None) or nmea.Decoder(
             self.skipped,
             Clock(live=True),
@@ -240,7 +248,11 @@ class LiveSource(asyncio.DatagramProtocol):
                 del recent[next(iter(recent))]
         rows = [row for line in lines if not _GPSD.match(line) for row in decoder.decode(line)]
         # Craft tell copies of an AIS report apart, but not those of a radar's target.
-        if self._key and (echoes := sum(not row[6] for row in rows)) and not self._alone(self._key):
+        if (
+            (echoes := sum(not row[6] for row in rows))
+            and self._key
+            and not self._has_radar(sender)
+        ):
             self.skipped.add("radar target that another feed sends", count=echoes)
             self.skipped.notes["radar twice"] = "Another `wakemap feed` sends this radar's targets."
             rows = [row for row in rows if row[6]]

@@ -72,6 +72,9 @@ class Relay:
         name = track_number(str([self._label.url, *sorted(self._label.apis)]))
         with explained(path := folder / f"live-{name:x}.marks"):
             self._marker = LastingMarker(path)
+        self._last_fleet = path.with_suffix(".fleet")
+        with suppress(OSError, UnicodeError):  # Its craft may be away for long.
+            self._source.fleet = self._last_fleet.read_text()
         self._tally.total = self._own.count()
         self._source.on_rows = self._hear
         task = asyncio.create_task(self._deliver(stop))
@@ -118,7 +121,9 @@ class Relay:
         if (fleet := await self._find(stop)) is None:
             return
         self._label = structs.replace(self._label, fleet=fleet.id)
-        self._own = self._own.meet(self._label)
+        self._own, self._source.fleet = self._own.meet(self._label), fleet.id
+        with explained(self._last_fleet):
+            self._last_fleet.write_text(fleet.id)
         tally, own = self._tally, self._own
         self._sectors = Sectors.even(fleet.area, len(fleet.target.craft))
         verdicts = Verdicts(self._http, fleet.target, own.path.stem)

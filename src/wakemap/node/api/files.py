@@ -41,6 +41,8 @@ class Files:
     async def mark(self, request: web.Request) -> web.Response:
         """Note that a file is being fed, or has been. Gives the files that may share its rows."""
         asked, exchange = await read_body(request, Mark), self._exchange
+        if self._is_on_trial():
+            raise Refusal(503, "this craft has yet to learn whether its copy is the fleet's")
         await self._loaded.wait()
         anyway = asked.anyway or asked.rank > 0
         if asked.witnessed:
@@ -99,6 +101,10 @@ class Files:
     async def _tick_forever(self) -> None:
         exchange = self._exchange
         marks, exchange.caught_up = await asyncio.to_thread(self._disk.read)
+        while self._is_on_trial():
+            await asyncio.sleep(0.05)
+        if self._driver.set_aside:  # Perhaps with their rows. The fleet's own marks outrank these.
+            marks, exchange.caught_up = [replace(mark, saved=False) for mark in marks], False
         exchange.add(marks)
         self._loaded.set()
         while True:
@@ -106,6 +112,10 @@ class Files:
             self._show()
             self._changed.set()
             await asyncio.sleep(exchange.tick_s)
+
+    def _is_on_trial(self) -> bool:
+        with self._driver as core:
+            return core.is_on_trial
 
     async def _store_forever(self) -> None:
         exchange, stored = self._exchange, (0, False)

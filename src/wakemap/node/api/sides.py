@@ -4,7 +4,7 @@
 2. A report counts only once a leading side has been heard from, at about its time or later.
 3. A side that does not lead holds its reports, until it leads and one is back that may know them.
 4. The others may just be off, so a hold lapses. But a side that lost more craft at one stroke than
-   it kept was *cut off*, and holds until most of those are back or retired.
+   it kept was *cut off*, and its hold lapses only once most of those are back or retired.
 5. A backlog that is nearly full ends any hold.
 """
 
@@ -20,13 +20,13 @@ MOST_BACKLOG_ROWS = 1_000_000
 WITNESSES = 3
 """The first living craft remember for all. Of three, one has not just restarted."""
 _FULL_ROWS = MOST_BACKLOG_ROWS * 9 // 10
-_TRUSTED_S = 2.0
+_TRUSTED_S = 1.6
 """After news from a leading side. With a notice's way, that is what a partition can double."""
 _HELD_S = 1200.0
 """Twice the partition that the fleet is built for."""
 _BOOTS_S = 20.0
 """A craft that is among few for no longer may just have booted before the rest."""
-_STEADY_S = 20.0
+_STEADY_S = 15.0
 """A craft that seems to live for less may be long off, and only its last news has come."""
 _AT_ONCE_S = 30.0
 
@@ -34,8 +34,8 @@ _AT_ONCE_S = 30.0
 class Hold(Struct, frozen=True):
     """What a restart must not forget."""
 
-    knowing: frozenset[int] = frozenset()
-    """Those beyond that may know what was counted there."""
+    away: frozenset[int] = frozenset()
+    """Those that have been beyond since it began, and so may know all that was counted there."""
     lost: frozenset[int] = frozenset()
     """Those from which it was cut off."""
 
@@ -43,9 +43,10 @@ class Hold(Struct, frozen=True):
 class Side:
     def __init__(self, craft: Face, hold: Hold, keep: Callable[[Hold], None]) -> None:
         self._craft, self._kept, self._keep = craft, hold, keep
-        self._apart_since_s = craft.now - _BOOTS_S if hold.knowing else math.inf
-        self._knowing, self._lost = dict.fromkeys(hold.knowing, craft.now), hold.lost
+        self._apart_since_s = craft.now - _BOOTS_S - 1 if hold.away else math.inf
+        self._away, self._lost = hold.away, hold.lost
         self._came_s: dict[int, float] = {}
+        self._steady: frozenset[int] = frozenset()
         self._went_s: dict[int, float] = {}
         self.trusted_until_s = -math.inf
         """What was ready to count by then may be counted."""
@@ -63,24 +64,25 @@ class Side:
         def leads(some: Collection[int]) -> bool:
             return 2 * len(some) + (min(every) in some) > len(every) or fed.issubset(some)
 
-        fed, went = fed & every, self._went(side) & every
-        self._lost &= every
-        if 2 * len(self._lost - side) <= len(self._lost):
+        fed, went = fed & every, self._follow(side) & every
+        self._away, self._lost = self._away & every, self._lost & every
+        most_are_back = 2 * len(self._lost - self._steady) <= len(self._lost)
+        if not self._lost or (most_are_back and _knowing(self._lost, fed) & self._steady):
             outnumbered = len(went) + (min(went | side) in went) > len(side)
             self._lost = went if outnumbered and went & fed and not leads(side) else frozenset()
+            self._away |= self._lost
         if backlog_rows >= _FULL_ROWS and self.is_apart:
             self._apart_since_s, self._lost = -math.inf, frozenset()
         apart_s = now - self._apart_since_s
         lapsed = apart_s > _HELD_S and not self._lost
         if not leads(side):
+            self._away = (self._away - self._steady) or every - side
             self._apart_since_s = min(self._apart_since_s, now)
-            self._note_knowing(every - side, fed)
-        elif lapsed or apart_s < _BOOTS_S or self._is_told(side):
-            self._apart_since_s, self._knowing, self._lost = math.inf, {}, frozenset()
+        elif apart_s < _BOOTS_S or self._is_told(side, fed) or (lapsed and leads(self._steady)):
+            self._apart_since_s, self._away, self._lost = math.inf, frozenset(), frozenset()
         holds = self.is_apart and not lapsed
         lasting = holds and (self._lost or apart_s >= _BOOTS_S)
-        hold = Hold(frozenset(self._knowing), self._lost) if lasting else Hold()
-        if hold != self._kept:
+        if (hold := Hold(self._away, self._lost) if lasting else Hold()) != self._kept:
             self._keep(hold)
             self._kept = hold
         self.waits = _why(bool(self._lost)) if holds else ""
@@ -91,25 +93,23 @@ class Side:
         last = latest[bisect_left(range(len(latest)), True, key=lambda i: leads(latest[: i + 1]))]
         self.trusted_until_s = now - (last != craft.me) * craft.silent_s(last) + _TRUSTED_S
 
-    def _went(self, side: frozenset[int]) -> frozenset[int]:
-        """Those that have just fallen silent."""
-        now, came_s = self._craft.now, self._came_s
-        self._went_s |= {c: now for c in came_s.keys() - side if now - came_s[c] > _STEADY_S}
+    def _follow(self, side: frozenset[int]) -> frozenset[int]:
+        """Gives those that have just fallen silent."""
+        now = self._craft.now
+        self._went_s |= dict.fromkeys(self._steady - side, now)
         self._went_s = {c: at for c, at in self._went_s.items() if now - at < _AT_ONCE_S}
-        self._came_s = {c: came_s.get(c, now) for c in side}
+        self._came_s = {c: self._came_s.get(c, now) for c in side}
+        self._steady = frozenset(c for c, at in self._came_s.items() if now - at > _STEADY_S)
         return frozenset(self._went_s.keys() - side)
 
-    def _note_knowing(self, beyond: frozenset[int], fed: set[int]) -> None:
-        """Craft come back one by one, so those that have just come stay on the list."""
-        now = self._craft.now
-        firsts = (c for some in (beyond, beyond & self._lost) for c in sorted(some)[:WITNESSES])
-        self._knowing = {c: at for c, at in self._knowing.items() if now - at < _AT_ONCE_S}
-        self._knowing |= dict.fromkeys([*firsts, *beyond & fed], now)
+    def _is_told(self, side: frozenset[int], fed: set[int]) -> bool:
+        knowing = _knowing(self._away, fed) | _knowing(self._lost, fed) & self._away
+        return not self._away or any(self._craft.sure_of(c, False) for c in knowing & side)
 
-    def _is_told(self, side: frozenset[int]) -> bool:
-        """Any other boat that crosses brings no memory. Nor can a retired one bring any."""
-        awaited = self._craft.others.intersection(self._knowing)
-        return not awaited or any(self._craft.sure_of(c, False) for c in awaited & side)
+
+def _knowing(beyond: frozenset[int], fed: set[int]) -> frozenset[int]:
+    """Feeds' craft and witnesses. Any other boat that crosses brings no memory."""
+    return beyond & {*sorted(beyond)[:WITNESSES], *fed}
 
 
 def _why(cut_off: bool) -> str:
