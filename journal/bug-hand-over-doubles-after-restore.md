@@ -18,6 +18,7 @@ An heir that answered the roll call, and has not heard how it ended, may still t
 **Cost.** After a restore, old feeds wait for one more exchange of cards, if a retired craft has yet to hand over.
 
 **Open.** A craft that was added after the copies, and was only off, is not awaited, and is no copy. It brings that history by gossip. No craft knows that it exists, so none can wait for it, and it has spread its summaries before
-a card could tell it. With the file `restored` it is tried as a copy. An heir that has not heard of the era may likewise show such batches until it does, and a retired craft's own batches always count.
+a card could tell it. With the file `restored` it is tried as a copy. An heir that has not heard of the era may likewise show such batches until it does.
+A retired craft's own batches always count, so a file that another ledger has fed again doubles by those: 5,800 rows of 5,000. Where folders were only moved they are its last copies, so `--stolen` must say to drop them.
 
 **Tests.** Those with `retired_keeper` in `tests/replication/test_eras.py`. The one with an added craft is expected to fail.

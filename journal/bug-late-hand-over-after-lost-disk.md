@@ -13,6 +13,6 @@ the roster came sooner than the stream. So a card's digest now also covers who i
 **Cost.** Beside a sunk craft that was retired without `--stolen`, such a craft's `version` grows by 12 bytes for each new stream. The storms' check that every craft comes down to one
 stream now excuses it at first, then shuts the sunk craft out and checks all.
 
-**Left.** An origin that boots from an image [cannot tell](what-no-protocol-prevents.md#an-image-and-keepers-that-are-retired).
+**Left.** An origin that boots from an image [cannot tell](losses-that-are-left.md#an-image-and-keepers-that-are-retired).
 
 **Tests.** `test_keepers_that_return_late_bring_a_stream_that_its_origin_has_forgotten` and `test_an_origin_that_hears_of_their_shutting_out_first_awaits_their_heirs`.

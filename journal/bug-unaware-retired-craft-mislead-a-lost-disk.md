@@ -10,7 +10,7 @@ An independent model that tested the core found three cases, and we read a fourt
 | A read with 1 of its own 21 | Its bundle listed only those two, so its roll call ended | None |
 
 **Open.** The last case, or any in which they are most of the roster; craft that are shut out unheard; and an era since they left.
-See [What no protocol prevents](what-no-protocol-prevents.md).
+See [The losses that are left](losses-that-are-left.md).
 
 **Cost.** After a lost disk, old feeds stay `pending` on a minority's side. We first skipped from the fleet's greatest round, so moving 300 folders
 in turn 13 times would have used up all four million. From the craft's own, each craft can lose about 4,000 disks.

@@ -42,7 +42,7 @@ Now each roll call notes every craft's newest term, and a disk is trusted for al
 
 **And they await most craft.** Retired craft that have not heard of it answer as any others, though later terms have passed them by. So with any craft unheard, all who
 answered may be such. Only awaiting all is safe. We await most, since one craft that is off is common, and most of a fleet retired unawares
-is not. That rest [cannot be had with this wait](what-no-protocol-prevents.md).
+is not. That is a choice, and the rest is [open](losses-that-are-left.md#most-are-ghosts).
 
 **Two running copies of a craft.** Either can save a batch with two keepers at any moment, without the other hearing of it in time. A read at the other that starts
 next must hold it, and looks the same as if there were none. So a copy that knows of its twin must refuse, or ask every craft before each read. That would work only while all are up, and was not built: stopping one copy ends it.
@@ -56,7 +56,7 @@ nobody knows at the second whether the third keeper will answer, so nearly every
 ## What images can do
 
 **A fork.** Let a stream be extended, or absorbed, with the word of a set of craft that is not all. Two such sets then differ. O and the craft
-that they share come back from images, and O asks the second set. Everybody there sees what they would see if the first had never been asked. So any protocol forks under
+that they share come back from images, and O asks the second set. Everybody there sees what they would see if the first had never been asked. So this design forks under
 enough images, unless one craft that is off stops every stream from going on after a restart, and from being absorbed. A quorum sets how many are
 enough: the origin's and two voters', or three if the voters are odd in number.
 

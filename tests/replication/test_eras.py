@@ -145,6 +145,21 @@ def test_retired_keepers_make_up_for_a_lost_disk_although_the_other_folders_were
     s.end(batches=2 + 25)
 
 
+@pytest.mark.xfail(reason="where folders were only moved, they must count", strict=True)
+def test_a_retired_craft_brings_none_of_its_own_batches_that_a_refeed_may_have_replaced():
+    s = Script(6, checker=RestoredChecker)
+    copies, retired = Loss.copies(s), s.others[0]
+    s.save(retired)
+    retired.crash()
+    del copies[retired]
+    Loss.lose_all(s, copies)
+    s.retire(retired.me, told=s.origin)
+    s.settle()
+    s.boot(retired)
+    s.wait(20)
+    assert s.counted(s.origin) == 1
+
+
 @pytest.mark.xfail(reason="it is no copy, and an era is finished only by a batch", strict=True)
 def test_a_craft_that_was_added_after_the_copies_and_only_off_brings_no_absent_batch():
     s = Script(5, checker=RestoredChecker)

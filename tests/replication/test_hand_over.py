@@ -400,6 +400,17 @@ def test_a_lost_disks_stream_is_finished_though_two_of_its_keepers_have_sunk(shu
     assert s.origin.craft.replica.absorbed[s.origin.me].before
 
 
+@pytest.mark.xfail(reason="only a command shuts them out", strict=True)
+def test_a_moved_origins_old_feed_ends_once_its_retired_keepers_have_handed_over():
+    s = Script(8)
+    late = s.keepers[:2]
+    s.restore_files(s.origin, s.backup(s.origin))
+    retire(s, late)
+    s.wait(15)
+    s.boot(s.origin)
+    assert s.decide(s.feed, 2) == "absent"
+
+
 def test_an_origin_that_lost_its_disk_publishes_the_tail_of_its_one_keeper_that_stays():
     s = Script(8)
     sunk = s.keepers[:2]
