@@ -18,6 +18,8 @@ So some partition doubles under every rule. For a side that is cut off at one st
 For craft that go a few at a time, T is 20 minutes. **That is a choice, and no proof.** Run A is then every night of a harbour, and a longer T breaks the promise that batches are merged online: the map has no AIS for T.
 It leaves a partition that forms boat by boat, and one that a craft boots into. Dynamic voting would [mend both](shared-ais.md#partitions-and-old-backlogs), and was not built.
 
+The same holds if the counting side is retired while out of reach. A retirement is promised to end any wait, since the craft may have sunk. So S counts r then, before they can return and tell of it.
+
 ## The start of a partition
 
 No craft knows whether its last notice crossed, and an answer to it only moves the doubt to that answer. So what is counted in the last round trip before a cut doubles under every rule that drops nothing.

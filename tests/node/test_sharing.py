@@ -317,6 +317,19 @@ def test_craft_that_lose_most_others_at_once_wait_for_them_while_they_can(way_ou
     assert harbour.doubled_s() <= 3
 
 
+@pytest.mark.xfail(reason="a retirement ends the wait before they can tell", strict=True)
+def test_what_a_side_counted_before_it_was_retired_out_of_reach_is_not_counted_again():
+    harbour = Harbour("1a", "4a")
+    harbour.run(20, {"1a", "4a"})
+    harbour.partition(harbour.hosts[:3])
+    harbour.run(30, {"1a", "4a"})
+    for number in range(3):
+        harbour.retire(number, harbour.hosts[4])
+    harbour.run(20)
+    harbour.mend()
+    assert harbour.doubled_s() <= 3
+
+
 def test_a_heal_ends_a_hold_though_the_lowest_craft_are_off():
     harbour = Harbour("3a", "9a", size=12)
     harbour.run(20, {"3a", "9a"})

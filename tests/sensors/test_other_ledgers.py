@@ -274,6 +274,30 @@ def test_lost_batches_are_found_whatever_order_they_were_saved_in(feed, tmp_path
     assert craft.rows() == list(range(T, T + 1000))
 
 
+@pytest.mark.parametrize(
+    ("before", "after"),
+    [
+        ([(0, 1000)], [(0, 400), (0, 1000)]),
+        ([(0, 400), (0, 1000)], [(0, 400), (0, 1000)]),
+        ([(0, 600), (400, 600)], [(400, 600), (0, 600)]),
+        ([(0, 600), (400, 600)], [(0, 600), (400, 600)]),
+    ],
+    ids=["part", "grown", "swapped", "in order"],
+)
+def test_files_that_share_rows_are_fed_again_after_a_restore(feed, tmp_path, before, after):
+    def send(files):
+        for first, rows in files:
+            finish(feed(write_table(tmp_path / "a.csv", rows, first), craft))
+
+    with keeping(marks := []) as craft:
+        send(before)
+        craft.ended = dict.fromkeys(craft.feeds, "absent")
+        craft.feeds = dict.fromkeys(craft.feeds, 0)
+        del marks[:], craft.folded[:]
+        send(after)
+    assert craft.rows() == list(range(T, T + 1000))
+
+
 @pytest.mark.long
 def test_a_copy_that_is_set_aside_calls_no_file_saved(feed, make_fleet, tmp_path):
     fleet, table = make_fleet(3), write_table(tmp_path / "a.csv", 300)

@@ -3,7 +3,7 @@ each craft's last batches, and a repeat of such a call is then `absent`."""
 
 import asyncio
 from collections import defaultdict
-from collections.abc import Iterable
+from collections.abc import Container, Iterable
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
@@ -22,6 +22,8 @@ class Call(NamedTuple):
     feed: str
     number: int
     run: str
+    claim: int | None
+    """None up to 0.5.0."""
 
 
 @dataclass(slots=True)
@@ -44,13 +46,15 @@ class Audit:
             return f"{cause}. {_NEW_LEDGER}"
         return (
             f"{cause}. {min(self.pending)} has yet to tell which are lost: run this again with "
-            "every craft up, and give all that the earlier runs had. If a retired craft has yet to "
-            "hand over, start it, or shut it out with `wakemap retire --stolen`"
+            "every craft up, and give all that the earlier runs had"
         )
 
 
-async def audit(http: aiohttp.ClientSession, fleet: Fleet, saved: Iterable[Call]) -> Audit:
-    """Each craft's runs, newest first, as far as one that has left something there."""
+async def audit(
+    http: aiohttp.ClientSession, fleet: Fleet, saved: Iterable[Call], doubted: Container[int | None]
+) -> Audit:
+    """Each craft's runs, newest first, as far as one that has left something there. That one may
+    be from after a restore, so it goes on from each `doubted` claim, and the last run of 0.5.0."""
     found, runs = Audit(), defaultdict[str, dict[str, list[Call]]](dict)
     for call in sorted(saved, reverse=True):
         runs[call.craft].setdefault(call.run, []).append(call)
@@ -64,7 +68,10 @@ async def audit(http: aiohttp.ClientSession, fleet: Fleet, saved: Iterable[Call]
         return attempt.reply.get("state")
 
     async def go_back(craft: str) -> None:
+        done = set[bool]()
         for calls in runs[craft].values():
+            if (is_old := calls[0].claim is None) in done and calls[0].claim not in doubted:
+                continue
             # A stand-in saves a neighbour's batches among its own, so only numbers tell the order.
             ended = set[str]()
             for call in sorted(calls, key=lambda call: -call.number):
@@ -82,8 +89,7 @@ async def audit(http: aiohttp.ClientSession, fleet: Fleet, saved: Iterable[Call]
                     if before.number and await ask(before) == "pending":
                         found.unheard_of = True
                     return
-            if ended:
-                return
+            (done.add if ended else done.discard)(is_old)
 
     await asyncio.gather(*map(go_back, runs))
     return found

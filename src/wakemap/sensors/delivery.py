@@ -55,7 +55,7 @@ class FileDelivery:
             mark = replace(mark, anyway=self.again or self.as_new)
             marks = await post.look(mark)
             try:
-                found = await self._audit(http, fleet, ledger, reading)
+                found = await self._audit(http, fleet, ledger, reading, marks)
                 with ledger.transaction():  # Most refusals come here, and leave no claim behind.
                     past = self._history(ledger, reading, marks)
                 doubted = found.lost or self._are_forgotten(past.runs, marks)
@@ -92,12 +92,23 @@ class FileDelivery:
                 ledger.finish_again(reading)
 
     async def _audit(
-        self, http: aiohttp.ClientSession, fleet: Fleet, ledger: Ledger, reading: Reading
+        self,
+        http: aiohttp.ClientSession,
+        fleet: Fleet,
+        ledger: Ledger,
+        reading: Reading,
+        marks: list[Mark],
     ) -> Audit:
         with ledger.transaction():
-            saved = ledger.history(reading, self.again, as_new=True).calls
+            past = ledger.history(reading, self.again, as_new=True)
+        sound = list(filterfalse(ledger.has_disproved, marks))
+        doubted = {
+            run.claim
+            for run in past.runs
+            if not file_marks.has_ended(run, marks if run.rank else sound)
+        }
         for _ in range(_AUDITS):
-            found = await audit(http, fleet, saved)
+            found = await audit(http, fleet, past.calls, doubted)
             if found.pending.isdisjoint(fleet.reached):  # Just after a restore, they soon decide.
                 break
             await asyncio.sleep(1)

@@ -61,17 +61,22 @@ def saved_elsewhere(
 
 def are_forgotten(runs: list[Mark], marks: list[Mark]) -> bool:
     """Whether the craft lack the mark of any of these runs, and all that can take its place."""
-
-    def stands_for(mark: Mark, run: Mark) -> bool:
-        grown = mark.head == run.head and mark.ending[0] >= run.ending[0]
-        holds = mark.first_t <= run.first_t and run.last_t <= mark.last_t
-        saved_anew = (mark.digest, mark.rows) == (run.digest, run.rows)
-        return holds if mark.folded else mark.rank >= min(run.rank, 2) and (grown or saved_anew)
-
     # A run's successor here stands for it, since the craft's mark replaces both.
     replaced = {claim for mark in (*runs, *marks) for claim in mark.replaces}
     last = (run for run in runs if run.claim not in replaced)
-    return not all(any(stands_for(mark, run) for mark in marks) for run in last)
+    return not all(any(_stands_for(mark, run, min(run.rank, 2)) for mark in marks) for run in last)
+
+
+def has_ended(run: Mark, marks: Iterable[Mark]) -> bool:
+    """Whether these show the end of that run, or of one that had all its rows."""
+    return any(_stands_for(mark, run, 2) for mark in marks)
+
+
+def _stands_for(mark: Mark, run: Mark, least_rank: int) -> bool:
+    grown = mark.head == run.head and mark.ending[0] >= run.ending[0]
+    holds = mark.first_t <= run.first_t and run.last_t <= mark.last_t
+    saved_anew = (mark.digest, mark.rows) == (run.digest, run.rows)
+    return holds if mark.folded else mark.rank >= least_rank and (grown or saved_anew)
 
 
 def _why(mark: Mark) -> str:

@@ -115,17 +115,19 @@ class Ledger(Outbox):
         with self.transaction():
             self._db.execute("UPDATE claims SET mark = ? WHERE id = ?", (_brief(mark), mark.claim))
 
-    def forget(self, lost: Iterable[Call]) -> None:
+    def forget(self, lost: list[Call]) -> None:
         """Their rows are fresh again, and their runs have not ended. No earlier mark of this
         ledger proves a row saved any more: copies of different ages may have kept only that."""
         with self.transaction():
             earlier = "SELECT id FROM claims WHERE run != ?"
             self._db.execute(f"INSERT OR IGNORE INTO disproved {earlier}", (self._run,))
-            its = "batches WHERE id = ? AND craft = ? AND feed = ? AND number = ? AND run = ?"
-            claims = set[int]()
-            for call in lost:
-                claims.update(*self._db.execute(f"SELECT claim FROM {its}", call))
-                self._db.execute(f"DELETE FROM {its}", call)
+            its = "id = ? AND craft = ? AND feed = ? AND number = ?"
+            self._db.executemany(f"DELETE FROM batches WHERE {its}", (call[:4] for call in lost))
+            # What `note_saved` took on trust is looked up anew.
+            self._db.execute(
+                "DELETE FROM batches WHERE state = 'saved' AND craft = '' AND feed IS NULL"
+            )
+            claims = {call.claim for call in lost}
             for mark in (mark for mark in self._marks(again=False) if mark.claim in claims):
                 begun = _brief(msgspec.structs.replace(mark, saved=False, unsure=0)), mark.claim
                 self._db.execute("UPDATE claims SET mark = ? WHERE id = ?", begun)
@@ -224,7 +226,7 @@ class Ledger(Outbox):
                 found[state].append(held)
                 if state == "saved":
                     claims.add(claim)
-                    calls += [Call(batch, craft, feed, number, run)] if feed else []
+                    calls += [Call(batch, craft, feed, number, run, claim)] if feed else []
                 if state == "sent":
                     self._db.execute("UPDATE batches SET run = ? WHERE id = ?", (self._run, batch))
                     parcels += self._parcels("id = ?", batch)
