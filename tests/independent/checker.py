@@ -488,13 +488,11 @@ class _Judge:
                     self.fail(read, f"`other` is {read['reply']['other']}, of at most {most}")
 
     def _most_other(self):
-        """A bad disk may forget what it had to relearn, and a retired craft learns nothing."""
+        """A retired craft learns nothing."""
         discarded, most = self._commanded("discard"), 0
-        faults = self._faults("lost disk", "old disk", "damaged disk")
-        excused = {fault["craft"][0] for fault in faults} | self.retired.keys()
         for batch in map(self.by_id.get, self.saved | self.in_doubt):
             command = discarded.get(batch["craft"])
-            taken = command and (batch["at"] < command["at"] + 1 or batch["craft"] in excused)
+            taken = command and (batch["at"] < command["at"] + 1 or batch["craft"] in self.retired)
             most += batch["rows"] * (1 if taken or "reports" in batch else _STRAYS)
         return round(most) if discarded else None
 

@@ -367,8 +367,8 @@ class SharedAis:
             return None
         *_, feed, _, number = path.split("/")
         columns = msgspec.json.decode(body)
-        reports = traffic.ais_reports(columns)
-        same = craft, *map(tuple, reports)  # A repeat's body differs in how old it says they are.
+        columns.pop("age_s", None)  # It grows from one repeat to the next.
+        same, reports = (craft, msgspec.json.encode(columns)), traffic.ais_reports(columns)
         if same not in self._batches:
             self._batches[same] = self._clients.note_batch(craft, columns, reports=reports)
         put = await self._clients.put(craft, self._batches[same], feed, int(number), body)

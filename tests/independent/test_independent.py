@@ -12,16 +12,26 @@ from independent.checker import check, origin
 from independent.record import load
 
 
-@pytest.fixture(scope="module")
-def honest(tmp_path_factory):
-    out = tmp_path_factory.mktemp("independent") / "run"
-    command = [sys.executable, "-m", "independent", "run", "brief", out, "--craft=6", "--ais=0"]
-    environment = os.environ | {"PYTHONPATH": str(Path(__file__).parents[1])}
-    done = subprocess.run(command, env=environment, capture_output=True, text=True, timeout=300)
+def recorded(scenario, out, *options, timeout_s=300):
+    command = [sys.executable, "-m", "independent", "run", scenario, out, *options]
+    env = os.environ | {"PYTHONPATH": str(Path(__file__).parents[1])}
+    done = subprocess.run(command, env=env, capture_output=True, text=True, timeout=timeout_s)
     if "needs `ip`" in done.stderr:
         pytest.skip(done.stderr)
     assert not done.stderr
     return load(out / "record.jsonl.gz")
+
+
+@pytest.fixture(scope="module")
+def honest(tmp_path_factory):
+    return recorded("brief", tmp_path_factory.mktemp("independent") / "run", "--craft=6", "--ais=0")
+
+
+@pytest.mark.long
+@pytest.mark.xfail(strict=False, reason="Relearning after restarts can outlast the 10 s")
+def test_streams_settle_in_time_after_a_late_discard_and_restarts(tmp_path):
+    verdict = check(recorded("late", tmp_path / "run", "--craft=10", "--seed=505", timeout_s=600))
+    assert not verdict.broken, str(verdict)
 
 
 def test_a_small_fleet_keeps_every_promise(honest):
