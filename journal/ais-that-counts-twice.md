@@ -1,6 +1,7 @@
-# AIS that must count twice
+# AIS that counts twice
 
 For each doubling that is left: what any rule would have to give up to end it. All but the second have a test in `tests/node/test_sharing.py` that is expected to fail.
+A second model read the arguments. It found that two of them proved nothing, and those now say what fix is left.
 
 They rest on these facts. A saved row is never taken back, since it is in sums. A feed's disk is finite. Craft know of each other only by messages, so off and out of reach look alike.
 A report may be dropped only on proof that it is in a batch.
@@ -22,8 +23,11 @@ The same holds if the counting side is retired while out of reach. A retirement 
 
 ## The start of a partition
 
-No craft knows whether its last notice crossed, and an answer to it only moves the doubt to that answer. So what is counted in the last round trip before a cut doubles under every rule that drops nothing.
-Ours adds 1.6 s. On direct links that is within 3 s; but while a feed is off and most craft are idle and beat in step, it can be one heartbeat of 3.4 s. Over many hops of radio, where news takes up to 2.5 s each way, it is not, and that was not measured.
+No craft knows whether its last notice crossed. So what is counted in the last round trip before a cut doubles, if the other side counts all that it has no word of.
+**That is a choice.** A craft could first have a leading side acknowledge that a report is its own, and that side could hold it until the craft is back or retired. Every report would then wait a round trip
+and cost twice the bytes, and each craft that goes off would leave some waiting for good. It was not built.
+
+Our rule adds 1.6 s. On direct links that is within 3 s; but while a feed is off and most craft are idle and beat in step, it can be one heartbeat of 3.4 s. Over many hops of radio, where news takes up to 2.5 s each way, it is not, and that was not measured.
 
 ## A first feed in a partition
 
@@ -54,12 +58,15 @@ The same holds if all who know of r stay off: keeping marks on every craft would
 
 Feeds x and y hold r. At some step x commits r to a batch, and at some step the word leaves it. A crash for good can fall between the two.
 
-- If the word leaves first, y has no proof that r is in a batch. It must count r, so the word decides nothing.
+- If the word leaves first, y has no proof that r is in a batch. It must count r, or wait for x.
 - If the batch is first, y has no word, and cannot tell that run from one in which x crashed a step earlier. It must count r.
 
-So whatever one step commits can double. Live, that is a second of traffic. It is at most 3 s for a backlog only if that drains at no more than three times its own pace,
+So unless y waits, whatever one step commits can double. Live, that is a second of traffic. It is at most 3 s for a backlog only if that drains at no more than three times its own pace,
 at one step a second. After 100 s without craft, reports would then wait 50 s more, and after an hour half an hour, where 33 s are promised once a craft is there. We keep the pace, and a step has 150 reports, or 2 s of them.
-A craft that is back before y's offers are due, in about 15 s, answers them. Making y wait longer for a silent x would mend longer restarts, and make each takeover wait as long.
+A craft that is back before y's offers are due, in about 15 s, answers them.
+
+**That is a choice too, and a fix is left.** An offer already is the word that leaves first. It could stand while x is silent, which would mend restarts and cuts, but leave those reports waiting while x is off.
+To mend a crash for good, the word would have to name the batch's call, whose fate replication decides, or travel in the saved step. Neither was built.
 
 ## Equal marks
 

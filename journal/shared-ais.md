@@ -150,7 +150,7 @@ At an upgraded craft, an old feed's five bytes find a new one's seven.
 
 **A million marks** are now kept, as many as a backlog holds, for 14 MB. Only the newest are objects. The rest are found by four bytes each, when a report over 20 s old is offered.
 
-What is left is in [AIS that must count twice](ais-that-counts-twice.md).
+What is left is in [AIS that counts twice](ais-that-counts-twice.md).
 
 ## A vessel on AIS and radar
 
