@@ -19,6 +19,7 @@ discarded craft's generation, which costs about three characters a discarded cra
 ## Nor was the roster
 
 A craft that hears of its discard late puts its later rows back, if need be without a batch. An independent model that tested the core saw such a lane,
-took the token to a craft with the same roster and counts, and was shown none. The second token now also has the generation of each body that has heeded a discard,
-for 14 characters a stream of a discarded craft. The stream's epoch would also have covered rows that come back later by an earlier date. But it rises whenever
-keepers change, so readers would wait across a partition for nothing. The test is `test_a_token_covers_the_rows_that_a_late_discard_puts_back`.
+took the token to a craft with the same roster and counts, and was shown none. The second token now also has the epoch of each stream that has heeded a discard, for about 20 characters each.
+
+The first fix took the body's generation, lest a mere change of keepers make readers wait across a partition. Another independent model showed that it missed the rows
+which come back later still, by an earlier date. And any batch makes those readers wait anyway. The test is `test_a_token_covers_the_rows_that_a_late_discard_puts_back`.

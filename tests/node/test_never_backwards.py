@@ -6,14 +6,18 @@ import shutil
 import signal
 import subprocess
 import sys
+import time
 from urllib.request import Request, urlopen
 
 import pytest
 from admin.test_fleet_life import save_lane
 from calls import Caller, eventually, rows
 
-from wakemap.admin.publish import changing
+from wakemap.admin.authority import Authority
+from wakemap.admin.calls import Calls
+from wakemap.admin.publish import decree
 from wakemap.lab.launcher import LocalFleet
+from wakemap.node import moments
 
 
 def by_status(craft, batches):
@@ -131,19 +135,26 @@ def test_a_token_covers_a_discard(tmp_path, tmp_path_factory, rival):
         assert far.status(token)
 
 
-def test_a_token_covers_the_rows_that_a_late_discard_puts_back(make_fleet):
+@pytest.mark.parametrize("dated", ["at once", "after it has heeded"])
+def test_a_token_covers_the_rows_that_a_late_discard_puts_back(make_fleet, monkeypatch, dated):
+    monkeypatch.setattr(moments, "_BOOT", "elsewhere")
+    monkeypatch.setattr(moments, "_booted_at", lambda: None)
     fleet = make_fleet(6, cuttable=True)
     near, far = Caller(fleet.running, 0), Caller(fleet.running, 5)
-    fleet.partition([range(5), [5]])
-    with changing(fleet.folder, [far.api]) as authority:
-        authority.discard({0})
+    authority = Authority(fleet.folder)
+    authority.discard({0})
+    calls = Calls(authority.own_key(), authority.ca)
+    time.sleep(0.2)  # An age leaves out its time on the way.
     save_lane(near, 9000.0)
-    fleet.kill(0)
-    fleet.heal()
-    far.status(Caller(fleet.running, 1).status()["token"])
-    eventually(lambda: far.status()["batches"] == 5)
+    if dated == "after it has heeded":
+        calls.ask([near.api], roster=authority.signed_roster())
+        far.status(near.status(near.save(rows())["token"])["token"])
+    else:
+        far.status(near.status()["token"])
+        fleet.partition([range(5), [5]])
+        calls.ask([far.api], roster=authority.signed_roster())
     fleet.partition([range(5), [5]])
-    fleet.start(0)
+    calls.ask([near.api], **decree(authority))
 
     def lane(craft, token=None):
         return craft.get("/v1/velocity?x=5400&y=9040&period=all", token)[1]

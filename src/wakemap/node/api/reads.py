@@ -96,18 +96,14 @@ class Reads:
     def _behind(self, version: dict[int, int]) -> dict[int, int]:
         with self._driver as core:  # A token can show that this craft's disk is old.
             lacking = core.lacks({stream: n for stream, n in version.items() if stream >= 0})
-        for key, generation in ((~key, its) for key, its in version.items() if key < 0):
+        for key, least in ((~key, its) for key, its in version.items() if key < 0):
+            held, n = self._craft.summaries.get(key), version.get(key, 0)
             if key == owner(key):
-                if self._craft.roster.generation(key) < generation:
-                    lacking[~key] = generation
-            elif key in lacking or self._is_unamended(key, version.get(key, 0), generation):
-                lacking |= {key: version.get(key, 0), ~key: generation}
+                if self._craft.roster.generation(key) < least:
+                    lacking[~key] = least
+            elif key in lacking or (held and held.n == n and held.epoch < least):
+                lacking |= {key: n, ~key: least}
         return lacking
-
-    def _is_unamended(self, stream: int, n: int, generation: int) -> bool:
-        """A body may heed a discard without a batch, and so at the same count."""
-        held = self._craft.summaries.get(stream)
-        return held is not None and held.n == n and model.generation(held.body) < generation
 
     async def _admit(self, request: web.Request) -> None:
         """Returns once the replica may be read and covers the token. Nothing may yield after."""

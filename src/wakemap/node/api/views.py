@@ -109,7 +109,7 @@ class Views:
         """The craft whose streams were in an event since the last snapshot."""
         self._counts: dict[int, int] = {}
         self._heeded: dict[int, int] = {}
-        """By stream, the generation of its body, if that is above 0."""
+        """The epochs of the streams whose bodies have heeded a discard."""
         self._version: dict[str, int] = {}
         self._bodies: dict[str, bytes] = {}
         self._absorbed: dict[int, Absorbed] = {}
@@ -176,8 +176,8 @@ class Views:
                 self._hashes[stream] = _hash(b"%x %x %x" % (stream, summary.mark, crc))
                 self._bodies[name] = summary.body
                 self._counts[stream] = self._version[name] = summary.n
-                if generation := model.generation(summary.body):
-                    self._heeded[stream] = generation
+                if model.generation(summary.body):
+                    self._heeded[stream] = summary.epoch
                 (self._holding_back.discard if summary.settled else self._holding_back.add)(stream)
         self._unread -= streams
 
