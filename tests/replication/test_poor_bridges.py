@@ -1,9 +1,12 @@
 """Craft learn apart, and then links that are narrow, long or uneven join them."""
 
+from dataclasses import replace
 from itertools import pairwise
 
 import pytest
 
+from wakemap.lab.dst import toy, world
+from wakemap.lab.dst.checker import Violation
 from wakemap.lab.dst.tangles import Tangle, clique
 from wakemap.lab.dst.world import Weather
 from wakemap.replication import wire
@@ -44,6 +47,38 @@ def test_a_hub_on_poor_links_serves_all_in_30_s(name):
     fleet.join({way: its for group in groups for way, its in group.items()})
     fleet.pour(70, range(1, 13))
     fleet.join(links([(0, leaf) for leaf in range(1, 13)], POOR[name]))
+    fleet.spreads(30)
+
+
+@pytest.mark.parametrize("seed", range(2))
+def test_a_bridge_that_is_offered_more_than_it_carries_wastes_little(seed, monkeypatch):
+    """Each side makes 48 kbit/s of steps, and ends with 80 kB of wholes: 27 s of this bridge."""
+
+    def diff(old, new):
+        return toy._diff(old, new, 1500 if old else min(400 * len(new), 20_000))
+
+    monkeypatch.setattr(toy, "bulky", lambda _: replace(toy.CODEC, diff=diff))
+    monkeypatch.setattr(world, "_QUEUE_S", 2.0)
+    fleet, thin = Tangle("d" * 8, seed), links([(0, 4)], Weather(0.15, 0, kbit=24))
+    fleet.join(clique(range(4)) | clique(range(4, 8)) | thin)
+    fleet.clock.run(12)
+    fleet.busy = range(8)
+    fleet.clock.run(60)
+    fleet.busy = ()
+    fleet.spreads(3 * 27)
+
+
+@pytest.mark.parametrize(
+    "kbit",
+    [256, pytest.param(64, marks=pytest.mark.xfail(reason="all fetch alike", raises=Violation))],
+)
+def test_two_sites_whose_links_share_one_line_agree_in_30_s(kbit):
+    fleet, sites = Tangle("d" * 12, whole_bytes=2000), clique(range(6)) | clique(range(6, 12))
+    fleet.busy = range(12)
+    fleet.join(sites)
+    fleet.clock.run(20)
+    across = (way for way in clique(range(12)) if way not in sites)
+    fleet.join(sites | {(a, b): Weather(0.15, 0, kbit=kbit, line=str(a < b)) for a, b in across})
     fleet.spreads(30)
 
 

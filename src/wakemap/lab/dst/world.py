@@ -69,6 +69,8 @@ class Weather:
     """The share of datagrams that come up to ten seconds late."""
     kbit: float = inf
     """The rate of each way, behind a queue of `_QUEUE_S`."""
+    line: str = ""
+    """The ways that name one line share its rate and its queue."""
 
 
 CALM = Weather()
@@ -93,7 +95,7 @@ class Network:
         self._cut: set[tuple[str, str]] = set()
         self._mended_at: dict[tuple[str, str], float] = {}
         self._calm_since = 0.0
-        self._free_at: dict[tuple[str, str], float] = {}
+        self._free_at: dict[str | tuple[str, str], float] = {}
 
     @property
     def drops(self) -> Drops | None:
@@ -174,13 +176,13 @@ class Network:
         lost = lost or bool(drops and any(drops(source, target, message) for message in messages))
         for message in messages if self.log_messages else ():
             self._clock.log(f"    {source} {'-x' if lost else '->'} {target} {message!r:.160}")
-        now = self._clock.now
-        wait_s = max(self._free_at.get((source, target), now) - now, 0)
+        now, line = self._clock.now, (weather and weather.line) or (source, target)
+        wait_s = max(self._free_at.get(line, now) - now, 0)
         if weather is None or wait_s > _QUEUE_S:
             return
         if weather.kbit < inf:
             wait_s += (size + _HEADER_BYTES) * 8e-3 / weather.kbit
-            self._free_at[source, target] = now + wait_s
+            self._free_at[line] = now + wait_s
         if lost:
             return
         self.sent_bytes[source, target] += size

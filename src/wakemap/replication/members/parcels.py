@@ -171,6 +171,10 @@ class Parcels:
     def news_is_coming(self, address: str | None) -> bool:
         return any(its == address and serial & _NEWS for its, serial in self._under_way())
 
+    def is_held(self, address: str | None, serial: int | None) -> bool:
+        """Whether that parcel may yet be fetched."""
+        return (address, serial) in self._outgoing
+
     def is_going(self, address: str | None, serial: int | None) -> bool:
         parcel = self._outgoing.get((address, serial)) if address and serial is not None else None
         return parcel is not None and parcel.active_at > self._lately(address)
@@ -263,6 +267,9 @@ class Parcels:
         now, window = self._io.now, self._paths.window(key[0])
         if self._paths.are_narrow:  # They share one radio.
             window = max(max(window, LEAST_WINDOW) // len(self.incoming), 1)
+        else:
+            sharing = {key, *(other for other in self._under_way() if other[0] == key[0])}
+            window = max(window // len(sharing), 1)
         lost = any(burst.awaited and burst.over_at <= now for burst in parcel.bursts)
         parcel.bursts = [burst for burst in parcel.bursts if burst.awaited and burst.over_at > now]
         awaited = set[int]().union(*(burst.awaited for burst in parcel.bursts))

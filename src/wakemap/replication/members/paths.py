@@ -91,6 +91,10 @@ class Paths:
         gap = self._gaps.get(address)
         return gap.s if gap else max(_PRESUMED_GAP_S, self._own.s)
 
+    def queue_s(self, address: str) -> float:
+        """The most that a window each way can add to a round trip."""
+        return 2 * max(self.window(address), LEAST_WINDOW) * self.gap_s(address)
+
     def window(self, address: str) -> int:
         """In fragments."""
         span_s = _GAIN * self.times(address).least_s + USUAL_WINDOW * _LEAST_GAP_S

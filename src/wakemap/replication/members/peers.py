@@ -273,8 +273,11 @@ class Peers:
             # The very least is luck on a link with jitter. Among queues, it shows the way.
             low_s = min(peer.samples_s) if self.narrow else peer.rtt_s
             lasts_s = _LEAST_LASTS_S * self.patience
-            if low_s <= peer.least[0] or self._io.now - peer.least[1] > lasts_s:
+            if low_s <= peer.least[0] or peer.least[1] == -inf:
                 peer.least = low_s, self._io.now
+            elif self._io.now - peer.least[1] > lasts_s:
+                queue_s = self._paths.queue_s(peer.address) * self.busy(craft)
+                peer.least = max(peer.least[0], low_s - queue_s), self._io.now
         if craft not in self.up:
             self.up[craft] = peer
             self.changes += 1

@@ -66,10 +66,10 @@ class Saves(Part):
         self._saves: dict[int, _Save] = {}
         self._acknowledged: defaultdict[int, dict[int, Version]] = defaultdict(dict)
         """By own stream and keeper. One that missed a few batches is sent those, not the whole."""
-        self._wholes: defaultdict[int, dict[int, int | None]] = defaultdict(dict)
-        """By stream and keeper: the parcel of the last whole that was sent, until it is kept."""
+        self._parcels: defaultdict[int, dict[int, int | None]] = defaultdict(dict)
+        """By stream and keeper: the last message, if it is long, until it is answered."""
         self._done_at = -inf
-        shared.ledger.by_stream += self._saves, self._acknowledged, self._wholes
+        shared.ledger.by_stream += self._saves, self._acknowledged, self._parcels
 
     def refused_by(self, stream: int) -> set[int]:
         """The keepers that have resigned without the summary that is being saved."""
@@ -97,7 +97,7 @@ class Saves(Part):
         self._saves.pop(stream, None)
 
     def on_kept(self, craft: int, kept: wire.Kept) -> None:
-        self._wholes.get(kept.stream, {}).pop(craft, None)
+        self._parcels.get(kept.stream, {}).pop(craft, None)
         if kept.stream in self._ledger.own:
             self._acknowledged[kept.stream][craft] = kept.epoch, kept.n
         if save := self._current(kept):
@@ -113,6 +113,7 @@ class Saves(Part):
         save = self._current(need)
         if save and save.misfits[craft] < 2 and craft in save.summary.keepers:
             save.misfits[craft] += 1 if self._post.short_range else 2
+            self._parcels[need.stream].pop(craft, None)
             self._ask(save, craft)
 
     def on_resignation(self, craft: int, resignation: Resignation) -> None:
@@ -166,14 +167,14 @@ class Saves(Part):
         save.tries += 1
 
     def _ask(self, save: _Save, keeper: int) -> None:
-        """One whole at a time. Else a keeper that is behind would be sent one with each batch."""
-        peers, message = self._peers, self._message(save, keeper)
-        if isinstance(message, wire.Append):
-            peers.ask(keeper, message)
-            return
-        wholes = self._wholes[save.summary.key]
-        if not peers.parcels.is_going(peers.address(keeper), wholes.get(keeper)):
-            wholes[keeper] = peers.ask(keeper, message)
+        """One parcel at a time. Else a keeper that is behind would be sent one with each batch.
+
+        Only a save that has had to try again takes a parcel that stands still for lost.
+        """
+        peers, parcels = self._peers, self._parcels[save.summary.key]
+        is_awaited = peers.parcels.is_going if save.tries else peers.parcels.is_held
+        if not is_awaited(peers.address(keeper), parcels.get(keeper)):
+            parcels[keeper] = peers.ask(keeper, self._message(save, keeper))
 
     def _announce(self, save: _Save) -> None:
         """To each keeper that has it, and has not been told since the last try."""
