@@ -8,7 +8,7 @@ demanded agreement only once every link was perfect and the load was off.
 ## The check came first
 
 `lab/dst/tangles.py` heals a fleet to a random connected graph that stays: lines, stars of 30, trees, lone links, radios and gateways. Links have their own round trips up to 2 s, lose up to 15%,
-or work one way. Bodies reach 11 kB, craft go away again and again, and the load goes on. Whatever any craft holds must reach all within 30 s, [unless the chain is very long](what-a-link-can-carry.md#chains).
+or work one way. Bodies reach 11 kB, craft go away again and again, and the load goes on. Whatever any craft holds must reach all within 30 s.
 It has no ciphers, and at first had no limit on bandwidth. `chaos` has three such fleets of real craft: `lone-links`, `hub` and `slow-links`.
 
 0.5.0 failed 13 of the first 40 seeds. After the first fixes five still failed, from two causes that no script had shown: [a lane that was always taken](bug-slow-links-never-agree.md), and

@@ -40,7 +40,7 @@ Before, each repeated pull brought the same wholes again. The last few lost frag
 | 15% loss | 12 | 48 to 69 | **35 to 36** |
 
 With loss, nearly every hop still needs one round trip for its lost fragments, and one in three needs two. [An erasure code](spare-fragments.md) now spares them.
-The tangles now allow 30 s, or 15 s and three round trips of the slowest chain if that is more. They had allowed 30 s and ten.
+The tangles then allowed 15 s and three round trips of the slowest chain, if that was over 30 s. Nothing proves that need, so they now demand 30 s.
 
 Seven of 800 fresh seeds missed that, [from ten causes](bug-lossy-links-agree-late.md).
 

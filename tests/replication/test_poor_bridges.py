@@ -114,6 +114,15 @@ def test_a_craft_that_took_a_whole_serves_one_that_is_close_behind_with_steps():
     assert taker.entries[stream].steps_from(*wanted) == steps
 
 
+def test_a_long_bridge_that_grows_seven_times_as_long_carries_on():
+    fleet = Tangle("dddd")
+    fleet.busy = [0]
+    for delay_s in (0.15, 1.0):
+        fleet.join(clique(range(3)) | links([(0, 3)], Weather(delay_s, 0)))
+        fleet.clock.run(15)
+        fleet.spreads(10)
+
+
 def test_a_long_bridge_that_grows_longer_is_still_pulled():
     """Pulls that went at its old pace would each be forgotten before their replies came."""
     fleet = Tangle("dddd")

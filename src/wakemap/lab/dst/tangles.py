@@ -2,7 +2,7 @@
 
 Storms demand agreement only once all links are perfect and the sensors quiet. Here the demand is
 the rule of spreading itself: whatever one craft holds at any moment reaches every craft that a
-chain of two-way links joins to it, within 30 s, unless the chain is very long.
+chain of two-way links joins to it, within 30 s.
 
 `python -m wakemap.lab.dst.tangles 7` replays one; `0 999` searches many.
 """
@@ -19,7 +19,6 @@ from random import Random
 
 import click
 import numpy as np
-from scipy.sparse.csgraph import shortest_path
 
 from wakemap.lab.dst import toy
 from wakemap.lab.dst.checker import Violation
@@ -32,18 +31,11 @@ Pair = tuple[int, int]
 Ways = dict[Pair, Weather]
 """By sending and receiving craft."""
 DIRECT, RADIO, GATEWAY = "drg"
-_FINDING_S, _ROUND_TRIPS = 15.0, 3
-"""To find the links of a chain; and on each, since at 15% loss a fetch or two must follow a pull.
-Only a chain whose round trips add up to over 5 s thus gets more than the 30 s."""
 
 
 def both(pairs: Iterable[Pair], rtt_s: float = 0.002, loss: float = 0.0) -> Ways:
     weather = Weather(rtt_s / 2, 0.002 + rtt_s / 50, loss)
     return {way: weather for a, b in pairs for way in ((a, b), (b, a))}
-
-
-def _mean_s(weather: Weather) -> float:
-    return weather.delay_s + weather.jitter_s / 2
 
 
 def clique(crafts: Iterable[int], rtt_s: float = 0.002, loss: float = 0.0) -> Ways:
@@ -60,7 +52,6 @@ class Tangle(Fleet):
         self.busy: Collection[int] = ()
         """The craft whose sensors send."""
         self.period_s = 1.0
-        self._slowest_s = 0.0
         for host, kind in zip(self.hosts, kinds, strict=True):
             host.crash()
             host.settings = replace(host.settings, short_range=kind != DIRECT, direct=kind != RADIO)
@@ -82,13 +73,6 @@ class Tangle(Fleet):
         """These are all the links from now on. On the air, no frame overtakes another."""
         air = {way: replace(weather, jitter_s=0.0) for way, weather in (air or {}).items()}
         self.network.wires, self.network.air = self._links(wires), self._links(air)
-        rtts_s = np.full((len(self.hosts),) * 2, inf)
-        for ways in (wires, air):
-            for (a, b), weather in ways.items():
-                if (b, a) in ways:
-                    rtts_s[a, b] = min(rtts_s[a, b], _mean_s(weather) + _mean_s(ways[b, a]))
-        chains_s = shortest_path(rtts_s)
-        self._slowest_s = chains_s[chains_s < inf].max()
 
     def _links(self, ways: Ways) -> Links:
         return {(self.hosts[a].address, self.hosts[b].address): w for (a, b), w in ways.items()}
@@ -108,14 +92,13 @@ class Tangle(Fleet):
         hosts = (host for host in self.serving if host.me in among or not among)
         return [(host, host.craft) for host in hosts if host.craft]
 
-    def spreads(self, within_s: float | None = None, among: Collection[int] = ()) -> float:
+    def spreads(self, within_s: float = CONVERGE_S, among: Collection[int] = ()) -> float:
         """How long it takes until all have the summaries, cards and roster that any has now."""
         newest: dict[int, tuple[int, int]] = {}
         for _, craft in self._running(among):
             for key, entry in craft.replica.entries.items():
                 newest[key] = max((entry.epoch, entry.mark), newest.get(key, (-1, 0)))
         began = self.clock.now
-        within_s = within_s or max(CONVERGE_S, _FINDING_S + _ROUND_TRIPS * self._slowest_s)
         while lacking := {
             host.me: keys
             for host, craft in self._running(among)
@@ -180,7 +163,7 @@ def _kinds(random: Random) -> str:
     return random.choice([DIRECT * size] * 3 + [RADIO * size, mixed] * 2 + [DIRECT * 30])
 
 
-def weather_one(seed: int, trace: Trace | None = None) -> float:
+def weather_one(seed: int, trace: Trace | None = None, within_s: float = CONVERGE_S) -> float:
     """The longest that anything took to spread. Raises Violation."""
     random, worse = Random(seed), Random(f"{seed} worse")
     kinds = _kinds(random)
@@ -207,9 +190,9 @@ def weather_one(seed: int, trace: Trace | None = None) -> float:
             fleet.renew_roster(random.choice(fleet.hosts))
         fleet.join(wires, air)
         fleet.clock.log("all are joined")
-        took_s += [fleet.spreads(), fleet.spreads()]
+        took_s += [fleet.spreads(within_s), fleet.spreads(within_s)]
     fleet.clock.run(random.choice([0, 70]))  # Whatever was found must also be kept.
-    took_s.append(fleet.spreads())
+    took_s.append(fleet.spreads(within_s))
     return max(took_s)
 
 
@@ -240,8 +223,7 @@ def main(first: int, last: int | None) -> None:
             else:
                 took_s.append(outcome)
     median_s, most_s = np.quantile(took_s or [inf], [0.5, 1], method="lower")
-    late = sum(its > CONVERGE_S for its in took_s)
-    click.echo(f"Spread in {median_s:.0f} s as a rule, {most_s:.0f} at most; {late} over 30 s.")
+    click.echo(f"Spread in {median_s:.0f} s as a rule, {most_s:.0f} at most.")
     click.echo(f"{len(seeds) - len(took_s)} of {len(seeds)} seeds failed.")
     sys.exit(len(took_s) < len(seeds))
 
