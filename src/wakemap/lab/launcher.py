@@ -167,7 +167,8 @@ class LocalFleet:
         if only is None:
             self._wait(self._knows_all, None, patience_s, "hear from all the others")
         stranded = self._air.stranded(only) if self._air and only else set()
-        self._wait(self._can_save, self._processes.keys() - stranded, max(patience_s, 30), "save")
+        save_s = 30 if self._air and only is None else max(patience_s, 30)
+        self._wait(self._can_save, self._processes.keys() - stranded, save_s, "save")
 
     def __exit__(self, *_: object) -> None:
         self._cleanup.close()

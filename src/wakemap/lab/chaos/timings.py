@@ -109,15 +109,15 @@ TIMINGS = (
     Timing("first save after other faults", "recover", _until_saved, None),
     Timing("first answer after other faults", "recover", _until_answered, None),
     Timing("caught up after a heal", "heal", _until_caught_up, 5),
-    Timing("identical after a heal", "reunion", until_identical, 10),
+    Timing("identical after a heal", "reunion", until_identical, 5),
     Timing("longest save beside a death", "death", _longest_save, 0.5),
     Timing("longest save beside a slow craft", "slow", _longest_save, 0.5),
     Timing("longest without a save, when starved", "starved", _longest_without_a_save, 60),
     Timing("identical after starving", "starved", _until_identical_afterwards, 30),
     Timing("last refusal after an overload", "relief", _until_last_refusal, 5),
     Timing("caught up once quiet", "quiet", _until_caught_up, 5),
-    # A stream settles after 6 s of quiet, which changes the digest once more.
-    Timing("identical once quiet", "quiet", until_identical, 10),
+    # This is missed: a stream settles after 6 s of quiet, which changes the digest once more.
+    Timing("identical once quiet", "quiet", until_identical, 5),
 )
 
 
