@@ -10,7 +10,7 @@ from wakemap import model
 from wakemap.batch import Batch
 
 HERE, THERE, DAY_S = 15_000 + 12_000j, 15_000 + 30_000j, 24 * HOUR_S
-MISREAD = 1, 4, 9, 27, 45, 50, 51
+MISREAD = 1, 4, 9, 27, 51
 """The mixes that are still read wrongly. `python tests/mixes.py 0 60` says how."""
 
 

@@ -96,6 +96,12 @@ def test_a_lane_turns_a_corner_only_if_it_does_not_go_straight_on():
     assert first == second == onward != turn
 
 
+@pytest.mark.parametrize(("later_s", "patterns"), [(600, 1), (3 * 3600, 2)])
+def test_a_lane_that_opens_hours_later_is_no_leg_of_one_that_ends_near_it(later_s, patterns):
+    legs = [stretch((0, 0), (4, 0), 64), stretch((4, 0), (6, 3.5), 64)]
+    assert len(set(groups(legs, DAY_S, first_t=[0, later_s]))) == patterns
+
+
 def test_the_wasserstein_distance_parts_two_speeds_on_one_water(monkeypatch):
     both = line() + line(speed=11)
     assert groups(both) == [0] * 4 + [1] * 4

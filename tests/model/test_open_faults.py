@@ -8,18 +8,19 @@ from wakemap.lab.worlds.voyages import random_arc
 from wakemap.model.learn import stamps
 from wakemap.model.publish import body as bodies
 
-pytestmark = pytest.mark.xfail(raises=AssertionError)
+OPEN = pytest.mark.xfail(raises=AssertionError)
 
 MIDDLE, TIME = 15_000 + 22_000j, np.eye(6)[0]
 
 
+@OPEN
 def test_a_piece_keeps_the_stamp_of_every_listed_pattern_that_it_takes_in():
     given = [stamps.at(START_T + k) for k in range(bodies.MAX_TAG_BYTES)]
     assert stamps.split(stamps.inherit(*((stamp, True) for stamp in given))) == given
 
 
 @pytest.mark.long
-@pytest.mark.parametrize("seed", range(1, 4))
+@pytest.mark.parametrize("seed", [pytest.param(1, marks=OPEN), 2, pytest.param(3, marks=OPEN)])
 def test_twelve_crossing_lanes_that_are_replaced_in_turn_are_always_twelve(seed):
     rng, fleet = np.random.default_rng(seed), Fleet()
     arcs = [random_arc(rng, 12_000, 30) for _ in range(36)]
@@ -29,6 +30,7 @@ def test_twelve_crossing_lanes_that_are_replaced_in_turn_are_always_twelve(seed)
         assert len(fleet.fold("craft", *cut(rows)).map().patterns) in (12, 13)
 
 
+@OPEN
 def test_two_sensors_of_one_craft_that_use_the_same_ids_both_count():
     rows = in_order(lane(np.random.default_rng(0), MIDDLE, 6, (0, 1), an_hour=120))
     fleet = Fleet().fold("craft", *cut(rows), *cut(rows + 10_000 * np.eye(6)[2]))

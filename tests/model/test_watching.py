@@ -255,3 +255,14 @@ def test_a_lane_that_empties_is_watched_however_few_vessels_each_craft_had(headw
     rows = np.column_stack(np.broadcast_arrays(t, x, HERE.imag, 6, 0, vessel))
     rows = in_order(rows + np.random.default_rng(0).normal(0, (0, 5, 30, 0.1, 0.1, 0), rows.shape))
     assert vessels(thinly_shared(rows, craft))[1] == pytest.approx(10 * len(t) / np.ptp(t), rel=0.1)
+
+
+@pytest.mark.parametrize("seed", SEEDS[:3])
+def test_a_lane_that_opens_while_craft_take_turns_has_its_recent_vessels(seed):
+    rng, alone, turns = np.random.default_rng(seed), Fleet(), Fleet()
+    lanes = (lane(rng, HERE + k * 5000j, 6, (1.5 * k - 0.2, 2.5), 30, an_hour=60) for k in (0, 1))
+    for batch in minutes_of(in_order(*lanes), 2.5):
+        alone.fold("first", batch)
+        turns.fold(("first", "relief")[int(1 < (batch[0, 0] - START_T) / HOUR_S < 2.1)], batch)
+    true, found = (fleet.map().patterns[-1].vessels for fleet in (alone, turns))
+    assert found == pytest.approx(true, rel=0.05)

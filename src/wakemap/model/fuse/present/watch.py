@@ -131,9 +131,22 @@ class Watch:
             waited_s = (self.after_s[own] - together.since(every[0].now)).clip(0)
             union_s = _seconds(every, samples, lag_s)
             self.water_s[own] = np.maximum(self.water_s[own], union_s + waited_s)
-            share = together.faded(every[0].spans, _RECENT) / together.faded_all(_RECENT)
+            share = _recent_share(every[0], together, census.records["first_t"][own])
             self.recent_share[own] = share * np.exp(-waited_s / _RECENT)
             self._shifts.append((own, every[0], together))
+
+
+def _recent_share(own: Watched, together: Watched, first_t: Ints) -> Floats:
+    """A pulse fades by its own stream's watch. This restates it on the common one, for traffic that
+    has been steady since it was first seen."""
+    edges = np.array(own.spans)[:, :2, None].clip(first_t.clip(max=own.now - settings.THIN_S))
+    shares = [
+        np.diff(np.exp(-each.since(edges) / _RECENT), axis=1).sum(axis=(0, 1))
+        / each.faded_all(_RECENT)
+        for each in (together, own)
+    ]
+    share: Floats = shares[0] / shares[1]
+    return share
 
 
 def _batch_s(heads: NDArray[np.void], own_s: Ints, slower: Floats) -> Floats:
