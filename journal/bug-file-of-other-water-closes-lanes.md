@@ -1,7 +1,14 @@
-# A craft that has moved still watches its old water (open)
+# A craft that had moved still watched its old water
 
 An independent model that tested files and clocks found it. Two files of two waters went to the same craft. The first lane went dormant, and both read half. A body states one watch for all its pieces.
 
-A watch for each piece was considered. A body could state it through `usual`, but not for silence, and the origin cannot tell water that it has left from water that has emptied: both give no rows. Only distance could, and a far row must not count as a move. It was not built.
+**Fix.** The reader takes an outage that no flow goes on across for a possible move. Between two such, the stream has watched only the water within 5 km of its flows. A piece that it has left keeps its
+long run as its present. Water that has another watcher is judged as before, so craft that swap count each lane once.
 
-**Test.** `tests/model/test_open_faults.py`, `test_a_craft_that_has_moved_to_other_water_no_longer_watches_the_first`.
+**Tried.** The stream's box, as the sign of where it is now, failed: thin cells stay awake in the old water for hours. Stating a watch for each piece through `usual` would have made swapped lanes count twice.
+
+**What cannot be told.** A craft that sails off with its sensor on sees its lane's vessels leave its sight, and none come. Those are the rows of a lane that closed, since a batch does not say where its sensor is.
+
+**Left.** Moves of under 5 km, a craft that comes back, and a move that is over eight outages ago.
+
+**Test.** `tests/model/test_watching.py`, `test_a_craft_that_has_moved_to_other_water_no_longer_watches_the_first` and the two after it.

@@ -48,3 +48,9 @@ lane's odd vessels, but those are few beside what the lane has had *meanwhile*. 
 
 The joins that remain are of lanes at one speed: 280 to 340 m apart on one course, at 7 to 11 degrees, or with one beginning 480 m from the other's end. Links and corners
 exist to join just such pieces of one lane, so they were left. The test is still expected to fail.
+
+## Ends that meet
+
+Half of those wrong counts were corners: one lane began near the end of another that had run for hours. Vessels that turn sail both legs from the start, so such ends are no longer linked.
+Only one craft's own dates are compared, since no clock or outage can come between those. On seeds 1 to 8, 37 of 192 changes had listed too few, and now 19 do. Those lanes began together, or share
+water at one speed within 15 degrees. A body does not say which piece a vessel went on to, so it is the same as that of one wide or bent lane.

@@ -92,6 +92,26 @@ harbour      3 |      1  1 | 0.272 0.305 | 0.96 0.96 | 0.97 0.97 | 0.009 0.009 |
 all         87 |     68 67 | 0.147 0.149 | 0.96 0.96 | 0.98 0.98 | 0.001 0.001 |  2.9  2.9
 ```
 
-No kind lost an exact set. The error is 12 to 14% higher for `lanes`, `hub` and `slow`, and 11 to 39% lower for `harbour`, `radar` and `forks`. None was traced.
+No kind lost an exact set. The error is 12 to 14% higher for `lanes`, `hub` and `slow`, and 11 to 39% lower for `harbour`, `radar` and `forks`. The higher ones are traced below.
 
 The New York week's present, as above: an error in vessels of 3.238, for 0.5.0's 3.364; places -3.817 for -3.810; velocities -3.949 for -3.942; an error in speed of 1.802 for 1.796.
+
+## The three kinds that were higher
+
+Each was one world of three, at one instant.
+
+| World | RMSE at 120, 160, 180 and 200 s | 0.5.0 | Why |
+|---|---|---|---|
+| `lanes` 88202 | 0.25, 0.20, 0.20, 0.18 | 0.30, 0.28, 0.28, 0.12 | Two lanes of one course and speed are confused in both. 0.5.0 had a lucky moment |
+| `slow` 88203 | 0.27, 0.24, 0.24, 0.37 | 0.35, 0.48, 0.29, 0.26 | The same, with one field in parts |
+| `hub` 88202 | 0.39, 0.24, 0.24, 0.24 | 0.52, 0.18, 0.17, 0.17 | An origin has one piece for a lane's end and its slower neighbour. 0.5.0 hid that by offering the lane 2 km past its last cell |
+
+Over those and eight more seeds, each at 120, 160 and 200 s, none is higher:
+
+| | `lanes` | `hub` | `slow` |
+|---|---|---|---|
+| 0.5.0 | 0.141 | 0.198 | 0.205 |
+| Now | 0.139 | 0.190 | 0.193 |
+| Now, without holding in a lane's ends | 0.144 | 0.190 | 0.204 |
+
+So a kind's mean over three worlds at one time moves by a tenth by chance. Holding in the ends did do harm [in the first minute](bug-young-lane-is-cut-short.md).

@@ -81,3 +81,14 @@ and not in `narrow`. Sparing corners whose onward piece is a friend of both won 
 Single worlds move both ways. The RMSE of `uneven` seed 3 fell from 0.23 to 0.07, and that of `forks`
 seed 2 rose from 0.1 to 0.7 at two of three times. On `fields12` with 1,000 craft and seed 11, at 19 to
 24 s, half of the maps list 13 to 15 where half listed 10 or 11 before: that is no gain.
+
+## Why four worlds of 48 stay split
+
+No search can mend them: in all four, the wrong grouping scores higher than the true one.
+
+| Seed of `test_grouping.py` | 11 | 32 | 37 | 40 |
+|---|---|---|---|---|
+| Nats by which it does | 4,136 | 838 | 3,894 | 4,085 |
+
+In each, a large group holds over a hundred pieces of each of two fields, whose links are positive because their velocities agree there. Forbidding two pieces of one craft on one water to be one flow would part them, but
+a lane's slices and odd vessels are such pieces too. It was not tried.
