@@ -88,7 +88,7 @@ No search can mend them: in all four, the wrong grouping scores higher than the 
 
 | Seed of `test_grouping.py` | 11 | 32 | 37 | 40 |
 |---|---|---|---|---|
-| Nats by which it does | 4,136 | 838 | 3,894 | 4,085 |
+| Nats by which it does | 2,068 | 419 | 1,947 | 2,043 |
 
 In each, a large group holds over a hundred pieces of each of two fields, whose links are positive because their velocities agree there. Forbidding two pieces of one craft on one water to be one flow would part them, but
 a lane's slices and odd vessels are such pieces too. It was not tried.
