@@ -7,6 +7,6 @@ An independent model that tested backups found it. The fleet had been restored t
 **Fix.** A craft shows no marks while on trial. If anything is set aside, its marks count only as begun, and the fleet's own outrank them. So the ledger that fed the file sends it again, and others are refused.
 Dropping them was rejected: among copies of mixed ages every craft may set something aside, and all files would then count twice.
 
-A kill within some 0.1 s of the trial's end can still leave them as they were.
+A boot that finds that a trial ended before the marks were written takes them for set aside too.
 
 **Test.** `test_a_copy_that_is_set_aside_calls_no_file_saved`.

@@ -186,3 +186,9 @@ def test_the_marks_of_0_5_0_are_taken_over_and_a_damaged_file_is_replaced(tmp_pa
     assert (disk := Disk(tmp_path)).read() == ([], False)
     assert [disk.write([old], False) for _ in range(2)] == [False, True]
     assert disk.read() == ([old], False)
+
+
+def test_a_trial_is_remembered_until_marks_are_written_after_it(tmp_path):
+    assert [Disk(tmp_path).note_trial(on) for on in (False, True, True, False)] == [0, 0, 0, 1]
+    Disk(tmp_path).write([mark(1)], True)
+    assert not Disk(tmp_path).note_trial(False)

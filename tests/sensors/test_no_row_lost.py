@@ -225,15 +225,19 @@ def test_a_radar_counts_once_though_its_two_feeds_have_other_keys_and_a_craft_is
     assert not other.rows()
 
 
-def test_a_feed_skips_only_the_radars_that_another_sends():
+@pytest.mark.parametrize(
+    "key",
+    ["key", pytest.param("new", marks=pytest.mark.xfail(reason="no fleet is met", strict=True))],
+)
+def test_a_feed_skips_only_the_radars_that_another_sends(key):
     async def check():
-        url = "udp://239.192.0.7:10177"
+        url = f"udp://239.192.0.{7 + (key == 'new')}:10177"
         one, other = (
             live.LiveSource(url, FileOptions(radar_at=(-4, 53.8)), [], False) for _ in "ab"
         )
         async with (
             one.receiving(["http://127.0.0.1:1"], "key"),
-            other.receiving(["http://127.0.0.1:2"], "key"),
+            other.receiving(["http://127.0.0.1:2"], key),
         ):
             for source, host in (one, "10.0.0.2"), (other, "10.0.0.3"), (other, "10.0.0.2"):
                 source.datagram_received(target(int(host[-1])), (host, 1))

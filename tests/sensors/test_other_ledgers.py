@@ -11,6 +11,7 @@ from aiohttp import web
 from calls import Caller
 from client.scripted import ScriptedCraft, serving
 from msgspec import msgpack, structs, to_builtins
+from sensors.eight_rows import until
 from sensors.feeding import boat_log, finish, write_table
 from sensors.sentences import T
 
@@ -261,6 +262,19 @@ def test_an_interrupted_run_is_doubted_if_more_than_the_last_call_of_a_craft_is_
         finish(feed(table, craft), code)
 
 
+@pytest.mark.xfail(
+    reason="others say `pending` of any last call of a craft that is off", strict=True
+)
+def test_a_restore_is_noticed_that_took_only_the_last_batch_of_a_craft_that_is_off(feed, tmp_path):
+    table = write_table(tmp_path / "a.csv", 1000)
+    with keeping(marks := [], agreed=False) as craft:
+        finish(feed(table, craft))
+        change_ledger(tmp_path, "UPDATE batches SET craft = 'off', feed = 'its'")
+        craft.feeds["its"], craft.ended["its"] = 4, "pending"
+        del marks[1:], craft.folded[4:]
+        assert feed(table, craft).wait() or len(craft.rows()) == 1000
+
+
 @pytest.mark.parametrize("mark_is_newer", [False, True])
 def test_lost_batches_are_found_whatever_order_they_were_saved_in(feed, tmp_path, mark_is_newer):
     table = write_table(tmp_path / "a.csv", 1000)
@@ -320,8 +334,11 @@ def test_a_copy_that_is_set_aside_calls_no_file_saved(feed, make_fleet, tmp_path
     assert finish(feed(table, fleet.folder))["saved"] == 300
     restart(range(3), copy_to="wednesday", restore_from="monday")
     restart([2], restore_from="wednesday")
-    finish(feed(table, fleet.folder, "--state-dir", tmp_path / "bob"), code=1)
-    assert finish(feed(table, fleet.folder))["saved"] == 300
+    # The copy may bring back the rows of a craft whose roll call nobody had heard end.
+    code = feed(table, fleet.folder, "--state-dir", tmp_path / "bob").wait()
+    assert code or Caller(fleet.running, 2).status()["measurements"] == 300
+    finish(feed(table, fleet.folder))
+    until(lambda: Caller(fleet.running).status()["measurements"] == 300)
 
 
 def test_a_restore_that_only_the_marks_show_refuses_the_file(feed, tmp_path):

@@ -33,6 +33,7 @@ class Files:
     def __init__(self, driver: Driver, folder: Path) -> None:
         self._driver, self._disk = driver, Disk(folder)
         self._exchange = Exchange(driver.craft)
+        self._was_on_trial = self._disk.note_trial(self._is_on_trial())
         self._calls, self._disk_fails = 0, False
         self._changed, self._shown = asyncio.Event(), list[Notice]()
         self._loaded = asyncio.Event()
@@ -103,7 +104,8 @@ class Files:
         marks, exchange.caught_up = await asyncio.to_thread(self._disk.read)
         while self._is_on_trial():
             await asyncio.sleep(0.05)
-        if self._driver.set_aside:  # Perhaps with their rows. The fleet's own marks outrank these.
+        if self._was_on_trial or self._driver.set_aside:
+            # Their rows may be gone. The fleet's own marks outrank these.
             marks, exchange.caught_up = [replace(mark, saved=False) for mark in marks], False
         exchange.add(marks)
         self._loaded.set()

@@ -14,8 +14,16 @@ class Disk:
 
     def __init__(self, folder: Path) -> None:
         self._path, self._before_0_6 = folder / "files.db", folder / "files.msgpack"
+        self._tried = folder / "files.tried"
         self._names: set[int] | None = None
         """Of the marks that are there. None if that is not known."""
+
+    def note_trial(self, is_open: bool) -> bool:
+        """Whether an earlier boot's trial ended before its outcome was written here."""
+        if is_open:
+            with suppress(OSError):
+                self._tried.touch()
+        return self._tried.exists() and not is_open
 
     def read(self) -> tuple[list[Mark], bool]:
         """With whether they are all of a set that had caught up."""
@@ -54,5 +62,6 @@ class Disk:
             new = ((key, msgpack.encode(marks[key])) for key in marks.keys() - there)
             db.executemany("INSERT OR REPLACE INTO marks VALUES (?, ?)", new)
             db.execute(f"PRAGMA user_version = {whole * (len(marks) + 1)}")
-        self._before_0_6.unlink(missing_ok=True)
+        for stale in self._before_0_6, self._tried:
+            stale.unlink(missing_ok=True)
         self._names = set(marks)
