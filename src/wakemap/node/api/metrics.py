@@ -1,5 +1,6 @@
 """Prometheus metrics. None is labelled by peer, so they do not grow with the fleet."""
 
+import asyncio
 import time
 from collections.abc import Iterator
 from functools import partial
@@ -55,6 +56,8 @@ class Metrics(Collector):
         """With an `area`, it describes patterns too."""
         self._driver, self._monitor, self._area = driver, monitor, area
         self._patterns: list[Metric] = []
+        self._next: asyncio.Task[bytes] | None = None
+        """The rendering that has yet to begin. All who have asked by then share it."""
         self._learners = learners
         self._views = views
         self._vessels = vessels
@@ -82,8 +85,13 @@ class Metrics(Collector):
         """Metrics for Prometheus."""
         area = self._area if self._driver.craft.ready else None
         self._patterns = [await self._views.with_map(partial(_traffic, area))] if area else []
-        headers = {"Content-Type": CONTENT_TYPE_LATEST}
-        return web.Response(body=generate_latest(self._registry), headers=headers)
+        self._next = self._next or asyncio.create_task(self._render())
+        body = await asyncio.shield(self._next)
+        return web.Response(body=body, headers={"Content-Type": CONTENT_TYPE_LATEST})
+
+    async def _render(self) -> bytes:
+        self._next = None
+        return generate_latest(self._registry)
 
     def collect(self) -> Iterator[Metric]:
         driver, craft = self._driver, self._driver.craft

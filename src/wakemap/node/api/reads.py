@@ -137,14 +137,17 @@ class Reads:
         self._require_ready()
         self._views.expire()
 
+    def _require_room(self, request: web.Request) -> None:
+        """Also before any costly step, or refusals alone would keep sensors waiting."""
+        if self._answering[request.match_info.route] >= _MAX_ANSWERING:
+            raise Refusal(429, "too many reads are waiting; retry later, or ask another craft")
+
     @asynccontextmanager
     async def _turn(self, request: web.Request, query: inputs.MapQuery) -> AsyncIterator[Maps]:
         """Each call has its own queue, so slow readers of long replies keep no others out."""
         await self._admit(request)
-        call = request.match_info.route
-        if self._answering[call] >= _MAX_ANSWERING:
-            raise Refusal(429, "too many reads are waiting; retry later, or ask another craft")
-        self._answering[call] += 1
+        self._require_room(request)
+        self._answering[call := request.match_info.route] += 1
         try:
             async with self._held.maps(query.hold, _tokens_of(request)) as maps:
                 yield maps
@@ -254,6 +257,7 @@ class Reads:
     async def velocities(self, request: web.Request) -> web.StreamResponse:
         """The traffic at up to 10,000 points."""
         query = inputs.query(request, inputs.MapQuery)
+        self._require_room(request)
         x, y = inputs.points(await read_body(request, inputs.Positions), self._area)
 
         def listed(part: answers.Rounded) -> list[Any]:
@@ -273,6 +277,7 @@ class Reads:
     async def grid(self, request: web.Request) -> web.StreamResponse:
         """The velocity grid: `wakemap export`'s CSV, a parallel at a time."""
         query, (lon, lat) = inputs.query(request, inputs.MapQuery), gis.axes(self._area)
+        self._require_room(request)
         x, y = self._area.to_xy(*np.meshgrid(gis.unwrap(lon, 0), lat))
 
         def csv(row: int, found: answers.Rounded) -> bytes:
