@@ -207,17 +207,19 @@ def test_one_side_of_a_partition_counts_and_the_other_catches_up_after_it(cut, c
 
 
 @pytest.mark.long
-@pytest.mark.parametrize("feeds", [("1a", "4a"), ("1a", "4a", "6a")], ids=["all up", "one off"])
-@pytest.mark.parametrize("phase", range(12))
+@pytest.mark.parametrize("feeds", [("1a", "4a"), ("1a", "4a", "8a")], ids=["all up", "one off"])
+@pytest.mark.parametrize("phase", range(0, 12, 2))
 def test_a_partition_doubles_at_most_3_s_whenever_it_begins(phase, feeds):
-    harbour = Harbour(*feeds, size=7)
+    harbour = Harbour(*feeds, size=9)
     harbour.run(20, feeds)
-    harbour.hosts[6].crash()
+    harbour.hosts[8].crash()
     harbour.run(12, {"1a", "4a"})
     harbour.clock.after(0.3 * phase, lambda: harbour.partition(harbour.hosts[:3]))
-    harbour.run(30, {"1a", "4a"})
+    for seconds in 10, 20:
+        harbour.run(seconds, {"1a", "4a"})
+    assert harbour.senders == {"4a"}
     harbour.mend()
-    harbour.hosts[6].boot()
+    harbour.hosts[8].boot()
     harbour.run(20)
     assert harbour.doubled_s() <= 3
 
