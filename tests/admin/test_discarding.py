@@ -1,5 +1,6 @@
 """A `discard` that is cut short has reached its craft, or has not happened."""
 
+import resource
 import shutil
 import signal
 from base64 import b64decode
@@ -77,6 +78,14 @@ def test_it_says_so_if_its_craft_stops_before_it_confirms(make_fleet, monkeypatc
     assert "Discard these again: craft-001, craft-002" in failed.output
     assert run("keys", fleet.folder).exit_code == 0
     assert [generation_at(fleet, 3, craft) for craft in range(3)] == [1, 0, 0]
+
+
+def test_a_messenger_with_a_full_disk_passes_it_on(make_fleet):
+    fleet = make_fleet(4)
+    fleet.kill(3)
+    resource.prlimit(fleet.pid(0), resource.RLIMIT_FSIZE, (0, resource.RLIM_INFINITY))
+    assert run("discard", fleet.folder, "craft-003", "--late").exit_code == 0
+    assert generation_at(fleet, 2, 3) == 1
 
 
 def test_a_craft_that_is_shut_out_unawares_may_still_keep_for_it(make_fleet):

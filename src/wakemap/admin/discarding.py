@@ -8,8 +8,10 @@ leaves none waiting. See journal/late-discards.md.
 
 import asyncio
 import time
+from base64 import b64decode
 from collections.abc import Callable, Mapping, Set
 
+from wakemap import rivals
 from wakemap.admin.authority import Authority
 from wakemap.admin.calls import Calls, Reply, replies
 from wakemap.admin.publish import decree
@@ -79,7 +81,7 @@ class Discarding:
             try:
                 self._calls.ask([api], **decree(authority))
             except WakemapError as error:
-                if self._unconfirmed({craft}):  # With a full disk, it hears and gives no reply.
+                if not self._is_taken():  # With a full disk, it passes it on and gives no reply.
                     left = [authority.serving()[c] for c in messengers if c >= craft]
                     raise WakemapError(
                         f"{left[0]} may not be discarded, as {error}."
@@ -93,9 +95,15 @@ class Discarding:
 
         It also waits for one whose news has merely not come yet, lest a cut follow at once.
         """
-        lost = self._unconfirmed(self._serving & self._not_silent)
-        confirmed = self._not_silent - lost
-        return lost & self._in_reach | self._may_save_unheard(self._in_reach) - confirmed
+        roster, heard = self._authority.roster(), set[int]()
+
+        def in_doubt(told: Mapping[str, Reply], _: float) -> set[int]:
+            for its in told.values():
+                heard.update(c for c, n in its.discarded if n >= roster.generation(c))
+            return (self._serving & self._not_silent) - heard
+
+        lost = self._await(in_doubt) & self._in_reach
+        return lost | self._may_save_unheard(self._in_reach) - heard
 
     def _may_save_unheard(self, in_reach: Set[int]) -> set[int]:
         authority = self._authority
@@ -107,20 +115,16 @@ class Discarding:
         nearest = sorted(in_touch, key=lambda a: (reached[a] != craft, craft not in in_touch[a]))
         return next((a for a in nearest if craft not in self._may_save_unheard(in_touch[a])), None)
 
-    def _unconfirmed(self, crafts: Set[int]) -> set[int]:
-        roster, left = self._authority.roster(), set(crafts)
+    def _is_taken(self) -> bool:
+        signed = self._authority.signed_roster()
+        return any(signed in rivals.parts(b64decode(its.roster)) for its in self._ask().values())
 
-        def in_doubt(told: Mapping[str, Reply], _: float) -> set[int]:
-            for its in told.values():
-                left.difference_update(c for c, n in its.discarded if n >= roster.generation(c))
-            return left
-
-        return self._await(in_doubt)
+    def _ask(self) -> dict[str, Reply]:
+        return replies(asyncio.run(self._calls.attempts(list(self._authority.reached))))
 
     def _await(self, in_doubt: Callable[[Mapping[str, Reply], float], set[int]]) -> set[int]:
         until, left = time.monotonic() + PATIENCE_S, in_doubt({}, 0.0)
         while left and (asked_at := time.monotonic()) < until:
-            told = replies(asyncio.run(self._calls.attempts(list(self._authority.reached))))
-            if left := in_doubt(told, asked_at):
+            if left := in_doubt(self._ask(), asked_at):
                 time.sleep(_LOOK_EVERY_S)
         return left
