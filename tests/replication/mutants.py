@@ -759,6 +759,12 @@ MUTANTS = {
         "False",
         eras.test_retired_keepers_make_up_for_a_lost_disk_although_the_other_folders_were_moved,
     ),
+    "a stream whose fine body is in no copy is claimed": Mutant(
+        Origin._claim_coarse,
+        "if is_coarse",
+        "if False",
+        eras.test_an_idle_stream_whose_fine_body_is_in_no_copy_is_settled,
+    ),
     "no round is finished before a skipped craft is shut out": Mutant(
         Roll.finishable,
         "self.unasked",

@@ -76,6 +76,16 @@ def test_a_stream_whose_heir_is_in_no_copy_is_absorbed_once():
     assert len(s.origin.craft.replica.summaries) == 1
 
 
+def test_an_idle_stream_whose_fine_body_is_in_no_copy_is_settled():
+    s = Script(6, checker=RestoredChecker)
+    monday, other = Loss.copies(s), s.others[0]
+    assert s.put(s.feed, 2) == "saved"
+    Loss.lose_all(s, monday | {other: Loss.copies(s)[other]})
+    s.wait(30)
+    (summary,) = other.craft.replica.summaries.values()
+    assert (summary.n, summary.settled) == (2, True)
+
+
 def restored_but_for_a_retired_keeper(in_a_later_stream):
     """It has a batch that no copy has."""
     s = Script(7, checker=RestoredChecker)

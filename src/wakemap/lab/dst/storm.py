@@ -87,10 +87,13 @@ class Storm:
             self._heal()
         if self._random.random() < 0.25:
             self._finish_streams()
-            if sunk := sorted(self.fleet.roster.handing_over):
-                for craft in sunk:
-                    self.fleet.retire(craft, self.fleet.serving[0], stolen=True)
+            if self.fleet.roster.handing_over:
+                self._shut_out()
                 self._finish_streams()
+
+    def _shut_out(self) -> None:
+        for craft in sorted(self.fleet.roster.handing_over):
+            self.fleet.retire(craft, self.fleet.serving[0], stolen=True)
 
     def _finish_streams(self) -> None:
         """While batches flow in a healthy fleet, each craft comes down to one stream."""
@@ -122,7 +125,8 @@ class Storm:
         """Until they are shut out, if its roll call has skipped them, or it has skipped rounds."""
         awaited, finished = self.fleet.roster.handing_over, self.fleet.checker.absorbed[host.me]
         skipped = last_round - finished.before > _SKIPPED_ROUNDS
-        return bool(awaited if skipped else awaited & host.disk.state.unasked)
+        unasked = host.disk.doubted_at > -inf and awaited & host.disk.state.unasked
+        return bool(awaited if skipped else unasked)
 
     def _after(self, delay_s: float, event: Callable[[], object]) -> None:
         """Healing cancels it."""
@@ -402,10 +406,11 @@ class Storm:
 class Moves(Storm):
     moves_folders = True
 
-    def _retire(self, host: Host) -> None:
-        """One at most. With two retired keepers, a moved origin's stream is barred."""
-        if not self.fleet.roster.retired:
-            super()._retire(host)
+    def _heal(self) -> None:
+        """A moved origin's stream is barred by two retired keepers, until they are shut out."""
+        if len(self.fleet.roster.handing_over) > 1:
+            self._shut_out()
+        super()._heal()
 
 
 def attempt(seed: int, kind: type[Storm] = Storm) -> tuple[str | None, Counter[str]]:

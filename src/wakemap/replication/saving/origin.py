@@ -265,7 +265,17 @@ class Origin(Part):
             self._claim_others(in_use.saved.key)
         elif in_use and in_use.saved and review and self._usable(in_use):
             self._leave_round(in_use.saved)
+        if review and self._started and not self._members.retired:
+            self._claim_coarse()
         self._serve()
+
+    def _claim_coarse(self) -> None:
+        """No copy may have had the fine body of one from before the era. A claim settles it."""
+        for stream, own in list(self._ledger.own.items()):
+            entry = self._replica.entries.get(stream)
+            is_coarse = entry and own.exact is None and entry.register.exact is None
+            if is_coarse and round_of(stream) < self._ledger.state.era:
+                self._claims.begin(stream)
 
     def _claim_others(self, in_use: int) -> None:
         """But for one that another copy of this craft still writes."""
