@@ -117,6 +117,16 @@ def test_a_retired_keeper_brings_nothing_of_the_history_that_was_left(in_a_later
     s.end(batches=1)
 
 
+def test_nor_after_that_streams_craft_has_been_retired_too():
+    s, feed, retired = restored_but_for_a_retired_keeper(False)
+    assert s.decide(feed, 2) == "absent"
+    s.retire(s.origin.me, told=s.others[0], stolen=True)
+    s.destroy(s.origin)
+    s.boot(retired)
+    s.wait(20)
+    s.end(batches=1)
+
+
 @pytest.mark.parametrize("in_a_later_stream", [False, True])
 def test_a_batch_that_a_retired_keeper_brings_beyond_a_cut_was_not_absent(
     in_a_later_stream,
@@ -155,6 +165,57 @@ def test_retired_keepers_make_up_for_a_lost_disk_although_the_other_folders_were
     s.end(batches=2 + 25)
 
 
+@pytest.mark.parametrize("batches", [0, 25])
+def test_so_they_do_for_a_stream_that_only_they_know(batches):
+    s = Script(8, checker=ReadsAwaitNoRetiredCraft)
+    feed = feed_on_an_island(s, s.feed)
+    assert s.put(feed, 1) == "saved"
+    s.wait(1)
+    s.wipe(s.origin)
+    late = [s.hosts[keeper] for keeper in feed.term.keepers]
+    for host in late:
+        host.crash()
+        s.retire(host.me, told=s.keepers[0])
+    s.mend()
+    s.wait(3)
+    move(s, s.serving[1:])
+    for host in s.serving:
+        s.boot(host)
+    s.wait(15)
+    Loss.go_on(s, batches)
+    assert s.origin.disk.state.era
+    assert batches or s.put(feed, 1) == "pending"
+    for host in late:
+        s.boot(host)
+    s.wait(15)
+    s.end(batches=2 + batches)
+    assert s.decide(feed, 1) == "saved"
+
+
+@pytest.mark.parametrize("missing", [1, 2])
+def test_retired_keepers_bring_nothing_of_an_era_that_began_after_the_copies(missing):
+    s = Script(7, checker=RestoredChecker)
+    copies = Loss.copies(s)
+    move_and_boot(s, s.hosts)
+    Loss.go_on(s, 25)
+    Loss.copies(s)
+    (summary,) = s.origin.craft.replica.summaries.values()
+    late = [s.hosts[keeper] for keeper in summary.keepers[:missing]]
+    for host in late:
+        host.crash()
+        del copies[host]
+    Loss.lose_all(s, copies)
+    for host in late:
+        s.retire(host.me, told=s.origin)
+    s.settle()
+    s.sensors[s.origin.me]._idle.clear()
+    Loss.go_on(s, 25)
+    for host in late:
+        s.boot(host)
+    assert s.clock.run_until(lambda: all(heirs_of(s, host) >= HEIRS for host in late), 20)
+    s.end(batches=1 + 25)
+
+
 @pytest.mark.xfail(reason="where folders were only moved, they must count", strict=True)
 def test_a_retired_craft_brings_none_of_its_own_batches_that_a_refeed_may_have_replaced():
     s = Script(6, checker=RestoredChecker)
@@ -189,13 +250,16 @@ def test_a_craft_that_was_added_after_the_copies_and_only_off_brings_no_absent_b
     assert s.decide(s.feed, 2) == said
 
 
-@pytest.mark.xfail(reason="an era finishes more rounds than a lost disk skips", strict=True)
-def test_craft_that_were_retired_unawares_before_an_era_get_no_new_batch_erased():
+SHUT_OUT = pytest.mark.xfail(reason="an era finishes more rounds than are skipped", strict=True)
+
+
+@pytest.mark.parametrize("stolen", [False, pytest.param(True, marks=SHUT_OUT)])
+def test_craft_that_were_retired_unawares_before_an_era_get_no_new_batch_erased(stolen):
     s = Script(9, checker=RestoredChecker)
     unaware = s.others[3:]
     for host in unaware:
         host.crash()
-        s.retire(host.me, told=s.origin)
+        s.retire(host.me, told=s.origin, stolen=stolen)
     s.wait(5)
     move_and_boot(s, s.serving)
     Loss.go_on(s, 25)

@@ -333,8 +333,13 @@ def test_keepers_that_return_late_make_up_for_the_origins_lost_disk(then):
         s.end(batches=13)
 
 
+class RoundsMayBeFinishedEarly(ReadsAwaitNoRetiredCraft):
+    def _on_absorbed(self, heir):
+        """A craft that boots from an image cannot know of the stream before it is handed over."""
+
+
 def forgotten_on_retired_keepers(image=False):
-    s = Script(9, checker=ReadsAwaitNoRetiredCraft)
+    s = Script(9, checker=RoundsMayBeFinishedEarly if image else ReadsAwaitNoRetiredCraft)
     late, disk = s.others[:2], s.backup(s.origin) if image else Disk()
     for island in late, s.others[2:4], s.keepers[:2]:
         s.partition([s.origin, *island])
@@ -354,7 +359,7 @@ def forgotten_on_retired_keepers(image=False):
     return s, late
 
 
-IMAGE = pytest.mark.xfail(reason="its craft cannot tell that it has forgotten one", strict=True)
+IMAGE = pytest.mark.xfail(reason="its craft cannot tell", raises=AssertionError, strict=True)
 
 
 @pytest.mark.parametrize("image", [False, pytest.param(True, marks=IMAGE)])
@@ -425,6 +430,22 @@ def test_an_origin_that_lost_its_disk_publishes_the_tail_of_its_one_keeper_that_
     s.boot(s.origin)
     assert s.ready(s.origin, 20)
     s.end(batches=2)
+
+
+def test_a_tail_that_only_a_barred_claim_has_published_is_not_called_saved():
+    s = Script(8)
+    s.lose([(wire.Append, wire.Keep)])
+    assert s.put(s.feed, 2) == "pending"
+    s.restore_files(s.origin, s.backup(s.origin))
+    for host in (sunk := s.keepers[:2]):
+        s.destroy(host)
+    retire(s, sunk)
+    s.boot(s.origin)
+    assert {s.put(s.feed, 2) for _ in range(10)} == {"pending"}
+    assert s.counted(s.others[0]) == 2
+    s.mend()
+    retire(s, sunk, stolen=True)
+    assert s.decide(s.feed, 2) == "saved"
 
 
 def test_a_keeper_saves_the_term_that_it_has_won_without_a_wait():

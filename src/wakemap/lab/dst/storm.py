@@ -31,7 +31,7 @@ _FRESH_SAVE_S = 5.0
 _ANSWER_S = 2.5
 _FINISH_S = 60
 _STREAMS_PER_ROUND = 10
-_SKIPPED_ROUNDS = 1000
+_SKIPPED_ROUNDS = 1024
 _BASE_BYTES = 400_000
 _BYTES_PER_REGISTER = 30_000
 _FLEETS: list[tuple[int, InRange | None]] = [
@@ -124,7 +124,7 @@ class Storm:
     def _awaits_retired(self, host: Host, last_round: int) -> bool:
         """Until they are shut out, if its roll call has skipped them, or it has skipped rounds."""
         awaited, finished = self.fleet.roster.handing_over, self.fleet.checker.absorbed[host.me]
-        skipped = last_round - finished.before > _SKIPPED_ROUNDS
+        skipped = last_round // _SKIPPED_ROUNDS > finished.before // _SKIPPED_ROUNDS
         unasked = host.disk.doubted_at > -inf and awaited & host.disk.state.unasked
         return bool(awaited if skipped else unasked)
 

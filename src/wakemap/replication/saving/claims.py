@@ -40,6 +40,7 @@ from wakemap.replication.state.registers import (
     Resignation,
     Summary,
     Term,
+    Version,
     Vote,
     epoch_after,
 )
@@ -98,7 +99,9 @@ class Claims(Part):
         self._claims: dict[int, _Claim] = {}
         self._written: dict[int, int] = {}
         """By stream, the epoch of the last term that this process opened."""
-        shared.ledger.by_stream += self._claims, self._written
+        self.unsaved: dict[int, Version] = {}
+        """By stream, the tail that a barred claim has published. It may be on too few disks."""
+        shared.ledger.by_stream += self._claims, self._written, self.unsaved
 
     def on_opened(self, stream: int, epoch: int) -> None:
         self._written[stream] = epoch
@@ -300,6 +303,8 @@ class Claims(Part):
         if claim.best and claim.bid and not (unresigned or unvoted) and self._is_newest(claim):
             if self.is_barred(claim.stream):
                 claim.on_card = {}
+                if claim.best.version > self._replica.version(claim.stream):
+                    self.unsaved[claim.stream] = claim.best.version
                 self._replica.offer(claim.best)
                 return
             del self._claims[claim.stream]

@@ -7,8 +7,8 @@
 3. It takes a tail only from a quorum of its keepers, as any save does.
 4. If a keeper's disk is an image, a term may have been opened for a retired craft that went on
    saving out of reach. Such a term never takes a batch, so the longer history goes on in it.
-5. It takes nothing from before its craft's era (see `roll`), since the fleet may have left that
-   history. A stream that is barred (see `claims`) has not gone on, and is taken.
+5. If a stream's craft has begun an era (see `roll`) without the retired one, the fleet may have
+   left that history. It then takes only a stream that retired craft alone may have saved.
 """
 
 from collections.abc import Mapping
@@ -23,7 +23,7 @@ from wakemap.replication.recent import remember
 from wakemap.replication.saving.placement import could_go_on
 from wakemap.replication.saving.saves import QUORUM
 from wakemap.replication.state.registers import ROSTER_KEY, HandedOver, Summary, Whole
-from wakemap.replication.state.streams import owner, round_of
+from wakemap.replication.state.streams import owner
 
 _RECORD = "estate/"
 _REVIEW_EVERY_S = 2.0  # It reads every summary. Meanwhile their holders have them.
@@ -97,9 +97,9 @@ class Estate(Part):
             self._finished.add(craft)
             self.review()
             return
-        if self._is_abandoned(whole.key):
-            return
         summary = self._codec.read_summary(whole)
+        if self._is_left_out(craft, summary.key) and not self._may_be_theirs_alone(summary):
+            return
         summary = summary if summary.exact is None else summary.settle()
         if is_tail and summary.version != self._replica.version(summary.key):
             holders = self._holders.get(summary, set()) | {craft}
@@ -109,13 +109,16 @@ class Estate(Part):
         self._merge(summary)
         self.review()
 
-    def _is_abandoned(self, stream: int) -> bool:
-        life, retired = self._ledger.memory.lives.get(owner(stream)), self._members.roster.retired
-        if owner(stream) in retired or life is None or round_of(stream) >= life.era:
-            return False
-        held = self._replica.summaries.get(stream)
-        terms = (held.term, *self._ledger.bids.get(stream, ())) if held else ()
-        return not any(could_go_on(term, retired) for term in terms)
+    def _is_left_out(self, craft: int, stream: int) -> bool:
+        life = self._ledger.memory.lives.get(owner(stream))
+        return life is not None and craft in life.left_out
+
+    def _may_be_theirs_alone(self, summary: Summary) -> bool:
+        """Not if it has finished more rounds than the fleet knows, which takes every craft."""
+        held = self._replica.summaries.get(stream := summary.key)
+        terms = (held.term, *self._ledger.bids.get(stream, ())) if held else (summary.term,)
+        fits = held or summary.absorbed.before <= self._replica.absorbed[owner(stream)].before
+        return bool(fits) and any(could_go_on(t, self._members.roster.retired) for t in terms)
 
     def on_bequest(self, craft: int, bequest: wire.Bequest) -> wire.Receipt | None:
         part, roster = bequest.part, self._members.roster
@@ -145,9 +148,7 @@ class Estate(Part):
         )
         if part.key == ROSTER_KEY:
             return craft not in retired
-        if self._is_abandoned(part.key):
-            return False
-        if bequest.is_tail:  # It may never have been saved, so it holds up no hand-over.
+        if bequest.is_tail or self._is_left_out(craft, part.key):  # It may never be taken.
             return newer and len(self._coming.get((craft, bequest.checksum), b"")) < bequest.size
         return newer or (held is not None and owner(part.key) in retired and part.n > held.n)
 

@@ -9,6 +9,7 @@
    Its next batch turns the list into one number: those rounds are *finished*.
    A retired craft shows no card. Until it is shut out, the `roll` limits what is finished.
 5. Streams from before an era (see `roll`) are finished at once, by an heir that holds them all.
+   That waits only if two retired craft may hand over, which could have kept one by themselves.
 
 Nothing waits for 3 and 4, and a craft that is off only lets the list grow.
 `tests/replication/models/rounds.pml` checks these rules.
@@ -23,6 +24,7 @@ from msgspec.structs import replace
 from wakemap.replication.part import Part, Shared
 from wakemap.replication.recent import remember
 from wakemap.replication.saving.roll import Roll
+from wakemap.replication.saving.saves import QUORUM
 from wakemap.replication.state.registers import Fence, Summary
 from wakemap.replication.state.streams import owner, round_of
 
@@ -56,7 +58,8 @@ class Finishing(Part):
         if era:
             heir, fines = self._absorbing(summary, streams)
             rest = (own[stream] for stream in own.keys() - fines.keys() - {summary.key})
-            if not (state.in_doubt or any(other.first_round < era for other in rest)):
+            may_be_more = state.in_doubt or len(self._roll.unasked) >= QUORUM
+            if not (may_be_more or any(other.first_round < era for other in rest)):
                 return replace(heir, absorbed=heir.absorbed.finished(era)), fines
             # One that is barred may never be closed.
             return self._absorbing(summary, [s for s in streams if round_of(s) >= era])

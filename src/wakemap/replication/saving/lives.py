@@ -107,19 +107,20 @@ class Lineage(Part):
             lives[craft] = _heard(replace(later, calls=own.calls), *self.of(craft).calls)
         self._put(replace(self._memory, sure=True, lives=lives))
 
-    def end(self, call: int, after: int, era: int) -> None:
+    def end(self, call: int, after: int, left_out: frozenset[int]) -> None:
         """All have answered this craft's roll call, and knew of so many of its lives."""
         own = self.of(me := self._members.me)
         unknown = [0] * min(after - own.count, _MOST_LIVES)
         earlier = (*own.earlier, own.ended, *unknown)[-_MOST_LIVES:] if own.count else ()
-        life = _heard(Life(max(after, own.count) + 1, call, own.calls, era, earlier), call)
+        left_out = (left_out | own.left_out) & self._members.roster.handing_over
+        life = _heard(Life(max(after, own.count) + 1, call, own.calls, left_out, earlier), call)
         self._put(Memory(True, True, self._memory.lives | {me: life}))
 
     def on_card(self, card: Card) -> None:
         life, notes = self.of(card.key), card.presence.notes
         for shown in (note for note in notes if isinstance(note, Life)):
             if self.is_sure and not life.follows(shown):
-                disputed = Life(max(life.count, shown.count), 0, life.calls, shown.era)
+                disputed = Life(max(life.count, shown.count), 0, life.calls, shown.left_out)
                 life = _heard(disputed, shown.ended)
             elif shown.count > life.count:
                 life = _heard(replace(shown, calls=life.calls), shown.ended)

@@ -201,7 +201,7 @@ class Origin(Part):
     def _verdict(self, feed: FeedId, number: int) -> Outcome | None:
         published, history = self._published(feed.stream), self._ledger.history
         absorbed = published is not None and published.key != feed.stream
-        if published is None and self._went_with_its_era(feed.stream):
+        if published is None and self._went_with_its_era(feed.stream) and not self._is_barred(feed):
             return ABSENT
         if self._claims.finds_nothing(feed.stream) and not self._ledger.state.in_doubt:
             # Its craft has called the roll since, and a copy that has it would be set aside.
@@ -212,6 +212,9 @@ class Origin(Part):
         counted = listed or history.feed(feed.stream, feed.epoch, feed.serial)
         if counted is None:
             return UNKNOWN
+        is_last = (number, counted.n) == (counted.batches, published.n) and not absorbed
+        if is_last and self._claims.unsaved.get(feed.stream) == published.version:
+            return self._if_barred(feed)
         if number <= counted.batches:
             place = history.place(feed.stream, counted, number, published)
             if owner(feed.stream) == self._me:

@@ -140,7 +140,9 @@ class Roll(Part):
             unasked=self.unasked,
         )
         if self._call is not None and self._call != state.concluded:
-            self._lineage.end(self._call, max([0, *(answer.lives for answer in answers)]), era)
+            is_new = all(answer.absorbed.before < era for answer in answers)
+            lives = max([0, *(answer.lives for answer in answers)])
+            self._lineage.end(self._call, lives, self.unasked if is_new else frozenset())
         if after != state:
             self._ledger.put_state(after)
 

@@ -328,8 +328,8 @@ class Life(_Note, frozen=True, tag=22):
     """The nonce of the last of those. 0 if that is disputed."""
     calls: Annotated[tuple[Serial, ...], Meta(max_length=16)] = ()
     """The last few that it is known to have begun. A card has none."""
-    era: Count = 0
-    """The craft's, as this life began. See `roll`."""
+    left_out: frozenset[CraftId] = frozenset()
+    """The retired craft without which it has begun an era, and that may yet hand over."""
     earlier: Annotated[tuple[Serial, ...], Meta(max_length=16)] = ()
     """`ended` of the last few lives before it, or 0 where its craft did not know."""
 
