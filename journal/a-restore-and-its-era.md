@@ -17,8 +17,7 @@ A copy that is written over the files in place keeps both. So each boot replaces
 is named after each commit that saves a batch. `rsync --inplace --delete` removes those, as an independent model showed, but sets back the time of the last that it leaves. Empty files fit a full disk. A folder of an earlier release has no stamp, but
 files that were written before they were born are a copy.
 
-Unnoticed: an image; an earlier release's folder, copied without its times; and a copy from the last 5 s before a power cut, of which only
-the non-empty files are written in place, without their times. A move to another file system costs a needless roll call.
+Unnoticed: an image; an earlier release's folder, copied without its times; and a copy from the last 5 s before a power cut, written in place by `cp -a`, or without the empty files. A move to another file system costs a needless roll call.
 
 ## What a craft in doubt may do
 

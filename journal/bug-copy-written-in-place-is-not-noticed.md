@@ -23,4 +23,7 @@ The folder is synced at the first save of each lap, since a copy from an earlier
 
 **Cost.** `tar --atime-preserve` between a craft's last commit and its start after a power cut makes a needless roll call.
 
+**Left.** An independent model dropped unsynced writes on a loop device, and showed that `cp -a` still goes unnoticed. It leaves the same times as `chown -R`, which some containers run at each start.
+Taking that for a copy would stop a fleet's saves after each power cut, until all are up.
+
 **Test.** `test_a_copy_is_noticed_although_a_power_cut_took_the_last_names`. It imitates the cut; no machine was switched off.

@@ -65,7 +65,7 @@ no finite name is sure to. The key has 24 bits left for that, so it is one such 
 
 **A copy that is written over the same files** leaves no trace only if it is an image of the folder. An empty file is now made before each `saved`, where it was
 every 10 s. It is not synced: a commit of the file system's journal for each batch would add about 1.7 GB a day, by estimate. So a power cut may take the last 5 s of those files.
-The journal's times [then tell](bug-copy-written-in-place-is-not-noticed.md#after-a-power-cut), unless only the non-empty files are written back, without their times. That rest is a choice, not a proof.
+The journal's times [then tell](bug-copy-written-in-place-is-not-noticed.md#after-a-power-cut), unless all files are touched and keep their times, as by `cp -a`, or only the non-empty ones are written, without theirs. That rest is a choice, not a proof.
 
 `tests/replication/test_waits.py` pins each wait's condition, and its end.
 

@@ -72,6 +72,7 @@ def old_disk(sign):
 left_history = restores.test_nor_does_an_image_once_an_era_has_begun
 other_restore = partial(restores.test_a_copy_from_after_another_restore_is_set_aside, "last", True)
 forgotten_call = restores.test_folders_that_forgot_their_witnesses_last_roll_call_are_not_set_aside
+replaced_craft = eras.test_craft_that_replace_retired_ones_beside_a_lost_disk_drop_no_history
 lone_holder = partial(
     waits.test_a_saved_batch_is_counted_while_only_one_of_its_holders_runs, None, 2
 )
@@ -782,6 +783,12 @@ MUTANTS = {
         "if is_last and",
         "if False and",
         hand_over.test_a_tail_that_only_a_barred_claim_has_published_is_not_called_saved,
+    ),
+    "an era that goes on from nothing leaves nobody out": Mutant(
+        Roll._conclude, "is_new and goes_on", "is_new", partial(replaced_craft, 1)
+    ),
+    "and awaits the retired": Mutant(
+        Finishing.absorb, " or self._roll.heeded", "", partial(replaced_craft, 2)
     ),
     "no round is finished before a skipped craft is shut out": Mutant(
         Roll.finishable,

@@ -5,9 +5,16 @@ from replication.script import Script
 from replication.test_hand_over import ReadsAwaitNoRetiredCraft, heirs_of
 from replication.test_restores import Loss, move
 
+from wakemap.lab.dst.checker import Checker
 from wakemap.lab.dst.restores import RestoredChecker
 from wakemap.replication import HEIRS
 from wakemap.replication.state.streams import round_of
+
+
+class ReadsAwaitNobody(Checker):
+    def _unsolvable(self, host, saved):
+        """Only a retired craft has the batch."""
+        return bool(self.retired)
 
 
 def move_and_boot(s, hosts):
@@ -190,6 +197,32 @@ def test_so_they_do_for_a_stream_that_only_they_know(batches):
     s.wait(15)
     s.end(batches=2 + batches)
     assert s.decide(feed, 1) == "saved"
+
+
+@pytest.mark.parametrize("lost", [1, 2])
+def test_craft_that_replace_retired_ones_beside_a_lost_disk_drop_no_history(lost):
+    s = Script(3, checker=ReadsAwaitNobody)
+    s.origin.step(lambda craft: craft._origin._make_stream(s.feed.term.keepers, False))
+    Loss.go_on(s, 25)
+    assert s.origin.craft.replica.absorbed[s.origin.me].before
+    Loss.copies(s)
+    wiped, late = s.hosts[:lost], s.hosts[lost:]
+    for host in late:
+        host.crash()
+    for host in wiped:
+        s.wipe(host)
+    added = [s.add() for _ in range(2)]
+    for host in late:
+        s.retire(host.me, told=added[0])
+    for host in wiped:
+        s.boot(host)
+    assert s.ready(s.origin, 20)
+    s.sensors[s.origin.me]._idle.clear()
+    Loss.go_on(s, 25)
+    for host in late:
+        s.boot(host)
+    s.wait(20)
+    s.end(batches=1 + 2 * 25)
 
 
 @pytest.mark.parametrize("missing", [1, 2])

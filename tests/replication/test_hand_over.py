@@ -441,6 +441,7 @@ def test_a_tail_that_only_a_barred_claim_has_published_is_not_called_saved():
         s.destroy(host)
     retire(s, sunk)
     s.boot(s.origin)
+    assert s.ready(s.origin, 15)
     assert {s.put(s.feed, 2) for _ in range(10)} == {"pending"}
     assert s.counted(s.others[0]) == 2
     s.mend()

@@ -7,8 +7,8 @@
 3. Before a batch is called saved, another empty file is named after the commit that has it.
    That shows a copy of the same boot, if writing it over the folder removed no file.
 4. If it did, it has written to the boot's file too, or set back the time of the last such file.
-5. A power cut may take the last few of those files. A copy that lacks their commits has then
-   written to the boot's file, or set back the time of the journal that took them.
+5. A power cut may take the last few of those files. A copy that lacks their commits shows if it
+   writes to the boot's file, or sets back the journal's time alone. `cp -a` looks like `chown -R`.
 
 An image of the whole device keeps all this. Whoever restores one adds the file `restored`.
 """

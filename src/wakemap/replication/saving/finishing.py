@@ -9,7 +9,7 @@
    Its next batch turns the list into one number: those rounds are *finished*.
    A retired craft shows no card. Until it is shut out, the `roll` limits what is finished.
 5. Streams from before an era (see `roll`) are finished at once, by an heir that holds them all.
-   That waits only if two retired craft may hand over, which could have kept one by themselves.
+   That waits for retired craft only if they may be all who have some such stream.
 
 Nothing waits for 3 and 4, and a craft that is off only lets the list grow.
 `tests/replication/models/rounds.pml` checks these rules.
@@ -58,7 +58,7 @@ class Finishing(Part):
         if era:
             heir, fines = self._absorbing(summary, streams)
             rest = (own[stream] for stream in own.keys() - fines.keys() - {summary.key})
-            may_be_more = state.in_doubt or len(self._roll.unasked) >= QUORUM
+            may_be_more = state.in_doubt or self._roll.heeded or len(self._roll.unasked) >= QUORUM
             if not (may_be_more or any(other.first_round < era for other in rest)):
                 return replace(heir, absorbed=heir.absorbed.finished(era)), fines
             # One that is barred may never be closed.

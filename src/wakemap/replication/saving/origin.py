@@ -193,10 +193,11 @@ class Origin(Part):
         return None if said is ABSENT and self._may_be_overtaken(feed.stream) else said
 
     def _may_be_overtaken(self, stream: int) -> bool:
-        """An heir that has yet to hear of the era may take what the copies lacked."""
+        """By a hand-over, if only to an heir that has yet to hear of the era."""
         finished = self._ledger.absorbed[owner(stream)].before
         is_old = finished <= round_of(stream) < self._ledger.state.era
-        return is_old and bool(self._roll.unasked) and self._roll.is_still_answered()
+        roll = self._roll
+        return is_old and bool(roll.heeded or (roll.unasked and roll.is_still_answered()))
 
     def _verdict(self, feed: FeedId, number: int) -> Outcome | None:
         published, history = self._published(feed.stream), self._ledger.history

@@ -141,8 +141,9 @@ class Roll(Part):
         )
         if self._call is not None and self._call != state.concluded:
             is_new = all(answer.absorbed.before < era for answer in answers)
-            lives = max([0, *(answer.lives for answer in answers)])
-            self._lineage.end(self._call, lives, self.unasked if is_new else frozenset())
+            goes_on = self._ledger.own or any(a.published or a.holdings for a in answers)
+            left_out = self.unasked if is_new and goes_on else frozenset()
+            self._lineage.end(self._call, max([0, *(a.lives for a in answers)]), left_out)
         if after != state:
             self._ledger.put_state(after)
 
@@ -166,6 +167,11 @@ class Roll(Part):
         """The retired craft that may yet hand over what this craft's disk has lost."""
         state, awaited = self._ledger.state, self._members.roster.handing_over
         return awaited if state.in_doubt else awaited & state.unasked
+
+    @property
+    def heeded(self) -> frozenset[int]:
+        """Those of them whose hand-over follows even an era, as no disk had any of its history."""
+        return self.unasked - self._lineage.of(self._members.me).left_out
 
     def is_still_answered(self) -> bool:
         """Whether a card shows that its craft has yet to hear how the last roll call ended."""
