@@ -40,6 +40,20 @@ def test_a_relief_counts_the_lane_once_whichever_craft_had_a_far_row(seed):
 
 
 @pytest.mark.parametrize("seed", SEEDS)
+def test_a_relief_counts_the_lane_once_whatever_far_rows_both_craft_had(seed):
+    rng, alone, relieved = np.random.default_rng(seed), Fleet(), Fleet()
+    for number, batch in enumerate(minutes(rng, HERE, 2)):
+        stream = "first" if number < 30 else "second"
+        alone.fold("first", batch)
+        relieved.fold(stream, batch)
+        if number in (10, 40):
+            at = THERE + complex(*rng.uniform(-1, 1, 2)) * rng.choice([300, 7000])
+            row = [batch[-1, 0], at.real, at.imag, rng.choice([0, 6]), 0, 7]
+            relieved.fold(stream, np.array([row]))
+    assert vessels(relieved) == pytest.approx(vessels(alone), rel=0.15)
+
+
+@pytest.mark.parametrize("seed", SEEDS)
 def test_a_far_row_does_not_watch_the_lane_of_a_sensor_that_failed(seed):
     rng, fleet = np.random.default_rng(seed), Fleet()
     fleet.fold("failed", *minutes(rng, HERE, 1))
@@ -206,6 +220,43 @@ def test_a_craft_that_has_moved_to_other_water_no_longer_watches_the_first(days)
     for t in START_T + days * 24 * HOUR_S + np.arange(1.5 * HOUR_S, 3 * HOUR_S, 120):
         moved.fold("first", np.array([[t, THERE.real, THERE.imag, 0, 0, 1]]))
     assert [p.state for p in moved.map("all").patterns] == ["active", "dormant"]
+
+
+def posted(posts):
+    """Each post is a craft, its water, its day, and which halves of the vessels it counts."""
+    fleet = Fleet()
+    for craft, middle, day, halves in posts:
+        for batch in minutes(np.random.default_rng(int(middle.real)), middle, 1.5):
+            batch = batch[np.isin(batch[:, 5] % 2, halves)] + day * 24 * HOUR_S * np.eye(6)[0]
+            fleet.fold(craft, batch)
+    return fleet
+
+
+BOTH = 0, 1
+POSTS = {
+    "is relieved": [("a", HERE, 0, BOTH), ("b", HERE, 1, BOTH), ("a", THERE, 2, BOTH)],
+    "with another": [
+        (k, at, day, [half]) for day, at in enumerate((HERE, THERE)) for half, k in enumerate("ab")
+    ],
+    "one after another": [
+        (k, at, 2 * n + day, BOTH)
+        for n, at in enumerate((HERE, THERE))
+        for day, k in enumerate("ab")
+    ],
+    "and back": [("a", HERE, 0, BOTH), ("a", THERE, 1, BOTH), ("a", HERE, 2, BOTH)],
+}
+
+
+@pytest.mark.parametrize("how", POSTS)
+def test_a_craft_that_moves_counts_as_a_new_craft_in_its_new_water(how, request):
+    request.applymarker(pytest.mark.xfail(how == "and back", reason="open", raises=AssertionError))
+    moved, right = (
+        posted(POSTS[how]),
+        posted([(f"{k}{at}", at, *rest) for k, at, *rest in POSTS[how]]),
+    )
+    for period in "present", "all":
+        true, found = ([p.vessels for p in fleet.map(period).patterns] for fleet in (right, moved))
+        assert found == pytest.approx(true, rel=0.15)
 
 
 def test_craft_that_swap_their_water_count_each_lane_once():

@@ -114,8 +114,9 @@ class Present:
     def _are_dormant(self, groups: Ints) -> NDArray[np.bool_]:
         """For each group. Those whose water was watched since its last vessel vote, by weight."""
         watch, stream, last_t = self._watch, self._stream, self._last_t(groups)
-        after_s = watch.after_s - (last_t - watch.last_t[stream]).clip(0)
-        silent_s = watch.since(stream, last_t) + watch.relieved_s(last_t) + after_s - watch.away_s
+        after_s = watch.after_s - (last_t - watch.until_t).clip(0)
+        silent_s = (watch.since(stream, last_t) - watch.away_s).clip(0)
+        silent_s = silent_s + watch.relieved_s(last_t) + after_s
         late = silent_s > pulses.patience_s(*self._history, settings.QUIET_S)
         votes = np.where(late, 1, -1) * (silent_s > settings.LEAST_SILENCE_S)
         return np.bincount(groups, votes * self._cells_s, 1) > 0
@@ -161,11 +162,10 @@ class Present:
         expected *= np.maximum(self._watch.water_s / life_s, 1)
         pattern = np.where(self._labels < 0, len(self.dormant) + own, self._labels)
         levels = {"harbour": 0 * own, "pattern": pattern, "piece": own}
-        pulsed = self._vessels[:2] + np.outer(
-            [0, 1], self._usual * self._watch.dark_share[self._stream]
-        )
-        pulsed = np.where(self.left, self._usual, pulsed * self._shares)
-        seen = dict(zip(("now", "recent"), pulsed * ~self._gone, strict=True))
+        watch, pulsed = self._watch, self._vessels[:2].copy()
+        pulsed[1] += self._usual * watch.dark_share[self._stream]
+        pulsed = np.where(self.left, self._usual * watch.water_s / watch.there_s, pulsed)
+        seen = dict(zip(("now", "recent"), pulsed * self._shares * ~self._gone, strict=True))
         for pulse, level, credible in settings.CREDIBILITY:
             groups = levels[level]
             new, old = np.bincount(groups, seen[pulse]), np.bincount(groups, expected) + 1e-12

@@ -18,29 +18,32 @@ from wakemap.model.publish.watched import Watched
 from wakemap.model.settings import present as settings
 
 
-def moves(census: Census, heads: NDArray[np.void], outage_s: Ints) -> tuple[Ints, Ints]:
-    """(c,) each: until when its stream watched a component's water, and for how long it has
-    watched only other water, before or since."""
+def moves(
+    census: Census, heads: NDArray[np.void], outage_s: Ints, watching: tuple[Ints, Ints]
+) -> dict[int, NDArray[np.bool_]]:
+    """For each stream that has moved, (c, spans): whether each span of its watch was in sight of
+    each component that is its own, or that it is `watching`."""
     stream, first_t, last_t = census.stream, census.records["first_t"], census.records["last_t"]
-    until_t, away_s = heads["last_t"][stream], np.zeros(len(stream), np.int64)
-    held = np.flatnonzero((outage_s[stream] > 0) & (census.sums[:, 0] > 0))
-    flows = held[census.records["id"][held] > REST]
+    able = (outage_s[stream] > 0) & (census.sums[:, 0] > 0) & (census.records["id"] > REST)
+    flows = np.flatnonzero(able)
     flows = flows[np.lexsort((last_t[flows], stream[flows]))]
     latest = flows[stream[flows].searchsorted(stream[flows], "right") - 1]
-    far = _are_far(census.boxes[flows], census.boxes[latest])
+    far, found = _are_far(census.boxes[flows], census.boxes[latest]), {}
     for each in np.unique(stream[flows[far]]).tolist():
         records = census.records[census.starts[each] : census.starts[each + 1]]
-        watched, own = Watched.of(heads[each], records), flows[stream[flows] == each]
-        at = held[stream[held] == each]
-        ends_t = [end_t + settings.GAP_S for _, end_t, _ in watched.spans]
+        spans, own = Watched.of(heads[each], records).spans, flows[stream[flows] == each]
+        ends_t = np.array(spans)[:, 1] + settings.GAP_S
         moves_t = [t for t in ends_t if not ((first_t[own] <= t) & (t < last_t[own])).any()]
-        for end_t, start_t in pairwise([*moves_t[::-1], -MAX_TIME_S]):
-            there = own[(start_t < first_t[own]) & (first_t[own] <= end_t)]
-            away = at[((last_t[at] <= start_t) | (end_t < first_t[at])) & bool(len(there))]
-            away = away[_are_far(census.boxes[away, None], census.boxes[there]).all(axis=1)]
-            away_s[away] += int(watched.since(start_t) - watched.since(end_t))
-            until_t[away[until_t[away] == end_t - settings.GAP_S]] = start_t - settings.GAP_S
-    return until_t, away_s
+        if len(moves_t) < 2:
+            continue
+        found[each] = np.ones((len(stream), len(spans)), bool)
+        at = np.r_[census.starts[each] : census.starts[each + 1], watching[0][watching[1] == each]]
+        for start_t, end_t in pairwise([-MAX_TIME_S, *moves_t]):
+            if len(there := own[(start_t < first_t[own]) & (first_t[own] <= end_t)]):
+                seen = (stream[at] == each) & (start_t < last_t[at]) & (first_t[at] <= end_t)
+                near = seen | ~_are_far(census.boxes[at, None], census.boxes[there]).all(axis=1)
+                found[each][np.ix_(at, (start_t < ends_t) & (ends_t <= end_t))] = near[:, None]
+    return found
 
 
 def _are_far(boxes: Floats, others: Floats) -> NDArray[np.bool_]:

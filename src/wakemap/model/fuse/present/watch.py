@@ -23,6 +23,8 @@ from wakemap.model.publish.watched import Watched
 from wakemap.model.settings import present as settings
 
 _RECENT = np.array([settings.RECENT_S])
+_Stay = tuple[int, tuple[int, ...]]
+"""A stream, and the numbers of the spans in which it was in other water."""
 
 
 class Watch:
@@ -64,17 +66,13 @@ class Watch:
         )
         self.recent_share: Floats = after * (1 - own) / (1 - water)
         """(c,): how much of the recent watch was its own stream's."""
+        self.until_t, self.there_s = self.last_t[stream], self.own_s[stream].astype(float)
+        """(c,) each: until when its own stream was in its water, and for how long."""
         self._shifts: list[tuple[list[int], Watched, Watched]] = []
-        self._take_turns(heads, census, at, other)
-
-        until_t, elsewhere_s = moves(census, heads, self._outage_s)
-        until_t[at], elsewhere_s[at] = self.last_t[stream[at]], 0
-        self.away_s = self.since(stream, until_t)
-        """(c,): since its stream left its water, if that has no watcher."""
-        self.left = until_t < self.last_t[stream]
-        unwatched_s = np.maximum(dark_s[stream], elsewhere_s) + self.after_s * self.left
-        self.water_s = (self.water_s - unwatched_s).clip(1)
-        self.after_s[self.left] = 0
+        self._take_turns(heads, census, at, other, waited_s)
+        self.left = self.until_t < self.last_t[stream]
+        self.away_s = self.since(stream, self.until_t)
+        self.water_s -= dark_s[stream] * (self.there_s == self.own_s[stream])
 
     def _black_out(self, stream: Ints, start_t: Ints, end_t: Ints) -> Floats:
         """Takes these times for outages of their streams. Returns each stream's seconds of them."""
@@ -104,31 +102,50 @@ class Watch:
             seconds[at] = together.since(t[at]) - together.since(own.now) - own.since(t[at])
         return seconds.clip(0)
 
-    def _take_turns(self, heads: NDArray[np.void], census: Census, at: Ints, other: Ints) -> None:
-        """Where a stream or its watcher had outages, their spans are laid over each other."""
-        broken = (self._outage_s[census.stream[at]] > 0) | (self._outage_s[other] > 0)
-        sets, groups = (
-            defaultdict[int, list[int]](list),
-            defaultdict[tuple[int, ...], list[int]](list),
-        )
+    def _take_turns(
+        self, heads: NDArray[np.void], census: Census, at: Ints, other: Ints, quiet_s: Floats
+    ) -> None:
+        """Where a stream or its watcher had outages, their spans in that water are laid over each
+        other. `quiet_s` is how long each stream has watched on without rows."""
+        stream, in_sight = census.stream, moves(census, heads, self._outage_s, (at, other))
+        broken = (self._outage_s[stream[at]] > 0) | (self._outage_s[other] > 0)
+        moved = np.flatnonzero(np.isin(stream, list(in_sight)) & (census.sums[:, 0] > 0))
+        sets = defaultdict[int, list[int]](list, {component: [] for component in moved.tolist()})
         for component, watcher in np.c_[at, other][np.isin(at, at[broken])].tolist():
             sets[component].append(watcher)
+        groups = defaultdict[tuple[_Stay, ...], list[int]](list)
         for component, others in sets.items():
-            groups[int(census.stream[component]), *others].append(component)
+            stays = (
+                (
+                    k,
+                    tuple(np.flatnonzero(~in_sight[k][component]).tolist())
+                    if k in in_sight
+                    else (),
+                )
+                for k in (int(stream[component]), *others)
+            )
+            groups[tuple(stays)].append(component)
 
         @cache
-        def its(stream: int, lag_s: int) -> tuple[Watched, list[int]]:
-            records = census.records[census.starts[stream] : census.starts[stream + 1]]
-            spans = Watched.of(heads[stream], records).spans
-            return Watched([(a + lag_s, b + lag_s, 0) for a, b, _ in spans]), marks.of(records)
+        def its(k: int, elsewhere: tuple[int, ...], lag_s: int) -> tuple[Watched, list[int]]:
+            records = census.records[census.starts[k] : census.starts[k + 1]]
+            by_s, spans = int(self.behind_s[k]) - lag_s, Watched.of(heads[k], records).spans
+            spans = [
+                (a + by_s, b + by_s, 0) for n, (a, b, _) in enumerate(spans) if n not in elsewhere
+            ]
+            return Watched(spans), marks.of(records) * (0 not in elsewhere)
 
-        for streams, own in groups.items():
-            lag_s = int(self.behind_s[streams[0]])
-            every, samples = zip(
-                *(its(k, int(self.behind_s[k]) - lag_s) for k in streams), strict=True
-            )
+        for key, own in groups.items():
+            lag_s = int(self.behind_s[home := key[0][0]])
+            every, samples = zip(*(its(*stay, lag_s) for stay in key), strict=True)
             (together := Watched()).join([span for each in every for span in each.spans])
-            waited_s = (self.after_s[own] - together.since(every[0].now)).clip(0)
+            relieved_s = float(together.since(every[0].now))
+            if any(elsewhere for _, elsewhere in key):  # What was found so far took no note of it.
+                self.until_t[own], self.there_s[own] = every[0].now, every[0].seconds
+                stayed_s = np.maximum(np.minimum(self.after_s[own], relieved_s), quiet_s[home])
+                self.after_s[own] = relieved_s if every[0].now < self.last_t[home] else stayed_s
+                self.water_s[own] = every[0].seconds
+            waited_s = (self.after_s[own] - relieved_s).clip(0)
             union_s = _seconds(every, samples, lag_s)
             self.water_s[own] = np.maximum(self.water_s[own], union_s + waited_s)
             share = _recent_share(every[0], together, census.records["first_t"][own])
@@ -165,6 +182,6 @@ def _seconds(every: Sequence[Watched], samples: Sequence[list[int]], lag_s: int)
     listed, earlier_s = Watched(), 0
     for each, sample in zip(every, samples, strict=True):
         listed.join(each.spans[bool(sample) :])
-        earlier_s += (each.spans[0][1] - each.spans[0][0]) * bool(sample)
+        earlier_s += each.spans[0][1] - each.spans[0][0] if sample else 0
     samples = [sample for sample in samples if sample]
     return listed.seconds + (earlier_s and earlier_s * marks.new_share(samples, listed, lag_s))
