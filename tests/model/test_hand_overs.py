@@ -42,3 +42,13 @@ def test_a_receiver_that_was_silent_shows_its_vessels_once_each_has_reported(gap
 def test_vessels_that_another_craft_begins_to_hear_count_once_within_forty_seconds(start_s):
     ratios = shown([("first", 0, 20), ("second", start_s, 130)], start_s + 40)
     assert ratios == pytest.approx([1] * len(ratios), abs=0.3)
+
+
+def test_an_older_file_that_goes_out_beside_live_rows_never_multiplies_their_long_run():
+    rng, fleet = np.random.default_rng(0), Fleet()
+    live = in_order(lane(rng, 8000 + 8000j, 6, (-0.2, 0.1), 1, an_hour=200))
+    older = cut(in_order(lane(rng, 30_000 + 30_000j, 6, (-5, -3), an_hour=200)))
+    for second in range(70):
+        beside = [older[second - 40]] if second >= 40 else []
+        fleet.fold("craft", live[live[:, 0] // 1 == START_T + second], *beside, steady_s=second + 1)
+        assert all(p.vessels < 1.5 * 24 for p in fleet.map("all", settled=False).patterns)

@@ -35,7 +35,7 @@ def publish(coarse: bytes, fine: bytes) -> bytes:
         members[np.isin(new["id"], old["id"])] = old[np.isin(old["id"], new["id"])]
         coarse = bodies.write(coarse or codec.guess(b"", 0, 0, 0), members, old_rows)
     rows, extras, pulse = old_rows, dict[str, int](), _is_due(was, head, present.PULSE_S)
-    pulse = pulse or _has_jumped(old, new)
+    pulse = pulse or _has_jumped(old, new) or _has_history(was, head)
     if review or pulse or _is_due(was, head, settings.REVIEW_S) or _has_news(rows, new_rows):
         rows, extras = _review(rows, new_rows), {name: int(head[name]) for name in _COPIED}
     if pulse:
@@ -66,6 +66,12 @@ def _has_jumped(old: NDArray[np.void], new: NDArray[np.void]) -> bool:
     """Whether far more or fewer vessels are in sight than was said, as at a hand-over."""
     fewer, more = sorted(int(records["now"] @ records["now"]) / 9 for records in (old, new))
     return bool(len(old)) and more > present.JUMP * fewer + present.FEW_VESSELS**2
+
+
+def _has_history(was: np.void, head: np.void) -> bool:
+    """Whether earlier rows have so lengthened the watch that the long run must be stated anew."""
+    watched_s = was["last_t"] - was["since_t"]
+    return bool(was["since_t"] - head["since_t"] > present.SLACK_S + watched_s / 8)
 
 
 def _is_due(was: np.void, head: np.void, period_s: int) -> bool:
