@@ -8,6 +8,7 @@ from msgspec import Raw
 from replication.test_fleet_life import load
 
 from wakemap.lab.dst import toy
+from wakemap.lab.dst.checker import Violation
 from wakemap.lab.dst.fleet import Fleet
 from wakemap.lab.dst.flights import sectors
 from wakemap.lab.dst.world import Weather
@@ -76,7 +77,7 @@ def test_a_newcomer_gets_long_summaries_in_pieces_through_loss():
     assert summaries[long.key] == long
 
 
-def test_a_backlog_does_not_fill_the_channel_or_hold_up_saves():
+def with_backlog():
     fleet = chain(10, reach=4)
     fleet.clock.run(25)
     fleet.checker.on_step = lambda *_: None
@@ -84,6 +85,19 @@ def test_a_backlog_does_not_fill_the_channel_or_hold_up_saves():
     for nonce in range(2, 402):
         long = Summary(nonce << 16 | 999, 1, 1, (0, 1), (0, 1), 1, (), bytes(1000))
         fleet.hosts[0].step(lambda craft, long=long: craft.replica.offer(long))
+    return fleet
+
+
+@pytest.mark.xfail(reason="acknowledgements wait for a beat, to spare frames", raises=Violation)
+def test_every_save_beside_a_backlog_takes_at_most_200_ms():
+    fleet = with_backlog()
+    for _ in range(10):
+        fleet.save(*fleet.hosts, within_s=0.2)
+        fleet.clock.run(0.95)
+
+
+def test_a_backlog_does_not_fill_the_channel_or_hold_up_saves():
+    fleet = with_backlog()
     heard, began = overheard(fleet), fleet.clock.now
     for host in fleet.hosts:
         fleet.save(*fleet.hosts, within_s=0.4)  # Its replies wait for a beat, backlog or not.

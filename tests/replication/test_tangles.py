@@ -7,6 +7,7 @@ from replication.test_landmarks import versions
 from sizes import FULL
 
 from wakemap.lab.dst import tangles
+from wakemap.lab.dst.checker import Violation
 from wakemap.lab.dst.tangles import Tangle, both, clique
 from wakemap.lab.dst.world import Weather
 from wakemap.replication import wire
@@ -75,7 +76,16 @@ def test_a_slow_link_holds_up_no_fast_one():
         assert near.members.roster.version == fleet.roster.version
 
 
-def test_a_batch_is_not_sent_again_while_a_far_keeper_answers():
+@pytest.mark.parametrize(
+    "span_s",
+    [
+        60,
+        pytest.param(
+            30, marks=pytest.mark.xfail(reason="with two keepers, a save takes two trips")
+        ),
+    ],
+)
+def test_a_batch_is_not_sent_again_while_a_far_keeper_answers(span_s):
     fleet, sent = Tangle("d" * 8), []
     fleet.join(clique(range(1, 8)) | both([(0, 1)]) | both([(0, 2)], 1.5))
     fleet.busy = [0]
@@ -84,7 +94,7 @@ def test_a_batch_is_not_sent_again_while_a_far_keeper_answers():
     fleet.network.drops = lambda _, to, message: (
         isinstance(message, wire.Append) and sent.append(to)
     )
-    fleet.clock.run(60)  # With two keepers, a save takes two round trips.
+    fleet.clock.run(span_s)
     saved = len(fleet.sensors[0].saved_at) - before
     assert saved > 15
     assert sent.count(fleet.hosts[2].address) <= saved + 1
@@ -300,3 +310,10 @@ def test_many_deaf_radios_do_not_starve_a_bridge(seed):
     fleet.clock.run(15)
     fleet.join({}, sides | deaf | both([(0, 3)], loss=0.1))
     fleet.spreads(30, among=live)
+
+
+@pytest.mark.xfail(reason="a stream settles after 6 s of quiet", raises=Violation)
+def test_all_keep_one_digest_from_5_s_after_the_last_batch():
+    fleet = Tangle("dddd")
+    fleet.save(*fleet.hosts)
+    fleet.settle(5, finely=True)
