@@ -33,6 +33,7 @@ def tapes(age_s, cache):
     """For each of a few sectors, its coarse and fine bodies at that age and after each batch."""
     path = Path(cache, f"tapes-{age_s}.pickle")
     if not path.exists():
+        path.parent.mkdir(parents=True, exist_ok=True)
         side_m = 40_000 * math.sqrt(48 / 300)
         world = make_world("fields12", 5, Area(width_m=side_m, height_m=side_m), 48)
         aged = ageing.age(world, SECTORS, age_s) if age_s else {}
