@@ -2,7 +2,7 @@
 
 `wakemap chaos` comes from the product's authors, and may share their blind spots. So a model that
 wrote none of the product wrote a second recorder and checker, and ran them against real craft. They
-are in `tests/independent/`. This page has the check of 0.5.0, then [that of 0.4.0](#the-check-of-040),
+are in `tests/independent/`. This page has runs of 0.6.0, the check of 0.5.0, then [that of 0.4.0](#the-check-of-040),
 with the rules and the method, and [that of 0.3.0](#the-check-of-030).
 
 ```sh
@@ -23,6 +23,40 @@ python -m independent check OUT      # judge a record again
 | The wait for a feed's reports before a calm | A minute | The 33 s that the manual allows. The first 3 s were less than that |
 
 `late` with seed 505, on a machine at a load of 180, held streams back for 12.1 s after a restart, where 10 are promised. That is finding 10 again.
+
+## Runs of 0.6.0
+
+In 17 runs, no batch was lost or doubled, and no count was wrong. None was of the final code. The small fleets shared three cores, often
+two at a time. "Agreed" is the last disagreement in the slowest calm, in seconds. Seeds 502, 505, 507, 508, 509 and 521 had failed in 0.5.0.
+
+| Scenario | Seed | Commit | Craft | Links | Saved | Reads | Kills | Agreed | Broken |
+|---|---|---|---|---|---|---|---|---|---|
+| tour | 502 | 90843c1 | 20 | radio | 2,807 | 5,386 | 30 | 12.1 | |
+| late | 505 | 90843c1 | 10 | direct | 1,536 | 3,069 | 15 | 12.6 | 12 |
+| late | 505 | b893498 | 10 | direct | 1,509 | 3,091 | 15 | 17.2 | 12 |
+| leaving | 506 | 90843c1 | 10 | direct | 1,315 | 1,872 | 15 | 0 | 13 |
+| hammer | 507 | 90843c1 | 8 | direct | 842 | 11,142 | 12 | 6.4 | |
+| witnesses | 508 | 90843c1 | 8 | direct | 1,036 | 2,847 | 8 | 6.0 | m |
+| witnesses | 508 | b893498 | 8 | direct | 1,009 | 2,890 | 8 | 7.0 | |
+| late | 509 | 90843c1 | 10 | direct | 1,490 | 3,027 | 15 | 7.1 | |
+| islands | 517 | 90843c1 | 12 | direct | 2,983 | 3,916 | 28 | 6.4 | |
+| races | 518 | 90843c1 | 9 | direct | 1,836 | 2,997 | 197 | 6.4 | |
+| discards | 521 | 90843c1 | 24 | radio | 2,332 | 2,549 | 4 | 0 | |
+| laps | 523 | 90843c1 | 6 | direct | 1,600 | 2,359 | 27 | 6.8 | n |
+| storm | 503 | b893498 | 16 | direct | 3,641 | 6,047 | 48 | 7.0 | |
+| backlog | 91 | b893498 | 8 | direct | 1,359 | 3,548 | 8 | 6.4 | |
+| upgrade from 0.5.0 | 74 | b893498 | 12 | direct | 2,105 | 2,812 | 16 | 6.7 | o |
+| upgrade from 0.5.0 | 75 | b893498 | 12 | radio | 1,906 | 2,585 | 16 | 15.2 | o |
+| tour | 533 | 7927cbc | 300 | direct | 34,843 | 20,398 | 365 | **30.1** | p |
+
+| | What was seen | What became of it |
+|---|---|---|
+| 12 | A stream was held back 12 and 17 s after the last restart, where the checker allows 10. It had been amended up to 17 s after the boot, as in finding 10 | Open: `test_streams_settle_in_time_after_a_late_discard_and_restarts` |
+| 13 | Once the craft that counted AIS was retired, the others went on holding their reports for it | Mended: [retired craft are not awaited](ais-that-counts-twice.md) |
+| m | "Two batches at one place." The recorder knew a feed's batch by its bytes, and a repeat's `age_s` differs | The recorder was wrong. It now goes by the other columns. A second model checked that |
+| n | The cells weighed 10% too much. The checker gave a report 1 s, and `laps` sends them about 5 s apart | The checker was wrong, and now takes the true gap. The same record then passes. Also checked |
+| o | Craft of 0.5.0 told repeats another batch's place, and gave the new feeds 422. Upgraded craft logged that they lack the learner, whose format is new | The first is a bug that this release mends, and the second is in the changelog. No AIS report was lost or doubled |
+| p | It had only the idle time of a busy machine, at a load average of 300. One craft was 0.1 s late, one saved nothing for 22 s, and 131 batches and 245 reports still waited when the load ended | Every rule of safety held. The rules of time have yet to be judged on a quiet machine |
 
 ## The check of 0.5.0
 
