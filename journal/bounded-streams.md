@@ -169,6 +169,9 @@ That run had one journal file. With four, which may take 64 MiB, 150 cuts (seed 
 fullest disk had 22.5, 26.2, 30.9, 32.9 and 33.0 MB, which slows but is not yet shown flat. The rest stayed level: 12 streams, 99 to 103
 characters, cards of 66 to 148 B, and 24 to 32 records. Its cores were shared with up to 25 times their load, and a fresh save once took 17 s.
 
+Six real craft then saved 29,207 full batches through 120 cuts. From the 40th cut on, `ledger.db` stayed at 4.4 to 4.5 MB, while the fullest folder crept from 36.0 to 39.8.
+The journal's four files never shrink, and are limited to 64 MiB in all.
+
 Storms 980000 to 981999 ran on 0.5.0's replication, and none failed.
 
 1,000 simulated cuts of 24 craft (seed 920001) made 8,184 streams. At each tenth, `version` had 37 to 58, a token 208 to 304
