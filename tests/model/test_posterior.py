@@ -287,5 +287,5 @@ def test_a_lane_has_no_end_until_its_vessels_have_had_time_to_pass_it():
         Exact(lane(500, 5, 3), 50),
         Exact(lane(500, -5, 2) + np.eye(6)[1] * 5000, 50, FIRST + 1),
     ]
-    young, old = (posterior(cells, age_s).velocity([6200], [500]) for age_s in (60, 3600))
+    young, old = (posterior(cells, age_s).velocity([6200], [500]) for age_s in (150, 3600))
     assert (0 in young.pattern, 0 in old.pattern) == (True, False)

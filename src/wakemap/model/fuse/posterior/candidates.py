@@ -56,9 +56,9 @@ class Solver:
         every, earlier, self._waters = {**patterns, "": strays}, self._waters, {}
         for key, own in every.items():
             was = earlier.get(key) or Water([], Equations())
-            ends = key != "" and own.age_s > settings.END_S
-            same = was.pieces == own.pieces and was.ends == ends
-            self._waters[key] = was if same else Water(own.pieces, was.equations, ends)
+            age_s = own.age_s if key != "" else 0
+            same = was.pieces == own.pieces and was.ends == was.has_ends(age_s)
+            self._waters[key] = was if same else Water(own.pieces, was.equations, age_s)
         return Posterior(list(every.values()), list(self._waters.values()), self._land)
 
 

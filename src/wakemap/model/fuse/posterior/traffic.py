@@ -31,20 +31,24 @@ class Traffic(NamedTuple):
 class Water:
     """All that follows from some pieces alone. It serves for as long as they stay the same."""
 
-    def __init__(self, pieces: Sequence[bytes], equations: Equations, ends: bool = False) -> None:
-        """With `ends`, they are a pattern's, which reaches only so far past its ends if a lane."""
+    def __init__(self, pieces: Sequence[bytes], equations: Equations, age_s: float = 0) -> None:
+        """`age_s` is that of their pattern. A lane reaches only so far past its ends."""
         self.pieces, self.equations, self.cells = pieces, equations, stored.joined(pieces)
-        self.ends = ends
+        self.ends = self.has_ends(age_s)
         sizes = np.fromiter(map(len, pieces), int) // stored.STORED.itemsize
         self.piece = np.arange(len(pieces)).repeat(sizes)
         """Of each cell."""
         self.seconds = np.bincount(self.piece, self.cells["seconds"], len(pieces))
         self.places = footprints.places(self.cells)
-        if ends and len(self.cells) and not self.breadth:
+        if self.ends and len(self.cells) and not self.breadth:
             self.cells = footprints.within_ends(self.cells)
             self.places = footprints.places(self.cells)
         self.solved: tuple[object, Field] | None = None
         """The last field, and what else it was solved with."""
+
+    def has_ends(self, age_s: float) -> bool:
+        """Whether its vessels have had time to show that they go no farther."""
+        return age_s * self.fastest > settings.END_M
 
     @cached_property
     def breadth(self) -> float:
