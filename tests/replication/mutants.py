@@ -749,14 +749,14 @@ MUTANTS = {
         partial(eras.test_a_batch_that_a_retired_keeper_brings_beyond_a_cut_was_not_absent, False),
     ),
     "an heir takes nothing from before an era": Mutant(
-        Estate._is_left_out,
-        "craft in life.left_out",
+        Estate.take,
+        "craft in self._left_out(summary.key)",
         "False",
         partial(eras.test_a_retired_keeper_brings_nothing_of_the_history_that_was_left, True),
     ),
     "but for a stream that is barred": Mutant(
         Estate._may_be_theirs_alone,
-        "could_go_on(t, self._members.roster.retired)",
+        "could_go_on(t, self._left_out(stream))",
         "False",
         eras.test_retired_keepers_make_up_for_a_lost_disk_although_the_other_folders_were_moved,
     ),

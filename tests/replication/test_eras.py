@@ -124,6 +124,19 @@ def test_a_retired_keeper_brings_nothing_of_the_history_that_was_left(in_a_later
     s.end(batches=1)
 
 
+def test_nor_after_its_other_keepers_have_been_retired_too():
+    s, feed, retired = restored_but_for_a_retired_keeper(False)
+    assert s.decide(feed, 2) == "absent"
+    s.settle()
+    s.origin.crash()
+    for keeper in s.others[0].craft.replica.summaries[feed.stream].keepers[:2]:
+        s.retire(keeper, told=s.serving[-1])
+    s.wait(10)
+    s.boot(retired)
+    s.wait(20)
+    s.end(batches=1)
+
+
 def test_nor_after_that_streams_craft_has_been_retired_too():
     s, feed, retired = restored_but_for_a_retired_keeper(False)
     assert s.decide(feed, 2) == "absent"

@@ -8,7 +8,7 @@
 4. If a keeper's disk is an image, a term may have been opened for a retired craft that went on
    saving out of reach. Such a term never takes a batch, so the longer history goes on in it.
 5. If a stream's craft has begun an era (see `roll`) without the retired one, the fleet may have
-   left that history. It then takes only a stream that retired craft alone may have saved.
+   left that history. It then takes only a stream that those left out alone may have saved.
 """
 
 from collections.abc import Mapping
@@ -20,6 +20,7 @@ from msgspec.structs import replace
 from wakemap.replication import wire
 from wakemap.replication.part import Part, Shared
 from wakemap.replication.recent import remember
+from wakemap.replication.saving.lives import FIRST
 from wakemap.replication.saving.placement import could_go_on
 from wakemap.replication.saving.saves import QUORUM
 from wakemap.replication.state.registers import ROSTER_KEY, HandedOver, Summary, Whole
@@ -98,7 +99,7 @@ class Estate(Part):
             self.review()
             return
         summary = self._codec.read_summary(whole)
-        if self._is_left_out(craft, summary.key) and not self._may_be_theirs_alone(summary):
+        if craft in self._left_out(summary.key) and not self._may_be_theirs_alone(summary):
             return
         summary = summary if summary.exact is None else summary.settle()
         if is_tail and summary.version != self._replica.version(summary.key):
@@ -109,16 +110,15 @@ class Estate(Part):
         self._merge(summary)
         self.review()
 
-    def _is_left_out(self, craft: int, stream: int) -> bool:
-        life = self._ledger.memory.lives.get(owner(stream))
-        return life is not None and craft in life.left_out
+    def _left_out(self, stream: int) -> frozenset[int]:
+        return self._ledger.memory.lives.get(owner(stream), FIRST).left_out
 
     def _may_be_theirs_alone(self, summary: Summary) -> bool:
         """Not if it has finished more rounds than the fleet knows, which takes every craft."""
         held = self._replica.summaries.get(stream := summary.key)
         terms = (held.term, *self._ledger.bids.get(stream, ())) if held else (summary.term,)
         fits = held or summary.absorbed.before <= self._replica.absorbed[owner(stream)].before
-        return bool(fits) and any(could_go_on(t, self._members.roster.retired) for t in terms)
+        return bool(fits) and any(could_go_on(t, self._left_out(stream)) for t in terms)
 
     def on_bequest(self, craft: int, bequest: wire.Bequest) -> wire.Receipt | None:
         part, roster = bequest.part, self._members.roster
@@ -148,7 +148,7 @@ class Estate(Part):
         )
         if part.key == ROSTER_KEY:
             return craft not in retired
-        if bequest.is_tail or self._is_left_out(craft, part.key):  # It may never be taken.
+        if bequest.is_tail or craft in self._left_out(part.key):  # It may never be taken.
             return newer and len(self._coming.get((craft, bequest.checksum), b"")) < bequest.size
         return newer or (held is not None and owner(part.key) in retired and part.n > held.n)
 

@@ -112,7 +112,9 @@ class Lineage(Part):
         own = self.of(me := self._members.me)
         unknown = [0] * min(after - own.count, _MOST_LIVES)
         earlier = (*own.earlier, own.ended, *unknown)[-_MOST_LIVES:] if own.count else ()
-        left_out = (left_out | own.left_out) & self._members.roster.handing_over
+        left_out |= own.left_out
+        if left_out.isdisjoint(self._members.roster.handing_over):
+            left_out = frozenset()
         life = _heard(Life(max(after, own.count) + 1, call, own.calls, left_out, earlier), call)
         self._put(Memory(True, True, self._memory.lives | {me: life}))
 

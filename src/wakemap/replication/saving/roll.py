@@ -142,7 +142,7 @@ class Roll(Part):
         if self._call is not None and self._call != state.concluded:
             is_new = all(answer.absorbed.before < era for answer in answers)
             goes_on = self._ledger.own or any(a.published or a.holdings for a in answers)
-            left_out = self.unasked if is_new and goes_on else frozenset()
+            left_out = self._members.roster.retired if is_new and goes_on else frozenset()
             self._lineage.end(self._call, max([0, *(a.lives for a in answers)]), left_out)
         if after != state:
             self._ledger.put_state(after)

@@ -329,7 +329,7 @@ class Life(_Note, frozen=True, tag=22):
     calls: Annotated[tuple[Serial, ...], Meta(max_length=16)] = ()
     """The last few that it is known to have begun. A card has none."""
     left_out: frozenset[CraftId] = frozenset()
-    """The retired craft without which it has begun an era, and that may yet hand over."""
+    """Those that were retired when it began an era, while any of them may yet hand over."""
     earlier: Annotated[tuple[Serial, ...], Meta(max_length=16)] = ()
     """`ended` of the last few lives before it, or 0 where its craft did not know."""
 
