@@ -782,7 +782,13 @@ MUTANTS = {
         Origin._verdict,
         "if is_last and",
         "if False and",
-        hand_over.test_a_tail_that_only_a_barred_claim_has_published_is_not_called_saved,
+        partial(hand_over.test_the_tail_of_a_barred_stream_is_not_called_saved, True),
+    ),
+    "it publishes no tail that only the origin has": Mutant(
+        Claims._advance,
+        "claim.kept >= claim.best.version",
+        "True",
+        partial(hand_over.test_the_tail_of_a_barred_stream_is_not_called_saved, False),
     ),
     "an era that goes on from nothing leaves nobody out": Mutant(
         Roll._conclude, "is_new and goes_on", "is_new", partial(replaced_craft, 1)

@@ -432,9 +432,10 @@ def test_an_origin_that_lost_its_disk_publishes_the_tail_of_its_one_keeper_that_
     s.end(batches=2)
 
 
-def test_a_tail_that_only_a_barred_claim_has_published_is_not_called_saved():
+@pytest.mark.parametrize("is_kept", [False, True])
+def test_the_tail_of_a_barred_stream_is_not_called_saved(is_kept):
     s = Script(8)
-    s.lose([(wire.Append, wire.Keep)])
+    s.lose([(wire.Append, wire.Keep), None, s.keepers[:2] if is_kept else None])
     assert s.put(s.feed, 2) == "pending"
     s.restore_files(s.origin, s.backup(s.origin))
     for host in (sunk := s.keepers[:2]):
@@ -443,7 +444,7 @@ def test_a_tail_that_only_a_barred_claim_has_published_is_not_called_saved():
     s.boot(s.origin)
     assert s.ready(s.origin, 15)
     assert {s.put(s.feed, 2) for _ in range(10)} == {"pending"}
-    assert s.counted(s.others[0]) == 2
+    assert s.counted(s.others[0]) == 1 + is_kept
     s.mend()
     retire(s, sunk, stolen=True)
     assert s.decide(s.feed, 2) == "saved"

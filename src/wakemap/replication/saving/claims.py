@@ -16,9 +16,9 @@ A craft that doubts its disk must also heed its `roll` call. One that does not m
 one craft whose disk is stuck: if that restarts before it can write, it is a bad disk.
 
 A claim skips retired craft. If those alone could have taken a term further, and no disk of the
-origin would show it, the term is *barred*. The claim then publishes its best copy as it is, and
-opens no term, so that what they hand over can still follow. Until a retired origin has, a keeper
-whose disk was replaced is as good as skipped. `models/hand_over.pml` checks that.
+origin would show it, the term is *barred*. The claim then publishes its best copy as it is, if
+a keeper has it, and opens no term, so that what they hand over can still follow. Until a retired
+origin has, a keeper whose disk was replaced is as good as skipped. See `models/hand_over.pml`.
 """
 
 from collections import defaultdict
@@ -68,6 +68,8 @@ class _Claim:
     terms: dict[int, Term] = field(default_factory=dict)
     resigned: dict[int, int] = field(default_factory=dict)
     """By keeper, the last epoch that it has resigned from with nothing better than `best`."""
+    kept: Version = EMPTY
+    """The newest that any of them has."""
     may_lack: set[int] = field(default_factory=set)
     """Those of them that may have lost what only the stream's craft can hand over."""
     bid: Bid | None = None
@@ -194,6 +196,7 @@ class Claims(Part):
         elif any(craft in term.keepers for term in terms):
             if reply.better and reply.better.key == claim.stream and reply.has > self._has(claim):
                 self._consider(claim, self._codec.read_summary(reply.better))
+            claim.kept = max(claim.kept, reply.has[:2])
             (claim.may_lack.add if reply.may_lack else claim.may_lack.discard)(craft)
             if reply.has <= self._has(claim):
                 claim.resigned[craft] = max(reply.epoch, claim.resigned.get(craft, 0))
@@ -303,9 +306,10 @@ class Claims(Part):
         if claim.best and claim.bid and not (unresigned or unvoted) and self._is_newest(claim):
             if self.is_barred(claim.stream):
                 claim.on_card = {}
-                if claim.best.version > self._replica.version(claim.stream):
-                    self.unsaved[claim.stream] = claim.best.version
-                self._replica.offer(claim.best)
+                if claim.kept >= claim.best.version:
+                    if claim.best.version > self._replica.version(claim.stream):
+                        self.unsaved[claim.stream] = claim.best.version
+                    self._replica.offer(claim.best)
                 return
             del self._claims[claim.stream]
             self.on_opened(claim.stream, claim.bid.term.epoch)
