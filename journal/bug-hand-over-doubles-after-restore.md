@@ -5,20 +5,40 @@ streams as it kept them. Calls that had been `absent` became `saved`: 850 rows o
 
 **Cause.** That history is ignored only once its craft has finished the era. This takes a fresh batch, so an idle craft never does.
 
-**Fix.** A card names its craft's era, and an heir takes nothing from before it. A barred stream is the exception: where folders were only moved, the retired keepers may have its last copy.
-An heir that answered the roll call, and has not heard how it ended, may still take something. So while any card shows such an answer, the craft calls nothing from before the era `absent`.
+**Fix.** A craft's card names those that were retired when it began its era, and heirs take none of its streams from them. An heir that answered the roll call, and has not heard how it ended, may still take one.
+So while any card shows such an answer, the craft calls nothing from before the era `absent`.
 
-| Option | Why not |
+An era also begins where nothing was abandoned, as when folders are moved. So a stream that those craft may have saved by themselves is taken, and with two of them the era is not finished until they are shut out.
+And an era leaves nobody out if no disk had any of that craft's streams.
+
+## What failed
+
+Our first rule was to take nothing from below the era's round. A third model broke it five ways within half an hour:
+
+| Case | Counted | Cause |
+|---|---|---|
+| A lost disk, a stream that only two retired keepers knew, and the other folders moved | 100 of 600 | Only a stream that the heir knew could be an exception |
+| A lost disk in a fleet of three, whose other two were replaced | 100 of 600 | Added craft answer as if in doubt, so an era began |
+| A second era from the same copies | 5,600 of 3,600 | Both have the same round |
+| The stream's craft was retired later | 600 of 550 | A retired craft's streams were always taken |
+| Its other keepers were retired later | 600 of 550 | The exception went by today's roster |
+
+The first two were new losses where the craft was idle. The others had shown before the rule too.
+
+| Other option | Why not |
 |---|---|
-| `pending` until the era is finished | Built first. Idle craft's feeds never ended, in one storm of five with `--moves`, and refed files still doubled |
+| `pending` until the era is finished | Built first. Idle craft's feeds never ended, in about one storm of five with `--moves`, and refed files still doubled |
 | `unknown` after 30 s | `feed` takes that for "not lost" |
 | Give the era's terms higher epochs | It does nothing for a stream that no copy has |
 | Finish the era without a batch | A token names only counts, so it would not cover what was absorbed. An empty batch would be counted |
 
-**Cost.** After a restore, old feeds wait for one more exchange of cards, if a retired craft has yet to hand over.
+**Cost.** After a restore, old feeds wait for one more exchange of cards, if a retired craft has yet to hand over. With two such craft, each craft keeps its old streams until they are shut out.
+A craft that had no stream in any copy keeps its old feeds `pending` until then.
 
-**Open.** A craft that was added after the copies, and was only off, is not awaited, and is no copy. It brings that history by gossip. No craft knows that it exists, so none can wait for it, and it has spread its summaries before
-a card could tell it. With the file `restored` it is tried as a copy. An heir that has not heard of the era may likewise show such batches until it does.
-A retired craft's own batches always count, so a file that another ledger has fed again doubles by those: 5,800 rows of 5,000. Where folders were only moved they are its last copies, so `--stolen` must say to drop them.
+## Open
 
-**Tests.** Those with `retired_keeper` in `tests/replication/test_eras.py`. The one with an added craft is expected to fail.
+- A craft that was added after the copies, and was only off, is not awaited, and is no copy. It brings that history by gossip, before a card could tell it. With the file `restored` it is tried as a copy.
+- A retired craft's own batches always count, as do the exceptions above. So a file that another ledger has fed again doubles by those: 5,800 rows of 5,000. `--stolen` drops them.
+- By reading only: if an era goes on from nothing, a handed-over stream may have finished rounds above it, in a fleet that had an era before. That would erase the batches since.
+
+**Tests.** Most of `tests/replication/test_eras.py`. The first two open cases are expected to fail.

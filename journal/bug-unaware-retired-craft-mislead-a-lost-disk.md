@@ -9,7 +9,7 @@ An independent model that tested the core found three cases, and we read a fourt
 | A new batch was erased, after a second lost disk or 1,024 partitions | The fleet had finished as many rounds as are skipped | Until they are shut out, a lost disk finishes none, and no craft passes a multiple of 1,024 |
 | A read with 1 of its own 21 | Its bundle listed only those two, so its roll call ended | None |
 
-**Open.** The last case, or any in which they are most of the roster; craft that are shut out unheard; and an era since they left.
+**Open.** The last case, or any in which they are most of the roster; and craft that are shut out unheard.
 See [The losses that are left](losses-that-are-left.md).
 
 **Cost.** After a lost disk, old feeds stay `pending` on a minority's side. We first skipped from the fleet's greatest round, so moving 300 folders

@@ -33,9 +33,7 @@ The rest cannot tell run 3 from run 1, nor O and G from run 2. The two sides' te
 ## Two are ghosts
 
 O saves b beside them, in a stream of a round that depends only on what the three know. The rest may have finished that round without them. `finished` then claims b, and nobody counts it.
-While ghosts are not shut out, [fewer rounds are finished than O skips](bug-unaware-retired-craft-mislead-a-lost-disk.md). That leaves ghosts that were shut out unheard, and an era since they left.
-
-An era that awaited them would not cover what an image or an added craft brings of the history that the fleet has left. A skip past each era would leave a craft 85 lost disks or moves.
+While ghosts are not shut out, [fewer rounds are finished than O skips](bug-unaware-retired-craft-mislead-a-lost-disk.md). An era awaits two of them too. That leaves ghosts that were shut out unheard, which count as bad disks.
 
 *Fix left.* O knows that it never absorbed that stream. On hearing of the finished round, it could absorb it into a new one. Every craft takes "finished" to mean "drop it", in its replica, ledger, tokens and verdicts, so each would need the exception.
 
