@@ -210,3 +210,15 @@ def test_a_thin_sensor_on_another_clock_does_not_watch_through_the_outage_of_bot
             wrong.fold("craft", rows, boat + HOUR_S * 10 * TIME)
     (true,), (found,) = (fleet.map("all").patterns for fleet in (right, wrong))
     assert found.vessels == pytest.approx(true.vessels, rel=0.1)
+
+
+def test_a_lane_whose_sensor_joins_an_hour_ahead_is_first_seen_when_it_joined():
+    rng, fleet = np.random.default_rng(0), Fleet()
+    own, other = (lane(rng, at, 6, (-0.2, 0.1), 1, an_hour=800) for at in (HERE, THERE))
+    for second in range(70):
+        for craft in "east", "west":
+            fleet.fold(craft, np.array([[START_T + second, 35_000, 1000, 0, 0, 1]]))
+        now = [rows[rows[:, 0] // 1 == START_T + second] for rows in (own, other)]
+        now[1:] = [now[1] + HOUR_S * TIME] * (second >= 30)
+        fleet.fold("craft", *now, steady_s=1 + second)
+    assert south_first(fleet)[-1].first_seen == pytest.approx(START_T + 30, abs=10)

@@ -129,8 +129,10 @@ class Pulses(msgspec.Struct):
         for book, its in zip(books, shares, strict=False):
             book.fading[ids] = (book.fading[ids] + seconds[ids, None] * its).clip(0)
         self.seconds[ids] = (self.seconds[ids] + seconds[ids]).clip(0)
-        # The join trusts young pieces less, and such a one is as old as its rows.
-        line.note(born, age_s + np.outer(seconds[born].clip(0, 60), [1, 0]))
+        # The join trusts young pieces less, and such a one is as old as its rows. But no older
+        # than the book that takes its dates, which may yet be moved.
+        most_s = min([settings.THIN_S, *(book.watched.seconds - 1 for book in books[1:][-1:])])
+        line.note(born, age_s + np.outer(seconds[born].clip(0, most_s), [1, 0]))
 
     def backdate(self, age_s: Floats, born: Ints, line: Timeline) -> None:
         """A component that began with earlier rows was not seen later than those, by id."""
