@@ -333,7 +333,7 @@ def test_what_a_side_counted_before_it_was_retired_out_of_reach_is_not_counted_a
 
 
 def test_a_heal_ends_a_hold_though_the_lowest_craft_are_off():
-    harbour = Harbour("3a", "9a", size=12)
+    harbour = Harbour("0a", "3a", "9a", size=12)
     harbour.run(20, {"3a", "9a"})
     for host in harbour.hosts[:3]:
         host.crash()
@@ -342,7 +342,7 @@ def test_a_heal_ends_a_hold_though_the_lowest_craft_are_off():
     harbour.run(40, {"3a", "9a"})
     harbour.mend()
     harbour.partition(harbour.hosts[4:9])
-    harbour.run(15)
+    harbour.run(12)
     harbour.mend()
     harbour.run(10, {"9a"})
     assert harbour.doubled_s() <= 3
@@ -351,19 +351,23 @@ def test_a_heal_ends_a_hold_though_the_lowest_craft_are_off():
 @pytest.mark.parametrize(
     ("before", "later"),
     [
-        ({"1a"}, {"6a"}),
-        pytest.param({"6a"}, {"1a"}, marks=pytest.mark.xfail(reason=RELIEF, strict=True)),
-        pytest.param((), {"1a", "6a"}, marks=pytest.mark.xfail(reason=FIRST, strict=True)),
+        ({"1a"}, {"9a"}),
+        pytest.param({"9a"}, {"1a"}, marks=pytest.mark.xfail(reason=RELIEF, strict=True)),
+        pytest.param((), {"1a", "9a"}, marks=pytest.mark.xfail(reason=FIRST, strict=True)),
     ],
 )
 def test_a_craft_that_gets_its_first_feed_in_a_partition(before, later):
-    harbour = Harbour("1a", "6a", size=7)
+    harbour = Harbour("1a", "9a", size=12)
     harbour.stopped = later
     harbour.run(20, before)
-    harbour.partition(harbour.hosts[:4])
+    harbour.partition(harbour.hosts[:9])
     harbour.run(20, before)
+    for host in harbour.hosts[9:]:  # Whatever they noticed as the others fell silent is forgotten.
+        if f"{host.me}a" not in before:
+            del harbour.sharing[host.craft]
+            harbour.fed.pop(host.me, None)
     harbour.stopped = set()
-    harbour.run(30, {"1a", "6a"})
+    harbour.run(30, {"1a", "9a"})
     harbour.mend()
     assert harbour.doubled_s() <= 3
 

@@ -312,6 +312,28 @@ def test_files_that_share_rows_are_fed_again_after_a_restore(feed, tmp_path, bef
     assert craft.rows() == list(range(T, T + 1000))
 
 
+def test_a_ledger_that_was_only_told_of_a_file_sends_it_after_a_restore(feed, tmp_path):
+    table, bob = write_table(tmp_path / "a.csv", 100), ("--state-dir", tmp_path / "bob")
+    with keeping(marks := []) as craft:
+        finish(feed(table, craft))
+        assert finish(feed(table, craft, *bob))["saved"] == 0
+        marks.clear()
+        assert finish(feed(table, craft, *bob))["saved"] == 100
+
+
+def test_a_restore_keeps_what_a_ledger_had_long_known_of_another(feed, tmp_path):
+    table = tmp_path / "a.csv"
+    with keeping(marks := []) as craft:
+        finish(feed(write_table(table, 100), craft, "--state-dir", tmp_path / "bob"))
+        finish(feed(write_table(table, 200), craft))
+        copies, feeds = marks[-1:], set(craft.feeds)  # As after 32 later versions.
+        finish(feed(write_table(table, 300), craft))
+        for lost in craft.feeds.keys() - feeds:
+            craft.feeds[lost], craft.ended[lost] = 0, "absent"
+        marks[:], craft.folded[2:] = copies, []
+        assert finish(feed(table, craft))["saved"] == 100
+
+
 @pytest.mark.long
 def test_a_copy_that_is_set_aside_calls_no_file_saved(feed, make_fleet, tmp_path):
     fleet, table = make_fleet(3), write_table(tmp_path / "a.csv", 300)

@@ -59,13 +59,14 @@ class FileDelivery:
                 with ledger.transaction():  # Most refusals come here, and leave no claim behind.
                     past = self._history(ledger, reading, marks)
                 doubted = found.lost or self._are_forgotten(past.runs, marks)
-                if self.again or past.fresh.any() or doubted:
+                if self.again or past.fresh.any() or doubted or self._unknown(past.runs, marks):
                     ledger.claim(mark, self.again)
                     marks = await self._patiently(partial(post.leave, mark), self.patience_s)
                 else:
                     ledger.claim(mark, again=False)
                 earlier = [other for other in marks if not ledger.is_idle(other) or other.rank > 1]
                 self._take_back(ledger, reading, found, past.runs, earlier)
+                ledger.drop_notes(self._unknown(past.runs, marks))
                 parcels = self._plan(ledger, fleet, reading, marks)
             except Unavailable:
                 await post.tell(replace(mark, withdrawn=True))
@@ -140,6 +141,14 @@ class FileDelivery:
 
     def _are_forgotten(self, runs: list[Mark], marks: list[Mark]) -> bool:
         return not (self.again or self.as_new) and file_marks.are_forgotten(runs, marks)
+
+    def _unknown(self, runs: list[Mark], marks: list[Mark]) -> list[Mark]:
+        """Those that the craft know nothing of. What they took on trust may be lost with them."""
+        claims = {mark.claim for mark in marks}
+        unknown = (
+            run for run in runs if run.claim not in claims and not (self.again or self.as_new)
+        )
+        return [run for run in unknown if not file_marks.has_ended(run, marks)]
 
     def _plan(
         self, ledger: Ledger, fleet: Fleet, reading: Reading, marks: list[Mark]

@@ -123,10 +123,6 @@ class Ledger(Outbox):
             self._db.execute(f"INSERT OR IGNORE INTO disproved {earlier}", (self._run,))
             its = "id = ? AND craft = ? AND feed = ? AND number = ?"
             self._db.executemany(f"DELETE FROM batches WHERE {its}", (call[:4] for call in lost))
-            # What `note_saved` took on trust is looked up anew.
-            self._db.execute(
-                "DELETE FROM batches WHERE state = 'saved' AND craft = '' AND feed IS NULL"
-            )
             claims = {call.claim for call in lost}
             for mark in (mark for mark in self._marks(again=False) if mark.claim in claims):
                 begun = _brief(msgspec.structs.replace(mark, saved=False, unsure=0)), mark.claim
@@ -186,6 +182,12 @@ class Ledger(Outbox):
                 "fingerprints, places) VALUES ('', ?, 'saved', '', '', ?, ?, ?, ?, ?)",
                 (self._source, self._claim, t[0], t[-1], *map(packed, names)),
             )
+
+    def drop_notes(self, runs: Iterable[Mark]) -> None:
+        """Their rows are then looked up anew."""
+        with self.transaction():
+            notes = "DELETE FROM batches WHERE claim = ? AND craft = '' AND feed IS NULL"
+            self._db.executemany(notes, ((run.claim,) for run in runs))
 
     def finish_again(self, reading: Reading) -> None:
         with self.transaction():
