@@ -10,7 +10,8 @@ Independent models that tested the first hold found the first three. The others 
 | All that a new feed on the smaller side heard | It read only living craft's cards, and took itself for the only feed | A first feed reads the last cards of all | `test_a_craft_that_gets_its_first_feed_in_a_partition` |
 | All that a feed of 0.5.0 heard, at an upgraded craft | Long marks found short ones, but not the reverse | Reports are filed under the short one | `test_a_feed_of_0_5_0_beside_an_upgraded_one_doubles_nothing_at_upgraded_craft` |
 
-Found with them: if the last craft to return at a heal left only craft that were off to wait for, the hold ran its 20 minutes (`test_a_heal_ends_a_hold_though_the_lowest_craft_are_off`).
+The new hold at first waited only for the craft that were silent when it began. The rest of the cut fall silent seconds later, so it could await none but craft that were off
+(`test_a_heal_ends_a_hold_though_a_feed_and_the_lowest_craft_are_off`). Once most are back, it now lasts 20 minutes at most.
 
 **Cost.** Where most craft go off within 30 s, a feed among them, the rest count no AIS until they are back or retired. A craft that shares AIS and saves nothing beats each second, not every third.
 While a feed's craft is off and the fleet is idle, a report can wait 2 s longer.

@@ -332,17 +332,17 @@ def test_what_a_side_counted_before_it_was_retired_out_of_reach_is_not_counted_a
     assert harbour.doubled_s() <= 3
 
 
-def test_a_heal_ends_a_hold_though_the_lowest_craft_are_off():
-    harbour = Harbour("0a", "3a", "9a", size=12)
+@pytest.mark.parametrize("off_s", [20, 60])
+def test_a_heal_ends_a_hold_though_a_feed_and_the_lowest_craft_are_off(off_s):
+    harbour = Harbour("0a", "3a", "9a", size=15)
     harbour.run(20, {"3a", "9a"})
     for host in harbour.hosts[:3]:
         host.crash()
-    harbour.run(20, {"3a", "9a"})
-    harbour.partition(harbour.hosts[9:])
+    harbour.run(off_s, {"3a", "9a"})
+    harbour.partition(few := [harbour.hosts[number] for number in (9, 10, 14)])
     harbour.run(40, {"3a", "9a"})
-    harbour.mend()
-    harbour.partition(harbour.hosts[4:9])
-    harbour.run(12)
+    harbour.partition([*few, harbour.hosts[3]])
+    harbour.run(8)
     harbour.mend()
     harbour.run(10, {"9a"})
     assert harbour.doubled_s() <= 3

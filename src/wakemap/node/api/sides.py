@@ -29,6 +29,8 @@ _BOOTS_S = 20.0
 _STEADY_S = 15.0
 """A craft that seems to live for less may be long off, and only its last news has come."""
 _AT_ONCE_S = 30.0
+_PARTING_S = 10.0
+"""The craft beyond one cut fall silent within this."""
 
 
 class Hold(Struct, frozen=True):
@@ -45,6 +47,7 @@ class Side:
         self._craft, self._kept, self._keep = craft, hold, keep
         self._apart_since_s = craft.now - _BOOTS_S - 1 if hold.away else math.inf
         self._away, self._lost = hold.away, hold.lost
+        self._parted_s = -math.inf
         self._came_s: dict[int, float] = {}
         self._steady: frozenset[int] = frozenset()
         self._went_s: dict[int, float] = {}
@@ -66,11 +69,17 @@ class Side:
 
         fed, went = fed & every, self._follow(side) & every
         self._away, self._lost = self._away & every, self._lost & every
-        most_are_back = 2 * len(self._lost - self._steady) <= len(self._lost)
-        if not self._lost or (most_are_back and _knowing(self._lost, fed) & self._steady):
-            outnumbered = len(went) + (min(went | side) in went) > len(side)
-            self._lost = went if outnumbered and went & fed and not leads(side) else frozenset()
-            self._away |= self._lost
+        if 2 * len(self._lost - self._steady) < len(self._lost):
+            # Most are back. Any that may know the reports now have the usual time to follow.
+            self._lost, self._apart_since_s = frozenset(), now - _BOOTS_S - 1
+        outnumbered = len(went) + (min(went | side) in went) > len(side)
+        if not leads(side):
+            is_cut = not self._lost and outnumbered and bool(went & fed)
+            if is_cut or not self.is_apart:
+                self._parted_s = now
+            if now - self._parted_s < _PARTING_S:
+                self._away |= every - side
+                self._lost |= went if is_cut or self._lost else frozenset()
         if backlog_rows >= _FULL_ROWS and self.is_apart:
             self._apart_since_s, self._lost = -math.inf, frozenset()
         apart_s = now - self._apart_since_s
