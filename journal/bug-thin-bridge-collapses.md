@@ -12,6 +12,8 @@ Nothing crossed in 165 s, not even a dropped key, and they did not agree once th
 With 80 kB to cross each way, which takes 27 s, the bridge was offered 3.6 MB and had not delivered them in 120 s. Now it is offered 0.3 MB, and they agree in 54 and 61 s. Some of that goes to the keepers' stale transfers.
 A roster crosses the overloaded bridge in 35 to 38 s. At 8 kbit/s they had not agreed after 120 s, where 82 are the least. The first change alone, or one that trusts a transfer only while it moves, left the collapse.
 
+On the real craft that showed it, the key now crosses in 4.4 s, and all agree 3 s after the inputs stop (one run).
+
 We did not send a roster ahead of all else. An asker that kept refusing one would then get nothing more.
 
 **Cost.** If the acknowledgement of a long message is lost, a third keeper may be left out for 15 s. Those saves take their second round.

@@ -2,6 +2,7 @@
 
 The links carry the format's version in their handshake. Any message may be lost, late or repeated.
 A craft ignores fields beyond those that it knows, so optional ones can be added at the end.
+That does not hold for a `Pull`, as both ends take its checksum.
 """
 
 from enum import IntEnum
