@@ -9,7 +9,7 @@ streams as it kept them. Calls that had been `absent` became `saved`: 850 rows o
 So while any card shows such an answer, the craft calls nothing from before the era `absent`.
 
 An era also begins where nothing was abandoned, as when folders are moved. So a stream that those craft may have saved by themselves is taken, and with two of them the era is not finished until they are shut out.
-And an era leaves nobody out if no disk had any of that craft's streams.
+And an era leaves nobody out if that craft's disk was empty, and no other had any of its streams. If nobody knows any round, it begins 32 eras up, above what the retired ones have finished.
 
 ## What failed
 
@@ -33,12 +33,12 @@ The first two were new losses where the craft was idle. The others had shown bef
 | Finish the era without a batch | A token names only counts, so it would not cover what was absorbed. An empty batch would be counted |
 
 **Cost.** After a restore, old feeds wait for one more exchange of cards, if a retired craft has yet to hand over. With two such craft, each craft keeps its old streams until they are shut out.
-A craft that had no stream in any copy keeps its old feeds `pending` until then.
+A craft with an empty disk, and no stream in any copy, keeps its old feeds `pending` until then.
 
 ## Open
 
 - A craft that was added after the copies, and was only off, is not awaited, and is no copy. It brings that history by gossip, before a card could tell it. With the file `restored` it is tried as a copy.
 - A retired craft's own batches always count, as do the exceptions above. So a file that another ledger has fed again doubles by those: 5,800 rows of 5,000. `--stolen` drops them.
-- By reading only: if an era goes on from nothing, a handed-over stream may have finished rounds above it, in a fleet that had an era before. That would erase the batches since.
+- By reading only: 32 eras are too few in a fleet that has begun from nothing before, or has had sixteen restores. A hand-over would then erase the batches since.
 
 **Tests.** Most of `tests/replication/test_eras.py`. The first two open cases are expected to fail.

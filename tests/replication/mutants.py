@@ -791,10 +791,19 @@ MUTANTS = {
         partial(hand_over.test_the_tail_of_a_barred_stream_is_not_called_saved, False),
     ),
     "an era that goes on from nothing leaves nobody out": Mutant(
-        Roll._conclude, "is_new and goes_on", "is_new", partial(replaced_craft, 1)
+        Roll._conclude, "is_new and goes_on", "is_new", partial(replaced_craft, 1, False)
     ),
-    "and awaits the retired": Mutant(
-        Finishing.absorb, " or self._roll.heeded", "", partial(replaced_craft, 2)
+    "one that goes on from a copy does": Mutant(
+        Roll._conclude,
+        "state.copy_epoch or ",
+        "",
+        eras.test_nor_if_that_craft_had_no_stream_in_its_copy,
+    ),
+    "an era that knows of no round skips many": Mutant(
+        Roll._conclude, "_UNHEARD_ERAS", "2", partial(replaced_craft, 1, True)
+    ),
+    "an era from nothing awaits the retired": Mutant(
+        Finishing.absorb, " or self._roll.heeded", "", partial(replaced_craft, 2, False)
     ),
     "no round is finished before a skipped craft is shut out": Mutant(
         Roll.finishable,

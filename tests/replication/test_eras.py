@@ -124,6 +124,24 @@ def test_a_retired_keeper_brings_nothing_of_the_history_that_was_left(in_a_later
     s.end(batches=1)
 
 
+def test_nor_if_that_craft_had_no_stream_in_its_copy():
+    s = Script(7, checker=RestoredChecker)
+    copies, late = Loss.copies(s), s.others[0]
+    feed = s.open(late)
+    assert s.put(feed, 1, late) == "saved"
+    retired = s.hosts[feed.term.keepers[0]]
+    Loss.copies(s)
+    retired.crash()
+    del copies[retired]
+    Loss.lose_all(s, copies)
+    s.retire(retired.me, told=late)
+    assert s.ready(late, 15)
+    assert s.decide(feed, 1, late) == "absent"
+    s.boot(retired)
+    s.wait(20)
+    s.end(batches=1)
+
+
 def test_nor_after_its_other_keepers_have_been_retired_too():
     s, feed, retired = restored_but_for_a_retired_keeper(False)
     assert s.decide(feed, 2) == "absent"
@@ -212,9 +230,12 @@ def test_so_they_do_for_a_stream_that_only_they_know(batches):
     assert s.decide(feed, 1) == "saved"
 
 
-@pytest.mark.parametrize("lost", [1, 2])
-def test_craft_that_replace_retired_ones_beside_a_lost_disk_drop_no_history(lost):
+@pytest.mark.parametrize(("lost", "moved"), [(1, False), (2, False), (1, True)])
+def test_craft_that_replace_retired_ones_beside_a_lost_disk_drop_no_history(lost, moved):
     s = Script(3, checker=ReadsAwaitNobody)
+    if moved:
+        move_and_boot(s, s.hosts)
+        s.open(s.origin)
     s.origin.step(lambda craft: craft._origin._make_stream(s.feed.term.keepers, False))
     Loss.go_on(s, 25)
     assert s.origin.craft.replica.absorbed[s.origin.me].before

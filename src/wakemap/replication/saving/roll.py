@@ -31,6 +31,8 @@ _ERA_ROUNDS = 1 << 14
 """More than a craft makes between two copies of a fleet. About 250 eras fit."""
 _UNHEARD_ROUNDS = 1 << 10
 """A craft makes so many in months. One that loses or moves its disk 4,000 times has used all."""
+_UNHEARD_ERAS = 32
+"""Where only retired craft know the fleet's rounds: as far as fifteen restores would have gone."""
 _ASK_EVERY_S = 0.2  # Two ticks: saves wait for these answers.
 _WITNESSES_AT_ONCE = 3
 
@@ -123,8 +125,11 @@ class Roll(Part):
         begun = self._call == state.concluded or any(
             not a.in_doubt and a.era > state.era for a in answers
         )
+        is_known = any(answer.published or answer.holdings for answer in answers)
+        goes_on = state.copy_epoch or self._ledger.own or is_known
         if doubting > max(len(answers) / 2, 1) and not begun:
-            era = (max(greatest, state.round) // _ERA_ROUNDS + 2) * _ERA_ROUNDS
+            eras = _UNHEARD_ERAS if self.unasked and not (goes_on or greatest) else 2
+            era = (max(greatest, state.round) // _ERA_ROUNDS + eras) * _ERA_ROUNDS
         last = max(state.round, greatest, era)
         newest = {
             craft: answer.newest or (joined(craft, last + 1, 0) - 1, 0)
@@ -141,7 +146,6 @@ class Roll(Part):
         )
         if self._call is not None and self._call != state.concluded:
             is_new = all(answer.absorbed.before < era for answer in answers)
-            goes_on = self._ledger.own or any(a.published or a.holdings for a in answers)
             left_out = self._members.roster.retired if is_new and goes_on else frozenset()
             self._lineage.end(self._call, max([0, *(a.lives for a in answers)]), left_out)
         if after != state:
@@ -170,7 +174,7 @@ class Roll(Part):
 
     @property
     def heeded(self) -> frozenset[int]:
-        """Those of them whose hand-over follows even an era, as no disk had any of its history."""
+        """Those of them whose hand-over follows even an era, as it has neither a copy nor a stream."""
         return self.unasked - self._lineage.of(self._members.me).left_out
 
     def is_still_answered(self) -> bool:
