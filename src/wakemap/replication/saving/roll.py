@@ -174,7 +174,7 @@ class Roll(Part):
 
     @property
     def heeded(self) -> frozenset[int]:
-        """Those of them whose hand-over follows even an era, as it has neither a copy nor a stream."""
+        """Those of them whose hand-over follows even an era, if that goes on from nothing."""
         return self.unasked - self._lineage.of(self._members.me).left_out
 
     def is_still_answered(self) -> bool:
