@@ -6,6 +6,6 @@ Storm 38 with `--moves` found it, once those storms could retire two craft. An i
 
 **Fix.** It publishes a tail only if a keeper that serves has it, and calls none saved until a term has followed. We first did only the second, and the storm restarted the craft.
 
-**Left.** A restart still forgets that a keeper's tail was published so. By then every craft in reach has written it to its ledger, as a rule.
+**Left.** A restart still forgets that a keeper's tail was published so. By then every craft in reach has written it to its ledger, as a rule. A test of it is expected to fail.
 
 **Test.** `test_the_tail_of_a_barred_stream_is_not_called_saved`. The storms shut two retired craft out before they demand progress, since [such a stream waits for that](../docs/promises.md#progress).

@@ -39,6 +39,6 @@ A craft with an empty disk, and no stream in any copy, keeps its old feeds `pend
 
 - A craft that was added after the copies, and was only off, is not awaited, and is no copy. It brings that history by gossip, before a card could tell it. With the file `restored` it is tried as a copy.
 - A retired craft's own batches always count, as do the exceptions above. So a file that another ledger has fed again doubles by those: 5,800 rows of 5,000. `--stolen` drops them.
-- By reading only: 32 eras are too few in a fleet that has begun from nothing before, or has had sixteen restores. A hand-over would then erase the batches since.
+- 32 eras are too few in a fleet that has begun from nothing before, or has had sixteen restores. A hand-over would then erase the batches since.
 
-**Tests.** Most of `tests/replication/test_eras.py`. The first two open cases are expected to fail.
+**Tests.** Most of `tests/replication/test_eras.py`. One for each open case is expected to fail.

@@ -1,5 +1,7 @@
 """An era's old streams are absorbed once, and finished only by a stream that holds them all."""
 
+from unittest.mock import patch
+
 import pytest
 from replication.script import Script
 from replication.test_hand_over import ReadsAwaitNoRetiredCraft, heirs_of
@@ -257,6 +259,12 @@ def test_craft_that_replace_retired_ones_beside_a_lost_disk_drop_no_history(lost
         s.boot(host)
     s.wait(20)
     s.end(batches=1 + 2 * 25)
+
+
+@pytest.mark.xfail(reason="nobody knows of the rounds that were finished", strict=True)
+@patch("wakemap.replication.saving.roll._UNHEARD_ERAS", 2)
+def test_nor_the_batches_since_after_more_eras_than_are_skipped():
+    test_craft_that_replace_retired_ones_beside_a_lost_disk_drop_no_history(1, True)
 
 
 @pytest.mark.parametrize("missing", [1, 2])

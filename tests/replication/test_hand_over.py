@@ -432,8 +432,14 @@ def test_an_origin_that_lost_its_disk_publishes_the_tail_of_its_one_keeper_that_
     s.end(batches=2)
 
 
-@pytest.mark.parametrize("is_kept", [False, True])
-def test_the_tail_of_a_barred_stream_is_not_called_saved(is_kept):
+@pytest.mark.xfail(reason="a restart forgets how it was published", strict=True)
+def test_the_tail_of_a_barred_stream_is_not_called_saved_after_a_restart():
+    s = barred_with_a_tail(is_kept=True)
+    s.restart(s.origin)
+    assert s.put(s.feed, 2) == "pending"
+
+
+def barred_with_a_tail(is_kept):
     s = Script(8)
     s.lose([(wire.Append, wire.Keep), None, s.keepers[:2] if is_kept else None])
     assert s.put(s.feed, 2) == "pending"
@@ -444,9 +450,15 @@ def test_the_tail_of_a_barred_stream_is_not_called_saved(is_kept):
     s.boot(s.origin)
     assert s.ready(s.origin, 15)
     assert {s.put(s.feed, 2) for _ in range(10)} == {"pending"}
+    return s
+
+
+@pytest.mark.parametrize("is_kept", [False, True])
+def test_the_tail_of_a_barred_stream_is_not_called_saved(is_kept):
+    s = barred_with_a_tail(is_kept)
     assert s.counted(s.others[0]) == 1 + is_kept
     s.mend()
-    retire(s, sunk, stolen=True)
+    retire(s, s.keepers[:2], stolen=True)
     assert s.decide(s.feed, 2) == "saved"
 
 
