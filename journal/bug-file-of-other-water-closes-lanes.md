@@ -7,6 +7,7 @@ its stream or a watcher was there. One that its stream has left takes its mean f
 
 **Tried.** At first a move was ignored where a piece had a watcher. An independent model that tested the fix showed that two craft which move together then halve both lanes. It also saw 9,409
 vessels for 200, once: a stale mean, times a watch that an older file had lengthened. Such a file now makes a pulse due (`test_hand_overs.py`).
+And a live lane read 11 for 20 after yesterday's file of other water, since its recent pulse still counted that time as empty. It is now restated on its own water's watch.
 The stream's box, as the sign of where it is now, failed: thin cells stay awake in the old water for hours. Stating a watch for each piece through `usual` would have made swapped lanes count twice.
 
 **What cannot be told.** A craft that sails off with its sensor on sees its lane's vessels leave its sight, and none come. Those are the rows of a lane that closed, since a batch does not say where its sensor is.

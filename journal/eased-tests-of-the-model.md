@@ -2,7 +2,7 @@
 
 | Test | Now | What it took |
 |---|---|---|
-| A stream's weight, 1.09% | 0.54% again | Every fine cell states its weight's remainder, which the format already allowed. It adds bytes to fine steps and to settling, which were not measured |
+| A stream's weight, 1.09% | 0.54% again | Every fine cell states its weight's remainder, which the format already allowed. Since 0.5.0's table, a fine step of `fields12` has gone from 58 bytes to 114, and settling from 650 to 790. That includes the finer pulses. Gossip is the same |
 | A young tide's error, 0.2 | 0.1785 again for settled bodies, which give 0.172. Expected to fail for coarse ones, at 0.187 | A lower bar for a change of speed did nothing. A quarter of gossip's dead-band gave 0.181, for 11% more bytes, and was not kept. A central learner has 0.104, so the bound is fair |
 | Twelve fields, on six chosen seeds | Seeds 0 to 47. Four are expected to fail | There a field is left in parts, mostly where it coincides with another. Twelve trials of seams, for three, mended none. On two of them the mending itself does the harm |
 | Mending, on three seeds that need it | Over all those seeds it must halve the failures: 4 for 13 | |

@@ -57,3 +57,14 @@ def test_an_older_file_that_goes_out_beside_live_rows_never_multiplies_their_lon
 @pytest.mark.xfail(raises=AssertionError, reason="The first craft's silence takes time to show.")
 def test_vessels_that_another_craft_begins_to_hear_never_count_twice():
     assert max(shown([("first", 0, 20), ("second", 17, 60)], 17)) < 1.3
+
+
+def test_a_live_lane_keeps_its_vessels_when_its_craft_gets_an_older_file_of_other_water():
+    rng = np.random.default_rng(0)
+    live = in_order(lane(rng, 8000 + 8000j, 6, (-0.2, 0.1), 5, an_hour=200))
+    older = in_order(lane(rng, 30_000 + 30_000j, 6, (-25, -23.8), an_hour=200))
+    batches = cut(live[np.abs(live[:, 0] - START_T - 90) < 90], 5)
+    alone = Fleet().fold("craft", *batches)
+    both = Fleet().fold("craft", *batches[:8], *cut(older[older[:, 0] < START_T - 24 * HOUR_S]))
+    found = min(both.fold("craft", *batches[8:]).map().patterns, key=lambda p: p.extent[0])
+    assert found.vessels == pytest.approx(alone.map().patterns[0].vessels, rel=0.1)

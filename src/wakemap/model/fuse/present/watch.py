@@ -148,19 +148,21 @@ class Watch:
             waited_s = (self.after_s[own] - relieved_s).clip(0)
             union_s = _seconds(every, samples, lag_s)
             self.water_s[own] = np.maximum(self.water_s[own], union_s + waited_s)
-            share = _recent_share(every[0], together, census.records["first_t"][own])
+            # A stream that has left gives its mean for its pulse.
+            fading = every[0] if every[0].now < self.last_t[home] else its(home, (), lag_s)[0]
+            share = _recent_share(every[0], fading, together, census.records["first_t"][own])
             self.recent_share[own] = share * np.exp(-waited_s / _RECENT)
             self._shifts.append((own, every[0], together))
 
 
-def _recent_share(own: Watched, together: Watched, first_t: Ints) -> Floats:
-    """A pulse fades by its own stream's watch. This restates it on the common one, for traffic that
-    has been steady since it was first seen."""
+def _recent_share(own: Watched, fading: Watched, together: Watched, first_t: Ints) -> Floats:
+    """Restates a pulse from the watch that it was `fading` by to that of its water, for traffic in
+    its stream's `own` spans there that has been steady since it was first seen."""
     edges = np.array(own.spans)[:, :2, None].clip(first_t.clip(max=own.now - settings.THIN_S))
     shares = [
         np.diff(np.exp(-each.since(edges) / _RECENT), axis=1).sum(axis=(0, 1))
         / each.faded_all(_RECENT)
-        for each in (together, own)
+        for each in (together, fading)
     ]
     share: Floats = shares[0] / shares[1]
     return share
