@@ -131,7 +131,7 @@ At first a craft stopped at 4 s of silence, just over a heartbeat, and a cut dou
 nearly 3 s old. So the test is on the report: it counts once a leading side has been heard from no more than 1.6 s before it was ready. With 2 s, real craft doubled 3.05 s. Craft that share AIS beat each second, unless their batches do, so that is rarely a wait.
 
 **A wrong guess:** that any majority may end the hold. An independent model sailed one boat across a cut of four and five: the small side now led, nobody there remembered, and 62 s doubled.
-So a hold of over 20 s ends only when a feed's craft from beyond is back, or one of the three lowest. The hold is on disk: without that, a restart after such a crossing doubled 46 s.
+So a hold of over 20 s, or one in which a feed was just lost, ends only when a feed's craft from beyond is back, or one of the three lowest. The hold is on disk: without that, a restart after such a crossing doubled 46 s.
 
 | When a hold ends | Why not, or why |
 |---|---|

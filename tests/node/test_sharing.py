@@ -224,12 +224,14 @@ def test_a_partition_doubles_at_most_3_s_whenever_it_begins(phase, feeds):
     assert harbour.doubled_s() <= 3
 
 
-@pytest.mark.parametrize("restarts", [False, True])
-def test_a_boat_that_crosses_to_the_smaller_side_does_not_release_what_that_holds(restarts):
+@pytest.mark.parametrize(("restarts", "after_s"), [(False, 60), (True, 60), (False, 20)])
+def test_a_boat_that_crosses_to_the_smaller_side_does_not_release_what_that_holds(
+    restarts, after_s
+):
     harbour = Harbour("1a", "5a", size=9)
     harbour.run(20, {"1a", "5a"})
     harbour.partition(harbour.hosts[:4], harbour.hosts[4:])
-    harbour.run(60, {"1a", "5a"})
+    harbour.run(after_s, {"1a", "5a"})
     harbour.mend()
     harbour.partition([*harbour.hosts[:4], harbour.hosts[8]], harbour.hosts[4:8])
     harbour.run(10, {"1a", "5a"})

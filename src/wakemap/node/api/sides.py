@@ -84,10 +84,11 @@ class Side:
             self._apart_since_s, self._lost = -math.inf, frozenset()
         apart_s = now - self._apart_since_s
         lapsed = apart_s > _HELD_S and not self._lost
+        may_be_booting = apart_s < _BOOTS_S and self._away.isdisjoint(self._went_s.keys() & fed)
         if not leads(side):
             self._away = (self._away - self._steady) or every - side
             self._apart_since_s = min(self._apart_since_s, now)
-        elif apart_s < _BOOTS_S or self._is_told(side, fed) or (lapsed and leads(self._steady)):
+        elif may_be_booting or self._is_told(side, fed) or (lapsed and leads(self._steady)):
             self._apart_since_s, self._away, self._lost = math.inf, frozenset(), frozenset()
         holds = self.is_apart and not lapsed
         lasting = holds and (self._lost or apart_s >= _BOOTS_S)
