@@ -29,4 +29,10 @@ Forty tangles with long, lossy links, these seven among them, each change on top
 **Wrong guesses.** We let a craft add a link at once for news of a silent craft. Fifty craft on 40 kbit/s then had 5.7 links each just after their start, not 5.2, and lost 17 datagrams each to full queues, not 6.
 We also let the least round trip rise at once while nothing was in transfer. A queue that the craft has not yet recognised would then pass for distance. Both were taken out.
 
+**Cost.** Where traffic nearly fills the links, a queue can pass for distance. Just after the start of 120 modelled craft on 60 kbit/s, each then sends 18 to 19 kbit/s of fragments, not 14,
+and loses 17 datagrams in 19 s to full queues, not 8 (two seeds each). Without the spares, or without the near links' own timeout, it is 14 to 15 (one run each). Their heal takes 70 s, not 79.
+
+**Open.** Trees of 30 craft on such links can still take over 30 s: 10796 up to 37, and fresh seed 30122 took 32. There, a card waited 13 s behind two replies of 11 kB,
+on a link of 128 kbit/s with half a second of jitter. The window was three fragments, so it carried an eighth of its rate. That is our fault, and not the link's.
+
 **Tests.** `tests/replication/test_lossy_links.py`, and the seven seeds in `test_tangles.py`.

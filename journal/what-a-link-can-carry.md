@@ -67,6 +67,9 @@ and to the fleet's finishing of the partition's streams. The model is also harsh
 **Open.** So this case is back at 0.5.0's time, and far from 30 s. The best run had a window of one on every link, by the fault that starved the link with jitter. A window of one only where a narrow radio has many links was not run to its end.
 `tests/chaos/test_limits.py` shows it with 50 craft on 40 kbit/s. Real summaries are twice as large, but the difference over ten minutes is 130 B. Radios send that, as *leaps*. Direct links could, at the cost of landmarks in every craft's memory. This model's stand-in bodies cannot show it.
 
+A later count among 50 craft on 40 kbit/s shows why no one change helps. In a heal of 50 s the links were 77% busy. Each craft took 25 kB of wholes that it needed for the partition, about as much again that was a new term
+or already held, 23 kB of steps, and over a hundred cards. Saves, pulls and pings took a quarter of the link. With the inputs stopped it took 46 s. The link could do it in 30 s, but only with nearly none of that waste.
+
 ## What it costs
 
 On a narrow radio that is in use, a dead keeper is given up after 2.8 s, not 0.7, and a link is checked every 12 s, not 3. In a backlog, fresh batches wait for the older wholes, by up to 32 batches. A whole is up to a tenth longer.

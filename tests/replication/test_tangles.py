@@ -38,7 +38,7 @@ def test_everything_spreads_in_every_tangle(seed):
 
 @pytest.mark.long
 @pytest.mark.xfail(reason="they take 27 to 37 s", raises=AssertionError, strict=False)
-@pytest.mark.parametrize("seed", [10433, 10710, 10796])
+@pytest.mark.parametrize("seed", [10433, 10710, 10796, 30122])
 def test_deep_trees_of_long_and_lossy_links_agree_in_30_s(seed):
     """Over a minute is no expected failure."""
     assert tangles.weather_one(seed, within_s=60) <= 30
