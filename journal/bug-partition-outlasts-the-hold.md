@@ -14,4 +14,4 @@ The new hold at first waited only for the craft that were silent when it began. 
 (`test_a_heal_ends_a_hold_though_a_feed_and_the_lowest_craft_are_off`). Once most are back, it now lasts 20 minutes at most.
 
 **Cost.** Where most craft go off within 30 s, a feed among them, the rest count no AIS until they are back or retired. A craft that shares AIS and saves nothing beats each second, not every third.
-While a feed's craft is off and the fleet is idle, a report can wait 2 s longer.
+While a feed's craft is off and the fleet is idle, a report can wait 2 s longer. On 300 modelled radios with ten feeds, waits and airtime are as before: 0.5 s and 1 s, and 92 kbit/s (one run).
