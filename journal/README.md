@@ -13,17 +13,22 @@ Each `bug-NAME.md` says who found one bug, how it showed, its cause, its fix and
 - [Two rosters, of which neither has all of the other](rival-rosters.md)
 - [A restore, and its era](a-restore-and-its-era.md)
 - [A copy on trial](a-copy-on-trial.md)
+- [A hand-over after a restore](bug-hand-over-doubles-after-restore.md)
+- [The losses that are left](losses-that-are-left.md)
 - [A saved batch with one running holder](bug-lone-holder-hides-a-saved-batch.md)
 - [Why the remaining waits are needed](waits.md)
 - [Where the manual promised less than the brief](promises-and-the-brief.md)
 - [Spreading on any links](spreading-on-any-links.md)
 - [What a direct link can carry](what-a-link-can-carry.md)
+- [Lossy links](bug-lossy-links-agree-late.md), and [spare fragments](spare-fragments.md)
+- [The eased tests of spreading](eased-tests-of-spreading.md)
 - [Jammed radios](jammed-radios.md)
 - [Lanes that cross](crossing-lanes.md)
 - [The model's eased tests, put back](eased-tests-of-the-model.md)
 - [Rows in any order, on any clock](order-and-clocks.md), and then [a book for each clock](books-of-time.md)
 - [A row leaves the disk only once its fate is known](a-rows-fate.md)
 - [The same bytes are the same rows](same-bytes.md)
+- [AIS that still counts twice](ais-that-counts-twice.md)
 
 ## The job, and how it is measured
 
