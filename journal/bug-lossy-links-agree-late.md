@@ -35,4 +35,7 @@ and loses 17 datagrams in 19 s to full queues, not 8 (two seeds each). Without t
 **Open.** Trees of 30 craft on such links can still take over 30 s: 10796 up to 37, and fresh seed 30122 took 32. There, a card waited 13 s behind two replies of 11 kB,
 on a link of 128 kbit/s with half a second of jitter. The window was three fragments, so it carried an eighth of its rate. That is our fault, and not the link's.
 
+Fresh seed 30893 takes 67 s. A hub of 29 takes its radio for narrow, though only some of its links are. It then adds links one by one, and pulls each by lanes in turn, so a lane waits 16 s and a loss doubles that.
+Pulling a guest out of turn after 8 s, also on a narrow radio, makes it 33 s. Adding links at once as well makes it 16 s. Both rules keep [full links](spreading-on-any-links.md) from collapsing, and we had no time to measure those, so neither was changed.
+
 **Tests.** `tests/replication/test_lossy_links.py`, and the seven seeds in `test_tangles.py`.
