@@ -115,3 +115,48 @@ Over those and eight more seeds, each at 120, 160 and 200 s, none is higher:
 | Now, without holding in a lane's ends | 0.144 | 0.190 | 0.204 |
 
 So a kind's mean over three worlds at one time moves by a tenth by chance. Holding in the ends did do harm [in the first minute](bug-young-lane-is-cut-short.md).
+
+## The last repairs
+
+Seeds 99301 to 99303, as above. They were fresh for the first run, in which `rare` had 0.164 and all had 0.148. [One rule](bug-young-lane-is-cut-short.md) was changed for that, and this is the second run.
+The one change since touches only craft that move.
+
+```
+               |exact sets |   RMSE, m/s |       cov |  mean_cov |  unanswered |   step, B
+lanes        3 |      3  3 | 0.104 0.104 | 0.96 0.96 | 0.99 0.99 | 0.000 0.000 |  1.3  1.3
+fields       3 |      3  3 | 0.149 0.149 | 0.95 0.95 | 0.99 0.99 | 0.000 0.000 |  4.3  4.3
+fields4      3 |      3  3 | 0.084 0.084 | 0.96 0.96 | 1.00 1.00 | 0.000 0.000 |  2.2  2.2
+fields12     3 |      3  3 | 0.165 0.165 | 0.96 0.96 | 0.97 0.97 | 0.000 0.000 |  4.7  4.7
+narrow       3 |      2  2 | 0.276 0.282 | 0.97 0.97 | 0.96 0.96 | 0.000 0.000 |  2.0  2.0
+hub          3 |      2  2 | 0.303 0.304 | 0.94 0.94 | 0.96 0.96 | 0.000 0.000 |  2.6  2.6
+forks        3 |      2  2 | 0.389 0.610 | 0.97 0.96 | 0.98 0.97 | 0.000 0.000 |  2.2  2.2
+opposed      3 |      3  3 | 0.106 0.107 | 0.98 0.98 | 1.00 1.00 | 0.000 0.000 |  2.5  2.5
+overtaking   3 |      2  2 | 0.114 0.113 | 0.97 0.97 | 0.99 0.99 | 0.000 0.000 |  2.3  2.3
+mixed        3 |      3  3 | 0.094 0.093 | 0.97 0.97 | 1.00 1.00 | 0.003 0.003 |  2.5  2.5
+rare         3 |      3  3 | 0.118 0.117 | 0.97 0.97 | 1.00 1.00 | 0.003 0.003 |  2.1  2.1
+uneven       3 |      3  3 | 0.097 0.097 | 0.96 0.96 | 0.99 0.99 | 0.003 0.003 |  2.4  2.4
+spread       3 |      2  2 | 0.079 0.079 | 0.96 0.96 | 1.00 1.00 | 0.000 0.000 |  2.1  2.1
+many         3 |      0  0 | 0.259 0.253 | 0.97 0.97 | 0.93 0.94 | 0.001 0.001 |  3.0  3.0
+offsets      3 |      3  3 | 0.172 0.172 | 0.95 0.95 | 0.99 0.99 | 0.000 0.000 |  3.7  3.7
+birth        3 |      3  3 | 0.103 0.103 | 0.97 0.97 | 1.00 1.00 | 0.001 0.001 |  2.9  2.9
+gradual      3 |      3  3 | 0.101 0.101 | 0.96 0.96 | 1.00 1.00 | 0.001 0.001 |  2.9  2.9
+partition    3 |      2  2 | 0.164 0.165 | 0.97 0.97 | 0.98 0.98 | 0.002 0.002 |  2.8  2.9
+tide         3 |      2  2 | 0.215 0.214 | 0.96 0.96 | 0.90 0.90 | 0.001 0.001 |  2.6  2.6
+weekend      3 |      3  3 | 0.116 0.117 | 0.96 0.96 | 0.99 0.99 | 0.003 0.003 |  3.4  3.3
+clock        3 |      3  3 | 0.086 0.086 | 0.96 0.96 | 1.00 1.00 | 0.001 0.001 |  3.4  3.4
+noisy        3 |      3  3 | 0.252 0.250 | 0.95 0.95 | 0.99 0.99 | 0.003 0.003 |  2.5  2.6
+slow         3 |      2  2 | 0.153 0.153 | 0.97 0.97 | 0.99 0.99 | 0.002 0.002 |  3.4  3.4
+untracked    3 |      2  2 | 0.128 0.136 | 0.96 0.96 | 0.98 0.98 | 0.002 0.002 |  2.8  2.8
+clutter      3 |      2  2 | 0.110 0.110 | 0.96 0.96 | 1.00 1.00 | 0.002 0.002 |  2.7  2.7
+radar        3 |      3  3 | 0.155 0.167 | 0.95 0.95 | 0.99 0.99 | 0.002 0.002 |  3.0  3.0
+ragged       3 |      2  2 | 0.131 0.130 | 0.96 0.96 | 1.00 1.00 | 0.001 0.001 |  3.1  3.1
+biased       3 |      3  3 | 0.127 0.127 | 0.96 0.96 | 0.97 0.97 | 0.001 0.001 |  3.0  3.0
+harbour      3 |      1  1 | 0.352 0.364 | 0.96 0.96 | 0.95 0.96 | 0.007 0.007 |  3.3  3.2
+all         87 |     71 71 | 0.146 0.149 | 0.96 0.96 | 0.98 0.98 | 0.001 0.001 |  2.8  2.8
+```
+
+No kind lost an exact set, and none has over 3% more error.
+
+The New York week's present: an error in vessels of 3.236, for 0.5.0's 3.364; places -3.820 for -3.810; velocities -3.950 for -3.942; an error in speed of 1.802 for 1.796.
+
+A fuse of 300 young streams took 101 and 116 ms, for 104 and 106 before these repairs, on a busy machine.

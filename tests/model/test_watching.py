@@ -317,3 +317,14 @@ def test_a_lane_that_opens_while_craft_take_turns_has_its_recent_vessels(seed):
         turns.fold(("first", "relief")[int(1 < (batch[0, 0] - START_T) / HOUR_S < 2.1)], batch)
     true, found = (fleet.map().patterns[-1].vessels for fleet in (alone, turns))
     assert found == pytest.approx(true, rel=0.05)
+
+
+@pytest.mark.long
+@pytest.mark.xfail(raises=AssertionError, reason="A body lists only nine lulls.")
+def test_more_outages_of_all_thin_craft_than_a_body_lists_are_not_watched():
+    rng, hours = np.random.default_rng(0), np.arange(0, 96, 6)
+    rows = in_order(
+        *(lane(rng, HERE, 6, (h - 0.2, h + 0.5), an_hour=120, length_m=3000) for h in hours)
+    )
+    rows = rows[(rows[:, 0] - START_T) / HOUR_S % 6 < 0.5]
+    assert vessels(thinly_shared(rows, 12))[1] == pytest.approx(120 * 500 / HOUR_S, rel=0.2)
