@@ -23,3 +23,7 @@ took the token to a craft with the same roster and counts, and was shown none. T
 
 The first fix took the body's generation, lest a mere change of keepers make readers wait across a partition. Another independent model showed that it missed the rows
 which come back later still, by an earlier date. And any batch makes those readers wait anyway. The test is `test_a_token_covers_the_rows_that_a_late_discard_puts_back`.
+
+**Open.** Any term raises the epoch. So once every craft is restored from copies, a token from a term after them gets 503 until that craft saves again, even if the copies
+have every batch. An independent model that tested restores found it. It is only a wait, where the generation gave a wrong answer, so the epoch stays.
+The test is `test_a_token_outlasts_a_restore_from_copies_that_have_every_batch`.

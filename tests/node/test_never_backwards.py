@@ -165,6 +165,38 @@ def test_a_token_covers_the_rows_that_a_late_discard_puts_back(make_fleet, monke
     assert eventually(lambda: "token" in (reply := lane(far, token)) and reply)["candidates"]
 
 
+@pytest.mark.long
+@pytest.mark.xfail(
+    reason="the token names a term that the copies lack", raises=pytest.fail.Exception
+)
+def test_a_token_outlasts_a_restore_from_copies_that_have_every_batch(make_fleet, tmp_path):
+    fleet = make_fleet(3)
+    craft, disks = Caller(fleet.running), fleet.folder / "data"
+    subprocess.run(
+        [sys.executable, "-m", "wakemap", "discard", fleet.folder, "craft-000"], check=True
+    )
+    craft.save(rows())
+
+    def restart_all(meanwhile):
+        for index in range(3):
+            fleet.kill(index, signal.SIGTERM)
+        meanwhile()
+        for index in range(3):
+            fleet.start(index)
+        craft.status()
+
+    def restore():
+        shutil.rmtree(disks)
+        shutil.copytree(tmp_path / "copy", disks)
+
+    restart_all(lambda: shutil.copytree(disks, tmp_path / "copy"))
+    craft.feed()
+    token = craft.status()["token"]
+    restart_all(restore)
+    if all(craft.get("/v1/status", token)[0] == 503 for _ in range(5)):
+        pytest.fail("it waits for a term that will not come")
+
+
 @pytest.mark.parametrize("path", ["/v1/grid.csv", "/v1/flows"])
 def test_a_bare_file_says_which_version_it_shows(make_fleet, path):
     craft = Caller(make_fleet(3).running, 0)
