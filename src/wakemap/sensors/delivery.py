@@ -66,7 +66,8 @@ class FileDelivery:
                     ledger.claim(mark, again=False)
                 earlier = [other for other in marks if not ledger.is_idle(other) or other.rank > 1]
                 self._take_back(ledger, reading, found, past.runs, earlier)
-                ledger.drop_notes(self._unknown(past.runs, marks))
+                if post.agreed:  # Craft of earlier releases may know nothing of any run.
+                    ledger.drop_notes(self._unknown(past.runs, marks))
                 parcels = self._plan(ledger, fleet, reading, marks)
             except Unavailable:
                 await post.tell(replace(mark, withdrawn=True))
