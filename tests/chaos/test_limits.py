@@ -17,12 +17,14 @@ def run(model, *arguments):
 
 
 @pytest.mark.parametrize(
-    "scenario", ["heal --kbit 500 --kbit-from 25 --stay 4", "empty --kbit 500 --craft 100"]
+    ("scenario", "most_s"),
+    [("heal --kbit 500 --kbit-from 25 --stay 4", 40), ("empty --kbit 500 --craft 100", 75)],
 )
-def test_radios_whose_frames_collide_catch_up_in_30_s(scenario, tmp_path):
+def test_radios_whose_frames_collide_catch_up_in_30_s(scenario, most_s, tmp_path):
+    """Like runs take 28 to 33 s, and 28 to 66. Much more is no expected failure."""
     said = run("air_model.py", *scenario.split(), "--cache", tmp_path)
     took = re.search(r"after (\d+) s", said)
-    assert took, said
+    assert took and int(took[1]) <= most_s, said
     if int(took[1]) > 30:
         pytest.xfail(f"a third of all frames collide, and it takes {took[1]} s")
 
