@@ -26,7 +26,7 @@ python -m independent check OUT      # judge a record again
 
 ## Runs of 0.6.0
 
-In 17 runs, no batch was lost or doubled, and no count was wrong. None was of the final code. The small fleets shared three cores, often
+In 18 runs, no batch was lost or doubled, and no count was wrong. None was of the final code. The small fleets shared three cores, often
 two at a time. "Agreed" is the last disagreement in the slowest calm, in seconds. Seeds 502, 505, 507, 508, 509 and 521 had failed in 0.5.0.
 
 | Scenario | Seed | Commit | Craft | Links | Saved | Reads | Kills | Agreed | Broken |
@@ -44,6 +44,7 @@ two at a time. "Agreed" is the last disagreement in the slowest calm, in seconds
 | discards | 521 | 90843c1 | 24 | radio | 2,332 | 2,549 | 4 | 0 | |
 | laps | 523 | 90843c1 | 6 | direct | 1,600 | 2,359 | 27 | 6.8 | n |
 | storm | 503 | b893498 | 16 | direct | 3,641 | 6,047 | 48 | 7.0 | |
+| storm | 520 | b893498 | 20 | radio | 4,197 | 6,206 | 68 | 10.6 | |
 | backlog | 91 | b893498 | 8 | direct | 1,359 | 3,548 | 8 | 6.4 | |
 | upgrade from 0.5.0 | 74 | b893498 | 12 | direct | 2,105 | 2,812 | 16 | 6.7 | o |
 | upgrade from 0.5.0 | 75 | b893498 | 12 | radio | 1,906 | 2,585 | 16 | 15.2 | o |
