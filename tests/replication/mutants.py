@@ -758,7 +758,7 @@ MUTANTS = {
         Estate._may_be_theirs_alone,
         "could_go_on(t, self._left_out(stream))",
         "False",
-        eras.test_retired_keepers_make_up_for_a_lost_disk_although_the_other_folders_were_moved,
+        partial(eras.test_so_they_do_for_a_stream_that_only_they_know, 0, False),
     ),
     "a stream whose fine body is in no copy is claimed": Mutant(
         Origin._claim_coarse,
@@ -770,13 +770,15 @@ MUTANTS = {
         Estate._may_be_theirs_alone,
         "bool(fits)",
         "True",
-        partial(eras.test_retired_keepers_bring_nothing_of_an_era_that_began_after_the_copies, 2),
+        partial(
+            eras.test_retired_keepers_bring_nothing_of_an_era_that_began_after_the_copies, 2, 2
+        ),
     ),
     "an era awaits two retired craft": Mutant(
         Finishing.absorb,
         " or len(self._roll.unasked) >= QUORUM",
         "",
-        partial(eras.test_so_they_do_for_a_stream_that_only_they_know, 25),
+        partial(eras.test_so_they_do_for_a_stream_that_only_they_know, 25, False),
     ),
     "what only a barred claim has published is not called saved": Mutant(
         Origin._verdict,
@@ -790,14 +792,22 @@ MUTANTS = {
         "True",
         partial(hand_over.test_the_tail_of_a_barred_stream_is_not_called_saved, False),
     ),
-    "an era that goes on from nothing leaves nobody out": Mutant(
-        Roll._conclude, "is_new and goes_on", "is_new", partial(replaced_craft, 1, False)
+    "a lost disk leaves nobody out": Mutant(
+        Roll._conclude, "state.is_copy and ", "", partial(replaced_craft, 2, False)
     ),
-    "one that goes on from a copy does": Mutant(
+    "nor does a later copy of it": Mutant(
         Roll._conclude,
-        "state.copy_epoch or ",
+        " - state.unasked",
         "",
-        eras.test_nor_if_that_craft_had_no_stream_in_its_copy,
+        partial(eras.test_a_lost_disk_takes_a_hand_over_whenever_the_folders_were_moved, "after"),
+    ),
+    "nothing is taken once the era is finished": Mutant(
+        Estate._may_be_theirs_alone,
+        "finished.before + 1",
+        "0",
+        partial(
+            eras.test_retired_keepers_bring_nothing_of_an_era_that_began_after_the_copies, 2, 1
+        ),
     ),
     "an era that knows of no round skips many": Mutant(
         Roll._conclude, "_UNHEARD_ERAS", "2", partial(replaced_craft, 1, True)

@@ -8,6 +8,7 @@ from replication.test_hand_over import ReadsAwaitNoRetiredCraft, heirs_of
 from replication.test_restores import Loss, move
 
 from wakemap.lab.dst.checker import Checker
+from wakemap.lab.dst.hosts import Disk
 from wakemap.lab.dst.restores import RestoredChecker
 from wakemap.replication import HEIRS
 from wakemap.replication.state.streams import round_of
@@ -206,12 +207,14 @@ def test_retired_keepers_make_up_for_a_lost_disk_although_the_other_folders_were
 
 
 @pytest.mark.parametrize("batches", [0, 25])
-def test_so_they_do_for_a_stream_that_only_they_know(batches):
+@pytest.mark.parametrize("is_empty", [False, True])
+def test_so_they_do_for_a_stream_that_only_they_know(batches, is_empty):
     s = Script(8, checker=ReadsAwaitNoRetiredCraft)
+    old = Disk() if is_empty else s.backup(s.origin)
     feed = feed_on_an_island(s, s.feed)
     assert s.put(feed, 1) == "saved"
     s.wait(1)
-    s.wipe(s.origin)
+    s.restore_files(s.origin, old)
     late = [s.hosts[keeper] for keeper in feed.term.keepers]
     for host in late:
         host.crash()
@@ -230,6 +233,45 @@ def test_so_they_do_for_a_stream_that_only_they_know(batches):
     s.wait(15)
     s.end(batches=2 + batches)
     assert s.decide(feed, 1) == "saved"
+
+
+@pytest.mark.parametrize("moved", ["before", "after"])
+def test_a_lost_disk_takes_a_hand_over_whenever_the_folders_were_moved(moved):
+    """If after, one keeper has lost its disk too."""
+    s = Script(8, checker=ReadsAwaitNobody)
+    if moved == "before":
+        move_and_boot(s, s.hosts)
+    origin = s.others[0]
+    late = s.others[1:3]
+    s.partition([origin, *late])
+    s.wait(10)
+    feed = s.open(origin)
+    assert s.put(feed, 1, origin) == "saved"
+    s.wait(1)
+    for host in (origin, late.pop()) if moved == "after" else (origin,):
+        s.wipe(host)
+    for host in late:
+        host.write_checkpoint()
+        host.crash()
+    s.mend()
+    for host in s.hosts:
+        if host not in late:
+            s.boot(host)
+    s.save(origin, within_s=15)
+    for host in late:
+        s.retire(host.me, told=s.origin)
+    s.wait(10)
+    if moved == "after":
+        move(s, s.serving)
+        for host in s.serving:
+            s.boot(host)
+    for _ in range(25):
+        s.wait(1)
+        s.save(origin, within_s=15)
+    for host in late:
+        s.boot(host)
+    s.wait(15)
+    s.end(batches=3 + 25)
 
 
 @pytest.mark.parametrize(("lost", "moved"), [(1, False), (2, False), (1, True)])
@@ -267,12 +309,14 @@ def test_nor_the_batches_since_after_more_eras_than_are_skipped():
     test_craft_that_replace_retired_ones_beside_a_lost_disk_drop_no_history(1, True)
 
 
-@pytest.mark.parametrize("missing", [1, 2])
-def test_retired_keepers_bring_nothing_of_an_era_that_began_after_the_copies(missing):
+@pytest.mark.parametrize(("missing", "eras"), [(1, 1), (2, 1), (1, 2), (2, 2)])
+def test_retired_keepers_bring_nothing_of_an_era_that_began_after_the_copies(missing, eras):
     s = Script(7, checker=RestoredChecker)
     copies = Loss.copies(s)
-    move_and_boot(s, s.hosts)
-    Loss.go_on(s, 25)
+    for _ in range(eras):
+        move_and_boot(s, s.hosts)
+        s.sensors[s.origin.me]._idle.clear()
+        Loss.go_on(s, 25)
     Loss.copies(s)
     (summary,) = s.origin.craft.replica.summaries.values()
     late = [s.hosts[keeper] for keeper in summary.keepers[:missing]]
@@ -282,6 +326,8 @@ def test_retired_keepers_bring_nothing_of_an_era_that_began_after_the_copies(mis
     Loss.lose_all(s, copies)
     for host in late:
         s.retire(host.me, told=s.origin)
+    if (missing, eras) == (2, 1):  # The era is then finished without the other.
+        s.retire(late.pop().me, told=s.origin, stolen=True)
     s.settle()
     s.sensors[s.origin.me]._idle.clear()
     Loss.go_on(s, 25)

@@ -7,8 +7,8 @@
 3. It takes a tail only from a quorum of its keepers, as any save does.
 4. If a keeper's disk is an image, a term may have been opened for a retired craft that went on
    saving out of reach. Such a term never takes a batch, so the longer history goes on in it.
-5. If a stream's craft has begun an era (see `roll`) without the retired one, the fleet may have
-   left that history. It then takes only a stream that those left out alone may have saved.
+5. If a stream's craft has begun an era (see `roll`) from a copy, without the retired one, it may
+   have left that history. It then takes only a stream that those left out alone may have saved.
 """
 
 from collections.abc import Mapping
@@ -24,7 +24,7 @@ from wakemap.replication.saving.lives import FIRST
 from wakemap.replication.saving.placement import could_go_on
 from wakemap.replication.saving.saves import QUORUM
 from wakemap.replication.state.registers import ROSTER_KEY, HandedOver, Summary, Whole
-from wakemap.replication.state.streams import owner
+from wakemap.replication.state.streams import owner, round_of
 
 _RECORD = "estate/"
 _REVIEW_EVERY_S = 2.0  # It reads every summary. Meanwhile their holders have them.
@@ -114,10 +114,12 @@ class Estate(Part):
         return self._ledger.memory.lives.get(owner(stream), FIRST).left_out
 
     def _may_be_theirs_alone(self, summary: Summary) -> bool:
-        """Not if it has finished more rounds than the fleet knows, which takes every craft."""
+        """Not once the era is finished, nor if it has finished rounds of that, in another."""
         held = self._replica.summaries.get(stream := summary.key)
         terms = (held.term, *self._ledger.bids.get(stream, ())) if held else (summary.term,)
-        fits = held or summary.absorbed.before <= self._replica.absorbed[owner(stream)].before
+        known = round_of(max(self._replica.summaries, default=0))
+        era, finished = self._ledger.state.era or known, self._replica.absorbed[owner(stream)]
+        fits = held or max(summary.absorbed.before, finished.before + 1) <= era
         return bool(fits) and any(could_go_on(t, self._left_out(stream)) for t in terms)
 
     def on_bequest(self, craft: int, bequest: wire.Bequest) -> wire.Receipt | None:

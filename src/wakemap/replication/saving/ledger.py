@@ -79,6 +79,8 @@ class Standing(Struct, frozen=True):
     """The craft whose registers are of no use in the checkpoint from before that."""
     unasked: frozenset[int] = frozenset()
     """The retired craft that its last roll call skipped, and that had yet to hand over."""
+    is_copy: bool = False
+    """Its doubt is only that its disk is a copy, of one that was not in doubt."""
 
 
 class Memory(Struct, frozen=True):

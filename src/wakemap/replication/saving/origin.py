@@ -190,14 +190,15 @@ class Origin(Part):
     def verdict(self, feed: FeedId, number: int) -> Outcome | None:
         """What published summaries show of a call, on any craft's feed."""
         said = self._verdict(feed, number)
-        return None if said is ABSENT and self._may_be_overtaken(feed.stream) else said
+        return None if said is ABSENT and self._may_be_overtaken(feed) else said
 
-    def _may_be_overtaken(self, stream: int) -> bool:
+    def _may_be_overtaken(self, feed: FeedId) -> bool:
         """By a hand-over, if only to an heir that has yet to hear of the era."""
+        stream, roll = feed.stream, self._roll
         finished = self._ledger.absorbed[owner(stream)].before
         is_old = finished <= round_of(stream) < self._ledger.state.era
-        roll = self._roll
-        return is_old and bool(roll.heeded or (roll.unasked and roll.is_still_answered()))
+        is_theirs = stream not in self._ledger.own and roll.heeded.intersection(feed.term.keepers)
+        return is_old and bool(is_theirs or (roll.unasked and roll.is_still_answered()))
 
     def _verdict(self, feed: FeedId, number: int) -> Outcome | None:
         published, history = self._published(feed.stream), self._ledger.history

@@ -102,6 +102,8 @@ class Recovery(Part):
         """Streams of which an answer names a published summary that is not here yet."""
         self._needed: dict[Holding, float] = {}
         """Each with the time since when."""
+        if copied and not ledger.state.in_doubt:
+            ledger.put_state(replace(ledger.state, is_copy=True))
         if copied or (ledger.state.in_doubt and ledger.state.call is None):
             self._call_roll()
 
@@ -231,7 +233,8 @@ class Recovery(Part):
         self._take_stock()
         self.ready = not (self._roll.is_open or self._awaits())
         if self.ready and state.in_doubt:
-            self._ledger.put_state(replace(self._ledger.state, in_doubt=False, call=None))
+            sure = replace(self._ledger.state, in_doubt=False, call=None, is_copy=False)
+            self._ledger.put_state(sure)
 
     def _new_card(self) -> None:
         state = self._ledger.state

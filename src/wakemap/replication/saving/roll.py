@@ -125,10 +125,8 @@ class Roll(Part):
         begun = self._call == state.concluded or any(
             not a.in_doubt and a.era > state.era for a in answers
         )
-        is_known = any(answer.published or answer.holdings for answer in answers)
-        goes_on = state.copy_epoch or self._ledger.own or is_known
         if doubting > max(len(answers) / 2, 1) and not begun:
-            eras = _UNHEARD_ERAS if self.unasked and not (goes_on or greatest) else 2
+            eras = _UNHEARD_ERAS if self.unasked and not greatest else 2
             era = (max(greatest, state.round) // _ERA_ROUNDS + eras) * _ERA_ROUNDS
         last = max(state.round, greatest, era)
         newest = {
@@ -145,8 +143,9 @@ class Roll(Part):
             unasked=self.unasked,
         )
         if self._call is not None and self._call != state.concluded:
-            is_new = all(answer.absorbed.before < era for answer in answers)
-            left_out = self._members.roster.retired if is_new and goes_on else frozenset()
+            # A moved disk has all that its craft saved, and a restored one is meant to lack some.
+            goes_back = state.is_copy and era > state.era and self._members.me not in state.aside
+            left_out = self._members.roster.retired - state.unasked if goes_back else frozenset()
             self._lineage.end(self._call, max([0, *(a.lives for a in answers)]), left_out)
         if after != state:
             self._ledger.put_state(after)
@@ -174,7 +173,7 @@ class Roll(Part):
 
     @property
     def heeded(self) -> frozenset[int]:
-        """Those of them whose hand-over follows even an era, if that goes on from nothing."""
+        """Those of them whose hand-over follows even an era, as it may make up for a lost disk."""
         return self.unasked - self._lineage.of(self._members.me).left_out
 
     def is_still_answered(self) -> bool:
