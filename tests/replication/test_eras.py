@@ -145,6 +145,17 @@ def test_nor_if_that_craft_had_no_stream_in_its_copy():
     s.end(batches=1)
 
 
+@pytest.mark.xfail(reason="it may as well make up for a lost disk", strict=True)
+def test_nor_if_that_craft_had_no_copy():
+    s, feed, retired = restored_but_for_a_retired_keeper(False)
+    s.wipe(s.origin)
+    s.boot(s.origin)
+    said = s.decide(feed, 2)
+    s.boot(retired)
+    s.wait(20)
+    assert s.decide(feed, 2) == said
+
+
 def test_nor_after_its_other_keepers_have_been_retired_too():
     s, feed, retired = restored_but_for_a_retired_keeper(False)
     assert s.decide(feed, 2) == "absent"
@@ -315,11 +326,13 @@ def test_retired_keepers_bring_nothing_of_an_era_that_began_after_the_copies(mis
     copies = Loss.copies(s)
     for _ in range(eras):
         move_and_boot(s, s.hosts)
+        keepers = feed_on_an_island(s, s.open(s.origin)).term.keepers if eras == 1 else None
+        s.mend()
         s.sensors[s.origin.me]._idle.clear()
         Loss.go_on(s, 25)
     Loss.copies(s)
     (summary,) = s.origin.craft.replica.summaries.values()
-    late = [s.hosts[keeper] for keeper in summary.keepers[:missing]]
+    late = [s.hosts[keeper] for keeper in (keepers or summary.keepers)[:missing]]
     for host in late:
         host.crash()
         del copies[host]
