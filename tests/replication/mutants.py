@@ -809,6 +809,12 @@ MUTANTS = {
             eras.test_retired_keepers_bring_nothing_of_an_era_that_began_after_the_copies, 2, 1
         ),
     ),
+    "an empty disk is no heir until it knows the lives": Mutant(
+        Estate._knows_no_lives,
+        "self._ledger.state.in_doubt",
+        "False",
+        eras.test_nor_to_an_heir_with_an_empty_disk,
+    ),
     "an era that knows of no round skips many": Mutant(
         Roll._conclude, "_UNHEARD_ERAS", "2", partial(replaced_craft, 1, True)
     ),

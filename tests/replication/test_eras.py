@@ -150,10 +150,25 @@ def test_nor_if_that_craft_had_no_copy():
     s, feed, retired = restored_but_for_a_retired_keeper(False)
     s.wipe(s.origin)
     s.boot(s.origin)
+    s.announce_roster(s.origin)
+    assert s.ready(s.origin, 30)
     said = s.decide(feed, 2)
     s.boot(retired)
     s.wait(20)
     assert s.decide(feed, 2) == said
+
+
+def test_nor_to_an_heir_with_an_empty_disk():
+    s, feed, retired = restored_but_for_a_retired_keeper(False)
+    assert s.decide(feed, 2) == "absent"
+    heir = next(host for host in s.others if host is not retired)
+    s.wipe(heir)
+    s.partition([heir, retired])
+    for host in (heir, retired):
+        s.boot(host)
+        s.announce_roster(host)
+    s.wait(15)
+    s.end(batches=1)
 
 
 def test_nor_after_its_other_keepers_have_been_retired_too():

@@ -92,7 +92,7 @@ class Estate(Part):
 
     def take(self, craft: int, whole: Whole, is_tail: bool) -> None:
         """An item of its bequest. Raises ValueError if that is malformed."""
-        if craft not in self._members.roster.handing_over:
+        if craft not in self._members.roster.handing_over or self._knows_no_lives():
             return
         if whole.key == craft:  # The last. This craft's card says so, once its disk has all.
             self._finished.add(craft)
@@ -110,6 +110,10 @@ class Estate(Part):
         self._merge(summary)
         self.review()
 
+    def _knows_no_lives(self) -> bool:
+        """An empty disk has yet to hear who is left out."""
+        return self._ledger.state.in_doubt and not self._ledger.memory.sure
+
     def _left_out(self, stream: int) -> frozenset[int]:
         return self._ledger.memory.lives.get(owner(stream), FIRST).left_out
 
@@ -124,7 +128,8 @@ class Estate(Part):
 
     def on_bequest(self, craft: int, bequest: wire.Bequest) -> wire.Receipt | None:
         part, roster = bequest.part, self._members.roster
-        if self._members.retired or (part.key != ROSTER_KEY and craft not in roster.handing_over):
+        is_heir = craft in roster.handing_over and not self._knows_no_lives()
+        if self._members.retired or not (is_heir or part.key == ROSTER_KEY):
             return None
         held = self._replica.summaries.get(part.key)
         if part.key == craft:
