@@ -29,7 +29,7 @@ Our first rule was to take nothing from below the era's round. A third model bro
 The first two were new losses where the craft was idle. The others had shown before the rule too.
 
 Our second rule left out the retired for any craft whose era was unfinished. A fourth model lost 500 rows of 700 with it: a lost disk took an old era for its own. It also doubled the copies' rows
-through two retired craft that came one after the other.
+through two retired craft that came one after the other, and through an heir with an empty disk, which now first hears who is left out.
 
 **What we would choose now.** A craft cannot tell a move from a restore, and every rule here guesses. The administrator knows. So take every hand-over, finish no era while one may come, and have the manual
 retire a restore's missing craft with `--stolen`. That needs none of these rules, but a plain `retire` would then double refed rows.
@@ -51,4 +51,4 @@ So does a craft with an empty disk, for one such craft.
 - A craft that had no copy, and began on an empty folder, takes back what the retired one kept for it, although it may have called that `absent`. If that history had more eras, it erases the batches since.
 - 32 eras are too few in a fleet that has begun from nothing before, or has had sixteen restores. A hand-over would then erase the batches since.
 
-**Tests.** Most of `tests/replication/test_eras.py`. One for each open case but the empty folder's erasure is expected to fail.
+**Tests.** Most of `tests/replication/test_eras.py`. One for each open case is expected to fail.

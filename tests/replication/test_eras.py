@@ -335,6 +335,28 @@ def test_nor_the_batches_since_after_more_eras_than_are_skipped():
     test_craft_that_replace_retired_ones_beside_a_lost_disk_drop_no_history(1, True)
 
 
+@pytest.mark.xfail(reason="the hand-over has finished the rounds of its era", strict=True)
+def test_a_craft_without_a_copy_keeps_its_new_batches_if_the_fleet_had_more_eras():
+    s = Script(7, checker=RestoredChecker)
+    copies = Loss.copies(s) | {s.origin: Disk()}
+    for _ in range(2):
+        move_and_boot(s, s.hosts)
+        s.sensors[s.origin.me]._idle.clear()
+        Loss.go_on(s, 25)
+    Loss.copies(s)
+    retired = s.hosts[s.open(s.origin).term.keepers[0]]
+    retired.crash()
+    del copies[retired]
+    Loss.lose_all(s, copies)
+    s.retire(retired.me, told=s.serving[-1])
+    s.settle()
+    s.sensors[s.origin.me]._idle.clear()
+    Loss.go_on(s, 5)
+    s.boot(retired)
+    s.wait(20)
+    s.settle()
+
+
 @pytest.mark.parametrize(("missing", "eras"), [(1, 1), (2, 1), (1, 2), (2, 2)])
 def test_retired_keepers_bring_nothing_of_an_era_that_began_after_the_copies(missing, eras):
     s = Script(7, checker=RestoredChecker)
