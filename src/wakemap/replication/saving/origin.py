@@ -44,6 +44,7 @@ _SLOW_KEEPER_S = 4.0  # Its card gives no figure, and it says by itself when it 
 _CONTESTED_S = 30.0  # Longer than the longest turn of two copies, 16 s.
 _REVIEW_EVERY_S = 2.0  # Choosing keepers goes through the whole fleet.
 _HAND_OVER_S = 30.0  # A retired craft in reach has handed over by then. Others may be sunk.
+_MANY_STREAMS = 6  # Unabsorbed. As a rule only two running copies leave so many.
 _MAX_OPENING = 256  # Only a bound on memory: a craft has a few sensors.
 
 
@@ -88,6 +89,8 @@ class Origin(Part):
     def start(self) -> None:
         """Called once this craft has caught up. Whatever it left unpublished is sent again."""
         self._started = True
+        if self._ledger.state.in_doubt and len(self._ledger.own) >= _MANY_STREAMS:
+            self._made_streams_at += [self._booted_at] * 3  # A boot renews no copy's allowance.
         for floor in filter(None, list(self._ledger.floors.values())):
             self._replica.offer(floor)
         for summary in list(self._ledger.own.values()):
