@@ -815,6 +815,12 @@ MUTANTS = {
         "False",
         eras.test_nor_to_an_heir_with_an_empty_disk,
     ),
+    "a boot renews no copy's allowance of streams": Mutant(
+        Origin.start,
+        "* 3",
+        "* 0",
+        restores.test_a_copy_with_many_open_streams_makes_no_other_straight_after_its_boot,
+    ),
     "an era that knows of no round skips many": Mutant(
         Roll._conclude, "_UNHEARD_ERAS", "2", partial(replaced_craft, 1, True)
     ),

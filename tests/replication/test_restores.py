@@ -291,6 +291,20 @@ def test_a_craft_that_runs_twice_says_so():
     assert s.clock.run_until(lambda: copy.craft.face.waiting_for() == [said], 20)
 
 
+def test_a_copy_with_many_open_streams_makes_no_other_straight_after_its_boot():
+    s = Script(6)
+    for _ in range(5):
+        s.origin.step(lambda craft: craft._origin._make_stream(s.feed.term.keepers, False))
+    s.wait(0.01)
+    s.restore_files(s.origin, s.backup(s.origin))
+    s.partition([s.origin, *s.others])
+    s.boot(s.origin)
+    s.sensors[s.origin.me].submit()
+    s.wait(7)
+    assert len(s.checker.streams) == 6
+    s.save(s.origin, within_s=5)
+
+
 def restored_but_for(craft):
     s = Loss(absorbed=True)
     feed, intact = s.open(s.origin), [*s.keepers, *s.others][:craft]

@@ -4,7 +4,12 @@ import os
 import subprocess
 import sys
 
+import pytest
 from sizes import FULL
+
+from wakemap.lab.dst.checker import Violation
+from wakemap.lab.dst.retirements import Retirements
+from wakemap.lab.dst.storm import Storm
 
 SEEDS = 400 if FULL else 8
 
@@ -28,6 +33,18 @@ def test_a_restore_of_every_craft_doubles_and_erases_nothing():
 def test_moving_data_folders_loses_nothing():
     result = simulate(f"0-{SEEDS // 8}", "--moves")
     assert result.returncode == 0, result.stdout + result.stderr
+
+
+@pytest.mark.long
+@pytest.mark.parametrize(("kind", "seed"), [(Storm, 360168), (Retirements, 310215)])
+def test_storms_in_which_a_fresh_save_has_been_late(kind, seed):
+    """Just after a second copy had stopped, and just after backlogs on radios."""
+    try:
+        kind(seed).run()
+    except Violation as violation:
+        if not str(violation).startswith("no fresh save"):
+            raise
+        pytest.xfail(str(violation))
 
 
 def test_a_seed_replays_exactly_whatever_the_hash_seed():
