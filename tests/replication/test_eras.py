@@ -363,7 +363,7 @@ def test_retired_keepers_bring_nothing_of_an_era_that_began_after_the_copies(mis
     copies = Loss.copies(s)
     for _ in range(eras):
         move_and_boot(s, s.hosts)
-        keepers = feed_on_an_island(s, s.open(s.origin)).term.keepers if eras == 1 else None
+        keepers = feed_on_an_island(s, s.feed).term.keepers if eras == 1 else None
         s.mend()
         s.sensors[s.origin.me]._idle.clear()
         Loss.go_on(s, 25)
