@@ -37,7 +37,7 @@ from wakemap.model.fuse import grouping, listing, pieces
 from wakemap.model.fuse.census import Decoder
 from wakemap.model.publish import body as bodies
 from wakemap.model.settings import join as settings
-from wakemap.sensors import share_out
+from wakemap.readers import share_out
 
 sys.path += [str(Path(__file__).parents[1] / name) for name in ("tests", "benchmarks")]
 import routes

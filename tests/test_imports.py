@@ -9,8 +9,8 @@ from wakemap import model, replication
 LAYERS = [
     {"__init__", "__main__", "cli"},
     {"lab"},
-    {"sensors", "export", "admin"},
-    {"client"},
+    {"feeder", "export", "admin"},
+    {"client", "readers"},
     {"node"},
     {"replication", "model"},
     {"fleet", "kernels"},

@@ -8,15 +8,15 @@ from unittest.mock import Mock
 
 import pytest
 
+from wakemap.feeder.backlog import Held
+from wakemap.feeder.marker import LastingMarker, Marker
+from wakemap.feeder.stalls import Stalls
+from wakemap.feeder.verdicts import Verdicts
 from wakemap.lab.dst.fleet import Fleet
 from wakemap.node import ages
 from wakemap.node.api.sharing import DATED_S, SHORT_MARKS, UNIQUE, Sharing
 from wakemap.node.api.sides import Hold
 from wakemap.node.storage.marks import Marks
-from wakemap.sensors.backlog import Held
-from wakemap.sensors.marker import LastingMarker, Marker
-from wakemap.sensors.stalls import Stalls
-from wakemap.sensors.verdicts import Verdicts
 
 VESSELS = 4
 RELIEF = "the larger side cannot tell this from the relief of a feed that has sunk"

@@ -10,9 +10,9 @@ import pytest
 from sensors.sentences import T, framed, vdm
 from sizes import FULL
 
-from wakemap.sensors import Skipped, nmea, read_file
-from wakemap.sensors._clock import Clock
-from wakemap.sensors.radar import Radar
+from wakemap.readers import Skipped, nmea, read_file
+from wakemap.readers._clock import Clock
+from wakemap.readers.radar import Radar
 
 PLACE = "5348.000,N,00400.000,W"
 OFFSETS_S = 0, 0, 17, -40, 3600, -10_800, 19_800, 50_000, -400 * 86_400

@@ -24,9 +24,9 @@ from sensors.sentences import T, tagged, vdm
 
 from wakemap import Operator
 from wakemap.cli import patterns, status, velocity
-from wakemap.sensors import read_file
-from wakemap.sensors.file_marks import new_mark
-from wakemap.sensors.ledger import Ledger
+from wakemap.feeder.file_marks import new_mark
+from wakemap.feeder.ledger import Ledger
+from wakemap.readers import read_file
 
 
 def test_a_feed_killed_with_batches_in_doubt_counts_every_row_once(feed, tmp_path):

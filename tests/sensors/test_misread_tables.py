@@ -10,7 +10,7 @@ from itertools import product
 import pytest
 from sensors.sentences import T, framed, vdm
 
-from wakemap.sensors import FileOptions, SourceError, TableOptions, read_file
+from wakemap.readers import FileOptions, SourceError, TableOptions, read_file
 
 MIDNIGHT = T - T % 86_400
 TIMES = [MIDNIGHT + 600 + 1860 * i for i in range(40)]

@@ -9,9 +9,9 @@ from hypothesis import strategies as st
 from sensors.sentences import T, framed, payload, tagged, vdm
 
 from wakemap.area import KNOT_M_S, Area
-from wakemap.sensors import FileOptions, Skipped, SourceError, TableOptions, nmea, read_file
-from wakemap.sensors._clock import Clock
-from wakemap.sensors.radar import Radar
+from wakemap.readers import FileOptions, Skipped, SourceError, TableOptions, nmea, read_file
+from wakemap.readers._clock import Clock
+from wakemap.readers.radar import Radar
 
 SHARED = Path(__file__).parents[3] / "shared/ais/formats"
 # The craft is at 53.8 N 4 W, and makes 10 knots due north.

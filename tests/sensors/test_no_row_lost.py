@@ -14,9 +14,9 @@ from sensors.eight_rows import WAKEMAP, until
 from sensors.feeding import broadcast, finish, listening, report, write_table
 from sensors.sentences import T, framed
 
-from wakemap.sensors import live
-from wakemap.sensors.backlog import ECHOES, Backlog, Label
-from wakemap.sensors.files import FileOptions
+from wakemap.feeder.backlog import ECHOES, Backlog, Label
+from wakemap.readers import live
+from wakemap.readers.files import FileOptions
 
 
 def counted(*craft):

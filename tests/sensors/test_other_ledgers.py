@@ -16,10 +16,10 @@ from sensors.feeding import boat_log, finish, write_table
 from sensors.sentences import T
 
 from wakemap import WakemapError
+from wakemap.feeder.file_marks import new_mark, saved_elsewhere
+from wakemap.feeder.ledger import Ledger
 from wakemap.node.fed.marks import Mark, joined
-from wakemap.sensors import FileOptions, TableOptions, read_file
-from wakemap.sensors.file_marks import new_mark, saved_elsewhere
-from wakemap.sensors.ledger import Ledger
+from wakemap.readers import FileOptions, TableOptions, read_file
 
 HEADER = "BaseDateTime,LAT,LON,SOG,COG,MMSI\n"
 

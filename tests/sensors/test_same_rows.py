@@ -20,10 +20,11 @@ from sensors.feeding import boat_log, broadcast, finish, listening, report, writ
 from sensors.sentences import T, framed, vdm
 
 from wakemap import WakemapError
+from wakemap.feeder import _old_runs
+from wakemap.feeder.file_marks import earlier_versions, new_mark, saved_elsewhere
+from wakemap.feeder.ledger import Ledger
 from wakemap.node.fed.marks import Mark, joined
-from wakemap.sensors import FileOptions, TableOptions, _old_runs, read_file
-from wakemap.sensors.file_marks import earlier_versions, new_mark, saved_elsewhere
-from wakemap.sensors.ledger import Ledger
+from wakemap.readers import FileOptions, TableOptions, read_file
 
 HEADER = "BaseDateTime,LAT,LON,SOG,COG,MMSI\n"
 

@@ -6,7 +6,7 @@ import numpy as np
 import pytest
 
 from wakemap.area import KNOT_M_S, Area
-from wakemap.sensors import FileOptions, SourceError, TableOptions, read_file
+from wakemap.readers import FileOptions, SourceError, TableOptions, read_file
 
 SHARED = Path(__file__).parents[3] / "shared/ais"
 HEADER = "MMSI,BaseDateTime,LAT,LON,SOG,COG,Heading,VesselName"

@@ -4,10 +4,10 @@ import numpy as np
 import pytest
 
 from wakemap.area import Area
+from wakemap.feeder.elsewhere import FollowedElsewhere
 from wakemap.model.learn.weights import Weigher
-from wakemap.sensors import Reports, Sectors, share_out
-from wakemap.sensors.elsewhere import FollowedElsewhere
-from wakemap.sensors.tracks import Tracker
+from wakemap.readers import Reports, Sectors, share_out
+from wakemap.readers.tracks import Tracker
 
 
 def break_tracks(reports):

@@ -12,9 +12,9 @@ from rich.progress import BarColumn, Progress, TextColumn, TimeElapsedColumn
 
 from wakemap.area import KNOT_M_S
 from wakemap.cli import _ask
-from wakemap.sensors import Reports, Skipped
-from wakemap.sensors.courier import Tally
-from wakemap.sensors.live import LiveSource
+from wakemap.feeder.courier import Tally
+from wakemap.readers import Reports, Skipped
+from wakemap.readers.live import LiveSource
 
 _TROUBLE_AFTER_S = 2.0
 _LOG_EVERY_S = 30.0

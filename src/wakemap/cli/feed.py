@@ -14,14 +14,14 @@ from wakemap import client
 from wakemap.cli import _ask
 from wakemap.cli._feed_output import Display, Summary, print_header, print_reports
 from wakemap.cli._options import FOLDER, POSITIVE, Pair, duration
-from wakemap.sensors import FileOptions, Reading, TableOptions, ais, nmea, read_file, table
-from wakemap.sensors.courier import Fleet, Tally
-from wakemap.sensors.delivery import FileDelivery
-from wakemap.sensors.ledger import default_folder
-from wakemap.sensors.live import LiveSource, is_live
-from wakemap.sensors.motion import SPEED_UNITS_M_S
-from wakemap.sensors.relay import Relay, stopped_within
-from wakemap.sensors.tracks import Tracker
+from wakemap.feeder.courier import Fleet, Tally
+from wakemap.feeder.delivery import FileDelivery
+from wakemap.feeder.ledger import default_folder
+from wakemap.feeder.relay import Relay, stopped_within
+from wakemap.readers import FileOptions, Reading, TableOptions, ais, nmea, read_file, table
+from wakemap.readers.live import LiveSource, is_live
+from wakemap.readers.motion import SPEED_UNITS_M_S
+from wakemap.readers.tracks import Tracker
 
 
 def _columns(_ctx: Any, _param: Any, pairs: Sequence[str]) -> dict[str, str]:

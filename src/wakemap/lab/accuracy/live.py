@@ -22,7 +22,7 @@ from wakemap.lab.oracle import Oracle
 from wakemap.lab.sim import Pace, Simulation
 from wakemap.lab.worlds import World
 from wakemap.model import Period
-from wakemap.sensors import share_out
+from wakemap.readers import share_out
 
 _PATIENCE_S = 600
 

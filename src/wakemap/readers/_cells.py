@@ -1,0 +1,115 @@
+"""Numbers and names in a table's cells, as people and spreadsheets write them."""
+
+import math
+import re
+import unicodedata
+from collections.abc import Callable, Sequence
+from contextlib import suppress
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+from wakemap.area import Floats
+from wakemap.readers.reports import Ids, track_number
+
+NO_TRACK = np.iinfo(np.int64).min
+_EMPTY = {"", "-", "na", "n/a", "#n/a", "nan", "nat", "null", "none", "unknown", "\\n"}
+_GROUPED = re.compile(r"[+-]?[1-9]\d{0,2}([ ,.'])\d{3}(\1\d{3})*")
+_ANGLE = re.compile(
+    r"([nsew]?) ?(-?)([\d.]+) ?"
+    r"(?:[°o ] ?(?:([\d.]+) ?['\u2032 ]? ?(?:([\d.]+) ?[\"'\u2032]*)?)?)? ?([nsew]?)"
+)
+
+
+def plain(cell: str) -> str:
+    return unicodedata.normalize("NFKC", cell).replace("\u2212", "-").strip().casefold()
+
+
+def word(cell: str) -> str:
+    """Only the letters and digits, so that `Base Date-Time` is `basedatetime`."""
+    return re.sub(r"[\W_]", "", plain(cell))
+
+
+def is_empty(cell: str) -> bool:
+    return plain(cell) in _EMPTY
+
+
+def each(cells: Sequence[str], parse: Callable[[str], Any], dtype: Any = float) -> NDArray[Any]:
+    """`parse` of every cell, called once for each distinct one."""
+    parsed = {cell: parse(cell) for cell in dict.fromkeys(cells)}
+    return np.fromiter(map(parsed.__getitem__, cells), dtype, len(cells))
+
+
+def numbers(cells: Sequence[str], thousands: str = "", hemispheres: str = "") -> Floats:
+    """NaN where a cell holds no finite number.
+
+    `thousands` is the mark that groups digits in this column, if its values can be so large. Any
+    other comma or point is the decimal mark. With `hemispheres` as "ns" or "ew", a cell may also
+    be an angle such as `40°38.5'N`.
+    """
+    values = None
+    if thousands != ".":
+        with suppress(ValueError):
+            values = np.array([float(cell or "nan") for cell in cells])
+    if values is None:
+        values = each(cells, lambda cell: _number(cell, thousands, hemispheres))
+    values[np.isinf(values)] = np.nan
+    return values
+
+
+def _number(cell: str, thousands: str, hemispheres: str) -> float:
+    if thousands != ".":
+        try:
+            return float(cell.replace(",", ".") if not thousands else cell)
+        except ValueError:
+            pass
+    text = plain(cell)
+    if signed := re.fullmatch(r"\((.+)\)|(.+)-", text):
+        text = "-" + (signed[1] or signed[2])
+    if thousands:
+        whole, _, fraction = text.partition("," if thousands == "." else ".")
+        if grouped := _GROUPED.fullmatch(whole):
+            text = f"{whole.replace(grouped[1], '')}.{fraction}"
+    text = text.replace(",", ".")
+    try:
+        return float(text.removesuffix("°"))
+    except ValueError:
+        return _angle(text, hemispheres) if hemispheres else math.nan
+
+
+def _angle(text: str, hemispheres: str) -> float:
+    match = _ANGLE.fullmatch(text)
+    if not match:
+        return math.nan
+    before, minus, *parts, after = match.groups()
+    side = before + after
+    try:
+        degrees, minutes, seconds = (float(part or 0) for part in parts)
+    except ValueError:
+        return math.nan
+    if side not in ("", *hemispheres) or (side and minus) or max(minutes, seconds) >= 60:
+        return math.nan
+    sign = -1 if minus or side == hemispheres[1] else 1
+    return sign * (degrees + minutes / 60 + seconds / 3600)
+
+
+def tracks(cells: Sequence[str], numeric: bool) -> Ids:
+    """Whole numbers stand for themselves and names are hashed; `NO_TRACK` where there is neither.
+
+    Digits may be grouped in a `numeric` column, such as an MMSI, and in any number of millions.
+    """
+
+    def parse(cell: str) -> int:
+        text = plain(cell)
+        if text in _EMPTY:
+            return NO_TRACK
+        if whole := re.fullmatch(r"(-?\d{1,18})([.,]0)?", text):
+            return int(whole[1])
+        if numeric or (len(text) > 8 and _GROUPED.fullmatch(text)):
+            value = _number(text, "." if text.count(".") > 1 else ",", "")
+            if abs(value) < 1e15 and value.is_integer():
+                return int(value)
+        return track_number(text)
+
+    return each(cells, parse, np.int64)

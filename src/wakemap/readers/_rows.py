@@ -1,0 +1,93 @@
+"""A file's lines in blocks of bounded size, and a table's lines as the cells in use."""
+
+import csv
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
+from dataclasses import dataclass
+from operator import itemgetter
+from typing import TextIO
+
+from wakemap.readers._header import Header
+from wakemap.readers.reports import Skipped, SourceError
+
+_BLOCK_CHARACTERS = 1 << 20
+_MAX_LINES_IN_ROW = 32
+
+Block = tuple[int, list[str]]
+"""The number of its first line, and the lines."""
+Blocks = Callable[[], Iterator[Block]]
+"""Reads the file from its start."""
+
+
+@dataclass(frozen=True, slots=True)
+class Chunk:
+    lines: Sequence[int]
+    """Each row's line in the file."""
+    cells: dict[str, Sequence[str]]
+
+    def example(self, name: str) -> Callable[[int], str]:
+        return lambda row: f"line {self.lines[row]}, {self.cells[name][row][:40]!r}"
+
+
+def blocks(text: TextIO) -> Iterator[Block]:
+    first = 1
+    while block := text.read(_BLOCK_CHARACTERS):
+        for _ in range(_MAX_LINES_IN_ROW):  # To the end of a line, and of a quoted cell.
+            block += (rest := text.readline(_BLOCK_CHARACTERS))
+            if len(rest) == _BLOCK_CHARACTERS:
+                line = first + block.count("\n")
+                raise SourceError(f"line {line} is over 1 MB long: this is no table or NMEA log")
+            if block.count('"') % 2 == 0:
+                break
+        yield first, (lines := block.removesuffix("\n").split("\n"))
+        first += len(lines)
+
+
+def chunks(
+    text: Iterable[Block], header: Header, index: Mapping[str, int], skipped: Skipped
+) -> Iterator[Chunk]:
+    # With a cell too many, the others may have shifted. With too few, the last may be cut short.
+    named = max(at for at, name in enumerate(header.cells) if name.strip()) + 1
+    least, used = min(max(index.values()) + 2, named), itemgetter(*index.values())
+    for first, block in text:
+        lines, cells = [], []  # Flat: a list for each row would keep the garbage collector busy.
+        for at, row in _rows(block, header.line * (first == 1), header.delimiter, least):
+            if not any(map(str.strip, row)):
+                continue
+            if _is_wordy(row, header) and header.differs(row):
+                raise SourceError(
+                    f"line {first + at} is the header of another table, with other columns: "
+                    "feed each table as a file of its own"
+                )
+            if least <= len(row) <= header.width:
+                lines.append(first + at)
+                cells += used(row)
+            else:
+                skipped.add("wrong number of cells", f"line {first + at}: {len(row)}, not {named}")
+        if lines:
+            yield Chunk(lines, {name: cells[at :: len(index)] for at, name in enumerate(index)})
+
+
+def _is_wordy(row: list[str], header: Header) -> bool:
+    """A quick look at its time's cell."""
+    at = header.index["t"]
+    return at >= len(row) or (not row[at][-1:].isdigit() and not row[at][:1].isdigit())
+
+
+def _rows(block: list[str], at: int, delimiter: str, least: int) -> Iterator[tuple[int, list[str]]]:
+    """A quoted cell may span lines, but a stray quote may not swallow the rows after it."""
+    while (start := at) < len(block):
+        lines = map(block.__getitem__, range(start, len(block)))
+        reader = csv.reader(lines, delimiter=delimiter, skipinitialspace=True)
+        try:
+            for row in reader:
+                end = start + reader.line_num
+                if end > at + 1 and any(cell.count(delimiter) >= least - 1 for cell in row):
+                    break
+                yield at, row
+                at = end
+            else:
+                return
+        except csv.Error:
+            pass
+        yield at, block[at].replace('"', "").split(delimiter)
+        at += 1

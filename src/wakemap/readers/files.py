@@ -1,0 +1,240 @@
+"""Reads a whole file of reports: a table or an NMEA log, plain or packed."""
+
+import io
+from collections.abc import Callable, Iterator
+from dataclasses import dataclass, field, replace
+from functools import cached_property
+from os import PathLike
+from pathlib import Path
+
+import numpy as np
+
+from wakemap.area import Area, Floats
+from wakemap.readers import _header, _rows, _times, nmea
+from wakemap.readers._clock import Clock, Findings, Rank
+from wakemap.readers._lines import Lines
+from wakemap.readers._mixing import Keys
+from wakemap.readers._packings import DAMAGE, UNPACK
+from wakemap.readers._sorted import SortedReports, scratch_file
+from wakemap.readers.motion import Motion
+from wakemap.readers.radar import Radar
+from wakemap.readers.reports import (
+    NAMED_TRACKS,
+    REPEATED,
+    ROWS_IN_LINE,
+    TOO_FAR,
+    Ids,
+    Reports,
+    Skipped,
+    SourceError,
+)
+from wakemap.readers.table import Table, TableOptions
+from wakemap.readers.tracks import Tracker
+
+_HEAD_LINES = 100
+_LONG_TABLE_S = 1800.0
+"""A shorter one may be one of a series, whose tracks must join up."""
+_MOST_READINGS = 5
+"""To find the leader, outvote it, mend a rollover, learn its course, and use that."""
+
+
+@dataclass(frozen=True, slots=True)
+class FileOptions:
+    table: TableOptions = field(default_factory=TableOptions)
+    start_t: float | None = None
+    """When an NMEA log without times began."""
+    radar_at: tuple[float, float] | None = None
+    """The longitude and latitude of a radar that does not move."""
+    radar_reference: str | None = None
+    """`true` or `relative`, for a radar that does not say which its bearings and courses are."""
+
+
+class Reading:
+    """A file that has passed every check. Its reports wait on disk, in time order."""
+
+    def __init__(self, form: str, skipped: Skipped, reports: SortedReports, lines: Lines) -> None:
+        self.format, self.skipped, self.lines = form, skipped, lines
+        self.plainly_dated = False
+        """Every release has put its rows in about the same hours."""
+        self._parts, self._prints, tracker = SortedReports(), scratch_file(self), Tracker()
+        for part in reports:
+            fingerprints = part.fingerprints()
+            first = np.sort(np.unique(fingerprints, return_index=True)[1])
+            if repeats := len(part) - len(first):
+                skipped.add(REPEATED, count=repeats)
+            self._parts.add(tracker.follow(part[first]))
+            self._prints.write(fingerprints[first].tobytes())
+        self.track_breaks = tracker.breaks
+
+    def parts(self) -> Iterator[Reports]:
+        """Without repeats, and with tracks broken at jumps."""
+        return iter(self._parts)
+
+    @cached_property
+    def reports(self) -> Reports:
+        return Reports.join(list(self._parts))
+
+    def with_own_targets(self) -> Reports:
+        """Every radar numbers its targets from 1, so a log's are told from another's by its first
+        lines; and so are a table's, but for MMSIs. Not in `reports`, since ledgers hold
+        fingerprints of the plain numbers."""
+        rows = self.reports
+        if (track := rows.track) is None or not (self.is_log or np.ptp(rows.t) > _LONG_TABLE_S):
+            return rows
+        is_own = track >= NAMED_TRACKS if self.is_log else rows.mmsis() == 0
+        own = self.lines.digest(int(self.places.min()) // ROWS_IN_LINE) % NAMED_TRACKS
+        return replace(rows, track=np.where(is_own, track ^ own, track))
+
+    @cached_property
+    def fingerprints(self) -> Keys:
+        self._prints.seek(0)
+        return np.frombuffer(self._prints.read(), np.uint64)
+
+    @property
+    def is_log(self) -> bool:
+        return self.format.startswith("NMEA")
+
+    @property
+    def places(self) -> Ids:
+        return np.asarray(self.reports.place)
+
+    @cached_property
+    def keys(self) -> Keys:
+        return self.lines.keys(self.places)
+
+
+def read_file(
+    path: str | PathLike[str],
+    area: Area | None = None,
+    options: FileOptions | None = None,
+    on_progress: Callable[[float], None] = lambda share: None,
+) -> Reading:
+    """All that a fleet over `area` would take. Raises `SourceError` if that is nothing."""
+    try:
+        return _read(lambda: _blocks(Path(path), on_progress), area, options or FileOptions())
+    except SourceError as error:
+        raise SourceError(f"{path}: {error}") from None
+    except DAMAGE as error:
+        raise SourceError(f"{path}: the archive is damaged or cut short ({error})") from error
+    except OSError as error:
+        raise SourceError(f"{path}: {error.strerror or error}") from error
+
+
+def _blocks(path: Path, on_progress: Callable[[float], None]) -> Iterator[_rows.Block]:
+    size, suffix = path.stat().st_size, path.suffix.lower()
+    if not path.is_file():
+        raise SourceError("not a regular file. A live source is udp://... or tcp://...")
+    if suffix == ".parquet":
+        raise SourceError("Parquet is not read. Convert it: pandas.read_parquet(IN).to_csv(OUT)")
+    with path.open("rb") as raw:
+        data = UNPACK[suffix](raw) if suffix in UNPACK else raw
+        # Only vessels' names stray beyond ASCII, and they are not used.
+        for block in _rows.blocks(io.TextIOWrapper(data, "utf-8-sig", errors="replace")):
+            yield block
+            on_progress(1.0 if raw.closed else raw.tell() / size)
+
+
+def _read(blocks: _rows.Blocks, area: Area | None, options: FileOptions) -> Reading:
+    head = next(blocks(), (1, [""]))[1]
+    text = Lines(blocks)
+    if not (start := "\n".join(head)[: 1 << 16]).strip():
+        raise SourceError("the file is empty")
+    first_lines = start.split("\n")[:_HEAD_LINES]
+    if not nmea.SENTENCE.search(start) or options.table.columns or _header.is_among(first_lines):
+        if start.count("\0") + start.count("\ufffd") > len(start) / 10:
+            packings = ", ".join(UNPACK)
+            raise SourceError(
+                f"this is not UTF-8 text: save it as CSV in UTF-8, plain or {packings}"
+            )
+        table = Table(text.blocks, first_lines, options.table)
+        reading = _gather(str(table), table.read, area, Motion(table.speed_unit, table.doubt), text)
+        reading.plainly_dated = table.plainly_dated
+        return reading
+
+    form, found, own = options.table.time_format, Findings(), set[int]()
+    doubt = None
+    if not form and _times.has_year_last(map(nmea.logged_time, head[:_HEAD_LINES])):
+        try:
+            form = _times.day_order(nmea.logged_time(it) for _, lines in blocks() for it in lines)
+        except SourceError as error:  # Beside a better clock, it only shows how time passes.
+            form, doubt = "day-first", error
+
+    def read_log(skipped: Skipped) -> Iterator[Reports]:
+        radar = Radar(at=options.radar_at, reference=options.radar_reference)
+        clock = Clock(start_t=options.start_t, found=found)
+        decoder = nmea.Decoder(skipped, clock, radar, nmea.Heard(own), form)
+        for first, lines in text.blocks():
+            placed = [
+                (number * ROWS_IN_LINE + turn, row)
+                for number, line in enumerate(lines, first)
+                for turn, row in enumerate(decoder.decode(line))
+            ]
+            place = np.array([place for place, _ in placed], np.int64)
+            yield replace(nmea.to_reports([row for _, row in placed]), place=place)
+        decoder.finish()
+
+    # Each reading may show which clock to trust in the next.
+    for turn in range(_MOST_READINGS):
+        before, known = found, len(found.notes)
+        try:
+            result: Reading | SourceError = _gather("NMEA log", read_log, area, Motion(), text)
+        except SourceError as error:
+            result = error
+        found = found if turn else found.after_vote(options.start_t)
+        if found is before and len(found.notes) == known and not found.needs_course:
+            break
+    if doubt and found.rank >= Rank.LOGGER:
+        raise doubt
+    if isinstance(result, SourceError):
+        raise result
+    result.plainly_dated = found.rank <= Rank.GNSS and not found.rolled_s
+    return result
+
+
+def _gather(
+    form: str,
+    read: Callable[[Skipped], Iterator[Reports]],
+    area: Area | None,
+    motion: Motion,
+    text: Lines,
+) -> Reading:
+    skipped, reports, places = Skipped(), SortedReports(), []
+    for chunk in read(skipped):
+        motion.add(chunk)
+        reports.add(chunk.acceptable(area, skipped))
+        places.append(chunk[np.arange(0, len(chunk), len(chunk) // 64 + 1)])
+    motion.check(skipped)
+    if not reports:
+        raise SourceError(_why_nothing(skipped, places, area))
+    return Reading(form, skipped, reports, text)
+
+
+def _why_nothing(skipped: Skipped, places: list[Reports], area: Area | None) -> str:
+    if not skipped.counts:
+        return "the file holds no rows of reports"
+    if area is not None and skipped.counts[TOO_FAR] and places[0].in_degrees:
+        seen = Reports.join(places)
+        lon, lat = _busiest(seen.east, seen.north)
+        return (
+            f"every report lies {TOO_FAR}, whose centre is {area.lon:g},{area.lat:g}. A fleet "
+            f"made with --centre {lon:.2f},{lat:.2f} would fit: wakemap up NEW_DIR --craft N "
+            f"--centre {lon:.2f},{lat:.2f}"
+        )
+    if skipped.counts[nmea.NO_TIME]:
+        return (
+            "the log has no times (no tag block, $PGHP, RMC, ZDA or base station), and it will not "
+            "be given today's. Say when it began, as --start-time 2024-01-31T12:00:00Z, or how its "
+            "logger writes them, with --time-format"
+        )
+    return "\n".join(["no row gives a measurement. Skipped:", *skipped.lines()])
+
+
+def _busiest(lon: Floats, lat: Floats) -> tuple[float, float]:
+    """The middle of the traffic in and around the busiest half-degree square."""
+    cells, counts = np.unique(np.round(2 * np.stack([lon, lat])), axis=1, return_counts=True)
+    top_lon, top_lat = cells[:, counts.argmax()] / 2
+    lon = top_lon + (lon - top_lon + 180) % 360 - 180
+    near = (np.abs(lon - top_lon) < 0.6) & (np.abs(lat - top_lat) < 0.6)
+    west, east = np.quantile(lon[near], [0.02, 0.98])
+    south, north = np.quantile(lat[near], [0.02, 0.98])
+    return ((west + east) / 2 + 180) % 360 - 180, (south + north) / 2

@@ -1,0 +1,275 @@
+"""Live NMEA: listens on a UDP port, or keeps a TCP connection to a receiver."""
+
+import asyncio
+import re
+import socket
+import time
+from collections import Counter
+from collections.abc import AsyncIterator, Callable, Sequence
+from contextlib import ExitStack, asynccontextmanager, closing, suppress
+from ipaddress import ip_address, ip_network
+from itertools import product
+from typing import Any
+from urllib.parse import urlsplit
+
+import psutil
+
+from wakemap.readers import _locks, nmea
+from wakemap.readers._clock import Clock
+from wakemap.readers.files import FileOptions
+from wakemap.readers.radar import Radar, Row
+from wakemap.readers.reports import Skipped, SourceError
+
+DEFAULT_PORT = 10110
+_MAX_SENDERS = 256
+_SILENCE_S = 120.0
+"""A TCP source that says nothing for this long is dialled again."""
+_QUIET_S = 50.0
+_TWICE = "sends that to the same craft, and its rows would count twice"
+_GPSD = re.compile(r'\{"class": ?"(VERSION|DEVICES?|WATCH)"')
+_GPSD_WATCH = b'?WATCH={"enable":true,"nmea":true};\n'
+_GPSD_NOTE = "This is gpsd, which drops TTM and tag blocks: a radar needs a feed of its own."
+
+
+def is_live(source: str) -> bool:
+    return source.lower().startswith(("udp://", "tcp://"))
+
+
+class LiveSource(asyncio.DatagramProtocol):
+    """Decodes what arrives, and holds the reports until they are taken, unless `on_rows` is set."""
+
+    def __init__(
+        self, url: str, options: FileOptions, senders: Sequence[str], joined: bool
+    ) -> None:
+        """`senders` may send by UDP, besides this machine. If `joined`, all are on one craft."""
+        try:
+            parts = urlsplit(url)
+            self._host, self._port = parts.hostname, parts.port or DEFAULT_PORT
+        except ValueError as error:
+            raise SourceError(f"{url}: {error}. Write udp://HOST:PORT or tcp://HOST:PORT") from None
+        self._udp = parts.scheme == "udp"
+        if not (self._host or self._udp):
+            raise SourceError(f"{url} names no receiver: write tcp://HOST:PORT")
+        self.url = url
+        self.skipped = Skipped()
+        self.trouble = ""
+        self.heard_s = self._reported_s = time.monotonic()
+        """When the last line came, and the last report; or else the start."""
+        self.has_heard = False
+        self._skipped_before: Counter[str] = Counter()
+        """As of the last report."""
+        self._held: dict[tuple[object, str], socket.socket] = {}
+        self._unlock, self._radars = ExitStack(), set[str]()
+        self._addresses: set[str] = set()
+        """Those that it listens on, or its receiver's."""
+        self._apis: list[str] = []
+        self._key = self.fleet = ""
+        """Both tell fleets apart. The key may be rotated, and the id not known yet."""
+        self._options = options
+        self._joined = joined
+        self._named = [network for name in senders for network in _networks(name)]
+        self._admits_all = False
+        self._own = _own_addresses()
+        self._heard = nmea.Heard()
+        self._decoders: dict[str, nmea.Decoder] = {}
+        self._tails: dict[Any, str] = {}
+        self._rows: list[Row] = []
+        self.on_rows: Callable[[list[Row]], None] | None = None
+
+    @property
+    def silence(self) -> str:
+        """Why no report has come for a while, if none has."""
+        if (now := time.monotonic()) - self._reported_s < _QUIET_S:
+            return ""
+        skipped = self.skipped.counts - self._skipped_before
+        cause = f"it gives only: {skipped.most_common(1)[0][0]}" if skipped else "it is silent"
+        return f"no report from {self.url} for {now - self._reported_s:.0f} s; {cause}"
+
+    def take(self) -> list[Row]:
+        self._own = _own_addresses() if self._udp else self._own
+        blind = [host for host, its in self._decoders.items() if its.lacks_position]
+        for host, decoder in self._decoders.items():
+            if decoder.radar.located and blind and not self._decoders[blind[0]].radar.located:
+                self.skipped.notes["senders"] = (
+                    f"{blind[0]} sends radar targets but no position, and {host} sends a position. "
+                    "If both are on one craft, give --join-senders."
+                )
+        rows, self._rows = self._rows, []
+        return sorted(rows, key=lambda row: row[0])
+
+    @asynccontextmanager
+    async def receiving(self, apis: Sequence[str], key: str = "") -> AsyncIterator[None]:
+        """`apis` are the craft that the rows go to, if any."""
+        loop, self._key = asyncio.get_running_loop(), key
+        crafts = [urlsplit(api) for api in apis]
+        self._apis = sorted(
+            f"{min(self._resolve(c.hostname))} {c.netloc.rpartition(':')[2]}" for c in crafts
+        )
+        with ExitStack() as stack:
+            stack.enter_context(self._unlock)
+            if self._udp:
+                udp = self._listen(stack)
+                transport, _ = await loop.create_datagram_endpoint(lambda: self, sock=udp)
+            else:
+                self._claim(self._resolve(self._host))
+            stack.callback(transport.close if self._udp else loop.create_task(self._dial()).cancel)
+            yield
+
+    def _resolve(self, host: str | None) -> set[str]:
+        """However it is spelled. A name that is not known yet stands for itself."""
+        try:
+            found = {str(place[4][0]) for place in socket.getaddrinfo(host, None)}
+        except (OSError, UnicodeError):
+            return {str(host)}
+        return {"here" if one in self._own else one for one in found}
+
+    def _claim(self, addresses: set[str]) -> None:
+        self._addresses |= addresses
+        if self._apis and not self._alone(self._apis):
+            raise SourceError(f"{self.url}: another `wakemap feed` {_TWICE}; stop it first")
+
+    def _alone(self, purpose: object) -> bool:
+        """Whether no other feed of this machine has this source for that purpose."""
+        for name in product([str((self._udp, self._port, purpose))], sorted(self._addresses)):
+            if not (lock := self._held.get(name) or _locks.take(*name)):
+                return False
+            if name not in self._held:
+                self._held[name] = self._unlock.enter_context(lock)
+        return True
+
+    def _has_radar(self, sender: str) -> bool:
+        """Whether no other feed of this machine sends that host's targets to this fleet."""
+        if sender not in self._radars and len(self._radars) < _MAX_SENDERS:  # Each takes sockets.
+            self._radars.add(sender)
+        sender *= sender in self._radars
+        return all(self._alone((name, sender)) for name in (self._key, self.fleet) if name)
+
+    def _listen(self, stack: ExitStack) -> socket.socket:
+        try:
+            place = socket.getaddrinfo(self._host or "0.0.0.0", self._port, type=socket.SOCK_DGRAM)
+            family, *_, address = min(place)
+            host = ip_address(address[0])
+            self._addresses = {_locks.ANY if host.is_unspecified else str(host)}
+            if self._is_own(str(host)) and not self._alone("unicast"):  # The last to bind gets it.
+                harm = "listens there, and would lose its rows"
+                raise SourceError(f"{self.url}: another `wakemap feed` {harm}; stop it first")
+            self._claim(self._addresses)
+            udp = socket.socket(family, socket.SOCK_DGRAM)
+            udp.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+            udp.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 1 << 22)
+            udp.bind(address)
+            if host.is_multicast:
+                stack.callback(asyncio.create_task(self._stay_in(host, family)).cancel)
+        except (OSError, UnicodeError) as error:
+            raise SourceError(f"cannot listen on {self.url}: {error}") from error
+        # What binds, and is not this machine's, is a multicast group or a broadcast address.
+        self._admits_all = not (self._named or self._is_own(str(host)))
+        return udp
+
+    async def _stay_in(self, group: Any, family: int) -> None:
+        """A membership ends with its interface, so it is taken anew, on that of the group's route.
+        That of one socket serves all."""
+        join = (socket.IPPROTO_IP, socket.IP_ADD_MEMBERSHIP)
+        join = join if group.version == 4 else (socket.IPPROTO_IPV6, socket.IPV6_JOIN_GROUP)
+        while True:
+            with socket.socket(family, socket.SOCK_DGRAM) as member:
+                try:
+                    member.setsockopt(*join, group.packed + bytes(4))
+                    self.trouble = ""
+                except OSError as error:
+                    self.trouble = f"{self.url}: {error} (a multicast group needs a route)"
+                # The next joins before this leaves, so that nothing is missed.
+                asyncio.get_running_loop().call_later(1.5, member.dup().close)
+            await asyncio.sleep(1)
+
+    def _is_own(self, host: str) -> bool:
+        return host in self._own or ip_address(host).is_loopback
+
+    def datagram_received(self, data: bytes, addr: tuple[Any, ...]) -> None:
+        host = addr[0].removeprefix("::ffff:")
+        if (
+            self._admits_all
+            or self._is_own(host)
+            or any(ip_address(host) in n for n in self._named)
+        ):
+            self._receive(host, addr, data)
+            if nmea.SENTENCE.search(self._tails[addr]):  # Many put no line end on a datagram.
+                self._receive(host, addr, b"\n")
+        else:
+            self.skipped.add("datagram from a sender that is not named", host)
+            note = f"Ignoring {host}, which is not this machine. To take its rows: --sender {host}"
+            self.skipped.notes.setdefault("stranger", note)
+
+    async def _dial(self) -> None:
+        while True:
+            try:
+                async with asyncio.timeout(10):
+                    reader, writer = await asyncio.open_connection(self._host, self._port)
+                with closing(writer):
+                    self._claim(
+                        self._resolve((writer.get_extra_info("peername") or [self._host])[0])
+                    )
+                    self.trouble = ""
+                    while data := await asyncio.wait_for(reader.read(1 << 14), _SILENCE_S):
+                        if re.match(rb'\{"class": ?"VERSION"', data):
+                            writer.write(_GPSD_WATCH)
+                            self.skipped.notes["gpsd"] = _GPSD_NOTE
+                        self._receive("", "", data)
+                        await asyncio.sleep(0)
+                self.trouble = f"{self.url} hung up; dialling again"
+            except SourceError as error:
+                self.trouble = str(error)
+            except (OSError, UnicodeError) as error:
+                self.trouble = f"{self.url}: {str(error) or 'silent'}; dialling again"
+            self._receive("", "", b"\n")
+            await asyncio.sleep(1)
+
+    def _receive(self, host: str, origin: Any, data: bytes) -> None:
+        """Each host has its own time and place, and each of its sockets its unfinished line."""
+        sender, host, options = host, "" if self._joined else host, self._options
+        decoder = self._decoders.pop(host, None) or nmea.Decoder(
+            self.skipped,
+            Clock(live=True),
+            Radar(f"{self.url} {host}", options.radar_at, options.radar_reference),
+            self._heard,
+            options.table.time_format,
+        )
+        text = self._tails.pop(origin, "") + data.decode("ascii", "replace")
+        *lines, tail = re.split(r"[\r\n]+", text)
+        if len(tail) > nmea.MAX_LINE:  # A source without line ends.
+            end = max((found.end() for found in nmea.SENTENCE.finditer(tail)), default=0)
+            end = end if len(tail) - end <= nmea.MAX_LINE else len(tail)
+            lines, tail = [*lines, tail[:end]], tail[end:]
+        if any(lines):
+            self.heard_s, self.has_heard = time.monotonic(), True
+        self._decoders[host], self._tails[origin] = decoder, tail
+        for recent in self._decoders, self._tails:
+            if len(recent) > _MAX_SENDERS:
+                del recent[next(iter(recent))]
+        rows = [row for line in lines if not _GPSD.match(line) for row in decoder.decode(line)]
+        # Craft tell copies of an AIS report apart, but not those of a radar's target.
+        if (
+            (echoes := sum(not row[6] for row in rows))
+            and self._key
+            and not self._has_radar(sender)
+        ):
+            self.skipped.add("radar target that another feed sends", count=echoes)
+            self.skipped.notes["radar twice"] = "Another `wakemap feed` sends this radar's targets."
+            rows = [row for row in rows if row[6]]
+        if rows:
+            self._reported_s, self._skipped_before = time.monotonic(), self.skipped.counts.copy()
+        (self.on_rows or self._rows.extend)(rows)
+
+
+def _own_addresses() -> set[str]:
+    listed = (one.address for many in psutil.net_if_addrs().values() for one in many)
+    return {"0.0.0.0", "::", *(address.partition("%")[0] for address in listed)}
+
+
+def _networks(name: str) -> list[Any]:
+    with suppress(ValueError):
+        return [ip_network(name, strict=False)]
+    try:
+        return [ip_network(found[4][0]) for found in socket.getaddrinfo(name, None)]
+    except (OSError, UnicodeError) as error:
+        raise SourceError(f"--sender {name} is no address, network or known host") from error

@@ -1,0 +1,237 @@
+"""Tables of reports: Marine Cadastre and Danish CSV, and any other by its column names."""
+
+import re
+from collections.abc import Iterator, Mapping, Sequence
+from dataclasses import dataclass, field
+
+import numpy as np
+
+from wakemap.area import KNOT_M_S, Floats
+from wakemap.readers import _cells, _header, _times, ais
+from wakemap.readers._rows import Blocks, Chunk, chunks
+from wakemap.readers.motion import SPEED_UNITS_M_S
+from wakemap.readers.reports import (
+    NOT_A_VESSEL,
+    ROWS_IN_LINE,
+    Mask,
+    Reports,
+    Skipped,
+    SourceError,
+    velocity,
+)
+
+FIELDS = tuple(_header.NAMES)
+TIME_FORMATS = ("day-first", "month-first", *_times.UNIX_UNITS, "spreadsheet")
+"""Besides any `strptime` pattern."""
+NEGATIVE_COURSES = ("ais", "signed", "skip")
+_LABELS = {"t": "time", "lon": "position", "lat": "position", "x": "position", "y": "position"}
+_LABELS |= {"speed": "speed", "course": "course", "vx": "velocity", "vy": "velocity"}
+
+_WITH_DATE = re.compile(r"(?<![.,\d])\d{8}|\d[/.-]\w+[/.-]\d+[ T]| \d{4}")
+_DANISH = re.compile(r"\s*\d\d/(0\d|1[012])/\d{4} ")
+_PLAIN = re.compile(r"\d{4}-\d\d-\d\d[T ]\d\d:\d\d:\d\d(\.\d+)?Z?")
+_RAW_DEGREE = 600_000
+
+
+@dataclass(frozen=True, slots=True)
+class TableOptions:
+    """Needed only where the table itself leaves something open."""
+
+    columns: Mapping[str, str] = field(default_factory=dict)
+    time_format: str | None = None
+    speed_unit: str | None = None
+    negative_course: str | None = None
+    raw_ais: bool = False
+
+
+class Table:
+    """Settles how the table is written from its first rows, and then reads all of it that way."""
+
+    def __init__(self, blocks: Blocks, head: Sequence[str], options: TableOptions) -> None:
+        self._blocks = blocks
+        self._options = options
+        self._header = header = _header.find(head, options.columns)
+        self._index, self._digits_of_day = header.index, 0
+        first = next(self._chunks(Skipped()), Chunk((), dict.fromkeys(self._index, ())))
+        if not (options.time_format or "t" in options.columns) and self._choose_time(first):
+            first = next(self._chunks(Skipped()))
+        sample = first.cells
+        if "date" in sample and any(map(_WITH_DATE.search, sample["t"][:20])):
+            del self._index["date"]  # The time column has the date too.
+        self.doubt = ""
+        """Why it is refused, unless its vessels' positions bear out its times."""
+        if "date" in self._index:
+            self._digits_of_day, self.doubt = self._find_digits_of_day()
+        if "track" in sample and all(map(_cells.is_empty, sample["track"])):
+            del self._index["track"]
+        if {"x", "course"} <= sample.keys() and "x" not in options.columns:
+            _refuse_if_degrees(sample["x"], sample["y"], header.name("x"), header.name("y"))
+
+        names = {name: _cells.word(header.name(name)) for name in ("track", "speed", "course")}
+        self._has_mmsi = "mmsi" in names["track"]
+        self._is_ais = self._has_mmsi or names["speed"][:3] == "sog" or names["course"][:3] == "cog"
+        speeds = sorted(self._index.keys() & {"speed", "vx", "vy"})
+        self._units = {name: self._speed_unit(name) for name in speeds}
+        self.speed_unit = self._units[speeds[0]]
+        small = sample.keys() - {"t", "date", "x", "y", "track", "kind"}
+        text = "".join("".join(sample[name]) for name in small)
+        self._thousands = "." if text.count(",") > text.count(".") else ","
+        self._time_format = options.time_format or self._find_time_format(self._times(first))
+        plain = self._time_format == "unix" or any(map(_PLAIN.fullmatch, sample["t"][:20]))
+        self.plainly_dated = plain and not options.time_format
+        lat = np.abs(_cells.numbers(sample.get("lat", ())))
+        if not options.raw_ais and 2 * np.sum((lat > 1e5) & (lat <= 91 * _RAW_DEGREE)) > len(lat):
+            raise SourceError(
+                f"latitudes like {sample['lat'][0]} are not degrees. For AIS's raw units "
+                "(1/600,000 degree, and tenths of a knot and of a degree) give --raw-ais"
+            )
+
+    def _choose_time(self, first: Chunk) -> bool:
+        """By the values too: a column with a time's name may hold only the second of the fix."""
+        name, cells = self._header.name("t"), self._header.cells
+        values = _cells.numbers(self._times(first), ",")
+        latest = values[np.isfinite(values)].max(initial=-1)
+        if 2 * np.isfinite(values).sum() <= len(values) or latest >= _times.SET_AFTER_T:
+            return False
+        real = [
+            at
+            for at, cell in enumerate(self._header.first_row[: len(cells)])
+            if at not in self._index.values() and _times.find(cell)
+        ]
+        of_fix = "utc" in name.lower() or (latest < 64 and name.lower() != "t")
+        named = [at for at in real if re.search("time|date|utc", cells[at].lower())]
+        if of_fix and len(named or real) == 1:
+            self._index["t"] = (named or real)[0]
+            return True
+        if named or (latest < 64 and re.search("stamp|utc", name.lower())):
+            other = cells[(named or real)[0]] if real else "NAME"
+            raise SourceError(
+                f"column {name!r} holds no dates, only numbers up to {latest:g}: give --column "
+                f"t={other}, or --time-format unix if they are the times"
+            )
+        return False
+
+    def _find_digits_of_day(self) -> tuple[int, str]:
+        if "%" in (form := self._options.time_format or ""):
+            return 6 if "%H%M%S" in form else 4 * form.endswith("%H%M"), ""
+        cells = (t for chunk in self._chunks(Skipped()) for t in chunk.cells["t"])
+        return _times.digits_of_day(self._header.name("t"), cells)
+
+    def _find_time_format(self, sample: Sequence[str]) -> str:
+        form = _times.numeric_format(self._header.name("t"), sample)
+        danish = "kind" in self._index and all(
+            _DANISH.match(t) for t in sample if re.search(r"\d", t)
+        )
+        if form or danish or not _times.has_year_last(sample):
+            return form or "day-first"
+        return _times.day_order(t for chunk in self._chunks(Skipped()) for t in self._times(chunk))
+
+    def __str__(self) -> str:
+        used = ", ".join(f"{name}={self._header.name(name)!r}" for name in self._index)
+        return f"table ({used})"
+
+    def read(self, skipped: Skipped) -> Iterator[Reports]:
+        if "track" not in self._index:
+            skipped.notes["track"] = (
+                "No column names the vessel, so the rows form no tracks, and their speeds are not "
+                "checked against their positions. Name one with --column track=NAME."
+            )
+        for chunk in self._chunks(skipped):
+            yield self._reports(chunk, skipped)
+
+    def _speed_unit(self, name: str) -> str:
+        unit = "kn/10" if self._options.raw_ais else self._options.speed_unit
+        unit = unit or self._header.speed_unit(name)
+        if unit is None and name == "speed" and not self._is_ais:
+            raise SourceError(
+                f"column {self._header.name(name)!r} does not say its unit: "
+                f"give --speed-unit {' or '.join(SPEED_UNITS_M_S)}"
+            )
+        return unit or ("kn" if name == "speed" else "m/s")
+
+    def _chunks(self, skipped: Skipped) -> Iterator[Chunk]:
+        return chunks(self._blocks(), self._header, self._index, skipped)
+
+    def _times(self, chunk: Chunk) -> Sequence[str]:
+        if "date" not in self._index:
+            return chunk.cells["t"]
+        days = chunk.cells["date"]
+        if "%" not in (self._options.time_format or ""):
+            days = _cells.each(days, _times.with_dashes, object).tolist()
+        both = zip(days, chunk.cells["t"], strict=True)
+        return [f"{day} {_times.padded(of_day, self._digits_of_day)}" for day, of_day in both]
+
+    def _reports(self, chunk: Chunk, skipped: Skipped) -> Reports:
+        cells = chunk.cells
+        keep = np.ones(len(chunk.lines), bool)
+
+        def checked(name: str, values: Floats) -> Floats:
+            unread = keep & np.isnan(values)
+            empty = np.zeros_like(keep)
+            rows = np.flatnonzero(unread).tolist()
+            empty[rows] = _cells.each([cells[name][row] for row in rows], _cells.is_empty, bool)
+            skipped.sift(keep, empty, f"{_LABELS[name]} not available", chunk.example(name))
+            reason = f"unreadable value in column {self._header.name(name)!r}"
+            skipped.sift(keep, unread, reason, chunk.example(name))
+            return values
+
+        def number(name: str, thousands: str = "", hemispheres: str = "") -> Floats:
+            return checked(name, _cells.numbers(cells[name], thousands, hemispheres))
+
+        t = checked("t", _times.parse(self._times(chunk), self._time_format, self._thousands))
+        if "kind" in cells:
+            other = _cells.each(cells["kind"], _is_other_station, bool)
+            skipped.sift(keep, other, NOT_A_VESSEL, chunk.example("kind"))
+        track = _cells.tracks(cells["track"], self._has_mmsi) if "track" in cells else None
+        if track is not None:
+            example = chunk.example("track")
+            skipped.sift(keep, track == _cells.NO_TRACK, "vessel not identified", example)
+            if self._has_mmsi:
+                skipped.sift(keep, ais.is_other_station(track), NOT_A_VESSEL, example)
+
+        if "lon" in cells:
+            east, north = number("lon", hemispheres="ew"), number("lat", hemispheres="ns")
+            if self._options.raw_ais:
+                east, north = east / _RAW_DEGREE, north / _RAW_DEGREE
+            east = np.where((east > 181) & (east <= 360), east - 360, east)
+            skipped.sift(keep, ~ais.is_position(0, north), ais.NO_POSITION, chunk.example("lat"))
+            skipped.sift(keep, ~ais.is_position(east, 0), ais.NO_POSITION, chunk.example("lon"))
+        else:
+            east, north = number("x", self._thousands), number("y", self._thousands)
+
+        if "speed" in cells:
+            speed_m_s = number("speed") * SPEED_UNITS_M_S[self.speed_unit]
+            bad = ~ais.is_speed(speed_m_s / KNOT_M_S) if "kn" in self.speed_unit else speed_m_s < 0
+            skipped.sift(keep, bad, ais.NO_SPEED, chunk.example("speed"))
+            course = self._courses(number("course") / 10**self._options.raw_ais, keep, chunk)
+            skipped.sift(keep, ~ais.is_course(course), ais.NO_COURSE, chunk.example("course"))
+            vx, vy = velocity(speed_m_s, course)
+        else:
+            vx, vy = (number(name) * SPEED_UNITS_M_S[self._units[name]] for name in ("vx", "vy"))
+        place = np.array(chunk.lines, np.int64) * ROWS_IN_LINE
+        return Reports(t, east, north, vx, vy, track, "lon" in cells, place)[keep]
+
+    def _courses(self, course: Floats, keep: Mask, chunk: Chunk) -> Floats:
+        meaning = self._options.negative_course or ("ais" if self._is_ais else None)
+        if meaning is None and (negative := keep & (course < 0)).any():
+            raise SourceError(
+                f"a course is negative ({chunk.example('course')(int(negative.argmax()))}): give "
+                "--negative-course signed (add 360), ais (add 409.6, as in older Marine Cadastre "
+                "files) or skip"
+            )
+        if meaning == "signed":
+            return np.where(course < 0, course + 360, course)
+        return ais.unsigned_course(course) if meaning == "ais" else course
+
+
+def _refuse_if_degrees(x: Sequence[str], y: Sequence[str], x_name: str, y_name: str) -> None:
+    """Mapping programs export longitude and latitude as X and Y."""
+    if len(x) and ais.is_position(_cells.numbers(x), _cells.numbers(y)).mean() > 0.5:
+        raise SourceError(
+            f"columns {x_name!r} and {y_name!r} may be degrees or metres: give --column "
+            f"lon={x_name} --column lat={y_name}, or for metres --column x={x_name}"
+        )
+
+
+def _is_other_station(kind: str) -> bool:
+    return not (_cells.is_empty(kind) or _cells.word(kind).startswith("class"))
