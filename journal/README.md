@@ -6,21 +6,21 @@ has today's.
 
 ## Bugs
 
-Each `bug-NAME.md` says who found one bug, how it showed, its cause, its fix and its test. Bugs with one cause point to one of these accounts:
+Each `bugs/NAME.md` says who found one bug, how it showed, its cause, its fix and its test. Bugs with one cause point to one of these accounts:
 
 - [A retired craft hands over by itself](handing-over.md)
 - [A discard is exact, or refused](late-discards.md)
 - [Two rosters, of which neither has all of the other](rival-rosters.md)
 - [A restore, and its era](a-restore-and-its-era.md)
 - [A copy on trial](a-copy-on-trial.md)
-- [A hand-over after a restore](bug-hand-over-doubles-after-restore.md)
+- [A hand-over after a restore](bugs/hand-over-doubles-after-restore.md)
 - [The losses that are left](losses-that-are-left.md)
-- [A saved batch with one running holder](bug-lone-holder-hides-a-saved-batch.md)
+- [A saved batch with one running holder](bugs/lone-holder-hides-a-saved-batch.md)
 - [Why the remaining waits are needed](waits.md)
 - [Where the manual promised less than the brief](promises-and-the-brief.md)
 - [Spreading on any links](spreading-on-any-links.md)
 - [What a direct link can carry](what-a-link-can-carry.md)
-- [Lossy links](bug-lossy-links-agree-late.md), and [spare fragments](spare-fragments.md)
+- [Lossy links](bugs/lossy-links-agree-late.md), and [spare fragments](spare-fragments.md)
 - [The eased tests of spreading](eased-tests-of-spreading.md)
 - [Jammed radios](jammed-radios.md)
 - [Lanes that cross](crossing-lanes.md)

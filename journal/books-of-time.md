@@ -17,7 +17,7 @@ rows in order on a right clock: the same states, vessels within a tenth, and dat
 | And late rows that show their vessels, and passes that add up | 24 of 240 |
 
 The later rows are on the seeds that were debugged, so they flatter. What fails now has mostly three faults or more, or a relief, and is off by a tenth to a fifth; some have wrong dates or a
-wrong state. No mix has a thin archive before live rows, and an independent model broke the design there at once, [twice](bug-two-sensors-prove-each-other.md).
+wrong state. No mix has a thin archive before live rows, and an independent model broke the design there at once, [twice](bugs/two-sensors-prove-each-other.md).
 
 **Choice.** Separate keeping from deciding. Each run writes its own book on its own clock, and a body is the books laid side by side. All that is left to
 decide is one offset for each run, and that may be decided late or taken back. Doubted rows, second clocks, redating and the part of a pulse from before an

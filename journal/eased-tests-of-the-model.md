@@ -17,7 +17,7 @@
 it cannot show that definition to be wrong. `tests/model/test_weights.py` does that, against the vessel time that was really sailed, in six orders of arrival.
 
 **Shared AIS with 40% missed** listed 2 patterns of 9 in 0.4.0. `python benchmarks/shared_ais.py --miss 0.4` now lists 9, with 215 vessels for 216, in one run. The cause was
-[lone rows](bug-lone-rows-wrong-list.md).
+[lone rows](bugs/lone-rows-wrong-list.md).
 
 **The young tide, again.** Coarse cells under fine pulses give the coarse error to three digits, and fine cells under coarse pulses the fine one, on three seeds at three times. So the tide plays no part: it is
 the 2 to 11% that gossip's dead-band costs any young map, here 0.015 m/s. Only radio bytes would buy it back, and the test stays expected to fail.

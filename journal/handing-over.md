@@ -32,7 +32,7 @@ nothing, since it cannot save. Summaries are not signed, so a changed program ca
 when it has handed over, and the command shuts it out, or with `retire --stolen`.
 
 At first an heir believed only summaries with two retired keepers, since a keeper that stays has any other batch. That kept the first
-craft ever retired from adding anything. But [the keeper that stays can lose its disk](bug-hand-over-is-not-believed.md), and a thief
+craft ever retired from adding anything. But [the keeper that stays can lose its disk](bugs/hand-over-is-not-believed.md), and a thief
 who names the keepers itself was hardly hindered. Signed acknowledgements would give both, at 128 bytes and two signatures for each
 batch. They were not built.
 
@@ -51,7 +51,7 @@ It publishes the best copy that it has found, in the old term, and no more.
 | The origin | If its roll call skipped one of them, until that one is shut out | It saves in a new stream |
 
 Every later term thus had its witnesses, so any craft may say `absent` from it, and the simulation again demands that no later term is
-ever shorter. Until a retired origin has handed over, [a keeper whose disk was replaced](bug-retired-craft-doubles-after-restore.md) counts as skipped too.
+ever shorter. Until a retired origin has handed over, [a keeper whose disk was replaced](bugs/retired-craft-doubles-after-restore.md) counts as skipped too.
 The longer history is still put into a keeper's term, for a disk that is an image, and cannot tell.
 
 `tests/replication/models/hand_over.pml` has these rules, in 1.4 million states. It found a hole in my first form, which counted only the
@@ -91,7 +91,7 @@ on six radios, where 9 of 206 had failed. The other kinds of fleet were not run 
 `tests/independent` has a retirement whose roster is never delivered, after which half the fleet is an island, saves, and is switched off. Under
 release 0.5.0 that half could vanish without a loss; now it must return. The old command had made one more call first, which marked them as
 leaving and stopped their saves, and the test let that call through. That stop is what [left an island unable to
-save](bug-dead-retire-stops-an-island.md) when the command was killed.
+save](bugs/dead-retire-stops-an-island.md) when the command was killed.
 
 Both cannot be had. An island cannot tell a command that died from one that went on beyond the cut. If it saves in the first case it saves in
 the second, and if all its disks then vanish, so do those batches. Nor did 0.5.0 spare an island that was cut off a second before the command.
@@ -103,7 +103,7 @@ roster itself. `test_a_power_cut_at_any_call_of_the_command_loses_nothing`, in `
 - `retire` takes 1 to 4 s more, and 10 s for a craft that has just gone silent.
 - Every craft's ledger has each retired stream, as its checkpoint had.
 - A stream that only its origin and two retired keepers ever knew is lost if the origin boots from an image, and finishes that round before they
-  return. [A lost disk awaits them.](bug-late-hand-over-after-lost-disk.md)
+  return. [A lost disk awaits them.](bugs/late-hand-over-after-lost-disk.md)
 - A craft that has lost its disk answers reads without what only retired craft hold. If they never hand over, that stream stays open, and its
   rounds unfinished, until `retire --stolen`.
 - A command of release 0.5.0 shuts craft out without a hand-over, so the administrator's machine is upgraded first.

@@ -46,7 +46,7 @@ A live feed says how long it has held each row, and a row from before the comman
 backlog may drain before its craft hears, beside a second feed that has none.
 
 After a power cut, the fleet's age of a discard starts again from 0. By that date, a discard of last year would take the backlog of every outage. My
-first rule trusted the date while the discard was news to the craft's streams, and [that took a good backlog too](bug-good-backlog-never-comes-back.md).
+first rule trusted the date while the discard was news to the craft's streams, and [that took a good backlog too](bugs/good-backlog-never-comes-back.md).
 Now only a date that has come from the command by running clocks, or steered ones, takes a backlog, which the age's last bit tells.
 Clearing it for a roster from the ledger was not enough: the checkpoint has ages too.
 Without one the backlog is learned: a second `discard` mends that mistake, and nothing mends the other.
@@ -92,7 +92,7 @@ cannot save unheard, which is one rule for all three (`admin/discarding.py`).
 | The craft | The command |
 |---|---|
 | Answers it, or has sent news since 1.5 s after it began | Goes on, and waits until the craft's card shows the discard |
-| Is out of reach, with at most one other, [retired or not](bug-discard-overlooks-shut-out-keeper.md) | Goes on. A save takes two keepers, and one of them would tell it |
+| Is out of reach, with at most one other, [retired or not](bugs/discard-overlooks-shut-out-keeper.md) | Goes on. A save takes two keepers, and one of them would tell it |
 | Is retired, or no craft is known to run | Goes on |
 | Otherwise | Refuses, and prints the same command with `--late` |
 
@@ -109,7 +109,7 @@ answered, or else one craft for which the table above holds by its own news. Onl
 
 So at any step either nobody has the discard, or its craft has, or a craft in touch with it. One roster for all would not do: the first
 messenger may be in another partition than the second craft. The folder does note the generation and the versions beforehand. Otherwise a repeat could
-sign the same generation again, and [two of those make a third](bug-two-folders-discard-one-craft.md) whenever they meet.
+sign the same generation again, and [two of those make a third](bugs/two-folders-discard-one-craft.md) whenever they meet.
 
 Left: a messenger other than the craft, which is cut off from it or dies in the second before it has passed the roster on. The command then says so, and the
 discard is a late one. Closing that would take an order that is void unless the craft hears it in time.

@@ -33,7 +33,7 @@ The rest cannot tell run 3 from run 1, nor O and G from run 2. The two sides' te
 ## Two are ghosts
 
 O saves b beside them, in a stream of a round that depends only on what the three know. The rest may have finished that round without them. `finished` then claims b, and nobody counts it.
-While ghosts are not shut out, [fewer rounds are finished than O skips](bug-unaware-retired-craft-mislead-a-lost-disk.md). An era awaits two of them too. That leaves ghosts that were shut out unheard, which count as bad disks.
+While ghosts are not shut out, [fewer rounds are finished than O skips](bugs/unaware-retired-craft-mislead-a-lost-disk.md). An era awaits two of them too. That leaves ghosts that were shut out unheard, which count as bad disks.
 
 *Fix left.* O knows that it never absorbed that stream. On hearing of the finished round, it could absorb it into a new one. Every craft takes "finished" to mean "drop it", in its replica, ledger, tokens and verdicts, so each would need the exception.
 
@@ -58,4 +58,4 @@ That is more than the two bad disks that are promised. With three, no protocol k
 
 ## A craft that was added after the copies
 
-See [the hand-over after a restore](bug-hand-over-doubles-after-restore.md). *Fix left:* each link would have to compare eras before it carries a summary.
+See [the hand-over after a restore](bugs/hand-over-doubles-after-restore.md). *Fix left:* each link would have to compare eras before it carries a summary.

@@ -5,7 +5,7 @@ An independent model listed each place in 0.5.0's manual. Each is mended, or has
 | The brief | The condition in 0.5.0 | Now |
 |---|---|---|
 | Never lost | Two bad disks; members do not lie | Stays. The brief calls a batch saved at three disks, so a third loss leaves no copy |
-| Every replica counts it | Not while only one holder runs | [Mended](bug-lone-holder-hides-a-saved-batch.md), but for two cases among the known issues |
+| Every replica counts it | Not while only one holder runs | [Mended](bugs/lone-holder-hides-a-saved-batch.md), but for two cases among the known issues |
 | The same | Up to 131,071 streams and cards | Stays: the state must be bounded. It takes over 120,000 new streams while one craft is off and not retired |
 | The same model | A stream is coarse while all its holders are off | Stays. Counts are exact and all craft agree. Sending every fine body everywhere is [what the radios cannot carry](../docs/statistics.md#fine-and-coarse-bodies) |
 | Exactly once | Shared AIS across a partition; files that overlap | [Mended for 20 minutes](shared-ais.md#partitions-and-old-backlogs), and [for files](same-bytes.md). The rest are known issues |
@@ -14,7 +14,7 @@ An independent model listed each place in 0.5.0's manual. Each is mended, or has
 | The same | Not where radios collide, or links are full | [Shortened](jammed-radios.md). What is left is a known issue |
 | The same | Releases do not talk | Stays. A mixed fleet is a partition, and loses nothing |
 | Its own batches | Not with an old disk | Narrowed to [what no craft can tell](../docs/promises.md#the-one-exception) |
-| Every query has a version | Only JSON replies | [Mended](bug-bare-files-have-no-version.md) |
+| Every query has a version | Only JSON replies | [Mended](bugs/bare-files-have-no-version.md) |
 | Reads never go backwards | Not after a restart | Mended at one craft. Across craft it takes the token: without one, a craft cannot know what its caller has seen |
 | Which patterns exist | Lanes may be joined or split | Clear cases are [mended](crossing-lanes.md). Two close ones are known issues |
 | A velocity at any point | None where nothing was seen | Stays: any figure there would be made up |

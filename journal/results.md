@@ -586,7 +586,7 @@ The same command, later, on 0.5.0 and on `190e169`. The host was busy during the
 | A query without its wait in the queue, p50, ms | 186, 124, 120 | 287, 183, 169 |
 | Cores | 22.8, 21.9, 21.4 | 23.1, 24.5, 25.4 |
 
-Every count was right, and all agreed within 8.2 s. That was [a cliff](bug-queries-queue-at-a-watched-craft.md). The same again, after its fix; the host was busy during 0.5.0's first run.
+Every count was right, and all agreed within 8.2 s. That was [a cliff](bugs/queries-queue-at-a-watched-craft.md). The same again, after its fix; the host was busy during 0.5.0's first run.
 
 | | 0.5.0 | `5a35ebf` |
 |---|---|---|

@@ -14,4 +14,4 @@ or have dropped it. A roster now lists the keys that commands have made and drop
 would have brought back keys that an earlier release had dropped without a record.
 
 A roster that adds nothing to the newest is let go, so there is one again after the next command. Still the newer roster's alone:
-patterns' names, `ca.pem` until that command, and [the craft of an id that both copies gave out](bug-restored-folder-reuses-an-id.md).
+patterns' names, `ca.pem` until that command, and [the craft of an id that both copies gave out](bugs/restored-folder-reuses-an-id.md).

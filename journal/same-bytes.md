@@ -26,8 +26,8 @@ finds the row that a fingerprint was.
 
 | Design | Result |
 |---|---|
-| Pass over the rows that are found at other times | Lost 558 of 720 rows of [a ferry's next day](bug-old-ledger-swallows-next-day.md) |
-| Take unknown rows for a run's lost ones of the same seconds | Lost all 800 rows of [other vessels](bug-old-ledger-swallows-other-vessels.md) |
+| Pass over the rows that are found at other times | Lost 558 of 720 rows of [a ferry's next day](bugs/old-ledger-swallows-next-day.md) |
+| Take unknown rows for a run's lost ones of the same seconds | Lost all 800 rows of [other vessels](bugs/old-ledger-swallows-other-vessels.md) |
 | **Pass over a row only on an exact match; use both signs only to refuse** | A wrong guess costs a refusal, and `--again` is then exact unless rows are shared |
 
 So a growing log that 0.5.0 dated otherwise, or caught in half a line, has to be split once. The signs are listed in `sensors/_old_runs.py`.
@@ -43,7 +43,7 @@ So a growing log that 0.5.0 dated otherwise, or caught in half a line, has to be
 | **Every craft keeps every mark, and its card shows their digest. A run goes on when most craft show the digest of a set that has its claim** | One step of 15 bytes a craft is both the answer and the sign that somebody is behind. Any two majorities share a craft |
 
 The shared craft may have lost its disk, or be new. So it counts only once it has had the digest of one that does, and not while it answers no reads.
-**A wrong guess:** that answering reads is enough. Four craft that were added to three caught up together, shared a partial digest, and [outvoted the marks](bug-added-craft-outvote-marks.md).
+**A wrong guess:** that answering reads is enough. Four craft that were added to three caught up together, shared a partial digest, and [outvoted the marks](bugs/added-craft-outvote-marks.md).
 Craft that are added while all who know a mark are off can still do so, since majorities of two rosters need not meet. Asking for a majority of every earlier roster would mend it, but a fleet that grew
 from three would then need two of those for every file. Ending that needs an agreed state for each roster, which was not built.
 

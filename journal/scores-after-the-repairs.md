@@ -114,11 +114,11 @@ Over those and eight more seeds, each at 120, 160 and 200 s, none is higher:
 | Now | 0.139 | 0.190 | 0.193 |
 | Now, without holding in a lane's ends | 0.144 | 0.190 | 0.204 |
 
-So a kind's mean over three worlds at one time moves by a tenth by chance. Holding in the ends did do harm [in the first minute](bug-young-lane-is-cut-short.md).
+So a kind's mean over three worlds at one time moves by a tenth by chance. Holding in the ends did do harm [in the first minute](bugs/young-lane-is-cut-short.md).
 
 ## The last repairs
 
-Seeds 99301 to 99303, as above. They were fresh for the first run, in which `rare` had 0.164 and all had 0.148. [One rule](bug-young-lane-is-cut-short.md) was changed for that, and this is the second run.
+Seeds 99301 to 99303, as above. They were fresh for the first run, in which `rare` had 0.164 and all had 0.148. [One rule](bugs/young-lane-is-cut-short.md) was changed for that, and this is the second run.
 The one change since touches only craft that move.
 
 ```

@@ -169,7 +169,7 @@ counted those reports. Then all lost power, and with it every memory of the mark
 | **The counting craft and the three witnesses, in their ledgers** | Any one of four suffices. The feed's table, the reminders and the boot's number are gone. Marks ride the ledger's commits, a page a second at most |
 
 A backlog waits 10 s for them to boot. Across a reboot, marks are aged by the wall clock. If that is lost, reports at rest are
-[dated by their neighbours](bug-lost-clock-doubles-backlog.md).
+[dated by their neighbours](bugs/lost-clock-doubles-backlog.md).
 
 ## A killed feed's last half second
 

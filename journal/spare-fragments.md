@@ -1,7 +1,7 @@
 # Spare fragments on a long bridge
 
 **Problem.** At 15% loss nearly every long reply loses a fragment. Fetching it costs a round trip at each hop, and nothing else crosses that link meanwhile.
-Seven links of 2 s took 35 s for 33 kB, and [fresh tangles](bug-lossy-links-agree-late.md) spent 4 to 5 s at each such hop.
+Seven links of 2 s took 35 s for 33 kB, and [fresh tangles](bugs/lossy-links-agree-late.md) spent 4 to 5 s at each such hop.
 
 | Option | Verdict |
 |---|---|

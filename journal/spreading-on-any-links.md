@@ -11,8 +11,8 @@ demanded agreement only once every link was perfect and the load was off.
 or work one way. Bodies reach 11 kB, craft go away again and again, and the load goes on. Whatever any craft holds must reach all within 30 s.
 It has no ciphers, and at first had no limit on bandwidth. `chaos` has three such fleets of real craft: `lone-links`, `hub` and `slow-links`.
 
-0.5.0 failed 13 of the first 40 seeds. After the first fixes five still failed, from two causes that no script had shown: [a lane that was always taken](bug-slow-links-never-agree.md), and
-[a stream that counted as sent](bug-repeated-pull-hides-a-stream.md). Some 110 fresh seeds later, two more failed, from a fault of our own (see below). Since then one of 120 has failed: [fourteen busy radios in one range](bug-held-version-fetched-again.md). A seed takes 5 s of processor time.
+0.5.0 failed 13 of the first 40 seeds. After the first fixes five still failed, from two causes that no script had shown: [a lane that was always taken](bugs/slow-links-never-agree.md), and
+[a stream that counted as sent](bugs/repeated-pull-hides-a-stream.md). Some 110 fresh seeds later, two more failed, from a fault of our own (see below). Since then one of 120 has failed: [fourteen busy radios in one range](bugs/held-version-fetched-again.md). A seed takes 5 s of processor time.
 
 ## Finding the links that matter
 

@@ -96,5 +96,5 @@ In the last two rows the sensors also send their 6,400 queued batches after the 
 | Fewer imports | The first attempt gained a tenth of a second |
 
 **The price** is throughput under starvation: the queued batches took 558 s to save, and 300 s in the row before.
-The first version [gave way to any program](bug-busy-neighbour.md). It now takes twelve craft to a core, so a machine that several fleets share, or craft with a `--machine` each, gain nothing.
+The first version [gave way to any program](bugs/busy-neighbour.md). It now takes twelve craft to a core, so a machine that several fleets share, or craft with a `--machine` each, gain nothing.
 The tests are in `tests/node/test_crowding.py`, and `chaos starved` runs in CI with 30 craft. `tests/chaos/test_starved.py` has all 100, on request.

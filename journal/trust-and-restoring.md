@@ -16,7 +16,7 @@ A permitted DNS name takes in its subdomains, and `boats` is a top-level domain,
 excludes each host's subdomains. Chromium 156, on a fleet made by 0.2.0, opened its named, numbered and
 added hosts, and refused a retired craft, another site and a subdomain. Firefox and Safari were not run.
 
-`ca.pem` [now has the same limits](bug-ca-vouches-for-any-website.md).
+`ca.pem` [now has the same limits](bugs/ca-vouches-for-any-website.md).
 
 ## Retired craft
 

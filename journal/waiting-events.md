@@ -56,7 +56,7 @@ The first row is the commit "Let events always wait for the map at a craft that 
 watcher would hear of a batch after 1.75 s where the target is 1. And operators who only ask, as the map does, get its gain already, as the second row shows.
 
 **Chosen: events wait only where reads could not keep up.** It first went by CPU time, so that a busy host alone would not set it off.
-[That was a mistake](bug-queries-queue-at-a-watched-craft.md), and it now goes by the clock.
+[That was a mistake](bugs/queries-queue-at-a-watched-craft.md), and it now goes by the clock.
 
 The first rule was that a read which fuses takes more than 0.6 of the time between reads. At [1,000 craft](separate-machines.md#1000-craft-with-events-that-wait)
 every query was then answered. We had guessed that 300 craft stay below it, and did not time that until a new join had made the fuse dearer. They did not:

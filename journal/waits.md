@@ -47,7 +47,7 @@ is not. That is a choice, and the rest is [open](losses-that-are-left.md#most-ar
 **Two running copies of a craft.** Either can save a batch with two keepers at any moment, without the other hearing of it in time. A read at the other that starts
 next must hold it, and looks the same as if there were none. So a copy that knows of its twin must refuse, or ask every craft before each read. That would work only while all are up, and was not built: stopping one copy ends it.
 
-**A craft with one neighbour** cannot open a term, so its old feeds stay `pending`. That is [a choice](bug-leaf-never-decides.md).
+**A craft with one neighbour** cannot open a term, so its old feeds stay `pending`. That is [a choice](bugs/leaf-never-decides.md).
 
 **A restarted craft's last batch.** With two keepers, a save is: floor on disk, both keepers note it, `saved`. Run 1: the craft died just before the notes. Run 2: just after
 `saved`. Its disk is the same, and it restarts out of their reach. `saved` lets the batch hide in run 1, and `pending` takes it back in run 2. A third commit would part the runs, but
@@ -65,7 +65,7 @@ no finite name is sure to. The key has 24 bits left for that, so it is one such 
 
 **A copy that is written over the same files** leaves no trace only if it is an image of the folder. An empty file is now made before each `saved`, where it was
 every 10 s. It is not synced: a commit of the file system's journal for each batch would add about 1.7 GB a day, by estimate. So a power cut may take the last 5 s of those files.
-The journal's times [then tell](bug-copy-written-in-place-is-not-noticed.md#after-a-power-cut), unless all files are touched and keep their times, as by `cp -a`, or only the non-empty ones are written, without theirs. That rest is a choice, not a proof.
+The journal's times [then tell](bugs/copy-written-in-place-is-not-noticed.md#after-a-power-cut), unless all files are touched and keep their times, as by `cp -a`, or only the non-empty ones are written, without theirs. That rest is a choice, not a proof.
 
 `tests/replication/test_waits.py` pins each wait's condition, and its end.
 

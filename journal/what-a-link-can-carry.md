@@ -1,6 +1,6 @@
 # What a direct link can carry
 
-**Problem.** [The fixes for slow links](spreading-on-any-links.md) had made two cases worse than in 0.5.0: [one link with jitter](bug-poor-bridge-agrees-late.md), and links that traffic nearly fills.
+**Problem.** [The fixes for slow links](spreading-on-any-links.md) had made two cases worse than in 0.5.0: [one link with jitter](bugs/poor-bridge-agrees-late.md), and links that traffic nearly fills.
 The window was a guess from the timeout, which a queue and a long way both lengthen. The tangles had no limit on bandwidth, and saw none of it. They now have links of 128 kbit/s, and half a second of jitter.
 
 Figures are from the simulation and the models, one run each unless a range is given.
@@ -18,7 +18,7 @@ The receiver fetches as soon as half of the window is free. A fragment is lost o
 | **The same, of fragments sent together; any other interval only if it is shorter** | Chosen. That tangle took 11 s |
 
 A radio is *narrow* if fragments from all addresses together come no faster than 250 kbit/s. It is spared pings and extra pulls only while a quarter of that is in use.
-Without that condition, idle craft on 128 kbit/s were four times as patient for nothing. With both changes, the six slowest of 230 tangles went from 47 to 85 s to 11 to 31, but for [one that stuck](bug-long-bridge-forgets-its-pulls.md).
+Without that condition, idle craft on 128 kbit/s were four times as patient for nothing. With both changes, the six slowest of 230 tangles went from 47 to 85 s to 11 to 31, but for [one that stuck](bugs/long-bridge-forgets-its-pulls.md).
 
 We did not pace the sender. A hub that had only ever received from one narrow link would have served thirty of them at the rate of one, and never learned better.
 
@@ -42,7 +42,7 @@ Before, each repeated pull brought the same wholes again. The last few lost frag
 With loss, nearly every hop still needs one round trip for its lost fragments, and one in three needs two. [An erasure code](spare-fragments.md) now spares them.
 The tangles then allowed 15 s and three round trips of the slowest chain, if that was over 30 s. Nothing proves that need, so they now demand 30 s.
 
-Seven of 800 fresh seeds missed that, [from ten causes](bug-lossy-links-agree-late.md).
+Seven of 800 fresh seeds missed that, [from ten causes](bugs/lossy-links-agree-late.md).
 
 ## Links that traffic nearly fills
 

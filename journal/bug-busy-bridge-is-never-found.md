@@ -1,3 +1,0 @@
-# An outpost behind a busy gateway was on no other map
-
-One cause and one fix with [the busy bridge](bug-busy-bridge-hides-its-side.md).

@@ -1,3 +1,0 @@
-# A damaged archive was cut in silence
-
-See [rows that were misdated or misplaced](bug-check-inputs.md).

@@ -1,4 +1,0 @@
-# A lane behind its batch had no first date
-
-An independent model that read the new clock found it before the release. The cause, the fix and the test are under "A second reading" in
-[Rows in any order, on any clock](order-and-clocks.md).

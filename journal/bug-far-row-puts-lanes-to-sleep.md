@@ -1,5 +1,0 @@
-# One far boat put another craft's lane to sleep
-
-An independent model that tested the answers found it. The cause and the fix are those of [the relief](bug-relief-doubles-vessels.md).
-
-**Test.** `tests/model/test_watching.py`.

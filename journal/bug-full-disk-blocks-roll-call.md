@@ -1,3 +1,0 @@
-# A full disk blocked a roll call
-
-See [One full disk held up other craft](bug-full-keeper-leaves-batch-pending.md).

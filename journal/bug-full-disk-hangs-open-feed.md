@@ -1,3 +1,0 @@
-# A full disk hung the call for a feed
-
-See [One full disk held up other craft](bug-full-keeper-leaves-batch-pending.md).

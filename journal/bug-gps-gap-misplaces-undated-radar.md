@@ -1,3 +1,0 @@
-# A GPS gap misplaced undated radar targets
-
-See [rows that were misdated or misplaced](bug-check-inputs.md).

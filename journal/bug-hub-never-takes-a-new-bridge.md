@@ -1,3 +1,0 @@
-# A hub took no further link
-
-One cause and one fix with [the hub that left craft behind](bug-hub-of-many-leaves-them-behind.md).

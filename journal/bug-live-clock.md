@@ -1,3 +1,0 @@
-# A live feed misdated rows after a clock stepped
-
-See [rows that were misdated or misplaced](bug-check-inputs.md).

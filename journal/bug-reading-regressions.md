@@ -1,3 +1,0 @@
-# The new clocks misread some good logs
-
-See [rows that were misdated or misplaced](bug-check-inputs.md).

@@ -1,0 +1,3 @@
+# Damage ended a running craft
+
+See [damage that stopped a craft](bad-sector-stops-craft.md).

@@ -1,0 +1,3 @@
+# A damaged archive was cut in silence
+
+See [rows that were misdated or misplaced](check-inputs.md).

@@ -1,0 +1,3 @@
+# A GPS gap misplaced undated radar targets
+
+See [rows that were misdated or misplaced](check-inputs.md).

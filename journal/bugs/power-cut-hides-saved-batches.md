@@ -1,0 +1,3 @@
+# A power cut hid batches that had been read
+
+See [reads that went backwards](restart-reads-go-backwards.md).

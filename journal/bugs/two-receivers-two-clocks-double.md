@@ -1,0 +1,3 @@
+# Two receivers with two clocks doubled reports
+
+See [rows that were misdated or misplaced](check-inputs.md).
