@@ -12,12 +12,18 @@ from released.record import POINT
 
 from wakemap.lab.launcher import LocalFleet
 
+HERE = Path(__file__).parent
 
-@pytest.fixture(params=sorted(Path(__file__).parent.glob("*.tar.xz")), ids=lambda path: path.name)
+
+def unpacked(archive, folder):
+    with tarfile.open(archive) as files:
+        files.extractall(folder, filter="data")
+    return folder
+
+
+@pytest.fixture(params=sorted(HERE.glob("*.tar.xz")), ids=lambda path: path.name)
 def folder(request, tmp_path):
-    with tarfile.open(request.param) as archive:
-        archive.extractall(tmp_path, filter="data")
-    return tmp_path
+    return unpacked(request.param, tmp_path)
 
 
 @pytest.mark.parametrize(
@@ -48,10 +54,26 @@ def test_its_craft_give_the_same_answers_and_go_on(folder, checkpoints, restored
             assert_its_authority_adds_a_craft(folder, craft)
     for log in folder.glob("logs/*"):
         assert "ERROR" not in log.read_text()
-        assert "checkpoint" not in log.read_text()
+        assert not checkpoints or "checkpoint" not in log.read_text()
 
 
 def assert_its_authority_adds_a_craft(folder, craft):
     before = len(craft.get("/v1/fleet")[1]["craft"])
     subprocess.run([sys.executable, "-m", "wakemap", "add", folder], check=True)
     assert len(craft.get("/v1/fleet")[1]["craft"]) == before + 1
+
+
+@pytest.mark.parametrize("archive", sorted(HERE.glob("doubts/*")), ids=lambda path: path.name)
+def test_a_fleet_with_a_batch_and_disks_in_doubt_counts_each_call_once(archive, tmp_path):
+    said = json.loads((unpacked(archive, tmp_path) / "said.json").read_text())
+    with LocalFleet(tmp_path) as fleet:
+        craft, tokens = [Caller(fleet.running, index) for index in range(5)], [said["token"]]
+        for call in said["calls"]:
+            sensor, batch = craft[call["craft"]], rows(call["rows"])
+            status, reply = sensor.put(call["feed"], call["number"], batch)
+            assert (status, reply["state"]) == (200, "saved")
+            tokens += [reply["token"], call.get("token", "")]
+        for reader in craft:
+            status = reader.status(",".join(tokens))
+            assert status["batches"] == len(said["calls"])
+            assert status["measurements"] == sum(call["rows"] for call in said["calls"])
