@@ -1,7 +1,6 @@
 """What a craft writes to its disk for each full batch, by the kernel's count.
 
-Four real craft are fed as fast as they save. So each keeps all its batches for a late discard, as
-it does in a harbour while any craft is silent. A large fleet's checkpoints come on top.
+Four real craft are fed as fast as they save. A large fleet's checkpoints come on top.
 """
 
 import tempfile

@@ -296,7 +296,7 @@ def discard(sea):
         before = len(sea.patterns("all"))
         if dead:
             sea.fleet.kill(0)
-        sea.command("discard", sea.fleet.folder, sea.names[0])
+        sea.command("discard", sea.fleet.folder, sea.names[0], *["--late"] * dead)
         left = [sea.patterns("all", reader) for reader in sea.readers[dead:]]
         seen = sum(sea.names[0] in p["craft"] for listed in left for p in listed)
         west = sea.ask(LANE, -2300, "all")[0]

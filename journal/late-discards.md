@@ -1,4 +1,4 @@
-# A discard is exact, or refused
+# A discard takes all until its craft hears
 
 ## The problem
 
@@ -123,10 +123,30 @@ discard is a late one. Closing that would take an order that is void unless the 
 
 ## In the simulation
 
-`lab/dst/discards.py` runs the node's real learners at one craft, among all the other faults. Of 350 seeds, none brought a bad row back or took a good
+A simulation of its own ran the node's real learners at one craft, among all the other faults. Of 350 seeds, none brought a bad row back or took a good
 one; one missed 30 s on radios, by [a slow queue](handing-over.md#storms). It has one boot of each machine, and so no reboot without a clock. It
 found none of the faults above: real craft did.
 
 ## The price
 
 Every craft now keeps 240,000 rows, about 12 MB of memory, where that was only while some craft was silent.
+
+## All until it hears
+
+The sections above describe release 0.6.0, and its proofs still hold. But relearning was 400 lines and 12 MB on every craft, it was exact in
+none of the three cases above, and the brief allows no reprocessing. It also made a body change without a batch, so tokens had to name terms:
+that gave 503 after a restore from copies that had every batch, and a stream took 17 s to settle after a late discard and restarts.
+
+So the promise changed to one that sums can keep: **a discard takes all that its craft has measured until it hears.** The body's generation rises in
+the first fold after that, and nothing ever moves back. The retained rows, the amendments and the ages of discards are gone, with both of those faults.
+
+| Choice | Why |
+|---|---|
+| Without `--late`, the craft's own API must answer | A messenger can be cut off in the second before it passes the roster on, which a test showed. And a craft that "cannot save unheard" may still save before the roster comes from its keepers. Only its own reply proves that it heard now |
+| `--late` names the absent craft before it acts | Their good rows until then go to `other` for good |
+| A backlog is dated by the craft's uptime when it heard | No clock of another machine is needed, so `adjtimex` went too, and with it two mismatches: chrony without `rtcsync`, and the unit's filter on 32-bit ARM |
+| A craft that is catching up dates only the command's own call | To an empty disk, last year's discard is news, and would take a good backlog |
+| Each discard still has an id, and its generation is reserved | Two folders can give one generation twice. The second must still take effect when its craft hears |
+
+I first meant to refuse a batch whose backlog nothing dates. But a craft that has ever been discarded cannot date any backlog after a reboot, so each
+power cut would have stopped its feed for good. Such rows are learned, as before, and that stays a known issue.

@@ -80,37 +80,19 @@ def test_it_says_so_if_its_craft_stops_before_it_confirms(make_fleet, monkeypatc
     assert [generation_at(fleet, 3, craft) for craft in range(3)] == [1, 0, 0]
 
 
-def test_a_messenger_with_a_full_disk_passes_it_on(make_fleet):
+def test_a_craft_whose_disk_cannot_record_it_is_named(make_fleet):
     fleet = make_fleet(4)
-    fleet.kill(3)
     resource.prlimit(fleet.pid(0), resource.RLIMIT_FSIZE, (0, resource.RLIM_INFINITY))
-    assert run("discard", fleet.folder, "craft-003", "--late").exit_code == 0
-    assert generation_at(fleet, 2, 3) == 1
+    assert "craft-000 may not be discarded" in run("discard", fleet.folder, "craft-000").output
 
 
-def test_a_craft_that_is_shut_out_unawares_may_still_keep_for_it(make_fleet):
-    fleet = make_fleet(6, cuttable=True)
-    fleet.partition(SIDES)
-    far = "--api", fleet.running.craft[5].api
-    assert run("retire", fleet.folder, "craft-001", "--stolen", *far).exit_code == 0
-    save_lane(Caller(fleet.running, 0), 3000.0)
-    assert "nothing is discarded" in run("discard", fleet.folder, "craft-000", *far).output
-
-
-def test_craft_that_have_handed_over_keep_for_nobody(make_fleet):
-    fleet = make_fleet(6)
-    assert "Not handed" not in run("retire", fleet.folder, "craft-001", "craft-002").output
-    fleet.kill(0)
-    assert run("discard", fleet.folder, "craft-000").exit_code == 0
-
-
-@pytest.mark.long
-@pytest.mark.xfail(reason="the craft that was to pass it on is cut off just then", strict=True)
-def test_later_rows_outlast_a_cut_as_the_discard_is_on_its_way(make_fleet, monkeypatch):
+def test_later_rows_outlast_a_cut_as_the_discard_is_sent_and_then_a_lost_disk(
+    make_fleet, monkeypatch
+):
     fleet = make_fleet(6, cuttable=True)
     craft, far = Caller(fleet.running, 0), Caller(fleet.running, 5)
     before_a_roster_is_sent(monkeypatch, lambda: fleet.partition(SIDES) or craft.save(rows()))
-    run("discard", fleet.folder, "craft-000", "--api", far.api)
+    assert run("discard", fleet.folder, "craft-000").exit_code == 0
     save_lane(craft, 9000.0)
     fleet.kill(0)
     shutil.rmtree(fleet.running.craft[0].data)

@@ -7,7 +7,6 @@ import socket
 import ssl
 import subprocess
 import sys
-import time
 from contextlib import ExitStack
 from random import Random
 
@@ -22,7 +21,6 @@ from wakemap.cli import _wakemap
 from wakemap.credentials import Bundle
 from wakemap.errors import WakemapError
 from wakemap.fleet import Running
-from wakemap.node import moments
 
 WAKEMAP = [sys.executable, "-m", "wakemap"]
 
@@ -122,66 +120,57 @@ def test_a_craft_that_retires_with_its_keepers_loses_no_row_to_a_power_cut(make_
 def save_lane(craft, y, **more):
     for k in range(5):
         vessel, step = np.divmod(np.arange(200), 20)
-        lane = {"t": 1.7e9 + k + 4 * step, "x": 5000 + 150 * k + 20 * step, "y": y + 10 * vessel}
+        lane = {"t": 1.7e9 + k + 24 * step, "x": 5000 + 150 * k + 120 * step, "y": y + 10 * vessel}
         lane["track"] = int(y) + 20 * k + vessel
         columns = {name: column.tolist() for name, column in lane.items()} | more
         craft.save(rows(200, vx=[5] * 200, vy=[0] * 200, **columns))
 
 
-@pytest.mark.parametrize("witness", ["its own clock", "the fleet", "the administrator"])
-def test_a_discard_that_a_craft_reads_in_its_bundle_spares_the_later_rows(
-    make_fleet, monkeypatch, witness
-):
-    if witness != "its own clock":  # As if the command ran elsewhere, by a clock that drifts.
-        monkeypatch.setattr(moments, "_BOOT", "elsewhere")
-        monkeypatch.setattr(moments, "_booted_at", lambda: None)
+@pytest.mark.parametrize("hears", ["from the fleet", "from its bundle", "from the next command"])
+def test_a_late_discard_takes_all_until_its_craft_hears_and_no_more(make_fleet, hears):
     fleet = make_fleet(6, cuttable=True)
     fleet.partition([range(5), [5]])
     late, told = Caller(fleet.running, 0), fleet.running.craft[5].api
     save_lane(late, 3000.0)
-    assert run("discard", fleet.folder, "craft-000", "--api", told, "--late").exit_code == 0
-    time.sleep(0.2)  # An age leaves out its time on the way.
-    save_lane(late, 9000.0)
-    fleet.kill(0)
-    fleet.start(0)
-    late.status()
-    if witness == "the fleet":
+    done = run("discard", fleet.folder, "craft-000", "--api", told, "--late")
+    assert done.output.startswith("Out of reach: craft-000. So all that each measures until it")
+    save_lane(late, 6000.0)
+    if hears == "from the fleet":
         fleet.heal()
-    elif witness == "the administrator":
+    elif hears == "from its bundle":
+        fleet.kill(0)
+        fleet.start(0)
+    else:
         assert run("keys", fleet.folder, "--api", late.api).exit_code == 0
 
-    def lane_at(y):
-        return late.get(f"/v1/velocity?x=5400&y={y + 40}&period=all")[1]["candidates"]
+    def lanes():
+        reads = (f"/v1/velocity?x=5400&y={y}&period=all" for y in (3040, 6040, 9040, 12040))
+        return [bool(late.get(read)[1].get("candidates", True)) for read in reads]
 
-    eventually(lambda: lane_at(9000), within_s=30)
-    assert not lane_at(3000)
-
-
-def test_a_discard_is_refused_while_its_craft_may_be_saving_out_of_reach(make_fleet):
-    fleet = make_fleet(6, cuttable=True)
-    apis = [f"--api={craft.api}" for craft in fleet.running.craft]
-    fleet.partition([range(3), range(3, 6)])
-    for _ in "before a silence shows", "after":
-        refused = run("discard", fleet.folder, "craft-000", "craft-004", apis[5])
-        assert refused.exit_code == 1
-        assert "nothing is discarded: craft-000 may be" in refused.output
-        assert f"craft-000 craft-004 {apis[5]} --late" in refused.output
-    assert not roster_of(fleet.folder).discards
-    assert "Not heard" in run("discard", fleet.folder, "craft-001", apis[5], "--late").output
-    for taken in ("craft-004", apis[5]), ("craft-000", apis[0], apis[5]):
-        done = run("discard", fleet.folder, *taken)
-        assert (done.exit_code, "Not heard" in done.output) == (0, False)
+    eventually(lambda: not any(lanes()))
+    assert late.get("/v1/patterns?period=all")[1]["other"] == 2000
+    save_lane(late, 9000.0, age_s=[60] * 200)
+    save_lane(late, 12000.0)
+    eventually(lambda: lanes() == [False, False, False, True], within_s=30)
+    eventually(lambda: not late.status()["holding_back"])
+    patterns = late.get("/v1/patterns?period=all")[1]
+    assert (patterns["other"], patterns["measurements"]) == (3000, 4000)
 
 
-def test_a_craft_that_cannot_save_unheard_is_discarded_as_before(make_fleet):
+def test_a_discard_is_refused_unless_its_craft_answers_or_is_retired(make_fleet):
     fleet = make_fleet(5)
+    apis = [f"--api={craft.api}" for craft in fleet.running.craft]
+    refused = run("discard", fleet.folder, "craft-000", "craft-004", apis[4])
+    assert refused.exit_code == 1
+    assert "nothing is discarded: craft-000 did not answer" in refused.output
+    assert f"craft-000 craft-004 {apis[4]} --late" in refused.output
+    assert not roster_of(fleet.folder).discards
+    for late in (), ("--late",):
+        done = run("discard", fleet.folder, "craft-000", "craft-004", apis[0], apis[4], *late)
+        assert (done.exit_code, "Out of reach" in done.output) == (0, False)
     fleet.kill(0)
-    fleet.kill(1)
-    done = run("discard", fleet.folder, "craft-000", "--api", fleet.running.craft[4].api)
-    assert (done.exit_code, "Not heard" in done.output) == (0, False)
-    fleet.kill(2)
     assert run("discard", fleet.folder, "craft-000").exit_code == 1
-    assert run("retire", fleet.folder, "craft-000").exit_code == 0
+    assert run("retire", fleet.folder, "craft-000", "--stolen").exit_code == 0
     assert run("discard", fleet.folder, "craft-000").exit_code == 0
 
 
@@ -189,10 +178,7 @@ def test_later_rows_outlast_a_lost_disk_and_a_backlog_goes(make_fleet):
     fleet = make_fleet(6, cuttable=True)
     craft = Caller(fleet.running, 0)
     save_lane(craft, 3000.0)
-    assert (
-        run("discard", fleet.folder, "craft-000", "--api", fleet.running.craft[5].api).exit_code
-        == 0
-    )
+    assert run("discard", fleet.folder, "craft-000").exit_code == 0
     fleet.partition([range(3), range(3, 6)])
     save_lane(craft, 6000.0, age_s=[60] * 200)
     save_lane(craft, 9000.0, age_s=[0] * 200)

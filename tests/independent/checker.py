@@ -468,8 +468,7 @@ class _Judge:
                     self.fail(read, f"craft {craft}'s lane runs at {speed}, not {answer}")
 
     def rule_discard(self):
-        """What came before the command is in `other`. In the lanes, what came after it is not,
-        even while its craft has had no batch since."""
+        """What came before its craft heard is in `other`. In the lanes, what came after is not."""
         for read in self.reads:
             if not ((read.get("last") or read.get("idle")) and "other" in read["reply"]):
                 continue
@@ -477,7 +476,7 @@ class _Judge:
                 put["batch"]
                 for craft, command in self._commanded("discard").items()
                 for put in self.saves
-                if put["craft"] == craft and put["at"] < command["sent"] - 1
+                if put["craft"] == craft and put["at"] < self._hears(craft, command)[0]
             }
             rows = sum(self.by_id[batch]["rows"] for batch in early)
             if read["reply"]["other"] < rows:
@@ -487,12 +486,21 @@ class _Judge:
                 if read["reply"]["other"] > most:
                     self.fail(read, f"`other` is {read['reply']['other']}, of at most {most}")
 
+    def _hears(self, craft, command):
+        """Between which times. A retired craft learns nothing any more."""
+        unheard = [entry["at"] for entry in self.of["unheard"] if craft in entry["craft"]]
+        least = max([command["sent"] - 1, *unheard])
+        if craft in self.retired:
+            return least, math.inf
+        if f"craft-{craft:03d}" not in command["said"].rpartition("So all that")[0]:
+            return least, command["at"] + 1
+        return least, min(c["at"] for c in self.of["calm"] if c["whole"] and c["sent"] > least)
+
     def _most_other(self):
-        """A retired craft learns nothing."""
         discarded, most = self._commanded("discard"), 0
         for batch in map(self.by_id.get, self.saved | self.in_doubt):
             command = discarded.get(batch["craft"])
-            taken = command and (batch["at"] < command["at"] + 1 or batch["craft"] in self.retired)
+            taken = command and batch["at"] < self._hears(batch["craft"], command)[1]
             most += batch["rows"] * (1 if taken or "reports" in batch else _STRAYS)
         return round(most) if discarded else None
 

@@ -400,7 +400,7 @@ class Run:
 
     async def late(self):
         """Three craft are cut off as they are discarded, and go on measuring, in two islands. They
-        restart before they hear, and as they relearn with no batch. One reads its bundle."""
+        restart before they hear, and again with no batch since. One reads its bundle."""
         bed, clients = self.bed, self.clients
         side = bed.nearest(*self.some(1))[: len(bed.all) // 2]
         by_bundle, *by_gossip = three = side[:3]
@@ -422,13 +422,14 @@ class Run:
         await sleep(self.plan.seconds / 3)
         clients.sensing -= set(three)
         await sleep(5)
+        self.record.note("unheard", craft=three)
         await self.restart([by_bundle])
         await sleep(5)
         await bed.cut(())
         for _ in range(3):
             await sleep(self.random.uniform(0, 3))
             await self.restart(three, 0)
-        await self.calm("relearned")
+        await self.calm("heard")
         await clients.read(*self.some(1), "/v1/patterns?period=all", idle=True)
         await self.end()
 

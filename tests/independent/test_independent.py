@@ -30,9 +30,7 @@ def honest(tmp_path_factory):
 @pytest.mark.long
 def test_streams_settle_in_time_after_a_late_discard_and_restarts(tmp_path):
     verdict = check(recorded("late", tmp_path / "run", "--craft=10", "--seed=505", timeout_s=600))
-    assert verdict.broken.keys() <= {"settling"}, str(verdict)
-    if verdict.broken:
-        pytest.xfail("Relearning after restarts can outlast the 10 s")
+    assert not verdict.broken, str(verdict)
 
 
 def test_a_small_fleet_keeps_every_promise(honest):

@@ -6,18 +6,12 @@ import shutil
 import signal
 import subprocess
 import sys
-import time
 from urllib.request import Request, urlopen
 
 import pytest
-from admin.test_fleet_life import save_lane
 from calls import Caller, eventually, rows
 
-from wakemap.admin.authority import Authority
-from wakemap.admin.calls import Calls
-from wakemap.admin.publish import decree
 from wakemap.lab.launcher import LocalFleet
-from wakemap.node import moments
 
 
 def by_status(craft, batches):
@@ -135,40 +129,7 @@ def test_a_token_covers_a_discard(tmp_path, tmp_path_factory, rival):
         assert far.status(token)
 
 
-@pytest.mark.parametrize("dated", ["at once", "after it has heeded"])
-def test_a_token_covers_the_rows_that_a_late_discard_puts_back(make_fleet, monkeypatch, dated):
-    monkeypatch.setattr(moments, "_BOOT", "elsewhere")
-    monkeypatch.setattr(moments, "_booted_at", lambda: None)
-    fleet = make_fleet(6, cuttable=True)
-    near, far = Caller(fleet.running, 0), Caller(fleet.running, 5)
-    authority = Authority(fleet.folder)
-    authority.discard({0})
-    calls = Calls(authority.own_key(), authority.ca)
-    time.sleep(0.2)  # An age leaves out its time on the way.
-    save_lane(near, 9000.0)
-    if dated == "after it has heeded":
-        calls.ask([near.api], roster=authority.signed_roster())
-        far.status(near.status(near.save(rows())["token"])["token"])
-    else:
-        far.status(near.status()["token"])
-        fleet.partition([range(5), [5]])
-        calls.ask([far.api], roster=authority.signed_roster())
-    fleet.partition([range(5), [5]])
-    calls.ask([near.api], **decree(authority))
-
-    def lane(craft, token=None):
-        return craft.get("/v1/velocity?x=5400&y=9040&period=all", token)[1]
-
-    token = eventually(lambda: (reply := lane(near)).get("candidates") and reply["token"])
-    assert lane(far, token).get("waiting_for") == ["craft-000"]
-    fleet.heal()
-    assert eventually(lambda: "token" in (reply := lane(far, token)) and reply)["candidates"]
-
-
 @pytest.mark.long
-@pytest.mark.xfail(
-    reason="the token names a term that the copies lack", raises=pytest.fail.Exception
-)
 def test_a_token_outlasts_a_restore_from_copies_that_have_every_batch(make_fleet, tmp_path):
     fleet = make_fleet(3)
     craft, disks = Caller(fleet.running), fleet.folder / "data"
@@ -193,8 +154,7 @@ def test_a_token_outlasts_a_restore_from_copies_that_have_every_batch(make_fleet
     craft.feed()
     token = craft.status()["token"]
     restart_all(restore)
-    if all(craft.get("/v1/status", token)[0] == 503 for _ in range(5)):
-        pytest.fail("it waits for a term that will not come")
+    assert craft.status(token)["batches"] == 1
 
 
 @pytest.mark.parametrize("path", ["/v1/grid.csv", "/v1/flows"])

@@ -21,11 +21,11 @@ from straight_lanes import crossing_lanes
 from wakemap.admin.authority import Authority
 from wakemap.client import session
 from wakemap.node.api.openapi import document
-from wakemap.node.api.routes import application
+from wakemap.node.run import assemble
 
 
 async def unserved():
-    return application(MagicMock(), MagicMock(), MagicMock(), 200, None, MagicMock(), False)
+    return assemble(MagicMock(), MagicMock(), MagicMock(), MagicMock(), copied=True)
 
 
 APP = asyncio.run(unserved())

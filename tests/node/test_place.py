@@ -12,7 +12,7 @@ from calls import Caller, eventually, rows
 from msgspec import msgpack
 
 from wakemap.lab.launcher import LocalFleet
-from wakemap.node import moments
+from wakemap.node import kernel
 from wakemap.node.storage import place
 from wakemap.node.storage.place import RECORD, Place, PlacedStore
 from wakemap.node.storage.store import Store
@@ -134,7 +134,7 @@ def test_a_copy_is_noticed_although_a_power_cut_took_the_last_names(
     store._close()
     for path in {*data.iterdir()} - durable:
         path.unlink()
-    monkeypatch.setattr(moments, "KERNEL", moments.KERNEL + 1)
+    monkeypatch.setattr(kernel, "BOOT", kernel.BOOT + 1)
     if put_back:
         put_back_what_differs(backup, data)
     assert boot(data) == put_back
@@ -153,7 +153,7 @@ def test_a_folder_that_was_only_touched_is_no_copy_after_a_reboot(
     store.__exit__() if closed else store._close()
     time.sleep(0.02)
     subprocess.run(command, shell=True, cwd=tmp_path / "data", check=True)
-    monkeypatch.setattr(moments, "KERNEL", moments.KERNEL + 1)
+    monkeypatch.setattr(kernel, "BOOT", kernel.BOOT + 1)
     assert not boot(tmp_path / "data")
 
 

@@ -145,7 +145,7 @@ def test_a_commit_whose_fsync_failed_is_written_again(folder, tmp_path, monkeypa
 
 def test_a_batch_that_two_records_hold_takes_its_pages_once(folder, tmp_path):
     batch = Random(1).randbytes(6000)
-    both = {"model/1/0": b"mark" + batch, "retained/0": b"moment" + batch + b"end"}
+    both = {"model/1/0": b"mark" + batch, "heard/0": b"moment" + batch + b"end"}
     copy = crashed(folder, tmp_path / "copy", both)
     assert (copy / "ledger.recent").stat().st_size == 8192
     with Store(copy, "me") as store:
@@ -161,7 +161,7 @@ def test_short_lived_records_outlast_any_number_of_laps_crashes_and_failures(
 ):
     monkeypatch.setattr(journal, "_MOST_BYTES", 20_000)
     random, expected = Random(seed), dict(RECORDS)
-    keys = [f"{kind}/{i}" for kind in ("retained", "heard", "kept") for i in range(12)]
+    keys = [f"{kind}/{i}" for kind in ("heard", "kept") for i in range(18)]
     for life in range(25):
         with Store(folder, "me") as store:
             assert store.records == {key: value for key, value in expected.items() if value}
@@ -185,14 +185,14 @@ def test_a_record_that_is_deleted_within_three_laps_never_reaches_the_database(f
 
     with Store(folder, "me") as store:
         for lap in range(4):
-            assert not any(key.startswith(b"retained") for key in stored())
-            store.commit({f"retained/{lap}": b"rows"})
+            assert not any(key.startswith(b"heard") for key in stored())
+            store.commit({f"heard/{lap}": b"rows"})
             store.commit(LARGE)
-        assert {key for key in stored() if key.startswith(b"retained")} == {b"retained/0"}
+        assert {key for key in stored() if key.startswith(b"heard")} == {b"heard/0"}
 
 
 def test_an_earlier_lap_that_has_lost_a_record_is_damage(folder, tmp_path):
-    copy = crashed(folder, tmp_path / "copy", {"retained/0": b"rows"}, LARGE)
+    copy = crashed(folder, tmp_path / "copy", {"heard/0": b"rows"}, LARGE)
     (copy / "ledger.recent").write_bytes(b"")
     with Store(copy, "me") as store:
         assert store.records == {}

@@ -34,7 +34,6 @@ from wakemap.area import Area
 from wakemap.credentials import API_PORT, BUNDLE_FILE, PEER_PORT, Bundle, write_json, write_private
 from wakemap.errors import WakemapError
 from wakemap.fleet import RUNNING_FILE, Running, RunningCraft
-from wakemap.node import moments
 from wakemap.node.links.addresses import join, refuse_link_local
 from wakemap.node.storage.store import Store
 from wakemap.replication import provisioned
@@ -81,17 +80,12 @@ class _Secrets(msgspec.Struct):
     dropped_keys: frozenset[str] = frozenset()
     nonces: dict[str, int] = {}
     stamp_ns: int = 0
-    stopped: frozenset[int] = frozenset()
     reserved: dict[str, int] = {}
     """Generations that a craft may hold, from a `discard` that was cut short."""
 
 
 _packed = lru_cache(1)(zlib.compress)
 """Every bundle gets the same."""
-
-
-def _now() -> Moment:
-    return moments.moment(moments.uptime())
 
 
 @contextmanager
@@ -413,15 +407,8 @@ class Authority:
         self._held.handing_over |= {craft}
         self._changed()
 
-    @property
-    def stopped(self) -> frozenset[int]:
-        """The retired craft that are known to have heard of that."""
-        return self._held.stopped
-
-    def shut_out(self, crafts: Set[int], stopped: bool = False) -> None:
+    def shut_out(self, crafts: Set[int]) -> None:
         """Nothing more is taken from these retired craft."""
-        if stopped:
-            self._held.stopped |= crafts
         if self._held.handing_over & crafts:
             self._held.handing_over -= crafts
             self._changed()
@@ -429,7 +416,7 @@ class Authority:
     def discard(self, crafts: Set[int]) -> None:
         generations = self._next_generations(crafts)
         self._held.discards |= generations
-        self._held.discarded_at |= dict.fromkeys(generations, _now())
+        self._held.discarded_at |= dict.fromkeys(generations, Moment(secrets.token_hex(8), None, 0))
         self._changed()
 
     def reserve_discards(self, crafts: Set[int]) -> None:

@@ -27,8 +27,6 @@ class Reply(msgspec.Struct):
     silent: frozenset[int] = frozenset()
     heirs: list[tuple[int, int]] = []
     apis: list[tuple[int, str]] = []
-    news: list[tuple[int, float]] = []
-    discarded: list[tuple[int, int]] = []
     bequest: list[bytes] | None = None
 
 

@@ -13,8 +13,6 @@ from wakemap.admin.authority import FEWEST_CRAFT, Authority
 from wakemap.admin.calls import Calls, Reply, Unreached, replies
 from wakemap.admin.retiring import Leaving, await_hand_over
 from wakemap.errors import WakemapError
-from wakemap.node import moments
-from wakemap.replication import Discards
 
 _NOBODY_TOLD = "No craft is known to run. If some do, tell one: wakemap keys %s --api URL"
 _NOT_CAUGHT_UP = "If %s is a restored copy, run `wakemap keys` before you hand out its files: %s"
@@ -95,8 +93,8 @@ def _spread(authority: Authority, calls: Calls, earlier: Calls, reached: dict[st
     staying = [api for api, reply in reached.items() if reply.craft not in roster.retired]
     apis = {its.craft: api for api, its in reached.items() if its.craft in roster.handing_over}
     leaving = Leaving(earlier, {craft: api for craft, api in apis.items() if craft is not None})
-    told = leaving.ask(roster.handing_over, **decree(authority))
-    staying = list(calls.ask(staying, **decree(authority))) if staying else []
+    told = leaving.ask(roster.handing_over, roster=authority.signed_roster())
+    staying = list(calls.ask(staying, roster=authority.signed_roster())) if staying else []
     staying.sort(key=lambda api: reached[api].craft is None)  # An earlier release is no heir.
     hoped = roster.handing_over - authority.silent | told.keys()
     if not roster.handing_over:
@@ -106,14 +104,6 @@ def _spread(authority: Authority, calls: Calls, earlier: Calls, reached: dict[st
         raise WakemapError("it has reached only retired craft, and they have not handed over")
     authority.handed_over = handed
     if staying and handed:
-        authority.shut_out(handed, stopped=True)
+        authority.shut_out(handed)
         authority.save()
-        calls.ask(staying, **decree(authority))
-
-
-def decree(authority: Authority) -> dict[str, object]:
-    """A craft may have been out of reach since a discard, and cannot tell its age."""
-    discards, roster = Discards(moments.uptime, moments.place), authority.roster()
-    discards.note(roster)
-    ages_ms = discards.ages_ms(roster) if discards.dated else ()
-    return {"roster": authority.signed_roster(), "ages_ms": ages_ms}
+        calls.ask(staying, roster=authority.signed_roster())

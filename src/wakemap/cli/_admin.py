@@ -5,20 +5,16 @@ from pathlib import Path
 
 import click
 
+from wakemap.admin import discarding
 from wakemap.admin.authority import KEY_KINDS, Authority
-from wakemap.admin.discarding import Discarding
 from wakemap.admin.publish import changing
 from wakemap.cli import _fleet
 from wakemap.cli._options import Command
 from wakemap.client import Operator
 from wakemap.errors import WakemapError
 from wakemap.lab.launcher import command_to_join
-from wakemap.node.retained import MOST_ROWS
 
-_LATE_RISK = (
-    "Good rows that a craft saves before it hears are discarded too if it loses its disk,"
-    f" reboots without NTP, or saves over {MOST_ROWS:,}."
-)
+_LATE = "all that {} measures until it hears of this is discarded too, good or bad"
 _NEW_HOST = "To reach it, browsers need the new browser.pem, and other programs the new ca.pem."
 _craft_names = click.argument("names", metavar="NAME...", nargs=-1, required=True)
 
@@ -76,7 +72,7 @@ def retire(folder: Path, names: tuple[str, ...], stolen: bool, apis: tuple[str, 
 
 @_change
 @_craft_names
-@click.option("--late", is_flag=True, help="Also if they are out of reach, and may be saving.")
+@click.option("--late", is_flag=True, help="If out of reach, also take all until they hear.")
 def discard(folder: Path, names: tuple[str, ...], late: bool, apis: tuple[str, ...]) -> None:
     """Take all that these craft have measured so far out of the map, for good.
 
@@ -84,19 +80,20 @@ def discard(folder: Path, names: tuple[str, ...], late: bool, apis: tuple[str, .
     """
     with changing(folder, apis) as authority:
         crafts = {authority.find(name): name for name in names}
-        discarding = Discarding(authority, crafts.keys())
-        if not late and (away := discarding.out_of_reach()):
+        away = ", ".join(
+            crafts[c] for c in sorted(discarding.out_of_reach(authority, crafts.keys()))
+        )
+        if away and authority.reached and not late:
             again = ["wakemap", "discard", str(folder), *names, *(f"--api={api}" for api in apis)]
             raise WakemapError(
-                f"nothing is discarded: {', '.join(crafts[craft] for craft in sorted(away))} may be"
-                f" saving out of reach. {_LATE_RISK} Wait until it is back, give its own --api too,"
-                f" or retire it if it is gone. To take that risk: {shlex.join(again)} --late"
+                f"nothing is discarded: {away} did not answer. Wait until it is back, give its own"
+                " --api too, or retire it if it is gone. With --late,"
+                f" {_LATE.format('it')}: {shlex.join(again)} --late"
             )
-        discarding.send()
+        if away:
+            click.echo(f"Out of reach: {away}. So {_LATE.format('each')}.")
+        discarding.discard(authority, crafts.keys())
     click.echo(f"Discarded what {', '.join(names)} measured so far. It now counts as `other`.")
-    if unheard := discarding.unheard():
-        click.echo(f"Not heard yet by {', '.join(map(crafts.__getitem__, sorted(unheard)))}.")
-        click.echo(_LATE_RISK)
 
 
 @_change

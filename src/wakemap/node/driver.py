@@ -15,7 +15,7 @@ from threading import Event, Thread
 
 from wakemap import model
 from wakemap.credentials import Bundle
-from wakemap.node import moments
+from wakemap.node import kernel
 from wakemap.node.clock import Clock
 from wakemap.node.links.direct import Direct
 from wakemap.node.links.radio import Radio
@@ -25,7 +25,6 @@ from wakemap.replication import (
     TICK_S,
     Codec,
     Craft,
-    Discards,
     Effects,
     Folded,
     Settings,
@@ -62,16 +61,14 @@ class Driver:
         self.clock = Clock(self._craft_here)
         self._io = Effects(self.clock.now(), Random())
         self._io.age_s = self.clock.age_s
-        self._io.real_clock = moments.uptime
-        discards = Discards(moments.uptime, moments.place)
-        codec = Codec(model.diff, model.patch, bundle.open_roster, discards)
+        self._io.real_clock = kernel.uptime
+        codec = Codec(model.diff, model.patch, bundle.open_roster)
         checkpoint = store.read_checkpoint()
         settings = replace(settings, copied=settings.copied or store.lost_checkpoint)
         self._core = Craft(settings, self._io, codec, store.records, checkpoint)
         self.craft = self._core.face
         self.write = self._io.write
         self.fold: Callable[..., Folded | None] = lambda *_: None
-        self.to_amend: Callable[[], list[int]] = list
         if radio:
             radio.on_unicast = self._core.receive_aside
             radio.on_unread = self._core.bequeathing.heard
@@ -89,6 +86,7 @@ class Driver:
         self._failure: asyncio.Future[None] = self._loop.create_future()
         self.on_advanced: Callable[[set[int]], None] = lambda streams: None
         """Also called, with none, for a new roster."""
+        self.on_tick: Callable[[], None] = lambda: None
         self.on_kept: Callable[[], None] = lambda: None
         self._told_of = self.craft.roster, self.kept
         self._checkpoint_needed = asyncio.Event()
@@ -260,7 +258,7 @@ class Driver:
     def _tend_and_tick(self) -> None:
         if self._radio:
             self._radio.tend(time.monotonic())
-        self._core.amend(self.to_amend())
+        self.on_tick()
         self._core.tick()
 
     def _commit_forever(self) -> None:

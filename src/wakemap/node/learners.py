@@ -11,10 +11,7 @@ import numpy as np
 
 from wakemap import model
 from wakemap.batch import ONLY_COUNTED, Batch
-from wakemap.node import moments
 from wakemap.node.adoption import Adoption
-from wakemap.node.relearning import Relearning
-from wakemap.node.retained import Retained
 from wakemap.node.storage.batch_log import MOST_BATCHES, BatchLog, Packed, Write
 from wakemap.replication import Face, Folded, stream_name
 
@@ -43,9 +40,6 @@ class Learners:
         self._craft, self._write, self._adoption = craft, write, adoption
         logs = BatchLog.found(records, write)
         self._streams = {stream: _Stream(its) for stream, its in logs.items()}
-        self._retained = Retained(records, write)
-        self._relearning = Relearning(craft, self._retained)
-        self.relearn = self._relearning.tick
         self._fleet_time = model.FleetTime()
         self.failures = 0
         """Batches that the model failed on, and that were only counted."""
@@ -66,60 +60,49 @@ class Learners:
                     if (stream.learner, stream.fine) != stage:
                         break
 
-    def _hint(self, key: int, body: bytes, generation: int) -> model.Hint:
+    def _hint(self, key: int, body: bytes) -> model.Hint:
         craft = self._craft
         bodies = {stream: summary.body for stream, summary in craft.summaries.items()}
         stamp, adopted = model.fleet_stamp(bodies.values()), self._adoption.news(key, body)
         times = self._fleet_time.of(bodies, key), int(craft.real_now)
-        return model.Hint(stamp, generation, adopted, *times)
+        return model.Hint(stamp, craft.roster.generation(craft.me), adopted, *times)
 
     def fold(
         self,
-        batch: Batch | None,
+        batch: Batch,
         key: int,
         body: bytes,
         fine: bytes,
         finished: Mapping[int, bytes] = {},
-    ) -> Folded | None:
-        """Both bodies with the batch added, and the fine bodies of some `finished` streams.
-
-        Without a batch, only with the rows that `relearn` has ready; None if there are none.
-        """
-        if not batch and not self._is_published(key, fine):  # The batch in flight may absorb more.
-            return None
+    ) -> Folded:
+        """Both bodies with the batch added, and the fine bodies of some `finished` streams."""
         fines = {key: fine, **finished}
         largest = max(fines, key=lambda stream: model.measurements(fines[stream]))
-        batch = batch and self._relearning.sift(batch)
-        generation, later = self._relearning.heed(fines)
-        if not (batch or later):
-            return None
-        hint = self._hint(key, body, generation)
-        rows = len(batch or ()) + sum(map(model.measurements, fines.values()))
+        hint = self._hint(key, body)
+        rows = len(batch) + sum(map(model.measurements, fines.values()))
         try:
-            return self._learn(batch, key, body, fines, largest, rows, hint, later)
+            return self._learn(batch, key, body, fines, largest, rows, hint)
         except Exception:
             log.exception(
                 "the model failed on a batch of stream %s, which counts as `other`",
                 stream_name(key),
             )
             self.failures += 1
-        if batch:  # The streams that it absorbs, and the rows given back, need not go with it.
-            with suppress(Exception):
-                counted = replace(batch, track=np.full(len(batch), ONLY_COUNTED))
-                return self._learn(counted, key, body, fines, largest, rows, hint, later)
+        with suppress(Exception):  # The streams that it absorbs need not go with it.
+            counted = replace(batch, track=np.full(len(batch), ONLY_COUNTED))
+            return self._learn(counted, key, body, fines, largest, rows, hint)
         kept = body if largest == key else fines[largest], fines[largest]
         return Folded(*(model.only_counted(old, rows - model.measurements(old)) for old in kept))
 
     def _learn(
         self,
-        batch: Batch | None,
+        batch: Batch,
         key: int,
         body: bytes,
         fines: dict[int, bytes],
         largest: int,
         rows: int,
         hint: model.Hint,
-        later: list[bytes],
     ) -> Folded:
         """The largest stream's learner goes on, since what is absorbed has been rounded."""
         learner = self._take(key, fines[key])
@@ -132,28 +115,20 @@ class Learners:
             stream.log.checkpoint(learner, fines[key])
         for absorbed in sorted(fines.keys() - {largest}):
             learner.absorb(fines[absorbed], hint)
-        if later:
-            learner.absorb(b"", hint)
-        for spared in later:
-            learner.recover(spared)
-        packed = Packed.of(batch) if batch else None
         began_s = time.thread_time()
-        finer = learner.fold(batch, hint) if batch else learner.absorb(b"", hint)
+        finer = learner.fold(batch, hint)
         stream.replay_s += time.thread_time() - began_s
-        folded = Folded(model.publish(body if largest == key and not later else b"", finer), finer)
+        folded = Folded(model.publish(body if largest == key else b"", finer), finer)
         for old, new in zip((body, fines[key]), folded, strict=True):
             if model.measurements(new) != rows:
                 raise ValueError("the count was not conserved")
             # What peers would reject must never be saved: it would stop the stream for good.
             if model.patch(old, model.diff(old, new)) != new:
                 raise ValueError("the difference does not reproduce the statistics")
-        if len(fines) > 1 or later or not packed:
+        if len(fines) > 1:
             stream.log.checkpoint(learner, finer)
         else:
-            stream.log.append(fines[key], packed, hint)
-        if batch and packed:
-            self._retained.keep(key, moments.moment(self._craft.real_now), batch, packed, finer)
-        self._relearning.on_folded(key, fines, finer)
+            stream.log.append(fines[key], Packed.of(batch), hint)
         stream.learner, stream.fine = learner, finer
         return folded
 

@@ -14,14 +14,27 @@ from dataclasses import dataclass
 from pathlib import Path
 
 import uvloop
+from aiohttp import web
 
 from wakemap.credentials import API_CERTIFICATE_FILE, API_PORT, Bundle
 from wakemap.errors import WakemapError
-from wakemap.node import memory, moments, newcomers
+from wakemap.node import kernel, memory, newcomers
+from wakemap.node.adoption import Adoption
+from wakemap.node.api.files import Files
+from wakemap.node.api.metrics import Metrics
+from wakemap.node.api.reads import Reads
+from wakemap.node.api.rosters import Rosters
 from wakemap.node.api.routes import application
 from wakemap.node.api.server import listen, serving
+from wakemap.node.api.tokens import Tokens
+from wakemap.node.api.vessels import Vessels
+from wakemap.node.api.views import Views
+from wakemap.node.api.writes import Writes
 from wakemap.node.driver import Driver
 from wakemap.node.health import Monitor
+from wakemap.node.land import Land
+from wakemap.node.last_discard import LastDiscard
+from wakemap.node.learners import Learners
 from wakemap.node.links import addresses
 from wakemap.node.links.direct import Direct
 from wakemap.node.links.radio import Radio
@@ -129,6 +142,31 @@ class _Link:
         return moved
 
 
+def assemble(
+    options: Options, bundle: Bundle, driver: Driver, monitor: Monitor, copied: bool
+) -> web.Application:
+    craft, records, tokens = driver.craft, driver.take_records(), Tokens(bundle.token_secret)
+    views = Views(craft, tokens, Land(bundle.coastline, bundle.area))
+    learners = Learners(craft, records, driver.write, Adoption(craft, views))
+    last_discard = LastDiscard(craft, {} if copied else records, driver.write)
+    vessels = Vessels(driver, records)
+    driver.on_advanced, driver.on_tick = views.on_advanced, last_discard.note
+    driver.fold = learners.fold
+    monitor.receiver_silent_s = lambda: vessels.receiver_silent_s
+    metered = bundle.area if options.pattern_metrics else None
+    return application(
+        bundle,
+        craft,
+        options.coastline,
+        writes=Writes(bundle, driver, monitor, tokens, learners, last_discard, options.max_rows),
+        reads=Reads(bundle.area, driver, monitor, tokens, views),
+        rosters=Rosters(bundle, driver, last_discard),
+        vessels=vessels,
+        files=Files(driver, options.data),
+        metrics=Metrics(driver, monitor, views, vessels, learners, metered),
+    )
+
+
 async def _serve(options: Options, bundle: Bundle, store: PlacedStore) -> bool:
     """Whether it ended because the craft's address has changed."""
     api_host, peer_host = _default_hosts(bundle)
@@ -149,7 +187,7 @@ async def _serve(options: Options, bundle: Bundle, store: PlacedStore) -> bool:
         bool(radio),
         bool(link),
         confined,
-        None if options.machine else moments.KERNEL,
+        None if options.machine else kernel.BOOT,
         copied=store.place.is_copy(store.records),
     )
     tls = _tls(options, api[0])
@@ -161,8 +199,7 @@ async def _serve(options: Options, bundle: Bundle, store: PlacedStore) -> bool:
 
     scheme, named = ("https", bundle.host or api[0]) if tls else ("http", api[0])
     monitor = Monitor(driver, f"{scheme}://{addresses.join(named, api[1])}")
-    served = options.max_rows, options.coastline, options.data, options.pattern_metrics
-    app = application(bundle, driver, monitor, *served)
+    app = assemble(options, bundle, driver, monitor, settings.copied)
     with driver as craft:
         if record := store.place.bind():
             craft.io.write(RECORD, record)

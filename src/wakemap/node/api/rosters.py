@@ -10,14 +10,15 @@ from wakemap.credentials import Bundle
 from wakemap.node.api import inputs, shapes
 from wakemap.node.api.http import OPERATOR, Handler, Refusal, bearer, keyed, read_body, reply
 from wakemap.node.driver import Driver
-from wakemap.replication import Discarded, HandedOver, Item, SignedRoster, Site
+from wakemap.node.last_discard import LastDiscard
+from wakemap.replication import HandedOver, Item, SignedRoster, Site
 
 _DISK_WAIT_S = 5.0  # The commands have given up by then.
 
 
 class Rosters:
-    def __init__(self, bundle: Bundle, driver: Driver) -> None:
-        self._bundle, self._driver = bundle, driver
+    def __init__(self, bundle: Bundle, driver: Driver, last_discard: LastDiscard) -> None:
+        self._bundle, self._driver, self._last_discard = bundle, driver, last_discard
 
     def keyed(self, handler: Handler) -> Handler:
         """Also takes the authority's own key: a restored folder may have no other that works."""
@@ -44,33 +45,30 @@ class Rosters:
             if isinstance(note, HandedOver) and heir not in craft.roster.retired
             for giver in note.crafts
         ]
-        news_at = craft.news_at().items()
         news = shapes.RosterNews(
             b64encode(self._held.signed).decode(),
             craft.me,
             sorted({*craft.silent(), *craft.roster.retired}),
             heirs + [(craft.me, heir) for heir in own_heirs],
             [(c, note.api) for c, note in notes if isinstance(note, Site)],
-            [(c, round(craft.age_s(at), 3)) for c, at in news_at if craft.sure_of(c, False)],
-            [(c, note.generation) for c, note in notes if isinstance(note, Discarded)]
-            + [(craft.me, craft.roster.generation(craft.me))],
         )
         return reply(request, news)
 
     async def put(self, request: web.Request) -> web.Response:
         """Hand the fleet a newer signed roster. The craft holds it durably, and spreads it."""
         decree = await read_body(request, inputs.Decree)
-        more = decree.hand_over or decree.bequest or decree.ages_ms
+        more = decree.hand_over or decree.bequest or decree.discard
         if more and not self._bundle.is_authority_key(bearer(request)):
             raise Refusal(403, "only the administrator's commands send more than the roster")
         items = None
         with self._driver as craft:
             try:
-                craft.offer_roster(decree.roster, decree.ages_ms)
+                craft.offer_roster(decree.roster)
                 if (held := self._held.roster) != self._bundle.open_roster(decree.roster):
                     raise Refusal(
                         409, "the fleet has a newer roster; `wakemap keys DIR` catches up"
                     )
+                self._last_discard.note(decree.discard)
                 if decree.bequest:
                     giver, item = self._bundle.open_bequest(decree.bequest)
                     craft.estate.take(giver, *msgpack.decode(item, type=Item))

@@ -5,8 +5,7 @@ answering, so a mistyped one, or one from another fleet, must not pass.
 
 A token names the streams that no other has absorbed, since a stream's count covers all that it had
 absorbed by then. A discard changes answers but no count, so a second token after a comma has each
-discarded craft's generation. It also has the epoch of each stream that has heeded a discard, since
-later rows may come back without a batch, though only in a new term.
+discarded craft's generation.
 
 Release 0.3.0 gave each stream a short name: its craft, and 16 of its 40 random bits. A checksum of
 the full names tells whether the reader has the very same ones, until some of them are finished.
@@ -72,8 +71,8 @@ class Tokens:
     def version(self, tokens: str, known: Collection[int]) -> dict[int, int]:
         """What all of the comma-separated tokens cover. `known` is the reader's streams.
 
-        A generation is under `~craft` and an epoch under `~stream`, as no stream is below 0. For a
-        stream that is not among them, the result may hold a made-up one of the same craft.
+        A generation is under `~craft`, as no stream is below 0. For a stream that is not among
+        them, the result may hold a made-up one of the same craft.
         """
         version: dict[int, int] = {}
         for token in filter(None, map(str.strip, tokens.split(","))):
@@ -90,7 +89,7 @@ class Tokens:
             return dict(zip(accumulate(gaps), counts, strict=True))
         with suppress(ValueError):
             discards = msgpack.decode(self._open(b"discards", token), type=dict[int, int])
-            return {~key: least for key, least in discards.items()}
+            return {~key: least for key, least in discards.items() if key == owner(key)}
         return self._by_short_names(self._open(b"short", token), known)
 
     def _by_short_names(self, content: bytes, known: Collection[int]) -> dict[int, int]:

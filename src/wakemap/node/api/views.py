@@ -108,8 +108,6 @@ class Views:
         self._named: set[int] = set()
         """The craft whose streams were in an event since the last snapshot."""
         self._counts: dict[int, int] = {}
-        self._heeded: dict[int, int] = {}
-        """The epochs of the streams whose bodies have heeded a discard."""
         self._version: dict[str, int] = {}
         self._bodies: dict[str, bytes] = {}
         self._absorbed: dict[int, Absorbed] = {}
@@ -167,7 +165,6 @@ class Views:
         summaries = self._craft.summaries
         for stream in streams:
             self._hashes.pop(stream, None)
-            self._heeded.pop(stream, None)
             if (summary := summaries.get(stream)) is None:
                 self._drop(stream)
                 continue
@@ -176,8 +173,6 @@ class Views:
                 self._hashes[stream] = _hash(b"%x %x %x" % (stream, summary.mark, crc))
                 self._bodies[name] = summary.body
                 self._counts[stream] = self._version[name] = summary.n
-                if model.generation(summary.body):
-                    self._heeded[stream] = summary.epoch
                 (self._holding_back.discard if summary.settled else self._holding_back.add)(stream)
         self._unread -= streams
 
@@ -231,7 +226,7 @@ class Views:
         self._take_in(streams)
         self._named.clear()
         roster, digest = self._craft.roster, sum(self._hashes.values())
-        token = self._tokens.token(self._counts, _discards_in(roster) | self._heeded)
+        token = self._tokens.token(self._counts, _discards_in(roster))
         self._own_tokens.append(token)
         if roster.discards or roster.labels:  # All else in a roster leaves answers alone.
             decreed = roster.discards or {}, roster.pattern_names

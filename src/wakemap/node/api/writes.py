@@ -15,6 +15,7 @@ from wakemap.node.api.http import Refusal, read_body, reply
 from wakemap.node.api.tokens import Tokens
 from wakemap.node.driver import Driver
 from wakemap.node.health import Monitor
+from wakemap.node.last_discard import LastDiscard
 from wakemap.node.learners import Learners
 from wakemap.replication import (
     OVERLOADED,
@@ -50,6 +51,7 @@ class Writes:
         monitor: Monitor,
         tokens: Tokens,
         learners: Learners,
+        last_discard: LastDiscard,
         max_rows: int,
     ) -> None:
         self._bundle = bundle
@@ -57,6 +59,7 @@ class Writes:
         self._monitor = monitor
         self._tokens = tokens
         self._learners = learners
+        self._last_discard = last_discard
         self._max_rows = max_rows
         self._saved_at = -inf
         self._restoring = asyncio.create_task(learners.restore())
@@ -135,7 +138,9 @@ class Writes:
         """The number is judged before the body: an earlier call may have counted that."""
         try:
             rows = await read_body(request, inputs.Rows)
-            batch = inputs.batch(rows, self._bundle.area, self._max_rows)
+            batch = inputs.batch(
+                rows, self._bundle.area, self._max_rows, self._last_discard.age_s()
+            )
         except Refusal as refusal:
             outcome: Outcome = await self._ask(
                 lambda craft, done: craft.submit(feed, number, None, done, _FREE)

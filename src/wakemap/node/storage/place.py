@@ -25,7 +25,7 @@ from typing import NamedTuple
 from msgspec import msgpack
 
 from wakemap.credentials import sync
-from wakemap.node import moments
+from wakemap.node import kernel
 from wakemap.node.storage.store import Store
 
 RECORD = "place"
@@ -155,7 +155,7 @@ class PlacedStore(Store):
 
     def __init__(self, folder: Path, holder: str) -> None:
         self.place = Place(folder)
-        self._kernel, self._bound, self._synced_lap = b"%d" % moments.KERNEL, False, b""
+        self._kernel, self._bound, self._synced_lap = b"%d" % kernel.BOOT, False, b""
         super().__init__(folder, holder)
         self.place.turn = max(self.place.turn, int(self.records.get(_TURN, 0)))
         if self.records.get(_RUNNING, self._kernel) != self._kernel:

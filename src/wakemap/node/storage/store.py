@@ -29,10 +29,8 @@ FORMAT = 5
 CHECKPOINTED = "place/checkpointed"
 """The record which says that there was a checkpoint, so that a missing one has been lost."""
 _SEAL = "seal"
-_SHORT_LIVED = "retained/", "heard/"
-_EARLIER_LAPS = (
-    3  # At full traffic, they outlast the twenty minutes for which batches are retained.
-)
+_SHORT_LIVED = "heard/"
+_EARLIER_LAPS = 3
 # "Read-only" for a file that can be written means a damaged header.
 _DAMAGE = (
     sqlite3.SQLITE_CORRUPT,
@@ -114,6 +112,11 @@ class Store:
             if self._format == 1:
                 self.records = upgrade.records(self.records, _upgraded)
                 self.commit(self.records)
+            if retained := [key for key in self.records if key.startswith("retained/")]:
+                self.commit(dict.fromkeys(retained, b""))
+                self.records = {
+                    k: v for k, v in self.records.items() if not k.startswith("retained/")
+                }
         except (OSError, sqlite3.Error) as error:
             if getattr(error, "sqlite_errorcode", None) == sqlite3.SQLITE_BUSY:
                 raise WakemapError(

@@ -74,7 +74,7 @@ async def _weigh(stage: Stage, when: str) -> None:
     with Store(stage.copy_disk(craft), f"{bundle.fleet}/{craft}") as store:
         cards = [len(whole.data) for whole in store.read_checkpoint() if whole.key < ROSTER_KEY]
         # The others hold recent batches, up to fixed numbers.
-        lasting = [key for key in store.records if key.count("/") < 2 and "retained" not in key]
+        lasting = [key for key in store.records if key.count("/") < 2]
     stage.figure(f"largest card {when}", max(cards, default=0), "bytes")
     stage.figure(f"ledger {when}", len(lasting), "records")
 

@@ -1,0 +1,49 @@
+"""When this craft heard of its last discard, which takes what its feeds still held then.
+
+Only the machine's uptime can be trusted, so the moment is forgotten at a reboot. A craft whose disk
+may be old cannot tell news of a discard from one that it once knew, so until it has caught up only
+the command itself sets the moment. Where nothing does, a backlog is learned: a second discard mends
+that mistake, and nothing would mend the other.
+"""
+
+from collections.abc import Mapping
+from math import inf
+
+from msgspec import Struct, msgpack
+
+from wakemap.node import kernel
+from wakemap.node.storage.batch_log import Write
+from wakemap.replication import Face
+
+_RECORD = "place/discard"
+
+
+class _Heard(Struct, frozen=True, array_like=True):
+    generation: int
+    boot: int = 0
+    uptime_s: float = -inf
+
+
+class LastDiscard:
+    def __init__(self, craft: Face, records: Mapping[str, bytes], write: Write) -> None:
+        """`records` are the ledger's, or none if that may be old."""
+        self._craft, self._write = craft, write
+        record = records.get(_RECORD)
+        self._heard = msgpack.decode(record, type=_Heard) if record else None
+        if not record:  # An old one must not pass for current at the next boot.
+            write(_RECORD, b"")
+
+    def note(self, by_command: bool = False) -> None:
+        """Call it whenever the roster may have changed, or the craft may have caught up."""
+        generation, heard = self._craft.roster.generation(self._craft.me), self._heard
+        if by_command or (heard and generation > heard.generation):
+            self._heard = _Heard(generation, kernel.BOOT, kernel.uptime())
+        elif heard is None and self._craft.ready:
+            self._heard = _Heard(generation)
+        if self._heard is not heard:
+            self._write(_RECORD, msgpack.encode(self._heard))
+
+    def age_s(self) -> float:
+        self.note()
+        heard = self._heard
+        return kernel.uptime() - heard.uptime_s if heard and heard.boot == kernel.BOOT else inf
