@@ -1,6 +1,7 @@
 """Checks what callers send: positions, and batches. Rows are numbered from 0, as in the arrays."""
 
 from hashlib import blake2b
+from math import inf
 from typing import Annotated, TypeVar
 
 import msgspec
@@ -11,9 +12,7 @@ from numpy.typing import NDArray
 from wakemap.area import MARGIN_M, MAX_SPEED_M_S, Area, Floats
 from wakemap.batch import LATEST_T, ONLY_COUNTED, Batch
 from wakemap.model import Period
-from wakemap.node import moments
 from wakemap.node.api.http import Refusal
-from wakemap.node.retained import Delayed
 from wakemap.velocities import MAX_POINTS
 
 
@@ -54,8 +53,8 @@ class Decree(SignedRoster):
     """A retired craft is to reply with what it holds."""
     bequest: bytes = b""
     """One item of such a reply, signed by the authority, to keep."""
-    ages_ms: tuple[Annotated[int, msgspec.Meta(ge=0, lt=1 << 47)], ...] = ()
-    """Of the roster's discards."""
+    discard: bool = False
+    """The roster discards this craft's rows now."""
 
 
 class Positions(msgspec.Struct, kw_only=True):
@@ -72,7 +71,7 @@ class Rows(Positions):
     """A batch: positions as x and y or as lon and lat, Unix seconds, and metres a second east and
     north, in columns of one length. `track` means something only within one craft.
     A row of track -2^63 is only counted, in `other`. So is one whose `age_s`, the seconds for
-    which the caller has held it, dates it before the craft's last `discard`."""
+    which the caller has held it, dates it before the craft heard of its last `discard`."""
 
     t: list[float]
     vx: list[float]
@@ -140,7 +139,7 @@ def _check_times(t: Floats) -> None:
     _require(t <= LATEST_T, f"has a `t` past the year 2100; give Unix seconds, not {likely}")
 
 
-def batch(body: Rows, area: Area, max_rows: int) -> Batch:
+def batch(body: Rows, area: Area, max_rows: int, discarded_s_ago: float = inf) -> Batch:
     columns = _columns(body, max_rows)
     if not body.t:
         raise Refusal(422, "a batch needs at least one row")
@@ -153,10 +152,12 @@ def batch(body: Rows, area: Area, max_rows: int) -> Batch:
         )
         _require(np.hypot(vx, vy) <= MAX_SPEED_M_S, f"moves faster than {MAX_SPEED_M_S:g} m/s")
     track = None if body.track is None else np.array(list(map(_track_number, body.track)))
-    if (age_s := columns.get("age_s")) is None:
-        return Batch(columns["t"], x, y, vx, vy, track)
-    _require(age_s >= 0, "has an `age_s` below 0")
-    return Delayed(columns["t"], x, y, vx, vy, track, read_at=moments.uptime() - age_s)
+    if (age_s := columns.get("age_s")) is not None:
+        _require(age_s >= 0, "has an `age_s` below 0")
+        if (early := age_s > discarded_s_ago).any():  # Without tracks, the batch goes whole.
+            track = np.full(len(x), ONLY_COUNTED) if track is None else track
+            track[early] = ONLY_COUNTED
+    return Batch(columns["t"], x, y, vx, vy, track)
 
 
 def _track_number(track: int | str) -> int:

@@ -96,14 +96,8 @@ class Reads:
     def _behind(self, version: dict[int, int]) -> dict[int, int]:
         with self._driver as core:  # A token can show that this craft's disk is old.
             lacking = core.lacks({stream: n for stream, n in version.items() if stream >= 0})
-        for key, least in ((~key, its) for key, its in version.items() if key < 0):
-            held, n = self._craft.summaries.get(key), version.get(key, 0)
-            if key == owner(key):
-                if self._craft.roster.generation(key) < least:
-                    lacking[~key] = least
-            elif key in lacking or (held and held.n == n and held.epoch < least):
-                lacking |= {key: n, ~key: least}
-        return lacking
+        generation = self._craft.roster.generation
+        return lacking | {key: n for key, n in version.items() if key < 0 and generation(~key) < n}
 
     async def _admit(self, request: web.Request) -> None:
         """Returns once the replica may be read and covers the token. Nothing may yield after."""
@@ -131,7 +125,7 @@ class Reads:
         except TimeoutError:
             streams = {stream for stream in lacking if stream >= 0}
             names = sorted({self._craft.roster.name(owner(stream)) for stream in streams})
-            names += ["a newer roster"] * any(~key == owner(~key) for key in lacking)
+            names += ["a newer roster"] * (len(streams) < len(lacking))
             why = "this craft is behind the token; retry, or ask another"
             raise Refusal(503, why, waiting_for=names) from None
         self._require_ready()

@@ -69,10 +69,6 @@ class RosterNews(Struct):
     heirs: list[tuple[Count, Count]]
     """Each is a retired craft, and one whose disk has all that it held."""
     apis: list[tuple[Count, str]]
-    news: list[tuple[Count, float]]
-    """Craft that are in reach, each with the seconds since its last news came."""
-    discarded: list[tuple[Count, Count]]
-    """Craft, each with the number of its discards that it has heard of."""
 
 
 class RosterHeld(Struct):
