@@ -6,7 +6,6 @@ from pathlib import Path
 from aiohttp import web
 
 from wakemap.credentials import Bundle
-from wakemap.node.adoption import Adoption
 from wakemap.node.api import http, inputs, openapi, shapes
 from wakemap.node.api.files import Files, Mark, Marks
 from wakemap.node.api.http import OPERATOR, SENSOR, Handler
@@ -15,14 +14,9 @@ from wakemap.node.api.metrics import Metrics
 from wakemap.node.api.openapi import Call
 from wakemap.node.api.reads import Reads
 from wakemap.node.api.rosters import Rosters
-from wakemap.node.api.tokens import Tokens
 from wakemap.node.api.vessels import Heard, Verdicts, Vessels
-from wakemap.node.api.views import Views
 from wakemap.node.api.writes import Writes
-from wakemap.node.driver import Driver
-from wakemap.node.health import Monitor
-from wakemap.node.land import Land
-from wakemap.node.learners import Learners
+from wakemap.replication import Face
 
 _STATIC = Path(__file__).parents[1] / "static"
 _GEOJSON = "application/geo+json"
@@ -89,34 +83,23 @@ async def _add_headers(request: web.Request, response: web.StreamResponse) -> No
 
 def application(
     bundle: Bundle,
-    driver: Driver,
-    monitor: Monitor,
-    max_rows: int,
+    craft: Face,
     coastline: Path | None,
-    data: Path,
-    pattern_metrics: bool,
+    *,
+    writes: Writes,
+    reads: Reads,
+    rosters: Rosters,
+    vessels: Vessels,
+    files: Files,
+    metrics: Metrics,
 ) -> web.Application:
-    tokens = Tokens(bundle.token_secret)
-    views = Views(driver.craft, tokens, Land(bundle.coastline, bundle.area))
-    adoption = Adoption(driver.craft, views)
-    records = driver.take_records()
-    learners = Learners(driver.craft, records, driver.write, adoption)
-    driver.on_advanced, driver.fold = views.on_advanced, learners.fold
-    driver.to_amend = learners.relearn
-    writes = Writes(bundle, driver, monitor, tokens, learners, max_rows)
-    reads = Reads(bundle.area, driver, monitor, tokens, views)
-    rosters = Rosters(bundle, driver)
-    vessels = Vessels(driver, records)
-    monitor.receiver_silent_s = lambda: vessels.receiver_silent_s
-    area = bundle.area if pattern_metrics else None
-    metrics = Metrics(driver, monitor, views, vessels, learners, area)
     fleet, patterns, flows = map(_compressed, (reads.fleet, reads.patterns, reads.flows))
     batch, pattern = "/v1/feeds/{feed}/batches/{number}", "/v1/patterns/{id}"
     calls = [
         Call(f"PUT {batch}", "putBatch", writes.put_batch, _WRITE, shapes.Saved, body=Rows),
         Call("POST /v1/feeds", "openFeed", writes.open_feed, _WRITE),
         Call("POST /v1/vessels", "judgeVessels", vessels.judge, _WRITE, Verdicts, body=Heard),
-        Call("POST /v1/files", "markFile", Files(driver, data).mark, _WRITE, Marks, body=Mark),
+        Call("POST /v1/files", "markFile", files.mark, _WRITE, Marks, body=Mark),
         Call("POST /v1/settle", "settle", writes.settle, _WRITE),
         Call("GET /v1/settle", "holdingBack", reads.holding_back, _EITHER, shapes.HeldBack),
         Call("GET /v1/area", "getArea", writes.area, _EITHER, shapes.Place),
@@ -156,7 +139,7 @@ def application(
         if path == "/v1/roster":
             handler = rosters.keyed(handler)
         elif call.keys:
-            handler = http.keyed(lambda: driver.craft.roster, call.keys, handler)
+            handler = http.keyed(lambda: craft.roster, call.keys, handler)
         app.router.add_route(method, path, handler)
     app.router.add_head("/healthz", reads.health)
     app.router.add_get("/static/{file:.+}", static := _static_files())
