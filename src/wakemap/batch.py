@@ -1,8 +1,9 @@
-"""One batch of measurements, as the model takes it."""
+"""One batch of measurements, and what its sensor watched, as the model takes them."""
 
-from dataclasses import dataclass
-from typing import Any
+from dataclasses import dataclass, fields, replace
+from typing import Any, Self
 
+import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
@@ -12,12 +13,54 @@ MAX_ROWS = 200
 LATEST_T = 4_133_980_800
 """The end of the year 2100."""
 ONLY_COUNTED = -(1 << 63)
-"""The track of a row that is not learned from, since another craft follows its vessel."""
+"""The track of a row that is not learned from."""
+SQUARE_M = 1024.0
+"""The side of a square of `Squares`."""
+
+
+class Disc(msgspec.Struct, frozen=True, array_like=True, tag=True):
+    x: float
+    y: float
+    range_m: float
+
+
+class Polygon(msgspec.Struct, frozen=True, array_like=True, tag=True):
+    """Its corners, in either order. It need not be convex."""
+
+    x: tuple[float, ...]
+    y: tuple[float, ...]
+
+
+class Squares(msgspec.Struct, frozen=True, array_like=True, tag=True):
+    """Each square's floor(x / SQUARE_M) and floor(y / SQUARE_M)."""
+
+    column: tuple[int, ...]
+    row: tuple[int, ...]
+
+
+Water = Disc | Polygon | Squares
+
+
+class Watch(msgspec.Struct, frozen=True, array_like=True):
+    """A sensor would have seen any vessel in `water`, for `seconds` up to `t` of its clock."""
+
+    t: float
+    seconds: float
+    water: Water
+    source: str = ""
+    """Names the sensor within its craft. Track ids are each source's own."""
+    ais: bool = False
+    """Whether it sees only the vessels that report themselves."""
+    age_s: float | None = None
+    """Of a live sensor: how long before the batch's arrival the watch ended."""
 
 
 @dataclass(frozen=True, slots=True)
 class Batch:
-    """Columns of one length: Unix seconds, metres in the area, and metres a second."""
+    """Columns of one length: Unix seconds, metres in the area, and metres a second.
+
+    A batch with a `watch` may have no rows.
+    """
 
     t: Floats
     x: Floats
@@ -25,10 +68,30 @@ class Batch:
     vx: Floats
     vy: Floats
     track: NDArray[np.int64] | None = None
+    watch: Watch | None = None
+    age_s: Floats | None = None
+    """Of a live sensor: how long before the batch's arrival each row was read."""
+    seconds: Floats | None = None
+    """The vessel time that each row stands for, if its sensor knows more reports than it sends."""
+    arrived_t: float = 0.0
+    """By the craft's own clock, or 0 if that is not known."""
+
+    @classmethod
+    def empty(cls, watch: Watch, arrived_t: float = 0.0) -> Self:
+        none = np.zeros(0)
+        return cls(none, none, none, none, none, watch=watch, arrived_t=arrived_t)
 
     def __len__(self) -> int:
         return len(self.t)
 
-    def __getitem__(self, rows: Any) -> "Batch":
-        track = None if self.track is None else self.track[rows]
-        return Batch(self.t[rows], self.x[rows], self.y[rows], self.vx[rows], self.vy[rows], track)
+    def __bool__(self) -> bool:
+        """Whether it has anything to count: rows, or a watch."""
+        return bool(len(self)) or self.watch is not None
+
+    def __getitem__(self, rows: Any) -> Self:
+        """Some of its rows, with all else that it says."""
+        return replace(self, **{name: column[rows] for name, column in self.columns().items()})
+
+    def columns(self) -> dict[str, Any]:
+        held = {field.name: getattr(self, field.name) for field in fields(self)}
+        return {name: value for name, value in held.items() if isinstance(value, np.ndarray)}

@@ -1,6 +1,5 @@
 """A discard that a craft hears of late takes the rows from before the command, and no others."""
 
-from dataclasses import astuple
 from random import Random
 from types import SimpleNamespace
 
@@ -375,7 +374,7 @@ def test_the_later_rows_outlast_a_lost_disk(origin):
 
 
 def held(lane, read_at, rows=ROWS):
-    return Delayed(*astuple(batch(lane, read_at, rows)), read_at=np.full(rows, read_at))
+    return Delayed(**batch(lane, read_at, rows).columns(), read_at=np.full(rows, read_at))
 
 
 @pytest.mark.parametrize("rows", [12, ROWS])
@@ -398,9 +397,8 @@ def test_a_batch_that_spans_the_command_is_parted():
     origin = Origin()
     origin.hear(-1)
     for second in range(20):
-        bad, good = astuple(held(BAD, second - 30)), astuple(held(GOOD, second))
-        *columns, read_at = map(np.hstack, zip(bad, good, strict=True))
-        origin.fold(Delayed(*columns, read_at=read_at), OLD)
+        bad, good = held(BAD, second - 30).columns(), held(GOOD, second).columns()
+        origin.fold(Delayed(**{name: np.r_[bad[name], good[name]] for name in bad}), OLD)
     assert (origin.on_the_map(), origin.counted()) == (20, 40)
 
 

@@ -126,8 +126,9 @@ class Learner:
         statistics, memory = self._statistics, self._memory
         if batch.track is not None and (spare := batch.track == ONLY_COUNTED).any():
             statistics.count(int(spare.sum()))
-            if not len(batch := batch[~spare]):
-                return statistics.body(self._movable)
+            batch = batch[~spare]
+        if not len(batch):
+            return statistics.body(self._movable)
         new = None if batch.track is None else memory.weigher.are_new(batch.t, batch.track)
         outside = Outside(hint.fleet_t, hint.steady_s)
         dates = statistics.when(batch, outside, memory.tracks.sailed_on, new)

@@ -139,7 +139,8 @@ def _thinned(scans: list[Batch]) -> Batch:
         for name in ("t", "x", "y", "vx", "vy", "track"):
             if (column := getattr(scan, name)) is not None:
                 columns[name].append(column[rows])
-    return Batch(**{name: np.concatenate(parts) for name, parts in columns.items()})
+    joined: dict[str, Any] = {name: np.concatenate(parts) for name, parts in columns.items()}
+    return Batch(**joined)
 
 
 def streams(

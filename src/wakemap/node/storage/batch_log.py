@@ -10,18 +10,21 @@ deletes the batches. The marks tell what belongs to a history that the stream ha
 import zlib
 from collections.abc import Callable, Iterator, Mapping
 from hashlib import blake2b
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 import numpy as np
-from msgspec import msgpack
+from msgspec import ValidationError, msgpack
 
 from wakemap import model
-from wakemap.batch import Batch
+from wakemap.batch import Batch, Watch
 
 MOST_BATCHES = 512
 """A checkpoint takes up to 1.5 MB of the flash, and a restart 2 to 3 ms for each batch since."""
 
 Write = Callable[[str, bytes], None]
+
+_COLUMNS = "t", "x", "y", "vx", "vy", "track", "age_s", "seconds"
+_Said = tuple[tuple[str, ...], Watch | None, float]
 
 
 def mark(fine: bytes) -> bytes:
@@ -31,18 +34,32 @@ def mark(fine: bytes) -> bytes:
 class Packed(NamedTuple):
     rows: int
     data: bytes
+    """The columns of `_COLUMNS` that it has."""
+    said: bytes = b""
+    """All else, as a `_Said`, unless that would say nothing."""
 
     @classmethod
     def of(cls, batch: Batch) -> "Packed":
-        track = [] if batch.track is None else [batch.track.astype("<i8").view("<f8")]
-        columns = np.array([batch.t, batch.x, batch.y, batch.vx, batch.vy, *track], "<f8")
-        alike = columns.view("u1").reshape(-1, 8).T  # Like bytes meet.
-        return cls(len(batch), zlib.compress(alike.tobytes(), 1))
+        held = batch.columns()
+        if batch.track is not None:
+            held["track"] = batch.track.astype("<i8").view("<f8")
+        names = tuple(name for name in _COLUMNS if name in held)
+        alike = np.array([held[name] for name in names], "<f8").view("u1").reshape(-1, 8).T
+        plain = names == _COLUMNS[: min(len(names), 6)] and not (batch.watch or batch.arrived_t)
+        said = b"" if plain else msgpack.encode((names, batch.watch, float(batch.arrived_t)))
+        return cls(len(batch), zlib.compress(alike.tobytes(), 1), said)  # Like bytes meet.
 
     def batch(self) -> Batch:
-        columns = np.frombuffer(zlib.decompress(self.data), "u1").reshape(8, -1).T.copy()
-        t, x, y, vx, vy, *track = columns.view("<f8").reshape(-1, self.rows)
-        return Batch(t, x, y, vx, vy, track[0].view("<i8") if track else None)
+        values = np.frombuffer(zlib.decompress(self.data), "u1").reshape(8, -1).T.copy().view("<f8")
+        names, watch, arrived_t = (
+            msgpack.decode(self.said, type=_Said)
+            if self.said
+            else (_COLUMNS[: values.size // self.rows], None, 0.0)
+        )
+        held: dict[str, Any] = dict(zip(names, values.reshape(len(names), self.rows), strict=True))
+        if "track" in held:
+            held["track"] = held["track"].view("<i8")
+        return Batch(**held, watch=watch, arrived_t=arrived_t)
 
 
 class BatchLog:
@@ -71,7 +88,7 @@ class BatchLog:
 
     def append(self, fine: bytes, batch: Packed, hint: model.Hint) -> None:
         """`fine` is the body before the batch."""
-        self._put(self.length, msgpack.encode((mark(fine), *batch, hint)))
+        self._put(self.length, msgpack.encode((mark(fine), batch, hint)))
         self.length += 1
 
     def replay(self, fine: bytes) -> model.Learner | None:
@@ -104,10 +121,11 @@ class BatchLog:
         for index in range(MOST_BATCHES):
             if not (record := self._records.get(f"{self._prefix}{index}")):
                 return
-            before, rows, packed, hint = msgpack.decode(
-                record, type=tuple[bytes, int, bytes, model.Hint]
-            )
-            yield before, Packed(rows, packed).batch(), hint
+            try:
+                before, packed, hint = msgpack.decode(record, type=tuple[bytes, Packed, model.Hint])
+            except ValidationError:  # Of another release.
+                return
+            yield before, packed.batch(), hint
 
     def clear(self) -> None:
         for key in self._records:
