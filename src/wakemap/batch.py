@@ -36,6 +36,8 @@ class Squares(msgspec.Struct, frozen=True, array_like=True, tag=True):
 
     column: tuple[int, ...]
     row: tuple[int, ...]
+    grades: tuple[int, ...] | None = None
+    """If the sensor owns them now: how well it hears each, from 1 to 7."""
 
 
 Water = Disc | Polygon | Squares
