@@ -9,7 +9,7 @@ from pathlib import Path
 import pytest
 from calls import eventually
 from machines import Machines
-from sensors.sentences import vdm
+from readers.sentences import vdm
 
 from wakemap.area import Area
 

@@ -4,7 +4,7 @@ import json
 import socket
 import time
 
-from sensors.sentences import T, framed, tagged, vdm
+from readers.sentences import T, framed, tagged, vdm
 
 
 def write_table(path, rows, first=0):

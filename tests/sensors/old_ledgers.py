@@ -14,7 +14,7 @@ from pathlib import Path
 
 from client.scripted import ScriptedCraft, reply, serving
 from msgspec import msgpack
-from sensors.eight_rows import until
+from readers.eight_rows import until
 from sensors.feeding import boat_log, broadcast, report, write_table
 
 FOLDER = Path(__file__).with_name("ledgers")

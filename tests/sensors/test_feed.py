@@ -18,9 +18,9 @@ from calls import Caller
 from click.testing import CliRunner
 from client.scripted import ScriptedCraft, serving
 from msgspec import to_builtins
-from sensors.eight_rows import WAKEMAP, until
+from readers.eight_rows import WAKEMAP, until
+from readers.sentences import T, tagged, vdm
 from sensors.feeding import broadcast, finish, listening, report, write_table
-from sensors.sentences import T, tagged, vdm
 
 from wakemap import Operator
 from wakemap.cli import patterns, status, velocity

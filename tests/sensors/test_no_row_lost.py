@@ -10,9 +10,9 @@ from contextlib import closing
 import pytest
 from calls import Caller
 from client.scripted import ScriptedCraft, serving
-from sensors.eight_rows import WAKEMAP, until
+from readers.eight_rows import WAKEMAP, until
+from readers.sentences import T, framed
 from sensors.feeding import broadcast, finish, listening, report, write_table
-from sensors.sentences import T, framed
 
 from wakemap.feeder.backlog import ECHOES, Backlog, Label
 from wakemap.readers import live

@@ -11,9 +11,9 @@ from aiohttp import web
 from calls import Caller
 from client.scripted import ScriptedCraft, serving
 from msgspec import msgpack, structs, to_builtins
-from sensors.eight_rows import until
+from readers.eight_rows import until
+from readers.sentences import T
 from sensors.feeding import boat_log, finish, write_table
-from sensors.sentences import T
 
 from wakemap import WakemapError
 from wakemap.feeder.file_marks import new_mark, saved_elsewhere

@@ -14,10 +14,10 @@ import pytest
 from calls import Caller
 from client.scripted import ScriptedCraft, serving
 from msgspec import structs, to_builtins
+from readers.eight_rows import until
+from readers.sentences import T, framed, vdm
 from sensors import old_ledgers
-from sensors.eight_rows import until
 from sensors.feeding import boat_log, broadcast, finish, listening, report, write_table
-from sensors.sentences import T, framed, vdm
 
 from wakemap import WakemapError
 from wakemap.feeder import _old_runs

@@ -10,7 +10,7 @@ import pandas as pd
 import pyproj
 import pytest
 from click.testing import CliRunner
-from sensors.eight_rows import INPUTS, WAKEMAP, assert_the_eight_rows, until
+from readers.eight_rows import INPUTS, WAKEMAP, assert_the_eight_rows, until
 
 from wakemap.area import Area
 from wakemap.cli import _wakemap

@@ -9,7 +9,7 @@ from pathlib import Path
 
 import pytest
 from machines import Machines
-from sensors.eight_rows import INPUTS, WAKEMAP, assert_the_eight_rows
+from readers.eight_rows import INPUTS, WAKEMAP, assert_the_eight_rows
 
 pytestmark = pytest.mark.skipif(not INPUTS.exists(), reason="the sample inputs are not here")
 FAKETIME = next(Path("/usr/lib").glob("*/faketime/libfaketime.so.1"), None)

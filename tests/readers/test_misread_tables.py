@@ -8,7 +8,7 @@ from datetime import UTC, datetime
 from itertools import product
 
 import pytest
-from sensors.sentences import T, framed, vdm
+from readers.sentences import T, framed, vdm
 
 from wakemap.readers import FileOptions, SourceError, TableOptions, read_file
 

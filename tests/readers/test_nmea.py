@@ -6,7 +6,7 @@ import pyais
 import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
-from sensors.sentences import T, framed, payload, tagged, vdm
+from readers.sentences import T, framed, payload, tagged, vdm
 
 from wakemap.area import KNOT_M_S, Area
 from wakemap.readers import FileOptions, Skipped, SourceError, TableOptions, nmea, read_file

@@ -7,7 +7,7 @@ from random import Random
 
 import numpy as np
 import pytest
-from sensors.sentences import T, framed, vdm
+from readers.sentences import T, framed, vdm
 from sizes import FULL
 
 from wakemap.readers import Skipped, nmea, read_file
