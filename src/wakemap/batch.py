@@ -38,6 +38,8 @@ class Squares(msgspec.Struct, frozen=True, array_like=True, tag=True):
     row: tuple[int, ...]
     grades: tuple[int, ...] | None = None
     """If the sensor owns them now: how well it hears each, from 1 to 7."""
+    listened_s: int = 0
+    """With grades: for how long it has listened without a break, up to 255."""
 
 
 Water = Disc | Polygon | Squares
