@@ -144,9 +144,9 @@ the first fold after that, and nothing ever moves back. The retained rows, the a
 |---|---|
 | Without `--late`, the craft's own API must answer | A messenger can be cut off in the second before it passes the roster on, which a test showed. And a craft that "cannot save unheard" may still save before the roster comes from its keepers. Only its own reply proves that it heard now |
 | `--late` names the absent craft before it acts | Their good rows until then go to `other` for good |
-| A backlog is dated by the craft's uptime when it heard | No clock of another machine is needed, so `adjtimex` went too, and with it two mismatches: chrony without `rtcsync`, and the unit's filter on 32-bit ARM |
+| A backlog is dated by the craft's uptime when it heard, or after a reboot by its wall clock. One that stood still while off takes as many seconds of a good backlog | No clock of another machine is needed, so `adjtimex` went too, and with it two mismatches: chrony without `rtcsync`, and the unit's filter on 32-bit ARM |
 | A craft that is catching up dates only the command's own call | To an empty disk, last year's discard is news, and would take a good backlog |
 | Each discard still has an id, and its generation is reserved | Two folders can give one generation twice. The second must still take effect when its craft hears |
 
-I first meant to refuse a batch whose backlog nothing dates. But a craft that has ever been discarded cannot date any backlog after a reboot, so each
+I first meant to refuse a batch whose backlog nothing dates. But a craft that has ever been discarded cannot date any backlog after a reboot that loses the time, so each
 power cut would have stopped its feed for good. Such rows are learned, as before, and that stays a known issue.

@@ -1,5 +1,6 @@
 """A discard takes all that its craft has measured until it hears, with what its feeds hold."""
 
+import time
 from math import inf
 from types import SimpleNamespace
 
@@ -12,9 +13,15 @@ from wakemap.roster import Roster
 
 class Machine:
     def __init__(self, monkeypatch):
-        self.disk, self.uptime_s = {}, 100.0
+        self.disk, self.uptime_s, self.t, self._patch = {}, 100.0, 1.7e9, monkeypatch.setattr
         self.craft = SimpleNamespace(me=0, ready=True, roster=Roster(1, ("a",)))
         monkeypatch.setattr(kernel, "uptime", lambda: self.uptime_s)
+        monkeypatch.setattr(time, "time", lambda: self.t)
+        self.start()
+
+    def reboot(self, by_wall_s):
+        self._patch(kernel, "BOOT", kernel.BOOT + 1)
+        self.t += by_wall_s
         self.start()
 
     def start(self, copied=False):
@@ -52,11 +59,13 @@ def test_one_that_a_craft_finds_in_its_bundle_is_heard_at_that_boot(machine):
     assert machine.age_after(5) == 5
 
 
-def test_an_old_discard_takes_no_backlog_of_a_later_power_cut(machine, monkeypatch):
+@pytest.mark.parametrize(("by_wall_s", "age_s"), [(900, 900), (50, inf), (-1e9, inf)])
+def test_after_a_reboot_the_wall_clock_dates_it_unless_that_has_gone_back(
+    machine, by_wall_s, age_s
+):
     machine.hear()
-    monkeypatch.setattr(kernel, "BOOT", kernel.BOOT + 1)
-    machine.start()
-    assert machine.age_after(5) == inf
+    machine.reboot(by_wall_s)
+    assert machine.age_after(0) == age_s
 
 
 @pytest.mark.parametrize("restarts", [0, 1])
@@ -78,8 +87,7 @@ def test_the_command_itself_dates_it_while_the_craft_catches_up(machine):
 
 
 @pytest.mark.xfail(reason="no clock spans the reboot: see journal/late-discards.md", strict=True)
-def test_a_discard_takes_a_backlog_that_outlasts_a_reboot(machine, monkeypatch):
+def test_a_discard_takes_a_backlog_after_a_reboot_that_loses_the_time(machine):
     machine.hear()
-    monkeypatch.setattr(kernel, "BOOT", kernel.BOOT + 1)
-    machine.start()
+    machine.reboot(by_wall_s=-1e9)
     assert machine.age_after(5) < inf

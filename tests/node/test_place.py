@@ -1,43 +1,76 @@
 """A craft tells its own data folder from a copy, however that was put back."""
 
+import errno
 import os
 import shutil
 import signal
 import subprocess
 import time
+from contextlib import ExitStack
 from pathlib import Path
+from unittest.mock import Mock
 
 import pytest
 from calls import Caller, eventually, rows
 from msgspec import msgpack
 
 from wakemap.lab.launcher import LocalFleet
-from wakemap.node import kernel
-from wakemap.node.storage import place
-from wakemap.node.storage.place import RECORD, Place, PlacedStore
+from wakemap.node.storage import migrate, place
+from wakemap.node.storage.place import PlacedStore
 from wakemap.node.storage.store import Store
 
 
-def boot(folder, meanwhile=lambda: None, dies_at=None):
+def boot(folder, meanwhile=lambda: None, commits=2):
     """Whether it took the folder for a copy. It ends as if it were killed."""
     store = PlacedStore(folder, "fleet/0")
-    copied = store.place.is_copy(store.records)
-    record = store.place.bind()
-    if dies_at != "mark":
-        store.commit({RECORD: record})
-        if dies_at != "commit":
-            store.place.on_bound()
+    for commit in range(commits):
+        if commit == 1:
             meanwhile()
-            time.sleep(0.02)  # A file's times go in steps.
-            store.commit({"last": time.time().hex().encode()})
+        store.commit({"last": time.time().hex().encode()})
     store._close()
-    return copied
+    time.sleep(0.02)  # A file's times go in steps.
+    return store.is_copy
 
 
-@pytest.mark.parametrize("dies_at", [None, "mark", "commit"])
-def test_its_own_folder_is_no_copy_wherever_it_was_killed(tmp_path, dies_at):
-    assert not any(boot(tmp_path, dies_at=step) for step in (dies_at, None, dies_at, dies_at, None))
-    assert len([*tmp_path.glob("ledger.place-*")]) == 1
+def sh(command, folder):
+    subprocess.run(command, shell=True, cwd=folder, check=True, capture_output=True)
+
+
+@pytest.mark.parametrize("commits", [0, 1, 2, 70])
+def test_its_own_folder_is_no_copy_wherever_it_was_killed(tmp_path, commits):
+    assert not any(boot(tmp_path, commits=each) for each in (commits, 2, commits, commits, 2))
+    assert len([*tmp_path.glob("ledger.canary-*")]) == 64
+
+
+def test_nor_if_it_was_killed_before_it_replaced_a_canary(tmp_path, monkeypatch):
+    boot(tmp_path)
+    with monkeypatch.context() as dying:
+        boot(tmp_path, lambda: dying.setattr(PlacedStore, "_replace", lambda *_, **__: None))
+    assert not boot(tmp_path)
+
+
+@pytest.mark.parametrize("commits", [1, 31, 32, 63, 64, 65, 200])
+def test_no_commit_names_a_canary_that_a_power_cut_could_take(tmp_path, monkeypatch, commits):
+    durable = {}
+
+    def identities():
+        return {path: place.Identity.of(path) for path in tmp_path.glob("ledger.canary-*")}
+
+    monkeypatch.setattr(place, "sync", lambda _: durable.update(identities()))
+    boot(tmp_path, commits=commits)
+    for path, identity in identities().items():
+        if durable.get(path) != identity:
+            path.unlink()
+    assert not boot(tmp_path)
+
+
+def test_a_disk_that_takes_no_file_for_a_while_makes_no_copy(tmp_path, monkeypatch):
+    boot(tmp_path)
+    with monkeypatch.context() as full:
+        full.setattr(Path, "touch", Mock(side_effect=OSError(errno.ENOSPC, "full")))
+        assert not boot(tmp_path, commits=70)
+    assert not boot(tmp_path, commits=3)
+    assert not boot(tmp_path)
 
 
 def test_a_folder_that_is_renamed_or_copied_from_is_no_copy(tmp_path):
@@ -70,17 +103,16 @@ def test_a_copy_of_an_earlier_boot_is_noticed_although_it_was_written_in_place(t
     assert boot(tmp_path / "data")
 
 
-@pytest.mark.parametrize("before", [1, 62, 63, 200])
+@pytest.mark.parametrize("before", [1, 62, 63, 64, 200])
 def test_a_copy_that_lacks_only_the_last_save_is_noticed_in_place(tmp_path, before):
     data = tmp_path / "data"
     store = PlacedStore(data, "fleet/0")
-    store.commit({RECORD: store.place.bind()})
+    store.commit({"state": b"used"})
     for number in range(before + 1):
         if number == before:
             shutil.copytree(data, tmp_path / "backup")
         store.commit({"floor/1": b"%d" % number})
     store._close()
-    assert len([*data.glob("ledger.saved-*")]) <= 64
     subprocess.run("cp -r backup/. data", shell=True, cwd=tmp_path, check=True)
     assert boot(data)
     assert not boot(data)
@@ -91,7 +123,7 @@ def test_a_copy_is_noticed_that_was_written_in_place_and_removed_newer_files(tmp
     """As by `rsync --inplace --delete`, which with `-a` leaves what has not changed."""
     data, backup = tmp_path / "data", tmp_path / "backup"
     store = PlacedStore(data, "fleet/0")
-    store.commit({RECORD: store.place.bind()})
+    store.commit({"state": b"used"})
     shutil.copytree(data, backup)
     time.sleep(0.02)
     store.commit({"floor/1": b"1"})
@@ -108,53 +140,68 @@ def test_a_copy_is_noticed_that_was_written_in_place_and_removed_newer_files(tmp
     assert not boot(data)
 
 
-def put_back_what_differs(backup, data):
-    """As by `rsync -a --inplace`."""
-    time.sleep(0.02)
-    for old in backup.iterdir():
-        if old.read_bytes() != (data / old.name).read_bytes():
-            shutil.copy2(old, data / old.name)
+@pytest.fixture
+def card(tmp_path):
+    """Gives a function that formats a card, and returns one that mounts it afresh at `card`."""
+    card = tmp_path / "card"
 
+    def format_as(mkfs, mount="mount"):
+        if os.geteuid() or not all(shutil.which(each.split()[0]) for each in (mkfs, mount)):
+            pytest.skip(f"needs root, {mkfs} and {mount}")
+        sh(f"mkdir card; truncate -s 128M image; {mkfs} image", tmp_path)
+        loop = subprocess.run(["losetup", "-f", "--show", tmp_path / "image"], capture_output=True)
+        if loop.returncode:
+            pytest.skip("needs a loop device")
+        device = loop.stdout.decode().strip()
+        cleanup.callback(subprocess.run, ["losetup", "-d", device])
+        if subprocess.run([*mount.split(), device, card], capture_output=True).returncode:
+            pytest.skip(f"this kernel cannot mount what {mkfs} makes")
+        cleanup.callback(subprocess.run, ["umount", "-l", card])
+        return lambda: sh(f"umount card; sleep 0.5; {mount} {device} card", tmp_path)
 
-@pytest.mark.parametrize("new_lap", [False, True])
-@pytest.mark.parametrize("put_back", [False, True])
-def test_a_copy_is_noticed_although_a_power_cut_took_the_last_names(
-    tmp_path, monkeypatch, new_lap, put_back
-):
-    data, backup, durable = tmp_path / "data", tmp_path / "backup", set()
-    store = PlacedStore(data, "fleet/0")
-    store.commit({RECORD: store.place.bind()})
-    store.commit({"floor/1": b"1", "heard/0": b"It keeps this lap's journal from the next."})
-    shutil.copytree(data, backup)
-    durable.update(data.iterdir())
-    monkeypatch.setattr(place, "sync", lambda _: durable.update(data.iterdir()))
-    if new_lap:
-        store.commit({"model/1": os.urandom(1 << 20)})
-    store.commit({"floor/1": b"2"})
-    store._close()
-    for path in {*data.iterdir()} - durable:
-        path.unlink()
-    monkeypatch.setattr(kernel, "BOOT", kernel.BOOT + 1)
-    if put_back:
-        put_back_what_differs(backup, data)
-    assert boot(data) == put_back
-    assert not boot(data)
+    with ExitStack() as cleanup:
+        yield format_as
 
 
 @pytest.mark.parametrize(
-    ("closed", "command"),
-    [(True, "tar --atime-preserve -cf ../backup.tar ."), (False, "chown -R $(id -u) .")],
+    "kind",
+    [("mkfs.exfat", "mount.exfat-fuse"), ("mkfs.ext4 -I 128",), ("mkfs.btrfs",)],
+    ids=["no inode numbers", "no times of birth", "btrfs"],
 )
-def test_a_folder_that_was_only_touched_is_no_copy_after_a_reboot(
-    tmp_path, monkeypatch, closed, command
-):
-    store = PlacedStore(tmp_path / "data", "fleet/0")
-    store.commit({RECORD: store.place.bind()})
-    store.__exit__() if closed else store._close()
-    time.sleep(0.02)
-    subprocess.run(command, shell=True, cwd=tmp_path / "data", check=True)
-    monkeypatch.setattr(kernel, "BOOT", kernel.BOOT + 1)
-    assert not boot(tmp_path / "data")
+def test_on_any_card_a_reboot_or_a_new_owner_makes_no_copy(card, tmp_path, kind):
+    remount, data = card(*kind), tmp_path / "card/data"
+    for commits in 2, 40, 2:
+        assert not boot(data, commits=commits)
+        remount()
+        sh("chown -R $(id -u) data; chmod -R go= data; true", data.parent)
+    sh("cp -r data backup; sleep 2.1; rm -r data; cp -r backup data", data.parent)
+    assert boot(data)
+
+
+def test_a_btrfs_snapshot_is_noticed(card, tmp_path):
+    card("mkfs.btrfs")
+    sh("btrfs subvolume create data", top := tmp_path / "card")
+    boot(top / "data")
+    sh("btrfs subvolume snapshot data snapshot", top)
+    assert not boot(top / "data")
+    sh("mv data newer; mv snapshot data", top)
+    assert boot(top / "data")
+    assert not boot(top / "data")
+
+
+@pytest.mark.parametrize(
+    "restore", ["true", "touch data/ledger.saved-8", "cp -a data b; rm -r data; mv b data"]
+)
+def test_the_marks_of_an_earlier_release_tell_a_copy_once_more_and_then_go(tmp_path, restore):
+    data = tmp_path / "data"
+    with Store(data, "fleet/0") as store:
+        sh("touch ledger.placed ledger.place-ab ledger.saved-7", data)
+        found = migrate.ledger_files(data, place._born_ns)
+        stamps = {name: (*found[name], 0) for name in ("ledger.db", "ledger.place-ab")}
+        store.commit({"state": b"used", "place": msgpack.encode(stamps), "place/turn": b"7"})
+    sh(restore, tmp_path)
+    assert boot(data) == (restore != "true")
+    assert not (boot(data) or migrate.place_files(data))
 
 
 def test_a_ledger_that_is_migrated_as_it_opens_is_no_copy(tmp_path, monkeypatch):
@@ -171,9 +218,9 @@ def test_an_installed_ledger_of_which_only_sqlites_log_was_written_is_no_copy(tm
     time.sleep(0.02)
     shutil.copy2(tmp_path / "made", tmp_path / "ledger.db")
     records = {"state": b"used", "last": b"stream"}
-    assert Place(tmp_path).is_copy(records)
+    assert migrate.is_copy(migrate.ledger_files(tmp_path, place._born_ns), records, False)
     (tmp_path / "ledger.db-wal").write_bytes(b"commits")
-    assert not Place(tmp_path).is_copy(records)
+    assert not migrate.is_copy(migrate.ledger_files(tmp_path, place._born_ns), records, False)
 
 
 def test_a_provisioned_folder_may_be_copied_before_its_first_boot(tmp_path):
@@ -205,7 +252,7 @@ def test_a_copy_is_noticed_once(tmp_path, restore):
     data = tmp_path / "data"
     boot(data, lambda: shutil.copytree(data, tmp_path / "backup"))
     subprocess.run(restore, shell=True, cwd=tmp_path, check=True)
-    assert boot(data, dies_at="mark")
+    assert boot(data, commits=0)
     assert boot(data)
     assert not boot(data)
 

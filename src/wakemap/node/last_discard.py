@@ -1,11 +1,12 @@
 """When this craft heard of its last discard, which takes what its feeds still held then.
 
-Only the machine's uptime can be trusted, so the moment is forgotten at a reboot. A craft whose disk
-may be old cannot tell news of a discard from one that it once knew, so until it has caught up only
-the command itself sets the moment. Where nothing does, a backlog is learned: a second discard mends
-that mistake, and nothing would mend the other.
+The machine's uptime dates it, and after a reboot the wall clock, unless that has plainly gone back.
+A craft whose disk may be old cannot tell news of a discard from one that it once knew, so until it
+has caught up only the command itself dates one. Where nothing does, a backlog is learned: a second
+discard mends that mistake, and nothing would mend the other.
 """
 
+import time
 from collections.abc import Mapping
 from math import inf
 
@@ -22,6 +23,7 @@ class _Heard(Struct, frozen=True, array_like=True):
     generation: int
     boot: int = 0
     uptime_s: float = -inf
+    t: float = -inf
 
 
 class LastDiscard:
@@ -37,7 +39,7 @@ class LastDiscard:
         """Call it whenever the roster may have changed, or the craft may have caught up."""
         generation, heard = self._craft.roster.generation(self._craft.me), self._heard
         if by_command or (heard and generation > heard.generation):
-            self._heard = _Heard(generation, kernel.BOOT, kernel.uptime())
+            self._heard = _Heard(generation, kernel.BOOT, kernel.uptime(), time.time())
         elif heard is None and self._craft.ready:
             self._heard = _Heard(generation)
         if self._heard is not heard:
@@ -45,5 +47,7 @@ class LastDiscard:
 
     def age_s(self) -> float:
         self.note()
-        heard = self._heard
-        return kernel.uptime() - heard.uptime_s if heard and heard.boot == kernel.BOOT else inf
+        heard, uptime_s = self._heard or _Heard(0), kernel.uptime()
+        if heard.boot == kernel.BOOT:
+            return uptime_s - heard.uptime_s
+        return by_wall_s if (by_wall_s := time.time() - heard.t) >= uptime_s else inf

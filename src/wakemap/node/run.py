@@ -39,7 +39,7 @@ from wakemap.node.links import addresses
 from wakemap.node.links.direct import Direct
 from wakemap.node.links.radio import Radio
 from wakemap.node.storage.journal import Damaged
-from wakemap.node.storage.place import RECORD, PlacedStore
+from wakemap.node.storage.place import PlacedStore
 from wakemap.replication import Face, Settings
 
 _REPORT_EVERY_S = 2.0
@@ -188,7 +188,7 @@ async def _serve(options: Options, bundle: Bundle, store: PlacedStore) -> bool:
         bool(link),
         confined,
         None if options.machine else kernel.BOOT,
-        copied=store.place.is_copy(store.records),
+        copied=store.is_copy,
     )
     tls = _tls(options, api[0])
     driver = Driver(bundle, settings, link.port if link else None, radio, store)
@@ -200,10 +200,6 @@ async def _serve(options: Options, bundle: Bundle, store: PlacedStore) -> bool:
     scheme, named = ("https", bundle.host or api[0]) if tls else ("http", api[0])
     monitor = Monitor(driver, f"{scheme}://{addresses.join(named, api[1])}")
     app = assemble(options, bundle, driver, monitor, settings.copied)
-    with driver as craft:
-        if record := store.place.bind():
-            craft.io.write(RECORD, record)
-            craft.io.when_durable(store.place.on_bound)
     stop, loop = asyncio.Event(), asyncio.get_running_loop()
     for number in (signal.SIGTERM, signal.SIGINT):
         loop.add_signal_handler(number, stop.set)

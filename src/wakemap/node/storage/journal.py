@@ -32,7 +32,7 @@ class Damaged(Exception):
 class Journal:
     def __init__(self, path: Path) -> None:
         self._file = open(os.open(path, os.O_RDWR | os.O_CREAT, 0o600), "r+b", 0)  # noqa: SIM115
-        self.name, self.close = path.name, self._file.close
+        self.close = self._file.close
         self._lap, self._end = b"", 0
 
     def begin(self, lap: bytes) -> None:

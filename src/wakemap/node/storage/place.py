@@ -1,19 +1,16 @@
-"""Tells a craft's own data folder from a copy of it, by what copying a file cannot keep.
+"""Tells a craft's own data folder from a copy of it, which may be old.
 
-1. The ledger records the inode and the time of birth of each of its files. No program can set
-   those, and `chown` or `chmod` leaves them.
-2. It records the same of an empty file that each boot replaces. That shows a copy of an earlier
-   boot which was written over the files in place.
-3. Before a batch is called saved, another empty file is named after the commit that has it.
-   That shows a copy of the same boot, if writing it over the folder removed no file.
-4. If it did, it has written to the boot's file too, or set back the time of the last such file.
-5. A power cut may take the last few of those files. A copy that lacks their commits shows if it
-   writes to the boot's file, or sets back the journal's time alone. `cp -a` looks like `chown -R`.
+Each commit names one empty file of the folder, its *canary*, by what copying a file cannot keep.
+The canary of the commit before is then replaced. So a copy lacks its canary, or has another file
+in its place, however it was put back. `chown`, `chmod` and a move within the file system change no
+canary. They are made well ahead, in a ring, so that a power cut takes none that is named.
 
-An image of the whole device keeps all this. Whoever restores one adds the file `restored`.
+A rollback that brings the canary back too leaves nothing to tell: an image of the device, for one.
+Whoever makes one adds the file `restored`.
 """
 
 import ctypes
+import fcntl
 import logging
 import os
 import struct
@@ -25,155 +22,111 @@ from typing import NamedTuple
 from msgspec import msgpack
 
 from wakemap.credentials import sync
-from wakemap.node import kernel
+from wakemap.node.storage import migrate
 from wakemap.node.storage.store import Store
 
-RECORD = "place"
-_TURN = "place/turn"
-_RUNNING = "place/running"
-"""The machine's boot, until the store is closed."""
-_MARKS = "ledger.place-"
-_SAVED = "ledger.saved-"
-_MOST_TURNS = 64
-"""They are removed together, since a file that vanishes makes a backup fail that has listed it."""
+_RECORD = "place/canary"
+_RING = 64
 _BOUND = "ledger.placed"
-"""The ledger has had the record, so one that lacks it is older than its folder."""
+"""The ledger has named a canary, so one that names none is older than its folder."""
 _RESTORED = "restored"
-_AT_FDCWD, _STATX_BTIME, _STATX_BYTES, _BTIME_AT = -100, 0x800, 256, 80
+_FS_IOC_GETVERSION = 0x80007601 | struct.calcsize("l") << 16
+_BTRFS_IOC_INO_LOOKUP, _BTRFS_ROOT = 0xD0009412, struct.pack("QQ4080x", 0, 256)
+_AT_EMPTY_PATH, _STATX_BTIME, _STATX_BYTES, _BTIME_AT = 0x1000, 0x800, 256, 80
 _statx = getattr(ctypes.CDLL(None), "statx", None)
 
 log = logging.getLogger(__name__)
 
 
-class _File(NamedTuple):
-    inode: int
+class Identity(NamedTuple):
+    """Each is 0 where the file system has none. FAT invents inode numbers, so they are no use."""
+
+    generation: int
+    subvolume: int
+    """A snapshot on btrfs keeps all else."""
     born_ns: int
-    """0 on a file system that does not say. A mark's last change then stands in for it."""
     written_ns: int
-    changed_ns: int
 
     @classmethod
-    def at(cls, path: Path) -> "_File":
-        found, answer, born_ns = path.stat(), ctypes.create_string_buffer(_STATX_BYTES), 0
-        asked = _statx and _statx(_AT_FDCWD, os.fsencode(path), 0, _STATX_BTIME, answer) == 0
-        if asked and struct.unpack_from("I", answer)[0] & _STATX_BTIME:
-            seconds, nanoseconds = struct.unpack_from("qI", answer, _BTIME_AT)
-            born_ns = seconds * 10**9 + nanoseconds
-        elif path.name.startswith(_MARKS):
-            born_ns = found.st_ctime_ns
-        return cls(found.st_ino, born_ns, found.st_mtime_ns, found.st_ctime_ns)
+    def of(cls, path: Path) -> "Identity":
+        with open(path, "rb") as file:
+            fd = file.fileno()
+            generation = _ask(fd, _FS_IOC_GETVERSION, bytes(8))
+            subvolume = _ask(fd, _BTRFS_IOC_INO_LOOKUP, _BTRFS_ROOT)
+            return cls(generation, subvolume, _born_ns(fd), os.fstat(fd).st_mtime_ns)
+
+    def is_still(self, was: "Identity") -> bool:
+        """FAT rounds a time down once the file has left the cache."""
+        no_younger = self.born_ns <= was.born_ns and self.written_ns <= was.written_ns
+        return no_younger and (self.generation, self.subvolume) == (was.generation, was.subvolume)
 
 
-def _is_ledger(name: str) -> bool:
-    return name == "ledger.db" or name.startswith("ledger.recent")
+def _ask(fd: int, request: int, argument: bytes) -> int:
+    try:
+        fcntl.ioctl(fd, request, answer := bytearray(argument))
+    except OSError:
+        return 0
+    return int.from_bytes(answer[:8], "little")
 
 
-class Place:
-    def __init__(self, folder: Path) -> None:
-        """Before the store opens the folder, since that makes the files which are missing."""
-        self._folder = folder
-        self._found = self._look()
-        names = (name.removeprefix(_SAVED) for name in self._found if name.startswith(_SAVED))
-        self._turns = {int(name) for name in names if name.isdecimal()}
-        self.turn = self._found_turn = max(self._turns, default=0)
-        self.cut_short = ""
-        """The journal in use, if the machine went down under the last boot."""
-
-    def _look(self) -> dict[str, _File]:
-        found = {}
-        with suppress(OSError):  # The store says what is wrong with the folder.
-            for path in self._folder.iterdir():
-                with suppress(FileNotFoundError):
-                    found[path.name] = _File.at(path)
-        return found
-
-    def is_copy(self, records: Mapping[str, bytes]) -> bool:
-        if record := records.get(RECORD):
-            copy = self._differs(msgpack.decode(record, type=dict[str, _File]))
-        else:  # It is new, or of an earlier release. A new one has one record, and may be copied.
-            copy = _BOUND in self._found or (len(records) > 1 and self._was_put_back())
-        behind = self._found_turn > int(records.get(_TURN, 0))
-        if copy := copy or behind or _RESTORED in self._found:
-            log.warning("its data is a copy, which may be old; calling the roll of the fleet")
-        return copy
-
-    def _was_put_back(self) -> bool:
-        """With its times: the files were last written before they were born."""
-        found = self._found.items()  # A crash of 0.2.0 may have left all that it wrote in the log.
-        files = [file for name, file in found if _is_ledger(name) or name == "ledger.db-wal"]
-        return bool(files) and all(file.written_ns < file.born_ns for file in files)
-
-    def _differs(self, stamps: Mapping[str, _File]) -> bool:
-        """A change of owner or mode touches the mark too, and leaves the time of its writing."""
-        if any(self._found.get(name, ())[:2] != stamp[:2] for name, stamp in stamps.items()):
-            return True
-        mark, was = next((self._found[n], its) for n, its in stamps.items() if not _is_ledger(n))
-        last = map(self._found.get, (f"{_SAVED}{self._found_turn}", self.cut_short))
-        set_back = any(file and file.changed_ns != file.written_ns for file in last)
-        return mark.written_ns != was.written_ns or (set_back and mark == was)
-
-    def note_turn(self, durably: bool) -> None:
-        """Once the ledger has `turn`. A power cut may lose the name, but an older one is true."""
-        with suppress(OSError):
-            (self._folder / f"{_SAVED}{self.turn}").touch(0o600)
-            if self.turn - 1 in self._turns:  # So that no copy has it as it is now.
-                (self._folder / f"{_SAVED}{self.turn - 1}").touch(0o600)
-            if len(self._turns) >= _MOST_TURNS:
-                for turn in self._turns:
-                    (self._folder / f"{_SAVED}{turn}").unlink(missing_ok=True)
-                self._turns.clear()
-            self._turns.add(self.turn)
-            if durably:
-                sync(self._folder)
-
-    def bind(self) -> bytes | None:
-        """The new record, once the store is open. None if the disk takes no file."""
-        mark = _MARKS + os.urandom(8).hex()
-        try:
-            (self._folder / mark).touch(0o600, exist_ok=False)
-            sync(self._folder / mark)
-            sync(self._folder)
-        except OSError as error:
-            log.warning("cannot mark the data folder: %s", error)
-            return None
-        found = self._look().items()
-        return msgpack.encode(
-            {name: its for name, its in found if name == mark or _is_ledger(name)}
-        )
-
-    def on_bound(self) -> None:
-        """Once that record is on disk, together with any doubt."""
-        with suppress(OSError):  # What stays is removed after the next boot.
-            (self._folder / _BOUND).touch(0o600)
-            for name in self._found:
-                if name == _RESTORED or name.startswith(_MARKS):
-                    (self._folder / name).unlink(missing_ok=True)
+def _born_ns(fd: int) -> int:
+    answer = ctypes.create_string_buffer(_STATX_BYTES)
+    if not _statx or _statx(fd, b"", _AT_EMPTY_PATH, _STATX_BTIME, answer):
+        return 0
+    seconds, nanoseconds = struct.unpack_from("qI", answer, _BTIME_AT)
+    return seconds * 10**9 + nanoseconds if struct.unpack_from("I", answer)[0] & _STATX_BTIME else 0
 
 
 class PlacedStore(Store):
-    """Numbers each commit that a `saved` may follow, in the ledger and then in a file's name."""
+    """The first commit must record any doubt, since the folder is its own from then on."""
 
     def __init__(self, folder: Path, holder: str) -> None:
-        self.place = Place(folder)
-        self._kernel, self._bound, self._synced_lap = b"%d" % kernel.BOOT, False, b""
+        found = migrate.ledger_files(folder, _born_ns)  # Opening makes those that are missing.
+        self._turn: int | None = None
         super().__init__(folder, holder)
-        self.place.turn = max(self.place.turn, int(self.records.get(_TURN, 0)))
-        if self.records.get(_RUNNING, self._kernel) != self._kernel:
-            self.place.cut_short = self._journal.name
+        if record := self.records.get(_RECORD):
+            self._turn, was = msgpack.decode(record, type=tuple[int, Identity])
+            now = self._identity(self._turn)
+            self.is_copy = not (now and now.is_still(was))
+        else:
+            self._turn = 0
+            self.is_copy = migrate.is_copy(found, self.records, (folder / _BOUND).exists())
+        self.is_copy |= (folder / _RESTORED).exists()
+        if self.is_copy:
+            log.warning("its data is a copy, which may be old; catching up from the fleet")
+        self._bound = False
+        self._replace(range(self._turn + 1, self._turn + _RING), durably=True)
+
+    def _canary(self, turn: int) -> Path:
+        return self._folder / f"ledger.canary-{turn % _RING}"
+
+    def _identity(self, turn: int) -> Identity | None:
+        try:
+            return Identity.of(self._canary(turn))
+        except OSError:
+            return None
+
+    def _replace(self, turns: range, durably: bool) -> None:
+        with suppress(OSError):  # A full disk takes none, and `commit` then keeps the last.
+            for canary in map(self._canary, turns):
+                canary.unlink(missing_ok=True)
+                canary.touch(0o600)
+            if durably:
+                sync(self._folder)
 
     def commit(self, records: Mapping[str, bytes]) -> None:
-        if RECORD in records:
-            records, self._bound = {**records, _RUNNING: self._kernel}, True
-        if RECORD in records or any(key.startswith("floor/") for key in records):
-            super().commit({**records, _TURN: b"%d" % (self.place.turn + 1)})
-            self.place.turn += 1
-            # A copy from an earlier lap names another journal than the one that it overwrites.
-            self.place.note_turn(durably=self._laps[-1].name != self._synced_lap)
-            self._synced_lap = self._laps[-1].name
-        else:
-            super().commit(records)
-
-    def __exit__(self, *_: object) -> None:
-        if self._bound:
-            self._note({_RUNNING: b""}, journaled=False)
-        super().__exit__()
+        if (last := self._turn) is None:  # A migration, before the folder is judged.
+            return super().commit(records)
+        if (identity := self._identity(turn := last + 1)) is None:
+            self._replace(range(turn, last + _RING), durably=True)
+            return super().commit(records)
+        outdated = {} if self._bound else dict.fromkeys(migrate.PLACE_RECORDS, b"")
+        super().commit({**records, **outdated, _RECORD: msgpack.encode((turn, identity))})
+        self._turn = turn
+        self._replace(range(last, turn), durably=turn % (_RING // 2) == 0)
+        if not self._bound:
+            self._bound = True
+            with suppress(OSError):  # What stays is removed after the next boot.
+                (self._folder / _BOUND).touch(0o600)
+                for path in (self._folder / _RESTORED, *migrate.place_files(self._folder)):
+                    path.unlink(missing_ok=True)

@@ -22,6 +22,7 @@ from msgspec import DecodeError, Struct, convert, msgpack
 from wakemap import model
 from wakemap.credentials import make_private_folder, sync, write_private
 from wakemap.errors import WakemapError
+from wakemap.node.storage import migrate
 from wakemap.node.storage.journal import Damaged, Journal
 from wakemap.replication import Whole, upgrade
 
@@ -112,11 +113,9 @@ class Store:
             if self._format == 1:
                 self.records = upgrade.records(self.records, _upgraded)
                 self.commit(self.records)
-            if retained := [key for key in self.records if key.startswith("retained/")]:
+            if retained := migrate.retained_rows(self.records):
                 self.commit(dict.fromkeys(retained, b""))
-                self.records = {
-                    k: v for k, v in self.records.items() if not k.startswith("retained/")
-                }
+                self.records = {k: v for k, v in self.records.items() if k not in retained}
         except (OSError, sqlite3.Error) as error:
             if getattr(error, "sqlite_errorcode", None) == sqlite3.SQLITE_BUSY:
                 raise WakemapError(
