@@ -32,11 +32,7 @@ def install(lan, machine):
 
 
 def start(lan, machine, unit):
-    """Craft 2 has the unit of release 0.5.0, as after an upgrade."""
-    text = (HERE.parents[1] / f"deploy/{unit}.service").read_text()
-    copy = lan.folder / f"{unit}-{machine}.service"
-    copy.write_text(text.replace(" adjtimex clock_adjtime", "") if machine == 2 else text)
-    files = copy, lan.folder / f"root-{machine}"
+    files = HERE.parents[1] / f"deploy/{unit}.service", lan.folder / f"root-{machine}"
     named = "sh", "-c", f'hostname {HOSTS[machine]} && exec "$@"', "sh"
     confined = "unshare", "-m", "-u", *named, sys.executable, HERE / "confined.py", *files
     lan.callback((process := subprocess.Popen([*lan.inside(machine), *confined])).wait)
@@ -46,7 +42,7 @@ def start(lan, machine, unit):
 
 @pytest.mark.long
 @pytest.mark.skipif(not shutil.which("systemd-analyze"), reason="needs systemd-analyze")
-def test_craft_and_a_feed_save_answer_relearn_and_restart(tmp_path):
+def test_craft_and_a_feed_save_answer_discard_and_restart(tmp_path):
     with Machines(tmp_path) as lan:
         for machine in ("hub", 0, 1, 2):
             lan.names(machine, "\n".join(map("{} {}".format, ADDRESSES, HOSTS)))
