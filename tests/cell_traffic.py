@@ -7,7 +7,7 @@ from wakemap import model
 from wakemap.batch import Batch
 from wakemap.model.learn import moments, paths
 from wakemap.model.publish import body as bodies
-from wakemap.model.publish.placing import Outside
+from wakemap.model.publish.dates import Outside
 from wakemap.model.publish.statistics import Component, Statistics
 
 
@@ -29,8 +29,7 @@ class Stream:
             self.statistics.components.setdefault(int(key), Component()).count += int(count)
         seconds = np.full(len(rows), float(seconds))
         batch = Batch(*rows.T[:5])
-        dates = self.statistics.when(batch, Outside(), lambda *_: None)
-        self.statistics.cover(batch, dates, seconds)
+        self.statistics.cover(self.statistics.admit(batch, Outside()).batch, seconds, seconds[0])
         self.statistics.date(ids)
         self.statistics.observe(*paths.entries(ids, rows[:, 1:5], seconds, 0 * rows[:, :2]))
         self.body = self.statistics.body()

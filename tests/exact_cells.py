@@ -4,7 +4,7 @@ from types import SimpleNamespace
 
 import numpy as np
 
-from wakemap.model.fuse.cells import records
+from wakemap.model.fuse.cells import joined, records
 from wakemap.model.fuse.posterior import Solver, Traffic
 
 STRAY, FIRST = 0, 2
@@ -58,6 +58,6 @@ def posterior(cells, age_s, land=None, **present):
             piece = records(own)[own.component == component].tobytes()
             pieces[max(component - FIRST + 1, 0)].append(piece)
     strays, *patterns = (
-        Traffic(own, np.full(len(own), 1 / age_s), age_s, **present) for own in pieces
+        Traffic(own, np.full(len(joined(own)), 1 / age_s), age_s, **present) for own in pieces
     )
     return Solver(land).posterior(strays, dict(enumerate(patterns)))

@@ -46,7 +46,7 @@ class Fleet:
         for rows in batches:
             track = rows[:, 5].astype(np.int64) if ids else None
             stamp = model.fleet_stamp(self.coarse.values())
-            hint = model.Hint(stamp, 0, (), self.times[stream].of(self.coarse, stream), steady_s)
+            hint = model.Hint(stamp, 0, (), self.times[stream].of(self.coarse, stream))
             self.fine[stream] = learner.fold(Batch(*rows.T[:5].copy(), track), hint)
             self.coarse[stream] = model.publish(self.coarse.get(stream, b""), self.fine[stream])
         return self

@@ -14,8 +14,10 @@ include "range_coder.pxi"
 include "codec_records.pxi"
 
 cdef struct Rules:
-    int64_t extra[2][EXTRAS]  # The least and the most of each number.
-    int64_t field[2][FIELDS]
+    int64_t format, mark, mark_bits
+    int64_t extra[EXTRAS][2]  # The least and the most of each number.
+    int64_t field[FIELDS][2]
+    int64_t entry[COLUMNS][2]
     int64_t value[2][VALUES]
     int64_t shift[GRAINS][VALUES]  # The low bits that are zero in each grain.
     int64_t usual[VALUES]  # The guess for a new cell,
@@ -24,6 +26,7 @@ cdef struct Rules:
     uint16_t priors[MODELS][SLOTS]
 
 include "codec_counts.pxi"
+include "codec_tables.pxi"
 include "codec_cells.pxi"
 
 cdef enum:
@@ -33,6 +36,8 @@ cdef uint8_t wire[DELTA_BYTES]
 cdef uint16_t chances[MODELS * SLOTS]
 
 PRIORS_SHAPE = MODELS, SLOTS
+SHAPE_AT = sizeof(Header) - 8 * (EXTRAS - SINCE)
+NO_BODY = bytes(sizeof(Header))
 
 
 cdef inline Coder coder(bint writing, uint8_t* data, Py_ssize_t size) noexcept:
@@ -47,15 +52,29 @@ cdef class Codec:
             raise ValueError("the rules do not fit the codec")
         memcpy(&self.rules, <char*>rules, sizeof(Rules))
 
-    cdef bytes walk(self, Coder* c, Body old, Body goal):
-        memcpy(chances, self.rules.priors, 2 * SLOTS * M_VALUE)
-        walk_header(c, &self.rules, old.header, goal.header)
-        walk_components(c, &self.rules, &old, &goal)
-        cdef Cell* own = NULL if c.failed else walk_cells(c, &self.rules, &old, &goal)
+    cdef bytes walk(self, Coder* c, Body old, Body goal, bint reshaped):
+        """The counts, and then the shape unless the step only counts."""
+        cdef bint whole = not old.header.format
+        cdef Cell* own = old.cells
+        memcpy(chances, self.rules.priors, 2 * SLOTS * M_EXTRA)
+        walk_counts(c, &self.rules, old.header, goal.header)
+        reshaped = reshaped or memcmp(header.extra, goal.header.extra, 8 * SINCE) != 0
+        reshaped = header.format != FORMAT or bit(c, M_FLAG + whole, F_SHAPE, reshaped)
+        if reshaped:
+            memcpy(c.chances + SLOTS * M_EXTRA, self.rules.priors[M_EXTRA], 2 * SLOTS * (M_VALUE - M_EXTRA))
+            walk_extras(c, &self.rules, whole, goal.header)
+            walk_components(c, &self.rules, &old, &goal)
+            if not c.failed:
+                walk_tables(c, &self.rules, &old, &goal)
+                own = walk_cells(c, &self.rules, &old, &goal)
+        elif header.measurements < old.header.measurements:
+            c.failed = True
         finish(c)
         if c.failed:
             raise ValueError("a malformed or oversized summary, or one of another format")
-        return built(own) if header.step else b""
+        if not header.step:
+            return b""
+        return built(components, tables, own) if reshaped else built(old.components, old.tables, own)
 
     def diff(self, bytes old not None, bytes new not None, int64_t[:, :, ::1] tally=None):
         """What `patch` needs to turn one body into another. A whole body is `diff(b"", body)`."""
@@ -64,7 +83,10 @@ cdef class Codec:
             return b""
         if tally is not None and tally.size == 2 * MODELS * SLOTS:
             c.tally = &tally[0, 0, 0]
-        if self.walk(&c, view(old), view(new)) != new:
+        cdef Body was = view(old, self.rules.format), goal = view(new, self.rules.format)
+        reshaped = goal.header.measurements < was.header.measurements
+        reshaped |= (old or NO_BODY)[SHAPE_AT:] != (new or NO_BODY)[SHAPE_AT:]
+        if self.walk(&c, was, goal, reshaped) != new:
             raise ValueError("not a valid body")
         return wire[:c.at]
 
@@ -78,19 +100,29 @@ cdef class Codec:
             raise ValueError(f"a summary is at most {DELTA_BYTES} bytes long")
         for _ in range(4):
             shift_byte(&c)
-        return self.walk(&c, view(old), Body(&NO_HEADER, NULL, NULL))
+        return self.walk(&c, view(old, self.rules.format), view(b"", 0), False)
 
 
-def guess(bytes old not None, int64_t measurements, int64_t step, int64_t last_t):
-    """The body with this total, step and time that is the cheapest to reach from `old`."""
+def counted(bytes old not None, int64_t measurements, int64_t step, int64_t last_t):
+    """The body with this total, step and time, and the shape of `old`."""
     global header
-    cdef Body was = view(old)
+    cdef Body was = view(old, FORMAT)
     header = was.header[0]
     header.format, header.measurements, header.step = FORMAT, measurements, step
     header.last_t = last_t
     if step > was.header.step:
         next_pace(was.header, &header)
+    return built(was.components, was.tables, was.cells)
+
+
+def reviewed(bytes old not None):
+    """The body that a review is expected to make of `old`, which is the cheapest to send."""
+    global header
+    cdef Body was = view(old, FORMAT)
+    header = was.header[0]
+    header.extra[REVIEW] = header.last_t
     for i in range(header.components):
         components[i] = was.components[i]
-    advance(was.header)
-    return built(was.cells)
+    advance(was.header, header.measurements)
+    guess_tables(&was)
+    return built(components, tables, was.cells)

@@ -9,12 +9,13 @@ cdef void next_pace(Header* old, Header* new) noexcept:
     new.extra[1] = (7 * jitter + min(miss, 2 * jitter + 48)) // 8 if old.format else 0
 
 
-cdef void advance(Header* old) noexcept:
-    """Those seen at the old time are seen at the new, and the new rows go by the shares."""
-    cdef int64_t rows = header.measurements, total = 0, upto = 0, given = 0, due, dither
+cdef void advance(Header* old, int64_t rows) noexcept:
+    """Those seen at the old review are seen at the new, and the new rows go by the shares."""
+    cdef int64_t total = 0, upto = 0, given = 0, due, dither
+    cdef bint reviewed = header.format == FORMAT
     for i in range(header.components):
-        if components[i].field[0] == old.last_t:
-            components[i].field[0] = header.last_t
+        if components[i].field[0] == (old.extra[REVIEW] if reviewed else old.last_t):
+            components[i].field[0] = header.extra[REVIEW] if reviewed else header.last_t
         rows -= components[i].count
         total += components[i].field[PULSE] * components[i].field[PULSE]
     if header.components and not total:
@@ -27,13 +28,13 @@ cdef void advance(Header* old) noexcept:
         given = due
 
 
-cdef void walk_header(Coder* c, Rules* rules, Header* old, Header* goal) noexcept:
+cdef void walk_counts(Coder* c, Rules* rules, Header* old, Header* goal) noexcept:
     global header
     cdef bint whole = not old.format
     header = old[0]
-    header.format = FORMAT
-    if whole:  # No whole body of format 1 begins so.
-        within(c, raw(c, 8, 255), 255, 255)
+    header.format = rules.format
+    if whole:  # Its first bits tell the formats apart.
+        within(c, raw(c, rules.mark_bits, rules.mark), rules.mark, rules.mark)
     header.step = within(c, near(c, M_STEP + whole, old.step + 1, goal.step), 0, 1LL << 40)
     cdef int64_t steps = min(max(header.step - old.step, 0), 1 << 20)
     header.last_t = within(c, near(c, M_TIME + whole, old.last_t + steps, goal.last_t), 0, MOST)
@@ -42,13 +43,16 @@ cdef void walk_header(Coder* c, Rules* rules, Header* old, Header* goal) noexcep
     header.measurements = within(c, near(c, M_TOTAL + scale, guess, goal.measurements), 0, MOST)
     if steps:
         next_pace(old, &header)
+
+
+cdef void walk_extras(Coder* c, Rules* rules, bint whole, Header* goal) noexcept:
+    header.extra[REVIEW] = header.last_t * (header.format == FORMAT)
     if whole:
-        header.extra[2] = max(header.last_t - steps, 0)
+        header.extra[SINCE] = max(header.last_t - min(header.step, 1 << 20), 0)
     if bit(c, M_FLAG + whole, F_EXTRAS, memcmp(header.extra, goal.extra, 8 * EXTRAS) != 0):
         for k in range(EXTRAS):
             guess = header.extra[k - 2 if whole and BOX + 2 <= k < BOX + 4 else k]
-            guess = near(c, M_EXTRA + 2 * k + whole, guess, goal.extra[k])
-            header.extra[k] = within(c, guess, rules.extra[0][k], rules.extra[1][k])
+            header.extra[k] = limited(c, M_EXTRA + 2 * k + whole, guess, goal.extra[k], rules.extra[k])
 
 
 cdef Component* aims[COMPONENTS]  # What a writer wants each component to become.
@@ -74,12 +78,14 @@ cdef void walk_members(Coder* c, Body* old, Body* goal, bint whole) noexcept:
             components[i] = was[0] if was else NO_COMPONENT
             if born[i]:
                 components[i].id = id
-                components[i].field[0] = components[i].field[1] = header.last_t
+                components[i].field[0] = components[i].field[1] = header.extra[REVIEW]
+                if header.format != FORMAT:
+                    components[i].field[0] = components[i].field[1] = header.last_t
 
 
-cdef void walk_counts(Coder* c, bint whole) noexcept:
+cdef void walk_shares(Coder* c, bint whole, int64_t left) noexcept:
     """The misses come in multiples of one power of two. The largest count is what is left."""
-    cdef int64_t left = header.measurements, misses = 0, miss
+    cdef int64_t misses = 0, miss
     cdef int largest = 0, shift = 0, scale = -1
     for i in range(header.components):
         largest = i if components[i].count > components[largest].count else largest
@@ -103,8 +109,7 @@ cdef void walk_fields(Coder* c, Rules* rules, int i, int first, int last) noexce
     cdef int64_t guess
     for k in range(first, last):
         guess = components[i - 1].field[k] if born[i] and i and k != 3 else field[k]
-        guess = near(c, M_FIELD + 2 * k + born[i], guess, aims[i].field[k])
-        field[k] = within(c, guess, rules.field[0][k], rules.field[1][k])
+        field[k] = limited(c, M_FIELD + 2 * k + born[i], guess, aims[i].field[k], rules.field[k])
 
 
 cdef void walk_tag(Coder* c, int i) noexcept:
@@ -128,9 +133,14 @@ cdef inline bint retagged(int i) noexcept:
 
 cdef void walk_components(Coder* c, Rules* rules, Body* old, Body* goal) noexcept:
     cdef bint whole = not old.header.format, lives = False, pulses = False
+    cdef int64_t rows = header.measurements, unplaced = rows
+    for i in range(goal.header.components):
+        unplaced -= goal.components[i].count
+    if header.format == FORMAT:
+        rows -= within(c, natural(c, M_UNPLACED, unplaced), 0, rows)
     walk_members(c, old, goal, whole)
-    advance(old.header)
-    walk_counts(c, whole)
+    advance(old.header, rows)
+    walk_shares(c, whole, rows)
     for i in range(header.components if c.writing else 0):
         lives |= differs(i, 0, PULSE) or retagged(i)
         pulses |= differs(i, PULSE, FIELDS)

@@ -1,15 +1,22 @@
 # The records of a body as `model/publish/body.py` lays them out, and the models that code them.
 
 cdef enum:
-    FORMAT = 3
+    FORMAT = 4
     COMPONENTS = 255
     CELLS = 4096
     DEPTH = 15
     TAG_BYTES = 64
-    EXTRAS = 12  # Of a header. The first two are the pace, and the box starts at BOX.
+    EXTRAS = 18  # Of a header: the pace, and from SINCE on those of the shape.
+    SINCE = 2
     BOX = 4
-    FIELDS = 11  # Of a component: first those of its life, from PULSE on those of its pulse.
-    PULSE = 5
+    REVIEW = 12
+    ROWS = 15  # Of each of the TABLES.
+    FIELDS = 14  # Of a component: first those of its life, from PULSE on those of its pulse.
+    PULSE = 8
+    TABLES = 3  # Stays, corners and hours.
+    TABLE_ROWS = 4096
+    COLUMNS = 15 + 3 + 3
+    END = 4  # The column of a stay's end.
     VALUES = 18  # Of a cell.
     REMAINDERS = 3
     GRAINS = 8
@@ -17,6 +24,7 @@ cdef enum:
 
 cdef enum:  # The slots of M_FLAG, of which the second model serves a whole body.
     F_EXTRAS, F_MEMBERS, F_COUNTS, F_LIVES, F_PULSES, F_LIFE, F_TAG, F_CELLS, F_DROPPED
+    F_SHAPE, F_TABLES
 
 cdef enum:
     M_FLAG = 0
@@ -28,13 +36,16 @@ cdef enum:
     M_SCALE = M_MEMBER + 2
     M_COUNT = M_SCALE + 2
     M_FIELD = M_COUNT + SCALES
-    M_TAG_SIZE = M_FIELD + 2 * FIELDS
-    M_TAG_BYTE, M_SHIFT, M_EDITS, M_ADDED, M_LEVEL, M_COLUMN, M_ROW, M_GRAIN
+    M_CHANGED = M_FIELD + 2 * FIELDS
+    M_ENTRY = M_CHANGED + TABLES  # By column, then changed, first or added.
+    M_TAG_SIZE = M_ENTRY + 3 * COLUMNS
+    M_TAG_BYTE, M_UNPLACED, M_SHIFT, M_EDITS, M_ADDED, M_LEVEL, M_COLUMN, M_ROW, M_GRAIN
     M_GAP = M_GRAIN + 3 * GRAINS
     M_VALUE = M_GAP + SCALES  # By grain, then changed, first or with a neighbour, then value.
     MODELS = M_VALUE + GRAINS * 3 * VALUES
 
 cdef int64_t MOST = <int64_t>1 << 50
+cdef int[TABLES] WIDTH = [15, 3, 3]
 
 cdef struct Header:
     uint16_t format, components
@@ -56,6 +67,7 @@ cdef struct Cell:
 cdef struct Body:
     Header* header
     Component* components
+    int64_t* tables
     Cell* cells
 
 cdef Header NO_HEADER
@@ -65,37 +77,50 @@ cdef Cell NO_CELL
 # The body that a walk is building.
 cdef Header header
 cdef Component components[COMPONENTS]
+cdef int64_t tables[TABLE_ROWS * COLUMNS]
 cdef Cell cells[2 * CELLS]
 
 
-cdef Body view(bytes data) except *:
-    cdef Body body = Body(&NO_HEADER, NULL, NULL)
+cdef Body view(bytes data, int format) except *:
+    cdef Body body = Body(&NO_HEADER, NULL, NULL, NULL)
     cdef size_t size = len(data)
     if size == 0:
         return body
     body.header = <Header*><char*>data
-    if size < sizeof(Header) or body.header.format != FORMAT:
-        raise ValueError(f"not a body of format {FORMAT}")
+    if size < sizeof(Header) or body.header.format != format:
+        raise ValueError(f"not a body of format {format}")
+    for k in range(TABLES):
+        if not 0 <= body.header.extra[ROWS + k] <= TABLE_ROWS:
+            raise ValueError(f"a body's table holds at most {TABLE_ROWS} rows")
     if body.header.components > COMPONENTS or body.header.cells > CELLS:
         raise ValueError(f"a body holds at most {COMPONENTS} components and {CELLS} cells")
     if size != body_size(body.header):
         raise ValueError("the body's length does not match its header")
     body.components = <Component*>(body.header + 1)
-    body.cells = <Cell*>(body.components + body.header.components)
+    body.tables = <int64_t*>(body.components + body.header.components)
+    body.cells = <Cell*>(body.tables + entries(body.header))
     return body
 
 
+cdef inline size_t entries(Header* h) noexcept:
+    return h.extra[ROWS] * WIDTH[0] + h.extra[ROWS + 1] * WIDTH[1] + h.extra[ROWS + 2] * WIDTH[2]
+
+
 cdef inline size_t body_size(Header* h) noexcept:
-    return sizeof(Header) + h.components * sizeof(Component) + h.cells * sizeof(Cell)
+    return sizeof(Header) + h.components * sizeof(Component) + 8 * entries(h) + h.cells * sizeof(Cell)
 
 
-cdef bytes built(Cell* own):
+cdef bytes built(Component* own, int64_t* numbers, Cell* own_cells):
     cdef bytes body = PyBytes_FromStringAndSize(NULL, body_size(&header))
     cdef Component* parts = <Component*>(<char*>body + sizeof(Header))
     memcpy(<char*>body, &header, sizeof(Header))
-    memcpy(parts, components, header.components * sizeof(Component))
+    cdef int64_t* after = <int64_t*>(parts + header.components)
+    if header.components:
+        memcpy(parts, own, header.components * sizeof(Component))
+    if entries(&header):
+        memcpy(after, numbers, 8 * entries(&header))
     if header.cells:
-        memcpy(parts + header.components, own, header.cells * sizeof(Cell))
+        memcpy(after + entries(&header), own_cells, header.cells * sizeof(Cell))
     return body
 
 

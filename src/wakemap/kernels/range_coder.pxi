@@ -110,3 +110,10 @@ cdef inline int64_t within(Coder* c, int64_t value, int64_t least, int64_t most)
         return value
     c.failed = True
     return least
+
+
+cdef inline int64_t limited(Coder* c, int model, int64_t guess, int64_t value, int64_t* limits) noexcept:
+    """A number between two limits. If they leave no choice, it takes no room."""
+    if limits[0] == limits[1]:
+        return limits[0]
+    return within(c, near(c, model, guess, value), limits[0], limits[1])

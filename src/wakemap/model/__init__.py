@@ -11,22 +11,22 @@ from wakemap.model.fuse.pieces import Period
 from wakemap.model.fuse.posterior import Candidates, Parts
 from wakemap.model.learn.stamps import fleet_stamp
 from wakemap.model.learner import Hint, Learner
+from wakemap.model.migrate import diff, patch, upgrade
 from wakemap.model.publish.body import (
     Sector,
     Totals,
     components,
-    diff,
     generation,
     measurements,
-    only_counted,
-    patch,
     progress,
     sector,
+    shape,
     totals,
 )
 from wakemap.model.publish.fleet_time import FleetTime
-from wakemap.model.publish.format1 import upgrade
-from wakemap.model.publish.gossip import publish
+from wakemap.model.publish.gossip import only_counted, publish
+from wakemap.model.publish.stays import is_file, source_number
+from wakemap.model.publish.water import is_assumed_to_move, owned_water, watched_by
 
 __all__ = [
     "Candidates",
@@ -47,12 +47,18 @@ __all__ = [
     "fleet_stamp",
     "flow_lines",
     "generation",
+    "is_assumed_to_move",
+    "is_file",
     "measurements",
     "only_counted",
+    "owned_water",
     "patch",
     "progress",
     "publish",
     "sector",
+    "shape",
+    "source_number",
     "totals",
     "upgrade",
+    "watched_by",
 ]

@@ -7,30 +7,31 @@ move with it.
 """
 
 from collections.abc import Iterable
-from dataclasses import replace
 from typing import Self
 
 import msgspec
 import numpy as np
 
+from wakemap.area import Floats
 from wakemap.batch import ONLY_COUNTED, Batch
-from wakemap.model import arrays
+from wakemap.model import arrays, migrate
 from wakemap.model.learn import moments, paths, stamps
 from wakemap.model.learn.mixture import MAX_TABLES, Mixture
 from wakemap.model.learn.moments import Ints
 from wakemap.model.learn.seating import Seating
 from wakemap.model.learn.tracks import Tracks
-from wakemap.model.learn.weights import Weigher
+from wakemap.model.learn.weights import LEAST_S, MOST_S, Weigher
 from wakemap.model.publish import body as bodies
 from wakemap.model.publish import pulses
 from wakemap.model.publish.body import REST, STRAY
-from wakemap.model.publish.placing import Outside
+from wakemap.model.publish.dates import Outside
 from wakemap.model.publish.statistics import Component, Statistics
+from wakemap.model.publish.watching import Scene
 from wakemap.model.settings import learn as settings
 
 FIRST_PIECE = 2
 """The component of table 0. Those below it are STRAY and REST."""
-STATE_FORMAT = 3
+STATE_FORMAT = 4
 NAMED_VESSELS = 2  # A stamp costs radio bytes, and most pieces of one vessel are soon merged.
 _RECOUNTING_BATCHES = 64  # By then a resumed learner has confirmed the vessels in sight.
 _COMPONENTS = FIRST_PIECE + MAX_TABLES
@@ -49,8 +50,8 @@ class Hint(msgspec.Struct, frozen=True, array_like=True):
     """Components, each with the id that the fleet's map gives it."""
     fleet_t: int = 0
     """`FleetTime.of` the craft's replica."""
-    steady_s: int = 0
-    """A reading of any clock that keeps real time. Only its pace matters."""
+    clock_error_s: int = 0
+    """`FleetTime.error_s` of the craft's clock."""
 
 
 class _Memory(msgspec.Struct):
@@ -92,7 +93,7 @@ class Learner:
     def resume(cls, fine: bytes) -> Self:
         """Goes on from a body alone. Its pieces are settled as they stand; no track is known."""
         learner = cls()
-        if fine:
+        if fine := migrate.current(fine):
             learner._statistics, learner._memory.recounting = Statistics(fine), _RECOUNTING_BATCHES
             learner._take(fine)
         return learner
@@ -104,21 +105,12 @@ class Learner:
         """
         self._heed(hint)
         if fine:
-            self._take(fine)
+            self._take(migrate.current(fine))
         return self._statistics.body(self._movable)
-
-    def recover(self, fine: bytes) -> bool:
-        """Absorbs a body of rows that a discard took, if this stream counts so many as `other`."""
-        rest = self._statistics.components.get(REST, Component())
-        if able := rest.count >= bodies.measurements(fine) > 0:
-            self._statistics.release(fine)
-            self._take(fine)
-        return able
 
     def succeed(self, other: "Learner") -> None:
         """Goes on in another's stream, whose rows weigh the time since it saw their track."""
         self._memory.weigher = other._memory.weigher
-        self._statistics.succeed(other._statistics)
 
     def fold(self, batch: Batch, hint: Hint = Hint()) -> bytes:  # noqa: B008
         """Counts a batch, and returns the new fine body."""
@@ -127,14 +119,16 @@ class Learner:
         if batch.track is not None and (spare := batch.track == ONLY_COUNTED).any():
             statistics.count(int(spare.sum()))
             batch = batch[~spare]
-        if not len(batch):
+        if not batch:
             return statistics.body(self._movable)
-        new = None if batch.track is None else memory.weigher.are_new(batch.t, batch.track)
-        outside = Outside(hint.fleet_t, hint.steady_s)
-        dates = statistics.when(batch, outside, memory.tracks.sailed_on, new)
-        rows, ids = memory.tracks.follow(replace(batch, t=dates.t)), batch.track
-        seconds = rows.seconds if ids is None else memory.weigher.weigh(dates.t, ids)
-        t = statistics.cover(batch, dates, seconds)
+        scene = statistics.admit(batch, Outside(hint.fleet_t, hint.clock_error_s))
+        if not len(batch := scene.batch):
+            statistics.cover(batch, batch.t, statistics.usual_s)
+            statistics.date(np.zeros(0, np.int64))
+            return statistics.body(self._movable)
+        rows = memory.tracks.follow(batch)
+        seconds, usual_s = self._weigh(scene, rows.seconds)
+        t = statistics.cover(batch, seconds, usual_s)
 
         filed = memory.tracks.atoms["component"]
         earlier = memory.tracks.atoms["rows"] - np.bincount(rows.atom, minlength=len(filed))
@@ -149,6 +143,19 @@ class Learner:
         if changed or not memory.unswept:
             self._describe(max(hint.stamp, stamps.at(t)))
         return statistics.body(self._movable)
+
+    def _weigh(self, scene: Scene, gaps_s: Floats) -> tuple[Floats, float]:
+        """The vessel time of each row, and the usual time between a vessel's rows."""
+        batch, memory = scene.batch, self._memory
+        if batch.seconds is not None:
+            seconds = batch.seconds.clip(LEAST_S, MOST_S)
+            return seconds, float(seconds.mean())
+        if batch.track is not None:
+            seconds = memory.weigher.weigh(batch.t, batch.track, scene.resumed_t)
+            return seconds, memory.weigher.usual_s
+        usual_s = min(memory.tracks.interval_s, MOST_S)
+        unwatched = batch.t - gaps_s < scene.resumed_t - LEAST_S
+        return np.where(unwatched, gaps_s.clip(max=usual_s), gaps_s) * scene.crowd, usual_s
 
     def _take(self, fine: bytes) -> None:
         self._heed(Hint(generation=bodies.generation(fine)))
@@ -166,7 +173,7 @@ class Learner:
             homes[STRAY], homes[ids] = STRAY, np.where(seats >= 0, seats + FIRST_PIECE, STRAY)
             if self._statistics.adjoins(fine):  # Both have counted the vessels then in sight.
                 known = np.isin(seats, seating.occupied)
-                in_sight = np.rint(pulses.vessels(records[pieces])[0]).astype(np.int64)
+                in_sight = np.rint(pulses.lately(records[pieces])[0]).astype(np.int64)
                 twice = zip(
                     homes[ids].tolist(),
                     (np.minimum(in_sight, vessels) * known).tolist(),
@@ -255,9 +262,8 @@ class Learner:
         filed, atoms["component"] = atoms["component"].copy(), home
         if (moved := (filed != home) & (filed >= 0)).any():
             self._count(np.r_[filed[moved], home[moved]], np.r_[-earlier[moved], earlier[moved]])
-            atom, leaves, sums = self._memory.trails.of(moved)
-            statistics.add(filed[atom], leaves, -sums)
-            statistics.add(home[atom], leaves, sums)
+            times = np.sort([atoms["first_t"], atoms["last_t"]], axis=0)
+            statistics.move(np.array([filed, home]), times, self._memory.trails.of(moved))
             for old, new in splits:
                 if old in components and new in components:
                     components[new].adopted = components[old].adopted

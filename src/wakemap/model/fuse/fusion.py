@@ -3,6 +3,7 @@
 bodies --census--> pieces --join, grouping--> groups --listing, names--> patterns --> posterior
 """
 
+import dataclasses
 import math
 from collections.abc import Mapping
 from functools import cached_property, partial
@@ -14,12 +15,16 @@ import numpy as np
 from msgspec.structs import replace
 from numpy.typing import ArrayLike
 
+from wakemap.area import Floats
 from wakemap.model.fuse import listing, names, pieces
 from wakemap.model.fuse.census import Census, Decoder
 from wakemap.model.fuse.grouping import Grouper
 from wakemap.model.fuse.pieces import NO_PATTERN, Period
 from wakemap.model.fuse.posterior import Candidates, Posterior, Solver, Traffic
+from wakemap.model.fuse.posterior.candidates import points
 from wakemap.model.fuse.present import Present
+from wakemap.model.fuse.present.exposure import Tiles
+from wakemap.model.learn import moments
 from wakemap.model.learn.moments import Ints
 from wakemap.model.publish import body as bodies
 
@@ -48,6 +53,7 @@ class Fuser:
 
     def __init__(self, land: Any = None) -> None:
         self._decoder, self._grouper, self._solver = Decoder(), Grouper(), Solver(land)
+        self._tiles = Tiles()
 
     def fuse(
         self, replica: Mapping[str, bytes], generations: Mapping[str, int] | None = None
@@ -58,7 +64,9 @@ class Fuser:
             if generation and stream in kept and bodies.generation(kept[stream]) < generation:
                 del kept[stream]
         total = sum(map(bodies.measurements, replica.values()))
-        joined = _Joined(kept, self._decoder.census(kept), total, self._grouper, self._solver)
+        joined = _Joined(
+            kept, self._decoder.census(kept), total, self._grouper, self._solver, self._tiles
+        )
         return FleetMap(joined, "present")
 
 
@@ -66,7 +74,13 @@ class _Joined:
     """What the maps of both periods share: every pattern, dormant or not."""
 
     def __init__(
-        self, kept: dict[str, bytes], census: Census, total: int, grouper: Grouper, solver: Solver
+        self,
+        kept: dict[str, bytes],
+        census: Census,
+        total: int,
+        grouper: Grouper,
+        solver: Solver,
+        tiles: Tiles,
     ) -> None:
         self.bodies, self.census, self.total, self.solver = kept, census, total, solver
         self.pieces = pieces.of(census)
@@ -75,7 +89,9 @@ class _Joined:
         self.names = names.Names(census, self.pieces, np.where(listed[groups], groups, -1))
         self.labels = np.full(len(census.records), NO_PATTERN)
         self.labels[self.pieces.at] = self.names.labels
-        self.present = Present(list(kept.values()), census, self.labels)
+        self.present = Present(census, self.labels, tiles)
+        self.last_watched = b"", (np.zeros(0), np.zeros(0))
+        """Points and their watch. A reply asks for it twice."""
 
     @cached_property
     def patterns(self) -> list[Pattern]:
@@ -104,7 +120,7 @@ class _Joined:
         return Pattern(
             id=names.text(name),
             measurements=sum(counts.tolist()),
-            vessels=round(float(self.present.vessels(long_run=True)[at].sum()), 3),
+            vessels=round(float(self.present.vessels("all")[at].sum()), 3),
             aliases=(),
             extent=(*corners[:2].min(axis=1).tolist(), *corners[2:].max(axis=1).tolist()),
             speed_m_s=round(speed / total, 2),
@@ -119,8 +135,10 @@ class _Joined:
 class FleetMap:
     """One period's patterns, oldest first. With `other`, they hold all the measurements."""
 
-    def __init__(self, joined: _Joined, period: Period) -> None:
-        self._joined, self.period = joined, period
+    def __init__(self, joined: _Joined, period: Period, t: float | None = None) -> None:
+        """With `t`, the present's patterns have the traffic to expect at that time of the week."""
+        self._joined, self.period, self.t = joined, period, t
+        self._when = period if t is None else t
         self._shown = ~joined.present.dormant | (period == "all")
         self.ids = [names.text(name) for name in compress(joined.names.ids, self._shown)]
         """Of `patterns`, which cost more."""
@@ -135,8 +153,8 @@ class FleetMap:
         pattern, present = joined.patterns[index], joined.present
         if self.period == "all":
             return pattern
-        vessels = float(present.vessels(long_run=False)[joined.labels == index].sum())
-        speed_m_s = pattern.speed_m_s * present.faster(index)
+        vessels = float(present.vessels(self._when)[joined.labels == index].sum())
+        speed_m_s = pattern.speed_m_s * (present.faster(index) if self.t is None else 1)
         return replace(pattern, vessels=round(vessels, 3), speed_m_s=round(speed_m_s, 2))
 
     @property
@@ -146,7 +164,13 @@ class FleetMap:
 
     def during(self, period: Period) -> "FleetMap":
         """The map of the same bodies for either period."""
+        if self.t is not None:
+            return FleetMap(self._joined, period)
         return self if period == self.period else self._other_period
+
+    def at(self, t: float) -> "FleetMap":
+        """The map of the same bodies for that time of the day and week."""
+        return FleetMap(self._joined, "present", float(t))
 
     @cached_property
     def _other_period(self) -> "FleetMap":
@@ -162,7 +186,7 @@ class FleetMap:
         if (index := int(joined.names.labels[piece])) != NO_PATTERN:
             return self._pattern(index)
         own = np.flatnonzero(joined.groups == joined.groups[piece])
-        vessels = joined.present.vessels(self.period == "all")[joined.pieces.at[own]].sum()
+        vessels = joined.present.vessels(self._when)[joined.pieces.at[own]].sum()
         return replace(joined.described(name, own), vessels=round(float(vessels), 3))
 
     def adoptions(self, stream: str) -> tuple[tuple[int, int], ...]:
@@ -177,21 +201,40 @@ class FleetMap:
         return tuple(zip(components.tolist(), ids[news].tolist(), strict=True))
 
     def velocity(self, x: ArrayLike, y: ArrayLike) -> Candidates:
-        return self.posterior.velocity(x, y)
+        found = self.posterior.velocity(x, y)
+        return dataclasses.replace(found, density=found.density * (self.watched(x, y)[0] > 0))
+
+    def density(self, x: ArrayLike, y: ArrayLike) -> Floats:
+        """As `velocity` gives it, for far less work."""
+        return self.posterior.density(x, y) * (self.watched(x, y)[0] > 0)
+
+    def watched(self, x: ArrayLike, y: ArrayLike) -> tuple[Floats, Floats]:
+        """For how long sensors have watched each point, added up, and when one last did, or NaN."""
+        xy = points(x, y)
+        asked, found = self._joined.last_watched
+        if asked != xy.tobytes():
+            found = self._joined.present.exposure.at(*xy.T)
+            self._joined.last_watched = xy.tobytes(), found
+        return found
 
     @cached_property
     def posterior(self) -> Posterior:
-        joined, present, long_run = self._joined, self._joined.present, self.period == "all"
-        rates, ages_s = present.rates(long_run), present.age_s.tolist()
+        joined, present, cells = self._joined, self._joined.present, self._joined.present.cells
+        rates = present.rates(self._when)
+        sizes = np.diff(cells.starts)
+        held = np.bincount(np.arange(len(sizes)).repeat(sizes), rates, len(sizes)) > 0
+        labels = joined.labels.repeat(2)
 
         def traffic(index: int) -> Traffic:
-            at = np.flatnonzero((joined.labels == index) & (rates > 0))
-            at = np.r_[2 * at, 2 * at[present.left[at] | long_run] + 1]
-            known = [joined.census.cells[k] for k in at.tolist()], rates[at // 2]
+            at = np.flatnonzero((labels == index) & held)
+            own = moments.runs(cells.starts[at], sizes[at])
+            known = [joined.census.cells[k] for k in at.tolist()], rates[own]
             if index == NO_PATTERN:
                 return Traffic(*known)
-            drift = None if long_run else partial(present.speed, index)
-            return Traffic(*known, ages_s[index], partial(present.trust, index), drift)
+            drift = partial(present.speed, index) if self._when == "present" else None
+            return Traffic(
+                *known, float(present.age_s[index]), partial(present.trust, index), drift
+            )
 
         shown = zip(self.ids, np.flatnonzero(self._shown).tolist(), strict=True)
         return joined.solver.posterior(traffic(NO_PATTERN), {key: traffic(k) for key, k in shown})

@@ -5,14 +5,13 @@
 A row pays for those seconds, and one within seconds that are paid for weighs LEAST_S. So a track
 weighs about its span in whatever order its rows come. A row with none in the GAP_S before it pays
 up to the track's next, if that is within GAP_S. Else it gets the mean w of the rows that followed
-another, in the latest batch that had any.
+another, in the latest batch that had any. No row pays across time that was not watched.
 """
 
 from bisect import bisect_left
 
 import msgspec
 import numpy as np
-from numpy.typing import NDArray
 
 from wakemap.area import Floats
 from wakemap.model.learn.moments import Ints
@@ -36,15 +35,18 @@ class Weigher(msgspec.Struct):
     """The others, in order of their last row."""
     usual_s: float = FIRST_S
 
-    def weigh(self, t: Floats, track: Ints) -> Floats:
+    def weigh(self, t: Floats, track: Ints, resumed_t: Floats) -> Floats:
+        """Each row's watch has been unbroken since its `resumed_t`."""
         order, once, known = t.argsort(kind="stable"), self.once, self.known
         weights, firsts = [], []
-        for now, key in zip(t[order].tolist(), track[order].tolist(), strict=True):
+        for now, key, since in zip(
+            *(own[order].tolist() for own in (t, track, resumed_t)), strict=True
+        ):
             paid = known.pop(key, None) or once.pop(key, [])
             (known if paid else once)[key] = paid
-            if paid and 0 < (gap_s := now - paid[-1]) <= MOST_S:
+            if paid and 0 < (gap_s := now - paid[-1]) <= MOST_S and paid[-1] >= since:
                 paid[-1] = now
-            elif (gap_s := _pay(paid, now)) < 0:
+            elif (gap_s := _pay(paid, now, since)) < 0:
                 firsts.append((paid, now))
             weights.append(gap_s)
         for table in (once, known):
@@ -59,24 +61,19 @@ class Weigher(msgspec.Struct):
                 paid[at] = max([now - self.usual_s, *paid[max(at - 1, 0) : at]])
         return np.where(seconds < 0, self.usual_s, seconds.clip(LEAST_S))
 
-    def are_new(self, t: Floats, track: Ints) -> NDArray[np.bool_]:
-        """Whether each row has another time than its track's latest."""
-        latest = [(self.known.get(key) or self.once.get(key, [-1]))[-1] for key in track.tolist()]
-        return np.not_equal(t, latest)
-
     def forget(self) -> None:
         """Of what was paid, since those rows are gone and may come again. Tracks still go on."""
         for paid in (*self.once.values(), *self.known.values()):
             paid[:] = paid[-1:] * 2
 
 
-def _pay(paid: Paid, t: float) -> float:
+def _pay(paid: Paid, t: float, resumed_t: float) -> float:
     """The seconds that a row adds to its track's, or -1 if it has no neighbour to measure by."""
     at = bisect_left(paid, t)
     if at % 2 or paid[at : at + 2] == [t, t]:
         return 0
     start = end = t
-    if at and t - paid[at - 1] <= GAP_S:
+    if at and t - paid[at - 1] <= GAP_S and paid[at - 1] >= resumed_t:
         start = max(paid[at - 1], t - MOST_S)
     elif at < len(paid) and 0 <= paid[at] - t <= GAP_S:
         end = min(paid[at], t + MOST_S)

@@ -1,15 +1,17 @@
 """A stream's statistics as bytes: the layout of a body, and how to read and write one.
 
-A body is a header, its components in order of id, then its cells in order of address. It is plain
-little-endian records, so that patching is a copy and reading is a view. Only differences, which
-`kernels.codec` makes, are sent or stored. Fine and coarse bodies have the same layout.
+A body is its *counts*, which every batch advances, and its *shape*, which only a review changes:
+the rest of the header, the components in order of id, the tables of `stays` and `hours`, and the
+cells in order of address. It is plain little-endian records, so that patching is a copy and
+reading is a view. Only differences, which `kernels.codec` makes, are sent or stored. Fine and
+coarse bodies have the same layout.
 """
 
 import struct
 from collections.abc import Iterable
 from dataclasses import dataclass
 from functools import cached_property
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 import msgspec
 import numpy as np
@@ -19,10 +21,10 @@ from wakemap.area import Floats
 from wakemap.kernels import codec
 from wakemap.model.learn import moments
 from wakemap.model.learn.moments import Ints
-from wakemap.model.publish import priors, rounding
+from wakemap.model.publish import hours, priors, rounding, stays
 from wakemap.model.settings import publish as settings
 
-FORMAT = 3
+FORMAT = 4
 MAX_COMPONENTS = 255
 MAX_CELLS = 4096
 MAX_TAG_BYTES = 64
@@ -40,26 +42,36 @@ _SIGNED = -(1 << 58), 1 << 58
 EXTRAS = {
     "rate": (0, 1 << 15),  # These two are the codec's guess at the next total.
     "jitter": (0, 1 << 15),
-    "since_t": (0, MAX_TIME_S),  # So that last_t - since_t + 1 is how long it has watched.
+    "since_t": (0, MAX_TIME_S),  # So that review_t - since_t + 1 is how long it has watched.
     "generation": (0, 1 << 40),
     **dict.fromkeys(("x0", "y0", "x1", "y1"), _LEAF),
     **dict.fromkeys(UNTRACKED, _SIGNED),
     "noise": (0, 63),  # Of the sensor's velocities, in NOISE_STEP_M_S.
+    "review_t": (0, 1 << 50),  # The stream's time, as of its shape.
+    "live": (0, 1),  # Whether that is by a craft's clock.
+    "quiet": (0, 1),  # Whether a caller that says nothing has seen its vessels leave.
+    "stays": (0, 4096),
+    "corners": (0, 4096),
+    "hours": (0, hours.HOURS),
 }
 FIELDS = {
     "last_t": (0, 1 << 50),
     "first_t": (0, 1 << 50),
     "vessels": (0, 1 << 31),
     "adopted": (0, 1 << 40),
-    "silence": (0, 63),  # This and the rest are explained in `pulses`.
-    "now": (0, 255),
-    "usual": (0, 511),
-    "recent": (-32, 255),
+    "silence": (0, 63),  # This and the rest, but for the next, are explained in `pulses`.
+    "onward": (0, MAX_COMPONENTS - 1),  # The component that most of its vessels sail on to.
+    "radar": (0, 16),
+    "ais": (0, 16),
+    "now": (0, 2047),
+    "usual": (0, 1023),
+    "recent": (0, 2047),
     "now_speed": (-511, 511),
     "recent_speed": (-511, 511),
-    "drift": (0, 4095),
+    "drift": (0, 63),
 }
-PULSE = list(FIELDS)[5:]
+PULSE = list(FIELDS)[8:]
+ENTRIES = *stays.LIMITS.values(), *stays.CORNER_LIMITS, *hours.LIMITS
 
 HEADER = np.dtype(
     [
@@ -74,21 +86,34 @@ COMPONENT = np.dtype(
     ]
 )
 _LEADING = struct.Struct("<2xHIqqq")
+_ROWS = struct.Struct(f"<{HEADER.itemsize - 24}x3q")
+_LIVE_AT = HEADER.fields["live"][1]  # type: ignore[index]
+_WIDTHS = len(stays.LIMITS), len(stays.CORNER_LIMITS), len(hours.LIMITS)
+
+Limits = Iterable[tuple[int, int]]
 
 
-def rules(chances: NDArray[np.uint16]) -> bytes:
-    """The codec's `Rules`: all that it is told of a body's limits and of what to expect."""
+def make_codec(
+    marks: tuple[int, int, int], extras: Limits, fields: Limits, table: bytes
+) -> codec.Codec:
+    """From the codec's `Rules`: a format with the value and the bits of its mark, the limits of its
+    numbers, and what to expect."""
     # A new cell's velocity and scatter are guessed from its neighbour's.
     inherited = np.isin(np.arange(len(rounding.LEAST)), (0, 3, 4, 10, 13, 14))
     usual = np.r_[8 * rounding.WEIGHT_STEPS, np.zeros(len(inherited) - 1)]
-    tables = [np.transpose(list(limits.values())) for limits in (EXTRAS, FIELDS)]
+    tables: list[Any] = [marks, list(extras), list(fields), ENTRIES]
     tables += [rounding.LEAST, rounding.MOST, rounding.GRAINS, usual, inherited]
     numbers = np.concatenate([*tables, settings.FIRST_LEVEL], None, dtype="<i8", casting="unsafe")
-    return numbers.tobytes() + chances.astype("<u2").tobytes()
+    return codec.Codec(numbers.tobytes() + priors.chances(table).astype("<u2").tobytes())
 
 
-_codec = codec.Codec(rules(priors.chances()))
-diff, patch = _codec.diff, _codec.patch
+CODEC = make_codec((FORMAT, 1, 2), EXTRAS.values(), FIELDS.values(), priors.TABLE)
+
+
+class Tables(NamedTuple):
+    stays: Ints
+    corners: Ints
+    hours: Ints
 
 
 class Sector(NamedTuple):
@@ -184,9 +209,31 @@ def rows(body: bytes) -> rounding.Rows:
     return np.frombuffer(body, "<i2", offset=len(body) - size).reshape(-1, rounding.COLUMNS)
 
 
+def tables(body: bytes) -> Tables:
+    """Views of them."""
+    at, found = HEADER.itemsize + components(body).nbytes, []
+    body = body or bytes(HEADER.itemsize)
+    for size, width in zip(_ROWS.unpack_from(body), _WIDTHS, strict=True):
+        found.append(np.frombuffer(body, "<i8", size * width, at).reshape(size, width))
+        at += found[-1].nbytes
+    return Tables(*found)
+
+
+def watched(body: bytes) -> stays.Stays:
+    return stays.Stays.restored(*tables(body)[:2])
+
+
+def shape(body: bytes) -> bytes:
+    """All that the map reads of it, but for its total count."""
+    return body[codec.SHAPE_AT :]
+
+
+def is_live(body: bytes) -> bool:
+    return bool(body and body[_LIVE_AT])
+
+
 def read(body: bytes) -> Contents:
-    records = components(body)
-    return Contents(records, body[HEADER.itemsize + records.nbytes :])
+    return Contents(components(body), rows(body).tobytes())
 
 
 def tag(record: np.void) -> bytes:
@@ -235,18 +282,20 @@ def totals(body: bytes) -> Totals:
     return Totals((float(seconds.sum()), east_m, north_m), untracked)
 
 
-def only_counted(body: bytes, count: int) -> bytes:
-    """The next body, with so many more rows in REST. All else stays."""
-    records, (before, step, last_t) = components(body), position(body)
-    counted = np.zeros(len(ids := np.union1d(records["id"], REST)), COMPONENT)
-    counted["id"], counted[ids.searchsorted(records["id"])] = ids, records
-    counted["count"][ids == REST] += count
-    return write(codec.guess(body, before + count, step + 1, last_t), counted, rows(body))
-
-
-def write(like: bytes, records: NDArray[np.void], cells: rounding.Rows, **extras: int) -> bytes:
-    """A body with the header of `like`, but for `extras`."""
-    head = np.frombuffer(bytearray(like[: HEADER.itemsize]), HEADER)
-    for name, value in (extras | {"components": len(records), "cells": len(cells)}).items():
+def write(
+    like: bytes,
+    records: NDArray[np.void],
+    cells: rounding.Rows,
+    held: Tables | None = None,
+    **extras: int,
+) -> bytes:
+    """A body with the header of `like`, but for `extras`, and its tables unless others are `held`."""
+    head, held = np.frombuffer(bytearray(like[: HEADER.itemsize]), HEADER), held or tables(like)
+    sizes = {"components": len(records), "cells": len(cells)}
+    for name, value in (
+        extras | sizes | dict(zip(held._fields, map(len, held), strict=True))
+    ).items():
         head[name] = value
-    return head.tobytes() + records.tobytes() + cells.astype("<i2", copy=False).tobytes()
+    return b"".join(
+        part.tobytes() for part in (head, records, *held, cells.astype("<i2", copy=False))
+    )

@@ -1,12 +1,11 @@
-"""The fleet's time: the median of the streams that are going on. A silent one sets nobody's."""
+"""What the other streams say of time. A silent one sets nobody's."""
 
 from collections.abc import Hashable, Mapping
+from statistics import median_high, median_low
 from typing import Any
 
-import numpy as np
-
 from wakemap.model.publish import body as bodies
-from wakemap.model.publish import watched
+from wakemap.model.settings import present as settings
 
 _PATIENCE = 64
 """Another stream has fallen silent once its time has stood for so many of this one's batches."""
@@ -16,31 +15,36 @@ class FleetTime:
     """A craft keeps one, and asks it once before each of its batches."""
 
     def __init__(self) -> None:
-        self._seen: dict[Hashable, tuple[int, int]] = {}
-        """Each stream's time, and for how many more batches it counts."""
+        self._seen: dict[Hashable, tuple[int, int, float | None]] = {}
+        """Each stream's time, for how many more batches it counts, and how far it was ahead of the
+        steady clock if it is live."""
+        self._steady_s = 0.0
+        self._ahead_s: float | None = None
 
-    def of(self, replica: Mapping[Any, bytes], own: Hashable) -> int:
-        """Zero unless a stream other than the batch's `own` is going on."""
+    def of(self, replica: Mapping[Any, bytes], own: Hashable, steady_s: float = 0) -> int:
+        """The median of the other streams that are going on, or zero. `steady_s` is a reading of
+        any clock that keeps real time."""
         before, self._seen = self._seen, {}
-        for stream, body in replica.items():
-            t = bodies.position(body)[2]
-            was, left = before.get(stream, (t, 0))
-            self._seen[stream] = t, _PATIENCE if 0 < was < t else (left - 1) * (stream != own)
-        going = [stream for stream, (_, left) in self._seen.items() if left > 0]
-        if going in ([], [own]):
-            return 0
-        going.sort(key=self._seen.__getitem__)
-        low, high = going[(len(going) - 1) // 2], going[len(going) // 2]
-        return self._seen[high if _is_surer(replica[high], replica[low]) else low][0]
+        fresh, self._steady_s = steady_s - self._steady_s < settings.STEP_S / 2, steady_s
+        for stream in replica.keys() - {own}:
+            t = bodies.position(replica[stream])[2]
+            was, left, ahead_s = before.get(stream, (t, 0, None))
+            if went_on := 0 < was < t:
+                ahead_s = t - steady_s if fresh and bodies.is_live(replica[stream]) else None
+            self._seen[stream] = t, _PATIENCE if went_on else left - 1, ahead_s
+        return median_low([t for t, left, _ in self._seen.values() if left > 0] or [0])
 
-
-def _is_surer(body: bytes, other: bytes) -> bool:
-    """Of two clocks: the one that states no lag, or else has run for far longer without a leap."""
-    (lags, run_s), (other_lags, other_s) = _standing(body), _standing(other)
-    return other_lags if lags != other_lags else run_s > 2 * other_s
-
-
-def _standing(body: bytes) -> tuple[bool, int]:
-    records, head = bodies.components(body), bodies.header(body)
-    resumed_t, _, lag_s = watched.told(records, np.zeros(len(records), int), 1)[:, 0].tolist()
-    return lag_s != 0, int(head["last_t"]) - max(resumed_t, int(head["since_t"]))
+    def error_s(self, clock_t: float) -> int:
+        """What to add to the craft's clock, as read at the last `of`: nothing, unless it is unset
+        or most live streams go by another time."""
+        own_s = clock_t - self._steady_s
+        votes = [s for _, left, s in self._seen.values() if left > 0 and s is not None]
+        if votes:
+            votes += [own_s] * (clock_t > settings.UNSET_T)
+            ahead_s = min(median_low(votes), median_high(votes), key=lambda s: abs(s - own_s))
+            if abs(ahead_s - own_s) < settings.STEP_S:
+                self._ahead_s = None
+            elif self._ahead_s is None or abs(ahead_s - self._ahead_s) > settings.STEP_S:
+                self._ahead_s = ahead_s
+        wrong = self._ahead_s is not None and abs(self._ahead_s - own_s) >= settings.STEP_S
+        return round((self._ahead_s or 0) - own_s) if wrong else 0

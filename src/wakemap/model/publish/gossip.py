@@ -1,16 +1,20 @@
 """The coarse body: what of a fine body is worth every craft's radio bytes.
 
-The total count, the time and any news go out with their own batch. The rest waits for a review.
+Most steps only count. A *review* brings the shape up to date: rows and their exposure together.
+It comes with the batch that has news, and else every REVIEW_S if anything is stale.
 """
+
+import math
 
 import numpy as np
 from numpy.typing import NDArray
 
 from wakemap.kernels import codec
+from wakemap.model import migrate
 from wakemap.model.learn import moments
 from wakemap.model.learn.moments import Ints
 from wakemap.model.publish import body as bodies
-from wakemap.model.publish import pulses, rounding, significance
+from wakemap.model.publish import hours, pulses, rounding, significance, stays
 from wakemap.model.publish.body import FIELDS, REST, Cells
 from wakemap.model.settings import present
 from wakemap.model.settings import publish as settings
@@ -18,31 +22,69 @@ from wakemap.model.settings import publish as settings
 _REVIEW_BATCHES = 64  # Between reviews, while the rows' time stands still.
 _MOST_PAIRS = 100_000  # Bounds the search for neighbours. Beyond it, every new cell is news.
 _NAMES = ["adopted", "tag_bytes", "tag"]
-_COPIED = "since_t", "generation", "noise", "x0", "y0", "x1", "y1"
+_TRAFFIC = "usual", "now", "recent"
+_COPIED = "since_t", "generation", "noise", "x0", "y0", "x1", "y1", "live", "quiet"
 
 
-def publish(coarse: bytes, fine: bytes) -> bytes:
-    """The coarse body that follows `coarse`, once the stream has reached `fine`."""
+def publish(coarse: bytes, fine: bytes, allowance_bytes: float = math.inf) -> bytes:
+    """The coarse body that follows `coarse`, once the stream has reached `fine`.
+
+    A review that would take more than `allowance_bytes` waits, unless it is for a discard.
+    """
     if not fine:
         return fine
+    before, coarse, fine = coarse, migrate.current(coarse), migrate.current(fine)
     was, head = bodies.header(coarse), bodies.header(fine)
-    old_rows, new_rows = bodies.rows(coarse), bodies.rows(fine)
-    old, new = bodies.components(coarse), bodies.components(fine)
-    review = was["generation"] != head["generation"]
+    counted = codec.counted(coarse, *bodies.position(fine))
+    forced = was["generation"] != head["generation"] or was["measurements"] > head["measurements"]
+    if not (forced or allowance_bytes > 0):
+        return counted
+    pulse = forced or _is_due(was, head, present.PULSE_S) or _has_history(was, head)
+    news = pulse or _has_news(coarse, fine)
+    if not (news or _is_due(was, head, settings.REVIEW_S)):
+        return counted
+    rows = _review(bodies.rows(coarse), bodies.rows(fine))
+    if not (news or rows.tobytes() != bodies.rows(coarse).tobytes() or _owns_water(fine)):
+        return counted
+    reviewed = _reviewed(counted, fine, rows, pulse)
+    affordable = forced or allowance_bytes == math.inf
+    return (
+        reviewed
+        if affordable or len(migrate.diff(before, reviewed)) <= allowance_bytes
+        else counted
+    )
+
+
+def only_counted(body: bytes, count: int) -> bytes:
+    """The next body, with so many more rows in no component."""
+    before, step, last_t = bodies.position(body)
+    return codec.counted(migrate.current(body), before + count, step + 1, last_t)
+
+
+def _reviewed(counted: bytes, fine: bytes, rows: rounding.Rows, pulse: bool) -> bytes:
+    head, old, new = bodies.header(fine), bodies.components(counted), bodies.components(fine)
     if old["id"].tobytes() != new["id"].tobytes():
-        members, review = np.zeros_like(new), True
+        members = np.zeros_like(new)
         members["id"] = new["id"]
         members[np.isin(new["id"], old["id"])] = old[np.isin(old["id"], new["id"])]
-        coarse = bodies.write(coarse or codec.guess(b"", 0, 0, 0), members, old_rows)
-    rows, extras, pulse = old_rows, dict[str, int](), _is_due(was, head, present.PULSE_S)
-    pulse = pulse or _has_jumped(old, new) or _has_history(was, head)
-    if review or pulse or _is_due(was, head, settings.REVIEW_S) or _has_news(rows, new_rows):
-        rows, extras = _review(rows, new_rows), {name: int(head[name]) for name in _COPIED}
+        counted = bodies.write(counted, members, bodies.rows(counted))
+    guessed = codec.reviewed(counted)
     if pulse:
-        new = _rebased(new, new_rows, rows)
-    guessed = codec.guess(coarse, *bodies.position(fine))
+        new = _rebased(new, bodies.rows(fine), rows)
     records = _records(bodies.components(guessed), new, pulse, head)
-    return bodies.write(guessed, records, rows, **extras)
+    held, week = bodies.tables(fine), bodies.tables(guessed).hours
+    if len(week) <= len(held.hours):
+        fresh = held.hours.copy()
+        np.copyto(
+            fresh[: len(week)], week, where=~hours.is_stale(week, fresh[: len(week)])[:, None]
+        )
+        held = held._replace(hours=fresh)
+    return bodies.write(guessed, records, rows, held, **{name: int(head[name]) for name in _COPIED})
+
+
+def _owns_water(body: bytes) -> bool:
+    table = bodies.watched(body).table
+    return bool(((table["shape"] == stays.BOX) & (table["sensor"] != stays.ASSUMED)).any())
 
 
 def _rebased(
@@ -62,16 +104,10 @@ def _rebased(
     return records
 
 
-def _has_jumped(old: NDArray[np.void], new: NDArray[np.void]) -> bool:
-    """Whether far more or fewer vessels are in sight than was said, as at a hand-over."""
-    fewer, more = sorted(int(records["now"] @ records["now"]) / 9 for records in (old, new))
-    return bool(len(old)) and more > present.JUMP * fewer + present.FEW_VESSELS**2
-
-
 def _has_history(was: np.void, head: np.void) -> bool:
     """Whether earlier rows have so lengthened the watch that the long run must be stated anew."""
-    watched_s = was["last_t"] - was["since_t"]
-    return bool(was["since_t"] - head["since_t"] > present.SLACK_S + watched_s / 8)
+    watched_s, passed_s = was["review_t"] - was["since_t"], head["last_t"] - was["review_t"]
+    return bool(was["since_t"] - head["since_t"] > present.SLACK_S + watched_s / 8 or passed_s < 0)
 
 
 def _is_due(was: np.void, head: np.void, period_s: int) -> bool:
@@ -80,6 +116,8 @@ def _is_due(was: np.void, head: np.void, period_s: int) -> bool:
     before, now = int(was["last_t"]), int(head["last_t"])
     if before == now:
         return head["step"] % _REVIEW_BATCHES == 0
+    if now - was["review_t"] > 2 * present.PULSE_S:  # It had to wait.
+        return True
     return (before + phase) // period_s != (now + phase) // period_s
 
 
@@ -87,20 +125,19 @@ def _records(
     old: NDArray[np.void], new: NDArray[np.void], pulse: bool, head: np.void
 ) -> NDArray[np.void]:
     """The fine components, but with what the codec would guess wherever that is near enough."""
-    records, now = old.copy(), head["last_t"]
-    # One that is new, has been silent, or gets a name is news.
-    due = (new["last_t"] - old["last_t"] > 2 * present.PULSE_S) | pulse
-    due |= (old["usual"] == 0) & (new["usual"] > 0)
-    if due.any():
-        records[due] = new[due]
-        records["drift"] = pulses.drift_steps(records)
-        records["last_t"][due & (new["last_t"] > now - present.PULSE_S)] = now
-        for name, band in present.PULSE_BANDS.items():
-            near = np.abs(new[name] - old[name]) <= band
-            records[name] = np.where(near, old[name], records[name])
+    records, now = new.copy(), head["review_t"]
+    records["last_t"][new["last_t"] > now - present.PULSE_S] = now
+    due = pulse | (old["usual"] == 0)
+    for name, band in present.PULSE_BANDS.items():
+        slack = band if name in _TRAFFIC else np.where(due, band, np.inf)
+        near = (
+            (np.abs(new[name] - old[name]) <= slack)
+            & ((new[name] != 0) | ~due)
+            & (old["usual"] > 0)
+        )
+        records[name] = np.where(near, old[name], new[name])
     young = (old["vessels"] < settings.PROMPT_VESSELS) | (old["tag_bytes"] == 0)
-    records["vessels"][young] = new["vessels"][young]
-    records[_NAMES] = new[_NAMES]
+    records["vessels"] = np.where(young | due, new["vessels"], old["vessels"])
     records["count"] = _counts(old["count"], new["count"], new["id"] > REST, head["rate"] // 64)
     return records
 
@@ -148,8 +185,18 @@ def _are_beside(old: rounding.Rows, new: rounding.Rows) -> NDArray[np.bool_]:
     return np.bincount(which, np.abs(apart) < settings.BESIDE_M, len(new)) > 0
 
 
-def _has_news(old: rounding.Rows, new: rounding.Rows) -> bool:
-    """Whether a component has reached water where no reader would expect it."""
+def _has_news(coarse: bytes, fine: bytes) -> bool:
+    """Whether a component is new, has a new name or its first vessels, is back after a silence, or
+    has reached water where no reader would expect it. Or whether the first stay has come."""
+    was, own = bodies.components(coarse), bodies.components(fine)
+    if was["id"].tobytes() != own["id"].tobytes() or (was[_NAMES] != own[_NAMES]).any():
+        return True
+    young = (was["vessels"] < settings.PROMPT_VESSELS) | (was["tag_bytes"] == 0)
+    news = young & (was["vessels"] != own["vessels"]) | (was["usual"] == 0) & (own["usual"] > 0)
+    news |= (own["last_t"] - was["last_t"] > present.EPISODE_S) & (own["usual"] > 0)
+    if news.any() or bodies.header(coarse)["stays"] == 0 < bodies.header(fine)["stays"]:
+        return True
+    old, new = bodies.rows(coarse), bodies.rows(fine)
     at, held = _find(old, new)
     if (old[at[held], rounding.DORMANT] > new[held, rounding.DORMANT]).any():
         return True

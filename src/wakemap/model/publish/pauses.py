@@ -7,7 +7,8 @@ They are kept by their dates, so that later rows can fill them. Of a component t
 import numpy as np
 
 from wakemap.area import Floats
-from wakemap.model.publish.watched import Watched
+from wakemap.model.learn.moments import Ints, starts
+from wakemap.model.publish.spans import Spans
 from wakemap.model.settings import present as settings
 
 MAX_PAUSES = 6
@@ -17,7 +18,20 @@ def never(components: int) -> Floats:
     return np.full((components, 1 + MAX_PAUSES, 2), np.nan)
 
 
-def lengths_s(pauses: Floats, last_t: Floats, busy: Floats | float, watched: Watched) -> Floats:
+def note(seen: Floats, ids: Ints, first_t: Floats, last_t: Floats, watched: Spans) -> None:
+    """Adds stretches in which these components were seen."""
+    order = ids.argsort(kind="stable")
+    own = ids[order][at := starts(ids[order])]
+    began, ended = np.minimum.reduceat(first_t[order], at), np.maximum.reduceat(last_t[order], at)
+    was_first_t, was_last_t = seen[own, 0].T
+    unusual = np.fmax(np.fmax(ended - was_last_t, was_last_t - began), ended - began)
+    for key in own[unusual > settings.GAP_S].tolist():
+        stretches = np.transpose([first_t[ids == key], last_t[ids == key]])[:, None, None]
+        seen[key] = of_all([seen[key, None], *stretches], watched)[0]
+    seen[own, 0] = np.transpose([np.fmin(was_first_t, began), np.fmax(was_last_t, ended)])
+
+
+def lengths_s(pauses: Floats, last_t: Floats, busy: Floats | float, watched: Spans) -> Floats:
     """Of (n, k, 2) pauses: the time watched in each, less what the traffic since has taken off.
     `busy` is the share of the time in which there was any."""
     since_s = watched.since(pauses)
@@ -25,16 +39,16 @@ def lengths_s(pauses: Floats, last_t: Floats, busy: Floats | float, watched: Wat
     return np.fmax(since_s[..., 0] - since_s[..., 1] - forgotten_s.T, 0)
 
 
-def of_all(seen: list[Floats], watched: Watched) -> Floats:
+def of_all(seen: list[Floats], watched: Spans) -> Floats:
     """Those of several (n, k, 2) together. With k = 1 there is no pause."""
     lives = np.hstack([each[:, :1] for each in seen])
     paused = np.hstack([each[:, 1:] for each in seen])
     # Traffic pauses where the i-th stretch to end does so before the next one starts.
-    starts, ends = (np.sort(np.hstack([lives[..., k], paused[..., 1 - k]])) for k in (0, 1))
-    gaps = np.stack([ends[:, :-1], starts[:, 1:]], axis=-1)
+    begins, ends = (np.sort(np.hstack([lives[..., k], paused[..., 1 - k]])) for k in (0, 1))
+    gaps = np.stack([ends[:, :-1], begins[:, 1:]], axis=-1)
     gaps[~(gaps[..., 1] - gaps[..., 0] > settings.GAP_S)] = np.nan
     found = never(len(lives))
-    found[:, 0, 0], found[:, 0, 1] = starts[:, 0], np.fmax.reduce(ends, axis=1)
+    found[:, 0, 0], found[:, 0, 1] = begins[:, 0], np.fmax.reduce(ends, axis=1)
     order = np.lexsort((-gaps[..., 1], -lengths_s(gaps, found[:, 0, 1], 0.5, watched)))
     kept = np.take_along_axis(gaps, order[:, :MAX_PAUSES, None], 1)
     found[:, 1 : 1 + kept.shape[1]] = kept

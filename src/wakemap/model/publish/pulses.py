@@ -2,16 +2,16 @@
 
 Cells never fade. Instead a body has a few small integers for each component:
 
-    now           3 sqrt(vessels present), over the last NOW_S or NOW_REPORTS
-    usual         8 log2(vessels present over the stream's watch / LEAST_VESSELS), rounded down
-    recent        4 log2(vessels present over the last RECENT_S / those over its watch)
+    usual         16 log2(its vessel time / the stream's watched time / LEAST_VESSELS)
+    now, recent   12 sqrt(sum of w exp((t - the stream's time) / memory) / `faded_watch_s`)
     now_speed     log(speed now / its cells' speed), in SPEED_STEPS
-    recent_speed  the same over the last RECENT_S
+    recent_speed  the same, recently
     drift         the deviation of that logarithm over the stream's watch, in DRIFT_STEP
     silence       2 log2(1 + the longest silence after which it came back / SILENCE_S)
+    radar, ais    the sixteenths of its vessel time that came with a watch of that kind
 
-Above its six bits, a fine body's `drift` also holds the eighths that rounding took off `now` and
-`recent`, each as three signed bits.
+The faded sums are kept for blocks of time, each from its own start. So the order of the rows plays
+no part, and rows that are dated far ahead fade no others for good.
 """
 
 from typing import Any
@@ -22,39 +22,44 @@ from numpy.typing import NDArray
 
 from wakemap.area import Floats
 from wakemap.model.learn.moments import Ints
-from wakemap.model.publish import pauses, rounding
+from wakemap.model.publish import pauses, rounding, stays
 from wakemap.model.publish.body import FIELDS, MAX_COMPONENTS, PULSE, REST, STRAY
-from wakemap.model.publish.book import Book
-from wakemap.model.publish.clock import Tick
 from wakemap.model.publish.leaves import EMPTY_SECONDS
-from wakemap.model.publish.timeline import Timeline
-from wakemap.model.publish.watched import WATCH, Watched
+from wakemap.model.publish.spans import Spans
 from wakemap.model.settings import present as settings
 
 LEAST_VESSELS = 2.0**-32
+USUAL_STEPS, ROOT_STEPS, SHARE_STEPS = 16, 12, 16
 SPEED_STEPS = {"now_speed": 0.02, "recent_speed": 0.005}
 DRIFT_STEP = 0.03
 SILENCE_S = 300
-_DRIFTS = 64
+MEMORY_S = np.array(settings.MEMORY_S)
+_BLOCK_S, _BLOCKS = 300, 36
 _LIMITS = np.transpose([FIELDS[name] for name in PULSE])
 
 
-def vessels(records: NDArray[np.void]) -> tuple[Floats, Floats, Floats]:
-    """Those present now, recently and usually."""
-    usual = LEAST_VESSELS * rounding.power(records["usual"], 8)
-    now, recent = ((records["drift"] // (_DRIFTS * place) + 4) % 8 - 4 for place in (1, 8))
-    recent = usual * rounding.power(8 * records["recent"] + recent, 32) * (records["recent"] > -32)
-    return (records["now"] + now / 8) ** 2 / 9, recent, usual
+def usual(records: NDArray[np.void]) -> Floats:
+    return LEAST_VESSELS * rounding.power(records["usual"], USUAL_STEPS)
 
 
-def drift_steps(records: NDArray[np.void]) -> Ints:
-    steps: Ints = records["drift"] % _DRIFTS
-    return steps
+def lately(records: NDArray[np.void]) -> Floats:
+    """(2, n): the vessels in sight now and recently."""
+    return (np.array([records["now"], records["recent"]]) / ROOT_STEPS) ** 2
+
+
+def faded_watch_s(watched_s: Any) -> Floats:
+    """(2, n): what an unbroken watch of this length comes to, now and recently."""
+    return -MEMORY_S[:, None] * np.expm1(-np.maximum(watched_s, 1) / MEMORY_S[:, None])
 
 
 def speeds(records: NDArray[np.void]) -> Floats:
     """(n, 2): the logarithm of the speed now and recently, over that of the cells."""
     return np.column_stack([records[name] * step for name, step in SPEED_STEPS.items()])
+
+
+def shares(records: NDArray[np.void]) -> Floats:
+    """(2, n): of the vessel time, that of RADAR and of AIS."""
+    return np.array([records["radar"], records["ais"]]) / SHARE_STEPS
 
 
 def silence_s(records: NDArray[np.void]) -> Floats:
@@ -73,132 +78,157 @@ def patience_s(longest_s: Floats, life_s: Any, passes: Any, most_s: float = np.i
 
 
 class Pulses(msgspec.Struct):
-    """What depends on dates is in the line's books."""
+    """The arrays are by id."""
 
-    seconds: Floats = msgspec.field(default_factory=lambda: np.zeros(MAX_COMPONENTS))
-    """The vessel time by id."""
+    seconds: Floats = msgspec.field(default_factory=lambda: np.zeros((3, MAX_COMPONENTS)))
+    """The vessel time, by sensor."""
     drift: Floats = msgspec.field(default_factory=lambda: np.zeros(MAX_COMPONENTS))
-    """That times the squared drift."""
-    moving: Floats = msgspec.field(default_factory=lambda: np.zeros((0, 2)))
-    """For each book, how much of the vessel time that was last taken out was now and recent."""
+    """The vessel time times the squared drift."""
+    seen: Floats = msgspec.field(default_factory=lambda: pauses.never(MAX_COMPONENTS))
+    blocks: Floats = msgspec.field(default_factory=lambda: np.zeros(0))
+    """Their starts."""
+    faded: Floats = msgspec.field(default_factory=lambda: np.zeros((0, 2, MAX_COMPONENTS)))
 
-    def absorb(self, records: NDArray[np.void], seconds: Floats, homes: Ints, its: Watched) -> Book:
-        """Adds a body's components, each with its `seconds`, to their `homes`. Returns its book."""
-        book, held = Book(watched=its, weight_s=float(seconds.sum())), seconds > 0
-        records, seconds, homes = records[held], seconds[held], homes[held]
-        np.add.at(self.seconds, homes, seconds)
-        np.add.at(self.drift, homes, seconds * (drift_steps(records) * DRIFT_STEP) ** 2)
-        book.spans_s = its.faded_all(book.memory_s)
-        np.add.at(book.fading, homes, np.column_stack(vessels(records)[:2]) * book.spans_s)
+    def observe(
+        self, ids: Ints, t: Floats, seconds: Floats, sensor: int, watched: Spans, now: float
+    ) -> None:
+        """Adds new rows, each of which stands for the time before it."""
+        self.seconds[sensor] += np.bincount(ids, seconds, MAX_COMPONENTS)
+        self._fade(ids, t, seconds.clip(max=settings.SLACK_S), seconds, now)
+        pauses.note(self.seen, ids, t, t, watched)
+
+    def move(self, ends: Ints, times: Floats, seconds: Floats, watched: Spans, now: float) -> None:
+        """Moves stretches of track. `ends` (2, n) are from where to where, and `times` (2, n) their
+        first and last."""
+        (source, target), (first_t, last_t) = ends, times
+        held = self.seconds[:, source] + 1e-12
+        for own, moved in zip(self.seconds, seconds * held / held.sum(axis=0), strict=True):
+            own += np.bincount(target, moved, MAX_COMPONENTS) - np.bincount(
+                source, moved, MAX_COMPONENTS
+            )
+        self.seconds.clip(0, out=self.seconds)
+        for ids, sign in (source, -1), (target, 1):
+            self._fade(ids, last_t, last_t - first_t + 1, sign * seconds, now)
+        pauses.note(self.seen, target, first_t, last_t, watched)
+
+    def merge(self, source: int, target: int, watched: Spans) -> None:
+        for column in self.seconds, self.drift, self.faded:
+            column[..., target] += column[..., source]
+        self.seen[target] = pauses.of_all([*self.seen[[source, target], None]], watched)[0]
+        self.remove(source)
+
+    def remove(self, key: int) -> None:
+        self.seconds[:, key] = self.drift[key] = self.faded[:, :, key] = 0
+        self.seen[key] = np.nan
+
+    def absorb(
+        self,
+        records: NDArray[np.void],
+        seconds: Floats,
+        homes: Ints,
+        its: tuple[float, float],
+        watched: Spans,
+        now: float,
+    ) -> None:
+        """Adds a body's components, each with its `seconds`, to their `homes`. `its` time and
+        watched seconds are those of the body."""
+        records, homes, seconds = records[seconds > 0], homes[seconds > 0], seconds[seconds > 0]
+        stated = shares(records)
+        np.add.at(self.seconds.T, homes, (seconds * [*stated, (1 - stated.sum(axis=0)).clip(0)]).T)
+        np.add.at(self.drift, homes, seconds * (records["drift"] * DRIFT_STEP) ** 2)
+        if (at := self._block(start := its[0] // _BLOCK_S * _BLOCK_S, now)) >= 0:
+            faded = (
+                lately(records)
+                * faded_watch_s(its[1])
+                * np.exp((its[0] - start) / MEMORY_S[:, None])
+            )
+            np.add.at(self.faded[at].T, homes, faded.T)
         # A body does not say when its longest silence was.
         first_t, last_t = records["first_t"], records["last_t"]
-        paused_t = its.before(last_t, silence_s(records)).clip(first_t)
+        paused_t = watched.before(last_t, silence_s(records)).clip(first_t)
         seen = np.column_stack([first_t, last_t, paused_t, last_t]).reshape(-1, 1, 2, 2)
         for home, own in zip(homes.tolist(), seen, strict=True):
-            book.seen[home] = pauses.of_all([book.seen[home, None], own], its)[0]
-        return book
+            self.seen[home] = pauses.of_all([self.seen[home, None], own], watched)[0]
 
-    def fading(self, ids: Ints, line: Timeline) -> Floats:
-        """(n, 2): the shares of their vessel time that count as now and as recent."""
-        faded_s = line.vessels(ids) * line.watched.faded_all(line.memory_s)
-        return faded_s / np.maximum(self.seconds[ids, None], 1e-9)
+    def lately_s(self, ids: Ints, now: float) -> Floats:
+        """(2, n): their vessel time, faded as now and as recently."""
+        left = (
+            np.exp((self.blocks - now).clip(max=0)[:, None] / MEMORY_S)
+            * (self.blocks <= now)[:, None]
+        )
+        faded: Floats = np.einsum("bm,bmi->mi", left, self.faded[:, :, ids]).clip(0)
+        return faded
 
-    def patience_s(self, passes: Ints, line: Timeline) -> Floats:
+    def come_back(self, now: float) -> None:
+        """The stream's time has done so. What was seen later counts as seen now."""
+        self.seen[:, 0, 1] = self.seen[:, 0, 1].clip(max=now)
+        self.seen[:, 1:][self.seen[:, 1:, 1] > now] = np.nan
+
+    def patience_s(self, passes: Ints, watched: Spans) -> Floats:
         """By id. Strays are no flow, and have no history."""
-        history_s, ids = np.zeros((2, len(passes))), np.flatnonzero(self.seconds > 0)
-        history_s[:, ids] = self._history(ids, line.seen(ids), line.watched)
+        history_s, ids = np.zeros((2, len(passes))), np.flatnonzero(self.seconds.any(axis=0))
+        history_s[:, ids] = self._history(ids, watched)
         history_s[:, STRAY] = 0
         return patience_s(history_s[1], history_s[0], passes)
 
-    def observe(self, ids: Ints, tick: Tick, seconds: Floats, line: Timeline) -> None:
-        """Adds new rows to their components."""
-        added_s = np.bincount(ids, seconds, MAX_COMPONENTS)
-        self.remove(np.flatnonzero((added_s > 0) & (self.seconds <= 0)), line)
-        self.seconds += added_s
-        tick.book.observe(ids, tick.t, tick.firm, seconds, tick.step_s)
-
-    def move(self, seconds: Floats, age_s: float, line: Timeline) -> None:
-        """Takes earlier vessel time out, by id, and then puts it in: as recent as it was."""
-        ids, books = seconds.nonzero()[0], line.books
-        born, shares = ids[self.seconds[ids] <= 0], self.moving[:, None]
-        self.remove(born, line)
-        if seconds.sum() < 0:
-            shares = np.array([book.fading[ids] for book in books])
-            shares /= np.maximum(self.seconds[ids, None], 1e-9)
-            self.moving = seconds[ids] @ shares / seconds.sum()
-        for book, its in zip(books, shares, strict=False):
-            book.fading[ids] = (book.fading[ids] + seconds[ids, None] * its).clip(0)
-        self.seconds[ids] = (self.seconds[ids] + seconds[ids]).clip(0)
-        # The join trusts young pieces less, and such a one is as old as its rows. But no older
-        # than the book that takes its dates, which may yet be moved.
-        most_s = min([settings.THIN_S, *(book.watched.seconds - 1 for book in books[1:][-1:])])
-        line.note(born, age_s + np.outer(seconds[born].clip(0, most_s), [1, 0]))
-
-    def backdate(self, age_s: Floats, born: Ints, line: Timeline) -> None:
-        """A component that began with earlier rows was not seen later than those, by id."""
-        last_t = line.seen(born)[:, 0, 1]
-        born = born[age_s[born] > line.watched.since(last_t) + settings.EPISODE_S]
-        line.note(born, np.outer(age_s[born], [1, 1]))
-
-    def merge(self, source: int, target: int, line: Timeline) -> None:
-        if self.seconds[source] > 0:
-            self.remove(np.flatnonzero(self.seconds[[target]] <= 0) + target, line)
-            self.seconds[target] += self.seconds[source]
-            self.drift[target] += self.drift[source]
-            for book in line.books:
-                book.merge(source, target)
-        self.remove(np.array([source]), line)
-
-    def remove(self, ids: Ints, line: Timeline) -> None:
-        if len(ids):
-            self.seconds[ids] = self.drift[ids] = 0
-            for book in line.books:
-                book.forget(ids)
-
-    def _history(self, ids: Ints, seen: Floats, watched: Watched) -> tuple[Floats, Floats]:
-        """For how long each has been seen, and its longest silence."""
-        since_s = watched.since(seen[:, 0])
-        life_s = np.fmax(since_s[:, 0] - since_s[:, 1], 0)
-        busy = np.minimum(self.seconds[ids] / (life_s + 1), 1)
-        return life_s, pauses.lengths_s(seen[:, 1:], seen[:, 0, 1], busy, watched).max(axis=1)
-
     def fill(
-        self, records: NDArray[np.void], speed: Floats, new_s: Floats, live: bool, line: Timeline
+        self, records: NDArray[np.void], speed: Floats, new_s: Floats, watched: Spans, now: float
     ) -> None:
-        """Rounds into the records. `speed` (n, 2) is as in `speeds`. `new_s` is this batch's, which
-        is `live` if it holds only the last moments."""
-        ids, watched = records["id"], line.watched
+        """Rounds into the records. `speed` (n, 2) is as in `speeds`, and `new_s` is this batch's."""
+        ids, watched_s = records["id"], max(round(watched.seconds), 1)
         # The noise of the one pulse is nearly independent of the other's, so it drops out.
         self.drift[ids] += new_s * speed[:, 0] * speed[:, 1]
-        seconds, (now, recent) = np.maximum(self.seconds[ids], 1e-9), line.vessels(ids).T
-        usual = np.rint(8 * np.log2(seconds / max(watched.seconds, 1) / LEAST_VESSELS) - 0.5)
-        usual = usual.clip(*FIELDS["usual"])
+        seconds = (by_sensor := self.seconds[:, ids]).sum(axis=0) + 1e-9
+        vessels = self.lately_s(ids, now) / faded_watch_s(watched_s)
         pulse = np.transpose(
             [
-                np.maximum(3 * np.sqrt(now), (new_s > 0) & live),
-                usual,
-                4 * np.log2(np.maximum(recent / LEAST_VESSELS, 1e-9)) - usual / 2,
-                speed[:, 0] / SPEED_STEPS["now_speed"] * (now > 0.02),
-                speed[:, 1] / SPEED_STEPS["recent_speed"],
+                ROOT_STEPS * np.sqrt(vessels[0]),
+                USUAL_STEPS * np.log2(seconds / watched_s / LEAST_VESSELS),
+                ROOT_STEPS * np.sqrt(vessels[1]),
+                speed[:, 0] / SPEED_STEPS["now_speed"] * (vessels[0] > 0.02),
+                speed[:, 1] / SPEED_STEPS["recent_speed"] * (vessels[1] > 0.002),
                 np.sqrt(np.maximum(self.drift[ids], 0) / seconds) / DRIFT_STEP - 0.5,
             ]
         ).clip(*_LIMITS)
-        pulse[:, -1] = pulse[:, -1].clip(0, _DRIFTS - 1)
-        unused = (seconds < EMPTY_SECONDS) | (rest := ids == REST)
+        unused = (seconds < EMPTY_SECONDS) | (ids == REST)
         pulse[unused, 1:] = 0
-        rounded = np.rint(pulse)
-        eighths = np.rint(8 * (pulse - rounded)[:, [0, 2]]).clip(-4, 3) % 8
-        rounded[:, -1] += _DRIFTS * (eighths @ [1, 8])
-        for name, column in zip(PULSE, rounded.T, strict=True):
+        for name, column in zip(PULSE, np.rint(pulse).T, strict=True):
             records[name] = column
-        seen = line.seen(ids)
-        longest_s = self._history(ids, seen, watched)[1] * ~unused
+        records["radar"], records["ais"] = np.rint(SHARE_STEPS * by_sensor[:2] / seconds) * ~unused
+        longest_s = self._history(ids, watched)[1] * ~unused
         records["silence"] = np.rint(2 * np.log2(1 + longest_s / SILENCE_S)).clip(
             *FIELDS["silence"]
         )
-        first_t, last_t = np.where(unused[:, None], (line.since_t, line.now), seen[:, 0]).T
-        last_t = np.fmin(last_t, line.now).clip(0)
+        first_t, last_t = np.where(unused[:, None], (watched.start, now), self.seen[ids, 0]).T
+        last_t = np.fmin(last_t, now).clip(0)
+        last_t[last_t > now - settings.SLACK_S] = max(now, 0)  # As the codec expects.
         records["first_t"], records["last_t"] = np.fmin(first_t, last_t).clip(0), last_t
-        records[WATCH][rest] = watched.told(line.lag_s)
-        for key, tag in (REST, watched.outages()), (STRAY, line.tag()):
-            records[["tag_bytes", "tag"]][ids == key] = len(tag), tag
+
+    def _fade(self, ids: Ints, t: Floats, spans_s: Floats, seconds: Floats, now: float) -> None:
+        starts = t // _BLOCK_S * _BLOCK_S
+        weights = seconds * stays.share_faded(-spans_s, 0, 0, MEMORY_S[:, None])
+        weights *= np.exp((t - starts) / MEMORY_S[:, None])
+        for start in sorted(set(starts.tolist()))[-_BLOCKS:]:
+            if (at := self._block(start, now)) >= 0:
+                for faded, own in zip(self.faded[at], weights * (starts == start), strict=True):
+                    faded += np.bincount(ids, own, MAX_COMPONENTS)
+
+    def _block(self, start: float, now: float) -> int:
+        """Its place, or -1 if all that are kept are nearer to `now`."""
+        if start not in self.blocks:
+            if len(self.blocks) < _BLOCKS:
+                self.blocks = np.append(self.blocks, start)
+                self.faded = np.pad(self.faded, ((0, 1), (0, 0), (0, 0)))
+            elif abs(start - now) < (off_s := np.abs(self.blocks - now)).max():
+                self.blocks[off_s.argmax()], self.faded[off_s.argmax()] = start, 0
+            else:
+                return -1
+        return int((self.blocks == start).argmax())
+
+    def _history(self, ids: Ints, watched: Spans) -> tuple[Floats, Floats]:
+        """For how long each has been seen, and its longest silence."""
+        seen = self.seen[ids]
+        since_s = watched.since(seen[:, 0])
+        life_s = np.fmax(since_s[:, 0] - since_s[:, 1], 0)
+        busy = np.minimum(self.seconds[:, ids].sum(axis=0) / (life_s + 1), 1)
+        return life_s, pauses.lengths_s(seen[:, 1:], seen[:, 0, 1], busy, watched).max(axis=1)

@@ -1,14 +1,13 @@
 """A stream's recursively updated statistics, and the fine body that has all of them.
 
-For each batch the learner calls `when`, `cover`, `date`, `observe` and `body`.
+For each batch the learner calls `admit`, `cover`, `date`, `observe` and `body`.
 """
 
 from collections.abc import Callable
-from typing import Self
+from typing import Any, Self
 
 import msgspec
 import numpy as np
-from numpy.typing import NDArray
 
 from wakemap.area import Floats
 from wakemap.batch import Batch
@@ -18,17 +17,17 @@ from wakemap.model.learn import moments, paths, stamps
 from wakemap.model.learn.moments import Ints
 from wakemap.model.learn.paths import Entries
 from wakemap.model.publish import body as bodies
-from wakemap.model.publish import pulses, rounding
+from wakemap.model.publish import hours, pulses, rounding, stays
 from wakemap.model.publish.body import MAX_COMPONENTS, REST, STRAY
-from wakemap.model.publish.clock import Clock, Dates, SailedOn, Tick
-from wakemap.model.publish.placing import Outside
+from wakemap.model.publish.dates import Outside
+from wakemap.model.publish.spans import Span
 from wakemap.model.publish.tree import ID_SHIFT, MAX_LEAVES, Passage, Tree
-from wakemap.model.publish.watched import Watched, longest_gap_s, told
+from wakemap.model.publish.watching import Scene, Watching
 from wakemap.model.settings import present
 
 _RECUT_BATCHES, _RECUT_M = 16, 200.0  # Sooner than either, little can have changed in a cell.
 _NAMING_VESSELS = 4  # A smaller piece has seldom named a pattern, unless it has adopted the id.
-_LEARNERS = ["id", "count", "vessels", "adopted", "tag_bytes", "tag"]
+_LEARNERS = ["id", "count", "vessels", "adopted", "onward", "tag_bytes", "tag"]
 _EXTRAS = "x0", "y0", "x1", "y1", *bodies.UNTRACKED
 
 
@@ -39,6 +38,7 @@ class Component(msgspec.Struct, array_like=True):
     vessels: int = 0
     tag: bytes = b""
     adopted: int = 0
+    onward: int = 0
 
     def inherit(self, gone: "Component") -> None:
         """Takes on the names of one whose rows it is about to get."""
@@ -65,7 +65,12 @@ class _State(msgspec.Struct):
     noise: int = 0
     uncut_m: float = 0.0
     """About how far the fastest vessel has sailed since cells were last split."""
-    clock: Clock = msgspec.field(default_factory=Clock)
+    usual_s: float = 1.0
+    """Between a vessel's reports, in the latest batch."""
+    unjudged_s: float = 0.0
+    """The time watched since cells were last split."""
+    watching: Watching = msgspec.field(default_factory=Watching)
+    week: hours.Week = msgspec.field(default_factory=hours.Week)
     pulse: pulses.Pulses = msgspec.field(default_factory=pulses.Pulses)
 
 
@@ -74,15 +79,13 @@ class Statistics:
 
     def __init__(self, after: bytes = b"") -> None:
         """Empty ones, whose steps are numbered on from those of a body."""
-        self._state = _State(
-            after and bodies.write(after, bodies.components(b""), bodies.rows(b""))
-        )
+        self._state = _State(after and _header(after))
         self._observed: list[moments.Keyed] = []
         self._moved: list[moments.Keyed] = []
-        self._born: list[int] = []
-        """The components that began with what was moved."""
-        self._dated: tuple[Tick, Floats] | None = None
-        """The rows' times and weights, while a batch is being folded."""
+        self._passage = Passage(0, 0, np.ones(2))
+        self._was_t = -1.0
+        self._rows: tuple[Batch, Floats, list[Span]] | None = None
+        """While a batch is being folded: its rows, their weights, and the times that it adds."""
 
     def absorb(self, fine: bytes, homes: Ints) -> None:
         """Between batches, adds a body of this generation or an earlier one. Each of its components
@@ -90,57 +93,46 @@ class Statistics:
         state, head, records = self._state, bodies.header(fine), bodies.components(fine)
         state.rows += bodies.measurements(fine)
         state.untracked += np.array(head[bodies.UNTRACKED].item())
-        for key, count, vessels, adopted, size, tag in records[_LEARNERS].tolist():
+        for key, count, vessels, adopted, onward, size, tag in records[_LEARNERS].tolist():
             if count:
                 kept = state.components.setdefault(int(homes[key]), Component())
                 if homes[key] > REST:
                     kept.inherit(Component(count, vessels, tag[:size], adopted))
                     kept.vessels += vessels
+                    kept.onward = kept.onward or (onward and int(homes[onward]))
                 kept.count += count
-        lag_s = int(told(records, 0 * records["id"], 1)[2, 0])
-        gap_s = longest_gap_s(*np.sum(pulses.vessels(records)[:2], axis=1))
-        its = Watched.of(head, records, gap_s)
+        if unplaced := bodies.measurements(fine) - int(records["count"].sum()):
+            state.components.setdefault(REST, Component()).count += unplaced
+        watching, its_t = state.watching, int(head["review_t"])
+        watched_s = max(its_t - int(head["since_t"]), 0) + 1
         rows, homes = bodies.rows(fine).copy(), homes[records["id"]]
         at = records["id"].searchsorted(rows[:, rounding.COMPONENT])
-        seconds = np.bincount(at, rounding.restore(rows)[0], len(records)).astype(float)
-        clock, book = state.clock, state.pulse.absorb(records, seconds, homes, its)
         if bodies.generation(fine) == state.generation:
             box = np.reshape(head[list(_EXTRAS[:4])].item(), (2, 2))
-            state.box[:] = np.minimum(state.box[0], box[0]), np.maximum(state.box[1], box[1])
-            state.noise = state.noise or int(head["noise"])
-            if head["last_t"] or head["cells"]:
-                state.tree.fade(clock.absorb(book, lag_s, records), clock.memory_s)
+            if box[1, 0]:
+                state.box[:] = np.minimum(state.box[0], box[0]), np.maximum(state.box[1], box[1])
+            state.noise, was_t = state.noise or int(head["noise"]), watching.clock.now
+            state.week.absorb(bodies.tables(fine).hours)
+            if head["stays"] or head["cells"]:
+                vessels = float(pulses.lately(records).max(axis=0).sum())
+                watching.absorb(bodies.watched(fine), its_t, vessels, bool(head["quiet"]))
+                self._pass(was_t)
+        seconds = np.bincount(at, rounding.restore(rows)[0], len(records)).astype(float)
+        its = its_t, watched_s
+        state.pulse.absorb(records, seconds, homes, its, watching.spans, watching.clock.now)
         rows[:, rounding.COMPONENT], speeds = homes[at], np.zeros((MAX_COMPONENTS, 2))
         speeds[homes] = pulses.speeds(records)
-        new = state.tree.absorb(rows, its.seconds, clock.watched.since(its.now))
-        state.tree.guess_fading(state.pulse.fading(state.tree.ids[new], clock), speeds, new)
+        new = state.tree.absorb(rows, watched_s, self._ago_s(its_t))
+        state.tree.guess_fading(self._fading(state.tree.ids[new]), speeds, new)
         state.uncut_m = _RECUT_M
 
     def adjoins(self, fine: bytes) -> bool:
         """Whether a body has watched just before this stream, or just after."""
-        its, own = (
-            Watched.of(bodies.header(fine), bodies.components(fine)),
-            self._state.clock.watched,
+        table, edges = bodies.watched(fine).table, self._state.watching.spans.edges
+        early, late = table["start"] - present.GAP_S, table["end"] + present.GAP_S
+        return bool((np.searchsorted(edges, early) != np.searchsorted(edges, late)).any()) or bool(
+            (np.searchsorted(edges, early) % 2).any()
         )
-        return any(
-            own.holds(t, present.GAP_S) or own.holds(t - present.GAP_S)
-            for span in its.spans
-            for t in span[:2]
-        )
-
-    def release(self, fine: bytes) -> None:
-        """Takes the rows of a body out of REST, where they have been counted."""
-        state, (leaves, held), totals = self._state, self.cells(REST), bodies.totals(fine)
-        state.rows -= bodies.measurements(fine)
-        state.untracked -= totals.untracked
-        self.components[REST].count -= bodies.measurements(fine)
-        if not self.components[REST].count:
-            del self.components[REST]
-        if len(held) and totals.cells[0] < held[0, 0]:
-            held *= totals.cells[0] / held[0, 0]
-            held[0, 3:5] = totals.cells[1:]
-        self._moved.append((_keys(REST, leaves), -held))
-        self._file()
 
     def state(self) -> bytes:
         """Exact, between batches."""
@@ -157,6 +149,10 @@ class Statistics:
         return self._state.components
 
     @property
+    def usual_s(self) -> float:
+        return self._state.usual_s
+
+    @property
     def generation(self) -> int:
         return self._state.generation
 
@@ -170,34 +166,36 @@ class Statistics:
         """A component's leaf keys and exact sums."""
         return self._state.tree.leaves_of(component, self._observed + self._moved)
 
-    def succeed(self, other: "Statistics") -> None:
-        self._state.clock.succeed(other._state.clock)
-
-    def when(
-        self,
-        batch: Batch,
-        outside: Outside,
-        sailed_on: SailedOn,
-        new: NDArray[np.bool_] | None = None,
-    ) -> Dates:
-        """See `Clock.date`."""
-        return self._state.clock.date(batch, outside, sailed_on, new)
-
-    def cover(self, batch: Batch, dates: Dates, seconds: Floats) -> int:
-        """Takes note of a batch's place, time and size. Returns the stream's time."""
+    def admit(self, batch: Batch, outside: Outside) -> Scene:
+        """Dates a batch, and takes note of its watch. Rows outside that are only counted."""
         state = self._state
-        state.rows += len(batch)
+        self._was_t = state.watching.clock.now
+        scene = state.watching.admit(batch, outside, state.usual_s)
+        self.count(len(batch) - len(scene.batch))
+        return scene
+
+    def cover(self, batch: Batch, seconds: Floats, usual_s: float) -> float:
+        """Takes note of the place, time and weight of a scene's rows. Returns the stream's time."""
+        state, now = self._state, self._state.watching.clock.now
+        state.rows, state.usual_s = state.rows + len(batch), usual_s
         if batch.track is None:
             state.untracked += (seconds * [np.ones(len(batch)), batch.vx, batch.vy]).sum(axis=1)
-        self._widen(np.array([batch.x, batch.y]))
-        self._dated = (tick := state.clock.tick(dates, seconds)), seconds
-        state.tree.fade(tick.passed_s, state.clock.memory_s)
-        return state.clock.now
+        watched = state.watching.cover(batch, seconds, usual_s)
+        if now < self._was_t:
+            state.pulse.come_back(now)
+        self._pass(self._was_t)
+        if len(batch):
+            self._widen(np.array([batch.x, batch.y]))
+            began_s, age_s = self._ago_s(np.array([batch.t.min() - usual_s, batch.t.max()]))
+            self._passage = Passage(began_s, age_s, np.exp(-age_s / self._memory_s))
+        self._rows = batch, seconds, watched
+        return now
 
     def count(self, rows: int) -> None:
         """Adds rows to REST, with nothing of what they say."""
-        self._state.rows += rows
-        self.components.setdefault(REST, Component()).count += rows
+        if rows:
+            self._state.rows += rows
+            self.components.setdefault(REST, Component()).count += rows
 
     def observe(self, ids: Ints, leaves: Ints, sums: Floats) -> None:
         """Absorbs the sums of new rows."""
@@ -205,15 +203,26 @@ class Statistics:
 
     def date(self, ids: Ints) -> None:
         """Takes note of each new row's component."""
-        if self._dated:
-            self._state.pulse.observe(ids, *self._dated, self._state.clock)
+        if self._rows:
+            (batch, seconds, watched), state = self._rows, self._state
+            watching, watch = state.watching, batch.watch
+            sensor = stays.ASSUMED if watch is None else stays.AIS if watch.ais else stays.RADAR
+            state.week.add(watched, batch.t, seconds * (ids != REST))
+            if len(ids):
+                state.pulse.observe(
+                    ids, batch.t, seconds, sensor, watching.spans, watching.clock.now
+                )
 
-    def add(self, ids: Ints, leaves: Ints, sums: Floats) -> None:
-        """Absorbs the sums of earlier rows, whose negatives take them out of where they were."""
-        self._moved.append((keys := _keys(ids, leaves), sums))
-        seconds, pulse = _seconds(keys, sums), self._state.pulse
-        self._born += np.flatnonzero((seconds > 0) & (pulse.seconds <= 0)).tolist()
-        pulse.move(seconds, self._passage.age_s, self._state.clock)
+    def move(self, ends: Ints, times: Floats, entries: Entries) -> None:
+        """Moves the earlier rows of atoms. For every atom, `ends` (2, n) are from where to where,
+        and `times` (2, n) its first and last."""
+        (atom, leaves, sums), watching = entries, self._state.watching
+        self._moved += [(_keys(ends[0, atom], leaves), -sums), (_keys(ends[1, atom], leaves), sums)]
+        if len(own := np.unique(atom)):
+            seconds = np.bincount(atom, sums[:, 0])[own]
+            self._state.pulse.move(
+                ends[:, own], times[:, own], seconds, watching.spans, watching.clock.now
+            )
 
     def merge(self, source: int, target: int) -> None:
         """Moves all of one component into another, which inherits its names."""
@@ -224,13 +233,13 @@ class Statistics:
         kept.vessels += moved.vessels
         leaves, sums = self.cells(source)
         self._moved += [(_keys(source, leaves), -sums), (_keys(target, leaves), sums)]
-        self._state.pulse.merge(source, target, self._state.clock)
+        self._state.pulse.merge(source, target, self._state.watching.spans)
 
     def remove(self, component: int) -> None:
         """Of one whose rows have all been moved."""
         leaves, sums = self.cells(component)
         self._moved.append((_keys(component, leaves), -sums))
-        self._state.pulse.remove(np.array([component]), self._state.clock)
+        self._state.pulse.remove(component)
         del self.components[component]
 
     def discard(self, generation: int) -> None:
@@ -241,12 +250,12 @@ class Statistics:
             self.components[REST].vessels = 0
         self._file()
         state = self._state
-        state.generation, state.box, state.clock = generation, _no_box(), Clock()
-        state.pulse = pulses.Pulses()
+        state.generation, state.box, state.watching = generation, _no_box(), Watching()
+        state.pulse, state.week = pulses.Pulses(), hours.Week()
 
     def body(self, movable: Callable[[], Entries] = paths.no_entries) -> bytes:
         """The next fine body. `movable` gives the ids, leaves and sums that `add` may yet move."""
-        state, tree, clock = self._state, self._state.tree, self._state.clock
+        state, tree, watching = self._state, self._state.tree, self._state.watching
         # These two come and go with every vessel that enters, which would cost bytes.
         ids = sorted(state.components.keys() | {STRAY, REST})
         held = [state.components.get(key) or Component() for key in ids]
@@ -262,18 +271,24 @@ class Statistics:
 
         records = np.zeros(len(ids), bodies.COMPONENT)
         records[_LEARNERS] = [
-            (key, p.count, p.vessels, p.adopted, len(p.tag), p.tag)
+            (key, p.count, p.vessels, p.adopted, p.onward, len(p.tag), p.tag)
             for key, p in zip(ids, held, strict=True)
         ]
-        live = self._passage.began_s < present.NOW_S
-        state.pulse.fill(records, speeds[ids], new_s[ids], live, clock)
-        self._dated = None
+        now = max(int(watching.clock.now), 0)
+        state.pulse.fill(records, speeds[ids], new_s[ids], watching.spans, now)
+        self._rows, self._passage = None, Passage(0, 0, np.ones(2))
         step = bodies.position(state.header)[1] + 1
-        state.header = codec.guess(state.header, state.rows, step, max(clock.now, 0))
+        state.header = codec.counted(state.header, state.rows, step, now)
         extras = [*state.box.ravel().tolist(), *map(round, state.untracked.tolist())]
         named = dict(zip(_EXTRAS, extras, strict=True), generation=state.generation)
-        named |= {"since_t": clock.since_t, "noise": state.noise}
-        return bodies.write(state.header, records, tree.cells(), **named)
+        named |= {
+            "since_t": max(now + 1 - max(round(watching.spans.seconds), 1), 0),
+            "review_t": now,
+        }
+        named |= {"noise": state.noise, "live": watching.clock.live}
+        named["quiet"] = watching.assumed.saw_them_leave(watching.clock.now)
+        tables = bodies.Tables(*watching.published().rounded(), state.week.rounded())
+        return bodies.write(state.header, records, tree.cells(), tables, **named)
 
     def _file(self) -> Floats:
         """Puts what was observed and moved into the cells. Returns the new seconds, by id."""
@@ -284,30 +299,47 @@ class Statistics:
         keys, sums = moments.joined(due)
         self._observed, self._moved = [], []
         state.tree.add(keys, sums, fresh, self._passage)
-        if self._born:
-            born, self._born = np.intersect1d(self._born, state.tree.ids), []
-            state.pulse.backdate(state.tree.ages_s(), born, state.clock)
         state.uncut_m += float(np.abs(sums[:, 3:5]).max(initial=0))
         return _seconds(keys[:fresh], sums[:fresh])
 
     @property
-    def _passage(self) -> Passage:
-        if not self._dated:
-            return Passage(0, 0, np.ones(2))
-        tick = self._dated[0]
-        left = np.exp(-tick.age_s / self._state.clock.memory_s)
-        return Passage(tick.age_s + tick.step_s, tick.age_s, left)
+    def _memory_s(self) -> Floats:
+        """Of the pulses of speed."""
+        fast_s = max(present.SPEED_S, present.SPEED_REPORTS * self._state.usual_s)
+        return np.array([fast_s, present.MEMORY_S[1]])
+
+    def _ago_s(self, t: Any) -> Any:
+        """The time watched from each date up to the stream's."""
+        watching = self._state.watching
+        return np.maximum(watching.spans.since(t) - watching.spans.since(watching.clock.now), 0)
+
+    def _pass(self, was_t: float) -> None:
+        passed_s = float(self._ago_s(was_t))
+        self._state.tree.fade(passed_s, self._memory_s)
+        self._state.unjudged_s += passed_s
+
+    def _fading(self, ids: Ints) -> Floats:
+        """(n, 2): the shares of their vessel time that the pulses of speed remember."""
+        state = self._state
+        faded_s = (
+            state.pulse.lately_s(ids, state.watching.clock.now).T * self._memory_s / pulses.MEMORY_S
+        )
+        return faded_s / np.maximum(state.pulse.seconds[:, ids].sum(axis=0), 1e-9)[:, None]
 
     def _recut(self, speeds: Floats) -> None:
         state, tree = self._state, self._state.tree
         state.uncut_m = 0.0
         if (new := tree.recut()).any():
-            tree.guess_fading(state.pulse.fading(tree.ids[new], state.clock), speeds, new)
-        vessels = np.zeros(MAX_COMPONENTS, np.int64)
+            tree.guess_fading(self._fading(tree.ids[new]), speeds, new)
+        if state.unjudged_s < present.PAUSE_S:
+            return
+        place = rounding.centroids(tree.rows) + moments.ORIGIN_M * (1 + 1j)
+        tree.excuse(~state.watching.in_sight(place.real, place.imag), state.unjudged_s)
+        state.unjudged_s, vessels = 0.0, np.zeros(MAX_COMPONENTS, np.int64)
         vessels[list(self.components)] = [own.vessels for own in self.components.values()]
         # Amid history, cells may be yet to have their later rows.
         current = self._passage.age_s <= present.GAP_S
-        if current and tree.put_to_sleep(state.pulse.patience_s(vessels, state.clock)):
+        if current and tree.put_to_sleep(state.pulse.patience_s(vessels, state.watching.spans)):
             # A bad sensor may have stretched the box.
             rows = tree.rows[(tree.rows[:, rounding.DORMANT] == 0) & (tree.ids != REST)]
             if len(rows):
@@ -317,6 +349,11 @@ class Statistics:
     def _widen(self, xy: Floats) -> None:
         box, leaves = self._state.box, moments.leaf_index(np.array([xy.min(1), xy.max(1)]))
         box[:] = np.minimum(box[0], leaves[0]), np.maximum(box[1], leaves[1])
+
+
+def _header(body: bytes) -> bytes:
+    """Its counts, with no shape."""
+    return body[:2] + bytes(6) + body[8 : codec.SHAPE_AT].ljust(bodies.HEADER.itemsize - 8, b"\0")
 
 
 def _keys(ids: Ints | int, leaves: Ints) -> Ints:

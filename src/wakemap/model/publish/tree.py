@@ -177,6 +177,11 @@ class Tree(msgspec.Struct):
         pooled = _leaves_within(quarters, sums[:, 1:3] / sums[:, :1])
         self.leaves = Leaves.of(np.r_[pooled, keys], np.vstack([sums, movable]))
 
+    def excuse(self, unwatched: NDArray[np.bool_], seconds: float) -> None:
+        """The latest seconds are no silence of the cells that were out of sight."""
+        last_t = self.table[unwatched, _LAST_T]
+        self.table[unwatched, _LAST_T] = np.minimum(last_t + seconds, self.now)
+
     def put_to_sleep(self, patience_s: Floats) -> bool:
         """Marks the water that a component has left. Returns whether there was any.
 

@@ -3,64 +3,79 @@
 Those of traffic were chosen by `wakemap score --ahead`: see journal/scoring-the-present-ahead.md.
 """
 
-# A stream's watch.
+# Stated watches.
+
+MOST_STAYS = 32
+"""Of a stream's discs and polygons. Twice as many score alike."""
+MOVED, RANGE_CHANGE = 0.5, 0.2
+"""A new stay begins once the centre, or the range, is off by this share of the range,"""
+PAUSE_S = 30
+"""or after so long a break."""
+JITTER_S = 0.9
+"""Watches that are no farther apart have no break between them."""
+NOISE_M = 20.0
+"""A row so far outside its water is still in it."""
+LEAST_REACH, EDGE_ROWS = 0.65, 10
+"""A range is cut to where so many rows lie beyond, unless that leaves less than this share."""
+MISSED_SCANS = 4
+"""A moving sensor that has missed a vessel so often has had it out of sight."""
+OWNED_S = 30
+"""Water is owned for so long after its sensor last said so."""
+
+# A caller that says nothing.
 
 GAP_S = 300
-"""A stream watches through any gap in its rows up to this long. AIS may be silent for 180 s."""
+"""It watches through a gap in its rows up to this long. AIS may be silent for 180 s."""
+MISSED_ROWS, STEADY_REPORTS = 30, 10
+"""But not through one that misses so many rows, once its vessels have reported so often."""
 QUIET_S = 12 * 3600
-"""Water may lie empty for a night. So long a stream watches on, if it saw its vessels leave."""
+"""Water may lie empty for a night. So long it watches on, if it saw its vessels leave."""
 FEW_VESSELS, FEW_SHARE = 2.0, 0.25
 """It saw them leave if these were left, and this share of its recent ones. A sensor that fails does
 so with its usual number in sight."""
-SAILED_M = 2000
-"""It watches a square once its vessels have sailed this far in it; less in its first RECENT_S."""
+TOGETHER_S = 100
+"""Streams that fall silent within this time have failed together."""
+NEAR_SQUARES = 4
+"""Rows that come after an outage are from the same place, if they are no farther from its box."""
 SIGHT_M = 10_000
 """Rows that spread no farther may be one sensor's, which then watches the water between them."""
-EMPTY_VESSELS = 0.1
-"""With fewer under way, a stream has no traffic by which to show its water."""
+BESIDE_M = 100
+"""It watches what lies so near to its own traffic."""
+KIN_SHARE = 0.3
+"""One that has seen this share of another's traffic, before or after it, watches all its water."""
+WINDOW_S, SHIFT_VESSELS = 30, 3
+"""Its latest rows are those of this time. They tell where it is if they have so many vessels."""
+SHIFT_CHANCE, SHIFT_M = 8.0, 400.0
+"""They have shifted if their centre has, by so many times its variance and at least so far."""
+SHIFTS, SHIFT_S, MOST_SHIFTS = 2.5, 1800, 8
+"""It moves once they have shifted more often than this. One shift is forgotten in so long."""
 
-# Its clock.
+# Dates.
 
 SLACK_S = 10
-"""Times that differ by less are not out of order."""
-DOUBTED_S = 8 * 86_400
-"""No batch spans more, and a short one that lies so far ahead is not believed by itself."""
-UNSET_T = 1e9
+"""Times that differ by less are the same."""
+STEP_S = 120
+"""Clocks that differ by less agree. Rows that keep step with real time for so long are live."""
+UNSET_T, LATEST_T = 1e9, 2.0**39
 """In 2001. Clocks that have not been set begin in 1970, 1980 or 2000."""
 OUTRUN = 10
-"""A short leap ahead was wrong if the run that it broke into goes on for so many times as long."""
-BACKLOG_S = 3300
-"""Rows that fill a longer gap at the pace of a live sensor are more likely in another time zone."""
-ABREAST_S = 1200
-"""A live sensor that trails another by less may be merely late, so it keeps its dates."""
-OUTWEIGH = 1.25
-"""A clock dates the stream once it has so many times the vessel time of the one that did."""
+"""A short leap ahead was wrong if earlier rows then go on for so many times as long."""
 FENCE, MAJORITY_ROWS, THIN_S = 6, 8, 60
-"""A gap of so many median deviations parts rows from their batch, if that has so many rows. One
-whose deviation is more than the last is thin."""
-SLIGHT = 0.6
-"""A run with under this share of another's vessels cannot take the stream's time from it."""
-POLL_S = 900
-"""A source that is polled so seldom may still be live."""
-PROOF = 2
-"""Two clocks keep in step if they do so for this many times the slack that they are given."""
+"""So many median deviations part rows from their batch, if that has so many rows. One whose
+deviation is more than the last is thin."""
 MOST_REPEATS = 16
 """A clock stands once its vessels have been measured more often at one time."""
 
 # Pulses.
 
-NOW_S = 20.0
-"""The least memory of the fast pulse: a vessel tells little more until it is replaced."""
-NOW_REPORTS = 3
-"""It remembers at least so many of a vessel's reports."""
-RECENT_S = 1800.0
-"""That of the slow one. Two hours leave 2% of an old flow, and one shows 86% of a new one."""
+MEMORY_S = 300.0, 1800.0
+"""Of the traffic now and recently. Two hours leave 2% of an old flow, and one shows 86% of a new."""
+SPEED_S, SPEED_REPORTS = 20.0, 3
+"""The memory of the speed now: at least so long, and so many of a vessel's reports."""
 PULSE_S = 32
-"""Seconds between pulses. Half of it adds to the lag of the present."""
-JUMP = 1.4
-"""A pulse is sent at once if the stream's vessels have changed so many times over."""
-PULSE_BANDS = {"usual": 1, "recent": 1, "recent_speed": 1}
-"""By how many steps the slow parts of a pulse may be off."""
+"""Seconds between pulses of speed. Half of it adds to the lag of the present."""
+PULSE_BANDS = {"usual": 1, "now": 2, "recent": 1, "now_speed": 0, "recent_speed": 1, "drift": 0}
+"""By how many steps the parts of a pulse may be off."""
 
 # Silence.
 
@@ -80,11 +95,25 @@ FORGETTING = 30
 CREDIBILITY = (
     ("recent", "harbour", 1.0),
     ("recent", "pattern", 3.0),
-    ("recent", "piece", 1.0),
+    ("recent", "place", 1.0),
     ("now", "pattern", 40.0),
     ("now", "harbour", 8.0),
 )
 """The corrections in their order: a pulse, a level, and the vessels at which it counts by half."""
+
+PLACE_M = 2048
+"""The side of the squares that are a pattern's places."""
+LEAST_WATCH = 0.02
+"""A glimpse says no more than a watch of this share of a pulse's memory would."""
+LEAST_SIGHT = 0.2
+"""A cell's rows lie where its stream watched for this share of the most that it did there."""
+SAMPLES = 12
+"""Of a pattern's cells, by which its silence is judged."""
+KINDS_S = 120
+"""Radar and AIS are compared in water that both have watched for so long."""
+HOUR_VESSELS = 2.0, 10.0, 40.0, 4.0
+"""The vessel hours at which a profile counts by half: the fleet's by the hour of the day, with
+weekends apart and by the hour of the week, and then a stream's."""
 
 FALSE_ROWS, FALSE_SHARE = 200, 0.9
 """So many rows that form no track and no flow are false returns, if they are this share of their

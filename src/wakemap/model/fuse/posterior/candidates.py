@@ -84,9 +84,13 @@ class Posterior:
         """Only the patterns' own Gaussians at (n, 2) points: far less work in untidy water."""
         return self._from_fields(xy, *self._shares(xy, self._near(xy))[2])[0]
 
+    def density(self, x: ArrayLike, y: ArrayLike) -> Floats:
+        """As `Candidates.density`, without solving any field."""
+        xy = points(x, y)
+        return 1e6 * self._shares(xy, self._near(xy))[0]
+
     def velocity(self, x: ArrayLike, y: ArrayLike) -> Candidates:
-        xy = np.column_stack([np.ravel(x), np.ravel(y)]).astype(float)
-        xy = np.nan_to_num(xy, nan=_FARTHEST_M).clip(-_FARTHEST_M, _FARTHEST_M)
+        xy = points(x, y)
         density, strays, shares = self._shares(xy, near := self._near(xy))
         fields, doubt, misfit, faster = self._from_fields(xy, *shares)
 
@@ -118,7 +122,7 @@ class Posterior:
             own, water = self._traffic[label], self._waters[label]
             at = footprints.reaching(box, water.places)
             broad = water.breadth if len(at) and label != NO_PATTERN else 0
-            columns = np.full(len(at), label), own.rates[water.piece[at]], np.full(len(at), broad)
+            columns = np.full(len(at), label), own.rates[at], np.full(len(at), broad)
             found.append((water.cells.take(at).tobytes(), *columns))
         cells, *others = zip(*found, strict=True)
         return footprints.Near(stored.joined(cells), *map(np.concatenate, others))
@@ -222,6 +226,12 @@ class Posterior:
         point, pattern, weight, mean, cov = whole._replace(weight=weight).take(order)
         mean_cov = _square(doubt.take(order, axis=0))
         return Candidates(point, pattern, weight, mean, _square(cov), mean_cov, listed, density)
+
+
+def points(x: ArrayLike, y: ArrayLike) -> Floats:
+    """(n, 2), all finite."""
+    xy = np.column_stack([np.ravel(x), np.ravel(y)]).astype(float)
+    return np.nan_to_num(xy, nan=_FARTHEST_M).clip(-_FARTHEST_M, _FARTHEST_M)
 
 
 def _square(cov: Floats) -> Floats:

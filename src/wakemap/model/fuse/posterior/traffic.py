@@ -19,7 +19,7 @@ class Traffic(NamedTuple):
 
     pieces: Sequence[bytes]
     rates: Floats
-    """They turn the seconds of each piece's cells into the vessels to expect in them."""
+    """They turn the seconds of each of their cells into the vessels to expect in it."""
     age_s: float = 0.0
     """In watched time."""
     trust: Callable[[], tuple[float, bool]] = lambda: (1, False)
@@ -38,7 +38,7 @@ class Water:
         sizes = np.fromiter(map(len, pieces), int) // stored.STORED.itemsize
         self.piece = np.arange(len(pieces)).repeat(sizes)
         """Of each cell."""
-        self.seconds = np.bincount(self.piece, self.cells["seconds"], len(pieces))
+        self.seconds = self.cells["seconds"].astype(float)
         self.places = footprints.places(self.cells)
         if self.ends and len(self.cells) and not self.breadth:
             self.cells = footprints.within_ends(self.cells)

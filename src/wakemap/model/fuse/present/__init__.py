@@ -1,36 +1,57 @@
-"""The present: the long run, corrected by the pulses as far as their vessels make them credible.
+"""How many vessels to expect: vessel time over exposure, in the long run and in the present.
 
-    traffic   a hierarchical credibility model (Jewell 1975): harbour, then pattern, then piece
+    traffic   a hierarchical credibility model (Jewell 1975): harbour, then pattern, then place
     speed     a Gaussian process of its change, in `speeds`
-    silence   `pulses.patience_s`, in the time that `watch` counts
+    silence   `pulses.patience_s`, in watched time
 
 No clock is read: time is what the streams have reached.
 """
 
-from collections.abc import Sequence
 from functools import cached_property
+from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
 from wakemap.area import Floats
 from wakemap.model.fuse.census import Census
-from wakemap.model.fuse.present import speeds
-from wakemap.model.fuse.present.watch import Watch
+from wakemap.model.fuse.pieces import Period
+from wakemap.model.fuse.present import speeds, week
+from wakemap.model.fuse.present.exposure import Exposure, Tiles
+from wakemap.model.fuse.present.traffic import Traffic
 from wakemap.model.learn.moments import Ints
 from wakemap.model.publish import pulses
 from wakemap.model.publish.body import STRAY
 from wakemap.model.settings import present as settings
 
+When = Period | float
+"""A period, or a time of the week in Unix seconds."""
+
+
+class _Lives(NamedTuple):
+    """By group, in the time for which its water was watched."""
+
+    age_s: Floats
+    """Since it began."""
+    share: Floats
+    """Of all the watch there."""
+    dormant: NDArray[np.bool_]
+
 
 class Present:
-    """The arrays have a row for each of the c components of `census`."""
+    """The arrays have a row for each of the c components of `census`, or for each of its cells."""
 
-    def __init__(self, held: Sequence[bytes], census: Census, labels: Ints) -> None:
+    def __init__(self, census: Census, labels: Ints, tiles: Tiles) -> None:
         """`labels` has each component's pattern, or -1."""
-        self._records, self._stream, self._labels = census.records, census.stream, labels
-        self._watch, self._cells_s = Watch(held, census), census.sums[:, 0]
+        self._census, self._labels, self._tiles = census, labels, tiles
+        self._records, self._stream, self._cells_s = (
+            census.records,
+            census.stream,
+            census.sums[:, 0],
+        )
+        self._patterns = int(labels.max(initial=-1)) + 1
         self._changes: dict[int, tuple[Ints, speeds.Change | None]] = {}
+        self._vessels: dict[When, Floats] = {}
 
         _, x, y, u, v, xx, xy, yy, _, _, uu, _, _, uv, vv = census.sums.T / self._cells_s.clip(1e-9)
         speed2 = u * u + v * v + 1e-6
@@ -40,40 +61,45 @@ class Present:
         spread = (u * u * uu + 2 * u * v * uv + v * v * vv) / speed2**2 - 1
         self._spread = spread.clip(settings.LEAST_SPREAD, 1)
 
-        records, watch, stream = self._records, self._watch, self._stream
-        self._speeds, self._track_m = pulses.speeds(records).T, self._cells_s * self._speed
-        passes = np.maximum(records["vessels"], self._track_m / self._length_m)
-        began_s = watch.since(stream, records["first_t"])
-        life_s = began_s - watch.since(stream, records["last_t"])
-        # Its traffic may also have passed while other streams had the watch.
-        first_t = records["first_t"] + watch.behind_s[stream]
-        began_t = first_t.max(initial=0) - _latest(labels + 1, (first_t.max(initial=0) - first_t))
-        whole_s = self._last_t(labels + 1) + watch.behind_s[stream] - began_t[labels + 1]
-        others_s = np.minimum(whole_s - life_s, watch.water_s - watch.own_s[stream]).clip(0)
-        passes = passes * (1 + others_s * (labels >= 0) / life_s.clip(settings.EPISODE_S))
-        self._vessels = np.array(pulses.vessels(records))
-        self._history = pulses.silence_s(records), life_s, passes
-        others_s = watch.relieved_s(records["first_t"]) + watch.after_s
-        self.age_s = _latest(labels + 1, began_s + others_s.astype(np.int64))[1:]
+        self._speeds, self._track_m = pulses.speeds(self._records).T, self._cells_s * self._speed
+        self._now = np.array([watch.now for watch in census.watches], np.int64)
+
+        silent = (
+            _most(labels + 1, self._records["last_t"])[1:]
+            < self._now.max(initial=0) - settings.LEAST_SILENCE_S
+        )
+        self.dormant = self._lives.dormant if silent.any() else silent
+        """By pattern."""
+
+    @cached_property
+    def cells(self) -> Traffic:
+        return Traffic.of(self._census)
+
+    @cached_property
+    def exposure(self) -> Exposure:
+        return Exposure(self._census, self.cells, self._labels, self._tiles)
+
+    @property
+    def age_s(self) -> Floats:
         """For how long each pattern's water has been watched since it began."""
-        self.left = watch.left
-        """(c,): whether its craft has moved away, so that its silence tells nothing."""
-        self.dormant = self._are_dormant(labels + 1)[1:]
+        return self._lives.age_s
 
-    def vessels(self, long_run: bool) -> Floats:
+    def vessels(self, when: When) -> Floats:
         """(c,): how many to expect under way."""
-        return self._usual if long_run else self._expected
+        if when not in self._vessels:
+            self._vessels[when] = self._by_component(self._in_cells(when))
+        return self._vessels[when]
 
-    def rates(self, long_run: bool) -> Floats:
-        """(c,): a cell's seconds times this are the vessels to expect in it."""
-        return self.vessels(long_run) / self._cells_s.clip(1e-9) * ~self._false
+    def rates(self, when: When) -> Floats:
+        """A cell's published seconds times this are the vessels to expect in it."""
+        return self._in_cells(when) / self.cells.stated_s * ~self._false[self.cells.component]
 
     def speed(self, pattern: int, x: Floats, y: Floats) -> tuple[Floats, Floats, float, float]:
         """The log of its speed now over the long run's, and the variance of that. Then the variance
         of log speed that its changes have added to the long run's spread, and the speed of its
         fastest piece now."""
         at, change = self._change(pattern)
-        steps, seconds = pulses.drift_steps(self._records[at]), self._cells_s[at]
+        steps, seconds = self._records["drift"][at], self._cells_s[at]
         drift = (steps + (steps > 0) / 2) * pulses.DRIFT_STEP  # It was rounded down.
         drifted = drift**2 @ seconds / seconds.sum()
         mean, variance = change.at(np.column_stack([x, y])) if change else np.zeros((2, len(x)))
@@ -83,18 +109,27 @@ class Present:
     def faster(self, pattern: int) -> float:
         """Its mean speed now, over the long run's."""
         at = self._change(pattern)[0]
-        speed, usual = self._speed[at], self._usual[at]
+        speed, usual = self._speed[at], self.vessels("all")[at]
         ratio, kept = np.exp(self.speed(pattern, *self._xy[at].T)[0]), usual * ~self._gone[at]
         kept += 1e-12
         return float(kept @ (speed * ratio) / kept.sum() * usual.sum() / (usual @ speed))
 
     def trust(self, pattern: int) -> tuple[float, bool]:
         """A factor on the weight of its cells, which lag the pulses while they are coarse. Then
-        whether any of its water was watched by one stream after another."""
-        at, watch = np.flatnonzero(self._labels == pattern), self._watch
-        fuller = self._usual[at] @ watch.water_s[at] / self._cells_s[at].sum()
-        others_s = (watch.water_s[at] - watch.own_s[self._stream[at]]).max()
-        return fuller, bool(others_s > settings.RECENT_S)
+        whether other streams have long watched any of its water as well."""
+        cells, exposure = self.cells, self.exposure
+        at = np.flatnonzero(self._labels[cells.component] == pattern)
+        shared = exposure.fleet[0, at] - exposure.own[0, at] > settings.MEMORY_S[1]
+        seconds = cells.seconds[at]
+        return seconds.sum() / cells.stated_s[at].sum(), bool(seconds @ shared > seconds.sum() / 10)
+
+    def _in_cells(self, when: When) -> Floats:
+        if isinstance(when, str):
+            return self._usual if when == "all" else self._expected
+        return self._running * week.factors(self._census.watches, when)[self.cells.stream]
+
+    def _by_component(self, values: Floats) -> Floats:
+        return np.bincount(self.cells.component, values, len(self._labels)).astype(float)
 
     @cached_property
     def _false(self) -> NDArray[np.bool_]:
@@ -105,72 +140,115 @@ class Present:
         )
         return stray & nearly_all & (self._records["count"] >= settings.FALSE_ROWS)
 
-    def _last_t(self, groups: Ints) -> Ints:
-        """When each one's group was last seen, by its own clock."""
-        behind_s = self._watch.behind_s[self._stream]
-        seen_t = (self._records["last_t"] + behind_s) * (self._cells_s > 0)
-        return _latest(groups, seen_t)[groups] - behind_s
+    @cached_property
+    def _history(self) -> tuple[Floats, Floats, Floats]:
+        """(c,) each, in its own stream's watch of its water: its longest silence, its life, and
+        the vessels that have passed."""
+        share = np.concatenate([np.zeros(0), *(watch.share for watch in self._census.watches)])
+        passes = np.maximum(self._records["vessels"], self._track_m / self._length_m)
+        return (
+            pulses.silence_s(self._records) * share,
+            -np.diff(self._census.ago_s, axis=0)[0],
+            passes,
+        )
 
-    def _are_dormant(self, groups: Ints) -> NDArray[np.bool_]:
-        """For each group. Those whose water was watched since its last vessel vote, by weight."""
-        watch, stream, last_t = self._watch, self._stream, self._last_t(groups)
-        after_s = watch.after_s - (last_t - watch.until_t).clip(0)
-        silent_s = (watch.since(stream, last_t) - watch.away_s).clip(0)
-        silent_s = silent_s + watch.relieved_s(last_t) + after_s
-        late = silent_s > pulses.patience_s(*self._history, settings.QUIET_S)
+    @cached_property
+    def _lives(self) -> _Lives:
+        return self._judged(self._labels, self._patterns)
+
+    def _judged(self, groups: Ints, count: int) -> _Lives:
+        """Some groups of components, by a sample of their cells. Those whose water was watched
+        since the group's last vessel vote on whether it is dormant."""
+        cells, exposure, held = self.cells, self.exposure, (groups >= 0) & (self._cells_s > 0)
+        at = _sample(groups[cells.component], self._usual, count)
+        piece, group = cells.component[at], groups[cells.component[at]]
+        first_t = -_most(groups[held], -self._records["first_t"][held], count)[group]
+        last_t = _most(groups[held], self._records["last_t"][held], count)[group]
+        lately_t = np.minimum(first_t, exposure.now[at] - settings.MEMORY_S[1])
+        times = np.r_[first_t, last_t, lately_t, np.full(len(at), -1.0)]
+        age_s, silent_s, lived_s, ever_s = exposure.since(np.tile(at, 4), times).reshape(4, -1)
+
+        # Its traffic may also have passed while other streams had the watch.
+        longest_s, own_s, passes = (each[piece] for each in self._history)
+        life_s = np.maximum(own_s, age_s - silent_s)
+        passes = passes * (1 + (life_s - own_s) / own_s.clip(settings.EPISODE_S))
+        late = silent_s > pulses.patience_s(longest_s, life_s, passes, settings.QUIET_S)
         votes = np.where(late, 1, -1) * (silent_s > settings.LEAST_SILENCE_S)
-        return np.bincount(groups, votes * self._cells_s, 1) > 0
+        share = np.bincount(group, (lived_s + 1) / (ever_s + 1), count) / settings.SAMPLES
+        return _Lives(
+            _most(group, age_s, count).clip(0), share, np.bincount(group, votes, count) > 0
+        )
 
     @cached_property
     def _gone(self) -> NDArray[np.bool_]:
         """A piece is dormant with its pattern or, if it has none, with all its stream's traffic.
         A large one also by itself, if its pattern goes on without it."""
-        watch, stream, labels = self._watch, self._stream, self._labels
-        beside_s = np.maximum(watch.since(stream, self._last_t(labels + 1)), watch.away_s)
-        silent_s = watch.since(stream, self._records["last_t"])
-        silent_s = silent_s - np.where(labels < 0, watch.away_s - watch.after_s, beside_s)
-        gone = np.where(
-            labels < 0, self._are_dormant(stream)[stream], np.r_[self.dormant, 0][labels]
-        )
-        late = silent_s > pulses.patience_s(*self._history)
-        return (gone > 0) | late & (self._track_m >= settings.TELLING_M)
+        stream, labels, last_t = self._stream, self._labels, self._records["last_t"]
+        seen_t = _most(stream, last_t * (self._cells_s > 0), len(self._now))
+        silent = seen_t < self._now.max(initial=0) - settings.LEAST_SILENCE_S
+        if silent.any():
+            silent = self._judged(np.where(silent[stream], stream, -1), len(silent)).dormant
+        gone = np.where(labels < 0, silent[stream], np.r_[self.dormant, False][labels])
+        beside_s = np.where(labels < 0, np.inf, _most(labels + 1, last_t)[labels + 1] - last_t)
+        late = np.minimum(self._census.ago_s[1], beside_s) > pulses.patience_s(*self._history)
+        return gone | late & (self._track_m >= settings.TELLING_M)
 
     @cached_property
     def _usual(self) -> Floats:
-        """Vessels present in the long run, with what coarse cells hold back."""
-        seconds = self._vessels[2] * self._watch.own_s[self._stream]
-        seconds = np.maximum(seconds, self._cells_s) * (self._cells_s > 0)
-        return seconds / self._watch.water_s
+        """By cell, the vessels in the long run."""
+        return self.cells.seconds * self.exposure.counted / self.exposure.fleet[0]
 
     @cached_property
-    def _shares(self) -> Floats:
-        """(2, c): how much of the watch over its water was its own stream's, now and recently."""
-        watch = self._watch
-        shares = np.array([np.exp(-watch.after_s / settings.NOW_S), watch.recent_share])
-        return shares * (self._cells_s > 0)
+    def _running(self) -> Floats:
+        """Those of the traffic that still runs. A new lane's are those of its own life."""
+        cells, share = self.cells, np.r_[self._lives.share.clip(1e-9, 1), 1]
+        running = cells.awake & ~self._gone[cells.component]
+        return self._usual * running / share[self._labels[cells.component]]
+
+    @cached_property
+    def _seen(self) -> Floats:
+        """(2, n): each cell's part of its component's pulses, as vessel time."""
+        cells, exposure = self.cells, self.exposure
+        watched_s = np.array([watch.seconds for watch in self._census.watches])[self._stream]
+        faded = pulses.lately(self._records) * pulses.faded_watch_s(watched_s) * ~self._gone
+        parts = cells.seconds * cells.awake * (exposure.own[1:] / exposure.own[0] + 1e-12)
+        whole = np.array([self._by_component(each) for each in parts]).clip(1e-30)
+        return (faded / whole)[:, cells.component] * parts * exposure.left * exposure.counted
 
     @cached_property
     def _expected(self) -> Floats:
-        """The usual ones, corrected in turn at each level of CREDIBILITY, for each group there:
+        """The running ones, corrected in turn at each level of CREDIBILITY, for each group there:
 
-        expected <- z seen + (1 - z) expected
-        z = n / (n + credible),    n = seen + max(expected, usual)
+        expected <- expected (1 + z (seen / due - 1)),    z = n / (n + credible)
+
+        `due` is the vessel time that the exposure would have shown of them, and n the vessels that
+        stand behind both.
         """
-        expected, own = self._usual * ~self._gone, np.arange(len(self._labels))
-        # A new lane's usual traffic is that of its own life, however old the map is.
-        life_s = np.r_[self.age_s, np.inf][self._labels].clip(settings.RECENT_S)
-        expected *= np.maximum(self._watch.water_s / life_s, 1)
-        pattern = np.where(self._labels < 0, len(self.dormant) + own, self._labels)
-        levels = {"harbour": 0 * own, "pattern": pattern, "piece": own}
-        watch, pulsed = self._watch, self._vessels[:2].copy()
-        pulsed[1] += self._usual * watch.dark_share[self._stream]
-        pulsed = np.where(self.left, self._usual * watch.water_s / watch.there_s, pulsed)
-        seen = dict(zip(("now", "recent"), pulsed * self._shares * ~self._gone, strict=True))
-        for pulse, level, credible in settings.CREDIBILITY:
-            groups = levels[level]
-            new, old = np.bincount(groups, seen[pulse]), np.bincount(groups, expected) + 1e-12
-            n = new + np.maximum(old, np.bincount(groups, self._usual))
-            expected *= (1 + (new / old - 1) * n / (n + credible))[groups]
+        cells, expected = self.cells, self._running.copy()
+        label = self._labels[cells.component]
+        pattern = np.where(label < 0, self._patterns + cells.component, label)
+        squares = (pattern << 14 | (cells.x // settings.PLACE_M).astype(int) & 16383) << 14
+        place = np.unique(
+            squares | (cells.y // settings.PLACE_M).astype(int) & 16383, return_inverse=True
+        )[1]
+        levels = {"harbour": 0 * pattern, "pattern": pattern, "place": place}
+        for name, level, credible in settings.CREDIBILITY:
+            pulse, groups = ("now", "recent").index(name), levels[level]
+            watched_s, memory_s = self.exposure.fleet[1 + pulse], settings.MEMORY_S[pulse]
+            alone_s = np.minimum(watched_s, memory_s)  # Sensors that saw one vessel tell no more.
+            seen, due, usual, once, whole = (
+                np.bincount(groups, each, 1) + 1e-12
+                for each in (
+                    self._seen[pulse],
+                    expected * watched_s,
+                    self._usual * watched_s,
+                    self._usual * alone_s,
+                    expected,
+                )
+            )
+            n = (seen + np.maximum(due, usual)) * once / usual / memory_s
+            least = settings.LEAST_WATCH * memory_s * whole
+            expected *= (1 + (seen - due) / np.maximum(due, least) * n / (n + credible))[groups]
         return expected
 
     def _change(self, pattern: int) -> tuple[Ints, speeds.Change | None]:
@@ -178,7 +256,7 @@ class Present:
         if pattern not in self._changes:
             at = np.flatnonzero(self._labels == pattern)
             observed, vessels, window_s = (each.take(at, -1) for each in self._pulsed)
-            spread = float(self._usual[at] @ self._spread[at] / self._usual[at].sum())
+            spread = float(np.average(self._spread[at], weights=self.vessels("all")[at]))
             change = speeds.fit(self._xy.take(at, 0), observed, vessels, spread, window_s.max())
             self._changes[pattern] = at, change
         return self._changes[pattern]
@@ -187,20 +265,28 @@ class Present:
     def _pulsed(self) -> tuple[Floats, Floats, Floats]:
         """(2, c) each, now and recently: the change of log speed, and the vessels that tell it.
         Then (c,), the span of the recent pulse."""
-        groups, watch, stream, usual = self._labels + 1, self._watch, self._stream, self._usual
+        groups, usual, exposure = self._labels + 1, self.vessels("all"), self.exposure
         speed, length_m = self._speed, self._length_m
-        observed, vessels = self._speeds.copy(), self._vessels[:2] * self._shares
+        # What each adds to the vessels in its water, and how long ago its stream said so.
+        lately = np.array(
+            [self._by_component(each) for each in self._seen / exposure.fleet[1:].clip(1)]
+        )
+        behind_s = self._by_component(self.cells.seconds * exposure.now) / self._by_component(
+            self.cells.seconds
+        ).clip(1e-9)
+        behind_s = (behind_s - self._now[self._stream] - settings.PULSE_S).clip(0)
+        lately[0] *= np.exp(-behind_s / settings.SPEED_S)
+        observed, vessels = self._speeds.copy(), np.minimum(lately, pulses.lately(self._records))
 
         def total(values: Floats | None) -> Floats:
             return np.bincount(groups, values).astype(float)[groups]
 
         def most(values: Floats) -> Floats:
-            np.maximum.at(found := np.full(len(self.dormant) + 1, -np.inf), groups, values)
+            np.maximum.at(found := np.full(self._patterns + 1, -np.inf), groups, values)
             return found[groups]
 
         # A pulse is against its own piece's long run, and the map's is that of all pieces there:
         # of a stream that has ended, say.
-        lately = self._vessels[1] * self._shares
         off = np.abs(lately - usual) > (usual + total(usual) / total(None)) / 6
         at = np.flatnonzero(total(off.any(axis=0)) * groups)
         weights = np.vstack([usual * ~self._gone, lately]).take(at, 1) + 1e-12
@@ -210,17 +296,26 @@ class Present:
         observed[:, at] += np.log(means[1:] / means[0])
 
         # The same vessels pass through all the pieces, so new ones come only once a transit.
-        memory_s = 2 * settings.RECENT_S
-        window_s = (memory_s * np.tanh(watch.own_s / memory_s))[stream]  # A plain one as noisy.
+        memory_s, watched_s = (
+            2 * settings.MEMORY_S[1],
+            np.array([watch.seconds for watch in self._census.watches]),
+        )
+        window_s = (memory_s * np.tanh(watched_s / memory_s))[self._stream]  # A plain one as noisy.
         span_m = np.hypot(*(most(place) + most(-place) for place in self._xy.T))
         vessels[1] *= np.maximum(1, window_s * speed / (span_m + most(length_m)))
-        last_t = (watch.last_t + watch.behind_s).astype(float)[stream]
-        age_s = (most(last_t) - last_t - settings.PULSE_S).clip(0)
-        vessels *= np.exp(-age_s / [[settings.NOW_S], [settings.RECENT_S]])
         return observed, vessels, window_s
 
 
-def _latest(groups: Ints, t: Ints) -> Ints:
-    latest = np.zeros(groups.max(initial=0) + 1, np.int64)
-    np.maximum.at(latest, groups, t)
-    return latest
+def _most(groups: Ints, values: Floats | Ints, count: int = 1) -> Floats:
+    most = np.full(max(groups.max(initial=0) + 1, count), -np.inf)
+    np.maximum.at(most, groups, values.astype(float))
+    return most
+
+
+def _sample(groups: Ints, weights: Floats, count: int) -> Ints:
+    """SAMPLES cells of each group that has any, spread evenly over its weight."""
+    order = groups.argsort(kind="stable")[np.count_nonzero(groups < 0) :]
+    totals = np.bincount(groups[order], weights[order], count)
+    upto = (weights[order] / totals[groups[order]]).cumsum()
+    wanted = (np.arange(np.count_nonzero(totals) * settings.SAMPLES) + 0.5) / settings.SAMPLES
+    return order[upto.searchsorted(wanted)]

@@ -43,7 +43,7 @@ def fit(xy: Floats, y: Floats, vessels: Floats, spread: float, window_s: float) 
     limits = float(y.min(initial=0)), float(y.max(initial=0))
     if fast := _regress(features, y[0] - features @ recently, vessels[0], spread, nats):
         # Both pulses lag. The line through them is carried on to now.
-        lag_s = settings.NOW_S + settings.PULSE_S / 2
+        lag_s = settings.SPEED_S + settings.PULSE_S / 2
         onward = 1 + lag_s / max(window_s / 2 - lag_s, 4 * lag_s)
         return Change(knots, recently + onward * fast[0], fast[1], limits)
     return slow and Change(knots, *slow, limits)

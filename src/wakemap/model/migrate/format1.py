@@ -91,8 +91,8 @@ class _Reader:
             self.natural("jitter")
 
 
-def upgrade(whole: bytes) -> bytes:
-    """The body of a whole summary of format 1. Raises ValueError if it is none."""
+def read(whole: bytes) -> bytes:
+    """As a body of format 3."""
     if not whole:
         return b""
     wire = _Reader(whole)
@@ -119,8 +119,7 @@ def upgrade(whole: bytes) -> bytes:
     silence_s = np.minimum((records["last_t"] - records["first_t"]).clip(0) / 2, _HALF_DAY_S)
     records["silence"] = 2 * np.log2(1 + silence_s / pulses.SILENCE_S)
     extras = dict(zip(("x0", "y0", "x1", "y1"), box, strict=True), since_t=since_t)
-    body = bodies.write(codec.guess(b"", total, step, last_t), records, rows, **extras)
-    return bodies.patch(b"", bodies.diff(b"", body))
+    return bodies.write(codec.counted(b"", total, step, last_t), records, rows, format=3, **extras)
 
 
 def _components(wire: _Reader, now: int) -> np.ndarray:

@@ -1,0 +1,56 @@
+"""The cells of all streams as flat arrays, in the order of `Census.cells`."""
+
+from typing import NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from wakemap.area import Floats
+from wakemap.model.fuse import cells as stored
+from wakemap.model.fuse.census import Census
+from wakemap.model.learn.moments import Ints
+from wakemap.model.publish import pulses
+
+_ROUNDING = 2 ** (0.6 / pulses.USUAL_STEPS)
+
+
+class Traffic(NamedTuple):
+    starts: Ints  # (2 c + 1,) the first cell of each of `Census.cells`, and then n
+    component: Ints  # (n,)
+    stream: Ints  # (n,)
+    awake: NDArray[np.bool_]  # (n,)
+    x: Floats  # (n,)
+    y: Floats  # (n,)
+    half_m: Floats  # (2, n) how far its rows reach from there, east and north
+    axis: Floats  # (2, n) their standard deviation along its longer axis
+    stated_s: Floats  # (n,) its vessel time as it was last sent
+    seconds: Floats  # (n,) with what its component has gained since
+    life: Ints  # (2, n) when its component was first and last seen
+
+    @classmethod
+    def of(cls, census: Census) -> "Traffic":
+        cells, records = stored.joined(census.cells), census.records
+        sizes = np.fromiter(map(len, census.cells), int) // stored.STORED.itemsize
+        component, dormant = np.divmod(np.arange(len(sizes)).repeat(sizes), 2)
+        x, y = cells["mean"][:, :2].T.astype(float)
+        a, b, c = cells["root"][:, [0, 1, 1], [0, 0, 1]].T.astype(float)
+        xx, xy, yy = a * a, a * b, b * b + c * c
+        longer = (xx + yy + np.hypot(xx - yy, 2 * xy)) / 2
+        angle = np.arctan2(2 * xy, xx - yy) / 2
+        watched_s = np.array([watch.seconds for watch in census.watches])[census.stream]
+        fuller = pulses.usual(records) * watched_s / census.sums[:, 0].clip(1e-9)
+        fuller = np.where(fuller > _ROUNDING, fuller, 1)
+        stated_s = cells["seconds"].astype(float)
+        return cls(
+            np.r_[0, sizes.cumsum()],
+            component,
+            census.stream[component],
+            dormant == 0,
+            x,
+            y,
+            np.sqrt(3 * np.array([xx, yy])),
+            np.sqrt(longer) * np.array([np.cos(angle), np.sin(angle)]),
+            stated_s,
+            stated_s * fuller[component],
+            np.array([records["first_t"], records["last_t"]])[:, component],
+        )

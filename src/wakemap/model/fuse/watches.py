@@ -1,0 +1,76 @@
+"""One stream's watch as the reader keeps it, for as long as its shape stays the same."""
+
+import numpy as np
+
+from wakemap.area import Floats
+from wakemap.model.learn.moments import Ints
+from wakemap.model.publish import body as bodies
+from wakemap.model.publish import pulses, rounding, stays
+from wakemap.model.learn import moments
+
+PIXELS = 8
+"""Along each side of a tile."""
+PIXEL_M = stays.TILE_M / PIXELS
+_CENTRES = (np.indices((PIXELS, PIXELS)).reshape(2, 1, -1) + 0.5) * PIXEL_M
+
+
+class Watch:
+    def __init__(self, body: bytes) -> None:
+        head = bodies.header(body)
+        self.now, self.quiet = int(head["review_t"]), bool(head["quiet"])
+        self.seconds = max(self.now - int(head["since_t"]), 0) + 1
+        """For how long any of its sensors has watched."""
+        self.stays, self.week = bodies.watched(body), bodies.tables(body).hours
+        table = self.stays.table
+        self.boxed = (table["sensor"] == stays.ASSUMED) & (table["shape"] >= stays.BOX)
+        """The stays of a caller that says nothing and stands."""
+        self.ago_s, self.share = self._of_components(body)
+        self._wanted: Ints | None = None
+        self._reached = b""
+        self._sheets: list[tuple[int, Ints, Floats]] = []
+
+    def sheets(self, wanted: Ints) -> list[tuple[int, Ints, Floats]]:
+        """Its other stays, sampled in those of some tiles that they reach. For each sensor: the
+        tiles, and (tiles, pixels, 3) the seconds watched in all, now and recently."""
+        if wanted is not self._wanted and not self.boxed.all():
+            drawn = self.stays.take(~self.boxed)
+            tiles = wanted[drawn.reaches(wanted).any(axis=1)]
+            if tiles.tobytes() != self._reached:
+                self._reached, self._sheets = tiles.tobytes(), self._sampled(drawn, tiles)
+        self._wanted = wanted
+        return self._sheets
+
+    def _sampled(self, drawn: stays.Stays, tiles: Ints) -> list[tuple[int, Ints, Floats]]:
+        table, sheets = drawn.table, []
+        x, y = (stays.tile_corners(tiles)[:, :, None] + _CENTRES).reshape(2, -1)
+        point, stay, share = drawn.covering(x, y)
+        faded = stays.share_faded(table["start"], table["end"], self.now, pulses.MEMORY_S[:, None])
+        weights = np.vstack([table["seconds"], table["seconds"] * faded])[:, stay] * share
+        for sensor in sorted(set(table["sensor"].tolist())):
+            own = table["sensor"][stay] == sensor
+            sums = np.transpose([np.bincount(point, each * own, len(x)) for each in weights])
+            sums = sums.reshape(len(tiles), PIXELS**2, 3)
+            held = sums[:, :, 0].any(axis=1)
+            sheets.append((int(sensor), tiles[held], sums[held].astype(np.float32)))
+        return sheets
+
+    def _of_components(self, body: bytes) -> tuple[Floats, Floats]:
+        """(2, c): for how long it has watched each one's water since that was first and last seen.
+        Then (c,) the share of its watch that was of this water."""
+        records, table = bodies.components(body), self.stays.table
+        times = np.array([records["first_t"], records["last_t"]])
+        after = stays.share_since(table, times[:, :, None]) - stays.share_since(table, self.now)
+        seconds = np.broadcast_to(table["seconds"], (len(records), len(table)))
+        if np.ptp(stays.columns(table)[:, 6:13], axis=0).any() if len(table) else False:
+            rows = bodies.rows(body)
+            place = rounding.centroids(rows) + moments.ORIGIN_M * (1 + 1j)
+            owner = records["id"].searchsorted(rows[:, rounding.COMPONENT])
+            weight = rounding.power(rows[:, rounding.WEIGHT], rounding.WEIGHT_STEPS)
+            weight /= np.bincount(owner, weight)[owner]
+            point, stay, share = self.stays.covering(place.real, place.imag)
+            seen = np.bincount(
+                owner[point] * len(table) + stay, share * weight[point], seconds.size
+            )
+            seconds = seconds * seen.reshape(seconds.shape)
+        ago_s = np.minimum((after * seconds).sum(axis=2), self.now - times).clip(0)
+        return np.rint(ago_s), np.minimum(seconds.sum(axis=1) / self.seconds, 1)

@@ -1,0 +1,48 @@
+"""Opens the bodies of every release.
+
+One of format 3 stays as it is for as long as its stream does, so that stored differences apply to
+it and replicas agree on its bytes. Whatever reads a shape takes it through `current`.
+"""
+
+import numpy as np
+from numpy.typing import NDArray
+
+from wakemap.kernels import codec
+from wakemap.model.migrate import format1, format3
+from wakemap.model.publish import body as bodies
+
+_ANEW = b"\xff" * 4
+"""Begins no difference. A whole body of the other format follows."""
+
+
+def current(body: bytes) -> bytes:
+    return format3.upgraded(body) if _is_old(body) else body
+
+
+def diff(old: bytes, new: bytes, tally: NDArray[np.int64] | None = None) -> bytes:
+    """What `patch` needs to turn one body into another. A whole body is `diff(b"", body)`."""
+    if old and new and old[0] != new[0]:
+        return _ANEW + diff(b"", new)
+    return _codec(_is_old(old or new)).diff(old, new, tally)
+
+
+def patch(old: bytes, delta: bytes | memoryview) -> bytes:
+    """The body that a difference leads to. Raises ValueError if it is malformed."""
+    if not old:
+        return _codec(bytes(delta[:1]) >= b"\x80").patch(old, delta)
+    if delta[:4] == _ANEW:
+        return patch(b"", delta[4:])
+    return _codec(_is_old(old)).patch(old, delta)
+
+
+def upgrade(whole: bytes) -> bytes:
+    """The body of a whole summary of format 1. Raises ValueError if it is none."""
+    return patch(b"", diff(b"", current(format1.read(whole))))
+
+
+def _is_old(body: bytes) -> bool:
+    return body[:1] == b"\x03"
+
+
+def _codec(old: bool) -> codec.Codec:
+    return format3.coder() if old else bodies.CODEC

@@ -1,0 +1,150 @@
+"""Dates each row once, as it comes, and keeps the stream's time.
+
+A live row is dated by its age and the craft's clock. Any other keeps its `t`, unless that cannot
+be: it lies ahead of a clock that the fleet confirms, in an era of unset clocks, or stands still.
+Such rows go on from the stream's time. That time is the latest date, but it comes back from a leap
+that later rows show to have been wrong.
+"""
+
+from dataclasses import replace
+from typing import NamedTuple
+
+import msgspec
+import numpy as np
+from msgspec import structs
+
+from wakemap.area import Floats
+from wakemap.batch import Batch
+from wakemap.model.settings import present as settings
+
+_MOST_SOURCES = 64
+
+
+class Outside(NamedTuple):
+    """What the other streams say of time. See `FleetTime`."""
+
+    fleet_t: int = 0
+    clock_error_s: int = 0
+
+
+class _Sensor(msgspec.Struct, array_like=True):
+    last_t: float = -1.0
+    """By its own clock."""
+    shift_s: float = 0.0
+    repeats: int = 0
+    """How often a vessel has been measured at `last_t`."""
+
+
+class Clock(msgspec.Struct):
+    now: float = -1.0
+    live: bool = False
+    """Whether `now` is by a craft's clock."""
+    leap: tuple[float, float] = -1.0, -1.0
+    """From when to when `now` last leapt."""
+    behind: tuple[float, float, float] | None = None
+    """Of the earlier rows that have come since `now` moved: the first and last date, and when the
+    first came."""
+    sensors: dict[str, _Sensor] = {}
+
+    def date(self, batch: Batch, outside: Outside, usual_s: float) -> Batch:
+        """The batch with its dates in place of its times."""
+        watch, t = batch.watch, batch.t
+        name = "+" + watch.source if watch else ""
+        sensor = self.sensors[name] = self.sensors.pop(name, None) or _Sensor()
+        if len(self.sensors) > _MOST_SOURCES:
+            del self.sensors[next(iter(self.sensors))]
+        clock = batch.arrived_t + outside.clock_error_s
+        clock *= bool(batch.arrived_t) and clock > settings.UNSET_T
+        if not watch:
+            t = _gathered(t)
+        every = np.append(t, watch.t) if watch else t
+        ages_s = np.full(len(every), np.nan)
+        if batch.age_s is not None:
+            ages_s[: len(t)] = batch.age_s
+        if watch and watch.age_s is not None:
+            ages_s[-1] = watch.age_s
+        if live := bool(clock) and not np.isnan(ages_s).all():
+            dates = _by_age(sensor, every, clock - ages_s)
+        else:
+            dates = self._by_time(sensor, batch, every, clock, outside.fleet_t, usual_s)
+        dates = dates.clip(0, settings.LATEST_T)
+        self._advance(float(dates.min()), float(dates.max()), clock, batch.arrived_t, live)
+        dated = watch and structs.replace(watch, t=float(dates[-1]))
+        return replace(batch, t=dates[: len(t)], watch=dated)
+
+    def absorb(self, now: float) -> None:
+        self.now = max(self.now, now)
+
+    def _by_time(
+        self, sensor: _Sensor, batch: Batch, t: Floats, clock: float, fleet_t: int, usual_s: float
+    ) -> Floats:
+        first_t, last_t = float(t.min()), float(t.max())
+        if first_t == last_t and len(batch):
+            turns = _turns(batch)
+            sensor.repeats = sensor.repeats * (last_t == sensor.last_t) + int(turns.max()) + 1
+            if sensor.repeats > settings.MOST_REPEATS:
+                sensor.last_t, since = last_t, max(self.now, fleet_t, last_t * (self.now < 0))
+                return since + usual_s * (1 + np.append(turns, turns.max())[: len(t)])
+        else:
+            sensor.repeats = 0
+        known_t = max(self.now, fleet_t)
+        confirmed = min(abs(self.now - clock), abs(fleet_t - clock)) < settings.GAP_S
+        ahead = clock and confirmed and first_t > max(clock, known_t) + settings.GAP_S
+        if not (ahead or last_t < settings.UNSET_T < known_t):
+            if not sensor.shift_s:
+                sensor.last_t = last_t
+            return t
+        if not sensor.shift_s or abs(first_t - sensor.last_t) > settings.QUIET_S:
+            sensor.shift_s = clock - last_t if clock and confirmed else known_t + usual_s - first_t
+        sensor.last_t = last_t
+        return t + sensor.shift_s
+
+    def _advance(
+        self, first_t: float, last_t: float, clock: float, came_t: float, live: bool
+    ) -> None:
+        now, gap_s = self.now, settings.GAP_S
+        if last_t >= now - gap_s:
+            if first_t > now + gap_s:
+                self.leap = now, first_t
+            if last_t > now:
+                self.now, self.live, self.behind = last_t, live, None
+            return
+        began_t, ended_t, began_at = self.behind or (first_t, last_t, came_t)
+        if abs(first_t - ended_t) > gap_s + last_t - first_t:
+            began_t, began_at = first_t, came_t
+        self.behind, lasted_s = (began_t, last_t, began_at), now - self.leap[1]
+        goes_on = abs(first_t - self.leap[0]) < gap_s + lasted_s
+        outrun = lasted_s < settings.EPISODE_S and (
+            goes_on or last_t - began_t > settings.OUTRUN * (lasted_s + 6)
+        )
+        real_s = came_t - began_at
+        in_step = real_s > settings.STEP_S and abs((last_t - began_t) / real_s - 1) < 0.25
+        if abs(now - clock) > gap_s and (outrun or in_step or abs(last_t - clock) < gap_s):
+            self.now, self.live, self.behind, self.leap = last_t, live, None, (-1.0, -1.0)
+
+
+def _by_age(sensor: _Sensor, t: Floats, dates: Floats) -> Floats:
+    """Calls take uneven times, so the sensor's own clock is followed for as long as it keeps step."""
+    shift_s, last_t = float(np.nanmedian(dates - t)), float(t.max())
+    stands = last_t == sensor.last_t and abs(shift_s - sensor.shift_s) > 0.5
+    if stands or abs(shift_s - sensor.shift_s) > settings.SLACK_S:
+        sensor.shift_s = shift_s * (abs(shift_s) > settings.SLACK_S)
+    sensor.last_t, shifted = last_t, t + sensor.shift_s
+    return np.where(np.abs(shifted - dates) > settings.STEP_S, dates, shifted)
+
+
+def _gathered(t: Floats) -> Floats:
+    """A few rows that lie far apart from a batch of a few moments are dated with it."""
+    if len(t) < settings.MAJORITY_ROWS or np.ptp(t) <= settings.STEP_S:
+        return t
+    middle = np.sort(t)[len(t) // 2]
+    deviation_s = np.median(off_s := np.abs(t - middle))
+    far = off_s > settings.STEP_S + settings.FENCE * deviation_s
+    return np.where(far & (deviation_s <= settings.THIN_S), middle, t)
+
+
+def _turns(batch: Batch) -> Floats:
+    """How many earlier rows of the batch have each one's track."""
+    if batch.track is None or len(set(batch.track.tolist())) == len(batch):
+        return np.zeros(len(batch))
+    return np.tril(batch.track[:, None] == batch.track, -1).sum(axis=1).astype(float)

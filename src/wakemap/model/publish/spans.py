@@ -1,0 +1,63 @@
+"""A union of spans of time, whatever the order in which they come."""
+
+from bisect import bisect_left, bisect_right
+from typing import Any
+
+import msgspec
+import numpy as np
+
+from wakemap.area import Floats
+
+MOST_SPANS = 128
+"""Beyond that only the length of the oldest is kept."""
+
+Span = tuple[float, float]
+
+
+class Spans(msgspec.Struct):
+    edges: list[float] = []
+    """The starts and ends, in order."""
+    seconds: float = 0.0
+
+    @property
+    def start(self) -> float:
+        return self.edges[0] + 1 if self.edges else 0
+
+    def add(self, start: float, end: float, slack_s: float = 0) -> list[Span]:
+        """Returns the parts that are new. It fills any gap of under `slack_s` to a neighbour."""
+        edges = self.edges
+        first, last = bisect_left(edges, start), bisect_right(edges, end)
+        if first % 2 == 0 and first and start - edges[first - 1] < slack_s:
+            start = edges[first := first - 1]
+        if last % 2 == 0 and last < len(edges) and edges[last] - end < slack_s:
+            end, last = edges[last], last + 1
+        starts, ends = [start][first % 2 :], [end][last % 2 :]
+        gaps = starts + edges[first:last] + ends
+        edges[first:last] = starts + ends
+        del edges[: -2 * MOST_SPANS]
+        new = [(a, b) for a, b in zip(gaps[::2], gaps[1::2], strict=True) if a < b]
+        self.seconds += sum(b - a for a, b in new)
+        return new
+
+    def since(self, t: Any) -> Any:
+        """The seconds from each time on."""
+        if len(self.edges) <= 2:
+            start, end = self.edges or (0, 0)
+            return end - np.minimum(np.maximum(t, start), end)
+        upto = self._upto()
+        return np.interp(t, self.edges, upto[-1] - upto)
+
+    def before(self, t: Any, seconds: Any) -> Any:
+        """The times from which there are so many seconds up to `t`."""
+        upto, edges = self._upto(), self.edges or [0.0]
+        return np.minimum(np.interp(upto[-1] - self.since(t) - seconds, upto, edges), t)
+
+    def began(self, t: Floats) -> Floats:
+        """The start of the span that holds each time, or minus infinity."""
+        edges = np.array([-np.inf, *self.edges])
+        at = edges.searchsorted(t - 1e-6)
+        return np.where(at % 2 == 0, edges[at - 1], -np.inf)
+
+    def _upto(self) -> Floats:
+        edges = np.array(self.edges or [0.0])
+        return (np.diff(edges, prepend=0) * (np.arange(len(edges)) % 2)).cumsum()

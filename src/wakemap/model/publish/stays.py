@@ -1,0 +1,211 @@
+"""What a stream has watched, as *stays*: some water, a span of time, and the seconds watched in it.
+
+The origin keeps a table of STAY, and a body has the same table in small integers. The water is
+
+    DISC      of radius rx, whose centre was spread around (x, y) with covariance (xx, xy, yy)
+    POLYGON   that of the corners whose number is `mark`
+    BOX       of half sides (rx, ry): a square of AIS, or the rows of a caller that says nothing
+    LULL      a BOX that such a caller, with `mark` eighths of a vessel in sight, may have watched
+"""
+
+import zlib
+from typing import Any, NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from wakemap.area import Floats
+from wakemap.model.learn import moments
+from wakemap.model.learn.moments import Ints
+
+RADAR, AIS, ASSUMED = range(3)
+"""The sensors: one that sees every vessel, one that hears some, and one that says nothing."""
+DISC, POLYGON, BOX, LULL = range(4)
+SILENT, MIGRATED = 0, 1
+"""The sources of callers that say nothing, and of bodies from before there were stays."""
+
+_TIME, _PLACE, _SIZE = (-1, 1 << 40), (-1 << 16, 1 << 16), (0, 1 << 16)
+LIMITS = {
+    "sensor": (RADAR, ASSUMED),
+    "shape": (DISC, LULL),
+    "source": (0, 1 << 32),
+    "start": _TIME,
+    "end": _TIME,
+    "seconds": (-256, 4096),  # In a body, -_DUTY_STEPS log2(seconds / (end - start)).
+    "x": _PLACE,
+    "y": _PLACE,
+    "rx": _SIZE,
+    "ry": _SIZE,
+    "xx": _SIZE,  # In a body, these three are the Cholesky factor.
+    "xy": _PLACE,
+    "yy": _SIZE,
+    "mark": (0, 4095),  # Of an owned square, its grade.
+    "listening_t": _TIME,  # Of an owned square, since when its sensor has listened.
+}
+CORNER_LIMITS = (0, 4095), _PLACE, _PLACE
+STAY = np.dtype([(name, "<f8") for name in LIMITS])
+TILE_M = 2048.0
+
+Table = NDArray[np.void]
+
+_DUTY_STEPS = 64
+_STEP_M, _BOX_STEP_M, _SPREAD_STEP_M = 8.0, 512.0, 32.0
+_ALONG = np.linspace(-2, 2, 5) / np.sqrt(2)
+"""Places of a moving centre along its longer axis, in standard deviations."""
+_LIMITS = np.transpose(list(LIMITS.values()))
+
+
+class Stays(NamedTuple):
+    table: Table
+    corners: Floats
+    """(n, 3): each corner's polygon, x and y, in order."""
+
+    @classmethod
+    def restored(cls, numbers: Ints, corners: Ints) -> "Stays":
+        """From a body's tables."""
+        table = numbers.astype(float).view(STAY)[:, 0]
+        table["end"] = np.maximum(table["end"], table["start"] + 1)
+        table["seconds"] = (table["end"] - table["start"]) * 2 ** (-table["seconds"] / _DUTY_STEPS)
+        columns(table)[:, 6:10] *= _steps_m(table)
+        table["ry"] = np.where(table["shape"] == DISC, table["rx"], table["ry"])
+        a, b, c = columns(table)[:, 10:13].T * _SPREAD_STEP_M
+        table["xx"], table["xy"], table["yy"] = a * a, a * b, b * b + c * c
+        return cls(table, corners * np.array([1, _STEP_M, _STEP_M]))
+
+    def rounded(self) -> tuple[Ints, Ints]:
+        table = self.table.copy()
+        table["end"] = np.floor(table["end"])
+        table["start"] = np.minimum(np.floor(table["start"]), table["end"] - 1)
+        duty = table["seconds"].clip(1e-9) / (table["end"] - table["start"])
+        table["seconds"] = -_DUTY_STEPS * np.log2(duty)
+        columns(table)[:, 6:10] /= _steps_m(table)
+        table["ry"] *= table["shape"] != DISC
+        a = np.sqrt(table["xx"].clip(0) + 1e-3)
+        b = table["xy"] / a
+        columns(table)[:, 10:13] = np.transpose([a, b, np.sqrt((table["yy"] - b * b).clip(0))])
+        columns(table)[:, 10:13] /= _SPREAD_STEP_M
+        corners = np.rint(self.corners / (1, _STEP_M, _STEP_M)).clip(*_PLACE)
+        return np.rint(columns(table)).clip(*_LIMITS).astype(np.int64), corners.astype(np.int64)
+
+    def take(self, which: Any) -> "Stays":
+        return Stays(self.table[which], self.corners)
+
+    def reaches(self, tiles: Ints) -> NDArray[np.bool_]:
+        """(tiles, stays): whether any of its water may lie in the tile."""
+        table, (column, row) = self.table, tile_corners(tiles)[:, :, None] + TILE_M / 2
+        blur_m = 3.2 * np.sqrt(table["xx"] + table["yy"]) + TILE_M / 2
+        within = np.abs(column - table["x"]) <= table["rx"] + blur_m
+        return within & (np.abs(row - table["y"]) <= table["ry"] + blur_m)
+
+    def covering(self, x: Floats, y: Floats) -> tuple[Ints, Ints, Floats]:
+        """Points, stays, and the share of that stay for which that point was in sight."""
+        order = (keys := tiles_of(x, y)).argsort(kind="stable")
+        first = moments.starts(keys[order])
+        tile, stay = self.reaches(keys[order[first]]).nonzero()
+        sizes = np.diff(first, append=len(order))[tile]
+        point, stay = order[moments.runs(first[tile], sizes)], stay.repeat(sizes)
+        table, share = self.table, np.zeros(len(point))
+        east, north = x[point] - table["x"][stay], y[point] - table["y"][stay]
+        shape = table["shape"][stay]
+        if (at := shape == DISC).any():
+            share[at] = _in_discs(table, stay[at], east[at], north[at])
+        if not at.all():
+            rx, ry = table["rx"][stay], table["ry"][stay]
+            share[~at] = ((east >= -rx) & (east < rx) & (north >= -ry) & (north < ry))[~at]
+        if (at := (shape == POLYGON) & (share > 0)).any():
+            share[at] = in_polygons(
+                self.corners, table["mark"][stay[at]], x[point[at]], y[point[at]]
+            )
+        return point[share > 0], stay[share > 0], share[share > 0]
+
+
+def joined(several: list[Stays]) -> Stays:
+    """As one table, in which each one's polygons have numbers of their own."""
+    table = np.frombuffer(b"".join([own.table.tobytes() for own in several]), STAY).copy()
+    corners = np.concatenate([np.zeros((0, 3)), *(own.corners for own in several)])
+    offsets = 4096 * np.arange(len(several))
+    corners[:, 0] += offsets.repeat([len(own.corners) for own in several])
+    table["mark"] += offsets.repeat([len(own.table) for own in several]) * (
+        table["shape"] == POLYGON
+    )
+    return Stays(table, corners)
+
+
+def columns(table: Table) -> Floats:
+    """A view, with a column for each field."""
+    return table.view("<f8").reshape(len(table), len(LIMITS))
+
+
+def source_number(name: str) -> int:
+    """What a body keeps of a source's name."""
+    return max(zlib.crc32(name.encode(errors="replace")) & ~1, 2) + name.startswith("file")
+
+
+def is_file(number: int) -> bool:
+    """Whether a source's name began with `file`, or it is MIGRATED and may have been one."""
+    return bool(number & 1)
+
+
+def tiles_of(x: Floats, y: Floats) -> Ints:
+    column, row = (
+        np.floor(np.clip(each / TILE_M, -2047, 2047)).astype(np.int64) for each in (x, y)
+    )
+    return column + 2048 << 12 | row + 2048
+
+
+def tile_corners(tiles: Ints) -> Floats:
+    """(2, n): the x and y of their south-west corners."""
+    return (np.array([tiles >> 12, tiles & 4095]) - 2048) * TILE_M
+
+
+def share_since(table: Table, t: Any) -> Floats:
+    """How much of each stay came after a time."""
+    share: Floats = ((table["end"] - t) / (table["end"] - table["start"] + 1e-9)).clip(0, 1)
+    return share
+
+
+def share_faded(start: Any, end: Any, now: Any, memory_s: Any) -> Floats:
+    """The mean of exp((t - now) / memory_s) over spans, in which what follows `now` counts 0."""
+    ended, began = np.minimum(end - now, 0) / memory_s, np.minimum(start - now, 0) / memory_s
+    share: Floats = -np.exp(ended) * np.expm1(began - ended) * memory_s / (end - start + 1e-9)
+    return share
+
+
+def in_polygons(corners: Floats, number: Floats, x: Floats, y: Floats) -> NDArray[np.bool_]:
+    """Whether each point lies in the polygon of its `number`, by the parity of its crossings."""
+    corners = corners[corners[:, 0].argsort(kind="stable")]
+    first, stop = (corners[:, 0].searchsorted(number, side) for side in ("left", "right"))
+    at = moments.runs(first, stop - first)
+    point = np.arange(len(x)).repeat(stop - first)
+    following = np.where(at + 1 == stop[point], first[point], at + 1)
+    ax, ay = corners[at, 1] - x[point], corners[at, 2] - y[point]
+    bx, by = corners[following, 1] - x[point], corners[following, 2] - y[point]
+    crosses = ((ay > 0) != (by > 0)) & ((ax * by > ay * bx) == (by > ay))
+    return np.bincount(point, crosses, len(x)) % 2 == 1
+
+
+def _in_discs(table: Table, stay: Ints, east: Floats, north: Floats) -> Floats:
+    """A moving centre is a few discs along its longer axis. The edge of each is a ramp in the
+    squared distance, which keeps the disc's area and adds the variance that is left."""
+    r2, xx, xy, yy = table["rx"] ** 2, table["xx"], table["xy"], table["yy"]
+    if not (xx + yy)[stay].any():
+        return (east * east + north * north <= r2[stay]).astype(float)
+    excess = np.hypot(xx - yy, 2 * xy)
+    left = ((xx + yy - excess) / 2).clip(0) + excess / 48
+    way = np.sqrt(excess * 47 / 48) * np.exp(0.5j * np.arctan2(2 * xy, xx - yy))
+    ramp = np.sqrt(12 * left * r2) + 1e-6
+    outer = np.where(ramp < r2, r2 + ramp, 1.5 * r2 + 6 * left + 1e-6)
+    inner = (r2 - ramp).clip(0)
+    peak, slope = (2 * r2 / (inner + outer))[stay], 1 / (outer - inner)[stay]
+    along = 2 * (east * way.real[stay] + north * way.imag[stay]) * slope
+    middle, spread = (
+        (outer[stay] - east * east - north * north) * slope,
+        np.abs(way)[stay] ** 2 * slope,
+    )
+    shares = [(middle + k * along - k * k * spread).clip(0, 1) for k in _ALONG]
+    share: Floats = peak * sum(shares) / len(shares)
+    return share
+
+
+def _steps_m(table: Table) -> Floats:
+    return np.where(table["shape"] >= BOX, _BOX_STEP_M, _STEP_M)[:, None]

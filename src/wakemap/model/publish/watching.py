@@ -1,0 +1,88 @@
+"""All that a stream knows of when and where it watched, and what that makes of a batch's rows."""
+
+from dataclasses import replace
+from typing import NamedTuple
+
+import msgspec
+import numpy as np
+from numpy.typing import NDArray
+
+from wakemap.area import Floats
+from wakemap.batch import Batch
+from wakemap.model.publish import stays
+from wakemap.model.publish.assumed import Assumed
+from wakemap.model.publish.dates import Clock, Outside
+from wakemap.model.publish.spans import Span, Spans
+from wakemap.model.publish.stated import Stated
+from wakemap.model.publish.stays import ASSUMED, Stays
+from wakemap.model.settings import present as settings
+
+_MIXING = 0x9E37_79B9_7F4A_7C15
+
+
+class Scene(NamedTuple):
+    """The rows of a batch that lie in its water."""
+
+    batch: Batch
+    """With dates for its times, and track ids that no other source has."""
+    resumed_t: Floats
+    """No row stands for any time before this, since that was not watched."""
+    crowd: Floats | float = 1.0
+    """How many of the craft's sensors have each row in sight, if it has no id."""
+
+
+class Watching(msgspec.Struct):
+    clock: Clock = msgspec.field(default_factory=Clock)
+    stated: Stated = msgspec.field(default_factory=Stated)
+    assumed: Assumed = msgspec.field(default_factory=Assumed)
+    spans: Spans = msgspec.field(default_factory=Spans)
+    """In which any of its sensors watched."""
+
+    def admit(self, batch: Batch, outside: Outside, usual_s: float) -> Scene:
+        """Dates a batch, and takes note of its watch."""
+        batch = self.clock.date(batch, outside, usual_s)
+        if (watch := batch.watch) is None:
+            resumed_t = self.assumed.resumed_t(batch.t)
+            moves, inside = self.assumed.moves, np.ones(len(batch), bool)
+        else:
+            moves = self.stated.is_moving(watch) and not watch.ais
+            inside, resumed_t = self.stated.add(watch, batch)
+            usual_s = max(usual_s, min(watch.seconds, settings.PAUSE_S))
+        if moves:  # A vessel that was missed for long has been out of sight.
+            resumed_t = np.maximum(resumed_t, batch.t - settings.MISSED_SCANS * usual_s)
+        if not inside.all():
+            batch, resumed_t = batch[inside], resumed_t[inside]
+        if watch is None:
+            return Scene(batch, resumed_t)
+        if batch.track is None:
+            return Scene(batch, resumed_t, 1 + self.stated.others_seeing(watch, batch))
+        mixed = (stays.source_number(watch.source) * _MIXING & (1 << 62) - 1) * bool(watch.source)
+        return Scene(replace(batch, track=batch.track ^ mixed), resumed_t)
+
+    def cover(self, batch: Batch, seconds: Floats, usual_s: float) -> list[Span]:
+        """Once a scene's rows are weighed. Returns the times that it adds to those watched."""
+        if (watch := batch.watch) is None:
+            watched = self.assumed.add(batch, seconds, usual_s)
+        else:
+            watched = [(watch.t - watch.seconds, watch.t)] * (watch.seconds > 0)
+        return [new for span in watched for new in self.spans.add(*span, settings.JITTER_S)]
+
+    def absorb(self, its: Stays, now: float, vessels: float, saw_them_leave: bool) -> None:
+        """Adds the stays of a body of this time, which had so many vessels recently."""
+        assumed = its.table["sensor"] == ASSUMED
+        self.clock.absorb(now)
+        self.stated.absorb(its.take(~assumed))
+        self.assumed.absorb(its.table[assumed], vessels, saw_them_leave)
+        for start, end, seconds in sorted(set(its.table[["start", "end", "seconds"]].tolist())):
+            self.spans.add(start if seconds > 0.9 * (end - start) else end - seconds, end)
+
+    def published(self) -> Stays:
+        stated = self.stated.published()
+        return stated._replace(table=np.concatenate([self.assumed.published(), stated.table]))
+
+    def in_sight(self, x: Floats, y: Floats) -> NDArray[np.bool_]:
+        """Whether each place is watched at the stream's time."""
+        every = self.published()
+        current = every.take(every.table["end"] > self.clock.now - settings.PAUSE_S)
+        point, _, share = current.covering(x, y)
+        return np.bincount(point, share, len(x)) > 0.5

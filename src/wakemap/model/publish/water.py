@@ -1,0 +1,45 @@
+"""What a body tells the feeds and the status of the water that its stream watches."""
+
+import numpy as np
+from numpy.typing import NDArray
+
+from wakemap.area import Floats
+from wakemap.batch import SQUARE_M, Squares
+from wakemap.model import migrate
+from wakemap.model.publish import body as bodies
+from wakemap.model.publish.stays import ASSUMED, BOX, DISC
+from wakemap.model.settings import present as settings
+
+
+def owned_water(body: bytes) -> dict[int, Squares]:
+    """The squares that each of its sources owns, by `source_number`, as of its last review."""
+    table, now, owned = bodies.watched(body).table, bodies.header(body)["review_t"], {}
+    table = table[
+        (table["shape"] == BOX) & (table["mark"] > 0) & (table["end"] >= now - settings.OWNED_S)
+    ]
+    for source in np.unique(table["source"]).tolist():
+        own = np.sort(table[table["source"] == source], order=["x", "y"])
+        columns = own["x"] // SQUARE_M, own["y"] // SQUARE_M, own["mark"]
+        column, row, grades = (tuple(each.astype(int).tolist()) for each in columns)
+        listened_s = int(np.clip(own["end"].max() - own["listening_t"].max(), 0, 255))
+        owned[int(source)] = Squares(column, row, grades, listened_s)
+    return owned
+
+
+def watched_by(body: bytes, t: Floats, x: Floats, y: Floats) -> dict[int, NDArray[np.bool_]]:
+    """For each source that watched any of these times and places, which it did. The first and the
+    last second of a stay do not count, since they are rounded."""
+    every = bodies.watched(migrate.current(body))
+    point, stay, share = every.covering(x, y)
+    own = every.table[stay]
+    held = (share > 0.5) & (t[point] > own["start"] + 1) & (t[point] < own["end"] - 1)
+    point, source = point[held], own["source"][held].astype(np.int64)
+    return {
+        key: np.bincount(point[source == key], None, len(t)) > 0 for key in set(source.tolist())
+    }
+
+
+def is_assumed_to_move(body: bytes) -> bool:
+    """Whether it has a caller that says nothing, and whose rows show that it moves."""
+    sensor, shape = bodies.tables(body).stays[:, :2].T
+    return bool(((sensor == ASSUMED) & (shape == DISC)).any())
