@@ -18,7 +18,7 @@ from straight_lanes import AREA, OPEN_WATER, crossing_lanes
 import wakemap
 from wakemap.area import KNOT_M_S
 from wakemap.cli import _wakemap
-from wakemap.client._arrays import to_columns
+from wakemap.client._arrays import Table
 from wakemap.lab.launcher import LocalFleet
 
 
@@ -136,10 +136,10 @@ def test_the_client_takes_speed_and_course_and_gives_a_frame(operator, eastbound
         {"speed_kn": [10], "course_deg": [90]},
         {"speed": [10 * KNOT_M_S], "course": [90]},
     ):
-        columns = to_columns(pd.DataFrame(rows | motion))
+        columns = Table.of(pd.DataFrame(rows | motion)).columns
         assert [*columns["vx"], *columns["vy"]] == pytest.approx([10 * KNOT_M_S, 0])
     with pytest.raises(wakemap.WakemapError, match="sog is negative or not available"):
-        to_columns(rows | {"sog": [102.3], "cog": [90]})
+        Table.of(rows | {"sog": [102.3], "cog": [90]})
 
     found = operator.velocity(x=[OPEN_WATER[0], 2500], y=[OPEN_WATER[1], 4000], period="all")
     top = found.to_frame().iloc[0]

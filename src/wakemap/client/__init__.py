@@ -1,5 +1,6 @@
 """The Python client: sensors that write, and operators that read."""
 
+from wakemap.client._arrays import body_of
 from wakemap.client._blocking import NotSaved, Operator, Saved, Sensor
 from wakemap.client._http import Attempt, ClientError, Endpoint, Unavailable, session
 from wakemap.client._operator import AsyncOperator, is_finished, reflects
@@ -22,6 +23,7 @@ __all__ = [
     "Target",
     "Unavailable",
     "Velocities",
+    "body_of",
     "is_finished",
     "reflects",
     "repeat",

@@ -1,17 +1,22 @@
 """From numpy arrays to the API's columns."""
 
-from collections.abc import Iterator
+from collections.abc import Iterator, Mapping
+from contextlib import suppress
+from dataclasses import dataclass
 from datetime import UTC, datetime
 from typing import Any
 
 import numpy as np
+from msgspec.structs import asdict
 from numpy.typing import NDArray
 
 from wakemap.area import KNOT_M_S, MAX_SPEED_M_S, Floats
-from wakemap.batch import MAX_ROWS
+from wakemap.batch import MAX_ROWS, Batch, Disc, Polygon, Watch
 from wakemap.client._http import ClientError
 
 Columns = dict[str, NDArray[Any]]
+Body = dict[str, Any]
+"""A batch as the API takes it: columns, and perhaps a `watch`."""
 _SPEEDS_M_S = {
     "speed_kn": KNOT_M_S,
     "sog_kn": KNOT_M_S,
@@ -22,23 +27,100 @@ _SPEEDS_M_S = {
 _COURSES = ("course_deg", "cog_deg", "cog", "course")
 
 
-def to_columns(data: Any) -> Columns:
-    """The checked columns of a mapping, a data frame or a structured array. Others are ignored."""
-    names = set(
-        getattr(getattr(data, "dtype", None), "names", None) or getattr(data, "columns", data)
+def body_of(batch: Batch) -> Body:
+    return batch.columns() | ({"watch": _said(batch.watch)} if batch.watch else {})
+
+
+def _said(watch: Watch) -> dict[str, Any]:
+    said = {name: value for name, value in asdict(watch).items() if value is not None}
+    if isinstance(water := said.pop("water"), Disc):
+        return said | asdict(water)
+    return said | {"polygon" if isinstance(water, Polygon) else "squares": asdict(water)}
+
+
+def has_age(body: Mapping[str, Any]) -> bool:
+    watch = body.get("watch")
+    return "age_s" in body or (isinstance(watch, Mapping) and "age_s" in watch)
+
+
+def older(body: Mapping[str, Any], by_s: float) -> Body:
+    """The same batch, after it has been held for so much longer."""
+    aged = dict(body)
+    with suppress(TypeError):  # The craft names what is wrong.
+        if "age_s" in body:
+            aged["age_s"] = [age_s + by_s for age_s in body["age_s"]]
+        if "age_s" in (watch := body.get("watch") or {}):
+            aged["watch"] = {**watch, "age_s": watch["age_s"] + by_s}
+    return aged
+
+
+@dataclass(frozen=True)
+class Table:
+    """A caller's rows, checked, and what their sensor watched."""
+
+    columns: Columns
+    watch: dict[str, Any] | None
+    ignored: tuple[str, ...]
+
+    @classmethod
+    def of(cls, data: Any, watch: Mapping[str, Any] | None = None) -> "Table":
+        """From a mapping, a data frame or a structured array."""
+        names = set() if data is None else _names(data)
+        if watch is None and isinstance(data, Mapping) and isinstance(data.get("watch"), Mapping):
+            watch, names = data["watch"], names - {"watch"}
+        if watch is None:
+            columns, used = _columns(data, names)
+            return cls(columns, None, tuple(sorted(map(str, names - used))))
+        if not isinstance(watch, Mapping):
+            raise ClientError("`watch` is a mapping: seconds, a position and range_m, or a polygon")
+        columns, used = _columns(data, names) if names else ({"t": np.zeros(0)}, names)
+        said = dict(watch)
+        if said.get("t") is not None:
+            said["t"] = float(_numbers("t", [said["t"]])[0])
+        elif len(columns["t"]):  # Or each batch would move it to its own newest row.
+            said["t"] = float(columns["t"].max())
+        else:  # It ends now, however long it has to wait.
+            said.setdefault("age_s", 0.0)
+        return cls(columns, said, tuple(sorted(map(str, names - used))))
+
+    def __len__(self) -> int:
+        return len(self.columns["t"])
+
+    def batches(self, order: Any = slice(None)) -> Iterator[Body]:
+        """Each repeats the watch, which counts once. A watch without rows is a batch too."""
+        columns = {name: column[order] for name, column in self.columns.items()}
+        said = {} if self.watch is None else {"watch": self.watch}
+        for start in range(0, len(self) or len(said), MAX_ROWS):
+            yield {name: its[start : start + MAX_ROWS] for name, its in columns.items()} | said
+
+
+def _names(data: Any) -> set[Any]:
+    if names := getattr(getattr(data, "dtype", None), "names", None):
+        return set(names)
+    if hasattr(data, "columns") or hasattr(data, "keys"):
+        return set(getattr(data, "columns", data))
+    raise ClientError(
+        f"rows are columns, not a {type(data).__name__}: give a data frame, a structured array or"
+        ' a mapping such as {"t": [...], "x": [...], ...}. pandas.DataFrame(rows) makes one from a'
+        " list of rows"
     )
+
+
+def _columns(data: Any, names: set[Any]) -> tuple[Columns, set[str]]:
+    """With the names of those that were used."""
     # Beside degrees, `x` and `y` may be anything: the same again, or another grid's metres.
     position = ("x", "y") if {"x", "y"} <= names and not {"lon", "lat"} <= names else ("lon", "lat")
     speed = next((name for name in _SPEEDS_M_S if name in names), "speed")
     course = next((name for name in _COURSES if name in names), "course")
     polar = not {"vx", "vy"} <= names and (speed in names or course in names)
-    required = ("t", *position, *((speed, course) if polar else ("vx", "vy")))
+    required = ["t", *position, *((speed, course) if polar else ("vx", "vy"))]
     if missing := [name for name in required if name not in names]:
         raise ClientError(
             f"no column {', '.join(missing)}: give t, then x and y or lon and lat, then vx and vy, "
             "or speed (m/s) or speed_kn with course"
         )
-    for name in names.intersection([*required, "track"]):
+    required += ["age_s"] * ("age_s" in names)
+    for name in (used := names.intersection([*required, "track"])):
         if np.ma.isMaskedArray(data[name]):
             _refuse(np.ma.getmaskarray(data[name]), f"{name} is masked")
     columns = {name: _numbers(name, data[name]) for name in required}
@@ -59,12 +141,7 @@ def to_columns(data: Any) -> Columns:
         columns["vy"] = _SPEEDS_M_S[speed] * speeds * np.cos(np.radians(courses))
     fast = np.hypot(columns["vx"], columns["vy"]) > MAX_SPEED_M_S
     _refuse(fast, f"the speed is over {MAX_SPEED_M_S:g} m/s")
-    return columns
-
-
-def split(columns: Columns) -> Iterator[Columns]:
-    for start in range(0, len(columns["t"]), MAX_ROWS):
-        yield {name: column[start : start + MAX_ROWS] for name, column in columns.items()}
+    return columns, used
 
 
 def _refuse(bad: NDArray[np.bool_], cause: str) -> None:

@@ -20,7 +20,7 @@ import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
 from wakemap.batch import MAX_ROWS
-from wakemap.client._arrays import Columns, split, to_columns
+from wakemap.client._arrays import Body, Table
 from wakemap.client._http import ClientError, session
 from wakemap.client._operator import AsyncOperator, Period, Reply
 from wakemap.client._sensor import AsyncSensor, Receipt
@@ -37,6 +37,8 @@ class Saved:
     batches: int
     token: str
     """Give it to `Operator.include`, and that operator's reads will reflect these rows."""
+    ignored: tuple[str, ...] = ()
+    """The columns that were not used."""
 
 
 class NotSaved(ClientError):
@@ -121,6 +123,7 @@ def _announce(receipts: "SimpleQueue[tuple[Future[Receipt], Receipt] | None]") -
 class Sensor(_Threaded):
     """Writes to one craft. Rows are a data frame or a mapping of columns, of any length:
     `t`; `x`, `y` or `lon`, `lat`; `vx`, `vy` or a speed and a course; and optionally `track`.
+    `watch` is what the sensor watched, as the API takes it. With one there may be no rows.
 
     It gives up when no batch has settled for `patience_s`.
     """
@@ -151,24 +154,27 @@ class Sensor(_Threaded):
         target = Target.of_fleet(Path(folder), "sensor", craft)
         return cls(target.apis[0], target.key, ca=target.ca, **options)
 
-    def send(self, rows: Any) -> Saved:
+    def send(self, rows: Any = None, watch: Mapping[str, Any] | None = None) -> Saved:
         """Returns once every row is saved. Otherwise raises `NotSaved`, which says which are."""
-        columns = to_columns(rows)
-        order = np.argsort(columns["t"], kind="stable")  # The model follows vessels forwards.
-        receipts = self._run(self._send({name: its[order] for name, its in columns.items()}))
-        count = len(order)
+        table = Table.of(rows, watch)
+        order = np.argsort(table.columns["t"], kind="stable")  # The model follows vessels forwards.
+        receipts = self._run(self._send(list(table.batches(order))))
         if failed := [(i, r) for i, r in enumerate(receipts) if r.state != "saved"]:
             states = np.repeat([receipt.state for receipt in receipts], MAX_ROWS)[order.argsort()]
             tally = ", ".join(f"{n} {state}" for state, n in Counter(states.tolist()).items())
             index, first = failed[0]
+            if not len(table):
+                raise NotSaved(f"the watch is {first.state}: {first.error}", states)
             where = f"from row {order[index * MAX_ROWS]}"
             where += ", in order of time" * bool(np.any(np.diff(order) < 0))
             message = f"rows: {tally}. The batch {where}: {first.error}"
             raise NotSaved(message, states)
         newest = {r.stream: r.token for r in sorted(receipts, key=lambda r: r.n)}
-        return Saved(count, len(receipts), ",".join(newest.values()))
+        return Saved(len(table), len(receipts), ",".join(newest.values()), table.ignored)
 
-    def submit(self, rows: Any) -> list[Future[Receipt]]:
+    def submit(
+        self, rows: Any = None, watch: Mapping[str, Any] | None = None
+    ) -> list[Future[Receipt]]:
         """Queues the rows without waiting. Each batch that finds the queue full is `refused`.
 
         A batch cannot be cancelled: `close` the sensor, and its receipt says whether it may count.
@@ -182,9 +188,9 @@ class Sensor(_Threaded):
             finally:
                 announce((future, outcome))
 
-        async def queue(columns: Columns) -> list[Future[Receipt]]:
+        async def queue(table: Table) -> list[Future[Receipt]]:
             futures = []
-            for batch in split(columns):
+            for batch in table.batches():
                 futures.append(future := Future[Receipt]())
                 future.set_running_or_notify_cancel()
                 task = asyncio.create_task(await_receipt(self._sensor.submit(batch), future))
@@ -192,7 +198,7 @@ class Sensor(_Threaded):
                 task.add_done_callback(self._waiting.discard)
             return futures
 
-        return self._run(queue(to_columns(rows)))
+        return self._run(queue(Table.of(rows, watch)))
 
     def close(self) -> None:
         """Waits for what was submitted, as long as batches keep settling."""
@@ -208,12 +214,12 @@ class Sensor(_Threaded):
         if self._announcer is not threading.current_thread():
             self._announcer.join()
 
-    async def _send(self, columns: Columns) -> list[Receipt]:
+    async def _send(self, batches: list[Body]) -> list[Receipt]:
         sensor = self._sensor
         receipts: list[asyncio.Future[Receipt]] = []
 
         async def send_all() -> None:
-            for batch in split(columns):
+            for batch in batches:
                 receipts.append(await sensor.put(batch))
             if receipts:
                 await asyncio.wait(receipts)
@@ -225,7 +231,7 @@ class Sensor(_Threaded):
             if not finished:
                 self._sensor = self._open()
                 await sensor.close()
-        unsent = -(-len(columns["t"]) // MAX_ROWS) - len(receipts)
+        unsent = len(batches) - len(receipts)
         return [r.result() for r in receipts] + [Receipt("refused", error=sensor.trouble)] * unsent
 
     async def _patiently(self, sensor: AsyncSensor, work: Coroutine[Any, Any, None]) -> bool:

@@ -37,12 +37,16 @@ class Unsaved(Error):
 
 
 class Saved(Struct):
-    """`n` is its place in the stream, or null if that is long forgotten. `token` covers it."""
+    """`n` is its place in the stream, or null if that is long forgotten. `token` covers it.
+    `watch` is `assumed` if the batch had none, and its sensor was so taken to stand still.
+    `ignored` names the columns that were not used."""
 
     state: Literal["saved"]
     stream: str
     n: Count | None
     token: str
+    watch: Literal["assumed"] | UnsetType = UNSET
+    ignored: list[str] | UnsetType = UNSET
 
 
 class HeldBack(Struct):
