@@ -23,6 +23,9 @@ def test_every_kind_gives_valid_batches(kind):
     assert scans
     for _, batch, labels in scans:
         assert 1 <= len(batch) == len(labels) <= 200
+        assert (
+            batch.watch.t - batch.watch.seconds <= batch.t.min() <= batch.t.max() <= batch.watch.t
+        )
         assert np.isfinite([batch.t, batch.x, batch.y]).all()
         assert np.hypot(batch.vx, batch.vy).max() < MAX_SPEED_M_S
         assert SMALL.distance_m(batch.x, batch.y).max() < 500

@@ -32,6 +32,12 @@ def world_lines(report: Report) -> str:
             f"   {s.rmse_m_s:.3f}/{central}  {s.coverage:.3f} {s.mean_coverage:.3f}"
             f" {s.unanswered:.3f} {born:>5}  {' '.join(report.misses(s)) or 'none'}"
         )
+        if n := s.counts:
+            lines.append(
+                f"    vessels {n.vessels:.2f} of the truth (now {n.present_vessels:.2f}, central"
+                f" {n.central_vessels:.2f}); density's error {n.error:.2f} (now"
+                f" {n.present_error:.2f}, central {n.central_error:.2f}); {n.watched:.0%} watched"
+            )
         lines += [f"    {fault}" for fault in s.faults[:6]]
     if c := report.costs:
         counts = report.pattern_counts

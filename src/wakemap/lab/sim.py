@@ -1,7 +1,7 @@
 """Vessels and sensors, as processes, against a running fleet.
 
-Craft `i` is sent sector `i`. Each share of the fleet has two processes: one moves the vessels,
-and one runs the sensors, so that a sensor is never late because of a vessel.
+Craft `i` is sent what the world's craft `i` sees. Each share of the fleet has two processes: one
+moves the vessels, and one runs the sensors, so that a sensor is never late because of a vessel.
 """
 
 import asyncio
@@ -19,7 +19,7 @@ from multiprocessing.connection import Connection
 from typing import Any, Self
 
 from wakemap.batch import Batch
-from wakemap.client import AsyncSensor, Attempt, Receipt, session
+from wakemap.client import AsyncSensor, Attempt, Receipt, body_of, session
 from wakemap.fleet import Running
 from wakemap.lab.sums import RowSums
 from wakemap.lab.worker import SPAWN, Link, Worker, sleep_until
@@ -306,8 +306,10 @@ class _Sensors:
         self._share.progress[self._share.index] += 1
 
     def _submit(self, craft: int, batch: Batch, due_s: float) -> None:
-        columns = {name: getattr(batch, name) for name in ("x", "y", "vx", "vy")}
-        columns["t"] = batch.t + self._start_t
+        columns = body_of(batch) | {"t": batch.t + self._start_t}
+        if batch.watch:  # It stands for the scans that are left out too.
+            columns["watch"]["t"] += self._start_t
+            columns["watch"]["seconds"] *= self._share.pace.every_s
         if batch.track is not None:  # Other ids than an earlier run's, which craft still follow.
             columns["track"] = batch.track ^ int(self._start_t * 1000) & 0x7FFFFFFF
         tag = craft, self._share.progress[self._share.index]

@@ -115,6 +115,8 @@ class RowSums:
         if n <= own.n:
             raise ValueError(f"batch {n} of {stream} comes after batch {own.n}")
         own.n = n
+        if not len(batch):
+            return
         motion = np.array([np.ones(len(batch)), batch.vx, batch.vy])
         if batch.track is None:
             # A body states their sums in whole seconds and metres.

@@ -29,6 +29,8 @@ class Answers:
     parts: Parts | None = None
     density: Floats = field(default_factory=lambda: np.zeros(0))
     """For each point."""
+    vessels: float = 0
+    """On all the listed patterns."""
 
     def log_densities(self, velocity: Floats) -> Floats:
         """For each candidate, log(weight * the density of its point's velocity)."""
@@ -59,8 +61,9 @@ def from_map(fleet_map: "FleetMap") -> Source:
     def ask(xy: Floats) -> Answers:
         found = fleet_map.velocity(xy[:, 0].copy(), xy[:, 1].copy())
         ids = [pattern.id for pattern in fleet_map.patterns]
+        vessels = sum(pattern.vessels for pattern in fleet_map.patterns)
         columns = found.point, found.pattern, found.weight, found.mean, found.cov, found.mean_cov
-        return Answers(ids, *columns, found.parts, found.density)
+        return Answers(ids, *columns, found.parts, found.density, vessels)
 
     return ask
 
@@ -70,7 +73,8 @@ def from_operator(operator: "Operator", period: Period = "present") -> Source:
 
     def ask(xy: Floats) -> Answers:
         found = operator.velocity(period=period, x=xy[:, 0], y=xy[:, 1])
-        ids = [pattern["id"] for pattern in operator.patterns(period)["patterns"]]
+        patterns = operator.patterns(period)["patterns"]
+        ids = [pattern["id"] for pattern in patterns]
         index = {name: i for i, name in enumerate(ids)}
         pattern = np.array([index.get(name, -1) for name in found.pattern], dtype=np.int64)
         mean = np.column_stack([found.vx, found.vy])
@@ -84,6 +88,8 @@ def from_operator(operator: "Operator", period: Period = "present") -> Source:
         columns = found.point, pattern, found.weight, mean, found.cov, found.mean_cov
         density = np.zeros(len(xy))
         density[found.point] = found.density
-        return Answers(ids, *columns, parts, density)
+        return Answers(
+            ids, *columns, parts, density, sum(pattern["vessels"] for pattern in patterns)
+        )
 
     return ask

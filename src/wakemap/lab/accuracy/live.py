@@ -5,18 +5,17 @@ import contextlib
 import tempfile
 import time
 from collections.abc import Iterator, Sequence
-from dataclasses import asdict
 from pathlib import Path
 
 from wakemap.area import Area
 from wakemap.batch import Batch
-from wakemap.client import AsyncSensor, Endpoint, Operator, session
+from wakemap.client import AsyncSensor, Endpoint, Operator, body_of, session
 from wakemap.errors import WakemapError
 from wakemap.fleet import Running
 from wakemap.lab.accuracy.answers import Source, from_operator
 from wakemap.lab.accuracy.birth import BirthWatch
 from wakemap.lab.accuracy.report import Report
-from wakemap.lab.accuracy.scoring import Exam
+from wakemap.lab.accuracy.scoring import score_map
 from wakemap.lab.launcher import LocalFleet
 from wakemap.lab.oracle import Oracle
 from wakemap.lab.sim import Pace, Simulation
@@ -46,7 +45,7 @@ def run_live(world: World, seconds: int, real_time: bool = False) -> Report:
             raise WakemapError(f"Not every batch was saved: {dict(oracle.states)}.")
         if problems := asyncio.run(oracle.check(running)).problems:
             raise WakemapError("\n".join(["The fleet's counts or maps are wrong:", *problems]))
-        scores = [Exam(world, seconds).score(source)]
+        scores = [score_map(world, seconds, source, from_operator(operator, "all"))]
     craft, limit_s = len(world.sectors), birth.limit_s(seconds) if real_time else None
     return Report(world.kind, world.seed, craft, scores, limit_s, birth.listed_after_s)
 
@@ -81,7 +80,7 @@ async def _send(running: Running, shares: list[list[Batch]]) -> list[str]:
     async def send_share(api: str, batches: list[Batch]) -> None:
         async with AsyncSensor(http, api, running.sensor_key) as sensor:
             for batch in batches:
-                receipt = await asyncio.wait_for(sensor.submit(asdict(batch)), _PATIENCE_S)
+                receipt = await asyncio.wait_for(sensor.submit(body_of(batch)), _PATIENCE_S)
                 if receipt.state != "saved":
                     raise WakemapError(f"A batch for {api} was {receipt.state}: {receipt.error}")
                 tokens[receipt.stream] = receipt.token

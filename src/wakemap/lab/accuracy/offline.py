@@ -122,7 +122,8 @@ class _Shard:
         old = self._replica.get(stream, b"")
         fleet_t = self._times[index].of(self._replica, stream)
         hint = model.Hint(model.fleet_stamp(self._replica.values()), fleet_t=fleet_t)
-        before_t, self._last_t[index] = self._last_t[index], float(batch.t.max())
+        before_t = self._last_t[index]
+        self._last_t[index] = float(batch.t.max()) if len(batch) else before_t
         if old and model.adoption_is_due(
             stream, old, before_t, self._last_t[index], len(self._replica)
         ):

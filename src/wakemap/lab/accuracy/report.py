@@ -26,15 +26,16 @@ class Report(msgspec.Struct):
     """None unless a lane was born and the run went on for this long afterwards."""
     listed_after_s: float | None = None
     pattern_counts: list[int] = []
-    """How many were listed, every ten seconds."""
+    """How many were listed, every ten seconds, or sixty times in a long run."""
     lost_ids: int = 0
-    """Ids that were listed, and ten seconds later resolved to nothing."""
+    """Ids that were listed, and at the next count resolved to nothing."""
     costs: Costs | None = None
 
     def misses(self, score: Score) -> list[str]:
         """The ARI target is 0.95 of the ideal, which is 0.95 where patterns can be told apart."""
         central = score.central_rmse_m_s
         limit_s, after_s = self.listing_limit_s, self.listed_after_s
+        counts = score.counts
         met = {
             "set": score.exact,
             "ari": score.ari_pass >= 0.95 * score.ari_pass_ideal,
@@ -42,6 +43,8 @@ class Report(msgspec.Struct):
             "cov": 0.92 <= score.coverage <= 0.98,
             "mean_cov": score.mean_coverage >= 0.85,
             "answers": score.unanswered <= 0.02,
+            "vessels": counts is None or abs(counts.vessels - 1) <= 0.1,
+            "density": counts is None or counts.error <= 1.5 * counts.central_error,
             "birth": limit_s is None or (after_s is not None and after_s <= limit_s),
         }
         return [target for target, good in met.items() if not good]

@@ -14,6 +14,7 @@ from scipy.special import comb, softmax
 
 from wakemap.area import Floats
 from wakemap.lab.accuracy.answers import Answers, Source, squared_distance
+from wakemap.lab.accuracy.counts import Counter, Counts
 from wakemap.lab.worlds import Passes, World
 from wakemap.lab.worlds.flows import Ints
 
@@ -42,6 +43,8 @@ class Score(msgspec.Struct):
     """The share of rows with no candidate. They count in no RMSE or coverage."""
     faults: list[str]
     central_rmse_m_s: float | None = None
+    counts: Counts | None = None
+    """None where a lane is born, since there is then no steady truth."""
 
 
 @dataclass(frozen=True)
@@ -149,6 +152,13 @@ class Exam:
                 f"{len(extra)} listed are the main part of nothing: {' '.join(extra[:6])}"
             )
         return faults
+
+
+def score_map(world: World, at_s: int, present: Source, long_run: Source) -> Score:
+    score = Exam(world, at_s).score(present)
+    if world.recipe.birth_s is None:
+        score.counts = Counter(world, at_s).score(long_run, present)
+    return score
 
 
 def true_answers(world: World, passes: Passes) -> Answers:

@@ -12,11 +12,11 @@ from wakemap.lab.accuracy.answers import from_map
 from wakemap.lab.accuracy.birth import BirthWatch
 from wakemap.lab.accuracy.offline import OfflineFleet, stream_id
 from wakemap.lab.accuracy.report import Costs, Report
-from wakemap.lab.accuracy.scoring import Exam
+from wakemap.lab.accuracy.scoring import score_map
 from wakemap.lab.worlds import World
 
 START_T = 1_767_600_000.0
-_COUNT_EVERY_S = 10
+_COUNT_EVERY_S, _MOST_COUNTS = 10, 60
 
 
 def run_offline(
@@ -38,6 +38,7 @@ def run_offline(
     report = Report(world.kind, world.seed, len(world.sectors), [])
     birth, fuser, ids = BirthWatch(world, healed_s), model.Fuser(), set[str]()
     samples, before = defaultdict[str, list[float]](list), dict[str, bytes]()
+    count_every_s = max(_COUNT_EVERY_S, times_s[-1] // _MOST_COUNTS)
     with OfflineFleet(report.craft, traffic, processes, restart_s) as fleet:
         for now_s in range(1, times_s[-1] + 1):
             before = dict(fleet.bodies)
@@ -47,13 +48,15 @@ def run_offline(
                     samples[name] += values
             if birth.due(now_s) and birth.is_listed(from_map(fuser.fuse(fleet.bodies))):
                 birth.note_listed(now_s)
-            if now_s % _COUNT_EVERY_S == 0:
+            if now_s % count_every_s == 0:
                 fleet_map = fuser.fuse(fleet.bodies)
                 report.pattern_counts.append(len(fleet_map.patterns))
                 report.lost_ids += sum(fleet_map.resolve(name) is None for name in ids)
                 ids = {pattern.id for pattern in fleet_map.patterns}
             if now_s in times_s:
-                report.scores.append(Exam(world, now_s).score(from_map(fuser.fuse(fleet.bodies))))
+                present = fuser.fuse(fleet.bodies)
+                sources = from_map(present), from_map(present.during("all"))
+                report.scores.append(score_map(world, now_s, *sources))
             if on_second:
                 on_second(now_s, fleet.bodies)
     report.listing_limit_s, report.listed_after_s = birth.limit_s(times_s[-1]), birth.listed_after_s

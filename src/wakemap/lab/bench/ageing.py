@@ -18,6 +18,7 @@ from pathlib import Path
 from random import Random
 from typing import Any, NamedTuple, TypeVar
 
+import msgspec
 import numpy as np
 from msgspec.structs import replace
 from scipy.spatial.distance import cdist
@@ -140,6 +141,9 @@ def _thinned(scans: list[Batch]) -> Batch:
             if (column := getattr(scan, name)) is not None:
                 columns[name].append(column[rows])
     joined: dict[str, Any] = {name: np.concatenate(parts) for name, parts in columns.items()}
+    if watches := [scan.watch for scan in scans if scan.watch]:
+        seconds = sum(watch.seconds for watch in watches)
+        joined["watch"] = msgspec.structs.replace(watches[-1], seconds=seconds)
     return Batch(**joined)
 
 

@@ -36,10 +36,7 @@ class UnevenWorld:
 
 
 def _trim(batch: Batch, random: Random) -> Batch:
-    rows = len(batch) - random.randint(0, len(batch) // 10)
-    track = None if batch.track is None else batch.track[:rows]
-    t, x, y, vx, vy = (column[:rows] for column in (batch.t, batch.x, batch.y, batch.vx, batch.vy))
-    return Batch(t, x, y, vx, vy, track)
+    return batch[: len(batch) - random.randint(0, len(batch) // 10)]
 
 
 class ExtraSensor:

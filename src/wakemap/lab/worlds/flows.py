@@ -21,6 +21,8 @@ Ints = NDArray[np.int64]
 EDGE = 2.5
 """No traffic starts where |across| exceeds this."""
 _NODES = 256
+_LEAP = 100
+"""No flow's `across` changes by so much within a cell."""
 _VELOCITY, _ACROSS, _CROWDING, _ENDS = slice(0, 2), 2, 3, 4
 
 
@@ -92,6 +94,17 @@ class Flows:
         shape = np.exp(-0.5 * np.minimum(across, EDGE) ** self._profile[pattern])
         inside = (across < EDGE) & self._within(values, xy)
         return inside * shape * values[:, _CROWDING] / self._mass[pattern]
+
+    def steady_shares(self, pattern: int, xy: Floats) -> Floats:
+        """The share of a pattern's vessels at each of some points that cover the area evenly.
+
+        Beside a lane, where `across` leaps to its far value, `density` has thin spikes. A vessel
+        that is put there ends its voyage at once, so they are left out.
+        """
+        values = self._lookup(pattern, xy)
+        slope = values[:, _CROWDING] * np.hypot(*values[:, _VELOCITY].T)
+        density = self.density(pattern, xy) * (slope * self.raster.cell_m < _LEAP)
+        return density / density.sum()
 
     def steer(self, pattern: Ints, xy: Floats) -> tuple[Floats, NDArray[np.bool_]]:
         """The mean velocity, and whether a vessel there is still on its voyage."""

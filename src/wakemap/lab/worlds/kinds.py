@@ -15,6 +15,7 @@ MAX_SECTORS = 10_000
 
 _LANES = Recipe(lanes=(6, 10), vessels=25, report_hz=(1, 4))
 _MIXED = replace(_LANES, lanes=(3, 6), fields=(1, 3), opposed=(0, 1), vessels=40)
+_MOVING = replace(_MIXED, motion="patrol", report_hz=(0.3, 3))
 
 KINDS: dict[str, Recipe] = {
     # Full load: 200 rows in every sector, every second.
@@ -52,6 +53,10 @@ KINDS: dict[str, Recipe] = {
     ),
     "ragged": replace(_MIXED, layouts=LAYOUTS[1:], blind=0.07),
     "biased": replace(_MIXED, layouts=("overlapping",), bias_m_s=0.1),
+    # Craft that move. Hours pass before all have flown.
+    "patrol": _MOVING,
+    "overlap": replace(_MOVING, sight_m=3500, report_hz=(0.2, 1)),
+    "roam": replace(_MOVING, motion="roam"),
     # A little of everything.
     "harbour": Recipe(
         fields=(0, 1),

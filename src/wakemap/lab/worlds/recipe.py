@@ -51,6 +51,19 @@ class Recipe:
     partition_s: tuple[_Amount, _Amount] | None = None
     """When the west and east halves of the fleet are to be cut off from each other."""
 
+    # Craft.
+    motion: Literal["stand", "patrol", "roam"] = "stand"
+    """One that stands sees its whole sector. One that patrols flies about in it, and one that roams
+    goes to another at each sortie. The rest of this group is of those that move: see `Patrols`."""
+    craft_m_s: Annotated[float, Meta(ge=0.1, le=50)] = 15
+    sight_m: Annotated[float, Meta(ge=100, le=20_000)] = 1800
+    cycle_s: Annotated[float, Meta(ge=10, le=86_400)] = 4500
+    """From one take-off to the next. Of 300 craft, one then lands every 15 s."""
+    off: Annotated[float, Meta(ge=0, le=0.9)] = 1 / 3
+    """The share of its cycle that a craft spends at its dock."""
+    stated_range: Annotated[float, Meta(ge=0.1, le=2)] = 1
+    """The range that a sensor says it has, over `sight_m`."""
+
     # Sensors. Each craft draws its own values.
     layouts: Annotated[tuple[Layout, ...], Meta(min_length=1)] = ("grid",)
     noise_m_s: Range = (0.15, 0.35)
@@ -68,6 +81,10 @@ class Recipe:
     track_life_s: Range = (1e9, 1e9)
     blind: Annotated[float, Meta(ge=0, le=0.5)] = 0
     """The share of craft that see nothing."""
+    silent: _Fraction = 0
+    """The share of craft that do not say what they watched, and so send no empty batch."""
+    scan_s: Annotated[int, Meta(ge=1, le=60)] = 1
+    """Each sensor scans one second in so many, which makes long runs cheap."""
 
     # Rows that belong to no pattern.
     clutter_hz: tuple[_PerSector, _PerSector] = (0, 0)

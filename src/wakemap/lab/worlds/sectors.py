@@ -3,6 +3,7 @@
 from typing import get_args
 
 import numpy as np
+import shapely
 from scipy.spatial import KDTree
 
 from wakemap.area import Area, Floats
@@ -10,6 +11,7 @@ from wakemap.lab.worlds.flows import Ints
 from wakemap.lab.worlds.recipe import Layout
 
 LAYOUTS: tuple[Layout, ...] = get_args(Layout)
+_RAYS, _HALVINGS = 360, 14
 
 
 class Sectors:
@@ -51,6 +53,26 @@ class Sectors:
         else:
             seen = distance_m < distance_m[:, :1] + 0.3 * self.spacing_m
         return np.nonzero(seen)[0], sector[seen]
+
+    def outline(self, sector: int, most: int) -> Floats:
+        """At most so many corners, (n, 2), of the water that a sector sees within the area."""
+        centre = self.centres[sector]
+        if self._layout in ("grid", "strips"):
+            row = np.searchsorted(self._row_starts, sector, side="right") - 1
+            half_m = self._size_m / (self._columns[row], len(self._columns)) / 2
+            return centre + half_m * np.array([(-1, -1), (1, -1), (1, 1), (-1, 1)])
+        angles = np.arange(_RAYS) * 2 * np.pi / _RAYS
+        rim, step = np.tile(centre, (_RAYS, 1)), np.column_stack([np.cos(angles), np.sin(angles)])
+        for step_m in 2 * self.spacing_m / 2 ** np.arange(_HALVINGS):
+            tried = rim + step_m * step
+            point, seen_by = self.seeing(tried)
+            point = point[seen_by == sector]
+            point = point[((tried[point] >= 0) & (tried[point] <= self._size_m)).all(axis=1)]
+            rim[point] = tried[point]
+        ring, tolerance_m = shapely.Polygon(rim), self.spacing_m / 1000
+        while len(corners := shapely.get_coordinates(ring.simplify(tolerance_m))[:-1]) > most:
+            tolerance_m *= 1.5
+        return corners
 
     def scatter(self, rng: np.random.Generator) -> Floats:
         """(count, 2): one uniform point of each sector."""

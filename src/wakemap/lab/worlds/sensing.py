@@ -1,6 +1,6 @@
 """What a craft's sensor makes of the vessels in its sector."""
 
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 import numpy as np
 
@@ -30,6 +30,11 @@ class Sensor:
     clutter_hz: float
     clutter_xy: Floats
     """The places that false returns come from."""
+
+    def within(self, place: Floats, sight_m: float) -> "Sensor":
+        """The same on a craft that moves, with only the reflectors that are in sight."""
+        near = np.hypot(*(self.clutter_xy - place).T) < sight_m
+        return self if near.all() else replace(self, clutter_xy=self.clutter_xy[near])
 
     def measure(self, states: Floats, rng: np.random.Generator) -> Floats:
         """Noisy copies of rows of x, y, vx, vy."""

@@ -4,12 +4,15 @@ import itertools
 import zlib
 from collections.abc import Iterable, Iterator
 from dataclasses import dataclass, replace
+from functools import partial
 
 import numpy as np
+from numpy.typing import NDArray
 
 from wakemap.area import Area, Floats
-from wakemap.batch import Batch
+from wakemap.batch import Batch, Disc, Polygon, Watch, Water
 from wakemap.lab.worlds.flows import Ints, Raster
+from wakemap.lab.worlds.patrols import Patrols
 from wakemap.lab.worlds.patterns import draw_flows
 from wakemap.lab.worlds.recipe import Recipe
 from wakemap.lab.worlds.sectors import Sectors
@@ -21,7 +24,11 @@ MIN_VESSELS = 25
 """Even the rarest pattern has this many, so that it deserves to be listed."""
 _PASS_ROWS, _PASS_GAP_S, _PASS_STEP_S = 7, 20, 4
 _LONGEST_STEP_S = 10
-_FLOWS, _SETTING, _VESSELS, _SCANS, _FRESH = range(5)
+_IDLE_S = 10
+"""A sensor that has no rows says so this often."""
+_LOOK_S = 10
+"""How often it is asked what craft that move can see."""
+_FLOWS, _SETTING, _VESSELS, _SCANS, _FRESH, _PATROLS, _SILENCE = range(7)
 
 
 @dataclass(frozen=True)
@@ -61,6 +68,11 @@ class World:
             off_s = rng.choice((-1, 1)) * log_uniform(rng, recipe.wrong_clock_s)
             self._sensors[wrong] = replace(self._sensors[wrong], clock_s=off_s)
         self._sighted = rng.permutation(sectors) >= int(recipe.blind * sectors)
+        self._says = self._rng(_SILENCE).permutation(sectors) >= round(recipe.silent * sectors)
+        self._outlines: dict[int, Water] = {}
+        self.patrols: Patrols | None = None
+        if recipe.motion != "stand":
+            self.patrols = Patrols(area, self.sectors, recipe, partial(self._rng, _PATROLS))
         share = self.flows.share / self.flows.share[self.flows.born_s == 0].sum()
         self.vessel_counts = np.maximum(share * recipe.vessels * sectors, MIN_VESSELS).astype(int)
         vessels = self._vessels(self.vessel_counts, _VESSELS)
@@ -70,40 +82,69 @@ class World:
         """When each pattern's twentieth vessel sets out."""
         self._moorings = self._draw_moorings(vessels.xy[vessels.under_way], rng)
 
+    def places(self, at_s: float) -> tuple[Floats, NDArray[np.bool_]]:
+        """Each craft's position, (craft, 2), and whether it is on."""
+        if self.patrols:
+            return self.patrols.at(at_s)
+        return self.sectors.centres, np.ones(len(self.sectors), bool)
+
+    def seeing(self, xy: Floats, at_s: float) -> tuple[Ints, Ints]:
+        """Pairs of a point's index and a craft that sees it, in the order of the points."""
+        point, craft = self.patrols.seeing(xy, at_s) if self.patrols else self.sectors.seeing(xy)
+        return point[self._sighted[craft]], craft[self._sighted[craft]]
+
+    def sailing(self, seconds: Iterable[int]) -> Iterator[tuple[int, Vessels]]:
+        """The vessels that `traffic` is made from, as each of the rising seconds begins."""
+        vessels = self._vessels(self.vessel_counts, _VESSELS)
+        for second in seconds:
+            while vessels.now_s < second:
+                vessels.advance(min(second - vessels.now_s, _LONGEST_STEP_S))
+            yield second, vessels
+
     def traffic(
         self, sector_indices: Iterable[int], start_t: float, seconds: Iterable[int] | None = None
     ) -> Iterator[list[tuple[int, Batch, Ints]]]:
-        """For ever, each second's (sector, batch, true labels). No batch is empty.
+        """For ever, each second's (craft, batch, true labels).
 
-        A sector's batches do not depend on which other sectors are asked for. With rising
-        `seconds`, only those are scanned, and the vessels move in longer steps between them.
+        A batch's watch covers the time since the craft's last batch, or since it took off. A sensor
+        that sees nothing sends an empty batch now and then. A craft's batches do not depend on
+        which others are asked for. With rising `seconds`, only those are scanned, and the vessels
+        move in longer steps between them.
         """
         rngs = {s: self._rng(_SCANS, s) for s in sector_indices if self._sighted[s]}
-        vessels = self._vessels(self.vessel_counts, _VESSELS)
         resting = np.column_stack([self._moorings, np.zeros_like(self._moorings)])
         resting_ids = -1 - np.arange(len(resting))
         swing = self._rng(_SCANS).uniform((0, 0.005, 0), (0.25, 0.03, 7), (len(resting), 3)).T
         stop_s, outage_s = self.recipe.outage_s or (0, 0)
-        for second in itertools.count() if seconds is None else seconds:
-            while vessels.now_s < second:
-                vessels.advance(min(second - vessels.now_s, _LONGEST_STEP_S))
+        unsaid_s, last = np.zeros(len(self.sectors)), None
+        for second, vessels in self.sailing(itertools.count() if seconds is None else seconds):
             drift = swing[0] * np.exp(1j * (swing[1] * second + swing[2]))  # Swinging at anchor.
             resting[:, 2], resting[:, 3] = drift.real, drift.imag
             moving = vessels.under_way
             states = np.concatenate([np.hstack([vessels.xy, vessels.velocity])[moving], resting])
             ids = np.concatenate([vessels.id[moving], resting_ids])
             labels = np.concatenate([vessels.pattern[moving], np.full(len(resting), AT_REST)])
-            point, seen_by = self.sectors.seeing(states[:, :2])
+            point, seen_by = self.seeing(states[:, :2], second)
             order = np.argsort(seen_by.astype(np.int16), kind="stable")
             bounds = np.searchsorted(seen_by[order], np.arange(len(self.sectors) + 1))
-            scans, skipped_s = [], outage_s * (second >= stop_s)
-            for sector, rng in rngs.items():
-                mine = point[order[bounds[sector] : bounds[sector + 1]]]
-                batch, truth = self._sensors[sector].scan(
-                    states[mine], ids[mine], labels[mine], second, start_t + skipped_s, rng
+            scans, base_t = [], start_t + outage_s * (second >= stop_s)
+            places, on = self.places(second)
+            unsaid_s, last = on * (unsaid_s + (1 if last is None else second - last)), second
+            for craft, rng in rngs.items():
+                if not on[craft] or (second + craft) % self.recipe.scan_s:
+                    continue
+                sensor, mine = self._sensors[craft], point[order[bounds[craft] : bounds[craft + 1]]]
+                if self.patrols:
+                    sensor = sensor.within(places[craft], self.recipe.sight_m)
+                batch, truth = sensor.scan(
+                    states[mine], ids[mine], labels[mine], second, base_t, rng
                 )
-                if len(batch):
-                    scans.append((sector, batch, truth))
+                if self._says[craft] and (len(batch) or unsaid_s[craft] >= _IDLE_S):
+                    end_t = base_t + second + sensor.clock_s + 1
+                    watch = Watch(end_t, float(unsaid_s[craft]), self._water(craft, places[craft]))
+                    batch, unsaid_s[craft] = replace(batch, watch=watch), 0
+                if batch:
+                    scans.append((craft, batch, truth))
             yield scans
 
     def velocity(self, pattern: Ints | int, xy: Floats, at_s: float) -> Floats:
@@ -113,8 +154,8 @@ class World:
     def fresh(self, at_s: float, vessels: int = 4000) -> Passes:
         """About so many new vessels, each measured every 20 s for the two minutes up to `at_s`.
 
-        They sail where the traffic is at that time, in its tide. Only what some craft could see
-        is kept.
+        They sail where the traffic is at that time, in its tide. Only what lies in water that
+        some craft has seen by then is kept.
         """
         counts = np.ceil(self.vessel_counts * vessels / self.vessel_counts.sum()).astype(int)
         fleet, rng = self._vessels(counts, _FRESH), self._rng(_FRESH, 1)
@@ -129,11 +170,10 @@ class World:
                 rows.append(state[fleet.under_way])
             fleet.advance(_PASS_STEP_S)
         table = np.concatenate(rows)
-        point, seen_by = self.sectors.seeing(table[:, 2:4])
-        sighted = self._sighted[seen_by]
-        point, first = np.unique(point[sighted], return_index=True)
-        order = np.argsort(table[point, 0], kind="stable")
-        table, seen_by = table[point[order]], seen_by[sighted][first[order]]
+        seen_by = self._first_to_see(table[:, 2:4], at_s)
+        point = np.flatnonzero(seen_by >= 0)
+        point = point[np.argsort(table[point, 0], kind="stable")]
+        table, seen_by = table[point], seen_by[point]
         for sector in np.unique(seen_by):
             mine = seen_by == sector
             table[mine, 2:] = self._sensors[sector].measure(table[mine, 2:], rng)
@@ -146,6 +186,25 @@ class World:
             mean=self.velocity(pattern, xy, at_s),
             noise_m_s=np.array([sensor.noise_m_s for sensor in self._sensors])[seen_by],
         )
+
+    def _first_to_see(self, xy: Floats, until_s: float) -> Ints:
+        """For each point, a craft, or -1."""
+        found = np.full(len(xy), -1)
+        for at_s in range(0, int(until_s) + 1, _LOOK_S) if self.patrols else (0,):
+            if not len(unseen := np.flatnonzero(found < 0)):
+                break
+            point, craft = self.seeing(xy[unseen], at_s)
+            point, first = np.unique(point, return_index=True)
+            found[unseen[point]] = craft[first]
+        return found
+
+    def _water(self, craft: int, place: Floats) -> Water:
+        if self.patrols:
+            x, y = place.tolist()
+            return Disc(x, y, self.recipe.sight_m * self.recipe.stated_range)
+        if craft not in self._outlines:
+            self._outlines[craft] = Polygon(*map(tuple, self.sectors.outline(craft, 32).T.tolist()))
+        return self._outlines[craft]
 
     def _rng(self, *purpose: int) -> np.random.Generator:
         return np.random.default_rng(
