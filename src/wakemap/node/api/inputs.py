@@ -50,8 +50,8 @@ class Decree(SignedRoster):
     """A retired craft is to reply with what it holds."""
     bequest: bytes = b""
     """One item of such a reply, signed by the authority, to keep."""
-    ages_ms: tuple[Annotated[int, msgspec.Meta(ge=0, lt=1 << 47)], ...] = ()
-    """Of the roster's discards."""
+    discard: bool = False
+    """The roster discards this craft's rows now."""
 
 
 class Positions(msgspec.Struct, kw_only=True):
