@@ -57,7 +57,7 @@ def test_a_repeat_does_not_take_the_turn_of_a_fresh_batch(monkeypatch):
     now = SimpleNamespace(s=0.0)
     monkeypatch.setattr(writes, "time", SimpleNamespace(monotonic=lambda: now.s))
     monkeypatch.setattr(writes, "read_body", AsyncMock())
-    monkeypatch.setattr(writes, "inputs", MagicMock())
+    monkeypatch.setattr(writes, "batches", MagicMock(remarks=lambda _: {}))
     monkeypatch.setattr(writes, "reply", lambda _, fields: fields["state"])
     counted, saved = set(), Outcome(State.SAVED)
     driver, tokens = MagicMock(), MagicMock()
@@ -69,7 +69,7 @@ def test_a_repeat_does_not_take_the_turn_of_a_fresh_batch(monkeypatch):
 
     async def scenario():
         monitor, learners = SimpleNamespace(trouble=""), MagicMock(restore=AsyncMock())
-        api = writes.Writes(MagicMock(), driver, monitor, tokens, learners, 200)
+        api = writes.Writes(MagicMock(), driver, monitor, tokens, learners, MagicMock(), 200)
 
         async def put(at_s, number):
             now.s = at_s
