@@ -21,13 +21,12 @@ from typing import Any, Self
 
 import aiohttp
 
+from wakemap.client._arrays import has_age, older
 from wakemap.client._http import Attempt, Endpoint, encode, pauses_s
 
 MAX_IN_DOUBT = 16
 """Well below the 64 feeds that a stream remembers, so our own new feeds do not evict these."""
 _PATIENT_TIMEOUT_S = 5.0
-_YOUNG_S = 2.0
-"""Ages below this are not worth their bytes."""
 _STATES_BY_STATUS = {200: "saved", 409: "absent", 410: "unknown", 429: "refused"}
 
 
@@ -51,6 +50,8 @@ class Receipt:
     error: str = ""
     status: int = 0
     """Of the reply that made it `invalid`."""
+    ignored: tuple[str, ...] = ()
+    """The columns of a saved batch that the craft did not use."""
 
 
 @dataclass(slots=True, eq=False)
@@ -64,17 +65,13 @@ class _Job:
     rejected_on: tuple[str, int] | None = None
     """The feed and number that were free when it was first called invalid."""
     aging: Mapping[str, Any] | None = None
-    """Its columns, if they have an `age_s`, which grows from `queued_s` on."""
+    """Its columns, if they or its watch have an `age_s`, which grows from `queued_s` on."""
     queued_s: float = field(default_factory=time.monotonic)
 
     def body_now(self) -> bytes:
         if self.aging is None:
             return self.body
-        columns, waited_s = dict(self.aging), time.monotonic() - self.queued_s
-        ages_s = [age_s + waited_s for age_s in columns.pop("age_s")]
-        return encode(
-            columns | {"age_s": ages_s} if max(ages_s, default=0) >= _YOUNG_S else columns
-        )
+        return encode(older(self.aging, time.monotonic() - self.queued_s))
 
 
 class AsyncSensor:
@@ -282,7 +279,7 @@ class AsyncSensor:
 
     def _job(self, columns: Mapping[str, Any], tag: Any) -> _Job:
         job = _Job(encode(columns), tag, asyncio.get_running_loop().create_future())
-        job.aging = dict(columns) if "age_s" in columns else None
+        job.aging = dict(columns) if has_age(columns) else None
         self._unsettled.add(job)
         return job
 
@@ -336,7 +333,8 @@ async def repeat(
 def _receipt(attempt: Attempt, after_doubt: bool) -> Receipt:
     state, reply = _state(attempt), attempt.reply
     if state == "saved":
-        return Receipt(state, reply["stream"], reply["n"], reply["token"])
+        ignored = tuple(reply.get("ignored", ()))
+        return Receipt(state, reply["stream"], reply["n"], reply["token"], ignored=ignored)
     if after_doubt and state != "unknown" and attempt.status not in (413, 422):
         state = "pending"
     return Receipt(state, error=attempt.error, status=attempt.status * (state == "invalid"))

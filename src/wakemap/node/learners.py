@@ -167,7 +167,8 @@ class Learners:
 
     def after_save(self, key: int, batch: Batch) -> None:
         """The work that no save should wait for: adoption, and the learner's checkpoint."""
-        self._adoption.after_save(key, float(batch.t.max()))
+        if len(batch):
+            self._adoption.after_save(key, float(batch.t.max()))
         if not ((stream := self._streams.get(key)) and stream.learner):
             return
         due = stream.log.length >= MOST_BATCHES * 7 // 8 or stream.replay_s > _LONGEST_REPLAY_S

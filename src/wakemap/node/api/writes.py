@@ -4,13 +4,13 @@ import asyncio
 import time
 from collections.abc import Callable
 from math import inf
-from typing import TypeVar
+from typing import Any, TypeVar
 
 from aiohttp import web
 
 from wakemap.batch import Batch
 from wakemap.credentials import Bundle
-from wakemap.node.api import inputs
+from wakemap.node.api import batches
 from wakemap.node.api.http import Refusal, read_body, reply
 from wakemap.node.api.tokens import Tokens
 from wakemap.node.driver import Driver
@@ -112,17 +112,18 @@ class Writes:
     async def put_batch(self, request: web.Request) -> web.Response:
         """Save a feed's batch 1, 2, 3 and so on. Repeating a call counts nothing twice."""
         feed, number = self._place(request.match_info["feed"], request.match_info["number"])
+        remarks: dict[str, Any] = {}
         if owner(feed.stream) != self._driver.craft.me:
             outcome = await self._of_another_craft(feed, number)
         else:
-            outcome = self._shed(feed, number) or await self._save(request, feed, number)
+            outcome = self._shed(feed, number) or await self._save(request, feed, number, remarks)
         if outcome.state != State.SAVED:
             waits = outcome.state in (State.PENDING, State.REFUSED)
             why = outcome.why + self._monitor.trouble * waits
             raise Refusal(_STATUS[outcome.state], why, state=outcome.state)
         place = {"stream": stream_name(feed.stream), "n": outcome.n if outcome.placed else None}
         token = self._tokens.token({feed.stream: outcome.n})
-        return reply(request, {"state": outcome.state, **place, "token": token})
+        return reply(request, {"state": outcome.state, **place, "token": token, **remarks})
 
     def _shed(self, feed: FeedId, number: int) -> Outcome | None:
         """Under overload, a repeat gets its answer without taking a fresh batch's turn."""
@@ -134,13 +135,14 @@ class Writes:
             return verdict or OVERLOADED
         return verdict if verdict and verdict.state == State.SAVED else None
 
-    async def _save(self, request: web.Request, feed: FeedId, number: int) -> Outcome:
+    async def _save(
+        self, request: web.Request, feed: FeedId, number: int, remarks: dict[str, Any]
+    ) -> Outcome:
         """The number is judged before the body: an earlier call may have counted that."""
         try:
-            rows = await read_body(request, inputs.Rows)
-            batch = inputs.batch(
-                rows, self._bundle.area, self._max_rows, self._last_discard.age_s()
-            )
+            body, area = await read_body(request, dict[str, Any]), self._bundle.area
+            batch = batches.read(body, area, self._max_rows, self._last_discard.age_s())
+            remarks |= batches.remarks(body)
         except Refusal as refusal:
             outcome: Outcome = await self._ask(
                 lambda craft, done: craft.submit(feed, number, None, done, _FREE)
