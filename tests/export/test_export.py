@@ -73,6 +73,10 @@ def test_csv_rows_are_the_crafts_own_answers(folder, operator, tmp_path):
     assert on_lane.course_deg.median() == pytest.approx(90, abs=2)
 
 
+def test_the_client_reads_the_crafts_own_csv(operator):
+    assert operator.read("/v1/grid.csv")["text"].startswith("lon,lat,x,y,pattern,")
+
+
 def test_netcdf_is_a_cf_grid_with_a_layer_for_each_pattern(folder, eastbound, tmp_path):
     export(folder, tmp_path / "grid.nc", "--step-m", 200)
     with netCDF4.Dataset(tmp_path / "grid.nc") as file:

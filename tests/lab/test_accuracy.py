@@ -34,7 +34,7 @@ def misses(score):
 
 
 def only(answers, keep):
-    whole = "ids", "parts", "density"
+    whole = "ids", "parts", "density", "vessels"
     return Answers(**{k: v if k in whole else v[keep] for k, v in vars(answers).items()})
 
 

@@ -90,7 +90,9 @@ class Table:
         """Each repeats the watch, which counts once. A watch without rows is a batch too."""
         columns = {name: column[order] for name, column in self.columns.items()}
         said = {} if self.watch is None else {"watch": self.watch}
-        for start in range(0, len(self) or len(said), MAX_ROWS):
+        if said and not len(self):
+            yield said
+        for start in range(0, len(self), MAX_ROWS):
             yield {name: its[start : start + MAX_ROWS] for name, its in columns.items()} | said
 
 
@@ -119,7 +121,8 @@ def _columns(data: Any, names: set[Any]) -> tuple[Columns, set[str]]:
             f"no column {', '.join(missing)}: give t, then x and y or lon and lat, then vx and vy, "
             "or speed (m/s) or speed_kn with course"
         )
-    required += ["age_s"] * ("age_s" in names)
+    if "age_s" in names:
+        required.append("age_s")
     for name in (used := names.intersection([*required, "track"])):
         if np.ma.isMaskedArray(data[name]):
             _refuse(np.ma.getmaskarray(data[name]), f"{name} is masked")

@@ -201,6 +201,8 @@ async def _send_once(
 def _decode(raw: bytes, response: aiohttp.ClientResponse) -> dict[str, Any]:
     if response.content_type.endswith("msgpack"):
         return msgspec.msgpack.decode(raw, type=dict)
+    if response.ok and response.content_type in ("text/csv", "text/plain"):
+        return {"text": raw.decode(errors="replace")}
     if response.ok or response.content_type.endswith("json"):
         return msgspec.json.decode(raw, type=dict)
     return {"error": f"HTTP status {response.status} {response.reason}"}

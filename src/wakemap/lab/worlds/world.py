@@ -129,7 +129,8 @@ class World:
             bounds = np.searchsorted(seen_by[order], np.arange(len(self.sectors) + 1))
             scans, base_t = [], start_t + outage_s * (second >= stop_s)
             places, on = self.places(second)
-            unsaid_s, last = on * (unsaid_s + (1 if last is None else second - last)), second
+            unsaid_s += 1 if last is None else second - last
+            unsaid_s[~on], last = 0, second
             for craft, rng in rngs.items():
                 if not on[craft] or (second + craft) % self.recipe.scan_s:
                     continue
