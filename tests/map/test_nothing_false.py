@@ -1,9 +1,11 @@
 """The map never shows an older picture, or one of another period, without saying so."""
 
 import re
+import shutil
+import time
 
 import pytest
-from calls import Caller
+from calls import Caller, eventually
 from map_screen import ANSWERING, open_map
 from playwright.sync_api import expect
 from straight_lanes import AREA, crossing_lanes, send_lane
@@ -105,3 +107,20 @@ def test_a_key_in_the_query_leaves_the_address(page, fleet):
     expect(page.locator("#link")).to_have_text(ANSWERING)
     assert fleet.running.operator_key not in page.url
     assert "?from=desk" in page.url
+
+
+def test_a_fleet_that_is_restored_from_copies_has_heard_no_sensor(tmp_path):
+    with LocalFleet(tmp_path, 3, AREA) as fleet:
+        token = send_lane(fleet, 0, (4000, 4000), 10, 90, ago_s=10**6)
+        for index in range(3):
+            Caller(fleet.running, index).status(token)
+        eventually(lambda: not Caller(fleet.running).status()["holding_back"])
+    (tmp_path / "data").rename(tmp_path / "old")
+    shutil.copytree(tmp_path / "old", tmp_path / "data")
+    with LocalFleet(tmp_path) as fleet:
+        callers = [Caller(fleet.running, index) for index in range(3)]
+        for _ in range(20):
+            assert not any(craft.get("/v1/fleet")[1].get("sensors_heard") for craft in callers)
+            time.sleep(0.2)
+        token = send_lane(fleet, 0, (4000, 4000), 6, 0, ago_s=10**6)
+        eventually(lambda: callers[0].get("/v1/fleet", token)[1].get("sensors_heard"))

@@ -27,25 +27,48 @@ class _Silence(NamedTuple):
     """Otherwise it may have lasted longer."""
 
 
-def _silence(craft: Face, stream: int, last_t: float) -> _Silence:
+Progress = dict[int, tuple[int, float]]
+"""By craft: its measurements, and the newest one's time."""
+
+
+def progress(craft: Face) -> Progress:
+    found: Progress = {}
+    for stream, summary in craft.summaries.items():
+        if sector := model.sector(summary.body):
+            rows, last_t = found.get(owner(stream), (0, 0.0))
+            found[owner(stream)] = (
+                rows + model.measurements(summary.body),
+                max(last_t, sector.last_t),
+            )
+    return found
+
+
+def _silence(craft: Face, stream: int, last_t: float, is_live: bool) -> _Silence:
     """A batch from a backlog or an earlier boot may be of any age. Rows may have any date, so
     theirs counts only where it agrees with when they came."""
     least_s = craft.age_s(craft.changed_at(stream))
     agrees = abs(time.time() - last_t - least_s) < _SILENT_S / 2
-    return _Silence(least_s, agrees or craft.advanced_at(stream) is not None)
+    return _Silence(least_s, agrees or is_live)
 
 
-def describe(area: Area, craft: Face, loss_with: Callable[[int], float]) -> dict[str, Any]:
+def describe(
+    area: Area, craft: Face, loss_with: Callable[[int], float], before: Progress
+) -> dict[str, Any]:
+    """`before` is from any earlier time at which this craft answered reads. A recovery advances
+    streams too, so only what has been measured since then shows that a sensor is live."""
+    heard = {one for one, now in progress(craft).items() if now > before.get(one, (0, 0.0))}
     sectors, age_s = defaultdict(list), craft.age_s
     saved_at: dict[int, float] = {}
     news_at, silences = craft.news_at(), list[_Silence]()
     for stream, summary in craft.summaries.items():
+        at = craft.advanced_at(stream)
         if sector := model.sector(summary.body):
             sectors[owner(stream)].append(
                 (sector.x0, sector.y0, sector.x1, sector.y1, sector.last_t)
             )
-            silences.append(_silence(craft, stream, sector.last_t))
-        if (at := craft.advanced_at(stream)) is not None:
+            is_live = at is not None and owner(stream) in heard
+            silences.append(_silence(craft, stream, sector.last_t, is_live))
+        if at is not None:
             saved_at[owner(stream)] = max(at, saved_at.get(owner(stream), at))
     silent, retired, listed = set(craft.silent()), craft.roster.retired, []
     for one in sorted({craft.me, *craft.others, *retired}):

@@ -58,6 +58,7 @@ class Reads:
         self._driver = driver
         self._craft = driver.craft
         self._loss_with = monitor.loss_with
+        self._progress: overview.Progress | None = None
         self._tokens = tokens
         self._views = views
         self._answering: Counter[web.AbstractRoute] = Counter()
@@ -202,7 +203,9 @@ class Reads:
         inputs.query(request, inputs.Query)
         await self._admit(request)
         snapshot = self._views.snapshot()
-        described = overview.describe(self._area, self._craft, self._loss_with)
+        if self._progress is None:
+            self._progress = overview.progress(self._craft)
+        described = overview.describe(self._area, self._craft, self._loss_with, self._progress)
         await self._recall.wait(snapshot.changes)
         return reply(request, snapshot.fields | described)
 

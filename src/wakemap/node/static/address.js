@@ -21,11 +21,11 @@ export const address = {
   set(name, value) {
     if (value === null) held.delete(name);
     else held.set(name, Array.isArray(value) ? value.map((deg) => deg.toFixed(6)) : value);
-    history.replaceState(null, "", location.pathname + written("?", query) + written("#", held));
+    history.replaceState(history.state, "", location.pathname + written("?", query) + written("#", held));
   },
 
-  /** The fragment, with one more entry if that has a value. */
-  with: (name, value) => written("#", new URLSearchParams([...held, ...(value ? [[name, value]] : [])])),
+  /** The fragment, with those of some more entries that have a value. */
+  with: (more) => written("#", new URLSearchParams([...held, ...Object.entries(more).filter(([, value]) => value)])),
 
   take(name) {
     const value = this.get(name);

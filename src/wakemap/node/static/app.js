@@ -69,6 +69,7 @@ class View {
     const { list, lines } = this.#shown;
     document.body.classList.toggle("no-list", list !== period());
     document.body.classList.toggle("no-lines", lines !== period());
+    byId("unread").hidden = !link.stale || list === period();
     const late = this.#tracing && performance.now() - this.#tracingSinceMs > LINES_LATE_MS;
     byId("old-lines").hidden = link.stale || !(late || this.#traced.error);
   }
@@ -128,6 +129,7 @@ async function download(path, ending, type) {
   }
 }
 
+localStorage.palette = address.take("palette") ?? localStorage.palette ?? "";
 const darkScreen = matchMedia("(prefers-color-scheme: dark)").matches;
 setNight(localStorage.palette ? localStorage.palette === "night" : darkScreen);
 byId("night").onclick = () => {
@@ -144,6 +146,11 @@ choice("period", period(), (chosen) => {
 });
 byId("geojson").onclick = () => download("v1/flows", "geojson", "application/geo+json");
 byId("csv").onclick = () => download("v1/grid.csv", "csv", "text/csv");
+// A closed notice comes back when its cause does.
+for (const notice of document.querySelectorAll(".notice:has(.close)")) {
+  notice.querySelector(".close").onclick = () => notice.classList.add("closed");
+  new MutationObserver(() => notice.hidden && notice.classList.remove("closed")).observe(notice, { attributeFilter: ["hidden"] });
+}
 byId("files").onclick = () => byId("files").hidePopover();
 
 setInterval(() => {
@@ -151,7 +158,7 @@ setInterval(() => {
   if (!view) return;
   view.refresh();
   view.flows.moving = !link.stale;
-  if (link.stale) view.fleet.refresh();
+  if (link.stale) view.fleet.doubt();
 }, 500);
 
 async function poll() {

@@ -4,8 +4,8 @@
 // apart. Quarters change at 38°, 128° and so on, where no round course can flicker between two.
 // Within its family, a pattern takes the shade least like those of older patterns on its water.
 
-const HUES = [230, 300, 55, 145]; // North, east, south and west. Red is left to alarms.
-const SHADES = [0, 24, 48].flatMap((turn) => [-0.08, 0.02, 0.12].map((lift) => ({ turn, lift })));
+const HUES = [210, 305, 55, 140]; // North, east, south and west. Red is left to alarms.
+const SHADES = [0, 21, 42].flatMap((turn) => [-0.08, 0.02, 0.12].map((lift) => ({ turn, lift })));
 const CHROMA = 0.15; // Between the two palettes'.
 const DISTINCT = 0.2; // In OKLab. Thin lines need this much.
 const OPPOSED_COUNT = 100; // Two such flows may lie in neighbouring quarters, and must never look alike.
@@ -24,7 +24,7 @@ export function colours(patterns) {
     });
     chosen.push(shades.reduce((best, shade) => (shade.clash < best.clash ? shade : best)));
   }
-  return new Map(chosen.map(({ id, lift, hue }) => [id, `oklch(calc(var(--tone) + ${lift}) var(--chroma) ${hue})`]));
+  return new Map(chosen.map(({ id, lift, hue }) => [id, `oklch(calc(var(--tone) + ${lift} * var(--lift)) var(--chroma) ${hue})`]));
 }
 
 /** How much of the smaller box lies in the other, in thirds, so that a growing box seldom matters. */

@@ -4,12 +4,11 @@ import { boundsOf } from "./chart.js";
 import { button, byId, el, paint, patch } from "./dom.js";
 import { record } from "./events.js";
 import { Sheet, label } from "./sheet.js";
-import { age, moment, percent } from "./units.js";
+import { age, moment, names, percent } from "./units.js";
 
 const FRESH_S = 60;
 const SILENT_S = 120;
 const DISKS_TO_SAVE = 3;
-const NAMED = 8;
 const COLOUR = { fresh: "--good", old: "--old", checking: "--quiet", retired: "--quiet", lost: "--alarm" };
 const REACH = { in: "within reach", checking: "being checked", lost: "out of reach", retired: "retired" };
 
@@ -47,14 +46,14 @@ export class Fleet {
     this.state = !canSave ? "Cannot save" : near.length < DISKS_TO_SAVE ? "Checking" : sensors;
     this.others = [...near, ...checking, ...lost].filter(({ name, api }) => api && name !== me);
     byId("quiet").hidden = this.state !== "Sensors silent" || craft.every(({ sector }) => !sector);
-    patch(byId("quiet"), el("strong", "", `No sensor has been heard for ${age(silentS)}${heard ? "" : " or more"}.`), " This is the traffic as it was.");
+    patch(byId("quiet-what"), el("strong", "", `No sensor has been heard for ${age(silentS)}${heard ? "" : " or more"}.`), " This is the traffic as it was.");
 
     const joined = this.#craft.filter(({ name }) => listed.size && !listed.has(name));
-    if (joined.length) record(`${names(joined)} joined the fleet`);
+    if (joined.length) record(`${namesOf(joined)} joined the fleet`);
     for (const reach of ["in", "lost", "retired"]) {
       const before = ({ name }) => this.#known.get(name) ?? (reach === "lost" ? "in" : reach);
       const changed = this.#having(reach).filter((one) => before(one) !== reach);
-      if (changed.length) record(`${names(changed)}: ${REACH[reach]}${reach === "in" ? " again" : ""}`);
+      if (changed.length) record(`${namesOf(changed)}: ${REACH[reach]}${reach === "in" ? " again" : ""}`);
     }
     for (const { name, reach } of this.#craft) if (reach !== "checking") this.#known.set(name, reach);
 
@@ -62,13 +61,21 @@ export class Fleet {
     patch(byId("reachable"), `${near.length} of ${all} within reach${unsure}`);
     byId("split").hidden = !lost.length && canSave;
     patch(
-      byId("split"),
+      byId("split-what"),
       el("strong", "", `${lost.length} of ${all} craft out of reach.`),
       canSave ? "" : el("strong", "", ` Nothing can be saved here: that takes ${DISKS_TO_SAVE} craft.`),
-      `${lost.length && lost.length <= 3 ? ` ${names(lost)}.` : ""} Hatched sectors show what was last heard.`,
+      `${lost.length && lost.length <= 3 ? ` ${namesOf(lost)}.` : ""} Hatched sectors show what was last heard.`,
     );
     const newest = Math.max(...craft.map(({ last_t: t }) => t ?? -Infinity));
     patch(byId("newest"), Number.isFinite(newest) ? `The newest is of ${moment(newest)}.` : "");
+    this.refresh();
+  }
+
+  /** While the craft does not answer, nothing is known of the others. */
+  doubt() {
+    patch(byId("reachable"), "reach not known");
+    byId("split").hidden = true;
+    this.#craft = this.#craft.map((craft) => (craft.reach === "in" ? { ...craft, reach: "checking" } : craft));
     this.refresh();
   }
 
@@ -82,6 +89,7 @@ export class Fleet {
     const absent = [...this.#having("lost"), ...troubled, ...this.#having("retired").filter(({ sector }) => sector)];
     patch(byId("absent"), ...absent.map((craft) => el("li", "", button(craft.name, this.#describe(craft)))));
     this.#sheet.redraw();
+    this.#sheet.map.fire("relabel");
   }
 
   /** A lost craft stays lost until it has shown that it lives. */
@@ -159,5 +167,4 @@ function hatch(context, { x: width, y: height }, region, strokeStyle) {
   context.restore();
 }
 
-const names = (craft) =>
-  craft.slice(0, NAMED).map(({ name }) => name).join(", ") + (craft.length > NAMED ? ` and ${craft.length - NAMED} more` : "");
+const namesOf = (craft) => names(craft.map(({ name }) => name));

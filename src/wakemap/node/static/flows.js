@@ -1,7 +1,7 @@
 // Flow lines: still lines with arrowheads, and dashes that travel along them at the traffic's speed.
 
 import { boundsOf } from "./chart.js";
-import { paint } from "./dom.js";
+import { byId, paint } from "./dom.js";
 import { Sheet, label } from "./sheet.js";
 
 const FRAME_MS = 40;
@@ -26,9 +26,11 @@ export class Flows {
       new Sheet(map, "flow-water", 210, (context) => this.#drawWater(context)),
       new Sheet(map, "flow-labels", 430, (context, sheet) => this.#drawLabels(context, sheet)),
     ];
+    map.on("relabel", () => this.#sheets.at(-1).redraw());
     map.on("pick", ({ pattern }) => {
+      const noticesPx = Math.min(byId("notices").offsetHeight, map.getSize().y / 2);
       const bounds = pattern && boundsOf(pattern.extent, map.getCenter().lng);
-      if (bounds) map.fitBounds(bounds, { paddingTopLeft: [30, 70], paddingBottomRight: [30, 50], maxZoom: 15, animate: false });
+      if (bounds) map.fitBounds(bounds, { paddingTopLeft: [30, Math.max(70, noticesPx + 20)], paddingBottomRight: [30, 50], maxZoom: 15, animate: false });
     });
     let timeS = 0;
     const dashes = new Sheet(map, "flow-dashes", 420, (context) => this.#drawDashes(context, timeS));
@@ -85,12 +87,13 @@ export class Flows {
     for (const { id, title, named, colour, shown, faded } of this.#strokes.toSorted(order)) {
       if (faded || done.has(id) || !shown.length) continue;
       context.font = `${named ? "700 13px" : "600 11px"} system-ui, sans-serif`;
-      const [width, room] = [context.measureText(title).width, named ? 16 : LABEL_ROOM_PX];
+      const text = shortened(context, title, sheet.size.x - 16);
+      const [width, room] = [context.measureText(text).width, named ? 16 : LABEL_ROOM_PX];
       const spots = [0.5, 0.25, 0.75].map((share) => shown[Math.floor(share * shown.length)]);
       const at = spots.find(({ x, y }) => sheet.reserve(x, y, width + room, room));
       if (!at) continue;
       done.add(id);
-      label(context, title, Math.max(width / 2, Math.min(at.x, sheet.size.x - width / 2)), Math.max(at.y - 9, 8), colour, halo);
+      label(context, text, Math.max(width / 2, Math.min(at.x, sheet.size.x - width / 2)), Math.max(at.y - 9, 8), colour, halo);
     }
     // Its lines may be short or missing, so a picked pattern also gets a frame.
     const { picked } = this.#legend;
@@ -112,6 +115,12 @@ export class Flows {
       }
     }
   }
+}
+
+function shortened(context, text, widthPx) {
+  const letters = [...text];
+  while (letters.length > 2 && context.measureText(letters.join("")).width > widthPx) letters.splice(-2, 2, "…");
+  return letters.join("");
 }
 
 function stroke(context, path, lineWidth, globalAlpha) {

@@ -1,6 +1,6 @@
 // The list of patterns. It gives each its title, tells of births and merges, and picks one.
 
-import { address } from "./address.js";
+import { address, period as chosenPeriod } from "./address.js";
 import { colours } from "./colours.js";
 import { arrow, button, byId, el, patch } from "./dom.js";
 import { announce, record } from "./events.js";
@@ -21,13 +21,13 @@ export class Legend {
   #colours = new Map();
   /** By id, also for patterns that have gone. */
   #bornMs = new Map();
-  #viewBefore = null;
   #looks = "";
 
   constructor(map) {
     this.#map = map;
     byId("legend").onclick = ({ target: { value: id } }) => id && this.pick(id === this.picked?.id ? null : id);
     byId("search").oninput = () => this.#render();
+    addEventListener("scroll", hintAtMore, { capture: true });
     byId("unpick").onclick = () => this.pick(null);
     byId("search").onkeydown = ({ key, target }) => {
       const best = byId("legend").querySelector("button");
@@ -41,15 +41,18 @@ export class Legend {
     return id ? (this.#listed.get(id) ?? [...this.#listed.values()].find(({ aliases }) => aliases.includes(id))) : undefined;
   }
 
-  /** Shows one pattern alone. Null goes back to all of them, and to the view before. */
+  /** Shows one pattern alone. Null goes back to all of them, and to the view and period before.
+   * Those are in the browser's history, so Back does the same, and they outlast a reload. */
   pick(id) {
+    const [before, map] = [history.state, this.#map];
+    if (id && !address.get("pattern")) history.pushState({ centre: map.getCenter(), zoom: map.getZoom(), period: chosenPeriod() }, "");
+    if (!id) history.replaceState(null, "");
     address.set("pattern", id);
-    if (this.#dormant.has(id)) byId("period").querySelector("[value=all]").click();
-    if (id) this.#viewBefore ??= [this.#map.getCenter(), this.#map.getZoom()];
-    if (id) this.#map.fire("pick", { pattern: this.picked ?? this.#dormant.get(id) });
-    else if (this.#viewBefore) this.#map.setView(...this.#viewBefore, { animate: false });
-    if (!id) this.#viewBefore = null;
+    const period = id ? this.#dormant.has(id) && "all" : before?.period;
+    if (period && period !== chosenPeriod()) byId("period").querySelector(`[value=${period}]`).click();
     this.#render();
+    if (id) map.fire("pick", { pattern: this.picked ?? this.#dormant.get(id) });
+    else if (before) map.setView(before.centre, before.zoom, { animate: false });
   }
 
   /** How a listed pattern is drawn, or undefined. */
@@ -106,11 +109,12 @@ export class Legend {
 
   #render() {
     const [all, picked, list] = [[...this.#listed.values()], this.picked, byId("legend")];
-    const [wanted, moving] = [plain(byId("search").value).split(/\s+/).filter(Boolean), total(all)];
+    const [wanted, moving] = [plain(byId("search").value).split(/[\s\p{P}]+/u).filter(Boolean), total(all)];
     const found = wanted.length ? search([...all, ...this.#dormant.values()], wanted) : all;
     const focused = list.contains(document.activeElement) && document.activeElement.value;
     patch(list, ...found.map((pattern) => this.#row(pattern, moving, pattern === picked)));
     if (focused) [...list.querySelectorAll("button")].find(({ value }) => value === focused)?.focus({ preventScroll: true });
+    hintAtMore();
     byId("unfound").hidden = !wanted.length || found.length > 0;
 
     const id = address.get("pattern");
@@ -141,6 +145,15 @@ export class Legend {
     ].join("\n");
     return el("li", "", row);
   }
+}
+
+/** Phones draw no scroll bar. */
+function hintAtMore() {
+  const edge = Math.min(...[byId("legend"), document.querySelector("aside")].map((box) => box.getBoundingClientRect().bottom));
+  const below = [...byId("legend").querySelectorAll("button")].filter((row) => row.getBoundingClientRect().bottom > edge + 4);
+  const fresh = below.filter(({ className }) => className === "new").length;
+  byId("below").hidden = !below.length;
+  patch(byId("below"), `▾ ${below.length} more${fresh ? `, ${fresh} new` : ""}`);
 }
 
 const titleOf = ({ name, id }) => name ?? id;

@@ -3,7 +3,7 @@
 import { byId, patch } from "./dom.js";
 import { Elsewhere } from "./elsewhere.js";
 import { record } from "./events.js";
-import { age } from "./units.js";
+import { age, names } from "./units.js";
 
 const STALE_AFTER_MS = 5000;
 
@@ -38,6 +38,7 @@ export class Link {
     const behind = error.status === 503 && (await this.#session.isBehind());
     byId("rewind").hidden = !behind;
     if (behind) this.#why = "This craft lacks data that this screen has already shown. Waiting for it to catch up.";
+    else if (error.waitingFor?.length) this.#why = `The craft is catching up, and waits for ${names(error.waitingFor)}. “wakemap status” says more.`;
     else this.#why = error.status ? `The craft says: ${error.message}` : "The craft does not answer. Still trying.";
     this.refresh();
   }

@@ -56,7 +56,7 @@ export class Session {
    * tab cannot begin without it. An address would stay in the history, so the key goes by a
    * message that only a page of that craft can read. */
   openAt(api) {
-    const tab = open(`${api}/${address.with("token", sessionStorage.token)}`);
+    const tab = open(`${api}/${address.with({ token: sessionStorage.token, palette: localStorage.palette })}`);
     addEventListener("message", ({ source, data }) => {
       if (source === tab && data === HANDOVER) tab.postMessage({ operatorKey: sessionStorage.operatorKey }, api);
     });
@@ -69,11 +69,13 @@ export class Session {
     const call = new AbortController();
     const wait = () => setTimeout(() => call.abort(new Error("The craft has stopped answering.")), timeoutMs);
     let timer = wait();
-    const response = await fetch(path, { headers, signal: call.signal, cache: "no-store" });
+    const response = await fetch(path, { headers, signal: call.signal, cache: "no-store" }).catch(() => {
+      throw new Error("The craft does not answer.");
+    });
     const { ok, status, body } = response;
     if (!ok) {
-      const { error = `The craft answered ${status}.` } = await response.json().catch(() => ({}));
-      throw Object.assign(new Error(error), { status });
+      const { error = `The craft answered ${status}.`, waiting_for: waitingFor } = await response.json().catch(() => ({}));
+      throw Object.assign(new Error(error), { status, waitingFor });
     }
     const transform = (chunk, out) => {
       this.heardMs = performance.now();

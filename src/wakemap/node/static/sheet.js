@@ -5,11 +5,15 @@ import { near } from "./units.js";
 export class Sheet {
   #draw;
   #labels = [];
+  #zIndex;
+  static #all = [];
 
   /** `draw(context, sheet)` runs whenever the view moves, and on `redraw`. */
   constructor(map, id, zIndex, draw) {
     this.map = map;
     this.#draw = draw;
+    this.#zIndex = zIndex;
+    Sheet.#all.push(this);
     const pane = map.createPane(id);
     pane.style.zIndex = zIndex;
     this.canvas = pane.appendChild(document.createElement("canvas"));
@@ -37,10 +41,11 @@ export class Sheet {
     this.#draw(context, this);
   }
 
-  /** Takes the room for a label around a point. False if another has some of it. */
+  /** Takes the room for a label around a point. False if another has some of it, here or on a lower sheet. */
   reserve(x, y, width, height) {
     const room = L.bounds([x - width / 2, y - height / 2], [x + width / 2, y + height / 2]);
-    return !this.#labels.some((other) => other.overlaps(room)) && this.#labels.push(room) > 0;
+    const taken = Sheet.#all.some((sheet) => sheet.#zIndex <= this.#zIndex && sheet.#labels.some((other) => other.overlaps(room)));
+    return !taken && this.#labels.push(room) > 0;
   }
 
   /** Unrounded pixels from the window's top left. */

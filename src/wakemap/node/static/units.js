@@ -1,6 +1,7 @@
 // SI in, a navigator's units out.
 
 export const NAUTICAL_MILE_M = 1852;
+const NAMED = 8;
 
 const pad = (value, width) => String(value).padStart(width, "0");
 
@@ -13,6 +14,8 @@ export const course = (deg) => `${pad((Math.round(deg) + 360) % 360, 3)}°T`;
 export const count = (n) => n.toLocaleString("en-GB");
 
 export const percent = (share) => (share && share < 0.005 ? "<1%" : `${Math.round(share * 100)}%`);
+
+export const names = (all) => all.slice(0, NAMED).join(", ") + (all.length > NAMED ? ` and ${all.length - NAMED} more` : "");
 
 export const clock = (date) => date.toISOString().slice(11, 19);
 
