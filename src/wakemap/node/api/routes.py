@@ -7,9 +7,10 @@ from aiohttp import web
 
 from wakemap.credentials import Bundle
 from wakemap.node.api import http, inputs, openapi, shapes
+from wakemap.node.api.batches import Rows
 from wakemap.node.api.files import Files, Mark, Marks
 from wakemap.node.api.http import OPERATOR, SENSOR, Handler
-from wakemap.node.api.inputs import Decree, MapQuery, PointQuery, Query, Rows
+from wakemap.node.api.inputs import Decree, MapQuery, PointQuery, Query
 from wakemap.node.api.metrics import Metrics
 from wakemap.node.api.openapi import Call
 from wakemap.node.api.reads import Reads
