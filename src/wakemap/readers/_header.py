@@ -81,7 +81,7 @@ class Header:
         return next((_SPEED_WORDS[w] for w in (*tails, word(below)) if w in _SPEED_WORDS), None)
 
 
-def find(lines: Sequence[str], mapping: Mapping[str, str]) -> Header:
+def find(lines: Sequence[str], mapping: Mapping[str, str], positions_only: bool = False) -> Header:
     """The line and separator under which most fields are named."""
     if unknown := set(mapping) - set(NAMES):
         raise SourceError(f"there is no field {min(unknown)!r}; the fields are {', '.join(NAMES)}")
@@ -95,7 +95,7 @@ def find(lines: Sequence[str], mapping: Mapping[str, str]) -> Header:
             if score > best[0]:
                 best = (score, number, delimiter, cells)
     _, number, delimiter, cells = best
-    index = _complete(_match(cells, mapping), cells, mapping)
+    index = _complete(_match(cells, mapping), cells, mapping, positions_only)
     below = _split(lines[number + 1], delimiter) if number + 1 < len(lines) else []
     measured = [below[i] for f, i in index.items() if f in _WANTED and f != "t" and i < len(below)]
     is_units = not all(map(is_empty, measured)) and not re.search(
@@ -125,9 +125,13 @@ def find(lines: Sequence[str], mapping: Mapping[str, str]) -> Header:
 def is_among(lines: Sequence[str]) -> bool:
     """Whether they hold a header that names all that a row needs, whatever else its rows have."""
     try:
-        return bool(find(lines, {}))
+        return bool(find(lines, {}).index.keys() & {"speed", "vx"})
     except SourceError:
         return False
+
+
+def names_fields(lines: Sequence[str], mapping: Mapping[str, str]) -> bool:
+    return any(len(_match(_split(line, mark), mapping)) > 1 for line in lines for mark in ",;\t|")
 
 
 def _split(line: str, delimiter: str) -> list[str]:
@@ -160,7 +164,10 @@ def _match(cells: Sequence[str], mapping: Mapping[str, str]) -> dict[str, list[i
 
 
 def _complete(
-    found: dict[str, list[int]], cells: Sequence[str], mapping: Mapping[str, str]
+    found: dict[str, list[int]],
+    cells: Sequence[str],
+    mapping: Mapping[str, str],
+    positions_only: bool,
 ) -> dict[str, int]:
     """One column for each field needed, or an error that names what is missing."""
     shown = "its columns are " + ", ".join(repr(cell.strip()[:40]) for cell in cells[:40])
@@ -173,15 +180,19 @@ def _complete(
     def preferred(*pairs: tuple[str, str]) -> tuple[str, str]:
         return max(pairs, key=lambda p: (len(mapping.keys() & p), len(found.keys() & p)))
 
-    needed = (
-        "t",
-        *preferred(("lon", "lat"), ("x", "y")),
-        *preferred(("speed", "course"), ("vx", "vy")),
-    )
+    moving = preferred(("speed", "course"), ("vx", "vy"))
+    by_positions = positions_only or ("track" in found and not found.keys() & moving)
+    needed = "t", *preferred(("lon", "lat"), ("x", "y")), *(["track"] if by_positions else moving)
     if missing := [field for field in needed if field not in found]:
-        what = " or ".join(f"{_WANTED[f]} ({NAMES[f].split()[0]})" for f in missing)
+        way_out = ""
+        if missing[0] in moving:
+            way_out = ", or go by the positions with --positions-only"
+            way_out += "" if "track" in found else " --column track=NAME"
+        what = " or ".join(
+            f"{_WANTED.get(f, 'the vessel')} ({NAMES[f].split()[0]})" for f in missing
+        )
         raise SourceError(
-            f"no column for {what}; {shown}. Name one with --column {missing[0]}=NAME"
+            f"no column for {what}; {shown}. Name one with --column {missing[0]}=NAME{way_out}"
         )
     used = [field for field in (*needed, "date", "track", "kind") if field in found]
     for field in used:

@@ -12,7 +12,7 @@ from wakemap.area import Floats
 from wakemap.readers.reports import Reports
 
 _NUMBERS = [(name, float) for name in ("t", "east", "north", "vx", "vy")]
-_ROW = np.dtype([*_NUMBERS, ("track", int), ("place", int)])
+_ROW = np.dtype([*_NUMBERS, ("track", int), ("place", int), ("ais", bool)])
 _PART_ROWS = 1 << 15
 """A part is copied several times, while Python may still hold the memory of a block's cells."""
 _SAMPLE_EVERY = 256
@@ -37,9 +37,8 @@ class SortedReports:
             self._tracked, self._in_degrees = r.track is not None, r.in_degrees
             self._runs.append((self._file.tell(), len(r), np.r_[r.t[::_SAMPLE_EVERY], r.t[-1]]))
             track = np.zeros(len(r), int) if r.track is None else r.track
-            rows = np.rec.fromarrays(
-                [r.t, r.east, r.north, r.vx, r.vy, track, np.asarray(r.place)], _ROW
-            )
+            more = track, np.asarray(r.place), np.asarray(r.ais)
+            rows = np.rec.fromarrays([r.t, r.east, r.north, r.vx, r.vy, *more], _ROW)
             self._file.write(rows.tobytes())
             self._file.flush()
 
@@ -55,9 +54,9 @@ class SortedReports:
     def _part(self, low: float, high: float) -> Reports:
         rows = np.concatenate([*self._slices(low, high)])
         order = np.argsort(rows["t"], kind="stable")
-        t, east, north, vx, vy, track, place = (rows[name][order] for name in _ROW.names or ())
+        t, east, north, vx, vy, track, place, ais = (rows[name][order] for name in _ROW.names or ())
         return Reports(
-            t, east, north, vx, vy, track if self._tracked else None, self._in_degrees, place
+            t, east, north, vx, vy, track if self._tracked else None, self._in_degrees, place, ais
         )
 
     def _slices(self, low: float, high: float) -> Iterator[NDArray[np.void]]:

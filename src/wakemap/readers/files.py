@@ -1,4 +1,4 @@
-"""Reads a whole file of reports: a table or an NMEA log, plain or packed."""
+"""Reads a whole file of reports: a table, or a log of NMEA or MAVLink, plain or packed."""
 
 import io
 from collections.abc import Callable, Iterator
@@ -10,13 +10,14 @@ from pathlib import Path
 import numpy as np
 
 from wakemap.area import Area, Floats
-from wakemap.readers import _header, _rows, _times, nmea
+from wakemap.readers import _header, _rows, _times, forms, mavlink, nmea, ports, velocities
 from wakemap.readers._clock import Clock, Findings, Rank
 from wakemap.readers._lines import Lines
 from wakemap.readers._mixing import Keys
 from wakemap.readers._packings import DAMAGE, UNPACK
 from wakemap.readers._sorted import SortedReports, scratch_file
 from wakemap.readers.motion import Motion
+from wakemap.readers.own import Craft
 from wakemap.readers.radar import Radar
 from wakemap.readers.reports import (
     NAMED_TRACKS,
@@ -47,6 +48,8 @@ class FileOptions:
     """The longitude and latitude of a radar that does not move."""
     radar_reference: str | None = None
     """`true` or `relative`, for a radar that does not say which its bearings and courses are."""
+    baud: int = 38400
+    """Of a serial port."""
 
 
 class Reading:
@@ -56,6 +59,8 @@ class Reading:
         self.format, self.skipped, self.lines = form, skipped, lines
         self.plainly_dated = False
         """Every release has put its rows in about the same hours."""
+        self.positions: Floats = np.zeros((0, 3))
+        """The craft's own: time, longitude and latitude, once a second at most, in time order."""
         self._parts, self._prints, tracker = SortedReports(), scratch_file(self), Tracker()
         for part in reports:
             fingerprints = part.fingerprints()
@@ -92,7 +97,7 @@ class Reading:
 
     @property
     def is_log(self) -> bool:
-        return self.format.startswith("NMEA")
+        return self.format.endswith(" log")
 
     @property
     def places(self) -> Ids:
@@ -111,7 +116,13 @@ def read_file(
 ) -> Reading:
     """All that a fleet over `area` would take. Raises `SourceError` if that is nothing."""
     try:
-        return _read(lambda: _blocks(Path(path), on_progress), area, options or FileOptions())
+        pipe = ports.pipe(str(path)) if ports.is_pipe(str(path)) else None
+        ports.pipe.cache_clear()
+        return _read(
+            lambda: _blocks(pipe.whole() if pipe else Path(path), on_progress),
+            area,
+            options or FileOptions(),
+        )
     except SourceError as error:
         raise SourceError(f"{path}: {error}") from None
     except DAMAGE as error:
@@ -123,13 +134,16 @@ def read_file(
 def _blocks(path: Path, on_progress: Callable[[float], None]) -> Iterator[_rows.Block]:
     size, suffix = path.stat().st_size, path.suffix.lower()
     if not path.is_file():
-        raise SourceError("not a regular file. A live source is udp://... or tcp://...")
+        raise SourceError("not a regular file. A live source is udp://..., tcp://... or a port")
     if suffix == ".parquet":
         raise SourceError("Parquet is not read. Convert it: pandas.read_parquet(IN).to_csv(OUT)")
     with path.open("rb") as raw:
-        data = UNPACK[suffix](raw) if suffix in UNPACK else raw
-        # Only vessels' names stray beyond ASCII, and they are not used.
-        for block in _rows.blocks(io.TextIOWrapper(data, "utf-8-sig", errors="replace")):
+        data = io.BufferedReader(UNPACK[suffix](raw) if suffix in UNPACK else raw)  # type: ignore[type-var]
+        if mavlink.is_log(start := data.peek()):
+            blocks = mavlink.blocks(data, start)
+        else:  # Only vessels' names stray beyond ASCII, and they are not used.
+            blocks = _rows.blocks(io.TextIOWrapper(data, "utf-8-sig", errors="replace"))
+        for block in blocks:
             yield block
             on_progress(1.0 if raw.closed else raw.tell() / size)
 
@@ -140,7 +154,10 @@ def _read(blocks: _rows.Blocks, area: Area | None, options: FileOptions) -> Read
     if not (start := "\n".join(head)[: 1 << 16]).strip():
         raise SourceError("the file is empty")
     first_lines = start.split("\n")[:_HEAD_LINES]
-    if not nmea.SENTENCE.search(start) or options.table.columns or _header.is_among(first_lines):
+    is_mavlink, has_nmea = mavlink.is_line(start), nmea.SENTENCE.search(start)
+    if not is_mavlink and (not has_nmea or options.table.columns or _header.is_among(first_lines)):
+        if advice := forms.advice(start):
+            raise SourceError(advice)
         if start.count("\0") + start.count("\ufffd") > len(start) / 10:
             packings = ", ".join(UNPACK)
             raise SourceError(
@@ -152,41 +169,50 @@ def _read(blocks: _rows.Blocks, area: Area | None, options: FileOptions) -> Read
         return reading
 
     form, found, own = options.table.time_format, Findings(), set[int]()
-    doubt = None
-    if not form and _times.has_year_last(map(nmea.logged_time, head[:_HEAD_LINES])):
+    doubt, first_legs, positions = None, dict[str, bool](), list[Floats]()
+    if not (form or is_mavlink) and _times.has_year_last(map(nmea.logged_time, head[:_HEAD_LINES])):
         try:
             form = _times.day_order(nmea.logged_time(it) for _, lines in blocks() for it in lines)
         except SourceError as error:  # Beside a better clock, it only shows how time passes.
             form, doubt = "day-first", error
 
     def read_log(skipped: Skipped) -> Iterator[Reports]:
-        radar = Radar(at=options.radar_at, reference=options.radar_reference)
+        positions.clear()
+        radar = Radar("", options.radar_at, options.radar_reference, craft := Craft(first_legs))
         clock = Clock(start_t=options.start_t, found=found)
-        decoder = nmea.Decoder(skipped, clock, radar, nmea.Heard(own), form)
+        decoder = (mavlink.Decoder if is_mavlink else nmea.Decoder)(
+            skipped, clock, radar, nmea.Heard(own), form
+        )
         for first, lines in text.blocks():
             placed = [
                 (number * ROWS_IN_LINE + turn, row)
                 for number, line in enumerate(lines, first)
                 for turn, row in enumerate(decoder.decode(line))
             ]
+            positions.append(np.reshape(craft.positions, (-1, 3)))
+            craft.positions.clear()
             place = np.array([place for place, _ in placed], np.int64)
             yield replace(nmea.to_reports([row for _, row in placed]), place=place)
         decoder.finish()
 
+    name = "MAVLink log" if is_mavlink else "NMEA log"
     # Each reading may show which clock to trust in the next.
     for turn in range(_MOST_READINGS):
-        before, known = found, len(found.notes)
+        before, known = found, (len(found.notes), all(first_legs.values()))
         try:
-            result: Reading | SourceError = _gather("NMEA log", read_log, area, Motion(), text)
+            result: Reading | SourceError = _gather(name, read_log, area, Motion(), text)
         except SourceError as error:
             result = error
         found = found if turn else found.after_vote(options.start_t)
-        if found is before and len(found.notes) == known and not found.needs_course:
+        learned = known != (len(found.notes), all(first_legs.values()))
+        if found is before and not learned and not found.needs_course:
             break
     if doubt and found.rank >= Rank.LOGGER:
         raise doubt
     if isinstance(result, SourceError):
         raise result
+    fixes = np.concatenate(positions)
+    result.positions = fixes[np.unique(fixes[:, 0], return_index=True)[1]]
     result.plainly_dated = found.rank <= Rank.GNSS and not found.rolled_s
     return result
 
@@ -204,6 +230,10 @@ def _gather(
         reports.add(chunk.acceptable(area, skipped))
         places.append(chunk[np.arange(0, len(chunk), len(chunk) // 64 + 1)])
     motion.check(skipped)
+    if reports and any(np.isnan(some.vx).any() for some in places):
+        placed, reports = reports, SortedReports()
+        for part in velocities.of_parts(placed, skipped):
+            reports.add(part.acceptable(None, skipped))
     if not reports:
         raise SourceError(_why_nothing(skipped, places, area))
     return Reading(form, skipped, reports, text)
@@ -226,7 +256,9 @@ def _why_nothing(skipped: Skipped, places: list[Reports], area: Area | None) -> 
             "be given today's. Say when it began, as --start-time 2024-01-31T12:00:00Z, or how its "
             "logger writes them, with --time-format"
         )
-    return "\n".join(["no row gives a measurement. Skipped:", *skipped.lines()])
+    return "\n".join(
+        ["no row gives a measurement. Skipped:", *skipped.lines(), *skipped.notes.values()]
+    )
 
 
 def _busiest(lon: Floats, lat: Floats) -> tuple[float, float]:

@@ -1,6 +1,8 @@
-"""Checks a file's speeds, courses and clock against its vessels' successive positions."""
+"""Checks a source's speeds, courses and clock against its vessels' successive positions."""
 
 from collections import Counter
+from collections.abc import Callable
+from typing import Any
 
 import numpy as np
 
@@ -25,6 +27,21 @@ _LEAPS_TO_REFUSE = 3
 _SUMMER = (
     "clock leaps by an hour while the vessels sail on, as local time does for daylight saving."
 )
+_OFF_DEG = 5.0
+_MISTAKES: dict[str, Callable[[Any], Any]] = {
+    "East and north are swapped: vx is east, and a course runs clockwise from north.": (
+        lambda v: 1j * v.conj()
+    ),
+    "North and south are swapped: vy is north.": lambda v: v.conj(),
+    "East and west are swapped: vx is east.": lambda v: -v.conj(),
+    "They are in radians, not degrees.": (
+        lambda v: 1j * np.exp(-1j * np.degrees(np.pi / 2 - np.angle(v)))
+    ),
+}
+"""Each with what would undo it. Velocities are complex numbers: east, plus north times j."""
+_UNDER_WAY_M_S = (0.7, 30.0)
+_LIVE_WINDOW_S, _LIVE_EVERY_S = 120.0, 10.0
+_CONTRADICTED = "velocity that the positions contradict"
 
 
 class Motion:
@@ -35,16 +52,24 @@ class Motion:
         self._unit, self._doubt = unit, doubt
         self._ratios = np.zeros(0, complex)
         """For each leg, the reported velocity over that made good, as complex numbers."""
+        self._made = np.zeros(0, complex)
+        self._sailed, self._unmoved = Counter[bool](), Counter[bool]()
+        """Legs that go on as the last did; and those of them with speeds of 0. By AIS or not."""
+        self._way_out = " Give --positions-only to go by the positions." if unit else ""
         self._moves = self._timeless_moves = 0
         self._hours, self._leaps = Counter[float](), Counter[float]()
         """Legs of about an hour; and those that took an hour more or less than they say. By the
         full hour that is nearest to their start."""
 
+    @property
+    def legs(self) -> int:
+        return len(self._ratios)
+
     def add(self, reports: Reports) -> None:
         if reports.track is None or len(reports) < 2:
             return
         self._add_hours(reports)
-        if len(self._ratios) > _MAX_LEGS:
+        if len(self._ratios) > _MAX_LEGS or np.isnan(reports.vx[0]):
             return
         order = np.lexsort((reports.t, reports.track))
         r, vessel = reports[order], np.unique(reports.track[order], return_inverse=True)[1]
@@ -52,7 +77,15 @@ class Motion:
         ends = np.searchsorted(key, key + _LEG_S[0]).clip(max=len(r) - 1)
         a, b, dt = Fix.of(r), Fix.of(r[ends]), key[ends] - key
         made, said = np.dot([1, 1j], b.moved_m(a)), (a.vx + b.vx + 1j * (a.vy + b.vy)) / 2
-        legs = (abs(made) > _LEG_M) & (dt >= _LEG_S[0]) & (dt <= _LEG_S[1]) & (abs(said) > 0.1)
+        legs = (abs(made) > _LEG_M) & (dt >= _LEG_S[0]) & (dt <= _LEG_S[1])
+        making = np.where(legs, made / dt.clip(min=1), np.nan)
+        sailed = (abs(making) > _UNDER_WAY_M_S[0]) & (abs(making) < _UNDER_WAY_M_S[1])
+        sailed &= abs(making[ends] - making) < 0.3 * abs(making)
+        for by_ais in (False, True):
+            self._sailed[by_ais] += (its := sailed & (r.ais == by_ais)).sum()
+            self._unmoved[by_ais] += (its & (said == 0)).sum()
+        legs &= abs(said) > 0.1
+        self._made = np.r_[self._made, making[legs]]
         self._ratios = np.r_[self._ratios, (said * dt)[legs] / made[legs]]
         moved = np.hypot(*Fix.of(r[1:]).moved_m(Fix.of(r[:-1]))) > _LEG_M
         moved &= (np.diff(vessel) == 0) & (a.speed[1:] > 0.1)
@@ -91,6 +124,10 @@ class Motion:
             if not len(self._ratios):
                 raise SourceError(f"the vessels {cause}")
             skipped.notes["clock"] = f"Vessels {cause}."
+        # A few AIS transponders do this in any harbour.
+        for by_ais, share in (False, 0.1), (True, 0.5):
+            if self._unmoved[by_ais] > max(1, share * self._sailed[by_ais]):
+                raise SourceError(f"the speeds are 0 while the vessels move.{self._way_out}")
         if len(self._ratios) < 3:
             return
         low, ratio, high = np.quantile(abs(self._ratios), [0.25, 0.5, 0.75])
@@ -104,9 +141,48 @@ class Motion:
                     )
         if high < 0.75 or low > 1.33:
             skipped.notes["speed"] = f"The {wrong}. Check the units of speed and of time."
-        elif (off_deg := np.median(abs(np.angle(self._ratios, deg=True)))) > 45:
-            cause = f"courses are typically {off_deg:.0f} degrees from what the positions show"
-            cure = "A course is in degrees, towards, from true north. Are lon and lat swapped?"
-            if steady:
-                raise SourceError(f"the {cause}. {cure}")
+        else:
+            self._check_courses(skipped, steady)
+
+    def _check_courses(self, skipped: Skipped, steady: bool) -> None:
+        """`steady` speeds show that the positions are good enough to judge by."""
+        off_deg = np.angle(self._ratios, deg=True)
+        typical_deg = np.median(abs(off_deg))
+        cause = f"courses are typically {typical_deg:.0f} degrees from what the positions show"
+        said = self._ratios * self._made
+        is_off = typical_deg > _OFF_DEG and (steady or len(said) >= 20)
+        for mistake, mend in _MISTAKES.items() if is_off else ():
+            if 3 * np.median(abs(np.angle(mend(said) / self._made, deg=True))) < typical_deg:
+                raise SourceError(f"the {cause}. {mistake}{self._way_out}")
+        one_way_deg = max(np.quantile(off_deg, 0.25), -np.quantile(off_deg, 0.75))
+        cure = "A course is in degrees, towards, from true north. Are lon and lat swapped?"
+        if steady and (typical_deg > 3 * _OFF_DEG or one_way_deg > 2 * _OFF_DEG):
+            raise SourceError(f"the {cause}. {cure}{self._way_out}")
+        if typical_deg > 45 or one_way_deg > _OFF_DEG:
             skipped.notes["course"] = f"The {cause}. {cure}"
+
+
+class LiveMotion:
+    """Checks the last minutes of a live radar or tracker. What a file would be refused for has
+    its rows skipped, until they are right again."""
+
+    def __init__(self, skipped: Skipped, unit: str | None = None) -> None:
+        self._skipped, self._unit = skipped, unit
+        self._recent: list[Reports] = []
+        self._checked_t, self._is_wrong = 0.0, False
+
+    def admits(self, reports: Reports) -> bool:
+        self._recent.append(reports)
+        if abs((t := reports.t[-1]) - self._checked_t) >= _LIVE_EVERY_S or len(self._recent) > 9999:
+            recent, motion = Reports.join(self._recent), Motion(self._unit)
+            motion.add(recent := recent[abs(t - recent.t) <= _LIVE_WINDOW_S][-_MAX_LEGS:])
+            self._recent, self._checked_t = [recent], t
+            try:
+                motion.check(self._skipped)
+                self._is_wrong &= motion.legs < 3
+            except SourceError as error:
+                self._is_wrong = True
+                self._skipped.notes.setdefault(_CONTRADICTED, f"Rows are skipped: {error}")
+        if self._is_wrong:
+            self._skipped.add(_CONTRADICTED, count=len(reports))
+        return not self._is_wrong

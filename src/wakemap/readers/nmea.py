@@ -20,8 +20,17 @@ from wakemap.area import KNOT_M_S
 from wakemap.readers import _times, ais
 from wakemap.readers._clock import Clock, Rank
 from wakemap.readers.echoes import Echoes
-from wakemap.readers.radar import NO_OWN, OWN_SENTENCES, Radar, Row, Skip, has_fix
-from wakemap.readers.reports import NOT_A_VESSEL, REPEATED, Reports, Skipped, track_number, velocity
+from wakemap.readers.own import NO_OWN, OWN_SENTENCES, has_fix, number
+from wakemap.readers.radar import Radar, Row
+from wakemap.readers.reports import (
+    NOT_A_VESSEL,
+    REPEATED,
+    Reports,
+    Skip,
+    Skipped,
+    track_number,
+    velocity,
+)
 
 MAX_LINE = 1024
 """Of text without a sentence, and on each side of one."""
@@ -29,12 +38,13 @@ NO_TIME = "no time known"
 SENTENCE = re.compile(r'[!$]([A-Z][A-Z0-9]{3,7},[ "#%-)+-~]*)\*([0-9A-Fa-f]{2})')
 """Its body is printable ASCII but for `!`, `$` and `*`."""
 
-_DAMAGED = "damaged line"
+DAMAGED = "damaged line"
 _INCOMPLETE = "part of a message"
 _NO_REPORT = "not a position report"
 _POSITION_BITS = {1: 168, 2: 168, 3: 168, 18: 168, 19: 312, 27: 96}
 _OTHER_STATIONS = (4, 9, 21, 28)
 _NOT_TTM = {"TLL": "has no speed or course", "TTD": "is not read"}
+_OF_RADAR = ("TTM", "RSD", "OSD")
 _SPARE_BITS = 24
 _TAG_TIME = re.compile(r"[\\,]c:(\d{9,10}(?:\.\d+)?|\d{13})[,*\\]")
 _TAG_STATION = re.compile(r"[\\,]s:([^,*\\]+)")
@@ -91,8 +101,10 @@ class Decoder:
     def __init__(
         self, skipped: Skipped, clock: Clock, radar: Radar, heard: Heard, form: str | None = None
     ) -> None:
-        self.radar = radar
+        self.craft, self._radar = radar.craft, radar
         self.lacks_position = False
+        self.radar_lines = 0
+        """Sentences that show a radar to be running, with a target or without."""
         self._skipped = skipped
         self._clock = clock
         self._heard = heard
@@ -109,12 +121,12 @@ class Decoder:
             self._skip("JSON without a sentence")
             self._skipped.notes["json"] = "The source sends decoded JSON. Have it send NMEA."
         elif _CUT_SHORT.search("".join(pieces[::3])) or (len(pieces) == 1 and line.strip()):
-            self._skip(_DAMAGED, line)
+            self._skip(DAMAGED, line)
         for at in range(1, len(pieces), 3):
             before, body, check, after = pieces[at - 1 : at + 3]
             try:
                 if checksum(body.encode()) != int(check, 16):
-                    raise Skip(_DAMAGED)
+                    raise Skip(DAMAGED)
                 if before or after.strip():
                     self._stamp(before[-MAX_LINE:], body, after[:MAX_LINE] * (len(pieces) == 4))
                 if row := self._sentence(body, check):
@@ -124,8 +136,8 @@ class Decoder:
                 for note in skip.args[1:]:
                     self._skipped.notes.setdefault(skip.args[0], note)
             except (AISBaseException, ValueError, TypeError, ArithmeticError):
-                self._skip(_DAMAGED, line)
-        self._skipped.notes |= self._clock.found.notes | self.radar.notes
+                self._skip(DAMAGED, line)
+        self._skipped.notes |= self._clock.found.notes | self.craft.notes
         return rows
 
     def finish(self) -> None:
@@ -135,18 +147,21 @@ class Decoder:
     def _skip(self, reason: str, line: str = "") -> None:
         self.lacks_position |= reason == NO_OWN + "position"
         known = reason in self._skipped.examples or reason == _NO_REPORT
-        shown = f", {line.strip()[:40]!r}" if reason == _DAMAGED else ""
+        shown = f", {line.strip()[:40]!r}" if reason == DAMAGED else ""
         self._skipped.add(reason, "" if known else f"line {self._line}{shown}")
 
     def _sentence(self, body: str, check: str) -> Row | None:
         address = body[: body.index(",")]
         kind = address[2:]
+        self.radar_lines += kind in _OF_RADAR
         if kind in ("VDM", "VDO"):
             message = self._assemble(AISSentence(f"!{body}*{check}".encode()))
             return None if message is None else self._ais(message, own=kind == "VDO")
         if body.startswith("PGHP,1,"):
             written = GatehouseSentence(f"${body}*{check}".encode()).timestamp
             self._clock.read("PGHP", Rank.TAG, written.replace(tzinfo=UTC).timestamp())
+        elif address == "PASHR" and (cells := body.split(","))[3:4] == ["T"]:
+            self.craft.head(self._clock.now(), number(cells[2]), address)
         elif address[0] != "P" and kind == "TTM":
             return self._target(pynmea2.parse(f"${body}"), body)
         elif address[0] != "P" and kind in OWN_SENTENCES:
@@ -159,7 +174,7 @@ class Decoder:
 
     def _assemble(self, part: AISSentence) -> AISSentence | None:
         if not (_ARMOURED.fullmatch(part.payload) or (part.frag_num > 1 and not part.payload)):
-            raise Skip(_DAMAGED)
+            raise Skip(DAMAGED)
         if part.frag_cnt == 1:
             return part
         key, now = (part.talker_id, part.seq_id, part.channel, part.frag_cnt), self._clock.now()
@@ -189,7 +204,7 @@ class Decoder:
         # pyais decodes a payload of any length. Senders miscount the fill bits, and pad to a slot.
         bits = _POSITION_BITS[message.ais_id]
         if len(message.bv) < bits - 5:
-            raise Skip(_DAMAGED)
+            raise Skip(DAMAGED)
         if len(message.bv) > max(bits, 168) + _SPARE_BITS:
             raise Skip("wrong length for its type")
         report: Any = message.decode()
@@ -199,30 +214,43 @@ class Decoder:
         self._clock.pass_second(report.mmsi, second)
         if own:
             now = self._clock.now()
-            self.radar.locate(now, report.lon, report.lat, "AIVDO")
-            course_deg = report.course if ais.is_course(report.course) else -1
-            self.radar.move(now, speed_kn, course_deg, "AIVDO")
-            self.radar.head(now, getattr(report, "heading", 511), "AIVDO")
+            self.craft.locate(now, report.lon, report.lat, "AIVDO")
+            course_deg = report.course if ais.is_course(report.course) else math.nan
+            self.craft.move(now, speed_kn, course_deg, "AIVDO")
+            self.craft.head(now, getattr(report, "heading", 511), "AIVDO")
             if report.mmsi not in self._heard.own and report.mmsi in self._heard.echoes.reports:
                 self._clock.found.notes["own"] = f"{report.mmsi} is the craft itself, by its VDO."
             self._heard.own.add(report.mmsi)
-        if report.mmsi in self._heard.own:
+        return self._vessel(report.mmsi, report.lon, report.lat, speed_kn, report.course, second)
+
+    def _vessel(
+        self,
+        mmsi: int,
+        lon: float,
+        lat: float,
+        speed_kn: float,
+        course_deg: float,
+        second: int,
+        age_s: float = 0,
+    ) -> Row:
+        """`second` is that of the vessel's fix, or 60 if it is not known."""
+        if mmsi in self._heard.own:
             raise Skip("the craft's own report")
-        if ais.is_other_station(report.mmsi):
+        if ais.is_other_station(mmsi):
             raise Skip(NOT_A_VESSEL)
-        if not ais.is_position(report.lon, report.lat):
+        if not ais.is_position(lon, lat):
             raise Skip(ais.NO_POSITION)
         if not ais.is_speed(speed_kn):
             raise Skip(ais.NO_SPEED)
-        if not ais.is_course(report.course):
+        if not ais.is_course(course_deg):
             raise Skip(ais.NO_COURSE)
-        t = self._now()
+        t = self._now() - age_s
         # Not by its payload: a repeater changes some other bits.
-        content = (report.mmsi, report.lon, report.lat, speed_kn, report.course, second)
+        content = (mmsi, lon, lat, speed_kn, course_deg, second)
         self._heard.check(content, t, second < 60, self._clock, self._station * (speed_kn > 1))
-        vx, vy = velocity(speed_kn * KNOT_M_S, report.course)
+        vx, vy = velocity(speed_kn * KNOT_M_S, course_deg)
         mark = track_number(str(content)) % _MARKS
-        return self._heard.echoes.report((t, report.lon, report.lat, vx, vy, report.mmsi, mark))
+        return self._heard.echoes.report((t, lon, lat, vx, vy, mmsi, mark))
 
     def _base_station(self, its: Any) -> None:
         with suppress(ValueError):  # Each field has a value for "not available".
@@ -236,7 +264,7 @@ class Decoder:
         if dated := isinstance(ttm.timestamp, TimeOfDay):
             self._clock.read(body[:5], Rank.RADAR, own_t := self._clock.nearest(ttm.timestamp))
             t = own_t if abs(own_t - self._now()) <= 5 else self._now()
-        row = self.radar.target(t, ttm)
+        row = self._radar.target(t, ttm)
         self._heard.check((body, row[5]), t, dated, self._clock)
         return self._heard.echoes.target(row)
 
@@ -255,7 +283,7 @@ class Decoder:
                     Rank.BLIND if rank == Rank.OF_DAY else Rank.VOID,
                 )
             self._clock.read(name, rank, t)
-        self.radar.observe(self._clock.now(), sentence)
+        self.craft.observe(self._clock.now(), sentence)
 
     def _stamp(self, before: str, body: str, after: str) -> None:
         """The time in a tag block's `c:`, or that a logger wrote around the sentence."""
@@ -281,5 +309,5 @@ class Decoder:
 
 
 def to_reports(rows: Sequence[Row]) -> Reports:
-    t, lon, lat, vx, vy, track, _ = np.array(rows, float).reshape(-1, 7).T
-    return Reports(t, lon, lat, vx, vy, track.astype(np.int64))
+    t, lon, lat, vx, vy, track, ais = np.array(rows, float).reshape(-1, 7).T
+    return Reports(t, lon, lat, vx, vy, track.astype(np.int64), ais=ais != 0)

@@ -30,6 +30,10 @@ class SourceError(WakemapError):
     """A source that cannot be read, or not without guessing."""
 
 
+class Skip(Exception):
+    """This sentence gives no measurement, for the reason that it carries. A warning may follow."""
+
+
 @dataclass(slots=True)
 class Skipped:
     """Rows that gave no measurement. Each is counted once, under the first reason that applies."""
@@ -73,6 +77,8 @@ class Reports:
     in_degrees: bool = True
     place: Ids | None = None
     """In a file: its line times `ROWS_IN_LINE`, plus its turn among the rows of that line."""
+    ais: Mask | None = None
+    """In a file or a live source: whether the vessel said it, or else a radar or a tracker."""
 
     def __len__(self) -> int:
         return len(self.t)
@@ -81,7 +87,8 @@ class Reports:
         track = None if self.track is None else self.track[rows]
         t, east, north, vx, vy = (column[rows] for column in self._numbers)
         place = None if self.place is None else self.place[rows]
-        return Reports(t, east, north, vx, vy, track, self.in_degrees, place)
+        ais = None if self.ais is None else self.ais[rows]
+        return Reports(t, east, north, vx, vy, track, self.in_degrees, place, ais)
 
     @property
     def _numbers(self) -> tuple[Floats, ...]:
@@ -94,7 +101,9 @@ class Reports:
         track = np.concatenate(tracks) if tracks else None
         places = [part.place for part in parts if part.place is not None]
         place = np.concatenate(places) if places else None
-        return Reports(t, east, north, vx, vy, track, parts[0].in_degrees, place)
+        kinds = [part.ais for part in parts if part.ais is not None]
+        ais = np.concatenate(kinds) if kinds else None
+        return Reports(t, east, north, vx, vy, track, parts[0].in_degrees, place, ais)
 
     def in_area(self, area: Area) -> Batch:
         x, y = area.to_xy(self.east, self.north) if self.in_degrees else (self.east, self.north)

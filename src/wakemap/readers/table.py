@@ -42,6 +42,8 @@ class TableOptions:
     speed_unit: str | None = None
     negative_course: str | None = None
     raw_ais: bool = False
+    positions_only: bool = False
+    """Velocities come from each track's positions, as they do in a table that has no others."""
 
 
 class Table:
@@ -50,29 +52,38 @@ class Table:
     def __init__(self, blocks: Blocks, head: Sequence[str], options: TableOptions) -> None:
         self._blocks = blocks
         self._options = options
-        self._header = header = _header.find(head, options.columns)
+        self._header = header = _header.find(head, options.columns, options.positions_only)
         self._index, self._digits_of_day = header.index, 0
         first = next(self._chunks(Skipped()), Chunk((), dict.fromkeys(self._index, ())))
         if not (options.time_format or "t" in options.columns) and self._choose_time(first):
             first = next(self._chunks(Skipped()))
-        sample = first.cells
+        sample, self.has_rows = first.cells, bool(first.lines)
         if "date" in sample and any(map(_WITH_DATE.search, sample["t"][:20])):
             del self._index["date"]  # The time column has the date too.
         self.doubt = ""
         """Why it is refused, unless its vessels' positions bear out its times."""
         if "date" in self._index:
             self._digits_of_day, self.doubt = self._find_digits_of_day()
-        if "track" in sample and all(map(_cells.is_empty, sample["track"])):
+        if "track" in sample and self.has_rows and all(map(_cells.is_empty, sample["track"])):
             del self._index["track"]
-        if {"x", "course"} <= sample.keys() and "x" not in options.columns:
+        self.positions_only = not self._index.keys() & {"speed", "vx"}
+        """If so, the velocities that it reads are NaN."""
+        if self.positions_only and "track" not in self._index:
+            raise SourceError("no row has a velocity, nor a track whose positions would show one")
+        if "x" in sample and "vx" not in sample and "x" not in options.columns:
             _refuse_if_degrees(sample["x"], sample["y"], header.name("x"), header.name("y"))
+            if self.positions_only and _cells.word(header.name("x")) == "x":
+                raise SourceError(
+                    "x and y may be pixels, or metres from the craft. If they are the area's "
+                    f"metres, give --column x={header.name('x')}"
+                )
 
         names = {name: _cells.word(header.name(name)) for name in ("track", "speed", "course")}
         self._has_mmsi = "mmsi" in names["track"]
         self._is_ais = self._has_mmsi or names["speed"][:3] == "sog" or names["course"][:3] == "cog"
         speeds = sorted(self._index.keys() & {"speed", "vx", "vy"})
         self._units = {name: self._speed_unit(name) for name in speeds}
-        self.speed_unit = self._units[speeds[0]]
+        self.speed_unit = self._units[speeds[0]] if speeds else "m/s"
         small = sample.keys() - {"t", "date", "x", "y", "track", "kind"}
         text = "".join("".join(sample[name]) for name in small)
         self._thousands = "." if text.count(",") > text.count(".") else ","
@@ -80,6 +91,11 @@ class Table:
         plain = self._time_format == "unix" or any(map(_PLAIN.fullmatch, sample["t"][:20]))
         self.plainly_dated = plain and not options.time_format
         lat = np.abs(_cells.numbers(sample.get("lat", ())))
+        if 2 * np.sum((lat > 91 * _RAW_DEGREE) & (lat <= 90e7)) > len(lat):
+            raise SourceError(
+                f"latitudes like {sample['lat'][0]} are in 1e-7 degree, as MAVLink has them. "
+                "Feed the .tlog itself, or write them in degrees"
+            )
         if not options.raw_ais and 2 * np.sum((lat > 1e5) & (lat <= 91 * _RAW_DEGREE)) > len(lat):
             raise SourceError(
                 f"latitudes like {sample['lat'][0]} are not degrees. For AIS's raw units "
@@ -136,6 +152,8 @@ class Table:
                 "No column names the vessel, so the rows form no tracks, and their speeds are not "
                 "checked against their positions. Name one with --column track=NAME."
             )
+        if self.positions_only:
+            skipped.notes["velocity"] = "The velocities are worked out from the tracks' positions."
         for chunk in self._chunks(skipped):
             yield self._reports(chunk, skipped)
 
@@ -206,10 +224,13 @@ class Table:
             course = self._courses(number("course") / 10**self._options.raw_ais, keep, chunk)
             skipped.sift(keep, ~ais.is_course(course), ais.NO_COURSE, chunk.example("course"))
             vx, vy = velocity(speed_m_s, course)
+        elif self.positions_only:
+            vx = vy = np.full(len(t), np.nan)
         else:
             vx, vy = (number(name) * SPEED_UNITS_M_S[self._units[name]] for name in ("vx", "vy"))
         place = np.array(chunk.lines, np.int64) * ROWS_IN_LINE
-        return Reports(t, east, north, vx, vy, track, "lon" in cells, place)[keep]
+        by_ais = np.full(len(t), self._is_ais)
+        return Reports(t, east, north, vx, vy, track, "lon" in cells, place, by_ais)[keep]
 
     def _courses(self, course: Floats, keep: Mask, chunk: Chunk) -> Floats:
         meaning = self._options.negative_course or ("ais" if self._is_ais else None)

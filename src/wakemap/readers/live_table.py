@@ -1,0 +1,52 @@
+"""A table whose rows come down a pipe as a tracker makes them."""
+
+from collections.abc import Iterator
+
+import numpy as np
+
+from wakemap.readers import velocities
+from wakemap.readers._rows import Block
+from wakemap.readers.motion import LiveMotion
+from wakemap.readers.radar import Row
+from wakemap.readers.reports import NAMED_TRACKS, Reports, Skipped, SourceError
+from wakemap.readers.table import Table, TableOptions
+
+
+class LiveTable:
+    """Its first rows settle how it is written."""
+
+    def __init__(self, options: TableOptions, skipped: Skipped) -> None:
+        self._options, self._skipped = options, skipped
+        self._block: Block = (1, [])
+        self._table: Table | None = None
+        self._recent = velocities.Recent()
+
+    def rows(self, lines: list[str]) -> list[Row]:
+        first, before = self._block
+        self._block = (first + len(before), lines) if self._table else (1, before + lines)
+        if not (table := self._table or self._settle()):
+            return []
+        if not (parts := [part for part in table.read(self._skipped) if len(part)]):
+            return []
+        r = Reports.join(parts)
+        if r.track is None or not r.in_degrees:
+            raise SourceError("a live table needs a track, a longitude and a latitude")
+        r = r[np.argsort(r.t, kind="stable")]
+        if table.positions_only:
+            r = velocities.derived(r, self._recent.swap(r), self._skipped)
+        elif not self._motion.admits(r):
+            return []
+        track = np.asarray(r.track) % (2 * NAMED_TRACKS)
+        columns = r.t, r.east, r.north, r.vx, r.vy, track, np.asarray(r.ais)
+        return list(zip(*(column.tolist() for column in columns), strict=True))
+
+    def _blocks(self) -> Iterator[Block]:
+        yield self._block
+
+    def _settle(self) -> Table | None:
+        table = Table(self._blocks, self._block[1], self._options)
+        if table.doubt:
+            raise SourceError(table.doubt)
+        if table.has_rows:
+            self._table, self._motion = table, LiveMotion(self._skipped, table.speed_unit)
+        return self._table

@@ -1,0 +1,106 @@
+"""Serial ports, and pipes such as standard input."""
+
+import asyncio
+import fcntl
+import os
+import select
+import tempfile
+import termios
+import time
+import tty
+import weakref
+from functools import cache
+from pathlib import Path
+
+from wakemap.readers.reports import SourceError
+
+BAUDS = (4800, 9600, 19200, 38400, 57600, 115200, 230400)
+_STDIN = ("-", "/dev/stdin")
+_FILE_BYTES_PER_S = 1 << 19
+"""No sensor writes this fast."""
+_READ_BYTES = 1 << 16
+
+
+def is_pipe(source: str) -> bool:
+    return source in _STDIN or Path(source).is_fifo()
+
+
+def is_serial(source: str) -> bool:
+    """Also one that is unplugged."""
+    named = source.startswith(("/dev/tty", "/dev/serial"))
+    return not is_pipe(source) and (named or Path(source).is_char_device())
+
+
+class Pipe:
+    """It holds a file if it runs to its end at the speed of one, and is live otherwise."""
+
+    def __init__(self, source: str) -> None:
+        self.descriptor = os.dup(0) if source in _STDIN else os.open(source, os.O_RDONLY)
+        self._kept = tempfile.NamedTemporaryFile()  # noqa: SIM115
+        self._ended = False
+        weakref.finalize(self, os.close, self.descriptor)
+
+    def is_live(self) -> bool:
+        select.select([self.descriptor], [], [])
+        size = _FILE_BYTES_PER_S
+        while size >= _FILE_BYTES_PER_S and not self._ended:
+            size, end_s = 0, time.monotonic() + 1
+            while not self._ended and (left_s := end_s - time.monotonic()) > 0:
+                if select.select([self.descriptor], [], [], left_s)[0]:
+                    size += self._keep_more()
+        return not self._ended
+
+    def _keep_more(self) -> int:
+        size = self._kept.write(os.read(self.descriptor, _READ_BYTES))
+        self._ended = not size
+        return size
+
+    def so_far(self) -> bytes:
+        self._kept.seek(0)
+        return self._kept.read()
+
+    def whole(self) -> Path:
+        """A copy, which lasts as long as this does."""
+        while not self._ended:
+            self._keep_more()
+        self._kept.flush()
+        return Path(self._kept.name)
+
+
+@cache
+def pipe(source: str) -> Pipe:
+    """What has been read of a pipe cannot be read again, so all who ask get the same."""
+    try:
+        return Pipe(source)
+    except OSError as error:
+        raise SourceError(f"{source}: {error.strerror}") from error
+
+
+def open_serial(path: str, baud: int) -> int:
+    """For reading only, and for one feed: two would each get some of the bytes."""
+    port = os.open(path, os.O_RDONLY | os.O_NOCTTY | os.O_NONBLOCK)
+    try:
+        fcntl.flock(port, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        tty.setraw(port, termios.TCSANOW)
+        mode = termios.tcgetattr(port)
+        mode[tty.IFLAG] &= ~(termios.INLCR | termios.IGNCR | termios.IXOFF)
+        mode[tty.CFLAG] |= termios.CLOCAL | termios.CREAD
+        mode[tty.ISPEED] = mode[tty.OSPEED] = getattr(termios, f"B{baud}")
+        termios.tcsetattr(port, termios.TCSANOW, mode)
+    except (OSError, termios.error) as error:
+        os.close(port)
+        busy = isinstance(error, BlockingIOError)
+        why = "another program reads it; stop that first" if busy else "it is no serial port"
+        raise SourceError(f"{path}: {why}") from error
+    return port
+
+
+async def read(descriptor: int) -> bytes:
+    """Empty at the end."""
+    loop, ready = asyncio.get_running_loop(), asyncio.Event()
+    loop.add_reader(descriptor, ready.set)
+    try:
+        await ready.wait()
+    finally:
+        loop.remove_reader(descriptor)
+    return os.read(descriptor, _READ_BYTES)
