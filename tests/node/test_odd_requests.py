@@ -1,5 +1,6 @@
 """Requests that no client library would make. Each gets a short refusal that says what to do."""
 
+import gzip
 import json
 import socket
 import time
@@ -44,6 +45,8 @@ def head(fleet, line, *headers):
         ("GET /", [f"X-{n}: {'a' * 1000}" for n in range(40)], 431, "headers exceed"),
         ("POST /v1/velocity", ["Content-Type: a/b" + ";c=d" * 20_000], 431, "headers exceed"),
         ("GET /v1/status", ["Wakemap-Token: " + "," * 1_500_000] * 2, 431, "tokens exceed"),
+        ("GET /v1/status", ["Wakemap-Token: " + "a" * 2_100_000], 431, "headers exceed"),
+        ("GET /healthz", [f"X-{n}: a" for n in range(130)], 431, "headers exceed"),
     ],
     ids=lambda value: str(value)[:24],
 )
@@ -52,6 +55,28 @@ def test_it_is_refused_in_few_words(fleet, line, headers, status, cause):
     assert found == status
     assert cause in reply["error"]
     assert len(reply["error"]) < 300
+
+
+PLAINLY_PACKED = gzip.compress(POINT, compresslevel=0, mtime=0)
+
+
+@pytest.mark.parametrize(
+    ("body", "status"),
+    [
+        (gzip.compress(POINT[:5]) + gzip.compress(POINT[5:]), 200),
+        (PLAINLY_PACKED + bytes(9), 200),
+        (PLAINLY_PACKED[:-8], 400),
+        (PLAINLY_PACKED[:-1], 400),
+        (PLAINLY_PACKED.replace(b"[1]", b"[2]"), 400),
+        (PLAINLY_PACKED + PLAINLY_PACKED[:12], 400),
+        (PLAINLY_PACKED + gzip.compress(b"") * 40_000, 400),
+        (PLAINLY_PACKED + gzip.compress(b" " * 600_000) * 2, 413),
+    ],
+    ids=["two", "padded", "no trailer", "cut", "changed", "second cut", "endless", "large"],
+)
+def test_a_gzip_body_counts_only_if_every_member_is_whole(fleet, body, status):
+    packed = "Content-Encoding: gzip", f"Content-Length: {len(body)}"
+    assert exchange(fleet, head(fleet, "POST /v1/velocity", *packed) + body)[0] == status
 
 
 @pytest.mark.parametrize(("length", "status"), [(len(POINT), 200), (len(POINT) - 1, 400)])

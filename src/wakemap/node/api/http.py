@@ -19,16 +19,19 @@ MAX_URL_BYTES = 64 << 10  # Enough to watch 2,000 streams by name. Libraries cac
 MAX_TOKEN_BYTES = 2 << 20  # A token of the most streams that a fleet can have takes 1.5 MB.
 MAX_HEADER_BYTES = 32 << 10
 """Of all but the tokens. Some headers take a time to parse that grows faster than they do."""
+MAX_HEADERS = 128
 TOKEN_HEADER = "Wakemap-Token"
 SENSOR, OPERATOR = "sensor", "operator"
 ON_KEY: web.AppKey[Callable[[web.Request, str], None]] = web.AppKey("on_key")
 """It is told the kind of each valid key."""
 INTERNAL = "an internal error; see the craft's log"
 MALFORMED = (
-    f"this is not HTTP, or its URL exceeds {MAX_URL_BYTES:,} bytes, or a header"
-    f" {MAX_TOKEN_BYTES:,}; send less, and use https:// only where the craft does"
+    f"this is not HTTP, or its URL exceeds {MAX_URL_BYTES:,} bytes; send less, and use https://"
+    " only where the craft does"
 )
+TOO_MANY_HEADERS = f"the headers exceed {MAX_HEADERS}, or one {MAX_TOKEN_BYTES:,} bytes; send less"
 _GZIP_OR_ZLIB = 32 + zlib.MAX_WBITS
+_MAX_MEMBERS = 256
 _MSGPACK = "application/msgpack"
 
 Handler = Callable[[web.Request], Awaitable[web.StreamResponse]]
@@ -104,9 +107,24 @@ async def _body(request: web.Request) -> bytearray | bytes:
         packing = request.headers.get("Content-Encoding", "identity").lower()
         if packing == "identity" or len(body) > MAX_BODY_BYTES:
             return body
-        return zlib.decompressobj(_GZIP_OR_ZLIB).decompress(body, MAX_BODY_BYTES + 1)
+        return _unpacked(body)
     except (web.RequestPayloadError, zlib.error):
-        raise Refusal(400, "the body cannot be read; send it plain, or as gzip") from None
+        raise Refusal(400, "the body is damaged or cut short; send it plain, or as gzip") from None
+
+
+def _unpacked(packed: bytes | bytearray) -> bytearray:
+    """Every member of it, each as far as its checksum."""
+    body = bytearray()
+    for _ in range(_MAX_MEMBERS):
+        member = zlib.decompressobj(_GZIP_OR_ZLIB)
+        body += member.decompress(packed, MAX_BODY_BYTES + 1 - len(body))
+        if len(body) > MAX_BODY_BYTES:
+            return body
+        if not member.eof:
+            raise zlib.error
+        if not (packed := member.unused_data.lstrip(b"\0")):
+            return body
+    raise Refusal(400, f"the body has over {_MAX_MEMBERS} gzip members; pack it as one")
 
 
 async def read_body(request: web.Request, kind: type[_T]) -> _T:

@@ -12,6 +12,7 @@ from typing import Any, cast
 
 from aiohttp import StreamReader, web
 from aiohttp.http import RawRequestMessage
+from aiohttp.http_exceptions import BadHttpMessage, LineTooLong
 
 from wakemap.errors import WakemapError
 from wakemap.node.api import http
@@ -57,6 +58,13 @@ def listen(host: str, port: int) -> socket.socket:
         if hasattr(socket, name):
             listener.setsockopt(socket.IPPROTO_TCP, getattr(socket, name), value)
     return listener
+
+
+def _is_of_headers(error: BaseException | None) -> bool:
+    """aiohttp answers 400 at any of its limits."""
+    if isinstance(error, LineTooLong):
+        return str(error.args[1]) == str(http.MAX_TOKEN_BYTES)
+    return isinstance(error, BadHttpMessage) and error.message.startswith("Too many headers")
 
 
 class _Connections:
@@ -129,6 +137,7 @@ class _Connection(web.RequestHandler):
             loop=asyncio.get_running_loop(),
             access_log=None,  # type: ignore[arg-type]
             max_field_size=http.MAX_TOKEN_BYTES,
+            max_headers=http.MAX_HEADERS,
             max_line_size=http.MAX_URL_BYTES,
             auto_decompress=False,  # It would unpack all of a body that nobody reads.
         )
@@ -173,7 +182,9 @@ class _Connection(web.RequestHandler):
         super().handle_error(request, status, exc, message)
         if isinstance(exc, UnicodeError):  # aiohttp quotes an unknown `Expect`, whatever its bytes.
             status = 400
-        why = http.MALFORMED if status == 400 else http.INTERNAL
+        elif _is_of_headers(exc):
+            status = 431
+        why = {400: http.MALFORMED, 431: http.TOO_MANY_HEADERS}.get(status, http.INTERNAL)
         response = http.reply(request, {"error": why}, status)
         response.force_close()
         return response
