@@ -3,6 +3,7 @@
 import io
 import json
 import re
+import shutil
 import subprocess
 
 import numpy as np
@@ -67,6 +68,10 @@ READ = {
     "more/wrapped.jsonl": "",
     "more/nanoseconds.csv": "",
     "more/offset-and-zone.csv": "",
+    "moving/camera.csv": "from the tracks' positions",
+    "moving/turning.nmea": "",
+    "moving/pashr-heading.nmea": "",
+    "moving/negative-vtg.nmea": "",
 }
 REFUSED = {
     "speed-in-tenths.csv": "ten times what the positions show.*--speed-unit kn/10",
@@ -77,6 +82,13 @@ REFUSED = {
     "ttm-no-bearing-reference.nmea": "without a reference.*--radar-reference true",
     "tll-alone.nmea": "TLL has no speed or course.*TTM",
     "table.parquet": "Parquet.*to_csv",
+    "moving/north-east.csv": "swapped",
+    "moving/camera-zeros.csv": "speeds are 0 while the vessels move",
+    "moving/autopilot-course.nmea": "own course and positions disagree",
+    "moving/ais-vessel.csv": "MAVLink.*1e-7 degree.*tlog",
+    "moving/signalk.log": "Signal K",
+    "moving/gpsd.jsonl": "gpsd.*gpspipe -r",
+    "moving/nmea2000.log": "canboat",
 }
 
 
@@ -94,6 +106,16 @@ def test_it_is_refused_with_the_cause_and_the_cure(command, cause):
     result = dry_run(command)
     assert (result.exit_code, result.stdout) == (1, "")
     assert re.search(cause, result.stderr)
+
+
+@pytest.mark.parametrize(("name", "tool"), [("signalk.log", "jq"), ("nmea2000.log", "analyzerjs")])
+def test_the_command_in_a_refusal_works(tmp_path, name, tool):
+    if not shutil.which(tool):
+        pytest.skip(f"needs {tool}")
+    command = dry_run(f"moving/{name}").stderr.splitlines()[-1].partition(" && ")[0]
+    command = command.replace("FILE", str(INPUTS / "moving" / name))
+    subprocess.run(command, shell=True, cwd=tmp_path, check=True)
+    assert_the_eight_rows(dry_run(str(tmp_path / "ais.csv")).stdout)
 
 
 def test_a_radars_course_of_360_is_north():

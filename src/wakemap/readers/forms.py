@@ -7,23 +7,26 @@ _SIGNAL_K = (
     '(.context // empty | split(":mmsi:")[1] // empty) as $id | .updates[] | .timestamp as $t | '
     ".values // empty | map({(.path): .value}) | add | [$t, $id, "
     '(."navigation.position" // empty | .longitude, .latitude), ."navigation.speedOverGround", '
-    '(."navigation.courseOverGroundTrue" // empty) * 57.29578] | @csv)\' > ais.csv && wakemap feed ais.csv'
+    '(."navigation.courseOverGroundTrue" // empty) * 57.29578] | @csv)\''
 )
 _CANBOAT = (
     'analyzerjs < FILE | jq -nr \'"time,mmsi,lon,lat,speed_mps,course", (inputs | '
-    "select(.pgn | IN(129038, 129039, 129040)) | [.timestamp, (.fields | .userId, .longitude, "
-    ".latitude, .sog, (.cog // empty) * 57.29578)] | @csv)' > ais.csv && wakemap feed ais.csv"
+    'select(.pgn | IN(129038, 129039, 129040)) | [.timestamp, (.fields | ."User ID", .Longitude, '
+    ".Latitude, .SOG, (.COG // empty) * 57.29578)] | @csv)'"
 )
+_THEN = "> ais.csv && wakemap feed ais.csv"
 _FORMS = {
     r'^(\d+;\w+;)?\{.*"updates": ?\[': (
-        f"this is Signal K's log of deltas. Feed its AIS as a table, less the craft's own MMSI:\n{_SIGNAL_K}"
+        "this is Signal K's log of deltas. Feed its AIS as a table, less the craft's own MMSI:"
+        f"\n{_SIGNAL_K} {_THEN}"
     ),
     r'^\{"class": ?"(TPV|VERSION|SKY|AIS", ?"device": ?"(/|\w+:))': (
         "this is gpsd's JSON, which does not tell the craft from other vessels. Record with "
         "`gpspipe -r`, or feed gpsd itself: wakemap feed tcp://localhost:2947"
     ),
     r"^[^,\n]+,\d,\d{5,6},\d+,\d+,\d+(,[0-9a-fA-F]{2}){8}": (
-        f"this is NMEA 2000 in canboat's plain form. Feed its AIS as a table, by canboatjs:\n{_CANBOAT}"
+        "this is NMEA 2000 in canboat's plain form. Feed its AIS as a table, by canboatjs:"
+        f"\n{_CANBOAT} {_THEN}"
     ),
     r"\bAIS_VESSEL\.lat\b": (
         "this is MAVLink through mavlogdump, in 1e-7 degree and with the autopilot's repeats. "

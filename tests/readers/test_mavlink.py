@@ -1,0 +1,111 @@
+"""An autopilot's MAVLink, as a log and live."""
+
+import gzip
+import random
+import sys
+
+import pytest
+from readers.sentences import T, framed
+
+from wakemap.readers import FileOptions, SourceError, mavlink, read_file
+from wakemap.readers.live import LiveSource
+
+common = pytest.importorskip("pymavlink.dialects.v20.common")
+
+
+def frame(message, system=1, signed=False, **options):
+    link = common.MAVLink(None, system)
+    link.signing.secret_key, link.signing.sign_outgoing = bytes(32), signed
+    return message.pack(link, **options)
+
+
+def vessel(mmsi=367000001, north=0, speed=500, age_s=0, flags=7):
+    place = 540_000_000 + north, 50_000_000
+    return common.MAVLink_ais_vessel_message(
+        mmsi, *place, 0, 0, speed, 0, 0, 0, 0, 0, 0, 0, b"", b"", age_s, flags
+    )
+
+
+def own(lat=54.01):
+    """Heading east, and flying north at 10 m/s."""
+    place = round(lat * 1e7), 50_000_000
+    return common.MAVLink_global_position_int_message(0, *place, 0, 0, 1000, 0, 0, 9000)
+
+
+def clock(s):
+    return common.MAVLink_system_time_message((T + s) * 10**6, 0)
+
+
+MOORED = {"mmsi": 367000002, "speed": 0}
+FLIGHT = [
+    (0, [own(), vessel(age_s=7), vessel(**MOORED)]),
+    (30, [own(), vessel(age_s=37), vessel(**MOORED, age_s=31)]),
+    (40, [vessel(north=21_000), vessel(367000003, flags=0), vessel(992351000)]),
+    (60, [vessel(north=21_000, age_s=20), vessel(**MOORED, age_s=2)]),
+]
+ROWS = [(-7, 367000001), (0, 367000002), (40, 367000001), (58, 367000002)]
+
+
+def log(ahead_s=0, timed=False, **options):
+    return b"".join(
+        ((T + s + ahead_s) * 10**6).to_bytes(8) + frame(message, **options)
+        for s, messages in FLIGHT
+        for message in [clock(s)] * timed + messages
+    )
+
+
+def stream():
+    return [frame(message) for s, messages in FLIGHT for message in [clock(s), *messages]]
+
+
+@pytest.mark.parametrize(
+    ("name", "data"),
+    [
+        ("a.tlog", log()),
+        ("signed", log(signed=True)),
+        ("a.tlog.gz", gzip.compress(log())),
+        ("by the autopilot's clock", log(7200, timed=True)),
+        ("cut", log() + log()[:30]),
+        ("without stamps", b"".join(stream())),
+    ],
+    ids=lambda value: value if isinstance(value, str) else "",
+)
+def test_a_log_gives_each_report_once_at_its_own_time(tmp_path, name, data):
+    (tmp_path / name).write_bytes(data)
+    reading = read_file(tmp_path / name)
+    r = reading.reports
+    assert list(zip(r.t - T, r.track, strict=True)) == ROWS
+    assert r.ais.all() and r.vy == pytest.approx([5, 0, 5, 0]) and r.north[0] == 54
+    assert reading.positions.tolist() == [[T, 5, 54.01], [T + 30, 5, 54.01]]
+
+
+def heard(datagrams):
+    source = LiveSource("udp://:14550", FileOptions(), (), False)
+    for data in datagrams:
+        source.datagram_received(data, ("127.0.0.1", 1 + data.startswith(b"$RATTM")))
+    return source
+
+
+@pytest.mark.parametrize("size", [1, 7, 1000])
+def test_a_stream_may_be_cut_anywhere_and_hold_damage(size):
+    first, *rest = stream()
+    data = b"".join(random.Random(0).randbytes(20) + each[:-3] + each for each in rest)
+    rows = heard([first, *(data[at : at + size] for at in range(0, len(data), size))]).take()
+    assert [(row[0] - T, row[5]) for row in rows] == ROWS
+
+
+def test_the_autopilot_places_a_radars_targets_and_another_vehicle_does_not():
+    target = framed("RATTM,01,1.0,270.0,R,0.0,0.0,T,,,K,,T,,,A").encode()
+    source = heard([frame(clock(0)), frame(own(), force_mavlink1=True), frame(own(55), 2), target])
+    [(t, lon, lat, *_, is_ais)] = source.take()
+    assert (t, lon, lat, is_ais) == (T, pytest.approx(5), pytest.approx(54.01898, abs=1e-5), 0)
+    assert source.take_positions() == [(T, 5, 54.01)]
+
+
+def test_without_the_extra_it_is_named(tmp_path, monkeypatch):
+    (tmp_path / "a.tlog").write_bytes(log())
+    monkeypatch.setitem(sys.modules, "pymavlink.dialects.v20", None)
+    mavlink.parser.cache_clear()
+    with pytest.raises(SourceError, match=r"wakemap\[mavlink\]"):
+        read_file(tmp_path / "a.tlog")
+    assert "wakemap[mavlink]" in str(heard(stream()).skipped.notes)
