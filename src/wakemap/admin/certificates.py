@@ -3,11 +3,15 @@
 The authority has several certificates for one key. Any may end up in a browser or a system's store,
 which would trust it for every website, so none vouches for more than the hosts that the fleet has.
 Wakemap's own clients take only the key from them, and so reach hosts that are added later. All
-exclude retired craft by name, which every TLS client that knows name constraints enforces.
+exclude retired craft by name.
+
+A verifier need not enforce the limits of what it trusts (RFC 5280, 6.2), and Java does not. So Java
+gets no authority at all, but the certificate of each craft that serves.
 """
 
 import ipaddress
-from collections.abc import Iterable, Sequence
+from collections.abc import Mapping, Sequence
+from contextlib import suppress
 from datetime import UTC, datetime
 from hashlib import sha256
 from pathlib import Path
@@ -15,6 +19,7 @@ from pathlib import Path
 from cryptography import x509
 from cryptography.hazmat.primitives import hashes, serialization
 from cryptography.hazmat.primitives.asymmetric import ec
+from cryptography.hazmat.primitives.serialization import pkcs12
 from cryptography.x509.oid import ExtendedKeyUsageOID, NameOID
 
 from wakemap.credentials import AUTHORITY_TITLE
@@ -38,22 +43,38 @@ def new_key() -> str:
     ).decode()
 
 
-def for_programs(
-    fleet: str, key: str, retired: Sequence[str], hosts: Iterable[str], refused: Sequence[str] = ()
-) -> bytes:
-    """Go, and so Prometheus, knows no constraint on subjects, and refuses one that is critical. It
-    goes by a retired craft's name as a DNS name, which can be `refused` unless it is a host's."""
-    return _issue(fleet, key, _title(fleet), key, _SIGNS_CRAFT, [_limits(retired, hosts, refused)])
+def for_programs(fleet: str, key: str, retired: Sequence[str], hosts: Sequence[str]) -> bytes:
+    """Go, and so Prometheus, knows no constraint on subjects, and refuses one that is critical."""
+    return _issue(fleet, key, _title(fleet), key, _SIGNS_CRAFT, [_limits(retired, hosts)])
 
 
-def for_browsers(fleet: str, key: str, retired: Sequence[str], hosts: Iterable[str]) -> bytes:
+def for_browsers(fleet: str, key: str, retired: Sequence[str], hosts: Sequence[str]) -> bytes:
     critical = [*_SIGNS_CRAFT, _limits(retired, hosts)]
     return _issue(fleet, key, _title(fleet), key, critical, [_SERVERS])
 
 
 def of_retired(fleet: str, key: str, retired: Sequence[str]) -> bytes:
     """Only names them. It goes into every roster, so it lists no host, and vouches for none."""
-    return for_programs(fleet, key, retired, ["invalid"])
+    limits = _limits(retired, ["invalid"], by_subject=True)
+    return _issue(fleet, key, _title(fleet), key, _SIGNS_CRAFT, [limits])
+
+
+def for_java(craft: Mapping[str, Path], before: Path, others: bytes) -> bytes:
+    """A trust store with each craft's certificate: from its file, or else from `before`."""
+    known = {}
+    with suppress(OSError, ValueError):
+        stored = pkcs12.load_pkcs12(before.read_bytes(), None).additional_certs
+        known = {each.certificate.subject: each.certificate for each in stored}
+    for name, pem in craft.items():
+        with suppress(OSError, ValueError):
+            known[_name(name)] = x509.load_pem_x509_certificate(pem.read_bytes())
+    trusted = {name: known[_name(name)] for name in craft if _name(name) in known}
+    for number, other in enumerate(x509.load_pem_x509_certificates(others) if others else ()):
+        trusted[f"other authority {number}"] = other
+    entries = [pkcs12.PKCS12Certificate(each, name.encode()) for name, each in trusted.items()]
+    if not entries:  # An empty store cannot be written, and an empty file trusts nobody too.
+        return b""
+    return pkcs12.serialize_java_truststore(entries, serialization.NoEncryption())
 
 
 def free_names(retired: Sequence[str], hosts: Sequence[str]) -> list[str]:
@@ -65,15 +86,19 @@ def is_within(host: str, domain: str) -> bool:
 
 
 def _limits(
-    retired: Sequence[str], hosts: Iterable[str], refused: Sequence[str] = ()
+    retired: Sequence[str], hosts: Sequence[str], by_subject: bool = False
 ) -> x509.NameConstraints:
+    """A retired craft's name is excluded as a DNS name, which its certificate has too. Only one
+    that is now a host's is excluded as a subject, since GnuTLS then refuses every craft."""
+    refused = [] if by_subject else free_names(retired, hosts)
+    subjects = _subjects([name for name in retired if name not in refused])
     named = [_alternative(host) for host in sorted({host.lower() for host in hosts})]
     domains = [name.value for name in named if isinstance(name, x509.DNSName)]
     networks = [ipaddress.ip_network(n.value) for n in named if isinstance(n, x509.IPAddress)]
     # A permitted name takes in its subdomains, and a boat may share its name with a domain.
     parents = {d.split(".", depth)[-1] for d in domains for depth in range(1, d.count(".") + 1)}
     below = [f".{domain}" for domain in domains if domain not in parents]
-    excluded = [*map(x509.DNSName, (*below, *refused)), *_subjects(retired)]
+    excluded = [*map(x509.DNSName, (*below, *refused)), *subjects]
     return x509.NameConstraints(
         [*map(x509.DNSName, domains), *map(x509.IPAddress, networks)],
         [*excluded, *([] if networks else _EVERY_ADDRESS)] or None,
