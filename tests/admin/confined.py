@@ -5,6 +5,7 @@ own. A setting that is not known here is an error, so that none is left out unse
 """
 
 import ctypes
+import grp
 import os
 import pwd
 import resource
@@ -58,7 +59,7 @@ def hide(folders, visible):
     for path, descriptor in kept.items():
         path.parent.mkdir(0o755, parents=True, exist_ok=True)
         if not path.exists():
-            path.touch() if path.parent.name == "dev" else path.mkdir()
+            path.touch() if path.name in DEVICES else path.mkdir()
         mount("--bind", f"/proc/self/fd/{descriptor}", path, keep=[descriptor])
 
 
@@ -87,9 +88,13 @@ def main(unit, root):
     allowed = set().union(*map(calls, ["@default", *take("SystemCallFilter").split()]))
     families = {getattr(socket, name) for name in take("RestrictAddressFamilies").split()}
 
-    assert [take(name) for name in ("PrivateDevices", "PrivateTmp", "ProtectHome")] == ["yes"] * 3
+    assert [take(name) for name in ("PrivateTmp", "ProtectHome")] == ["yes"] * 2
     program = sys.prefix, sys.base_prefix, Path(wakemap.__file__).parents[1]
-    devices = (f"/dev/{name}" for name in DEVICES)
+    devices = [f"/dev/{name}" for name in DEVICES]
+    if take("PrivateDevices", "no") != "yes":  # A pseudo-terminal stands for a serial port.
+        assert (take("DevicePolicy"), take("DeviceAllow")) == ("closed", "char-tty* r")
+        devices.append("/dev/pts")
+    groups = [grp.getgrnam(name).gr_gid for name in take("SupplementaryGroups", "").split()]
     hide(["/tmp", "/var/tmp", "/home", "/root", "/dev"], {*program, *devices, root, state})
     assert take("ProtectSystem") == "strict"
     protect_system({"/tmp", "/var/tmp", str(state)})
@@ -100,7 +105,7 @@ def main(unit, root):
     assert settings.keys() <= NO_RESTRICTION, settings
 
     os.chdir("/")
-    os.setgroups([])
+    os.setgroups(groups)
     os.setgid(user.pw_gid)
     os.setuid(user.pw_uid)
     load_filter(ALLOW, [(NO_SUCH_FAMILY, "socket", f) for f in {*range(64)} - families])

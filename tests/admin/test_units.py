@@ -1,5 +1,6 @@
 """Craft and a feed do all their work under the restrictions that `deploy/*.service` state."""
 
+import os
 import shutil
 import subprocess
 import sys
@@ -54,6 +55,13 @@ def test_craft_and_a_feed_save_answer_relearn_and_restart(tmp_path):
         for machine, address in enumerate(ADDRESSES):
             lan.address(machine, address)
             install(lan, machine)
+        receiver, port = os.openpty()
+        lan.callback(os.close, receiver)
+        lan.callback(os.close, port)
+        shutil.chown(os.ttyname(port), group="dialout")
+        os.chmod(port, 0o660)
+        with (tmp_path / "root-1/etc/default/wakemap-feed").open("a") as defaults:
+            defaults.write(f"WAKEMAP_SOURCE={os.ttyname(port)}\n")
         craft = [start(lan, machine, "wakemap") for machine in range(3)]
         feed, first, vessels = start(lan, 0, "wakemap-feed"), lan.caller(ADDRESSES[0]), count(211e6)
         saved = lan.joins(*ADDRESSES)
@@ -65,7 +73,17 @@ def test_craft_and_a_feed_save_answer_relearn_and_restart(tmp_path):
             subprocess.run([*lan.inside(0), sys.executable, "-c", send], check=True)
             return lan.at_hub(first.status)["measurements"] > saved
 
+        def hears_the_port():
+            assert feed.poll() is None
+            report = vdm(mmsi=int(next(vessels)), lon=Area().lon + 0.1, lat=Area().lat)
+            os.write(receiver, f"{report}\r\n".encode())
+            return lan.at_hub(first.status)["measurements"] > saved
+
         eventually(hears)
+        feed.terminate()
+        assert feed.wait() == 0
+        saved, feed = lan.joins(*ADDRESSES), start(lan, 1, "wakemap-feed")
+        eventually(hears_the_port)
         feed.terminate()
         assert feed.wait() == 0
         assert lan.wakemap("discard", lan.fleet, "craft-000").returncode == 0

@@ -81,7 +81,6 @@ def heard(lines):
         {"relative": "bearings", "gyro": "PASHR,000000.00,{:.2f},T,+1.2,-3.4,+0.0,0,0,0,1,1"},
         {"said": lambda kn, deg: (kn, deg - 360)},
     ],
-    ids=str,
 )
 def test_a_target_is_placed_by_the_craft_as_it_was_when_the_radar_saw_it(read, how):
     r = read(lines := flight(**how)).reports
