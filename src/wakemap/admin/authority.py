@@ -5,6 +5,7 @@ sensor.key       the API keys
 operator.key
 ca.pem           what programs trust when the API uses TLS. Other authorities may be appended
 browser.pem      what browsers trust
+java.p12         what Java trusts
 stamp            tells this folder from a restored copy, by when it last changed
 bundles/NAME/    goes to the craft
 data/NAME/       goes to the craft once, before its first start
@@ -532,10 +533,16 @@ class Authority:
         held, serving = self._held, self.serving()
         hosts = [*serving.values(), *filter(None, (held.hosts[craft] for craft in serving))]
         vouched = held.fleet, held.tls_key, self._retired(), hosts
-        for_programs = certificates.for_programs(*vouched, self._refused_hosts())
+        for_programs = certificates.for_programs(*vouched)
         others = certificates.of_others(held.fleet, self.ca) if self.ca.exists() else b""
         write_private(self.ca, for_programs + others, 0o644)
         write_private(self.folder / "browser.pem", certificates.for_browsers(*vouched), 0o644)
+        shown = {
+            name: self.bundle_folder(craft) / credentials.API_CERTIFICATE_FILE
+            for craft, name in serving.items()
+        }
+        store = self.folder / "java.p12"
+        write_private(store, certificates.for_java(shown, store, others), 0o644)
         for kind in KEY_KINDS:
             write_private(self.folder / f"{kind}.key", self.key(kind).encode() + b"\n")
         self.list_craft(self.local_craft())

@@ -19,7 +19,7 @@ _LATE_RISK = (
     "Good rows that a craft saves before it hears are discarded too if it loses its disk,"
     f" reboots without NTP, or saves over {MOST_ROWS:,}."
 )
-_NEW_HOST = "To reach it, browsers need the new browser.pem, and other programs the new ca.pem."
+_NEW_HOST = "To reach it, browsers need the new browser.pem, Java java.p12, and others ca.pem."
 _craft_names = click.argument("names", metavar="NAME...", nargs=-1, required=True)
 
 
