@@ -22,6 +22,7 @@ from msgspec import DecodeError, Struct, convert, msgpack
 from wakemap import model
 from wakemap.credentials import make_private_folder, sync, write_private
 from wakemap.errors import WakemapError
+from wakemap.node.storage import migrate
 from wakemap.node.storage.journal import Damaged, Journal
 from wakemap.replication import Whole, upgrade
 
@@ -29,10 +30,8 @@ FORMAT = 5
 CHECKPOINTED = "place/checkpointed"
 """The record which says that there was a checkpoint, so that a missing one has been lost."""
 _SEAL = "seal"
-_SHORT_LIVED = "retained/", "heard/"
-_EARLIER_LAPS = (
-    3  # At full traffic, they outlast the twenty minutes for which batches are retained.
-)
+_SHORT_LIVED = "heard/"
+_EARLIER_LAPS = 3
 # "Read-only" for a file that can be written means a damaged header.
 _DAMAGE = (
     sqlite3.SQLITE_CORRUPT,
@@ -114,6 +113,9 @@ class Store:
             if self._format == 1:
                 self.records = upgrade.records(self.records, _upgraded)
                 self.commit(self.records)
+            if retained := migrate.retained_rows(self.records):
+                self.commit(dict.fromkeys(retained, b""))
+                self.records = {k: v for k, v in self.records.items() if k not in retained}
         except (OSError, sqlite3.Error) as error:
             if getattr(error, "sqlite_errorcode", None) == sqlite3.SQLITE_BUSY:
                 raise WakemapError(
