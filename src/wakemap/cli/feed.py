@@ -18,7 +18,7 @@ from wakemap.feeder.courier import Fleet, Tally
 from wakemap.feeder.delivery import FileDelivery
 from wakemap.feeder.ledger import default_folder
 from wakemap.feeder.relay import Relay, stopped_within
-from wakemap.readers import FileOptions, Reading, TableOptions, ais, nmea, read_file, table
+from wakemap.readers import FileOptions, Reading, TableOptions, ais, nmea, ports, read_file, table
 from wakemap.readers.live import LiveSource, is_live
 from wakemap.readers.motion import SPEED_UNITS_M_S
 from wakemap.readers.tracks import Tracker
@@ -74,6 +74,9 @@ def _place(_ctx: Any, _param: Any, place: tuple[float, float] | None) -> Any:
 @click.option("--speed-unit", type=click.Choice(list(SPEED_UNITS_M_S)), help="Of a table's speeds.")
 @click.option("--raw-ais", is_flag=True, help="The table is in 1/600,000 degree, and in tenths.")
 @click.option(
+    "--positions-only", is_flag=True, help="Work a table's velocities out from its tracks."
+)
+@click.option(
     "--negative-course",
     type=click.Choice(table.NEGATIVE_COURSES),
     help="Add 409.6 as in AIS exports, add 360, or skip the row.",
@@ -92,6 +95,13 @@ def _place(_ctx: Any, _param: Any, place: tuple[float, float] | None) -> Any:
     "--radar-reference",
     type=click.Choice(["true", "relative"]),
     help="Of a radar's bearings and courses, where it does not say.",
+)
+@click.option(
+    "--baud",
+    type=click.Choice(ports.BAUDS),
+    default=FileOptions().baud,
+    show_default=True,
+    help="Of a serial port.",
 )
 @click.option(
     "--sender",
@@ -121,6 +131,7 @@ def command(
     start_time: float | None,
     radar_at: tuple[float, float] | None,
     radar_reference: str | None,
+    baud: int,
     senders: Sequence[str],
     join_senders: bool,
     again: bool,
@@ -130,20 +141,25 @@ def command(
     as_json: bool,
     **table_options: Any,
 ) -> None:
-    """Send a file, or live NMEA, to a running fleet.
+    """Send a file, or a live source, to a running fleet.
 
-    SOURCE is a table (Marine Cadastre, Danish, or any other) or an NMEA log, plain or packed.
-    Or it is udp://[HOST]:PORT to listen on, or tcp://HOST:PORT to connect to.
+    SOURCE is a table (Marine Cadastre, Danish, or any other) or a log of NMEA or MAVLink, plain or
+    packed. Or it is udp://[HOST]:PORT to listen on, tcp://HOST:PORT to connect to, a serial port,
+    or - for standard input.
 
     Rows are shared out among the craft by position. For a file, it exits 0 once all are saved.
     After an interruption, run it again: no row is counted twice.
     """
     if target is None and not dry_run:
         raise click.UsageError("say where the fleet is (--fleet DIR or --api URL), or --dry-run")
-    options = FileOptions(TableOptions(**table_options), start_time, radar_at, radar_reference)
+    options = FileOptions(
+        TableOptions(**table_options), start_time, radar_at, radar_reference, baud
+    )
     summary = Summary(source, None if dry_run else Tally())
     try:
         with closing(Display(summary)) as display:
+            if ports.is_pipe(source):
+                display.say(f"Reading {source}.")
             if is_live(source):
                 live = LiveSource(source, options, senders, join_senders)
                 asyncio.run(_live(live, target, state_dir, display))
@@ -208,6 +224,7 @@ async def _live(
     for number in (signal.SIGINT, signal.SIGTERM):
         asyncio.get_running_loop().add_signal_handler(number, stop.set)
     summary.format, summary.skipped, summary.live = "live NMEA", source.skipped, True
+    source.on_end = stop.set
     apis, key = (target.apis, target.key) if target and summary.tally else ([], "")
     async with source.receiving(apis, key):
         display.say(f"Reading {source.url}. Stop with Ctrl-C.")
