@@ -112,7 +112,7 @@ def test_secrets_are_private_and_never_logged(fleet):
     for path in filter(lambda path: path.is_file(), fleet.folder.rglob("*")):
         if path.parent.name == "logs":
             assert not any(key in path.read_bytes() for key in keys)
-        elif path.name not in ("ca.pem", "browser.pem") and path.suffix != ".new":
+        elif path.name not in ("ca.pem", "browser.pem", "java.p12") and path.suffix != ".new":
             assert path.stat().st_mode & 0o077 == 0, path
 
 

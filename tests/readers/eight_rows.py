@@ -21,10 +21,10 @@ def until(ready):
         time.sleep(0.01)
 
 
-def assert_the_eight_rows(text):
+def assert_the_eight_rows(text, folder=""):
     got, expected = (
         pd.read_csv(table, parse_dates=["time"]).sort_values(["time", "cog_deg"], ignore_index=True)
-        for table in (io.StringIO(text), INPUTS / "expected.csv")
+        for table in (io.StringIO(text), INPUTS / folder / "expected.csv")
     )
     assert len(got) == 8
     assert (got.time - expected.time).abs().max().total_seconds() <= 1

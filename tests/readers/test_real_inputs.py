@@ -69,6 +69,8 @@ READ = {
     "more/nanoseconds.csv": "",
     "more/offset-and-zone.csv": "",
     "moving/camera.csv": "from the tracks' positions",
+    "moving/north-east.csv --column vx=vy --column vy=vx": "",
+    "moving/camera-zeros.csv --positions-only": "",
     "moving/turning.nmea": "",
     "moving/pashr-heading.nmea": "",
     "moving/negative-vtg.nmea": "",
@@ -96,7 +98,7 @@ REFUSED = {
 def test_it_gives_the_eight_rows(command, said):
     result = dry_run(command)
     assert result.exit_code == 0, result.output
-    assert_the_eight_rows(result.stdout)
+    assert_the_eight_rows(result.stdout, "moving" * command.startswith("moving/"))
     assert re.search(said, result.stderr)
     assert said or "disagree" not in result.stderr
 
@@ -115,7 +117,7 @@ def test_the_command_in_a_refusal_works(tmp_path, name, tool):
     command = dry_run(f"moving/{name}").stderr.splitlines()[-1].partition(" && ")[0]
     command = command.replace("FILE", str(INPUTS / "moving" / name))
     subprocess.run(command, shell=True, cwd=tmp_path, check=True)
-    assert_the_eight_rows(dry_run(str(tmp_path / "ais.csv")).stdout)
+    assert_the_eight_rows(dry_run(str(tmp_path / "ais.csv")).stdout, "moving")
 
 
 def test_a_radars_course_of_360_is_north():

@@ -43,7 +43,7 @@ _TURNED = {"heading": 3.0, "motion": 1.0}
 """A reading is too old once a turn would have changed it by this much."""
 _MISS_M, _MISS_SHARE = 30.0, 0.15
 _STEP_MISS_M = 20.0
-"""The most that one step adds to a leg's miss: a fix may jump."""
+"""The most that one step adds to a leg's miss: a fix may jump, and sparse fixes cut corners."""
 
 Position = tuple[float, float, float]
 """Time, longitude and latitude."""
@@ -100,8 +100,10 @@ class _Leg:
             return None
         if 0 < dt <= _GONE_S and abs(said - self.said) <= 0.3 + 0.2 * abs(mean):
             miss_m = (made_m := _moved_m(self.place, place)) - mean * dt
-            self.miss_m += miss_m / max(1, abs(miss_m) / _STEP_MISS_M)
-            self.run_m += min(max(abs(made_m), abs(mean) * dt), _STEP_MISS_M / _MISS_SHARE / 2)
+            run_m = max(abs(made_m), abs(mean) * dt)
+            weight = 1 / max(1, abs(miss_m) / _STEP_MISS_M, run_m * _MISS_SHARE / _STEP_MISS_M)
+            self.miss_m += miss_m * weight
+            self.run_m += run_m * weight
             self.lasted_s += dt
         self.t, self.place, self.said = t, place, said
         wrong = abs(self.miss_m) > _MISS_M
