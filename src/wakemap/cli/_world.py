@@ -57,9 +57,15 @@ def radios(command: Command) -> Command:
         help="Give each craft only a radio of this range, at a random place in its sector.",
     )
     loss = share("--loss", "Of the frames that each radio should hear, such as 0.02.")
-    return range_km(loss(command))
+    kbit = click.option(
+        "--kbit",
+        type=Number(1, 100_000),
+        metavar="N",
+        help="The radios share one channel of this rate, on which their frames collide.",
+    )
+    return range_km(loss(kbit(command)))
 
 
-def check_radios(range_km: float | None, loss: float) -> None:
-    if loss and not range_km:
-        raise click.UsageError("--loss is that of radios: add --range-km")
+def check_radios(range_km: float | None, loss: float, kbit: float | None) -> None:
+    if (loss or kbit) and not range_km:
+        raise click.UsageError(f"--{'loss' if loss else 'kbit'} is that of radios: add --range-km")

@@ -1,8 +1,9 @@
 """Radios of short range for real craft on one machine: a network namespace for each.
 
 A craft's interface `radio` ends in the hub's namespace, where the kernel copies each frame to the
-craft in range, and loses each copy by itself. There is no delay, collision or shared rate. A second
-interface carries the craft's API on its usual 127.x address, to the hub alone.
+craft in range, and loses each copy by itself. There is no delay, collision or shared rate:
+`shared_air` adds those. A second interface carries the craft's API on its usual 127.x address, to
+the hub alone.
 """
 
 import json
@@ -61,6 +62,10 @@ def mac(station: int) -> str:
     return f"02:01:00:00:{station >> 8:02x}:{station & 255:02x}"
 
 
+def hub_end(station: int) -> str:
+    return f"r{station}"
+
+
 @dataclass(slots=True)
 class _Station:
     number: int
@@ -113,7 +118,7 @@ class Air:
                 if api not in self._stations:
                     number = self._add_station(api).number
                     hub += [
-                        f"link set r{number} up group {_GROUP}",
+                        f"link set {hub_end(number)} up group {_GROUP}",
                         f"link set a{number} up arp off group {_GROUP}",
                     ]
                     hub += [f"route add {api} dev a{number} src 127.0.0.1 table local"]
@@ -140,7 +145,7 @@ class Air:
             run_ip(
                 [
                     f"link add {INTERFACE} address {mac(number)} up type veth"
-                    f" peer name r{number} netns {hub}",
+                    f" peer name {hub_end(number)} netns {hub}",
                     f"link add api address {_MAC} up arp off {peer}",
                     f"addr add {api} dev api scope global",
                     "route add 127.0.0.1 dev api",
@@ -182,12 +187,18 @@ class Air:
             ]
             for own, row in zip(stations, cdist(at, at), strict=True)
         ]
+        self._carry()
+
+    def _carry(self) -> None:
+        self._copy_to(self._near)
+
+    def _copy_to(self, readers: list[list[int]]) -> None:
         kept = f"numgen random mod 10000 >= {round(self._loss * 1e4)}" if self._loss else ""
         script = []
-        for station, near in zip(stations, self._near, strict=True):
-            chain = f"netdev air c{station.number}"
-            rules = "\n".join(f'add rule {chain} {kept} dup to "r{other}"' for other in near)
-            hook = f'type filter hook ingress device "r{station.number}" priority 0; policy drop;'
+        for station, near in zip(self._stations.values(), readers, strict=True):
+            chain, end = f"netdev air c{station.number}", hub_end(station.number)
+            rules = "\n".join(f'add rule {chain} {kept} dup to "{hub_end(i)}"' for i in near)
+            hook = f'type filter hook ingress device "{end}" priority 0; policy drop;'
             rules = f"add chain {chain} {{ {hook} }}\nflush chain {chain}\n{rules}"
             if rules != station.rules:
                 script.append(rules)
@@ -223,18 +234,24 @@ class Air:
     def counters(self) -> tuple[dict[str, int], dict[str, int]]:
         """The bytes that each craft has sent, and all that was sent in its range, its own too."""
         with self._turn:
-            listing = json.loads(self._run("ip", "-json", "-stats", "link", "show", "type", "veth"))
-            links = {link["ifname"]: link["stats64"]["rx"] for link in listing}
-            for station, heard_by in zip(
-                self._stations.values(), self.reach().values(), strict=False
+            for station, heard_by, total in zip(
+                self._stations.values(), self.reach().values(), self._sent_bytes(), strict=False
             ):
-                link = links[f"r{station.number}"]
-                total = link["bytes"] - _ETHERNET_HEADER_BYTES * link["packets"]
                 new, station.sent_bytes = total - station.sent_bytes, total
                 self._load_bytes.update(dict.fromkeys([station.host, *heard_by], new))
                 if len({host in self._side for host in (station.host, *heard_by)}) > 1:
                     self._crossed_bytes += new
             return {s.host: s.sent_bytes for s in self._stations.values()}, dict(self._load_bytes)
+
+    def _sent_bytes(self) -> list[int]:
+        listing = json.loads(self._run("ip", "-json", "-stats", "link", "show", "type", "veth"))
+        links = {link["ifname"]: link["stats64"]["rx"] for link in listing}
+        ends = (links[hub_end(station.number)] for station in self._stations.values())
+        return [end["bytes"] - _ETHERNET_HEADER_BYTES * end["packets"] for end in ends]
+
+    def on_air_s(self) -> dict[str, float]:
+        """For how long each craft has sent, where frames take time."""
+        return {}
 
 
 def run_ip(lines: list[str]) -> None:

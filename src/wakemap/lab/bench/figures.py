@@ -50,11 +50,15 @@ class Radio(Struct):
     """`kernel`, `metrics`, or `air`, where `received` is all that is sent in a craft's range."""
     sent: Direction
     received: Direction
+    duty: float | None = None
+    """The share of the time for which the busiest craft was on the air, on a shared channel."""
 
     @classmethod
     def of(cls, source: str, readings: Readings, from_s: float, until_s: float) -> Self:
         sent, received = readings.sent_bytes, readings.received_bytes
-        return cls(source, *(Direction.of(series, from_s, until_s) for series in (sent, received)))
+        out, back = (Direction.of(series, from_s, until_s) for series in (sent, received))
+        duty = float(readings.on_air_s.rates(from_s, until_s).max()) if readings.on_air_s else None
+        return cls(source, out, back, duty)
 
     @property
     def busiest_kbit_s(self) -> float:

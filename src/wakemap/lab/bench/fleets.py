@@ -32,6 +32,7 @@ from wakemap.lab.network import PrivateNetwork
 from wakemap.lab.oracle import Reply
 from wakemap.lab.rivals.fleet import RivalFleet, require_nats
 from wakemap.lab.rivals.radios import RADIO_KINDS
+from wakemap.lab.shared_air import make_air
 from wakemap.lab.worlds import World, make_world
 from wakemap.lab.worlds.flows import Ints
 from wakemap.replication.state.registers import Summary
@@ -46,6 +47,8 @@ def bench_local(plan: Plan, area: Area, folder: Path, with_rivals: bool, say: Sa
         require_nats()
     if with_rivals and (plan.eventful or plan.overload_s):
         raise WakemapError("The rivals run only on a fleet to which nothing happens.")
+    if with_rivals and plan.kbit:
+        raise WakemapError("The rivals do not run on a shared channel: leave out --kbit.")
     network = PrivateNetwork.enter()
     if network is None and (
         with_rivals or plan.reach_km or plan.range_km or plan.partition_s or plan.apart_s
@@ -80,7 +83,7 @@ def bench_local(plan: Plan, area: Area, folder: Path, with_rivals: bool, say: Sa
     say(f"Starting {plan.craft} craft.")
     if network and plan.range_km:
         radios = network, places_in(world, plan.seed, plan.range_km), plan.range_km * 1e3, plan.loss
-        with Air(*radios) as air:
+        with make_air(*radios, plan.kbit) as air:
             report = measure("fleet", air)
         for kind, rivals_air in RADIO_KINDS.items() if with_rivals else ():
             say(f"Starting {plan.craft} craft of the rival `{kind}`.")

@@ -72,6 +72,7 @@ class Readings:
     def __init__(self) -> None:
         self.sent_bytes, self.received_bytes = Series(), Series()
         self.cpu_s, self.resident_bytes = Series(), Series()
+        self.on_air_s = Series()
 
 
 class Meters:
@@ -139,6 +140,9 @@ class Meters:
             for craft in self._running.craft:
                 self.kernel.sent_bytes.add(craft.name, now_s, sent.get(host(craft), 0))
                 self.kernel.received_bytes.add(craft.name, now_s, received.get(host(craft), 0))
+        if isinstance(self._network, Air):
+            for name, seconds in self._network.on_air_s().items():
+                self.kernel.on_air_s.add(name, time.monotonic(), seconds)
         for readings, pids in ((self.kernel, self._pids()), (self.harness, self._harness_pids)):
             for name, pid in pids.items():
                 with contextlib.suppress(psutil.Error), (process := psutil.Process(pid)).oneshot():

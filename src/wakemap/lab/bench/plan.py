@@ -44,6 +44,8 @@ class Plan(msgspec.Struct, frozen=True, kw_only=True):
     range_km: float | None = None
     """With it, the craft have only radios."""
     loss: float = 0
+    kbit: float | None = None
+    """With it, the radios share one channel of this rate."""
     speed_m_s: float = 0
     off: float = 0
     """The share of the craft that is off, from halfway through the warm-up."""

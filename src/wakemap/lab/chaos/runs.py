@@ -24,6 +24,7 @@ from wakemap.lab.chaos.scenarios import SCENARIOS, USUAL_PACE, Scenario
 from wakemap.lab.chaos.stage import Stage
 from wakemap.lab.chaos.trial import Plan, recorded
 from wakemap.lab.launcher import LocalFleet
+from wakemap.lab.shared_air import make_air
 from wakemap.lab.worker import SPAWN
 from wakemap.lab.worlds import make_world
 
@@ -68,7 +69,7 @@ def _radios(plan: Plan, means: Means) -> Air | None:
         return None
     world = make_world(plan.world, plan.seed, plan.area, plan.craft)
     places = places_in(world, plan.seed, plan.range_km)
-    return Air(means.network(), places, plan.range_km * 1e3, plan.loss)
+    return make_air(means.network(), places, plan.range_km * 1e3, plan.loss, plan.kbit)
 
 
 def _play(name: str, plan: Plan, folder: Path) -> Result:

@@ -51,6 +51,8 @@ class Plan:
     range_km: float | None = None
     """With it, the craft have only radios."""
     loss: float = 0
+    kbit: float | None = None
+    """With it, the radios share one channel of this rate."""
 
     @property
     def area(self) -> Area:
