@@ -8,6 +8,7 @@ import subprocess
 
 from calls import Caller
 from msgspec.structs import replace
+from tools import need
 from yarl import URL
 
 from wakemap.admin import certificates
@@ -41,6 +42,7 @@ def caller(fleet, index=0):
 
 def trusting(authority, home, browser, chromium, prefix=()):
     """A browser whose home is new, and trusts that certificate alone."""
+    need("certutil")
     (store := home / ".pki/nssdb").mkdir(parents=True)
     trust = "-A", "-n", "fleet", "-t", "C,,", "-i", authority
     for words in ("-N", "--empty-password"), trust:

@@ -10,6 +10,7 @@ from pathlib import Path
 import pytest
 from calls import eventually
 from machines import Machines
+from tools import need
 
 from wakemap.admin.authority import Authority
 from wakemap.area import Area
@@ -135,6 +136,8 @@ def test_a_craft_that_cannot_join_says_why(lan):
 
 
 def test_the_defaults_leave_ros_2_its_ports(lan):
+    need("ddsperf")
+
     def start_dds(machine):
         command = [*lan.inside(machine), "ddsperf", "pong"]
         dds = lan.enter_context(subprocess.Popen(command, stdout=subprocess.DEVNULL))

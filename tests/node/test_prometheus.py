@@ -11,12 +11,14 @@ from urllib.parse import urlencode
 import pytest
 from calls import Caller, call, eventually
 from straight_lanes import crossing_lanes
+from tools import need
 
 DEPLOY = Path(__file__).parents[2] / "deploy"
 
 
 @pytest.mark.long
 def test_every_query_of_the_dashboard_and_every_alert_finds_data(tmp_path, request):
+    need("prometheus")
     with crossing_lanes(tmp_path) as fleet, socket.socket() as spare:
         fleet.kill(0)
         fleet.running.craft[0].command.append("--pattern-metrics")
@@ -85,6 +87,7 @@ def test_every_query_of_the_dashboard_and_every_alert_finds_data(tmp_path, reque
     ids=["sound", "an even split", "a restart", "loss", "silence"],
 )
 def test_which_alerts_fire_within_an_hour(tmp_path, series, firing):
+    need("promtool")
     sound = {
         "wakemap_batches": "1000+180x60",
         "up": "1+0x60",
