@@ -3,19 +3,23 @@
 import csv
 import io
 import math
-from collections.abc import Iterator
+from collections.abc import Iterator, Mapping, Sequence
 from dataclasses import dataclass
 from datetime import UTC, datetime
 from typing import Any
 
 import msgspec
 import numpy as np
+from numpy.typing import NDArray
 
 from wakemap.area import MARGIN_M, Area, Floats
 from wakemap.errors import WakemapError
-from wakemap.velocities import Velocities
+from wakemap.velocities import Densities, Velocities
 
+Box = tuple[float, float, float, float]
+"""West, south, east and north. Across the date line, east exceeds 180."""
 MAX_GRID_POINTS = 250_000
+NOT_WATCHED = "not watched"
 _DEFAULT_GRID_POINTS = 160**2
 _SHORTEST_DEGREE_M = 110_500
 _DIGITS = {"weight": 5, "vx": 4, "vy": 4, "speed_kn": 2, "course_deg": 1, "density": 5}
@@ -31,30 +35,56 @@ class Grid:
     """Of shape (lat, lon)."""
 
     def csv(self, area: Area, header: bool = True) -> bytes:
-        """One row for each candidate at each point that has traffic."""
-        row, column = np.unravel_index(self.found.point, self.found.shape)
+        """One row for each candidate, and one without a velocity for each point that has none."""
+        found, size = self.found, self.lon.size * self.lat.size
+        point = np.r_[found.point, np.setdiff1d(np.arange(size), found.point)]
+        order = np.argsort(point, kind="stable")
+        point, bare = point[order], len(point) - len(found.point)
+        row, column = np.unravel_index(point, found.shape)
         lon, lat = unwrap(self.lon, 0)[column], self.lat[row]
         x, y = area.to_xy(lon, lat)
         columns = {"lon": lon.round(6), "lat": lat.round(6), "x": x.round(1), "y": y.round(1)}
-        for name, values in self.found.columns().items():
-            if name not in ("point", "parts"):
-                columns[name] = values if name == "pattern" else values.round(_DIGITS.get(name, 7))
+        for name, values in found.columns().items():
+            if name == "pattern":
+                columns[name] = np.r_[values, np.full(bare, None)][order]
+            elif name not in ("point", "parts", "density", "watched_s", "last_watched"):
+                padded = np.r_[values, np.full(bare, np.nan)]
+                columns[name] = padded[order].round(_DIGITS.get(name, 7))
         columns["course_deg"] %= 360
+        columns |= _water_columns(found.densities, point)
         table = csv.writer(text := io.StringIO())
-        table.writerows([columns] * header)
-        table.writerows(zip(*(values.tolist() for values in columns.values()), strict=True))
+        if header:
+            table.writerow(columns)
+        table.writerows(zip(*map(_cells, columns.values()), strict=True))
         return text.getvalue().encode()
 
 
-def bounds(area: Area) -> tuple[float, float, float, float]:
-    """West, south, east and north. Across the date line, east exceeds 180."""
+def _water_columns(densities: Densities, point: NDArray[np.intp]) -> dict[str, NDArray[Any]]:
+    watched_s, last_t = densities.watched_s.ravel()[point], densities.last_watched.ravel()[point]
+    dates = np.datetime_as_string(np.nan_to_num(last_t).round().astype("M8[s]"), timezone="UTC")
+    return {
+        "density": densities.density.ravel()[point].round(_DIGITS["density"]),
+        "water": np.where(watched_s > 0, "watched", NOT_WATCHED),
+        "watched_s": watched_s,
+        "last_watched": np.where(np.isnan(last_t), "", dates),
+    }
+
+
+def _cells(values: NDArray[Any]) -> list[Any]:
+    """NaN is an empty cell."""
+    if values.dtype.kind == "f":
+        return list(np.where(np.isnan(values), None, values))  # type: ignore[call-overload]
+    return list(values.tolist())
+
+
+def bounds(area: Area) -> Box:
     half_x, half_y = area.width_m / 2, area.height_m / 2
     lon, lat = area.to_lonlat([0, half_x, 2 * half_x, half_x], [half_y, 0, half_y, 2 * half_y])
     lon = unwrap(lon, area.lon)
     return lon[0], lat[1], lon[2], lat[3]
 
 
-def surroundings(area: Area) -> tuple[float, float, float, float]:
+def surroundings(area: Area) -> Box:
     """As `bounds`, but around all positions that a row or an answer may have."""
     reach_m = math.hypot(area.width_m, area.height_m) / 2 + 2 * MARGIN_M
     reach_deg, sideways_deg = reach_m / _SHORTEST_DEGREE_M, 180.0
@@ -65,19 +95,38 @@ def surroundings(area: Area) -> tuple[float, float, float, float]:
     return area.lon - sideways_deg, south, area.lon + sideways_deg, north
 
 
-def axes(area: Area, step_m: float | None = None) -> tuple[Floats, Floats]:
-    """The longitudes and the latitudes."""
-    step_m = step_m or math.sqrt(area.width_m * area.height_m / _DEFAULT_GRID_POINTS)
-    shape = np.maximum(np.round([area.width_m / step_m, area.height_m / step_m]), 2)
-    if not shape.prod() <= MAX_GRID_POINTS:
-        finest_m = math.ceil(1.01 * math.sqrt(area.width_m * area.height_m / MAX_GRID_POINTS))
+def axes(
+    area: Area, step_m: float | None = None, extents: Sequence[Mapping[str, Any]] = ()
+) -> tuple[Floats, Floats]:
+    """The longitudes and the latitudes of the area, and of whole steps more as far as the patterns'
+    `extents` reach beyond it. So a point of the area stays where it is as the patterns grow."""
+    west, south, east, north = bounds(area)
+    low, size = np.array([west, south]), np.array([east - west, north - south])
+    corners = [(box["west"], box["south"]) for box in extents]
+    corners += [(box["east"], box["north"]) for box in extents]
+    reach = np.array(corners, float).reshape(-1, 2)
+    reach[:, 0] = unwrap(reach[:, 0], area.lon)
+    reach = np.vstack([(reach - low) / size, (0, 0), (1, 1)])  # In the area's widths and heights.
+    size_m = np.array([area.width_m, area.height_m])
+    finest_m = math.sqrt((np.ptp(reach, axis=0) * size_m).prod() / MAX_GRID_POINTS)
+    finest_m = math.ceil(1.01 * finest_m)
+    step_m = step_m or max(math.sqrt(size_m.prod() / _DEFAULT_GRID_POINTS), finest_m)
+    shape = np.maximum(np.round(size_m / step_m), 2)
+    first, end = np.trunc(reach.min(axis=0) * shape), np.trunc(reach.max(axis=0) * shape)
+    if not (end - first).prod() <= MAX_GRID_POINTS:
         raise WakemapError(
             f"a step of {step_m:g} m gives more than {MAX_GRID_POINTS:,} grid points; "
             f"use {finest_m} m or more"
         )
-    west, south, east, north = bounds(area)
-    columns, rows = ((np.arange(count) + 0.5) / count for count in shape)
-    return west + (east - west) * columns, south + (north - south) * rows
+    columns, rows = ((np.arange(first[k], end[k]) + 0.5) / shape[k] for k in range(2))
+    return west + size[0] * columns, south + size[1] * rows
+
+
+def centres(box: Box, columns: int, rows: int) -> tuple[Floats, Floats]:
+    """The longitudes and the latitudes of so many equal cells."""
+    west, south, east, north = box
+    across, up = ((np.arange(count) + 0.5) / count for count in (columns, rows))
+    return west + (east - west) * across, south + (north - south) * up
 
 
 def unwrap(lon: Floats, centre: float) -> Floats:

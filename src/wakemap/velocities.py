@@ -1,6 +1,6 @@
 """The API's candidates as arrays."""
 
-from collections.abc import Sequence
+from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import dataclass, fields
 from typing import Any
 
@@ -12,6 +12,28 @@ from wakemap.errors import WakemapError
 
 MAX_POINTS = 10_000
 """In one call."""
+MAX_CELLS_ACROSS = 200
+"""Each way, in one call for densities."""
+
+
+@dataclass(frozen=True, slots=True)
+class Densities:
+    """What is known of the water at some points, with or without traffic, in the points' shape."""
+
+    density: Floats
+    """Moving vessels per square kilometre. NaN where the water was not watched."""
+    watched_s: Floats
+    """The seconds for which sensors have watched it, added up."""
+    last_watched: Floats
+    """Unix seconds, or NaN."""
+
+    @classmethod
+    def of(cls, shape: tuple[int, ...], replies: Iterable[Mapping[str, Any]]) -> "Densities":
+        """From the replies for all the points, in order."""
+        names = "densities", "watched_s", "last_watched"
+        parts = [np.array([reply[name] for name in names], float) for reply in replies]
+        density, watched_s, last_watched = np.hstack([np.zeros((3, 0)), *parts]).reshape(3, *shape)
+        return cls(np.where(watched_s > 0, density, np.nan), watched_s, last_watched)
 
 
 @dataclass(frozen=True, slots=True)
@@ -20,6 +42,8 @@ class Velocities:
 
     shape: tuple[int, ...]
     """Of the points, as they were given."""
+    densities: Densities
+    """Of every point, also where there is no candidate."""
     point: NDArray[np.intp]
     """(K,) index into the flattened points."""
     pattern: NDArray[np.object_]
@@ -37,20 +61,19 @@ class Velocities:
     """(K,) lists of `{"weight", "vx", "vy", "cov"}`; None where one Gaussian describes it."""
 
     @classmethod
-    def of(
-        cls,
-        shape: tuple[int, ...],
-        points: Sequence[Sequence[Any]],
-        densities: Sequence[float] = (),
-    ) -> "Velocities":
+    def of(cls, shape: tuple[int, ...], replies: Sequence[Mapping[str, Any]]) -> "Velocities":
+        """From the replies of `POST /v1/velocity` for all the points, in order."""
+        points = [candidates for reply in replies for candidates in reply["points"]]
+        densities = [density for reply in replies for density in reply["densities"]]
         flat = [candidate for candidates in points for candidate in candidates]
-        point = np.repeat(np.arange(len(points)), [len(candidates) for candidates in points])
+        point = np.repeat(np.arange(len(points)), np.array(list(map(len, points)), int))
 
         def column(name: str) -> Floats:
             return np.array([candidate[name] for candidate in flat], float)
 
         return cls(
             shape,
+            Densities.of(shape, replies),
             point,
             np.array([candidate["pattern"] for candidate in flat], object),
             column("weight"),
@@ -58,7 +81,7 @@ class Velocities:
             column("vy"),
             column("cov").reshape(-1, 2, 2),
             column("mean_cov").reshape(-1, 2, 2),
-            np.array(densities, float)[point] if densities else np.full(len(point), np.nan),
+            np.array(densities, float)[point],
             np.fromiter((candidate.get("parts") for candidate in flat), object, len(flat)),
         )
 
@@ -77,7 +100,10 @@ class Velocities:
         for name in "cov", "mean_cov":
             for pair, i, j in ("xx", 0, 0), ("xy", 0, 1), ("yy", 1, 1):
                 columns[f"{name}_{pair}"] = getattr(self, name)[..., i, j].ravel()
-        return columns | {"density": self.density.ravel(), "parts": self.parts.ravel()}
+        columns |= {"density": self.density.ravel(), "parts": self.parts.ravel()}
+        for name in "watched_s", "last_watched":
+            columns[name] = getattr(self.densities, name).ravel()[self.point.ravel()]
+        return columns
 
     def to_frame(self) -> Any:
         """A pandas data frame with a row for each candidate."""
@@ -104,5 +130,6 @@ class Velocities:
             dense[self.point[chosen]] = values[chosen]
             return dense.reshape(self.shape + values.shape[1:])
 
-        spread_out = (spread(getattr(self, field.name)) for field in fields(self)[2:])
-        return Velocities(self.shape, np.arange(size).reshape(self.shape), *spread_out)
+        spread_out = (spread(getattr(self, field.name)) for field in fields(self)[3:])
+        point = np.arange(size).reshape(self.shape)
+        return Velocities(self.shape, self.densities, point, *spread_out)

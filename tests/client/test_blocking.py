@@ -78,17 +78,21 @@ def test_candidates_become_fields_in_the_shape_of_the_points():
     def candidate(pattern, vx):
         return dict(pattern=pattern, weight=0.5, vx=vx, vy=0, cov=np.eye(2), mean_cov=np.eye(2))
 
+    def reply(points):
+        ones = [1] * len(points)
+        return {"points": points, "densities": ones, "watched_s": ones, "last_watched": ones}
+
     points = [
         [candidate("a", 1), candidate("b", -2)],
         [],
         [candidate(None, 3)],
         [candidate("b", -4)],
     ]
-    found = Velocities.of((2, 2), points)
+    found = Velocities.of((2, 2), [reply(points[:3]), reply(points[3:])])
     np.testing.assert_array_equal(found.heaviest().vx, [[1, np.nan], [3, -4]])
     np.testing.assert_array_equal(found.of_pattern("b").course_deg, [[270, np.nan], [np.nan, 270]])
     assert found.heaviest().cov.shape == (2, 2, 2, 2)
-    assert np.isnan(Velocities.of((), [[]]).heaviest().vx)
+    assert np.isnan(Velocities.of((), [reply([[]])]).heaviest().vx)
 
 
 def test_patience_runs_from_the_last_batch_that_was_settled():

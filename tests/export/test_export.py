@@ -60,7 +60,7 @@ def test_geojson_has_each_pattern_with_lines_along_its_lane(folder, operator, ea
 
 def test_csv_rows_are_the_crafts_own_answers(folder, operator, tmp_path):
     export(folder, tmp_path / "grid.csv", "--step-m", 200)
-    table = pd.read_csv(tmp_path / "grid.csv", dtype={"pattern": str})
+    table = pd.read_csv(tmp_path / "grid.csv", dtype={"pattern": str}).dropna(subset="weight")
     assert np.allclose(table.groupby(["lon", "lat"]).weight.sum(), 1, atol=1e-4)
     heaviest = table.drop_duplicates(["lon", "lat"])
     heaviest = heaviest[heaviest.weight > 0.6]
@@ -106,7 +106,7 @@ def test_xarray_selects_a_pattern_by_id_and_reads_times_as_times(
         assert (grid.period, lane.pattern_state.item()) == ("all", "active")
         last_seen = round(operator.pattern(eastbound)["pattern"]["last_seen"])
         assert lane.pattern_last_seen.values == np.datetime64(last_seen, "s")
-        assert grid.density.notnull().equals(grid.u.notnull())
+        assert grid.density.notnull().equals(grid.watched_s > 0)
 
 
 @pytest.mark.skipif(not shutil.which("ogr2ogr"), reason="GDAL is not installed")
@@ -167,7 +167,7 @@ def test_png_shows_both_patterns_and_the_land(folder, tmp_path):
 def test_one_pattern_alone(folder, eastbound, tmp_path):
     summary = json.loads(export(folder, tmp_path / "a.csv", "--pattern", eastbound, "--json"))
     assert summary["measurements"] == 2400
-    assert set(pd.read_csv(summary["file"], dtype=str).pattern) == {eastbound}
+    assert set(pd.read_csv(summary["file"], dtype=str).dropna(subset="weight").pattern) == {eastbound}
     assert len(json.loads(export(folder, "--pattern", eastbound))["features"]) == 1
 
 
@@ -193,7 +193,7 @@ def test_an_empty_fleet_exports_and_then_learns_the_examples_bend(tmp_path):
     with LocalFleet(tmp_path / "fleet", 3):
         for suffix in "geojson", "csv", "nc", "png":
             export(tmp_path / "fleet", tmp_path / f"empty.{suffix}")
-        assert pd.read_csv(tmp_path / "empty.csv").empty
+        assert set(pd.read_csv(tmp_path / "empty.csv").water) == {"not watched"}
 
         example = Path(__file__).parents[2] / "examples" / "frame_to_plot.py"
         command = [sys.executable, example, tmp_path / "fleet", tmp_path / "bend.png"]

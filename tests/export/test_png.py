@@ -2,11 +2,14 @@
 
 from types import SimpleNamespace
 
+import numpy as np
 import pytest
 from matplotlib.image import imread
 
 from wakemap.area import Area
+from wakemap.client import Densities
 from wakemap.export import png
+from wakemap.gis import bounds
 
 LAND = 0xEC, 0xE3, 0xC8
 
@@ -20,6 +23,9 @@ def test_land_is_drawn_where_it_is(tmp_path, west, east, ashore):
     ring = [[west, 50], [east, 50], [east, 60], [west, 60], [west, 50]]
     source = SimpleNamespace(
         area=Area(),
+        box=bounds(Area()),
+        water=lambda _: Densities(*np.ones((3, 2, 2))),
+        patterns=dict,
         credit="",
         coastline=lambda: {"type": "Polygon", "coordinates": [ring]},
         flows=lambda: {"features": []},

@@ -14,6 +14,7 @@ import uvloop
 from wakemap.model import Candidates, Parts
 from wakemap.node.api import downloads
 from wakemap.node.api.http import Refusal
+from wakemap.node.api.inputs import MapQuery
 
 MAPS = weakref.WeakSet()
 
@@ -23,6 +24,9 @@ class Map:
 
     def during(self, period):
         return self
+
+    def watched(self, x, y):
+        return x, y
 
     def velocity(self, x, y):
         point, cov = np.arange(len(x)), np.tile(np.eye(2), (len(x), 1, 1))
@@ -47,13 +51,13 @@ def test_unsent_answers_hold_no_map_and_only_large_ones_are_refused_past_the_lim
     held, x = downloads.Downloads(Views()), np.linspace(0, 99, 10_000)
 
     async def points(count):
-        async with held.solved(Views(), "all", x[:count], x[:count], 100) as (_, parts):
+        async with held.solved(Views(), MapQuery(), x[:count], x[:count], 100) as (_, parts):
             return [density for part in parts for density in part.densities]
 
     async def scenario():
         async with AsyncExitStack() as slow:
             for _ in range(3):
-                await slow.enter_async_context(held.solved(Views(), "all", x, x, 100))
+                await slow.enter_async_context(held.solved(Views(), MapQuery(), x, x, 100))
             gc.collect()
             assert not MAPS
             with pytest.raises(Refusal):
@@ -69,7 +73,7 @@ def test_a_download_ends_only_when_its_caller_stops_taking_parts(monkeypatch):
     taken = []
 
     async def take():
-        async with downloads.Downloads(AsyncMock()).solved(AsyncMock(), "all", [], [], 1) as (
+        async with downloads.Downloads(AsyncMock()).solved(AsyncMock(), MapQuery(), [], [], 1) as (
             _,
             parts,
         ):
@@ -89,7 +93,7 @@ def test_callers_that_trickle_give_way_and_one_that_keeps_pace_does_not(monkeypa
     held, x = downloads.Downloads(Views()), np.linspace(0, 99, 10_000)
 
     async def take(at_once):
-        async with held.solved(Views(), "all", x, x, 100) as (_, parts):
+        async with held.solved(Views(), MapQuery(), x, x, 100) as (_, parts):
             for _ in range(at_once):
                 parts.popleft()
             await asyncio.sleep(60)
@@ -97,7 +101,7 @@ def test_callers_that_trickle_give_way_and_one_that_keeps_pace_does_not(monkeypa
     async def scenario():
         callers = [asyncio.create_task(take(at_once)) for at_once in (30, 1, 0)]
         await asyncio.sleep(0.6)
-        async with held.solved(Views(), "all", x, x, 100) as (_, parts):
+        async with held.solved(Views(), MapQuery(), x, x, 100) as (_, parts):
             assert len(parts) == 100
         await asyncio.sleep(0.05)
         assert not callers[0].done()

@@ -2,6 +2,8 @@
 
 import functools
 import os
+import re
+import warnings
 from collections.abc import Iterable, Sequence
 from dataclasses import replace
 from datetime import UTC, datetime
@@ -10,6 +12,7 @@ from typing import Any
 
 import click
 import msgspec
+from dateutil import parser
 
 from wakemap import client
 from wakemap.cli._options import FILE, FOLDER, Command, Decorator
@@ -98,12 +101,45 @@ def options(role: Role, required: bool = True) -> Decorator:
 
 
 json_option = click.option("--json", "as_json", is_flag=True, help="Print JSON, in SI units.")
-period_option = click.option(
-    "--period",
-    type=click.Choice(["present", "all"]),
-    default="present",
-    help="The traffic that runs now, or all that was ever counted.",
-)
+
+
+def _unix_seconds(_: click.Context, __: click.Parameter, text: str | None) -> float | None:
+    if text is None:
+        return None
+    if re.fullmatch(r"\d{9,}(\.\d*)?", text):
+        return float(text)
+    today = datetime.now(UTC).replace(hour=0, minute=0, second=0, microsecond=0)
+    try:
+        with warnings.catch_warnings(action="error"):  # As of a time zone that is not known.
+            return parser.parse(text, default=today).timestamp()
+    except (ValueError, OverflowError, Warning):
+        raise click.BadParameter(
+            'write "2026-01-05 08:00", "Monday 08:00+01:00" or Unix seconds'
+        ) from None
+
+
+def time_options(command: Command) -> Command:
+    """Adds `--period` and `--at`."""
+
+    @click.option(
+        "--period",
+        type=click.Choice(["present", "all"]),
+        help="The traffic that runs now, or all that was ever counted. [default: present]",
+    )
+    @click.option(
+        "--at",
+        metavar="TIME",
+        callback=_unix_seconds,
+        help="The traffic that is usual at this time of the day and week: a date, such as "
+        '"Monday 08:00", in UTC unless it has an offset, or Unix seconds.',
+    )
+    @functools.wraps(command)
+    def checked(*, period: str | None, at: float | None, **rest: Any) -> Any:
+        if period and at is not None:
+            raise click.UsageError("give --at or --period, not both")
+        return command(period=period or "present", at=at, **rest)
+
+    return checked
 
 
 def to_json(reply: Any) -> str:
@@ -121,6 +157,11 @@ def print_table(header: Sequence[str], rows: Iterable[Sequence[str]], align: str
     for line in lines:
         cells = (f"{cell:{a}{w}}" for cell, a, w in zip(line, align, widths, strict=True))
         click.secho("  ".join(cells).rstrip(), bold=line is header or None)
+
+
+def say_when(at: float | None) -> None:
+    if at is not None:
+        click.echo(f"As is usual on a {datetime.fromtimestamp(at, UTC):%A at %H:%M} UTC.")
 
 
 def course(degrees: float) -> str:

@@ -28,8 +28,21 @@ def age(seconds: float) -> str:
 def add_doubts(operator: Operator, as_json: bool) -> None:
     """Ends an answer with what may be wrong with it. JSON must stay whole, so then on stderr."""
     fleet = operator.read("/v1/fleet")
-    for doubt in (*_old_news(fleet), *wrong_clocks(fleet["craft"])):
+    for doubt in (*_old_news(fleet), *warnings(fleet["craft"])):
         click.echo(doubt, err=as_json)
+
+
+def warnings(members: list[Member]) -> Iterator[str]:
+    yield from wrong_clocks(members)
+    if unsaid := [c["name"] for c in members if c.get("watch_unsaid") and not c["retired"]]:
+        yield (
+            f"Moving, without saying what was watched: {_some(unsaid)}. Densities are guessed where"
+            " no other craft has looked. Send a `watch` with each batch."
+        )
+
+
+def _some(names: list[str]) -> str:
+    return ", ".join(names if len(names) <= _NAMED else [*names[:_NAMED], "..."])
 
 
 def wrong_clocks(members: list[Member]) -> Iterator[str]:
@@ -52,7 +65,7 @@ def _old_news(fleet: dict[str, Any]) -> Iterator[str]:
         return
     ages_s = sorted(craft["news_age_s"] for craft in lost)
     span = age(ages_s[0]) + f" to {age(ages_s[-1])}" * (ages_s[-1] > 2 * ages_s[0])
-    names = ", ".join([craft["name"] for craft in lost[:_NAMED]] + ["..."] * (len(lost) > _NAMED))
+    names = _some([craft["name"] for craft in lost])
     yield (
         f"{fleet['served_by']} is cut off from {len(lost)} of {len(others)} other craft ({names})."
         f" Its news of them is at least {span} old."

@@ -8,7 +8,7 @@ import click
 
 from wakemap.cli import _ask
 from wakemap.cli._options import Number
-from wakemap.export import FORMATS, export
+from wakemap.export import FORMATS, LAYERS, export
 
 
 @click.command()
@@ -25,7 +25,13 @@ from wakemap.export import FORMATS, export
     help="Metres between grid points. By default 250 for an area of 40 km, and in proportion.",
 )
 @click.option("--pattern", multiple=True, metavar="ID", help="Only this pattern. May be repeated.")
-@_ask.period_option
+@click.option(
+    "--layer",
+    type=click.Choice(LAYERS),
+    default="patterns",
+    help="Of GeoJSON: the patterns, or the water by when it was last watched.",
+)
+@_ask.time_options
 @_ask.options("operator")
 @click.option("--json", "as_json", is_flag=True, help="Say what was written as JSON.")
 def command(
@@ -34,6 +40,8 @@ def command(
     step_m: float | None,
     pattern: tuple[str, ...],
     period: str,
+    at: float | None,
+    layer: str,
     target: _ask.Target,
     as_json: bool,
 ) -> None:
@@ -49,11 +57,13 @@ def command(
         if str(file) == "-":
             with tempfile.TemporaryDirectory() as folder:
                 file = Path(folder, "export")
-                export(operator, file, file_format or "geojson", step_m, pattern, period)
+                export(operator, file, file_format or "geojson", step_m, pattern, period, at, layer)
                 click.echo(file.read_bytes(), nl=False)
             return
-        source = export(operator, file, file_format, step_m, pattern, period)
+        source = export(operator, file, file_format, step_m, pattern, period, at, layer)
     if as_json:
         _ask.print_json({"file": str(file)} | source.facts)
     else:
         click.echo(f"Wrote {file} from {source.credit}.")
+        if unwatched := source.unwatched_share:
+            click.echo(f"{unwatched:.0%} of the area, with any land, was not watched.")

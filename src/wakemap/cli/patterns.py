@@ -25,17 +25,23 @@ _HEADER = (
 
 @click.command()
 @click.argument("pattern_id", metavar="[ID]", required=False)
-@_ask.period_option
+@_ask.time_options
 @_ask.options("operator")
 @_ask.json_option
-def command(pattern_id: str | None, period: str, target: _ask.Target, as_json: bool) -> None:
+def command(
+    pattern_id: str | None, period: str, at: float | None, target: _ask.Target, as_json: bool
+) -> None:
     """List the traffic patterns, or the one that ID names or was merged into."""
     with target.operator() as operator:
-        reply = operator.pattern(pattern_id, period) if pattern_id else operator.patterns(period)
+        if pattern_id:
+            reply = operator.pattern(pattern_id, period, at=at)
+        else:
+            reply = operator.patterns(period, at=at)
         if as_json:
             _ask.print_json(reply)
         else:
-            _print(reply, pattern_id, period)
+            _print(reply, pattern_id, reply["period"])
+            _ask.say_when(at)
         _health.add_doubts(operator, as_json)
 
 

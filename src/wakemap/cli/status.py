@@ -37,7 +37,7 @@ def command(target: _ask.Target, as_json: bool) -> None:
     else:
         _print([*_summary(status).items(), *_recovery(recovering)])
         _print([("No answer", _names(silent))] if silent else [])
-        _print([("Warning", doubt) for doubt in _health.wrong_clocks(members)])
+        _print([("Warning", doubt) for doubt in _health.warnings(members)])
         _health.print_table(members)
 
 

@@ -2,6 +2,7 @@
 
 import math
 import re
+import time
 from collections.abc import Iterator, Sequence
 from typing import Any
 
@@ -14,8 +15,10 @@ from wakemap.area import KNOT_M_S, MARGIN_M, Area
 from wakemap.cli import _ask, _health
 from wakemap.cli._options import Pair
 from wakemap.client._operator import Period, with_period
+from wakemap.gis import NOT_WATCHED
 
 _HEADER = ("Point", "Pattern", "Share", "Speed", "Course", "One vessel (95%)", "The average (95%)")
+_WATER_HEADER = ("Point", "Vessels per km²", "Watched for", "Last watched (UTC)")
 _RARE = 0.01
 _UNKNOWN_PAST_DEG = 60
 _ANGLE = r"(\d{1,3})°\s*([0-5]?\d(?:\.\d+)?)['\u2032]?\s*"
@@ -31,12 +34,18 @@ Point = tuple[float, float]
 @click.option("--x", type=float, help="Metres east of the area's south-west corner, with --y.")
 @click.option("--y", type=float, help="Metres north of it.")
 @_ask.options("operator")
-@_ask.period_option
+@_ask.time_options
 @_ask.json_option
 def command(
-    words: Sequence[str], target: _ask.Target, period: Period, as_json: bool, **named: float | None
+    words: Sequence[str],
+    target: _ask.Target,
+    period: Period,
+    at: float | None,
+    as_json: bool,
+    **named: float | None,
 ) -> None:
-    """Show each pattern's speed, course and share of the traffic at some points.
+    """Show each pattern's speed, course and share of the traffic at some points, and when a
+    sensor last watched there.
 
     \b
     wakemap velocity -73.9675,40.7350 --fleet DIR
@@ -53,13 +62,14 @@ def command(
     elif degrees or set(points) not in ({"x", "y"}, {"lon", "lat"}):
         raise click.UsageError("give points as LON,LAT, or one as --lon and --lat, or --x and --y")
     with target.operator() as operator:
-        reply = operator.read(with_period("/v1/velocity", period), points)
+        reply = operator.read(with_period("/v1/velocity", period, at), points)
         if "lon" in points and not all(reply["points"]):
             _warn_if_swapped(msgspec.convert(operator.status()["area"], Area), **points)
         if as_json:
             _ask.print_json(reply)
         else:
-            _print(reply, points, operator.patterns(period)["patterns"])
+            _print(reply, points, operator.patterns(period, at=at)["patterns"])
+            _ask.say_when(at)
         _health.add_doubts(operator, as_json)
 
 
@@ -69,8 +79,27 @@ def _print(
     axes = ("x", "y") if "x" in points else ("lon", "lat")
     labels = [f"{a:.8g},{b:.8g}" for a, b in zip(*(points[n] for n in axes), strict=True)]
     names = {pattern["id"]: pattern["name"] for pattern in listed}
-    rows = (row for at in zip(labels, reply["points"], strict=True) for row in _rows(*at, names))
+    rows: list[list[str]] = []
+    waters = []
+    for index, label in enumerate(labels):
+        watched_s = reply["watched_s"][index]
+        if candidates := reply["points"][index]:
+            rows += _rows(label, candidates, names)
+        else:
+            none = "(no moving traffic seen)" if watched_s else f"({NOT_WATCHED})"
+            rows.append([label, none, "", "", "", "", ""])
+        water = _water(reply["densities"][index], watched_s, reply["last_watched"][index])
+        waters.append([label, *water])
     _ask.print_table(_HEADER, rows, "<<>>>>>")
+    click.echo()
+    _ask.print_table(_WATER_HEADER, waters, "<>><")
+
+
+def _water(density: float, watched_s: float, last_t: float | None) -> list[str]:
+    if not watched_s or last_t is None:
+        return [NOT_WATCHED, "", ""]
+    ago = _health.age(max(time.time() - last_t, 0))
+    return [f"{density:.2f}", _health.age(watched_s), f"{_ask.utc(last_t)} ({ago} ago)"]
 
 
 def _warn_if_swapped(area: Area, lon: Sequence[float], lat: Sequence[float]) -> None:
@@ -99,8 +128,6 @@ def _degrees(words: Sequence[str], context: click.Context) -> list[Point]:
 def _rows(
     label: str, candidates: list[dict[str, Any]], names: dict[str, str]
 ) -> Iterator[list[str]]:
-    if not candidates:
-        yield [label, "(no moving traffic known)", "", "", "", "", ""]
     common = candidates[:1] + [one for one in candidates[1:] if one["weight"] >= _RARE]
     for one in common:
         vx, vy, pattern = one["vx"], one["vy"], one["pattern"]

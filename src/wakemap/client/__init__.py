@@ -6,13 +6,14 @@ from wakemap.client._http import Attempt, ClientError, Endpoint, Unavailable, se
 from wakemap.client._operator import AsyncOperator, is_finished, reflects
 from wakemap.client._sensor import AsyncSensor, Receipt, repeat
 from wakemap.client._target import Role, Target
-from wakemap.velocities import Velocities
+from wakemap.velocities import Densities, Velocities
 
 __all__ = [
     "AsyncOperator",
     "AsyncSensor",
     "Attempt",
     "ClientError",
+    "Densities",
     "Endpoint",
     "NotSaved",
     "Operator",

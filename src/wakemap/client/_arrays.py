@@ -38,6 +38,11 @@ def _said(watch: Watch) -> dict[str, Any]:
     return said | {"polygon" if isinstance(water, Polygon) else "squares": asdict(water)}
 
 
+def unix_seconds(time: Any) -> float:
+    """Of a number, or of a date, which is in UTC unless it says otherwise."""
+    return float(_numbers("t", [time])[0])
+
+
 def has_age(body: Mapping[str, Any]) -> bool:
     watch = body.get("watch")
     return "age_s" in body or (isinstance(watch, Mapping) and "age_s" in watch)
@@ -76,7 +81,7 @@ class Table:
         columns, used = _columns(data, names) if names else ({"t": np.zeros(0)}, names)
         said = dict(watch)
         if said.get("t") is not None:
-            said["t"] = float(_numbers("t", [said["t"]])[0])
+            said["t"] = unix_seconds(said["t"])
         elif len(columns["t"]):  # Or each batch would move it to its own newest row.
             said["t"] = float(columns["t"].max())
         else:  # It ends now, however long it has to wait.

@@ -22,7 +22,7 @@ from numpy.typing import ArrayLike, NDArray
 from wakemap.batch import MAX_ROWS
 from wakemap.client._arrays import Body, Table
 from wakemap.client._http import ClientError, session
-from wakemap.client._operator import AsyncOperator, Period, Reply
+from wakemap.client._operator import AsyncOperator, Period, Reply, Time
 from wakemap.client._sensor import AsyncSensor, Receipt
 from wakemap.client._target import Target
 from wakemap.velocities import MAX_POINTS, Velocities
@@ -275,13 +275,14 @@ class Operator(_Threaded):
     def status(self) -> Reply:
         return self._run(self._operator.status())
 
-    def patterns(self, period: Period = "present") -> Reply:
+    def patterns(self, period: Period = "present", *, at: Time = None) -> Reply:
         """Those that still run, each with the `vessels` to expect under way on it. With
-        `period="all"`, the dormant ones too, and `vessels` is the long run's mean."""
-        return self._run(self._operator.patterns(period))
+        `period="all"`, the dormant ones too, and `vessels` is the long run's mean. With `at`, it
+        is what is usual at that time of the day and week."""
+        return self._run(self._operator.patterns(period, at=at))
 
-    def pattern(self, pattern_id: str, period: Period = "present") -> Reply:
-        return self._run(self._operator.pattern(pattern_id, period))
+    def pattern(self, pattern_id: str, period: Period = "present", *, at: Time = None) -> Reply:
+        return self._run(self._operator.pattern(pattern_id, period, at=at))
 
     def resolve(self, pattern_id: str) -> str | None:
         """The id under which a pattern is shown now; None if no pattern has, or had, this one."""
@@ -292,23 +293,22 @@ class Operator(_Threaded):
                 raise
             return None
 
-    def flows(self, period: Period = "present") -> Reply:
-        return self._run(self._operator.flows(period))
+    def flows(self, period: Period = "present", *, at: Time = None) -> Reply:
+        return self._run(self._operator.flows(period, at=at))
 
-    def velocity(self, period: Period = "present", **points: ArrayLike) -> Velocities:
+    def velocity(
+        self, period: Period = "present", *, at: Time = None, **points: ArrayLike
+    ) -> Velocities:
         """At `x=, y=` or `lon=, lat=`, which broadcast to any shape and any number of points."""
         if set(points) not in ({"x", "y"}, {"lon", "lat"}):
             raise ClientError("give the points as x= and y=, or as lon= and lat=")
         arrays = np.broadcast_arrays(*(np.asarray(values, float) for values in points.values()))
         flat = {name: array.ravel() for name, array in zip(points, arrays, strict=True)}
-        found: list[Any] = []
-        densities: list[float] = []
+        replies = []
         for start in range(0, arrays[0].size, MAX_POINTS):
             part = {name: column[start : start + MAX_POINTS] for name, column in flat.items()}
-            reply = self._run(self._operator.velocity(period, **part))
-            found += reply["points"]
-            densities += reply["densities"]
-        return Velocities.of(arrays[0].shape, found, densities)
+            replies.append(self._run(self._operator.velocity(period, at=at, **part)))
+        return Velocities.of(arrays[0].shape, replies)
 
     def watch(self, streams: Iterable[str] = ()) -> Iterator[dict[str, int]]:
         """Yields `{stream: batches}` for the streams that advanced. Later reads reflect each."""

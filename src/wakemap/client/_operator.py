@@ -4,12 +4,15 @@ import asyncio
 import math
 import time
 from collections.abc import AsyncGenerator, AsyncIterator, Callable, Iterable, Mapping, Sequence
+from datetime import datetime
 from typing import Any
 from urllib.parse import quote, urlencode
 
 import aiohttp
 import msgspec
+import numpy as np
 
+from wakemap.client._arrays import unix_seconds
 from wakemap.client._http import Attempt, ClientError, Endpoint, Unavailable, encode, pauses_s
 
 _TOKENS_PER_READ = 32
@@ -22,10 +25,15 @@ _SLOW_S = 0.2
 Reply = dict[str, Any]
 Period = str | None
 """`present`, or `all` for all traffic ever counted."""
+Time = float | datetime | np.datetime64 | None
+"""In place of a period: the traffic that is usual at this time of the day and week."""
 
 
-def with_period(path: str, period: Period, query: Mapping[str, Any] | None = None) -> str:
-    query = {**(query or {}), **({} if period in (None, "present") else {"period": period})}
+def with_period(path: str, period: Period, at: Time = None, **query: Any) -> str:
+    if period not in (None, "present"):
+        query["period"] = period
+    if at is not None:
+        query["at"] = unix_seconds(at)
     return f"{path}?{urlencode(query)}" if query else path
 
 
@@ -136,23 +144,31 @@ class AsyncOperator:
     async def status(self) -> Reply:
         return await self.read("/v1/status")
 
-    async def patterns(self, period: Period = "present") -> Reply:
-        return await self.read(with_period("/v1/patterns", period))
+    async def patterns(self, period: Period = "present", *, at: Time = None) -> Reply:
+        return await self.read(with_period("/v1/patterns", period, at))
 
-    async def pattern(self, pattern_id: str, period: Period = "present") -> Reply:
-        return await self.read(with_period(f"/v1/patterns/{quote(pattern_id, safe='')}", period))
+    async def pattern(
+        self, pattern_id: str, period: Period = "present", *, at: Time = None
+    ) -> Reply:
+        return await self.read(
+            with_period(f"/v1/patterns/{quote(pattern_id, safe='')}", period, at)
+        )
 
-    async def flows(self, period: Period = "present") -> Reply:
-        return await self.read(with_period("/v1/flows", period))
+    async def flows(self, period: Period = "present", *, at: Time = None) -> Reply:
+        return await self.read(with_period("/v1/flows", period, at))
 
-    async def velocity(self, period: Period = "present", **points: Any) -> Reply:
+    async def velocity(
+        self, period: Period = "present", *, at: Time = None, **points: Any
+    ) -> Reply:
         """At `x=, y=` or `lon=, lat=`: two columns of up to 10,000 points."""
-        return await self.read(with_period("/v1/velocity", period), points)
+        return await self.read(with_period("/v1/velocity", period, at), points)
 
-    async def velocity_at(self, period: Period = "present", **point: float) -> Reply:
+    async def velocity_at(
+        self, period: Period = "present", *, at: Time = None, **point: float
+    ) -> Reply:
         """At one point: `x=, y=` or `lon=, lat=`."""
         place = {name: float(value) for name, value in point.items()}
-        return await self.read(with_period("/v1/velocity", period, place))
+        return await self.read(with_period("/v1/velocity", period, at, **place))
 
     async def include(self, *tokens: str) -> None:
         """Makes later reads reflect these tokens too: of saves, or of another session."""

@@ -7,6 +7,7 @@ from pathlib import Path
 
 from wakemap.client import ClientError, Operator
 from wakemap.errors import WakemapError
+from wakemap.export import water
 from wakemap.export.source import Source
 from wakemap.gis import geojson
 
@@ -18,6 +19,7 @@ SUFFIXES = {
     ".png": "png",
 }
 FORMATS = tuple(dict.fromkeys(SUFFIXES.values()))
+LAYERS = "patterns", "water"
 _PATIENCE_S = 300.0
 
 
@@ -28,6 +30,8 @@ def export(
     step_m: float | None = None,
     pattern_ids: tuple[str, ...] = (),
     period: str = "present",
+    at: float | None = None,
+    layer: str = "patterns",
 ) -> Source:
     """Writes `path` whole, or leaves it as it was. Returns what the file was made from."""
     file_format = file_format or SUFFIXES.get(path.suffix.lower())
@@ -36,6 +40,8 @@ def export(
             f"cannot tell the format of {path.name}: end it in {', '.join(SUFFIXES)}, "
             "or give --format"
         )
+    if layer == "water" and file_format != "geojson":
+        raise WakemapError("--layer is for GeoJSON; the other formats have the water already")
     if path.exists() and not path.is_file():
         raise WakemapError(f"{path} is not a plain file; give a file's name, or - for the terminal")
     try:
@@ -43,9 +49,8 @@ def export(
             draft, patience = Path(folder, "draft"), time.monotonic() + _PATIENCE_S
             while True:
                 try:
-                    _write(
-                        source := Source(operator, step_m, pattern_ids, period), draft, file_format
-                    )
+                    source = Source(operator, step_m, pattern_ids, period, at)
+                    _write(source, draft, file_format, layer)
                     break
                 except ClientError as error:  # The map was let go, or other exports hold theirs.
                     if error.status not in (410, 429) or time.monotonic() > patience:
@@ -56,9 +61,11 @@ def export(
     return source
 
 
-def _write(source: Source, path: Path, file_format: str) -> None:
+def _write(source: Source, path: Path, file_format: str, layer: str) -> None:
     if file_format == "csv":
         path.write_bytes(source.grid().csv(source.area))
+    elif layer == "water":
+        path.write_bytes(geojson(water.features(source)))
     elif file_format == "geojson":
         path.write_bytes(geojson(source.flows()))
     else:  # Loaded on demand: a CSV does not wait for the plotting library.

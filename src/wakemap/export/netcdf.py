@@ -4,17 +4,23 @@ from collections.abc import Callable
 from datetime import UTC, datetime
 from importlib.metadata import version
 from pathlib import Path
+from typing import Literal
 
 import netCDF4
 import numpy as np
 import pyproj
+from numpy.ma import masked_invalid
 
 from wakemap.area import Floats
-from wakemap.client import Velocities
+from wakemap.client import Densities, Velocities
 from wakemap.export.source import Source
 
 NO_PATTERN = "none"
 """The name of the layer for moving traffic that fits no pattern."""
+
+_TIME = {"units": "seconds since 1970-01-01 00:00:00", "calendar": "standard"}
+_MISSING = -9999.0
+"""Not NaN, which GRIB tools take for a value."""
 
 # CF has no standard name for these. QGIS pairs "u-component of" with "v-component of", and
 # also "eastward" with "northward".
@@ -59,16 +65,33 @@ def write(source: Source, path: Path) -> None:
         _describe_patterns(file, names, source)
 
         heaviest = grid.found.heaviest()
-        _field(file, "density", "moving vessels per unit area", "km-2", ())[:] = heaviest.density
+        _describe_water(file, grid.found.densities, source)
         for name, (title, units, values_of) in _QUANTITIES.items():
-            _field(file, name, title, units, ())[:] = values_of(heaviest)
+            _field(file, name, title, units, ())[:] = masked_invalid(values_of(heaviest))
             layers = _field(file, f"pattern_{name}", f"{title} by pattern", units, ("pattern",))
-            layers.coordinates = "pattern_id pattern_name pattern_state"
+            layers.coordinates = "time pattern_id pattern_name pattern_state"
             layers.setncatts({f"pattern_{band}": name for band, name in enumerate(names, 1)})
         for index, pattern_id in enumerate(ids):
             layer = grid.found.of_pattern(pattern_id)
             for name, (_, _, values_of) in _QUANTITIES.items():
-                file[f"pattern_{name}"][index] = values_of(layer)
+                file[f"pattern_{name}"][index] = masked_invalid(values_of(layer))
+
+
+def _describe_water(file: netCDF4.Dataset, known: Densities, source: Source) -> None:
+    """The grid's own time is the one that was asked for, or else the last that was watched."""
+    time = file.createVariable("time", "f8")
+    time.setncatts({"standard_name": "time", "axis": "T"} | _TIME)
+    newest_t = known.last_watched.max(initial=0, where=known.watched_s > 0)
+    time.assignValue(round(newest_t if source.at is None else source.at))
+    density = _field(file, "density", "moving vessels per unit area", "km-2", ())
+    density.comment = "Missing where the water was not watched, and 0 where it was seen to be empty"
+    density[:] = masked_invalid(known.density)
+    watched = _field(file, "watched_s", "time for which sensors have watched", "s", ())
+    watched.comment = "0 is not watched"
+    watched[:] = known.watched_s
+    last = _field(file, "last_watched", "time when a sensor last watched", "", (), "f8")
+    last.setncatts(_TIME)
+    last[:] = masked_invalid(known.last_watched)
 
 
 def _describe_patterns(file: netCDF4.Dataset, ids: list[str], source: Source) -> None:
@@ -87,20 +110,27 @@ def _describe_patterns(file: netCDF4.Dataset, ids: list[str], source: Source) ->
     for fact in "first_seen", "last_seen":
         variable = file.createVariable(f"pattern_{fact}", "f8", ("pattern",), fill_value=np.nan)
         variable.long_name = f"time when the pattern was {fact.replace('_', ' ')}"
-        variable.setncatts({"units": "seconds since 1970-01-01 00:00:00", "calendar": "standard"})
+        variable.setncatts(_TIME)
         variable[:] = np.round([known.get(one, {}).get(fact, np.nan) for one in ids])
 
 
 def _field(
-    file: netCDF4.Dataset, name: str, title: str, units: str, leading: tuple[str, ...]
+    file: netCDF4.Dataset,
+    name: str,
+    title: str,
+    units: str,
+    leading: tuple[str, ...],
+    kind: Literal["f4", "f8"] = "f4",
 ) -> netCDF4.Variable:
     variable = file.createVariable(
         name,
-        "f4",
+        kind,
         (*leading, "lat", "lon"),
         compression="zlib",
         chunksizes=[1] * len(leading) + [len(file.dimensions[axis]) for axis in ("lat", "lon")],
-        fill_value=np.nan,
+        fill_value=_MISSING,
     )
-    variable.setncatts({"long_name": title, "units": units, "grid_mapping": "crs"})
+    variable.setncatts(
+        {"long_name": title, "units": units, "grid_mapping": "crs", "coordinates": "time"}
+    )
     return variable

@@ -1,6 +1,7 @@
 """The patterns as a picture: flow lines over the coastline, with a legend."""
 
 import math
+from datetime import UTC, datetime
 from itertools import chain, repeat
 from pathlib import Path
 from typing import Any
@@ -11,12 +12,16 @@ from matplotlib.axes import Axes
 from matplotlib.collections import LineCollection
 from matplotlib.figure import Figure
 from matplotlib.lines import Line2D
+from matplotlib.patches import Patch
 
 from wakemap.area import KNOT_M_S, Floats
+from wakemap.client import Densities
+from wakemap.export import water
 from wakemap.export.source import Source
-from wakemap.gis import bounds, outlines, unwrap
+from wakemap.gis import NOT_WATCHED, Box, centres, outlines, unwrap
 
 _WATER, _LAND, _SHORE = "#f1f7fb", "#ece3c8", "#a39568"
+_HATCH, _STALE = "#b4c0c9", ("#e4e2f3", "#d3d0ea", "#c0bcdf")
 _STRONG_FIRST = [*range(0, 20, 2), *range(1, 20, 2)]
 _LEGEND_ROWS = 36
 _NEAR_DATE_LINE_DEG = 170  # As on the map.
@@ -24,7 +29,7 @@ _VERTICES_PER_ARROW = 24
 
 
 def write(source: Source, path: Path) -> None:
-    west, south, east, north = bounds(source.area)
+    west, south, east, north = box = source.box
     figure = Figure(figsize=(11.5, 8.5), layout="compressed")
     axes = figure.add_subplot(
         xlim=(west, east),
@@ -36,11 +41,14 @@ def write(source: Source, path: Path) -> None:
     )
     axes.ticklabel_format(useOffset=False)
     axes.grid(alpha=0.3)
-    axes.set_title(f"Traffic patterns: {source.credit}", parse_math=False)
+    axes.set_title(f"Traffic patterns: {source.credit}{_dates(source)}", parse_math=False)
 
     def points(line: Floats) -> Floats:
         return np.column_stack([unwrap(line[:, 0], source.area.lon), line[:, 1]])
 
+    shades = _draw_water(axes, source.water(box), box)
+    if shades:
+        figure.legend(handles=shades, loc="outside lower center", ncols=len(shades), frameon=False)
     for rings, filled in outlines(source.coastline()):
         for ring, colour in zip(rings, chain([_LAND], repeat(_WATER)), strict=False):
             # A ring moves as a whole, or one that crosses the antipode would cross the picture.
@@ -66,6 +74,32 @@ def write(source: Source, path: Path) -> None:
     else:
         axes.text(0.5, 0.5, "No patterns yet", ha="center", transform=axes.transAxes)
     figure.savefig(path, format="png", dpi=150, bbox_inches="tight")
+
+
+def _dates(source: Source) -> str:
+    if not (patterns := source.patterns().values()):
+        return ""
+    first = datetime.fromtimestamp(min(pattern["first_seen"] for pattern in patterns), UTC)
+    last = datetime.fromtimestamp(max(pattern["last_seen"] for pattern in patterns), UTC)
+    return f"\nMeasured from {first:%Y-%m-%d %H:%M} to {last:%Y-%m-%d %H:%M} UTC"
+
+
+def _draw_water(axes: Axes, known: Densities, box: Box) -> list[Patch]:
+    """Hatches the water that was not watched, and tints the stale. Returns their legend."""
+    lon, lat = centres(box, *known.watched_s.shape[::-1])
+    entries, tints = [], iter(_STALE)
+    for name, cells in water.bands(known):
+        if name == water.FRESH:
+            continue
+        if name == NOT_WATCHED:
+            colour, hatch, label = "none", "\\\\\\", "Not watched"
+        else:
+            newest = datetime.fromtimestamp(known.last_watched[cells].max(), UTC)
+            colour, hatch, label = next(tints), None, f"Last watched by {newest:%d %b %H:%M} UTC"
+        drawn = axes.contourf(lon, lat, cells, (0.5, 1.5), colors=[colour], hatches=[hatch])
+        drawn.set(edgecolor=_HATCH, linewidth=0)
+        entries.append(Patch(facecolor=colour, hatch=hatch, edgecolor=_HATCH, label=label))
+    return entries
 
 
 def _label(pattern: dict[str, Any]) -> str:

@@ -1,5 +1,6 @@
 """The model's results in the shapes that the API promises."""
 
+import math
 from collections.abc import Iterable, Iterator, Sequence
 from functools import lru_cache
 from itertools import pairwise
@@ -91,6 +92,19 @@ class Describer:
         return shapes.Feature(found.id, geometry, properties)
 
 
+def water(fleet_map: model.FleetMap, x: Floats, y: Floats) -> dict[str, list[Any]]:
+    """`watched_s` and `last_watched` of some points. Watching is rounded up, so never to none."""
+    watched_s, last_t = fleet_map.watched(x, y)
+    return {
+        "watched_s": np.ceil(watched_s).tolist(),
+        "last_watched": [None if math.isnan(t) else t for t in last_t.round().tolist()],
+    }
+
+
+def densities(values: Floats) -> list[float]:
+    return list((np.rint(values * _STEPS) / _STEPS).tolist())
+
+
 class Rounded(NamedTuple):
     """The answers at some points, in whole steps: a fifth of their size as JSON."""
 
@@ -114,7 +128,7 @@ def rounded(found: model.Candidates, pattern_ids: Sequence[str], first: int, las
     shares = _shares(found.parts.weight[parts], owners, steps)
     return Rounded(
         [*pattern_ids, None],
-        (np.rint(found.density[first:last] * _STEPS) / _STEPS).tolist(),
+        densities(found.density[first:last]),
         bounds - own.start,
         _table(found.pattern[own], steps, found.mean[own], found.cov[own], found.mean_cov[own]),
         _table(owners, shares, found.parts.mean[parts], found.parts.cov[parts]),

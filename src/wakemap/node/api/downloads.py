@@ -1,7 +1,7 @@
 """Answers for many points. They are solved before any is sent, so a slow caller holds no map."""
 
 import asyncio
-from collections import deque
+from collections import defaultdict, deque
 from collections.abc import AsyncIterator
 from contextlib import asynccontextmanager
 from typing import Any
@@ -11,6 +11,7 @@ from wakemap.area import Floats
 from wakemap.node.api import answers
 from wakemap.node.api.held import Maps
 from wakemap.node.api.http import Refusal
+from wakemap.node.api.inputs import MapQuery
 from wakemap.node.api.views import Snapshot, Views
 
 _FEW_POINTS = 500
@@ -30,6 +31,11 @@ class Portions(deque[answers.Rounded]):
     """When the next must be taken, to end within `_FAIR_S`."""
     share_s = 0.0
 
+    def __init__(self) -> None:
+        super().__init__()
+        self.water = defaultdict[str, list[Any]](list)
+        """`answers.water`, of all the points."""
+
     def popleft(self) -> answers.Rounded:
         """A caller that still takes portions is slow, and not gone."""
         self.limit.reschedule(asyncio.get_running_loop().time() + _LONGEST_PAUSE_S)
@@ -48,13 +54,13 @@ class Downloads:
 
     @asynccontextmanager
     async def solved(
-        self, maps: Maps, period: model.Period, x: Floats, y: Floats, step: int
+        self, maps: Maps, query: MapQuery, x: Floats, y: Floats, step: int
     ) -> AsyncIterator[Solved]:
         """A read's fields, and portions of `step` points, which the caller takes as it sends."""
         portions = Portions()
 
         def solve_some(snapshot: Snapshot, fused: model.FleetMap) -> dict[str, Any]:
-            fleet_map, start, size = fused.during(period), step * len(portions), _FEW_POINTS
+            fleet_map, start, size = query.view(fused), step * len(portions), _FEW_POINTS
             if portions:
                 size = _GAUSSIANS_AT_ONCE * start // sum(map(_gaussians, portions))
             stop = start + step * (size // step + 1)
@@ -63,7 +69,9 @@ class Downloads:
                 portions.append(
                     answers.rounded(found, fleet_map.ids, first, min(first + step, count))
                 )
-            return snapshot.fields
+            for name, values in answers.water(fleet_map, x[start:stop], y[start:stop]).items():
+                portions.water[name] += values
+            return snapshot.fields | query.fields()
 
         async def solve_many() -> dict[str, Any]:
             async with self._solving:
@@ -71,7 +79,7 @@ class Downloads:
                 fused = await maps.with_map(lambda *both: both)
                 while step * len(portions) < len(x):  # Other reads get their turn in between.
                     await self._views.in_worker(lambda: solve_some(*fused))
-                return fused[0].fields
+                return fused[0].fields | query.fields()
 
         try:
             async with asyncio.timeout(_LONGEST_PAUSE_S) as portions.limit:

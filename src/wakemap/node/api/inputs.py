@@ -1,16 +1,18 @@
 """Checks what callers send: queries and positions. Rows are numbered from 0, as in the arrays."""
 
-from typing import Annotated, TypeVar
+from typing import Annotated, Any, TypeVar, get_args
 
 import msgspec
 import numpy as np
 from aiohttp import web
 from numpy.typing import NDArray
 
+from wakemap import gis
 from wakemap.area import MARGIN_M, Area, Floats
-from wakemap.model import Period
+from wakemap.batch import LATEST_T
+from wakemap.model import FleetMap, Period
 from wakemap.node.api.http import Refusal
-from wakemap.velocities import MAX_POINTS
+from wakemap.velocities import MAX_CELLS_ACROSS, MAX_POINTS
 
 
 class Query(msgspec.Struct):
@@ -25,11 +27,49 @@ class WatchQuery(Query):
 
 
 class MapQuery(Query):
-    period: Period = "present"
+    period: Period | None = None
+    at: (
+        Annotated[
+            float,
+            msgspec.Meta(
+                ge=0, le=LATEST_T, description="Unix seconds: as usual at that time of the week."
+            ),
+        ]
+        | None
+    ) = None
     hold: Annotated[
         str,
         msgspec.Meta(description="`new` holds the answer's map. Its `digest` then reads it again."),
     ] = ""
+
+    def view(self, fused: FleetMap) -> FleetMap:
+        """The map of the time that is asked for."""
+        return fused.during(self.period or "present") if self.at is None else fused.at(self.at)
+
+    def fields(self) -> dict[str, Any]:
+        """What a reply says of that time."""
+        if self.at is None:
+            return {"period": self.period or "present"}
+        return {"period": "present", "at": self.at}
+
+
+class DensityQuery(MapQuery):
+    """A box in degrees, by default the area's, and the cells to cut it into."""
+
+    west: Annotated[float, msgspec.Meta(ge=-540, le=540)] | None = None
+    south: Annotated[float, msgspec.Meta(ge=-90, le=90)] | None = None
+    east: Annotated[float, msgspec.Meta(ge=-540, le=540)] | None = None
+    north: Annotated[float, msgspec.Meta(ge=-90, le=90)] | None = None
+    columns: Annotated[int, msgspec.Meta(ge=1, le=MAX_CELLS_ACROSS)] = 100
+    rows: Annotated[int, msgspec.Meta(ge=1, le=MAX_CELLS_ACROSS)] = 100
+
+    def box(self, area: Area) -> gis.Box:
+        west, south, east, north = self.west, self.south, self.east, self.north
+        if west is south is east is north is None:
+            return gis.bounds(area)
+        if west is None or south is None or east is None or north is None or north <= south:
+            raise Refusal(400, "give `west`, `south`, `east` and a greater `north`, or none")
+        return west, south, east if east > west else east + 360, north
 
 
 class PointQuery(MapQuery):
@@ -75,10 +115,14 @@ def query(request: web.Request, kind: type[_Q]) -> _Q:
             given[name] = float(text) if name in Positions.__struct_fields__ else text
         except ValueError as error:
             raise Refusal(422, f"a coordinate is not a number: {error!s:.100}") from None
+    if given.get("period", "all") not in get_args(Period):
+        raise Refusal(400, "`period` is `present` or `all`")
+    if "at" in given and "period" in given:
+        raise Refusal(400, "give `at` or `period`, not both")
     try:
-        return msgspec.convert(given, kind)
-    except msgspec.ValidationError:
-        raise Refusal(400, "`period` is `present` or `all`") from None
+        return msgspec.convert(given, kind, strict=False)
+    except msgspec.ValidationError as error:
+        raise Refusal(400, f"a query parameter is wrong: {error}") from None
 
 
 def require(good: NDArray[np.bool_], cause: str) -> None:
@@ -110,7 +154,10 @@ def metres(columns: dict[str, Floats], area: Area) -> tuple[Floats, Floats]:
 
 
 def points(body: Positions, area: Area) -> tuple[Floats, Floats]:
-    """Points that lie far off are moved in, though still beyond all data."""
-    x, y = metres(columns_of(body, MAX_POINTS), area)
+    return moved_in(*metres(columns_of(body, MAX_POINTS), area), area)
+
+
+def moved_in(x: Floats, y: Floats, area: Area) -> tuple[Floats, Floats]:
+    """Points that lie far off come nearer, though still beyond all data."""
     far_m = 2 * MARGIN_M
     return x.clip(-far_m, area.width_m + far_m), y.clip(-far_m, area.height_m + far_m)

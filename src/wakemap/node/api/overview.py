@@ -59,6 +59,7 @@ def describe(
     heard = {one for one, now in progress(craft).items() if now > before.get(one, (0, 0.0))}
     sectors, age_s = defaultdict(list), craft.age_s
     saved_at: dict[int, float] = {}
+    newest: dict[int, tuple[float, bytes]] = {}
     news_at, silences = craft.news_at(), list[_Silence]()
     for stream, summary in craft.summaries.items():
         at = craft.advanced_at(stream)
@@ -66,6 +67,8 @@ def describe(
             sectors[owner(stream)].append(
                 (sector.x0, sector.y0, sector.x1, sector.y1, sector.last_t)
             )
+            own = sector.last_t, summary.body
+            newest[owner(stream)] = max(own, newest.get(owner(stream), own))
             is_live = at is not None and owner(stream) in heard
             silences.append(_silence(craft, stream, sector.last_t, is_live))
         if at is not None:
@@ -93,6 +96,8 @@ def describe(
             x0, y0, x1, y1, last_t = zip(*sectors[one], strict=True)
             member.sector = answers.box(area, min(x0), min(y0), max(x1), max(y1))
             member.last_t, member.data_age_s = max(last_t), time.time() - max(last_t)
+            _, body = newest[one]
+            member.moves, member.watch_unsaid = model.moves(body), model.is_assumed_to_move(body)
             member.saved_s_ago = age_s(saved_at[one]) if one in saved_at else None
         listed.append(member)
     recent = [one for one in silences if one.known and one.seconds < _SILENT_S]

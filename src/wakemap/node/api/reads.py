@@ -1,9 +1,9 @@
 """The operators' calls. Each passes `_admit`, which holds the promises about reads."""
 
 import asyncio
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import AsyncIterator, Callable, Iterator
-from contextlib import asynccontextmanager, contextmanager
+from contextlib import AsyncExitStack, asynccontextmanager, contextmanager
 from functools import partial
 from typing import Any
 
@@ -12,7 +12,7 @@ import numpy as np
 from aiohttp import web
 
 from wakemap import gis, model
-from wakemap.area import Area
+from wakemap.area import Area, Floats
 from wakemap.node.api import answers, columns, http, inputs, overview, shapes
 from wakemap.node.api.downloads import Downloads
 from wakemap.node.api.held import HeldMaps, Maps
@@ -33,6 +33,7 @@ _FEW_TOKENS = 200
 _MAX_WAITING = 512
 _MAX_ANSWERING = 64
 _POINTS_IN_PART = 100
+_CELLS_AT_ONCE = 2000
 _NAMED_IN_ERROR = 8
 _GEOJSON = "application/geo+json"
 
@@ -152,14 +153,12 @@ class Reads:
     async def _from_map(
         self, request: web.Request, query: inputs.MapQuery, answer: Answer
     ) -> web.Response:
-        period = query.period
-
         def work(snapshot: Snapshot, fused: model.FleetMap) -> bytes:
-            fields = snapshot.fields | {"period": period}
-            return http.encode(request, answer(fields, fused.during(period), snapshot.roster))
+            fields = snapshot.fields | query.fields()
+            return http.encode(request, answer(fields, query.view(fused), snapshot.roster))
 
         async with self._turn(request, query) as maps:
-            kind = request.match_info.route, period
+            kind = (request.match_info.route, query.period) if query.at is None else None
             return reply(request, await maps.with_map(work, kind))
 
     async def health(self, request: web.Request) -> web.Response:
@@ -247,7 +246,8 @@ class Reads:
         def answer(fields: dict[str, Any], fleet_map: model.FleetMap, _: Roster) -> shapes.Point:
             found = answers.rounded(fleet_map.velocity(x, y), fleet_map.ids, 0, 1)
             (listed,) = answers.candidates(found)
-            return shapes.Point(**fields, density=found.densities[0], candidates=listed)
+            water = {name: its for name, (its,) in answers.water(fleet_map, x, y).items()}
+            return shapes.Point(**fields, **water, density=found.densities[0], candidates=listed)
 
         return await self._from_map(request, query, answer)
 
@@ -264,29 +264,66 @@ class Reads:
 
         async with (
             self._turn(request, query) as maps,
-            self._downloads.solved(maps, query.period, x, y, _POINTS_IN_PART) as (fields, parts),
+            self._downloads.solved(maps, query, x, y, _POINTS_IN_PART) as (fields, parts),
         ):
             densities = [density for part in parts for density in part.densities]
-            whole = shapes.Points(**fields, period=query.period, points=[], densities=densities)
+            whole = shapes.Points(
+                **fields,
+                points=[],
+                densities=densities,
+                watched_s=parts.water["watched_s"],
+                last_watched=parts.water["last_watched"],
+            )
             lists = (listed(parts.popleft()) for _ in range(len(parts)))
             return await http.reply_in_parts(request, whole, "points", len(x), lists)
 
+    async def density(self, request: web.Request) -> web.Response:
+        """How busy the water of a grid is, and how well watched."""
+        query = inputs.query(request, inputs.DensityQuery)
+        lon, lat = gis.centres(query.box(self._area), query.columns, query.rows)
+
+        def solve(fleet_map: model.FleetMap, rows: slice) -> dict[str, list[Any]]:
+            x, y = self._on_grid(lon, lat[rows])
+            densities = answers.densities(fleet_map.density(x, y))
+            return {"densities": densities} | answers.water(fleet_map, x, y)
+
+        found = defaultdict[str, list[Any]](list)
+        async with self._turn(request, query) as maps:
+            snapshot, fleet_map = await maps.with_map(lambda its, fused: (its, query.view(fused)))
+            step = _CELLS_AT_ONCE // len(lon)
+            for first in range(0, len(lat), step):  # Other reads get their turn in between.
+                part = partial(solve, fleet_map, slice(first, first + step))
+                for name, values in (await self._views.in_worker(part)).items():
+                    found[name] += values
+        axes = {"lon": gis.unwrap(lon, 0).round(7).tolist(), "lat": lat.round(7).tolist()}
+        return reply(request, shapes.Cells(**snapshot.fields | query.fields() | axes | found))
+
+    def _on_grid(self, lon: Floats, lat: Floats) -> tuple[Floats, Floats]:
+        x, y = self._area.to_xy(*np.meshgrid(gis.unwrap(lon, 0), lat))
+        return inputs.moved_in(x.ravel(), y.ravel(), self._area)
+
     async def grid(self, request: web.Request) -> web.StreamResponse:
         """The velocity grid: `wakemap export`'s CSV, a parallel at a time."""
-        query, (lon, lat) = inputs.query(request, inputs.MapQuery), gis.axes(self._area)
+        query = inputs.query(request, inputs.MapQuery)
         self._require_room(request)
-        x, y = self._area.to_xy(*np.meshgrid(gis.unwrap(lon, 0), lat))
+
+        def axes(_: Snapshot, fused: model.FleetMap) -> tuple[Floats, Floats]:
+            patterns = fused.during("all").patterns
+            return gis.axes(
+                self._area, None, [answers.box(self._area, *p.extent) for p in patterns]
+            )
 
         def csv(row: int, found: answers.Rounded) -> bytes:
-            lists = msgspec.to_builtins(answers.candidates(found))
-            arrays = Velocities.of((1, len(lon)), lists, found.densities)
+            span = slice(row * len(lon), (row + 1) * len(lon))
+            lists = {name: values[span] for name, values in parts.water.items()}
+            lists["points"] = msgspec.to_builtins(answers.candidates(found))
+            arrays = Velocities.of((1, len(lon)), [lists | {"densities": found.densities}])
             return gis.Grid(lon, lat[row : row + 1], arrays).csv(self._area, header=not row)
 
-        points = x.ravel(), y.ravel()
-        async with (
-            self._turn(request, query) as maps,
-            self._downloads.solved(maps, query.period, *points, len(lon)) as (fields, parts),
-        ):
+        async with self._turn(request, query) as maps, AsyncExitStack() as stack:
+            lon, lat = await maps.with_map(axes)
+            solved = self._downloads.solved(maps, query, *self._on_grid(lon, lat), len(lon))
+            fields, parts = await stack.enter_async_context(solved)
             headers = _version_headers(request, fields["digest"], fields["token"])
             response = web.StreamResponse(headers=headers | {"Content-Type": "text/csv"})
             response.enable_compression()
@@ -300,15 +337,15 @@ class Reads:
     async def flows(self, request: web.Request) -> web.Response:
         """Each pattern's flow lines; a bare file with `Accept: application/geo+json`."""
         query = inputs.query(request, inputs.MapQuery)
-        period = query.period
+        period = query.period or "present"
         async with self._turn(request, query) as maps:
-            if query.hold:
-                _, flows = await self._draw(maps, period)
+            if query.hold or query.at is not None:
+                _, flows = await self._draw(maps, query)
             else:
                 needed = self._views.shared().serial
                 async with self._drawing:  # Callers that wait behind one drawing share the next.
                     if period not in self._flows or self._flows[period][0] < needed:
-                        self._flows[period] = await self._draw(maps, period)
+                        self._flows[period] = await self._draw(maps, query)
                     _, flows = self._flows[period]
             if _GEOJSON in request.headers.get("Accept", ""):
                 file = gis.geojson(msgspec.to_builtins(flows.flows))
@@ -316,17 +353,17 @@ class Reads:
                 return web.Response(body=file, content_type=_GEOJSON, headers=headers)
             return reply(request, flows)
 
-    async def _draw(self, maps: Maps, period: model.Period) -> tuple[int, shapes.Flows]:
+    async def _draw(self, maps: Maps, query: inputs.MapQuery) -> tuple[int, shapes.Flows]:
         """With the serial of the snapshot that was fused. Each pattern is a job of its own, so
         other reads get their turn in between."""
-        snapshot, fleet_map = await maps.with_map(lambda its, fused: (its, fused.during(period)))
+        snapshot, fleet_map = await maps.with_map(lambda its, fused: (its, query.view(fused)))
         describer = await self._views.in_worker(
             partial(answers.Describer, self._area, snapshot.roster, fleet_map)
         )
         drawn = map(describer.feature, fleet_map.patterns, model.flow_lines(fleet_map, self._area))
         features = [await self._views.in_worker(partial(next, drawn)) for _ in fleet_map.patterns]
         flows = shapes.FeatureCollection(features)
-        return snapshot.serial, shapes.Flows(**snapshot.fields, period=period, flows=flows)
+        return snapshot.serial, shapes.Flows(**snapshot.fields, **query.fields(), flows=flows)
 
     async def watch(self, request: web.Request) -> web.StreamResponse:
         """Server-sent events as streams advance."""

@@ -14,6 +14,7 @@ Time = Annotated[float, Meta(description="Unix seconds.")]
 Speed = Annotated[float, Meta(ge=0, description="Metres a second.")]
 Course = Annotated[float, Meta(ge=0, le=360, description="Degrees true.")]
 Density = Annotated[float, Meta(ge=0, description="Moving vessels per square kilometre.")]
+WatchedS = Annotated[float, Meta(ge=0, description="Seconds of watching, of all sensors together.")]
 Pair = tuple[float, float]
 Matrix = tuple[Pair, Pair]
 Version = Annotated[dict[str, int], Meta(description="Batches counted, by stream.")]
@@ -149,7 +150,9 @@ class Member(Struct):
     of packets that its typical link loses, `behind_s` the time since it last held all that a
     neighbour did, and `receiver_silent_s` the time since its live feed heard anything, if it has
     one. These three are coarse, and 0 while all is well. `saved_s_ago` is the time since a batch
-    of it was counted here, unless that came in a backlog."""
+    of it was counted here, unless that came in a backlog. It `moves` if it watches one place
+    after another, and its `sector` then says little. With `watch_unsaid`, its rows show that it
+    moves, but its batches do not say what was watched."""
 
     name: str
     host: str | None
@@ -165,6 +168,8 @@ class Member(Struct):
     link_loss: Share | None = None
     behind_s: float | None = None
     receiver_silent_s: float | None = None
+    moves: bool = False
+    watch_unsaid: bool = False
 
 
 class BoxedArea(Box):
@@ -210,8 +215,11 @@ class Pattern(Struct):
     last_seen: Time
 
 
-class MapRead(Read):
+class MapRead(Read, kw_only=True):
+    """With `at`, the present's patterns are as busy as is usual at that time of the week."""
+
     period: Period
+    at: Time | UnsetType = UNSET
 
 
 class Patterns(MapRead):
@@ -251,9 +259,12 @@ class Candidate(Struct, gc=False):
 
 
 class Point(MapRead):
-    """Candidates come heaviest first. There are none where the fleet knows nothing."""
+    """Candidates come heaviest first. There are none where the fleet knows nothing. Where
+    `watched_s` is 0, so is `density`: the water is not known to be empty."""
 
     density: Density
+    watched_s: WatchedS
+    last_watched: Time | None
     candidates: list[Candidate]
 
 
@@ -262,6 +273,18 @@ class Points(MapRead):
 
     points: list[list[Candidate]]
     densities: list[Density]
+    watched_s: list[WatchedS]
+    last_watched: list[Time | None]
+
+
+class Cells(MapRead):
+    """The water at the centres of a grid's cells: by rows from the south, each from the west."""
+
+    lon: list[float]
+    lat: list[float]
+    densities: list[Density]
+    watched_s: list[WatchedS]
+    last_watched: list[Time | None]
 
 
 class MultiLineString(Struct, tag=True):

@@ -1,4 +1,5 @@
-// What the address's fragment holds: `view`, `pattern`, `at` and `period`. A key is taken out at once.
+// What the address's fragment holds: `view`, `pattern`, `at`, `period` and `density`.
+// A key is taken out at once.
 
 const fragment = location.hash.slice(1);
 const held = new URLSearchParams(fragment.includes("=") ? fragment : { key: fragment });

@@ -11,6 +11,7 @@ import { Legend } from "./legend.js";
 import { Link } from "./link.js";
 import { Probe } from "./probe.js";
 import { Session } from "./session.js";
+import { Water } from "./water.js";
 
 const POLL_MS = 1000;
 // Tracing is the craft's dearest read, so a page takes only a thirtieth of its time for that.
@@ -37,7 +38,8 @@ class View {
     this.legend = new Legend(this.map);
     this.flows = new Flows(this.map, this.legend);
     this.fleet = new Fleet(this.map);
-    this.probe = new Probe(this.map, session, this.legend);
+    this.water = new Water(this.map, session, this.fleet);
+    this.probe = new Probe(this.map, session, this.legend, this.fleet);
     this.map.fire("repaint");
     addEventListener("keydown", (event) => event.key === "Escape" && this.#closeTopmost(event));
   }
@@ -60,6 +62,7 @@ class View {
     if (due || ids !== this.#traced.ids) this.#tracing ??= this.#trace(reply.period, ids);
     if (this.#traced.error?.status >= 500) throw this.#traced.error;
     link.answered(this.fleet);
+    this.water.refresh();
     this.#hasCoastline ||= await this.coastline.load(session);
     await this.probe.refresh();
   }

@@ -17,6 +17,10 @@ export class Fleet {
   state = "Checking";
   /** The craft at which the map could be opened instead, those within reach first. */
   others = [];
+  /** The time of the newest measurement, unless that is dated ahead. */
+  newestT = -Infinity;
+  /** The craft's clock, when it last answered. */
+  #clockT = Date.now() / 1000;
   #craft = [];
   /** By name, each craft's last reach other than `checking`. */
   #known = new Map();
@@ -26,7 +30,7 @@ export class Fleet {
   constructor(map) {
     this.#sheet = new Sheet(map, "sectors", 350, (context, sheet) => this.#draw(context, sheet));
     map.on("mousemove", ({ latlng }) => {
-      const here = this.#craft.find(({ sector }) => sector && boundsOf(sector, latlng.lng).contains(latlng));
+      const here = this.#craft.find(({ sector, moves }) => sector && !moves && boundsOf(sector, latlng.lng).contains(latlng));
       if (here) byId("cursor").value += ` · ${this.#describe(here)}`;
     });
     byId("absent").onclick = ({ target }) => {
@@ -64,11 +68,19 @@ export class Fleet {
       byId("split-what"),
       el("strong", "", `${lost.length} of ${all} craft out of reach.`),
       canSave ? "" : el("strong", "", ` Nothing can be saved here: that takes ${DISKS_TO_SAVE} craft.`),
-      `${lost.length && lost.length <= 3 ? ` ${namesOf(lost)}.` : ""} Hatched sectors show what was last heard.`,
+      `${lost.length && lost.length <= 3 ? ` ${namesOf(lost)}.` : ""}${lost.some(({ sector, moves }) => sector && !moves) ? " Red hatching shows what was last heard." : ""}`,
     );
     const newest = Math.max(...craft.map(({ last_t: t }) => t ?? -Infinity));
+    const dated = craft.find(({ last_t: t }) => t !== null);
+    if (dated) this.#clockT = dated.last_t + dated.data_age_s;
+    this.newestT = Math.min(newest, this.#clockT);
     patch(byId("newest"), Number.isFinite(newest) ? `The newest is of ${moment(newest)}.` : "");
     this.refresh();
+  }
+
+  /** By the craft's clock, since this screen's may be wrong. */
+  secondsSince(unixS) {
+    return Math.max(0, this.#clockT - unixS + (performance.now() - this.#heardMs) / 1000);
   }
 
   /** While the craft does not answer, nothing is known of the others. */
@@ -124,7 +136,8 @@ export class Fleet {
 
   #draw(context, sheet) {
     const colours = Object.fromEntries(Object.entries(COLOUR).map(([state, name]) => [state, paint(name)]));
-    const placed = this.#craft.filter(({ sector }) => sector).map((c) => [c, this.#state(c), sheet.rectangle(c.sector)]);
+    // A craft that moves has no water of its own. The age of the water says what it has left.
+    const placed = this.#craft.filter(({ sector, moves }) => sector && !moves).map((c) => [c, this.#state(c), sheet.rectangle(c.sector)]);
     const outline = (wanted) => {
       const path = new Path2D();
       for (const [, state, rectangle] of placed) if (state === wanted) path.rect(...rectangle);
@@ -152,8 +165,13 @@ export class Fleet {
   }
 }
 
-const troubles = ({ link_loss: loss, behind_s: behindS, receiver_silent_s: silentS }) =>
-  [loss && `link loses ${percent(loss)}`, behindS && `${age(behindS)} behind`, silentS && `receiver silent for ${age(silentS)} or more`].filter(Boolean);
+const troubles = ({ link_loss: loss, behind_s: behindS, receiver_silent_s: silentS, watch_unsaid: unsaid }) =>
+  [
+    loss && `link loses ${percent(loss)}`,
+    behindS && `${age(behindS)} behind`,
+    silentS && `receiver silent for ${age(silentS)} or more`,
+    unsaid && "moves, and does not say what it watches",
+  ].filter(Boolean);
 
 function hatch(context, { x: width, y: height }, region, strokeStyle) {
   const lines = new Path2D();

@@ -2,7 +2,7 @@
 
 import { address, period } from "./address.js";
 import { arrow, button, byId, el, patch } from "./dom.js";
-import { course, courseOf, knots, margins, near, percent, position } from "./units.js";
+import { age, course, courseOf, density, knots, margins, moment, near, percent, position } from "./units.js";
 
 const RARE = 0.01;
 const UNKNOWN_PAST_DEG = 60;
@@ -10,12 +10,14 @@ const UNKNOWN_PAST_DEG = 60;
 export class Probe {
   #session;
   #legend;
+  #fleet;
   #at = null;
   #pin = L.marker([0, 0], { icon: L.divIcon({ className: "pin", iconSize: [18, 18] }), interactive: false, keyboard: false });
 
-  constructor(map, session, legend) {
+  constructor(map, session, legend, fleet) {
     this.#session = session;
     this.#legend = legend;
+    this.#fleet = fleet;
     const dodge = () => this.#at && document.body.classList.toggle("east", map.latLngToContainerPoint(this.#at).x > map.getSize().x - 400);
     const open = (clicked) => {
       // The point is the one that is printed, so `wakemap velocity` gives the same answer for that text.
@@ -56,8 +58,8 @@ export class Probe {
     try {
       const query = new URLSearchParams({ lon: near(at.lng, 0), lat: at.lat, period: period() });
       const reply = await this.#session.read(`v1/velocity?${query}`, () => at === this.#at);
-      const none = period() === "all" ? "The fleet has seen no moving traffic here." : "The fleet expects no moving traffic here now.";
-      content = reply?.candidates.length ? this.#table(reply) : [note(none)];
+      if (!reply) return;
+      content = this.#answer(reply);
     } catch (error) {
       content = [note(error.status ? error.message : "The craft does not answer.")];
     }
@@ -68,7 +70,18 @@ export class Probe {
     hintAtMore();
   }
 
-  #table({ candidates, density }) {
+  #answer({ candidates, density: perKm2, watched_s: watchedS, last_watched: lastT }) {
+    if (!watchedS) {
+      const why = candidates.length ? "These figures come from the water nearby." : "No sensor has looked here, so it is not known to be empty.";
+      return [el("p", "", el("strong", "", "Not watched. "), why), ...(candidates.length ? this.#table(candidates) : [])];
+    }
+    const watched = el("p", "", `Last watched ${age(this.#fleet.secondsSince(lastT))} ago, and for ${age(watchedS)} in all.`);
+    watched.title = moment(lastT);
+    if (!candidates.length) return [watched, note(period() === "all" ? "The fleet has seen no moving traffic here." : "By what it saw then, the fleet expects no moving traffic here.")];
+    return [watched, ...this.#table(candidates, note(`${perKm2 < 0.01 ? "Under 0.01" : density(perKm2)} moving vessels per km².`))];
+  }
+
+  #table(candidates, ...notes) {
     const head = el("thead", "", row("th", "", "Pattern", "Share", "Speed", "Course"));
     const common = candidates.filter(({ weight }, rank) => !rank || weight >= RARE);
     const rare = candidates.length - common.length;
@@ -89,7 +102,7 @@ export class Probe {
     return [
       el("table", "", head, ...bodies),
       ...(rare ? [note(`And ${rare} more, each under ${percent(RARE)} of the traffic.`)] : []),
-      note(`${density < 0.01 ? "Under 0.01" : Number(density.toPrecision(2))} moving vessels per km².`),
+      ...notes,
       note("Margins are 95%: how far one vessel strays, and how well the average is known."),
     ];
   }

@@ -13,6 +13,8 @@ export const course = (deg) => `${pad((Math.round(deg) + 360) % 360, 3)}°T`;
 
 export const count = (n) => n.toLocaleString("en-GB");
 
+export const density = (perKm2) => String(Number(perKm2.toPrecision(2)));
+
 export const percent = (share) => (share && share < 0.005 ? "<1%" : `${Math.round(share * 100)}%`);
 
 export const names = (all) => all.slice(0, NAMED).join(", ") + (all.length > NAMED ? ` and ${all.length - NAMED} more` : "");

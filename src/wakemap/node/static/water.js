@@ -1,0 +1,146 @@
+// The water in view: hatched where nobody has watched, dotted where that was long ago, and shaded
+// by the density of its traffic if that is switched on.
+
+import { address, period } from "./address.js";
+import { byId, el, paint, patch } from "./dom.js";
+import { Sheet, label } from "./sheet.js";
+import { age, density, near } from "./units.js";
+
+/** Water is stale if it was last watched this long before the newest watch anywhere. */
+const STALE_S = 300;
+const CELL_PX = 10;
+const MOST_ACROSS = 120;
+const HATCH_PX = 11;
+const DECADES = 2; // The shades span a hundredfold of density.
+const LABEL_EVERY_PX = 60;
+// A page takes only a thirtieth of its craft's time for this.
+const REST_MS = { least: 3000, most: 30_000, perMsRead: 30 };
+
+export class Water {
+  #map;
+  #session;
+  #fleet;
+  #sheets;
+  /** The last reply, with its box. */
+  #grid = null;
+  #reading = false;
+  #asked = { query: "", nextMs: 0 };
+
+  constructor(map, session, fleet) {
+    [this.#map, this.#session, this.#fleet] = [map, session, fleet];
+    this.#sheets = [
+      new Sheet(map, "water-density", 220, (context, sheet) => this.#drawDensity(context, sheet)),
+      new Sheet(map, "water-watched", 120, (context, sheet) => this.#drawWatched(context, sheet)),
+      new Sheet(map, "water-labels", 440, (context, sheet) => this.#drawLabels(context, sheet)),
+    ];
+    map.on("relabel", () => this.#sheets.at(-1).redraw());
+    byId("density").ariaPressed = isShaded();
+    byId("density").onclick = () => {
+      address.set("density", isShaded() ? null : "on");
+      byId("density").ariaPressed = isShaded();
+      this.#redraw();
+    };
+  }
+
+  /** Reads the water again if the view or the period has changed, or else after a rest. */
+  async refresh() {
+    const [view, size] = [this.#map.getBounds(), this.#map.getSize()];
+    const west = near(view.getWest(), 0);
+    const east = west + Math.min(view.getEast() - view.getWest(), 359);
+    const box = { west, east, south: Math.max(view.getSouth(), -90), north: Math.min(view.getNorth(), 90) };
+    const [columns, rows] = [size.x, size.y].map((px) => Math.min(MOST_ACROSS, Math.ceil(px / CELL_PX)));
+    const query = String(new URLSearchParams({ ...box, columns, rows, period: period() }));
+    const beganMs = performance.now();
+    if (this.#reading || !(columns * rows) || (query === this.#asked.query && beganMs < this.#asked.nextMs)) return;
+    this.#reading = true;
+    try {
+      this.#grid = { ...(await (await this.#session.readAside(`v1/density?${query}`, "application/json")).json()), box };
+    } catch {
+      this.#grid = null; // Or water that has since been watched, or gone stale, would not show it.
+    }
+    const restMs = Math.min(REST_MS.most, Math.max(REST_MS.least, (performance.now() - beganMs) * REST_MS.perMsRead));
+    this.#asked = { query, nextMs: performance.now() + restMs };
+    this.#reading = false;
+    this.#redraw();
+  }
+
+  #redraw() {
+    for (const sheet of this.#sheets) sheet.redraw();
+    const states = new Set(this.#grid?.watched_s.map((_, cell) => this.#state(cell)));
+    const entry = (kind, text) => el("li", "", el("i", kind), text);
+    const entries = [];
+    if (!this.#grid) entries.push(el("li", "", "What was watched cannot be read"));
+    if (states.has("unwatched")) entries.push(entry("unwatched", "Not watched"));
+    if (states.has("stale")) entries.push(entry("dotted", "Not watched lately"));
+    const most = this.#mostDense();
+    if (most && isShaded()) entries.push(entry("ramp", `${density(most / 10 ** DECADES)} to ${density(most)} vessels per km²`));
+    patch(byId("water-key"), ...entries);
+  }
+
+  #state(cell) {
+    const { watched_s: watchedS, last_watched: lastT } = this.#grid;
+    if (!watchedS[cell]) return "unwatched";
+    return lastT[cell] < this.#fleet.newestT - STALE_S ? "stale" : "fresh";
+  }
+
+  #mostDense() {
+    return this.#grid?.period === period() ? this.#grid.densities.reduce((a, b) => Math.max(a, b)) : 0;
+  }
+
+  /** Each cell's index and `[left, top, width, height]`. */
+  *#cells(sheet) {
+    if (!this.#grid) return;
+    const { box, lon, lat } = this.#grid;
+    const middle = sheet.point((box.west + box.east) / 2, box.south).x;
+    const widthPx = sheet.map.project([0, box.east]).x - sheet.map.project([0, box.west]).x;
+    const x = (column) => Math.round(middle + widthPx * (column / lon.length - 0.5));
+    const y = (row) => Math.round(sheet.point(box.west, box.south + ((box.north - box.south) * row) / lat.length).y);
+    for (let row = 0; row < lat.length; row++) {
+      const [top, bottom] = [y(row + 1), y(row)];
+      for (let column = 0; column < lon.length; column++) yield [row * lon.length + column, [x(column), top, x(column + 1) - x(column), bottom - top]];
+    }
+  }
+
+  #drawDensity(context, sheet) {
+    const most = this.#mostDense();
+    if (!most || !isShaded()) return;
+    context.fillStyle = paint("--dense");
+    for (const [cell, rectangle] of this.#cells(sheet)) {
+      context.globalAlpha = Math.max(0, 1 + Math.log10(this.#grid.densities[cell] / most) / DECADES) ** 1.5;
+      context.fillRect(...rectangle);
+    }
+  }
+
+  #drawWatched(context, sheet) {
+    const regions = { unwatched: new Path2D(), stale: new Path2D() };
+    for (const [cell, rectangle] of this.#cells(sheet)) regions[this.#state(cell)]?.rect(...rectangle);
+    const lines = new Path2D();
+    for (let x = -sheet.size.y; x < sheet.size.x; x += HATCH_PX) {
+      lines.moveTo(x, 0);
+      lines.lineTo(x + sheet.size.y, sheet.size.y);
+    }
+    const styles = { unwatched: ["--unwatched", 1, []], stale: ["--stale", 2, [0, HATCH_PX / Math.SQRT2]] };
+    for (const [state, [colour, lineWidth, dashes]] of Object.entries(styles)) {
+      context.save();
+      context.clip(regions[state]);
+      context.setLineDash(dashes);
+      Object.assign(context, { strokeStyle: paint(colour), lineWidth }).stroke(lines);
+      context.restore();
+    }
+  }
+
+  /** Ages, here and there, where the cells around are stale too. */
+  #drawLabels(context, sheet) {
+    const [colour, halo] = ["--old", "--water"].map(paint);
+    const across = this.#grid?.lon.length;
+    for (const [cell, [x, y, width, height]] of this.#cells(sheet)) {
+      const around = [0, -2, 2, -across, across].map((step) => cell + step);
+      const fromEdgePx = Math.min(x, y, sheet.size.x - x, sheet.size.y - y);
+      if (fromEdgePx < LABEL_EVERY_PX || around.some((one) => this.#state(one) !== "stale")) continue;
+      if (!sheet.reserve(x + width / 2, y + height / 2, 2 * LABEL_EVERY_PX, 1.5 * LABEL_EVERY_PX)) continue;
+      label(context, `${age(this.#fleet.secondsSince(this.#grid.last_watched[cell]))} ago`, x + width / 2, y + height / 2, colour, halo);
+    }
+  }
+}
+
+const isShaded = () => Boolean(address.get("density"));

@@ -1,0 +1,69 @@
+"""The map tells water that nobody watched from empty water, and gives stale water's age."""
+
+import numpy as np
+import pytest
+from map_screen import PHONE, alter, on_screen, open_map, pixels
+from playwright.sync_api import expect
+from watched_water import BUSY, EMPTY, STALE, UNWATCHED, watched_water
+
+
+@pytest.fixture(scope="module")
+def fleet(tmp_path_factory):
+    with watched_water(tmp_path_factory.mktemp("water")) as (fleet, _):
+        yield fleet
+
+
+def inked(page, sheet, at):
+    """The share of a sheet's pixels around a place that have anything drawn on them."""
+    origin, (x, y) = page.locator("#map").bounding_box(), on_screen(page, *at)
+    read = (
+        "(canvas, [x, y]) => [...canvas.getContext('2d').getImageData(x - 15, y - 15, 30, 30).data]"
+    )
+    data = page.locator(sheet).evaluate(read, [x - origin["x"], y - origin["y"]])
+    return np.mean(np.array(data[3::4]) > 0)
+
+
+def test_unwatched_water_is_hatched_and_stale_water_dotted_with_its_age(page, fleet):
+    open_map(page, fleet)
+    expect(page.locator("#water-key")).to_have_text("Not watchedNot watched lately")
+    busy, empty, stale, unwatched = (
+        inked(page, "#water-watched", at) for at in (BUSY, EMPTY, STALE, UNWATCHED)
+    )
+    assert busy == empty == 0 < stale < unwatched
+    said = {UNWATCHED: "Not watched.", STALE: "Last watched 3 h ago", EMPTY: "no moving traffic"}
+    for at, text in said.items():
+        page.mouse.click(*on_screen(page, *at))
+        expect(page.locator("#probe")).to_contain_text(text)
+        page.keyboard.press("Escape")
+
+
+def test_density_is_shaded_on_demand_and_goes_with_the_address(page, fleet):
+    open_map(page, fleet)
+    expect(page.locator("#water-key")).to_contain_text("Not watched")
+    before = pixels(page, *BUSY).mean()
+    page.get_by_role("button", name="Density").click()
+    page.reload()
+    expect(page.locator("#water-key")).to_contain_text("vessels per km²")
+    assert inked(page, "#water-density", BUSY) > 0.5
+    assert inked(page, "#water-density", EMPTY) == 0
+    assert pixels(page, *BUSY).mean() < before - 10
+
+
+def test_water_that_cannot_be_read_is_not_taken_for_watched(page, fleet):
+    page.route("**/v1/density*", lambda route: route.abort("connectionreset"))
+    page.set_viewport_size(PHONE)
+    open_map(page, fleet)
+    expect(page.locator("#water-key")).to_have_text("What was watched cannot be read")
+    expect(page.locator("#water-key")).to_be_in_viewport()
+
+
+def test_a_craft_that_moves_has_no_sector_and_is_named_if_it_says_nothing(page, fleet):
+    def moving(reply):
+        reply["craft"][0] |= {"moves": True, "watch_unsaid": True}
+
+    alter(page, "fleet", moving)
+    open_map(page, fleet, craft=2)
+    expect(page.locator("#absent")).to_contain_text("does not say what it watches")
+    page.mouse.move(*on_screen(page, *BUSY))
+    expect(page.locator("#cursor")).to_contain_text("°")
+    expect(page.locator("#cursor")).not_to_contain_text("craft-000")
