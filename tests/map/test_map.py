@@ -73,7 +73,7 @@ def test_a_click_gives_speed_course_share_and_margins(page, fleet):
     expect(page.locator("#probe tbody", has_text=re.compile(r"(35\d|00\d)°T"))).to_have_count(1)
 
     page.mouse.click(*on_screen(page, *OPEN_WATER))
-    expect(page.locator("#probe")).to_contain_text("no moving traffic")
+    expect(page.locator("#probe")).to_contain_text("Not watched")
     page.keyboard.press("Escape")
     expect(page.locator("#probe")).to_be_hidden()
 
