@@ -69,7 +69,7 @@ class Stream:
             Statistics, "cover", autospec=True, side_effect=Statistics.cover
         ) as cover:
             fine = self.learner.fold(batch, hint)
-        self.check(fine, len(batch), cover.call_args.args[3].sum())
+        self.check(fine, len(batch), cover.call_args.args[2].sum())
 
     def absorb(self, other, hint):
         fine = self.learner.absorb(other.fine, hint)

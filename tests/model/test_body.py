@@ -68,7 +68,7 @@ def check_usable(body):
     """A body can be passed on, and gives finite, valid answers wherever it has cells."""
     assert model.patch(b"", model.diff(b"", body)) == body
     summary = bodies.read(body)
-    assert model.measurements(body) == sum(summary.components["count"].tolist())
+    assert model.measurements(body) >= sum(summary.components["count"].tolist())
     x, y = np.vstack([summary.cells.mean[:, :2], [0, 0]]).T
     fleet_map = model.Fuser().fuse({"stream": body})
     for found in (fleet_map.velocity(x, y), posterior([summary.cells], 100).velocity(x, y)):

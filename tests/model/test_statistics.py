@@ -43,8 +43,9 @@ def test_sums_that_are_taken_out_again_leave_no_cell():
     stream = Stream()
     stream.fold_all(sail(0, 5, 60))
     keys, sums = stream.statistics.cells(FIRST)
-    stream.statistics.add(np.full(len(keys), FIRST), keys, -sums)
-    assert len(bodies.rows(stream.statistics.body())) == 0
+    stream.statistics.components[FIRST + 1] = Component()
+    stream.statistics.move(np.array([[FIRST], [FIRST + 1]]), np.zeros((2, 1)), (0 * keys, keys, sums))
+    assert set(bodies.read(stream.statistics.body()).cells.component) == {FIRST + 1}
 
 
 def test_a_merge_conserves_counts_and_sums():

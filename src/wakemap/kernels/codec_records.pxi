@@ -11,8 +11,8 @@ cdef enum:
     BOX = 4
     REVIEW = 12
     ROWS = 15  # Of each of the TABLES.
-    FIELDS = 14  # Of a component: first those of its life, from PULSE on those of its pulse.
-    PULSE = 8
+    FIELDS = 13  # Of a component: first those of its life, from PULSE on those of its pulse.
+    PULSE = 7
     TABLES = 3  # Stays, corners and hours.
     TABLE_ROWS = 4096
     COLUMNS = 15 + 3 + 3

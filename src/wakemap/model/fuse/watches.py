@@ -3,10 +3,10 @@
 import numpy as np
 
 from wakemap.area import Floats
+from wakemap.model.learn import moments
 from wakemap.model.learn.moments import Ints
 from wakemap.model.publish import body as bodies
 from wakemap.model.publish import pulses, rounding, stays
-from wakemap.model.learn import moments
 
 PIXELS = 8
 """Along each side of a tile."""

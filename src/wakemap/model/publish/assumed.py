@@ -184,7 +184,7 @@ class Assumed(msgspec.Struct):
             return self.roving.table
         rows = []
         for spell, following in pairwise([*self.spells, None]) if self.spells else ():
-            assert spell  # noqa: S101
+            assert spell
             x0, y0, x1, y1 = (SQUARE_M / 2 * edge for edge in spell.box)
             place = (
                 x0 + x1 + SQUARE_M / 2,

@@ -59,8 +59,7 @@ FIELDS = {
     "first_t": (0, 1 << 50),
     "vessels": (0, 1 << 31),
     "adopted": (0, 1 << 40),
-    "silence": (0, 63),  # This and the rest, but for the next, are explained in `pulses`.
-    "onward": (0, MAX_COMPONENTS - 1),  # The component that most of its vessels sail on to.
+    "silence": (0, 63),  # This and the rest are explained in `pulses`.
     "radar": (0, 16),
     "ais": (0, 16),
     "now": (0, 2047),
@@ -70,7 +69,7 @@ FIELDS = {
     "recent_speed": (-511, 511),
     "drift": (0, 63),
 }
-PULSE = list(FIELDS)[8:]
+PULSE = list(FIELDS)[7:]
 ENTRIES = *stays.LIMITS.values(), *stays.CORNER_LIMITS, *hours.LIMITS
 
 HEADER = np.dtype(

@@ -27,7 +27,7 @@ from wakemap.model.settings import present
 
 _RECUT_BATCHES, _RECUT_M = 16, 200.0  # Sooner than either, little can have changed in a cell.
 _NAMING_VESSELS = 4  # A smaller piece has seldom named a pattern, unless it has adopted the id.
-_LEARNERS = ["id", "count", "vessels", "adopted", "onward", "tag_bytes", "tag"]
+_LEARNERS = ["id", "count", "vessels", "adopted", "tag_bytes", "tag"]
 _EXTRAS = "x0", "y0", "x1", "y1", *bodies.UNTRACKED
 
 
@@ -38,7 +38,6 @@ class Component(msgspec.Struct, array_like=True):
     vessels: int = 0
     tag: bytes = b""
     adopted: int = 0
-    onward: int = 0
 
     def inherit(self, gone: "Component") -> None:
         """Takes on the names of one whose rows it is about to get."""
@@ -93,13 +92,12 @@ class Statistics:
         state, head, records = self._state, bodies.header(fine), bodies.components(fine)
         state.rows += bodies.measurements(fine)
         state.untracked += np.array(head[bodies.UNTRACKED].item())
-        for key, count, vessels, adopted, onward, size, tag in records[_LEARNERS].tolist():
+        for key, count, vessels, adopted, size, tag in records[_LEARNERS].tolist():
             if count:
                 kept = state.components.setdefault(int(homes[key]), Component())
                 if homes[key] > REST:
                     kept.inherit(Component(count, vessels, tag[:size], adopted))
                     kept.vessels += vessels
-                    kept.onward = kept.onward or (onward and int(homes[onward]))
                 kept.count += count
         if unplaced := bodies.measurements(fine) - int(records["count"].sum()):
             state.components.setdefault(REST, Component()).count += unplaced
@@ -271,7 +269,7 @@ class Statistics:
 
         records = np.zeros(len(ids), bodies.COMPONENT)
         records[_LEARNERS] = [
-            (key, p.count, p.vessels, p.adopted, p.onward, len(p.tag), p.tag)
+            (key, p.count, p.vessels, p.adopted, len(p.tag), p.tag)
             for key, p in zip(ids, held, strict=True)
         ]
         now = max(int(watching.clock.now), 0)

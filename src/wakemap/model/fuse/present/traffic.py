@@ -25,7 +25,7 @@ class Traffic(NamedTuple):
     axis: Floats  # (2, n) their standard deviation along its longer axis
     stated_s: Floats  # (n,) its vessel time as it was last sent
     seconds: Floats  # (n,) with what its component has gained since
-    life: Ints  # (2, n) when its component was first and last seen
+    life: Floats  # (2, n) when its component was first and last seen
 
     @classmethod
     def of(cls, census: Census) -> "Traffic":
@@ -52,5 +52,5 @@ class Traffic(NamedTuple):
             np.sqrt(longer) * np.array([np.cos(angle), np.sin(angle)]),
             stated_s,
             stated_s * fuller[component],
-            np.array([records["first_t"], records["last_t"]])[:, component],
+            np.array([records["first_t"], records["last_t"]], float)[:, component],
         )
