@@ -26,7 +26,7 @@ from wakemap.model.publish.body import (
 from wakemap.model.publish.fleet_time import FleetTime
 from wakemap.model.publish.gossip import only_counted, publish
 from wakemap.model.publish.stays import is_file, source_number
-from wakemap.model.publish.water import is_assumed_to_move, owned_water, watched_by
+from wakemap.model.publish.water import is_assumed_to_move, moves, owned_water, watched_by
 
 __all__ = [
     "Candidates",
@@ -50,6 +50,7 @@ __all__ = [
     "is_assumed_to_move",
     "is_file",
     "measurements",
+    "moves",
     "only_counted",
     "owned_water",
     "patch",

@@ -43,3 +43,13 @@ def is_assumed_to_move(body: bytes) -> bool:
     """Whether it has a caller that says nothing, and whose rows show that it moves."""
     sensor, shape = bodies.tables(body).stays[:, :2].T
     return bool(((sensor == ASSUMED) & (shape == DISC)).any())
+
+
+def moves(body: bytes) -> bool:
+    """Whether it has watched discs whose centres lie over half their range apart."""
+    table = bodies.watched(body).table
+    if not len(discs := table[table["shape"] == DISC]):
+        return False
+    apart_m = np.hypot(np.ptp(discs["x"]), np.ptp(discs["y"]))
+    spread_m = 2 * np.sqrt(discs["xx"] + discs["yy"]).max()
+    return bool(max(apart_m, spread_m) > discs["rx"].min() / 2)
