@@ -54,7 +54,7 @@ def test_ages_that_operators_see_are_right_however_far_the_clock_has_fallen_behi
     fleet.settle()
     fleet.clock.run(10)
     face = fleet.hosts[0].craft.face
-    described = overview.describe(Area(width_m=4000, height_m=4000), face, lambda _: 0.0)
+    described = overview.describe(Area(width_m=4000, height_m=4000), face, lambda _: 0.0, {})
     assert all(0 <= member.news_age_s < 4 for member in described["craft"])
     assert 10 < described["sensors_silent_s"] < 20
     driver = SimpleNamespace(craft=face)

@@ -9,6 +9,7 @@ def test_a_counted_batch_is_not_called_invalid(fleet):
     craft = Caller(fleet.running)
     feed = craft.feed()
     first = craft.put(feed, 1, rows())
+    del first[1]["watch"]  # A remark on a body that is not read again.
     assert craft.put(feed, 2, rows())[1]["n"] > first[1]["n"]
     assert craft.put(feed, 1, rows(201)) == craft.put(feed, 1, b"{") == first
     assert craft.put(feed, 3, rows(201))[1]["state"] == "invalid"
