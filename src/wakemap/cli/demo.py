@@ -20,6 +20,7 @@ from wakemap.lab.demo import MIN_CRAFT, SEED, Demo, Result, craft_for_this_machi
 @click.command()
 @count("--craft", MIN_CRAFT, 1000, "How many craft to run.  [default: as suits this machine]")
 @count("--seed", 0, None, "Another estuary.", default=SEED)
+@click.option("--moving", is_flag=True, help="The craft patrol their sectors, and land at docks.")
 @click.option(
     "--open/--no-open",
     "open_map",
@@ -33,7 +34,9 @@ from wakemap.lab.demo import MIN_CRAFT, SEED, Demo, Result, craft_for_this_machi
     help="After the verdict, keep the map live until Ctrl-C.",
 )
 @count("--speed", 1, 6, "Play this many times as fast.", default=1)
-def command(craft: int | None, seed: int, open_map: bool, stay: bool, speed: int) -> None:
+def command(
+    craft: int | None, seed: int, moving: bool, open_map: bool, stay: bool, speed: int
+) -> None:
     """Run a fleet on simulated vessels, through a partition, a new lane and the merge.
 
     Exits 1 if the oracle finds a miscount or craft that disagree.
@@ -49,7 +52,7 @@ def command(craft: int | None, seed: int, open_map: bool, stay: bool, speed: int
     try:
         with (
             tempfile.TemporaryDirectory(prefix="wakemap-demo-") as folder,
-            Demo(Path(folder), craft, seed, say) as demo,
+            Demo(Path(folder), craft, seed, say, moving) as demo,
         ):
             west, east = demo.maps
             click.echo(f"\n  The map:        {click.style(west, bold=True)}")

@@ -1,6 +1,7 @@
 """A fleet learns an estuary, is cut in two while a new lane appears, and is joined again."""
 
 import asyncio
+import math
 import os
 import time
 from collections import Counter
@@ -49,7 +50,10 @@ class Result:
     lane_joined: tuple[str | None, str | None]
 
 
-def demo_world(craft: int, seed: int) -> World:
+def demo_world(craft: int, seed: int, moving: bool = False) -> World:
+    """The story lasts a minute, so craft that move are fast, see far, and seldom land."""
+    spacing_m = math.sqrt(_AREA.width_m * _AREA.height_m / craft)
+    patrols = {"motion": "patrol", "craft_m_s": 50, "sight_m": 0.9 * spacing_m, "off": 0.1}
     return make_world(
         "birth",
         seed,
@@ -61,16 +65,19 @@ def demo_world(craft: int, seed: int) -> World:
         lane_sigma_m=(180, 380),
         vessels=max(25, 500 / craft),
         birth_s=_BIRTH_S,
+        **(patrols if moving else {}),
     )
 
 
 class Demo:
     """As a context manager, it runs the fleet. `say` gets each step of the story."""
 
-    def __init__(self, folder: Path, craft: int, seed: int, say: Callable[[str], None]) -> None:
+    def __init__(
+        self, folder: Path, craft: int, seed: int, say: Callable[[str], None], moving: bool = False
+    ) -> None:
         self._say = say
         self._old: set[str] = set()
-        self._world = demo_world(craft, seed)
+        self._world = demo_world(craft, seed, moving)
         west_to_east = np.argsort(self._world.sectors.centres[:, 0], kind="stable")
         west = self._world.sectors.centres[west_to_east, 0] < _AREA.width_m * 0.499
         cut = int(np.clip(west.sum(), MIN_CRAFT // 2, craft - MIN_CRAFT // 2))
@@ -141,8 +148,8 @@ class Demo:
         """The new pattern, if any, with the lane's true velocity over much of one side."""
         flows, lane = self._world.flows, len(self._world.flows) - 1
         xy = flows.sample(lane, 400, np.random.default_rng(0))
-        point, sector = self._world.sectors.seeing(xy)
-        xy = xy[point[np.isin(sector, side)]]
+        point, craft = self._world.seeing(xy, _HEAL_S)
+        xy = xy[np.unique(point[np.isin(craft, side)])]
         found = operator.velocity(x=xy[:, 0], y=xy[:, 1])
         truth = flows.velocity(lane, xy)[found.point]
         close = np.hypot(found.vx - truth[:, 0], found.vy - truth[:, 1]) < 0.15 * np.hypot(*truth.T)

@@ -56,7 +56,9 @@ class Events:
             yield self._kill()
         if plan.off:
             yield self._recharge()
-        if plan.speed_m_s and isinstance(self._network, Air):
+        if self._world.patrols and isinstance(self._network, Air):
+            yield self._fly(self._network)
+        elif plan.speed_m_s and isinstance(self._network, Air):
             yield self._move(self._network)
         if (plan.partition_s or plan.starts_parted) and self._network:
             yield self._part(self._network)
@@ -118,6 +120,13 @@ class Events:
             self.off.clear()
             await asyncio.to_thread(self._fleet.start_all, off)
         self.ended_s = time.monotonic()
+
+    async def _fly(self, air: Air) -> None:
+        """Each radio goes where the world has its craft. One at its dock stays on the air."""
+        for second in range(self._plan.total_s):
+            await self._until(second)
+            await asyncio.to_thread(air.move, self._world.places(self._sim.world_seconds)[0])
+            self.stranded |= air.stranded([*{*range(self._plan.craft)} - {*self.off}])
 
     async def _move(self, air: Air) -> None:
         """Each craft heads for a random place in its sector, and then for another."""
