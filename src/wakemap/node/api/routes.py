@@ -21,6 +21,12 @@ from wakemap.replication import Face
 
 _STATIC = Path(__file__).parents[1] / "static"
 _GEOJSON = "application/geo+json"
+_EXPOSED = "Retry-After, Wakemap-Digest, Wakemap-Token"
+_ALLOWED = {
+    "Access-Control-Allow-Methods": "GET, POST, PUT",
+    "Access-Control-Allow-Headers": "Authorization, Content-Encoding, Content-Type, Wakemap-Token",
+    "Access-Control-Max-Age": "7200",
+}
 _WRITE, _READ, _EITHER = (SENSOR,), (OPERATOR,), (SENSOR, OPERATOR)
 
 
@@ -78,8 +84,16 @@ def _compressed(handler: Handler) -> Handler:
 
 async def _add_headers(request: web.Request, response: web.StreamResponse) -> None:
     response.headers.setdefault("Cache-Control", "no-cache")
-    if request.path == "/healthz":  # Another craft's map asks, before it offers this one.
-        response.headers["Access-Control-Allow-Origin"] = "*"
+    # Any site's page may call. It still needs a key, which no browser sends by itself.
+    response.headers["Access-Control-Allow-Origin"] = "*"
+    response.headers["Access-Control-Expose-Headers"] = _EXPOSED
+
+
+@web.middleware
+async def _preflights(request: web.Request, handler: Handler) -> web.StreamResponse:
+    if request.method == "OPTIONS" and "Access-Control-Request-Method" in request.headers:
+        return web.Response(status=204, headers=_ALLOWED)
+    return await handler(request)
 
 
 def application(
@@ -95,6 +109,7 @@ def application(
     metrics: Metrics,
 ) -> web.Application:
     fleet, patterns, flows = map(_compressed, (reads.fleet, reads.patterns, reads.flows))
+    density = _compressed(reads.density)
     batch, pattern = "/v1/feeds/{feed}/batches/{number}", "/v1/patterns/{id}"
     calls = [
         Call(f"PUT {batch}", "putBatch", writes.put_batch, _WRITE, shapes.Saved, body=Rows),
@@ -121,6 +136,7 @@ def application(
             MapQuery,
             inputs.Positions,
         ),
+        Call("GET /v1/density", "getDensity", density, _READ, shapes.Cells, inputs.DensityQuery),
         Call("GET /v1/flows", "getFlows", flows, _READ, shapes.Flows, MapQuery),
         Call("GET /v1/grid.csv", "getGrid", reads.grid, _READ, "text/csv", MapQuery),
         Call("GET /v1/watch", "watch", reads.watch, _READ, "text/event-stream", inputs.WatchQuery),
@@ -131,7 +147,8 @@ def application(
         Call("GET /", "getMap", _map, (), "text/html"),
     ]
     app = web.Application(
-        middlewares=[http.errors_and_timing(metrics.observe)], client_max_size=http.MAX_BODY_BYTES
+        middlewares=[http.errors_and_timing(metrics.observe), _preflights],
+        client_max_size=http.MAX_BODY_BYTES,
     )
     for call in calls:
         (method, path), handler = call.line.split(), call.handler
