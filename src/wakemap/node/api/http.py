@@ -88,6 +88,8 @@ async def reply_in_parts(
     key = encode(request, name)
     head, between = encode(request, content).rpartition(key + empty)[0] + key + opening, b""
     response = web.StreamResponse(headers=_headers(request))
+    if not wants_msgpack(request):  # Doubles hardly pack.
+        response.enable_compression()
     for part in parts:
         await response.prepare(request)
         await response.write(head + between + comma.join(map(_encoder(request), part)))
