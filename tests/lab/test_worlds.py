@@ -135,3 +135,12 @@ def test_every_sector_has_water(layout, count):
 def test_bad_settings_are_named(kind, knobs, cause):
     with pytest.raises(WakemapError, match=cause):
         make_world(kind, 0, **knobs)
+
+
+@pytest.mark.xfail(strict=True, reason="a spike of `density` beside the lane takes its entries")
+def test_vessels_enter_on_their_lane():
+    side_m = 40_000 * 0.1**0.5
+    flows = make_world("roam", 7102, Area(width_m=side_m, height_m=side_m), 30).flows
+    for pattern, entries in enumerate(flows.entries):
+        onward = entries + 10 * flows.velocity(pattern, entries)
+        assert flows.steer(np.full(len(onward), pattern), onward)[1].mean() > 0.9
