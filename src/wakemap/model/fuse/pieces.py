@@ -8,7 +8,6 @@ from wakemap.area import Floats
 from wakemap.model.fuse.census import Census
 from wakemap.model.learn import process
 from wakemap.model.learn.moments import Ints
-from wakemap.model.publish import watched
 from wakemap.model.publish.body import REST
 from wakemap.model.settings import join as settings
 
@@ -62,13 +61,8 @@ def of(census: Census) -> Pieces:
     passes = track_m / (np.sqrt(12 * along2) + 200)
     n = np.maximum(records["vessels"][at], passes).clip(1, settings.MOST_VESSELS)
 
-    now = np.zeros(len(census.keys), np.int64)
-    np.maximum.at(now, census.stream, records["last_t"])
-    watch = np.vstack([now, watched.told(records, census.stream, len(now))[:2]])[
-        :, census.stream[at]
-    ]
     life_t = np.array([records["first_t"][at], records["last_t"][at]])
-    ago_s = watched.watched_since(life_t, *watch)
+    ago_s = census.ago_s[:, at]
     # Water that was only glimpsed is young, whatever the times of the glimpses.
     glimpsed_m = settings.GLIMPSES * track_m / records["vessels"][at].clip(1)
     travel_m = np.ldexp(0.7, np.frexp(np.minimum(ago_s[0] * speed, glimpsed_m) + 1)[1])

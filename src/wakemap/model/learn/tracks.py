@@ -32,7 +32,7 @@ from numpy.typing import NDArray
 from wakemap.area import Floats
 from wakemap.batch import Batch
 from wakemap.kernels.tracks import follow
-from wakemap.model.learn import clutter, moments, sailing
+from wakemap.model.learn import clutter, moments
 from wakemap.model.learn.moments import Ints
 from wakemap.model.learn.weights import LEAST_S, MOST_S
 from wakemap.model.settings import learn as settings
@@ -168,9 +168,6 @@ class Tracks(msgspec.Struct):
         return Followed(
             atom[back], rows[back, 1:5], seconds[back], steps[back, 5:] / self.sensor[3]
         )
-
-    def sailed_on(self, rows: Batch, now: int) -> float | None:
-        return sailing.offset_s(self.atoms, self.interval_s, rows, now)
 
     @property
     def interval_s(self) -> float:
