@@ -27,6 +27,7 @@ from wakemap.model.publish import priors
 CRAFT, SECTORS, SECONDS = 48, (9, 16, 20, 27, 31, 38), 900
 SPANS_S = (0, 10, 60, 300, SECONDS)
 FITTED_KINDS = ("fields12", "fields4", "lanes", "mixed", "harbour", "slow", "clutter", "untracked")
+FITTED_KINDS += "patrol", "roam"
 COARSE_WORTH = 30
 """How many fine steps one coarse step counts for in the fit."""
 

@@ -2,21 +2,25 @@
 
 A `Mix` is some hours of three lanes: one stays, one closes and one opens. Its `faults` say how the
 rows reach the fleet. Whatever they are, the lanes must read as they do when one craft gets the
-same rows in order, on a right clock. `python tests/mixes.py FIRST LAST` tries a range of seeds.
+same rows in order, on a right clock. A sensor with a wrong clock is live, and gives its rows' ages.
+`python tests/mixes.py FIRST LAST` tries a range of seeds.
 """
 
 import sys
 from collections import Counter
 from concurrent.futures import ProcessPoolExecutor
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 import numpy as np
-from passages import HOUR_S, START_T, Fleet, cut, in_order, lane
+from passages import HOUR_S, START_T, Fleet, batch_of, cut, in_order, lane
+
+from wakemap.batch import Disc, Watch
 
 TIME = np.eye(6)[0]
 YEAR_S = 365 * 24 * HOUR_S
 HOURS = 2.5
 END_T = START_T + HOURS * HOUR_S
+WATER = Disc(8000, 10_000, 7000)
 WRONG = [200, HOUR_S, 5 * HOUR_S, YEAR_S, -200, -HOUR_S, -72 * HOUR_S, -START_T]
 """By how many seconds a clock may be off."""
 
@@ -28,6 +32,10 @@ class Sent:
     rows: np.ndarray
     sensor: int = 0
     craft: str = "first"
+    ended_t: float = 0.0
+    """The end of the time that it covers, by a right clock."""
+    off_s: float = 0.0
+    """The error of its sensor's clock."""
 
 
 class Mix:
@@ -40,8 +48,9 @@ class Mix:
             middle, an_hour = 8000 + 5000j * (number + 1), rng.choice([60, 120, 240])
             lanes.append(lane(rng, middle, velocity, hours, self.every_s, an_hour=an_hour))
         self.rows, self.outage, self.turns = in_order(*lanes), (0, 0), []
-        self.live, self.neighbour = rng.random(2) < 0.5
-        """Whether it takes its real time, and whether another craft keeps the time."""
+        self.stated, self.neighbour = rng.random(2) < 0.5
+        """Whether its sensors state their watch, and whether other craft keep the time."""
+        self.live = True
         self.faults, self.sent = [], []
         if self._has("outage", 0.2):
             start_t = START_T + rng.uniform(0.2, 1.9) * HOUR_S
@@ -80,7 +89,7 @@ class Mix:
     def _send(self, rows, sensor):
         for batch in cut(rows, self.span_s) if len(rows) else ():
             due_t = (batch[0, 0] // self.span_s + 1) * self.span_s
-            self.sent.append(Sent(due_t + sensor / 10, batch, sensor))
+            self.sent.append(Sent(due_t + sensor / 10, batch, sensor, ended_t=due_t))
 
     def _between(self, hours, seconds, sensor=0):
         start_t = START_T + self.rng.uniform(*hours) * HOUR_S
@@ -89,7 +98,7 @@ class Mix:
 
     def _files(self):
         """By time and by receiver, in any order, in full batches."""
-        rng, self.live, self.neighbour = self.rng, False, False
+        rng, self.live, self.stated, self.neighbour = self.rng, False, False, False
         halves = [self.rows[self.rows[:, 5] % 2 == half] for half in (0, 1)]
         files = halves if rng.random() < 0.4 else [self.rows]
         files = [cut(part) for rows in files for part in np.array_split(rows, rng.integers(1, 7))]
@@ -106,9 +115,7 @@ class Mix:
             return f"second trails {late_s}"
         off_s = self.rng.choice(WRONG)
         for each in own:
-            each.rows = each.rows + off_s * TIME
-        if 2 * sum(len(each.rows) for each in own) > 0.8 * len(self.rows) and not self.neighbour:
-            self.faults.append("either clock")
+            each.off_s = off_s
         return f"second clock {off_s}"
 
     def _step(self):
@@ -119,7 +126,7 @@ class Mix:
             ((1.8, 2.2), np.inf) if for_good else ((0.2, 2), self.rng.uniform(60, 1200))
         )
         for each in self._between(hours, seconds):
-            each.rows = each.rows + off_s * TIME
+            each.off_s = off_s
         return f"step {off_s}" + " for good" * for_good
 
     def _relief(self):
@@ -147,55 +154,55 @@ class Mix:
     def _resent(self):
         for k in self.rng.integers(len(self.sent), size=8):
             each = self.sent[k]
-            self.sent.append(Sent(each.at + self.rng.uniform(0, 300), each.rows, 0, each.craft))
+            self.sent.append(replace(each, at=each.at + self.rng.uniform(0, 300)))
         return "resent"
 
     def _minority(self):
         """A thin lane far away, whose clock is wrong."""
         rng = self.rng
         rows = in_order(lane(rng, 30_000 + 30_000j, 6, (rng.uniform(0.1, 2), HOURS), an_hour=10))
-        kind, where = (
-            rng.choice([*WRONG, "stopped", "random"]),
-            rng.choice(["same", "own", "other"]),
-        )
-        hosts = {each.at: each for each in self.sent if not each.sensor}
+        off_s, where = rng.choice(WRONG), rng.choice(["own", "other"])
         before = len(self.sent)
         self._send(self._watched(rows), 2)
         for each in self.sent[before:]:
-            t, each.craft = each.rows[:, 0], where if where == "other" else self._on_duty(each.at)
-            if kind in ("stopped", "random"):
-                t[:] = rng.uniform(0, 4e9, len(t)) * (kind == "random")
-            else:
-                t += int(kind)
-            host = hosts.get(round(each.at))
-            if where == "same" and host and 3 * len(t) < len(host.rows) <= 200 - len(t):
-                host.rows, each.rows = np.vstack([host.rows, each.rows]), each.rows[:0]
-        return f"minority {kind} {where}"
+            each.off_s, each.craft = off_s, where if where == "other" else self._on_duty(each.at)
+        return f"minority {off_s} {where}"
 
     def _far_row(self):
         each = self.sent[self.rng.integers(len(self.sent))]
         row = [each.rows[:, 0].max(initial=0), *self.rng.uniform(22_000, 39_000, 2), 0, 0, 7]
-        self.sent.append(Sent(each.at + 0.01, np.array([row]), 2, each.craft))
+        self.sent.append(Sent(each.at + 0.01, np.array([row]), 4, each.craft, each.ended_t))
         return "far row"
 
     def folded(self):
         fleet, sent = Fleet(), [each for each in self.sent if len(each.rows)]
         for t in np.arange(START_T, END_T + 1, self.span_s) if self.neighbour else ():
             for craft in "east", "west":
-                sent.append(Sent(t - 0.5, np.array([[t - 1, 35_000, 1000, 0, 0, 1]]), 3, craft))
+                sent.append(Sent(t - 0.5, np.array([[t - 1, 35_000, 1000, 0, 0, 1]]), 3, craft, t))
         for each in sorted(sent, key=lambda each: each.at):
-            steady_s = 1 + (each.at - START_T + 60) * (1 if self.live else 0.002)
-            fleet.fold(each.craft, each.rows, steady_s=int(steady_s))
+            batch = batch_of(each.rows + each.off_s * TIME)
+            if self.live:
+                ages_s = (each.at - each.rows[:, 0]).clip(0)
+                batch = replace(batch, age_s=ages_s, arrived_t=each.at)
+            if self.stated and each.sensor < 2:
+                ended_t, age_s = each.ended_t + each.off_s, each.at - each.ended_t
+                seconds = self.span_s - self._outage_s(each.ended_t)
+                batch = replace(batch, watch=Watch(ended_t, seconds, WATER, age_s=age_s))
+            fleet.add(each.craft, batch)
         return fleet
+
+    def _outage_s(self, ended_t):
+        """Of the span that ends then."""
+        return float(np.diff(np.clip(self.outage, ended_t - self.span_s, ended_t))[0])
 
     def errors(self):
         right = described(Fleet().fold("first", *cut(self.rows, self.span_s)))
         found = described(self.folded())
         if [each[0] for each in found] != [each[0] for each in right]:
             return [f"states {[each[0] for each in found]}"]
-        errors, dated = [], "either clock" not in self.faults
+        errors = []
         for number, (own, true) in enumerate(zip(found, right, strict=True)):
-            for k, name in enumerate(("now", "all", "first", "last")[: 4 if dated else 2], 1):
+            for k, name in enumerate(("now", "all", "first", "last"), 1):
                 if abs(own[k] - true[k]) > (max(0.1 * true[k], 0.5) if k < 3 else 600):
                     shown = f"{own[k]:.1f} for {true[k]:.1f}" if k < 3 else own[k] - true[k]
                     errors.append(f"{name}[{number}] {shown}")
@@ -214,7 +221,7 @@ def described(fleet, south_of_m=20_000):
 
 def _tried(seed):
     mix = Mix(seed)
-    setting = [f"{mix.every_s}/{mix.span_s} s", *["live"] * int(mix.live)]
+    setting = [f"{mix.every_s}/{mix.span_s} s", *["stated"] * int(mix.stated)]
     return mix.faults, setting + ["neighbour"] * int(mix.neighbour), mix.errors()
 
 

@@ -1,11 +1,12 @@
 """Straight lanes of any course, speed, rate and noise, as rows of t, x, y, vx, vy and track."""
 
 from collections import defaultdict
+from dataclasses import replace
 
 import numpy as np
 
 from wakemap import model
-from wakemap.batch import MAX_ROWS, Batch
+from wakemap.batch import MAX_ROWS, Batch, Watch
 
 START_T, HOUR_S = 1_767_600_000, 3600
 
@@ -34,6 +35,10 @@ def cut(rows, span_s=np.inf):
     return [part for span in spans for part in np.array_split(span, -(-len(span) // MAX_ROWS))]
 
 
+def batch_of(rows, ids=True):
+    return Batch(*rows.T[:5].copy(), rows[:, 5].astype(np.int64) if ids else None)
+
+
 class Fleet:
     """A learner for each stream that is named, and their common replica of coarse bodies."""
 
@@ -41,14 +46,30 @@ class Fleet:
         self.learners, self.coarse, self.fine = {}, {}, {}
         self.times = defaultdict(model.FleetTime)
 
-    def fold(self, stream, *batches, ids=True, steady_s=0):
-        learner = self.learners.setdefault(stream, model.Learner())
+    def fold(self, stream, *batches, ids=True, arrived_t=0.0, age_s=None):
+        """Of a caller that says nothing. With `age_s` it is live, and its newest row so old."""
         for rows in batches:
-            track = rows[:, 5].astype(np.int64) if ids else None
-            stamp = model.fleet_stamp(self.coarse.values())
-            hint = model.Hint(stamp, 0, (), self.times[stream].of(self.coarse, stream))
-            self.fine[stream] = learner.fold(Batch(*rows.T[:5].copy(), track), hint)
-            self.coarse[stream] = model.publish(self.coarse.get(stream, b""), self.fine[stream])
+            self.add(stream, replace(batch_of(rows, ids), arrived_t=arrived_t), age_s)
+        return self
+
+    def watch(self, stream, rows, t, seconds, water, arrived_t=0.0, age_s=None, ids=True, **said):
+        """Of a sensor that states its watch. A live one's ended `age_s` ago."""
+        watch = Watch(t, seconds, water, age_s=age_s, **said)
+        for part in cut(rows) if len(rows) else [rows]:
+            self.add(stream, replace(batch_of(part, ids), watch=watch, arrived_t=arrived_t), age_s)
+        return self
+
+    def add(self, stream, batch, age_s=None, steady_s=None):
+        """`steady_s` is real time, if the craft's clock does not keep it."""
+        learner, times = self.learners.setdefault(stream, model.Learner()), self.times[stream]
+        if age_s is not None:
+            newest_t = batch.watch.t if batch.watch else batch.t.max()
+            batch = replace(batch, age_s=age_s + newest_t - batch.t)
+        fleet_t = times.of(self.coarse, stream, steady_s or batch.arrived_t)
+        stamp = model.fleet_stamp(self.coarse.values())
+        hint = model.Hint(stamp, 0, (), fleet_t, times.error_s(batch.arrived_t))
+        self.fine[stream] = learner.fold(batch, hint)
+        self.coarse[stream] = model.publish(self.coarse.get(stream, b""), self.fine[stream])
         return self
 
     def map(self, period="present", settled=True):

@@ -9,7 +9,7 @@ from passages import HOUR_S, START_T, Fleet, cut, in_order, lane
 from sizes import FULL
 
 from wakemap import model
-from wakemap.batch import Batch
+from wakemap.batch import Batch, Disc, Polygon, Squares, Watch
 
 SEEDS = range(6 if FULL else 1)
 DAY_S, YEAR_S = 24 * HOUR_S, 365 * 24 * HOUR_S
@@ -131,11 +131,11 @@ CLOCKS = {
 
 
 @pytest.mark.parametrize("seed", SEEDS[:3])
-@pytest.mark.parametrize("where", ["same batch", "own batches", "another craft"])
+@pytest.mark.parametrize("where", ["same batch", "own batches", "live ones", "another craft"])
 @pytest.mark.parametrize("clock", CLOCKS)
 def test_a_minority_with_a_wrong_clock_changes_no_other_lane(clock, where, seed):
     rng, span_s = np.random.default_rng(seed), story(seed)[1]
-    hours = rng.uniform(0, 2), 3
+    hours, age_s = (rng.uniform(0, 2), 3), 0 if where == "live ones" else None
     bad = lane(rng, 30_000 + 30_000j, 6, hours, span_s, an_hour=rng.choice([10, 30]))
 
     def fold(fleet, batch):
@@ -146,9 +146,12 @@ def test_a_minority_with_a_wrong_clock_changes_no_other_lane(clock, where, seed)
             own[:, 0] = CLOCKS[clock](own[:, 0])
         if where == "same batch":
             fleet.fold("craft", np.vstack([batch, own]))
+        elif where == "another craft":
+            fleet.fold("craft", batch).fold("other", *[own][: len(own)])
         else:
-            fleet.fold("craft", batch)
-            fleet.fold("craft" if where == "own batches" else "other", *[own][: len(own)])
+            fleet.fold("craft", batch, arrived_t=batch[-1, 0])
+            for row in own:  # Its rows may lie years apart.
+                fleet.fold("craft", row[None], arrived_t=batch[-1, 0], age_s=age_s)
 
     assert_alike(followed(seed, fold), live_truth(seed))
 
@@ -156,17 +159,15 @@ def test_a_minority_with_a_wrong_clock_changes_no_other_lane(clock, where, seed)
 @pytest.mark.parametrize("seed", SEEDS[:3])
 @pytest.mark.parametrize("ids", [True, False], ids=["ids", "no ids"])
 @pytest.mark.parametrize("off_s", [-200, -HOUR_S, -START_T - 2 * HOUR_S, HOUR_S, YEAR_S])
-def test_a_clock_that_is_wrong_for_a_while_changes_nothing(off_s, ids, seed):
+def test_a_live_clock_that_is_wrong_for_a_while_changes_nothing(off_s, ids, seed):
     start_t = START_T + HOUR_S * np.random.default_rng(seed).uniform(2, 2.6)
     end_t = start_t + (1200 if off_s > 0 else np.inf)
 
     def fold(fleet, rows):
-        fleet.fold("craft", rows + off_s * TIME * (start_t < rows[0, 0] < end_t), ids=ids)
+        wrong_s = off_s * (start_t < rows[0, 0] < end_t)
+        fleet.fold("craft", rows + wrong_s * TIME, ids=ids, arrived_t=rows[-1, 0], age_s=0)
 
-    found, right = followed(seed, fold), live_truth(seed, ids)
-    if not ids:  # Slow reports take some batches to show the step, and those keep their dates.
-        found = [(*own[:3], true[3], own[4]) for own, true in zip(found, right, strict=True)]
-    assert_alike(found, right)
+    assert_alike(followed(seed, fold), live_truth(seed, ids))
 
 
 @pytest.mark.parametrize("seed", SEEDS[:3])
@@ -187,18 +188,19 @@ def test_a_clock_that_is_reset_while_the_sensor_is_off_goes_on_as_it_keeps_step(
     fleet = Fleet()
     for rows in live(0):
         t, reset = rows[-1, 0] - START_T, rows[0, 0] > START_T + HOUR_S
-        steady_s = (beside == "real time") * (int(t) + 1)
-        if not steady_s:
+        arrived_t = (beside == "real time") * (START_T + t)
+        if not arrived_t:
             fleet.fold("other", np.array([[START_T + t, 30_000, 30_000, 0, 0, 1]]))
         if not HOUR_S - 60 < t < HOUR_S + 900:
-            fleet.fold("craft", rows - reset * (START_T + HOUR_S) * TIME, steady_s=steady_s)
+            fleet.fold("craft", rows - reset * (START_T + HOUR_S) * TIME, arrived_t=arrived_t)
     for own, true in zip(described(fleet), truth(0), strict=True):
         assert own[:2] == (true[0], pytest.approx(true[1], rel=0.1, abs=0.3))
 
 
 def test_one_batch_that_is_dated_next_year_moves_no_date():
     *earlier, last = live(0)
-    assert_alike(described(Fleet().fold("craft", *earlier, last + YEAR_S * TIME)), truth(0))
+    fleet = Fleet().fold("craft", *earlier).fold("craft", last + YEAR_S * TIME, arrived_t=END_T)
+    assert_alike(described(fleet), truth(0))
 
 
 def test_a_second_sensor_that_is_nearly_as_busy_and_hours_ahead_hides_no_lane():
@@ -210,12 +212,27 @@ def test_a_second_sensor_that_is_nearly_as_busy_and_hours_ahead_hides_no_lane():
     assert len(fleet.map().patterns) == 2
 
 
-def test_two_sensors_of_one_craft_whose_clocks_differ_both_count():
+def test_two_live_sensors_of_one_craft_whose_clocks_differ_both_count():
     fleet = Fleet()
     for rows in live(0):
-        halves = (rows[rows[:, 5] % 2 == half] + 120 * half * TIME for half in (1, 0))
-        fleet.fold("craft", *(half for half in halves if len(half)))
+        for half in 1, 0:
+            if len(own := rows[rows[:, 5] % 2 == half]):
+                fleet.fold("craft", own + 120 * half * TIME, arrived_t=own[-1, 0], age_s=0)
     assert_alike(described(fleet), truth(0))
+
+
+def any_watch(rng, t):
+    x, y = rng.choice([8000.0, 9000, 3e5]), rng.choice([13_000.0, 18_000])
+    columns, rows = rng.integers(5, 12, (2, rng.choice([0, 1, 20]))).tolist()
+    waters = [
+        Disc(x, y, rng.choice([1.0, 4000, 1e5])),
+        Polygon((x - 3000, x + 3000, x), (y - 6000, y - 6000, rng.choice([y - 6000, 3e4]))),
+        Squares(tuple(columns), tuple(rows), (3,) * len(rows) if rng.random() < 0.5 else None),
+    ]
+    seconds, source = float(rng.choice([0, 1e-3, 60, 1e7])), str(rng.integers(3))
+    age_s = rng.choice([None, 0.0, 5000.0])
+    watch = Watch(float(t), seconds, waters[rng.integers(3)], source, rng.random() < 0.3, age_s)
+    return watch if rng.random() < 0.6 else None
 
 
 @pytest.mark.parametrize("seed", range(24 if FULL else 3))
@@ -231,13 +248,17 @@ def test_no_jumble_of_clocks_orders_and_restarts_breaks_a_body(seed):
         t = (START_T + (rows[:, 0] - START_T) * pace + off_s).clip(0)
         t[: rng.choice([0, 0, 0, 1, 5])] = rng.choice([0, START_T, 4e9])
         fleet_t = int(rng.choice([0, START_T + 60 * step, t[-1]]))
-        hint = model.Hint(b"", step // 150, (), fleet_t, 60 * step * (seed % 2))
+        hint = model.Hint(b"", step // 150, (), fleet_t, int(rng.choice([0, 0, -4000])))
         if rng.random() < 0.03:
             learner = model.Learner.resume(fine)
         elif rng.random() < 0.03:
             learner.absorb(Fleet().fold("other", rows + off_s * TIME).fine["other"], hint)
         track = rows[:, 5].astype(np.int64) if seed % 4 else None
-        old, fine = (fine, coarse), learner.fold(Batch(t, *rows.T[1:5].copy(), track), hint)
+        arrived_t = (
+            seed % 2 * float(rng.choice([START_T + 60 * step, 500, 4e9], p=[0.9, 0.05, 0.05]))
+        )
+        batch = Batch(t, *rows.T[1:5].copy(), track, any_watch(rng, t.max()), arrived_t=arrived_t)
+        old, fine = (fine, coarse), learner.fold(batch[: rng.choice([0, 200, 200])], hint)
         for before, after in zip(old, (fine, coarse := model.publish(coarse, fine)), strict=True):
             assert model.patch(before, model.diff(before, after)) == after
         if step % 20 == 0:
@@ -245,3 +266,5 @@ def test_no_jumble_of_clocks_orders_and_restarts_breaks_a_body(seed):
             for pattern in model.Fuser().fuse({"craft": coarse}).patterns:
                 assert np.isfinite(pattern.vessels)
                 assert 0 <= pattern.first_seen <= pattern.last_seen
+            found = model.Fuser().fuse({"craft": fine}).at(START_T).velocity([8000], [13_000])
+            assert np.isfinite([*found.density, *found.weight]).all()

@@ -59,7 +59,9 @@ def any_body(draw):
         limits = [*limits, *[(-rounding.MOST_REMAINDER, rounding.MOST_REMAINDER)] * 3]
         rows[address] = [*address[::-1], *(draw(within(*pair)) for pair in limits)]
     table = np.array([rows[key] for key in sorted(rows)], np.int16).reshape(-1, rounding.COLUMNS)
-    head = codec.counted(b"", records["count"].sum(), draw(within(1, 2**40)), draw(within(0, 2**40)))
+    head = codec.counted(
+        b"", records["count"].sum(), draw(within(1, 2**40)), draw(within(0, 2**40))
+    )
     extras = {name: draw(within(*limits)) for name, limits in bodies.EXTRAS.items()}
     return bodies.write(head, records, table, **extras)
 

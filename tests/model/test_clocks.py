@@ -1,17 +1,18 @@
-"""Rows that may be history, or live on a wrong clock, are taken for the likelier."""
+"""A live row is dated by its age. Any other keeps its time, unless that cannot be."""
+
+from dataclasses import replace
 
 import numpy as np
 import pytest
 from mixes import TIME, Mix
-from passages import HOUR_S, START_T, Fleet, cut, in_order, lane
+from passages import HOUR_S, START_T, Fleet, batch_of, cut, in_order, lane
 from sizes import FULL
 
 from wakemap import model
-from wakemap.batch import Batch
+from wakemap.batch import Batch, Disc
 
 HERE, THERE, DAY_S = 15_000 + 12_000j, 15_000 + 30_000j, 24 * HOUR_S
-MISREAD = 1, 4, 9, 27, 51
-"""The mixes that are still read wrongly. `python tests/mixes.py 0 60` says how."""
+YEAR_S, WATER = 365 * DAY_S, Disc(HERE.real, HERE.imag, 2000)
 
 
 def minutes(seed, middle, hours, an_hour=120, velocity=6):
@@ -24,8 +25,7 @@ def south_first(fleet):
 
 
 @pytest.mark.parametrize("seed", range(60 if FULL else 8))
-def test_any_mix_of_sensors_orders_reliefs_and_clocks_reads_as_the_rows_in_order(seed, request):
-    request.applymarker(pytest.mark.xfail(seed in MISREAD, reason="open", raises=AssertionError))
+def test_any_mix_of_sensors_orders_reliefs_and_clocks_reads_as_the_rows_in_order(seed):
     assert not Mix(seed).errors()
 
 
@@ -37,7 +37,7 @@ def test_a_lone_sensor_that_comes_back_in_1970_faster_than_real_time_is_the_pres
 
 
 @pytest.mark.parametrize("off_s", [HOUR_S, 5 * HOUR_S, 300 * DAY_S, -5 * HOUR_S])
-def test_a_second_sensor_that_is_nearly_as_busy_and_hours_off_counts_on_the_same_lane(off_s):
+def test_a_second_live_sensor_that_is_nearly_as_busy_and_hours_off_counts_on_the_same_lane(off_s):
     right, wrong, pairs = (
         Fleet(),
         Fleet(),
@@ -45,7 +45,8 @@ def test_a_second_sensor_that_is_nearly_as_busy_and_hours_off_counts_on_the_same
     )
     for own, other in zip(*(each[-85:] for each in pairs), strict=True):
         right.fold("craft", own, other)
-        wrong.fold("craft", own, other + off_s * TIME)
+        for rows, wrong_s in (own, 0), (other, off_s):
+            wrong.fold("craft", rows + wrong_s * TIME, arrived_t=rows[-1, 0], age_s=0)
     for period in "present", "all":
         (true,), (found,) = right.map(period).patterns, wrong.map(period).patterns
         assert found.vessels == pytest.approx(true.vessels, rel=0.1)
@@ -78,7 +79,7 @@ def test_a_file_that_is_dated_ahead_does_not_redate_a_live_sensor(ahead_s):
     fleet, batches = Fleet(), minutes(0, HERE, (0, 1))
     filed = cut(np.vstack(minutes(1, THERE, (-0.5, 0.5), 240)) + ahead_s * TIME)
     for number, rows in enumerate(batches):
-        fleet.fold("craft", rows, *filed * (number == 30), steady_s=60 * number + 1)
+        fleet.fold("craft", rows, *filed * (number == 30), arrived_t=rows[-1, 0])
     live = south_first(fleet)[0]
     assert live.state == "active"
     assert (live.first_seen, live.last_seen) == pytest.approx((START_T, START_T + HOUR_S), abs=120)
@@ -185,19 +186,17 @@ def test_a_file_that_reaches_its_craft_some_batches_apart_gives_none_a_lag(every
     for fleet, apart_s in zip(fleets, (0, 60 * every_s), strict=True):
         sent = [(b[-1, 0] + apart_s * k, str(k), b) for k, own in enumerate(shares) for b in own]
         for t, craft, batch in sorted(sent, key=lambda each: each[0]):
-            fleet.fold(craft, batch, steady_s=int(1 + (t - START_T) / 100))
+            fleet.fold(craft, batch, arrived_t=START_T + YEAR_S + (t - START_T) / 100)
     for period in "present", "all":
         (true,), (found,) = (fleet.map(period).patterns for fleet in fleets)
         assert found.vessels == pytest.approx(true.vessels, rel=0.03)
 
 
 @pytest.mark.parametrize("off_s", [-HOUR_S, -3 * DAY_S, -START_T + 1000])
-def test_a_clock_that_began_behind_and_is_put_right_leaves_no_wrong_date(off_s):
+def test_a_live_clock_that_began_behind_and_is_put_right_leaves_no_wrong_date(off_s):
     fleet = Fleet()
     for minute, rows in enumerate(minutes(0, HERE, (0, 1))):
-        for craft in "east", "west":
-            fleet.fold(craft, np.array([[rows[-1, 0], 35_000, 1000, 0, 0, 1]]))
-        fleet.fold("craft", rows + off_s * (minute < 20) * TIME, steady_s=1 + 60 * minute)
+        fleet.fold("craft", rows + off_s * (minute < 20) * TIME, arrived_t=rows[-1, 0], age_s=0)
     assert fleet.map().patterns[0].first_seen == pytest.approx(START_T, abs=600)
 
 
@@ -207,7 +206,7 @@ def test_a_thin_sensor_on_another_clock_does_not_watch_through_the_outage_of_bot
         if not START_T + HOUR_S < rows[0, 0] < START_T + 4 * HOUR_S:
             boat = np.array([[rows[-1, 0], HERE.real, HERE.imag + 500, 0, 0, 1]])
             right.fold("craft", rows, boat)
-            wrong.fold("craft", rows, boat + HOUR_S * 10 * TIME)
+            wrong.fold("craft", rows, boat + HOUR_S * 10 * TIME, arrived_t=rows[-1, 0])
     (true,), (found,) = (fleet.map("all").patterns for fleet in (right, wrong))
     assert found.vessels == pytest.approx(true.vessels, rel=0.1)
 
@@ -220,5 +219,64 @@ def test_a_lane_whose_sensor_joins_an_hour_ahead_is_first_seen_when_it_joined():
             fleet.fold(craft, np.array([[START_T + second, 35_000, 1000, 0, 0, 1]]))
         now = [rows[rows[:, 0] // 1 == START_T + second] for rows in (own, other)]
         now[1:] = [now[1] + HOUR_S * TIME] * (second >= 30)
-        fleet.fold("craft", *now, steady_s=1 + second)
+        fleet.fold("craft", *now, arrived_t=START_T + second + 1)
     assert south_first(fleet)[-1].first_seen == pytest.approx(START_T + 30, abs=10)
+
+
+def beside_live_craft(clock_off_s, sensor_off_s=0):
+    """An hour of a lane at a craft whose clock is off, then half an hour at its relief."""
+    fleet = Fleet()
+    for rows in minutes(0, HERE, (0, 1.5)):
+        for part in cut(rows, 20):
+            t = part[-1, 0]
+            for craft in "east", "west":
+                fleet.fold(craft, np.array([[t, 35_000, 1000, 0, 0, 1]]), arrived_t=t, age_s=0)
+            if t > START_T + HOUR_S:
+                fleet.fold("relief", part, arrived_t=t, age_s=0)
+                continue
+            batch = replace(batch_of(part + sensor_off_s * TIME), arrived_t=t + clock_off_s)
+            fleet.add("craft", batch, age_s=0, steady_s=t - START_T + 5)
+    return fleet
+
+
+@pytest.mark.parametrize("off_s", [HOUR_S, YEAR_S, -HOUR_S, -YEAR_S, 500 - START_T])
+def test_a_craft_whose_own_clock_is_wrong_dates_its_rows_by_its_neighbours(off_s):
+    right, wrong = beside_live_craft(0), beside_live_craft(off_s, off_s)
+    for period in "present", "all":
+        (true,), (found,) = right.map(period).patterns, wrong.map(period).patterns
+        assert found.vessels == pytest.approx(true.vessels, rel=0.05)
+        assert found.last_seen == pytest.approx(true.last_seen, abs=60)
+    assert model.sector(wrong.fine["craft"]).last_t == pytest.approx(START_T + HOUR_S, abs=60)
+
+
+@pytest.mark.parametrize("clock_t", [500, START_T - YEAR_S, START_T + YEAR_S])
+def test_a_file_keeps_its_dates_whatever_its_craft_s_clock_says(clock_t):
+    fleet = Fleet()
+    for number, rows in enumerate(minutes(0, HERE, (0, 1))):
+        fleet.watch("craft", rows, rows[-1, 0], 60, WATER, arrived_t=clock_t + number / 50)
+    (found,) = fleet.map().patterns
+    assert (found.first_seen, found.last_seen) == pytest.approx((START_T, START_T + HOUR_S), abs=90)
+
+
+def test_a_lone_craft_whose_clock_is_unset_goes_by_its_live_sensor_s():
+    fleet = Fleet()
+    for rows in minutes(0, HERE, (0, 1)):
+        fleet.fold("craft", rows, arrived_t=rows[-1, 0] - START_T + 60, age_s=0)
+    assert fleet.map().patterns[0].last_seen == pytest.approx(START_T + HOUR_S, abs=60)
+
+
+@pytest.mark.parametrize("live", [True, False], ids=["its craft's clock", "its sensor's"])
+@pytest.mark.parametrize("wrong_s", [20, 1200])
+def test_rows_that_are_dated_a_year_ahead_for_a_while_do_no_lasting_harm(wrong_s, live):
+    rows, fleets = np.vstack(minutes(0, HERE, (0, 2))), (Fleet(), Fleet())
+    for fleet, off_s in zip(fleets, (0, YEAR_S), strict=True):
+        for part in cut(rows, 20):
+            if 0 < part[0, 0] - START_T - 1800 < wrong_s:
+                part = part + off_s * TIME
+            fleet.fold("craft", part, **({"arrived_t": part[-1, 0], "age_s": 0} if live else {}))
+    for period in "present", "all":
+        (true,), (found,) = (fleet.map(period).patterns for fleet in fleets)
+        assert (found.vessels, found.speed_m_s) == pytest.approx(
+            (true.vessels, true.speed_m_s), rel=0.03
+        )
+        assert (found.first_seen, found.last_seen) == (true.first_seen, true.last_seen)

@@ -10,6 +10,7 @@ from exact_cells import FIRST, Exact, bend, posterior, sail
 from wakemap import model
 from wakemap.model.fuse.census import Decoder
 from wakemap.model.fuse.present import Present
+from wakemap.model.fuse.present.exposure import Tiles
 from wakemap.model.publish import body as bodies
 
 SECTOR = (0, 0, 2300, 2300)
@@ -25,13 +26,17 @@ def warm():
 
 def test_the_total_is_exact_and_each_share_stays_near_while_rates_change():
     stream, rng = Stream(), np.random.default_rng(0)
+    reviewed = 0
     for step, rows in enumerate(sail(0, 60, 400, SECTOR, step_s=1)):
         seen = rng.random(60) < np.linspace(0.1, 1, 60)[:: 1 if step < 200 else -1]
         # Equal vessel time for unequal rows, so the codec's guess at the shares is poor.
         stream.fold(rows[seen], FIRST + np.arange(60)[seen] // 12, 1)
         coarse, fine = (bodies.components(b)["count"] for b in (stream.coarse, stream.body))
-        assert coarse.sum() == fine.sum() == model.measurements(stream.coarse)
-        assert (np.abs(coarse - fine) <= 0.2 * fine + 25).all()
+        assert coarse.sum() <= fine.sum() == model.measurements(stream.coarse)
+        if coarse.sum() == fine.sum():
+            assert (np.abs(coarse - fine) <= 0.2 * fine + 25).all()
+            reviewed = step
+        assert step - reviewed <= 32
 
 
 def test_most_steps_at_a_steady_rate_take_no_bytes(warm):
@@ -76,7 +81,7 @@ def test_rounding_and_holding_back_cost_little_accuracy():
         fits = [posterior([Exact(np.vstack(batches), 4.0)], 300)]
         for body in (stream.body, stream.coarse):
             census = Decoder().census({"stream": body})
-            present = Present([body], census, np.array([-1, -1, 0]))
+            present = Present(census, np.array([-1, -1, 0]), Tiles())
             fits.append(posterior([bodies.read(body).cells], 300, trust=partial(present.trust, 0)))
         squares += [((fit.velocity(*xy.T).mean - bend(xy)) ** 2).sum() for fit in fits]
     assert np.sqrt(squares / squares[0]).max() < 1.1

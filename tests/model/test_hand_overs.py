@@ -50,11 +50,15 @@ def test_an_older_file_that_goes_out_beside_live_rows_never_multiplies_their_lon
     older = cut(in_order(lane(rng, 30_000 + 30_000j, 6, (-5, -3), an_hour=200)))
     for second in range(70):
         beside = [older[second - 40]] if second >= 40 else []
-        fleet.fold("craft", live[live[:, 0] // 1 == START_T + second], *beside, steady_s=second + 1)
+        fleet.fold(
+            "craft",
+            live[live[:, 0] // 1 == START_T + second],
+            *beside,
+            arrived_t=START_T + second + 1,
+        )
         assert all(p.vessels < 1.5 * 24 for p in fleet.map("all", settled=False).patterns)
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="The first craft's silence takes time to show.")
 def test_vessels_that_another_craft_begins_to_hear_never_count_twice():
     assert max(shown([("first", 0, 20), ("second", 17, 60)], 17)) < 1.3
 

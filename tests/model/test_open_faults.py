@@ -2,7 +2,7 @@
 
 import numpy as np
 import pytest
-from passages import HOUR_S, START_T, Fleet, cut, in_order, lane
+from passages import HOUR_S, START_T, Fleet, cut, in_order
 
 from wakemap.lab.worlds.voyages import random_arc
 from wakemap.model.learn import stamps
@@ -28,11 +28,3 @@ def test_twelve_crossing_lanes_that_are_replaced_in_turn_are_always_twelve(seed)
         rows = in_order(*(arc.voyages(rng, 2 * HOUR_S, 40) for arc in arcs[change : change + 12]))
         rows = rows[rows[:, 0] < 2 * HOUR_S] + (START_T + 2 * HOUR_S * change) * TIME
         assert len(fleet.fold("craft", *cut(rows)).map().patterns) in (12, 13)
-
-
-@OPEN
-def test_two_sensors_of_one_craft_that_use_the_same_ids_both_count():
-    rows = in_order(lane(np.random.default_rng(0), MIDDLE, 6, (0, 1), an_hour=120))
-    fleet = Fleet().fold("craft", *cut(rows), *cut(rows + 10_000 * np.eye(6)[2]))
-    first, second = (p.vessels for p in fleet.map("all").patterns)
-    assert first == pytest.approx(second, rel=0.2)

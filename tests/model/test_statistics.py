@@ -7,6 +7,7 @@ from wakemap import model
 from wakemap.model.learn import moments
 from wakemap.model.publish import body as bodies
 from wakemap.model.publish import tree
+from wakemap.model.publish.statistics import Component
 
 
 def one_row(x, y, vx, vy):
@@ -44,7 +45,9 @@ def test_sums_that_are_taken_out_again_leave_no_cell():
     stream.fold_all(sail(0, 5, 60))
     keys, sums = stream.statistics.cells(FIRST)
     stream.statistics.components[FIRST + 1] = Component()
-    stream.statistics.move(np.array([[FIRST], [FIRST + 1]]), np.zeros((2, 1)), (0 * keys, keys, sums))
+    stream.statistics.move(
+        np.array([[FIRST], [FIRST + 1]]), np.zeros((2, 1)), (0 * keys, keys, sums)
+    )
     assert set(bodies.read(stream.statistics.body()).cells.component) == {FIRST + 1}
 
 

@@ -248,8 +248,7 @@ POSTS = {
 
 
 @pytest.mark.parametrize("how", POSTS)
-def test_a_craft_that_moves_counts_as_a_new_craft_in_its_new_water(how, request):
-    request.applymarker(pytest.mark.xfail(how == "and back", reason="open", raises=AssertionError))
+def test_a_craft_that_moves_counts_as_a_new_craft_in_its_new_water(how):
     moved, right = (
         posted(POSTS[how]),
         posted([(f"{k}{at}", at, *rest) for k, at, *rest in POSTS[how]]),
@@ -320,8 +319,7 @@ def test_a_lane_that_opens_while_craft_take_turns_has_its_recent_vessels(seed):
 
 
 @pytest.mark.long
-@pytest.mark.xfail(raises=AssertionError, reason="A body lists only nine lulls.")
-def test_more_outages_of_all_thin_craft_than_a_body_lists_are_not_watched():
+def test_sixteen_outages_of_all_thin_craft_are_not_watched():
     rng, hours = np.random.default_rng(0), np.arange(0, 96, 6)
     rows = in_order(
         *(lane(rng, HERE, 6, (h - 0.2, h + 0.5), an_hour=120, length_m=3000) for h in hours)

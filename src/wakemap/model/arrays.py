@@ -18,6 +18,8 @@ def decode(data: bytes, kind: type[_T]) -> _T:
     return msgspec.msgpack.decode(data, type=kind, dec_hook=lambda _, npy: np.load(io.BytesIO(npy)))
 
 
-def _pack(array: NDArray[Any]) -> bytes:
+def _pack(array: NDArray[Any] | np.generic) -> Any:
+    if isinstance(array, np.generic):
+        return array.item()
     np.save(file := io.BytesIO(), np.ascontiguousarray(array), allow_pickle=False)
     return file.getvalue()

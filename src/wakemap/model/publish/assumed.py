@@ -41,6 +41,10 @@ class _Spell(msgspec.Struct, array_like=True):
     """The vessel time, faded as it is in sight and as it was recently."""
     duty: float = 1.0
     source: int = stays.SILENT
+    opening: bool = False
+    """Whether it is the first, whose first rows tell little."""
+    closed: bool = False
+    """Whether a body has said that an outage followed it."""
 
     @property
     def start(self) -> float:
@@ -65,9 +69,11 @@ class _Spell(msgspec.Struct, array_like=True):
 
     def watches_until(self, t: float) -> bool:
         """Whether it did, if its next rows come then."""
-        if self.source != stays.SILENT or self.duty < 1:
+        if self.closed or self.duty < 1:
             return t - self.end <= settings.SLACK_S
-        if self.saw_them_leave:
+        if self.saw_them_leave and not (
+            self.opening and self.end - self.first_t < settings.WINDOW_S
+        ):
             return t - self.end <= settings.QUIET_S
         missed = settings.MISSED_ROWS / self.vessels[0]
         longest_s = max(settings.SLACK_S, self.usual_s * max(missed, settings.SPEED_REPORTS))
@@ -81,7 +87,7 @@ class _Spell(msgspec.Struct, array_like=True):
             self.lead_s = min(second_t - self.first_t, max(self.usual_s, later.usual_s))
         end = max(self.end, later.end)
         if later.end >= self.end:
-            self.usual_s = later.usual_s
+            self.usual_s, self.closed = later.usual_s, later.closed
         fast, slow = (
             own * math.exp((self.end - end) / m) + its * math.exp((later.end - end) / m)
             for own, its, m in zip(self.faded, later.faded, self.memory_s, strict=True)
@@ -153,10 +159,11 @@ class Assumed(msgspec.Struct):
         self._follow(batch, seconds, usual_s)
         return watched
 
-    def absorb(self, table: Table, vessels: float, saw_them_leave: bool) -> None:
-        """Adds a body's stays. It had so many vessels recently."""
+    def absorb(self, table: Table, vessels: float, saw_them_leave: bool) -> list[Span]:
+        """Adds the stays of a body that had so many vessels recently. Returns as `add` does."""
         self.moves |= bool((table["shape"] == stays.DISC).any())
         self.roving.absorb(stays.Stays(table[table["shape"] == stays.DISC], np.zeros((0, 3))))
+        watched = []
         lulls = {stay["start"]: stay["mark"] / 8 for stay in table[table["shape"] == LULL]}
         for stay in table[table["shape"] == BOX]:
             _, _, source, start, end, seconds, x, y, rx, ry, *_ = stay.item()
@@ -172,7 +179,9 @@ class Assumed(msgspec.Struct):
             spell.faded = 1.0, 1.0
             spell.faded = in_sight / spell.vessels[0], recent / spell.vessels[1]
             spell.usual_s = 1.0 if quiet else settings.SPEED_S / settings.SPEED_REPORTS
-            self._insert(spell)
+            spell.closed = not quiet and end < table["end"].max()
+            watched.append(self._insert(spell))
+        return watched
 
     def saw_them_leave(self, now: float) -> bool:
         """Whether it watches on after its rows up to `now`, though it sends nothing."""
@@ -234,7 +243,7 @@ class Assumed(msgspec.Struct):
         return np.array(rows, STAY)
 
     def _insert(self, spell: _Spell) -> Span:
-        spells, was = self.spells, spell.box
+        spells, was, spell.opening = self.spells, spell.box, not self.spells
         spells.insert(at := bisect_right(spells, spell.first_t, key=lambda own: own.first_t), spell)
         if at and _joins(spells[at - 1], spell):
             was = spells[at - 1].box
@@ -246,7 +255,7 @@ class Assumed(msgspec.Struct):
             spells[at].take(spells.pop(at + 1))
         own, start = spells[at], spells[at].start
         if at and spells[at - 1].watches_until(own.first_t):
-            own.box, start = _union(own.box, spells[at - 1].box), spells[at - 1].end
+            own.box, start = _union(own.box, spells[at - 1].box), min(spells[at - 1].end, start)
         if own.box != was:
             near = [each for each in spells if _are_near(each.box, own.box)]
             for each in near:
@@ -255,7 +264,7 @@ class Assumed(msgspec.Struct):
                 each.box = own.box
         if len(spells) > _MOST_SPELLS:
             self._merge_oldest()
-        return start, own.end
+        return own.end - (own.end - start) * own.duty, own.end
 
     def _merge_oldest(self) -> None:
         """The two that are in one box and nearest in time, for their age, keep only their seconds."""
@@ -297,7 +306,7 @@ class Assumed(msgspec.Struct):
             np.array([(*stay, *(window.edges[:2] - half), radius, radius, 0, 0, 0, 0, 0)], STAY)
         )
 
-        self.shifts = max(self.shifts - length_s / settings.SHIFT_S, 0)
+        self.shifts = max(self.shifts - length_s / settings.SHIFT_S, 0.0)
         if window.vessels >= settings.SHIFT_VESSELS and length_s < settings.GAP_S:
             anchor = self.anchor
             fresh = anchor is None or not 0 < window.end - anchor.end < settings.EPISODE_S

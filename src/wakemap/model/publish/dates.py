@@ -73,7 +73,7 @@ class Clock(msgspec.Struct):
         return replace(batch, t=dates[: len(t)], watch=dated)
 
     def absorb(self, now: float) -> None:
-        self.now = max(self.now, now)
+        self.now = max(self.now, float(now))
 
     def _by_time(
         self, sensor: _Sensor, batch: Batch, t: Floats, clock: float, fleet_t: int, usual_s: float
@@ -89,7 +89,7 @@ class Clock(msgspec.Struct):
             sensor.repeats = 0
         known_t = max(self.now, fleet_t)
         confirmed = min(abs(self.now - clock), abs(fleet_t - clock)) < settings.GAP_S
-        ahead = clock and confirmed and first_t > max(clock, known_t) + settings.GAP_S
+        ahead = clock and confirmed and first_t > max(clock, known_t) + settings.STEP_S / 2
         if not (ahead or last_t < settings.UNSET_T < known_t):
             if not sensor.shift_s:
                 sensor.last_t = last_t
@@ -112,15 +112,22 @@ class Clock(msgspec.Struct):
         began_t, ended_t, began_at = self.behind or (first_t, last_t, came_t)
         if abs(first_t - ended_t) > gap_s + last_t - first_t:
             began_t, began_at = first_t, came_t
-        self.behind, lasted_s = (began_t, last_t, began_at), now - self.leap[1]
-        goes_on = abs(first_t - self.leap[0]) < gap_s + lasted_s
-        outrun = lasted_s < settings.EPISODE_S and (
-            goes_on or last_t - began_t > settings.OUTRUN * (lasted_s + 6)
-        )
-        real_s = came_t - began_at
-        in_step = real_s > settings.STEP_S and abs((last_t - began_t) / real_s - 1) < 0.25
-        if abs(now - clock) > gap_s and (outrun or in_step or abs(last_t - clock) < gap_s):
+        self.behind = began_t, last_t, began_at
+        if abs(now - clock) > gap_s and (abs(last_t - clock) < gap_s or self._is_outrun(came_t)):
             self.now, self.live, self.behind, self.leap = last_t, live, None, (-1.0, -1.0)
+
+    def _is_outrun(self, came_t: float) -> bool:
+        """Whether the earlier rows are the present after all: they keep step with real time, go on
+        as if there had been no leap, or have long outlasted a short one."""
+        (began_t, ended_t, began_at), (left_t, landed_t) = self.behind or (0, 0, 0), self.leap
+        run_s, real_s, lasted_s = ended_t - began_t, came_t - began_at, self.now - landed_t
+        if real_s > settings.STEP_S and abs(run_s / real_s - 1) < 0.25:
+            return True
+        if abs(began_t - left_t - lasted_s) < settings.GAP_S:
+            return run_s >= min(lasted_s, settings.STEP_S)
+        return lasted_s < settings.EPISODE_S and run_s > settings.OUTRUN * max(
+            lasted_s, settings.SLACK_S
+        )
 
 
 def _by_age(sensor: _Sensor, t: Floats, dates: Floats) -> Floats:
@@ -135,11 +142,11 @@ def _by_age(sensor: _Sensor, t: Floats, dates: Floats) -> Floats:
 
 def _gathered(t: Floats) -> Floats:
     """A few rows that lie far apart from a batch of a few moments are dated with it."""
-    if len(t) < settings.MAJORITY_ROWS or np.ptp(t) <= settings.STEP_S:
+    if len(t) < settings.MAJORITY_ROWS or np.ptp(t) <= settings.STEP_S / 2:
         return t
     middle = np.sort(t)[len(t) // 2]
     deviation_s = np.median(off_s := np.abs(t - middle))
-    far = off_s > settings.STEP_S + settings.FENCE * deviation_s
+    far = off_s > max(settings.STEP_S / 2, settings.FENCE * deviation_s)
     return np.where(far & (deviation_s <= settings.THIN_S), middle, t)
 
 

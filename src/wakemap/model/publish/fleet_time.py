@@ -40,7 +40,8 @@ class FleetTime:
         own_s = clock_t - self._steady_s
         votes = [s for _, left, s in self._seen.values() if left > 0 and s is not None]
         if votes:
-            votes += [own_s] * (clock_t > settings.UNSET_T)
+            if clock_t > settings.UNSET_T:
+                votes.append(own_s)
             ahead_s = min(median_low(votes), median_high(votes), key=lambda s: abs(s - own_s))
             if abs(ahead_s - own_s) < settings.STEP_S:
                 self._ahead_s = None

@@ -85,6 +85,9 @@ class Pulses(msgspec.Struct):
     drift: Floats = msgspec.field(default_factory=lambda: np.zeros(MAX_COMPONENTS))
     """The vessel time times the squared drift."""
     seen: Floats = msgspec.field(default_factory=lambda: pauses.never(MAX_COMPONENTS))
+    late_s: Floats = msgspec.field(default_factory=lambda: np.zeros(MAX_COMPONENTS))
+    """How far its latest rows trailed the stream's time, if their caller says nothing. Its water
+    is then taken as watched already, so its pulses are those of that earlier time."""
     blocks: Floats = msgspec.field(default_factory=lambda: np.zeros(0))
     """Their starts."""
     faded: Floats = msgspec.field(default_factory=lambda: np.zeros((0, 2, MAX_COMPONENTS)))
@@ -95,6 +98,9 @@ class Pulses(msgspec.Struct):
         """Adds new rows, each of which stands for the time before it."""
         self.seconds[sensor] += np.bincount(ids, seconds, MAX_COMPONENTS)
         self._fade(ids, t, seconds.clip(max=settings.SLACK_S), seconds, now)
+        late_s = now - t.max() if sensor == stays.ASSUMED else 0
+        latest = ids[~(t <= self.seen[ids, 0, 1])]
+        self.late_s[latest] = late_s if settings.STEP_S < late_s < settings.LATE_S else 0
         pauses.note(self.seen, ids, t, t, watched)
 
     def move(self, ends: Ints, times: Floats, seconds: Floats, watched: Spans, now: float) -> None:
@@ -157,7 +163,8 @@ class Pulses(msgspec.Struct):
             * (self.blocks <= now)[:, None]
         )
         faded: Floats = np.einsum("bm,bmi->mi", left, self.faded[:, :, ids]).clip(0)
-        return faded
+        late_s = np.fmin(self._trail_s(ids), now - self.seen[ids, 0, 1]).clip(0)
+        return faded * np.exp(late_s / MEMORY_S[:, None])
 
     def come_back(self, now: float) -> None:
         """The stream's time has done so. What was seen later counts as seen now."""
@@ -168,6 +175,7 @@ class Pulses(msgspec.Struct):
         """By id. Strays are no flow, and have no history."""
         history_s, ids = np.zeros((2, len(passes))), np.flatnonzero(self.seconds.any(axis=0))
         history_s[:, ids] = self._history(ids, watched)
+        history_s[1, ids] += self._trail_s(ids)
         history_s[:, STRAY] = 0
         return patience_s(history_s[1], history_s[0], passes)
 
@@ -195,7 +203,7 @@ class Pulses(msgspec.Struct):
         for name, column in zip(PULSE, np.rint(pulse).T, strict=True):
             records[name] = column
         records["radar"], records["ais"] = np.rint(SHARE_STEPS * by_sensor[:2] / seconds) * ~unused
-        longest_s = self._history(ids, watched)[1] * ~unused
+        longest_s = np.maximum(self._history(ids, watched)[1], self._trail_s(ids)) * ~unused
         records["silence"] = np.rint(2 * np.log2(1 + longest_s / SILENCE_S)).clip(
             *FIELDS["silence"]
         )
@@ -203,6 +211,10 @@ class Pulses(msgspec.Struct):
         last_t = np.fmin(last_t, now).clip(0)
         last_t[last_t > now - settings.SLACK_S] = max(now, 0)  # As the codec expects.
         records["first_t"], records["last_t"] = np.fmin(first_t, last_t).clip(0), last_t
+
+    def _trail_s(self, ids: Ints) -> Floats:
+        """A source that is late may also be polled seldom."""
+        return np.where(self.late_s[ids] > 0, self.late_s[ids] + settings.POLL_S, 0)
 
     def _fade(self, ids: Ints, t: Floats, spans_s: Floats, seconds: Floats, now: float) -> None:
         starts = t // _BLOCK_S * _BLOCK_S

@@ -72,7 +72,8 @@ class Watching(msgspec.Struct):
         assumed = its.table["sensor"] == ASSUMED
         self.clock.absorb(now)
         self.stated.absorb(its.take(~assumed))
-        self.assumed.absorb(its.table[assumed], vessels, saw_them_leave)
+        for span in self.assumed.absorb(its.table[assumed], vessels, saw_them_leave):
+            self.spans.add(*span)
         for start, end, seconds in sorted(set(its.table[["start", "end", "seconds"]].tolist())):
             self.spans.add(start if seconds > 0.9 * (end - start) else end - seconds, end)
 

@@ -33,6 +33,9 @@ QUIET_S = 12 * 3600
 FEW_VESSELS, FEW_SHARE = 2.0, 0.25
 """It saw them leave if these were left, and this share of its recent ones. A sensor that fails does
 so with its usual number in sight."""
+LATE_S, POLL_S = 2400, 600
+"""Its rows may trail those of another such caller by the first, and wait for a poll for the
+second, and still be the present."""
 TOGETHER_S = 100
 """Streams that fall silent within this time have failed together."""
 NEAR_SQUARES = 4

@@ -26,6 +26,7 @@ class Assumed:
     def __init__(self, watches: Sequence[Watch], vessels: Floats, cells: Traffic) -> None:
         """`vessels` are each stream's recent ones."""
         self._cells, (table, stream) = cells, _watched(watches, vessels)
+        now = np.array([watch.now for watch in watches], float)
         boxes = np.column_stack([stream, stays.columns(table)[:, 6:10]])
         boxes, station = np.unique(boxes, axis=0, return_inverse=True)
         self._stream, self._boxes = boxes[:, 0].astype(np.int64), boxes[:, 1:].T
@@ -40,8 +41,8 @@ class Assumed:
         cell, station = self._beside(cells.x, cells.y, settings.BESIDE_M)
         pairs = np.hstack([[cell, station], self._in_turn(cell, station)])
         self._spells = _Spells(self._table, self._first, *pairs, len(cells.x))
-        self.seconds, self.now, self.faded = self._spells.totals()
-        """By cell: the seconds watched, up to when, and (2, n) those as of then, now and recently."""
+        self.seconds, self.now, self.faded = self._spells.totals(now[self._stream])
+        """By cell: the seconds watched, their streams' latest time, and (2, n) those as of then, now and recently."""
 
     def since(self, at: Ints, t: Floats) -> Floats:
         """The seconds for which these cells were watched from these times on."""
@@ -139,6 +140,7 @@ class _Spells:
         )
         _, example, self._group = np.unique(names, return_index=True, return_inverse=True)
         chosen = example[self._group[point]] == point
+        self._members = self._group[point[chosen]], station[chosen]
         sizes = np.diff(first)[station[chosen]]
         own = table[moments.runs(first[station[chosen]], sizes)]
         duty = np.rint(own["seconds"] / (own["end"] - own["start"]) * 2**24)
@@ -155,8 +157,11 @@ class _Spells:
             len(example),
         )
 
-    def totals(self) -> tuple[Floats, Floats, Floats]:
+    def totals(self, later_t: Floats | None = None) -> tuple[Floats, Floats, Floats]:
+        """As of the end of each point's watch, or of a `later_t` of one of its stations."""
         np.maximum.at(now := np.full(self._groups, -np.inf), self._of, self._end)
+        if later_t is not None:
+            np.maximum.at(now, self._members[0], later_t[self._members[1]])
         faded = stays.share_faded(self._start, self._end, now[self._of], pulses.MEMORY_S[:, None])
         sums = np.array(
             [np.bincount(self._of, self._seconds * own, self._groups) for own in (1, *faded)], float
@@ -181,7 +186,8 @@ def _watched(watches: Sequence[Watch], vessels: Floats) -> tuple[stays.Table, In
     boxed = np.concatenate([np.zeros(0, bool), *(watch.boxed for watch in watches)])
     table, own = every[boxed], stream[boxed]
     ahead = table["start"] > now[own] + settings.GAP_S
-    table, own = table[~ahead], own[~ahead]
+    for name in "start", "end":  # What is dated ahead counts only in the long run.
+        table[name][ahead] -= 2.0**41
     quiet = np.array([watch.quiet for watch in watches], bool)
     at = np.flatnonzero(
         quiet[own] & (table["end"] == now[own]) & (now[own] < now.max(initial=0) - settings.GAP_S)
