@@ -64,7 +64,8 @@ class Learners:
         craft = self._craft
         bodies = {stream: summary.body for stream, summary in craft.summaries.items()}
         stamp, adopted = model.fleet_stamp(bodies.values()), self._adoption.news(key, body)
-        times = self._fleet_time.of(bodies, key), int(craft.real_now)
+        fleet_time = self._fleet_time
+        times = fleet_time.of(bodies, key, craft.real_now), fleet_time.error_s(time.time())
         return model.Hint(stamp, craft.roster.generation(craft.me), adopted, *times)
 
     def fold(
