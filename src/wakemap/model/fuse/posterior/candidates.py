@@ -3,6 +3,7 @@
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
 from itertools import pairwise, starmap
+from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import ArrayLike
@@ -46,6 +47,16 @@ class Candidates:
     density: Floats  # (points,), moving vessels per square kilometre
 
 
+class _Survey(NamedTuple):
+    """What the footprints say of n points."""
+
+    density: Floats  # (n,) vessels a square metre
+    strays: Floats  # (n,) their share that is in no pattern
+    passes: Floats  # (n,) of vessels, so far
+    top_m_s: Floats  # (n,) the speed of the fastest cell around
+    shares: tuple[Ints, Ints, Floats]  # Points, patterns and their shares, by pattern.
+
+
 class Solver:
     """`posterior` is a pure function of its arguments. This class only remembers earlier work."""
 
@@ -71,45 +82,47 @@ class Posterior:
         """The last of each is in no pattern, so that NO_PATTERN is its index."""
         self._traffic, self._waters, self._land = traffic, waters, land
         self._fields: dict[int, Field] = {}
-        vessels = [own.rates @ water.seconds for own, water in zip(traffic, waters, strict=True)]
-        strays = float(vessels[NO_PATTERN] / (sum(vessels) or 1))
-        self._novelty = min(strays, settings.MOST_NOVELTY) * (strays > settings.LEAST_PART)
 
-    def support(self, pattern: int) -> tuple[Floats, Floats, Floats, Floats]:
-        """The centroid, size and passes of each of a pattern's cells."""
-        cells = stored.widened(self._waters[pattern].cells)
-        return cells["mean"][:, 0], cells["mean"][:, 1], cells["size_m"], cells["passes"]
+    def support(self, pattern: int) -> footprints.Support:
+        water = self._waters[pattern]
+        return footprints.support(
+            stored.widened(water.cells), water.breadth if len(water.cells) else 0
+        )
 
     def fields(self, xy: Floats) -> Gaussians:
         """Only the patterns' own Gaussians at (n, 2) points: far less work in untidy water."""
-        return self._from_fields(xy, *self._shares(xy, self._near(xy))[2])[0]
+        return self._from_fields(xy, self._survey(xy, self._near(xy)))[0]
 
     def velocity(self, x: ArrayLike, y: ArrayLike) -> Candidates:
         xy = np.column_stack([np.ravel(x), np.ravel(y)]).astype(float)
         xy = np.nan_to_num(xy, nan=_FARTHEST_M).clip(-_FARTHEST_M, _FARTHEST_M)
-        density, strays, shares = self._shares(xy, near := self._near(xy))
-        fields, doubt, misfit, faster = self._from_fields(xy, *shares)
+        survey = self._survey(xy, near := self._near(xy))
+        fields, doubt, misfit, faster = self._from_fields(xy, survey)
 
         # Untidy water is told by the fields there, and by the strays, which no field fits.
         misfit = mixture.totals(fields.point, fields.weight * misfit, len(xy))
-        misfit += strays * settings.UNTIDY
+        misfit += survey.strays * settings.UNTIDY
         untidy = np.interp(misfit, (settings.TIDY, settings.UNTIDY), (0, settings.MOST_UNTIDY))
-        tidy = np.flatnonzero((untidy == 0) & (strays > 0))
-        tidy_strays, _ = self._pools(xy, tidy, near.take(np.flatnonzero(near.labels == NO_PATTERN)))
-        pooled, passes = self._pools(xy, np.flatnonzero(untidy), near)
+        tidy = np.flatnonzero((untidy == 0) & (survey.strays > 0))
+        tidy_strays = _pools(xy, tidy, near.take(np.flatnonzero(near.labels == NO_PATTERN)))
+        tidy_strays = tidy_strays.no_faster(survey.top_m_s)
+        pooled = _pools(xy, np.flatnonzero(untidy), near).no_faster(survey.top_m_s)
         owner = self._index(fields, pooled)  # A pattern that is not offered here counts as none.
         pooled.pattern[owner < 0] = NO_PATTERN
         ratio = np.append(faster, 1)[owner, None]
         pooled = pooled._replace(mean=pooled.mean * ratio, cov=pooled.cov * ratio**2)
+        others = [
+            tidy_strays.times(survey.strays[tidy_strays.point]),
+            pooled.times(1 - untidy[pooled.point]).take(pooled.pattern == NO_PATTERN),
+            mixture.heavy_tailed(pooled.times(untidy[pooled.point]), survey.passes),
+        ]
+        top_m_s = survey.top_m_s * (
+            1 + settings.HEADROOM + settings.FEW_ALONG / (1 + survey.passes)
+        )
+        np.maximum.at(top_m_s, fields.point, top_m_s[fields.point] * faster)
+        top_m_s = top_m_s.clip(settings.FAST_M_S)
         fields = fields.times(1 - untidy[fields.point])
-        tidy_strays = tidy_strays.times(strays[tidy_strays.point])
-        seen = mixture.joined([tidy_strays, pooled.take(pooled.pattern == NO_PATTERN)])
-        tailed = mixture.heavy_tailed(pooled.times(untidy[pooled.point]), passes)
-        others = [seen.times(1 - untidy[seen.point]), tailed]
-        if self._novelty:
-            novel = mixture.novel(mixture.joined([fields, *others]))
-            others.append(novel.times(self._novelty / (1 - self._novelty)))
-        return self._ranked(fields, doubt, seen, mixture.joined(others), 1e6 * density)
+        return self._ranked(fields, doubt, mixture.joined(others), top_m_s, 1e6 * survey.density)
 
     def _near(self, xy: Floats) -> footprints.Near:
         """The cells that may reach any of the points."""
@@ -123,17 +136,18 @@ class Posterior:
         cells, *others = zip(*found, strict=True)
         return footprints.Near(stored.joined(cells), *map(np.concatenate, others))
 
-    def _shares(
-        self, xy: Floats, near: footprints.Near
-    ) -> tuple[Floats, Floats, tuple[Ints, Ints, Floats]]:
-        """At each point the vessels a square metre, and the strays' share of them. Then the
-        patterns' shares as (point, pattern, share), by pattern."""
-        density, found = np.zeros(len(xy)), [(near.labels[:0], near.labels[:0], near.rates[:0])]
+    def _survey(self, xy: Floats, near: footprints.Near) -> _Survey:
+        density, passes, top_m_s = np.zeros((3, len(xy)))
+        found = [(near.labels[:0], near.labels[:0], near.rates[:0])]
         ashore = self._land(xy) if self._land else np.zeros(len(xy), bool)
+        speed = stored.polar(near.cells["mean"][:, 2:])[0]
         for tile in footprints.tiles(xy, near):
             labels = near.labels[tile.cells]
             starts = moments.starts(labels)
             each = np.add.reduceat(tile.density, starts, axis=1)
+            matters = tile.density > settings.LEAST_PAIR * each.sum(axis=1, keepdims=True)
+            top_m_s[tile.points] = (matters * speed[tile.cells]).max(axis=1)
+            passes[tile.points] = tile.density @ (near.cells["passes"][tile.cells] / tile.peak)
             each *= footprints.known(tile, xy, near.cells, ashore)[:, None]
             density[tile.points] = total = each.sum(axis=1)
             row, column = np.nonzero(each > settings.LEAST_SHARE * total[:, None])
@@ -142,13 +156,12 @@ class Posterior:
         order = (pattern << 32 | point).argsort()
         stray, own = np.split(order, [np.count_nonzero(pattern == NO_PATTERN)])
         strays = mixture.totals(point[stray], share[stray], len(xy))
-        return density, strays, (point[own], pattern[own], share[own])
+        return _Survey(density, strays, passes, top_m_s, (point[own], pattern[own], share[own]))
 
-    def _from_fields(
-        self, xy: Floats, point: Ints, pattern: Ints, share: Floats
-    ) -> tuple[Gaussians, Floats, Floats, Floats]:
+    def _from_fields(self, xy: Floats, survey: _Survey) -> tuple[Gaussians, Floats, Floats, Floats]:
         """The patterns' Gaussians, their means' covariances, their misfit, and the present's
         factor on their speeds."""
+        point, pattern, share = survey.shares
         misfit, faster = np.ones((2, len(point)))
         mean, doubt, spread = np.empty((3, len(point), 2))
         starts = moments.starts(pattern)
@@ -158,7 +171,8 @@ class Posterior:
         for own in starmap(slice, pairwise([*starts.tolist(), len(pattern)])):
             index, places = int(pattern[own.start]), xy.take(point[own], axis=0)
             speed, course, doubt[own], spread[own], misfit[own] = self._fields[index].at(places)
-            mean[own] = np.minimum(speed, self._waters[index].fastest)[:, None] * course
+            top_m_s = survey.top_m_s[point[own]].clip(max=self._waters[index].fastest)
+            mean[own] = np.minimum(speed, top_m_s)[:, None] * course
             if drift := self._traffic[index].drift:
                 log_ratio, variance, drifted, fastest_now = drift(*places.T)
                 most = settings.MOST_FASTER * max(self._waters[index].fastest, fastest_now)
@@ -171,16 +185,6 @@ class Posterior:
         mean_cov, cov = (mixture.oriented(mean, *both.T) for both in (doubt, doubt + spread))
         return Gaussians(point, pattern, share, mean, cov), mean_cov, misfit, faster
 
-    def _pools(self, xy: Floats, points: Ints, near: footprints.Near) -> tuple[Gaussians, Floats]:
-        """`mixture.pools` at some of the points. No slope is followed past the measured speeds."""
-        passes = np.zeros(len(xy))
-        if not len(points):
-            return mixture.joined([]), passes
-        found, passes[points] = mixture.pools(xy[points], near)
-        fastest = np.array([water.fastest for water in self._waters])[found.pattern]
-        mean = found.mean * np.minimum(fastest / stored.polar(found.mean)[0], 1)[:, None]
-        return found._replace(point=points[found.point], mean=mean), passes
-
     @staticmethod
     def _index(fields: Gaussians, others: Gaussians) -> Ints:
         """The row of `fields` with the same point and pattern as each of `others`, or -1."""
@@ -189,15 +193,11 @@ class Posterior:
         return np.where(np.append(keys, -1)[at] == wanted, at, -1)
 
     def _ranked(
-        self, fields: Gaussians, doubt: Floats, seen: Gaussians, others: Gaussians, density: Floats
+        self, fields: Gaussians, doubt: Floats, others: Gaussians, top: Floats, density: Floats
     ) -> Candidates:
-        """A pattern's candidate is its field's Gaussian. The null candidate has the moments of the
-        strays `seen`, if they are most of it, and else of all its Gaussians. Whichever is made of
-        several that matter has those as its parts."""
-        null, seen = map(mixture.by_point, (others.take(others.pattern == NO_PATTERN), seen))
-        at = null.point.searchsorted(seen.point)
-        most = seen.weight > null.weight[at] / 2
-        null.mean[at[most]], null.cov[at[most]] = seen.mean[most], seen.cov[most]
+        """A pattern's candidate is its field's Gaussian, and the null candidate stands for all of
+        no pattern. Whichever is made of several that matter has those as its parts."""
+        null = mixture.about_heaviest(others.take(others.pattern == NO_PATTERN))
         whole = mixture.joined([fields, null])
         doubt = np.concatenate([doubt, settings.STRAY_DOUBT * null.cov])
         owner = self._index(fields, others)
@@ -211,7 +211,8 @@ class Posterior:
         parts, owner = mixture.joined([fields.take(mixed), others]), np.append(mixed, owner)
         kept = parts.weight > settings.LEAST_PAIR
         kept &= np.bincount(owner, kept)[owner] > 1
-        parts, owner = parts.take(kept), owner[kept]
+        parts, origin = mixture.within(parts.take(kept), top)
+        owner = owner[kept][origin]
         share = parts.weight / np.bincount(owner, parts.weight)[owner]
         rank = np.empty_like(order)
         rank[order] = np.arange(len(order))
@@ -222,6 +223,12 @@ class Posterior:
         point, pattern, weight, mean, cov = whole._replace(weight=weight).take(order)
         mean_cov = _square(doubt.take(order, axis=0))
         return Candidates(point, pattern, weight, mean, _square(cov), mean_cov, listed, density)
+
+
+def _pools(xy: Floats, points: Ints, near: footprints.Near) -> Gaussians:
+    """`mixture.pools` at some of the points."""
+    found = mixture.pools(xy[points], near) if len(points) else mixture.joined([])
+    return found._replace(point=points[found.point])
 
 
 def _square(cov: Floats) -> Floats:
