@@ -65,3 +65,16 @@ One run each, with server and client on one core of a heavily loaded machine:
 
 The later drawings' times include the queries that got in between. The longest job is the first: the
 lattice, its solve and one pattern.
+
+## Lines that no vessel sailed
+
+A line could go on within 1.1 cell of any cell of its pattern, whatever that cell's course or width. In a basin the field between cells that point all ways is a spiral, and
+beside a river a cell of 1 km covers the shore. A line now needs a cell whose footprint it is in, and whose course is within 30 degrees of its own.
+
+| New York week, at 12 and at 30 craft | Line over 200 m from every track | Greatest turn | Track within 300 m of a line |
+|---|---|---|---|
+| Before | 2.4%, 4.6% | 352°, 231° | 0.92, 0.90 |
+| Cut afterwards | 1.7%, 3.5% | 173°, 113° | 0.86, 0.89 |
+| **Cut while tracing, so that another seed can fill the gap** | 1.3%, 1.8% | 124°, 113° | 0.86, 0.90 |
+
+The longest stretches that are left off the tracks are at sea, where reports are kilometres apart. A drawing takes as long as before.

@@ -7,6 +7,7 @@ import pytest
 
 from wakemap.area import Area
 from wakemap.model.fuse.flowlines import MAX_NODES, MAX_VERTICES, flow_lines
+from wakemap.model.fuse.posterior.footprints import Support
 
 AREA = Area()
 CENTRE = 20_000 + 20_000j
@@ -18,14 +19,16 @@ class ExactMap:
     area = AREA
 
     def __init__(self, *fields):
-        self.fields = fields
+        self.fields, self.measured = fields, {}
         self.points_asked = 0
         self.posterior = SimpleNamespace(fields=self.velocity, support=self.support)
         self.patterns = self.ids = fields
 
     def support(self, index):
-        _, cells, size_m = self.fields[index]
-        return cells.real, cells.imag, np.full(len(cells), size_m), np.ones(len(cells))
+        field, cells, size_m = self.fields[index]
+        velocity = self.measured.get(index, field)(cells)
+        ones = np.ones(len(cells))
+        return Support(cells, velocity, size_m * ones, ones, np.outer(ones, (4, 0, 4)) / size_m**2)
 
     def velocity(self, xy):
         x, y = xy.T
@@ -74,9 +77,9 @@ def test_opposed_flows_in_a_narrow_channel_stay_in_it_and_run_their_own_way():
 
 def test_a_few_heavy_cells_do_not_hide_the_rest_of_a_lane():
     fleet_map = ExactMap((uniform(4), cells(np.arange(0, 20_000, 500), [9_000]), 500))
-    x, y, size_m, weight = fleet_map.posterior.support(0)
-    weight[:3] = 200
-    fleet_map.support = lambda _: (x, y, size_m, weight)
+    support = fleet_map.support(0)
+    support.passes[:3] = 200
+    fleet_map.posterior.support = lambda _: support
     (line,) = lines_m(next(flow_lines(fleet_map, AREA)))
     assert (line[-1] - line[0]).real > 19_000
 
@@ -95,6 +98,24 @@ def test_an_eddy_gives_circles_that_go_round_once():
     turns = [np.ptp(np.unwrap(np.angle(line - CENTRE))) / (2 * np.pi) for line in lines]
     assert max(turns) == pytest.approx(1, abs=0.02)
     assert all(np.ptp(np.abs(line - CENTRE)) < 100 for line in lines)
+
+
+def test_no_line_spirals_where_the_field_does_and_its_vessels_go_straight():
+    basin = CENTRE + cells(np.arange(-900, 1000, 200), np.arange(-900, 1000, 200))
+    fleet_map = ExactMap((lambda z: (1j - 0.15) * (z - CENTRE) / 200, basin, 200))
+    fleet_map.measured[0] = uniform(4)
+    lines = lines_m(next(flow_lines(fleet_map, AREA)))
+    assert lines
+    assert all(np.abs(np.angle(np.diff(line))).max() < np.radians(40) for line in lines)
+
+
+def test_a_line_that_drifts_out_of_a_narrow_channel_ends_there_and_another_takes_over():
+    fleet_map = ExactMap((uniform(4 + 0.4j), cells(np.arange(0, 20_000, 500), [9_000]), 1000))
+    support = fleet_map.support(0)._replace(form=np.tile([500.0**-2, 0, 50.0**-2], (40, 1)))
+    fleet_map.posterior.support = lambda _: support
+    lines = lines_m(next(flow_lines(fleet_map, AREA)))
+    assert np.abs(np.concatenate(lines).imag - 9_000).max() < 150
+    assert sum(np.ptp(line.real) for line in lines) > 12_000
 
 
 def test_work_and_size_are_bounded_and_no_pattern_is_starved():

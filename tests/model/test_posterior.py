@@ -149,12 +149,43 @@ def test_traffic_in_no_pattern_is_one_null_candidate():
     assert (found.parts.mean @ (-3, 4) < 0).any(), "it may come back"
 
 
-def test_many_strays_make_room_everywhere_for_an_unusual_vessel():
-    cells = [Exact(lane(500, 5), 50), Exact(lane(20_000, 5, 50), 50, STRAY)]
-    found = posterior(cells, 3600).velocity([2500], [500])
+def test_traffic_in_no_pattern_is_offered_only_where_it_sailed_and_at_its_own_speed():
+    strays = np.vstack([lane(20_000, 5, 50), lane(20_000, -5, 40, seed=1)])
+    cells = [
+        Exact(lane(500, 5), 50),
+        *(Exact(strays[strays[:, 3] * way > 0], 50, STRAY) for way in (1, -1)),
+    ]
+    found = posterior(cells, 3600).velocity([2500, 2500], [500, 20_000])
     assert found.pattern.tolist() == [0, NO_PATTERN]
-    assert found.weight.sum() == pytest.approx(1)
-    assert inside(np.array([[-4.0, 2.0]]) - found.mean[1:], found.cov[1:]) == 1
+    np.testing.assert_allclose(found.mean[1], (5, 0), atol=0.3)
+    assert inside(np.array([[-5.0, 0]]) - found.mean[1:], found.cov[1:]) == 1
+
+
+def ferries_and_ships():
+    """Fast ferries on a straight course, and beside and among them slow vessels that wander."""
+    rng, ferries = np.random.default_rng(0), lane(500, 13.5, 120)
+    slow = np.vstack([lane(y, 4, 15, seed=y) for y in (500, 900, 1300)])
+    slow[:, 3:5] += rng.normal(0, 1.5, (len(slow), 2))
+    return posterior([Exact(ferries, 20), Exact(slow, 50)], 3600)
+
+
+def test_parts_do_not_reach_past_the_speed_of_the_fastest_ferries():
+    parts = ferries_and_ships().velocity(np.arange(1000, 4000, 100), np.full(30, 500)).parts
+    rng = np.random.default_rng(0)
+    drawn = rng.choice(len(parts.weight), 20_000, p=parts.weight / parts.weight.sum())
+    errors = np.linalg.cholesky(parts.cov[drawn]) @ rng.normal(size=(len(drawn), 2, 1))
+    speed = np.hypot(*(parts.mean[drawn] + errors[..., 0]).T)
+    assert np.mean(speed > 11) > 0.5
+    assert np.mean(speed > 16) < 0.003
+
+
+def test_a_field_is_not_followed_past_the_speeds_around():
+    lone = Exact(lane(20_000, 20, 1), 10)
+    rng, slow = np.random.default_rng(0), lane(900, 4, 40)
+    slow[:, 3:5] += rng.normal(0, 1.5, (len(slow), 2))
+    cells = [Exact(lane(500, 13.5, 120), 20), Exact(slow, 50), lone]
+    found = posterior(cells, 3600).velocity(np.full(6, 2500), np.arange(0, 600, 100))
+    assert 10 < np.hypot(*found.mean.T).max() < 14.5
 
 
 @pytest.mark.parametrize("xy", [([], []), ([2500], [2500]), ([1e12, np.nan], [0, 0])])

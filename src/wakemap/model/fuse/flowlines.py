@@ -1,8 +1,9 @@
 """Evenly spaced flow lines for each pattern.
 
 The posterior is sampled once, on a square lattice over the water that has traffic. A line starts
-where vessels were measured, the busiest cell first, and follows the interpolated field. It may
-cross a gap in the data, but ends on data, or where it comes too near another line of its pattern.
+where vessels were measured, the busiest cell first, and follows the interpolated field. It ends
+where it comes too near another line of its pattern. A field goes on where no vessel has, so a line
+also ends where it leaves the footprints of the cells that are on its course.
 The lattice and the spacing grow with the map, which bounds both time and size.
 """
 
@@ -16,6 +17,8 @@ import numpy as np
 from numpy.typing import NDArray
 
 from wakemap.area import Area, Floats
+from wakemap.model.fuse.posterior.footprints import Support
+from wakemap.model.learn import moments
 
 if TYPE_CHECKING:
     from wakemap.model import FleetMap
@@ -34,6 +37,8 @@ _BRIDGE_CELLS = 1.1
 """A line goes on this far from the centre of a cell with data, in cell sizes..."""
 _END_CELLS = 0.4
 """...and is cut back to its last point that lies this near to one."""
+_SAILED, _ASKEW_COS = 6.0, 0.87
+"""A cell bears a line out within this squared distance in its footprint, and 30 degrees."""
 _FAINT = 0.1
 """A cell with less than this share of its pattern's median traffic is left out."""
 _SHARPEST_TURN_COS = 0.5  # 60 degrees in half a step is a seam in the field, and no bend.
@@ -42,7 +47,6 @@ _KEY_ROW = 2.0**26  # Two coordinates fit a float exactly.
 
 Nodes = NDArray[np.complex128]
 """Positions as x + iy, in lattice steps."""
-_Support = tuple[Floats, Floats, Floats, Floats]
 
 
 class FlowLine(NamedTuple):
@@ -52,7 +56,7 @@ class FlowLine(NamedTuple):
 
 def flow_lines(fleet_map: FleetMap, area: Area) -> Iterator[list[FlowLine]]:
     """The lines of each pattern in turn."""
-    supports = [_without_faint(*fleet_map.posterior.support(k)) for k in range(len(fleet_map.ids))]
+    supports = [_in_plane(fleet_map.posterior.support(k), area) for k in range(len(fleet_map.ids))]
     if not supports:
         return
     step_m, covers, nodes = _lattice(supports)
@@ -69,7 +73,7 @@ def flow_lines(fleet_map: FleetMap, area: Area) -> Iterator[list[FlowLine]]:
         near = np.isin(_keys(at), _keys(covers[index]))
         tracer = _Tracer(
             dict(zip(at[near].tolist(), velocity[near].tolist(), strict=True)),
-            set(_cover(supports[index], step_m, _END_CELLS).tolist()),
+            _Sailed(supports[index], step_m),
             spacing,
         )
         # A tenth of the vertices is shared out equally, so that small patterns get a line too.
@@ -89,26 +93,28 @@ def _sample(fleet_map: FleetMap, x: Floats, y: Floats) -> Iterator[tuple[np.ndar
         yield first + found.point, found.pattern, found.mean @ (1, 1j)
 
 
-def _without_faint(x: Floats, y: Floats, size_m: Floats, weight: Floats) -> _Support:
-    """The weight becomes the traffic: vessels for each metre of the cell's width."""
-    traffic = weight / size_m
-    busy = traffic > (_FAINT * np.median(traffic) if len(x) else 0)
-    return x[busy], y[busy], size_m[busy], traffic[busy]
+def _in_plane(cells: Support, area: Area) -> Support:
+    """Without the faint cells, and with velocities along the lattice's axes."""
+    north = area.true_north(cells.place.real, cells.place.imag)
+    cells = cells._replace(velocity=cells.velocity * np.exp(1j * north))
+    traffic = cells.passes / cells.size_m
+    busy = traffic > (_FAINT * np.median(traffic) if len(traffic) else 0)
+    return Support._make(column[busy] for column in cells)
 
 
-def _lattice(supports: list[_Support]) -> tuple[float, list[Nodes], Nodes]:
+def _lattice(supports: list[Support]) -> tuple[float, list[Nodes], Nodes]:
     """The finest step that needs at most MAX_NODES, each pattern's cover, and all the nodes.
 
     Steps come from a fixed ladder, so the lines stay put while a map grows a little.
     """
-    x, y, size_m, _ = (np.concatenate(column) for column in zip(*supports, strict=True))
-    cell_m = max(_FINEST_STEP_M, float(np.median(size_m)) if len(x) else 0.0)
-    cells = len(_distinct(np.round((x + 1j * y) / cell_m)))
+    place, _, size_m, *_ = (np.concatenate(column) for column in zip(*supports, strict=True))
+    cell_m = max(_FINEST_STEP_M, float(np.median(size_m)) if len(place) else 0.0)
+    cells = len(_distinct(np.round(place / cell_m)))
     wanted_m = cell_m * max(1 / _MAX_REACH_STEPS, math.sqrt(cells / MAX_NODES))
     rung = max(0, math.ceil(2 * math.log2(wanted_m / _FINEST_STEP_M)))
     while True:
         step_m = _FINEST_STEP_M * 2 ** (rung / 2)
-        covers = [_cover(support, step_m, _BRIDGE_CELLS) for support in supports]
+        covers = [_distinct(_cover(support, step_m, _BRIDGE_CELLS)[1]) for support in supports]
         nodes = _distinct(np.concatenate(covers))
         if len(nodes) <= MAX_NODES:
             return step_m, covers, nodes
@@ -126,21 +132,46 @@ def _distinct(nodes: Nodes) -> Nodes:
     return east + 1j * (keys - east * _KEY_ROW)
 
 
-def _cover(support: _Support, step_m: float, reach_cells: float) -> Nodes:
-    """The nodes near a pattern's cells of data: at least one for each."""
-    x, y, size_m, _ = support
-    centre = (x + 1j * y) / step_m
-    reach = np.clip(size_m / step_m * reach_cells, _HALF_DIAGONAL, _MAX_REACH_STEPS)
-    around = np.round(centre)[:, None] + _disc(reach.max(initial=0) + _HALF_DIAGONAL)
-    return _distinct(around[np.abs(around - centre[:, None]) <= reach[:, None]])
+def _cover(cells: Support, step_m: float, reach_cells: float) -> tuple[moments.Ints, Nodes]:
+    """Pairs of a cell and a node near it: at least one for each cell."""
+    centre = cells.place[:, None] / step_m
+    reach = np.clip(cells.size_m / step_m * reach_cells, _HALF_DIAGONAL, _MAX_REACH_STEPS)
+    around = np.round(centre) + _disc(reach.max(initial=0) + _HALF_DIAGONAL)
+    near = np.abs(around - centre) <= reach[:, None]
+    return near.nonzero()[0], around[near]
 
 
-def _seeds(support: _Support, step_m: float) -> list[complex]:
+def _seeds(cells: Support, step_m: float) -> list[complex]:
     """Busiest first. Traffic counts only in doublings, so new data seldom changes the order."""
-    x, y, size_m, traffic = support
-    scatter = (x // size_m * 0.7548776662 + y // size_m * 0.5698402910) % 1
-    order = np.lexsort((scatter, -np.floor(np.log2(traffic))))
-    return ((x + 1j * y)[order] / step_m).tolist()
+    place, _, size_m, passes, _ = cells
+    scatter = (place.real // size_m * 0.7548776662 + place.imag // size_m * 0.5698402910) % 1
+    order = np.lexsort((scatter, -np.floor(np.log2(passes / size_m))))
+    return (place[order] / step_m).tolist()
+
+
+class _Sailed:
+    """Holds a pattern's lines against its cells."""
+
+    def __init__(self, cells: Support, step_m: float) -> None:
+        cell, nodes = _cover(cells, step_m, _BRIDGE_CELLS)
+        order = _keys(nodes).argsort()
+        self._cells, self._step_m = cells, step_m
+        self._keys, self._cell = _keys(nodes)[order], cell[order]
+
+    def around(self, line: list[complex], seed: int) -> list[complex]:
+        """The stretch around one vertex that cells bear out, from near one to near another."""
+        at, cells = np.array(line), self._cells
+        first, end = (self._keys.searchsorted(_keys(np.round(at)), s) for s in ("left", "right"))
+        vertex = np.arange(len(at)).repeat(end - first)
+        cell = self._cell[moments.runs(first, end - first)]
+        off, (xx, xy, yy) = at[vertex] * self._step_m - cells.place[cell], cells.form[cell].T
+        turn = np.gradient(at)[vertex] * cells.velocity[cell].conj()
+        borne = xx * off.real**2 + 2 * xy * off.real * off.imag + yy * off.imag**2 < _SAILED
+        borne &= turn.real > _ASKEW_COS * np.abs(turn)
+        gaps = np.cumsum(np.bincount(vertex[borne], minlength=len(at)) == 0)
+        near = np.abs(off) < (_END_CELLS * cells.size_m[cell]).clip(_HALF_DIAGONAL * self._step_m)
+        ends = vertex[borne & near & (gaps[vertex] == gaps[seed])]
+        return line[ends[0] : ends[-1] + 1] if len(ends) else []
 
 
 def _in_degrees(line_m: Nodes, area: Area) -> list[Floats]:
@@ -158,11 +189,9 @@ def _in_degrees(line_m: Nodes, area: Area) -> list[Floats]:
 class _Tracer:
     """Draws one pattern's lines through its velocities, given by node as vx + i vy."""
 
-    def __init__(
-        self, velocities: dict[complex, complex], ends: set[complex], spacing: int
-    ) -> None:
+    def __init__(self, velocities: dict[complex, complex], sailed: _Sailed, spacing: int) -> None:
         self._velocities = velocities
-        self._ends = ends
+        self._sailed = sailed
         self._no_seed: set[complex] = set()
         self._no_entry: set[complex] = set()
         self._stride = max(1, spacing // 2)
@@ -181,9 +210,10 @@ class _Tracer:
             visited = {_node(seed): 0}
             ahead = self._follow(seed, 1, room - 1, visited)
             behind = self._follow(seed, -1, room - 1 - len(ahead), visited)
-            line = [*reversed(behind), seed, *ahead]
-            if len(line) < (_MIN_LINE_VERTICES if lines else 2):
-                spare -= len(line)
+            line, least = [*reversed(behind), seed, *ahead], _MIN_LINE_VERTICES if lines else 2
+            line = self._sailed.around(line, len(behind)) if len(line) >= least else []
+            if len(line) < least:
+                spare -= 1 + len(behind) + len(ahead)
                 continue
             lines.append(line)
             room -= len(line)
@@ -214,8 +244,6 @@ class _Tracer:
             if not velocity or closes_loop or node in self._no_entry:
                 break
             path.append(at)
-        while path and _node(path[-1]) not in self._ends:
-            path.pop()
         return path
 
     def _velocity(self, at: complex) -> complex:

@@ -94,6 +94,13 @@ REVERSED = 0.5
 CORE = 0.7
 """The core of a pool has this share of its covariance, and its tails have the rest."""
 
+FAST_M_S, HEADROOM = 15.0, 0.02
+"""Any water may see a vessel of this speed, which is about that of a fast ferry. Parts reach
+beyond it only as far as the cells around do, and this share more."""
+DEVIATIONS, SKEW = 2.5, 0.4
+"""A part reaches so many standard deviations. If that is too far, two thirds of it move up by this
+share of one, and the rest down."""
+
 
 class Tail(NamedTuple):
     """Heavy tails in log speed and course are made of Gaussians beside each core."""
@@ -113,6 +120,3 @@ TAILS = Tail(0.24, 0.5, 0.17, 0.17), Tail(0.16, 1.0, 1.3, 7.0)
 # Traffic in no pattern.
 STRAY_DOUBT = 0.25
 """Strays share no field, so their mean is given this share of their spread as its own."""
-MOST_NOVELTY, NOVEL_M_S = 0.03, 1.0
-"""The strays' share of all traffic, up to the first, is kept for a vessel unlike any seen there.
-The second widens it, since it may come from any side of a straight lane."""

@@ -54,7 +54,22 @@ class Tile(NamedTuple):
     nearest_m: Floats  # (p,), at least the distance to the nearest centroid
 
 
-def _shapes(cells: Cells, broad: Floats) -> Floats:
+class Support(NamedTuple):
+    """Where a pattern's vessels were measured: its cells. Vectors are x + iy."""
+
+    place: NDArray[np.complex128]
+    velocity: NDArray[np.complex128]
+    size_m: Floats
+    passes: Floats
+    form: Floats  # (c, 3)
+
+
+def support(cells: Cells, broad: float) -> Support:
+    place, velocity = cells["mean"].copy().view(complex).T
+    return Support(place, velocity, cells["size_m"], cells["passes"], _shapes(cells, broad)[:3].T)
+
+
+def _shapes(cells: Cells, broad: Floats | float) -> Floats:
     """(4, n): each footprint's form as xx, xy, yy, and its peak in vessel seconds a square metre.
 
     Future tracks lie around the past ones, and widely if those are few or the pattern is broad.

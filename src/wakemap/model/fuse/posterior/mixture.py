@@ -18,6 +18,7 @@ from wakemap.model.learn.moments import Ints, starts
 from wakemap.model.settings import posterior as settings
 
 _BEARINGS = 2 * settings.SECTORS
+_LEFT = np.array([[0, 1], [-1, 0]])
 _ISOTROPIC = np.array([1, 0, 1])
 
 
@@ -31,6 +32,11 @@ class Gaussians(NamedTuple):
     def take(self, at: np.ndarray) -> "Gaussians":
         at = np.flatnonzero(at) if at.dtype == bool else at
         return Gaussians._make(column.take(at, axis=0) for column in self)
+
+    def no_faster(self, top_m_s: Floats) -> "Gaussians":
+        """Than the top speed of each point."""
+        slower = np.minimum(top_m_s[self.point] / stored.polar(self.mean)[0], 1)
+        return self._replace(mean=self.mean * slower[:, None])
 
     def times(self, factor: Floats | float) -> "Gaussians":
         return self._replace(weight=self.weight * factor)
@@ -72,9 +78,12 @@ def merged(parts: Gaussians, keys: Ints) -> Gaussians:
     return Gaussians(parts.point[first], parts.pattern[first], weight, mean, second - outer(mean))
 
 
-def by_point(parts: Gaussians) -> Gaussians:
-    parts = parts.take(parts.point.argsort(kind="stable"))
-    return merged(parts, parts.point)
+def about_heaviest(parts: Gaussians) -> Gaussians:
+    """At each point, one Gaussian that has the heaviest one's velocity, and the spread of all about
+    that. The mean of traffic that goes both ways would be no vessel's."""
+    parts = parts.take(np.lexsort((-parts.weight, parts.point)))
+    whole, mean = merged(parts, parts.point), parts.mean[starts(parts.point)]
+    return whole._replace(mean=mean, cov=whole.cov + outer(whole.mean - mean))
 
 
 def bearing(velocity: Floats, sectors: int) -> Ints:
@@ -83,13 +92,12 @@ def bearing(velocity: Floats, sectors: int) -> Ints:
     return np.floor(turns * sectors + 0.45).astype(np.int64) % sectors
 
 
-def pools(xy: Floats, near: footprints.Near) -> tuple[Gaussians, Floats]:
-    """At each point, a Gaussian for each pattern and sector of course, and the passes seen."""
+def pools(xy: Floats, near: footprints.Near) -> Gaussians:
+    """At each point, a Gaussian for each pattern and sector of course."""
     kind = near.labels * settings.SECTORS + bearing(near.cells["mean"][:, 2:], settings.SECTORS)
-    order, found, passes = kind.argsort(kind="stable"), [], np.zeros(len(xy))
+    order, found = kind.argsort(kind="stable"), []
     near, kind = near.take(order), kind[order]
     for tile in footprints.tiles(xy, near):
-        passes[tile.points] = tile.density @ (near.cells["passes"][tile.cells] / tile.peak)
         total = tile.density.sum(axis=1)
         row, column = np.nonzero(tile.density > settings.LEAST_PAIR * total[:, None])
         point, cell = tile.points[row], tile.cells[column]
@@ -97,7 +105,7 @@ def pools(xy: Floats, near: footprints.Near) -> tuple[Gaussians, Floats]:
         mean, cov = _conditional(xy[point], stored.widened(near.cells.take(cell)))
         each = Gaussians(point, near.labels[cell], share, mean, cov)
         found.append(merged(each, (row << 32) + kind[cell]))
-    return joined(found), passes
+    return joined(found)
 
 
 def _conditional(xy: Floats, cells: Cells) -> tuple[Floats, Floats]:
@@ -159,8 +167,18 @@ def _oncoming(pooled: Gaussians) -> Ints:
     return np.append(order, -1)[found]
 
 
-def novel(known: Gaussians) -> Gaussians:
-    """At each point, a vessel unlike any seen there: on any course, at the usual speeds."""
-    point, _, weight, mean, cov = by_point(known)
-    cov += outer(mean) + settings.NOVEL_M_S**2 * _ISOTROPIC
-    return Gaussians(point, 0 * point + NO_PATTERN, weight, 0 * mean, cov)
+def within(parts: Gaussians, top: Floats) -> tuple[Gaussians, Ints]:
+    """Vessels sail at their top speed or below it, but a Gaussian spreads all ways. So one that
+    reaches past its point's `top` becomes a faster and a slower one, of the same mean, which do
+    not. Returns the new Gaussians, and the one that each came from."""
+    speed, course = stored.polar(parts.mean)
+    limit = np.maximum(top[parts.point], speed + settings.FLOOR_M_S * settings.DEVIATIONS)
+    spread = np.array([(parts.cov * outer(way)) @ (1, 2, 1) for way in (course, course @ _LEFT)])
+    wide = np.flatnonzero(spread.max(axis=0) > ((limit - speed) / settings.DEVIATIONS) ** 2)
+    step = settings.SKEW * np.min([np.sqrt(spread[0]), limit - speed, speed / 2], axis=0)[wide]
+    twice, kept = np.tile(wide, 2), np.delete(np.arange(len(speed)), wide)
+    speed, course, limit = speed[twice] + np.r_[step, -2 * step], course[twice], limit[twice]
+    room = np.array([(limit - speed) ** 2, limit**2 - speed**2]) / settings.DEVIATIONS**2
+    mean, cov = course * speed[:, None], oriented(course, *np.minimum(room, spread[:, twice]))
+    halves = parts.take(twice).times(np.repeat([2 / 3, 1 / 3], len(wide)))
+    return joined([parts.take(kept), halves._replace(mean=mean, cov=cov)]), np.r_[kept, twice]
