@@ -4,7 +4,7 @@
 Each row sees what the one before did to its track, so numpy cannot take a batch at once.
 """
 
-from libc.math cimport INFINITY, M_PI, fabs, floor, hypot, log
+from libc.math cimport INFINITY, M_PI, fabs, floor, hypot, log, sqrt
 from libc.stdint cimport int64_t
 from libc.string cimport memcpy, memset
 
@@ -14,7 +14,8 @@ cdef packed struct Atom:  # The layout of tracks.ATOM.
     double last[4]
     double state[4]
     double pp, pv, vv
-    double along_m, mean_along_m, mean_speed
+    double along_m, mean_along_m, mean_speed, noise
+    double step[2]
     int64_t rows, touched, component  # From here on it is the atom's own; the rest is its track's.
     double first_t, t, tt
     double z[4]
@@ -23,7 +24,7 @@ cdef packed struct Atom:  # The layout of tracks.ATOM.
 cdef struct Gates:  # The layout of tracks.Gates.
     double position_variance, velocity_variance, interval_s, manoeuvre, steady_s
     double gap_s, patience, least_gain, sure, jump_m, jump_share, jump_m_s
-    double turn_share, turn_noise, block_m, log_unrelated, id_gain, id_s
+    double turn_share, turn_noise, block_m, log_unrelated, id_gain, id_s, noisier, noise_rows, noise_s
 
 cdef struct Forecast:  # Of a track's next row.
     double error[4]
@@ -43,12 +44,18 @@ cdef inline void forecast(Forecast* f, const Atom* a, const double* row,
     f.pv, f.vv = a.pv + (a.vv + q / 2) * dt, a.vv + q
 
 
+cdef inline double worse(const Atom* a, const Gates* g) noexcept nogil:
+    """The variance of a track's noise, over its sensor's."""
+    return a.noise / g.velocity_variance if a.noise > g.noisier * g.velocity_variance else 1
+
+
 cdef inline double fit(const Atom* a, const double* row, const Gates* g) noexcept nogil:
     """The log of the forecast's density at a row."""
     cdef Forecast f
     forecast(&f, a, row, g)
     cdef double* e = f.error
-    cdef double pp = f.pp + g.position_variance, vv = f.vv + g.velocity_variance
+    cdef double pp = f.pp + worse(a, g) * g.position_variance
+    cdef double vv = f.vv + worse(a, g) * g.velocity_variance
     cdef double det = pp * vv - f.pv * f.pv
     cdef double misfit = (vv * (e[0] * e[0] + e[1] * e[1]) + pp * (e[2] * e[2] + e[3] * e[3])
                           - 2 * f.pv * (e[0] * e[2] + e[1] * e[3]))
@@ -104,11 +111,22 @@ cdef Atom* named(Atom* atoms, Py_ssize_t used, const double* row, int64_t track,
     return found
 
 
+cdef void learn_noise(Atom* a, const double* row, const Gates* g) noexcept nogil:
+    """A filter that turns out to have trusted its rows too much starts afresh."""
+    cdef double u = row[3] - a.last[2], v = row[4] - a.last[3], was = worse(a, g)
+    cdef double undone = -(u * a.step[0] + v * a.step[1]) / 2
+    if a.hits > 1 and fabs(row[0] - a.last_t) < g.noise_s:
+        a.noise += (undone - a.noise) / min(a.hits, g.noise_rows)
+    a.step[0], a.step[1] = u, v
+    if was == 1 < worse(a, g):
+        a.pp, a.pv, a.vv = worse(a, g) * g.position_variance, 0, a.noise
+
+
 cdef void update(Atom* a, const double* row, const Gates* g) noexcept nogil:
     """Kalman's update, with one covariance for both axes."""
     cdef Forecast f
     forecast(&f, a, row, g)
-    cdef double rp = g.position_variance, rv = g.velocity_variance
+    cdef double rp = worse(a, g) * g.position_variance, rv = worse(a, g) * g.velocity_variance
     cdef double det = (f.pp + rp) * (f.vv + rv) - f.pv * f.pv
     cdef double pp = (f.vv + rv) / det, pv = -f.pv / det, vv = (f.pp + rp) / det
     cdef int i
@@ -122,7 +140,7 @@ cdef inline bint has_turned(const Atom* a, const double* velocity, double varian
                             const Gates* g) noexcept nogil:
     cdef double u = a.z[2] / a.rows, v = a.z[3] / a.rows
     return ((velocity[0] - u) ** 2 + (velocity[1] - v) ** 2 > g.turn_share ** 2 * (u * u + v * v)
-            + g.turn_noise * (variance + g.velocity_variance / a.rows))
+            + g.turn_noise * (variance + worse(a, g) * g.velocity_variance / a.rows))
 
 
 cdef void extend_run(Atom* a, const double* row, double* out, const Gates* g) noexcept nogil:
@@ -146,7 +164,7 @@ def follow(Atom[::1] table, Py_ssize_t used, const double[:, ::1] rows, const in
     cdef Py_ssize_t size = rows.shape[0], r, i
     if not (0 <= used <= table.shape[0] - size and owners.shape[0] == steps.shape[0] == size > 0
             and (ids is None or ids.shape[0] == size) and rows.shape[1] == 6
-            and steps.shape[1] == 7 and gates.nbytes == sizeof(Gates)):
+            and steps.shape[1] == 9 and gates.nbytes == sizeof(Gates)):
         raise ValueError("each row needs its columns, its results, and room for an atom")
     cdef const Gates* g = <const Gates*>&gates[0]
     cdef Atom* atoms = &table[0]
@@ -154,6 +172,7 @@ def follow(Atom[::1] table, Py_ssize_t used, const double[:, ::1] rows, const in
     cdef Atom* fresh
     cdef const double* row
     cdef double since
+    cdef double kept[5]
     for r in range(size):
         row, fresh = &rows[r, 0], atoms + used
         a = likeliest(atoms, used, row, g) if ids is None else named(atoms, used, row, ids[r], g)
@@ -171,10 +190,11 @@ def follow(Atom[::1] table, Py_ssize_t used, const double[:, ::1] rows, const in
             a.pp, a.vv = g.position_variance, g.velocity_variance
         else:
             a.score += gain(a, row, g) if ids is None else named_gain(a, row, g)
+            learn_noise(a, row, g)
             update(a, row, g)
             steps[r, 0], a.interval_s = row[0] - a.last_t, fabs(row[0] - a.last_t)
             memcpy(&steps[r, 1], a.last, sizeof(a.last))
-            if (a.live > 1 or has_turned(a, row + 3, g.velocity_variance, g)
+            if (a.live > 1 or has_turned(a, row + 3, worse(a, g) * g.velocity_variance, g)
                     or has_turned(a, a.state + 2, a.vv, g)):
                 memset(fresh, 0, sizeof(Atom))
                 memcpy(fresh, a, <char*>&a.rows - <char*>a)
@@ -182,13 +202,17 @@ def follow(Atom[::1] table, Py_ssize_t used, const double[:, ::1] rows, const in
         if a == fresh:
             a.first_t, a.component = row[0], -1
             used += 1
-        extend_run(a, row, &steps[r, 5], g)
+        memcpy(kept, row, sizeof(kept))
+        for i in range(2):
+            kept[3 + i] += (a.state[2 + i] - row[3 + i]) * (1 - 1 / sqrt(worse(a, g)))
+            steps[r, 7 + i] = kept[3 + i]
+        extend_run(a, kept, &steps[r, 5], g)
         since = row[0] - a.first_t
         a.rows, a.hits, a.last_t = a.rows + 1, a.hits + 1, row[0]
         a.t, a.tt = a.t + since, a.tt + since * since
         for i in range(4):
             a.last[i] = row[1 + i]
-            a.z[i] += row[1 + i]
-            a.tz[i] += since * row[1 + i]
+            a.z[i] += kept[1 + i]
+            a.tz[i] += since * kept[1 + i]
         owners[r] = a - atoms
     return used, vessels

@@ -72,6 +72,11 @@ def of(census: Census) -> Pieces:
     # Water that was only glimpsed is young, whatever the times of the glimpses.
     glimpsed_m = settings.GLIMPSES * track_m / records["vessels"][at].clip(1)
     travel_m = np.ldexp(0.7, np.frexp(np.minimum(ago_s[0] * speed, glimpsed_m) + 1)[1])
+    # But a few rows among many are no vessel that sails on: their water is watched.
+    rows, stream = records["count"][at], census.stream[at]
+    usual_rows = np.bincount(stream, rows)[stream] / np.bincount(stream, n)[stream]
+    is_scrap = (rows < settings.FEW_ROWS) & (settings.SCRAP * rows < usual_rows * n)
+    travel_m = np.where(is_scrap, np.maximum(travel_m, 4 * settings.RIPE_M), travel_m)
     ripeness = travel_m**2 / (travel_m**2 + settings.RIPE_M**2)
 
     moments = shape * n
@@ -112,7 +117,7 @@ def of(census: Census) -> Pieces:
             flow,
             shape,
             speed,
-            records["count"][at],
+            rows,
             track_m,
             ago_s,
             life_t // settings.RIVAL_S,

@@ -17,6 +17,10 @@ would, and gains only that. Where all reports are that far apart, as with AIS, t
 
 The noise R and the interval T are learned from successive rows. The loop is `kernels/tracks.pyx`.
 
+Some tracks may come from a worse sensor. Noise undoes itself, which a turn does not: for successive
+changes of velocity, E[d d'] is -2 times its variance. A track with k times its craft's has k R, and
+its velocities are drawn towards the filter's until only the craft's noise is left of theirs.
+
 One vessel is a few percent faster than the next, which hides the pattern's speed in any average.
 Within a track that offset cancels. So speed is also regressed on distance over each *run*, one
 vessel's stay in one block of the quadtree. A row's two RUN_SUMS are what it adds to
@@ -45,6 +49,8 @@ ATOM = np.dtype(
         ("last", "<f8", 4),  # The newest row's z = (x, y, vx, vy).
         ("state", "<f8", 4),  # The filter's mean, and then its covariance on each axis.
         *((name, "<f8") for name in ("pp", "pv", "vv", "along_m", "mean_along_m", "mean_speed")),
+        ("noise", "<f8"),  # The variance of its velocities' errors.
+        ("step", "<f8", 2),  # Their latest change.
         # Its own rows.
         ("rows", "<i8"),
         ("touched", "<i8"),  # The number of the last batch with one of them.
@@ -105,6 +111,9 @@ class Gates(NamedTuple):
     log_unrelated: float = _LOG_UNRELATED
     id_gain: float = settings.ID_GAIN
     id_s: float = settings.SLOW_S
+    noisier: float = settings.NOISIER
+    noise_rows: float = settings.NOISE_ROWS
+    noise_s: float = settings.NOISE_S
 
 
 class Followed(NamedTuple):
@@ -142,7 +151,7 @@ class Tracks(msgspec.Struct):
         else:
             ids = batch.track[order].astype(np.int64)
         room = np.frombuffer(bytearray(self.atoms.data) + bytes(size * ATOM.itemsize), ATOM)
-        atom, steps = np.zeros(size, np.int64), np.zeros((size, 7))
+        atom, steps = np.zeros(size, np.int64), np.zeros((size, 9))
         sensor = Gates(*self.sensor[:3].tolist())
         if lost := self.followed_share < _LOST_SHARE:  # A slower sensor may have taken over.
             sensor = sensor._replace(interval_s=max(sensor.interval_s, _FIRST_INTERVAL_S))
@@ -165,9 +174,8 @@ class Tracks(msgspec.Struct):
         self.tracked_share += rise * (0.1 if rise > 0 else 1 / settings.QUIET_BATCHES)
         seconds = np.where(steps[:, 0] != 0, np.abs(steps[:, 0]), self.interval_s)
         seconds, back = seconds.clip(LEAST_S, MOST_S), order.argsort()
-        return Followed(
-            atom[back], rows[back, 1:5], seconds[back], steps[back, 5:] / self.sensor[3]
-        )
+        z, runs = np.c_[rows[:, 1:3], steps[:, 7:]], steps[:, 5:7] / self.sensor[3]
+        return Followed(atom[back], z[back], seconds[back], runs[back])
 
     def sailed_on(self, rows: Batch, now: int) -> float | None:
         return sailing.offset_s(self.atoms, self.interval_s, rows, now)

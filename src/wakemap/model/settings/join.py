@@ -26,6 +26,8 @@ RIPE_M = 6000
 """A piece is half *ripe* when a vessel has had time to sail this far. Its gaps are then real."""
 GLIMPSES = 400
 """But it is no riper than if each of its vessels had sailed so many times as far as was seen."""
+SCRAP = 10
+"""A piece of few rows is ripe if its stream's vessels have so many times the rows of its own."""
 RIPE_REACH = 0.15
 """The share of the squared reach that a ripe piece keeps."""
 BLUR_M = 32

@@ -19,6 +19,11 @@ ID_GAIN = 3.34
 """The least that a row gains by a believed id, so that four confirm a vessel."""
 WORST_NOISE = 100.0, 1.5
 """Metres and m/s. With no vessel in sight, a patch of false returns passes for a noisy one."""
+NOISIER, NOISE_ROWS = 5.0, 30.0
+"""A track has a noise of its own if, over so many rows, that has so many times its sensor's
+variance."""
+NOISE_S = 25.0
+"""Between rows that are farther apart, a vessel may really stop and go again."""
 QUIET_BATCHES = 10_000
 """For about this long without vessels, a sensor is still known to give tracks."""
 SLOW_S = 10.0
