@@ -106,6 +106,6 @@ def test_without_the_extra_it_is_named(tmp_path, monkeypatch):
     (tmp_path / "a.tlog").write_bytes(log())
     monkeypatch.setitem(sys.modules, "pymavlink.dialects.v20", None)
     mavlink.parser.cache_clear()
-    with pytest.raises(SourceError, match=r"wakemap\[mavlink\]"):
+    with pytest.raises(SourceError, match="pip install pymavlink"):
         read_file(tmp_path / "a.tlog")
-    assert "wakemap[mavlink]" in str(heard(stream()).skipped.notes)
+    assert "pip install pymavlink" in str(heard(stream()).skipped.notes)

@@ -38,8 +38,8 @@ def test_a_serial_port_is_read_by_one_feed_and_again_after_it_was_unplugged(tmp_
         source.on_rows = rows.extend
         async with source.receiving([]):
             await until(lambda: termios.tcgetattr(device)[4] == termios.B4800)
-            with pytest.raises(SourceError, match="another program reads it"):
-                ports.open_serial(str(port), 4800)
+            with pytest.raises(SourceError, match="another program"), ports.serial(str(port), 4800):
+                pass
             os.write(device, b"".join(LINES[:2]))
             await until(lambda: len(rows) == 2)
             os.close(device)
@@ -64,7 +64,15 @@ def test_a_pipe_that_ends_at_once_is_the_file_that_it_holds(tmp_path, lines, cou
     assert len(keys) == count and keys == read_file(file).keys.tolist()
 
 
-@pytest.mark.parametrize(("lines", "times"), [(LINES, [0, 1, 2, 3]), (TABLE, [20, 40, 60, 80])])
+@pytest.mark.parametrize(
+    ("lines", "times"),
+    [
+        (LINES, [0, 1, 2, 3]),
+        (TABLE, [20, 40, 60, 80]),
+        ([b"Starting\n", *TABLE], [20, 40, 60, 80]),
+        ([TABLE[0], b"%d,,5,54\n" % T, *TABLE[1:]], [20, 40, 60, 80]),
+    ],
+)
 def test_a_pipe_that_stays_open_is_live_until_it_ends(tmp_path, lines, times):
     os.mkfifo(pipe := tmp_path / "pipe")
     writer = os.open(pipe, os.O_RDWR)

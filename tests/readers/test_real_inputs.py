@@ -5,6 +5,7 @@ import json
 import re
 import shutil
 import subprocess
+from pathlib import Path
 
 import numpy as np
 import pandas as pd
@@ -98,7 +99,7 @@ REFUSED = {
 def test_it_gives_the_eight_rows(command, said):
     result = dry_run(command)
     assert result.exit_code == 0, result.output
-    assert_the_eight_rows(result.stdout, "moving" * command.startswith("moving/"))
+    assert_the_eight_rows(result.stdout, Path(command.split()[0]).parent)
     assert re.search(said, result.stderr)
     assert said or "disagree" not in result.stderr
 

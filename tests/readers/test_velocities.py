@@ -104,3 +104,8 @@ def test_a_live_track_gives_velocities_once_it_is_long_enough():
 def test_positions_that_cannot_give_velocities_are_refused(read, lines, cause):
     with pytest.raises(SourceError, match=cause):
         read(lines)
+
+
+@pytest.mark.xfail(strict=True, reason="rows are not held back until their positions can tell")
+def test_a_live_tracker_that_is_wrong_from_its_start_gives_no_row():
+    assert not len(piped(table(lambda v: 1j * v.conj()), Skipped()))

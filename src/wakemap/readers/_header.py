@@ -130,8 +130,8 @@ def is_among(lines: Sequence[str]) -> bool:
         return False
 
 
-def names_fields(lines: Sequence[str], mapping: Mapping[str, str]) -> bool:
-    return any(len(_match(_split(line, mark), mapping)) > 1 for line in lines for mark in ",;\t|")
+def names_fields(line: str, mapping: Mapping[str, str]) -> bool:
+    return any(len(_match(_split(line, mark), mapping)) > 1 for mark in ",;\t|")
 
 
 def _split(line: str, delimiter: str) -> list[str]:

@@ -1,8 +1,6 @@
 """A live source: a UDP port, a TCP connection to a receiver, a serial port or a pipe."""
 
 import asyncio
-import math
-import os
 import re
 import socket
 import time
@@ -16,24 +14,19 @@ from urllib.parse import urlsplit
 
 import psutil
 
-from wakemap.readers import _header, _locks, forms, mavlink, nmea, ports
-from wakemap.readers._clock import Clock
+from wakemap.readers import _locks, nmea, ports
 from wakemap.readers.files import FileOptions
 from wakemap.readers.live_table import LiveTable
-from wakemap.readers.motion import LiveMotion
 from wakemap.readers.own import Position
-from wakemap.readers.radar import Radar, Row
+from wakemap.readers.radar import Row
 from wakemap.readers.reports import Skipped, SourceError
+from wakemap.readers.streams import MAX_SENDERS, Streams
 
 DEFAULT_PORT = 10110
-_MAX_SENDERS = 256
 _SILENCE_S = 120.0
 """A TCP source that says nothing for this long is dialled again."""
 _QUIET_S = 50.0
-_GATHER_S = 0.05
-"""Between two reads, so that each brings more than a few bytes."""
 _TWICE = "sends that to the same craft, and its rows would count twice"
-_GPSD = re.compile(r'\{"class": ?"(VERSION|DEVICES?|WATCH)"')
 _GPSD_WATCH = b'?WATCH={"enable":true,"nmea":true};\n'
 _GPSD_NOTE = "This is gpsd, which drops TTM and tag blocks: a radar needs a feed of its own."
 
@@ -57,21 +50,20 @@ class LiveSource(asyncio.DatagramProtocol):
     ) -> None:
         """`senders` may send by UDP, besides this machine. If `joined`, all are on one craft."""
         try:
-            parts = urlsplit(url if _is_url(url) else "tcp://localhost")
+            parts = urlsplit(url if _is_url(url) else "")
             self._host, self._port = parts.hostname, parts.port or DEFAULT_PORT
         except ValueError as error:
             raise SourceError(f"{url}: {error}. Write udp://HOST:PORT or tcp://HOST:PORT") from None
         self._udp = parts.scheme == "udp"
-        if not (self._host or self._udp):
+        if parts.scheme == "tcp" and not self._host:
             raise SourceError(f"{url} names no receiver: write tcp://HOST:PORT")
         self.url = url
         self.skipped = Skipped()
         self.trouble = ""
-        self.heard_s = self._reported_s = time.monotonic()
-        """When the last line came, and the last report; or else the start."""
-        self.has_heard = False
-        self.radar_s = -math.inf
-        """When a radar or a tracker last showed that it runs."""
+        self.on_rows: Callable[[list[Row]], None] | None = None
+        self.on_end: Callable[[], None] = lambda: None
+        """Called when a pipe ends, or a port or pipe proves unreadable: `receiving` then raises."""
+        self._began_s = self._reported_s = time.monotonic()
         self._skipped_before: Counter[str] = Counter()
         """As of the last report."""
         self._held: dict[tuple[object, str], socket.socket] = {}
@@ -86,18 +78,24 @@ class LiveSource(asyncio.DatagramProtocol):
         self._named = [network for name in senders for network in _networks(name)]
         self._admits_all = False
         self._own = _own_addresses()
-        self._heard = nmea.Heard()
-        self._decoders: dict[str, nmea.Decoder] = {}
-        self._tails: dict[Any, str] = {}
-        self._frames: dict[Any, mavlink.Frames] = {}
-        self._motion = LiveMotion(self.skipped)
-        self._error: SourceError | None = None
-        self.on_end: Callable[[], None] = lambda: None
-        """Called when a pipe ends, or a port or pipe proves unreadable: `receiving` then raises."""
+        table = LiveTable(options.table, self.skipped) if ports.is_pipe(url) else None
+        self._streams = Streams(url, options, self.skipped, table)
         self._rows: list[Row] = []
-        self._navigator: str | None = None
-        self._located_s = -math.inf
-        self.on_rows: Callable[[list[Row]], None] | None = None
+        self._error: SourceError | None = None
+
+    @property
+    def has_heard(self) -> bool:
+        return self._streams.heard_s >= self._began_s
+
+    @property
+    def heard_s(self) -> float:
+        """When the last line came, or else the start."""
+        return max(self._streams.heard_s, self._began_s)
+
+    @property
+    def radar_s(self) -> float:
+        """When a radar or a tracker last showed that it runs."""
+        return self._streams.radar_s
 
     @property
     def silence(self) -> str:
@@ -112,34 +110,13 @@ class LiveSource(asyncio.DatagramProtocol):
 
     def take(self) -> list[Row]:
         self._own = _own_addresses() if self._udp else self._own
-        blind = [host for host, its in self._decoders.items() if its.lacks_position]
-        for host, decoder in self._decoders.items():
-            if decoder.craft.located and blind and not self._decoders[blind[0]].craft.located:
-                self.skipped.notes["senders"] = (
-                    f"{blind[0]} sends radar targets but no position, and {host} sends a position. "
-                    "If both are on one craft, give --join-senders."
-                )
+        self._streams.warn_of_senders()
         rows, self._rows = self._rows, []
         return sorted(rows, key=lambda row: row[0])
 
     def take_positions(self) -> list[Position]:
-        """The craft's own, on the clock of the rows. Of several senders', the first to give any."""
-        located = [host for host, its in self._decoders.items() if its.craft.positions]
-        if (
-            located
-            and self._navigator not in located
-            and time.monotonic() - self._located_s > _QUIET_S
-        ):
-            self._navigator = located[0]
-        positions = []
-        for host in located:
-            if host == self._navigator:
-                positions, self._located_s = (
-                    [*self._decoders[host].craft.positions],
-                    time.monotonic(),
-                )
-            self._decoders[host].craft.positions.clear()
-        return positions
+        """The craft's own, on the clock of the rows."""
+        return self._streams.take_positions()
 
     @asynccontextmanager
     async def receiving(self, apis: Sequence[str], key: str = "") -> AsyncIterator[None]:
@@ -188,7 +165,7 @@ class LiveSource(asyncio.DatagramProtocol):
 
     def _has_radar(self, sender: str) -> bool:
         """Whether no other feed of this machine sends that host's targets to this fleet."""
-        if sender not in self._radars and len(self._radars) < _MAX_SENDERS:  # Each takes sockets.
+        if sender not in self._radars and len(self._radars) < MAX_SENDERS:  # Each takes sockets.
             self._radars.add(sender)
         sender *= sender in self._radars
         return all(self._alone((name, sender)) for name in (self._key, self.fleet) if name)
@@ -241,9 +218,7 @@ class LiveSource(asyncio.DatagramProtocol):
             or self._is_own(host)
             or any(ip_address(host) in n for n in self._named)
         ):
-            self._receive(host, addr, data)
-            if nmea.SENTENCE.search(self._tails[addr]):  # Many put no line end on a datagram.
-                self._receive(host, addr, b"\n")
+            self._receive(data, host, addr)
         else:
             self.skipped.add("datagram from a sender that is not named", host)
             note = f"Ignoring {host}, which is not this machine. To take its rows: --sender {host}"
@@ -263,14 +238,14 @@ class LiveSource(asyncio.DatagramProtocol):
                         if re.match(rb'\{"class": ?"VERSION"', data):
                             writer.write(_GPSD_WATCH)
                             self.skipped.notes["gpsd"] = _GPSD_NOTE
-                        self._receive("", "", data)
+                        self._receive(data)
                         await asyncio.sleep(0)
                 self.trouble = f"{self.url} hung up; dialling again"
             except SourceError as error:
                 self.trouble = str(error)
             except (OSError, UnicodeError) as error:
                 self.trouble = f"{self.url}: {str(error) or 'silent'}; dialling again"
-            self._receive("", "", b"\n")
+            self._receive(b"\n")
             await asyncio.sleep(1)
 
     async def _read(self) -> None:
@@ -286,95 +261,34 @@ class LiveSource(asyncio.DatagramProtocol):
     async def _read_serial(self) -> None:
         while True:
             try:
-                with ExitStack() as stack:
-                    stack.callback(
-                        os.close, port := ports.open_serial(self.url, self._options.baud)
-                    )
+                with ports.serial(self.url, self._options.baud) as port:
                     self.trouble = ""
-                    while data := await ports.read(port):
-                        self._receive("", "", data)
-                        await asyncio.sleep(_GATHER_S)
-                self.trouble = f"{self.url} is gone; opening it again"
+                    async for data in ports.read(port):
+                        self._receive(data)
+                why = "it is gone"
+            except PermissionError:
+                why = "this user may not read it; join its group, often dialout"
             except OSError as error:
-                hint = " (join its group, often dialout)" * isinstance(error, PermissionError)
-                self.trouble = f"{self.url}: {error.strerror}{hint}; opening it again"
-            self._receive("", "", b"\n")
+                why = str(error.strerror)
+            self.trouble = f"{self.url}: {why}; opening it again"
+            self._receive(b"\n")
             await asyncio.sleep(1)
 
     async def _read_pipe(self) -> None:
         pipe = ports.pipe(self.url)
-        start = (data := pipe.so_far())[: 1 << 14].decode("utf-8-sig", "replace")
-        is_table = not nmea.SENTENCE.search(start)
-        if is_table and (advice := forms.advice(start)):
-            raise SourceError(f"{self.url}: {advice}")
-        if is_table and _header.names_fields(start.splitlines(), self._options.table.columns):
-            return await self._read_table(pipe, data)
-        self._receive("", "", data)
-        while data := await ports.read(pipe.descriptor):
-            self._receive("", "", data)
-        self._receive("", "", b"\n")
+        self._receive(pipe.so_far())
+        async for data in ports.read(pipe.descriptor):
+            self._receive(data)
+        self._receive(b"\n")
 
-    async def _read_table(self, pipe: ports.Pipe, data: bytes) -> None:
-        table, tail = LiveTable(self._options.table, self.skipped), b""
-        while data := data or b"\n" * bool(tail):
-            whole, _, tail = (tail + data).rpartition(b"\n")
-            if whole:
-                self.heard_s, self.has_heard = time.monotonic(), True
-                rows = table.rows(whole.decode("utf-8-sig", "replace").splitlines())
-                self.radar_s = self.radar_s if rows and rows[0][6] else self.heard_s
-                self._hand_over(rows)
-            await asyncio.sleep(_GATHER_S)
-            data = await ports.read(pipe.descriptor)
-
-    def _receive(self, host: str, origin: Any, data: bytes) -> None:
-        """Each host has its own time and place, and each of its sockets its unfinished line."""
-        sender, host, options = host, "" if self._joined else host, self._options
-        decoder = self._decoders.pop(host, None) or mavlink.Decoder(
-            self.skipped,
-            Clock(live=True),
-            Radar(f"{self.url} {host}", options.radar_at, options.radar_reference),
-            self._heard,
-            options.table.time_format,
-        )
-        text = self._tails.pop(origin, "") + self._as_text(origin, data)
-        *lines, tail = re.split(r"[\r\n]+", text)
-        if len(tail) > nmea.MAX_LINE:  # A source without line ends.
-            end = max((found.end() for found in nmea.SENTENCE.finditer(tail)), default=0)
-            end = end if len(tail) - end <= nmea.MAX_LINE else len(tail)
-            lines, tail = [*lines, tail[:end]], tail[end:]
-        if any(lines):
-            self.heard_s, self.has_heard = time.monotonic(), True
-        self._decoders[host], self._tails[origin] = decoder, tail
-        for recent in self._decoders, self._tails, self._frames:
-            if len(recent) > _MAX_SENDERS:
-                del recent[next(iter(recent))]
-        rows = [row for line in lines if not _GPSD.match(line) for row in decoder.decode(line)]
-        if decoder.radar_lines:
-            self.radar_s, decoder.radar_lines = time.monotonic(), 0
+    def _receive(self, data: bytes, sender: str = "", origin: Any = None) -> None:
+        rows = self._streams.rows("" if self._joined else sender, origin, data, self._udp)
         # Craft tell copies of an AIS report apart, but not those of a radar's target.
-        if (
-            (echoes := sum(not row[6] for row in rows))
-            and self._key
-            and not self._has_radar(sender)
-        ):
-            self.skipped.add("radar target that another feed sends", count=echoes)
+        targets = sum(not row[6] for row in rows)
+        if targets and self._key and not self._has_radar(sender):
+            self.skipped.add("radar target that another feed sends", count=targets)
             self.skipped.notes["radar twice"] = "Another `wakemap feed` sends this radar's targets."
             rows = [row for row in rows if row[6]]
-        targets = [row for row in rows if not row[6]]
-        if targets and not self._motion.admits(nmea.to_reports(targets)):
-            rows = [row for row in rows if row[6]]
-        self._hand_over(rows)
-
-    def _as_text(self, origin: Any, data: bytes) -> str:
-        if origin not in self._frames and mavlink.ANY_FRAME.search(data):
-            self._frames[origin] = mavlink.Frames()
-        if origin not in self._frames or (data.isascii() and nmea.SENTENCE.search(data.decode())):
-            self._frames.pop(origin, None)  # The port may be another sender's by now.
-            return data.decode("ascii", "replace")
-        self.heard_s, self.has_heard = time.monotonic(), True
-        return "".join(f"\n{line}\n" for line in self._frames[origin].lines(data))
-
-    def _hand_over(self, rows: list[Row]) -> None:
         if rows:
             self._reported_s, self._skipped_before = time.monotonic(), self.skipped.counts.copy()
         (self.on_rows or self._rows.extend)(rows)

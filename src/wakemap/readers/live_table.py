@@ -4,7 +4,7 @@ from collections.abc import Iterator
 
 import numpy as np
 
-from wakemap.readers import velocities
+from wakemap.readers import _header, forms, mavlink, nmea, velocities
 from wakemap.readers._rows import Block
 from wakemap.readers.motion import LiveMotion
 from wakemap.readers.radar import Row
@@ -20,6 +20,24 @@ class LiveTable:
         self._block: Block = (1, [])
         self._table: Table | None = None
         self._recent = velocities.Recent()
+        self._is_table: bool | None = None
+
+    @property
+    def is_ais(self) -> bool:
+        return not self._table or self._table.is_ais
+
+    def claims(self, lines: list[str]) -> bool:
+        """Whether the pipe holds a table: a header comes before any sentence or frame."""
+        for line in lines:
+            if self._is_table is not None:
+                break
+            if nmea.SENTENCE.search(line) or mavlink.is_line(line):
+                self._is_table = False
+            elif advice := forms.advice(line):
+                raise SourceError(advice)
+            elif _header.names_fields(line, self._options.columns):
+                self._is_table = True
+        return bool(self._is_table)
 
     def rows(self, lines: list[str]) -> list[Row]:
         first, before = self._block
@@ -44,7 +62,7 @@ class LiveTable:
         yield self._block
 
     def _settle(self) -> Table | None:
-        table = Table(self._blocks, self._block[1], self._options)
+        table = Table(self._blocks, self._block[1], self._options, is_live=True)
         if table.doubt:
             raise SourceError(table.doubt)
         if table.has_rows:

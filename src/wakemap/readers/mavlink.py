@@ -40,7 +40,7 @@ def parser() -> Any:
         from pymavlink.dialects.v20 import common
     except ImportError:
         raise SourceError(
-            "this is MAVLink, which needs an extra: pip install 'wakemap[mavlink]'"
+            "this is MAVLink, which needs the extra `mavlink`: pip install pymavlink"
         ) from None
     return common.MAVLink(None), common.MAVError
 
@@ -123,7 +123,8 @@ class Decoder(nmea.Decoder):
     def _message(self, message: Any) -> list[Row]:
         kind, system = message.get_type(), message.get_srcSystem()
         if kind == "AIS_VESSEL":
-            self._system, self._has_ais = self._system if self._has_ais else system, True
+            if not self._has_ais:
+                self._system, self._has_ais = system, True
             return [self._ais_vessel(message)]
         if kind == "GLOBAL_POSITION_INT" and (message.lat or message.lon):
             self._system = self._system or system

@@ -52,7 +52,8 @@ class Motion:
         self._unit, self._doubt = unit, doubt
         self._ratios = np.zeros(0, complex)
         """For each leg, the reported velocity over that made good, as complex numbers."""
-        self._made = np.zeros(0, complex)
+        self._straight = np.zeros((2, 0), complex)
+        """Both velocities, for the legs that end with the velocity that they began with."""
         self._sailed, self._unmoved = Counter[bool](), Counter[bool]()
         """Legs that go on as the last did; and those of them with speeds of 0. By AIS or not."""
         self._way_out = " Give --positions-only to go by the positions." if unit else ""
@@ -85,7 +86,8 @@ class Motion:
             self._sailed[by_ais] += (its := sailed & (r.ais == by_ais)).sum()
             self._unmoved[by_ais] += (its & (said == 0)).sum()
         legs &= abs(said) > 0.1
-        self._made = np.r_[self._made, making[legs]]
+        straight = legs & (np.hypot(b.vx - a.vx, b.vy - a.vy) < 0.15 * abs(said))
+        self._straight = np.c_[self._straight, [said[straight], making[straight]]]
         self._ratios = np.r_[self._ratios, (said * dt)[legs] / made[legs]]
         moved = np.hypot(*Fix.of(r[1:]).moved_m(Fix.of(r[:-1]))) > _LEG_M
         moved &= (np.diff(vessel) == 0) & (a.speed[1:] > 0.1)
@@ -145,18 +147,21 @@ class Motion:
             self._check_courses(skipped, steady)
 
     def _check_courses(self, skipped: Skipped, steady: bool) -> None:
-        """`steady` speeds show that the positions are good enough to judge by."""
-        off_deg = np.angle(self._ratios, deg=True)
-        typical_deg = np.median(abs(off_deg))
-        cause = f"courses are typically {typical_deg:.0f} degrees from what the positions show"
-        said = self._ratios * self._made
-        is_off = typical_deg > _OFF_DEG and (steady or len(said) >= 20)
-        for mistake, mend in _MISTAKES.items() if is_off else ():
-            if 3 * np.median(abs(np.angle(mend(said) / self._made, deg=True))) < typical_deg:
-                raise SourceError(f"the {cause}. {mistake}{self._way_out}")
+        """`steady` speeds show that the positions are good enough to judge by. A vessel that turns
+        cuts corners, so only gross errors are judged by all legs."""
+        said, made = self._straight
+        off_deg = np.angle(said / made, deg=True) if len(said) >= 3 else np.zeros(1)
+        straight_deg = np.median(abs(off_deg))
         one_way_deg = max(np.quantile(off_deg, 0.25), -np.quantile(off_deg, 0.75))
+        typical_deg = np.median(abs(np.angle(self._ratios, deg=True)))
+        cause = f"courses are typically {typical_deg:.0f} degrees from what the positions show"
+        if straight_deg > _OFF_DEG and (steady or len(said) >= 20):
+            for mistake, mend in _MISTAKES.items():
+                if 3 * np.median(abs(np.angle(mend(said) / made, deg=True))) < straight_deg:
+                    raise SourceError(f"the {cause}. {mistake}{self._way_out}")
         cure = "A course is in degrees, towards, from true north. Are lon and lat swapped?"
-        if steady and (typical_deg > 3 * _OFF_DEG or one_way_deg > 2 * _OFF_DEG):
+        is_wrong = typical_deg > 45 or straight_deg > 3 * _OFF_DEG or one_way_deg > 2 * _OFF_DEG
+        if is_wrong and steady:
             raise SourceError(f"the {cause}. {cure}{self._way_out}")
         if typical_deg > 45 or one_way_deg > _OFF_DEG:
             skipped.notes["course"] = f"The {cause}. {cure}"

@@ -9,16 +9,20 @@ import termios
 import time
 import tty
 import weakref
+from collections.abc import AsyncIterator, Iterator
+from contextlib import contextmanager
 from functools import cache
 from pathlib import Path
 
 from wakemap.readers.reports import SourceError
 
-BAUDS = (4800, 9600, 19200, 38400, 57600, 115200, 230400)
+BAUDS = (4800, 9600, 19200, 38400, 57600, 115200, 230400, 460800, 921600)
 _STDIN = ("-", "/dev/stdin")
 _FILE_BYTES_PER_S = 1 << 19
 """No sensor writes this fast."""
 _READ_BYTES = 1 << 16
+_GATHER_S = 0.02
+"""Between two reads, so that each brings more than a few bytes."""
 
 
 def is_pipe(source: str) -> bool:
@@ -76,7 +80,8 @@ def pipe(source: str) -> Pipe:
         raise SourceError(f"{source}: {error.strerror}") from error
 
 
-def open_serial(path: str, baud: int) -> int:
+@contextmanager
+def serial(path: str, baud: int) -> Iterator[int]:
     """For reading only, and for one feed: two would each get some of the bytes."""
     port = os.open(path, os.O_RDONLY | os.O_NOCTTY | os.O_NONBLOCK)
     try:
@@ -87,20 +92,26 @@ def open_serial(path: str, baud: int) -> int:
         mode[tty.CFLAG] |= termios.CLOCAL | termios.CREAD
         mode[tty.ISPEED] = mode[tty.OSPEED] = getattr(termios, f"B{baud}")
         termios.tcsetattr(port, termios.TCSANOW, mode)
-    except (OSError, termios.error) as error:
-        os.close(port)
-        busy = isinstance(error, BlockingIOError)
-        why = "another program reads it; stop that first" if busy else "it is no serial port"
-        raise SourceError(f"{path}: {why}") from error
-    return port
-
-
-async def read(descriptor: int) -> bytes:
-    """Empty at the end."""
-    loop, ready = asyncio.get_running_loop(), asyncio.Event()
-    loop.add_reader(descriptor, ready.set)
-    try:
-        await ready.wait()
+    except BlockingIOError:
+        raise SourceError(f"{path}: another program reads it; stop that first") from None
+    except termios.error:
+        raise SourceError(f"{path} is no serial port") from None
+    else:
+        yield port
     finally:
-        loop.remove_reader(descriptor)
-    return os.read(descriptor, _READ_BYTES)
+        os.close(port)
+
+
+async def read(descriptor: int) -> AsyncIterator[bytes]:
+    loop = asyncio.get_running_loop()
+    while True:
+        ready = asyncio.Event()
+        loop.add_reader(descriptor, ready.set)
+        try:
+            await ready.wait()
+        finally:
+            loop.remove_reader(descriptor)
+        if not (data := os.read(descriptor, _READ_BYTES)):
+            return
+        yield data
+        await asyncio.sleep(_GATHER_S)

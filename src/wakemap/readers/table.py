@@ -49,7 +49,9 @@ class TableOptions:
 class Table:
     """Settles how the table is written from its first rows, and then reads all of it that way."""
 
-    def __init__(self, blocks: Blocks, head: Sequence[str], options: TableOptions) -> None:
+    def __init__(
+        self, blocks: Blocks, head: Sequence[str], options: TableOptions, is_live: bool = False
+    ) -> None:
         self._blocks = blocks
         self._options = options
         self._header = header = _header.find(head, options.columns, options.positions_only)
@@ -64,7 +66,7 @@ class Table:
         """Why it is refused, unless its vessels' positions bear out its times."""
         if "date" in self._index:
             self._digits_of_day, self.doubt = self._find_digits_of_day()
-        if "track" in sample and self.has_rows and all(map(_cells.is_empty, sample["track"])):
+        if "track" in sample and not is_live and all(map(_cells.is_empty, sample["track"])):
             del self._index["track"]
         self.positions_only = not self._index.keys() & {"speed", "vx"}
         """If so, the velocities that it reads are NaN."""
@@ -80,7 +82,7 @@ class Table:
 
         names = {name: _cells.word(header.name(name)) for name in ("track", "speed", "course")}
         self._has_mmsi = "mmsi" in names["track"]
-        self._is_ais = self._has_mmsi or names["speed"][:3] == "sog" or names["course"][:3] == "cog"
+        self.is_ais = self._has_mmsi or names["speed"][:3] == "sog" or names["course"][:3] == "cog"
         speeds = sorted(self._index.keys() & {"speed", "vx", "vy"})
         self._units = {name: self._speed_unit(name) for name in speeds}
         self.speed_unit = self._units[speeds[0]] if speeds else "m/s"
@@ -160,7 +162,7 @@ class Table:
     def _speed_unit(self, name: str) -> str:
         unit = "kn/10" if self._options.raw_ais else self._options.speed_unit
         unit = unit or self._header.speed_unit(name)
-        if unit is None and name == "speed" and not self._is_ais:
+        if unit is None and name == "speed" and not self.is_ais:
             raise SourceError(
                 f"column {self._header.name(name)!r} does not say its unit: "
                 f"give --speed-unit {' or '.join(SPEED_UNITS_M_S)}"
@@ -229,11 +231,11 @@ class Table:
         else:
             vx, vy = (number(name) * SPEED_UNITS_M_S[self._units[name]] for name in ("vx", "vy"))
         place = np.array(chunk.lines, np.int64) * ROWS_IN_LINE
-        by_ais = np.full(len(t), self._is_ais)
+        by_ais = np.full(len(t), self.is_ais)
         return Reports(t, east, north, vx, vy, track, "lon" in cells, place, by_ais)[keep]
 
     def _courses(self, course: Floats, keep: Mask, chunk: Chunk) -> Floats:
-        meaning = self._options.negative_course or ("ais" if self._is_ais else None)
+        meaning = self._options.negative_course or ("ais" if self.is_ais else None)
         if meaning is None and (negative := keep & (course < 0)).any():
             raise SourceError(
                 f"a course is negative ({chunk.example('course')(int(negative.argmax()))}): give "

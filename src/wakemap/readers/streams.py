@@ -1,0 +1,110 @@
+"""Turns what a live source's senders write into rows, however it is cut up on the way.
+
+Each host has its own time and place, and each of its sockets its unfinished line or frame.
+"""
+
+import math
+import re
+import time
+from typing import Any
+
+from wakemap.readers import mavlink, nmea
+from wakemap.readers._clock import Clock
+from wakemap.readers.files import FileOptions
+from wakemap.readers.live_table import LiveTable
+from wakemap.readers.motion import LiveMotion
+from wakemap.readers.own import Position
+from wakemap.readers.radar import Radar, Row
+from wakemap.readers.reports import Skipped
+
+MAX_SENDERS = 256
+_GPSD = re.compile(r'\{"class": ?"(VERSION|DEVICES?|WATCH)"')
+_NAVIGATOR_GONE_S = 50.0
+_LONGEST_ROW = 1 << 16
+
+
+class Streams:
+    def __init__(
+        self, url: str, options: FileOptions, skipped: Skipped, table: LiveTable | None
+    ) -> None:
+        """`table` is for a source that may be one."""
+        self.heard_s = -math.inf
+        """When the last line came."""
+        self.radar_s = -math.inf
+        """When a radar or a tracker last showed that it runs."""
+        self._url, self._options, self._skipped, self._table = url, options, skipped, table
+        self._heard, self._motion = nmea.Heard(), LiveMotion(skipped)
+        self._decoders: dict[str, nmea.Decoder] = {}
+        self._tails: dict[Any, bytes] = {}
+        self._frames: dict[Any, mavlink.Frames] = {}
+        self._navigator, self._located_s = "", -math.inf
+        """The host whose positions are the craft's, and when it last gave any."""
+
+    def rows(self, host: str, origin: Any, data: bytes, is_datagram: bool = False) -> list[Row]:
+        lines = self._lines(origin, data, is_datagram)
+        decoder = self._decoders.pop(host, None) or self._decoder(host)
+        self._decoders[host] = decoder
+        for recent in self._decoders, self._tails, self._frames:
+            if len(recent) > MAX_SENDERS:
+                del recent[next(iter(recent))]
+        if not lines:
+            return []
+        self.heard_s = time.monotonic()
+        if self._table and self._table.claims(lines):
+            rows = self._table.rows(lines)
+            if not self._table.is_ais:
+                self.radar_s = self.heard_s
+            return rows
+        rows = [row for line in lines if not _GPSD.match(line) for row in decoder.decode(line)]
+        if decoder.radar_lines:
+            self.radar_s, decoder.radar_lines = self.heard_s, 0
+        targets = [row for row in rows if not row[6]]
+        if targets and not self._motion.admits(nmea.to_reports(targets)):
+            return [row for row in rows if row[6]]
+        return rows
+
+    def take_positions(self) -> list[Position]:
+        """Of several hosts, the first to give any is followed until it falls silent."""
+        crafts = {host: its.craft for host, its in self._decoders.items() if its.craft.positions}
+        now_s, positions = time.monotonic(), []
+        if self._navigator not in crafts and now_s - self._located_s > _NAVIGATOR_GONE_S:
+            self._navigator = next(iter(crafts), "")
+        if self._navigator in crafts:
+            positions, self._located_s = list(crafts[self._navigator].positions), now_s
+        for craft in crafts.values():
+            craft.positions.clear()
+        return positions
+
+    def warn_of_senders(self) -> None:
+        located = [host for host, its in self._decoders.items() if its.craft.located]
+        for host, decoder in self._decoders.items():
+            if located and decoder.lacks_position and host not in located:
+                self._skipped.notes["senders"] = (
+                    f"{host} sends radar targets but no position, and {located[0]} sends a "
+                    "position. If both are on one craft, give --join-senders."
+                )
+
+    def _decoder(self, host: str) -> nmea.Decoder:
+        options = self._options
+        radar = Radar(f"{self._url} {host}", options.radar_at, options.radar_reference)
+        form = options.table.time_format
+        return mavlink.Decoder(self._skipped, Clock(live=True), radar, self._heard, form)
+
+    def _lines(self, origin: Any, data: bytes, is_datagram: bool) -> list[str]:
+        if data.isascii() and nmea.SENTENCE.search(data.decode()):
+            self._frames.pop(origin, None)  # The port may be another sender's by now.
+        elif origin not in self._frames and mavlink.ANY_FRAME.search(data):
+            self._frames[origin] = mavlink.Frames()
+        if origin in self._frames:
+            self.heard_s = time.monotonic()
+            return self._frames[origin].lines(data)
+        *lines, tail = re.split(rb"[\r\n]+", self._tails.pop(origin, b"") + data)
+        ends = [found.end() for found in nmea.SENTENCE.finditer(tail.decode("ascii", "replace"))]
+        if ends and is_datagram:  # Many put no line end on one.
+            lines, tail = [*lines, tail], b""
+        elif len(tail) > (_LONGEST_ROW if self._table and not ends else nmea.MAX_LINE):
+            # A source without line ends.
+            end = ends[-1] if ends and len(tail) - ends[-1] <= nmea.MAX_LINE else len(tail)
+            lines, tail = [*lines, tail[:end]], tail[end:]
+        self._tails[origin] = tail
+        return [line.decode("utf-8-sig", "replace") for line in lines if line]
