@@ -18,7 +18,7 @@ from straight_lanes import AREA, OPEN_WATER, crossing_lanes
 import wakemap
 from wakemap.area import KNOT_M_S
 from wakemap.cli import _wakemap
-from wakemap.client._arrays import to_columns
+from wakemap.client._arrays import Table
 from wakemap.lab.launcher import LocalFleet
 
 
@@ -71,6 +71,10 @@ def test_csv_rows_are_the_crafts_own_answers(folder, operator, tmp_path):
     on_lane = heaviest[(heaviest.x < 3000) & (abs(heaviest.y - 4000) < 150)]
     assert on_lane.speed_kn.median() == pytest.approx(10, abs=0.4)
     assert on_lane.course_deg.median() == pytest.approx(90, abs=2)
+
+
+def test_the_client_reads_the_crafts_own_csv(operator):
+    assert operator.read("/v1/grid.csv")["text"].startswith("lon,lat,x,y,pattern,")
 
 
 def test_netcdf_is_a_cf_grid_with_a_layer_for_each_pattern(folder, eastbound, tmp_path):
@@ -136,10 +140,10 @@ def test_the_client_takes_speed_and_course_and_gives_a_frame(operator, eastbound
         {"speed_kn": [10], "course_deg": [90]},
         {"speed": [10 * KNOT_M_S], "course": [90]},
     ):
-        columns = to_columns(pd.DataFrame(rows | motion))
+        columns = Table.of(pd.DataFrame(rows | motion)).columns
         assert [*columns["vx"], *columns["vy"]] == pytest.approx([10 * KNOT_M_S, 0])
     with pytest.raises(wakemap.WakemapError, match="sog is negative or not available"):
-        to_columns(rows | {"sog": [102.3], "cog": [90]})
+        Table.of(rows | {"sog": [102.3], "cog": [90]})
 
     found = operator.velocity(x=[OPEN_WATER[0], 2500], y=[OPEN_WATER[1], 4000], period="all")
     top = found.to_frame().iloc[0]
