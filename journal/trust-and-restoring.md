@@ -34,3 +34,21 @@ calls. It asks every craft, since one alone may have the newest roster, and merg
 and discards only grow. Rosters hold only hashes of keys. So a key is now derived from the signing key
 and the version that made it, and is found again by trying each version. A random key of 0.2.0 cannot
 be: it goes on working, and a new one is made, lest `--drop-old` keep a leaked older key in its place.
+
+## GnuTLS and Java
+
+**Problem.** After one `retire`, wget refused every craft: GnuTLS 3.7.9 rejects any certificate under an authority that excludes a subject.
+And Java 17 and 25 accepted the retired craft and any other site, since RFC 5280 lets a verifier ignore the limits of a trust anchor.
+
+Every craft's certificate also has its name as a DNS name, so that is excluded instead. Only a retired name that is now a host's still needs its subject
+excluded, and GnuTLS then refuses the fleet as before. Refusing such an `add` would end that, but not for fleets that have one.
+
+| For Java | Why not |
+|---|---|
+| The limits in an intermediate that each craft serves | A retired craft serves its old one |
+| The same under a new root at each retirement | Craft that have not heard would be refused, and every handshake and roster would list all hosts |
+| A revocation list | Java ignores it unless told, and it does nothing for other sites |
+| **A trust store of the serving craft's own certificates** | Chosen. No authority is trusted, so nothing else can be vouched for, and craft need no change |
+
+The store keeps a craft whose bundle has left the folder. One whose bundle left before the store was first written is missing, until `move` writes it anew.
+Java that is given `ca.pem` still trusts too much: nothing in that file can prevent it.

@@ -124,6 +124,8 @@ class Craft:
         self.sweeps: Counter[object] = Counter()
         """Each target's reports at the time of the last fix. Without a clock, they show its age."""
         self._own: dict[str, deque[tuple[float, Any]]] = {}
+        self._past: dict[tuple[str, float], Any] = {}
+        """Answers since the last reading: a sweep's targets share their time."""
         self._fixed_by, self._listed_t = "", math.nan
         self._told_by: dict[str, str] = {}
         """The source of the heading, and of the motion."""
@@ -219,6 +221,7 @@ class Craft:
             self._keep(what, t, value)
 
     def _keep(self, what: str, t: float, value: Any) -> None:
+        self._past.clear()
         if not t >= self.latest(what)[0]:
             self._own[what] = deque(maxlen=_MAX_READINGS)
         (readings := self._own[what]).append((t, value))
@@ -270,6 +273,12 @@ class Craft:
         last_t, last = self._fresh(t, what)
         if 0 <= t - last_t <= 1 or self._own[what][0][0] == last_t:
             return last
+        if (what, t) not in self._past:
+            self._past[what, t] = self._interpolated(t, what)
+        return self._past[what, t]
+
+    def _interpolated(self, t: float, what: str) -> Any:
+        last_t, last = self.latest(what)
         stamps, values = map(np.array, zip(*self._own[what], strict=True))
         if what == "heading":
             values = np.unwrap(values[::-1], period=360)[::-1]
@@ -287,6 +296,11 @@ class Craft:
 
     def position(self, t: float) -> tuple[float, float]:
         """Carried from the last fix, or from a nearer one if the craft has turned since."""
+        if ("position", t) not in self._past:
+            self._past["position", t] = self._position(t)
+        return self._past["position", t]
+
+    def _position(self, t: float) -> tuple[float, float]:
         fixed_t, last = self._fresh(t, "position")
         place = self._carried(last, t - fixed_t, self._making(t, fixed_t))
         if t < fixed_t:
