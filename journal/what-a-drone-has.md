@@ -10,14 +10,13 @@ The old check refused only a median error of over 45 degrees, and left out legs 
 
 | Rule | Real AIS that it wrongly refuses |
 |---|---|
-| Refuse over 15 degrees, or 10 to one side, on all legs | 11 of 3,404 slices |
+| Refuse over 15 degrees, or 10 to one side, on all legs | 11 of 3,403 slices |
 | **The same, on legs that end with the velocity that they began with** | None |
 
 The slices are the two New York files by vessel, by ten minutes and by vessel and hour. The first rule passed every test and both whole files,
-so it looked right. All eleven had three to eight legs, of vessels that turn between reports a minute apart. Six slices now get a warning of
-their courses where about three did.
+so it looked right. All eleven had three to eight legs, of vessels that turn between their reports.
 
-Four usual mistakes are also tried by name. One is named if undoing it cuts the error to a third, which catches a swap that costs only 6 degrees.
+Four usual mistakes are also tried by name. One is named if undoing it cuts the error to a third, for any error of over 5 degrees.
 On the first hour of New York, a swap, a mirror, radians, 13 degrees of variation, courses of 0 and speeds of 0 are all refused. Seven degrees get a warning.
 Mending such a file silently was rejected: a tracker with swapped axes may have other faults, and `--positions-only` is one option away.
 
