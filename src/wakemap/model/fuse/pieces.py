@@ -76,7 +76,7 @@ def of(census: Census) -> Pieces:
     rows, stream = records["count"][at], census.stream[at]
     usual_rows = np.bincount(stream, rows)[stream] / np.bincount(stream, n)[stream]
     is_scrap = (rows < settings.FEW_ROWS) & (settings.SCRAP * rows < usual_rows * n)
-    travel_m = np.where(is_scrap, np.maximum(travel_m, 4 * settings.RIPE_M), travel_m)
+    travel_m[is_scrap] = np.maximum(travel_m[is_scrap], 4 * settings.RIPE_M)
     ripeness = travel_m**2 / (travel_m**2 + settings.RIPE_M**2)
 
     moments = shape * n
