@@ -267,7 +267,7 @@ class Assumed(msgspec.Struct):
         return own.end - (own.end - start) * own.duty, own.end
 
     def _merge_oldest(self) -> None:
-        """The two that are in one box and nearest in time, for their age, keep only their seconds."""
+        """The two of one box that are nearest in time, for their age, keep only their seconds."""
         spells = self.spells
 
         def cost(at: int) -> tuple[bool, float]:

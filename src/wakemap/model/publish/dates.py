@@ -131,7 +131,7 @@ class Clock(msgspec.Struct):
 
 
 def _by_age(sensor: _Sensor, t: Floats, dates: Floats) -> Floats:
-    """Calls take uneven times, so the sensor's own clock is followed for as long as it keeps step."""
+    """Calls take uneven times, so the sensor's own clock is followed while it keeps step."""
     shift_s, last_t = float(np.nanmedian(dates - t)), float(t.max())
     stands = last_t == sensor.last_t and abs(shift_s - sensor.shift_s) > 0.5
     if stands or abs(shift_s - sensor.shift_s) > settings.SLACK_S:

@@ -182,7 +182,7 @@ class Pulses(msgspec.Struct):
     def fill(
         self, records: NDArray[np.void], speed: Floats, new_s: Floats, watched: Spans, now: float
     ) -> None:
-        """Rounds into the records. `speed` (n, 2) is as in `speeds`, and `new_s` is this batch's."""
+        """Rounds into the records. `speed` (n, 2) is as in `speeds`. `new_s` is this batch's."""
         ids, watched_s = records["id"], max(round(watched.seconds), 1)
         # The noise of the one pulse is nearly independent of the other's, so it drops out.
         self.drift[ids] += new_s * speed[:, 0] * speed[:, 1]

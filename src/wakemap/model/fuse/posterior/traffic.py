@@ -38,7 +38,6 @@ class Water:
         sizes = np.fromiter(map(len, pieces), int) // stored.STORED.itemsize
         self.piece = np.arange(len(pieces)).repeat(sizes)
         """Of each cell."""
-        self.seconds = self.cells["seconds"].astype(float)
         self.places = footprints.places(self.cells)
         if self.ends and len(self.cells) and not self.breadth:
             self.cells = footprints.within_ends(self.cells)

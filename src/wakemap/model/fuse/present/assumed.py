@@ -42,7 +42,7 @@ class Assumed:
         pairs = np.hstack([[cell, station], self._in_turn(cell, station)])
         self._spells = _Spells(self._table, self._first, *pairs, len(cells.x))
         self.seconds, self.now, self.faded = self._spells.totals(now[self._stream])
-        """By cell: the seconds watched, their streams' latest time, and (2, n) those as of then, now and recently."""
+        """By cell: the seconds watched, their streams' latest time, and (2, n) faded as of then."""
 
     def since(self, at: Ints, t: Floats) -> Floats:
         """The seconds for which these cells were watched from these times on."""
@@ -213,7 +213,7 @@ def _watched(watches: Sequence[Watch], vessels: Floats) -> tuple[stays.Table, In
 
 
 def _failed_together(table: stays.Table) -> Ints:
-    """The lulls that were an outage. A lane that empties falls silent at one craft after another."""
+    """The lulls that were an outage. A lane that empties falls silent craft by craft."""
     at = np.flatnonzero(
         (table["shape"] == stays.LULL) & (table["mark"] < 16 * settings.FEW_VESSELS)
     )

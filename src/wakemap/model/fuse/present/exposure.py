@@ -1,4 +1,4 @@
-"""For how long the fleet has watched each cell: its *exposure*, by which its vessel time is divided.
+"""For how long the fleet has watched each cell: the *exposure* that divides its vessel time.
 
 Sensors that state their watch add up, since each sends every vessel that it sees. Where radar and
 AIS both watch, the kind that sees fewer of a pattern's vessels counts for as much less. A caller
@@ -172,7 +172,7 @@ def _weights(own: Floats, fleet: Floats) -> Floats:
 
 
 def _kinds(watched_s: Floats, seconds: Floats, groups: Ints) -> Floats:
-    """(2, n): what a second of RADAR and of AIS counts for, from each one's exposure and vessel time."""
+    """(2, n): what a second of RADAR and of AIS counts for, from exposures and vessel times."""
     both: NDArray[np.bool_] = watched_s.min(axis=0) >= settings.KINDS_S
     vessels = (
         np.array([np.bincount(groups, each * both, 1) for each in seconds / watched_s.clip(1)])
