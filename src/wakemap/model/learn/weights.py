@@ -35,10 +35,10 @@ class Weigher(msgspec.Struct):
     """The others, in order of their last row."""
     usual_s: float = FIRST_S
 
-    def weigh(self, t: Floats, track: Ints, resumed_t: Floats) -> Floats:
+    def weigh(self, t: Floats, track: Ints, resumed_t: Floats | float = -np.inf) -> Floats:
         """Each row's watch has been unbroken since its `resumed_t`."""
         order, once, known = t.argsort(kind="stable"), self.once, self.known
-        weights, firsts = [], []
+        weights, firsts, resumed_t = [], [], np.broadcast_to(resumed_t, len(t))
         for now, key, since in zip(
             *(own[order].tolist() for own in (t, track, resumed_t)), strict=True
         ):

@@ -119,7 +119,9 @@ def read(whole: bytes) -> bytes:
     silence_s = np.minimum((records["last_t"] - records["first_t"]).clip(0) / 2, _HALF_DAY_S)
     records["silence"] = 2 * np.log2(1 + silence_s / pulses.SILENCE_S)
     extras = dict(zip(("x0", "y0", "x1", "y1"), box, strict=True), since_t=since_t)
-    return bodies.write(codec.counted(b"", total, step, last_t), records, rows, format=3, **extras)
+    return bodies.write(
+        codec.counted(b"", total, step, last_t), records, rows, None, format=3, **extras
+    )
 
 
 def _components(wire: _Reader, now: int) -> np.ndarray:

@@ -191,7 +191,7 @@ class Assumed(msgspec.Struct):
     def published(self) -> Table:
         if self.moves:
             return self.roving.table
-        rows = []
+        rows: list[tuple[float, ...]] = []
         for spell, following in pairwise([*self.spells, None]) if self.spells else ():
             assert spell
             x0, y0, x1, y1 = (SQUARE_M / 2 * edge for edge in spell.box)

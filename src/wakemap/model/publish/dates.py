@@ -50,7 +50,7 @@ class Clock(msgspec.Struct):
         """The batch with its dates in place of its times."""
         watch, t = batch.watch, batch.t
         name = "+" + watch.source if watch else ""
-        sensor = self.sensors[name] = self.sensors.pop(name, None) or _Sensor()
+        sensor = self.sensors[name] = self.sensors.pop(name, _Sensor())
         if len(self.sensors) > _MOST_SOURCES:
             del self.sensors[next(iter(self.sensors))]
         clock = batch.arrived_t + outside.clock_error_s

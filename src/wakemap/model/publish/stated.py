@@ -37,7 +37,7 @@ class Stated(msgspec.Struct):
     def add(self, watch: Watch, batch: Batch) -> tuple[NDArray[np.bool_], Floats]:
         """Returns which rows lie in its water, and when the unbroken watch around each began."""
         number = stays.source_number(watch.source)
-        own = self.sources[number] = self.sources.pop(number, None) or _Source()
+        own = self.sources[number] = self.sources.pop(number, _Source())
         if len(self.sources) > _MOST_SOURCES:
             del self.sources[next(iter(self.sources))]
         stay, water, start = np.zeros(1, STAY), watch.water, watch.t - watch.seconds
@@ -315,4 +315,4 @@ def _costs(table: Table) -> Floats:
 
 
 def _centres(column: Floats, row: Floats) -> NDArray[np.complex128]:
-    return (column + 0.5 + 1j * (row + 0.5)) * SQUARE_M
+    return np.asarray(column + 0.5 + 1j * (row + 0.5), complex) * SQUARE_M

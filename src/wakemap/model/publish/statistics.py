@@ -217,7 +217,7 @@ class Statistics:
         (atom, leaves, sums), watching = entries, self._state.watching
         self._moved += [(_keys(ends[0, atom], leaves), -sums), (_keys(ends[1, atom], leaves), sums)]
         if len(own := np.unique(atom)):
-            seconds = np.bincount(atom, sums[:, 0])[own]
+            seconds = np.bincount(atom, sums[:, 0])[own].astype(float)
             self._state.pulse.move(
                 ends[:, own], times[:, own], seconds, watching.spans, watching.clock.now
             )

@@ -288,7 +288,7 @@ class Present:
         # A pulse is against its own piece's long run, and the map's is that of all pieces there:
         # of a stream that has ended, say.
         off = np.abs(lately - usual) > (usual + total(usual) / total(None)) / 6
-        at = np.flatnonzero(total(off.any(axis=0)) * groups)
+        at = np.flatnonzero(total(off.sum(axis=0)) * groups)
         weights = np.vstack([usual * ~self._gone, lately]).take(at, 1) + 1e-12
         squares = self._xy.T.take(at, 1) * (4 * total(usual)[at] / total(usual * length_m)[at])
         sums = speeds.sums_around(squares, groups[at], np.vstack([weights * speed[at], weights]))

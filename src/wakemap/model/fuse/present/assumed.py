@@ -40,7 +40,7 @@ class Assumed:
         self._plots = self._sailed()
         cell, station = self._beside(cells.x, cells.y, settings.BESIDE_M)
         pairs = np.hstack([[cell, station], self._in_turn(cell, station)])
-        self._spells = _Spells(self._table, self._first, *pairs, len(cells.x))
+        self._spells = _Spells(self._table, self._first, pairs, len(cells.x))
         self.seconds, self.now, self.faded = self._spells.totals(now[self._stream])
         """By cell: the seconds watched, their streams' latest time, and (2, n) faded as of then."""
 
@@ -60,7 +60,7 @@ class Assumed:
                 x + (east - 1) * SQUARE_M / 2, y + (north - 1) * SQUARE_M / 2, SQUARE_M / 2
             )
             pairs.append(np.array([point, station]))
-        return _Spells(self._table, self._first, *np.hstack(pairs), len(x)).totals()[:2]
+        return _Spells(self._table, self._first, np.hstack(pairs), len(x)).totals()[:2]
 
     def _stations(self) -> Ints:
         cells, own = self._cells, np.full(len(self._cells.x), -1)
@@ -131,10 +131,8 @@ class _Spells:
     """The times in which any of its stations watched each point. Points with the same stations
     share the work."""
 
-    def __init__(
-        self, table: stays.Table, first: Ints, point: Ints, station: Ints, points: int
-    ) -> None:
-        point, station = np.divmod(np.unique(point * len(first) + station), len(first))
+    def __init__(self, table: stays.Table, first: Ints, pairs: Ints, points: int) -> None:
+        point, station = np.divmod(np.unique(pairs[0] * len(first) + pairs[1]), len(first))
         names = np.bincount(
             point, np.random.default_rng(0).integers(1, 1 << 40, len(first))[station], points
         )

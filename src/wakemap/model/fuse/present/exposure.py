@@ -55,7 +55,7 @@ class Exposure:
             np.vstack([watched_s, pulses.faded_watch_s(watched_s)])[:, cells.stream],
         )
         vessels = np.bincount(census.stream, pulses.lately(census.records)[1], len(self._now))
-        self._assumed = assumed = Assumed(census.watches, vessels, cells)
+        self._assumed = assumed = Assumed(census.watches, vessels.astype(float), cells)
         by_sensor, sheets_t, own = self._sampled(tiles)
         self.now: Floats = np.maximum(np.maximum(own_t, sheets_t), assumed.now)
         self.left = np.exp((own_t - self.now) / _MEMORY_S)
@@ -153,14 +153,14 @@ class Exposure:
             own += stack[at, pixel].T * (keys[at] == asked)
             stack[:, :, 1:] *= np.exp((self._now[whose] - tile_t[where]) / _MEMORY_S).T[:, None]
             held, sums = moments.sum_by(where, stack)
-            (total := np.zeros((len(wanted), PIXELS**2, 3), np.float32))[held] = sums
+            (total := np.zeros((len(wanted), PIXELS**2, 3), float))[held] = sums
             by_sensor[sensor] = total[tile, pixel].T
         probe_t = np.where(by_sensor[:, 0].any(axis=0), tile_t[tile], -np.inf).reshape(3, count)
         latest = probe_t.max(axis=0)
-        by_sensor, own = by_sensor.reshape(3, 3, 3, count), own.reshape(3, 3, count)
-        by_sensor[:, 1:] *= np.exp((probe_t - latest.clip(0)) / _MEMORY_S[:, None])
-        weights = _weights(own[0], by_sensor[:, 0].sum(axis=0))
-        return (by_sensor * weights).sum(axis=2), latest, (own * weights).sum(axis=1)
+        fleet, mine = by_sensor.reshape(3, 3, 3, count), own.reshape(3, 3, count)
+        fleet[:, 1:] *= np.exp((probe_t - latest.clip(0)) / _MEMORY_S[:, None])
+        weights = _weights(mine[0], fleet[:, 0].sum(axis=0))
+        return (fleet * weights).sum(axis=2), latest, (mine * weights).sum(axis=1)
 
 
 def _weights(own: Floats, fleet: Floats) -> Floats:

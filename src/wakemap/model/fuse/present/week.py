@@ -35,11 +35,11 @@ def factors(watches: Sequence[Watch], t: float) -> Floats:
         found: Floats = (new + credible) / (old + credible)
         return found
 
-    daily, weekend, weekly, own = settings.HOUR_VESSELS
+    daily, weekend, weekly, alone = settings.HOUR_VESSELS
     factor *= corrections(hour % 24, daily, True)
     dawn = int(factor[0, :24].argmin()) if len(factor) else 0
     kinds = hour % 24 + 24 * ((hour - (dawn + 8) % 24 + 8) % HOURS >= 5 * 24)
-    for level in (kinds, weekend, True), (hour, weekly, True), (kinds, own, False):
+    for level in (kinds, weekend, True), (hour, weekly, True), (kinds, alone, False):
         factor *= corrections(*level)
     before, past = hours.of(np.array(t - HOUR_S / 2)), (t / HOUR_S - 0.5) % 1
     found: Floats = factor[:, before] * (1 - past) + factor[:, (before + 1) % HOURS] * past
