@@ -10,14 +10,17 @@ from collections import defaultdict
 from dataclasses import dataclass, field
 
 import numpy as np
+import shapely
+from numpy.typing import NDArray
 
 from wakemap.area import Floats
-from wakemap.batch import Batch
+from wakemap.batch import SQUARE_M, Batch, Disc, Polygon, Watch
 from wakemap.model import Totals
 
 WEIGHT_ROUNDING = 2 ** (1 / 128) - 1
 VELOCITY_ROUNDING_M_S = 1 / 128
 _LEAST_S, _MOST_S, _GAP_S, _FIRST_S = 0.02, 120.0, 600.0, 1.0
+_NOISE_M, _JITTER_S, _BREAK_S, _MISSED_SCANS, _PAUSE_S = 20.0, 0.9, 10.0, 4, 30.0
 _NAMES = "seconds", "seconds times vx", "seconds times vy"
 
 
@@ -72,13 +75,13 @@ class _Track:
     def __init__(self) -> None:
         self.paid: list[list[float]] = []
 
-    def weigh(self, t: float) -> float:
+    def weigh(self, t: float, resumed_t: float) -> float:
         """Zero if the time is paid for. NaN if no row is near: `backdate` must then follow."""
         if any(start < t <= end or start == t == end for start, end in self.paid):
             return 0
         before = max((end for _, end in self.paid if end < t), default=-math.inf)
         after = min((start for start, _ in self.paid if start >= t), default=math.inf)
-        if t - before <= _GAP_S:
+        if t - before <= _GAP_S and before >= resumed_t:
             start, end = max(before, t - _MOST_S), t
         else:
             start, end = t, min(after, t + _MOST_S) if after - t <= _GAP_S else t
@@ -93,10 +96,68 @@ class _Track:
                 each[0] = t - seconds
 
 
+class _Sensor:
+    """One source of a craft: what it has said that it watched, or else when it had rows."""
+
+    def __init__(self) -> None:
+        self.tracks: defaultdict[int, _Track] = defaultdict(_Track)
+        self._watched: list[tuple[float, float]] = []
+        self._last: Watch | None = None
+        self._latest_t = math.nan
+        self._breaks: list[tuple[float, float]] = []
+
+    def admit(self, batch: Batch, usual_s: float) -> tuple[Batch, Floats]:
+        """The rows in its water, and for each the time before which nothing is paid for."""
+        if (watch := batch.watch) is None:
+            if batch.t.min() - self._latest_t > _BREAK_S:
+                self._breaks.append((self._latest_t, batch.t.min()))
+            self._latest_t = np.fmax(self._latest_t, batch.t.max())
+            return batch, np.full(len(batch), -math.inf)
+        batch, last, self._last = batch[self._holds(watch, batch)], self._last, watch
+        if watch.seconds:
+            start, end = watch.t - watch.seconds, watch.t
+            near = [
+                (a, b) for a, b in self._watched if a - _JITTER_S < end and start < b + _JITTER_S
+            ]
+            self._watched = [each for each in self._watched if each not in near]
+            self._watched.append((min(sum(near, (start,))), max(sum(near, (end,)))))
+        resumed_t = np.full(len(batch), -math.inf)
+        for start, end in self._watched:
+            resumed_t[(batch.t > start + 1e-6) & (batch.t <= end + 1e-6)] = start
+        if last and last.water != watch.water and not watch.ais:
+            scan_s = max(usual_s, min(watch.seconds, _PAUSE_S))
+            resumed_t = np.maximum(resumed_t, batch.t - _MISSED_SCANS * scan_s)
+        return batch, resumed_t
+
+    def may_have_failed(self, start: float, end: float, usual_s: float) -> bool:
+        """Whether it said nothing, and had a break in this time that may pass for an outage."""
+        return any(a < end and start < b and b - a > 3 * usual_s for a, b in self._breaks)
+
+    def _holds(self, watch: Watch, batch: Batch) -> NDArray[np.bool_]:
+        water, last, z = watch.water, self._last, batch.x + 1j * batch.y
+        if isinstance(water, Polygon):
+            shape = shapely.Polygon(zip(water.x, water.y, strict=True))
+            return np.asarray(shapely.dwithin(shape, shapely.points(batch.x, batch.y), _NOISE_M))
+        if not isinstance(water, Disc):
+            return np.isin(
+                batch.x // SQUARE_M + 1j * (batch.y // SQUARE_M),
+                water.column + 1j * np.array(water.row),
+            )
+        centres = [np.full(len(z), complex(water.x, water.y))]
+        if (
+            last
+            and isinstance(last.water, Disc)
+            and 0 < watch.t - last.t < watch.seconds + _JITTER_S
+        ):
+            way = complex(last.water.x, last.water.y), complex(water.x, water.y)
+            centres.append(np.interp(batch.t, (last.t, watch.t), way))
+        return np.asarray(np.abs(z - centres).min(axis=0) <= water.range_m + _NOISE_M)
+
+
 @dataclass
 class _Stream:
     n: int = 0
-    tracks: defaultdict[int, _Track] = field(default_factory=lambda: defaultdict(_Track))
+    sensors: defaultdict[str, _Sensor] = field(default_factory=lambda: defaultdict(_Sensor))
     usual_s: float = _FIRST_S
     expected: Expected = field(default_factory=Expected)
     in_sight: Floats = field(default_factory=_zeros)
@@ -114,7 +175,10 @@ class RowSums:
         own = self._streams[stream]
         if n <= own.n:
             raise ValueError(f"batch {n} of {stream} comes after batch {own.n}")
-        own.n = n
+        own.n, sensor = n, own.sensors[batch.watch.source if batch.watch else ""]
+        batch, resumed_t = sensor.admit(batch, own.usual_s)
+        if not len(batch):
+            return
         if not len(batch):
             return
         motion = np.array([np.ones(len(batch)), batch.vx, batch.vy])
@@ -128,14 +192,18 @@ class RowSums:
             return
         gaps, times, tracks = np.zeros(len(batch)), batch.t.tolist(), batch.track.tolist()
         for row in sorted(range(len(batch)), key=times.__getitem__):
-            gaps[row] = own.tracks[tracks[row]].weigh(times[row])
+            gaps[row] = sensor.tracks[tracks[row]].weigh(times[row], resumed_t[row])
         seconds = gaps.clip(_LEAST_S)
+        doubtful = sensor.may_have_failed(
+            (batch.t - np.nan_to_num(seconds)).min(), batch.t.max(), own.usual_s
+        )
         if (gaps > 0).any():
             own.usual_s = float(seconds[gaps > 0].mean())
         for row in np.flatnonzero(np.isnan(gaps)).tolist():
             seconds[row] = own.usual_s
-            own.tracks[tracks[row]].backdate(times[row], own.usual_s)
-        own.expected += Expected(motion @ seconds, np.abs(motion) @ seconds)
+            sensor.tracks[tracks[row]].backdate(times[row], own.usual_s)
+        size = np.abs(motion) @ seconds
+        own.expected += Expected(motion @ seconds, size, size * doubtful)
         # A learner that loses its tracks misweighs one row of each that goes on.
         at_stake = np.abs(motion) @ np.maximum(seconds, _FIRST_S / 2)
         own.in_sight = np.maximum(own.in_sight, at_stake * max(own.usual_s, 1))
