@@ -8,7 +8,6 @@ from wakemap.area import Floats
 from wakemap.model.fuse.census import Census
 from wakemap.model.learn import process
 from wakemap.model.learn.moments import Ints
-from wakemap.model.publish import watched
 from wakemap.model.publish.body import REST
 from wakemap.model.settings import join as settings
 
@@ -62,16 +61,16 @@ def of(census: Census) -> Pieces:
     passes = track_m / (np.sqrt(12 * along2) + 200)
     n = np.maximum(records["vessels"][at], passes).clip(1, settings.MOST_VESSELS)
 
-    now = np.zeros(len(census.keys), np.int64)
-    np.maximum.at(now, census.stream, records["last_t"])
-    watch = np.vstack([now, watched.told(records, census.stream, len(now))[:2]])[
-        :, census.stream[at]
-    ]
     life_t = np.array([records["first_t"][at], records["last_t"][at]])
-    ago_s = watched.watched_since(life_t, *watch)
+    ago_s = census.ago_s[:, at]
     # Water that was only glimpsed is young, whatever the times of the glimpses.
     glimpsed_m = settings.GLIMPSES * track_m / records["vessels"][at].clip(1)
     travel_m = np.ldexp(0.7, np.frexp(np.minimum(ago_s[0] * speed, glimpsed_m) + 1)[1])
+    # But a few rows among many are no vessel that sails on: their water is watched.
+    rows, stream = records["count"][at], census.stream[at]
+    usual_rows = np.bincount(stream, rows)[stream] / np.bincount(stream, n)[stream]
+    is_scrap = (rows < settings.FEW_ROWS) & (settings.SCRAP * rows < usual_rows * n)
+    travel_m[is_scrap] = np.maximum(travel_m[is_scrap], 4 * settings.RIPE_M)
     ripeness = travel_m**2 / (travel_m**2 + settings.RIPE_M**2)
 
     moments = shape * n
@@ -112,7 +111,7 @@ def of(census: Census) -> Pieces:
             flow,
             shape,
             speed,
-            records["count"][at],
+            rows,
             track_m,
             ago_s,
             life_t // settings.RIVAL_S,

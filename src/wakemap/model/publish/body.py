@@ -288,7 +288,7 @@ def write(
     held: Tables | None = None,
     **extras: int,
 ) -> bytes:
-    """A body with the header of `like`, but for `extras`, and its tables unless others are `held`."""
+    """With the header of `like`, but for `extras`, and its tables unless others are `held`."""
     head, held = np.frombuffer(bytearray(like[: HEADER.itemsize]), HEADER), held or tables(like)
     sizes = {"components": len(records), "cells": len(cells)}
     for name, value in (

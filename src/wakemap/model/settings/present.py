@@ -17,7 +17,7 @@ NOISE_M = 20.0
 """A row so far outside its water is still in it."""
 LEAST_REACH, EDGE_ROWS = 0.65, 10
 """A range is cut to where so many rows lie beyond, unless that leaves less than this share."""
-MISSED_SCANS = 4
+MISSED_SCANS = 7
 """A moving sensor that has missed a vessel so often has had it out of sight."""
 OWNED_S = 30
 """Water is owned for so long after its sensor last said so."""
@@ -33,6 +33,9 @@ QUIET_S = 12 * 3600
 FEW_VESSELS, FEW_SHARE = 2.0, 0.25
 """It saw them leave if these were left, and this share of its recent ones. A sensor that fails does
 so with its usual number in sight."""
+LATE_S, POLL_S = 2400, 600
+"""Its rows may trail those of another such caller by the first, and wait for a poll for the
+second, and still be the present."""
 TOGETHER_S = 100
 """Streams that fall silent within this time have failed together."""
 NEAR_SQUARES = 4
@@ -69,7 +72,7 @@ MOST_REPEATS = 16
 # Pulses.
 
 MEMORY_S = 300.0, 1800.0
-"""Of the traffic now and recently. Two hours leave 2% of an old flow, and one shows 86% of a new."""
+"""Of traffic now and recently. Two hours leave 2% of an old flow, and one shows 86% of a new."""
 SPEED_S, SPEED_REPORTS = 20.0, 3
 """The memory of the speed now: at least so long, and so many of a vessel's reports."""
 PULSE_S = 32
