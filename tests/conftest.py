@@ -19,9 +19,9 @@ def pytest_configure():
 
 
 def pytest_xdist_auto_num_workers():
-    """A long test's fleet needs up to three cores, or it falls behind. The others mostly wait."""
+    """A long test's fleet needs two or three cores, or it falls behind. Others mostly wait."""
     cores = len(os.sched_getaffinity(0))
-    return cores // 4 if FULL else max(cores // 4, min(cores, 2))
+    return max(3 * cores // 8, 1) if FULL else max(cores // 4, min(cores, 2))
 
 
 @pytest.hookimpl(tryfirst=True)
