@@ -167,7 +167,9 @@ def test_png_shows_both_patterns_and_the_land(folder, tmp_path):
 def test_one_pattern_alone(folder, eastbound, tmp_path):
     summary = json.loads(export(folder, tmp_path / "a.csv", "--pattern", eastbound, "--json"))
     assert summary["measurements"] == 2400
-    assert set(pd.read_csv(summary["file"], dtype=str).dropna(subset="weight").pattern) == {eastbound}
+    assert set(pd.read_csv(summary["file"], dtype=str).dropna(subset="weight").pattern) == {
+        eastbound
+    }
     assert len(json.loads(export(folder, "--pattern", eastbound))["features"]) == 1
 
 
