@@ -142,5 +142,7 @@ def test_vessels_enter_on_their_lane():
     side_m = 40_000 * 0.1**0.5
     flows = make_world("roam", 7102, Area(width_m=side_m, height_m=side_m), 30).flows
     for pattern, entries in enumerate(flows.entries):
-        onward = entries + 10 * flows.velocity(pattern, entries)
-        assert flows.steer(np.full(len(onward), pattern), onward)[1].mean() > 0.9
+        usual = np.median(
+            flows.density(pattern, flows.sample(pattern, 99, np.random.default_rng(0)))
+        )
+        assert np.median(flows.density(pattern, entries)) < 20 * usual

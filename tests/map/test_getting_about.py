@@ -70,13 +70,14 @@ def test_night_goes_along_to_another_craft(page, fleet):
 
 
 def test_every_colour_can_be_read_at_night(page, fleet):
-    alter(page, "patterns", many(40))
+    alter(page, "patterns", many(100))
     open_map(page, fleet)
     page.get_by_role("button", name="Night").click()
-    expect(page.locator("#legend li")).to_have_count(40)
+    expect(page.locator("#legend li")).to_have_count(100)
     colours = np.array([colour_of(row) for row in page.locator("#legend button").all()]) / 255
     luminance = ((colours + 0.055) / 1.055) ** 2.4 @ (0.2126, 0.7152, 0.0722)
     assert ((luminance + 0.05) / (0.003 + 0.05)).min() >= 4.5  # WCAG's, against the water.
+    assert colours.mean(axis=1).max() < 0.7  # None dazzles.
 
 
 def test_a_phone_hints_at_more_rows_and_closes_a_notice(page, fleet):
