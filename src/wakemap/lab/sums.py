@@ -20,7 +20,7 @@ from wakemap.model import Totals
 WEIGHT_ROUNDING = 2 ** (1 / 128) - 1
 VELOCITY_ROUNDING_M_S = 1 / 128
 _LEAST_S, _MOST_S, _GAP_S, _FIRST_S = 0.02, 120.0, 600.0, 1.0
-_NOISE_M, _JITTER_S, _BREAK_S, _MISSED_SCANS, _PAUSE_S = 20.0, 0.9, 10.0, 4, 30.0
+_NOISE_M, _JITTER_S, _BREAK_S, _MISSED_SCANS, _PAUSE_S = 20.0, 0.9, 10.0, 7, 30.0
 _NAMES = "seconds", "seconds times vx", "seconds times vy"
 
 
@@ -150,7 +150,7 @@ class _Sensor:
             and 0 < watch.t - last.t < watch.seconds + _JITTER_S
         ):
             way = complex(last.water.x, last.water.y), complex(water.x, water.y)
-            centres.append(np.interp(batch.t, (last.t, watch.t), way))
+            centres.append(np.asarray(np.interp(batch.t, (last.t, watch.t), way)))
         return np.asarray(np.abs(z - centres).min(axis=0) <= water.range_m + _NOISE_M)
 
 

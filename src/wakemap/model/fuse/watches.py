@@ -51,7 +51,7 @@ class Watch:
             sums = np.transpose([np.bincount(point, each * own, len(x)) for each in weights])
             sums = sums.reshape(len(tiles), PIXELS**2, 3)
             held = sums[:, :, 0].any(axis=1)
-            sheets.append((int(sensor), tiles[held], sums[held]))
+            sheets.append((int(sensor), tiles[held], sums[held].astype(float)))
         return sheets
 
     def _of_components(self, body: bytes) -> tuple[Floats, Floats]:
