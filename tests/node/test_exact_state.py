@@ -7,6 +7,7 @@ import shutil
 import subprocess
 import sys
 import threading
+from dataclasses import replace
 from pathlib import Path
 from types import SimpleNamespace
 
@@ -169,7 +170,8 @@ def test_a_batch_that_the_model_fails_on_takes_no_absorbed_stream_with_it(monkey
 
 
 def test_slow_folds_bring_the_checkpoint_forward(monkeypatch):
-    monkeypatch.setattr(learners, "time", SimpleNamespace(thread_time=itertools.count().__next__))
+    slow = SimpleNamespace(thread_time=itertools.count().__next__, time=lambda: 0.0)
+    monkeypatch.setattr(learners, "time", slow)
     origin = Origin()
     for batch in batches(20):
         origin.save(batch)
@@ -211,6 +213,7 @@ def test_kill_9_at_any_moment_leaves_the_state_of_no_crash(make_fleet):
 
     for number, batch in enumerate(batches(MOST_BATCHES * 7 // 8 + 20)):
         batch.t[:] = 1.7e9 + (batch.t - 1.7e9) / 5  # So that they end before the first adoption.
+        batch = replace(batch, watch=None)  # `columns` leaves it out.
         steady.save(batch)
         dies = number % 16 == 15 and not 48 < number < MOST_BATCHES * 7 // 8 - 1
         crashing = threading.Timer(chance.uniform(0, 0.01), crash if dies else int)
