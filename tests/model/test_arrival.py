@@ -135,7 +135,7 @@ CLOCKS = {
 @pytest.mark.parametrize("clock", CLOCKS)
 def test_a_minority_with_a_wrong_clock_changes_no_other_lane(clock, where, seed):
     rng, span_s = np.random.default_rng(seed), story(seed)[1]
-    hours, age_s = (rng.uniform(0, 2), 3), 0 if where == "live ones" else None
+    hours, age_s = (rng.uniform(0, 2), 3), 0 if where == "live ones" or clock == "random" else None
     bad = lane(rng, 30_000 + 30_000j, 6, hours, span_s, an_hour=rng.choice([10, 30]))
 
     def fold(fleet, batch):

@@ -31,9 +31,9 @@ def groups(sums, age_s=10, grouper=None, **fields):
     for name, values in fields.items():
         records[name] = values
     seconds, boxes, noise = sums * min(age_s, 300), np.zeros((count, 4)), np.zeros(count)
-    census = Census(
-        ["a"], np.array([0, count]), records, np.zeros(count, int), seconds, boxes, noise, sums, []
-    )
+    ago_s = records["last_t"].max() - np.array([records["first_t"], records["last_t"]])
+    starts, stream = np.array([0, count]), np.zeros(count, int)
+    census = Census(["a"], starts, records, stream, seconds, boxes, noise, sums, ago_s, [])
     return (grouper or grouping.Grouper()).group(pieces.of(census)).tolist()
 
 

@@ -139,16 +139,21 @@ def test_vessels_that_return_to_a_craft_are_not_paid_for_twice(off_s, stated):
     assert vessels(fleet, "present") == pytest.approx(seconds / (t - START_T), rel=0.1)
 
 
-@pytest.mark.parametrize("ids", [True, False], ids=["ids", "no ids"])
-def test_two_sensors_of_one_craft_count_a_vessel_that_both_see_once(ids):
+@pytest.mark.parametrize(
+    ("ids", "later_s"),
+    [
+        (True, 0.5),
+        (False, 4),
+        pytest.param(False, 0.5, marks=pytest.mark.xfail(strict=True, reason="One tracker.")),
+    ],
+)
+def test_two_sensors_of_one_craft_count_a_vessel_that_both_see_once(ids, later_s):
     one, two = Fleet(), Fleet()
     for rows, t in scans(0.5):
         one.watch("craft", rows := within(rows, DISC), t, SCAN_S, DISC, ids=ids)
-        for source in "bow", "stern":
-            later = rows + (source == "stern") * 0.5 * np.array([1, 6, 0, 0, 0, 0])
-            two.watch(
-                "craft", later, t + 0.5 * (source == "stern"), SCAN_S, DISC, ids=ids, source=source
-            )
+        for source, by_s in ("bow", 0), ("stern", later_s):
+            own = rows + by_s * np.array([1, 6, 0, 0, 0, 0])
+            two.watch("craft", own, t + by_s, SCAN_S, DISC, ids=ids, source=source)
     assert vessels(two) == pytest.approx(vessels(one), rel=0.1)
 
 

@@ -75,7 +75,7 @@ class _Spell(msgspec.Struct, array_like=True):
             self.opening and self.end - self.first_t < settings.WINDOW_S
         ):
             return t - self.end <= settings.QUIET_S
-        missed = settings.MISSED_ROWS / self.vessels[0]
+        missed = settings.MISSED_ROWS / max(self.vessels[0], 1e-9)
         longest_s = max(settings.SLACK_S, self.usual_s * max(missed, settings.SPEED_REPORTS))
         steady = self.end - self.first_t >= settings.STEADY_REPORTS * self.usual_s
         return t - self.end <= (min(longest_s, settings.GAP_S) if steady else settings.GAP_S)

@@ -6,6 +6,7 @@ Such rows go on from the stream's time. That time is the latest date, but it com
 that later rows show to have been wrong.
 """
 
+from collections import Counter
 from dataclasses import replace
 from typing import NamedTuple
 
@@ -31,8 +32,20 @@ class _Sensor(msgspec.Struct, array_like=True):
     last_t: float = -1.0
     """By its own clock."""
     shift_s: float = 0.0
-    repeats: int = 0
-    """How often a vessel has been measured at `last_t`."""
+    repeats: dict[int, int] = {}
+    """How often each track has been measured at `last_t`, until that is too often."""
+
+    def stands(self, batch: Batch, t: float) -> bool:
+        """Whether its clock does, given a batch that has just one time."""
+        if t != self.last_t:
+            self.repeats = {}
+        if max(self.repeats.values(), default=0) > settings.MOST_REPEATS:
+            return True
+        if batch.track is not None:
+            self.repeats = dict(Counter(self.repeats) + Counter(batch.track.tolist()))
+        elif len(batch) >= settings.MAJORITY_ROWS:
+            self.repeats[0] = self.repeats.get(0, 0) + 1
+        return False
 
 
 class Clock(msgspec.Struct):
@@ -79,14 +92,9 @@ class Clock(msgspec.Struct):
         self, sensor: _Sensor, batch: Batch, t: Floats, clock: float, fleet_t: int, usual_s: float
     ) -> Floats:
         first_t, last_t = float(t.min()), float(t.max())
-        if first_t == last_t and len(batch):
+        if first_t == last_t and len(batch) and sensor.stands(batch, last_t):
             turns = _turns(batch)
-            sensor.repeats = sensor.repeats * (last_t == sensor.last_t) + int(turns.max()) + 1
-            if sensor.repeats > settings.MOST_REPEATS:
-                sensor.last_t, since = last_t, max(self.now, fleet_t, last_t * (self.now < 0))
-                return since + usual_s * (1 + np.append(turns, turns.max())[: len(t)])
-        else:
-            sensor.repeats = 0
+            return max(self.now, fleet_t) + usual_s * (1 + np.append(turns, turns.max())[: len(t)])
         known_t = max(self.now, fleet_t)
         confirmed = min(abs(self.now - clock), abs(fleet_t - clock)) < settings.GAP_S
         ahead = clock and confirmed and first_t > max(clock, known_t) + settings.STEP_S / 2
@@ -104,8 +112,9 @@ class Clock(msgspec.Struct):
     ) -> None:
         now, gap_s = self.now, settings.GAP_S
         if last_t >= now - gap_s:
-            if first_t > now + gap_s:
-                self.leap = now, first_t
+            if first_t > now + gap_s:  # A leap back to where it was shows that both times go on.
+                again = self.leap[0] < 0 and abs(first_t - self.leap[1]) < gap_s
+                self.leap = (-1.0, -1.0) if again else (max(now, 0.0), first_t)
             if last_t > now:
                 self.now, self.live, self.behind = last_t, live, None
             return
@@ -114,7 +123,7 @@ class Clock(msgspec.Struct):
             began_t, began_at = first_t, came_t
         self.behind = began_t, last_t, began_at
         if abs(now - clock) > gap_s and (abs(last_t - clock) < gap_s or self._is_outrun(came_t)):
-            self.now, self.live, self.behind, self.leap = last_t, live, None, (-1.0, -1.0)
+            self.now, self.live, self.behind, self.leap = last_t, live, None, (-1.0, now)
 
     def _is_outrun(self, came_t: float) -> bool:
         """Whether the earlier rows are the present after all: they keep step with real time, go on
@@ -123,6 +132,8 @@ class Clock(msgspec.Struct):
         run_s, real_s, lasted_s = ended_t - began_t, came_t - began_at, self.now - landed_t
         if real_s > settings.STEP_S and abs(run_s / real_s - 1) < 0.25:
             return True
+        if left_t < 0:
+            return False
         if abs(began_t - left_t - lasted_s) < settings.GAP_S:
             return run_s >= min(lasted_s, settings.STEP_S)
         return lasted_s < settings.EPISODE_S and run_s > settings.OUTRUN * max(

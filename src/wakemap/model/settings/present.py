@@ -63,7 +63,7 @@ UNSET_T, LATEST_T = 1e9, 2.0**39
 """In 2001. Clocks that have not been set begin in 1970, 1980 or 2000."""
 OUTRUN = 10
 """A short leap ahead was wrong if earlier rows then go on for so many times as long."""
-FENCE, MAJORITY_ROWS, THIN_S = 6, 8, 60
+FENCE, MAJORITY_ROWS, THIN_S = 6, 5, 60
 """So many median deviations part rows from their batch, if that has so many rows. One whose
 deviation is more than the last is thin."""
 MOST_REPEATS = 16
