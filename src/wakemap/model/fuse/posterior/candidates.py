@@ -12,6 +12,7 @@ from wakemap.area import Floats
 from wakemap.model.fuse import cells as stored
 from wakemap.model.fuse.pieces import NO_PATTERN
 from wakemap.model.fuse.posterior import footprints, mixture
+from wakemap.model.fuse.posterior.cores import Cores
 from wakemap.model.fuse.posterior.equations import Equations
 from wakemap.model.fuse.posterior.field import Field
 from wakemap.model.fuse.posterior.mixture import Gaussians
@@ -145,6 +146,7 @@ class Posterior:
         found = [(near.labels[:0], near.labels[:0], near.rates[:0])]
         ashore = self._land(xy) if self._land else np.zeros(len(xy), bool)
         speed = stored.polar(near.cells["mean"][:, 2:])[0]
+        cores = Cores.of(near)
         for tile in footprints.tiles(xy, near):
             labels = near.labels[tile.cells]
             starts = moments.starts(labels)
@@ -153,7 +155,8 @@ class Posterior:
             top_m_s[tile.points] = (matters * speed[tile.cells]).max(axis=1)
             passes[tile.points] = tile.density @ (near.cells["passes"][tile.cells] / tile.peak)
             each *= footprints.known(tile, xy, near.cells, ashore)[:, None]
-            density[tile.points] = total = each.sum(axis=1)
+            total = each.sum(axis=1)
+            density[tile.points] = np.where(total > 0, cores.density(tile, xy), 0)
             row, column = np.nonzero(each > settings.LEAST_SHARE * total[:, None])
             found.append((tile.points[row], labels[starts][column], each[row, column] / total[row]))
         point, pattern, share = map(np.concatenate, zip(*found, strict=True))
