@@ -13,19 +13,19 @@ from queue import SimpleQueue
 from random import Random
 from threading import Event, Thread
 
-from wakemap import model
 from wakemap.credentials import Bundle
 from wakemap.node import kernel
 from wakemap.node.clock import Clock
+from wakemap.node.bodies import codec_of
 from wakemap.node.links.direct import Direct
 from wakemap.node.links.radio import Radio
 from wakemap.node.storage.store import CHECKPOINTED, Store
 from wakemap.replication import (
     ON_AIR,
     TICK_S,
-    Codec,
     Craft,
     Effects,
+    Fold,
     Folded,
     Settings,
     Whole,
@@ -62,13 +62,12 @@ class Driver:
         self._io = Effects(self.clock.now(), Random())
         self._io.age_s = self.clock.age_s
         self._io.real_clock = kernel.uptime
-        codec = Codec(model.diff, model.patch, bundle.open_roster)
         checkpoint = store.read_checkpoint()
         settings = replace(settings, copied=settings.copied or store.lost_checkpoint)
-        self._core = Craft(settings, self._io, codec, store.records, checkpoint)
+        self._core = Craft(settings, self._io, codec_of(bundle.open_roster), store.records, checkpoint)
         self.craft = self._core.face
         self.write = self._io.write
-        self.fold: Callable[..., Folded | None] = lambda *_: None
+        self.fold: Callable[[Fold], Folded | None] = lambda _: None
         if radio:
             radio.on_unicast = self._core.receive_aside
             radio.on_unread = self._core.bequeathing.heard
@@ -84,7 +83,7 @@ class Driver:
         self._retired: frozenset[int] | None = None
         self._running = False
         self._failure: asyncio.Future[None] = self._loop.create_future()
-        self.on_advanced: Callable[[set[int]], None] = lambda streams: None
+        self.on_advanced: Callable[[set[int]], None] = lambda keys: None
         """Also called, with none, for a new roster."""
         self.on_tick: Callable[[], None] = lambda: None
         self.on_kept: Callable[[], None] = lambda: None
@@ -112,7 +111,7 @@ class Driver:
 
     def __exit__(self, *_: object) -> None:
         while fold := self._core.take_fold():
-            fold.done(self.fold(fold.rows, fold.stream, fold.body, fold.fine, fold.absorbed))
+            fold.done(self.fold(fold))
         self._send()
         (roster, kept), self._told_of = self._told_of, (self.craft.roster, self.kept)
         if (advanced := self._core.take_advanced()) or roster is not self.craft.roster:
@@ -121,10 +120,6 @@ class Driver:
             self.on_kept()
         self._set_timer()
         self._start_writes()
-
-    @property
-    def set_aside(self) -> frozenset[int]:
-        return self._core.set_aside
 
     @property
     def kept(self) -> int:
@@ -145,7 +140,7 @@ class Driver:
         return bool(needed & self._failing)
 
     def _start_writes(self) -> None:
-        if self._core.heard.needs_checkpoint and not self._core.is_on_trial:
+        if self._core.heard.needs_checkpoint:
             self._checkpoint_needed.set()
         if (records := self._io.take_commit()) is not None:
             self._commits.put(records)  # Last, or its thread would take turns with this one.
@@ -315,8 +310,6 @@ class Driver:
             self._store.write_checkpoint(wholes := pack())
             self._checkpoint_bytes = sum(len(whole.data) for whole in wholes)
 
-        if self._core.is_on_trial:
-            return
         with self as core:
             pack, on_written = core.checkpoint(), core.heard.begin_checkpoint()
         try:

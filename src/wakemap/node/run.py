@@ -229,16 +229,9 @@ async def _serve(options: Options, bundle: Bundle, store: PlacedStore) -> bool:
 
 async def _report(driver: Driver, link: _Link | None, troubles: Callable[[], list[str]]) -> None:
     """Logs the craft's state when it changes. Returns when its address does."""
-    said, told = "", False
+    said = ""
     while not (link and link.has_moved()):
         await asyncio.sleep(_REPORT_EVERY_S)
-        if not told and (aside := driver.set_aside):
-            told = True
-            log.warning(
-                "the fleet has gone on without this copy, so what it had of these craft is set"
-                " aside: %s. To go back to copies, stop every craft before you start any",
-                _some([driver.craft.roster.name(craft) for craft in sorted(aside)]),
-            )
         alone = driver.craft.in_reach < 2 and not driver.craft.retired
         causes = [". It reaches fewer than two craft", *troubles()] if alone else []
         driver.why_alone = " | ".join(causes)

@@ -4,14 +4,13 @@ import asyncio
 from base64 import b64encode
 
 from aiohttp import web
-from msgspec import msgpack
 
 from wakemap.credentials import Bundle
 from wakemap.node.api import inputs, shapes
 from wakemap.node.api.http import OPERATOR, Handler, Refusal, bearer, keyed, read_body, reply
 from wakemap.node.driver import Driver
 from wakemap.node.last_discard import LastDiscard
-from wakemap.replication import HandedOver, Item, SignedRoster, Site
+from wakemap.replication import HandedOver, SignedRoster, Site
 
 _DISK_WAIT_S = 5.0  # The commands have given up by then.
 
@@ -51,6 +50,7 @@ class Rosters:
             sorted({*craft.silent(), *craft.roster.retired}),
             heirs + [(craft.me, heir) for heir in own_heirs],
             [(c, note.api) for c, note in notes if isinstance(note, Site)],
+            list(craft.keepers),
         )
         return reply(request, news)
 
@@ -71,11 +71,11 @@ class Rosters:
                 self._last_discard.note(decree.discard)
                 if decree.bequest:
                     giver, item = self._bundle.open_bequest(decree.bequest)
-                    craft.estate.take(giver, *msgpack.decode(item, type=Item))
+                    craft.estate.take(giver, item)
             except ValueError as error:
                 raise Refusal(422, str(error)) from None
             if decree.hand_over and craft.me in held.handing_over:
-                items = list(map(msgpack.encode, craft.bequeathing.items(carried=True)))
+                items = craft.bequeathing.items(carried=True)
         durable = asyncio.Event()
         craft.io.when_durable(durable.set)
         try:

@@ -3,9 +3,9 @@
 Both carry a checksum keyed to the fleet. One that proves a craft's disk to be old makes it stop
 answering, so a mistyped one, or one from another fleet, must not pass.
 
-A token names the streams that no other has absorbed, since a stream's count covers all that it had
-absorbed by then. A discard changes answers but no count, so a second token after a comma has each
-discarded craft's generation.
+A token names each craft's last boot with its count, since that covers all that the boot went on
+from. A discard changes answers but no count, so a second token after a comma has each discarded
+craft's generation.
 
 Release 0.3.0 gave each stream a short name: its craft, and 16 of its 40 random bits. A checksum of
 the full names tells whether the reader has the very same ones, until some of them are finished.
@@ -20,7 +20,7 @@ from itertools import accumulate, chain, combinations, groupby, islice, pairwise
 from msgspec import msgpack
 
 from wakemap.kernels import rice
-from wakemap.replication import FeedId, Term, joined, owner, split
+from wakemap.replication import FeedId, joined, migrate, owner, split
 
 _FORMAT = b"\1"
 _CHECK_BYTES = 8  # No typing error passes, and no guess.
@@ -107,13 +107,11 @@ class Tokens:
         return {_NOBODYS_STREAM: 1}
 
     def feed_name(self, feed: FeedId) -> str:
-        term = feed.term
-        content = msgpack.encode(
-            (feed.stream, term.keepers, feed.epoch, feed.serial, term.epoch, term.voters)
-        )
-        return self._seal(b"feed", content)
+        return self._seal(b"feed", msgpack.encode(feed))
 
     def feed(self, name: str) -> FeedId:
-        stream, keepers, epoch, serial, *rest = msgpack.decode(self._open(b"feed", name))
-        opened_in, voters = rest or (epoch, keepers)  # Releases 0.1.0 and 0.2.0 had no terms.
-        return FeedId(stream, epoch, serial, Term(opened_in, tuple(keepers), tuple(voters)))
+        match msgpack.decode(self._open(b"feed", name)):
+            case stream, _, epoch, serial, *_:  # Up to release 0.6.0 it named its keepers too.
+                return migrate.feed(stream, epoch, serial)
+            case fields:
+                return FeedId(*fields)

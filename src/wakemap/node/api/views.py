@@ -13,7 +13,7 @@ import asyncio
 import time
 import zlib
 from collections import deque
-from collections.abc import Callable, Hashable, Set
+from collections.abc import Callable, Hashable, Iterable, Set
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from dataclasses import dataclass
@@ -27,7 +27,7 @@ from msgspec import msgpack
 from wakemap import model
 from wakemap.node import memory
 from wakemap.node.api.tokens import Tokens
-from wakemap.replication import Absorbed, Face, craft_name, owner, stream_name
+from wakemap.replication import Face, Reading, craft_name, owner, stream_name
 from wakemap.roster import Roster
 
 _FORGET_AFTER_S = 20.0
@@ -48,7 +48,7 @@ _SMOOTHING = 0.1
 """The weight of the latest fuse, so that the first few, from nothing, make no event wait."""
 
 Watcher = Callable[[Set[int]], None]
-"""It is told the streams whose summaries have been replaced."""
+"""It is told the craft whose heads have changed."""
 _T = TypeVar("_T")
 Answer = Callable[["Snapshot", model.FleetMap], _T]
 
@@ -61,41 +61,69 @@ def _discards_in(roster: Roster) -> dict[int, int]:
     return {craft: discards[name] for craft, name in enumerate(roster.names) if name in discards}
 
 
-def finished(absorbed: Absorbed) -> dict[str, int]:
-    return {"before": absorbed.before, "batches": absorbed.batches}
+def finished(reading: Reading) -> dict[str, int]:
+    return {"before": reading.before, "batches": reading.finished}
+
+
+def _hash(content: object) -> int:
+    return int.from_bytes(blake2b(msgpack.encode(content, order="sorted"), digest_size=16).digest())
+
+
+@dataclass(frozen=True, slots=True)
+class _Share:
+    """What one craft adds to a snapshot."""
+
+    reading: Reading
+    version: dict[str, int]
+    bodies: dict[str, bytes]
+    unsettled: int
+    hash: int
+
+    @classmethod
+    def of(cls, craft: int, reading: Reading) -> "_Share":
+        version = {name_of(stream): n for stream, n in reading.version.items()}
+        bodies = {name_of(head.key): head.body for head in reading.mapped if head.body}
+        if reading.unmapped_rows:
+            bodies[craft_name(craft)] = model.only_counted(b"", reading.unmapped_rows)
+        unsettled = sum(not head.settled for head in reading.mapped if head.body)
+        sums = {name: zlib.crc32(body) for name, body in bodies.items()}
+        counts = version, reading.finished and finished(reading), reading.repeats
+        return cls(reading, version, bodies, unsettled, _hash((counts, sums, unsettled)))
 
 
 @dataclass(frozen=True)
 class Snapshot:
     serial: int
     fields: dict[str, Any]
-    """`version`, `finished`, `token` and `digest`, which every read returns."""
+    """`version`, `finished`, `repeats`, `token` and `digest`, which every read returns."""
     bodies: dict[str, bytes]
     roster: Roster
     generations: dict[str, int]
     """Of the streams whose craft were discarded."""
     holding_back: int
     """How many streams have yet to be settled."""
+    is_whole: bool
+    """Whether the bodies have every row that they count in their cells."""
     changes: int
     """The craft's, when this was taken."""
 
     @cached_property
     def totals(self) -> model.Totals | None:
-        """Only of settled bodies, since the others lag."""
-        if self.holding_back:
+        if not self.is_whole:
             return None
         return sum(map(model.totals, self.bodies.values()), model.Totals())
 
     def batches(self) -> int:
         earlier = (its["batches"] for its in self.fields["finished"].values())
-        return int(sum(self.fields["version"].values()) + sum(earlier))
+        return int(sum(self.fields["version"].values()) + sum(earlier) - self.fields["repeats"])
 
     def count(self) -> int:
         return sum(map(model.measurements, self.bodies.values()))
 
 
-def _hash(data: bytes) -> int:
-    return int.from_bytes(blake2b(data, digest_size=16).digest())
+def _remove(entries: dict[_T, Any], keys: Iterable[_T]) -> None:
+    for key in keys:
+        del entries[key]
 
 
 class Views:
@@ -103,17 +131,15 @@ class Views:
         self._craft = craft
         self._tokens = tokens
         self._land = land
-        self._holding_back: set[int] = set()
         self._unread: set[int] = set()
+        """The craft whose heads have changed since the last snapshot."""
         self._named: set[int] = set()
-        """The craft whose streams were in an event since the last snapshot."""
-        self._counts: dict[int, int] = {}
+        """Those of them that were in an event."""
+        self._shares: dict[int, _Share] = {}
+        self._tips: dict[int, int] = {}
         self._version: dict[str, int] = {}
         self._bodies: dict[str, bytes] = {}
-        self._absorbed: dict[int, Absorbed] = {}
-        self._listed: dict[str, int] = {}
         self._finished: dict[str, dict[str, int]] = {}
-        self._hashes: dict[int, int] = {}
         self._snapshot: Snapshot | None = None
         self._expires_at = self._read_at = -inf
         self._expiring = asyncio.Event()
@@ -131,14 +157,14 @@ class Views:
         self.watchers: set[Watcher] = set()
         self.fuse_s = 0.0
 
-    def on_advanced(self, streams: set[int]) -> None:
-        self._unread |= streams
-        self.expire(0 if self._craft.me in map(owner, streams) else _MOST_BEHIND_S)
-        self._tell(streams)
+    def on_advanced(self, keys: set[int]) -> None:
+        self._unread |= (crafts := set(map(owner, keys)))
+        self.expire(0 if self._craft.me in crafts else _MOST_BEHIND_S)
+        self._tell(crafts)
 
-    def _tell(self, streams: Set[int]) -> None:
+    def _tell(self, crafts: Set[int]) -> None:
         for watcher in self.watchers:
-            watcher(streams)
+            watcher(crafts)
 
     def wake_watchers(self) -> None:
         self._tell(frozenset())
@@ -151,8 +177,8 @@ class Views:
             self._telling = asyncio.get_running_loop().call_later(in_s, self.snapshot)
         return bool(self._telling)
 
-    def on_event(self, streams: Set[int]) -> None:
-        self._named.update(map(owner, streams & self._unread))
+    def on_event(self, crafts: Set[int]) -> None:
+        self._named |= crafts & self._unread
         if len(self._named) > _FEW_NAMED:
             self._asked.clear()
 
@@ -161,59 +187,34 @@ class Views:
             self._expires_at = at
             self._expiring.set()
 
-    def _take_in(self, streams: set[int]) -> None:
-        summaries = self._craft.summaries
-        for stream in streams:
-            self._hashes.pop(stream, None)
-            if (summary := summaries.get(stream)) is None:
-                self._drop(stream)
-                continue
-            if summary.n:  # Keepers change no answer.
-                name, crc = name_of(stream), zlib.crc32(summary.body)
-                self._hashes[stream] = _hash(b"%x %x %x" % (stream, summary.mark, crc))
-                self._bodies[name] = summary.body
-                self._counts[stream] = self._version[name] = summary.n
-                (self._holding_back.discard if summary.settled else self._holding_back.add)(stream)
-        self._unread -= streams
-
-    def _drop(self, stream: int) -> None:
-        self._holding_back.discard(stream)
-        self._counts.pop(stream, None)
-        self._version.pop(name_of(stream), None)
-        self._bodies.pop(name_of(stream), None)
-
-    def _list_absorbed(self) -> None:
-        absorbed = self._absorbed = dict(self._craft.absorbed)
-        self._listed = {name_of(s): n for its in absorbed.values() for s, n in its.listed if n}
-        self._finished = {craft_name(c): finished(its) for c, its in absorbed.items() if its.before}
+    def _take_in(self, craft: int) -> None:
+        if old := self._shares.pop(craft, None):
+            _remove(self._tips, old.reading.token)
+            _remove(self._version, old.version)
+            _remove(self._bodies, old.bodies)
+        if (reading := self._craft.readings.get(craft)) and reading.batches:
+            share = self._shares[craft] = _Share.of(craft, reading)
+            self._tips |= reading.token
+            self._version |= share.version
+            self._bodies |= share.bodies
+            if reading.finished:
+                self._finished[craft_name(craft)] = finished(reading)
 
     def surely_covers(self, token: str) -> bool:
         """True for a token of the last few snapshots, which then need not be decoded."""
-        self._notice_falls()
         return token in self._own_tokens
-
-    def _notice_falls(self) -> None:
-        """A count falls only past the promised number of faults."""
-        unread = filter(None, map(self._craft.summaries.get, self._unread))
-        if any(summary.n < self._counts.get(summary.key, 0) for summary in unread):
-            self._own_tokens.clear()
 
     def shared(self) -> Snapshot:
         """The last snapshot, with as little more as a read must reflect."""
         last, craft = self._snapshot, self._craft
         if not last or time.monotonic() >= self._expires_at or last.roster is not craft.roster:
             return self.snapshot()
-        if self._named and self._absorbed != craft.absorbed:
-            return self.snapshot()
-        named = self._named and {s for s in self._unread if owner(s) in self._named}
-        return self._advance(named) if named else last
+        return self._advance(self._named.copy()) if self._named else last
 
     def snapshot(self) -> Snapshot:
         """Of the replica as it is now. Later reads share it, so none goes back behind it."""
         last, self._expires_at = self._snapshot, inf if self._craft.ready else -inf
         if not last or self._unread or last.roster is not self._craft.roster:
-            if self._absorbed != self._craft.absorbed:
-                self._list_absorbed()
             last = self._advance(self._unread.copy())
         if self._telling:
             self._telling.cancel()
@@ -221,29 +222,32 @@ class Views:
             self.wake_watchers()
         return last
 
-    def _advance(self, streams: set[int]) -> Snapshot:
-        self._notice_falls()
-        self._take_in(streams)
+    def _advance(self, crafts: set[int]) -> Snapshot:
+        for craft in crafts:
+            self._take_in(craft)
+        self._unread -= crafts
         self._named.clear()
-        roster, digest = self._craft.roster, sum(self._hashes.values())
-        token = self._tokens.token(self._counts, _discards_in(roster))
-        self._own_tokens.append(token)
+        roster, shares = self._craft.roster, self._shares
+        digest, discards = sum(share.hash for share in shares.values()), _discards_in(roster)
+        self._own_tokens.append(token := self._tokens.token(self._tips, discards))
         if roster.discards or roster.labels:  # All else in a roster leaves answers alone.
-            decreed = roster.discards or {}, roster.pattern_names
-            digest += _hash(msgpack.encode(decreed, order="sorted"))
+            digest += _hash((roster.discards or {}, roster.pattern_names))
         fields = {
-            "version": self._listed | self._version,
-            "finished": self._finished,
+            "version": self._version.copy(),
+            "finished": self._finished.copy(),
+            "repeats": sum(share.reading.repeats for share in shares.values()),
             "token": token,
             "digest": f"{digest % (1 << 128):032x}",
         }
-        serial = self._snapshot.serial + 1 if self._snapshot else 0
-        discarded = self._counts if roster.discards else ()
-        generations = {name_of(s): g for s in discarded if (g := roster.generation(owner(s)))}
-        held_back = sum(map(self._craft.has_holder, self._holding_back))
-        bodies = self._bodies.copy()
         self._snapshot = Snapshot(
-            serial, fields, bodies, roster, generations, held_back, self._craft.changes
+            serial=self._snapshot.serial + 1 if self._snapshot else 0,
+            fields=fields,
+            bodies=self._bodies.copy(),
+            roster=roster,
+            generations={n: discards[c] for c in discards.keys() & shares for n in shares[c].bodies},
+            holding_back=sum(its.unsettled for c, its in shares.items() if c not in roster.retired),
+            is_whole=not any(its.unsettled or its.reading.unmapped_rows for its in shares.values()),
+            changes=self._craft.changes,
         )
         return self._snapshot
 

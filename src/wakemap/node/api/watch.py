@@ -1,7 +1,7 @@
 """One caller's stream of server-sent events."""
 
 import asyncio
-from collections.abc import Set
+from collections.abc import Mapping, Set
 from contextlib import suppress
 
 import msgspec
@@ -10,7 +10,7 @@ from aiohttp import HttpVersion11, web
 from wakemap.node.api import http
 from wakemap.node.api.recall import Recall
 from wakemap.node.api.views import Views, finished, name_of
-from wakemap.replication import Face, craft_name, owner, round_of, stream_named
+from wakemap.replication import Face, craft_name, owner, stream_named
 
 _KEEP_ALIVE_S = 10.0
 
@@ -18,7 +18,7 @@ _KEEP_ALIVE_S = 10.0
 class Watch:
     """Writes an event in the step that puts it on the disk: waking a task would double its cost.
 
-    While the caller does not read, it holds only which streams have advanced.
+    While the caller does not read, it holds only which craft have advanced.
     """
 
     def __init__(self, request: web.Request, craft: Face, views: Views, recall: Recall) -> None:
@@ -30,18 +30,17 @@ class Watch:
         self._pending: set[int] = set()
         self._unkept: tuple[int, bytes] | None = None
         """An event that waits for the disk to have so many changes."""
-        self._announced: dict[int, int] = {}
-        self._before: dict[int, int] = {}
+        self._announced: dict[int, Mapping[int, int]] = {}
+        """By craft."""
+        self._finished: dict[int, tuple[int, int]] = {}
         self._checked: object = None
         """The roster that last accepted the caller's key."""
         self._begun = False
         self._woken = asyncio.Event()
-        self.note(craft.summaries.keys())
+        self.note(craft.readings.keys())
 
     def note(self, advanced: Set[int]) -> None:
-        """A stream may also advance by being absorbed into another of its craft."""
-        every, owners = self._streams is None, self._owners
-        self._pending.update(advanced if every else (s for s in advanced if owner(s) in owners))
+        self._pending |= advanced if self._streams is None else advanced & self._owners
         due = bool(self._pending) and not self._views.events_wait()
         if due or self._unkept:
             if not self._begun or self._protocol.writing_paused or not self._is_allowed():
@@ -86,22 +85,20 @@ class Watch:
         return roster is self._checked and self._craft.ready
 
     def _take_event(self) -> bytes | None:
-        announced, version, ended = self._announced, {}, {}
-        for summary in filter(None, map(self._craft.summaries.get, self._pending)):
-            craft, absorbed = owner(summary.key), summary.absorbed
-            for stream, n in (*absorbed.listed, (summary.key, summary.n)):
-                if n > announced.get(stream, 0) and (not self._streams or stream in self._streams):
-                    announced[stream] = version[name_of(stream)] = n
-            if absorbed.before > self._before.get(craft, 0):
-                self._before[craft], ended[craft_name(craft)] = absorbed.before, finished(absorbed)
+        version, ended, wanted = {}, {}, self._streams
+        for craft in self._pending & self._craft.readings.keys():
+            reading, announced = self._craft.readings[craft], self._announced.get(craft, {})
+            for stream, n in reading.version.items():
+                if n > announced.get(stream, 0) and (not wanted or stream in wanted):
+                    version[name_of(stream)] = n
+            self._announced[craft], earlier = reading.version, (reading.before, reading.finished)
+            if reading.finished and earlier != self._finished.get(craft):
+                self._finished[craft], ended[craft_name(craft)] = earlier, finished(reading)
         self._views.on_event(self._pending)
         self._pending.clear()
         event: dict[str, object] = {"version": version}
         if ended:
             event["finished"] = ended
-            self._announced = {
-                s: n for s, n in announced.items() if round_of(s) >= self._before.get(owner(s), 0)
-            }
         return b"data: %b\n\n" % msgspec.json.encode(event) if version or ended else None
 
     def _write(self, event: bytes) -> None:
