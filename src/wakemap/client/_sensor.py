@@ -1,34 +1,40 @@
 """The write protocol. Its rules:
 
 1. A batch that was sent as (feed, number) is only ever sent again as that same call, until the
-   craft says `saved`, `absent`, `unknown` or `invalid`. So it is never counted twice.
-2. Only `absent` moves a batch to another feed; or, once, an `invalid` that no doubt went before,
-   if the feed may be what is wrong: another craft made it, or it has rejected two batches in a row.
-3. A batch in doubt (`pending`, or no reply) keeps its feed, and is settled in the background.
-   Fresh batches go on a new feed.
-4. A refusal, or a craft that takes no connection, costs no feed: the same call is tried again.
-5. A craft judges the number before the rows, so 413 and 422 end a doubt. A 400 does not: that
-   craft did not make the feed.
+   craft says what became of it. So it is never counted twice.
+2. A feed has as many calls in flight as its craft allows. The craft folds them in order.
+3. A batch in doubt (`pending`, or no reply) keeps its call, and is settled in the background. That
+   ends its feed: fresh batches go on a new one, and so do those that were only refused.
+4. A refusal, or a craft that takes no connection, costs no feed. The first call is tried again, and
+   the others follow once it has ended.
+5. An invalid batch with calls behind it leaves a *gap*, which nobody fills. Once the craft has
+   refused one of those calls for that, it goes on a new feed, even if it was in doubt.
+6. A craft judges the number before the rows, so 413 and 422 end a doubt. A 400 does not: that
+   craft may not know the feed. Without a doubt, such a batch tries one more feed.
 """
 
 import asyncio
+import itertools
 import math
 import time
+from bisect import insort
 from collections import Counter, deque
 from collections.abc import Awaitable, Callable, Coroutine, Mapping
 from dataclasses import dataclass, field
+from operator import attrgetter
 from typing import Any, Self
+from weakref import WeakValueDictionary
 
 import aiohttp
 
 from wakemap.client._http import Attempt, Endpoint, encode, pauses_s
 
 MAX_IN_DOUBT = 16
-"""Well below the 64 feeds that a stream remembers, so our own new feeds do not evict these."""
-_PATIENT_TIMEOUT_S = 5.0
+"""With so many, no new feed is opened: the craft cannot save anyway."""
 _YOUNG_S = 2.0
 """Ages below this are not worth their bytes."""
 _STATES_BY_STATUS = {200: "saved", 409: "absent", 410: "unknown", 429: "refused"}
+_Record = Callable[[Any, str, int], Awaitable[None]]
 
 
 @dataclass(frozen=True, slots=True)
@@ -58,11 +64,12 @@ class _Job:
     body: bytes
     tag: Any
     receipt: asyncio.Future[Receipt]
-    path: str = ""
-    """The one call that may count this batch."""
+    serial: int
+    number: int = 0
+    """Of the one call that may count this batch."""
     in_doubt: bool = False
-    rejected_on: tuple[str, int] | None = None
-    """The feed and number that were free when it was first called invalid."""
+    has_moved: bool = False
+    """It has left a feed that its craft did not know."""
     aging: Mapping[str, Any] | None = None
     """Its columns, if they have an `age_s`, which grows from `queued_s` on."""
     queued_s: float = field(default_factory=time.monotonic)
@@ -77,14 +84,32 @@ class _Job:
         )
 
 
+@dataclass(eq=False)
+class _Feed:
+    name: str
+    window: int = 1
+    is_open: bool = True
+    """It takes fresh batches."""
+    last: int = 0
+    gap: float = math.inf
+    """The first number that no batch will have."""
+    calls: set[_Job] = field(default_factory=set)
+    finals: int = 0
+    """How many of its calls have ended."""
+
+    def is_first(self, job: _Job) -> bool:
+        return all(job.number <= other.number for other in self.calls)
+
+
 class AsyncSensor:
     """Sends batches to one craft, in order while all is well, each counted at most once.
 
     It holds at most `max_queue` unsettled batches. `on_attempt` sees every request and reply.
     `before_send(tag, feed, number)` is awaited before a batch first goes out on a feed, so that a
-    caller can record the call durably and `resume` it after a crash. With `reread_key`, batches
-    wait for a key that the craft takes, and are not `denied`. A first call that has no reply
-    within `timeout_s` is in doubt.
+    caller can record the call durably and `resume` it after a crash. Its calls begin in order, and
+    overlap. With `reread_key`, batches
+    wait for a key that the craft takes, and are not `denied`. A call that has no reply within
+    `timeout_s` is in doubt.
     """
 
     def __init__(
@@ -95,9 +120,9 @@ class AsyncSensor:
         *,
         max_queue: int = 1024,
         on_attempt: Callable[[Attempt], None] | None = None,
-        before_send: Callable[[Any, str, int], Awaitable[None]] | None = None,
+        before_send: _Record | None = None,
         reread_key: Callable[[], str] | None = None,
-        timeout_s: float = 2.0,
+        timeout_s: float = 15.0,
     ) -> None:
         if max_queue < 1:
             raise ValueError("max_queue must be at least 1")
@@ -121,10 +146,11 @@ class AsyncSensor:
         self._changed = asyncio.Event()
         self._sending = False
         self._closed = False
-        self._feed = ""
-        self._number = 1
-        self._rejected: tuple[str, int] | None = None
-        """The last call, if it was invalid."""
+        self._serials = itertools.count()
+        self._feed: _Feed | None = None
+        self._resumed = WeakValueDictionary[str, _Feed]()
+        self._window = math.inf
+        """After an invalid batch it grows from one again, since each gap costs two seconds."""
 
     @property
     def unsettled(self) -> int:
@@ -154,11 +180,15 @@ class AsyncSensor:
     async def resume(
         self, columns: Mapping[str, Any], feed: str, number: int, tag: Any = None
     ) -> asyncio.Future[Receipt]:
-        """Settles a batch that an earlier process may have sent as `(feed, number)`."""
+        """Settles a batch that an earlier process may have sent as `(feed, number)`.
+
+        Resume the calls of a feed in order.
+        """
         await self._until(lambda: len(self._doubted) < MAX_IN_DOUBT)
         job = self._job(columns, tag)
-        job.path, job.in_doubt = _path(feed, number), True
-        self._doubt(job)
+        job.in_doubt = True
+        self._doubted.add(job)
+        self._start(job, self._resumed.setdefault(feed, _Feed(feed, is_open=False)), number, None)
         return job.receipt
 
     async def drain(self) -> None:
@@ -184,104 +214,109 @@ class AsyncSensor:
     async def _send_queue(self) -> None:
         try:
             while self._queue:
-                await self._until(lambda: len(self._doubted) < MAX_IN_DOUBT)
-                await self._send(self._queue.popleft())
+                await self._until(self._has_room)
+                if not (self._feed and self._feed.is_open) and not await self._open_feed():
+                    self._settle(self._queue.popleft(), Receipt("denied", error=self.trouble))
+                elif feed := self._feed:
+                    feed.last += 1
+                    self._start(self._queue.popleft(), feed, feed.last, self._before_send)
         finally:
             self._sending = False
 
-    async def _send(self, job: _Job) -> None:
-        calls_before = self.replies.total()
-        if (new_feed := not self._feed) and not await self._open_feed():
-            self._settle(job, Receipt("denied", error=self.trouble))
-            return
-        if self._before_send:
-            await self._before_send(job.tag, self._feed, self._number)
-        job.path = _path(self._feed, self._number)
-        attempt = await self._try_until_answered(job, ("refused", "unreachable"), self._timeout_s)
-        state, place = _state(attempt), (self._feed, self._number)
-        just_opened = new_feed and self.replies.total() == calls_before + 1
-        suspect = attempt.status in (400, 404) or (
-            attempt.status == 422 and self._rejected == place
-        )
-        self._rejected = job.rejected_on or place if state == "invalid" else None
-        if state == "invalid" and suspect and not (just_opened or job.rejected_on):
-            job.rejected_on, self._feed = place, ""
-            self._send_again(job)
-            return
-        self._act(job, attempt, after_doubt=False)
-        if state == "saved":
-            self._number += 1
-        elif state == "invalid":  # The rows were wrong, and must not use up a feed.
-            self._feed, self._number = job.rejected_on or place
-        else:
-            self._feed = ""
-        if state in ("pending", "no reply"):
-            self._doubt(job)
-        elif state == "absent" and self._number == 1:
-            await asyncio.sleep(0.05)  # Even a new feed had ended: do not spin through more.
+    def _has_room(self) -> bool:
+        """Calls that may yet leave an ended feed go first."""
+        calls = self._feed.calls if self._feed else set()
+        if self._feed and self._feed.is_open:
+            return len(calls) < min(self._window, self._feed.window)
+        return len(self._doubted) < MAX_IN_DOUBT and calls <= self._doubted
 
     async def _open_feed(self) -> bool:
         for pause_s in pauses_s(0.25):
-            attempt = await self._call("POST", "/v1/feeds", _PATIENT_TIMEOUT_S)
+            attempt = await self._call("POST", "/v1/feeds")
             if attempt.status == 201 and "feed" in attempt.reply:
-                self._feed, self._number = attempt.reply["feed"], 1
+                self._feed = _Feed(attempt.reply["feed"], attempt.reply.get("window", 1))
                 return True
             if attempt.denied or attempt.status in (404, 405):
                 break
             await asyncio.sleep(pause_s)
         return False
 
-    def _doubt(self, job: _Job) -> None:
-        async def settle() -> None:
-            again = ("refused", "unreachable", "pending", "no reply")
-            timeout_s = _PATIENT_TIMEOUT_S / 2 * max(self._timeout_s, 2)
-            self._act(job, await self._try_until_answered(job, again, timeout_s), after_doubt=True)
+    def _start(self, job: _Job, feed: _Feed, number: int, record: _Record | None) -> None:
+        async def deliver() -> None:
+            if record:
+                await record(job.tag, feed.name, number)
+            receipt = await self._until_final(job, feed)
+            feed.calls.remove(job)
+            feed.finals += 1
             self._doubted.discard(job)
+            self._follow(job, feed, receipt)
             self._changed.set()
 
-        self._doubted.add(job)
-        self._spawn(settle())
+        job.number = number
+        feed.calls.add(job)
+        self._spawn(deliver())
 
-    async def _try_until_answered(
-        self, job: _Job, again: tuple[str, ...], timeout_s: float
-    ) -> Attempt:
-        """Repeats the job's call while its state is one of `again`."""
-        pauses = pauses_s()
-        while True:
-            doubted_before, job.in_doubt = job.in_doubt, True
-            attempt = await self._call("PUT", job.path, timeout_s, job.body_now(), job.tag)
-            state = _state(attempt)
-            self.replies[state] += 1
-            if state in ("refused", "unreachable", "denied"):
-                job.in_doubt = doubted_before
-            if state not in again:
-                return attempt
+    async def _until_final(self, job: _Job, feed: _Feed) -> Receipt | None:
+        """None if the call is not counted, and never will be."""
+        pauses, path = pauses_s(), _path(feed.name, job.number)
+
+        def must_move() -> bool:
+            return not (feed.is_open or job.in_doubt)
+
+        def has_turn() -> bool:
+            return must_move() or feed.is_first(job) or feed.finals > finals
+
+        while not must_move():
+            is_stranded, finals = job.number > feed.gap or feed.is_first(job), feed.finals
+            doubted, job.in_doubt = job.in_doubt, True
+            attempt = await self._call("PUT", path, job.body_now(), job.tag)
+            self.replies[state := _state(attempt)] += 1
+            if state == "absent" or (is_stranded and attempt.reply.get("gap")):
+                return None
+            if state in ("refused", "unreachable"):
+                job.in_doubt = doubted
+            elif state in ("pending", "no reply"):
+                feed.is_open = False
+                self._doubted.add(job)
+                self._changed.set()
+            else:
+                return _receipt(attempt, doubted)
             await asyncio.sleep(next(pauses))
+            await self._until(has_turn)
+        return None
 
-    def _act(self, job: _Job, attempt: Attempt, after_doubt: bool) -> None:
-        if (state := _state(attempt)) == "absent":
-            job.rejected_on = None
-            self._send_again(job)
-        elif state not in ("pending", "no reply"):
+    def _follow(self, job: _Job, feed: _Feed, receipt: Receipt | None) -> None:
+        """Acts on the end of a call."""
+        state, number = receipt and receipt.state, job.number
+        if receipt and receipt.status in (400, 404) and not job.has_moved:
+            job.has_moved, receipt, state = True, None, None
+        self._window = 1 if state == "invalid" else self._window + 1
+        if state == "invalid" and number == feed.last:  # Its number serves the next batch.
+            feed.last -= 1
+        elif state != "saved":
+            feed.is_open = False
+            if state in (None, "invalid"):
+                feed.gap = min(feed.gap, number)
+        if receipt:
             self.settled_s = time.monotonic()
-            self._settle(job, _receipt(attempt, after_doubt))
-
-    def _send_again(self, job: _Job) -> None:
-        job.path, job.in_doubt = "", False
-        self._queue.appendleft(job)
-        self._start_sending()
+            self._settle(job, receipt)
+        else:
+            job.in_doubt = False
+            insort(self._queue, job, key=attrgetter("serial"))
+            self._start_sending()
 
     async def _call(
-        self, method: str, path: str, timeout_s: float, body: bytes | None = None, tag: Any = None
+        self, method: str, path: str, body: bytes | None = None, tag: Any = None
     ) -> Attempt:
-        attempt = await self._endpoint.call(method, path, timeout_s, body, tag=tag)
+        attempt = await self._endpoint.call(method, path, self._timeout_s, body, tag=tag)
         self.trouble = "" if attempt.status in (200, 201, 409) else attempt.error
         if self._on_attempt:
             self._on_attempt(attempt)
         return attempt
 
     def _job(self, columns: Mapping[str, Any], tag: Any) -> _Job:
-        job = _Job(encode(columns), tag, asyncio.get_running_loop().create_future())
+        receipt = asyncio.get_running_loop().create_future()
+        job = _Job(encode(columns), tag, receipt, next(self._serials))
         job.aging = dict(columns) if "age_s" in columns else None
         self._unsettled.add(job)
         return job
@@ -326,9 +361,12 @@ class AsyncSensor:
 async def repeat(
     endpoint: Endpoint, columns: Mapping[str, Any], feed: str, number: int, timeout_s: float
 ) -> Receipt:
-    """Repeats a call in doubt once, at any craft. The batch may be sent anew if it is `refused`."""
+    """Repeats a call in doubt once, at any craft. The batch may be sent anew if it is `refused`.
+
+    Repeat the calls of a feed in order, each once those before it are settled.
+    """
     attempt = await endpoint.call("PUT", _path(feed, number), timeout_s, encode(columns))
-    if _state(attempt) == "absent":
+    if _state(attempt) == "absent" or attempt.reply.get("gap"):
         return Receipt("refused", error=attempt.error)
     return _receipt(attempt, after_doubt=True)
 

@@ -1,21 +1,25 @@
-"""The model's learner for each stream that this craft writes, and its way through a restart."""
+"""Folds each batch twice: into its craft's head, and into a piece.
+
+The head's learner goes on from boot to boot, by its `BatchLog`. The piece's starts from nothing at
+each boot, and is not stored. Either is resumed from the body whenever it did not make that itself.
+"""
 
 import asyncio
 import logging
 import time
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 from contextlib import suppress
-from dataclasses import dataclass, replace
+from dataclasses import dataclass
 
-import numpy as np
+from msgspec import structs
 
 from wakemap import model
-from wakemap.batch import ONLY_COUNTED, Batch
+from wakemap.batch import Batch
 from wakemap.node.adoption import Adoption
+from wakemap.node.bodies import check
 from wakemap.node.storage.batch_log import MOST_BATCHES, BatchLog, Packed, Write
-from wakemap.replication import Face, Folded, stream_name
+from wakemap.replication import Face, Fold, Folded, home, owner
 
-_MAX_IN_MEMORY = 3
 _LONGEST_REPLAY_S = 3.0
 """Where folds are slow, a checkpoint comes early: a restart matters more than the flash."""
 
@@ -23,13 +27,26 @@ log = logging.getLogger(__name__)
 
 
 @dataclass(slots=True)
-class _Stream:
-    log: BatchLog
+class _Learning:
     learner: model.Learner | None = None
     fine: bytes = b""
     """What the learner last made."""
-    replay_s: float = 0.0
-    """The processor time of its folds since the last checkpoint."""
+
+    def fold(
+        self,
+        fine: bytes,
+        batch: Batch,
+        hint: model.Hint,
+        resume: Callable[[bytes], model.Learner] = model.Learner.resume,
+    ) -> bytes:
+        """It has no learner until a fold has succeeded."""
+        learner, self.learner = self.learner, None
+        if learner is None or fine != self.fine:
+            learner = resume(fine)
+        finer = learner.fold(batch, hint)
+        check(fine, finer, model.measurements(fine) + len(batch))
+        self.learner, self.fine = learner, finer
+        return finer
 
 
 class Learners:
@@ -37,28 +54,27 @@ class Learners:
         self, craft: Face, records: Mapping[str, bytes], write: Write, adoption: Adoption
     ) -> None:
         """`records` are the ledger's, as this boot found them."""
-        self._craft, self._write, self._adoption = craft, write, adoption
-        logs = BatchLog.found(records, write)
-        self._streams = {stream: _Stream(its) for stream, its in logs.items()}
+        self._craft, self._adoption, self._key = craft, adoption, home(craft.me)
+        self._log = BatchLog(records, write)
+        self._head, self._piece = _Learning(), _Learning()
+        self._has_folded = False
+        self._replay_s = 0.0
+        """The processor time of the head's folds since the last checkpoint."""
         self._fleet_time = model.FleetTime()
         self.failures = 0
         """Batches that the model failed on, and that were only counted."""
 
     async def restore(self) -> None:
-        """Folds each log again, a batch at a time, so that the craft serves others meanwhile.
+        """Folds the log again, a batch at a time, so that the craft serves others meanwhile.
 
         A fold that cannot wait for this replays the log by itself.
         """
         with suppress(Exception):  # The next fold meets the same error, and reports it.
-            for key in sorted(self._streams.keys() & self._craft.summaries.keys())[
-                -_MAX_IN_MEMORY:
-            ]:
-                stream = self._streams[key]
-                for stage in stream.log.refolds():
-                    stream.learner, stream.fine = stage
-                    await asyncio.sleep(0)
-                    if (stream.learner, stream.fine) != stage:
-                        break
+            for stage in () if self._has_folded else self._log.refolds():
+                self._head = _Learning(*stage)
+                await asyncio.sleep(0)
+                if self._has_folded:
+                    break
 
     def _hint(self, key: int, body: bytes) -> model.Hint:
         craft = self._craft
@@ -67,110 +83,59 @@ class Learners:
         times = self._fleet_time.of(bodies, key), int(craft.real_now)
         return model.Hint(stamp, craft.roster.generation(craft.me), adopted, *times)
 
-    def fold(
-        self,
-        batch: Batch,
-        key: int,
-        body: bytes,
-        fine: bytes,
-        finished: Mapping[int, bytes] = {},
-    ) -> Folded:
-        """Both bodies with the batch added, and the fine bodies of some `finished` streams."""
-        fines = {key: fine, **finished}
-        largest = max(fines, key=lambda stream: model.measurements(fines[stream]))
-        hint = self._hint(key, body)
-        rows = len(batch) + sum(map(model.measurements, fines.values()))
+    def fold(self, fold: Fold) -> Folded:
+        batch, piece = fold.rows, fold.piece or b""
         try:
-            return self._learn(batch, key, body, fines, largest, rows, hint)
+            return self._learn(fold, batch, piece)
         except Exception:
-            log.exception(
-                "the model failed on a batch of stream %s, which counts as `other`",
-                stream_name(key),
-            )
+            log.exception("the model failed on a batch, which counts as `other`")
             self.failures += 1
-        with suppress(Exception):  # The streams that it absorbs need not go with it.
-            counted = replace(batch, track=np.full(len(batch), ONLY_COUNTED))
-            return self._learn(counted, key, body, fines, largest, rows, hint)
-        kept = body if largest == key else fines[largest], fines[largest]
-        return Folded(*(model.only_counted(old, rows - model.measurements(old)) for old in kept))
+        return Folded(*(model.only_counted(old, len(batch)) for old in (fold.body, fold.fine, piece)))
 
-    def _learn(
-        self,
-        batch: Batch,
-        key: int,
-        body: bytes,
-        fines: dict[int, bytes],
-        largest: int,
-        rows: int,
-        hint: model.Hint,
-    ) -> Folded:
-        """The largest stream's learner goes on, since what is absorbed has been rounded."""
-        learner = self._take(key, fines[key])
-        stream = self._streams[key]
-        if largest != key:
-            young, learner = learner, self._take(largest, fines[largest])
-            learner.succeed(young)
-            hint = model.Hint(hint.stamp, hint.generation)
-        elif stream.log.length == MOST_BATCHES:
-            stream.log.checkpoint(learner, fines[key])
-        for absorbed in sorted(fines.keys() - {largest}):
-            learner.absorb(fines[absorbed], hint)
+    def _learn(self, fold: Fold, batch: Batch, piece: bytes) -> Folded:
+        if owner(fold.stream) == self._craft.me:
+            hint = self._hint(self._key, fold.body)
+            fine = self._fold_own(fold.fine, batch, hint)
+        else:  # A retired craft's call in doubt. That craft has heard of no later discard.
+            hint = model.Hint(generation=model.generation(fold.fine))
+            fine = _Learning().fold(fold.fine, batch, hint)
+        body = model.publish(fold.body, fine)
+        check(fold.body, body, model.measurements(fine))
+        if piece == fold.fine:  # The head has nothing else.
+            return Folded(body, fine, fine)
+        learning = _Learning() if fold.piece is None else self._piece
+        return Folded(body, fine, learning.fold(piece, batch, structs.replace(hint, adopted=())))
+
+    def _fold_own(self, fine: bytes, batch: Batch, hint: model.Hint) -> bytes:
+        head = self._head
+        if head.learner and head.fine == fine and self._log.length == MOST_BATCHES:
+            self._checkpoint(head.learner, fine)
         began_s = time.thread_time()
-        finer = learner.fold(batch, hint)
-        stream.replay_s += time.thread_time() - began_s
-        folded = Folded(model.publish(body if largest == key else b"", finer), finer)
-        for old, new in zip((body, fines[key]), folded, strict=True):
-            if model.measurements(new) != rows:
-                raise ValueError("the count was not conserved")
-            # What peers would reject must never be saved: it would stop the stream for good.
-            if model.patch(old, model.diff(old, new)) != new:
-                raise ValueError("the difference does not reproduce the statistics")
-        if len(fines) > 1:
-            stream.log.checkpoint(learner, finer)
-        else:
-            stream.log.append(fines[key], Packed.of(batch), hint)
-        stream.learner, stream.fine = learner, finer
-        return folded
+        try:
+            finer = head.fold(fine, batch, hint, self._resume)
+        finally:
+            self._has_folded = True
+        self._replay_s += time.thread_time() - began_s
+        self._log.append(fine, Packed.of(batch), hint)
+        return finer
 
-    def _is_published(self, key: int, fine: bytes) -> bool:
-        saved = self._craft.summaries.get(key)
-        return saved is not None and model.measurements(fine) == model.measurements(saved.body)
-
-    def _take(self, key: int, fine: bytes) -> model.Learner:
-        """The learner that made this body. Its stream has none until a fold has succeeded."""
-        stream = self._stream(key)
-        learner, stream.learner = stream.learner, None
-        if learner and stream.fine == fine:
-            return learner
-        return stream.log.replay(fine) or self._resume(key, fine)
-
-    def _stream(self, key: int) -> _Stream:
-        """The few that were used last keep a learner. The others keep its log until absorbed."""
-        streams = self._streams
-        known = streams.pop(key, None)
-        streams[key] = known or _Stream(BatchLog(key, {}, self._write))
-        for earlier in list(streams)[:-_MAX_IN_MEMORY]:
-            streams[earlier].learner = None
-            if earlier not in self._craft.summaries:
-                streams.pop(earlier).log.clear()
-        return streams[key]
-
-    def _resume(self, key: int, fine: bytes) -> model.Learner:
-        if fine:
-            log.info(
-                "this disk lacks the learner of stream %s; going on from its statistics",
-                stream_name(key),
-            )
-        learner = model.Learner.resume(fine)
-        self._streams[key].log.checkpoint(learner, fine)
+    def _resume(self, fine: bytes) -> model.Learner:
+        """Only at a boot can the log lead to a body that the learner is not at."""
+        learner = None if self._has_folded else self._log.replay(fine)
+        if learner is None and fine:
+            log.info("no learner here has made its statistics; going on from them alone")
+        if learner is None or self._log.length == MOST_BATCHES:
+            self._checkpoint(learner := learner or model.Learner.resume(fine), fine)
         return learner
 
-    def after_save(self, key: int, batch: Batch) -> None:
+    def _checkpoint(self, learner: model.Learner, fine: bytes) -> None:
+        self._log.checkpoint(learner, fine)
+        self._replay_s = 0.0
+
+    def after_save(self, batch: Batch) -> None:
         """The work that no save should wait for: adoption, and the learner's checkpoint."""
-        self._adoption.after_save(key, float(batch.t.max()))
-        if not ((stream := self._streams.get(key)) and stream.learner):
-            return
-        due = stream.log.length >= MOST_BATCHES * 7 // 8 or stream.replay_s > _LONGEST_REPLAY_S
-        if due and self._is_published(key, stream.fine):
-            stream.log.checkpoint(stream.learner, stream.fine)
-            stream.replay_s = 0.0
+        if len(batch):
+            self._adoption.after_save(self._key, float(batch.t.max()))
+        due = self._log.length >= MOST_BATCHES * 7 // 8 or self._replay_s > _LONGEST_REPLAY_S
+        if due and self._has_folded and self._head.learner:
+            self._checkpoint(self._head.learner, self._head.fine)

@@ -18,8 +18,9 @@ from wakemap.node.health import Monitor
 from wakemap.node.last_discard import LastDiscard
 from wakemap.node.learners import Learners
 from wakemap.replication import (
+    OUT_OF_TURN,
     OVERLOADED,
-    QUORUM,
+    MOST_IN_FLIGHT,
     Craft,
     FeedId,
     Outcome,
@@ -31,8 +32,7 @@ from wakemap.replication import (
 _STATUS = {
     State.PENDING: 503,
     State.REFUSED: 429,
-    State.ABSENT: 409,
-    State.UNKNOWN: 410,
+        State.UNKNOWN: 410,
     State.INVALID: 422,
 }
 _FREE = Outcome(State.INVALID)
@@ -87,17 +87,12 @@ class Writes:
         feed: FeedId | None = await self._ask(Craft.open_feed)
         if feed is not None:
             await asyncio.shield(self._restoring)  # Or its first batch would hold up the loop.
-            return reply(request, {"feed": self._tokens.feed_name(feed)}, 201)
+            return reply(request, {"feed": self._tokens.feed_name(feed), "window": MOST_IN_FLIGHT}, 201)
         craft = self._driver.craft
         if craft.retired:
             why = "this craft is retired; use another"
         elif craft.disk_is_slow:
             why = "this craft's disk is slow or full; retry later"
-        elif craft.in_reach >= QUORUM and (absent := craft.saves_await()):
-            why = (
-                "all craft in reach have restored or empty disks, and another may have a newer one;"
-                f" start or retire {craft.roster.name(absent[0])} and {len(absent) - 1} more"
-            )
         elif awaited := craft.awaited_machines:
             why = (
                 "all craft in reach are on this machine, whose loss would lose a batch; start or"
@@ -112,16 +107,18 @@ class Writes:
     async def put_batch(self, request: web.Request) -> web.Response:
         """Save a feed's batch 1, 2, 3 and so on. Repeating a call counts nothing twice."""
         feed, number = self._place(request.match_info["feed"], request.match_info["number"])
-        if owner(feed.stream) != self._driver.craft.me:
-            outcome = await self._of_another_craft(feed, number)
+        craft, maker = self._driver.craft, owner(feed.stream)
+        if maker != craft.me and maker not in craft.roster.retired:
+            outcome = self._of_another_craft(feed, number)
         else:
             outcome = self._shed(feed, number) or await self._save(request, feed, number)
         if outcome.state != State.SAVED:
             waits = outcome.state in (State.PENDING, State.REFUSED)
             why = outcome.why + self._monitor.trouble * waits
-            raise Refusal(_STATUS[outcome.state], why, state=outcome.state)
-        place = {"stream": stream_name(feed.stream), "n": outcome.n if outcome.placed else None}
-        token = self._tokens.token({feed.stream: outcome.n})
+            gap = {"gap": True} if outcome == OUT_OF_TURN else {}
+            raise Refusal(_STATUS[outcome.state], why, state=outcome.state, **gap)
+        place = {"stream": stream_name(outcome.stream), "n": outcome.n if outcome.placed else None}
+        token = self._tokens.token({outcome.stream: outcome.n})
         return reply(request, {"state": outcome.state, **place, "token": token})
 
     def _shed(self, feed: FeedId, number: int) -> Outcome | None:
@@ -152,24 +149,22 @@ class Writes:
         outcome = await self._ask(lambda craft, done: craft.submit(feed, number, batch, done))
         if outcome.state == State.SAVED:
             self._saved_at = time.monotonic()
-            asyncio.get_running_loop().call_soon(self._after_save, feed.stream, batch)
+            asyncio.get_running_loop().call_soon(self._after_save, batch)
         return outcome
 
-    async def _of_another_craft(self, feed: FeedId, number: int) -> Outcome:
+    def _of_another_craft(self, feed: FeedId, number: int) -> Outcome:
         """This one may have taken its place, with a sensor's batch in doubt."""
-        roster, maker = self._driver.craft.roster, owner(feed.stream)
-        if maker in roster.retired:
-            return await self._ask(lambda craft, done: craft.submit(feed, number, None, done))
+        maker = self._driver.craft.roster.name(owner(feed.stream))
         with self._driver as craft:
             verdict = craft.verdict(feed, number)
         if verdict and verdict.state != State.UNKNOWN:
             return verdict
-        why = f"this feed belongs to {roster.name(maker)}, which may count the batch; retry there"
+        why = f"this feed belongs to {maker}, which may count the batch; retry there"
         return Outcome(State.PENDING, why)
 
-    def _after_save(self, stream: int, batch: Batch) -> None:
+    def _after_save(self, batch: Batch) -> None:
         with self._driver:
-            self._learners.after_save(stream, batch)
+            self._learners.after_save(batch)
 
     def _place(self, name: str, number: str) -> tuple[FeedId, int]:
         try:

@@ -1,10 +1,10 @@
 """What the origin's disk holds of a learner: a checkpoint, and the batches since.
 
-    model/S/state   the learner's exact state, and the mark of the fine body that it had reached
-    model/S/I       the I-th batch after that, its hint, and the mark of the fine body before it
+    model/state   the learner's exact state, and the mark of the fine body that it had reached
+    model/I       the I-th batch after that, its hint, and the mark of the fine body before it
 
 Records reach the disk in order, each together with the summary that it led to. A new checkpoint
-deletes the batches. The marks tell what belongs to a history that the stream has since left.
+deletes the batches. The marks tell what belongs to a history that the craft has since left.
 """
 
 import zlib
@@ -20,6 +20,8 @@ from wakemap.batch import Batch, Watch
 
 MOST_BATCHES = 512
 """A checkpoint takes up to 1.5 MB of the flash, and a restart 2 to 3 ms for each batch since."""
+
+_PREFIX = "model/"
 
 Write = Callable[[str, bytes], None]
 
@@ -63,23 +65,14 @@ class Packed(NamedTuple):
 
 
 class BatchLog:
-    def __init__(self, stream: int, records: dict[str, bytes], write: Write) -> None:
-        self._prefix = f"model/{stream}/"
-        self._records = records
+    def __init__(self, records: Mapping[str, bytes], write: Write) -> None:
+        """`records` are the ledger's."""
+        self._records = {key: its for key, its in records.items() if key.startswith(_PREFIX)}
         self._write = write
         self.length = 0
 
-    @classmethod
-    def found(cls, records: Mapping[str, bytes], write: Write) -> dict[int, "BatchLog"]:
-        """The logs among a ledger's records, by stream."""
-        by_stream: dict[int, dict[str, bytes]] = {}
-        for key, value in records.items():
-            if key.startswith("model/") and value:
-                by_stream.setdefault(int(key.split("/")[1]), {})[key] = value
-        return {stream: cls(stream, its, write) for stream, its in by_stream.items()}
-
     def _put(self, name: str | int, value: bytes) -> None:
-        self._records[key := f"{self._prefix}{name}"] = value
+        self._records[key := f"{_PREFIX}{name}"] = value
         self._write(key, value)
 
     def checkpoint(self, learner: model.Learner, fine: bytes) -> None:
@@ -101,7 +94,7 @@ class BatchLog:
         return ((learner, fine) for learner, _, fine in self._stages() if fine)
 
     def _stages(self) -> Iterator[tuple[model.Learner, bytes, bytes]]:
-        if not (record := self._records.get(f"{self._prefix}state")):
+        if not (record := self._records.get(f"{_PREFIX}state")):
             return
         reached, state = msgpack.decode(record, type=tuple[bytes, bytes])
         try:
@@ -119,7 +112,7 @@ class BatchLog:
 
     def _batches(self) -> Iterator[tuple[bytes, Batch, model.Hint]]:
         for index in range(MOST_BATCHES):
-            if not (record := self._records.get(f"{self._prefix}{index}")):
+            if not (record := self._records.get(f"{_PREFIX}{index}")):
                 return
             try:
                 before, packed, hint = msgpack.decode(record, type=tuple[bytes, Packed, model.Hint])
