@@ -7,7 +7,7 @@ import math
 from bisect import bisect_left
 from collections import Counter, defaultdict
 from functools import cache
-from itertools import accumulate, pairwise
+from itertools import accumulate, pairwise, product
 
 AGREEMENT_S = 30
 SETTLING_S = 10
@@ -17,7 +17,6 @@ _DOUBLED_S = 3
 _FLOATS = 1e-6
 _STATES = {
     200: {"saved"},
-    409: {"absent"},
     410: {"unknown"},
     429: {"refused"},
     503: {"pending", "refused"},
@@ -119,7 +118,8 @@ class _Judge:
         self.saves = [put for put in self.saves if put["reply"]["n"] is not None]
         self.saved = {put["batch"] for put in self.saves}
         self.first_saves = {put["batch"]: put for put in reversed(self.saves)}
-        self.at_place = {place(put): batch for batch, put in self.first_saves.items()}
+        self.at_place = {place(put): put["batch"] for put in reversed(self.saves)}
+        self.repeats = max(read["reply"].get("repeats", 0) for read in self.reads)
         self.all_seen = Floor(*(e["reply"] for e in self.saves + self.reads + self.of["event"]))
         self.in_doubt = self._find_doubts()
         self.retired = self._commanded("retire")
@@ -133,6 +133,9 @@ class _Judge:
 
     def _faults(self, *what):
         return [fault for fault in self.of["fault"] if fault["what"] in what]
+
+    def _bad_disks(self):
+        return self._faults("lost disk", "old disk", "damaged disk")
 
     def _commanded(self, word):
         done = [c for c in self.of["command"] if c["word"] == word and not c["status"]]
@@ -158,6 +161,7 @@ class _Judge:
                 continue
             if call["kind"] == "put":
                 allowed = reply.get("state") in _STATES.get(status, ())
+                allowed |= status == 409 and call["old_release"]
                 allowed &= reply.get("state") != ("invalid" if call["batch"] else "saved")
             else:
                 allowed = status in (200, 201, 429, 503)
@@ -168,7 +172,7 @@ class _Judge:
         self.figures["puts"] = dict(Counter(p["reply"].get("state") for p in self.of["put"]))
 
     def rule_saved_once(self):
-        """A repeat names its batch's own place, or none."""
+        """A repeat names its batch's own place, or none. A second place counts in `repeats`."""
         calls = defaultdict(set)
         for put in self.of["put"]:
             if put["status"] == 200 and put["batch"] and put["reply"]["n"] is None:
@@ -177,25 +181,28 @@ class _Judge:
                     self.fail(put, "only a repeat of a saved call may be told no place")
         for put in self.saves:
             first = self.first_saves[put["batch"]]
-            there = self.first_saves.get(self.at_place.get(place(put)), put)
-            if put is first and there is not put:
+            if self.at_place[place(put)] != put["batch"]:
                 self.fail(put, f"two batches are at {place(put)}")
             elif (put["feed"], put["number"]) != (first["feed"], first["number"]):
                 self.fail(put, f"the batch was saved by entry {first['id']} too")
-            elif place(put) != place(first):
-                self.fail(put, f"the batch is at {place(put)} and at {place(first)}")
+        if (second := len(self.at_place) - len(self.saved)) > self.repeats:
+            self.fail(self.saves[-1], f"{second} second places, and {self.repeats} repeats")
+        if self.repeats and not (self._bad_disks() or self.retired):
+            self.fail(self.reads[-1], "there are repeats, though no craft has had two histories")
+        self.figures["repeats"] = self.repeats
         for put in self.of["put"]:
             (seen := calls[put["batch"], put["feed"], put["number"]]).add(put["status"])
             if put["status"] in (200, 409) and seen >= {200, 409}:
                 self.fail(put, "one call was both saved and absent")
 
     def rule_exact_counts(self):
-        """A read counts the rows at its places. An unnamed place holds a batch in doubt."""
+        """A read counts each batch at its places once. An unnamed place holds a repeat, a batch in
+        doubt, or one whose named place is in another history."""
         rows, unnamed = self._rows_by_stream()
         doubts = defaultdict(list)
         for batch in map(self.by_id.get, self.in_doubt):
             doubts[batch["craft"]].append(batch["rows"])
-        self.figures["in doubt"] = len(self.in_doubt)
+        self.figures["in doubt"], doubted = len(self.in_doubt), self._places_of_doubted()
 
         @cache
         def finished(craft, before, batches):
@@ -230,16 +237,43 @@ class _Judge:
                 if unseen < 0:
                     self.fail(read, f"craft {craft}'s finished {its} lacks {-unseen} batches")
             batches = sum(reply["version"].values()) + sum(n for _, n in its_rounds.values())
+            batches -= reply.get("repeats", 0)
             if reply.get("batches", batches) != batches:
                 self.fail(read, f"`batches` is {reply['batches']}, and the view has {batches}")
             if "measurements" in reply:
                 rest, places = reply["measurements"] - known, tuple(sorted((+open_places).items()))
-                if rest < 0 or not possible(places) >> rest & 1:
+                if self.repeats:
+                    sums, twice = self._sums_with_repeats(reply, open_places.total(), doubted)
+                else:
+                    sums, twice = possible(places), 0
+                if rest + twice < 0 or not sums >> rest + twice & 1:
                     self.fail(read, f"{rest} rows beside the saved; unnamed places: {places}")
             if "patterns" in reply:
                 counts = [reply["other"], *(p["measurements"] for p in reply["patterns"])]
                 if sum(counts) != reply["measurements"] or min(counts) < 0:
                     self.fail(read, f"patterns and other sum to {sum(counts)}")
+
+    def _places_of_doubted(self):
+        """By batch, of those that a craft may have folded without saying where."""
+        unclear = (p for p in self.of["put"] if p["reply"].get("state") in (None, "pending"))
+        found = {put["batch"]: set() for put in unclear if put["batch"]}
+        for at, batch in self.at_place.items():
+            found.get(batch, set()).add(at)
+        return {batch: its for batch, its in found.items() if its or batch in self.in_doubt}
+
+    def _sums_with_repeats(self, view, unnamed, doubted):
+        """As bits: the rows that its unnamed places can add. And those that it names twice."""
+        sizes, twice, fresh = [], 0, unnamed - view.get("repeats", 0)
+        for batch, places in doubted.items():
+            times = sum(not Floor({"stream": s, "n": n}).lacking(view) for s, n in places)
+            if times:
+                twice, fresh = twice + (times - 1) * self.by_id[batch]["rows"], fresh + times - 1
+            else:
+                sizes.append(self.by_id[batch]["rows"])
+        by_count = [1] + [0] * fresh
+        for size, taken in product(sizes, range(fresh, 0, -1)):
+            by_count[taken] |= by_count[taken - 1] << size
+        return by_count[fresh] if fresh >= 0 else 0, twice
 
     def _rows_by_stream(self):
         """The known rows up to each place, and the places that no reply named."""
@@ -350,10 +384,9 @@ class _Judge:
         """After a bad disk, a craft answers only once each craft has been up."""
         if calm["whole"]:
             return set()
-        faults = self._faults("lost disk", "old disk", "damaged disk")
         return {
             f["craft"][0]
-            for f in faults
+            for f in self._bad_disks()
             if f["at"] < calm["at"] and not self._was_whole_since(f, calm)
         }
 
@@ -413,7 +446,8 @@ class _Judge:
                 if took_s > SETTLING_S:
                     self.fail(held[-1], f"streams are held back after {took_s:.1f} s")
         for read in self.statuses:
-            if (read["reply"]["totals"] is None) != (read["reply"].get("holding_back", 0) > 0):
+            held, may_lack = read["reply"].get("holding_back", 0), self._bad_disks() or self.retired
+            if read["reply"]["totals"] if held else not (read["reply"]["totals"] or may_lack):
                 self.fail(read, "`totals` and `holding_back` contradict each other")
         if trickled := [read for read in self.reads if "trickled_s" in read]:
             self.figures["held back before a trickle"] = trickled[0]["reply"]["holding_back"]
@@ -429,8 +463,10 @@ class _Judge:
     def rule_statistics(self):
         """The settled sums hold each saved row of the lanes once, at its weight of 1 s."""
         totals = self.statuses[-1]["reply"]["totals"]
-        if not self.plan["weighed"] or not totals:
-            return
+        if not totals:
+            return self.fail(self.statuses[-1], "in the end some rows are in no published sum")
+        if not self.plan["weighed"]:
+            return None
         least = most = 0
         times = sorted({t for entry in self.of["heard"] for _, t in entry["reports"]})
         gaps_s = {later: later - earlier for earlier, later in pairwise(times)}

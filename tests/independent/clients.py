@@ -115,7 +115,7 @@ class Clients:
             put = await self.put(*call, wait_s=0.008 if habit > 0.98 else 0)
             if put["status"] in (200, 409):
                 self._remember(call)
-            if put["status"] == 409:
+            if put["status"] == 409:  # Only an earlier release says so.
                 feed, number = await self._take_feed(craft)
             elif put["status"] in (0, 429, 503):
                 if put["reply"].get("state") == "pending" and number > 1:

@@ -255,7 +255,7 @@ class Run:
         )()
 
     async def islands(self):
-        """All are up, so streams are made, absorbed and finished, among restarts and bad disks."""
+        """All are up, so histories fork and are mended, among restarts and bad disks."""
         bed = self.bed
         for _ in range(self.plan.rounds):
             self.load()
@@ -281,7 +281,7 @@ class Run:
         await self.end()
 
     async def races(self):
-        """Quick restarts just after each heal, as streams close. The old disks are rounds old."""
+        """Quick restarts just after each heal. The old disks are rounds old."""
         bed, random = self.bed, self.random
         for craft in bed.all:
             bed.back_up(craft)
@@ -435,7 +435,7 @@ class Run:
 
     async def laps(self):
         """Batches as fast as they are saved, so that each ledger's journal goes round its files,
-        and cut-off streams pass many landmarks. A craft is off, so batches are retained."""
+        and cut-off streams pass many landmarks. One craft is off."""
         bed, clients, seen = self.bed, self.clients, set()
         await bed.kill(self.some(1))
         clients.period_s, watched = 0.02, min(bed.up)

@@ -92,6 +92,13 @@ class Doctor:
         other = next(put for put in self.saves if put["batch"] != self.saves[0]["batch"])
         other["reply"] = self.saves[0]["reply"]
 
+    def a_second_place_that_is_no_repeat(self):
+        self._add(self.saves[0], reply=self.saves[0]["reply"] | {"n": 10_000})
+
+    def a_repeat_that_hides_a_batch(self):
+        self.last["reply"]["repeats"] += 1
+        self.last["reply"]["batches"] -= 1
+
     def absent_after_saved(self):
         self._add(self.saves[0], status=409, reply={"state": "absent", "error": "ended"})
 
@@ -182,12 +189,14 @@ class Doctor:
 CAUGHT_BY = {
     "one_row_too_many": "exact counts",
     "a_batch_that_no_sensor_sent": "exact counts",
-    "a_counted_batch_called_absent": "exact counts",
+    "a_counted_batch_called_absent": "replies",
     "a_finished_round_that_lacks_a_batch": "exact counts",
     "patterns_that_do_not_sum": "exact counts",
     "a_batch_saved_on_two_feeds": "saved once",
     "two_batches_at_one_place": "saved once",
     "absent_after_saved": "saved once",
+    "a_second_place_that_is_no_repeat": "saved once",
+    "a_repeat_that_hides_a_batch": "exact counts",
     "a_lost_batch": "never lost",
     "a_read_behind_its_token": "tokens",
     "an_old_token_refused": "tokens",

@@ -23,7 +23,9 @@ def read(
     finished = fields.get("finished", {})
     answer = {
         "status": {
-            "batches": sum(version.values()) + sum(its["batches"] for its in finished.values()),
+            "batches": sum(version.values())
+            + sum(its["batches"] for its in finished.values())
+            - fields.get("repeats", 0),
             "measurements": measurements,
             "totals": totals,
         },
@@ -62,10 +64,10 @@ def honest():
         "a2": Offer("a2", "a", 20, 3),
         "a2 silent": write("a2", "f/2", 3, ""),
         "restart": Mark("restart", 3.5, ["a"]),
-        "a2 absent": write("a2", "f/2", 4, "absent"),
+        "a2 pending": write("a2", "f/2", 4, "pending"),
         "own": read("a", 4.2, {"A": 2}, 1010),
-        "a2 saved": write("a2", "g/1", 5, "saved", "A", 3),
-        "a2 again": write("a2", "g/1", 5.5, "saved", "A", 3),
+        "a2 saved": write("a2", "f/2", 5, "saved", "A", 3),
+        "a2 again": write("a2", "f/2", 5.5, "saved", "A", 3),
         "b1": Offer("b1", "b", 7, 6),
         "b1 refused": write("b1", "h/1", 6, "refused"),
         "b1 saved": write("b1", "h/1", 6.5, "saved", "B", 1),
@@ -95,7 +97,16 @@ def finishing(batches=3, version={"B": 1}, measurements=ROWS, before=1, at_s=9):
 
 OWN_MISSING = {"own": read("a", 4.2, {"A": 1}, 1000)}
 
+REPEATED = ending(END | {"C": 1}, ROWS, repeats=1)
+EARLY = finishing(2, measurements=ROWS - 20)
+IMAGE = {"image": Mark("image", 3, ["a", "craft-A"], "", 9.2)}
+
 HARMLESS = {
+    "two histories hold one call": REPEATED,
+    "and both were named": REPEATED | {"x": write("a2", "f/2", 9, "saved", "C", 1)},
+    "a read has only the other history": REPEATED | {"x": read("c", 9, {"A": 2, "C": 1}, 1030)},
+    "an image lacks its own batch": OWN_MISSING | IMAGE,
+    "an image calls a stream finished early": EARLY | IMAGE,
     "as it is": {},
     "a batch in doubt is not counted": IN_DOUBT,
     "a batch in doubt is counted": IN_DOUBT | ending(END | {"C": 1}, ROWS + 33),
@@ -114,7 +125,12 @@ HARMLESS = {
 DOCTORED = [
     ("never lost", ending({"A": 2, "B": 1}, ROWS - 20)),
     ("never lost", IN_DOUBT | {"x": read("a", 9, END | {"C": 1}, ROWS + 33)}),
-    ("saved once", {"x": write("a2", "f/2", 9, "saved", "A", 4)}),
+    ("saved once", {"x": write("a2", "f/2", 9, "saved", "A", 4)}),  # With no `repeats`.
+    ("saved once", {"x": write("a2", "g/1", 9, "saved", "A", 4)} | REPEATED),
+    ("saved once", {"x": write("b2", "h/2", 9, "absent")}),
+    ("exact counts", ending(END | {"C": 1}, ROWS + 20, repeats=1)),
+    ("exact counts", ending(END, ROWS, repeats=1)),
+    ("never backwards", EARLY),
     ("saved once", {"x": write("a1", "f/1", 9, "absent")}),
     ("saved once", {"x": write("a1", "f/1", 9, "saved", "A", 3)}),  # Another batch's place.
     ("saved once", {"b2 refused": write("b2", "h/2", 7, "saved", "B", 1)}),
@@ -122,7 +138,7 @@ DOCTORED = [
     ("saved once", {"b1": Offer("b1", "b", 7, 6, valid=False)}),
     ("exact counts", ending(END, ROWS + 1)),
     ("exact counts", ending(END, ROWS - 20 + 10)),  # One lost and another doubled.
-    ("exact counts", ending({"A": 4, "B": 1}, ROWS + 20)),  # The absent one counted too.
+    ("exact counts", ending({"A": 4, "B": 1}, ROWS + 20)),  # The repeated one counted twice.
     ("exact counts", ending({"A": 3, "B": 2}, ROWS + 50)),  # The refused one counted.
     ("exact counts", IN_DOUBT | ending({"A": 4, "B": 1}, ROWS + 20)),  # A double behind a doubt.
     ("exact counts", {"middle": read("b", 2, {"A": 2}, 1020)}),  # Wrong only for a moment.
@@ -132,7 +148,6 @@ DOCTORED = [
     ("exact counts", finishing(measurements=ROWS + 20)),
     ("exact counts", finishing(4, measurements=ROWS + 20)),  # A double, with none in doubt.
     ("exact counts", finishing(version=END)),  # In both.
-    ("never backwards", finishing(2, measurements=ROWS - 20)),
     ("never backwards", finishing(before=2) | finishing(at_s=9.5)),
     ("exact statistics", ending(totals=None)),
     ("exact statistics", {"sums": None}),

@@ -374,7 +374,7 @@ async def repeat(
 def _receipt(attempt: Attempt, after_doubt: bool) -> Receipt:
     state, reply = _state(attempt), attempt.reply
     if state == "saved":
-        return Receipt(state, reply["stream"], reply["n"], reply["token"])
+        return Receipt(state, reply["stream"], reply["n"] or 0, reply["token"])
     if after_doubt and state != "unknown" and attempt.status not in (413, 422):
         state = "pending"
     return Receipt(state, error=attempt.error, status=attempt.status * (state == "invalid"))

@@ -28,7 +28,7 @@ AGREED_FOR_S = 33.0
 ORDER_TAKES_S = 180.0
 _PROBE_POINTS = 200
 _READS_AT_ONCE = 32
-_COUNTS = "version", "finished", "batches", "measurements"
+_COUNTS = "version", "finished", "repeats", "batches", "measurements"
 _MAX_PROBLEMS = 10
 
 
@@ -86,6 +86,8 @@ class Oracle:
             self.batches += 1
             self.measurements += outcome.rows
             self._last_input_s = max(self._last_input_s, outcome.settled_s)
+            if not receipt.n:  # A repeat whose place is forgotten.
+                return
             places = self._places[receipt.stream]
             if receipt.n in places or receipt.n <= self.before["version"].get(receipt.stream, 0):
                 self._shared_places.append(f"{receipt.stream}:{receipt.n}")
@@ -107,7 +109,8 @@ class Oracle:
         newest = self._newest.copy()  # Another thread may be recording.
         if behind := [stream for stream, n in newest.items() if not reflects(status, stream, n)]:
             problems.append(f"lacks saved batches of {len(behind)} streams, such as {behind[0]}")
-        if sum(version.values()) + sum(its["batches"] for its in finished) != status["batches"]:
+        places = sum(version.values()) + sum(its["batches"] for its in finished)
+        if places - status.get("repeats", 0) != status["batches"]:
             problems.append(f"counts {status['batches']} batches, unlike its version vector")
         doubtful, extra = sorted(self._doubtful_rows), status["batches"] - self.batches
         extra_rows = status["measurements"] - self.measurements

@@ -90,7 +90,9 @@ class Learners:
         except Exception:
             log.exception("the model failed on a batch, which counts as `other`")
             self.failures += 1
-        return Folded(*(model.only_counted(old, len(batch)) for old in (fold.body, fold.fine, piece)))
+        return Folded(
+            *(model.only_counted(old, len(batch)) for old in (fold.body, fold.fine, piece))
+        )
 
     def _learn(self, fold: Fold, batch: Batch, piece: bytes) -> Folded:
         if owner(fold.stream) == self._craft.me:

@@ -39,16 +39,25 @@ def _once(history: History) -> Breaches:
     for (stream, n), count in places.items():
         if count > 1 or n <= history.start.version.get(stream, 0):
             yield f"two batches were saved as number {n} of stream {stream}"
-    for batch, count in Counter(save.offer.batch for save in history.saves).items():
-        if count > 1:
+    for batch, calls in history.calls.items():
+        if (count := sum(bool(call.told("saved")) for call in calls.values())) > 1:
             yield f"batch {batch} was saved by {count} calls"
+    calls_made = [call for _, call in history.all_calls()]
+    named = sum(len(call.places[1:]) for call in calls_made)
+    most = sum(len(call.told("", "pending", "unknown")) for call in calls_made)
+    if not named <= (repeats := _repeats(history)) <= most:
+        yield f"reads have {repeats} repeats, and replies named {named} second places"
     for offer, call in history.all_calls():
+        if call.told("absent") and history.start.format > 2:
+            yield f"a call for batch {offer.batch} was told absent"
         if call.told("saved") and (contrary := call.told("absent", "invalid")):
             yield f"one call for batch {offer.batch} was told saved, and {contrary[0].state}"
-        if len({attempt.n for attempt in call.told("saved")} - {0}) > 1:
-            yield f"one call for batch {offer.batch} was told two places"
         if call.told("saved") and not offer.valid:
             yield f"the invalid batch {offer.batch} was saved"
+
+
+def _repeats(history: History) -> int:
+    return max((a.read.repeats - history.start.repeats for a in history.answers), default=0)
 
 
 class _Ledger:
@@ -74,6 +83,23 @@ class _Ledger:
         return int((self._rows[end] - self._rows[begin]).sum()), self._gaps[end] - self._gaps[begin]
 
 
+class _Repeated:
+    """The saved calls that may have a second place."""
+
+    def __init__(self, history: History) -> None:
+        calls = history.all_calls() if _repeats(history) else ()
+        found = [(offer, call.places) for offer, call in calls if call.was_doubted and call.places]
+        self._rows = np.array([offer.rows for offer, _ in found], int)
+        places = [(i, history.streams[s], n) for i, (_, its) in enumerate(found) for s, n in its]
+        self._call, self._stream, self._n = np.array(places, int).reshape(-1, 3).T
+
+    def within(self, vector: Vector) -> tuple[int, int, list[int]]:
+        """The calls and rows that a version names twice, and the sizes of those it does not name."""
+        times = np.bincount(self._call[vector[self._stream] >= self._n], minlength=len(self._rows))
+        again = np.maximum(times - 1, 0)
+        return int(again.sum()), int(again @ self._rows), self._rows[times == 0].tolist()
+
+
 def _measurements(answer: Answer) -> int | None:
     fields = msgspec.json.decode(answer.read.answer)
     if "patterns" in fields:
@@ -82,26 +108,31 @@ def _measurements(answer: Answer) -> int | None:
 
 
 def _exact_counts(history: History) -> Breaches:
-    """Every count is the sum of the batches that its version names. Only a batch whose call is
-    still open can fill a gap: so none that was refused, absent or invalid."""
-    ledger = _Ledger(history)
-    doubtful = [offer for offer, call in history.all_calls() if call.open and offer.valid]
-    sizes = sorted(offer.rows for offer in doubtful)
+    """Every count is the sum of the calls that its version names, each once. A gap holds a repeat,
+    a call that is still open, or one whose named place is in another history of its craft."""
+    ledger, repeated = _Ledger(history), _Repeated(history)
+    doubtful = [offer.rows for offer, call in history.all_calls() if call.open and offer.valid]
     rows_in_gaps: dict[bytes, int] = {}
     for answer in history.answers:
         if answer.read.call == "status":
             batches = msgspec.json.decode(answer.read.answer)["batches"]
-            if batches != answer.vector.sum():
-                yield f"{answer} counts {batches} batches, but its version {answer.vector.sum()}"
-        if (counted := _measurements(answer)) is None or (answer.vector < ledger.first).any():
+            if batches != (due := answer.vector.sum() - answer.early - answer.read.repeats):
+                yield f"{answer} counts {batches} batches, but its version {due}"
+        counted = _measurements(answer)
+        if counted is None or answer.early or (answer.vector < ledger.first).any():
             continue
         rows, gaps = ledger.within(answer.vector)
-        extra, unnamed = counted - history.start.measurements - rows, int(gaps.sum())
-        if unnamed > len(sizes):
+        twice, rows_twice, elsewhere = repeated.within(answer.vector)
+        extra, sizes = (
+            counted - history.start.measurements - rows + rows_twice,
+            doubtful + elsewhere,
+        )
+        unnamed = int(gaps.sum()) + twice - answer.read.repeats + history.start.repeats
+        if not 0 <= unnamed <= len(sizes):
             yield f"{answer} has {unnamed} batches never told saved; {len(sizes)} are in doubt"
-        elif not sum(sizes[:unnamed]) <= extra <= sum(sizes[::-1][:unnamed]):
+        elif not sum(sorted(sizes)[:unnamed]) <= extra <= sum(sorted(sizes)[::-1][:unnamed]):
             yield f"{answer} is off by {extra:+} measurements, with {unnamed} batches in doubt"
-        elif rows_in_gaps.setdefault(gaps.tobytes(), extra) != extra:
+        elif not elsewhere and rows_in_gaps.setdefault(gaps.tobytes(), extra) != extra:
             yield f"{answer} and an earlier read count the same batches differently"
 
 
@@ -147,7 +178,8 @@ def _own_batches(history: History) -> Breaches:
             while saves and saves[-1].saved_s <= read.started_s:
                 at = history.streams[saves[-1].stream]
                 floor[at] = max(floor[at], saves.pop().n)
-            if lack := history.shortfall(answer.vector, floor):
+            lack = history.shortfall(answer.vector, floor)
+            if lack and not history.in_image(answer, craft):
                 yield f"{answer} has {lack}"
 
 
@@ -220,8 +252,7 @@ def _progress(history: History) -> Breaches:
     for timing, mark, waits in timings.waits(history):
         if mark.kind != "quiet" and (late := [c for c, s in waits.items() if s > PROGRESS_S]):
             yield f"{timing.name}: {len(late)} craft, such as {late[0]}, from {mark.at_s:.1f} s"
-    living = set() if history.marked("lost") else set(history.quiet.craft)
-    living -= {craft for mark in history.marked("stranded") for craft in mark.craft}
+    living = set(history.quiet.craft)
     for offer, call in history.all_calls():
         if offer.craft in living and offer.valid and call.open and not call.told("unknown"):
             yield f"{offer.craft} never settled batch {offer.batch}, from {offer.at_s:.1f} s"

@@ -31,9 +31,19 @@ class Call:
         return [attempt for attempt in self.attempts if attempt.state in states]
 
     @property
+    def places(self) -> list[tuple[str, int]]:
+        """Two histories of a craft may both hold it. A late repeat is told no `n`, recorded as 0."""
+        return list(dict.fromkeys((each.stream, each.n) for each in self.told("saved") if each.n))
+
+    @property
+    def was_doubted(self) -> bool:
+        """Only then can it have been folded at a place that no reply named."""
+        return bool(self.told("", "pending", "unknown"))
+
+    @property
     def open(self) -> bool:
         """It may have been counted, and no reply has said whether."""
-        return bool(self.told("", "pending", "unknown")) and not self.told("saved", "absent")
+        return self.was_doubted and not self.told("saved", "absent")
 
 
 @dataclass(frozen=True, slots=True)
@@ -52,6 +62,8 @@ class Answer:
 
     read: Read
     vector: Vector
+    early: int = 0
+    """So many batches are in `vector` only because an image has called their stream finished."""
 
     def __str__(self) -> str:
         return f"{self.read.craft}'s {self.read.call} at {self.read.ended_s:.2f} s"
@@ -132,7 +144,15 @@ class History:
             for craft, its in answer.read.finished.items():
                 at = columns(craft, its["before"])
                 answer.vector[at] += last[at]  # It shows if they are still in its version too.
-                answer.vector[self.streams[f"{craft}-finished"]] = its["batches"] - last[at].sum()
+                rest = its["batches"] - last[at].sum()
+                if rest < 0 and self.in_image(answer, f"craft-{craft}"):
+                    answer.early, rest = answer.early - rest, 0
+                answer.vector[self.streams[f"{craft}-finished"]] = rest
+
+    def in_image(self, answer: Answer, craft: str) -> bool:
+        spans = (mark for mark in self.marked("image") if craft in mark.craft)
+        read = answer.read
+        return any(mark.at_s <= read.ended_s and read.started_s <= mark.until_s for mark in spans)
 
     def _widen(self, vector: Vector) -> Vector:
         return np.concatenate([vector, np.zeros(len(self.streams) - len(vector), np.int32)])
@@ -160,13 +180,14 @@ class History:
 
     @cached_property
     def saves(self) -> list[Save]:
-        """By time. A late repeat may be told no `n`, which is recorded as 0."""
+        """By time, one for each place of a call."""
         saves = []
         for offer, call in self.all_calls():
             if told := call.told("saved"):
                 sent_s = min(attempt.started_s for attempt in call.attempts)
-                n = max(attempt.n for attempt in told)
-                saves.append(Save(offer, told[0].stream, n, sent_s, told[0].ended_s))
+                for place in call.places or [(told[0].stream, 0)]:
+                    first = next(each for each in told if (each.stream, each.n) == place)
+                    saves.append(Save(offer, *place, sent_s, first.ended_s))
         return sorted(saves, key=lambda save: save.saved_s)
 
     def saved_by(self, at_s: float) -> Vector:

@@ -11,7 +11,7 @@ import msgspec
 
 from wakemap.errors import WakemapError
 
-FORMAT = 2
+FORMAT = 3
 Version = dict[str, int]
 Finished = dict[str, dict[str, int]]
 MarkKind = Literal[
@@ -27,9 +27,10 @@ MarkKind = Literal[
     "slow",  # ...or was slow.
     "relief",  # The overload ended.
     "hidden",  # Only in records of earlier releases. It excuses nothing.
+    "stranded",  # Likewise.
+    "image",  # Over this span, these craft ran from a rollback that left nothing to tell.
     "retired",  # Every other craft knows these to be retired.
-    "lost",  # These craft are gone but not retired, so batches that they kept may stay in doubt.
-    "stranded",  # These restarted as a keeper of theirs may have gone, so their batches may too.
+    "lost",  # These craft are gone but not retired, so what they held back may never be published.
     "failure",  # These craft did what the note says: ended, say, or logged a traceback.
     "quiet",  # Inputs have stopped and links are whole. These craft must agree.
 ]
@@ -47,6 +48,7 @@ class Start(_Line):
     measurements: int
     totals: dict[str, Any] | None = None
     finished: Finished = {}
+    repeats: int = 0
 
 
 class Sums(_Line):
@@ -94,6 +96,7 @@ class Read(_Line):
     answer: msgspec.Raw = msgspec.Raw(b"{}")
     """The fields that depend on the summaries alone."""
     finished: Finished = {}
+    repeats: int = 0
 
 
 class Event(_Line):

@@ -6,7 +6,7 @@ import os
 import shutil
 import signal
 import sys
-from collections.abc import AsyncIterator, Iterable, Sequence
+from collections.abc import AsyncIterator, Callable, Iterable, Sequence
 from contextlib import asynccontextmanager, suppress
 from pathlib import Path
 from subprocess import DEVNULL, PIPE, STDOUT
@@ -179,6 +179,20 @@ class Stage:
             file.unlink()
         if copy:
             shutil.copytree(copy, self.data(craft), dirs_exist_ok=True)
+
+    def take_image(self, craft: int) -> Callable[[], float]:
+        """Returns what puts it back, and says when. The craft runs on a copy meanwhile, and the
+        folder itself waits untouched, so that nothing can tell."""
+        data, image = self.data(craft), self.fleet.folder / f"image-{next(self._copies)}"
+        shutil.copytree(data.rename(image), data)
+
+        def put_back() -> float:
+            shutil.rmtree(data)
+            image.rename(data)
+            self.trial.resumes[craft] += 1
+            return self.mark("fault", [craft], "an image")
+
+        return put_back
 
     def damage(self, craft: int, how: str) -> None:
         self.mark("fault", [craft], f"files {how}")

@@ -210,7 +210,7 @@ class Trial:
             await asyncio.sleep(0.2)
             craft = self.living
             if self.witness.clock() < excused_s and any(
-                latest[c]["holding_back"] for c in craft if c in latest
+                not latest[c]["totals"] for c in craft if c in latest
             ):
                 continue
             digests = {latest[c]["digest"] if c in latest else None for c in craft}
@@ -254,7 +254,7 @@ async def recorded(running: Running, plan: Plan, pace: Pace, path: Path) -> Asyn
         before = await _at_rest(http, running)
         witness = Witness(running, stack.enter_context(record.Recorder(path)))
         held = (before[field] for field in ("version", "measurements", "totals", "finished"))
-        witness.add(record.Start(record.FORMAT, *held))
+        witness.add(record.Start(record.FORMAT, *held, before["repeats"]))
         sim = stack.enter_context(Simulation(running, world, pace, offered, witness.write))
         await asyncio.to_thread(sim.start)
         trial = Trial(plan, witness, sim, http, await stack.enter_async_context(background()))

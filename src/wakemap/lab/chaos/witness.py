@@ -75,6 +75,6 @@ class Witness:
             reply = attempt.reply
             answer = {name: reply[name] for name in _ANSWER_FIELDS if name in reply}
             line.version, line.digest = reply["version"], reply["digest"]
-            line.finished = reply["finished"]
+            line.finished, line.repeats = reply["finished"], reply["repeats"]
             line.answer = msgspec.Raw(msgspec.json.encode(answer))
         self.add(line)

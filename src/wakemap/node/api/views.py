@@ -244,7 +244,9 @@ class Views:
             fields=fields,
             bodies=self._bodies.copy(),
             roster=roster,
-            generations={n: discards[c] for c in discards.keys() & shares for n in shares[c].bodies},
+            generations={
+                n: discards[c] for c in discards.keys() & shares for n in shares[c].bodies
+            },
             holding_back=sum(its.unsettled for c, its in shares.items() if c not in roster.retired),
             is_whole=not any(its.unsettled or its.reading.unmapped_rows for its in shares.values()),
             changes=self._craft.changes,

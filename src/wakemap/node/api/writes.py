@@ -32,7 +32,7 @@ from wakemap.replication import (
 _STATUS = {
     State.PENDING: 503,
     State.REFUSED: 429,
-        State.UNKNOWN: 410,
+    State.UNKNOWN: 410,
     State.INVALID: 422,
 }
 _FREE = Outcome(State.INVALID)
@@ -87,7 +87,9 @@ class Writes:
         feed: FeedId | None = await self._ask(Craft.open_feed)
         if feed is not None:
             await asyncio.shield(self._restoring)  # Or its first batch would hold up the loop.
-            return reply(request, {"feed": self._tokens.feed_name(feed), "window": MOST_IN_FLIGHT}, 201)
+            return reply(
+                request, {"feed": self._tokens.feed_name(feed), "window": MOST_IN_FLIGHT}, 201
+            )
         craft = self._driver.craft
         if craft.retired:
             why = "this craft is retired; use another"

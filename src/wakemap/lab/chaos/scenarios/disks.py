@@ -3,23 +3,25 @@
 import errno
 from asyncio import sleep
 
-from wakemap.credentials import Bundle
+from wakemap.client import Endpoint, session
 from wakemap.lab.chaos.groups import clique
 from wakemap.lab.chaos.means import Means
 from wakemap.lab.chaos.scenarios._registry import scenario
 from wakemap.lab.chaos.scenarios.partitions import halves
 from wakemap.lab.chaos.stage import Stage
 from wakemap.lab.chaos.writers import ExtraSensor
-from wakemap.node.api.tokens import Tokens
+from wakemap.lab.oracle import SETTLED_WITHIN_S
 
 DAMAGE = ("with flipped bits", "cut short", "overwritten")
 
 
 async def _keepers(stage: Stage, extra: ExtraSensor) -> list[int]:
-    """Of the stream that the sensor writes to."""
+    """Of the sensor's next batch."""
     await extra.send()
-    bundle = Bundle.load(stage.fleet.folder / "bundles" / stage.fleet.running.craft[0].name)
-    return list(Tokens(bundle.token_secret).feed(extra.feed).term.keepers)
+    running = stage.fleet.running
+    async with session() as http:
+        endpoint = Endpoint(http, running.craft[extra.craft].api, running.operator_key)
+        return list((await endpoint.call("GET", "/v1/roster", 5)).reply["keepers"])
 
 
 async def _origin_and_keeper(stage: Stage) -> list[int]:
@@ -40,7 +42,7 @@ async def empty_disk(stage: Stage) -> None:
 
 @scenario()
 async def disks_in_turn(stage: Stage) -> None:
-    """An origin and its three keepers lose their disks one after another; then the power goes."""
+    """An origin and its keepers lose their disks one after another; then the power goes."""
     origin = stage.living[0]
     for index in (origin, *await _keepers(stage, stage.trial.extra_sensor(origin))):
         stage.kill([index])
@@ -113,6 +115,69 @@ async def hidden_old_disk(stage: Stage) -> None:
     await stage.expect("recover", stage.living)
 
 
+@scenario(Means.network)
+async def image(stage: Stage) -> None:
+    """As hidden-old-disk, but the rollback leaves nothing to tell. It saves on from there."""
+    island = clique(stage.living, 3, stage.in_range())
+    craft = island[:1]
+    await stage.split(island, stage.others(island))
+    stage.kill(craft)
+    put_back = stage.take_image(craft[0])
+    await stage.restart(craft, "cut")
+    await sleep(3)
+    stage.kill(craft)
+    since_s = put_back()
+    await stage.split(island[1:], stage.others(island[1:]))
+    await stage.restart(craft)
+    await sleep(5)
+    await stage.heal()
+    stage.mark("image", craft, since_s=since_s)
+
+
+@scenario()
+async def images_of_most(stage: Stage) -> None:
+    """All craft but one go back to images, and save among themselves before that one returns."""
+    most, intact = stage.living[1:], stage.living[:1]
+    stage.kill(most)
+    put_back = [stage.take_image(craft) for craft in most]
+    await stage.restart(most)
+    await sleep(3)
+    stage.trial.hold_inputs(stage.living)
+    await sleep(1)
+    await stage.expect("heal", intact)
+    await sleep(SETTLED_WITHIN_S)
+    await stage.trial.readers.visit(intact[0])
+    stage.kill(stage.living)
+    since_s = min(each() for each in put_back)
+    stage.trial.hold_inputs(())
+    await stage.restart(most)
+    await sleep(3)
+    await stage.restart(intact)
+    await stage.expect("heal", stage.living)
+    stage.mark("image", most, since_s=since_s)
+
+
+@scenario()
+async def restore(stage: Stage) -> None:
+    """A third of the fleet goes back to copies of mixed ages, and saves while another is off."""
+    third = len(stage.living) // 3
+    restored, off, copies = stage.living[:third], stage.living[third : 2 * third], {}
+    for craft in restored:
+        copies[craft] = stage.copy_disk(craft)
+        await sleep(4 / third)
+    stage.trial.hold_inputs(restored)
+    await sleep(SETTLED_WITHIN_S)
+    await stage.trial.readers.poll(stage.living)
+    stage.kill(stage.living)
+    for craft, copy in copies.items():
+        stage.replace_disk(craft, copy)
+    stage.trial.hold_inputs(())
+    stage.start(running := stage.others(off))
+    await stage.expect("cut", running)
+    await stage.restart(off)
+    await stage.expect("recover", stage.living)
+
+
 @scenario()
 async def corrupt_store(stage: Stage) -> None:
     """A craft's files get flipped bits; then are cut short; then are overwritten."""
@@ -180,7 +245,7 @@ async def _lose_origin(stage: Stage) -> list[int]:
 @scenario(Means.network)
 async def lost_origin(stage: Stage) -> None:
     """An origin and a keeper are lost for good straight after a reply. One disk has the batch."""
-    stage.mark("stranded", (await _lose_origin(stage))[2:])
+    await _lose_origin(stage)
 
 
 @scenario(Means.network)

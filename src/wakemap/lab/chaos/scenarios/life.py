@@ -17,7 +17,7 @@ from wakemap.lab.chaos.scenarios.partitions import halves
 from wakemap.lab.chaos.stage import Stage
 
 _MOST_TURNS = 8
-"""How often two copies can take a stream from each other within a scenario."""
+"""How often the histories of two copies can be mended within a scenario."""
 
 
 def _option(command: list[str], name: str) -> str:
@@ -145,4 +145,22 @@ async def parted_twins(stage: Stage) -> None:
     await sleep(10)
     await stage.cut([], "heal")
     await sleep(5)
+    await _drop(stage, twin)
+
+
+@scenario(Means.network)
+async def twins_on_one_feed(stage: Stage) -> None:
+    """As parted-twins, and a sensor makes each call at both. Every such call must count once."""
+    near, far = halves(stage)
+    extra = stage.trial.extra_sensor(near[0])
+    await extra.send()
+    twin = _twin(stage, near[0])
+    await stage.split(near, [*far, twin])
+    stage.start([twin])
+    await stage.expect("cut", [twin])
+    for _ in range(5):
+        await extra.send()
+        await stage.trial.patiently(extra.repeat_at(twin))
+    await stage.cut([], "heal")
+    await stage.expect("heal", stage.living)
     await _drop(stage, twin)
