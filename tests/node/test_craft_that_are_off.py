@@ -6,22 +6,20 @@ from pathlib import Path
 import pytest
 from calls import Caller, eventually, rows
 
-from wakemap.credentials import Bundle
+from wakemap.client import reflects
 from wakemap.lab.launcher import LocalFleet
-from wakemap.node.api.tokens import Tokens
 
 
 class Harbour:
     def __init__(self, fleet):
         self.fleet, self.off = fleet, set()
         self.everyone = range(len(fleet.running.craft))
-        self._tokens = Tokens(Bundle.load(fleet.folder / "bundles" / "craft-000").token_secret)
 
     def at(self, craft):
         return Caller(self.fleet.running, craft)
 
-    def keepers(self, feed):
-        return self._tokens.feed(feed).term.keepers
+    def keepers(self, craft):
+        return self.at(craft).get("/v1/roster")[1]["keepers"]
 
     def save(self, craft):
         feed = self.at(craft).feed()
@@ -58,32 +56,28 @@ def h(sixteen):
 
 
 def test_a_craft_answers_with_all_its_keepers_off(h):
-    feed, saved = h.save(0)
-    h.stop(0, *h.keepers(feed))
+    _, saved = h.save(0)
+    h.stop(0, *h.keepers(0))
     h.start(0)
-    assert h.at(0).status()["version"][saved["stream"]] == saved["n"]
+    assert reflects(h.at(0).status(), saved["stream"], saved["n"])
 
 
 @pytest.mark.long
-def test_an_old_feed_is_settled_without_all_keepers_at_once(h):
+def test_an_old_feed_is_settled_with_none_of_its_keepers(h):
     feed, _ = h.save(1)
-    first, *others = h.keepers(feed)
-    h.stop(1, first)
+    h.stop(1, *h.keepers(1))
     h.start(1)
-    h.at(1).status()
-    for _ in range(3):
-        assert h.at(1).write("PUT", f"/v1/feeds/{feed}/batches/2", rows())[1]["state"] == "pending"
-    h.stop(*others)
-    h.start(first)
-    assert h.at(1).put(feed, 2, rows())[1]["state"] == "absent"
+    before = h.at(1).status()["batches"]
+    for number in 1, 2, 2:
+        assert h.at(1).put(feed, number, rows())[0] == 200
+    assert h.at(1).status()["batches"] == before + 1
 
 
 @pytest.mark.long
 def test_a_feed_goes_on_while_its_keepers_go_off(h):
     feed, saved = h.save(2)
-    for number, keeper in enumerate(h.keepers(feed), 2):
-        h.stop(keeper)
-        eventually(lambda keeper=keeper: keeper not in h.keepers(h.at(2).feed()))
+    for number in 2, 3, 4:
+        h.stop(next(keeper for keeper in h.keepers(2) if keeper not in h.off))
         assert h.at(2).put(feed, number, rows())[1]["n"] == saved["n"] + number - 1
 
 
@@ -96,16 +90,17 @@ def test_a_roll_call_ends_although_two_craft_are_never_up_together(h):
     eventually(lambda: h.waits_for(3) == ["craft-004"])
     h.stop(3, 5)
     h.start(4, 3)
-    assert h.at(3).status()["version"][saved["stream"]] == saved["n"]
+    assert reflects(h.at(3).status(), saved["stream"], saved["n"])
 
 
 @pytest.mark.long
 def test_a_batch_saved_just_before_a_power_cut_is_counted_without_two_keepers(h):
-    feed, saved = h.save(6)
-    h.stop(6, *h.keepers(feed), *(c for c in h.everyone if c != 6 and c not in h.keepers(feed)))
-    h.start(*(craft for craft in h.everyone if craft not in h.keepers(feed)[:2]))
+    _, saved = h.save(6)
+    keepers = h.keepers(6)
+    h.stop(6, *keepers, *(c for c in h.everyone if c != 6 and c not in keepers))
+    h.start(*(craft for craft in h.everyone if craft not in keepers[:2]))
     for craft in set(h.everyone) - h.off:
-        assert h.at(craft).status(saved["token"])["version"][saved["stream"]] == saved["n"]
+        assert reflects(h.at(craft).status(saved["token"]), saved["stream"], saved["n"])
 
 
 @pytest.mark.long
@@ -115,5 +110,5 @@ def test_no_quorum_lies_on_one_machine_when_a_fleet_starts_on_several(h):
         h.fleet.running.craft[craft].command.extend(["--machine", f"hull-{craft // 8}"])
     h.start(*h.everyone)
     for craft in range(7, 16):  # These have no stream yet.
-        feed, _ = h.save(craft)
-        assert sum(keeper // 8 == craft // 8 for keeper in h.keepers(feed)) < 2
+        h.save(craft)
+        assert any(keeper // 8 != craft // 8 for keeper in h.keepers(craft))

@@ -7,17 +7,11 @@ from contextlib import ExitStack
 import pytest
 from calls import Caller, rows
 
-from wakemap.credentials import Bundle
-from wakemap.node.api.tokens import Tokens
-
 
 @pytest.mark.long
 def test_with_a_thirtieth_of_a_core_it_replaces_two_dead_keepers(make_fleet):
     fleet, core = make_fleet(8), {max(os.sched_getaffinity(0))}
-    craft, tokens = (
-        Caller(fleet.running),
-        Tokens(Bundle.load(fleet.folder / "bundles/craft-000").token_secret),
-    )
+    craft = Caller(fleet.running)
     feed = craft.feed()
     with ExitStack() as stack:
         busy = stack.enter_context(subprocess.Popen(["sh", "-c", "while :; do :; done"]))
@@ -27,8 +21,7 @@ def test_with_a_thirtieth_of_a_core_it_replaces_two_dead_keepers(make_fleet):
             os.sched_setaffinity(thread, core)
             os.setpriority(os.PRIO_PROCESS, thread, 15)  # A weight of 36 against 1,024.
         assert craft.put(feed, 1, rows(200))[0] == 200
-        for keeper in tokens.feed(feed).term.keepers[:2]:
+        for keeper in craft.get("/v1/roster")[1]["keepers"][:2]:
             fleet.kill(keeper)
-        if craft.put(feed, 2, rows(200))[0] != 200:
-            craft.save(rows(200))
+        assert craft.put(feed, 2, rows(200))[0] == 200
     assert craft.status()["measurements"] == 400

@@ -18,16 +18,16 @@ from wakemap import model
 from wakemap.area import Area
 from wakemap.credentials import Bundle
 from wakemap.lab.worlds import make_world
-from wakemap.node import learners
+from wakemap.node import bodies, learners
 from wakemap.node.learners import Learners
 from wakemap.node.storage import batch_log
 from wakemap.node.storage.batch_log import MOST_BATCHES, BatchLog
 from wakemap.node.storage.store import Store
-from wakemap.replication import stream_named
+from wakemap.replication import home
 from wakemap.roster import Roster
 
 AREA = Area(width_m=4000, height_m=4000)
-STREAM, YOUNG = 5 << 16, 6 << 16
+STREAM = 5 << 16
 
 
 def batches(count):
@@ -47,16 +47,22 @@ class Origin:
         craft = SimpleNamespace(me=0, summaries=self.summaries, real_now=0.0, roster=roster)
         alone = SimpleNamespace(news=lambda *_: (), after_save=lambda *_: None)
         self.learners = Learners(craft, dict(self.disk), self.disk.__setitem__, alone)
+        self.piece = b""
 
-    def save(self, batch, replies=True):
-        self.bodies = self.learners.fold(batch, STREAM, *self.bodies)
-        self.summaries[STREAM] = SimpleNamespace(body=self.bodies[0])
+    def save(self, batch, replies=True, is_guest=False, stream=STREAM):
+        body, fine = self.bodies
+        piece = None if is_guest else self.piece
+        fold = SimpleNamespace(stream=stream, body=body, fine=fine, piece=piece, rows=batch)
+        folded = self.learners.fold(fold)
+        self.bodies, self.piece = folded[:2], self.piece if is_guest else folded.piece
+        self.summaries[home(0)] = SimpleNamespace(body=folded.body)
         if replies:
-            self.learners.after_save(STREAM, batch)
+            self.learners.after_save(batch)
+        return folded.piece
 
 
-def state(records, stream, fine):
-    return BatchLog.found(records, print)[stream].replay(fine).state()
+def state(records, fine):
+    return BatchLog(records, print).replay(fine).state()
 
 
 @pytest.mark.long
@@ -72,7 +78,7 @@ def test_restarts_change_nothing_and_the_log_stays_short(replies, monkeypatch):
             crashing.boot()
         assert crashing.bodies == steady.bodies
     fine = steady.bodies[1]
-    assert state(crashing.disk, STREAM, fine) == state(steady.disk, STREAM, fine)
+    assert state(crashing.disk, fine) == state(steady.disk, fine)
     assert sum(key.startswith("model/") for key in crashing.disk) <= 64 + 1
 
 
@@ -93,27 +99,13 @@ def test_a_restart_refolds_a_batch_at_a_time_and_a_fold_may_cut_in(turns, monkey
             assert len(folds) <= turn + 1
         folds.clear()
         crashing.save(last)
-        assert len(folds) == (1 if turns == 100 else 21)
+        assert len(folds) == (1 if turns == 100 else 21) + 1  # And the piece's.
         await restoring
 
     asyncio.run(scenario())
     assert crashing.bodies == steady.bodies
     fine = steady.bodies[1]
-    assert state(crashing.disk, STREAM, fine) == state(steady.disk, STREAM, fine)
-
-
-def test_a_stream_keeps_its_learner_through_many_later_ones_until_it_is_absorbed():
-    steady, parted, traffic = Origin(), Origin(), batches(27)
-    for batch, origin in itertools.product(traffic[:20], (steady, parted)):
-        origin.save(batch)
-    for number, batch in enumerate(traffic[20:25]):
-        body, _ = parted.learners.fold(batch, YOUNG + number, b"", b"")
-        parted.summaries[YOUNG + number] = SimpleNamespace(body=body)
-    earlier = parted.bodies[1]
-    assert state(parted.disk, STREAM, earlier) == state(steady.disk, STREAM, earlier)
-    del parted.summaries[STREAM]
-    parted.learners.fold(traffic[25], YOUNG + 5, b"", b"")
-    assert STREAM not in BatchLog.found(parted.disk, print)
+    assert state(crashing.disk, fine) == state(steady.disk, fine)
 
 
 def test_a_batch_that_the_model_fails_on_is_counted_and_the_stream_goes_on(monkeypatch, caplog):
@@ -132,40 +124,52 @@ def test_a_batch_that_the_model_fails_on_is_counted_and_the_stream_goes_on(monke
     assert len(traffic[0]) + len(traffic[20]) <= fleet_map.other < sum(map(len, traffic)) / 2
 
 
-@pytest.mark.parametrize("fate", ["", "boot", "lost disk", "failure"])
-def test_a_young_stream_takes_over_a_finished_one(fate, monkeypatch):
-    origin, traffic, young = Origin(), batches(34), (b"", b"")
-    for batch in traffic[:30]:
-        origin.save(batch)
-    for batch in traffic[30:32]:
-        young = origin.learners.fold(batch, YOUNG, *young)
+def test_a_piece_holds_its_boots_own_feeds_and_a_guest_its_batch_alone():
+    origin, fresh, traffic = Origin(), Origin(), batches(30)
+    for batch in traffic[:10]:
+        assert origin.save(batch) == origin.bodies[1]
+    origin.boot()
+    assert model.measurements(origin.save(traffic[10], is_guest=True)) == len(traffic[10])
+    for batch in traffic[11:]:
+        piece, alone = origin.save(batch), fresh.save(batch)
+    assert model.measurements(piece) == model.measurements(alone)
+    assert model.totals(piece).cells == pytest.approx(model.totals(alone).cells, rel=0.01)
+
+
+@pytest.mark.parametrize("fate", ["", "boot", "lost disk"])
+def test_a_head_that_is_mended_from_pieces_has_the_map_of_all_and_goes_on(fate):
+    origin, traffic, pieces = Origin(), batches(41), []
+    for some in traffic[:20], traffic[20:38]:
+        origin.boot()
+        pieces.append([origin.save(batch) for batch in some][-1])
+    pieces += [origin.save(batch, is_guest=True) for batch in traffic[38:40]]
+    whole, mended = origin.bodies[1], bodies.add(pieces)
+    assert model.totals(mended).cells == pytest.approx(model.totals(whole).cells, rel=0.03)
+    origin.bodies = mended, mended
     if fate == "lost disk":
         origin.disk.clear()
     if fate:
         origin.boot()
-    if fate == "failure":
-        monkeypatch.setattr(model.Learner, "absorb", lambda *_: 1 / 0)
-    both = origin.learners.fold(traffic[32], YOUNG, *young, {STREAM: origin.bodies[1]})
-    assert origin.learners.failures == (fate == "failure")
-    for body in both:
-        assert model.measurements(body) == sum(map(len, traffic[:33]))
+    origin.save(traffic[40])
+    assert state(origin.disk, origin.bodies[1])
+    for body in origin.bodies:
+        assert model.measurements(body) == sum(map(len, traffic))
         assert len(model.Fuser().fuse({"a": body}).patterns) == 4
-    disk, after = dict(origin.disk), origin.learners.fold(traffic[33], YOUNG, *both)
-    origin.disk = disk
-    origin.boot()
-    assert origin.learners.fold(traffic[33], YOUNG, *both) == after
 
 
-def test_a_batch_that_the_model_fails_on_takes_no_absorbed_stream_with_it(monkeypatch):
-    origin, traffic, young = Origin(), batches(61), (b"", b"")
-    for batch in traffic[:30]:
-        origin.save(batch)
-    for batch in traffic[30:60]:
-        young = origin.learners.fold(batch, YOUNG, *young)
-    monkeypatch.setattr(model.Learner, "_settle", lambda _: monkeypatch.undo() or 1 / 0)
-    _, fine = origin.learners.fold(traffic[60], YOUNG, *young, {STREAM: origin.bodies[1]})
-    assert (origin.learners.failures, model.measurements(fine)) == (1, sum(map(len, traffic)))
-    assert model.Fuser().fuse({"a": fine}).other < 0.2 * model.measurements(fine)
+def test_bodies_that_the_model_fails_to_add_stay_apart(monkeypatch):
+    pieces = [Origin().save(batch) for batch in batches(2)]
+    monkeypatch.setattr(model.Learner, "absorb", lambda *_: 1 / 0)
+    with pytest.raises(ValueError, match="cannot be added"):
+        bodies.add(pieces)
+
+
+def test_a_retired_crafts_call_leaves_the_log_alone():
+    origin, (first, second) = Origin(), batches(2)
+    origin.save(first)
+    disk, origin.bodies = dict(origin.disk), (b"", b"")
+    origin.save(second, is_guest=True, stream=STREAM | 7)
+    assert (origin.disk, model.measurements(origin.bodies[1])) == (disk, len(second))
 
 
 def test_slow_folds_bring_the_checkpoint_forward(monkeypatch):
@@ -191,19 +195,16 @@ def columns(batch):
 
 
 def deliver(craft, rows, place):
-    """Saves the batch once, on a new feed if need be. Returns the receipt and the next place."""
-    while True:
-        feed, number = place or (craft.feed(), 1)
-        status, reply = craft.put(feed, number, rows)
-        if status == 200:
-            return reply, (feed, number + 1)
-        assert reply["state"] == "absent"
-        place = None
+    """Returns the receipt and the next place."""
+    feed, number = place or (craft.feed(), 1)
+    status, reply = craft.put(feed, number, rows)
+    assert status == 200
+    return reply, (feed, number + 1)
 
 
 def test_kill_9_at_any_moment_leaves_the_state_of_no_crash(make_fleet):
     fleet, steady, chance = make_fleet(4, AREA), Origin(), random.Random(2)
-    craft, place, streams = Caller(fleet.running), None, set()
+    craft, place = Caller(fleet.running), None
 
     def crash():
         fleet.kill(0)
@@ -215,14 +216,13 @@ def test_kill_9_at_any_moment_leaves_the_state_of_no_crash(make_fleet):
         dies = number % 16 == 15 and not 48 < number < MOST_BATCHES * 7 // 8 - 1
         crashing = threading.Timer(chance.uniform(0, 0.01), crash if dies else int)
         crashing.start()
-        receipt, place = deliver(craft, columns(batch), place)
+        _, place = deliver(craft, columns(batch), place)
         crashing.join()
-        streams.add(receipt["stream"])
     fleet.kill(0)
     bundle = Bundle.load(fleet.folder / "bundles" / "craft-000")
     with Store(Path(fleet.running.craft[0].data), f"{bundle.fleet}/0") as store:
-        (stream,), fine = streams, steady.bodies[1]
-        assert state(store.records, stream_named(stream), fine) == state(steady.disk, STREAM, fine)
+        fine = steady.bodies[1]
+        assert state(store.records, fine) == state(steady.disk, fine)
 
 
 def lane(number, speed):

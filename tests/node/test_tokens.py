@@ -9,7 +9,7 @@ from msgspec import msgpack
 
 from wakemap.kernels import rice
 from wakemap.node.api.tokens import Tokens, _short
-from wakemap.replication import FeedId, Term, owner
+from wakemap.replication import FeedId, migrate, owner
 from wakemap.replication.state.streams import LAST_KEY, joined, new_stream, round_of
 
 YEAR_OF_BATCHES = 365 * 86_400
@@ -86,7 +86,10 @@ def test_tokens_and_feeds_of_older_releases_are_read():
     tokens, (one, two) = Tokens(b"secret"), (5 << 16 | 1, 9 << 16 | 2)
     assert read(OLD_TOKEN, []) == {one: 7, two: 300}
     feed = tokens._seal(b"feed", msgpack.encode((one, (2, 3), 4, 6)))
-    assert tokens.feed(feed) == FeedId(one, 4, 6, Term(4, (2, 3), (2, 3)))
+    assert tokens.feed(feed) == migrate.feed(one, 4, 6)
+    feed = tokens._seal(b"feed", msgpack.encode((one, (2, 3), 4, 6, 3, (2, 3, 5))))
+    assert tokens.feed(feed) == migrate.feed(one, 4, 6)
+    assert tokens.feed(tokens.feed_name(FeedId(two, 3))) == FeedId(two, 3)
 
 
 def test_another_fleets_token_is_refused():

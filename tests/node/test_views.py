@@ -6,6 +6,7 @@ import socket
 import time
 import weakref
 from contextlib import asynccontextmanager
+from dataclasses import replace
 from types import SimpleNamespace
 
 import pytest
@@ -17,7 +18,7 @@ from wakemap.credentials import key_hash
 from wakemap.node.api import server, views
 from wakemap.node.api.tokens import Tokens
 from wakemap.node.api.watch import Watch
-from wakemap.replication import Absorbed, stream_name
+from wakemap.replication import Reading, owner, stream_name
 from wakemap.roster import Roster
 
 A, B = 5 << 16 | 1, 9 << 16 | 1002
@@ -25,20 +26,19 @@ A, B = 5 << 16 | 1, 9 << 16 | 1002
 
 class Replica:
     def __init__(self):
-        self.summaries = {}
+        self.readings = {}
         roster = Roster(1, (), operator_key_hashes=(key_hash("key"),))
         self.craft = SimpleNamespace(
-            summaries=self.summaries, roster=roster, ready=True, absorbed={}, me=1, changes=0
+            readings=self.readings, roster=roster, ready=True, me=1, changes=0
         )
-        self.craft.has_holder = lambda stream: True
         self.recall = SimpleNamespace(keep=lambda: 0, has=lambda changes: True)
         self.views = views.Views(self.craft, Tokens(b"secret"))
 
-    def publish(self, counts, epoch=1):
+    def publish(self, counts, **fields):
         for stream, n in counts.items():
-            self.summaries[stream] = SimpleNamespace(
-                key=stream, n=n, mark=2 * n, body=b"", settled=False, absorbed=Absorbed()
-            )
+            heads = (SimpleNamespace(key=stream, body=model.only_counted(b"", n), settled=False),)
+            reading = Reading({stream: n}, 0, 0, n, 0, heads, heads, 0, {stream: n})
+            self.readings[owner(stream)] = replace(reading, **fields)
         self.views.on_advanced(set(counts))
 
 
@@ -76,8 +76,8 @@ def test_a_watch_names_only_its_streams_and_only_when_their_counts_change():
         replica.publish({A: 1, B: 4})
         async with watching(replica, f"?stream=junk,-,{stream_name(B)}") as (reader, _):
             assert await next_event(reader) == {stream_name(B): 4}
-            replica.publish({A: 2, B: 4}, epoch=2)
-            replica.publish({B: 5}, epoch=2)
+            replica.publish({A: 2, B: 4})
+            replica.publish({B: 5})
             assert await next_event(reader) == {stream_name(B): 5}
 
     uvloop.run(scenario())
@@ -119,15 +119,29 @@ def test_a_caller_that_stops_reading_holds_little_and_then_gets_the_newest_count
     uvloop.run(scenario())
 
 
-def test_an_own_token_goes_undecoded_only_while_no_count_has_fallen():
+def test_an_own_token_goes_undecoded():
     replica = Replica()
     replica.publish({A: 3})
     token = replica.views.snapshot().fields["token"]
     replica.publish({A: 4, B: 1})
     assert replica.views.surely_covers(token)
     assert not replica.views.surely_covers(Tokens(b"secret").token({A: 5}))
-    replica.publish({A: 2}, epoch=2)
-    assert not replica.views.surely_covers(token)
+
+
+def test_a_snapshot_of_two_histories_counts_each_call_and_row_once():
+    replica, twin = Replica(), A + (1 << 16)
+    replica.publish({B: 2})
+    alone = replica.views.snapshot()
+    both = {"version": {A: 5, twin: 3}, "before": 4, "finished": 10, "repeats": 2}
+    replica.publish({A: 5}, **both, batches=16, unmapped_rows=7)
+    snapshot = replica.views.snapshot()
+    assert (snapshot.batches(), snapshot.count(), snapshot.totals) == (18, 2 + 5 + 7, None)
+    assert snapshot.fields["finished"] == {"001": {"before": 4, "batches": 10}}
+    assert model.Fuser().fuse(snapshot.bodies).other == snapshot.count()
+    replica.publish({A: 12}, **both, batches=16)
+    mended = replica.views.snapshot()
+    assert (mended.count(), len(mended.bodies)) == (snapshot.count(), 2)
+    assert len({each.fields["digest"] for each in (alone, snapshot, mended)}) == 3
 
 
 def test_a_map_that_nobody_reads_is_dropped_and_built_again(monkeypatch):
