@@ -19,21 +19,22 @@ _LATE = 3.0
 class Folded(NamedTuple):
     body: bytes
     fine: bytes
+    piece: bytes
 
 
 class Fold(NamedTuple):
-    """Add `rows` to both bodies, and call `done` before anything else: with None if that failed.
+    """Add `rows` to all three sums, and call `done` before anything else: with None if that failed.
 
     What the driver writes to `Effects` meanwhile reaches the disk together with the summary.
     """
 
     stream: int
+    """The boot. It is a retired craft's for a call that was in doubt there."""
     body: bytes
     fine: bytes
+    piece: bytes | None
+    """The sum of the boot's own feeds so far. None for a guest, whose piece is that batch alone."""
     rows: Any
-    """None after `Craft.amend`."""
-    absorbed: dict[int, bytes]
-    """The fine bodies of earlier streams, which are to be added too."""
     done: Callable[[Folded | None], None]
 
 

@@ -1,30 +1,48 @@
 """What may be read of a craft's core. Nothing here changes it, or has an effect."""
 
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Iterator, Mapping
 from typing import cast
 
 from wakemap.replication.members.overlay import Overlay
 from wakemap.replication.part import Part, Shared
+from wakemap.replication.saving.placement import QUORUM
 from wakemap.replication.saving.recovery import Recovery
-from wakemap.replication.saving.saves import QUORUM
+from wakemap.replication.saving.saves import Saves
+from wakemap.replication.state.heads import Reading
 from wakemap.replication.state.registers import ROSTER_KEY, Card, SignedRoster, Summary
-from wakemap.replication.state.streams import Absorbed, owner
+from wakemap.replication.state.replica import Replica
+from wakemap.replication.state.streams import owner
 from wakemap.roster import Roster
 
 
+class _Readings(Mapping[int, Reading]):
+    def __init__(self, replica: Replica) -> None:
+        self._replica = replica
+
+    def __getitem__(self, craft: int) -> Reading:
+        return self._replica.reading(craft)
+
+    def __iter__(self) -> Iterator[int]:
+        return iter(self._replica.head_keys)
+
+    def __len__(self) -> int:
+        return len(self._replica.head_keys)
+
+
 class Face(Part):
-    def __init__(self, shared: Shared, overlay: Overlay, recovery: Recovery) -> None:
+    def __init__(self, shared: Shared, overlay: Overlay, recovery: Recovery, saves: Saves) -> None:
         super().__init__(shared)
-        self._overlay, self._recovery = overlay, recovery
+        self._overlay, self._recovery, self._saves = overlay, recovery, saves
         self.me, self.booted_at = shared.members.me, shared.io.now
         self.level_at = shared.io.now
         """It holds all that some neighbour had then."""
         self.summaries: Mapping[int, Summary] = shared.replica.summaries
-        self.absorbed: Mapping[int, Absorbed] = shared.replica.absorbed
+        """Every head, by its key."""
+        self.readings: Mapping[int, Reading] = _Readings(shared.replica)
         """By craft."""
         self.cards: Mapping[int, Card] = shared.members.cards
         self.waiting_for: Callable[[], list[str]] = recovery.waiting_for
-        self.saves_await: Callable[[], list[int]] = recovery.saves_await
+        self.awaited: Callable[[], list[int]] = recovery.awaited
         self.silent: Callable[[], list[int]] = shared.members.silent
         self.silent_s: Callable[[int], float] = shared.members.silent_s
         self.sure_of: Callable[[int, bool], bool] = shared.members.sure_of
@@ -49,15 +67,14 @@ class Face(Part):
         return cast(SignedRoster, self._replica.entries[ROSTER_KEY].register)
 
     @property
-    def discarded_at(self) -> float:
-        """When its measurements were last discarded, by `real_now`. It errs late."""
-        return self._codec.discards.at(self.roster.name(self.me), self.roster.generation(self.me))
+    def in_doubt(self) -> bool:
+        """Whether its disk may be old, so that its reads await a roll call."""
+        return self._ledger.state.call is not None
 
     @property
-    def discard_is_dated(self) -> bool:
-        """Whether that is the command's time, and not only when some craft heard or booted."""
-        discard = self.roster.name(self.me), self.roster.generation(self.me)
-        return discard in self._codec.discards.exact
+    def keepers(self) -> list[int]:
+        """Those that acknowledged this boot's last save."""
+        return sorted(self._saves.last_holders - {self.me})
 
     @property
     def changes(self) -> int:
@@ -102,10 +119,6 @@ class Face(Part):
     def rtt_s(self) -> float:
         return self._peers.rtt_s
 
-    def has_holder(self, stream: int) -> bool:
-        """Whether any craft that could settle it is not retired."""
-        return not self.roster.retired.issuperset((owner(stream), *self.summaries[stream].keepers))
-
     def changed_at(self, stream: int) -> float:
         """Its last batch was saved no later than this."""
         entry = self._replica.entries[stream]
@@ -122,6 +135,5 @@ class Face(Part):
         return dict(sorted((entry.craft, entry.advanced_at or entry.came_at) for entry in entries))
 
     def streams(self) -> set[int]:
-        """All that it knows of, published or not, but for the finished ones."""
-        listed = (stream for absorbed in self.absorbed.values() for stream, _ in absorbed.listed)
-        return {*self.summaries, *self._ledger.own, *listed}
+        """Those that its heads name."""
+        return {link.stream for head in self.summaries.values() for link in head.chain.links}

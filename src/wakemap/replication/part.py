@@ -5,7 +5,7 @@ from dataclasses import dataclass
 from wakemap.replication.effects import Effects
 from wakemap.replication.members.members import Members
 from wakemap.replication.members.peers import Peers
-from wakemap.replication.members.post import Post
+from wakemap.replication.members.reach import Reach
 from wakemap.replication.saving.ledger import Ledger
 from wakemap.replication.state.registers import Codec
 from wakemap.replication.state.replica import Replica
@@ -19,7 +19,7 @@ class Shared:
     replica: Replica
     members: Members
     peers: Peers
-    post: Post
+    reach: Reach
 
 
 class Part:
@@ -30,4 +30,4 @@ class Part:
         self._replica = shared.replica
         self._members = shared.members
         self._peers = shared.peers
-        self._post = shared.post
+        self._reach = shared.reach

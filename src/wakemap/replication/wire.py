@@ -10,18 +10,22 @@ from typing import Annotated
 
 from msgspec import Meta, Struct, msgpack
 
+from wakemap.replication.state.links import Name, Tip
 from wakemap.replication.state.registers import (
     Address,
-    Advance,
+    Answer,
     Epoch,
-    Question,
-    Reply,
+    Found,
+    RollCall,
     Serial,
+    Step,
+    Wanted,
     Whole,
 )
 from wakemap.replication.state.streams import Count, Stream
+from wakemap.roster import CraftId
 
-VERSION = 5
+VERSION = 6
 ON_AIR = "air "
 """What begins the address of a craft that was heard on a radio of short range."""
 MAX_REGISTERS = 1 << 17
@@ -32,13 +36,12 @@ WIDEST_WINDOW = 32  # Of fragments. A third of a socket's stock buffer.
 AWAITED_PULLS = 4  # On one link. A reply to any of them is taken.
 LANES = 3
 ALL_LANES = (1 << LANES) - 1
-MAX_ADVANCES = 16  # A keeper that missed more gets the whole summary.
+MAX_ADVANCES = 8  # A keeper that missed more saves starts afresh.
 
 Stamp = Annotated[int, Meta(ge=0, lt=1 << 16)]
 Slot = Annotated[int, Meta(ge=1, lt=MAX_REGISTERS)]
 Tag = Annotated[int, Meta(ge=-(1 << 31), lt=1 << 32)]
 Mark = Annotated[int, Meta(ge=0, lt=1 << 50)]
-Step = Annotated[bytes, Meta(min_length=1)]
 Trail = list[tuple[Epoch, Mark, list[Step]]]
 """Consecutive steps. They are given a new start wherever the mark has not risen by one batch."""
 FragmentIndex = Annotated[int, Meta(ge=0, lt=MAX_FRAGMENTS)]
@@ -107,20 +110,52 @@ class Push(_Message, tag=5):
     whole: Whole
 
 
-class _AboutVersion(_Message):
+class Advance(Struct, frozen=True, array_like=True, omit_defaults=True):
+    """One save, as a keeper needs it."""
+
+    steps: Annotated[tuple[Step, ...], Meta(min_length=1)]
+    """Those that gossip will carry, one for each batch."""
+    fine: bytes
+    piece: bytes
+    """One difference each. That of the piece is empty if it has not changed."""
+    settled: bool = False
+    """Whether it starts from the settled head."""
+    follows: tuple[Stream, Epoch] | None = None
+    """That head, if the first step is a link."""
+    afresh: bool = False
+    """For a keeper that has only what gossip carries: `fine` starts from the new coarse body, and
+    `piece` from nothing."""
+
+
+Pieces = tuple[tuple[Name, bytes], ...]
+
+
+class _AboutVersion(_Message, omit_defaults=True):
     stream: Stream
     epoch: Epoch
     n: Count
 
 
 class Append(_AboutVersion, tag=6):
-    """Keep this version, given as the last few batches that led to it."""
+    """Keep this head, given as the last few saves that led to it. With none, it only asks."""
 
-    advances: Annotated[list[Advance], Meta(min_length=1, max_length=MAX_ADVANCES)]
+    advances: Annotated[list[Advance], Meta(max_length=MAX_ADVANCES)]
+    pieces: Pieces = ()
+    """All but the boot's own."""
+    holders: tuple[CraftId, ...] = ()
+    """Those that have it, beside the sender."""
+    relay: bool = False
+    """The sender reaches too few craft, so the keeper is to finish the save."""
 
 
 class Keep(_Message, tag=7):
+    """The same, given whole."""
+
     whole: Whole
+    piece: bytes | None
+    pieces: Pieces = ()
+    holders: tuple[CraftId, ...] = ()
+    relay: bool = False
 
 
 class Kept(_AboutVersion, tag=8):
@@ -135,8 +170,10 @@ class Published(_AboutVersion, tag=10):
     pass
 
 
-class Note(_Message, tag=11):
-    note: Question | Reply
+class Notes(_Message, tag=11):
+    """What a card could carry, for a craft in reach."""
+
+    notes: tuple[RollCall | Answer | Wanted | Found, ...]
 
 
 class Fragment(_Message, tag=16):
@@ -157,13 +194,14 @@ class Fetch(_Message, tag=17):
 
 
 class Bequest(_Message, tag=30):
-    """From a retired craft: the bytes of a register from `offset` on. See `bequest`."""
+    """From a retired craft: the bytes of an item from `offset` on. See `bequest`."""
 
     checksum: Serial
     size: Annotated[int, Meta(ge=0, le=MAX_FRAGMENTS * FRAGMENT_BYTES)]
     offset: Count
-    part: Whole
-    is_tail: bool
+    data: bytes
+    tips: tuple[Tip, ...] | None = None
+    """Of a head that is of no use to an heir that has them. The roster has none."""
 
 
 class Receipt(_Message, tag=31):
@@ -176,7 +214,7 @@ class Receipt(_Message, tag=31):
 
 Message = (
     Ping | Pong | Pull | News | Forgotten | Push
-    | Append | Keep | Kept | NeedWhole | Published | Note | Fragment | Fetch
+    | Append | Keep | Kept | NeedWhole | Published | Notes | Fragment | Fetch
     | Bequest | Receipt
 )  # fmt: skip
 

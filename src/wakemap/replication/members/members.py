@@ -15,7 +15,7 @@ from msgspec.structs import replace
 
 from wakemap.replication.effects import Effects
 from wakemap.replication.members.peers import Peers
-from wakemap.replication.state.registers import Card, Discarded, Pinned, Presence, SignedRoster
+from wakemap.replication.state.registers import Card, Pinned, Presence, SignedRoster
 from wakemap.replication.state.replica import Replica
 from wakemap.replication.wire import Pong
 
@@ -62,8 +62,7 @@ class Members:
         """As of each one's last change other than a heartbeat, but for this craft's own."""
         self.others: frozenset[int] = frozenset()
         """Every other craft that is not retired."""
-        self.roster, self.retired_at = roster.roster, io.now
-        """When it last heard of a retirement, or else booted."""
+        self.roster = roster.roster
         self.on_roster(roster)
 
     @property
@@ -72,12 +71,8 @@ class Members:
 
     def on_roster(self, signed: SignedRoster) -> None:
         """Called after the ledger has been told of it."""
-        if signed.roster.retired != self.roster.retired:
-            self.retired_at = self._io.now
         self.roster, self._admitted = signed.roster, None
         self._io.when_durable(partial(setattr, self, "_listed", len(self.roster.names)))
-        generation = self.roster.generation(self.me)
-        self.pin(Discarded, [Discarded(generation)] if generation else [])
         self._list_others()
         self._elsewhere -= self.roster.retired
         for craft in self.roster.retired:

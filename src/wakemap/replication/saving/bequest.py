@@ -1,30 +1,30 @@
-"""How a retired craft hands over its own streams, those of other retired craft, and what it keeps.
+"""How a retired craft hands over all that its disk holds.
 
 It begins whenever it hears of its retirement, be that a year late, and goes on through any boots.
-It sends each of three *heirs* (see `estate`) the roster, each summary that they lack, and last its
-own id. It is told only how many bytes have come, so it sends them a datagram at a time, and at the
-end where more heirs are.
+It sends each of three *heirs* (see `estate`) the roster, its items, and last the word that this was
+all. It is told only how many bytes have come, so it sends them a datagram at a time, and at the end
+where more heirs are.
 """
 
 import zlib
 from collections.abc import Sequence
 from dataclasses import dataclass, field
-from functools import partial
+from itertools import chain
 from math import inf
-from typing import NamedTuple
 
-from msgspec import msgpack
-from msgspec.structs import replace
+from msgspec import Struct, msgpack
 
 from wakemap.replication import wire
 from wakemap.replication.part import Part, Shared
 from wakemap.replication.recent import remember
-from wakemap.replication.saving.saves import QUORUM
+from wakemap.replication.saving.ledger import packed
+from wakemap.replication.state.cold import craft_of, is_page
+from wakemap.replication.state.links import Tip
 from wakemap.replication.state.registers import ROSTER_KEY, Whole
-from wakemap.replication.state.streams import owner
 
 HEIRS = 3  # One more than the bad disks that are survived.
-_CHUNK_BYTES = wire.FRAGMENT_BYTES - 64
+_CHUNK_BYTES = wire.FRAGMENT_BYTES - 128
+_BUNDLE_BYTES = 64_000  # Of pieces.
 _RETRY_S = 0.3, 3.0
 """The longest is for an heir whose disk is slow."""
 _GIVE_UP_S = 10.0
@@ -33,9 +33,18 @@ _SWEEP_S = 10.0  # Every address is tried within this, so a heal is found in tim
 _MOST_NEARBY = 64
 
 
-class Item(NamedTuple):
-    whole: Whole
-    is_tail: bool = False
+class Item(Struct, array_like=True, omit_defaults=True):
+    """With nothing in it, it is the last."""
+
+    whole: Whole | None = None
+    """The roster, or a head."""
+    piece: bytes | None = None
+    pieces: wire.Pieces = ()
+    holders: tuple[int, ...] | None = None
+    """Of a tail."""
+
+
+LAST = msgpack.encode(Item())
 
 
 @dataclass(slots=True)
@@ -55,45 +64,47 @@ class Bequeathing(Part):
         self._nearby: dict[str, None] = {}
         """Addresses that it hears on the radio, or that heirs have named."""
         self._heirs: dict[int, _Heir] = {}
-        self._items: dict[int, Item] = {}
+        self._items: dict[int, tuple[bytes, tuple[Tip, ...] | None]] = {}
         """By checksum, in the order of sending."""
         self._listed: object = None
-        self._on_disk = False
-        """What it keeps is. A tail counts only then, as an acknowledgement does."""
         self._sought, self._sought_at = 0, -inf
 
     @property
     def heirs(self) -> list[int]:
         """Those that have it all."""
-        done = (c for c in self._members.serving(self._heirs) if not self._due(self._heirs[c]))
-        return list(done) if self._on_disk else []
+        return [c for c in self._members.serving(self._heirs) if not self._due(self._heirs[c])]
 
-    def items(self, carried: bool = False) -> list[Item]:
-        """With the fine bodies that it has, since no holder may be left to settle them.
+    def items(self) -> list[bytes]:
+        """For the administrator to carry."""
+        return [data for data, _ in self._own_items()]
 
-        If the administrator has them `carried`, its reply waits for the disk.
-        """
-        ledger, replica, roster = self._ledger, self._replica, self._members.roster
-        floors = [floor for floor in ledger.floors.values() if floor]
-        kept = [held for _, held in ledger.kept.values() if held and held.n]
-        for floor in floors:
-            self._replica.offer(floor)
-        for copy in (*floors, *ledger.own.values(), *kept):
-            if copy.exact is not None and copy.version == replica.version(copy.key):
-                replica.offer(copy.settle() if copy.n else copy)
-        needed = {held.key for held in kept}
-        left = (
-            s
-            for key, s in replica.summaries.items()
-            if key in needed or owner(key) in roster.retired
+    def _own_items(self) -> list[tuple[bytes, tuple[Tip, ...] | None]]:
+        """Each with the tips that make it needless, if any do. Pieces come before their heads."""
+        ledger, replica, codec, roster = (
+            self._ledger,
+            self._replica,
+            self._codec,
+            self._members.roster,
         )
-        unpublished = (s for s in kept if s.version > replica.version(s.key))
-        tails = (s for s in unpublished if len(roster.retired & {*s.keepers}) >= QUORUM)
-        items = [Item(self._codec.whole(summary)) for summary in left if summary.n]
-        items += (Item(self._codec.whole(tail.settle()), True) for tail in tails)
-        if not (carried or self._on_disk) and any(item.is_tail for item in items):
-            return [item for item in items if not item.is_tail]
-        return [*items, Item(Whole(self._members.me, 0, 0, b""))]
+        bundles, size = list[list[tuple[bytes, bytes]]](), inf
+        for name, data in ledger.cold.items.items():
+            if not is_page(name) or craft_of(name) in roster.retired:
+                bundles += [[]] * (size > _BUNDLE_BYTES)
+                size = len(data) + (0 if size > _BUNDLE_BYTES else size)
+                bundles[-1].append((name, data))
+        items: list[tuple[Item, tuple[Tip, ...] | None]]
+        items = [(Item(pieces=tuple(bundle)), None) for bundle in bundles]
+        for held in ledger.held.values():
+            holders = None if replica.knows(held.head) else tuple(sorted(held.holders))
+            kept = ledger.cold.items
+            pieces = tuple(
+                (name, kept[name]) for name in held.pieces if holders is not None and name in kept
+            )
+            item = Item(codec.whole(held.head), packed(codec, held.piece), pieces, holders)
+            items.append((item, None))
+        for head in (*replica.summaries.values(), *chain(*replica.aside.values())):
+            items.append((Item(codec.whole(head)), head.tips if len(head.tips) < 3 else None))
+        return [*((msgpack.encode(item), tips) for item, tips in items), (LAST, None)]
 
     def heard(self, source: str) -> None:
         """A neighbour on the radio, whose frames it may no longer read."""
@@ -112,19 +123,13 @@ class Bequeathing(Part):
             self._seek({heir.address for heir in heirs})
 
     def _list(self) -> None:
-        def state() -> object:
-            return self._replica.marks.tobytes(), self._replica.epochs.tobytes(), self._on_disk
-
-        if self._listed is None:
-            self._io.when_durable(partial(setattr, self, "_on_disk", True))
-        if self._listed != state():
-            signed = self._replica.entries[ROSTER_KEY].register
-            items = Item(Whole(ROSTER_KEY, signed.epoch, signed.n, signed.signed)), *self.items()
-            self._items = {zlib.crc32(msgpack.encode(item)): item for item in items}
-            self._listed = state()
+        roster = self._replica.entries[ROSTER_KEY].whole(self._codec)
+        if self._listed != (state := (roster, self._replica.changes, self._ledger.cold.serial)):
+            items = (msgpack.encode(Item(roster)), ()), *self._own_items()
+            self._items, self._listed = {zlib.crc32(item[0]): item for item in items}, state
 
     def _due(self, heir: _Heir) -> list[int]:
-        """Nothing before the roster, and its id only after all else."""
+        """Nothing before the roster, and the last only after all else."""
         due = [checksum for checksum in self._items if heir.has.get(checksum, 0) is not None]
         return due[:1] if due[:1] == [*self._items][:1] else due[:-1] or due
 
@@ -154,9 +159,9 @@ class Bequeathing(Part):
 
     def _send(self, address: str, checksum: int, offset: int | None) -> None:
         """Without an offset, it only asks."""
-        whole, is_tail = self._items[checksum]
-        part = replace(whole, data=b"" if offset is None else whole.data[offset:][:_CHUNK_BYTES])
-        bequest = wire.Bequest(checksum, len(whole.data), offset or 0, part, is_tail)
+        data, tips = self._items[checksum]
+        part = b"" if offset is None else data[offset : offset + _CHUNK_BYTES]
+        bequest = wire.Bequest(checksum, len(data), offset or 0, part, tips)
         self._io.datagrams.append((address, wire.encode(bequest)))
 
     def on_receipt(self, craft: int, address: str, receipt: wire.Receipt) -> None:

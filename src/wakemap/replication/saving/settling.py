@@ -11,7 +11,7 @@ outlast the 30 s in which craft must agree. There a stream settles only:
 1. at its turn, on a clock that runs only while some stream's batches flow;
 2. just after the fleet's last batch, if all streams like it would fit in a few seconds;
 3. by an order, on any craft's card;
-4. as on direct links, if a keeper is retired.
+4. as on direct links, if its craft has several heads: a mend needs the fine bodies.
 
 A retired craft's streams settle at once.
 """
@@ -79,19 +79,19 @@ class Settling(Part):
         if (batch_at := self._replica.stepped_at) > self._batch_at:
             self._flowed_s += min(batch_at - self._batch_at, _LONGEST_GAP_S)
             self._batch_at = batch_at
-        ledger, before, self._quiet = self._ledger, self._quiet, {}
-        own = [(summary, False) for summary in (*ledger.own.values(), *ledger.floors.values())]
-        for summary, as_keeper in (*own, *((held, True) for _, held in ledger.kept.values())):
-            if not summary or not summary.n or summary.exact is None:
+        before, self._quiet = self._quiet, {}
+        for stream, held in [*self._ledger.held.items()]:
+            head, public = held.head, self._replica.head(stream)
+            if head.fine is None or (public and public.rank > head.rank):
                 continue
-            batch = summary.key, summary.n  # Also once it is settled, as it may yet be amended.
+            batch = stream, head.n
             quiet = self._quiet[batch] = before.get(batch) or _Quiet(self._io.now, self._flowed_s)
-            entry = self._replica.entries.get(summary.key)
-            if entry and (entry.epoch, entry.mark) > (summary.epoch, 2 * summary.n):
-                continue
-            published = self._replica.version(summary.key) == summary.version
-            if published and self._is_due(summary, quiet, as_keeper):
-                self._replica.offer(summary.settle())
+            if (
+                public
+                and public.name == head.name
+                and self._is_due(head, quiet, bool(held.holders))
+            ):
+                self._replica.offer(head.settle())
 
     def _is_due(self, summary: Summary, quiet: _Quiet, as_keeper: bool) -> bool:
         now, retired = self._io.now - _KEEPERS_WAIT_S * as_keeper, self._members.roster.retired
@@ -100,7 +100,8 @@ class Settling(Part):
         if quiet.since < self._ordered_at + _ORDER_SLACK_S:
             return now > max(quiet.since + _ORDER_SLACK_S, self._ordered_at)
         is_quiet = (now - quiet.since) * self._io.slowness > QUIET_S  # In the sensor's seconds.
-        if not (is_quiet and self._post.short_range and retired.isdisjoint(summary.keepers)):
+        is_forked = len(self._replica.head_keys[owner(summary.key)]) > 1
+        if is_forked or not (is_quiet and self._reach.short_range):
             return is_quiet
         if quiet.size is None:
             step = self._codec.diff(summary.body, summary.exact or b"")

@@ -1,16 +1,19 @@
-"""One stream while this boot writes it: its feeds, and one batch at a time through a save.
+"""Folds one craft's calls into its head, and takes them through a save together.
 
-    fold -> this disk -> two keepers' disks -> publish -> this disk again -> "saved"
+    fold all that wait -> this disk -> two keepers' disks -> publish -> this disk again -> "saved"
 
-A batch is folded at most once, and only as the next number of a live feed. Once folded it is never
-withdrawn. A feed that has been told `absent` never folds again. Feeds go on when the stream moves
-to a new term, and so does the batch in flight.
+1. Its boot has a fresh random name, and goes on from a published head whose fine body it has, or
+   else from nothing. It takes another name whenever it changes to another head.
+2. A call is folded unless a head here has it. Once folded it is never withdrawn.
+3. The next call of one of the boot's own feeds goes into the boot's piece. Any other is a guest,
+   and gets a piece of its own.
+4. It folds nothing while this disk has a tail of its craft. So every piece is on three disks
+   before a head that builds on it.
 """
 
-from collections import deque
-from collections.abc import Callable
-from dataclasses import dataclass
-from enum import StrEnum
+from collections.abc import Callable, Iterable
+from contextlib import suppress
+from dataclasses import dataclass, field
 from functools import partial
 
 from msgspec.structs import replace
@@ -18,230 +21,274 @@ from msgspec.structs import replace
 from wakemap.replication import wire
 from wakemap.replication.effects import Fold, Folded
 from wakemap.replication.part import Part, Shared
-from wakemap.replication.saving.finishing import Finishing
+from wakemap.replication.recent import remember
+from wakemap.replication.saving import calls
+from wakemap.replication.saving.calls import Outcome, State, Submission
+from wakemap.replication.saving.ledger import Held
+from wakemap.replication.saving.placement import Placement
 from wakemap.replication.saving.saves import Saves
-from wakemap.replication.state.registers import Advance, Feed, Summary, Term
+from wakemap.replication.state import heads
+from wakemap.replication.state.cold import Missing, guest_name
+from wakemap.replication.state.links import Call, FeedId, Link
+from wakemap.replication.state.registers import Summary
+from wakemap.replication.state.streams import owner, round_of
 
-MAX_QUEUED = 32  # More would not be saved within _MAX_QUEUE_S.
-_MAX_FEEDS = 4096  # Only a bound on memory: older feeds end.
-_MAX_QUEUE_S = 1.0  # A sensor's next batch is due by then.
-_MAX_WAIT_S = 2.0  # A call is answered within this, if only by `pending`.
-
-
-class State(StrEnum):
-    SAVED = "saved"
-    PENDING = "pending"
-    REFUSED = "refused"
-    ABSENT = "absent"
-    UNKNOWN = "unknown"
-    INVALID = "invalid"
-
-
-@dataclass(frozen=True, slots=True)
-class Outcome:
-    state: State
-    why: str = ""
-    n: int = 0
-    """When saved: a count of the stream's batches that includes this one."""
-    placed: bool = True
-    """That count ends with this very batch, unless the call is so old that this is forgotten."""
-
-
-PENDING = Outcome(State.PENDING, "the batch is not saved yet; retry this call")
-ABSENT = Outcome(State.ABSENT, "this feed has ended without the batch; send it on a new feed")
-UNKNOWN = Outcome(State.UNKNOWN, "this feed is too old to tell; do not send the batch again")
-OVERLOADED = Outcome(State.REFUSED, "the craft is overloaded; retry this call later")
-_QUEUED = Outcome(State.REFUSED, "earlier batches still wait for their keepers; retry later")
-_SLOW_DISK = Outcome(State.REFUSED, "the craft's disk is slow or full; retry this call later")
-_EARLY = Outcome(State.REFUSED, "the batch before this one is still pending; retry later")
-_NOT_FOLDED = Outcome(State.REFUSED, "the model failed on this batch; see the craft's log")
+MAX_QUEUED = 2 * calls.MOST_IN_FLIGHT
+_MOST_AWAITING = 4 * MAX_QUEUED  # Repeats too. Only a bound on memory.
+_MOST_PLACES = 4096  # An hour of batches.
+_TURN_S = 2.0  # For which a call waits for the one before it.
+_GUESTS_TURN_S = 0.5  # That one may be in a history that is out of reach.
+_HEAVIEST_LINK = 288  # Some 280 feeds, or a thousand guests in a row.
 
 
 @dataclass(slots=True)
-class Submission:
-    serial: int
-    number: int
-    rows: object
-    done: Callable[[Outcome], None]
-    since: float
-    instead: Outcome | None = None
-    """What to answer in place of folding it, since its rows are invalid."""
+class _Round:
+    """The batches of one save, while they are folded."""
 
-
-def saved_at(place: int | None, counted: Feed) -> Outcome:
-    return Outcome(State.SAVED, n=place or counted.n, placed=place is not None)
+    base: Held
+    head: Summary
+    piece: bytes
+    steps: list[bytes] = field(default_factory=list)
+    pieces: list[bytes] = field(default_factory=list)
 
 
 class Writer(Part):
     def __init__(
         self,
         shared: Shared,
+        craft: int,
         saves: Saves,
-        finishing: Finishing,
-        usable: Callable[["Writer"], bool],
-        summary: Summary,
+        placement: Placement,
+        new_stream: Callable[[int], int],
+        mend: Callable[[int], None],
     ) -> None:
+        """`craft` is this one, or a retired one whose sensors have calls in doubt."""
         super().__init__(shared)
-        self.tip = summary
-        """The newest summary, which is `saved` unless it is on its way to the keepers."""
-        self.saved: Summary | None = None
-        """None until the opening of the writer's first term is saved."""
-        self._amending = False
-        """The opening of its term awaits a fold without rows."""
-        self._sent_at = shared.io.now
-        self._saves, self._finishing, self._usable = saves, finishing, usable
-        self._open_feeds: set[int] = set()
-        self._serials = 0
-        self._queue: deque[Submission] = deque()
-        self._flight: Submission | None = None
-        self._awaiting_flight: list[Submission] = []
-        self._stopped = False
-        self._advances: deque[Advance] = deque(maxlen=wire.MAX_ADVANCES)
+        self._craft, self._saves, self._placement = craft, saves, placement
+        self._new_stream, self._mend = new_stream, mend
+        self._stream = self._serials = 0
+        self._tip: Held | None = None
+        """The last save under the name `_stream`."""
+        self._round: _Round | None = None
+        self._queue: list[Submission] = []
+        self._awaiting: list[Submission] = []
+        """Those that some head here has."""
+        self._places: dict[Call, tuple[int, int]] = {}
+        self._moved: dict[tuple[int, int], None] = {}
+        """The feeds of other boots whose sensors have been told so."""
 
-    @property
-    def busy(self) -> bool:
-        return self.tip is not self.saved
-
-    @property
-    def stalled_s(self) -> float:
-        return self._io.now - self._sent_at if self.busy else 0.0
-
-    def open(self, best: Summary | None, amending: bool = False) -> None:
-        """Saves the tip as the first summary of its term, which follows that copy."""
-        self._advances.clear()
-        self._amending = amending
-        if not amending:
-            opening = best and self._codec.opening(best, self.tip)
-            self._save(self.tip, [opening] if opening else [])
-
-    def move(self, term: Term, amending: bool) -> None:
-        best = self._base()
-        self.tip = best.opening(term, same_writer=True)
-        self.open(best, amending)
-
-    def _on_amended(self, folded: Folded | None) -> None:
-        if folded:
-            self.tip = replace(self.tip, body=folded.body, fine=folded.fine, settled=False)
-        self.open(None)
-
-    def open_feed(self) -> int:
-        self._serials += 1
-        self._open_feeds.add(self._serials)
-        self._open_feeds.discard(self._serials - _MAX_FEEDS)
-        return self._serials
+    def open_feed(self) -> FeedId:
+        if not self._saves.is_busy(self._craft):
+            self._base()
+        self._stream, self._serials = (
+            self._stream or self._new_stream(self._craft),
+            self._serials + 1,
+        )
+        return FeedId(self._stream, self._serials)
 
     def submit(self, batch: Submission) -> None:
-        flight = self._flight
-        if flight and (flight.serial, flight.number) == (batch.serial, batch.number):
-            if self._usable(self) and len(self._awaiting_flight) < MAX_QUEUED:
-                self._awaiting_flight.append(batch)
-            else:
-                batch.done(PENDING)
-        elif flight and (flight.serial, flight.number + 1) == (batch.serial, batch.number):
-            batch.done(_EARLY)  # Not invalid: another copy of this craft may have said saved.
-        elif outcome := self._outcome_without_folding(batch):
-            batch.done(outcome)
+        if verdict := self.verdict(batch.call):
+            batch.done(verdict)
+        elif self._members.retired:
+            batch.done(calls.RETIRED)
+        elif self._is_held(batch.call):
+            self._await(batch)
         elif batch.instead:
-            call = batch.serial, batch.number
-            waits = any((other.serial, other.number) == call for other in self._queue)
-            batch.done(PENDING if waits else batch.instead)
+            waits = any(other.call == batch.call for other in self._queue)
+            batch.done(calls.PENDING if waits else batch.instead)
         elif self._io.disk_is_slow:
-            batch.done(_SLOW_DISK)
+            batch.done(calls.SLOW_DISK)
         elif len(self._queue) >= MAX_QUEUED:
-            batch.done(OVERLOADED)
+            batch.done(calls.OVERLOADED)
         else:
             self._queue.append(batch)
 
-    def _outcome_without_folding(self, batch: Submission) -> Outcome | None:
-        saved, history = self.saved, self._ledger.history
-        if saved is None:
-            return PENDING
-        listed = saved.feed(saved.since, batch.serial)
-        counted = listed or history.feed(saved.key, saved.since, batch.serial)
-        if counted is None:
-            return UNKNOWN
-        if batch.number <= counted.batches:
-            return saved_at(history.place(saved.key, counted, batch.number, saved), counted)
-        if listed is None or batch.serial not in self._open_feeds:
-            return ABSENT
-        if batch.number > counted.batches + 1:
-            why = f"batch {counted.batches + 1} of this feed is not saved yet; send it first"
-            return Outcome(State.INVALID, why)
-        if not self._usable(self):
-            self._open_feeds.remove(batch.serial)
-            return ABSENT
+    def _await(self, batch: Submission) -> None:
+        if len(self._awaiting) < _MOST_AWAITING:
+            self._awaiting.append(batch)
+        else:
+            batch.done(calls.PENDING)
+
+    def verdict(self, call: Call) -> Outcome | None:
+        """An own call is saved once a boot from this disk would count it."""
+        published: Iterable[Summary] = self._replica.heads(self._craft)
+        if self._craft == self._members.me:
+            published = [h for s, h in self._ledger.floors.items() if owner(s) == self._craft]
+        if link := self._find(published, call):
+            return saved(link, call, self._places.get(call))
+        try:
+            for head in self._heads():
+                heads.find(self._ledger.cold, head, call)
+        except (Missing, heads.Forgotten):
+            return None if self._is_held(call) else calls.UNKNOWN
         return None
 
-    def _base(self) -> Summary:
-        published = self._replica.summaries.get(self.tip.key)
-        settled = published and published.settled and published.version == self.tip.version
-        return self.tip.settle() if settled else self.tip
+    def _heads(self) -> list[Summary]:
+        """Published or not."""
+        held = (held.head for held in self._ledger.of(self._craft))
+        folding = [self._round.head] if self._round and self._round.steps else []
+        return [*folding, *held, *self._replica.heads(self._craft)]
 
-    def take_fold(self) -> Fold | None:
-        if self._amending:
-            tip = self.tip
-            return Fold(tip.key, tip.body, tip.exact or b"", None, {}, self._on_amended)
-        if self.busy or not self._queue:
-            return None
-        self._resubmit()  # Verdicts may have changed while they waited.
-        if not self._queue:
-            return None
-        batch, base = self._queue.popleft(), self._base()
-        heir, absorbed = self._finishing.absorb(base)
-        done = partial(self._on_folded, batch, base, heir)
-        return Fold(base.key, base.body, base.exact or b"", batch.rows, absorbed, done)
+    def _find(self, among: Iterable[Summary], call: Call) -> Link | None:
+        for head in among:
+            with suppress(Missing, heads.Forgotten):
+                if link := heads.find(self._ledger.cold, head, call):
+                    return link
+        return None
 
-    def _on_folded(
-        self, batch: Submission, base: Summary, heir: Summary, folded: Folded | None
-    ) -> None:
+    def _is_held(self, call: Call) -> bool:
+        return self._find(self._heads(), call) is not None
+
+    def _base(self) -> Held:
+        """What the next save goes on from, once there is no tail. It may take another name."""
+        tip, replica = self._tip, self._replica
+        found = [its for its in map(self._exact, replica.heads(self._craft)) if its]
+        if tip:
+            beyond = [its for its in found if replica.contains(its.head, tip.head)]
+            is_light = tip.head.chain.links[-1].weight < _HEAVIEST_LINK
+            if is_light and all(map(replica.reflects, tip.head.tips)):
+                if not beyond:
+                    return tip
+                if beyond[0].head.stream == self._stream:
+                    return Held(beyond[0].head, tip.piece, advances=tip.advances)
+        greatest = max((head.stream for head in replica.heads(self._craft)), default=0)
+        if tip or round_of(self._stream) <= round_of(greatest):
+            self._stream, self._tip = self._new_stream(self._craft), None
+        nothing = Held(Summary.nothing(self._craft))
+        return max(found, key=lambda its: its.head.counts.batches, default=nothing)
+
+    def _exact(self, head: Summary) -> Held | None:
+        held = self._ledger.held.get(head.stream)
+        if head.settled:
+            return Held(head)
+        return held if held and held.head.name == head.name and held.head.fine is not None else None
+
+    def take_fold(self, may_begin: bool) -> Fold | None:
+        if not (self._round or (self._queue and may_begin and self._begin())):
+            return None
+        round_ = self._round
+        while round_ and (batch := self._next(round_)):
+            self._queue.remove(batch)
+            if self._is_held(batch.call):
+                self.submit(batch)
+                continue
+            head, is_own = round_.head, self._is_next(round_, batch.call)
+            piece, done = round_.piece if is_own else None, partial(self._on_folded, round_, batch)
+            return Fold(self._stream, head.body, head.exact or b"", piece, batch.rows, done)
+        self._round = None
+        if round_ and round_.steps:
+            self._save(round_)
+        return None
+
+    def _begin(self) -> bool:
+        if self._saves.is_busy(self._craft):
+            return False
+        self._mend(self._craft)
+        if self._saves.is_busy(self._craft) or not self._placement.can_save(self._craft):
+            return False
+        base = self._base()
+        piece = base.piece if base.head.stream == self._stream else b""
+        self._round = _Round(base, base.head, piece or b"")
+        return True
+
+    def _is_next(self, round_: _Round, call: Call) -> bool:
+        """Of one of the boot's own feeds."""
+        head = round_.head
+        reached = head.counts.links[-1].reached(call.serial) if head.stream == self._stream else 0
+        return call == (self._stream, call.serial, reached + 1)
+
+    def _next(self, round_: _Round) -> Submission | None:
+        for batch in sorted(self._queue, key=lambda batch: batch.call.number):
+            stream, serial, number = batch.call
+            is_guest = stream != self._stream and self._io.now - batch.since > _GUESTS_TURN_S
+            if is_guest or number == 1 or self._is_held(Call(stream, serial, number - 1)):
+                return batch
+        return None
+
+    def _on_folded(self, round_: _Round, batch: Submission, folded: Folded | None) -> None:
+        codec, old, call = self._codec, round_.head, batch.call
         if folded is None:
-            batch.done(_NOT_FOLDED)
+            batch.done(calls.NOT_FOLDED)
             return
-        summary = heir.advanced(batch.serial, *folded)
-        self._advances.append(self._codec.advance(base, summary))
-        self._flight, self._awaiting_flight = batch, [batch]
-        self._ledger.put_last(summary.key)
-        self._save(summary, [*self._advances])
-        self._resubmit()  # A repeat of this batch now waits for it.
+        if self._is_next(round_, call):
+            round_.piece = folded.piece
+        else:
+            self._ledger.cold.put(guest_name(call), codec.diff(b"", folded.piece))
+            round_.pieces.append(guest_name(call))
+        if old.stream == self._stream:
+            step = codec.batch_step(old, call, folded.body)
+        else:
+            step = codec.link_step(old, self._stream, self._is_whole(old), call, folded.body)
+        round_.head = head = replace(codec.after(old, step), fine=folded.fine)
+        round_.steps.append(step)
+        self._ledger.cold.derive(old.chain, head.chain)
+        remember(self._places, call, (head.stream, head.tips[0].batches), _MOST_PLACES)
+        if call.stream == self._stream or call[:2] in self._moved:
+            self._await(batch)
+        else:
+            remember(self._moved, call[:2], None, _MOST_PLACES)
+            batch.done(calls.OLD_FEED)
 
-    def _save(self, summary: Summary, advances: list[Advance]) -> None:
-        self.tip, self._sent_at = summary, self._io.now
-        self._ledger.put_own(summary)
-        done = partial(self._on_published, summary)
-        start = partial(self._saves.start, summary, advances, done, self._flight is not None)
-        self._io.when_durable(start)
+    def _is_whole(self, base: Summary) -> bool:
+        """Whether it has no reason to think that its craft has saved more."""
+        others = (head for head in self._replica.heads(self._craft) if head.name != base.name)
+        is_sure = self._craft == self._members.me and self._ledger.state.call is None
+        return is_sure and not any(others) and self._craft not in self._replica.aside
 
-    def _on_published(self, summary: Summary) -> None:
-        """Publishing has written the floor."""
-        if self._replica.version(summary.key) == summary.version:
-            self._io.when_durable(partial(self._on_saved, summary))
+    def _save(self, round_: _Round) -> None:
+        base, head, diff = round_.base, round_.head, self._codec.diff
+        old, advances = base.head, tuple[wire.Advance, ...]()
+        if old.chain.links:
+            follows = None if old.stream == head.stream else (old.stream, old.epoch)
+            before, earlier = (b"", ()) if follows else (base.piece or b"", base.advances)
+            piece = b"" if round_.piece == before else diff(before, round_.piece)
+            fine = diff(old.exact or b"", head.fine or b"")
+            advance = wire.Advance(tuple(round_.steps), fine, piece, old.settled, follows)
+            advances = *earlier[1 - wire.MAX_ADVANCES :], advance
+        pieces, public = tuple(round_.pieces), old.public() if advances else None
+        self._tip = held = Held(head, round_.piece, pieces, frozenset(), public, advances)
+        self._ledger.hold(held)
+        self._saves.start(held)
 
-    def _on_saved(self, summary: Summary) -> None:
-        if self._stopped or summary is not self.tip:
+    def answer(self) -> None:
+        """Those whose save is over."""
+        awaiting, self._awaiting = self._awaiting, []
+        for batch in awaiting:
+            if verdict := self.verdict(batch.call):
+                batch.done(verdict)
+            elif self._io.now - batch.since > self._reach.patience_s or self._members.retired:
+                batch.done(calls.PENDING)
+            else:
+                self._awaiting.append(batch)
+
+    def tick(self, may_begin: bool) -> None:
+        self.answer()
+        if not self._queue:
             return
-        self.saved, self._flight = summary, None
-        for waiting in self._awaiting_flight:
-            waiting.done(Outcome(State.SAVED, n=summary.n))
-        self._awaiting_flight = []
+        can_save = may_begin and self._placement.can_save(self._craft)
+        why = (
+            calls.QUEUED if can_save else calls.SLOW_DISK if self._io.disk_is_slow else calls.ALONE
+        )
+        late = [batch for batch in self._queue if self._io.now - batch.since > _TURN_S]
+        for batch, is_in_turn in [(batch, self._is_in_turn(batch.call)) for batch in late]:
+            if not is_in_turn or self._io.now - batch.since > self._reach.patience_s:
+                self._queue.remove(batch)
+                batch.done(self.verdict(batch.call) or (why if is_in_turn else calls.OUT_OF_TURN))
 
-    def _resubmit(self) -> None:
-        queue, self._queue = self._queue, deque()
-        for batch in queue:
-            self.submit(batch)
+    def _is_in_turn(self, call: Call) -> bool:
+        """Whether all earlier calls of its feed have come, if that is this boot's."""
+        queued = {batch.call for batch in self._queue}
+        while call in queued:
+            call = call._replace(number=call.number - 1)
+        return call.stream != self._stream or not call.number or self._is_held(call)
 
-    def tick(self) -> None:
-        now = self._io.now
-        while self._queue and now - self._queue[0].since > _MAX_QUEUE_S:
-            self._queue.popleft().done(_QUEUED)
-        usable, awaiting = self._usable(self), self._awaiting_flight
-        while awaiting and (not usable or now - awaiting[0].since > _MAX_WAIT_S):
-            awaiting.pop(0).done(PENDING)
-        if not usable:
-            self._resubmit()
 
-    def stop(self) -> None:
-        """Another writer has taken the stream. A retry finds out what became of each batch."""
-        self._stopped = True
-        for batch in (*self._awaiting_flight, *self._queue):
-            batch.done(PENDING)
-        self._awaiting_flight, self._queue = [], deque()
+def saved(link: Link, call: Call, place: tuple[int, int] | None = None) -> Outcome:
+    """A link alone tells the place of its last call, or of any if it has had but one feed."""
+    if place and place[0] == link.stream:
+        return Outcome(State.SAVED, "", *place)
+    is_own = call.stream == link.stream and not (link.guests or link.known_from)
+    if is_own and link.feeds == ((call.serial, link.batches),):
+        return Outcome(State.SAVED, "", link.stream, call.number)
+    is_last = is_own and link.batches > 0 and link.feeds[-1] == call[1:]
+    return Outcome(State.SAVED, "", link.stream, link.batches, is_last)

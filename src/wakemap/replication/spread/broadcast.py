@@ -87,11 +87,11 @@ class Broadcasting(Part):
             self._pinged_at = now
         if isinstance(message, wire.Published):
             self._saved_at = now
-        if self._letters.post(neighbour.craft, message, now):
+        if self._letters.post(neighbour.craft, message):
             self._beat.hurry(
                 now, now, isinstance(message, wire.Ping | wire.Pong)
             )  # These are timed.
-        elif isinstance(message, wire.Append):
+        elif isinstance(message, wire.Append) and self._letters.is_first(message):
             self._beat.hurry(now, now + BATCH_WITHIN_S)
 
     def _answer_soon(self) -> None:

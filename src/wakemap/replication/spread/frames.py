@@ -127,8 +127,8 @@ class Batch(_Part):
     """An `Append` that follows the last, by the checksum of its version. See `letters`."""
 
     check: bytes
-    steps: list[bytes]
-    """Coarse and fine by turns, each under 256 bytes."""
+    parts: list[bytes]
+    """For each save: its steps, an empty one, `fine` and `piece`. Each is under 256 bytes."""
 
 
 class Leap(_Part, tag=9):
@@ -154,7 +154,7 @@ def encode_part(part: Part) -> bytes:
         case Ack():
             form, data = _ACK, part.check + part.to.to_bytes(2)
         case Batch():
-            form, data = _BATCH, part.check + b"".join(bytes([len(s)]) + s for s in part.steps)
+            form, data = _BATCH, part.check + b"".join(bytes([len(s)]) + s for s in part.parts)
         case Beacon():
             flags = part.caught_up << 7 | part.able << 6 | part.load >> 1
             form, data = _BEACON, bytes([flags]) + (part.hears or b"")

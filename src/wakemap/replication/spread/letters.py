@@ -1,8 +1,8 @@
 """Messages to single neighbours, which ride in the frames that all of them hear.
 
-A message to several, such as a batch to its keepers, is sent once. A batch that follows the last,
-from a sensor that is in no hurry, goes in a short form. Its acknowledgements then wait for frames
-that go anyway. Any other batch, or a repeat, names its version in full and is answered at once.
+A message to several, such as a save to its keepers, is sent once. A save that follows the last goes
+in a short form; any other, or a repeat, names its version in full. Only a save's first try may add
+a frame. Repeats and replies wait for frames that go anyway, so that loss adds none.
 """
 
 import zlib
@@ -14,7 +14,6 @@ from wakemap.replication import wire
 from wakemap.replication.recent import remember
 from wakemap.replication.spread import frames
 from wakemap.replication.spread.airtime import Airtime
-from wakemap.replication.state.registers import Advance
 
 _REPEAT_BYTES_S = 5000  # Of one letter's repeats: under a tenth of the channel's limit.
 _LONGEST_PAUSE_S = 3.0  # Ten tries then fit the 30 s for agreement.
@@ -27,8 +26,6 @@ _NEEDED_AFTER_S = 2.0
 """In a jam, a long letter goes only if its sender still has it after so long. Most are for a third
 keeper that is behind. The batch is saved without it, and the next would bring another letter."""
 _SLIGHT_BYTES = 32  # Less than a frame's headers, so holding it back saves nothing.
-_IN_A_HURRY_S = 0.15
-"""A batch that comes so soon after the last one's save was waiting for it."""
 _CORRESPONDENTS = 64  # Far more than a craft keeps for.
 _SENT = 8  # One batch is in flight at a time, and a few questions.
 _Version = tuple[int, int, int]
@@ -37,6 +34,10 @@ _Version = tuple[int, int, int]
 
 def _version(about: wire.Append | wire.Kept) -> _Version:
     return about.stream, about.epoch, about.n
+
+
+def _is_afresh(append: wire.Append) -> bool:
+    return any(advance.afresh for advance in append.advances)
 
 
 def _check(version: _Version) -> bytes:
@@ -48,33 +49,31 @@ class Letters:
         self._waiting: dict[bytes, list[int]] = {}
         self._appends: dict[_Version, dict[int, wire.Append]] = {}
         """By version, then by keeper."""
-        self._owed_until = self._published_at = -inf
-        self._hurried = False
+        self._owed_until = -inf
         self._short: list[tuple[frames.Ack | frames.Batch, list[int]]] = []
         self._repeats = dict[bytes, tuple[float, int]]()
         self._sent = dict[bytes, _Version]()
         self._acknowledged = dict[int, _Version]()
         """By keeper."""
-        self._heard = dict[int, tuple[_Version, bool]]()
-        """By origin: its last batch for this craft, and whether that came in full."""
+        self._heard = dict[int, _Version]()
+        """By origin: its last save for this craft."""
 
-    def post(self, craft: int, message: wire.Message, now: float) -> bool:
+    def is_first(self, append: wire.Append) -> bool:
+        return _check(_version(append)) not in self._sent
+
+    def post(self, craft: int, message: wire.Message) -> bool:
         """Whether it is urgent."""
         if isinstance(message, wire.Published):  # The step itself tells the keepers.
-            self._published_at = now
             return False
         if isinstance(message, wire.Append):
-            self._hurried = now - self._published_at < _IN_A_HURRY_S
             self._appends.setdefault(_version(message), {})[craft] = message
-            return self._hurried
-        if isinstance(message, wire.Kept) and craft in self._heard:
-            version, in_full = self._heard[craft]
-            if version == _version(message):
-                self._short.append((frames.Ack(craft, _check(version)), [craft]))
-                return in_full
+            return False
+        if isinstance(message, wire.Kept) and self._heard.get(craft) == _version(message):
+            self._short.append((frames.Ack(craft, _check(_version(message))), [craft]))
+            return False
         if craft not in (to := self._waiting.setdefault(wire.encode(message), [])):
             to.append(craft)
-        return True
+        return not isinstance(message, wire.Keep | wire.Kept | wire.NeedWhole)
 
     def open(
         self, me: int, craft: int, letter: frames.Letter | frames.Ack | frames.Batch
@@ -89,19 +88,22 @@ class Letters:
             return None
         message = wire.decode(letter.message)
         if isinstance(message, wire.Append):
-            remember(self._heard, craft, (_version(message), True), _CORRESPONDENTS)
+            remember(self._heard, craft, _version(message), _CORRESPONDENTS)
         return message
 
     def _open_batch(self, craft: int, batch: frames.Batch) -> wire.Append | None:
         """One that does not follow is for other keepers. It is not tried again."""
         if craft not in self._heard:
             return None
-        (stream, epoch, n), _ = self._heard.pop(craft)
-        pairs = zip(batch.steps[::2], batch.steps[1::2], strict=True)
-        advances = [Advance(step, fine, False) for step, fine in pairs][:_SHARED_ADVANCES]
-        for version in ((stream, epoch, n + 1 + missed) for missed in range(len(advances))):
-            if _check(version) == batch.check:
-                self._heard[craft] = version, False
+        (stream, epoch, n), parts = self._heard.pop(craft), batch.parts
+        advances = list[wire.Advance]()
+        while b"" in parts[1:-2] and len(advances) < _SHARED_ADVANCES:
+            end = parts.index(b"", 1)
+            advances.append(wire.Advance(tuple(parts[:end]), parts[end + 1], parts[end + 2]))
+            parts = parts[end + 3 :]
+        for advance in reversed(advances if all(all(its.steps) for its in advances) else []):
+            if _check(version := (stream, epoch, n := n + len(advance.steps))) == batch.check:
+                self._heard[craft] = version
                 return wire.Append(*version, advances)
         return None
 
@@ -124,10 +126,12 @@ class Letters:
         return parts
 
     def _merge(self, appends: dict[int, wire.Append]) -> None:
-        """Keepers that missed a batch share a letter. One far behind must not hold it up."""
-        ranked = sorted(appends, key=lambda keeper: len(appends[keeper].advances))
-        most = max(_SHARED_ADVANCES, len(appends[ranked[0]].advances))
-        close = [keeper for keeper in ranked if len(appends[keeper].advances) <= most]
+        """Keepers that missed a save share a letter. One far behind must not hold it up."""
+        ranked = sorted(appends, key=lambda k: (_is_afresh(appends[k]), len(appends[k].advances)))
+        first = appends[ranked[0]]
+        most = max(_SHARED_ADVANCES, len(first.advances))
+        alike = (keeper for keeper in ranked if _is_afresh(appends[keeper]) == _is_afresh(first))
+        close = [keeper for keeper in alike if len(appends[keeper].advances) <= most]
         if batch := self._shortened(appends[close[-1]], close):
             self._short.append((batch, close))
         else:
@@ -136,19 +140,20 @@ class Letters:
             self._waiting.setdefault(wire.encode(appends[keeper]), []).append(keeper)
 
     def _shortened(self, append: wire.Append, keepers: list[int]) -> frames.Batch | None:
-        stream, epoch, n = version = _version(append)
-        bases = [(stream, epoch, n - 1 - missed) for missed in range(len(append.advances))]
-        steps = [step for advance in append.advances for step in (advance.step, advance.fine)]
+        (stream, epoch, n), advances = _version(append), append.advances
+        bases = [(stream, epoch, n := n - len(advance.steps)) for advance in reversed(advances)]
+        parts = [part for its in advances for part in (*its.steps, b"", its.fine, its.piece)]
         if (
-            self._hurried
-            or _check(version) in self._sent
+            not self.is_first(append)
+            or append != wire.Append(*_version(append), advances)
             or len(bases) > _SHARED_ADVANCES
             or any(self._acknowledged.get(keeper) not in bases for keeper in keepers)
-            or any(advance.settled or advance.follows is not None for advance in append.advances)
-            or max(map(len, steps)) > 255
+            or any(its != wire.Advance(its.steps, its.fine, its.piece) for its in advances)
+            or max(map(len, parts)) > 255
+            or sum(map(len, parts)) + len(parts) > frames.ROOM_BYTES // 2
         ):
             return None
-        return frames.Batch(_check(version), steps)
+        return frames.Batch(_check(_version(append)), parts)
 
     def _is_due(self, message: bytes, now: float, airtime: Airtime, chance: float) -> bool:
         """Each repeat waits longer, and a long letter yields to those of a usual batch."""

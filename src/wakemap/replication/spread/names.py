@@ -12,20 +12,20 @@ import msgspec
 from wakemap.kernels import rice
 from wakemap.replication import wire
 from wakemap.replication.state.registers import ROSTER_KEY, VACANT_KEY, Epoch, Key
-from wakemap.replication.state.streams import FIRST_STREAM_KEY, joined, owner, split
+from wakemap.replication.state.streams import home, owner
 
 Name = tuple[int, int, int, bool]
 """A slot, its key and its epoch, and whether its count goes on from the epoch before."""
-_CARD, _STREAM, _RESTARTS, _GOES_ON, _OTHER = range(5)
+_CARD, _HOME, _RESTARTS, _GOES_ON, _OTHER = range(5)
 """The third and fourth have the slot's last key, and a later epoch."""
-_COLUMNS = 8
+_COLUMNS = 7
 _LOW = 1 << 32
 
 
 def pack(names: list[Name], keys: Sequence[int], epochs: Sequence[int]) -> bytes:
     """`keys` and `epochs` are what the other end holds."""
     columns: list[list[int]] = [[] for _ in range(_COLUMNS)]
-    gaps, forms, crafts, rounds, serials, nonces, counters, randoms = columns
+    gaps, forms, crafts, serials, nonces, counters, randoms = columns
     before = 0
     for slot, key, epoch, goes_on in names:
         counter, random = divmod(max(epoch, 0), _LOW)
@@ -35,15 +35,12 @@ def pack(names: list[Name], keys: Sequence[int], epochs: Sequence[int]) -> bytes
             crafts.append(owner(key))
             if key < ROSTER_KEY and counter:
                 form = _CARD
-            elif key >= FIRST_STREAM_KEY and split(key)[0] and (counter or not random):
-                form = _STREAM
-                rounds.append(split(key)[0] - 1)
-                serials.append(split(key)[1])
+            elif key == home(owner(key)):
+                form = _HOME
             else:
                 form = _OTHER
                 nonces.append(key >> 16)
-        if counter or form != _STREAM:  # A stream's first epoch is 0.
-            randoms.append(random)
+        (serials if key == home(owner(key)) else randoms).append(random)
         gaps.append(slot - before - 1)
         forms.append(form)
         counters.append(counter)
@@ -56,17 +53,17 @@ def unpack(data: bytes, keys: Sequence[int], epochs: Sequence[int]) -> list[Name
     if not data:
         return []
     gaps, forms, *rest = rice.unpack(data, _COLUMNS, tight=True)
-    crafts, rounds, serials, nonces, counters, randoms = (column[::-1] for column in rest)
+    crafts, serials, nonces, counters, randoms = (column[::-1] for column in rest)
     names = []
     for slot, form in zip(accumulate(gap + 1 for gap in gaps), forms, strict=True):
         counter = counters.pop()
-        random = randoms.pop() if counter or form != _STREAM else 0
         if form in (_RESTARTS, _GOES_ON):
             key, counter = keys[slot], counter + epochs[slot] // _LOW
-        elif form == _STREAM:
-            key = joined(crafts.pop(), rounds.pop() + 1, serials.pop())
+        elif form == _HOME:
+            key = home(crafts.pop())
         else:
             key = (0 if form == _CARD else nonces.pop() << 16) | crafts.pop()
+        random = (serials if key == home(owner(key)) else randoms).pop()
         names.append((slot, key, counter * _LOW + random, form == _GOES_ON))
     checked = msgspec.convert(names, list[tuple[wire.Slot, Key, Epoch, bool]])
     return [(slot, key, -1 if key == VACANT_KEY else epoch, on) for slot, key, epoch, on in checked]

@@ -22,7 +22,7 @@ _KEPT_VECTORS = 2 * wire.AWAITED_PULLS + 1  # Those that are awaited, and the ba
 _SHORT_GAP = 4  # So few steps are smaller than a whole, without packing it to see.
 _STUCK_AFTER_PULLS = 4  # By then no other neighbour has had the steps either.
 _STUCK_AFTER_S = 2.0  # The same, where pulls are rare.
-_GIVEN_FOR_S = 10.0  # This craft has heard by then that it is absorbed, or it is not.
+_GIVEN_FOR_S = 10.0  # This craft has heard by then of a head that contains it, if any does.
 _WHOLE_HEAD_BYTES = 24
 _FRESH_MARKS = LOGGED_STEPS
 """Half of the log. Such steps wait for the wholes, which have been lacking longer. Older ones do
@@ -49,7 +49,7 @@ class _Asker:
     lacking: list[Entry] = field(default_factory=list)
     given: dict[int, dict[int, float]] = field(default_factory=dict)
     """By vector, the keys that it lacks and has been sent, and when. One that it still lacks with
-    the next pull is absorbed, which this craft would hear late if it kept the link busy with it."""
+    the next pull is in another head, which would come late if this craft kept the link busy."""
 
 
 class Replies(Part):
@@ -77,7 +77,7 @@ class Replies(Part):
         remember(asker.vectors, vector.tag, vector, _KEPT_VECTORS)
         asker.shown = asker.shown or (now, vector)
         given = since(asker.given.get(base.tag, {}), now - _GIVEN_FOR_S)
-        if vector.keys is not base.keys:  # What it has dropped is absorbed.
+        if vector.keys is not base.keys:  # What it has dropped is contained in another.
             given |= dict.fromkeys({*base.keys} - {*vector.keys}, now)
         room = _REPLY_WINDOWS * parcels.window_to(address) * wire.FRAGMENT_BYTES
         news = self._news(asker, vector, pull.lanes, caught_up, given, room)

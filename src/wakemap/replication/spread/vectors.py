@@ -70,7 +70,8 @@ class Vector:
     def ahead_of(self, replica: Replica, own_slots: "array[int]") -> list[int]:
         """The slots in which it has what the replica lacks. See `Replica.paired`."""
         slots = scans.ahead(self.epochs, self.marks, own_slots, replica.epochs, replica.marks)
-        return [s for s in slots if own_slots[s] or not replica.absorbed.cover(self.keys[s])]
+        keys, epochs, marks = self.keys, self.epochs, self.marks
+        return [s for s in slots if own_slots[s] or replica.lacks(keys[s], epochs[s], marks[s])]
 
     def next_ranks(self) -> "array[int]":
         """The slots, with those that changed lately first."""

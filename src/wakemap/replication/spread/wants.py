@@ -138,7 +138,7 @@ class Wants:
                 continue
             entry = self._replica.entries.get(key)
             able = [n for n in helpers if n.is_ahead(key, entry)]
-            if not able or (entry is None and self._replica.absorbed.cover(key)):
+            if not able:
                 del self.lacks[key]
                 continue
             if (begun := lack.begun) and begun.tries < _PIECES_TRIES:
@@ -178,7 +178,7 @@ class Wants:
         slots, found = self._replica.slots, []
         for slot, place in zip(accumulate(gaps), places, strict=True):
             if not 0 < slot <= len(slots) or self._replica.keys[slot] != slots[slot - 1].key:
-                continue  # It asks an earlier boot, or for a stream that has been absorbed.
+                continue  # It asks an earlier boot, or for a head that has been dropped.
             entry = slots[slot - 1]
             if place >= _NOWHERE:
                 number = _unfolded(place, entry.n // EVERY) * (place >= _LANDMARK)

@@ -1,7 +1,11 @@
 """The newest published version of every register, and the last few steps that led to each.
 
-The one merge rule: a register replaces the one that is held if its `(epoch, mark)` is greater.
-A summary also replaces the streams that it has absorbed, and their slots are used again.
+A card or roster replaces the one that is held if its `(epoch, mark)` is greater. For heads:
+
+1. A head is dropped only for one that contains it.
+2. A craft's greatest head has the key `home`. Any other has that of its stream, until it is mended.
+3. Those that are held can all be compared. One that cannot, for want of a page, waits *aside*: it
+   is kept, but neither counted nor passed on.
 """
 
 from array import array
@@ -12,11 +16,17 @@ from operator import attrgetter
 from typing import Any, Generic, TypeVar
 
 from msgspec import msgpack
+from msgspec.structs import replace
 
 from wakemap.kernels import scans
 from wakemap.replication import wire
 from wakemap.replication.effects import Effects
+from wakemap.replication.recent import remember
+from wakemap.replication.state import heads
+from wakemap.replication.state.cold import Cold, Missing
+from wakemap.replication.state.heads import Reading
 from wakemap.replication.state.landmarks import EVERY, Hops, Landmarks
+from wakemap.replication.state.links import Tip
 from wakemap.replication.state.registers import (
     ROSTER_KEY,
     USUAL_STEP,
@@ -28,7 +38,7 @@ from wakemap.replication.state.registers import (
     Version,
     Whole,
 )
-from wakemap.replication.state.streams import NONE_ABSORBED, Tombstones, owner
+from wakemap.replication.state.streams import home, owner, round_of
 
 LOGGED_STEPS = 64  # A minute of batches.
 _LOGGED_HEARTBEATS = 16  # 48 s of them. Beyond that, a whole card costs little.
@@ -36,7 +46,9 @@ KeyedStep = tuple[int, int, int, bytes]
 """A key, an epoch and a mark, and the step from there."""
 Log = list[tuple[int, int, bytes]]
 _NO_VERSION = (-1, 0)
+_MOST_DROPPED = 4096  # One that is forgotten is fetched once more.
 _NO_LANDMARKS = Landmarks()
+_NO_EPOCH = (1 << 62) - 1
 _R = TypeVar("_R", bound=Register)
 
 
@@ -67,7 +79,7 @@ class Entry(Generic[_R]):
         return self.mark >> 1
 
     def whole(self, codec: Codec) -> Whole:
-        if self.packed is None or self.packed.ages_ms:
+        if self.packed is None:
             self.packed = codec.whole(self.register)
             self.whole_bytes = len(self.packed.data)
         return self.packed
@@ -89,7 +101,7 @@ class Entry(Generic[_R]):
 
 
 class Replica:
-    def __init__(self, me: int, io: Effects, codec: Codec, on_air: bool = False) -> None:
+    def __init__(self, me: int, io: Effects, codec: Codec, cold: Cold, on_air: bool) -> None:
         """Only radios need landmarks, and cards on disk."""
         self._on_air = on_air
         self.changes = 0
@@ -99,14 +111,23 @@ class Replica:
         self._me = me
         self._io = io
         self._codec = codec
+        self.cold = cold
         self._vacant: list[int] = []
         self.entries: dict[int, Entry[Any]] = {}
         self.summaries: dict[int, Summary] = {}
+        self.head_keys: dict[int, list[int]] = {}
+        """By craft, the greatest head's first."""
+        self.aside: dict[int, list[Summary]] = {}
+        self.missing: dict[int, set[bytes]] = {}
+        """By craft: the pages for want of which its heads could not all be compared."""
+        self.set_aside_at = -inf
+        self._readings: dict[int, Reading] = {}
         self.slots: list[Entry[Any]] = []
         """Slot 0 stands for "not held", so this lacks it. A vacant slot has its last entry."""
         self.rekeyed = 0
         """How often a slot has been filled or vacated."""
-        self.absorbed = Tombstones()
+        self._dropped: dict[int, tuple[int, int]] = {}
+        """By key: a version that has no slot here, and need not come again."""
         self.keys, self.epochs, self.marks = (array("q", [x]) for x in (-1, -1, 0))
         """By slot."""
         self.heard_at = array("d")
@@ -114,14 +135,11 @@ class Replica:
         self.stepped_at = self.leapt_at = -inf
         """When any stream's count last rose by a step, and by more than steps could tell."""
         self.advanced: set[int] = set()
-        """Streams that changed, or were absorbed, since the driver last emptied this."""
+        """The keys of heads that changed or went, since the driver last emptied this."""
         self.on_change: Callable[[Register], None] = lambda register: None
         """Told of each change but other craft's summaries and heartbeats."""
         self.on_step: Callable[[Entry[Any], int, int], None] | None = None
         """Told of every change, with the epoch and mark before it."""
-        self.on_absorbed: Callable[[Summary], None] = lambda heir: None
-        self.longest: Callable[[Summary], Summary] = lambda summary: summary
-        """What to hold for a newer summary, lest a retired craft's count fall. See `estate`."""
         self.on_vacated: Callable[[int], None] = lambda slot: None
 
     def version(self, key: int) -> Version:
@@ -135,19 +153,58 @@ class Replica:
 
     def lacks(self, key: int, epoch: int, mark: int) -> bool:
         entry = self.entries.get(key)
-        return (epoch, mark) > (entry.epoch, entry.mark) if entry else not self.absorbed.cover(key)
+        held = (entry.epoch, entry.mark) if entry else self._dropped.get(key, _NO_VERSION)
+        return (epoch, mark) > held
+
+    def heads(self, craft: int) -> tuple[Summary, ...]:
+        return tuple(self.summaries[key] for key in self.head_keys.get(craft, ()))
+
+    def head(self, stream: int) -> Summary | None:
+        return next((head for head in self.heads(owner(stream)) if head.stream == stream), None)
+
+    def reading(self, craft: int) -> Reading:
+        if craft not in self._readings:
+            its = tuple(self.summaries[key] for key in self.head_keys[craft])
+            self._readings[craft] = heads.reading(self.cold, its, self._codec.rows)
+        return self._readings[craft]
+
+    def contains(self, head: Summary, other: Summary) -> bool:
+        """False if it cannot tell."""
+        try:
+            return heads.contains(self.cold, head, other)
+        except Missing:
+            return False
+
+    def knows(self, head: Summary) -> bool:
+        """Whether that, or one that contains it, is published."""
+        held = *self.heads(craft := owner(head.key)), *self.aside.get(craft, ())
+        return any(its.name == head.name or self.contains(its, head) for its in held)
+
+    def reflects(self, tip: Tip) -> bool:
+        """By name. Only a tip that is older than all links at hand is taken on trust."""
+        for head in self.heads(craft := owner(tip.stream)):
+            try:
+                link = heads.link_of(self.cold, head, tip.stream)
+            except Missing:
+                link = None
+                if craft not in self.aside:
+                    return True
+            if link and (link.tip >= tip if tip.term else link.batches >= tip.batches):
+                return True
+            if round_of(tip.stream) < head.chain.ended[0] and not (link and not link.term):
+                return True
+        return False
 
     def offer(self, register: Register) -> None:
-        """Takes a published register if it is newer."""
-        if isinstance(register, SignedRoster) and (held := self.entries.get(ROSTER_KEY)):
-            register = self._codec.joined(held.register, register)
+        """Takes a published register if it has anything new."""
+        if isinstance(register, Summary):
+            self._place(owner(register.key), register.public())
+            return
+        entry = self.entries.get(register.key)
+        if isinstance(register, SignedRoster) and entry:
+            register = self._codec.read_roster(entry.register.signed, register.signed)
         if self.lacks(register.key, register.epoch, register.mark):
-            if isinstance(register, Summary):
-                register = self.longest(register).public()
-            if entry := self.entries.get(register.key):
-                self._set(entry, register, self._codec.step_between(entry.register, register))
-            else:
-                self._set(self._add(register), register, None)
+            self._put(register)
 
     def offer_whole(self, whole: Whole) -> None:
         if self.lacks(whole.key, whole.epoch, whole.mark):
@@ -157,32 +214,112 @@ class Replica:
 
     def offer_steps(self, entry: Entry[Any], epoch: int, mark: int, steps: Sequence[bytes]) -> bool:
         """Takes the steps from `(epoch, mark)` that are new. True if they end at what is held."""
-        if self.keys[entry.slot] != entry.key:
+        if self.entries.get(entry.key) is not entry:
             return False
         if mark != entry.mark or epoch != entry.epoch:
             known = entry.steps_from(epoch, mark)
             if known is None or known != steps[: len(known)]:
                 return False
             steps = steps[len(known) :]
+        register = entry.register
         for step in steps:
-            self._set(entry, self._codec.after(entry.register, step), step)
-        return True
+            old, register = register, self._codec.after(register, step)
+            is_held = old is entry.register and self.entries.get(entry.key) is entry
+            if is_held and register.epoch == old.epoch:  # That changes no head's place.
+                self._set(entry, register, step)
+            else:
+                self._place(entry.craft, register, (old, step))
+        return register is entry.register
 
     def offer_chain(self, summary: Summary, steps: Sequence[bytes]) -> None:
-        """Takes what is newer of a summary, and of those to which the steps lead from it."""
+        """Takes what is new of a head, and of those to which the steps lead from it."""
         self.offer(summary)
         for done, step in enumerate(steps):
-            entry = self.entries.get(summary.key)
-            if not entry or self.offer_steps(entry, summary.epoch, summary.mark, steps[done:]):
+            held = self.head(summary.stream)
+            if held and held.rank == summary.rank:
+                self.offer_steps(self.entries[held.key], held.epoch, held.mark, steps[done:])
                 return
             self.offer(summary := self._codec.after(summary, step))
+
+    def compare_again(self) -> None:
+        """Once more pages have come."""
+        for craft in [*self.missing]:
+            self._place(craft)
+
+    def _place(
+        self, craft: int, new: Summary | None = None, came: tuple[Summary, bytes] | None = None
+    ) -> None:
+        """`came`: the head and the step that led to the new one."""
+        held = [*self.heads(craft), *self.aside.get(craft, ())]
+        if new and new.key != home(craft):
+            self._note_dropped(new)
+        if new and any(self.contains(head, new) for head in held):
+            return
+        for head in held if new else ():
+            if new and new.chain.page != head.chain.page and head.rank < new.rank:
+                self.cold.derive(head.chain, new.chain)
+        placed, aside = self._compared(craft, [*held, new] if new else held)
+        self.aside.pop(craft, None)
+        if aside:
+            self.aside[craft], self.set_aside_at = aside, self._io.now
+        keys = [head.stream for head in placed]
+        keys[0] = keys[0] if placed[0].is_of_format_5 else home(craft)
+        before, changed = self.head_keys.get(craft, []), list[Summary]()
+        self.head_keys[craft] = keys
+        for key in before:
+            if key not in keys:
+                self._vacate(key)
+        for key, head in zip(keys, placed, strict=True):
+            old = self.summaries.get(key)
+            if old is not head:
+                changed.append(head if head.key == key else replace(head, key=key))
+                self._put(changed[-1], came[1] if came and came[0] is old and head is new else None)
+        if self.unwritten is not None:
+            self.unwritten += (head for head in aside if head is new)
+        for head in changed if craft == self._me else ():
+            self.on_change(head)
+
+    def _compared(self, craft: int, found: list[Summary]) -> tuple[list[Summary], list[Summary]]:
+        """Those that no other contains: to hold, and to set aside."""
+        placed, aside, missing = list[Summary](), list[Summary](), set[bytes]()
+        for head in sorted(found, key=attrgetter("rank"), reverse=True):
+            if any(self.contains(other, head) for other in (*placed, *aside)):
+                continue
+            try:
+                if placed:
+                    heads.opened(self.cold, [each.chain for each in (*placed, head)])
+                placed.append(head)
+                for other in placed[:-1]:
+                    heads.contains(self.cold, other, head)
+            except Missing as page:
+                missing.add(page.name)
+                aside += [head] * (head not in placed)
+        self.missing.pop(craft, None)
+        self.missing |= {craft: missing} if missing else {}
+        return placed, aside
+
+    def _note_dropped(self, head: Summary) -> None:
+        version = max((head.epoch, head.mark), self._dropped.get(head.key, _NO_VERSION))
+        remember(self._dropped, head.key, version, _MOST_DROPPED)
+
+    def _put(self, register: Register, step: bytes | None = None) -> None:
+        if entry := self.entries.get(register.key):
+            step = step or self._codec.step_between(entry.register, register)
+            if register.n < entry.n:
+                entry.landmarks = _NO_LANDMARKS
+            self._set(entry, register, step, tell=not entry.is_stream)
+        else:
+            entry = self._add(register)
+            self._set(entry, register, None, tell=not entry.is_stream)
 
     def checkpoint(self) -> Callable[[], list[Whole]]:
         """Packs the replica as it is now, in any thread.
 
-        A key's second record is its landmarks. Its third is the steps since the newest of them.
+        After the registers come two records without an epoch for each head that has landmarks:
+        those, and the steps since the newest of them.
         """
         codec, registers = self._codec, [entry.register for entry in self.entries.values()]
+        registers += (head for heads_ in self.aside.values() for head in heads_)
         pasts = [
             (entry.register, entry.landmarks, entry.since_landmark())
             for entry in self.entries.values()
@@ -191,7 +328,7 @@ class Replica:
 
         def pack() -> list[Whole]:
             return [*map(codec.whole, registers)] + [
-                Whole(summary.key, 0, kind, msgpack.encode(past))
+                Whole(summary.key, _NO_EPOCH, kind, msgpack.encode(past))
                 for summary, landmarks, log in pasts
                 for kind, past in enumerate((landmarks.hops_from(codec, summary), log))
             ]
@@ -204,20 +341,18 @@ class Replica:
         heard: Iterable[KeyedStep | Whole],
         published: Iterable[Summary],
     ) -> None:
-        seen = set[int]()
         for whole in checkpoint:
-            if whole.key not in seen:
-                self.offer_whole(whole)
+            if whole.epoch != _NO_EPOCH:
+                self.offer(self._codec.read(whole))
             elif self._on_air and (entry := self.entries.get(whole.key)):
                 if whole.n:
                     entry.log.extend(msgpack.decode(whole.data, type=Log))
                 else:
                     hops = msgpack.decode(whole.data, type=Hops)
                     entry.landmarks = Landmarks.of_hops(self._codec, entry.register, hops)
-            seen.add(whole.key)
         for change in heard:
             if isinstance(change, Whole):
-                self.offer_whole(change)
+                self.offer(self._codec.read(change))
             elif (entry := self.entries.get(change[0])) and change[1:3] == (
                 entry.epoch,
                 entry.mark,
@@ -249,18 +384,16 @@ class Replica:
         for column, value in zip((self.keys, self.epochs, self.marks), values, strict=True):
             column[slot : slot + 1] = array("q", [value])
 
-    def _drop_absorbed(self, summary: Summary) -> None:
-        craft = owner(summary.key)
-        self.absorbed[craft] |= summary.absorbed
-        for stream in [s for s in self.summaries if owner(s) == craft and self.absorbed.cover(s)]:
-            del self.summaries[stream]
-            self._fill(slot := self.entries.pop(stream).slot, VACANT_KEY, -1, 0)
-            self.advanced.add(stream)
-            self._vacant.append(slot)
-            self.on_vacated(slot)
-        self.on_absorbed(summary)
+    def _vacate(self, key: int) -> None:
+        self._note_dropped(self.summaries.pop(key))
+        self._fill(slot := self.entries.pop(key).slot, VACANT_KEY, -1, 0)
+        self._readings.pop(owner(key), None)
+        self.changes += 1
+        self.advanced.add(key)
+        self._vacant.append(slot)
+        self.on_vacated(slot)
 
-    def _set(self, entry: Entry[Any], register: Any, step: bytes | None) -> None:
+    def _set(self, entry: Entry[Any], register: Any, step: bytes | None, tell: bool = True) -> None:
         if self.on_step:
             new = register is entry.register
             self.on_step(entry, -1 if new else entry.epoch, 0 if new else entry.mark)
@@ -281,13 +414,11 @@ class Replica:
         entry.register, entry.packed = register, None
         entry.epoch = self.epochs[entry.slot] = register.epoch
         entry.mark = self.marks[entry.slot] = register.mark
-        before = self.summaries.get(entry.key)
         if entry.is_stream:
             self.summaries[entry.key] = register
+            self._readings.pop(entry.craft, None)
             self.advanced.add(entry.key)
             if self._on_air and not register.n % EVERY:
                 entry.landmarks = entry.landmarks.after(self._codec, register)
-        if entry.craft == self._me or not (entry.is_stream or step == USUAL_STEP):
+        if tell and (entry.craft == self._me or not (entry.is_stream or step == USUAL_STEP)):
             self.on_change(register)
-        if entry.is_stream and register.absorbed != (before.absorbed if before else NONE_ABSORBED):
-            self._drop_absorbed(register)

@@ -1,17 +1,16 @@
-"""A stream's key and name, and which streams have been absorbed by later ones.
+"""A stream's key and name. A *stream* is the batches that one boot folds.
 
     key    (round * 2^24 + serial + _FIRST_ROUND) << 16 | craft. The serial is random
     name   CRAFT-SERIAL.ROUND
 
-A craft's new stream is of the round after all that it knows. Up to release 0.3.0 a stream had 40
-random bits and no round, which is round 0. Keys order a craft's streams, and only a greater one
-absorbs a lesser.
+A new stream is of a round after all that its writer knows. The oldest stored streams have 40 random
+bits and no round, which is round 0.
 """
 
 from random import Random
 from typing import Annotated
 
-from msgspec import Meta, Struct
+from msgspec import Meta
 
 COUNTS = 1 << 48
 Count = Annotated[int, Meta(ge=0, lt=COUNTS)]
@@ -41,10 +40,20 @@ def round_of(stream: int) -> int:
     return split(stream)[0]
 
 
-def new_stream(craft: int, after: int, random: Random, above: int = 0) -> int:
-    """`after` is the craft's greatest so far, or 0, and `above` a round. Four million fit."""
-    round_ = min(max(round_of(after), above) + 1, round_of(LAST_KEY))
-    return joined(craft, round_, random.getrandbits(_SERIAL_BITS))
+def home(craft: int) -> int:
+    """The key under which gossip carries the craft's greatest head."""
+    return FIRST_STREAM_KEY | craft
+
+
+def new_stream(craft: int, above: int, random: Random) -> int:
+    """Of the round after that one. Four million fit."""
+    return joined(craft, min(above + 1, round_of(LAST_KEY)), random.getrandbits(_SERIAL_BITS))
+
+
+def epoch_of(stream: int) -> int:
+    """As gossip orders its heads."""
+    round_, serial = split(stream)
+    return round_ << 32 | serial
 
 
 def craft_name(craft: int) -> str:
@@ -66,42 +75,3 @@ def stream_named(name: str) -> int | None:
     except ValueError:
         return None
     return stream if stream_name(stream) == name else None
-
-
-class Absorbed(Struct, frozen=True, array_like=True, gc=False):
-    """Streams of one craft whose batches a later stream holds. It only ever grows."""
-
-    before: Count = 0
-    """All of earlier rounds are *finished*: they are absorbed, and no other can appear."""
-    batches: Count = 0
-    """Of those."""
-    listed: tuple[tuple[Stream, Count], ...] = ()
-    """The rest, each with its batches."""
-
-    def __contains__(self, stream: int) -> bool:
-        return round_of(stream) < self.before or stream in dict(self.listed)
-
-    def __or__(self, other: "Absorbed") -> "Absorbed":
-        before, batches = max((self.before, self.batches), (other.before, other.batches))
-        listed = sorted(dict(self.listed + other.listed).items())
-        return Absorbed(before, batches, tuple(i for i in listed if round_of(i[0]) >= before))
-
-    def finished(self, before: int) -> "Absorbed":
-        batches = self.batches + sum(n for stream, n in self.listed if round_of(stream) < before)
-        return self | Absorbed(before, batches)
-
-
-NONE_ABSORBED = Absorbed()
-
-
-class Tombstones(dict[int, Absorbed]):
-    """By craft."""
-
-    def __missing__(self, craft: int) -> Absorbed:
-        return NONE_ABSORBED
-
-    def cover(self, key: int) -> bool:
-        return key >= FIRST_STREAM_KEY and owner(key) in self and key in self[owner(key)]
-
-    def lack(self, craft: int, absorbed: Absorbed) -> bool:
-        return self[craft] | absorbed != self[craft]

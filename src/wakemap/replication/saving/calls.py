@@ -1,0 +1,53 @@
+"""A sensor's call, and what it can be told."""
+
+from collections.abc import Callable
+from dataclasses import dataclass
+from enum import StrEnum
+
+from wakemap.replication.state.links import Call
+
+MOST_IN_FLIGHT = 32
+"""Of one feed's calls."""
+
+
+class State(StrEnum):
+    SAVED = "saved"
+    PENDING = "pending"
+    REFUSED = "refused"
+    UNKNOWN = "unknown"
+    INVALID = "invalid"
+
+
+@dataclass(frozen=True, slots=True)
+class Outcome:
+    state: State
+    why: str = ""
+    stream: int = 0
+    n: int = 0
+    """When saved: a stream, and a count of its batches that includes this one."""
+    placed: bool = True
+    """That count ends with this very batch, unless this is forgotten."""
+
+
+PENDING = Outcome(State.PENDING, "the batch is not saved yet; retry this call")
+OLD_FEED = Outcome(
+    State.PENDING, "this feed is from an earlier boot; retry this call, and go on with a new feed"
+)
+UNKNOWN = Outcome(State.UNKNOWN, "this feed is too old to tell; do not send the batch again")
+OVERLOADED = Outcome(State.REFUSED, "the craft is overloaded; retry this call later")
+QUEUED = Outcome(State.REFUSED, "earlier batches still wait for their keepers; retry later")
+ALONE = Outcome(State.REFUSED, "no links join this craft to two others; retry this call later")
+RETIRED = Outcome(State.PENDING, "this craft is retired; retry this call at another")
+SLOW_DISK = Outcome(State.REFUSED, "the craft's disk is slow or full; retry this call later")
+OUT_OF_TURN = Outcome(State.REFUSED, "the batch before this one has not come; send it first")
+NOT_FOLDED = Outcome(State.REFUSED, "the model failed on this batch; see the craft's log")
+
+
+@dataclass(slots=True, eq=False)
+class Submission:
+    call: Call
+    rows: object
+    done: Callable[[Outcome], None]
+    since: float
+    instead: Outcome | None = None
+    """What to answer in place of folding it, since its rows are invalid."""

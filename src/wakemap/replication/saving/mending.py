@@ -1,0 +1,179 @@
+"""Makes one head of a craft's several, which a bad disk or a second copy leaves.
+
+1. A mend adds parts that share no call and make the whole: heads whose fine bodies are at hand, and
+   pieces. It tries each head as the start, and then pieces alone. Else it waits, perhaps for ever.
+2. It is saved like any head, under a new name. The heads that it has used go along as pieces, in
+   case that one of its boots turns out to have gone on.
+3. Anybody may mend, and rivals are harmless. To spare the work, the craft itself does; or else the
+   next one that is heard. It waits for all other writers to be quiet.
+"""
+
+from collections.abc import Callable
+from contextlib import suppress
+from dataclasses import dataclass, field
+from math import inf
+
+from msgspec import msgpack, structs
+
+from wakemap.replication.part import Part, Shared
+from wakemap.replication.saving.ledger import Held, unpacked
+from wakemap.replication.saving.saves import Saves
+from wakemap.replication.state import heads
+from wakemap.replication.state.cold import Missing, guest_name, head_name, own_name
+from wakemap.replication.state.links import Calls, Chain, Link, union
+from wakemap.replication.state.registers import Summary, Whole
+from wakemap.replication.state.streams import epoch_of, home
+
+_QUIET_S = 2.0
+_TRY_EVERY_S = 1.0
+_COARSE_AFTER_S = 3600.0
+"""All who had a fine body may be gone. What the coarse one lacks is then less than what waits."""
+
+
+@dataclass(slots=True)
+class _Sum:
+    """Parts that share no call."""
+
+    calls: list[Calls] = field(default_factory=list)
+    bodies: list[bytes] = field(default_factory=list)
+    heads: list[Summary] = field(default_factory=list)
+    lacking: set[bytes] = field(default_factory=set)
+    """The names of pieces that it could use."""
+
+    def fits(self, part: Calls) -> bool:
+        return not any(map(part.overlaps, self.calls))
+
+
+class Mending(Part):
+    def __init__(self, shared: Shared, saves: Saves, new_stream: Callable[[int], int]) -> None:
+        super().__init__(shared)
+        self._saves, self._new_stream = saves, new_stream
+        self.wanted: dict[int, set[bytes]] = {}
+        """By craft, the pieces and pages that might make the whole."""
+        self._tried: dict[int, tuple[float, object]] = {}
+        """By craft: when, and with what."""
+        self._tick_at = -inf
+
+    def tick(self) -> None:
+        if self._io.now >= self._tick_at:
+            self._tick_at = self._io.now + _TRY_EVERY_S / 2
+            forked = {craft for craft, keys in self._replica.head_keys.items() if len(keys) > 1}
+            mine = {craft for craft in forked if self._mender(craft) == self._members.me}
+            self.wanted = {craft: names for craft, names in self.wanted.items() if craft in mine}
+            self._tried = {craft: its for craft, its in self._tried.items() if craft in mine}
+            for craft in sorted(mine):
+                self.try_for(craft)
+
+    def _mender(self, craft: int) -> int:
+        members = self._members
+        heard = (other for other in members.others if not members.is_silent(other))
+        return min((members.me, *heard), key=lambda other: (other < craft, other))
+
+    def try_for(self, craft: int) -> None:
+        found, now = self._replica.heads(craft), self._io.now
+        tried_at, tried = self._tried.get(craft, (-inf, None))
+        if len(found) < 2 or now - tried_at < _TRY_EVERY_S or self._saves.is_busy(craft):
+            return
+        quiet_s = [self._quiet_s(head) for head in found]
+        fine = [self._fine(head, its) for head, its in zip(found, quiet_s, strict=True)]
+        state = (
+            [(h.rank, bool(f)) for h, f in zip(found, fine, strict=True)],
+            self._ledger.cold.serial,
+        )
+        if min(quiet_s) < _QUIET_S or state == tried:
+            return
+        self._tried[craft], self.wanted[craft] = (now, state), set()
+        with suppress(ValueError):
+            self._mend(craft, found, [head for head in fine if head])
+
+    def _quiet_s(self, head: Summary) -> float:
+        """For ever, if it is this craft's to write: it would not be busy otherwise."""
+        held, entry = self._ledger.held.get(head.stream), self._replica.entries[head.key]
+        is_own = (
+            held and held.head.name == head.name and held.piece is not None and not held.holders
+        )
+        return inf if is_own else self._io.now - (entry.advanced_at or entry.came_at)
+
+    def _fine(self, head: Summary, quiet_s: float) -> Summary | None:
+        held = self._ledger.held.get(head.stream)
+        head = held.head if held and held.head.name == head.name and not head.settled else head
+        return head.settle() if head.exact is not None or quiet_s > _COARSE_AFTER_S else None
+
+    def _mend(self, craft: int, found: tuple[Summary, ...], fine: list[Summary]) -> None:
+        cold, chains = self._ledger.cold, [*map(self._codec.chain, found)]
+        whole = union(parts := heads.opened(cold, chains))
+        used = {
+            name: cold.items.get(name) for name in (head_name(k.tip) for k in whole.links.values())
+        }
+        wholes = (msgpack.decode(data, type=Whole) for data in used.values() if data)
+        usable = sorted(
+            [*fine, *map(self._codec.read_summary, wholes)], key=lambda h: -h.counts.batches
+        )
+        wanted = {name for name, data in used.items() if not data}
+        for start in (*usable, None):
+            try:
+                total = self._sum(chains, [start, *usable] if start else [])
+            except Missing as page:
+                wanted.add(page.name)
+                continue
+            if total and not total.lacking:
+                self._save(craft, found, whole, heads.totals(chains, parts, whole), total)
+                return
+            wanted |= total.lacking if total else set()
+        self.wanted[craft] = wanted
+
+    def _sum(self, chains: list[Chain], usable: list[Summary]) -> _Sum | None:
+        """From the first head on. None if no piece could make it whole."""
+        parts = heads.opened(self._ledger.cold, [*chains, *map(self._codec.chain, usable)])
+        whole, total = union(parts[: len(chains)]), _Sum()
+        for head, part in zip(usable, parts[len(chains) :], strict=True):
+            is_within = union([whole, part]).places == whole.places
+            is_complete = all(
+                link.own in (0, whole.links.get(stream, link).own)
+                for stream, link in part.links.items()
+            )
+            if is_within and (is_complete or not total.heads) and total.fits(part):
+                total.calls.append(part)
+                total.bodies.append(head.body)
+                total.heads.append(head)
+        for link in whole.links.values():
+            part = Calls({link.stream: Link(link.stream, link.own, link.rows, link.feeds)})
+            if link.own and not link.term and total.fits(part):
+                total.calls.append(part)
+                self._add_piece(total, own_name(link))
+        guests = [call for call in whole.guests if not any(part.has(call) for part in total.calls)]
+        for call in guests:
+            self._add_piece(total, guest_name(call))
+        has_page = not whole.page or any(part.page for part in total.calls)
+        is_all = len(guests) + sum(part.batches for part in total.calls) == whole.batches
+        return total if has_page and is_all else None
+
+    def _add_piece(self, total: _Sum, name: bytes) -> None:
+        if body := unpacked(self._codec, self._ledger.piece(name)):
+            total.bodies.append(body)
+        else:
+            total.lacking.add(name)
+
+    def _save(
+        self,
+        craft: int,
+        found: tuple[Summary, ...],
+        whole: Calls,
+        counts: tuple[int, int],
+        total: _Sum,
+    ) -> None:
+        codec, n = self._codec, found[0].n
+        body = total.bodies[0] if len(total.bodies) == 1 else codec.add(total.bodies)
+        tips = {tip.stream: tip for tip in sorted(tip for head in found for tip in head.tips)}
+        before, stream = max(head.chain.before for head in found), self._new_stream(craft)
+        chain = Chain(stream, (*whole.links.values(),), n, codec.rows(body), *counts, before)
+        chain = structs.replace(chain, page=whole.page, tips=(*tips.values(),), ended=whole.ended)
+        chain, pieces = chain.sealed(codec.window)
+        for head in total.heads:
+            if len(head.tips) == 1:  # Else it is a mend, whose own parts are kept.
+                pieces[head_name(head.tips[0])] = msgpack.encode(codec.whole(head))
+        for name, data in pieces.items():
+            self._ledger.cold.put(name, data)
+        head = Summary(home(craft), epoch_of(stream), n, chain, body, settled=True)
+        self._ledger.hold(held := Held(head, b"", (*pieces,)))
+        self._saves.start(held)

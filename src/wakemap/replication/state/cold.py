@@ -1,0 +1,113 @@
+"""What is needed only when two histories of a craft meet. It is kept by name, and never changes.
+
+    page    sealed links: see `links`
+    piece   the sum of one boot's own feeds, or of one guest; or a head that a mend has used up
+
+A craft keeps the newest pages of every craft, and the earlier ones of itself and a few others. It
+keeps the newest pieces that it has made or been given. `saving.fetching` finds the rest.
+"""
+
+from collections import Counter
+from collections.abc import Callable, Container, Mapping
+from functools import lru_cache
+
+from msgspec import msgpack
+
+from wakemap.replication.effects import Effects
+from wakemap.replication.state.links import Call, Chain, Leaves, Link, Page, Tip, name_of
+from wakemap.replication.state.streams import owner
+
+MOST_PIECES = 1024  # Some 4 MB, and two weeks of a craft that boots 18 times a day.
+NEWEST_PAGES = 16  # A month of such a craft.
+MOST_PAGES = 512  # Over two years.
+_RECORD = "cold/"
+_read_page: Callable[[bytes], Leaves] = lru_cache(64)(msgpack.Decoder(Leaves).decode)
+
+
+def own_name(link: Link) -> bytes:
+    return name_of(b"o", owner(link.stream), msgpack.encode((link.stream, link.own)))
+
+
+def guest_name(call: Call) -> bytes:
+    return name_of(b"g", owner(call.stream), msgpack.encode(call))
+
+
+def head_name(tip: Tip) -> bytes:
+    return name_of(b"h", owner(tip.stream), msgpack.encode(tip))
+
+
+def craft_of(name: bytes) -> int:
+    return int.from_bytes(name[1:3])
+
+
+def is_page(name: bytes) -> bool:
+    return name.startswith(b"p")
+
+
+class Missing(Exception):
+    """A page is not at hand."""
+
+    def __init__(self, page: Page) -> None:
+        self.name = page.name
+
+
+class Cold:
+    def __init__(self, records: Mapping[str, bytes], io: Effects, window: int) -> None:
+        self._io, self._window = io, window
+        found = sorted(
+            (int.from_bytes(data[:6]), bytes.fromhex(key.removeprefix(_RECORD)), data[6:])
+            for key, data in records.items()
+            if key.startswith(_RECORD)
+        )
+        self.items = {name: data for _, name, data in found}
+        """The oldest first."""
+        self.serial = found[-1][0] if found else 0
+        """Rises with each that is added."""
+        self._trimmed = 0
+
+    def put(self, name: bytes, data: bytes) -> None:
+        if name in self.items:
+            return
+        if is_page(name):
+            if name != name_of(b"p", craft_of(name), data, int.from_bytes(name[3:6])):
+                raise ValueError("a page under another's name")
+            _read_page(data)
+        self.items[name], self.serial = data, self.serial + 1
+        self._io.write(_RECORD + name.hex(), self.serial.to_bytes(6) + data)
+
+    def leaves(self, page: Page) -> Leaves:
+        if page.name not in self.items:
+            raise Missing(page)
+        return _read_page(self.items[page.name])
+
+    def derive(self, old: Chain, new: Chain) -> None:
+        """Keeps the pages that were sealed from one chain on the way to the other."""
+        pages = {}
+        while new.page and old.page != new.page and len(old.links) > 1:
+            old, page, pages[page.name] = old.seal(self._window)
+        for name, data in pages.items() if old.page == new.page else ():
+            self.put(name, data)
+
+    def trim(self, in_use: Container[int], is_ward: Callable[[int], bool]) -> None:
+        """Spares the pages of craft whose heads are being compared. A craft with many pieces
+        loses its oldest first, so that it cannot push out the others'."""
+        if self._trimmed == self.serial:
+            return
+        pages, spared = Counter[int](), False
+        for name in sorted(filter(is_page, self.items), reverse=True):
+            pages[craft := craft_of(name)] += 1
+            if pages[craft] > (MOST_PAGES if is_ward(craft) else NEWEST_PAGES):
+                spared |= craft in in_use
+                self._drop([name] * (craft not in in_use))
+        pieces = [name for name in self.items if not is_page(name)]
+        counts = Counter(map(craft_of, pieces))
+        while len(pieces) > MOST_PIECES:
+            counts[craft := counts.most_common(1)[0][0]] -= 1
+            oldest = next(place for place, name in enumerate(pieces) if craft_of(name) == craft)
+            self._drop([pieces.pop(oldest)])
+        self._trimmed = self._trimmed if spared else self.serial
+
+    def _drop(self, names: list[bytes]) -> None:
+        for name in names:
+            del self.items[name]
+            self._io.write(_RECORD + name.hex(), b"")

@@ -1,0 +1,143 @@
+"""Compares one craft's heads, and says what a read makes of them.
+
+1. A head contains another if it has that one's tips, by name. Never by round, age or roster.
+2. A read counts the union of the heads. Its map has only heads that share no call.
+
+Whatever needs a page that is not at hand raises `Missing`.
+"""
+
+from collections.abc import Callable, Iterator, Sequence
+from dataclasses import dataclass
+
+from wakemap.replication.state.cold import Cold
+from wakemap.replication.state.links import (
+    Call,
+    Calls,
+    Chain,
+    Link,
+    Page,
+    Tip,
+    depth_of,
+    is_ended,
+    union,
+)
+from wakemap.replication.state.registers import Summary
+from wakemap.replication.state.streams import round_of
+
+
+@dataclass(frozen=True, slots=True)
+class Reading:
+    """One craft's part of an answer."""
+
+    version: dict[int, int]
+    """By stream, from the round `before` on."""
+    before: int
+    finished: int
+    """The batches of earlier rounds."""
+    batches: int
+    repeats: int
+    """`version` and `finished` count so many calls a second time."""
+    heads: tuple[Summary, ...]
+    mapped: tuple[Summary, ...]
+    unmapped_rows: int
+    """Counted, but in no body of `mapped`."""
+    token: dict[int, int]
+
+
+class Forgotten(Exception):
+    """Format 5 kept no record of this feed."""
+
+
+def links_since(cold: Cold, chain: Chain, round_: int) -> Iterator[Link]:
+    """All that speak of that round or a later one, and some more. The newest come first."""
+    yield from reversed(chain.links)
+    page = chain.page
+    while page and page.top >= round_:
+        page, links = cold.leaves(page)
+        yield from reversed(links)
+
+
+def link_of(cold: Cold, head: Summary, stream: int) -> Link | None:
+    links = links_since(cold, head.counts, round_of(stream))
+    return next((link for link in links if link.stream == stream), None)
+
+
+def has_tip(cold: Cold, head: Summary, tip: Tip) -> bool:
+    if is_ended(tip, head.chain.ended):
+        return True
+    link = link_of(cold, head, tip.stream)
+    return link is not None and link.tip >= tip
+
+
+def contains(cold: Cold, head: Summary, other: Summary) -> bool:
+    """Of two that hold the same, the one with the greater name contains the other."""
+    if head.stream == other.stream or head.rank < other.rank:
+        return head.rank >= other.rank
+    return all(has_tip(cold, head, tip) for tip in other.tips)
+
+
+def find(cold: Cold, head: Summary, call: Call) -> Link | None:
+    """The link that holds a call."""
+    is_known = round_of(call.stream) >= head.chain.ended[0]
+    for link in links_since(cold, head.counts, round_of(call.stream)):
+        if link.has(call):
+            return link
+        if link.stream == call.stream:
+            is_known = call.serial >= link.known_from
+    if not is_known:
+        raise Forgotten
+    return None
+
+
+def opened(cold: Cold, chains: Sequence[Chain]) -> list[Calls]:
+    """With pages unsealed until at most one is left, of which each holds all or nothing."""
+    pages = [chain.page for chain in chains]
+    links = [chain.links for chain in chains]
+    while page := _next_to_open(pages, links):
+        earlier, more = cold.leaves(page)
+        links = [more + its if own == page else its for own, its in zip(pages, links, strict=True)]
+        pages = [earlier if own == page else own for own in pages]
+    return [
+        Calls({link.stream: link for link in its}, page, chain.ended)
+        for chain, page, its in zip(chains, pages, links, strict=True)
+    ]
+
+
+def _next_to_open(pages: list[Page | None], links: list[tuple[Link, ...]]) -> Page | None:
+    if (deepest := max(pages, key=depth_of)) is None:
+        return None
+    loose = (link for page, its in zip(pages, links, strict=True) if not page for link in its)
+    may_meet = any(link.term or min(link.rounds) <= deepest.top for link in loose)
+    return deepest if may_meet or {*pages} - {deepest, None} else None
+
+
+def totals(chains: Sequence[Chain], parts: Sequence[Calls], whole: Calls) -> tuple[int, int]:
+    """The batches and repeats of a union, with those of its page."""
+    chain, part = next(its for its in zip(chains, parts, strict=True) if its[1].page == whole.page)
+    batches = chain.batches - part.batches + whole.batches
+    return batches, chain.batches + chain.repeats - part.places + whole.places - batches
+
+
+def reading(cold: Cold, heads: tuple[Summary, ...], rows: Callable[[bytes], int]) -> Reading:
+    before = max(head.chain.before for head in heads)
+    mapped, unmapped_rows = heads, 0
+    if len(heads) == 1:
+        chain = heads[0].counts
+        links, batches, repeats = chain.links, chain.batches, chain.repeats
+    else:
+        chains = [head.chain.at(head.n, rows(head.body)) for head in heads]
+        whole = union(parts := opened(cold, chains))
+        links, (batches, repeats) = tuple(whole.links.values()), totals(chains, parts, whole)
+        taken = dict[int, Calls]()
+        for place in sorted(
+            range(len(heads)), key=lambda p: (not parts[p].page, -parts[p].batches)
+        ):
+            if not any(map(parts[place].overlaps, taken.values())):
+                taken[place] = parts[place]
+        mapped = tuple(heads[place] for place in taken)
+        unmapped_rows = max(whole.rows - sum(part.rows for part in taken.values()), 0)
+    listed = (link for link in links if round_of(link.stream) >= before and link.batches)
+    version = {link.stream: link.batches for link in listed}
+    finished = batches + repeats - sum(version.values())
+    token = {tip.stream: tip.batches for tip in sorted(t for head in heads for t in head.tips)}
+    return Reading(version, before, finished, batches, repeats, heads, mapped, unmapped_rows, token)

@@ -1,0 +1,281 @@
+"""Which calls a sum holds. Sums cannot be parted, so two are added only if they share none.
+
+A *call* is a feed and a number. A *link* says what one boot folded: how far each of its own feeds
+got, and each of its *guests*, which are calls on other boots' feeds. A head's *chain* has a link
+for every boot that it holds.
+
+1. Only one process writes a boot, and goes on from one fixed head. So of two links of a boot the
+   longer holds the shorter, and whoever holds a head's *tips* holds all of that head.
+2. Only a guest can be held twice. The union of two chains marks it as a repeat, and counts it once.
+3. A chain's oldest links are sealed into *pages*, which `cold` keeps. A head stays small.
+
+A stream of format 5 is a link with a `term`. Among those alone, a later term wins whatever its
+count, and `ended` stands for all of the earlier rounds.
+"""
+
+from collections.abc import Iterable, Iterator, Sequence
+from dataclasses import dataclass
+from functools import cached_property
+from hashlib import blake2b
+from itertools import accumulate
+from typing import Annotated, NamedTuple
+
+from msgspec import Meta, Struct, msgpack
+from msgspec.structs import replace
+
+from wakemap.replication.state.streams import Count, Stream, owner, round_of
+
+WINDOW = 432
+"""The weight of the links that a head carries at most: 48 usual boots. A page takes two thirds."""
+REPEAT = -1
+"""In place of the rows of a guest that another link of its chain counts."""
+LAST_TERM = 1 << 62
+Number = Annotated[int, Meta(ge=0, le=(1 << 63) - 1)]
+Name = Annotated[bytes, Meta(min_length=14, max_length=14)]
+"""Of what `cold` keeps: its kind, its craft, a page's depth, and a hash."""
+
+
+class FeedId(NamedTuple):
+    stream: int
+    """The boot that opened it."""
+    serial: int
+
+
+class Call(NamedTuple):
+    stream: int
+    serial: int
+    number: int
+
+
+class Tip(NamedTuple):
+    """A link's name and length."""
+
+    stream: Stream
+    term: Number
+    batches: Count
+
+
+class Guests(Struct, frozen=True, array_like=True, gc=False):
+    """Consecutive calls of one feed."""
+
+    stream: Stream
+    serial: Number
+    first: Count
+    rows: tuple[Annotated[int, Meta(ge=REPEAT, lt=1 << 32)], ...]
+
+    def calls(self) -> Iterator[tuple[Call, int]]:
+        for number, rows in enumerate(self.rows, self.first):
+            yield Call(self.stream, self.serial, number), rows
+
+
+class Link(Struct, frozen=True, array_like=True, omit_defaults=True, gc=False):
+    stream: Stream
+    batches: Count = 0
+    """With its guests."""
+    rows: Number = 0
+    """Without them."""
+    feeds: tuple[tuple[Number, Count], ...] = ()
+    """Each one's serial and batches. The one that wrote last comes last."""
+    guests: tuple[Guests, ...] = ()
+    term: Number = 0
+    known_from: Number = 0
+    """Format 5 forgot the feeds below this serial."""
+
+    @property
+    def tip(self) -> Tip:
+        return Tip(self.stream, self.term, self.batches)
+
+    @property
+    def own(self) -> int:
+        """The batches of its own feeds."""
+        return self.batches - sum(len(run.rows) for run in self.guests)
+
+    @property
+    def weight(self) -> int:
+        return 8 + len(self.feeds) + sum(3 + len(run.rows) // 4 for run in self.guests)
+
+    @property
+    def rounds(self) -> list[int]:
+        """Its own, and those of its guests' feeds."""
+        return [round_of(self.stream), *(round_of(run.stream) for run in self.guests)]
+
+    def reached(self, serial: int) -> int:
+        return next((batches for its, batches in reversed(self.feeds) if its == serial), 0)
+
+    def has(self, call: Call) -> bool:
+        if call.stream == self.stream and call.number <= self.reached(call.serial):
+            return True
+        return any(
+            (run.stream, run.serial) == call[:2] and 0 <= call.number - run.first < len(run.rows)
+            for run in self.guests
+        )
+
+    def with_own(self, serial: int, batches: int, rows: int) -> "Link":
+        others = (feed for feed in self.feeds if feed[0] != serial)
+        feeds = *others, (serial, self.reached(serial) + batches)
+        return replace(self, batches=self.batches + batches, rows=self.rows + rows, feeds=feeds)
+
+    def with_guest(self, call: Call, rows: int) -> "Link":
+        runs, new = [*self.guests], Guests(*call, (rows,))
+        for place, run in enumerate(runs):
+            if (run.stream, run.serial, run.first + len(run.rows)) == call:
+                new = replace(runs.pop(place), rows=(*run.rows, rows))
+                break
+        return replace(self, batches=self.batches + 1, guests=(*runs, new))
+
+
+class Page(Struct, frozen=True, array_like=True, gc=False):
+    name: Name
+    top: Count
+    """The greatest round that it, or an earlier page, speaks of."""
+
+
+class Leaves(NamedTuple):
+    """What a page holds."""
+
+    earlier: Page | None
+    links: tuple[Link, ...]
+
+
+def name_of(kind: bytes, craft: int, content: bytes, depth: int = 0) -> bytes:
+    return kind + craft.to_bytes(2) + depth.to_bytes(3) + blake2b(content, digest_size=8).digest()
+
+
+def depth_of(page: Page | None) -> int:
+    return int.from_bytes(page.name[3:6]) if page else 0
+
+
+class Chain(Struct, frozen=True, array_like=True, omit_defaults=True, gc=False):
+    stream: int
+    """The head's name."""
+    links: tuple[Link, ...] = ()
+    n: Count = 0
+    rows: Number = 0
+    """The head's, as of these links. Later batches are of the feed that wrote last."""
+    batches: Count = 0
+    repeats: Count = 0
+    before: Count = 0
+    """As far as its writers could tell, it holds all that was saved in earlier rounds."""
+    page: Page | None = None
+    tips: tuple[Tip, ...] = ()
+    """Of a head that takes no batch under its name: a mend's, or one of format 5."""
+    ended: tuple[Count, Count] = (0, 0)
+    """A round, and the batches of all format-5 streams before it."""
+
+    def at(self, n: int, rows: int) -> "Chain":
+        """With the batches that have followed."""
+        if n == self.n:
+            return self
+        last = self.links[-1]
+        last = last.with_own(last.feeds[-1][0], n - self.n, rows - self.rows)
+        links, batches = (*self.links[:-1], last), self.batches + n - self.n
+        return replace(self, links=links, n=n, rows=rows, batches=batches)
+
+    def after(self, call: Call, rows: int) -> "Chain":
+        """With one more batch, which brings the head to so many rows."""
+        last = self.links[-1]
+        if call == (last.stream, call.serial, last.reached(call.serial) + 1):
+            last = last.with_own(call.serial, 1, rows - self.rows)
+        else:
+            last = last.with_guest(call, rows - self.rows)
+        links = *self.links[:-1], last
+        return replace(self, links=links, n=self.n + 1, rows=rows, batches=self.batches + 1)
+
+    def linked(self, stream: int, is_whole: bool, window: int) -> "Chain":
+        """As a new boot goes on from it. `is_whole`: no other history of the craft is likely."""
+        chain = self.sealed(window)[0]
+        before = round_of(stream) if is_whole else chain.before
+        links = *chain.links, Link(stream)
+        return replace(chain, stream=stream, links=links, before=before, tips=())
+
+    def sealed(self, window: int) -> tuple["Chain", dict[bytes, bytes]]:
+        """Within its window, and the pages that this takes."""
+        chain, pages = self, {}
+        while len(chain.links) > 1 and sum(link.weight for link in chain.links) > window:
+            chain, page, pages[page.name] = chain.seal(window)
+        return chain, pages
+
+    def seal(self, window: int) -> tuple["Chain", Page, bytes]:
+        """One page. It depends on the oldest links alone, so an earlier head gives the same."""
+        weights = accumulate(link.weight for link in self.links[:-2])
+        links = self.links[: 1 + sum(3 * weight < 2 * window for weight in weights)]
+        data = msgpack.encode(Leaves(self.page, links))
+        top = max(self.page.top if self.page else 0, *(r for link in links for r in link.rounds))
+        page = Page(name_of(b"p", owner(self.stream), data, depth_of(self.page) + 1), top)
+        before = max(self.before, round_of(links[-1].stream) + 1)
+        return replace(self, links=self.links[len(links) :], page=page, before=before), page, data
+
+
+@dataclass(frozen=True)
+class Calls:
+    """What a sum holds. Its totals leave out `page`, which no sum that it meets has a part of."""
+
+    links: dict[int, Link]
+    page: Page | None = None
+    ended: tuple[int, int] = (0, 0)
+
+    @cached_property
+    def guests(self) -> dict[Call, int]:
+        """With their rows, of which a repeat has none."""
+        found = (
+            each for link in self.links.values() for run in link.guests for each in run.calls()
+        )
+        return dict(sorted(found))
+
+    @cached_property
+    def places(self) -> int:
+        return self.ended[1] + sum(link.batches for link in self.links.values())
+
+    @cached_property
+    def batches(self) -> int:
+        own = self.ended[1] + sum(link.own for link in self.links.values())
+        return own + sum(rows != REPEAT for rows in self.guests.values())
+
+    @cached_property
+    def rows(self) -> int:
+        own = sum(link.rows for link in self.links.values())
+        return own + sum(max(rows, 0) for rows in self.guests.values())
+
+    def has(self, call: Call) -> bool:
+        link = self.links.get(call.stream)
+        return call in self.guests or (link is not None and link.has(call))
+
+    def overlaps(self, other: "Calls") -> bool:
+        if (self.page and other.page) or (self.ended[1] and other.ended[1]):
+            return True
+        return self._meets(other) or other._meets(self)
+
+    def _meets(self, other: "Calls") -> bool:
+        for link in self.links.values():
+            twin = other.links.get(link.stream)
+            if link.own and ((twin and twin.own) or is_ended(link.tip, other.ended)):
+                return True
+        return any(map(other.has, self.guests))
+
+
+def is_ended(tip: Tip, ended: tuple[int, int]) -> bool:
+    return bool(tip.term) and round_of(tip.stream) < ended[0]
+
+
+def union(parts: Sequence[Calls]) -> Calls:
+    ended = max(part.ended for part in parts)
+    found = (link for part in parts for link in part.links.values())
+    links = {link.stream: link for link in sorted(found, key=lambda it: (it.tip, it.known_from))}
+    counted = set[Call]()
+
+    def counts(call: Call, rows: int) -> bool:
+        origin = links.get(call.stream)
+        is_first = call not in counted and not (origin and call[2] <= origin.reached(call[1]))
+        counted.update([call] * (rows != REPEAT))
+        return is_first
+
+    def marked(runs: Iterable[Guests]) -> Iterator[Guests]:
+        for run in runs:
+            yield replace(run, rows=tuple(r if counts(c, r) else REPEAT for c, r in run.calls()))
+
+    for stream, link in links.items():
+        if is_ended(link.tip, ended):
+            links[stream] = replace(link, batches=0, rows=0, term=LAST_TERM)
+        elif link.guests:
+            links[stream] = replace(link, guests=tuple(marked(link.guests)))
+    return Calls(links, next((part.page for part in parts if part.page), None), ended)
