@@ -1,32 +1,24 @@
-"""Holds everything that is published, stored or answered against the promises.
+"""Holds what clients send and get against the promises.
 
-A *call* is one attempt to save a batch; its *place* is the feed and number that it names. Bodies
-list calls, so every check is by identity, not by totals.
+It knows the calls and their replies, what each craft would answer after each of its steps, and
+which batches have been written to which disk. It knows nothing of the protocol.
 """
 
-from collections import defaultdict
+from collections import Counter, defaultdict
+from collections.abc import Collection
 from dataclasses import dataclass, field
-from itertools import chain
+from functools import reduce
+from operator import or_
 
 from wakemap.lab.dst import toy
+from wakemap.lab.dst.answers import Answer, answer
 from wakemap.lab.dst.hosts import Disk, Host
 from wakemap.lab.dst.world import Clock, Network
-from wakemap.replication.craft import Craft
-from wakemap.replication.saving.ledger import Ledger
-from wakemap.replication.saving.origin import FeedId
-from wakemap.replication.saving.writer import Outcome, State
-from wakemap.replication.state.registers import FEED_TABLE_SIZE, Summary, Term
-from wakemap.replication.state.streams import (
-    NONE_ABSORBED,
-    Absorbed,
-    Tombstones,
-    joined,
-    owner,
-    round_of,
-    stream_name,
-)
+from wakemap.replication import Craft, FeedId, Outcome, State, owner, round_of, stream_name
 
-Place = tuple[FeedId, int]
+SURVIVED = 2
+"""So many bad disks cost no saved batch, and take no row off the map."""
+_DISKS = 3
 _IN_REACH_BEFORE_BOOT_S = 2.0
 
 
@@ -34,161 +26,99 @@ class Violation(Exception):
     """A promise was broken."""
 
 
-@dataclass(slots=True)
+@dataclass(eq=False, slots=True)
 class Call:
-    id: int
+    """One attempt to save a batch."""
+
     batch: int
-    place: Place
+    feed: FeedId
+    number: int
     taken: tuple[Craft, float] | None = None
     """By which process, and when."""
-    folded: bool = False
     outcome: Outcome | None = None
 
     def __repr__(self) -> str:
-        feed, number = self.place
-        where = f"{stream_name(feed.stream)} epoch {feed.epoch >> 32} feed {feed.serial} #{number}"
-        return f"batch {self.batch} ({where})"
+        feed = f"{stream_name(self.feed.stream)}/{self.feed.serial}"
+        return f"batch {self.batch} (feed {feed}, number {self.number})"
 
 
 @dataclass(slots=True)
-class _Saved:
-    call: Call
-    position: int
-    first_said_at: float
-    said_on: set[Disk] = field(default_factory=set)
+class _Process:
+    """What one boot of a craft would have answered."""
+
+    craft: Craft
+    changes: int = -1
+    counted: int = 0
+    answered: Answer | None = None
+    history: list[tuple[float, int]] = field(default_factory=list)
+    """`counted`, each time that it grew."""
 
 
-@dataclass(slots=True)
-class _Stream:
-    terms: dict[int, Term] = field(default_factory=dict)
-    contents: dict[tuple[int, int], int] = field(default_factory=dict)
-    """The hash of each version."""
-    published: dict[int, tuple[int, int]] = field(default_factory=dict)
-    """The least and the greatest count published in each epoch."""
-    history: bytes = b""
-    """The longest body published. All others must be its beginnings."""
-    held_by: defaultdict[int, set[int]] = field(default_factory=lambda: defaultdict(set))
-    """The calls that each craft's ledger has ever held."""
-    last_held: dict[int, bytes] = field(default_factory=dict)
-    absorbed: Absorbed = NONE_ABSORBED
-    """As of `history`."""
-    taken_by: int | None = None
-    """The stream that absorbed it first."""
+def mapped(read: Answer) -> int:
+    return reduce(or_, map(toy.batches, read.mapped), 0)
+
+
+def counted(read: Answer) -> int:
+    return reduce(or_, map(toy.batches, read.unmapped), mapped(read))
 
 
 class Checker:
     def __init__(self, clock: Clock, network: Network, hosts: list[Host]) -> None:
-        self._clock = clock
-        self._network = network
-        self._hosts = hosts
+        self._clock, self._network, self._hosts = clock, network, hosts
         self.retired: set[int] = set()
+        self.bad_disks = 0
+        """Each loss, restore, second copy and theft so far."""
         self.calls: list[Call] = []
-        self.streams: dict[int, _Stream] = {}
-        self.counted: dict[int, tuple[Call, int]] = {}
-        """For each published batch: the call that was folded, and its position in its stream."""
+        self.saved: defaultdict[int, int] = defaultdict(int)
+        """By craft: the batches that a reply has called saved."""
+        self.shown = 0
+        """Those that any craft has ever counted."""
+        self.held: defaultdict[int, int] = defaultdict(int)
+        """By craft: those that any of its disks has ever had."""
         self.excused_reads = 0
-        self._last_published: dict[int, Summary] = {}
-        self._absent: set[Place] = set()
-        self.absorbed = Tombstones()
-        self._saved: dict[tuple[int, int], _Saved] = {}
-        """By stream and position."""
-        self._greatest_saved: defaultdict[int, dict[int, int]] = defaultdict(dict)
-        self._seen: dict[Host, tuple[Craft, dict[int, list[tuple[int, float]]]]] = {}
-        """For each running process and stream: the counts that it has shown, and since when."""
+        self.seen: Counter[str] = Counter()
+        """Rare states that were reached."""
+        self._attempts: Counter[int] = Counter()
+        """By batch, but for those that were turned down."""
+        self._offered = 0
+        self._places: defaultdict[int, dict[int, int]] = defaultdict(dict)
+        """By stream and n, as replies have named them: the batches."""
+        self._digests: dict[object, int] = {}
+        self._processes: dict[Host, _Process] = {}
+        self._witnesses: dict[Disk, list[tuple[Host, Disk, int]]] = {}
+        """For a disk that its craft can tell from the last: who had what, at its first boot."""
 
-    def new_call(self, batch: int, place: Place) -> Call:
-        self.calls.append(Call(len(self.calls), batch, place))
-        return self.calls[-1]
+    def on_call(self, call: Call) -> None:
+        self.calls.append(call)
+        self._attempts[call.batch] += 1
+        self._offered |= 1 << call.batch
 
-    def _stream(self, summary: Summary) -> _Stream:
-        stream = self.streams.get(summary.key) or self.streams.setdefault(summary.key, _Stream())
-        if summary.epoch not in stream.terms:
-            self._clock.log(f"{_name(summary)} has keepers {summary.keepers} of {summary.voters}")
-            stream.terms[summary.epoch] = summary.term
-        public = hash(summary.public())
-        if stream.contents.setdefault((summary.epoch, summary.mark), public) != public:
-            raise Violation(f"two contents: {_name(summary)}")
-        if summary.exact not in (None, toy.smoothed(summary.body)):
-            raise Violation(f"lost: the fine body of {_name(summary)} is not whole")
-        return stream
+    def on_outcome(self, host: Host, call: Call, outcome: Outcome) -> None:
+        self._clock.log(f"{call} is {outcome.state} at {host}")
+        if call.outcome:
+            raise Violation(f"answered twice: {call}")
+        call.outcome, bit = outcome, 1 << call.batch
+        if outcome.state == State.SAVED:
+            self._on_saved(host, call, outcome)
+        elif outcome.state in (State.REFUSED, State.INVALID):
+            self._attempts[call.batch] -= 1
+            if not self._attempts[call.batch]:
+                self._offered &= ~bit
+                if self.holders(call.batch):
+                    raise Violation(f"{outcome.state}, yet written: {call}")
 
-    def on_durable(self, host: Host, ledger: Ledger) -> None:
-        for summary in (*ledger.own.values(), *(held for _, held in ledger.kept.values() if held)):
-            stream, body = self._stream(summary), summary.exact or b""
-            stream.held_by[host.me].update(
-                toy.calls(body.removeprefix(stream.last_held.get(host.me, b"")))
-            )
-            stream.last_held[host.me] = body
+    def _on_saved(self, host: Host, call: Call, outcome: Outcome) -> None:
+        origin, bit = owner(call.feed.stream), 1 << call.batch
+        if origin not in (holders := self.holders(call.batch)) or len(holders) < _DISKS:
+            raise Violation(f"saved on too few disks, {holders}: {call}")
+        self.saved[origin] |= bit
+        if host.me == origin:
+            host.disk.vouched |= bit
+        places = self._places[call.feed.stream]
+        places[outcome.n] = places.get(outcome.n, 0) | bit
 
-    def on_step(self, host: Host, craft: Craft) -> None:
-        self._read_replica(host, craft)
-        if craft.ready:
-            self._check_own_batches(host, craft)
-
-    def _read_replica(self, host: Host, craft: Craft) -> None:
-        if host not in self._seen or self._seen[host][0] is not craft:
-            self._seen[host] = craft, defaultdict(list)
-        replica = craft.replica
-        for key in sorted(filter(replica.summaries.__contains__, replica.advanced)):
-            summary, shown = replica.summaries[key], self._seen[host][1][key]
-            if shown and summary.n < shown[-1][0]:
-                raise Violation(f"backwards: {host} went from {shown[-1][0]} to {_name(summary)}")
-            shown.append((summary.n, self._clock.now))
-            self._on_published(summary)
-        replica.advanced.clear()
-
-    def _on_published(self, summary: Summary) -> None:
-        if self._last_published.get(summary.key) == summary:  # As most craft come to hold it.
-            return
-        self._last_published[summary.key] = summary
-        stream, (epoch, n) = self._stream(summary), summary.version
-        least, most = stream.published.get(epoch, (n, n))
-        stream.published[epoch] = min(least, n), max(most, n)
-        for other, (least, most) in stream.published.items():
-            if (other < epoch and most > n) or (other > epoch and least < n):
-                raise Violation(f"backwards: {_name(summary)} against epoch {other >> 32}")
-        body = toy.smoothed(summary.body)
-        if stream.history.startswith(body):
-            return
-        if not body.startswith(stream.history):
-            raise Violation(f"lost: {_name(summary)} lacks a batch that was published")
-        if self.absorbed.cover(summary.key):
-            raise Violation(f"lost: {_name(summary)} has a batch that its heir lacks")
-        if summary.absorbed != stream.absorbed:
-            self._on_absorbed(summary)
-        ids, known = toy.calls(summary.body), len(toy.calls(stream.history))
-        if len(ids) != n:
-            raise Violation(f"miscounted: {_name(summary)} holds {len(ids)} batches")
-        stream.history = body
-        for position, call in enumerate((self.calls[i] for i in ids[known:]), known + 1):
-            if call.batch in self.counted:
-                raise Violation(f"doubled: {call} and {self.counted[call.batch][0]}")
-            if call.place in self._absent:
-                raise Violation(f"absent, yet counted: {call}")
-            self.counted[call.batch] = call, position
-
-    def _on_absorbed(self, heir: Summary) -> None:
-        """It must hold exactly the batches of the streams that it names, and no rival may."""
-        craft, stream, absorbed = owner(heir.key), self.streams[heir.key], heir.absorbed
-        taken = {k: s for k, s in self.streams.items() if owner(k) == craft and k in absorbed}
-        calls = {key: toy.calls(its.history) for key, its in taken.items()}
-        if sorted(toy.calls(heir.body, absorbed=True)) != sorted(chain(*calls.values())):
-            raise Violation(f"lost or doubled: {_name(heir)} does not hold what it has absorbed")
-        finished = sum(len(its) for key, its in calls.items() if round_of(key) < absorbed.before)
-        listed = {key: len(its) for key, its in calls.items() if round_of(key) >= absorbed.before}
-        if (finished, listed) != (absorbed.batches, dict(absorbed.listed)):
-            raise Violation(f"miscounted: {_name(heir)} has absorbed {absorbed}")
-        for key, its in taken.items():
-            its.taken_by = its.taken_by or heir.key
-            if calls[key] and its.taken_by not in (heir.key, *taken):
-                raise Violation(f"doubled: {stream_name(key)} is absorbed twice")
-        if absorbed | stream.absorbed != absorbed:
-            raise Violation(f"backwards: {_name(heir)} has absorbed less than before")
-        stream.absorbed = absorbed
-        self.absorbed[craft] |= absorbed
-
-    def on_taken(self, call: Call, craft: Craft) -> None:
-        call.taken = craft, self._clock.now
+    def holders(self, batch: int) -> list[int]:
+        return sorted(craft for craft, held in self.held.items() if held >> batch & 1)
 
     def check_all_answered(self, craft: Craft, made_before: float) -> None:
         for call in self.calls:
@@ -196,104 +126,129 @@ class Checker:
             if taker is craft and taken_at < made_before and not call.outcome:
                 raise Violation(f"never answered: {call}")
 
-    def on_fold(self, call: Call) -> None:
-        if call.folded or call.outcome:
-            raise Violation(f"folded twice, or after its answer: {call}")
-        call.folded = True
+    def on_durable(self, host: Host, stored: list[bytes]) -> None:
+        found = toy.found_in(stored)
+        host.disk.held |= found
+        self.held[host.me] |= found
 
-    def on_outcome(self, host: Host, call: Call, outcome: Outcome) -> None:
-        if host.craft:
-            self._read_replica(host, host.craft)
-        self._clock.log(f"{call} is {outcome.state}")
-        if call.outcome:
-            raise Violation(f"answered twice: {call}")
-        call.outcome = outcome
-        counted, position = self.counted.get(call.batch, (None, 0))
-        if counted and counted.place != call.place:
-            counted = None
-        if call.folded and outcome.state not in (State.SAVED, State.PENDING):
-            raise Violation(f"{outcome.state}, yet folded: {call}")
-        if outcome.state == State.SAVED:
-            if counted is None or position > outcome.n:
-                raise Violation(f"saved, yet not counted by n = {outcome.n}: {call}")
-            if outcome.placed and position != outcome.n:
-                raise Violation(f"saved as {position}, yet told {outcome.n}: {call}")
-            self._on_saved(host, counted, position)
-        elif outcome.state == State.ABSENT:
-            if counted:
-                raise Violation(f"absent, yet counted: {call}")
-            self._absent.add(call.place)
-        elif outcome.state == State.UNKNOWN:
-            self._check_unknown(call)
-        elif outcome.state == State.INVALID:
-            if counted:
-                raise Violation(f"invalid, yet counted: {call}")
-            feed, number = call.place
-            if number == 1 or any(s.call.place == (feed, number - 1) for s in self._saved.values()):
-                raise Violation(f"invalid, yet in its turn: {call}")
+    def on_boot(self, host: Host) -> None:
+        if host.disk not in self._witnesses and (host.disk.copied or not host.disk.records):
+            self._witnesses[host.disk] = [
+                (other, other.disk, other.disk.held & self.saved[host.me])
+                for other in self._hosts
+                if sum(twin.me == other.me for twin in self._hosts) == 1
+            ]
 
-    def _on_saved(self, host: Host, call: Call, position: int) -> None:
-        key = call.place[0].stream
-        stream, origin = self.streams[key], owner(key)
-        disks = {craft for craft, held in stream.held_by.items() if call.id in held}
-        if origin not in disks or len(disks) < 3:
-            raise Violation(f"saved on too few disks, {sorted(disks)}: {call}")
-        saved = self._saved.setdefault((key, position), _Saved(call, position, self._clock.now))
-        saved.said_on.add(host.disk)
-        greatest = self._greatest_saved[origin]
-        greatest[key] = max(position, greatest.get(key, 0))
+    def on_step(self, host: Host, craft: Craft) -> None:
+        process = self._processes.get(host)
+        if process is None or process.craft is not craft:
+            process = self._processes[host] = _Process(craft)
+        if process.changes != craft.face.changes:
+            process.changes = craft.face.changes
+            self._on_change(host, process, answer(craft))
+        if craft.ready:
+            if lacking := host.disk.vouched & ~process.counted:
+                raise Violation(f"backwards: {host} has forgotten batches {toy.listed(lacking)}")
+            if lacking := self.saved[host.me] & ~process.counted:
+                self._check_excuse(host, craft, lacking)
 
-    def _check_unknown(self, call: Call) -> None:
-        feed = call.place[0]
-        later = {
-            other
-            for other in (counted.place[0] for counted, _ in self.counted.values())
-            if owner(other.stream) == owner(feed.stream)
-            and (other.stream == feed.stream or self.absorbed.cover(feed.stream))
-            and (other.stream, other.epoch, other.serial) > (feed.stream, feed.epoch, feed.serial)
-        }
-        if len(later) < FEED_TABLE_SIZE:
-            raise Violation(f"unknown, with only {len(later)} later feeds: {call}")
+    def _on_change(self, host: Host, process: _Process, read: Answer) -> None:
+        self._check_sums(host, read)
+        now_counted, before = counted(read), process.answered
+        if strangers := now_counted & ~self._offered:
+            raise Violation(f"counted, yet turned down: {toy.listed(strangers)} at {host}")
+        if lost := process.counted & ~now_counted:
+            raise Violation(f"backwards: {host} no longer counts batches {toy.listed(lost)}")
+        if before and (fallen := _fallen(before, read)):
+            raise Violation(f"backwards: {fallen} has fallen at {host}")
+        content = hash((*read.mapped, now_counted, *sorted(read.version.items()), read.repeats))
+        if self._digests.setdefault(read.digest, content) != content:
+            raise Violation(f"equal digests, yet other summaries: {host}")
+        if now_counted != process.counted:
+            process.history.append((self._clock.now, now_counted))
+        process.counted, process.answered = now_counted, read
+        self.shown |= now_counted
 
-    def _check_own_batches(self, host: Host, craft: Craft) -> None:
-        finished = joined(host.me, craft.replica.absorbed[host.me].before, 0)
-        for key, greatest in self._greatest_saved[host.me].items():
-            if key < finished or craft.replica.absorbed.cover(key):
+    def _check_sums(self, host: Host, read: Answer) -> None:
+        if sum(map(toy.size, read.mapped)) > mapped(read).bit_count():
+            raise Violation(f"doubled: a batch is twice on the map of {host}")
+        if read.batches != (batches := counted(read).bit_count()):
+            kind = "doubled" if read.batches > batches else "miscounted"
+            raise Violation(f"{kind}: {host} counts {batches} batches as {read.batches}")
+        named = sum(read.version.values()) + sum(n for _, n in read.finished.values())
+        if named != read.batches + read.repeats:
+            raise Violation(f"miscounted: {host} names {named} of {read.batches} + {read.repeats}")
+        if read.unmapped or read.repeats:
+            self.seen["repeats" if read.repeats else "forks"] = 1
+            if not self.bad_disks:
+                raise Violation(f"forked without a bad disk: {host}")
+
+    def _check_excuse(self, host: Host, craft: Craft, lacking: int) -> None:
+        """A read lacks batches that another disk of its craft has saved."""
+        known = len(craft.face.roster.names)
+        must_ask_all = self.bad_disks + len(self.retired) <= SURVIVED
+        for other, disk, had in self._witnesses.get(host.disk, ()):
+            stays = other.disk is disk and other in self._hosts and other.me not in self.retired
+            if had & lacking and stays and (other.me < known or must_ask_all):
+                raise Violation(
+                    f"a read lacks own saved batches: {toy.listed(had & lacking)} at {host}, "
+                    f"although its disk is new, and {other} has them"
+                )
+        since = host.booted_at - _IN_REACH_BEFORE_BOOT_S
+        for other, process in self._processes.items():
+            if other.craft is not process.craft or other.me in (host.me, *self.retired):
                 continue
-            n = craft.replica.version(key)[1]
-            for position in range(n + 1, greatest + 1):
-                if saved := self._saved.get((key, position)):
-                    if not self._unsolvable(host, saved):
-                        raise Violation(f"a read lacks an own saved batch: {host}, {saved.call}")
-                    self.excused_reads += 1
-
-    def _unsolvable(self, host: Host, saved: _Saved) -> bool:
-        """An old disk that looks intact, while everyone who knows better is out of reach."""
-        if host.disk in saved.said_on or host.disk.doubted_at > saved.first_said_at:
-            return False
-        since, key = host.booted_at - _IN_REACH_BEFORE_BOOT_S, saved.call.place[0].stream
-        for other in self._hosts:
-            if other.craft is None or other.me == host.me or other.me in self.retired:
-                continue
-            craft, shown = self._seen.get(other, (None, {}))
-            knew = craft is other.craft and any(
-                n >= saved.position and at <= since for n, at in shown.get(key, ())
-            )
             clear_since = self._network.clear_since(host.address, other.address)
-            if knew and clear_since is not None and max(clear_since, other.paused_until) <= since:
-                return False
-        return True
+            if clear_since is None or max(clear_since, other.paused_until) > since:
+                continue
+            knew = next((its for at, its in reversed(process.history) if at <= since), 0)
+            if knew & lacking and other.me < known:
+                raise Violation(
+                    f"a read lacks own saved batches: {toy.listed(knew & lacking)} at {host}, "
+                    f"although {other} is in reach and counts them"
+                )
+        self.excused_reads += 1
 
-    def missing(self, craft: Craft, finely: bool = False) -> list[str]:
-        """The streams of which this craft lacks a batch that was ever published."""
-        summaries, seen = craft.replica.summaries, bytes if finely else toy.smoothed
-        return [
-            stream_name(key)
-            for key, stream in self.streams.items()
-            if stream.history != (seen(summaries[key].body) if key in summaries else b"")
-            and not craft.replica.absorbed.cover(key)
-        ]
+    def on_read(self, host: Host, read: Answer, due: int) -> None:
+        """An answer has gone out, to a token that stands for the batches `due`."""
+        now_counted = counted(read)
+        if lacking := due & ~now_counted:
+            raise Violation(f"backwards: {host} answers a token without {toy.listed(lacking)}")
+        for stream, places in self._places.items():
+            is_finished = round_of(stream) < read.finished.get(owner(stream), (0, 0))[0]
+            if stream in read.version or (is_finished and not self.bad_disks):
+                last = read.version.get(stream, max(places))
+                named = reduce(or_, (its for n, its in places.items() if n <= last), 0)
+                if lacking := named & ~now_counted:
+                    raise Violation(f"lost: {host} names {toy.listed(lacking)}, and lacks them")
+        host.disk.vouched |= now_counted
+        host.disk.held |= now_counted
+
+    def shortfall(self, read: Answer, back: Collection[Host], finely: bool) -> str:
+        """What an answer lacks, once these machines are connected and the sensors are quiet."""
+        owed = reduce(or_, self.saved.values(), self.shown)
+        is_whole = self.bad_disks <= SURVIVED
+        if not is_whole:
+            owed &= reduce(or_, (host.disk.held for host in back), 0)
+        if lost := owed & ~counted(read):
+            return f"lost: batches {toy.listed(lost)}"
+        if is_whole and (off := owed & ~mapped(read)):
+            return f"off the map: batches {toy.listed(off)}"
+        if is_whole and finely and any(map(toy.is_rough, read.mapped)):
+            return "not settled"
+        return ""
 
 
-def _name(summary: Summary) -> str:
-    return f"{stream_name(summary.key)} at epoch {summary.epoch >> 32}, n = {summary.n}"
+def _fallen(before: Answer, after: Answer) -> str:
+    """An entry may leave `version` only for `finished`."""
+    for craft, (round_, batches) in before.finished.items():
+        now_round, now_batches = after.finished.get(craft, (0, 0))
+        if now_round < round_ or now_batches < batches:
+            return f"`finished` of craft {craft}"
+    for stream, n in before.version.items():
+        if after.version.get(stream, 0) < n and (
+            stream in after.version
+            or round_of(stream) >= after.finished.get(owner(stream), (0, 0))[0]
+        ):
+            return f"`version` of {stream_name(stream)}"
+    return ""

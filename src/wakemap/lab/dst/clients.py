@@ -2,56 +2,43 @@
 
 from collections import deque
 from collections.abc import Callable, Iterator
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from functools import partial
 
-from wakemap.lab.dst import toy
-from wakemap.lab.dst.checker import Call, Checker, Place, Violation
+from wakemap.lab.dst.answers import Answer, Token
+from wakemap.lab.dst.checker import Call, Checker, counted
 from wakemap.lab.dst.hosts import Host
 from wakemap.lab.dst.world import Clock
-from wakemap.replication.craft import Craft
-from wakemap.replication.effects import Fold, Folded
-from wakemap.replication.saving.origin import FeedId
-from wakemap.replication.saving.writer import Outcome, State
-from wakemap.replication.state.registers import FEED_TABLE_SIZE
+from wakemap.replication import Craft, FeedId, Outcome, State
 
 _TIMEOUT_S = 2.5
 _RETRY_S = 0.25
+_LATENCY_S = 0.001
 _MAX_QUEUED = 100
 
 
-def put(
-    host: Host, checker: Checker, batch: int, place: Place, done: Callable[[Outcome], None]
-) -> Call:
-    """One call to save a batch, under the checker's eyes."""
-    call = checker.new_call(batch, place)
+def put(host: Host, checker: Checker, call: Call, done: Callable[[Outcome], None]) -> Call:
+    """Makes the call under the checker's eyes."""
 
-    def fold(asked: Fold) -> Folded:
-        checker.on_fold(call)
-        return toy.fold_both(asked.body, asked.fine, call.id, asked.absorbed.values())
-
-    def answer(outcome: Outcome) -> None:
+    def reply(outcome: Outcome) -> None:
         checker.on_outcome(host, call, outcome)
         done(outcome)
 
     def submit(craft: Craft) -> None:
-        checker.on_taken(call, craft)
-        craft.submit(*place, fold, answer)
+        call.taken = craft, host.now
+        checker.on_call(call)
+        craft.submit(call.feed, call.number, call.batch, reply)
 
     host.step(submit)
     return call
 
 
 @dataclass(eq=False, slots=True)
-class _Lane:
-    """A feed, and the batch that it is busy with."""
-
-    batch: int
-    feed: FeedId | None = None
-    number: int = 1
-    request: int = 0
-    """Counts up, so that a late reply is told from the awaited one."""
-    stalled: bool = False
+class _Feed:
+    id: FeedId
+    next_number: int = 1
+    waiting: dict[int, int] = field(default_factory=dict)
+    """By number, in order: the batches that are not decided."""
 
 
 class Sensor:
@@ -62,126 +49,144 @@ class Sensor:
     ) -> None:
         self.me = me
         self.saved_at: dict[int, float] = {}
-        self.token: dict[int, int] = {}
-        """Covers all that this sensor has had saved."""
+        self.receipt: tuple[Token, int] = {}, 0
+        """The token of the last saved batch, and that batch."""
         self.parallel_feeds = 1
+        self.in_flight = 1
+        """The most calls at once on a feed."""
+        self.is_loyal = False
+        """It stays on a feed that has said `pending`, and so on those of earlier boots."""
         self.feed_churn = 0.0
         """The chance that a feed is dropped after a save."""
         self.mishaps = 0.0
-        """The chance that a reply is lost, and that some old call is made again."""
-        self._clock = clock
-        self._checker = checker
-        self._hosts = hosts
-        self._batches = batches
+        """The chance that a call is late, that its reply is lost, and that an old one is replayed."""
+        self._clock, self._random = clock, clock.random
+        self._checker, self._hosts, self._batches = checker, hosts, batches
         self._queue: deque[int] = deque()
-        self._busy: list[_Lane] = []
-        self._idle: list[tuple[FeedId, int]] = []
-        self._sent: list[tuple[int, Place]] = []
+        self._feeds: list[_Feed] = []
+        """Those that take fresh batches."""
+        self._opening: set[object] = set()
+        self._attempts: dict[int, object] = {}
+        """By undecided batch, so that a late reply is told from the awaited one."""
+        self._sent: list[Call] = []
 
     @property
     def undecided(self) -> list[int]:
-        return [*self._queue, *(lane.batch for lane in self._busy)]
-
-    def drop_feeds_that_may_be_unknown(self) -> None:
-        if len({feed for _, (feed, _) in self._sent}) > FEED_TABLE_SIZE:
-            self._idle.clear()
+        return [*self._attempts, *self._queue]
 
     def submit(self) -> int:
         """A fresh batch. With a full queue it is dropped before any craft has seen it."""
         batch = next(self._batches)
         if len(self._queue) < _MAX_QUEUED:
             self._queue.append(batch)
-            self._start_lanes()
+            self._drain()
         return batch
 
-    def _start_lanes(self) -> None:
-        while self._queue and sum(not lane.stalled for lane in self._busy) < self.parallel_feeds:
-            lane = _Lane(self._queue.popleft(), *(self._idle.pop() if self._idle else ()))
-            self._busy.append(lane)
-            self._request(lane, 0.0)
+    def leave_feeds(self) -> None:
+        """Their calls are still repeated until they are decided."""
+        self._feeds.clear()
+        self._drain()
+
+    def _drain(self) -> None:
+        for feed in self._feeds:
+            oldest = next(iter(feed.waiting), feed.next_number)
+            while self._queue and feed.next_number < oldest + self.in_flight:
+                batch = feed.waiting[feed.next_number] = self._queue.popleft()
+                self._request(feed, feed.next_number, 0.0)
+                feed.next_number += 1
+        room = self.parallel_feeds - len(self._feeds)
+        for _ in range(min(room, len(self._queue)) - len(self._opening)):
+            self._opening.add(ticket := object())
+            self._clock.after(_LATENCY_S, partial(self._open, ticket))
 
     def _host(self) -> Host | None:
         running = [host for host in self._hosts if host.me == self.me and host.craft]
-        return self._clock.random.choice(running) if running else None
+        return self._random.choice(running) if running else None
 
-    def _request(self, lane: _Lane, delay_s: float) -> None:
-        lane.request += 1
-        self._clock.after(delay_s + 0.001, partial(self._send, lane, lane.request))
+    def _reply(self, handle: Callable[[], None], delay_s: float = 0.0) -> None:
+        if self._random.random() >= self.mishaps:
+            self._clock.after(_LATENCY_S + delay_s, handle)
 
-    def _send(self, lane: _Lane, request: int) -> None:
-        def if_awaited(handle: Callable[[], None]) -> None:
-            if request == lane.request:
-                handle()
-
-        def reply(handle: Callable[[], None]) -> None:
-            if self._clock.random.random() >= self.mishaps:
-                self._clock.after(0.001, partial(if_awaited, handle))
+    def _open(self, ticket: object) -> None:
+        def opened(feed: FeedId | None) -> None:
+            self._reply(partial(self._on_feed, ticket, feed), 0.0 if feed else _RETRY_S)
 
         host = self._host()
-        if host is None:
-            self._request(lane, _RETRY_S)
-            return
-        self._clock.after(_TIMEOUT_S, partial(if_awaited, partial(self._stall, lane)))
-        if lane.feed is None:
-            host.step(lambda c: c.open_feed(lambda feed: reply(partial(self._on_feed, lane, feed))))
-            return
-        place = lane.feed, lane.number
-        self._sent.append((lane.batch, place))
-        put(host, self._checker, lane.batch, place, lambda o: reply(partial(self._on, lane, o)))
-        if self._clock.random.random() < self.mishaps:
-            recent = self._sent[-self._clock.random.choice((1, 5, len(self._sent))) :]
-            again = partial(self._resend, *self._clock.random.choice(recent))
-            self._clock.after(self._clock.random.expovariate(1.0), again)
+        self._clock.after(_TIMEOUT_S if host else _RETRY_S, partial(self._on_feed, ticket, None))
+        if host:
+            host.step(lambda craft: craft.open_feed(opened))
 
-    def _resend(self, batch: int, place: Place) -> None:
+    def _on_feed(self, ticket: object, feed: FeedId | None) -> None:
+        if ticket in self._opening:
+            self._opening.remove(ticket)
+            if feed:
+                self._feeds.append(_Feed(feed))
+            self._drain()
+
+    def _request(self, feed: _Feed, number: int, delay_s: float) -> None:
+        batch = feed.waiting[number]
+        self._attempts[batch] = object()
+        if self._random.random() < self.mishaps:
+            delay_s += self._random.expovariate(10.0)
+        send = partial(self._send, feed, number, batch, self._attempts[batch])
+        self._clock.after(_LATENCY_S + delay_s, send)
+
+    def _send(self, feed: _Feed, number: int, batch: int, attempt: object) -> None:
+        def on(outcome: Outcome | None) -> None:
+            is_late = self._attempts.get(batch) != attempt
+            if batch in self._attempts and (not is_late or (outcome and outcome.state == "saved")):
+                self._on_outcome(feed, number, outcome)
+
+        if self._attempts.get(batch) != attempt:
+            return
+        if (host := self._host()) is None:
+            self._request(feed, number, _RETRY_S)
+            return
+        self._clock.after(_TIMEOUT_S, partial(on, None))
+        self._sent.append(call := Call(batch, feed.id, number))
+        put(host, self._checker, call, lambda outcome: self._reply(partial(on, outcome)))
+        if self._random.random() < self.mishaps:
+            recent = self._sent[-self._random.choice((1, 5, len(self._sent))) :]
+            replay = partial(self._replay, self._random.choice(recent))
+            self._clock.after(self._random.expovariate(1.0), replay)
+
+    def _replay(self, call: Call) -> None:
         if host := self._host():
-            put(host, self._checker, batch, place, lambda outcome: None)
+            put(host, self._checker, Call(call.batch, call.feed, call.number), lambda _: None)
 
-    def _on_feed(self, lane: _Lane, feed: FeedId | None) -> None:
-        lane.feed, lane.number = feed, 1
-        self._request(lane, 0.0 if feed else _RETRY_S)
-
-    def _stall(self, lane: _Lane) -> None:
-        lane.stalled = lane.feed is not None
-        self._request(lane, _RETRY_S)
-        self._start_lanes()
-
-    def _on(self, lane: _Lane, outcome: Outcome) -> None:
-        match outcome.state:
-            case State.PENDING:
-                self._stall(lane)
-            case State.REFUSED:
-                self._request(lane, _RETRY_S)
-            case State.ABSENT:
-                lane.feed, lane.stalled = None, False
-                self._request(lane, 0.0)
-            case State.SAVED | State.UNKNOWN | State.INVALID:
-                lane.request += 1
-                self._busy.remove(lane)
-                if outcome.state == State.SAVED and lane.feed:
-                    self._on_saved(lane, lane.feed, outcome.n)
-                self._start_lanes()
-
-    def _on_saved(self, lane: _Lane, feed: FeedId, n: int) -> None:
-        self.saved_at[lane.batch] = self._clock.now
-        self.token[feed.stream] = max(n, self.token.get(feed.stream, 0))
-        if not lane.stalled and self._clock.random.random() >= self.feed_churn:
-            self._idle.append((feed, lane.number + 1))
+    def _on_outcome(self, feed: _Feed, number: int, outcome: Outcome | None) -> None:
+        """No reply means the same as `pending`."""
+        state, leaves = outcome.state if outcome else State.PENDING, False
+        if state in (State.PENDING, State.REFUSED, State.INVALID):
+            leaves = state == State.PENDING and not self.is_loyal
+            self._request(feed, number, _RETRY_S)
+        else:
+            del self._attempts[batch := feed.waiting.pop(number)]
+            leaves = state != State.SAVED or self._random.random() < self.feed_churn
+            if outcome and state == State.SAVED:
+                self.saved_at[batch] = self._clock.now
+                self.receipt = {feed.id.stream: outcome.n}, 1 << batch
+            elif state == State.ABSENT:
+                self._queue.appendleft(batch)
+        if leaves and feed in self._feeds:
+            self._feeds.remove(feed)
+        self._drain()
 
 
 class Reader:
     """Roams among the craft with its token."""
 
-    def __init__(self) -> None:
-        self.token: dict[int, int] = {}
+    def __init__(self, checker: Checker) -> None:
+        self._checker = checker
+        self.token: Token = {}
+        self.due = 0
+        """The batches that the token stands for."""
         self.answers = 0
 
-    def read(self, craft: Craft) -> None:
-        if craft.lacks(self.token) or not craft.ready:
-            return
-        version = {key: summary.n for key, summary in craft.replica.summaries.items()}
-        absorbed = craft.replica.absorbed.cover
-        if any(version.get(key, 0) < n and not absorbed(key) for key, n in self.token.items()):
-            raise Violation(f"backwards: craft {craft.me} answered below a reader's token")
-        self.token = version
+    def read(self, host: Host) -> None:
+        host.read(self.token, partial(self._on_answer, host, self.due))
+
+    def _on_answer(self, host: Host, due: int, read: Answer) -> None:
+        self._checker.on_read(host, read, due)
+        self.token, self.due = read.token, counted(read)
         self.answers += 1

@@ -7,16 +7,15 @@ from itertools import count, permutations
 from msgspec import structs
 
 from wakemap.lab.dst import toy
+from wakemap.lab.dst.answers import answer
 from wakemap.lab.dst.checker import Checker, Violation
 from wakemap.lab.dst.clients import Sensor
 from wakemap.lab.dst.hosts import Disk, Host
 from wakemap.lab.dst.world import CALM, Clock, InRange, Network, Trace
-from wakemap.replication.craft import Craft, Settings
-from wakemap.replication.saving.ledger import provisioned
+from wakemap.replication import Craft, HandedOver, Settings, provisioned
 from wakemap.roster import Roster, default_name
 
 CONVERGE_S = 30.0
-_SEEDS = 3
 
 
 class Fleet:
@@ -30,6 +29,8 @@ class Fleet:
         kind: type[Host] = Host,
     ) -> None:
         self._kind = kind
+        self.seeds = 3
+        """How many addresses a craft is started with."""
         self.clock = Clock(seed, trace)
         self.network = Network(self.clock, in_range)
         self.hosts: list[Host] = []
@@ -63,7 +64,9 @@ class Fleet:
         """Starts it unless it runs, with the present addresses of the next few craft as seeds."""
         if host.craft is None and host in self.hosts:
             others = sorted(self.serving, key=lambda other: (other.me <= host.me, other.me))
-            seeds = [o.address for o in others if o.me != host.me and o.settings.direct][:_SEEDS]
+            seeds = [o.address for o in others if o.me != host.me and o.settings.direct][
+                : self.seeds
+            ]
             host.settings = replace(host.settings, seeds=seeds)
             host.boot()
 
@@ -89,18 +92,25 @@ class Fleet:
         self.boot(host)
 
     def backup(self, host: Host) -> Disk:
-        return host.disk.copy(self.clock.now)
+        return host.disk.copy()
 
     def restore(self, host: Host, backup: Disk) -> None:
-        """Leaves the craft stopped."""
+        """An image of the device, which the craft cannot tell. Leaves it stopped."""
         host.crash()
-        self.clock.log(f"{host} gets {'an old' if backup.records else 'an empty'} disk")
-        host.disk = backup.copy(self.clock.now)
+        kind = "a copy" if backup.copied else "an image" if backup.records else "an empty disk"
+        self.clock.log(f"{host} gets {kind}")
+        self.checker.bad_disks += 1
+        host.disk = backup.copy()
 
     def restore_files(self, host: Host, backup: Disk) -> None:
         """As `restore`, but the craft can tell, so no read of it is excused."""
-        self.restore(host, backup)
-        host.disk.copied, host.disk.doubted_at = True, self.clock.now
+        self.restore(host, replace(backup, copied=True))
+
+    def move_folder(self, host: Host) -> None:
+        """To another file system, which makes it a copy, but no bad disk. Leaves it stopped."""
+        host.crash()
+        self.clock.log(f"{host} has its folder moved")
+        host.disk = replace(host.disk.copy(), copied=True)
 
     def wipe(self, host: Host) -> None:
         self.restore(host, Disk())
@@ -113,15 +123,28 @@ class Fleet:
     def clone(self, host: Host, backup: Disk) -> Host:
         """Starts a second copy of a craft, at another address."""
         settings = replace(host.settings, address=next(self._addresses))
-        copy = self._new_host(settings, backup.copy(self.clock.now))
+        copy = self._new_host(settings, backup.copy())
+        self.checker.bad_disks += 1
         self.clock.log(f"{copy} is a second copy")
         self.boot(copy)
         return copy
 
     def destroy(self, host: Host) -> None:
+        """Its disk counts as bad, unless it already does, as a second copy or by a theft."""
+        twice = any(other.me == host.me and other is not host for other in self.hosts)
+        self.checker.bad_disks += not (twice or self.roster.shuts_out(host.me))
+        self.sell(host)
+
+    def sell(self, host: Host) -> None:
+        """As may be done with a craft that has handed over."""
         host.crash()
         self.clock.log(f"{host} is gone for good")
         self.hosts.remove(host)
+
+    def heirs(self, host: Host) -> int:
+        """How many craft show that it has handed over to them."""
+        notes = (n for o in self.serving if o.craft for n in o.craft.members.notes(o.me))
+        return sum(isinstance(note, HandedOver) and host.me in note.crafts for note in notes)
 
     def add(self) -> Host:
         craft = len(self.roster.names)
@@ -134,6 +157,7 @@ class Fleet:
     def retire(self, craft: int, told: Host, stolen: bool = False) -> None:
         self.clock.log(f"craft {craft} is retired, through {told}")
         self.checker.retired.add(craft)
+        self.checker.bad_disks += stolen and any(host.me == craft for host in self.hosts)
         handing_over = self.roster.handing_over - {craft} | (set() if stolen else {craft})
         self._change_roster(retired=self.roster.retired | {craft}, handing_over=handing_over)
         self.announce_roster(told)
@@ -168,21 +192,28 @@ class Fleet:
         self.network.set_weather(CALM)
         self.network.drops = None
 
-    def unsettled(self, finely: bool = False) -> list[str]:
-        """What keeps the craft that are not retired from being ready, idle and identical."""
-        running: list[tuple[Host, Craft]] = [(h, h.craft) for h in self.serving if h.craft]
+    def disagreements(self, hosts: Collection[Host]) -> list[str]:
+        """The batches that wait at these, and the differences between those that answer."""
         faults = [
-            f"craft {sensor.me} has not decided batches {sensor.undecided[:5]}"
-            for sensor in self.sensors
-            if sensor.undecided and any(host.me == sensor.me for host, _ in running)
+            f"{host} has not decided batches {undecided[:5]}"
+            for host in hosts
+            if (undecided := self.sensors[host.me].undecided)
         ]
+        ready = [(h, answer(h.craft).digest) for h in hosts if h.craft and h.craft.ready]
+        return faults + [
+            f"{h} differs from {ready[0][0]}" for h, its in ready if its != ready[0][1]
+        ]
+
+    def unsettled(self, finely: bool = False) -> list[str]:
+        """What keeps the running craft that are not retired from being whole, idle and alike."""
+        running = [(host, host.craft) for host in self.serving if host.craft]
+        heard = [host for host in self.hosts if host.craft and not self.roster.shuts_out(host.me)]
+        faults = self.disagreements([host for host, _ in running])
         for host, craft in running:
             if not craft.ready:
                 faults.append(f"{host} waits for {craft.face.waiting_for()}")
-            elif missing := self.checker.missing(craft, finely):
-                faults.append(f"{host} lacks published batches of {missing}")
-            elif craft.replica.summaries != running[0][1].replica.summaries:
-                faults.append(f"{host} differs from {running[0][0]}")
+            elif not faults and (lack := self.checker.shortfall(answer(craft), heard, finely)):
+                faults.append(f"{lack}, at {host}")
         return faults
 
     def settle(self, within_s: float = CONVERGE_S, finely: bool = False) -> None:

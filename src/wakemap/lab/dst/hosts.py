@@ -8,25 +8,13 @@ from math import inf
 from random import Random
 from typing import Protocol
 
-from wakemap.lab.dst.toy import CODEC
+from wakemap.lab.dst import toy
+from wakemap.lab.dst.answers import Answer, Token, answer
 from wakemap.lab.dst.world import Clock, Network
-from wakemap.replication.craft import Craft, Settings
-from wakemap.replication.effects import Effects, Fold, Folded
-from wakemap.replication.saving.ledger import Ledger, Standing
-from wakemap.replication.state.registers import Whole
-from wakemap.replication.wire import ON_AIR
+from wakemap.replication import ON_AIR, Craft, Effects, Fold, Folded, Settings, Whole
 
 _MAX_HELD_EVENTS = 256
 _RETRY_COMMIT_S = 0.25
-
-
-def read_ledger(records: dict[str, bytes]) -> Ledger:
-    return Ledger(records, Effects(0.0, Random(0)), CODEC)
-
-
-def _family(key: str) -> str:
-    """A summary's record, for the batches that follow it too."""
-    return "/".join(key.split("/")[:2])
 
 
 @dataclass(eq=False, slots=True)
@@ -35,27 +23,21 @@ class Disk:
 
     records: dict[str, bytes] = field(default_factory=dict)
     checkpoint: list[Whole] = field(default_factory=list)
-    doubted_at: float = -inf
-    """When its last roll call began."""
     copied: bool = False
     """It is a copy of the files, which a craft can tell. Any other is an image of the device."""
+    held: int = 0
+    """For the checker: the batches that have ever been written to it."""
+    vouched: int = 0
+    """Likewise: those that a craft on it has called saved, or counted in an answer."""
 
-    @property
-    def state(self) -> Standing:
-        return read_ledger({k: self.records[k] for k in self.records.keys() & {"state"}}).state
-
-    def copy(self, now: float) -> "Disk":
-        return Disk(
-            dict(self.records),
-            self.checkpoint,
-            self.doubted_at if self.records else now,
-            self.copied,
-        )
+    def copy(self) -> "Disk":
+        return replace(self, records=dict(self.records))
 
 
 class Observer(Protocol):
+    def on_boot(self, host: "Host") -> None: ...
     def on_step(self, host: "Host", craft: Craft) -> None: ...
-    def on_durable(self, host: "Host", ledger: Ledger) -> None: ...
+    def on_durable(self, host: "Host", stored: list[bytes]) -> None: ...
 
 
 class Host:
@@ -65,7 +47,7 @@ class Host:
         self.settings = settings
         self.me = settings.me
         self.disk = disk
-        self.codec = CODEC
+        self.codec = toy.CODEC
         self.craft: Craft | None = None
         self.booted_at = self.paused_until = 0.0
         self.fsync_s = 0.002
@@ -78,7 +60,9 @@ class Host:
         self._observer = observer
         self._rate = clock.random.uniform(0.95, 1.05)
         self._zero = self._tick_at = 0.0
-        self._commit: tuple[dict[str, bytes], float] | None = None
+        self._commit: dict[str, bytes] | None = None
+        self._checkpoint: tuple[Callable[[], list[Whole]], Callable[[], None]] | None = None
+        self._reads: list[tuple[int, Answer, Callable[[Answer], None]]] = []
         self._held = 0
         self._on_hold: dict[object, Callable[[Craft], object]] = {}
 
@@ -86,12 +70,17 @@ class Host:
     def address(self) -> str:
         return self.settings.address
 
+    @property
+    def now(self) -> float:
+        return self._clock.now
+
     def __repr__(self) -> str:
         return f"craft {self.me} at {self.address}"
 
     def boot(self) -> None:
         random = self._clock.random
         self._clock.log(f"{self} boots")
+        self._observer.on_boot(self)
         self.booted_at, self.paused_until, self.steps_to_live = self._clock.now, 0.0, inf
         self._zero, self._held = random.uniform(0, 1e5), 0
         io = Effects(self._local_time(), Random(random.getrandbits(64)))
@@ -111,8 +100,9 @@ class Host:
             return
         self._clock.log(f"{self} dies")
         if self._commit and not self.disk_full and self._clock.random.random() < 0.5:
-            self._land(*self._commit)
-        self.craft = self._commit = None
+            self._land(self._commit)
+        self.craft = self._commit = self._checkpoint = None
+        self._reads.clear()
         self._on_hold.clear()
         del self._network.receivers[self.address]
         self._network.radios.pop(self.address, None)
@@ -136,6 +126,11 @@ class Host:
         if craft.ready != was_ready:
             clock.log(f"{self} {'is ready' if craft.ready else 'stops answering'}")
         self._observer.on_step(self, craft)
+        while self._reads and craft.heard.keep(self._reads[0][0]):
+            _, read, done = self._reads.pop(0)
+            done(read)
+        if craft.heard.needs_checkpoint:
+            self._begin_checkpoint(craft)
         datagrams, frames = craft.io.take_datagrams(), craft.io.take_frames()
         self.steps_to_live -= 1
         if self.steps_to_live <= 0:
@@ -146,21 +141,50 @@ class Host:
         for frame, audience in frames:
             self._network.broadcast(self.me, self.address, frame, audience)
         if (records := craft.io.take_commit()) is not None:
-            self._commit = records, clock.now
-            self._later(self.fsync_s * clock.random.uniform(0.2, 1.8), self._finish_commit)
+            self._commit = records
+            self._later(self._write_s(), self._finish_commit)
         self._set_timer(craft)
         if self.steps_to_live <= 0:
             self.crash()
 
     def _fold(self, craft: Craft, fold: Fold) -> Folded:
-        """Here a batch is the function that adds it."""
-        folded: Folded = fold.rows(fold) if fold.rows else Folded(fold.fine, fold.fine)
-        return folded
+        """Here a batch's rows are its number."""
+        if fold.rows is None:
+            return Folded(fold.fine, fold.fine)
+        return toy.fold(fold.body, fold.fine, fold.rows, fold.absorbed.values())
+
+    def read(self, token: Token, done: Callable[[Answer], None]) -> None:
+        """As the API does it. In place of a 503, `done` is never called."""
+
+        def ask(craft: Craft) -> None:
+            if not craft.lacks(token) and craft.ready:
+                self._reads.append((craft.face.changes, answer(craft), done))
+
+        self.step(ask)
 
     def write_checkpoint(self) -> None:
-        if self.craft and not (self.disk_full or self.craft.is_on_trial):
-            self.disk.checkpoint = self.craft.checkpoint()()
-            self.craft.heard.begin_checkpoint()()
+        """At once."""
+        if self.craft and not self.disk_full:
+            self._checkpoint = None
+            self._begin_checkpoint(self.craft)
+            self._finish_checkpoint(self.craft)
+
+    def _begin_checkpoint(self, craft: Craft) -> None:
+        if not (self._checkpoint or craft.is_on_trial):
+            self._checkpoint = craft.checkpoint(), craft.heard.begin_checkpoint()
+            self._later(3 * self._write_s(), self._finish_checkpoint)
+
+    def _finish_checkpoint(self, _: Craft) -> None:
+        if self.disk_full:
+            self._later(_RETRY_COMMIT_S, self._finish_checkpoint)
+        elif self._checkpoint:
+            (pack, on_written), self._checkpoint = self._checkpoint, None
+            self.disk.checkpoint = pack()
+            self._observer.on_durable(self, [whole.data for whole in self.disk.checkpoint])
+            on_written()
+
+    def _write_s(self) -> float:
+        return self.fsync_s * self._clock.random.uniform(0.2, 1.8)
 
     def _local_time(self) -> float:
         return self._zero + self._clock.now * self._rate
@@ -216,26 +240,21 @@ class Host:
             self._tick_at = at
             self._later(max(at - craft.io.now, 0.0) / self._rate + 1e-6, self._tick)
 
-    def _checkpoint_often(self, _: Craft) -> None:
+    def _checkpoint_often(self, craft: Craft) -> None:
         self._later(self.checkpoint_every_s, self._checkpoint_often)
-        self.write_checkpoint()
+        self._begin_checkpoint(craft)
 
     def _finish_commit(self, craft: Craft) -> None:
         if self.disk_full:
             self._later(_RETRY_COMMIT_S, self._finish_commit)
         elif self._commit:
-            self._land(*self._commit)
+            self._land(self._commit)
             self._commit = None
             craft.io.committed()
 
-    def _land(self, records: dict[str, bytes], issued_at: float) -> None:
-        disk, touched = self.disk, tuple(set(map(_family, records)))
-        after = disk.records | records
+    def _land(self, records: dict[str, bytes]) -> None:
+        after = self.disk.records | records
         for key in filterfalse(records.get, records):
             del after[key]
-        ledger = read_ledger({k: v for k, v in after.items() if k.startswith(touched)})
-        if ledger.state.call is not None and ledger.state.call != disk.state.call:
-            self._clock.log(f"{self} doubts its disk")
-            disk.doubted_at = issued_at
-        disk.records, disk.copied = after, False
-        self._observer.on_durable(self, ledger)
+        self.disk.records, self.disk.copied = after, False
+        self._observer.on_durable(self, [*records.values()])

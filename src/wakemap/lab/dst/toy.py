@@ -1,23 +1,26 @@
-"""A stand-in for the model: a body lists the calls that were folded into it.
+"""A stand-in for the model: a body lists the batches that it sums, eight bytes each.
 
-In a coarse body, the calls since it was last settled are marked as rough. In both, those of
-absorbed streams are marked too.
+So any sum shows a batch that it holds twice, and any bytes on a disk show which batches they hold,
+whatever their format. In a coarse body, the batches since it was last settled are marked as rough.
+A set of batches is an integer, with one bit for each.
 """
 
-from array import array
+import re
 from collections.abc import Iterable
 from dataclasses import replace
+from functools import lru_cache
 
 import numpy as np
 from msgspec import Struct, msgpack
 from msgspec.structs import astuple
 
-from wakemap.replication.effects import Folded
-from wakemap.replication.state.registers import Codec
+from wakemap.replication import Codec, Folded
 from wakemap.roster import Roster
 
-_MAX_BODY_BYTES = 1 << 20
-_ROUGH, _ABSORBED, _AMENDED = 1 << 31, 1 << 30, 1 << 29
+_WORD = 8
+_FINE, _ROUGH = b"\xf7\xc1\x9dF", b"\xf7\xc1\x9dR"
+_RUNS = re.compile(b"(?:\xf7\xc1\x9d[FR]\0...)+", re.DOTALL)
+_MAX_BODY_BYTES = 1 << 21
 
 
 class _Delta(Struct, array_like=True):
@@ -25,31 +28,42 @@ class _Delta(Struct, array_like=True):
     added: bytes
 
 
-def fold(body: bytes, call: int) -> bytes:
-    return body + array("I", [call]).tobytes()
+def fold(body: bytes, fine: bytes, batch: int, absorbed: Iterable[bytes] = ()) -> Folded:
+    earlier = b"".join(absorbed)
+    return Folded(
+        body + earlier + _ROUGH + batch.to_bytes(4), fine + earlier + _FINE + batch.to_bytes(4)
+    )
 
 
-def fold_both(body: bytes, fine: bytes, call: int, absorbed: Iterable[bytes] = ()) -> Folded:
-    earlier = (np.frombuffer(b"".join(absorbed), np.uint32) | np.uint32(_ABSORBED)).tobytes()
-    return Folded(fold(body + earlier, call | _ROUGH), fold(fine + earlier, call))
+def size(body: bytes) -> int:
+    """Its batches, with any repeats."""
+    return len(body) // _WORD
 
 
-def amended(fine: bytes, serial: int) -> Folded:
-    """Other bodies with the same calls."""
-    return Folded(marked := fold(fine, serial | _AMENDED), marked)
+def is_rough(body: bytes) -> bool:
+    return _ROUGH in body
 
 
-def calls(body: bytes, absorbed: bool = False) -> list[int]:
-    """Its stream's own, or else those of the streams that it has absorbed."""
-    ids = np.frombuffer(smoothed(body), np.uint32)
-    ids = ids[ids & _AMENDED == 0]
-    found: list[int] = (ids[(ids >= _ABSORBED) == absorbed] % _ABSORBED).tolist()
+@lru_cache(4096)
+def batches(body: bytes) -> int:
+    numbers = np.frombuffer(body, ">u4")[1::2]
+    bits = np.zeros(int(numbers.max(initial=0)) + 1, bool)
+    bits[numbers] = True
+    return int.from_bytes(np.packbits(bits, bitorder="little").tobytes(), "little")
+
+
+def found_in(stored: Iterable[bytes]) -> int:
+    """The batches of any bodies, or parts of bodies, among these bytes."""
+    found = 0
+    for data in stored:
+        for run in _RUNS.findall(data):
+            found |= batches(run)
     return found
 
 
-def smoothed(body: bytes) -> bytes:
-    """The fine body with the same calls."""
-    return (np.frombuffer(body, np.uint32) & np.uint32(_ROUGH - 1)).tobytes()
+def listed(some: int) -> list[int]:
+    """The first few of a set, for a message."""
+    return [batch for batch in range(some.bit_length()) if some >> batch & 1][:8]
 
 
 def _diff(old: bytes, new: bytes, padding: int = 0) -> bytes:
@@ -60,8 +74,8 @@ def _diff(old: bytes, new: bytes, padding: int = 0) -> bytes:
 
 def _patch(old: bytes, delta: bytes) -> bytes:
     dropped, added = astuple(msgpack.decode(delta, type=_Delta))
-    size = len(old) - dropped + len(added)
-    if not 0 <= dropped <= len(old) or size % 4 or size > _MAX_BODY_BYTES:
+    length = len(old) - dropped + len(added)
+    if not 0 <= dropped <= len(old) or length % _WORD or length > _MAX_BODY_BYTES:
         raise ValueError("a malformed difference")
     return old[: len(old) - dropped] + added
 
@@ -74,6 +88,6 @@ def bulky(most_bytes: int) -> Codec:
     """Its wholes grow by 200 bytes a batch, up to that size. `CODEC` reads them too."""
 
     def diff(old: bytes, new: bytes) -> bytes:
-        return _diff(old, new, 0 if old else min(50 * len(new), most_bytes))
+        return _diff(old, new, 0 if old else min(200 * size(new), most_bytes))
 
     return replace(CODEC, diff=diff)
