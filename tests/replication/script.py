@@ -1,44 +1,55 @@
-"""The few verbs that scenarios add to `Fleet`. The checker watches every step of every scenario."""
+"""The verbs that scenarios add to `Fleet`. The checker watches every step of every scenario.
 
-from unittest.mock import patch
+A scenario makes faults, and the calls of clients. It names nothing inside the core.
+"""
 
-from wakemap.lab.dst.clients import put
+import pytest
+
+from wakemap.lab.dst.answers import answer
+from wakemap.lab.dst.checker import Call, counted, mapped
+from wakemap.lab.dst.clients import Reader, put
 from wakemap.lab.dst.fleet import Fleet
-from wakemap.lab.dst.world import is_kind
-from wakemap.replication import wire
 
-GOSSIP = (wire.News, wire.Push, wire.Published, wire.Fragment)
-"""Every way by which a craft hears that something is published."""
 
-skipping_no_rounds = patch("wakemap.replication.saving.roll._UNHEARD_ROUNDS", 0)
-"""For a test: as if the history that a lost disk has forgotten had as many rounds as it skips."""
+def all_in_range(a, b):
+    return True
+
+
+LINKS = pytest.mark.parametrize("in_range", [None, all_in_range], ids=["links", "radios"])
 
 
 class Script(Fleet):
-    """A settled fleet, in which `origin` has saved batch 1 of `feed` with its three `keepers`."""
+    """A settled fleet, in which `origin` has saved batch 1 of `feed`.
+
+    `keepers` are three craft, first those that had the batch when it was saved. The rest are `others`.
+    """
 
     def __init__(self, size=4, in_range=None, **options):
         super().__init__(size, in_range=in_range, **options)
+        self.seeds = size
         self.settle()
         self.wait(1)  # For all cards.
-        self.origin = self.hosts[0]
-        self.feed = self.open(self.origin)
-        self.keepers = [self.hosts[keeper] for keeper in self.feed.term.keepers]
-        self.others = [host for host in self.hosts[1:] if host not in self.keepers]
-        self._batch_at = {}
+        self.origin, self._batch_at = self.hosts[0], {}
+        self.feed = self.open()
         assert self.put(self.feed, 1) == "saved"
+        self.wait(0.05)
+        holders = self.checker.holders(self._batch_at[self.feed, 1])
+        rest = sorted(self.hosts[1:], key=lambda host: host.me not in holders)
+        self.keepers, self.others = rest[:3], rest[3:]
         self.settle()
 
     def wait(self, span_s):
         self.clock.run(span_s)
 
-    def open(self, host, within_s=8):
+    # Calls, at `origin` unless another host is given.
+
+    def open(self, host=None, within_s=8):
         feeds = []
 
         def opened():
             if not feeds or feeds == [None]:
                 feeds[:] = ["asked"]
-                host.step(lambda craft: craft.open_feed(lambda feed: feeds.__setitem__(0, feed)))
+                (host or self.origin).step(lambda c: c.open_feed(lambda f: feeds.__setitem__(0, f)))
             return feeds[0] not in (None, "asked")
 
         assert self.clock.run_until(opened, within_s)
@@ -46,55 +57,117 @@ class Script(Fleet):
 
     def send(self, feed, number, host=None):
         """Makes the call. A feed and number always carry the same batch."""
-        batch = self._batch_at.setdefault((feed, number), next(self.batches))
-        return put(host or self.origin, self.checker, batch, (feed, number), lambda _: None)
+        if (feed, number) not in self._batch_at:
+            self._batch_at[feed, number] = next(self.batches)
+        call = Call(self._batch_at[feed, number], feed, number)
+        return put(host or self.origin, self.checker, call, lambda _: None)
 
     def put(self, feed, number, host=None):
-        """Makes the call and waits for its answer."""
+        """Makes the call, and stops the clock at its reply."""
         call = self.send(feed, number, host)
-        for _ in range(3000):
-            if call.outcome:
-                return call.outcome.state
-            self.wait(0.001)
-        raise AssertionError("no answer in 3 s")
+        assert self.clock.run_to(lambda: call.outcome, 10.5 if self.network.in_range else 3)
+        return call.outcome.state
 
-    def decide(self, feed, number, host=None):
+    def decide(self, feed, number, host=None, within_s=15):
         """Repeats the call for as long as it is pending or refused."""
-        for _ in range(40):
-            if (state := self.put(feed, number, host)) not in ("pending", "refused"):
-                return state
+        end = self.clock.now + within_s
+        while (state := self.put(feed, number, host)) in ("pending", "refused"):
+            assert self.clock.now < end, f"still {state}"
             self.wait(0.25)
-        raise AssertionError("never decided")
+        return state
 
-    def lose(self, *rules):
-        """Each rule is (kinds of message, senders, receivers); None, or nothing, is any.
-
-        With GOSSIP lost, a sensor is told without announcements, as after its craft's restart.
-        """
-        for host in self.hosts:
-            if host.craft and any(rule[0] is GOSSIP for rule in rules):
-                host.craft._saves._outlasts_two = lambda save: True
-
-        def among(address, hosts):
-            return hosts is None or any(host.address == address for host in hosts)
-
-        def drops(source, target, message):
-            return any(
-                is_kind(message, kinds) and among(source, senders) and among(target, receivers)
-                for kinds, senders, receivers in ((*rule, None, None)[:3] for rule in rules)
-            )
-
-        self.network.drops = drops
+    def fresh(self, batches=1, host=None):
+        """Saves so many on a new feed, and returns that."""
+        feed = self.open(host, within_s=15)
+        for number in range(1, batches + 1):
+            assert self.decide(feed, number, host) == "saved"
+        return feed
 
     def ready(self, host, within_s=3):
         return self.clock.run_until(lambda: host.craft.ready, within_s)
 
-    def counted(self, host):
-        return sum(summary.all_batches for summary in host.craft.replica.summaries.values())
+    def read(self, host, reader=None):
+        """The reader, with its new token, or None for a 503."""
+        reader = reader or Reader(self.checker)
+        answers = reader.answers
+        reader.read(host)
+        return reader if self.clock.run_to(lambda: reader.answers > answers, 2) else None
 
-    def end(self, batches):
-        """Heals everything. Every craft must come to count this many batches."""
-        self.mend()
-        self.wait(4)
+    def counted(self, host):
+        return answer(host.craft).batches
+
+    def awaited(self, host):
+        return [other for other in self.hosts if other.me in host.craft.face.awaited()]
+
+    # Faults.
+
+    def stop(self, *hosts):
+        for host in hosts:
+            host.crash()
+
+    def start(self, *hosts):
+        for host in hosts:
+            self.boot(host)
+
+    def on_island(self, hosts, batches=1, host=None):
+        """Saves with only these in reach, and returns the feed. The cut still stands."""
+        self.partition([host or self.origin, *hosts])
+        return self.fresh(batches, host)
+
+    def fly(self, flights=3, batches=2):
+        """The origin boots so often, and saves so many each time."""
+        for _ in range(flights):
+            self.restart(self.origin)
+            self.fresh(batches)
+            self.wait(1)
+
+    def copies(self):
+        """Of all disks, once the running craft agree."""
         self.settle()
-        assert {self.counted(host) for host in self.serving if host.craft} == {batches}
+        for host in self.hosts:
+            host.write_checkpoint()
+        return {host: self.backup(host) for host in self.hosts}
+
+    def put_back(self, copies, as_images=False, off=()):
+        """Restores all but those that are `off`, which keep their own disks and stay stopped."""
+        self.stop(*copies)
+        restored = [host for host in copies if host not in off]
+        for host in restored:
+            (self.restore if as_images else self.restore_files)(host, copies[host])
+        self.start(*restored)
+
+    def move_folders(self, *hosts):
+        for host in hosts:
+            self.move_folder(host)
+        self.start(*hosts)
+
+    def lose_disks(self, *hosts):
+        for host in hosts:
+            self.wipe(host)
+        self.start(*hosts)
+
+    def retire_all(self, hosts, told=None, stolen=False):
+        """Through a running craft that stays."""
+        told = told or next(h for h in self.serving[::-1] if h.craft and h not in hosts)
+        for host in hosts:
+            self.retire(host.me, told, stolen)
+
+    def sink(self, *hosts):
+        for host in hosts:
+            self.destroy(host)
+
+    def end(self, batches, on_the_map=None):
+        """Heals the network. Every running craft must count so many, and have them on its map."""
+        self.mend()
+        running = [host for host in self.serving if host.craft]
+        due = batches, batches if on_the_map is None else on_the_map
+
+        def found():
+            reads = (answer(host.craft) for host in running)
+            return {(counted(read).bit_count(), mapped(read).bit_count()) for read in reads}
+
+        self.clock.run_until(lambda: found() == {due} and not self.unsettled(), 30)
+        assert not self.unsettled()
+        assert found() == {due}
+        self.wait(2)
+        assert found() == {due}

@@ -7,8 +7,6 @@ from replication.script import Script
 
 from wakemap.lab.dst.fleet import Fleet
 from wakemap.replication import wire
-from wakemap.replication.state.registers import ROSTER_KEY
-from wakemap.replication.state.replica import Replica
 
 
 def add_on_an_island(s, island, count=2):
@@ -39,7 +37,7 @@ def saved_with_admitted_craft_and_wiped(s):
 
 
 @pytest.mark.parametrize("witnesses", [0, 1])
-def test_no_batch_is_kept_by_craft_that_a_roll_call_would_miss(witnesses):
+def test_no_batch_is_kept_by_craft_that_a_lost_disk_would_not_await(witnesses):
     s = Script(6)
     island = [s.origin, *s.others[:witnesses]]
     added = add_on_an_island(s, island, 3)
@@ -62,38 +60,35 @@ def test_admitted_craft_keep_for_an_island_and_are_awaited_after_a_lost_disk():
     s.end(batches=2)
 
 
-def test_a_roll_call_awaits_the_roster_that_an_answer_tells_of():
-    s = Script(6)
-    added = saved_with_admitted_craft_and_wiped(s)
-    late, offer = {ROSTER_KEY, *(host.me for host in added)}, Replica.offer_whole
-    with pytest.MonkeyPatch.context() as patch:
-        patch.setattr(Replica, "offer_whole", lambda r, whole: whole.key in late or offer(r, whole))
-        s.boot(s.origin)
-        assert not s.ready(s.origin, 10)
+def test_a_roster_that_is_not_on_disk_admits_nobody():
+    s = Script(5)
+    founders = [*s.keepers, *s.others]
+    for host in founders:
+        host.disk_full = True
+    added = [s.add(), s.add()]
+    s.wait(5)
+    s.partition([s.origin, *added])
+    offer_a_batch(s)
+    s.stop(*s.hosts)
+    for host in founders:
+        host.disk_full = False
+    s.partition(added)
+    s.lose_disks(s.origin)
+    s.start(*s.hosts)
+    s.ready(s.origin, 15)
     s.end(batches=2)
 
 
-def test_a_roster_that_is_not_on_disk_admits_nobody():
-    s = Script()
-    for host in s.keepers:
-        host.disk_full = True
-    added = s.add()
-    s.wait(5)
-    assert len(s.origin.craft.members.roster.names) == 5
-    assert added.me not in s.origin.craft.members.admitted
-    for host in s.keepers:
-        host.disk_full = False
-    s.wait(3)
-    assert added.me in s.origin.craft.members.admitted
-
-
-def test_an_added_craft_whose_first_notices_are_lost_is_still_found():
+def test_an_added_craft_whose_first_words_are_lost_is_still_found():
     s = Script(6)
-    s.lose([wire.Push])
     added = s.add()
+    s.network.drops = lambda source, _, message: (
+        source == added.address and isinstance(message, wire.Push)
+    )
     s.wait(5)
     s.mend()
-    assert s.clock.run_until(lambda: added.me in s.origin.craft.members.admitted, 8)
+    s.wait(8)
+    s.on_island([added, s.keepers[0]])
 
 
 def test_a_fleet_of_three_replaces_a_sunk_craft():

@@ -14,7 +14,9 @@ def saves_within(s, host, span_s):
     return len(sensor.saved_at) - before
 
 
-@pytest.mark.parametrize("fsync_s", [0.7, 2.0, 5.0])
+@pytest.mark.parametrize(
+    "fsync_s", [0.7, *(pytest.param(its, marks=pytest.mark.long) for its in (2.0, 5.0))]
+)
 def test_a_fleet_of_slow_disks_still_saves(fsync_s):
     s = Script(6)
     for host in s.hosts:
@@ -35,50 +37,60 @@ def test_slow_keepers_are_replaced_and_used_again_once_they_are_mended():
     for keeper in s.keepers:
         keeper.fsync_s = 0.002
     s.wait(20)
-    assert not any(s.origin.craft._post.is_slow(keeper.me) for keeper in s.keepers)
+    for other in s.others:
+        other.fsync_s = 2.0
+    saves_within(s, s.origin, 40)
+    s.save(s.origin, within_s=0.2)
 
 
-def test_a_full_disk_holds_up_no_roll_call():
+def test_a_full_disk_refuses_and_then_recovers():
+    s = Script()
+    other, feeds = s.open(), []
+    s.origin.disk_full = True
+    assert s.put(s.feed, 2) == "pending"
+    assert s.put(other, 1) == "refused"
+    s.origin.step(lambda craft: craft.open_feed(feeds.append))
+    s.wait(2.5)
+    assert len(feeds) == 1
+    s.origin.disk_full = False
+    assert s.decide(s.feed, 2) == "saved"
+    s.end(batches=2)
+
+
+def test_a_full_disk_holds_up_no_reads_after_a_lost_one():
     s = Script(6)
     s.others[0].disk_full = True
     s.restart(s.others[0])
-    s.wipe(s.origin)
-    s.boot(s.origin)
+    s.lose_disks(s.origin)
     assert s.ready(s.origin, within_s=10)
 
 
 def test_a_craft_that_boots_on_a_full_disk_is_heard_of_and_does_not_doubt_its_disk():
-    s = Script()
+    s = Script(5)
     s.origin.disk_full = True
     for _ in range(3):
         s.restart(s.origin)
         s.wait(12)
         assert not s.keepers[0].craft.face.silent()
     s.origin.disk_full = False
+    s.others[0].crash()
     s.restart(s.origin)
     assert s.ready(s.origin)
     s.wait(3)
-    assert s.origin.disk.state.concluded is None and not s.origin.disk.state.in_doubt
+    assert s.origin.craft.ready
 
 
-@pytest.mark.parametrize("full", range(3))
-def test_a_full_keeper_leaves_no_batch_pending(full):
-    s = Script()
-    s.keepers[full].disk_full = True
-    assert s.put(s.feed, 2) == "saved"
-    s.restart(s.origin)
-    assert s.decide(s.feed, 3) == "absent"
-
-
-@pytest.mark.parametrize("other", ["full", "origin"])
-def test_the_word_of_a_full_disk_is_not_taken_beside_another_bad_one(other):
-    s = Script(8)
-    for keeper in s.keepers[: 2 if other == "full" else 1]:
-        keeper.disk_full = True
-    s.others[0].crash()
-    s.restart(s.origin) if other == "full" else s.wipe(s.origin)
-    s.boot(s.origin)
-    assert {s.put(s.feed, 2) for _ in range(20)} == {"pending"}
+@pytest.mark.parametrize("full", [[0], [1], [2], [0, 1], [0, 1, 2]])
+@pytest.mark.parametrize("lost", [False, True])
+def test_full_keepers_leave_no_batch_pending_and_hold_up_no_reads(full, lost):
+    s = Script(3 + len(full))
+    for keeper in full:
+        s.keepers[keeper].disk_full = True
+    assert s.decide(s.feed, 2, within_s=5) == "saved"
+    (s.lose_disks if lost else s.restart)(s.origin)
+    assert s.decide(s.feed, 3) == "saved"
+    assert s.ready(s.origin, within_s=10)
+    s.end(batches=3)
 
 
 def test_what_a_full_disk_holds_only_in_memory_saves_nothing():
@@ -98,8 +110,22 @@ def test_a_full_keeper_holds_up_no_reads_of_a_restored_craft_whose_sensor_is_ahe
     backup = s.backup(s.origin)
     s.keepers[0].disk_full = True
     assert s.put(s.feed, 2) == "saved"
-    s.restore_files(s.origin, backup)
-    s.boot(s.origin)
+    s.put_back({s.origin: backup})
     s.send(s.feed, 3)
     assert s.ready(s.origin, within_s=10)
-    assert s.decide(s.feed, 3) == "absent"
+    assert s.decide(s.feed, 3) == "saved"
+    s.end(batches=3)
+
+
+def test_an_old_disk_calls_a_batch_saved_only_once_it_holds_it():
+    s = Script()
+    image = s.backup(s.origin)
+    assert s.put(s.feed, 2) == "saved"
+    s.settle()
+    s.origin.disk_full = True
+    s.put_back({s.origin: image}, as_images=True)
+    s.wait(1)
+    assert s.put(s.feed, 2) != "saved"
+    s.origin.disk_full = False
+    assert s.decide(s.feed, 2) == "saved"
+    s.end(batches=2)

@@ -4,90 +4,52 @@ from functools import partial
 
 import pytest
 from replication.mutants import Mutant
+from replication.script import LINKS
 from sizes import FULL
 
-from wakemap.lab.dst.checker import Violation
+from wakemap.lab.dst.answers import answer
+from wakemap.lab.dst.checker import Violation, counted
+from wakemap.lab.dst.clients import Reader
 from wakemap.lab.dst.fleet import Fleet
 from wakemap.replication.state import heard
 from wakemap.replication.state.heard import Heard
 from wakemap.replication.state.replica import Replica
 
 
-class ReadCraft:
-    """Reads one craft as the node does. Its checkpoints take time, and a crash loses them."""
-
-    def __init__(self, fleet, host):
-        self.fleet, self.host = fleet, host
-        self.answered, self.answers, self.asked, self.writing = {}, 0, None, None
-        host.checkpoint_every_s = 1e9
-        fleet.restart(host)
-
-    def ask(self):
-        craft = self.host.craft
-        if craft.ready and not self.asked:
-            shown = {key: summary.n for key, summary in craft.replica.summaries.items()}
-            self.asked = craft.face.changes, shown
-
-    def tend(self, craft):
-        if self.asked and craft.heard.keep(self.asked[0]):
-            self.answered, self.answers, self.asked = self.asked[1], self.answers + 1, None
-        if craft.heard.needs_checkpoint and not self.writing:
-            self.begin_checkpoint(craft)
-
-    def begin_checkpoint(self, craft):
-        self.writing = self.writing or (craft.checkpoint(), craft.heard.begin_checkpoint())
-
-    def end_checkpoint(self, _):
-        if self.writing and not self.host.disk_full:
-            (pack, written), self.writing = self.writing, None
-            self.host.disk.checkpoint = pack()
-            written()
-
-    def restart(self):
-        self.asked = self.writing = None
-        self.fleet.restart(self.host)
-        replica = self.host.craft.replica
-        for key, n in self.answered.items():
-            if replica.version(key)[1] < n and not replica.absorbed.cover(key):
-                raise Violation(f"backwards: {replica.version(key)[1]} after {n}")
-
-
-def storm(seed, on_air, monkeypatch):
+def storm(seed, in_range, monkeypatch):
+    """One craft is read now and then, while its disk is slow or full. Then its power is cut."""
     monkeypatch.setattr(heard, "_LOGGED_AFTER_A_READ_S", 0.5)
     monkeypatch.setattr(heard, "_CHECKPOINT_AFTER_STEPS", 200)
     monkeypatch.setattr(heard, "_MOST_UNWRITTEN", 20)
-    fleet = Fleet(7, seed, in_range=(lambda a, b: True) if on_air else None)
-    host, random = fleet.hosts[6], fleet.clock.random
-    reader = ReadCraft(fleet, host)
+    fleet = Fleet(7, seed, in_range=in_range)
+    host, random, reader = fleet.hosts[6], fleet.clock.random, Reader(fleet.checker)
     fleet.settle()
     for _ in range(12):
-        reading, ending = random.choice((0.02, 0.2, 1)), random.choice((0.03, 0.5))
+        reading, host.fsync_s = random.choice((0.02, 0.2, 1)), random.choice((0.002, 0.05, 0.3))
+        host.checkpoint_every_s = random.choice((2.0, 1e9))
         for _ in range(random.randrange(40, 160)):
             fleet.sensors[random.randrange(6)].submit()
             if random.random() < reading:
-                reader.ask()
-            if random.random() < 0.02:
-                host.step(reader.begin_checkpoint)
-            if random.random() < ending:
-                host.step(reader.end_checkpoint)
+                reader.read(host)
             if random.random() < (0.1 if host.disk_full else 0.01):
                 host.disk_full = not host.disk_full
-            host.step(reader.tend)
             fleet.clock.run(0.1)
-        reader.restart()
+        fleet.restart(host)
+        if reader.due & ~counted(answer(host.craft)):
+            raise Violation("backwards")
     assert reader.answers > 10
     assert sum(key.startswith("heard/") for key in host.disk.records) < 20
 
 
-@pytest.mark.parametrize("on_air", [False, True], ids=["direct", "radios"])
+@LINKS
 @pytest.mark.parametrize("seed", range(10 if FULL else 1))
-def test_no_restart_goes_back_behind_an_answer(seed, on_air, monkeypatch):
-    storm(seed, on_air, monkeypatch)
+def test_no_restart_goes_back_behind_an_answer(seed, in_range, monkeypatch):
+    storm(seed, in_range, monkeypatch)
 
 
 def storms(monkeypatch):
     for seed in range(40):
-        storm(seed, False, monkeypatch)
+        storm(seed, None, monkeypatch)
 
 
 RULES = {

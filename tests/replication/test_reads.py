@@ -3,36 +3,25 @@
 from itertools import product
 
 import pytest
-from msgspec import msgpack
-from replication.script import GOSSIP, Script
+from replication.script import LINKS, Script
+from replication.test_tails import interrupted
 
 from wakemap.lab.dst.fleet import Fleet
-from wakemap.replication import wire
-from wakemap.replication.state.registers import Answer, Dismissal
 
 
 def saved_on_an_island(s):
-    """The origin saves a batch with two craft, on a new stream. Then it alone returns."""
-    island = s.others[:2]
-    s.partition([s.origin, *island])
-    s.wait(4)
-    feed = s.open(s.origin)
-    assert s.put(feed, 1) == "saved"
+    """The origin saves a batch with two craft. Then it alone returns, stopped."""
+    feed = s.on_island(s.others[:2])
+    s.reader = s.read(s.origin)
     s.origin.crash()
-    s.partition(island)
+    s.partition(s.others[:2])
     return feed
 
 
-def stalled_in_a_partition(s):
-    s.partition([s.origin, *s.others[:2]])
-    assert s.put(s.feed, 2) == "pending"
-    assert s.put(s.open(s.origin), 1) == "saved"
-    s.wait(1)
-
-
-def test_a_restarted_craft_saves_and_answers_within_3_s():
-    s = Script(6)
-    s.restart(s.origin)
+def test_a_restarted_craft_saves_and_answers_within_3_s_with_all_its_keepers_off():
+    s = Script(16)
+    s.stop(s.origin, *s.keepers)
+    s.boot(s.origin)
     began = s.clock.now
     s.save(s.origin)
     assert s.ready(s.origin)
@@ -41,99 +30,108 @@ def test_a_restarted_craft_saves_and_answers_within_3_s():
 
 @pytest.mark.parametrize("fsync_s", [0.002, 0.3])
 def test_a_batch_is_called_saved_only_once_a_boot_would_count_it(fsync_s):
-    s = Script()
-    s.lose([GOSSIP])
+    s = Script(5)
     s.origin.fsync_s = fsync_s
+    s.partition([s.origin, *s.keepers])
     assert s.put(s.feed, 2) == "saved"
     s.origin.disk_full = True  # Or the crash might let a commit land.
-    s.restart(s.origin)
+    s.stop(s.origin, *s.keepers)
     s.origin.disk_full = False
-    s.lose([wire.Keep])
-    assert s.ready(s.origin)
-    assert s.counted(s.origin) == 2
-    s.end(batches=2)
-
-
-def test_reads_await_a_tail_that_an_older_release_may_have_called_saved():
-    s = Script()
-    s.lose([GOSSIP])
-    assert s.put(s.feed, 2) == "saved"
-    s.origin.crash()
-    records = {k: v for k, v in s.origin.disk.records.items() if not k.startswith("floor/")}
-    s.origin.disk.records = records | {f"floor/{s.feed.stream}": msgpack.encode(None)}
+    s.mend()
     s.boot(s.origin)
-    s.lose([(wire.Keep, Dismissal)])
-    assert not s.ready(s.origin)
-    assert "the keepers of stream" in s.origin.craft.face.waiting_for()[0]
-    s.end(batches=2)
+    assert s.ready(s.origin, within_s=10)
+    assert s.counted(s.origin) == 2
 
 
-def test_a_restart_in_a_partition_does_not_await_a_tail_that_was_only_ever_pending():
+def test_a_restart_does_not_await_a_batch_that_was_only_ever_pending():
     s = Script(6)
-    stalled_in_a_partition(s)
+    s.partition([s.origin, s.others[0]])
+    assert s.put(s.feed, 2) == "pending"
     s.restart(s.origin)
     assert s.ready(s.origin)
-    assert s.counted(s.origin) == 2
-    s.end(batches=3)
+    assert s.counted(s.origin) == 1
+    s.end(batches=2)
 
 
 @pytest.mark.parametrize("restarted", [False, True])
-def test_a_stalled_tail_is_counted_after_a_restart_once_it_is_called_saved(restarted):
+def test_a_stalled_batch_is_counted_after_a_restart_once_it_is_called_saved(restarted):
     s = Script(6)
-    stalled_in_a_partition(s)
+    s.partition([s.origin])
+    assert s.put(s.feed, 2) == "pending"
     if restarted:
         s.restart(s.origin)
-        assert s.ready(s.origin)
-    s.lose([GOSSIP])
-    s.partition()
+    s.partition([s.origin, *s.keepers])
     assert s.decide(s.feed, 2) == "saved"
     s.restart(s.origin)
-    s.partition([s.origin, *s.others[:2]])
-    s.network.drops = None
+    s.partition([s.origin, *s.others])
     assert s.ready(s.origin)
-    assert s.counted(s.origin) == 3
-    s.end(batches=3)
+    assert s.counted(s.origin) == 2
 
 
-def test_an_old_disk_learns_from_its_keepers_what_nobody_has_published():
-    s = Script()
-    backup = s.backup(s.origin)
-    s.lose([GOSSIP])
-    assert s.put(s.feed, 2) == "saved"
-    s.restore(s.origin, backup)
-    s.lose([wire.Keep])
-    s.boot(s.origin)
-    assert not s.ready(s.origin)
-    s.end(batches=2)
-
-
-def test_after_a_power_cut_an_old_disk_awaits_keepers_that_are_slow_to_boot():
-    s = Script(8)
-    backup = s.backup(s.origin)
-    assert s.put(s.feed, 2) == "saved"
-    for host in s.hosts:
-        host.crash()
-    s.restore(s.origin, backup)
-    for host in (s.origin, *s.others):
-        s.boot(host)
-    assert not s.ready(s.origin, within_s=6)
-    for host in s.keepers:
-        s.boot(host)
+def test_an_image_learns_from_its_keepers_what_they_have_not_published():
+    s = interrupted("saved")
+    s.start(*s.keepers)
+    s.wait(2)
+    s.put_back({s.origin: s.image}, as_images=True)
     s.end(batches=2)
     assert not s.checker.excused_reads
 
 
-def test_a_lost_disk_awaits_every_craft_until_they_are_retired():
-    s = Script(6)
-    saved_on_an_island(s)
-    s.wipe(s.origin)
-    s.boot(s.origin)
-    assert not s.ready(s.origin, within_s=5)
-    assert s.origin.craft.face.waiting_for() == [f"craft-{host.me:03d}" for host in s.others]
-    s.save(s.origin)
-    s.destroy(s.others[0])
+def test_after_a_power_cut_an_image_awaits_keepers_that_are_slow_to_boot():
+    s = Script(8)
+    image = s.backup(s.origin)
+    assert s.put(s.feed, 2) == "saved"
+    s.stop(*s.hosts)
+    s.restore(s.origin, image)
+    s.start(s.origin, *s.others)
+    assert not s.ready(s.origin, within_s=6)
+    s.start(*s.keepers)
+    s.end(batches=2)
+    assert not s.checker.excused_reads
+
+
+@LINKS
+@pytest.mark.parametrize("disk", ["empty", "copy"])
+def test_a_new_disk_saves_at_once_and_names_the_craft_that_its_reads_await(in_range, disk):
+    s = Script(6, in_range)
+    copy = s.backup(s.origin)
+    feed = saved_on_an_island(s)
+    s.lose_disks(s.origin) if disk == "empty" else s.put_back({s.origin: copy})
+    s.save(s.origin, within_s=5)
+    assert s.decide(feed, 1) == s.decide(s.feed, 2) == "saved"
+    assert not s.ready(s.origin, within_s=15)
+    assert s.awaited(s.origin) == sorted(s.others, key=s.hosts.index)
+    s.sink(s.others[0])
     s.retire(s.others[0].me, told=s.origin)
-    s.end(batches=3)
+    s.end(batches=4)
+    assert not s.checker.excused_reads
+
+
+@pytest.mark.parametrize("end", ["it is up once", "it is retired"])
+def test_after_a_lost_disk_reads_await_the_last_craft(end):
+    s = Script(6)
+    (last := s.others[0]).crash()
+    s.lose_disks(s.origin)
+    assert not s.ready(s.origin, within_s=40)
+    assert s.origin.craft.face.waiting_for() == [s.roster.name(last.me)]
+    if end == "it is retired":
+        s.retire(last.me, told=s.keepers[0])
+    else:
+        s.stop(s.origin, s.keepers[0])
+        s.boot(last)
+        s.wait(5)
+        last.crash()
+        s.boot(s.origin)
+    assert s.ready(s.origin, within_s=5)
+    s.end(batches=1)
+
+
+def test_a_lost_disk_names_no_running_craft_while_it_awaits_one_that_is_off():
+    s = Script(9)
+    (off := s.others[0]).crash()
+    s.lose_disks(s.origin, *s.keepers)
+    s.wait(15)
+    assert [s.awaited(host) for host in (s.origin, *s.keepers)] == [[off]] * 4
 
 
 def test_a_lost_disk_awaits_every_craft_although_none_in_reach_has_heard_of_it():
@@ -150,85 +148,77 @@ def test_a_lost_disk_awaits_every_craft_although_none_in_reach_has_heard_of_it()
     fleet.settle()
 
 
-def test_answers_to_an_earlier_roll_call_do_not_count():
+def test_what_craft_told_an_earlier_lost_disk_does_not_count():
     s = Script(6)
-    s.wipe(s.origin)
-    s.boot(s.origin)
+    s.lose_disks(s.origin)
     s.settle()
     saved_on_an_island(s)
-    s.wipe(s.origin)
-    s.boot(s.origin)
+    s.lose_disks(s.origin)
     assert not s.ready(s.origin, within_s=5)
     s.end(batches=2)
 
 
-@pytest.mark.parametrize("sign", ["token", "feed", "card", "summary"])
-def test_a_disk_that_is_shown_to_be_old_awaits_every_craft_even_after_a_restart(sign):
+def test_a_lost_disk_awaits_a_batch_that_a_craft_told_of_before_it_went_off():
     s = Script(6)
-    backup = s.backup(s.origin)
-    if sign == "card":
-        for _ in range(3):
-            s.restart(s.origin)
-            assert s.ready(s.origin)
-    if sign == "summary":
+    saved_on_an_island(s)
+    s.lose_disks(s.origin)
+    s.wait(3)
+    for _ in range(12):  # Each time the island is heard for a moment longer.
+        s.mend()
+        s.wait(s.clock.random.uniform(0, 0.3))
+        s.partition(s.others)
+        s.wait(1)
+    s.end(batches=2)
+
+
+@pytest.mark.parametrize("sign", ["token", "feed", "boots", "batch"])
+def test_an_image_that_is_shown_to_be_old_awaits_every_craft_even_after_a_restart(sign):
+    s = Script(6)
+    image = s.backup(s.origin)
+    if sign == "boots":
+        s.fly(batches=0)
+    if sign == "batch":
         assert s.put(s.feed, 2) == "saved"
-        s.lose([Answer])
+        s.settle()
+    s.restart(s.origin)
     feed = saved_on_an_island(s)
-    s.restore(s.origin, backup)
-    s.boot(s.origin)
+    s.put_back({s.origin: image}, as_images=True)
     if sign == "token":
-        s.origin.step(lambda craft: craft.lacks({feed.stream: 1}))
+        assert not s.read(s.origin, s.reader)
     if sign == "feed":
         s.send(feed, 2)
     s.wait(2)
-    s.network.drops = None
     assert not s.ready(s.origin)
     s.restart(s.origin)
     assert not s.ready(s.origin)
-    s.end(batches=3 if sign == "summary" else 2)
+    s.end(batches=3 if sign in ("batch", "feed") else 2)
 
 
-@pytest.mark.parametrize("claimed", [False, True])
-def test_a_skipped_number_on_an_ended_feed_is_absent_and_no_sign_of_an_old_disk(claimed):
-    s = Script(5)
-    s.others[0].crash()
-    s.restart(s.origin)
-    assert s.ready(s.origin)
-    if claimed:
-        s.open(s.origin)
-    assert s.decide(s.feed, 9) == "absent"
-    assert s.ready(s.origin)
-
-
-def test_a_sensor_that_is_rightly_ahead_of_the_disk_holds_up_reads():
+def test_a_sensor_that_is_rightly_ahead_of_an_image_holds_up_reads():
     s = Script(8)
-    backup = s.backup(s.origin)
+    image = s.backup(s.origin)
     s.partition([s.origin, *s.keepers])
     assert s.put(s.feed, 2) == "saved"
-    s.restore(s.origin, backup)
     s.partition(s.keepers)
-    s.boot(s.origin)
+    s.put_back({s.origin: image}, as_images=True)
     s.send(s.feed, 3)
     assert not s.ready(s.origin, within_s=10)
     s.partition([s.others[0]])
     s.wait(20)
-    assert s.origin.craft.face.waiting_for() == [f"craft-{s.others[0].me:03d}"]
-    s.end(batches=2)
+    assert s.awaited(s.origin) == [s.others[0]]
+    s.end(batches=3)
 
 
-@pytest.mark.parametrize("size", [9, 48])
-def test_an_old_disk_asks_craft_in_reach_that_gossip_does_not_lead_to(size):
+@pytest.mark.parametrize("size", [9, pytest.param(48, marks=pytest.mark.long)])
+def test_an_image_asks_craft_in_reach_that_gossip_does_not_lead_to(size):
     s = Script(size)
-    backup = s.backup(s.origin)
+    image = s.backup(s.origin)
     saved_on_an_island(s)
-    s.restore(s.origin, backup)
     island, rest = s.others[:2], [*s.keepers, *s.others[2:]]
     s.cut([*product(island, rest), *product(rest, island)])
-    s.lose([GOSSIP, island])
     s.wait(3)
-    s.boot(s.origin)
-    assert not s.ready(s.origin, within_s=8)
-    s.end(batches=2)
+    s.put_back({s.origin: image}, as_images=True)
+    assert s.ready(s.origin, within_s=15)
     assert not s.checker.excused_reads
 
 
@@ -246,38 +236,37 @@ def test_a_keeper_with_a_full_disk_holds_up_no_reads():
     s.end(batches=2)
 
 
-def test_the_unsolvable_case_loses_nothing():
+def rolled_back_with_nothing_to_tell():
     s = Script(6)
-    backup = s.backup(s.origin)
+    image = s.backup(s.origin)
     saved_on_an_island(s)
-    s.restore(s.origin, backup)
-    s.boot(s.origin)
+    s.put_back({s.origin: image}, as_images=True)
+    return s
+
+
+def test_the_one_exception_loses_nothing_and_fools_no_token():
+    s = rolled_back_with_nothing_to_tell()
     assert s.ready(s.origin)
     assert s.checker.excused_reads
-    s.end(batches=2)
+    s.fly()
+    assert not s.read(s.origin, s.reader)
+    s.end(batches=8)
+    assert s.read(s.origin, s.reader)
 
 
 @pytest.mark.xfail(reason="an image is the disk as it was, bit for bit", strict=True)
 def test_a_craft_that_boots_from_an_image_answers_no_read_without_its_own_batches():
-    s = Script(6)
-    backup = s.backup(s.origin)
-    saved_on_an_island(s)
-    s.restore(s.origin, backup)
-    s.boot(s.origin)
+    s = rolled_back_with_nothing_to_tell()
     s.ready(s.origin)
     assert not s.checker.excused_reads
 
 
-def test_an_old_disk_calls_a_batch_saved_only_once_it_holds_it():
+def test_a_token_works_at_every_craft_after_many_boots():
     s = Script()
-    backup = s.backup(s.origin)
-    assert s.put(s.feed, 2) == "saved"
-    s.settle()
-    s.restore(s.origin, backup)
-    s.origin.disk_full = True
-    s.boot(s.origin)
-    s.wait(1)
-    assert s.put(s.feed, 2) == "pending"
-    s.origin.disk_full = False
-    assert s.decide(s.feed, 2) == "saved"
-    s.end(batches=2)
+    reader = s.read(s.origin)
+    token, due = reader.token, reader.due
+    s.fly(flights=40, batches=1)
+    s.end(batches=41)
+    for host in s.hosts:
+        reader.token, reader.due = token, due
+        assert s.read(host, reader)

@@ -1,10 +1,15 @@
 """A deterministic simulation of the production replication core, replayable by seed.
 
-world     the clock and the radio
+world     the clock and the network
+toy       bodies that list their batches
 hosts     a craft's process and its disk
+answers   what a client would get from a craft
 clients   sensors and readers
 checker   the promises
 fleet     all of those together, and what can be done to them
+faults    those things at random
 storm     one seed's faults, the healing, and the demand for progress
+tangles   fleets on uneven links
 flights   a fleet's working life, with a quarter always off
+years     a long life, on the bodies of `tallies`, in which what is kept must level off
 """

@@ -1,50 +1,39 @@
 """What a client would get from a craft. The checker sees no more of the core than this."""
 
 from collections.abc import Mapping
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 from wakemap.replication import Craft
 
 Token = Mapping[int, int]
 
 
-@dataclass(frozen=True, slots=True)
+@dataclass(slots=True)
 class Answer:
-    version: dict[int, int]
-    finished: dict[int, tuple[int, int]]
+    version: dict[int, int] = field(default_factory=dict)
+    finished: dict[int, tuple[int, int]] = field(default_factory=dict)
     """By craft: `before` and `batches`."""
-    batches: int
-    repeats: int
-    mapped: list[bytes]
+    batches: int = 0
+    repeats: int = 0
+    mapped: list[bytes] = field(default_factory=list)
     """The bodies from which the map is made."""
-    unmapped: list[bytes]
+    unmapped: list[bytes] = field(default_factory=list)
     """Those whose batches are only counted. They may share batches with any other."""
-    token: Token
-    digest: object
+    unmapped_rows: int = 0
+    token: dict[int, int] = field(default_factory=dict)
+    digest: tuple[tuple[int, int, int], ...] = ()
 
 
 def answer(craft: Craft) -> Answer:
-    summaries = [summary for _, summary in sorted(craft.face.summaries.items()) if summary.n]
-    token = {summary.key: summary.n for summary in summaries}
-    listed = dict(pair for summary in summaries for pair in summary.absorbed.listed)
-    finished = {
-        summary.key & 0xFFFF: (summary.absorbed.before, summary.absorbed.batches)
-        for summary in summaries
-        if summary.absorbed.before
-    }
-    return Answer(
-        token | listed,
-        finished,
-        sum(summary.all_batches for summary in summaries),
-        0,
-        [summary.body for summary in summaries],
-        [],
-        token,
-        tuple((summary.key, summary.epoch, summary.mark) for summary in summaries),
-    )
-
-
-def awaited(craft: Craft) -> set[int]:
-    """The craft that it tells the operator it is waiting for."""
-    words, names = " ".join(craft.face.waiting_for()), craft.face.roster.names
-    return {other for other, name in enumerate(names) if name in words}
+    read = Answer()
+    for origin, reading in sorted(craft.face.readings.items()):
+        read.version |= reading.version
+        read.finished[origin] = reading.before, reading.finished
+        read.batches += reading.batches
+        read.repeats += reading.repeats
+        read.mapped += [head.body for head in reading.mapped]
+        read.unmapped += [head.body for head in reading.heads if head not in reading.mapped]
+        read.unmapped_rows += reading.unmapped_rows
+        read.token |= reading.token
+        read.digest += tuple((head.stream, head.epoch, head.mark) for head in reading.heads)
+    return read

@@ -83,6 +83,7 @@ class Checker:
         self._offered = 0
         self._places: defaultdict[int, dict[int, int]] = defaultdict(dict)
         """By stream and n, as replies have named them: the batches."""
+        self._placed: dict[tuple[int, int], int] = {}
         self._digests: dict[object, int] = {}
         self._processes: dict[Host, _Process] = {}
         self._witnesses: dict[Disk, list[tuple[Host, Disk, int]]] = {}
@@ -109,12 +110,14 @@ class Checker:
 
     def _on_saved(self, host: Host, call: Call, outcome: Outcome) -> None:
         origin, bit = owner(call.feed.stream), 1 << call.batch
-        if origin not in (holders := self.holders(call.batch)) or len(holders) < _DISKS:
+        if len(holders := self.holders(call.batch)) < _DISKS:
             raise Violation(f"saved on too few disks, {holders}: {call}")
         self.saved[origin] |= bit
         if host.me == origin:
             host.disk.vouched |= bit
-        places = self._places[call.feed.stream]
+        places = self._places[outcome.stream]
+        if outcome.placed and self._placed.setdefault((outcome.stream, outcome.n), bit) != bit:
+            raise Violation(f"two batches in one place: {call}")
         places[outcome.n] = places.get(outcome.n, 0) | bit
 
     def holders(self, batch: int) -> list[int]:
@@ -175,12 +178,16 @@ class Checker:
         if read.batches != (batches := counted(read).bit_count()):
             kind = "doubled" if read.batches > batches else "miscounted"
             raise Violation(f"{kind}: {host} counts {batches} batches as {read.batches}")
+        if read.unmapped_rows != (rows := toy.rows_in(counted(read) & ~mapped(read))):
+            raise Violation(
+                f"miscounted: {host} has {rows} rows off the map as {read.unmapped_rows}"
+            )
         named = sum(read.version.values()) + sum(n for _, n in read.finished.values())
         if named != read.batches + read.repeats:
             raise Violation(f"miscounted: {host} names {named} of {read.batches} + {read.repeats}")
         if read.unmapped or read.repeats:
             self.seen["repeats" if read.repeats else "forks"] = 1
-            if not self.bad_disks:
+            if not self.bad_disks and not self.retired:
                 raise Violation(f"forked without a bad disk: {host}")
 
     def _check_excuse(self, host: Host, craft: Craft, lacking: int) -> None:

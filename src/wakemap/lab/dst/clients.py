@@ -56,6 +56,8 @@ class Sensor:
         """The most calls at once on a feed."""
         self.is_loyal = False
         """It stays on a feed that has said `pending`, and so on those of earlier boots."""
+        self.stand_in: Host | None = None
+        """Another craft, which is also asked about its calls once its own is retired."""
         self.feed_churn = 0.0
         """The chance that a feed is dropped after a save."""
         self.mishaps = 0.0
@@ -99,8 +101,10 @@ class Sensor:
             self._opening.add(ticket := object())
             self._clock.after(_LATENCY_S, partial(self._open, ticket))
 
-    def _host(self) -> Host | None:
+    def _host(self, for_a_feed: bool = False) -> Host | None:
         running = [host for host in self._hosts if host.me == self.me and host.craft]
+        if self.stand_in and self.stand_in.craft and not for_a_feed:
+            running.append(self.stand_in)
         return self._random.choice(running) if running else None
 
     def _reply(self, handle: Callable[[], None], delay_s: float = 0.0) -> None:
@@ -111,7 +115,7 @@ class Sensor:
         def opened(feed: FeedId | None) -> None:
             self._reply(partial(self._on_feed, ticket, feed), 0.0 if feed else _RETRY_S)
 
-        host = self._host()
+        host = self._host(for_a_feed=True)
         self._clock.after(_TIMEOUT_S if host else _RETRY_S, partial(self._on_feed, ticket, None))
         if host:
             host.step(lambda craft: craft.open_feed(opened))
@@ -157,7 +161,7 @@ class Sensor:
     def _on_outcome(self, feed: _Feed, number: int, outcome: Outcome | None) -> None:
         """No reply means the same as `pending`."""
         state, leaves = outcome.state if outcome else State.PENDING, False
-        if state in (State.PENDING, State.REFUSED, State.INVALID):
+        if state in (State.PENDING, State.REFUSED):
             leaves = state == State.PENDING and not self.is_loyal
             self._request(feed, number, _RETRY_S)
         else:
@@ -165,9 +169,7 @@ class Sensor:
             leaves = state != State.SAVED or self._random.random() < self.feed_churn
             if outcome and state == State.SAVED:
                 self.saved_at[batch] = self._clock.now
-                self.receipt = {feed.id.stream: outcome.n}, 1 << batch
-            elif state == State.ABSENT:
-                self._queue.appendleft(batch)
+                self.receipt = {outcome.stream: outcome.n}, 1 << batch
         if leaves and feed in self._feeds:
             self._feeds.remove(feed)
         self._drain()

@@ -245,7 +245,12 @@ class Faults:
         if self._may_spare([host]):
             if self._random.random() < 0.5:
                 self.recharge(host)
-            self.fleet.retire(host.me, self._random.choice(self.fleet.hosts))
+            self._retire(host, self._random.choice(self.fleet.hosts))
+
+    def _retire(self, host: Host, told: Host, is_stolen: bool = False) -> None:
+        self.fleet.retire(host.me, told, is_stolen)
+        if self._random.random() < 0.5:
+            self.fleet.sensors[host.me].stand_in = self._random.choice(self.fleet.serving)
 
     def retire_an_island(self, host: Host) -> None:
         """Which goes on saving."""
@@ -257,7 +262,7 @@ class Faults:
             ]
             self._cut_for([(ways, 3 + 2 * self._span_s())])
             for leaving in island:
-                fleet.retire(leaving.me, random.choice(fleet.serving))
+                self._retire(leaving, random.choice(fleet.serving))
 
     def sink(self, host: Host) -> None:
         """Or it is stolen, and runs on."""
@@ -266,7 +271,7 @@ class Faults:
             is_stolen = random.random() < 0.5
             if not is_stolen:
                 fleet.destroy(host)
-            fleet.retire(host.me, random.choice(fleet.serving), is_stolen)
+            self._retire(host, random.choice(fleet.serving), is_stolen)
 
     def sell(self) -> None:
         """As `wakemap retire` allows: once a craft has handed over."""

@@ -8,11 +8,11 @@ from collections import Counter, deque
 from math import dist, isqrt, pi, sqrt
 from random import Random
 
+from wakemap.lab.dst.answers import answer
 from wakemap.lab.dst.checker import Violation
 from wakemap.lab.dst.fleet import CONVERGE_S, Fleet
 from wakemap.lab.dst.hosts import Host
 from wakemap.lab.dst.world import InRange, Trace
-from wakemap.replication.state.streams import owner
 
 _BATCH_EVERY_S = 5.0
 _POWER_CUTS = 0.1
@@ -37,18 +37,14 @@ class Flights:
         self.counts: Counter[str] = Counter()
         self._random, self._off_s = fleet.clock.random, off_s
         self._loaded = True
+        self._doubted: Host | None = None
+        """The last to lose its disk."""
         for host in fleet.hosts:
             self._load(host)
         fleet.clock.run(30)
         self._off = deque(self._random.sample(fleet.hosts, size // 4))
         for host in self._off:
             host.crash()
-
-    @property
-    def streams(self) -> Counter[int]:
-        """By craft, those that no other has absorbed."""
-        checker = self.fleet.checker
-        return Counter(owner(key) for key in checker.streams if not checker.absorbed.cover(key))
 
     def _load(self, host: Host) -> None:
         if self._loaded and host.craft:
@@ -63,8 +59,9 @@ class Flights:
     def fly_a_round(self) -> None:
         """All that are off return. Raises Violation."""
         fleet, random = self.fleet, self._random
-        if random.random() < _LOST_DISKS and not any(h.disk.state.in_doubt for h in fleet.hosts):
-            fleet.wipe(random.choice(self._off))
+        if random.random() < _LOST_DISKS and self._may_lose_a_disk():
+            self._doubted = random.choice(self._off)
+            fleet.wipe(self._doubted)
             self.counts["lost disks"] += 1
         for _ in range(len(self._off)):
             fleet.clock.run(self._off_s / len(self._off))
@@ -75,6 +72,10 @@ class Flights:
         if random.random() < _POWER_CUTS:
             self._cut_power()
         self._pause_input()
+
+    def _may_lose_a_disk(self) -> bool:
+        """Once the last has been made up for."""
+        return not self._doubted or bool(self._doubted.craft and self._doubted.craft.ready)
 
     def _cut_power(self) -> None:
         """Another quarter stays off."""
@@ -102,9 +103,9 @@ class Flights:
             others = [
                 other for _, other in running if other is not craft and near(host.me, other.me)
             ]
-            if others and not craft.ready and not host.disk.state.in_doubt:
+            if others and not craft.ready and host is not self._doubted:
                 faults.append(f"{host} waits for {craft.face.waiting_for()}")
-            elif any(other.replica.summaries != craft.replica.summaries for other in others):
+            elif any(answer(other).digest != answer(craft).digest for other in others):
                 faults.append(f"{host} differs from a neighbour")
         return faults
 

@@ -41,13 +41,14 @@ class Observer(Protocol):
 
 
 class Host:
+    codec = toy.CODEC
+
     def __init__(
         self, settings: Settings, disk: Disk, clock: Clock, network: Network, observer: Observer
     ) -> None:
         self.settings = settings
         self.me = settings.me
         self.disk = disk
-        self.codec = toy.CODEC
         self.craft: Craft | None = None
         self.booted_at = self.paused_until = 0.0
         self.fsync_s = 0.002
@@ -122,7 +123,7 @@ class Host:
         was_ready = craft.ready
         call(craft)
         while fold := craft.take_fold():
-            fold.done(self._fold(craft, fold))
+            fold.done(self._fold(fold))
         if craft.ready != was_ready:
             clock.log(f"{self} {'is ready' if craft.ready else 'stops answering'}")
         self._observer.on_step(self, craft)
@@ -147,11 +148,9 @@ class Host:
         if self.steps_to_live <= 0:
             self.crash()
 
-    def _fold(self, craft: Craft, fold: Fold) -> Folded:
+    def _fold(self, fold: Fold) -> Folded:
         """Here a batch's rows are its number."""
-        if fold.rows is None:
-            return Folded(fold.fine, fold.fine)
-        return toy.fold(fold.body, fold.fine, fold.rows, fold.absorbed.values())
+        return toy.fold(fold.body, fold.fine, fold.piece, fold.rows)
 
     def read(self, token: Token, done: Callable[[Answer], None]) -> None:
         """As the API does it. In place of a 503, `done` is never called."""
@@ -170,7 +169,7 @@ class Host:
             self._finish_checkpoint(self.craft)
 
     def _begin_checkpoint(self, craft: Craft) -> None:
-        if not (self._checkpoint or craft.is_on_trial):
+        if not self._checkpoint:
             self._checkpoint = craft.checkpoint(), craft.heard.begin_checkpoint()
             self._later(3 * self._write_s(), self._finish_checkpoint)
 

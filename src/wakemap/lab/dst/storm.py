@@ -9,7 +9,7 @@ from collections import Counter
 from collections.abc import Collection
 from math import inf
 
-from wakemap.lab.dst.answers import answer, awaited
+from wakemap.lab.dst.answers import answer
 from wakemap.lab.dst.checker import SURVIVED, Checker, Violation, counted, mapped
 from wakemap.lab.dst.clients import Reader
 from wakemap.lab.dst.faults import RECHARGE_S, Faults
@@ -17,7 +17,6 @@ from wakemap.lab.dst.fleet import CONVERGE_S, Fleet
 from wakemap.lab.dst.footprint import footprint_bytes
 from wakemap.lab.dst.hosts import Host
 from wakemap.lab.dst.world import InRange, Trace
-from wakemap.replication import Craft
 
 _FRESH_SAVE_S = 5.0
 _ANSWER_S = 10.0
@@ -63,7 +62,6 @@ class Storm:
         faults.repeat(random.choice((0.3, 5.0)), self._read)
         faults.repeat(0.5, faults.back_up)
         faults.repeat(3.0, faults.sell)
-        faults.repeat(5.0, lambda: random.choice(fleet.hosts).step(Craft.amend))
         self._clock.run(random.choice((0.0, 3.0, 3.0)))
         chosen = faults.draw()
         victims = random.sample(fleet.hosts, random.randint(2, len(fleet.hosts)))
@@ -171,7 +169,9 @@ def _accusals(group: Collection[Host]) -> list[str]:
     return [
         f"{host} waits for craft {sorted(named)}, which it can reach"
         for host in group
-        if host.craft and not host.craft.ready and (named := awaited(host.craft) & here)
+        if host.craft
+        and not host.craft.ready
+        and (named := here.intersection(host.craft.face.awaited()))
     ]
 
 

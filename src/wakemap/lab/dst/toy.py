@@ -28,11 +28,14 @@ class _Delta(Struct, array_like=True):
     added: bytes
 
 
-def fold(body: bytes, fine: bytes, batch: int, absorbed: Iterable[bytes] = ()) -> Folded:
-    earlier = b"".join(absorbed)
-    return Folded(
-        body + earlier + _ROUGH + batch.to_bytes(4), fine + earlier + _FINE + batch.to_bytes(4)
-    )
+def word(batch: int) -> bytes:
+    """The fine body of one batch."""
+    return _FINE + batch.to_bytes(4)
+
+
+def fold(body: bytes, fine: bytes, piece: bytes | None, batch: int) -> Folded:
+    one = word(batch)
+    return Folded(body + _ROUGH + batch.to_bytes(4), fine + one, (piece or b"") + one)
 
 
 def size(body: bytes) -> int:
@@ -50,6 +53,12 @@ def batches(body: bytes) -> int:
     bits = np.zeros(int(numbers.max(initial=0)) + 1, bool)
     bits[numbers] = True
     return int.from_bytes(np.packbits(bits, bitorder="little").tobytes(), "little")
+
+
+def rows_in(some: int) -> int:
+    """Of a set of batches. They are uneven, so that no count of rows follows from one of batches."""
+    odd = int.from_bytes(b"\xaa" * (some.bit_length() // 8 + 1))
+    return 3 * some.bit_count() + 4 * (some & odd).bit_count()
 
 
 def found_in(stored: Iterable[bytes]) -> int:
@@ -81,7 +90,9 @@ def _patch(old: bytes, delta: bytes) -> bytes:
 
 
 sign_roster = msgpack.encode
-CODEC = Codec(_diff, _patch, msgpack.Decoder(Roster).decode)
+CODEC = Codec(
+    _diff, _patch, msgpack.Decoder(Roster).decode, lambda body: rows_in(batches(body)), b"".join
+)
 
 
 def bulky(most_bytes: int) -> Codec:

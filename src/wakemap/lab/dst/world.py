@@ -21,13 +21,6 @@ InRange = Callable[[int, int], bool]
 Receiver = Callable[[int, str, bytes], None]
 
 
-def is_kind(message: wire.Message, kinds: type | tuple[type, ...]) -> bool:
-    """A question or a reply that goes directly counts as its own kind, and any opening a Keep."""
-    if isinstance(message, wire.Append) and message.advances[0].follows is not None:
-        return issubclass(wire.Keep, kinds)
-    return isinstance(message.note if isinstance(message, wire.Note) else message, kinds)
-
-
 class Clock:
     def __init__(self, seed: int, trace: Trace | None = None) -> None:
         self.now = 0.0
@@ -50,7 +43,19 @@ class Clock:
             event()
         self.now = end
 
+    def run_to(self, moment: Callable[[], object], most_s: float) -> bool:
+        """Stops just after the event that makes it true."""
+        end = self.now + most_s
+        while not moment():
+            if not self._events or self._events[0][0] > end:
+                self.now = end
+                return False
+            self.now, _, event = heapq.heappop(self._events)
+            event()
+        return True
+
     def run_until(self, condition: Callable[[], object], most_s: float) -> bool:
+        """Looks twenty times a second."""
         end = self.now + most_s
         while not condition():
             if self.now >= end:

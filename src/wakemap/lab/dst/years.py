@@ -1,0 +1,66 @@
+"""Days of 18 boots a craft, with a third off, one craft gone for good, and a daily partition.
+
+A flight lasts a few simulated seconds, since nothing that a craft keeps depends on the time.
+What the fleet keeps must level off.
+"""
+
+from collections import deque
+
+from wakemap.lab.dst.answers import answer
+from wakemap.lab.dst.checker import Violation
+from wakemap.lab.dst.fleet import CONVERGE_S
+from wakemap.lab.dst.footprint import footprint_bytes
+from wakemap.lab.dst.tallies import tallying
+from wakemap.lab.dst.world import InRange
+
+BOOTS_A_DAY = 18
+
+
+class Year:
+    def __init__(self, size: int, seed: int, in_range: InRange | None = None) -> None:
+        self.fleet = fleet = tallying(size + 1, seed, in_range)
+        fleet.seeds = size
+        fleet.save(*fleet.hosts, within_s=CONVERGE_S)
+        fleet.settle()
+        fleet.destroy(fleet.hosts[-1])  # It is never retired.
+        self._turns = deque(fleet.hosts)
+        """The first third are off."""
+
+    def day(self) -> None:
+        """Raises Violation."""
+        fleet, turns, third = self.fleet, self._turns, len(self._turns) // 3
+        parted_at = fleet.clock.random.randrange(3 * BOOTS_A_DAY)
+        for shift in range(3 * BOOTS_A_DAY):
+            turns.rotate(-third)
+            flying = [*turns][third:]
+            for host in [*turns][:third]:
+                host.crash()
+            for host in flying:
+                fleet.boot(host)
+                fleet.sensors[host.me].leave_feeds()
+            if shift == parted_at:
+                fleet.partition(side := fleet.clock.random.sample(flying, 3))
+                fleet.save(*side, within_s=CONVERGE_S)
+                fleet.mend()
+            fleet.save(*flying[-third:], within_s=CONVERGE_S)
+
+    def sizes(self) -> dict[str, int]:
+        """Each at the craft where it is greatest, once all have been up together."""
+        fleet = self.fleet
+        for host in fleet.hosts:
+            fleet.boot(host)
+        fleet.settle()
+        crafts = [host.craft for host in fleet.hosts if host.craft]
+        if len(crafts) < len(fleet.hosts):
+            raise Violation("a craft has died")
+        for host in fleet.hosts:
+            host.write_checkpoint()
+        disks = [host.disk for host in fleet.hosts]
+        return {
+            "entries in the version": max(len(answer(craft).version) for craft in crafts),
+            "entries in a token": max(len(answer(craft).token) for craft in crafts),
+            "records in a ledger": max(len(disk.records) for disk in disks),
+            "bytes of ledger": max(sum(map(len, disk.records.values())) for disk in disks),
+            "bytes of checkpoint": max(sum(len(w.data) for w in d.checkpoint) for d in disks),
+            "bytes of memory": max(map(footprint_bytes, crafts)),
+        }
