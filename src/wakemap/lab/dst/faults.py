@@ -35,13 +35,8 @@ class Faults:
             *(self.retire, self.retire_an_island, self.add, self.move_folders),
         ]
         bad = [
-            self.wipe,
-            self.image,
-            self.image,
-            self.copy,
-            self.clone,
-            self.sink,
-            self.restore_all,
+            *(self.wipe, self.image, self.image, self.copy, self.clone, self.sink),
+            *(self.restore_all, self.fork, self.fork, self.fork),
         ]
         chosen = self._random.sample(kinds, self._random.randint(2, len(kinds)))
         return chosen + self._random.sample(bad, self._random.randint(1, 4))
@@ -111,8 +106,7 @@ class Faults:
         side = {other: random.randrange(2) for other in hosts}
         match random.choice(("sides", "island", "one way", "bridged", "graph", "scatter")):
             case "island":
-                island = [host, *random.sample(hosts, random.randrange(3))]
-                return [(a, b) for a, b in ways if (a in island) != (b in island)]
+                return self._around([host, *random.sample(hosts, random.randrange(3))])
             case "one way":
                 return [(a, b) for a, b in ways if side[a] < side[b]]
             case "bridged":
@@ -214,6 +208,33 @@ class Faults:
             self.fleet.restore_files(host, self._old_disk(host))
             self.crash(host)
 
+    def fork(self, host: Host) -> None:
+        """It saves on an island, forgets that, and goes on elsewhere. Its witnesses may go off."""
+        fleet, random = self.fleet, self._random
+        island = [*dict.fromkeys(o for o in random.sample(fleet.hosts, 3) if o is not host)]
+        past, span_s = fleet.backup(host), random.uniform(1, 5)
+
+        def forget() -> None:
+            forgetful = [
+                its for its in (host, *island[: random.randrange(3)]) if its in fleet.hosts
+            ]
+            if self._may_spoil(len(forgetful)) and host in forgetful:
+                random.choice((fleet.restore, fleet.restore_files))(host, past)
+                fleet.boot(host)
+                for other in forgetful[1:]:
+                    random.choice((self.wipe, self.image))(other)
+            if island[-1] in fleet.hosts:
+                random.choice((self.recharge, self.retire, self.pause))(island[-1])
+
+        self._cut_for([(self._around([host, *island]), span_s), (self._around(island), 2 * span_s)])
+        self.after(span_s, forget)
+        for _ in range(6):
+            self.after(random.uniform(0, 3 * span_s), fleet.sensors[host.me].submit)
+
+    def _around(self, island: list[Host]) -> list[tuple[Host, Host]]:
+        ways = permutations(self.fleet.hosts, 2)
+        return [(a, b) for a, b in ways if (a in island) != (b in island)]
+
     def restore_all(self, _: Host) -> None:
         """From copies of mixed ages. A few were only off, and turn up later as they were."""
         random, hosts = self._random, self.fleet.hosts
@@ -257,10 +278,7 @@ class Faults:
         fleet, random = self.fleet, self._random
         island = [*dict.fromkeys((host, *random.sample(fleet.serving, random.randint(1, 3))))]
         if self._may_spare(island):
-            ways = [
-                (a, b) for a, b in permutations(fleet.hosts, 2) if (a in island) != (b in island)
-            ]
-            self._cut_for([(ways, 3 + 2 * self._span_s())])
+            self._cut_for([(self._around(island), 3 + 2 * self._span_s())])
             for leaving in island:
                 self._retire(leaving, random.choice(fleet.serving))
 
