@@ -1,8 +1,9 @@
-"""Whether the map stays right, and the learner's state bounded, over a long life.
+"""Whether the map stays right, and what a craft keeps stays bounded, over a long life.
 
 python benchmarks/years.py steady --days 365 --hours-a-day 24
 python benchmarks/years.py curved --days 30
 python benchmarks/years.py turnover --changes 1000
+python benchmarks/years.py boots --days 365
 """
 
 import time
@@ -14,6 +15,7 @@ import numpy as np
 
 from wakemap import model
 from wakemap.lab.accuracy.trial import START_T
+from wakemap.lab.dst.years import Year
 from wakemap.lab.worlds.voyages import HOUR_S, Arc, batches, random_arc
 from wakemap.model.publish import body as bodies
 
@@ -55,13 +57,25 @@ def is_found(fleet_map: model.FleetMap, arc: Arc) -> bool:
     return any(len(points) > 4 and pattern >= 0 for pattern, points in votes.items())
 
 
+def boot_for(days: int, seed: int) -> None:
+    """Replication alone: six craft that boot 18 times a day, and a seventh that is gone for good."""
+    life = Year(6, seed)
+    for day in range(1, days + 1):
+        life.day()
+        if day % max(days // 10, 1) == 0 or day == days:
+            click.echo(f"day {day}: " + ", ".join(f"{n} {it}" for it, n in life.sizes().items()))
+
+
 @click.command(help=__doc__)
-@click.argument("recipe", type=click.Choice(["steady", "curved", "turnover"]))
+@click.argument("recipe", type=click.Choice(["steady", "curved", "turnover", "boots"]))
 @click.option("--days", default=365)
 @click.option("--hours-a-day", default=24.0)
 @click.option("--changes", default=1000)
 @click.option("--seed", default=0)
 def main(recipe: str, days: int, hours_a_day: float, changes: int, seed: int) -> None:
+    if recipe == "boots":
+        boot_for(days, seed)
+        return
     craft = Craft(seed)
     if recipe == "turnover":
         arcs, found, listed = [random_arc(craft.rng, SECTOR_M, 30) for _ in range(12)], 0, []
