@@ -13,7 +13,7 @@ worth a commit of its own, since a craft that is catching up makes no other.
 """
 
 import zlib
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Iterable, Mapping
 from functools import partial
 from math import inf
 
@@ -38,6 +38,15 @@ _FROM_NOTHING = -1
 """The epoch of a step that is a `Whole`."""
 _decode = msgpack.Decoder(tuple[int, list[KeyedStep]]).decode
 _decode_whole = msgpack.Decoder(Whole).decode
+
+
+def record(wholes: Iterable[Whole]) -> dict[str, bytes]:
+    """The first of a log, for a disk without a checkpoint."""
+    return {"heard/1": zlib.compress(msgpack.encode((1, [*map(_from_nothing, wholes)])), 1)}
+
+
+def _from_nothing(whole: Whole) -> KeyedStep:
+    return whole.key, _FROM_NOTHING, 0, msgpack.encode(whole)
 
 
 class Heard:
@@ -127,9 +136,7 @@ class Heard:
         if changes:
             self._serial, self._written_at = self._serial + 1, self._io.now
             steps = [
-                change
-                if isinstance(change, tuple)
-                else (change.key, _FROM_NOTHING, 0, msgpack.encode(self._codec.whole(change)))
+                change if isinstance(change, tuple) else _from_nothing(self._codec.whole(change))
                 for change in changes
             ]
             data = zlib.compress(msgpack.encode((self._serial, steps)), 1)
