@@ -224,9 +224,9 @@ def _held(old: Mapping[str, bytes], codec: Codec) -> tuple[list[_Old], list[_Old
                 before = copies[kind, stream]
                 copies[kind, stream] = before.advanced(codec, value)
                 published = [its for its in published if its.key != before.key] + [before]
-    for (kind, stream), its in copies.items():
+    for (record, stream), its in copies.items():
         is_told = old.get(f"told/{stream}") == msgpack.encode((its.epoch, its.n))
-        if kind in ("floor", "heir", "estate") or (kind == "kept" and is_told):
+        if record in ("floor", "heir", "estate") or (record == "kept" and is_told):
             published.append(its)
     ranked = sorted(
         copies.values(), key=lambda o: (o.epoch, o.n, o.settled, o.data.fine is not None)
@@ -249,7 +249,6 @@ def _heard(old: Mapping[str, bytes], wholes: Mapping[int, Whole], codec: Codec) 
 
 
 def _card(old: Whole) -> Whole:
-    address, machine, *rest = msgpack.decode(old.data)
-    listed, notes = *rest, *(0, [])[len(rest) :]
-    notes = [note for note in notes if note[0] in _LASTING_NOTES]
-    return replace(old, data=msgpack.encode((address, machine, listed, notes)))
+    fields = msgpack.decode(old.data)
+    fields[3:] = ([note for note in notes if note[0] in _LASTING_NOTES] for notes in fields[3:])
+    return replace(old, data=msgpack.encode(fields))
