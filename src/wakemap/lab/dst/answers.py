@@ -1,0 +1,39 @@
+"""What a client would get from a craft. The checker sees no more of the core than this."""
+
+from collections.abc import Mapping
+from dataclasses import dataclass, field
+
+from wakemap.replication import Craft
+
+Token = Mapping[int, int]
+
+
+@dataclass(slots=True)
+class Answer:
+    version: dict[int, int] = field(default_factory=dict)
+    finished: dict[int, tuple[int, int]] = field(default_factory=dict)
+    """By craft: `before` and `batches`."""
+    batches: int = 0
+    repeats: int = 0
+    mapped: list[bytes] = field(default_factory=list)
+    """The bodies from which the map is made."""
+    unmapped: list[bytes] = field(default_factory=list)
+    """Those whose batches are only counted. They may share batches with any other."""
+    unmapped_rows: int = 0
+    token: dict[int, int] = field(default_factory=dict)
+    digest: tuple[tuple[int, int, int], ...] = ()
+
+
+def answer(craft: Craft) -> Answer:
+    read = Answer()
+    for origin, reading in sorted(craft.face.readings.items()):
+        read.version |= reading.version
+        read.finished[origin] = reading.before, reading.finished
+        read.batches += reading.batches
+        read.repeats += reading.repeats
+        read.mapped += [head.body for head in reading.mapped]
+        read.unmapped += [head.body for head in reading.heads if head not in reading.mapped]
+        read.unmapped_rows += reading.unmapped_rows
+        read.token |= reading.token
+        read.digest += tuple((head.stream, head.epoch, head.mark) for head in reading.heads)
+    return read
