@@ -53,8 +53,7 @@ def make_bed(plan, network, record):
         area = None if plan.old_python else Area(width_m=side_m, height_m=side_m)
         fleet = LocalFleet(folder, plan.craft, area, air=air, idle=True)
         if aged:
-            range_m = RANGE_KM * 1000 if plan.radio else np.inf
-            ageing.install(folder, aged, traffic.places, range_m, plan.seed)
+            ageing.install(folder, aged, traffic.places, plan.seed)
         past = {str(c): [its.batches, model.measurements(its.coarse)] for c, its in aged.items()}
         record.note("plan", radio=plan.radio, craft=plan.craft, past=past, weighed=traffic.weighed)
         bed = Bed(stack.enter_context(fleet), air or network, plan.radio, traffic, record)

@@ -19,7 +19,8 @@ def test_a_finished_stream_keeps_its_batches_tokens_and_feeds(make_fleet):
         last = origin.save(rows())
 
         def finished():
-            assert reflects(status := operator.status(), saved["stream"], 1)
+            status = operator.status()
+            assert reflects(status, saved["stream"], 1)
             return is_finished(status, saved["stream"])
 
         eventually(finished)

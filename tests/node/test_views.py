@@ -36,7 +36,9 @@ class Replica:
 
     def publish(self, counts, **fields):
         for stream, n in counts.items():
-            heads = (SimpleNamespace(key=stream, body=model.only_counted(b"", n), settled=False),)
+            heads = (
+                SimpleNamespace(stream=stream, body=model.only_counted(b"", n), settled=False),
+            )
             reading = Reading({stream: n}, 0, 0, n, 0, heads, heads, 0, {stream: n})
             self.readings[owner(stream)] = replace(reading, **fields)
         self.views.on_advanced(set(counts))

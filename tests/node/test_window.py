@@ -40,7 +40,7 @@ def test_the_client_saves_all_around_an_invalid_batch(make_fleet):
     fleet = make_fleet(3)
     columns = {name: np.array(column) for name, column in rows(200 * 50).items()}
     columns["t"] += np.arange(200 * 50) / 200
-    columns["vx"][200 * 7] = 101
+    columns["x"][200 * 7] = 5e6
     with Sensor.of_fleet(fleet.folder) as sensor, pytest.raises(NotSaved) as raised:
         sensor.send(columns)
     assert raised.value.states[::200].tolist() == ["saved"] * 7 + ["invalid"] + ["saved"] * 42

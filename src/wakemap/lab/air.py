@@ -25,7 +25,7 @@ from wakemap.area import Area, Floats
 from wakemap.errors import WakemapError
 from wakemap.lab.network import CLONE_NEWNET, NAMESPACE, PrivateNetwork, call_kernel, run_tool
 from wakemap.lab.worlds import World
-from wakemap.replication.saving.saves import QUORUM
+from wakemap.replication import QUORUM
 
 INTERFACE = "radio"
 _ETHERNET_HEADER_BYTES = 14

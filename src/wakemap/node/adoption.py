@@ -11,10 +11,11 @@ import time
 
 from wakemap import model
 from wakemap.node.api.views import Snapshot, Views
-from wakemap.replication import Face, stream_name
+from wakemap.replication import Face, home, stream_name
 
 _MOST_BUSY = 0.05
 """The share of the craft's time that it may take, whatever the rows' times do."""
+_Ids = tuple[tuple[int, int], ...]
 
 log = logging.getLogger(__name__)
 
@@ -30,34 +31,38 @@ class Adoption:
         self._last_t: float | None = None
         self._rested_at = 0.0
         self._fusing: asyncio.Task[None] | None = None
-        self._found: dict[int, tuple[bytes, tuple[tuple[int, int], ...]]] = {}
-        """By stream: the body that was fused, and the ids for its components."""
+        self._found: tuple[bytes, _Ids] | None = None
+        """The body that was fused, and the ids for its components."""
 
-    def news(self, stream: int, body: bytes) -> tuple[tuple[int, int], ...]:
+    def news(self, body: bytes) -> _Ids:
         """`Hint.adopted` for the batch that follows `body`."""
         if self._last_t is None and (sector := model.sector(body)):
             self._last_t = sector.last_t
-        if stream not in self._found:
+        if self._found is None:
             return ()
-        fused, ids = self._found.pop(stream)
+        (fused, ids), self._found = self._found, None
         same = dict(_pieces(fused) & _pieces(body))
         return tuple(pair for pair in ids if pair[0] in same)
 
-    def after_save(self, stream: int, t: float) -> None:
-        summaries = self._craft.summaries
-        resting = self._fusing or time.monotonic() < self._rested_at
-        if self._last_t is None or resting or stream not in summaries:  # Or it is absorbed.
+    def after_save(self, t: float) -> None:
+        heads = self._craft.summaries
+        head = heads.get(home(self._craft.me))
+        if (
+            self._last_t is None
+            or head is None
+            or self._fusing
+            or time.monotonic() < self._rested_at
+        ):
             return
-        before, self._last_t = self._last_t, t
-        streams = sum(bool(summary.body) for summary in summaries.values())
-        if model.adoption_is_due(stream_name(stream), summaries[stream].body, before, t, streams):
-            self._fusing = asyncio.create_task(self._find(stream))
+        before, self._last_t, name = self._last_t, t, stream_name(head.stream)
+        if model.adoption_is_due(name, head.body, before, t, len(heads)):
+            self._fusing = asyncio.create_task(self._find(name))
 
-    async def _find(self, stream: int) -> None:
-        name, began = stream_name(stream), time.monotonic()
+    async def _find(self, name: str) -> None:
+        began = time.monotonic()
 
         def find(fused: Snapshot, fleet_map: model.FleetMap) -> None:
-            self._found = {stream: (fused.bodies.get(name, b""), fleet_map.adoptions(name))}
+            self._found = fused.bodies.get(name, b""), fleet_map.adoptions(name)
 
         try:
             await self._views.with_map(find)

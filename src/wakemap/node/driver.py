@@ -15,8 +15,8 @@ from threading import Event, Thread
 
 from wakemap.credentials import Bundle
 from wakemap.node import kernel
-from wakemap.node.clock import Clock
 from wakemap.node.bodies import codec_of
+from wakemap.node.clock import Clock
 from wakemap.node.links.direct import Direct
 from wakemap.node.links.radio import Radio
 from wakemap.node.storage.store import CHECKPOINTED, Store

@@ -54,7 +54,7 @@ class Learners:
         self, craft: Face, records: Mapping[str, bytes], write: Write, adoption: Adoption
     ) -> None:
         """`records` are the ledger's, as this boot found them."""
-        self._craft, self._adoption, self._key = craft, adoption, home(craft.me)
+        self._craft, self._adoption = craft, adoption
         self._log = BatchLog(records, write)
         self._head, self._piece = _Learning(), _Learning()
         self._has_folded = False
@@ -79,7 +79,7 @@ class Learners:
     def _hint(self, key: int, body: bytes) -> model.Hint:
         craft = self._craft
         bodies = {stream: summary.body for stream, summary in craft.summaries.items()}
-        stamp, adopted = model.fleet_stamp(bodies.values()), self._adoption.news(key, body)
+        stamp, adopted = model.fleet_stamp(bodies.values()), self._adoption.news(body)
         times = self._fleet_time.of(bodies, key), int(craft.real_now)
         return model.Hint(stamp, craft.roster.generation(craft.me), adopted, *times)
 
@@ -96,7 +96,7 @@ class Learners:
 
     def _learn(self, fold: Fold, batch: Batch, piece: bytes) -> Folded:
         if owner(fold.stream) == self._craft.me:
-            hint = self._hint(self._key, fold.body)
+            hint = self._hint(home(self._craft.me), fold.body)
             fine = self._fold_own(fold.fine, batch, hint)
         else:  # A retired craft's call in doubt. That craft has heard of no later discard.
             hint = model.Hint(generation=model.generation(fold.fine))
@@ -137,7 +137,7 @@ class Learners:
     def after_save(self, batch: Batch) -> None:
         """The work that no save should wait for: adoption, and the learner's checkpoint."""
         if len(batch):
-            self._adoption.after_save(self._key, float(batch.t.max()))
+            self._adoption.after_save(float(batch.t.max()))
         due = self._log.length >= MOST_BATCHES * 7 // 8 or self._replay_s > _LONGEST_REPLAY_S
         if due and self._has_folded and self._head.learner:
             self._checkpoint(self._head.learner, self._head.fine)

@@ -1,6 +1,5 @@
 """The fleets that a benchmark runs on: new ones on this machine, or one that is already up."""
 
-import math
 import os
 import platform
 from collections.abc import Callable
@@ -105,21 +104,21 @@ def bench_local(plan: Plan, area: Area, folder: Path, with_rivals: bool, say: Sa
 
 
 def _age(folder: Path, plan: Plan, world: World, places: Floats, sides: Ints) -> list[Summary]:
-    """Puts the plan's past on the disks. Returns each stream as its origin holds it."""
-    craft, range_m = range(plan.craft), 1e3 * (plan.range_km or math.inf)
+    """Puts the plan's past on the disks. Returns each head as its origin holds it."""
+    craft = range(plan.craft)
     if plan.apart_s:
         pasts = ageing.apart(world, craft, plan.age_s, plan.apart_s)
-        return ageing.install_apart(folder, pasts, places, range_m, sides, 1 + plan.starts_parted)
+        return ageing.install_apart(folder, pasts, places, sides, 1 + plan.starts_parted)
     if plan.age_s:
         aged = ageing.age(world, craft, plan.age_s)
-        return ageing.install(folder, aged, places, range_m, plan.seed)
+        return ageing.install(folder, aged, places, plan.seed)
     return []
 
 
 def _status(summaries: list[Summary]) -> Reply:
     totals = sum((model.totals(summary.fine or b"") for summary in summaries), model.Totals())
     return {
-        "version": {stream_name(summary.key): summary.n for summary in summaries},
+        "version": {stream_name(summary.stream): summary.n for summary in summaries},
         "batches": sum(summary.n for summary in summaries),
         "measurements": sum(model.measurements(summary.body) for summary in summaries),
         "totals": msgspec.to_builtins(totals),

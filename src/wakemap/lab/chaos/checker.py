@@ -94,7 +94,7 @@ class _Repeated:
         self._call, self._stream, self._n = np.array(places, int).reshape(-1, 3).T
 
     def within(self, vector: Vector) -> tuple[int, int, list[int]]:
-        """The calls and rows that a version names twice, and the sizes of those it does not name."""
+        """The calls and rows that a version names twice, and the sizes of those it lacks."""
         times = np.bincount(self._call[vector[self._stream] >= self._n], minlength=len(self._rows))
         again = np.maximum(times - 1, 0)
         return int(again.sum()), int(again @ self._rows), self._rows[times == 0].tolist()

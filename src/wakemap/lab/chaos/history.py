@@ -32,7 +32,7 @@ class Call:
 
     @property
     def places(self) -> list[tuple[str, int]]:
-        """Two histories of a craft may both hold it. A late repeat is told no `n`, recorded as 0."""
+        """Two histories may both hold it. A repeat that is told no `n` names none."""
         return list(dict.fromkeys((each.stream, each.n) for each in self.told("saved") if each.n))
 
     @property

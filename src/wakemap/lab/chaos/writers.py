@@ -15,7 +15,7 @@ import numpy as np
 
 from wakemap.batch import MAX_ROWS, Batch
 from wakemap.client import AsyncSensor, Receipt
-from wakemap.client._http import Endpoint, encode
+from wakemap.client._http import Endpoint, encode, pauses_s
 from wakemap.lab.chaos.witness import Witness
 from wakemap.lab.sums import RowSums
 from wakemap.lab.worlds import World
@@ -49,11 +49,10 @@ class ExtraSensor:
         self, witness: Witness, http: aiohttp.ClientSession, craft: int, seed: int
     ) -> None:
         running = witness.running
-        self.feed = ""
         self.sums = RowSums()
         self._settled = itertools.count(1)
         self._witness = witness
-        self._craft = craft
+        self.craft = craft
         self._rng = np.random.default_rng([seed, craft])
         self._endpoint = Endpoint(http, running.craft[craft].api, running.sensor_key)
         self._bodies: dict[str, bytes] = {}
@@ -80,7 +79,7 @@ class ExtraSensor:
         }
         if not valid:
             columns["vx"][-1] = np.nan
-        self._witness.offer(tag, self._craft, rows, time.monotonic(), valid)
+        self._witness.offer(tag, self.craft, rows, time.monotonic(), valid)
         self._bodies[tag] = encode(columns) if valid else b""
         receipt = self.sensor.submit(columns, tag)
         receipt.add_done_callback(partial(self._settle, tag, Batch(**columns)))
@@ -95,9 +94,20 @@ class ExtraSensor:
             self.sums.doubt(batch)
 
     async def _remember(self, tag: str, feed: str, number: int) -> None:
-        self.feed = feed
         if body := self._bodies[tag]:
             self._calls.append((f"/v1/feeds/{feed}/batches/{number}", body, tag))
+
+    async def repeat_at(self, craft: int) -> None:
+        """Makes the newest call at another craft, until that says `saved`."""
+        running, (path, body, tag) = self._witness.running, self._calls[-1]
+        endpoint = Endpoint(self._endpoint.http, running.craft[craft].api, running.sensor_key)
+        for pause_s in pauses_s():
+            self._witness.write(
+                attempt := await endpoint.call("PUT", path, 15, body, tag=tag), True
+            )
+            if attempt.status == 200:
+                return
+            await asyncio.sleep(pause_s)
 
     async def repeat_soon(self, after_s: float) -> None:
         """Makes the newest call again, as it may still be under way, or else an old one."""

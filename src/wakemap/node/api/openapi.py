@@ -25,7 +25,6 @@ _PARTICULAR: dict[str, Replies] = {
     "openFeed": {201: ("A new feed.", Feed), 503: ("The craft cannot save now.", Unsaved)},
     "putBatch": {
         200: ("On three disks. Send the next number.", Saved),
-        409: ("`absent`: the feed has ended. Send the batch on a new one.", Unsaved),
         410: ("`unknown`: the feed is too old to tell. Never send it again.", Unsaved),
         429: ("`refused`: nothing changed. Retry the same call later.", Unsaved),
         503: ("`refused`, or `pending`: it may still be counted. Retry.", Unsaved),

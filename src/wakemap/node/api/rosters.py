@@ -75,7 +75,7 @@ class Rosters:
             except ValueError as error:
                 raise Refusal(422, str(error)) from None
             if decree.hand_over and craft.me in held.handing_over:
-                items = craft.bequeathing.items(carried=True)
+                items = craft.bequeathing.items()
         durable = asyncio.Event()
         craft.io.when_durable(durable.set)
         try:

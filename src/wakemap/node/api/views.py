@@ -82,7 +82,7 @@ class _Share:
     @classmethod
     def of(cls, craft: int, reading: Reading) -> "_Share":
         version = {name_of(stream): n for stream, n in reading.version.items()}
-        bodies = {name_of(head.key): head.body for head in reading.mapped if head.body}
+        bodies = {name_of(head.stream): head.body for head in reading.mapped if head.body}
         if reading.unmapped_rows:
             bodies[craft_name(craft)] = model.only_counted(b"", reading.unmapped_rows)
         unsettled = sum(not head.settled for head in reading.mapped if head.body)

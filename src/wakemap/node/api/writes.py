@@ -18,9 +18,9 @@ from wakemap.node.health import Monitor
 from wakemap.node.last_discard import LastDiscard
 from wakemap.node.learners import Learners
 from wakemap.replication import (
+    MOST_IN_FLIGHT,
     OUT_OF_TURN,
     OVERLOADED,
-    MOST_IN_FLIGHT,
     Craft,
     FeedId,
     Outcome,

@@ -1,4 +1,4 @@
-"""What earlier releases left in a data folder, apart from the core's own records."""
+"""What earlier releases left in a data folder. The core brings its own records up to date."""
 
 from collections.abc import Callable, Mapping
 from contextlib import suppress
@@ -6,6 +6,12 @@ from pathlib import Path
 from typing import NamedTuple
 
 from msgspec import msgpack
+
+from wakemap import model
+from wakemap.node.bodies import codec_of
+from wakemap.replication import Whole
+from wakemap.replication import migrate as core
+from wakemap.roster import Roster
 
 PLACE_RECORDS = "place", "place/turn", "place/running"
 """By these and its `place_files`, release 0.6.0 told a copy."""
@@ -18,9 +24,23 @@ class File(NamedTuple):
     written_ns: int
 
 
-def retained_rows(records: Mapping[str, bytes]) -> set[str]:
-    """Releases 0.5.0 and 0.6.0 kept them for a late discard."""
-    return {key for key in records if key.startswith("retained/")}
+def records(
+    old: Mapping[str, bytes], format_: int, checkpoint: list[Whole], checkpoint_format: int
+) -> dict[str, bytes]:
+    """All of today's, which hold the checkpoint too. The learner goes on from its body."""
+    if format_ == 1:
+        old = core.records(old, _upgraded)
+    kept = {key: its for key, its in old.items() if not key.startswith(("retained/", "model/"))}
+    wholes = [core.whole(whole, _upgraded, checkpoint_format) for whole in checkpoint]
+    return core.chained(kept, wholes, codec_of(_opens_no_roster))
+
+
+def _upgraded(stored: bytes) -> bytes:
+    return model.diff(b"", model.upgrade(stored))
+
+
+def _opens_no_roster(signed: bytes) -> Roster:
+    raise ValueError("a migration carries a roster over unread")
 
 
 def place_files(folder: Path) -> list[Path]:

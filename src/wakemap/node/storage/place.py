@@ -21,7 +21,7 @@ from typing import NamedTuple
 
 from msgspec import msgpack
 
-from wakemap.credentials import sync
+from wakemap.credentials import sync, write_private
 from wakemap.node.storage import migrate
 from wakemap.node.storage.store import Store
 
@@ -81,21 +81,24 @@ class PlacedStore(Store):
     """The first commit must record any doubt, since the folder is its own from then on."""
 
     def __init__(self, folder: Path, holder: str) -> None:
-        found = migrate.ledger_files(folder, _born_ns)  # Opening makes those that are missing.
-        self._turn: int | None = None
+        self._found = migrate.ledger_files(folder, _born_ns)  # Opening makes the missing ones.
+        self._turn, self._bound, self.is_copy = 0, False, False
         super().__init__(folder, holder)
+        self._replace(range(self._turn + 1, self._turn + _RING), durably=True)
+
+    def _migrate(self) -> None:
+        """It judges the folder first, since a migration wipes out the signs of an old copy."""
+        folder = self._folder
         if record := self.records.get(_RECORD):
             self._turn, was = msgpack.decode(record, type=tuple[int, Identity])
             now = self._identity(self._turn)
             self.is_copy = not (now and now.is_still(was))
-        else:
-            self._turn = 0
-            self.is_copy = migrate.is_copy(found, self.records, (folder / _BOUND).exists())
+        elif migrate.is_copy(self._found, self.records, (folder / _BOUND).exists()):
+            write_private(folder / _RESTORED, b"")
         self.is_copy |= (folder / _RESTORED).exists()
         if self.is_copy:
             log.warning("its data is a copy, which may be old; catching up from the fleet")
-        self._bound = False
-        self._replace(range(self._turn + 1, self._turn + _RING), durably=True)
+        super()._migrate()
 
     def _canary(self, turn: int) -> Path:
         return self._folder / f"ledger.canary-{turn % _RING}"
@@ -115,8 +118,7 @@ class PlacedStore(Store):
                 sync(self._folder)
 
     def commit(self, records: Mapping[str, bytes]) -> None:
-        if (last := self._turn) is None:  # A migration, before the folder is judged.
-            return super().commit(records)
+        last = self._turn
         if (identity := self._identity(turn := last + 1)) is None:
             self._replace(range(turn, last + _RING), durably=True)
             return super().commit(records)

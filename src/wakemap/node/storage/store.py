@@ -19,14 +19,13 @@ from typing import Self
 
 from msgspec import DecodeError, Struct, convert, msgpack
 
-from wakemap import model
 from wakemap.credentials import make_private_folder, sync, write_private
 from wakemap.errors import WakemapError
 from wakemap.node.storage import migrate
 from wakemap.node.storage.journal import Damaged, Journal
-from wakemap.replication import Whole, upgrade
+from wakemap.replication import Whole
 
-FORMAT = 5
+FORMAT = 6
 CHECKPOINTED = "place/checkpointed"
 """The record which says that there was a checkpoint, so that a missing one has been lost."""
 _SEAL = "seal"
@@ -79,10 +78,6 @@ def _checksum(key: str, value: bytes) -> int:
     return zlib.crc32(value, zlib.crc32(key.encode()))
 
 
-def _upgraded(stored: bytes) -> bytes:
-    return model.diff(b"", model.upgrade(stored))
-
-
 class Store:
     """Holds a lock on the folder until it is closed. `commit` is for one thread at a time."""
 
@@ -108,20 +103,27 @@ class Store:
                     journal.replace(journal.with_name(f"ledger.damaged{journal.suffix}"))
                 self.records = self._open()
             sync(folder)
-            if self._format < FORMAT:  # The next commit then seals the database with today's.
-                self._journal.begin(b"")
-            if self._format == 1:
-                self.records = upgrade.records(self.records, _upgraded)
-                self.commit(self.records)
-            if retained := migrate.retained_rows(self.records):
-                self.commit(dict.fromkeys(retained, b""))
-                self.records = {k: v for k, v in self.records.items() if k not in retained}
+            self._migrate()
         except (OSError, sqlite3.Error) as error:
             if getattr(error, "sqlite_errorcode", None) == sqlite3.SQLITE_BUSY:
                 raise WakemapError(
                     f"another craft is running on {folder}; stop it first"
                 ) from error
             raise WakemapError(f"cannot use the data folder {folder}: {error}") from error
+
+    def _migrate(self) -> None:
+        """In one transaction, which also takes in the checkpoint and seals today's format."""
+        if self._format == FORMAT:
+            return
+        version, wholes = self._checkpoint()
+        new = migrate.records(
+            self.records, self._format, wholes if version < FORMAT else [], version
+        )
+        if not self.lost_checkpoint:
+            new.pop(CHECKPOINTED, None)
+        self._journal.begin(b"")
+        Store.commit(self, dict.fromkeys(self.records, b"") | new)
+        self.records = {key: value for key, value in new.items() if value}
 
     def _open(self) -> dict[str, bytes]:
         os.close(os.open(self._path, os.O_RDWR | os.O_CREAT, 0o600))
@@ -232,18 +234,22 @@ class Store:
         self._journal.begin(laps[-1].name)
 
     def read_checkpoint(self) -> list[Whole]:
+        """One of an earlier format has been moved into the ledger."""
+        version, wholes = self._checkpoint()
+        self.lost_checkpoint |= version < FORMAT and CHECKPOINTED in self.records
+        return wholes if version == FORMAT else []
+
+    def _checkpoint(self) -> tuple[int, list[Whole]]:
+        """With its format."""
         try:
             data = _unchecked((self._folder / "checkpoint").read_bytes())
             version, holder, wholes = msgpack.decode(data, type=tuple[int, str, list[Whole]])
         except (OSError, Damaged, DecodeError) as error:
-            if isinstance(error, FileNotFoundError) and CHECKPOINTED not in self.records:
-                return []
-            log.warning("ignoring the checkpoint (%s); calling the roll of the fleet", error)
-            self.lost_checkpoint = True
-            return []
-        if version > FORMAT or holder != self._holder:
-            return []
-        return [upgrade.whole(old, _upgraded, version) for old in wholes]
+            if CHECKPOINTED in self.records or not isinstance(error, FileNotFoundError):
+                log.warning("ignoring the checkpoint (%s); calling the roll of the fleet", error)
+                self.lost_checkpoint = True
+            return FORMAT, []
+        return version, wholes if holder == self._holder else []
 
     def write_checkpoint(self, wholes: list[Whole]) -> None:
         try:
