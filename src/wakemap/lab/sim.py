@@ -24,6 +24,7 @@ from wakemap.fleet import Running
 from wakemap.lab.sums import RowSums
 from wakemap.lab.worker import SPAWN, Link, Worker, sleep_until
 from wakemap.lab.worlds import World
+from wakemap.replication import round_of, stream_named
 
 _CRAFT_PER_PROCESS = 75
 _QUEUE_BATCHES = 64
@@ -223,22 +224,23 @@ async def _sensors(link: Link, share: _Share) -> None:
 
 
 class _Adder:
-    """Sums one craft's batches in their streams' order, whatever that of their receipts."""
+    """Sums one craft's batches in the order of their folds, whatever that of their receipts."""
 
     def __init__(self) -> None:
         self.sums = RowSums()
         self.awaited = 0
-        self._saved: list[tuple[str, int, Batch]] = []
+        self._saved: list[tuple[int, int, Batch]] = []
+        self._places = itertools.count(1)
 
     def add(self, batch: Batch, receipt: Receipt) -> None:
         self.awaited -= 1
         if receipt.state == "saved":
-            self._saved.append((receipt.stream, receipt.n, batch))
+            self._saved.append((round_of(stream_named(receipt.stream) or 0), receipt.n, batch))
         elif receipt.state in ("pending", "unknown"):
             self.sums.doubt(batch)
         if not self.awaited:
-            for saved in sorted(self._saved, key=lambda saved: saved[:2]):
-                self.sums.add(*saved)
+            for *_, saved in sorted(self._saved, key=lambda saved: saved[:2]):
+                self.sums.add("", next(self._places), saved)  # One learner goes through all boots.
             self._saved.clear()
 
 

@@ -30,15 +30,17 @@ from wakemap.credentials import Bundle
 from wakemap.lab.worker import SPAWN
 from wakemap.lab.worlds import World
 from wakemap.lab.worlds.flows import Ints
+from wakemap.node.bodies import codec_of
 from wakemap.node.storage.batch_log import BatchLog
 from wakemap.node.storage.store import Store
-from wakemap.replication import Codec, Effects, Term, owner, provisioned
-from wakemap.replication.saving.ledger import Ledger
-from wakemap.replication.saving.placement import KEEPERS, VOTERS
+from wakemap.replication import QUORUM, Codec, Effects, home, owner, provisioned
+from wakemap.replication.saving.ledger import Held, Ledger
+from wakemap.replication.state.cold import Cold
 from wakemap.replication.state.landmarks import EVERY
+from wakemap.replication.state.links import Chain, Link
 from wakemap.replication.state.registers import Summary
 from wakemap.replication.state.replica import Replica
-from wakemap.replication.state.streams import new_stream
+from wakemap.replication.state.streams import epoch_of, new_stream
 
 START_T = 1_767_600_000.0
 """When an old fleet began. Its traffic goes on from `START_T` plus its age."""
@@ -54,7 +56,7 @@ _SOURCES = "model/learn/*.py", "model/publish/*.py", "model/learner.py", "model/
 
 
 class Aged(NamedTuple):
-    """One sector's stream."""
+    """One sector's head."""
 
     batches: int
     coarse: bytes
@@ -143,97 +145,85 @@ def _thinned(scans: list[Batch]) -> Batch:
     return Batch(**joined)
 
 
-def streams(
-    aged: dict[int, Aged], places: Floats, range_m: float, random: Random
-) -> dict[int, Summary]:
-    """By craft. The nearest keep each, and those in range vote."""
-    summaries = {}
-    for craft, away_m in enumerate(cdist(places, places)):
-        row = away_m.argsort()[: max((away_m <= range_m).sum(), 3)].tolist()
-        if its := aged.get(craft):
-            keepers, voters = (tuple(sorted(row[1 : 1 + size])) for size in (KEEPERS, VOTERS))
-            summary = Summary.empty(new_stream(craft, 0, random), Term(0, keepers, voters))
-            summaries[craft] = replace(summary.advanced(1, its.coarse, its.fine), n=its.batches)
-    return summaries
+def heads(aged: dict[int, Aged], random: Random) -> dict[int, Summary]:
+    """By craft. Each has had one boot, and one feed."""
+    made = {}
+    for craft, its in aged.items():
+        stream = new_stream(craft, 0, random)
+        chain = Chain(stream, (Link(stream, 1, feeds=((1, 1),)),), n=1, batches=1, before=1)
+        made[craft] = Summary(
+            home(craft), epoch_of(stream), its.batches, chain, its.coarse, its.fine
+        )
+    return made
 
 
-def ledger(
-    craft: int, summaries: Iterable[Summary], codec: Codec, learner: bytes
-) -> dict[str, bytes]:
-    """The records of that craft, as the origin of one stream and a keeper of others."""
+def holders(places: Floats) -> list[list[int]]:
+    """For each craft, itself and the nearest, which keep its head."""
+    return [away_m.argsort()[: 1 + QUORUM].tolist() for away_m in cdist(places, places)]
+
+
+def ledger(craft: int, held: Iterable[Summary], codec: Codec, learner: bytes) -> dict[str, bytes]:
+    """The records of that craft, as the origin or a keeper of each of these."""
     io = Effects(0.0, Random(0))
     written = Ledger(provisioned(), io, codec)
-    for summary in summaries:
-        if craft in summary.keepers:
-            written.put_kept(summary.key, summary.epoch, summary)
-        elif craft == owner(summary.key):
-            written.put_own(summary)
-            written.put_floor(summary)
-            written.put_last(summary.key)
+    for head in held:
+        written.hold(Held(head, head.fine))
+        if craft == owner(head.key):
+            written.put_published(head.public())
             if learner:
-                log = BatchLog(summary.key, {}, io.write)
-                log.checkpoint(model.Learner.restore(learner), summary.exact or b"")
+                BatchLog({}, io.write).checkpoint(model.Learner.restore(learner), head.exact or b"")
     return provisioned() | (io.take_commit() or {})
 
 
-def install(
-    folder: Path, aged: dict[int, Aged], places: Floats, range_m: float, seed: int
-) -> list[Summary]:
+def install(folder: Path, aged: dict[int, Aged], places: Floats, seed: int) -> list[Summary]:
     """On the disks of a fleet that has never run. It then boots as after a power cut."""
     authority = Authority(folder)
-    summaries = [*streams(aged, places, range_m, Random(seed)).values()]
+    made, near = heads(aged, Random(seed)), holders(places)
     bundle = Bundle.load(authority.bundle_folder(0))
-    codec = Codec(model.diff, model.patch, bundle.open_roster)
-    checkpoint = [codec.whole(summary.public()) for summary in summaries]
+    codec = codec_of(bundle.open_roster)
+    checkpoint = [codec.whole(head.public()) for head in made.values()]
     for craft in authority.serving():
+        held = (head for origin, head in made.items() if craft in near[origin])
         with Store(authority.data_folder(craft), f"{bundle.fleet}/{craft}") as store:
-            store.commit(
-                ledger(craft, summaries, codec, aged[craft].learner if craft in aged else b"")
-            )
+            store.commit(ledger(craft, held, codec, aged[craft].learner if craft in aged else b""))
             store.write_checkpoint(checkpoint)
-    return summaries
+    return [*made.values()]
 
 
 def install_apart(
-    folder: Path,
-    pasts: dict[int, list[Aged]],
-    places: Floats,
-    range_m: float,
-    sides: Ints,
-    running: int,
+    folder: Path, pasts: dict[int, list[Aged]], places: Floats, sides: Ints, running: int
 ) -> list[Summary]:
     """The same for two sides, of which the first `running` have gone on.
 
-    Those have moved their streams to keepers on their side, and settled what they kept of others.
+    Those save with keepers on their side, and have settled what they kept of the others.
     """
     authority = Authority(folder)
     bundle = Bundle.load(authority.bundle_folder(0))
-    codec = Codec(model.diff, model.patch, bundle.open_roster)
-    first = {craft: past[0] for craft, past in pasts.items()}
-    together = streams(first, places, range_m, Random(0))
-    parted = streams(first, places + _FAR_M * sides[:, None], min(range_m, _FAR_M / 2), Random(0))
+    codec = codec_of(bundle.open_roster)
+    first = heads({craft: past[0] for craft, past in pasts.items()}, Random(0))
+    together, parted = holders(places), holders(places + _FAR_M * sides[:, None])
 
     def version(craft: int, its: Aged) -> Summary:
-        summary = replace(together[craft], n=its.batches, body=its.coarse, fine=its.fine)
-        if its.batches > pasts[craft][1].batches and parted[craft].keepers != summary.keepers:
-            return summary.in_term(replace(parted[craft].term, epoch=1 << 32), same_writer=True)
-        return summary
+        return replace(first[craft], n=its.batches, body=its.coarse, fine=its.fine)
 
     own = []
     for side in range(2):
-        replica = Replica(len(sides), Effects(0.0, Random(0)), codec, on_air=True)
+        io = Effects(0.0, Random(0))
+        replica = Replica(len(sides), io, codec, Cold({}, io, codec.window), on_air=True)
         known = {c: p if sides[c] == side < running else p[:2] for c, p in pasts.items()}
-        held = {craft: version(craft, past[-1]) for craft, past in known.items()}
+        last = {craft: version(craft, past[-1]) for craft, past in known.items()}
+        near = {c: parted[c] if sides[c] == side < running else together[c] for c in pasts}
         for craft, past in known.items():
             for its in past:
                 replica.offer(version(craft, its))
-            if sides[craft] != side < running and side in sides[[*held[craft].keepers]]:
-                replica.offer(held[craft].settle())
+            if sides[craft] != side < running and side in sides[near[craft]]:
+                replica.offer(last[craft].settle())
         checkpoint = replica.checkpoint()()
         for craft in np.flatnonzero(sides == side).tolist():
+            held = (head for origin, head in last.items() if craft in near[origin])
             learner = known[craft][-1].learner if craft in known else b""
             with Store(authority.data_folder(craft), f"{bundle.fleet}/{craft}") as store:
-                store.commit(ledger(craft, held.values(), codec, learner))
+                store.commit(ledger(craft, held, codec, learner))
                 store.write_checkpoint(checkpoint)
-        own += [summary for craft, summary in held.items() if sides[craft] == side]
+        own += [head for craft, head in last.items() if sides[craft] == side]
     return own

@@ -33,7 +33,9 @@ class Behind(Error):
 
 
 class Unsaved(Error):
-    state: Literal["pending", "refused", "absent", "unknown", "invalid"]
+    state: Literal["pending", "refused", "unknown", "invalid"]
+    gap: Literal[True] | UnsetType = UNSET
+    """It is refused because the call before it has not come."""
 
 
 class Saved(Struct):
@@ -50,7 +52,10 @@ class HeldBack(Struct):
 
 
 class Feed(Struct):
+    """`window` is how many of its calls may be in flight at once."""
+
     feed: str
+    window: Count
 
 
 class Place(Struct):
@@ -69,6 +74,8 @@ class RosterNews(Struct):
     heirs: list[tuple[Count, Count]]
     """Each is a retired craft, and one whose disk has all that it held."""
     apis: list[tuple[Count, str]]
+    keepers: list[Count]
+    """Those that acknowledged this craft's last save."""
 
 
 class RosterHeld(Struct):
@@ -103,6 +110,7 @@ class Event(Struct):
 class Read(Struct):
     version: Version
     finished: FinishedByCraft
+    repeats: Annotated[Count, Meta(description="Calls that those two count a second time.")]
     token: Annotated[str, Meta(description="The version, compact and opaque: a Wakemap-Token.")]
     digest: Annotated[str, Meta(description="Equal exactly when craft hold the same summaries.")]
 
