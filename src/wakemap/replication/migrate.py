@@ -183,7 +183,6 @@ class _Old(Struct, frozen=True):
         least = min(named)[0] if len(table) == _FEED_TABLE_SIZE else FeedId(0, 0)
         is_all = stream > least.stream or (n > 0 and n == sum(batches for _, batches in feeds))
         known_from = 0 if is_all else least.serial if stream == least.stream else _ALL_FEEDS
-        n *= round_of(stream) >= self.data.absorbed[0]
         return Link(stream, n, rows, feeds, term=term, known_from=known_from)
 
 

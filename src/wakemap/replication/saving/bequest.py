@@ -7,7 +7,7 @@ where more heirs are.
 """
 
 import zlib
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from dataclasses import dataclass, field
 from itertools import chain
 from math import inf
@@ -78,33 +78,32 @@ class Bequeathing(Part):
         """For the administrator to carry."""
         return [data for data, _ in self._own_items()]
 
-    def _own_items(self) -> list[tuple[bytes, tuple[Tip, ...] | None]]:
-        """Each with the tips that make it needless, if any do. Pieces come before their heads."""
-        ledger, replica, codec, roster = (
-            self._ledger,
-            self._replica,
-            self._codec,
-            self._members.roster,
-        )
-        bundles, size = list[list[tuple[bytes, bytes]]](), inf
-        for name, data in ledger.cold.items.items():
-            if not is_page(name) or craft_of(name) in roster.retired:
-                bundles += [[]] * (size > _BUNDLE_BYTES)
-                size = len(data) + (0 if size > _BUNDLE_BYTES else size)
-                bundles[-1].append((name, data))
-        items: list[tuple[Item, tuple[Tip, ...] | None]]
-        items = [(Item(pieces=tuple(bundle)), None) for bundle in bundles]
-        for held in ledger.held.values():
-            holders = None if replica.knows(held.head) else tuple(sorted(held.holders))
-            kept = ledger.cold.items
-            pieces = tuple(
-                (name, kept[name]) for name in held.pieces if holders is not None and name in kept
-            )
-            item = Item(codec.whole(held.head), packed(codec, held.piece), pieces, holders)
-            items.append((item, None))
+    def _own_items(self) -> Iterator[tuple[bytes, tuple[Tip, ...] | None]]:
+        """Each with the tips that make it needless, if a few do."""
+        replica, codec, cold = self._replica, self._codec, self._ledger.cold
+        for bundle in self._bundles():
+            yield msgpack.encode(Item(pieces=bundle)), None
+        for held in self._ledger.held.values():
+            item = Item(codec.whole(held.head), packed(codec, held.piece))
+            if not replica.knows(held.head):
+                item.pieces, item.holders = cold.named(held.pieces), tuple(sorted(held.holders))
+            yield msgpack.encode(item), None
         for head in (*replica.summaries.values(), *chain(*replica.aside.values())):
-            items.append((Item(codec.whole(head)), head.tips if len(head.tips) < 3 else None))
-        return [*((msgpack.encode(item), tips) for item, tips in items), (LAST, None)]
+            yield msgpack.encode(Item(codec.whole(head))), head.tips if len(head.tips) < 3 else None
+        yield LAST, None
+
+    def _bundles(self) -> Iterator[wire.Pieces]:
+        """All pieces, and the pages of which it may be the last holder."""
+        bundle, size = list[tuple[bytes, bytes]](), 0
+        for name, data in self._ledger.cold.items.items():
+            if not is_page(name) or craft_of(name) in self._members.roster.retired:
+                bundle.append((name, data))
+                size += len(data)
+            if size > _BUNDLE_BYTES:
+                yield tuple(bundle)
+                bundle, size = [], 0
+        if bundle:
+            yield tuple(bundle)
 
     def heard(self, source: str) -> None:
         """A neighbour on the radio, whose frames it may no longer read."""

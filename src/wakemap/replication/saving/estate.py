@@ -69,9 +69,8 @@ class Estate(Part):
         if key in self._taken or (
             is_known and all(map(self._replica.reflects, bequest.tips or ()))
         ):
-            return wire.Receipt(
-                bequest.checksum, None, self._neighbours() * self._taken.get(key, 0)
-            )
+            others = self._neighbours() if self._taken.get(key) else ()
+            return wire.Receipt(bequest.checksum, None, others)
         data = self._coming.get(key, b"")
         if bequest.offset == len(data) < bequest.size:
             remember(self._coming, key, data := data + bequest.data, _MOST_AT_ONCE)

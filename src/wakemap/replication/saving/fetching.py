@@ -1,11 +1,12 @@
 """Finds the pages and pieces that a comparison or a mend lacks.
 
 It asks neighbours first, and then the whole fleet by its card. Whoever has one shows it on its own
-card for as long as it is wanted. Many have the same page, so each waits a random time first.
+card for as long as it is wanted, with the pages before it. Many have the same page, so each waits a
+random time first.
 """
 
 from collections.abc import Iterable, Iterator
-from itertools import chain
+from itertools import chain, takewhile
 from math import inf
 
 from wakemap.replication import wire
@@ -18,6 +19,7 @@ _REVIEW_EVERY_S = 0.3
 _MOST_NAMES = 32  # Of one question to a neighbour.
 _MOST_NAMES_SHOWN = 512
 _MOST_BYTES = 16_000  # Of one reply, or one card. The first always goes.
+_LOOKED_FOR_S = 30.0  # A reader that got 503 has asked again by then.
 _TURN_S = 0.05  # For each craft of the fleet.
 
 
@@ -34,16 +36,20 @@ class Fetching(Part):
 
     def on_card(self, card: Card) -> None:
         self._asked.pop(card.key, None)
-        for note in card.presence.notes if card.key != self._members.me else ():
-            if isinstance(note, Wanted):
+        for note in card.presence.notes:
+            if isinstance(note, Wanted) and card.key != self._members.me:
                 self._asked[card.key] = note.names
         self.on_found(card.presence.notes)
 
     def on_found(self, notes: Iterable[Pinned]) -> None:
-        found = [note for note in notes if isinstance(note, Found) and note.name in self._since]
-        for note in found:
-            self._ledger.cold.put(note.name, note.data)
-        if any(is_page(note.name) for note in found):
+        cold, has_pages = self._ledger.cold, False
+        found = {note.name: note.data for note in notes if isinstance(note, Found)}
+        for name in sorted(found.keys() & self._since.keys() - cold.items.keys()):
+            cold.put(name, found[name])
+            has_pages |= is_page(name)
+            for earlier in takewhile(found.__contains__, cold.earlier(name)):
+                cold.put(earlier, found[earlier])
+        if has_pages:
             self._replica.compare_again()
             self._review_at = self._ask_at = -inf
 
@@ -58,25 +64,32 @@ class Fetching(Part):
                 yield Found(name, data)
 
     def tick(self) -> None:
-        now, members, items = self._io.now, self._members, self._ledger.cold.items
+        now, members = self._io.now, self._members
         if now < self._review_at:
             return
         self._review_at = now + _REVIEW_EVERY_S
-        if any(name in items for names in self._replica.missing.values() for name in names):
-            self._replica.compare_again()
-        wanted = chain(*self._replica.missing.values(), *self._mending.wanted.values())
-        before, self._since = self._since, {}
-        self._since = {name: before.get(name, now) for name in sorted(wanted) if name not in items}
-        if self._since.keys() - before.keys():
-            for card in [*members.cards.values()]:
-                self.on_found(card.presence.notes)
-        old = [name for name, at in self._since.items() if now - at > self._reach.patience_s]
-        self._ask_a_neighbour([name for name in self._since if is_page(name) and name not in old])
-        shown = [name for name, at in self._since.items() if name in old or not is_page(name)]
-        notes: list[Pinned] = [Wanted(tuple(shown[:_MOST_NAMES_SHOWN]))] if shown else []
+        self._review_wants()
+        late = now - self._reach.patience_s
+        near = {name for name, at in self._since.items() if is_page(name) and at > late}
+        self._ask_a_neighbour(sorted(near))
+        shown = [name for name in self._since if name not in near][:_MOST_NAMES_SHOWN]
         asked = (names for craft, names in self._asked.items() if not members.is_silent(craft))
         self._turns = {name: self._turns.get(name) or self._turn(name) for name in chain(*asked)}
-        members.pin(self, [*notes, *self._found(n for n, at in self._turns.items() if at <= now)])
+        due = [name for name, at in self._turns.items() if at <= now]
+        found = self._found(chain(due, *map(self._ledger.cold.earlier, due)))
+        members.pin(self, [Wanted(tuple(shown)), *found] if shown else [*found])
+
+    def _review_wants(self) -> None:
+        now, cold, missing = self._io.now, self._ledger.cold, self._replica.missing
+        if any(name in cold.items for name in chain(*missing.values())):
+            self._replica.compare_again()
+        cold.looked_for = {n: at for n, at in cold.looked_for.items() if now - at < _LOOKED_FOR_S}
+        wanted = sorted(chain(cold.looked_for, *missing.values(), *self._mending.wanted.values()))
+        before = self._since
+        self._since = {name: before.get(name, now) for name in wanted if name not in cold.items}
+        if self._since.keys() - before.keys():
+            for card in [*self._members.cards.values()]:
+                self.on_found(card.presence.notes)
 
     def _turn(self, name: bytes) -> float:
         is_rare = not is_page(name) or craft_of(name) == self._members.me

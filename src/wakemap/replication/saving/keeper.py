@@ -18,7 +18,7 @@ from wakemap.replication.part import Part, Shared
 from wakemap.replication.saving.ledger import Held, unpacked
 from wakemap.replication.saving.saves import Saves
 from wakemap.replication.state import heads
-from wakemap.replication.state.cold import Missing
+from wakemap.replication.state.cold import Missing, craft_of
 from wakemap.replication.state.heard import Heard
 from wakemap.replication.state.registers import Summary
 from wakemap.replication.state.streams import owner
@@ -127,9 +127,8 @@ class Keeper(Part):
             self._passed = replica.changes, passed
         forked = {craft for craft, keys in replica.head_keys.items() if len(keys) > 1}
         apart = max(len(self._members.roster.names) // _WARDS, 1)
-        self._ledger.cold.trim(
-            forked | replica.aside.keys(), lambda craft: not (me - craft) % apart
-        )
+        in_use = {*forked, *replica.missing, *map(craft_of, self._ledger.cold.looked_for)}
+        self._ledger.cold.trim(in_use, lambda craft: not (me - craft) % apart)
 
     def _release(self, held: Held, beyond: Summary) -> None:
         stream, last = held.head.stream, held.head.counts.links[-1]

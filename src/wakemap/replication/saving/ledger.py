@@ -200,8 +200,10 @@ class Ledger:
         self._io.when_durable(partial(self._on_synced, head.stream, head))
 
     def _on_synced(self, stream: int, floor: Summary | None) -> None:
-        self.floors.pop(stream, None)
-        self.floors |= {stream: floor} if floor else {}
+        if floor:
+            self.floors[stream] = floor
+        else:
+            self.floors.pop(stream, None)
 
     def release(self, stream: int, keep_piece: bool) -> None:
         """Once this disk has a published head that contains it."""

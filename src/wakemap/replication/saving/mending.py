@@ -116,10 +116,12 @@ class Mending(Part):
             except Missing as page:
                 wanted.add(page.name)
                 continue
-            if total and not total.lacking:
+            if total is None:
+                continue
+            if not total.lacking:
                 self._save(craft, found, whole, heads.totals(chains, parts, whole), total)
                 return
-            wanted |= total.lacking if total else set()
+            wanted |= total.lacking
         self.wanted[craft] = wanted
 
     def _sum(self, chains: list[Chain], usable: list[Summary]) -> _Sum | None:

@@ -26,7 +26,9 @@ from wakemap.replication.state.streams import new_stream, owner, round_of
 
 _MOMENT_S = 1.0
 _UNHEARD_ROUNDS = 1 << 10
-"""A craft makes so many in months. One that loses or moves its disk 4,000 times has used all."""
+"""A craft makes so many in months."""
+_LAST_SKIP = 3 << 20
+"""That takes 3,000 lost or moved disks, and leaves the rounds of a million boots."""
 _MAX_OPENING = 256  # Only a bound on memory: a craft has a few sensors.
 
 
@@ -58,7 +60,7 @@ class Origin(Part):
         above = max([self._rounds.get(craft, 0), *(round_of(head.stream) for head in known)])
         state = self._ledger.state
         if craft == self._members.me and state.call is not None and not state.has_skipped:
-            above += _UNHEARD_ROUNDS
+            above += _UNHEARD_ROUNDS if above < _LAST_SKIP else 0
             self._ledger.put_state(replace(state, has_skipped=True))
         self._rounds[craft] = above + 1
         return new_stream(craft, above, self._io.random)

@@ -8,7 +8,7 @@ It answers once it has pulled all that was in transit when it went down, and has
 needs no more, since it has every batch that it called saved.
 
 If its disk is missing or a copy, or a card, a head or a token shows it to be old, it also calls the
-`roll`. And while a head that it may have shown is set aside, it gives the pages time to come.
+`roll`. And it answers nothing while a head that it may have shown is set aside.
 """
 
 from collections import deque
@@ -41,7 +41,6 @@ _ALL_NEWCOMERS_S = 1.3  # Longer than gossip takes, so no neighbour still has mo
 _ASKED_AT_ONCE = 32
 """Each question may cost a handshake, so more craft than this first get time to send news."""
 _ASK_EVERY_S = 0.2  # Two ticks: reads wait for these answers.
-_PAGES_WAIT_S = 30.0  # Since the last one came. Nobody in reach may have the next.
 _NEW_CARD_EVERY_S = 2.0  # Two copies of a craft would otherwise outbid each other at once.
 _RIVALS_WITHIN_S = 20.0
 
@@ -77,12 +76,7 @@ class Recovery(Part):
 
     @property
     def ready(self) -> bool:
-        return self._inquired and not (self._roll.is_open or self._awaits_pages)
-
-    @property
-    def _awaits_pages(self) -> bool:
-        replica = self._replica
-        return bool(replica.aside) and self._io.now - replica.set_aside_at < _PAGES_WAIT_S
+        return self._inquired and not (self._roll.is_open or self._replica.withheld)
 
     def on_pulled(self, extent: wire.Extent, asked_at: float) -> None:
         if self._pulled_at < inf or extent == wire.Extent.NEARLY_ALL:
@@ -211,6 +205,7 @@ class Recovery(Part):
             return ["a full exchange with another craft"]
         if awaited := self.awaited():
             return [*map(self._members.roster.name, awaited)]
-        if self._awaits_pages:
-            return ["the earlier links of craft that have booted often since it last ran"]
+        if withheld := sorted(self._replica.withheld):
+            names = map(self._members.roster.name, withheld)
+            return [f"any craft that has the earlier boots of {name}" for name in names]
         return ["the answers of craft that are running"]

@@ -34,16 +34,17 @@ class Roll(Part):
 
     def on_card(self, card: Card) -> None:
         before = self._calls.pop(card.key, None)
-        for note in card.presence.notes if card.key != self._members.me else ():
-            if isinstance(note, RollCall):
+        for note in card.presence.notes:
+            if isinstance(note, RollCall) and card.key != self._members.me:
                 self._calls[card.key] = before if before and before[0] == note else (note, None)
 
     def tick(self) -> None:
         members, state = self._members, self._ledger.state
         notes = list[Pinned]()
         for craft, (call, answer) in self._calls.items():
-            self._calls[craft] = call, (answer := answer or self.answer(craft, call))
-            notes += [answer] * (craft in members.others)
+            if craft in members.others:
+                notes.append(answer := answer or self.answer(craft, call))
+                self._calls[craft] = call, answer
         members.pin(self, notes if state.call is None else [RollCall(state.call), *notes])
         if state.call is not None:
             self.absent = [craft for craft in sorted(members.others) if not self._is_heard(craft)]

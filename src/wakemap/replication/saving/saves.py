@@ -66,7 +66,7 @@ class Saves(Part):
     def is_busy(self, craft: int) -> bool:
         """Whether this disk has a tail of that craft."""
         its = [tail for stream, tail in self.tails.items() if owner(stream) == craft]
-        return not all([*map(self._is_over, its)])
+        return any(not self._replica.knows(tail.held.head) for tail in its)
 
     def tick(self) -> None:
         for tail in [*self.tails.values()]:
@@ -111,8 +111,7 @@ class Saves(Part):
         held, codec, placement = tail.held, self._codec, self._placement
         head, key = held.head, (held.head.stream, keeper)
         relay = not placement.are_enough({*tail.holders, *placement.keepers()}, owner(head.key))
-        items = self._ledger.cold.items
-        pieces = tuple((name, items[name]) for name in held.pieces if name in items)
+        pieces = self._ledger.cold.named(held.pieces)
         rest = pieces, tuple(sorted(held.holders - {self._members.me})), relay
         missed, misfits = self._missed(held, self._acknowledged.get(key)), self._misfits[key]
         if not misfits and (missed or (self._reach.short_range and not held.advances)):

@@ -8,13 +8,13 @@ keeps the newest pieces that it has made or been given. `saving.fetching` finds 
 """
 
 from collections import Counter
-from collections.abc import Callable, Container, Mapping
+from collections.abc import Callable, Container, Iterable, Iterator, Mapping
 from functools import lru_cache
 
 from msgspec import msgpack
 
 from wakemap.replication.effects import Effects
-from wakemap.replication.state.links import Call, Chain, Leaves, Link, Page, Tip, name_of
+from wakemap.replication.state.links import Call, Chain, Leaves, Link, Page, Tip, depth_of, name_of
 from wakemap.replication.state.streams import owner
 
 MOST_PIECES = 1024  # Some 4 MB, and two weeks of a craft that boots 18 times a day.
@@ -48,7 +48,7 @@ class Missing(Exception):
     """A page is not at hand."""
 
     def __init__(self, page: Page) -> None:
-        self.name = page.name
+        self.page, self.name = page, page.name
 
 
 class Cold:
@@ -63,6 +63,8 @@ class Cold:
         """The oldest first."""
         self.serial = found[-1][0] if found else 0
         """Rises with each that is added."""
+        self.looked_for: dict[bytes, float] = {}
+        """Pages that a token or an answer has needed, and when it last did."""
         self._trimmed = 0
 
     def put(self, name: bytes, data: bytes) -> None:
@@ -75,18 +77,30 @@ class Cold:
         self.items[name], self.serial = data, self.serial + 1
         self._io.write(_RECORD + name.hex(), self.serial.to_bytes(6) + data)
 
+    def named(self, names: Iterable[bytes]) -> tuple[tuple[bytes, bytes], ...]:
+        """Those of them that it still has."""
+        return tuple((name, self.items[name]) for name in names if name in self.items)
+
     def leaves(self, page: Page) -> Leaves:
         if page.name not in self.items:
             raise Missing(page)
         return _read_page(self.items[page.name])
 
+    def earlier(self, name: bytes) -> Iterator[bytes]:
+        """The names of the pages before that one, as far as they are at hand."""
+        while is_page(name) and name in self.items:
+            if not (page := _read_page(self.items[name]).earlier):
+                return
+            yield (name := page.name)
+
     def derive(self, old: Chain, new: Chain) -> None:
         """Keeps the pages that were sealed from one chain on the way to the other."""
         pages = {}
-        while new.page and old.page != new.page and len(old.links) > 1:
+        while depth_of(old.page) < depth_of(new.page) and len(old.links) > 1:
             old, page, pages[page.name] = old.seal(self._window)
-        for name, data in pages.items() if old.page == new.page else ():
-            self.put(name, data)
+        if old.page == new.page:
+            for name, data in pages.items():
+                self.put(name, data)
 
     def trim(self, in_use: Container[int], is_ward: Callable[[int], bool]) -> None:
         """Spares the pages of craft whose heads are being compared. A craft with many pieces
@@ -97,17 +111,19 @@ class Cold:
         for name in sorted(filter(is_page, self.items), reverse=True):
             pages[craft := craft_of(name)] += 1
             if pages[craft] > (MOST_PAGES if is_ward(craft) else NEWEST_PAGES):
-                spared |= craft in in_use
-                self._drop([name] * (craft not in in_use))
+                if craft in in_use:
+                    spared = True
+                else:
+                    self._drop(name)
         pieces = [name for name in self.items if not is_page(name)]
         counts = Counter(map(craft_of, pieces))
         while len(pieces) > MOST_PIECES:
             counts[craft := counts.most_common(1)[0][0]] -= 1
             oldest = next(place for place, name in enumerate(pieces) if craft_of(name) == craft)
-            self._drop([pieces.pop(oldest)])
-        self._trimmed = self._trimmed if spared else self.serial
+            self._drop(pieces.pop(oldest))
+        if not spared:
+            self._trimmed = self.serial
 
-    def _drop(self, names: list[bytes]) -> None:
-        for name in names:
-            del self.items[name]
-            self._io.write(_RECORD + name.hex(), b"")
+    def _drop(self, name: bytes) -> None:
+        del self.items[name]
+        self._io.write(_RECORD + name.hex(), b"")

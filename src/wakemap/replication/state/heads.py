@@ -1,15 +1,17 @@
 """Compares one craft's heads, and says what a read makes of them.
 
 1. A head contains another if it has that one's tips, by name. Never by round, age or roster.
-2. A read counts the union of the heads. Its map has only heads that share no call.
+2. A head that cannot be compared, for want of a page, waits aside.
+3. A read counts the union of the heads. Its map has only heads that share no call.
 
-Whatever needs a page that is not at hand raises `Missing`.
+Whatever else needs a page that is not at hand raises `Missing`.
 """
 
 from collections.abc import Callable, Iterator, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, field
+from operator import attrgetter
 
-from wakemap.replication.state.cold import Cold
+from wakemap.replication.state.cold import MOST_PAGES, Cold, Missing
 from wakemap.replication.state.links import (
     Call,
     Calls,
@@ -109,6 +111,49 @@ def _next_to_open(pages: list[Page | None], links: list[tuple[Link, ...]]) -> Pa
     loose = (link for page, its in zip(pages, links, strict=True) if not page for link in its)
     may_meet = any(link.term or min(link.rounds) <= deepest.top for link in loose)
     return deepest if may_meet or {*pages} - {deepest, None} else None
+
+
+@dataclass(slots=True)
+class Sorted:
+    """The heads that no other contains, the greatest first."""
+
+    placed: list[Summary] = field(default_factory=list)
+    aside: list[Summary] = field(default_factory=list)
+    missing: set[bytes] = field(default_factory=set)
+    """The pages that would tell more, and that some craft may still keep."""
+
+
+def sort_out(cold: Cold, found: Sequence[Summary]) -> Sorted:
+    result = Sorted()
+    for head in sorted(found, key=attrgetter("rank"), reverse=True):
+        missing, is_contained = set[bytes](), False
+        for other in (*result.placed, *result.aside):
+            try:
+                is_contained |= contains(cold, other, head)
+            except Missing as page:
+                missing.add(page.name)
+        if is_contained:
+            continue
+        try:
+            opened(cold, [each.chain for each in (*result.placed, head)])
+        except Missing as page:
+            missing.add(page.name)
+            result.aside.append(head)
+        else:
+            result.placed.append(head)
+        if depth_of(result.placed[0].chain.page) - depth_of(head.chain.page) <= MOST_PAGES:
+            result.missing |= missing
+    return result
+
+
+def reflects(cold: Cold, head: Summary, tip: Tip) -> bool:
+    """As `has_tip`, but a token's tip has no term."""
+    link = link_of(cold, head, tip.stream)
+    if link and not link.term:
+        return link.batches >= tip.batches
+    if round_of(tip.stream) < head.chain.ended[0]:
+        return True
+    return link is not None and (link.tip >= tip if tip.term else link.batches >= tip.batches)
 
 
 def totals(chains: Sequence[Chain], parts: Sequence[Calls], whole: Calls) -> tuple[int, int]:

@@ -266,7 +266,8 @@ def union(parts: Sequence[Calls]) -> Calls:
     def counts(call: Call, rows: int) -> bool:
         origin = links.get(call.stream)
         is_first = call not in counted and not (origin and call[2] <= origin.reached(call[1]))
-        counted.update([call] * (rows != REPEAT))
+        if rows != REPEAT:
+            counted.add(call)
         return is_first
 
     def marked(runs: Iterable[Guests]) -> Iterator[Guests]:

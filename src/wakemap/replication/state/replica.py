@@ -5,7 +5,7 @@ A card or roster replaces the one that is held if its `(epoch, mark)` is greater
 1. A head is dropped only for one that contains it.
 2. A craft's greatest head has the key `home`. Any other has that of its stream, until it is mended.
 3. Those that are held can all be compared. One that cannot, for want of a page, waits *aside*: it
-   is kept, but neither counted nor passed on.
+   is kept, but neither counted nor passed on. If it had been counted, answers are `withheld`.
 """
 
 from array import array
@@ -23,10 +23,10 @@ from wakemap.replication import wire
 from wakemap.replication.effects import Effects
 from wakemap.replication.recent import remember
 from wakemap.replication.state import heads
-from wakemap.replication.state.cold import Cold, Missing
+from wakemap.replication.state.cold import NEWEST_PAGES, Cold, Missing
 from wakemap.replication.state.heads import Reading
 from wakemap.replication.state.landmarks import EVERY, Hops, Landmarks
-from wakemap.replication.state.links import Tip
+from wakemap.replication.state.links import Tip, depth_of
 from wakemap.replication.state.registers import (
     ROSTER_KEY,
     USUAL_STEP,
@@ -38,7 +38,7 @@ from wakemap.replication.state.registers import (
     Version,
     Whole,
 )
-from wakemap.replication.state.streams import home, owner, round_of
+from wakemap.replication.state.streams import home, owner
 
 LOGGED_STEPS = 64  # A minute of batches.
 _LOGGED_HEARTBEATS = 16  # 48 s of them. Beyond that, a whole card costs little.
@@ -120,7 +120,8 @@ class Replica:
         self.aside: dict[int, list[Summary]] = {}
         self.missing: dict[int, set[bytes]] = {}
         """By craft: the pages for want of which its heads could not all be compared."""
-        self.set_aside_at = -inf
+        self.withheld: set[int] = set()
+        """The craft of which a read would show less than an earlier one, until those come."""
         self._readings: dict[int, Reading] = {}
         self.slots: list[Entry[Any]] = []
         """Slot 0 stands for "not held", so this lacks it. A vacant slot has its last entry."""
@@ -181,24 +182,23 @@ class Replica:
         return any(its.name == head.name or self.contains(its, head) for its in held)
 
     def reflects(self, tip: Tip) -> bool:
-        """By name. Only a tip that is older than all links at hand is taken on trust."""
-        for head in self.heads(craft := owner(tip.stream)):
+        """By name. Another craft's tip from before the pages that all keep is taken on trust."""
+        craft = owner(tip.stream)
+        for head in self.heads(craft):
             try:
-                link = heads.link_of(self.cold, head, tip.stream)
-            except Missing:
-                link = None
-                if craft not in self.aside:
+                if heads.reflects(self.cold, head, tip):
                     return True
-            if link and (link.tip >= tip if tip.term else link.batches >= tip.batches):
-                return True
-            if round_of(tip.stream) < head.chain.ended[0] and not (link and not link.term):
-                return True
+            except Missing as missing:
+                is_old = depth_of(head.chain.page) - depth_of(missing.page) >= NEWEST_PAGES
+                if is_old and craft != self._me and craft not in self.aside:
+                    return True
+                self.cold.looked_for[missing.name] = self._io.now
         return False
 
     def offer(self, register: Register) -> None:
         """Takes a published register if it has anything new."""
         if isinstance(register, Summary):
-            self._place(owner(register.key), register.public())
+            self._place(register.public())
             return
         entry = self.entries.get(register.key)
         if isinstance(register, SignedRoster) and entry:
@@ -228,7 +228,7 @@ class Replica:
             if is_held and register.epoch == old.epoch:  # That changes no head's place.
                 self._set(entry, register, step)
             else:
-                self._place(entry.craft, register, (old, step))
+                self._place(register, (old, step))
         return register is entry.register
 
     def offer_chain(self, summary: Summary, steps: Sequence[bytes]) -> None:
@@ -244,59 +244,53 @@ class Replica:
     def compare_again(self) -> None:
         """Once more pages have come."""
         for craft in [*self.missing]:
-            self._place(craft)
+            self._arrange(craft, None, None)
 
-    def _place(
-        self, craft: int, new: Summary | None = None, came: tuple[Summary, bytes] | None = None
-    ) -> None:
-        """`came`: the head and the step that led to the new one."""
-        held = [*self.heads(craft), *self.aside.get(craft, ())]
-        if new and new.key != home(craft):
+    def _place(self, new: Summary, came: tuple[Summary, bytes] | None = None) -> None:
+        """`came`: the head and the step that led to it."""
+        craft = owner(new.key)
+        held = *self.heads(craft), *self.aside.get(craft, ())
+        if new.key != home(craft):
             self._note_dropped(new)
-        if new and any(self.contains(head, new) for head in held):
-            return
-        for head in held if new else ():
-            if new and new.chain.page != head.chain.page and head.rank < new.rank:
+        if not any(self.contains(head, new) for head in held):
+            for head in held:
                 self.cold.derive(head.chain, new.chain)
-        placed, aside = self._compared(craft, [*held, new] if new else held)
-        self.aside.pop(craft, None)
-        if aside:
-            self.aside[craft], self.set_aside_at = aside, self._io.now
-        keys = [head.stream for head in placed]
-        keys[0] = keys[0] if placed[0].is_of_format_5 else home(craft)
-        before, changed = self.head_keys.get(craft, []), list[Summary]()
-        self.head_keys[craft] = keys
-        for key in before:
-            if key not in keys:
-                self._vacate(key)
-        for key, head in zip(keys, placed, strict=True):
-            old = self.summaries.get(key)
-            if old is not head:
+            self._arrange(craft, new, came)
+
+    def _arrange(self, craft: int, new: Summary | None, came: tuple[Summary, bytes] | None) -> None:
+        shown = self.heads(craft)
+        found = [*shown, *self.aside.pop(craft, ()), *filter(None, [new])]
+        result = heads.sort_out(self.cold, found)
+        self._note_aside(craft, result, shown, new)
+        keys = [head.stream for head in result.placed]
+        if not result.placed[0].is_of_format_5:
+            keys[0] = home(craft)
+        self.head_keys[craft], changed = keys, list[Summary]()
+        for head in shown:
+            if head.key not in keys:
+                self._vacate(head.key)
+        for key, head in zip(keys, result.placed, strict=True):
+            if (old := self.summaries.get(key)) is not head:
                 changed.append(head if head.key == key else replace(head, key=key))
                 self._put(changed[-1], came[1] if came and came[0] is old and head is new else None)
-        if self.unwritten is not None:
-            self.unwritten += (head for head in aside if head is new)
-        for head in changed if craft == self._me else ():
-            self.on_change(head)
+        if craft == self._me:
+            for head in changed:
+                self.on_change(head)
 
-    def _compared(self, craft: int, found: list[Summary]) -> tuple[list[Summary], list[Summary]]:
-        """Those that no other contains: to hold, and to set aside."""
-        placed, aside, missing = list[Summary](), list[Summary](), set[bytes]()
-        for head in sorted(found, key=attrgetter("rank"), reverse=True):
-            if any(self.contains(other, head) for other in (*placed, *aside)):
-                continue
-            try:
-                if placed:
-                    heads.opened(self.cold, [each.chain for each in (*placed, head)])
-                placed.append(head)
-                for other in placed[:-1]:
-                    heads.contains(self.cold, other, head)
-            except Missing as page:
-                missing.add(page.name)
-                aside += [head] * (head not in placed)
+    def _note_aside(
+        self, craft: int, result: heads.Sorted, shown: Sequence[Summary], new: Summary | None
+    ) -> None:
+        was_shown = craft in self.withheld or any(head in shown for head in result.aside)
         self.missing.pop(craft, None)
-        self.missing |= {craft: missing} if missing else {}
-        return placed, aside
+        self.withheld.discard(craft)
+        if result.missing:
+            self.missing[craft] = result.missing
+        if result.aside:
+            self.aside[craft] = result.aside
+            if result.missing and (was_shown or craft == self._me):
+                self.withheld.add(craft)
+        if new and new in result.aside and self.unwritten is not None:
+            self.unwritten.append(new)
 
     def _note_dropped(self, head: Summary) -> None:
         version = max((head.epoch, head.mark), self._dropped.get(head.key, _NO_VERSION))
@@ -319,7 +313,8 @@ class Replica:
         those, and the steps since the newest of them.
         """
         codec, registers = self._codec, [entry.register for entry in self.entries.values()]
-        registers += (head for heads_ in self.aside.values() for head in heads_)
+        for craft, aside in self.aside.items():  # What a boot finds first, it takes for shown.
+            registers = [*aside, *registers] if craft in self.withheld else [*registers, *aside]
         pasts = [
             (entry.register, entry.landmarks, entry.since_landmark())
             for entry in self.entries.values()
