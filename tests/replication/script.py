@@ -151,6 +151,7 @@ class Script(Fleet):
         told = told or next(h for h in self.serving[::-1] if h.craft and h not in hosts)
         for host in hosts:
             self.retire(host.me, told, stolen)
+        self.wait(0.01)  # The command returns once that craft has the roster on its disk.
 
     def sink(self, *hosts):
         for host in hosts:
@@ -167,7 +168,7 @@ class Script(Fleet):
             return {(counted(read).bit_count(), mapped(read).bit_count()) for read in reads}
 
         self.clock.run_until(lambda: found() == {due} and not self.unsettled(), 30)
-        assert not self.unsettled()
-        assert found() == {due}
-        self.wait(2)
-        assert found() == {due}
+        assert not self.unsettled(), self.unsettled()
+        for span_s in 0, 2:
+            self.wait(span_s)
+            assert found() == {due}, f"counted and on the map: {found()}, in place of {due}"

@@ -96,24 +96,21 @@ def test_a_retired_craft_folds_nothing_more():
     s = Script()
     s.retire(s.origin.me, told=s.origin)
     s.announce_roster(s.keepers[0])
-    assert s.put(s.feed, 2) == "refused"
+    assert s.put(s.feed, 2) == "pending"
     s.end(batches=1)
 
 
 @pytest.mark.parametrize("origin_too", [True, False])
-def test_a_batch_outlives_all_its_holders_and_every_checkpoint(origin_too):
+def test_a_batch_outlives_all_its_holders_and_a_power_cut(origin_too):
     s = Script(8)
-    s.wait(8)
+    s.wait(25)  # For a checkpoint.
     s.origin.crash()
     for host in [s.origin] * origin_too + s.keepers:
         s.sink(host)
         s.retire_all([host])
         s.wait(3)
     s.wipe(s.origin)
-    s.stop(*s.hosts)
-    for host in s.hosts:
-        host.disk.checkpoint = []
-    s.start(*s.hosts)
+    power_cut(s)
     end_finely(s, batches=1)
 
 

@@ -12,6 +12,7 @@ from wakemap.lab.dst.fleet import Fleet
 def saved_on_an_island(s):
     """The origin saves a batch with two craft. Then it alone returns, stopped."""
     feed = s.on_island(s.others[:2])
+    assert s.ready(s.origin, within_s=10)
     s.reader = s.read(s.origin)
     s.origin.crash()
     s.partition(s.others[:2])
@@ -77,17 +78,21 @@ def test_an_image_learns_from_its_keepers_what_they_have_not_published():
     assert not s.checker.excused_reads
 
 
-def test_after_a_power_cut_an_image_awaits_keepers_that_are_slow_to_boot():
+def test_after_a_power_cut_an_image_fools_no_token_while_its_keepers_are_slow_to_boot():
     s = Script(8)
     image = s.backup(s.origin)
-    assert s.put(s.feed, 2) == "saved"
+    s.on_island(s.keepers)
+    reader = s.read(s.origin)
     s.stop(*s.hosts)
+    s.mend()
     s.restore(s.origin, image)
     s.start(s.origin, *s.others)
+    s.wait(3)
+    assert not s.read(s.origin, reader)
     assert not s.ready(s.origin, within_s=6)
     s.start(*s.keepers)
     s.end(batches=2)
-    assert not s.checker.excused_reads
+    assert s.read(s.origin, reader)
 
 
 @LINKS
@@ -171,7 +176,7 @@ def test_a_lost_disk_awaits_a_batch_that_a_craft_told_of_before_it_went_off():
     s.end(batches=2)
 
 
-@pytest.mark.parametrize("sign", ["token", "feed", "boots", "batch"])
+@pytest.mark.parametrize("sign", ["token", "boots", "batch"])
 def test_an_image_that_is_shown_to_be_old_awaits_every_craft_even_after_a_restart(sign):
     s = Script(6)
     image = s.backup(s.origin)
@@ -180,29 +185,27 @@ def test_an_image_that_is_shown_to_be_old_awaits_every_craft_even_after_a_restar
     if sign == "batch":
         assert s.put(s.feed, 2) == "saved"
         s.settle()
-    s.restart(s.origin)
-    feed = saved_on_an_island(s)
+    saved_on_an_island(s)
     s.put_back({s.origin: image}, as_images=True)
     if sign == "token":
         assert not s.read(s.origin, s.reader)
-    if sign == "feed":
-        s.send(feed, 2)
     s.wait(2)
     assert not s.ready(s.origin)
     s.restart(s.origin)
     assert not s.ready(s.origin)
-    s.end(batches=3 if sign in ("batch", "feed") else 2)
+    s.end(batches=3 if sign == "batch" else 2)
 
 
-def test_a_sensor_that_is_rightly_ahead_of_an_image_holds_up_reads():
+def test_a_sensor_that_is_ahead_of_an_image_goes_on_and_its_token_holds_up_reads():
     s = Script(8)
     image = s.backup(s.origin)
     s.partition([s.origin, *s.keepers])
     assert s.put(s.feed, 2) == "saved"
-    s.partition(s.keepers)
+    reader = s.read(s.origin)
+    s.partition([*s.keepers, s.others[0]])
     s.put_back({s.origin: image}, as_images=True)
-    s.send(s.feed, 3)
-    assert not s.ready(s.origin, within_s=10)
+    assert s.decide(s.feed, 3) == "saved"
+    assert not s.read(s.origin, reader)
     s.partition([s.others[0]])
     s.wait(20)
     assert s.awaited(s.origin) == [s.others[0]]

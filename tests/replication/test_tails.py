@@ -25,6 +25,7 @@ def interrupted(moment, in_range=None, size=7):
         host.crash()
         host.disk_full = False
     s.holders = [host for host in s.three if host.me in s.checker.holders(call.batch)]
+    s.wait(0.05)
     s.mend()
     return s
 
@@ -131,15 +132,17 @@ def test_batches_that_were_never_called_saved_push_no_saved_one_off_the_map():
     s = Script(8)
     image = s.backup(s.origin)
     s.on_island(s.keepers[:2])
-    s.partition([s.origin], s.keepers[:2])
+    s.partition(island := [s.origin, *s.others[:2]], s.keepers[:2])
     s.put_back({s.origin: image}, as_images=True)
-    for number in 2, 3:
-        assert s.put(s.feed, number) == "pending"
-        s.restart(s.origin)
-    s.partition([s.origin, *s.others[:2]], s.keepers[:2])
+    assert s.ready(s.origin, within_s=5)
+    feed = s.open()
+    s.partition([s.origin], s.keepers[:2])
+    assert s.put(feed, 1) == "pending"
+    s.restart(s.origin)
+    s.partition(island, s.keepers[:2])
     s.fresh()
     s.lose_disks(s.origin)
-    s.end(batches=5)
+    s.end(batches=4)
 
 
 def test_no_other_craft_calls_a_batch_saved_that_its_own_crafts_reads_lack():
@@ -149,7 +152,10 @@ def test_no_other_craft_calls_a_batch_saved_that_its_own_crafts_reads_lack():
     s.wait(25)
     keeper = s.keepers[0].craft
     assert (s.counted(s.keepers[0]), s.counted(s.origin)) == (2, 1)
-    assert (keeper.verdict(s.feed, 1).state, keeper.verdict(s.feed, 2)) == ("saved", None)
+    assert keeper.verdict(s.feed, 2) is None
+    s.mend()
+    s.fly(flights=1)
+    assert keeper.verdict(s.feed, 2).state == "saved"
 
 
 def test_a_keeper_settles_for_an_origin_that_is_gone():

@@ -81,6 +81,8 @@ class Checker:
         self._attempts: Counter[int] = Counter()
         """By batch, but for those that were turned down."""
         self._offered = 0
+        self._on_disks = [0] * _DISKS
+        """The batches that at least one, two and three craft have had on a disk."""
         self._places: defaultdict[int, dict[int, int]] = defaultdict(dict)
         """By stream and n, as replies have named them: the batches."""
         self._placed: dict[tuple[int, int], int] = {}
@@ -131,6 +133,10 @@ class Checker:
 
     def on_durable(self, host: Host, stored: list[bytes]) -> None:
         found = toy.found_in(stored)
+        if new := found & ~self.held[host.me]:
+            host.disk.kept |= new & ~self._on_disks[-1]
+            for count in reversed(range(_DISKS)):
+                self._on_disks[count] |= new & (self._on_disks[count - 1] if count else -1)
         host.disk.held |= found
         self.held[host.me] |= found
 
@@ -239,7 +245,9 @@ class Checker:
             owed &= reduce(or_, (host.disk.held for host in back), 0)
         if lost := owed & ~counted(read):
             return f"lost: batches {toy.listed(lost)}"
-        if is_whole and (off := owed & ~mapped(read)):
+        kept = reduce(or_, (host.disk.kept for host in back), 0)
+        has_all_pieces = not (counted(read) & ~kept or read.repeats)
+        if (is_whole or has_all_pieces) and (off := owed & ~mapped(read)):
             return f"off the map: batches {toy.listed(off)}"
         if is_whole and finely and any(map(toy.is_rough, read.mapped)):
             return "not settled"

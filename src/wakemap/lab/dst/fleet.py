@@ -12,7 +12,7 @@ from wakemap.lab.dst.checker import Checker, Violation
 from wakemap.lab.dst.clients import Sensor
 from wakemap.lab.dst.hosts import Disk, Host
 from wakemap.lab.dst.world import CALM, Clock, InRange, Network, Trace
-from wakemap.replication import Craft, HandedOver, Settings, provisioned
+from wakemap.replication import Codec, Craft, HandedOver, Settings, provisioned
 from wakemap.roster import Roster, default_name
 
 CONVERGE_S = 30.0
@@ -27,8 +27,9 @@ class Fleet:
         in_range: InRange | None = None,
         checker: type[Checker] = Checker,
         kind: type[Host] = Host,
+        codec: Codec = toy.CODEC,
     ) -> None:
-        self._kind = kind
+        self._kind, self._codec = kind, codec
         self.seeds = 3
         """How many addresses a craft is started with."""
         self.clock = Clock(seed, trace)
@@ -50,8 +51,9 @@ class Fleet:
         return [host for host in self.hosts if host.me not in self.roster.retired]
 
     def _new_host(self, settings: Settings, disk: Disk) -> Host:
-        self.hosts.append(self._kind(settings, disk, self.clock, self.network, self.checker))
-        return self.hosts[-1]
+        host = self._kind(settings, disk, self._codec, self.clock, self.network, self.checker)
+        self.hosts.append(host)
+        return host
 
     def _provision(self, craft: int) -> Host:
         self.sensors.append(Sensor(craft, self.clock, self.checker, self.hosts, self.batches))

@@ -11,7 +11,7 @@ from typing import Protocol
 from wakemap.lab.dst import toy
 from wakemap.lab.dst.answers import Answer, Token, answer
 from wakemap.lab.dst.world import Clock, Network
-from wakemap.replication import ON_AIR, Craft, Effects, Fold, Folded, Settings, Whole
+from wakemap.replication import ON_AIR, Codec, Craft, Effects, Fold, Folded, Settings, Whole
 
 _MAX_HELD_EVENTS = 256
 _RETRY_COMMIT_S = 0.25
@@ -27,6 +27,8 @@ class Disk:
     """It is a copy of the files, which a craft can tell. Any other is an image of the device."""
     held: int = 0
     """For the checker: the batches that have ever been written to it."""
+    kept: int = 0
+    """Likewise: those of which it was one of the first three disks."""
     vouched: int = 0
     """Likewise: those that a craft on it has called saved, or counted in an answer."""
 
@@ -41,14 +43,19 @@ class Observer(Protocol):
 
 
 class Host:
-    codec = toy.CODEC
-
     def __init__(
-        self, settings: Settings, disk: Disk, clock: Clock, network: Network, observer: Observer
+        self,
+        settings: Settings,
+        disk: Disk,
+        codec: Codec,
+        clock: Clock,
+        network: Network,
+        observer: Observer,
     ) -> None:
         self.settings = settings
         self.me = settings.me
         self.disk = disk
+        self.codec = codec
         self.craft: Craft | None = None
         self.booted_at = self.paused_until = 0.0
         self.fsync_s = 0.002

@@ -7,10 +7,13 @@ Then all is healed.
 
 from collections import Counter
 from collections.abc import Collection
+from dataclasses import replace
 from math import inf
+from random import Random
 
+from wakemap.lab.dst import toy
 from wakemap.lab.dst.answers import answer
-from wakemap.lab.dst.checker import SURVIVED, Checker, Violation, counted, mapped
+from wakemap.lab.dst.checker import SURVIVED, Violation, counted, mapped
 from wakemap.lab.dst.clients import Reader
 from wakemap.lab.dst.faults import RECHARGE_S, Faults
 from wakemap.lab.dst.fleet import CONVERGE_S, Fleet
@@ -30,15 +33,15 @@ _FLEETS: list[tuple[int, InRange | None]] = [
     (12, lambda a, b: min((a - b) % 12, (b - a) % 12) <= 4),
 ]
 _BAD_DISKS = 0, SURVIVED, inf, inf
+_WINDOWS = toy.CODEC.window, toy.CODEC.window // 6, toy.CODEC.window // 16
+"""With a small one, a few boots stand for those of days."""
 
 
 class Storm:
-    checker: type[Checker] = Checker
-    host: type[Host] = Host
-
     def __init__(self, seed: int, trace: Trace | None = None) -> None:
         size, in_range = _FLEETS[seed % len(_FLEETS)]
-        self.fleet = fleet = Fleet(size, seed, trace, in_range, self.checker, self.host)
+        codec = replace(toy.CODEC, window=Random(seed).choice(_WINDOWS))
+        self.fleet = fleet = Fleet(size, seed, trace, in_range, codec=codec)
         self.faults = Faults(fleet, _BAD_DISKS[seed % len(_BAD_DISKS)])
         self.faults.on_added = self._load
         self._clock, self._random = fleet.clock, fleet.clock.random
@@ -110,7 +113,8 @@ class Storm:
             return [f for group in groups for f in fleet.disagreements(group) + _accusals(group)]
 
         if not self._clock.run_until(lambda: not faults(), CONVERGE_S):
-            raise Violation(f"no progress in a lull of {groups}: " + "; ".join(faults()))
+            crafts = [[host.me for host in group] for group in groups]
+            raise Violation(f"no progress in a lull of {crafts}: " + "; ".join(faults()))
 
     def _groups(self) -> list[list[Host]]:
         """Of founders that run once, joined by links that work both ways and that one end knows."""
@@ -175,9 +179,9 @@ def _accusals(group: Collection[Host]) -> list[str]:
     ]
 
 
-def attempt(seed: int, kind: type[Storm] = Storm) -> tuple[str | None, Counter[str]]:
+def attempt(seed: int) -> tuple[str | None, Counter[str]]:
     """What went wrong in this seed, if anything, and counts of what happened in it."""
-    storm, failure = kind(seed), None
+    storm, failure = Storm(seed), None
     fleet, checker = storm.fleet, storm.fleet.checker
     try:
         storm.run()

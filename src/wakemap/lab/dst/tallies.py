@@ -27,15 +27,16 @@ def _add(bodies: list[bytes]) -> bytes:
     return _TALLY.pack(*_total(bodies))
 
 
-class _Host(Host):
-    codec = replace(
-        toy.CODEC,
-        diff=lambda old, new: new[:16] if old and new else new,
-        patch=lambda _, delta: delta and delta.ljust(_TALLY.size, b"\0"),
-        rows=lambda body: _total([body])[0],
-        add=_add,
-    )
+_CODEC = replace(
+    toy.CODEC,
+    diff=lambda old, new: new[:16] if old and new else new,
+    patch=lambda _, delta: delta and delta.ljust(_TALLY.size, b"\0"),
+    rows=lambda body: _total([body])[0],
+    add=_add,
+)
 
+
+class _Host(Host):
     def _fold(self, fold: Fold) -> Folded:
         one = _TALLY.pack(1, fold.rows)
         return Folded(fine := _add([fold.fine, one]), fine, _add([fold.piece or b"", one]))
@@ -64,4 +65,4 @@ class _Checker(Checker):
 
 
 def tallying(size: int, seed: int = 0, in_range: InRange | None = None) -> Fleet:
-    return Fleet(size, seed, in_range=in_range, checker=_Checker, kind=_Host)
+    return Fleet(size, seed, in_range=in_range, checker=_Checker, kind=_Host, codec=_CODEC)
