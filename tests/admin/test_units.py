@@ -1,5 +1,6 @@
 """Craft and a feed do all their work under the restrictions that `deploy/*.service` state."""
 
+import os
 import shutil
 import subprocess
 import sys
@@ -32,11 +33,7 @@ def install(lan, machine):
 
 
 def start(lan, machine, unit):
-    """Craft 2 has the unit of release 0.5.0, as after an upgrade."""
-    text = (HERE.parents[1] / f"deploy/{unit}.service").read_text()
-    copy = lan.folder / f"{unit}-{machine}.service"
-    copy.write_text(text.replace(" adjtimex clock_adjtime", "") if machine == 2 else text)
-    files = copy, lan.folder / f"root-{machine}"
+    files = HERE.parents[1] / f"deploy/{unit}.service", lan.folder / f"root-{machine}"
     named = "sh", "-c", f'hostname {HOSTS[machine]} && exec "$@"', "sh"
     confined = "unshare", "-m", "-u", *named, sys.executable, HERE / "confined.py", *files
     lan.callback((process := subprocess.Popen([*lan.inside(machine), *confined])).wait)
@@ -46,7 +43,7 @@ def start(lan, machine, unit):
 
 @pytest.mark.long
 @pytest.mark.skipif(not shutil.which("systemd-analyze"), reason="needs systemd-analyze")
-def test_craft_and_a_feed_save_answer_relearn_and_restart(tmp_path):
+def test_craft_and_a_feed_save_answer_discard_and_restart(tmp_path):
     with Machines(tmp_path) as lan:
         for machine in ("hub", 0, 1, 2):
             lan.names(machine, "\n".join(map("{} {}".format, ADDRESSES, HOSTS)))
@@ -54,6 +51,13 @@ def test_craft_and_a_feed_save_answer_relearn_and_restart(tmp_path):
         for machine, address in enumerate(ADDRESSES):
             lan.address(machine, address)
             install(lan, machine)
+        receiver, port = os.openpty()
+        lan.callback(os.close, receiver)
+        lan.callback(os.close, port)
+        shutil.chown(os.ttyname(port), group="dialout")
+        os.chmod(port, 0o660)
+        with (tmp_path / "root-1/etc/default/wakemap-feed").open("a") as defaults:
+            defaults.write(f"WAKEMAP_SOURCE={os.ttyname(port)}\n")
         craft = [start(lan, machine, "wakemap") for machine in range(3)]
         feed, first, vessels = start(lan, 0, "wakemap-feed"), lan.caller(ADDRESSES[0]), count(211e6)
         saved = lan.joins(*ADDRESSES)
@@ -65,7 +69,17 @@ def test_craft_and_a_feed_save_answer_relearn_and_restart(tmp_path):
             subprocess.run([*lan.inside(0), sys.executable, "-c", send], check=True)
             return lan.at_hub(first.status)["measurements"] > saved
 
+        def hears_the_port():
+            assert feed.poll() is None
+            report = vdm(mmsi=int(next(vessels)), lon=Area().lon + 0.1, lat=Area().lat)
+            os.write(receiver, f"{report}\r\n".encode())
+            return lan.at_hub(first.status)["measurements"] > saved
+
         eventually(hears)
+        feed.terminate()
+        assert feed.wait() == 0
+        saved, feed = lan.joins(*ADDRESSES), start(lan, 1, "wakemap-feed")
+        eventually(hears_the_port)
         feed.terminate()
         assert feed.wait() == 0
         assert lan.wakemap("discard", lan.fleet, "craft-000").returncode == 0
