@@ -21,7 +21,6 @@ from wakemap.replication.saving.ledger import Held, Ledger, Standing
 from wakemap.replication.state import heard
 from wakemap.replication.state.links import LAST_TERM, Chain, FeedId, Link
 from wakemap.replication.state.registers import ROSTER_KEY, Codec, Presence, Summary, Whole
-from wakemap.replication.state.streams import round_of
 
 _FEED_TABLE_SIZE = 64
 _NEW_FEED, _NEW_TERM, _SETTLE, _ABSORB = 65, 66, 67, 70

@@ -6,6 +6,8 @@
    case that one of its boots turns out to have gone on.
 3. Anybody may mend, and rivals are harmless. To spare the work, the craft itself does; or else the
    next one that is heard. It waits for all other writers to be quiet.
+4. If no craft settles a head though all are heard, its fine body is lost. The coarse one then takes
+   its place, also in a mend of that head alone.
 """
 
 from collections.abc import Callable
@@ -26,8 +28,9 @@ from wakemap.replication.state.streams import epoch_of, home
 
 _QUIET_S = 2.0
 _TRY_EVERY_S = 1.0
+_ALL_HEARD_FOR_S = 20.0  # Whoever has a fine body has settled it by then.
 _COARSE_AFTER_S = 3600.0
-"""All who had a fine body may be gone. What the coarse one lacks is then less than what waits."""
+"""Some craft may be gone. What a coarse body lacks is then less than what a fork keeps waiting."""
 
 
 @dataclass(slots=True)
@@ -53,16 +56,35 @@ class Mending(Part):
         self._tried: dict[int, tuple[float, object]] = {}
         """By craft: when, and with what."""
         self._tick_at = -inf
+        self._unheard_at = shared.io.now
+        """When some craft that may have a fine body was last silent."""
 
     def tick(self) -> None:
-        if self._io.now >= self._tick_at:
-            self._tick_at = self._io.now + _TRY_EVERY_S / 2
-            forked = {craft for craft, keys in self._replica.head_keys.items() if len(keys) > 1}
-            mine = {craft for craft in forked if self._mender(craft) == self._members.me}
-            self.wanted = {craft: names for craft, names in self.wanted.items() if craft in mine}
-            self._tried = {craft: its for craft, its in self._tried.items() if craft in mine}
-            for craft in sorted(mine):
-                self.try_for(craft)
+        members, now = self._members, self._io.now
+        if now < self._tick_at:
+            return
+        if members.silent() or members.roster.handing_over or now > self._tick_at + _QUIET_S:
+            self._unheard_at = now
+        self._tick_at = now + _TRY_EVERY_S / 2
+        due = filter(self._is_due, self._replica.head_keys)
+        mine = {craft for craft in due if self._mender(craft) == members.me}
+        self.wanted = {craft: names for craft, names in self.wanted.items() if craft in mine}
+        self._tried = {craft: its for craft, its in self._tried.items() if craft in mine}
+        for craft in sorted(mine):
+            self.try_for(craft)
+
+    def _is_due(self, craft: int) -> bool:
+        """Another craft that serves may hold back a head for as long as it likes."""
+        keys, members = self._replica.head_keys.get(craft, ()), self._members
+        if len(keys) != 1:
+            return len(keys) > 1
+        if craft in members.others:
+            return False
+        head = self._replica.summaries[keys[0]]
+        return self._with_fine(head).exact is None and self._is_lost(head)
+
+    def _is_lost(self, head: Summary) -> bool:
+        return min(self._quiet_s(head), self._io.now - self._unheard_at) > _ALL_HEARD_FOR_S
 
     def _mender(self, craft: int) -> int:
         members = self._members
@@ -72,32 +94,32 @@ class Mending(Part):
     def try_for(self, craft: int) -> None:
         found, now = self._replica.heads(craft), self._io.now
         tried_at, tried = self._tried.get(craft, (-inf, None))
-        if len(found) < 2 or now - tried_at < _TRY_EVERY_S or self._saves.is_busy(craft):
+        if not self._is_due(craft) or now - tried_at < _TRY_EVERY_S or self._saves.is_busy(craft):
             return
-        quiet_s = [self._quiet_s(head) for head in found]
-        fine = [self._fine(head, its) for head, its in zip(found, quiet_s, strict=True)]
-        state = (
-            [(h.rank, bool(f)) for h, f in zip(found, fine, strict=True)],
-            self._ledger.cold.serial,
-        )
-        if min(quiet_s) < _QUIET_S or state == tried:
+        usable = [head for head in map(self._with_fine, found) if self._is_usable(head)]
+        state = [head.rank for head in (*found, *usable)], self._ledger.cold.serial
+        if min(map(self._quiet_s, found)) < _QUIET_S or state == tried:
             return
         self._tried[craft], self.wanted[craft] = (now, state), set()
         with suppress(ValueError):
-            self._mend(craft, found, [head for head in fine if head])
+            self._mend(craft, found, [head.settle() for head in usable])
 
     def _quiet_s(self, head: Summary) -> float:
-        """For ever, if it is this craft's to write: it would not be busy otherwise."""
+        """For ever, if it was made here: this craft would be busy otherwise."""
         held, entry = self._ledger.held.get(head.stream), self._replica.entries[head.key]
-        is_own = (
-            held and held.head.name == head.name and held.piece is not None and not held.holders
-        )
-        return inf if is_own else self._io.now - (entry.advanced_at or entry.came_at)
+        if held and held.head.name == head.name and held.head.fine and not held.holders:
+            return inf
+        return self._io.now - (entry.advanced_at or entry.came_at)
 
-    def _fine(self, head: Summary, quiet_s: float) -> Summary | None:
+    def _with_fine(self, head: Summary) -> Summary:
         held = self._ledger.held.get(head.stream)
-        head = held.head if held and held.head.name == head.name and not head.settled else head
-        return head.settle() if head.exact is not None or quiet_s > _COARSE_AFTER_S else None
+        if held and held.head.name == head.name and not head.settled:
+            return structs.replace(held.head, key=head.key)
+        return head
+
+    def _is_usable(self, head: Summary) -> bool:
+        is_late = self._quiet_s(head) > _COARSE_AFTER_S
+        return head.exact is not None or is_late or self._is_lost(head)
 
     def _mend(self, craft: int, found: tuple[Summary, ...], fine: list[Summary]) -> None:
         cold, chains = self._ledger.cold, [*map(self._codec.chain, found)]

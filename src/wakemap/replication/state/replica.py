@@ -24,7 +24,7 @@ from wakemap.replication.effects import Effects
 from wakemap.replication.recent import remember
 from wakemap.replication.state import heads
 from wakemap.replication.state.cold import NEWEST_PAGES, Cold, Missing
-from wakemap.replication.state.heads import Reading
+from wakemap.replication.state.heads import Reading, Sorted
 from wakemap.replication.state.landmarks import EVERY, Hops, Landmarks
 from wakemap.replication.state.links import Tip, depth_of
 from wakemap.replication.state.registers import (
@@ -278,7 +278,7 @@ class Replica:
                 self.on_change(head)
 
     def _note_aside(
-        self, craft: int, result: heads.Sorted, shown: Sequence[Summary], new: Summary | None
+        self, craft: int, result: Sorted, shown: Sequence[Summary], new: Summary | None
     ) -> None:
         was_shown = craft in self.withheld or any(head in shown for head in result.aside)
         self.missing.pop(craft, None)
