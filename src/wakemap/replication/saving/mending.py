@@ -4,8 +4,8 @@
    pieces. It tries each head as the start, and then pieces alone. Else it waits, perhaps for ever.
 2. It is saved like any head, under a new name. The heads that it has used go along as pieces, in
    case that one of its boots turns out to have gone on.
-3. Anybody may mend, and rivals are harmless. To spare the work, the craft itself does; or else the
-   next one that is heard. It waits for all other writers to be quiet.
+3. Anybody may mend, and rivals are harmless. To spare the work, the craft itself does, and then
+   the next two that are heard. It waits for all other writers to be quiet.
 4. If no craft settles a head though all are heard, its fine body is lost. The coarse one then takes
    its place, also in a mend of that head alone.
 """
@@ -28,6 +28,8 @@ from wakemap.replication.state.streams import epoch_of, home
 
 _QUIET_S = 2.0
 _TRY_EVERY_S = 1.0
+_MENDERS = 3
+_TURN_S = 12.0  # For a head to settle, pieces to come, and the mend to spread.
 _ALL_HEARD_FOR_S = 20.0  # Whoever has a fine body has settled it by then.
 _COARSE_AFTER_S = 3600.0
 """Some craft may be gone. What a coarse body lacks is then less than what a fork keeps waiting."""
@@ -67,7 +69,7 @@ class Mending(Part):
             self._unheard_at = now
         self._tick_at = now + _TRY_EVERY_S / 2
         due = filter(self._is_due, self._replica.head_keys)
-        mine = {craft for craft in due if self._mender(craft) == members.me}
+        mine = {craft for craft in due if self._is_its_turn(craft)}
         self.wanted = {craft: names for craft, names in self.wanted.items() if craft in mine}
         self._tried = {craft: its for craft, its in self._tried.items() if craft in mine}
         for craft in sorted(mine):
@@ -86,10 +88,13 @@ class Mending(Part):
     def _is_lost(self, head: Summary) -> bool:
         return min(self._quiet_s(head), self._io.now - self._unheard_at) > _ALL_HEARD_FOR_S
 
-    def _mender(self, craft: int) -> int:
+    def _is_its_turn(self, craft: int) -> bool:
+        """One that is heard may yet be unable to save."""
         members = self._members
         heard = (other for other in members.others if not members.is_silent(other))
-        return min((members.me, *heard), key=lambda other: (other < craft, other))
+        order = sorted((members.me, *heard), key=lambda other: (other < craft, other))
+        turn, quiet_s = order.index(members.me), min(map(self._quiet_s, self._replica.heads(craft)))
+        return turn < _MENDERS and quiet_s >= turn * _TURN_S
 
     def try_for(self, craft: int) -> None:
         found, now = self._replica.heads(craft), self._io.now
