@@ -217,7 +217,7 @@ def _held(old: Mapping[str, bytes], codec: Codec) -> tuple[list[_Old], list[_Old
             case ["own" | "floor" | "kept" | "heir" | "estate" as kind, stream]:
                 found = msgpack.decode(value)
                 if found := found[1] if kind == "kept" else found:
-                    copies[kind, stream] = _Old.read(codec, Whole(*found))
+                    copies[kind, stream] = _Old.read(codec, Whole(*found[:5]))
             case ["own" | "floor" | "kept" as kind, stream, _]:
                 before = copies[kind, stream]
                 copies[kind, stream] = before.advanced(codec, value)
@@ -239,7 +239,7 @@ def _heard(old: Mapping[str, bytes], wholes: Mapping[int, Whole], codec: Codec) 
     for _, steps in sorted(msgpack.decode(zlib.decompress(value)) for value in logs):
         for key, epoch, mark, step in (step for step in steps if step[0] > ROSTER_KEY):
             if epoch < 0:
-                new = _Old.read(codec, Whole(*msgpack.decode(step)))
+                new = _Old.read(codec, Whole(*msgpack.decode(step)[:5]))
                 found[key] = max(found.get(key, new), new, key=lambda its: its.mark)
             elif key in found and found[key].mark == (epoch, mark):
                 found[key] = found[key].after(codec, step)

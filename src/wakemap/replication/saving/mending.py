@@ -89,11 +89,14 @@ class Mending(Part):
         return min(self._quiet_s(head), self._io.now - self._unheard_at) > _ALL_HEARD_FOR_S
 
     def _is_its_turn(self, craft: int) -> bool:
-        """One that is heard may yet be unable to save."""
-        members = self._members
+        """One that is heard may yet be unable to save. Streams of format 5 share no call, so
+        they can wait for a writer."""
+        members, found = self._members, self._replica.heads(craft)
+        if len(found) > 1 and all(head.is_of_format_5 for head in found):
+            return False
         heard = (other for other in members.others if not members.is_silent(other))
         order = sorted((members.me, *heard), key=lambda other: (other < craft, other))
-        turn, quiet_s = order.index(members.me), min(map(self._quiet_s, self._replica.heads(craft)))
+        turn, quiet_s = order.index(members.me), min(map(self._quiet_s, found))
         return turn < _MENDERS and quiet_s >= turn * _TURN_S
 
     def try_for(self, craft: int) -> None:
