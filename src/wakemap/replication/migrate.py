@@ -21,7 +21,6 @@ from wakemap.replication.saving.ledger import Held, Ledger, Standing
 from wakemap.replication.state import heard
 from wakemap.replication.state.links import LAST_TERM, Chain, FeedId, Link
 from wakemap.replication.state.registers import ROSTER_KEY, Codec, Presence, Summary, Whole
-from wakemap.replication.state.streams import round_of
 
 _FEED_TABLE_SIZE = 64
 _NEW_FEED, _NEW_TERM, _SETTLE, _ABSORB = 65, 66, 67, 70
@@ -183,7 +182,6 @@ class _Old(Struct, frozen=True):
         least = min(named)[0] if len(table) == _FEED_TABLE_SIZE else FeedId(0, 0)
         is_all = stream > least.stream or (n > 0 and n == sum(batches for _, batches in feeds))
         known_from = 0 if is_all else least.serial if stream == least.stream else _ALL_FEEDS
-        n *= round_of(stream) >= self.data.absorbed[0]
         return Link(stream, n, rows, feeds, term=term, known_from=known_from)
 
 
@@ -219,7 +217,7 @@ def _held(old: Mapping[str, bytes], codec: Codec) -> tuple[list[_Old], list[_Old
             case ["own" | "floor" | "kept" | "heir" | "estate" as kind, stream]:
                 found = msgpack.decode(value)
                 if found := found[1] if kind == "kept" else found:
-                    copies[kind, stream] = _Old.read(codec, Whole(*found))
+                    copies[kind, stream] = _Old.read(codec, Whole(*found[:5]))
             case ["own" | "floor" | "kept" as kind, stream, _]:
                 before = copies[kind, stream]
                 copies[kind, stream] = before.advanced(codec, value)
@@ -241,7 +239,7 @@ def _heard(old: Mapping[str, bytes], wholes: Mapping[int, Whole], codec: Codec) 
     for _, steps in sorted(msgpack.decode(zlib.decompress(value)) for value in logs):
         for key, epoch, mark, step in (step for step in steps if step[0] > ROSTER_KEY):
             if epoch < 0:
-                new = _Old.read(codec, Whole(*msgpack.decode(step)))
+                new = _Old.read(codec, Whole(*msgpack.decode(step)[:5]))
                 found[key] = max(found.get(key, new), new, key=lambda its: its.mark)
             elif key in found and found[key].mark == (epoch, mark):
                 found[key] = found[key].after(codec, step)
