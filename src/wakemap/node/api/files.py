@@ -33,7 +33,6 @@ class Files:
     def __init__(self, driver: Driver, folder: Path) -> None:
         self._driver, self._disk = driver, Disk(folder)
         self._exchange = Exchange(driver.craft)
-        self._was_on_trial = self._disk.note_trial(self._is_on_trial())
         self._calls, self._disk_fails = 0, False
         self._changed, self._shown = asyncio.Event(), list[Notice]()
         self._loaded = asyncio.Event()
@@ -42,8 +41,6 @@ class Files:
     async def mark(self, request: web.Request) -> web.Response:
         """Note that a file is being fed, or has been. Gives the files that may share its rows."""
         asked, exchange = await read_body(request, Mark), self._exchange
-        if self._is_on_trial():
-            raise Refusal(503, "this craft has yet to learn whether its copy is the fleet's")
         await self._loaded.wait()
         anyway = asked.anyway or asked.rank > 0
         if asked.witnessed:
@@ -102,11 +99,6 @@ class Files:
     async def _tick_forever(self) -> None:
         exchange = self._exchange
         marks, exchange.caught_up = await asyncio.to_thread(self._disk.read)
-        while self._is_on_trial():
-            await asyncio.sleep(0.05)
-        if self._was_on_trial or self._driver.set_aside:
-            # Their rows may be gone. The fleet's own marks outrank these.
-            marks, exchange.caught_up = [replace(mark, saved=False) for mark in marks], False
         exchange.add(marks)
         self._loaded.set()
         while True:
@@ -114,10 +106,6 @@ class Files:
             self._show()
             self._changed.set()
             await asyncio.sleep(exchange.tick_s)
-
-    def _is_on_trial(self) -> bool:
-        with self._driver as core:
-            return core.is_on_trial
 
     async def _store_forever(self) -> None:
         exchange, stored = self._exchange, (0, False)

@@ -116,7 +116,8 @@ class Metrics(Collector):
         ):
             yield CounterMetricFamily(f"wakemap_{name}", meaning, count)
         silent_s = time.monotonic() - max(self._saved_at, self._vessels.reported_at)
-        neighbours, summaries = craft.neighbours, craft.summaries.values()
+        neighbours, readings = craft.neighbours, [*craft.readings.values()]
+        mapped = sum(model.measurements(head.body) for its in readings for head in its.mapped)
         for name, meaning, value in (
             ("ready", "1 while the craft answers reads", craft.ready),
             (
@@ -124,9 +125,9 @@ class Metrics(Collector):
                 "Since it heard a vessel, saved a batch or started",
                 silent_s,
             ),
-            ("streams", "Streams in the replica", len(summaries)),
-            ("batches", "Batches counted, fleet-wide", sum(s.all_batches for s in summaries)),
-            ("measurements", "Rows counted", sum(model.measurements(s.body) for s in summaries)),
+            ("streams", "Heads in the replica: one a craft, as a rule", len(craft.summaries)),
+            ("batches", "Batches counted, fleet-wide", sum(its.batches for its in readings)),
+            ("measurements", "Rows counted", mapped + sum(its.unmapped_rows for its in readings)),
             ("unreachable_craft", "Craft not heard from lately", len(craft.silent())),
             ("neighbours", "Craft that this one pulls from, or hears by radio", len(neighbours)),
             ("link_loss_ratio", "Packets lost on its median link", self._monitor.loss),
