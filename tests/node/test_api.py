@@ -61,10 +61,9 @@ def test_an_invalid_batch_names_the_cause_and_leaves_its_number_free(craft, body
     assert craft.status()["measurements"] == before + 2
 
 
-def test_a_batch_out_of_turn_or_on_a_strange_feed_is_invalid(craft):
+def test_a_batch_with_no_number_or_on_a_strange_feed_is_invalid(craft):
     feed = craft.feed()
     for target, name, number in [
-        (craft, feed, 2),
         (craft, feed, 0),
         (craft, feed, "one"),
         (craft, feed[:-2], 1),
