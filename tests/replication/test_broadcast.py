@@ -5,6 +5,7 @@ from random import Random
 
 import pytest
 from msgspec import Raw
+from replication import heads
 from replication.test_fleet_life import load
 
 from wakemap.lab.dst import toy
@@ -14,8 +15,6 @@ from wakemap.lab.dst.flights import sectors
 from wakemap.lab.dst.world import Weather
 from wakemap.replication import wire
 from wakemap.replication.spread import airtime, frames
-from wakemap.replication.state.registers import Summary
-from wakemap.replication.state.streams import FIRST_STREAM_KEY, owner
 
 
 def chain(size, reach=3, seed=0):
@@ -58,17 +57,15 @@ def test_most_craft_do_not_pass_a_step_on():
     load(fleet, 8)
     heard = overheard(fleet)
     load(fleet, 5)
-    one_step = len(toy.CODEC.diff(b"", toy.fold(b"", 1))) + 1.5
+    one_step = len(toy.CODEC.diff(b"", toy.word(1))) + 1.5
     sent = sum(len(frames.decode(frame)[2]) for _, frame in heard)
     assert 0.1 < sent / (36 * 36 * 5 * one_step) < 0.45
 
 
 def test_a_newcomer_gets_long_summaries_in_pieces_through_loss():
     fleet = chain(7)
-    fleet.checker.on_step = lambda *_: None
-    long = Summary(FIRST_STREAM_KEY + 999, 1, 1, (0, 1), (0, 1), 1, (), bytes(6000))
     fleet.hosts[6].crash()
-    fleet.hosts[0].step(lambda craft: craft.replica.offer(long))
+    heads.plant(fleet, fleet.hosts[0], [long := heads.first(999, 6000)])
     fleet.clock.run(20)
     fleet.network.set_weather(Weather(loss=0.15))
     fleet.boot(fleet.hosts[6])
@@ -80,11 +77,7 @@ def test_a_newcomer_gets_long_summaries_in_pieces_through_loss():
 def with_backlog():
     fleet = chain(10, reach=4)
     fleet.clock.run(25)
-    fleet.checker.on_step = lambda *_: None
-    fleet.checker.on_outcome = lambda _, call, outcome: setattr(call, "outcome", outcome)
-    for nonce in range(2, 402):
-        long = Summary(nonce << 16 | 999, 1, 1, (0, 1), (0, 1), 1, (), bytes(1000))
-        fleet.hosts[0].step(lambda craft, long=long: craft.replica.offer(long))
+    heads.plant(fleet, fleet.hosts[0], [heads.first(craft, 1000) for craft in range(100, 500)])
     return fleet
 
 
@@ -102,7 +95,6 @@ def test_a_backlog_does_not_fill_the_channel_or_hold_up_saves():
     for host in fleet.hosts:
         fleet.save(*fleet.hosts, within_s=0.4)  # Its replies wait for a beat, backlog or not.
         fleet.save(host, within_s=0.4)
-        fleet.save(host, within_s=0.2)  # Those for a sensor in a hurry do not.
         fleet.clock.run(0.4)
     channel = sum(len(frame) + airtime.HEADER_BYTES for craft, frame in heard if craft <= 8)
     assert 0.3 < channel / (fleet.clock.now - began) / airtime.LIMIT_BYTES_S < 1.15
@@ -140,7 +132,7 @@ def test_damaged_frames_are_refused_or_harmless_to_the_next():
     fleet.save(reader)
 
 
-def test_a_gap_that_grows_past_the_log_and_into_another_term_is_repaired():
+def test_a_gap_that_grows_past_the_log_and_into_another_boot_is_repaired():
     fleet = chain(6, reach=5)
     deaf, origin = fleet.hosts[5], fleet.hosts[0]
     wants = deaf.craft._radio._wants
@@ -175,18 +167,19 @@ def test_steady_batches_go_short_and_their_acknowledgements_add_no_frames():
     assert len(heard) < 70 * 5
 
 
-def test_a_sensor_with_a_backlog_is_answered_at_once():
+@pytest.mark.parametrize(("in_flight", "within_s"), [(32, 2), (1, 16)])
+def test_a_backlog_takes_a_beat_for_all_the_calls_in_flight(in_flight, within_s):
     fleet = chain(4)
+    fleet.sensors[0].in_flight = in_flight
     batches = [fleet.sensors[0].submit() for _ in range(50)]
-    assert fleet.clock.run_until(lambda: batches[-1] in fleet.sensors[0].saved_at, 2)
+    assert fleet.clock.run_until(lambda: batches[-1] in fleet.sensors[0].saved_at, within_s)
 
 
 @pytest.mark.parametrize("seed", range(8))
 def test_a_keeper_that_fell_far_behind_is_not_sent_the_whole(seed):
     fleet = chain(6, reach=5, seed=seed)
     origin = fleet.hosts[0]
-    (stream,) = (s for key, s in origin.craft.replica.summaries.items() if owner(key) == 0)
-    keeper = fleet.hosts[stream.keepers[0]]
+    keeper = fleet.hosts[min(origin.craft.face.keepers)]
     fleet.network.drops = lambda _, to, sent: to == keeper.address and isinstance(sent, wire.Append)
     keeper.craft._radio._letters._heard.clear()
     load(fleet, wire.MAX_ADVANCES + 2, [origin])
@@ -194,8 +187,8 @@ def test_a_keeper_that_fell_far_behind_is_not_sent_the_whole(seed):
     load(fleet, 6, [origin])
     assert any(isinstance(message, wire.NeedWhole) for message in letters_of(heard))
     assert not any(isinstance(message, wire.Keep) for message in letters_of(heard))
-    _, held = keeper.craft._ledger.kept[stream.key]
-    assert held == origin.craft._ledger.own[stream.key]
+    (kept,), (own,) = (host.craft._ledger.of(0) for host in (keeper, origin))
+    assert (kept.head, kept.piece) == (own.head, own.piece)
 
 
 def test_only_the_pieces_that_some_reader_lacks_are_sent_again():

@@ -4,21 +4,19 @@ from itertools import permutations
 from random import Random
 
 import pytest
+from replication import heads
 from replication.script import Script
 
-from wakemap.lab.dst import toy
 from wakemap.lab.dst.fleet import Fleet
-from wakemap.lab.dst.footprint import footprint_bytes
+from wakemap.lab.dst.tallies import tallying
 from wakemap.lab.dst.world import Weather
-from wakemap.replication import wire
+from wakemap.replication import home, wire
 from wakemap.replication.effects import Effects
 from wakemap.replication.members.peers import Peers
-from wakemap.replication.state.registers import Bid, Summary
-from wakemap.replication.state.streams import FIRST_STREAM_KEY
 
 
-def busy_fleet(size, seed=0):
-    fleet = Fleet(size, seed)
+def busy_fleet(size, seed=0, kind=Fleet):
+    fleet = kind(size, seed)
     fleet.settle()
     load(fleet, 3)
     return fleet
@@ -29,26 +27,6 @@ def load(fleet, seconds, hosts=None):
         for host in hosts or fleet.hosts:
             fleet.sensors[host.me].submit()
         fleet.clock.run(1)
-
-
-def plant(host, streams, body_calls=0):
-    """Gives one craft the published summaries of many streams of a craft that is long gone."""
-    body = bytes(4 * body_calls)
-
-    def offer(craft):
-        for i in range(streams):
-            craft.replica.offer(
-                Summary(FIRST_STREAM_KEY * (i + 1) + 999, 1, 1, (0, 1), (0, 1), 1, (), body)
-            )
-
-    host.step(offer)
-
-
-@pytest.fixture
-def unchecked(monkeypatch):
-    """For bodies that do not list their calls."""
-    monkeypatch.setattr("wakemap.lab.dst.checker.Checker.on_step", lambda *_: None)
-    monkeypatch.setattr("wakemap.lab.dst.checker.Checker.on_outcome", lambda *_: None)
 
 
 @pytest.mark.long
@@ -77,7 +55,7 @@ def test_an_island_of_fewer_than_three_saves_nothing_and_loses_nothing(side):
     assert [len(fleet.sensors[host.me].saved_at) for host in island] == [3] * side
     fleet.mend()
     fleet.settle()
-    assert len(fleet.checker.counted) == 6 * 9
+    assert fleet.checker.shown.bit_count() == 6 * 9
 
 
 def test_a_chain_of_neighbours_converges():
@@ -103,12 +81,9 @@ def test_one_link_between_two_groups_is_found():
 
 
 @pytest.mark.long
-@pytest.mark.usefixtures("unchecked")
-def test_the_bytes_that_heal_a_partition_do_not_grow_with_its_length(monkeypatch):
-    monkeypatch.setattr(toy, "fold", lambda body, call: call.to_bytes(4, "little") * 50)
-
+def test_the_bytes_that_heal_a_partition_do_not_grow_with_its_length():
     def bytes_to_heal(seconds):
-        fleet = busy_fleet(6)
+        fleet = busy_fleet(6, kind=tallying)
         left, right = fleet.hosts[:3], fleet.hosts[3:]
         fleet.partition(left)
         for _ in range(seconds * 5):
@@ -127,29 +102,10 @@ def test_the_bytes_that_heal_a_partition_do_not_grow_with_its_length(monkeypatch
     assert bytes_to_heal(100) < 1.3 * bytes_to_heal(10)
 
 
-@pytest.mark.long
-@pytest.mark.usefixtures("unchecked")
-def test_a_thousand_restarts_level_off(monkeypatch):
-    monkeypatch.setattr(toy, "fold", lambda body, call: call.to_bytes(4, "little"))
-    fleet = busy_fleet(4)
-    host, sizes = fleet.hosts[0], []
-    for restart in range(1000):
-        fleet.restart(host)
-        fleet.save(host)
-        if restart + 1 in (400, 1000):
-            fleet.clock.run(3)
-            disk = sum(len(record) for h in fleet.hosts for record in h.disk.records.values())
-            sizes.append((len(fleet.checker.streams), disk, footprint_bytes(fleet.hosts[3].craft)))
-    for early, late in zip(*sizes, strict=True):
-        assert late <= 1.1 * early
-    assert sizes[1][0] == 4
-
-
-@pytest.mark.usefixtures("unchecked")
 def test_a_version_vector_may_outgrow_a_datagram():
     """quickwit #6653: the digest no longer fitted its packet."""
     s = Fleet(3)
-    plant(s.hosts[0], 3000)
+    heads.plant(s, s.hosts[0], map(heads.first, range(100, 3100)))
     s.network.set_weather(Weather(loss=0.05))
     s.network.drops = lambda source, target, message: len(wire.encode(message)) > 1450
     assert s.clock.run_until(
@@ -157,17 +113,15 @@ def test_a_version_vector_may_outgrow_a_datagram():
     )
 
 
-@pytest.mark.usefixtures("unchecked")
 def test_a_bulk_catch_up_starves_neither_saves_nor_fresh_batches():
     """chitchat #119."""
     fleet = busy_fleet(4)
     source, reader = fleet.hosts[:2]
-    (stream,) = fleet.sensors[0].token
     fleet.network.set_weather(Weather(delay_s=0.04))
-    plant(source, 400, body_calls=1000)
+    heads.plant(fleet, source, [heads.first(craft, 4000) for craft in range(100, 500)])
     for n in range(4, 7):
         fleet.save(source, within_s=0.5)
-        assert fleet.clock.run_until(lambda n=n: reader.craft.replica.summaries[stream].n == n, 2)
+        assert fleet.clock.run_until(lambda n=n: reader.craft.replica.summaries[home(0)].n == n, 2)
     assert len(reader.craft.replica.summaries) < 400
 
 
@@ -208,7 +162,7 @@ def test_a_straggler_from_an_old_address_does_not_hide_the_one_on_the_card():
     assert peers.address(1) == "10.0.0.2:1"
 
 
-def test_a_craft_that_no_roster_or_card_has_named_yet_causes_no_new_streams():
+def test_a_craft_that_no_roster_or_card_has_named_yet_holds_up_no_save():
     fleet = busy_fleet(3)
     origin = fleet.hosts[0]
     fleet.sensors[0].feed_churn = 1.0
@@ -217,7 +171,7 @@ def test_a_craft_that_no_roster_or_card_has_named_yet_causes_no_new_streams():
         origin.step(lambda craft: craft.receive(3, "10.0.0.99:1", pong))
         fleet.save(origin)
         fleet.clock.run(0.1)
-    assert len(fleet.checker.streams) == 3
+    fleet.settle()
 
 
 def test_a_craft_that_was_unable_to_keep_is_asked_again_although_it_answers_pulls():
@@ -266,22 +220,10 @@ def test_late_replies_from_a_dead_copy_do_not_hide_the_live_keeper():
     assert call.outcome and call.outcome.state == "saved"
 
 
-def test_a_keeper_that_returns_just_after_it_was_given_up_costs_no_stream():
+def test_keepers_that_return_just_after_they_were_given_up_hold_up_no_save():
     s = Script(30)
     s.partition(s.keepers[:2])
-    s.lose([Bid])  # Or a review of its keepers might move the stream before they are given up.
-    assert s.put(s.feed, 2) == "pending"
+    s.send(s.feed, 2)
+    s.wait(0.8)
     s.mend()
-    assert s.open(s.origin).stream == s.feed.stream
-
-
-def test_a_stream_with_two_keepers_is_replaced_but_not_at_once():
-    s = Script(9)
-    s.partition([s.origin, *s.others[:2]])
-    s.wait(5)
-    feed = s.open(s.origin)
-    s.partition([s.origin, *s.others])
-    s.wait(3)
-    assert s.open(s.origin).stream == feed.stream
-    s.wait(3)
-    assert len(s.open(s.origin).term.keepers) == 3
+    assert s.put(s.feed, 2) == s.put(s.feed, 3) == "saved"

@@ -11,43 +11,24 @@ from hypothesis import HealthCheck, given, settings
 from hypothesis import strategies as st
 from msgspec import msgpack
 from msgspec.structs import replace
+from replication import heads
 from replication.script import Script
 
 from wakemap.kernels import rice
 from wakemap.lab.dst.footprint import footprint_bytes
-from wakemap.lab.dst.hosts import read_ledger
 from wakemap.lab.dst.toy import CODEC
-from wakemap.replication import wire
+from wakemap.replication import Effects, home, wire
+from wakemap.replication.saving.ledger import Ledger
 from wakemap.replication.spread.vectors import Vector
-from wakemap.replication.state.registers import (
-    ROSTER_KEY,
-    Answer,
-    Asking,
-    Bid,
-    Card,
-    Dismissal,
-    Feed,
-    Presence,
-    Resignation,
-    Summary,
-    Whole,
-)
+from wakemap.replication.state.links import Tip
+from wakemap.replication.state.registers import ROSTER_KEY, Answer, Card, Presence, RollCall, Whole
 from wakemap.replication.state.streams import COUNTS, FIRST_STREAM_KEY
 
 LAST_EPOCH = (1 << 62) - 1
 EDGES = [-1, 0, 1, 2, 3, 64, 65535, ROSTER_KEY, FIRST_STREAM_KEY, (1 << 17) - 1, (1 << 32) - 1]
 EDGES += [COUNTS - 2, COUNTS - 1, (1 << 56) - 1, LAST_EPOCH, (1 << 64) - 1]
-SUMMARY = Summary(
-    FIRST_STREAM_KEY,
-    7,
-    5,
-    (1, 2, 3),
-    (1, 2, 3, 4),
-    7,
-    (Feed(6, 1, 2, 2), Feed(7, 1, 1, 3)),
-    bytes(20),
-)
-NOTES = Asking(Bid(FIRST_STREAM_KEY, 0, SUMMARY.term), (2,)), Answer(0, 3, ())
+SUMMARY = heads.advanced(heads.advanced(heads.versions(3)[3], 3, boots=True), 4)
+NOTES = RollCall(2), Answer(0, 3, (Tip(SUMMARY.stream, 0, 2),))
 CARD = Card(1, 7, 5, Presence("10.0.0.1:1", 1, 4, NOTES))
 
 
@@ -102,7 +83,7 @@ def check_nothing_is_malformed(s):
         for register in (entry.register for entry in host.craft.replica.entries.values()):
             whole = msgpack.decode(msgpack.encode(CODEC.whole(register)), type=Whole)
             assert CODEC.read(whole) == register
-        read_ledger(host.disk.records)
+        Ledger(host.disk.records, Effects(0.0, Random(0)), CODEC)
         assert footprint_bytes(host.craft) < 20e6
 
 
@@ -134,8 +115,7 @@ def garble(s, liar, random):
 def test_damaged_messages_neither_crash_a_craft_nor_spread(random, liar):
     s = Script()
     stop_checking(s)
-    long_summary = Summary(FIRST_STREAM_KEY + 99, 1, 1, (0, 1), (0, 1), 1, (), bytes(9000))
-    s.hosts[liar].step(lambda craft: craft.replica.offer(long_summary))
+    heads.plant(s, s.hosts[liar], [heads.first(99, 9000)])
     garble(s, liar, random)
     for _ in range(8):
         host = random.choice(s.hosts)
@@ -148,8 +128,8 @@ def test_damaged_messages_neither_crash_a_craft_nor_spread(random, liar):
     garble(s, None, random)
     newcomer = s.add()
     s.save(newcomer, within_s=10)
-    (stream,) = s.sensors[newcomer.me].token
-    assert s.clock.run_until(lambda: all(stream in h.craft.replica.summaries for h in s.hosts), 30)
+    key = home(newcomer.me)
+    assert s.clock.run_until(lambda: all(key in h.craft.replica.summaries for h in s.hosts), 30)
     check_nothing_is_malformed(s)
 
 
@@ -186,7 +166,7 @@ def test_a_damaged_pull_gives_a_vector_or_is_refused(random):
 @seeded(600)
 @given(st.randoms(use_true_random=True), st.sampled_from([SUMMARY, CARD]))
 def test_a_damaged_register_or_step_is_refused_or_can_be_passed_on(random, register):
-    step = CODEC.batch_step(SUMMARY, SUMMARY.advanced(random.choice((1, 2)), bytes(24)))
+    step = heads.step(SUMMARY, 5, random.choice((1, 2)), boots=random.random() < 0.3)
     accepted = []
     with suppress(ValueError):
         whole = damaged_datagram(msgpack.encode(CODEC.whole(register)), random)
@@ -203,27 +183,13 @@ def deliver(sender, host, message):
     host.step(lambda craft: craft.receive(sender.me, sender.address, wire.encode(message)))
 
 
-def test_a_craft_cannot_claim_or_write_anothers_stream():
+def test_a_craft_cannot_publish_anothers_head_by_its_own_word():
     s = Script(5)
-    keeper, intruder = s.keepers[0], s.others[0]
-    published = keeper.craft.replica.summaries[s.feed.stream]
-    forged = published.settle().advanced(9, published.body + bytes(4), bytes(8))
-    posing = replace(forged, keepers=(keeper.me, intruder.me))
-    append = wire.Append(forged.key, *forged.version, [CODEC.advance(published.settle(), forged)])
-    records = dict(keeper.disk.records)
-    for sender in (intruder, s.keepers[1]):
-        for message in (append, wire.Keep(CODEC.whole(posing)), wire.Push(CODEC.whole(forged))):
-            with pytest.raises(ValueError, match=r"another craft's|changes its term"):
-                deliver(sender, keeper, message)
-        opening = replace(forged, epoch=1 << 40, keepers=(keeper.me, sender.me))
-        deliver(sender, keeper, wire.Keep(CODEC.whole(opening)))
-        deliver(sender, keeper, wire.Note(Dismissal(forged.key, 1 << 40, published.worth)))
-        deliver(sender, keeper, wire.Note(Bid(forged.key, 0, opening.term)))
-    deliver(intruder, keeper, wire.Keep(CODEC.whole(forged)))
-    deliver(intruder, s.origin, wire.Note(Resignation(forged.key, 1 << 40, published.worth)))
-    s.wait(1)
-    assert keeper.disk.records == records
-    assert s.put(s.feed, 2) == "saved"
+    forged = heads.advanced(s.origin.craft.replica.summaries[home(0)], 9)
+    with pytest.raises(ValueError, match="another craft's"):
+        deliver(s.others[0], s.keepers[0], wire.Push(CODEC.whole(forged)))
+    deliver(s.others[0], s.keepers[0], wire.Published(*forged.name))
+    s.end(batches=1)
 
 
 def test_a_flood_of_unfinished_messages_takes_bounded_memory():
@@ -236,24 +202,12 @@ def test_a_flood_of_unfinished_messages_takes_bounded_memory():
     assert s.put(s.feed, 2) == "saved"
 
 
-def test_a_refusal_with_the_last_epoch_costs_one_stream_and_no_more():
-    s = Script()
-    deliver(
-        s.keepers[0], s.origin, wire.Note(Resignation(s.feed.stream, LAST_EPOCH, (0, 0, False)))
-    )
-    s.save(s.origin)
-    s.end(batches=2)
-    check_nothing_is_malformed(s)
-
-
 def test_one_stream_whose_steps_do_not_fit_does_not_block_the_others():
     s = Script(7)
-    victim, stream = s.others[0], s.feed.stream
-    published = victim.craft.replica.summaries[stream]
-    s.checker.on_step = s.checker.on_durable = lambda *_: None
-    s.checker.on_outcome = lambda _, call, outcome: setattr(call, "outcome", outcome)
+    victim = s.others[0]
+    published = victim.craft.replica.summaries[home(0)]
     garble(s, None, Random(0))
-    victim.step(lambda craft: craft.replica.offer(replace(published, n=2, feeds=(), body=b"")))
+    heads.plant(s, victim, [replace(published, n=2, body=b"")])
     assert s.put(s.feed, 2) == s.put(s.feed, 3) == "saved"
     s.save(*s.hosts[1:])
     s.wait(3)

@@ -3,6 +3,7 @@
 from random import Random
 
 import pytest
+from replication.heads import advanced, plant, versions
 from replication.script import Script
 from replication.test_broadcast import chain, overheard, spreads
 from replication.test_fleet_life import load
@@ -11,22 +12,15 @@ from wakemap.lab.dst import toy
 from wakemap.replication.spread import frames
 from wakemap.replication.state import landmarks
 from wakemap.replication.state.landmarks import EVERY, Landmarks
-from wakemap.replication.state.registers import FIRST_STREAM_KEY, Summary, Term
-
-
-def versions(count):
-    summaries = [Summary.empty(FIRST_STREAM_KEY, Term(1, (1, 2), (1, 2, 3)))]
-    for call in range(count):
-        summaries.append(summaries[-1].advanced(call // 50, toy.fold(summaries[-1].body, call)))
-    return summaries
+from wakemap.replication.state.streams import FIRST_STREAM_KEY
 
 
 def test_a_leap_gives_its_goal_from_its_base_and_nothing_from_any_other():
     summaries, random = versions(200), Random(1)
-    goal = summaries[200].in_term(Term(2, (2, 3), (1, 2, 3)), same_writer=False).settle()
+    goal = advanced(summaries[200], 200, boots=True).settle()
     data = landmarks.leap(toy.CODEC, summaries[64], goal)
     assert landmarks.after_leap(toy.CODEC, summaries[64], data) == goal
-    for other in summaries[:64] + summaries[65:]:
+    for other in summaries[1:64] + summaries[65:]:
         assert landmarks.after_leap(toy.CODEC, other, data) in (None, goal)
     for _ in range(300):
         damaged = bytearray(data)
@@ -37,7 +31,7 @@ def test_a_leap_gives_its_goal_from_its_base_and_nothing_from_any_other():
 def test_the_last_landmarks_are_held_and_outlive_a_checkpoint(monkeypatch):
     monkeypatch.setattr(landmarks, "MOST", 3)
     summaries, held = versions(5 * EVERY + 9), Landmarks()
-    for summary in summaries:
+    for summary in summaries[1:]:
         held = held.after(toy.CODEC, summary)
     assert Landmarks.of_hops(toy.CODEC, summary, held.hops_from(toy.CODEC, summary)) == held
     for n in range(len(summaries)):
@@ -120,10 +114,9 @@ def test_on_radios_a_craft_boots_with_nearly_all_that_it_had_heard():
 
 def test_once_inputs_stop_a_small_leap_crosses_many_hops_unasked():
     fleet = chain(19)
-    fleet.checker.on_step = lambda *_: None
     fleet.clock.run(3)
     first, last = fleet.hosts[0], fleet.hosts[-1]
     held = next(iter(first.craft.replica.summaries.values()))
-    ahead = held.advanced(1, toy.fold(held.body, 1)).advanced(1, toy.fold(held.body, 2))
-    first.step(lambda craft: craft.replica.offer(ahead))
+    ahead = advanced(advanced(held, 1), 2)
+    plant(fleet, first, [ahead])
     assert fleet.clock.run_until(lambda: last.craft.replica.summaries[held.key].n == ahead.n, 2)

@@ -5,7 +5,7 @@ from random import Random
 
 import pytest
 from msgspec.structs import replace
-from replication.test_landmarks import versions
+from replication.heads import versions
 
 from wakemap.lab.dst.tangles import Tangle, both, clique
 from wakemap.lab.dst.world import Weather
@@ -72,13 +72,13 @@ def test_other_transfers_on_a_link_hold_up_no_pull(source, target):
     fleet.spreads(3)
 
 
-def test_an_absorbed_stream_is_not_sent_again_to_one_that_awaits_several_pulls():
+def test_a_head_that_was_not_taken_is_not_sent_again_to_one_that_awaits_several_pulls():
     fleet, replies = Tangle("ddd"), []
     fleet.join({})
     source, asker = (host.craft for host in fleet.hosts[:2])
     for entry in source.replica.slots:
         asker.replica.offer(entry.register)
-    source.replica.offer(absorbed := versions(1)[1])
+    source.replica.offer(head := versions(1)[1])
     source.peers.parcels.send_numbered = lambda _, news, *__: replies.append(news)
 
     def pull(base, turn):
@@ -90,7 +90,7 @@ def test_an_absorbed_stream_is_not_sent_again_to_one_that_awaits_several_pulls()
     earliest, _ = (pull(Vector.empty(-1), turn) for turn in range(2))
     pull(earliest, 0)
     sent = [[whole.key for whole in news.wholes] for news in replies]
-    assert sent == [[absorbed.key], [absorbed.key], []]
+    assert sent == [[head.key], [head.key], []]
 
 
 def test_a_reply_whose_fetches_are_lost_is_not_made_again():

@@ -49,8 +49,7 @@ def test_pulls_keep_their_pace_on_slow_or_lossy_links(fleet, weather):
 
 def test_craft_that_die_hold_nobody_up_for_long(fleet):
     origin = fleet.hosts[0]
-    (stream,) = fleet.sensors[0].token
-    keepers = origin.craft.replica.summaries[stream].keepers
+    keepers = origin.craft.face.keepers
     assert spreads(fleet, fleet.hosts, 1.0)
     for host in [host for host in fleet.hosts[1:] if host.me not in keepers][:3]:
         host.crash()

@@ -55,7 +55,7 @@ def test_a_bridge_that_is_offered_more_than_it_carries_wastes_little(seed, monke
     """Each side makes 48 kbit/s of steps, and ends with 80 kB of wholes: 27 s of this bridge."""
 
     def diff(old, new):
-        return toy._diff(old, new, 1500 if old else min(400 * len(new), 20_000))
+        return toy._diff(old, new, 1500 if old else min(1600 * toy.size(new), 20_000))
 
     monkeypatch.setattr(toy, "bulky", lambda _: replace(toy.CODEC, diff=diff))
     monkeypatch.setattr(world, "_QUEUE_S", 2.0)

@@ -5,6 +5,7 @@ from random import Random
 
 import pytest
 from msgspec.structs import replace
+from replication import heads
 
 from wakemap.kernels import rice
 from wakemap.lab.dst import toy
@@ -14,34 +15,31 @@ from wakemap.replication import wire
 from wakemap.replication.effects import Effects
 from wakemap.replication.spread import runs
 from wakemap.replication.spread.vectors import Vector
-from wakemap.replication.state.registers import USUAL_STEP, Card, Codec, Presence, Summary, Term
+from wakemap.replication.state.cold import Cold
+from wakemap.replication.state.registers import USUAL_STEP, Card, Codec, Presence
 from wakemap.replication.state.replica import LOGGED_STEPS, Replica
-from wakemap.replication.state.streams import FIRST_STREAM_KEY
 
-FIRST = Summary(FIRST_STREAM_KEY + 9, 1, 0, (1, 2, 3), (1, 2, 3), 1)
+FIRST = heads.first(9)
 
 
 def history(random, length):
-    """Summaries with new feeds, epochs and settlings among them, and the steps between."""
+    """Heads with new feeds, boots and settlings among them, and the steps between."""
     summaries, steps, serial = [FIRST], [], 1
-    for call in range(length):
+    for batch in range(1, length + 1):
         old = summaries[-1]
-        if random.random() < 0.05:
-            term = Term(old.epoch + random.randint(1, 1 << 40), (4, 2), (1, random.randint(2, 3)))
-            summaries.append(old.in_term(term, random.random() < 0.5))
-            steps.append(CODEC.step_between(old, summaries[-1]))
-        elif old.n and not old.settled and random.random() < 0.1:
-            summaries.append(replace(old, body=old.body + bytes(4), settled=True))
-            steps.append(CODEC.step_between(old, summaries[-1]))
+        if not old.settled and random.random() < 0.1:
+            settled = replace(old, body=old.body + toy.word(batch), settled=True)
+            steps.append(CODEC.step_between(old, settled))
         else:
             serial = random.randint(1, 4) if random.random() < 0.1 else serial
-            summaries.append(old.advanced(serial, toy.fold(old.body, call)))
-            steps.append(CODEC.batch_step(old, summaries[-1]))
+            steps.append(heads.step(old, batch, serial, boots=random.random() < 0.05))
+        summaries.append(CODEC.after(old, steps[-1]))
     return summaries, steps
 
 
 def replica_with(summary):
-    replica = Replica(0, Effects(0.0, Random(0)), CODEC)
+    io = Effects(0.0, Random(0))
+    replica = Replica(0, io, CODEC, Cold({}, io, CODEC.window), on_air=False)
     replica.offer(summary)
     return replica
 
@@ -163,12 +161,11 @@ def test_a_reply_to_a_long_backlog_encodes_only_what_it_sends(monkeypatch):
     fleet = Fleet(3)
     fleet.settle()
     source, asker = (host.craft for host in fleet.hosts[:2])
-    summaries, _ = history(Random(3), 40)
-    for stream in range(2, 502):
-        first = replace(FIRST, key=stream << 16 | 9)
+    for craft in range(9, 509):
+        first, *later = heads.versions(40, craft)[1:]
         asker.replica.offer(first)
-        for summary in summaries:
-            source.replica.offer(replace(summary, key=first.key))
+        for summary in first, *later:
+            source.replica.offer(summary)
     encoded, whole = [], Codec.whole
     monkeypatch.setattr(Codec, "whole", lambda *both: encoded.append(1) or whole(*both))
     replica = asker.replica

@@ -3,7 +3,7 @@
 from itertools import pairwise
 
 import pytest
-from replication.test_landmarks import versions
+from replication.heads import versions
 from sizes import FULL
 
 from wakemap.lab.dst import tangles

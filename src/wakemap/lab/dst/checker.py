@@ -49,7 +49,9 @@ class _Process:
     craft: Craft
     changes: int = -1
     counted: int = 0
-    answered: Answer | None = None
+    read: Answer = field(default_factory=Answer)
+    answered: Answer = field(default_factory=Answer)
+    """The last `read` at a moment when it was ready."""
     history: list[tuple[float, int]] = field(default_factory=list)
     """`counted`, each time that it grew."""
 
@@ -156,6 +158,9 @@ class Checker:
             process.changes = craft.face.changes
             self._on_change(host, process, answer(craft))
         if craft.ready:
+            if process.answered is not process.read:
+                _check_rise(host, process.answered, process.read)
+                process.answered = process.read
             if lacking := host.disk.vouched & ~process.counted:
                 raise Violation(f"backwards: {host} has forgotten batches {toy.listed(lacking)}")
             if lacking := self.saved[host.me] & ~process.counted:
@@ -163,19 +168,15 @@ class Checker:
 
     def _on_change(self, host: Host, process: _Process, read: Answer) -> None:
         self._check_sums(host, read)
-        now_counted, before = counted(read), process.answered
+        now_counted = counted(read)
         if strangers := now_counted & ~self._offered:
             raise Violation(f"counted, yet turned down: {toy.listed(strangers)} at {host}")
-        if lost := process.counted & ~now_counted:
-            raise Violation(f"backwards: {host} no longer counts batches {toy.listed(lost)}")
-        if before and (fallen := _fallen(before, read)):
-            raise Violation(f"backwards: {fallen} has fallen at {host}")
         content = hash((*read.mapped, now_counted, *sorted(read.version.items()), read.repeats))
         if self._digests.setdefault(read.digest, content) != content:
             raise Violation(f"equal digests, yet other summaries: {host}")
         if now_counted != process.counted:
             process.history.append((self._clock.now, now_counted))
-        process.counted, process.answered = now_counted, read
+        process.counted, process.read = now_counted, read
         self.shown |= now_counted
 
     def _check_sums(self, host: Host, read: Answer) -> None:
@@ -237,6 +238,10 @@ class Checker:
         host.disk.vouched |= now_counted
         host.disk.held |= now_counted
 
+    def missing(self, craft: Craft) -> list[int]:
+        """Some of the batches that another craft has counted, and this one lacks."""
+        return toy.listed(self.shown & ~counted(answer(craft)))
+
     def shortfall(self, read: Answer, back: Collection[Host], finely: bool) -> str:
         """What an answer lacks, once these machines are connected and the sensors are quiet."""
         owed = reduce(or_, self.saved.values(), self.shown)
@@ -254,16 +259,15 @@ class Checker:
         return ""
 
 
-def _fallen(before: Answer, after: Answer) -> str:
+def _check_rise(host: Host, before: Answer, after: Answer) -> None:
     """An entry may leave `version` only for `finished`."""
+    if lost := counted(before) & ~counted(after):
+        raise Violation(f"backwards: {host} no longer counts batches {toy.listed(lost)}")
     for craft, (round_, batches) in before.finished.items():
         now_round, now_batches = after.finished.get(craft, (0, 0))
         if now_round < round_ or now_batches < batches:
-            return f"`finished` of craft {craft}"
+            raise Violation(f"backwards: `finished` of craft {craft} has fallen at {host}")
     for stream, n in before.version.items():
-        if after.version.get(stream, 0) < n and (
-            stream in after.version
-            or round_of(stream) >= after.finished.get(owner(stream), (0, 0))[0]
-        ):
-            return f"`version` of {stream_name(stream)}"
-    return ""
+        is_finished = round_of(stream) < after.finished.get(owner(stream), (0, 0))[0]
+        if after.version.get(stream, n if is_finished else 0) < n:
+            raise Violation(f"backwards: {stream_name(stream)} has fallen at {host}")

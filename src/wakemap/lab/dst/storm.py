@@ -20,6 +20,7 @@ from wakemap.lab.dst.fleet import CONVERGE_S, Fleet
 from wakemap.lab.dst.footprint import footprint_bytes
 from wakemap.lab.dst.hosts import Host
 from wakemap.lab.dst.world import InRange, Trace
+from wakemap.replication import MOST_IN_FLIGHT
 
 _FRESH_SAVE_S = 5.0
 _ANSWER_S = 10.0
@@ -80,11 +81,12 @@ class Storm:
         faults.end()
         for sensor in fleet.sensors:
             sensor.mishaps = 0.0
+            sensor.in_flight = MOST_IN_FLIGHT  # On radios, a backlog takes a beat for each save.
 
     def _load(self, host: Host) -> None:
         choose, sensor = self._random.choice, self.fleet.sensors[host.me]
         sensor.parallel_feeds = choose((1, 1, 3))
-        sensor.in_flight = choose((1, 4, 32))
+        sensor.in_flight = choose((1, 4, MOST_IN_FLIGHT))
         sensor.is_loyal = choose((False, False, True))
         sensor.feed_churn = choose((0.0, 0.0, 0.1, 1.0))
         sensor.mishaps = choose((0.0, 0.03, 0.2))
