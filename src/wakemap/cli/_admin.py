@@ -15,7 +15,7 @@ from wakemap.errors import WakemapError
 from wakemap.lab.launcher import command_to_join
 
 _LATE = "all that {} measures until it hears of this is discarded too, good or bad"
-_NEW_HOST = "To reach it, browsers need the new browser.pem, and other programs the new ca.pem."
+_NEW_HOST = "To reach it, browsers need the new browser.pem, Java java.p12, and others ca.pem."
 _craft_names = click.argument("names", metavar="NAME...", nargs=-1, required=True)
 
 
