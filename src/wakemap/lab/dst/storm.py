@@ -160,14 +160,21 @@ class Storm:
 
     def _check_tokens(self) -> None:
         """Every earlier token still works, unless it stands for a history that has been lost."""
+        patience_s = CONVERGE_S if self.fleet.checker.bad_disks <= SURVIVED else 1.0
         for reader in self._readers:
-            answers = reader.answers
-            reader.read(host := self._random.choice(self.fleet.serving))
-            self._clock.run(0.5)
-            if reader.answers == answers:
-                if self.fleet.checker.bad_disks <= SURVIVED:
-                    raise Violation(f"no progress: {host} does not answer an earlier token")
-                reader.token, reader.due = {}, 0
+            host = self._random.choice(self.fleet.serving)
+            if self._is_answered(reader, host, patience_s):
+                continue
+            if self.fleet.checker.bad_disks <= SURVIVED:
+                raise Violation(f"no progress: {host} does not answer an earlier token")
+            reader.token, reader.due = {}, 0
+
+    def _is_answered(self, reader: Reader, host: Host, within_s: float) -> bool:
+        answers, end = reader.answers, self._clock.now + within_s
+        while reader.answers == answers and self._clock.now < end:
+            reader.read(host)
+            self._clock.run(0.25)
+        return reader.answers > answers
 
 
 def _accusals(group: Collection[Host]) -> list[str]:
