@@ -4,6 +4,7 @@ import math
 import pickle
 from collections import defaultdict
 from functools import lru_cache, partial
+from operator import itemgetter
 from pathlib import Path
 from random import Random
 
@@ -96,8 +97,8 @@ class Node(Sensor):
         self.io = Effects(self.now, Random(air.clock.random.random()))
         settings = Settings(self.me, "", self.me, b"", short_range=True, direct=False)
         self.craft = Craft(settings, self.io, air.codec, self.records, self.checkpoint)
-        self.tick_at, self.sending, self.backlog = np.inf, False, []
-        self.booted_at, self.feed = air.clock.now, None
+        Sensor.__init__(self)
+        self.tick_at, self.booted_at, self.piece_at = np.inf, air.clock.now, 0
         self.step(self.craft.tick)
 
     def can_read(self, other):
@@ -146,8 +147,8 @@ class Node(Sensor):
         air, io, craft = self.air, self.io, self.craft
         now, io.now = air.clock.now, self.now
         call()
-        while fold := self.sending and craft.take_fold():
-            fold.done(self.fold(fold.body, fold.fine))
+        while fold := self.in_flight and craft.take_fold():
+            fold.done(self.fold(fold.body, fold.fine, fold.piece))
         for frame in io.take_frames():
             air.send(self, *frame)
         if (records := io.take_commit()) is not None:
@@ -155,9 +156,9 @@ class Node(Sensor):
             self.later(FSYNC_S, io.committed)
         if craft.replica.advanced:
             air.changed_at = now
-            for stream in craft.take_advanced():
-                if not stream % 8 and (entry := craft.replica.entries.get(stream)):
-                    air.seen[stream, self.me].append((entry.n, now))
+            for key in craft.take_advanced():
+                if not key % 8 and (head := craft.replica.summaries.get(key)):
+                    air.seen[head.stream, self.me].append((head.tips[0].batches, now))
         if (at := craft.tick_at) < self.tick_at:
             self.tick_at = at
             self.later(max(at - io.now, 0) / self.rate + 1e-6, self.tick)
@@ -175,13 +176,17 @@ class Node(Sensor):
             self.air.o["every"] + self.air.clock.random.uniform(-0.02, 0.02), self.sense
         )
 
-    def fold(self, body, fine):
-        air = self.air
-        tape, at = air.places_on_tape.get(fine) or (air.young[self.me % len(SECTORS)], 0)
+    def fold(self, body, fine, piece):
+        """A piece is the fine body of a young learner."""
+        air, young = self.air, self.air.young[self.me % len(SECTORS)]
+        tape, at = air.places_on_tape.get(fine) or (young, 0)
         coarse, fine = tape[at + air.o["every"]]
-        return Folded(
-            coarse if body == tape[at][0] and air.o["every"] == 1 else air.publish(body, fine), fine
-        )
+        if body != tape[at][0] or air.o["every"] != 1:
+            coarse = air.publish(body, fine)
+        if piece is None:
+            return Folded(coarse, fine, young[1][1])
+        self.piece_at = air.o["every"] + (self.piece_at if piece else 0)
+        return Folded(coarse, fine, young[self.piece_at][1])
 
     def on_saved(self, since, stream, n):
         self.air.saved.append((since, self.air.clock.now, stream, n))
@@ -204,7 +209,8 @@ class Air:
         }
         self.publish = lru_cache(1 << 14)(model.publish)
         roster = Roster(1, tuple(map(str, range(size))))
-        self.codec = Codec(*map(lru_cache(1 << 14), (model.diff, model.patch)), lambda _: roster)
+        diff, patch, rows = map(lru_cache(1 << 14), (model.diff, model.patch, model.measurements))
+        self.codec = Codec(diff, patch, lambda _: roster, rows, itemgetter(0))  # Stays on its tape.
         self.seen, self.saved, self.seconds = defaultdict(list), [], []
         self.sent = defaultdict(lambda: [0] * size)
         self.sensing, self.changed_at, self.refused_at = False, 0, 0

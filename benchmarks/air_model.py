@@ -39,19 +39,15 @@ def install(air, apart_s=0, running=(0, 1)):
     """Each side's disks hold its own streams as they are `apart_s` later, if it was running."""
     random, first = Random(air.o["seed"]), air.age_s * (air.tapes is air.young)
     blank = dict.fromkeys(range(len(air.nodes)), ageing.Aged(1, b"", b"", b""))
-    range_m = air.o["range_km"] * 1e3
-    streams = ageing.streams(blank, air.places, range_m, Random(0))
-    parted = ageing.streams(blank, air.places + 1e6 * air.sides[:, None], range_m, Random(0))
+    heads, together = ageing.heads(blank, Random(0)), ageing.holders(air.places)
+    parted = ageing.holders(air.places + 1e6 * air.sides[:, None])
     starts = [first + random.randrange(EVERY) for _ in air.nodes]
 
     @cache
     def version(craft, at):
         coarse, fine = air.tapes[craft % len(air.tapes)][at]
         n = (air.age_s - first) // EVERY * EVERY + at
-        summary, term = replace(streams[craft], n=n, body=coarse, fine=fine), parted[craft].term
-        if at > starts[craft] and term.keepers != summary.keepers:
-            return summary.in_term(replace(term, epoch=1 << 32 | craft), same_writer=True)
-        return summary
+        return replace(heads[craft], n=n, body=coarse, fine=fine)
 
     for side in set(sides := air.sides.tolist()):
         settings = Settings(len(air.nodes), "", 0, b"", short_range=True, direct=False)
@@ -61,14 +57,15 @@ def install(air, apart_s=0, running=(0, 1)):
             for at in (*range(0, last, EVERY), last):
                 if version(craft, at).n:
                     witness.replica.offer(version(craft, at))
-            held.append(version(craft, last))
-            kept_here = any(sides[keeper] == side for keeper in held[-1].keepers)
-            if its_side != side and side in running and kept_here:
-                witness.replica.offer(held[-1].settle())
+            near = (parted if its_side == side and side in running else together)[craft]
+            held += [(version(craft, last), near)] if version(craft, last).n else []
+            if its_side != side and side in running and side in air.sides[near]:
+                witness.replica.offer(version(craft, last).settle())
         checkpoint = witness.checkpoint()()
         for node in air.nodes:
             if air.sides[node.me] == side:
-                node.records = ageing.ledger(node.me, held, air.codec, b"")
+                its = [head for head, near in held if node.me in near]
+                node.records = ageing.ledger(node.me, its, air.codec, b"")
                 node.checkpoint = checkpoint
 
 
@@ -126,12 +123,12 @@ def agree(air, name, most_s, settled=False):
     """Until all answer reads and hold the same summaries, and have kept them."""
     air.sensing, began, first = False, air.clock.now, len(air.seconds)
     for node in air.nodes:
-        del node.backlog[1:]
+        node.backlog.clear()
     since, before, load, behind = None, None, "", []
     while air.clock.now < (began + most_s if since is None else since + air.o["stay"]):
         air.clock.run(1)
         up = [node.craft for node in air.nodes if node.craft]
-        marks = [{k: s.mark for k, s in craft.replica.summaries.items() if s.n} for craft in up]
+        marks = [{k: s.mark for k, s in craft.replica.summaries.items()} for craft in up]
         best = {key: max(its.get(key, 0) for its in marks) for key in set().union(*marks)}
         behind.append(sum(len(best.items() - its.items()) for its in marks))
         done = all(craft.ready for craft in up) and (
@@ -160,7 +157,7 @@ def trace(air, every_s):
             key: s.epoch >> 32 for craft in up[::9] for key, s in craft.replica.summaries.items()
         }
         click.echo(
-            f"{air.clock.now:.0f} s: {len(streams)} streams, {sum(streams.values())} terms,"
+            f"{air.clock.now:.0f} s: {len(streams)} heads, {sum(streams.values())} boots,"
             f" {sum(craft.ready for craft in up)} ready, {lacks:.1f} lacks,"
             f" {np.mean([n.mirror is None for n in near]):.0%} unmirrored,"
             f" {np.mean([n.lost for n in near]):.0%} lost,"

@@ -1,37 +1,38 @@
 """The sensor of a modelled craft, for `air_channel.py` and `radio_model.py`."""
 
+from functools import partial
+
+from wakemap.replication import MOST_IN_FLIGHT
+
 
 class Sensor:
-    """Sends one batch at a time. A subclass has `craft`, `later`, `on_saved` and `on_refused`."""
+    """Sends batches as they come. A subclass has `craft`, `later`, `on_saved` and `on_refused`."""
 
     def __init__(self):
-        self.backlog, self.sending, self.feed = [], False, None
+        self.backlog, self.in_flight = [], 0
+        self.feed, self.number, self.opening = None, 0, False
 
     def send_next(self):
-        if self.backlog and not self.sending:
-            self.sending = True
-            if self.feed is None:
-                self.craft.open_feed(self.opened)
-            else:
-                self.craft.submit(*self.feed, None, self.answered)
+        if self.backlog and self.feed is None and not self.opening:
+            self.opening = True
+            self.craft.open_feed(self.opened)
+        while self.backlog and self.feed and self.in_flight < MOST_IN_FLIGHT:
+            self.number, self.in_flight = self.number + 1, self.in_flight + 1
+            self.call(self.feed, self.number, self.backlog.pop(0))
+
+    def call(self, feed, number, since):
+        self.craft.submit(feed, number, None, partial(self.answered, feed, number, since))
 
     def opened(self, feed):
-        self.feed = feed and (feed, 1)
+        self.feed, self.number, self.opening = feed, 0, False
         if not feed:
             self.on_refused()
-        self.later(0.001 if feed else 0.2, self.resume)
+        self.later(0.001 if feed else 0.2, self.send_next)
 
-    def answered(self, outcome):
-        feed, number = self.feed
+    def answered(self, feed, number, since, outcome):
         if outcome.state == "saved":
-            self.on_saved(self.backlog.pop(0), feed.stream, outcome.n)
-            self.feed = feed, number + 1
-        elif outcome.state in ("absent", "pending"):
-            # A batch can wait for a keeper that is off. A real sensor goes on with a new feed.
-            self.feed = None
-            del self.backlog[: outcome.state == "pending"]
-        self.later(0.001 if outcome.state in ("saved", "absent") else 0.2, self.resume)
-
-    def resume(self):
-        self.sending = False
-        self.send_next()
+            self.on_saved(since, outcome.stream, outcome.n)
+            self.in_flight -= 1
+            self.later(0.001, self.send_next)
+        else:
+            self.later(0.2, partial(self.call, feed, number, since))

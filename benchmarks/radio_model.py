@@ -21,7 +21,7 @@ from wakemap.lab.dst.world import Clock
 from wakemap.node.links.sessions import Sessions
 from wakemap.replication import wire
 from wakemap.replication.craft import Craft, Settings
-from wakemap.replication.effects import Effects
+from wakemap.replication.effects import Effects, Folded
 from wakemap.replication.saving import ledger
 from wakemap.replication.state.registers import Codec
 from wakemap.roster import Roster
@@ -57,7 +57,7 @@ class Node(Sensor):
         self.io.now = now = self.air.clock.now
         call()
         while fold := self.craft.take_fold():
-            fold.done(fold_both(fold.stream, fold.body, fold.fine))
+            fold.done(Folded(*map(one_more, (fold.body, fold.fine, fold.piece or b""))))
         for to, message in self.io.take_datagrams():
             self.air.kinds[wire.decode(message).__class__.__name__] += len(message) + 47
             self.air.kinds["datagrams a second"] += 1
@@ -65,9 +65,8 @@ class Node(Sensor):
         if self.io.take_commit() is not None:
             self.later(FSYNC_S, self.io.committed)
         replica = self.craft.replica
-        for stream in replica.advanced:
-            if entry := replica.entries.get(stream):  # Else it has been absorbed.
-                self.air.seen[stream, self.me].append((entry.n, now))
+        for head in filter(None, map(replica.summaries.get, replica.advanced)):
+            self.air.seen[head.stream, self.me].append((head.tips[0].batches, now))
         replica.advanced.clear()
         if (at := self.craft.tick_at) < self.tick_at:
             self.tick_at = at
@@ -102,12 +101,13 @@ def address(craft):
     return f"127.0.{craft >> 8}.{craft & 255}:1"
 
 
-def fold(stream, body):
+def one_more(body):
+    """A body is its count of batches."""
     return (int.from_bytes(body) + 1).to_bytes(4)
 
 
-def fold_both(stream, body, fine):
-    return fold(stream, body), fold(stream, fine)
+def add(bodies):
+    return sum(map(int.from_bytes, bodies)).to_bytes(4)
 
 
 class Seen(dict):
@@ -122,7 +122,7 @@ class Air:
         self.sensing, self.linked = True, lambda a, b: True
         crafts, authority = list(range(options["craft"])), secrets.token_bytes(32)
         roster = Roster(1, tuple(map(str, crafts)))
-        codec = Codec(self.diff, self.patch, lambda signed: roster)
+        codec = Codec(self.diff, self.patch, lambda signed: roster, int.from_bytes, add)
         self.nodes = {}
         for me in crafts:
             key = secrets.token_bytes(32)
@@ -141,7 +141,7 @@ class Air:
 
     @staticmethod
     def patch(old, delta):
-        return fold(0, old) if old else delta[:4]
+        return one_more(old) if old else delta[:4]
 
     def send(self, node, to, packet):
         other, size = self.nodes[to], len(packet) + HEADER_BYTES

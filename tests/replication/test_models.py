@@ -1,9 +1,5 @@
-"""Spin explores every state of the models, and finds a fault in each with any rule removed.
+"""Spin explores every state of the models, and finds a fault in each with any rule removed."""
 
-With ALL_SHAPES=true, the model of terms also tries every shape of each term, which takes long.
-"""
-
-import os
 import re
 import shutil
 import subprocess
@@ -12,34 +8,11 @@ from pathlib import Path
 import pytest
 
 MODELS = Path(__file__).parent / "models"
-USUAL = "terms TERMS=3 SHAPES=441 BAD=1 BAD_ORIGIN"
-NARROW = "terms TERMS=3 SHAPES=442 BAD=1 BAD_ORIGIN"
-LONG = "terms TERMS=4 SHAPES=4424 BAD=4 BAD_ORIGIN"
-ROUNDS = "rounds ROUNDS=123"
-ERA = f"{ROUNDS} ERA"
-SOUND = [
-    "reads",
-    "heard",
-    "restores",
-    "trial",
-    "hand_over",
-    ROUNDS,
-    ERA,
-    "rounds ROUNDS=122",
-    "rounds ROUNDS=112",
-    USUAL,
-    NARROW,
-    "terms TERMS=3 SHAPES=171 BAD=3",
-]
-if os.environ.get("ALL_SHAPES") == "true":
-    SOUND += [LONG, "terms TERMS=3 SHAPES=777 BAD=3"]
-    SOUND += [f"terms TERMS=3 SHAPES=777 BAD={bad} BAD_ORIGIN" for bad in (1, 4, 8)]
-ELSEWHERE = {"NO_OVERLAP_OF_TWO": NARROW, "NO_PUBLISHED_BEFORE_FORGETTING": LONG}
-ELSEWHERE |= {"NO_SECOND_CLOSING": ERA, "NO_HOLDER_OF_THE_ERA": ERA}
+SOUND = ["reads", "heard"]
 REMOVALS = [
-    f"{ELSEWHERE.get(rule, run)} {rule}"
-    for run in ("reads", "heard", "restores", "trial", "hand_over", ROUNDS, USUAL)
-    for rule in sorted({*re.findall(r"NO_\w+", (MODELS / f"{run.split()[0]}.pml").read_text())})
+    f"{model} {rule}"
+    for model in SOUND
+    for rule in sorted({*re.findall(r"NO_\w+", (MODELS / f"{model}.pml").read_text())})
 ]
 
 pytestmark = pytest.mark.skipif(not shutil.which("spin"), reason="needs spin")

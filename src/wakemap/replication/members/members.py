@@ -56,7 +56,7 @@ class Members:
         self._listed = 0
         self._back_at: dict[int, float] = {}
         """For each craft that is not silent, when its silence was seen to end."""
-        self._looked_at = self._listening_since = io.now
+        self._looked_at = self._listening_since = self._unheard_at = io.now
         self._admitted: frozenset[int] | None = None
         self.cards: dict[int, Card] = {}
         """As of each one's last change other than a heartbeat, but for this craft's own."""
@@ -200,6 +200,13 @@ class Members:
             before, self._listening_since = {}, now
         self._back_at = {c: before.get(c, now) for c in self.others.difference(self.silent())}
         self._looked_at = now
+        if not before or len(self._back_at) < len(self.others) or self.roster.handing_over:
+            self._unheard_at = now
+
+    @property
+    def all_heard_s(self) -> float:
+        """For how long it has heard every craft whose disk may still bring anything."""
+        return self._looked_at - self._unheard_at
 
     def show(self, epoch: int, presence: Presence) -> Card | None:
         """Publishes this craft's card, unless another copy of the craft has gone past it."""

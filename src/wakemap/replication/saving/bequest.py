@@ -3,7 +3,7 @@
 It begins whenever it hears of its retirement, be that a year late, and goes on through any boots.
 It sends each of three *heirs* (see `estate`) the roster, its items, and last the word that this was
 all. It is told only how many bytes have come, so it sends them a datagram at a time, and at the end
-where more heirs are.
+where more heirs are. It goes on asking after the last, and starts again with an heir that has lost it.
 """
 
 import zlib
@@ -45,6 +45,7 @@ class Item(Struct, array_like=True, omit_defaults=True):
 
 
 LAST = msgpack.encode(Item())
+LAST_CHECKSUM = zlib.crc32(LAST)
 
 
 @dataclass(slots=True)
@@ -118,6 +119,9 @@ class Bequeathing(Part):
             retry_s = min(max((now - heir.advanced_at) / 4, _RETRY_S[0]), _RETRY_S[1])
             if now - heir.sent_at > retry_s:
                 self._go_on(heir)
+            if now - heir.sent_at > _SWEEP_S:
+                heir.sent_at = now
+                self._send(heir.address, LAST_CHECKSUM, None)
         if len(heirs) < HEIRS and now - self._sought_at > _SEEK_EVERY_S:
             self._seek({heir.address for heir in heirs})
 
@@ -171,6 +175,8 @@ class Bequeathing(Part):
             remember(self._nearby, other, None, _MOST_NEARBY)
         heir = self._heirs.setdefault(craft, _Heir(address, now, now))
         heir.address, heir.answered_at, before = address, now, heir.has.get(checksum, -1)
+        if before is None and checksum == LAST_CHECKSUM and has == 0:
+            heir.has.clear()
         if before is None or before == has:
             return
         heir.has[checksum], heir.advanced_at = has, now

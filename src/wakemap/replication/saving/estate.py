@@ -7,11 +7,12 @@ card says so once its disk has all.
 from functools import partial
 
 from msgspec import msgpack
+from msgspec.structs import replace
 
 from wakemap.replication import wire
 from wakemap.replication.part import Part, Shared
 from wakemap.replication.recent import remember
-from wakemap.replication.saving.bequest import LAST, Item
+from wakemap.replication.saving.bequest import LAST, LAST_CHECKSUM, Item
 from wakemap.replication.saving.keeper import Keeper
 from wakemap.replication.saving.ledger import Held, unpacked
 from wakemap.replication.state.registers import ROSTER_KEY, HandedOver
@@ -27,9 +28,10 @@ class Estate(Part):
         self._keeper = keeper
         self._coming: dict[tuple[int, int], bytes] = {}
         """By craft and checksum, the bytes so far."""
-        self._taken: dict[tuple[int, int], bool] = {}
-        """Likewise: whether it is on disk, and the last."""
-        self._finished: set[int] = set()
+        self._taken: dict[tuple[int, int], None] = {}
+        """Likewise, those that are on disk."""
+        self._finished = frozenset[int]()
+        self.show()
 
     def take(self, craft: int, data: bytes) -> None:
         """An item of its bequest. Raises ValueError if that is malformed."""
@@ -39,7 +41,9 @@ class Estate(Part):
         elif craft not in self._members.roster.handing_over:
             return
         elif data == LAST:
-            self._io.when_durable(partial(self._finish, craft))
+            state = self._ledger.state
+            self._ledger.put_state(replace(state, handed_over=state.handed_over | {craft}))
+            self.show()
         elif item.whole:
             head = self._codec.read_summary(item.whole)
             holders = frozenset({craft, *(item.holders or ())})
@@ -53,32 +57,30 @@ class Estate(Part):
             for name, piece in item.pieces:
                 self._ledger.cold.put(name, piece)
 
-    def _finish(self, craft: int) -> None:
-        self._finished.add(craft)
-        self.show()
-
     def show(self) -> None:
-        awaited = frozenset(self._finished & self._members.roster.handing_over)
+        self._io.when_durable(partial(self._show, self._ledger.state.handed_over))
+
+    def _show(self, finished: frozenset[int]) -> None:
+        self._finished = awaited = finished & self._members.roster.handing_over
         self._members.pin(self, [HandedOver(awaited)] if awaited else [])
 
     def on_bequest(self, craft: int, bequest: wire.Bequest) -> wire.Receipt | None:
         key, roster = (craft, bequest.checksum), self._members.roster
         if self._members.retired or not (craft in roster.handing_over or bequest.tips == ()):
             return None
+        if bequest.checksum == LAST_CHECKSUM and craft in self._finished:
+            return wire.Receipt(bequest.checksum, None, self._neighbours())
         is_known = craft in roster.retired and bequest.tips is not None
         if key in self._taken or (
             is_known and all(map(self._replica.reflects, bequest.tips or ()))
         ):
-            others = self._neighbours() if self._taken.get(key) else ()
-            return wire.Receipt(bequest.checksum, None, others)
+            return wire.Receipt(bequest.checksum, None)
         data = self._coming.get(key, b"")
         if bequest.offset == len(data) < bequest.size:
             remember(self._coming, key, data := data + bequest.data, _MOST_AT_ONCE)
             if len(data) >= bequest.size:
                 self.take(craft, data)
-                self._io.when_durable(
-                    partial(remember, self._taken, key, data == LAST, _MOST_TAKEN)
-                )
+                self._io.when_durable(partial(remember, self._taken, key, None, _MOST_TAKEN))
         return wire.Receipt(bequest.checksum, len(data))
 
     def _neighbours(self) -> tuple[str, ...]:

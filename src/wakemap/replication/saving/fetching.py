@@ -2,7 +2,7 @@
 
 It asks neighbours first, and then the whole fleet by its card. Whoever has one shows it on its own
 card for as long as it is wanted, with the pages before it. Many have the same page, so each waits a
-random time first.
+random time first. A page that no craft shows, though all are heard, is given up.
 """
 
 from collections.abc import Iterable, Iterator
@@ -20,6 +20,7 @@ _MOST_NAMES = 32  # Of one question to a neighbour.
 _MOST_NAMES_SHOWN = 512
 _MOST_BYTES = 16_000  # Of one reply, or one card. The first always goes.
 _LOOKED_FOR_S = 30.0  # A reader that got 503 has asked again by then.
+_ALL_HEARD_FOR_S = 15.0  # For a want to reach every craft, and a page to come back.
 _TURN_S = 0.05  # For each craft of the fleet.
 
 
@@ -90,6 +91,10 @@ class Fetching(Part):
         if self._since.keys() - before.keys():
             for card in [*self._members.cards.values()]:
                 self.on_found(card.presence.notes)
+        lost_after_s = _ALL_HEARD_FOR_S + _TURN_S * len(self._members.others)
+        if self._members.all_heard_s > lost_after_s:
+            late = (name for name, at in self._since.items() if now - at > lost_after_s)
+            self._replica.give_up(filter(is_page, late))
 
     def _turn(self, name: bytes) -> float:
         is_rare = not is_page(name) or craft_of(name) == self._members.me

@@ -4,12 +4,15 @@
 2. What stays unpublished it finishes itself: see `saves`.
 3. It lets a head go only once its disk has a published one that goes beyond it. It keeps the piece,
    unless that boot has gone on.
+4. It fetches the newest pages of what it holds, and more of its own: without them, a head could
+   not be compared with another history.
 """
 
 from collections.abc import Callable, Iterator
 from contextlib import suppress
 from dataclasses import replace
 from functools import partial
+from itertools import islice
 
 from msgspec import structs
 
@@ -18,7 +21,7 @@ from wakemap.replication.part import Part, Shared
 from wakemap.replication.saving.ledger import Held, unpacked
 from wakemap.replication.saving.saves import Saves
 from wakemap.replication.state import heads
-from wakemap.replication.state.cold import Missing, craft_of
+from wakemap.replication.state.cold import MOST_PAGES, NEWEST_PAGES, Missing, craft_of
 from wakemap.replication.state.heard import Heard
 from wakemap.replication.state.registers import Summary
 from wakemap.replication.state.streams import owner
@@ -35,6 +38,8 @@ class Keeper(Part):
         self.on_own_head: Callable[[Summary], None] = lambda head: None
         """Told before another craft's word puts one on this disk."""
         self._review_at = shared.io.now
+        self._complete: set[bytes] = set()
+        """The newest pages of those heads for which it has all that it should."""
         self._passed: tuple[int, list[tuple[Held, Summary]]] = 0, []
         """The heads that others had gone beyond, after so many changes of the replica."""
 
@@ -125,10 +130,25 @@ class Keeper(Part):
                 and replica.contains(head, held.head)
             ]  # fmt: skip
             self._passed = replica.changes, passed
+        self._look_for_pages()
         forked = {craft for craft, keys in replica.head_keys.items() if len(keys) > 1}
         apart = max(len(self._members.roster.names) // _WARDS, 1)
         in_use = {*forked, *replica.missing, *map(craft_of, self._ledger.cold.looked_for)}
         self._ledger.cold.trim(in_use, lambda craft: not (me - craft) % apart)
+
+    def _look_for_pages(self) -> None:
+        cold, before, self._complete = self._ledger.cold, self._complete, set()
+        for held in self._ledger.held.values():
+            if not (page := held.head.chain.page):
+                continue
+            most = MOST_PAGES if owner(held.head.key) == self._members.me else NEWEST_PAGES
+            last = page.name
+            if last not in before:
+                *_, last = page.name, *islice(cold.earlier(page.name), most // 2)
+            if last in cold.items:
+                self._complete.add(page.name)
+            else:
+                cold.looked_for[last] = self._io.now
 
     def _release(self, held: Held, beyond: Summary) -> None:
         stream, last = held.head.stream, held.head.counts.links[-1]

@@ -1,6 +1,6 @@
 """What a craft must find on its disk after a crash, as records by key.
 
-    state       the epoch of its last card, and whether it doubts its disk
+    state       the epoch of its last card, whether it doubts its disk, and who has handed over
     roster      the newest signed roster
     held/S      a head of stream S, as its origin or a keeper, with that boot's piece
     held/S/I    the I-th save after it. Each shows that the one before is published
@@ -35,6 +35,8 @@ class Standing(Struct, frozen=True):
     """The nonce of a roll call, for as long as the disk is in doubt."""
     has_skipped: bool = False
     """It has taken a round far ahead since that began. See `origin`."""
+    handed_over: frozenset[int] = frozenset()
+    """The retired craft of which this disk has all. See `estate`."""
 
 
 @dataclass(frozen=True, slots=True)

@@ -58,15 +58,11 @@ class Mending(Part):
         self._tried: dict[int, tuple[float, object]] = {}
         """By craft: when, and with what."""
         self._tick_at = -inf
-        self._unheard_at = shared.io.now
-        """When some craft that may have a fine body was last silent."""
 
     def tick(self) -> None:
-        members, now = self._members, self._io.now
+        now = self._io.now
         if now < self._tick_at:
             return
-        if members.silent() or members.roster.handing_over or now > self._tick_at + _QUIET_S:
-            self._unheard_at = now
         self._tick_at = now + _TRY_EVERY_S / 2
         due = filter(self._is_due, self._replica.head_keys)
         mine = {craft for craft in due if self._is_its_turn(craft)}
@@ -86,7 +82,7 @@ class Mending(Part):
         return self._with_fine(head).exact is None and self._is_lost(head)
 
     def _is_lost(self, head: Summary) -> bool:
-        return min(self._quiet_s(head), self._io.now - self._unheard_at) > _ALL_HEARD_FOR_S
+        return min(self._quiet_s(head), self._members.all_heard_s) > _ALL_HEARD_FOR_S
 
     def _is_its_turn(self, craft: int) -> bool:
         """One that is heard may yet be unable to save. Streams of format 5 share no call, so

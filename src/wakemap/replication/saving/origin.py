@@ -4,7 +4,8 @@ A boot asks nobody. It only gives gossip a moment, since a head that it hears of
 A disk in doubt waits for that, and then takes a round far ahead: its craft may have finished rounds
 that it has not heard of.
 
-A retired craft's calls in doubt are folded here too, as a second copy of that craft would.
+A retired craft's calls in doubt are folded here too, as a second copy of that craft would. That
+skips rounds too, since the craft may still run, unaware.
 """
 
 from collections.abc import Callable
@@ -58,10 +59,12 @@ class Origin(Part):
     def _new_stream(self, craft: int) -> int:
         known = *self._replica.heads(craft), *(held.head for held in self._ledger.of(craft))
         above = max([self._rounds.get(craft, 0), *(round_of(head.stream) for head in known)])
-        state = self._ledger.state
+        state, skips = self._ledger.state, craft in self._members.roster.retired
         if craft == self._members.me and state.call is not None and not state.has_skipped:
-            above += _UNHEARD_ROUNDS if above < _LAST_SKIP else 0
             self._ledger.put_state(replace(state, has_skipped=True))
+            skips = True
+        if skips and above < _LAST_SKIP:
+            above += _UNHEARD_ROUNDS
         self._rounds[craft] = above + 1
         return new_stream(craft, above, self._io.random)
 

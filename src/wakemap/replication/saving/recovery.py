@@ -24,7 +24,7 @@ from wakemap.replication.members.overlay import Overlay
 from wakemap.replication.part import Part, Shared
 from wakemap.replication.saving.roll import Roll
 from wakemap.replication.state import heads
-from wakemap.replication.state.cold import Missing
+from wakemap.replication.state.cold import Missing, craft_of
 from wakemap.replication.state.links import Tip
 from wakemap.replication.state.registers import (
     Answer,
@@ -205,7 +205,7 @@ class Recovery(Part):
             return ["a full exchange with another craft"]
         if awaited := self.awaited():
             return [*map(self._members.roster.name, awaited)]
-        if withheld := sorted(self._replica.withheld):
-            names = map(self._members.roster.name, withheld)
+        if withheld := self._replica.withheld or {*map(craft_of, self._ledger.cold.looked_for)}:
+            names = map(self._members.roster.name, sorted(withheld))
             return [f"any craft that has the earlier boots of {name}" for name in names]
         return ["the answers of craft that are running"]

@@ -5,9 +5,12 @@ the caller's heads, and all that must be published. The call is on the caller's 
 the answers are on the others' cards, so they outlast all boots. Only reads wait for it.
 """
 
+from itertools import filterfalse
+
 from msgspec.structs import replace
 
 from wakemap.replication.part import Part, Shared
+from wakemap.replication.state.links import Tip
 from wakemap.replication.state.registers import Answer, Card, Pinned, RollCall
 
 
@@ -43,8 +46,9 @@ class Roll(Part):
         notes = list[Pinned]()
         for craft, (call, answer) in self._calls.items():
             if craft in members.others:
-                notes.append(answer := answer or self.answer(craft, call))
+                answer = answer or self.answer(craft, call)
                 self._calls[craft] = call, answer
+                notes.append(replace(answer, tips=self._countable(answer)))
         members.pin(self, notes if state.call is None else [RollCall(state.call), *notes])
         if state.call is not None:
             self.absent = [craft for craft in sorted(members.others) if not self._is_heard(craft)]
@@ -53,6 +57,9 @@ class Roll(Part):
         if self.is_open and not self.absent:
             self._ledger.put_state(replace(self._ledger.state, call=None, has_skipped=False))
 
+    def _countable(self, answer: Answer) -> tuple[Tip, ...]:
+        return tuple(filterfalse(self._replica.is_given_up, answer.tips))
+
     def _is_heard(self, craft: int) -> bool:
         members, call = self._members, (self._members.me, self._ledger.state.call)
         card = members.cards.get(craft)
@@ -60,4 +67,4 @@ class Roll(Part):
             return False  # It knows of craft that are not on this roll yet.
         answers = (note for note in card.presence.notes if isinstance(note, Answer))
         its = (answer for answer in answers if (answer.caller, answer.nonce) == call)
-        return any(all(map(self._replica.reflects, answer.tips)) for answer in its)
+        return any(all(map(self._replica.reflects, self._countable(answer))) for answer in its)

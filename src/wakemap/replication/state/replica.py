@@ -122,6 +122,7 @@ class Replica:
         """By craft: the pages for want of which its heads could not all be compared."""
         self.withheld: set[int] = set()
         """The craft of which a read would show less than an earlier one, until those come."""
+        self._lost: set[bytes] = set()
         self._readings: dict[int, Reading] = {}
         self.slots: list[Entry[Any]] = []
         """Slot 0 stands for "not held", so this lacks it. A vacant slot has its last entry."""
@@ -225,11 +226,17 @@ class Replica:
         for step in steps:
             old, register = register, self._codec.after(register, step)
             is_held = old is entry.register and self.entries.get(entry.key) is entry
-            if is_held and register.epoch == old.epoch:  # That changes no head's place.
+            if is_held and self._keeps_its_place(old, register):
                 self._set(entry, register, step)
             else:
                 self._place(register, (old, step))
         return register is entry.register
+
+    def _keeps_its_place(self, old: Register, new: Register) -> bool:
+        """A link may contain other heads, and a guest may take a page to compare with them."""
+        if isinstance(old, Summary) and isinstance(new, Summary) and new.chain is not old.chain:
+            return new.epoch == old.epoch and len(self.head_keys[owner(old.key)]) == 1
+        return True
 
     def offer_chain(self, summary: Summary, steps: Sequence[bytes]) -> None:
         """Takes what is new of a head, and of those to which the steps lead from it."""
@@ -246,6 +253,16 @@ class Replica:
         for craft in [*self.missing]:
             self._arrange(craft, None, None)
 
+    def give_up(self, pages: Iterable[bytes]) -> None:
+        """No craft has them. What waits for them stays aside, and holds up nothing."""
+        if pages := {*pages} - self._lost:
+            self._lost |= pages
+            self.compare_again()
+
+    def is_given_up(self, tip: Tip) -> bool:
+        aside = self.aside.get(craft := owner(tip.stream), ())
+        return craft not in self.missing and any(tip in head.tips for head in aside)
+
     def _place(self, new: Summary, came: tuple[Summary, bytes] | None = None) -> None:
         """`came`: the head and the step that led to it."""
         craft = owner(new.key)
@@ -261,6 +278,7 @@ class Replica:
         shown = self.heads(craft)
         found = [*shown, *self.aside.pop(craft, ()), *filter(None, [new])]
         result = heads.sort_out(self.cold, found)
+        result.missing -= self._lost
         self._note_aside(craft, result, shown, new)
         keys = [head.stream for head in result.placed]
         if not result.placed[0].is_of_format_5:
