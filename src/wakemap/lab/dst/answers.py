@@ -20,6 +20,7 @@ class Answer:
     unmapped: list[bytes] = field(default_factory=list)
     """Those whose batches are only counted. They may share batches with any other."""
     unmapped_rows: int = 0
+    holding_back: int = 0
     token: dict[int, int] = field(default_factory=dict)
     digest: tuple[tuple[int, int, int], ...] = ()
 
@@ -34,6 +35,7 @@ def answer(craft: Craft) -> Answer:
         read.mapped += [head.body for head in reading.mapped]
         read.unmapped += [head.body for head in reading.heads if head not in reading.mapped]
         read.unmapped_rows += reading.unmapped_rows
+        read.holding_back += sum(not head.settled for head in reading.heads)
         read.token |= reading.token
         read.digest += tuple((head.stream, head.epoch, head.mark) for head in reading.heads)
     return read

@@ -254,7 +254,9 @@ class Checker:
         has_all_pieces = not (counted(read) & ~kept or read.repeats)
         if (is_whole or has_all_pieces) and (off := owed & ~mapped(read)):
             return f"off the map: batches {toy.listed(off)}"
-        if finely and (is_whole or not self.retired) and any(map(toy.is_rough, read.mapped)):
+        if finely and is_whole and any(map(toy.is_rough, read.mapped)):
+            return "coarse"
+        if finely and read.holding_back and not self.retired:
             return "not settled"
         return ""
 

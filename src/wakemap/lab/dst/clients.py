@@ -6,10 +6,10 @@ from dataclasses import dataclass, field
 from functools import partial
 
 from wakemap.lab.dst.answers import Answer, Token
-from wakemap.lab.dst.checker import Call, Checker, counted
+from wakemap.lab.dst.checker import SURVIVED, Call, Checker, counted
 from wakemap.lab.dst.hosts import Host
 from wakemap.lab.dst.world import Clock
-from wakemap.replication import Craft, FeedId, Outcome, State
+from wakemap.replication import OUT_OF_TURN, Craft, FeedId, Outcome, State
 
 _TIMEOUT_S = 2.5
 _RETRY_S = 0.25
@@ -36,9 +36,14 @@ def put(host: Host, checker: Checker, call: Call, done: Callable[[Outcome], None
 @dataclass(eq=False, slots=True)
 class _Feed:
     id: FeedId
-    next_number: int = 1
+    sent: dict[int, int] = field(default_factory=dict)
+    """The batches, by number."""
     waiting: dict[int, int] = field(default_factory=dict)
-    """By number, in order: the batches that are not decided."""
+    """Those that are not decided."""
+
+    @property
+    def next_number(self) -> int:
+        return len(self.sent) + 1
 
 
 class Sensor:
@@ -93,9 +98,9 @@ class Sensor:
         for feed in self._feeds:
             oldest = next(iter(feed.waiting), feed.next_number)
             while self._queue and feed.next_number < oldest + self.in_flight:
-                batch = feed.waiting[feed.next_number] = self._queue.popleft()
-                self._request(feed, feed.next_number, 0.0)
-                feed.next_number += 1
+                number = feed.next_number
+                feed.sent[number] = feed.waiting[number] = self._queue.popleft()
+                self._request(feed, number, 0.0)
         room = self.parallel_feeds - len(self._feeds)
         for _ in range(min(room, len(self._queue)) - len(self._opening)):
             self._opening.add(ticket := object())
@@ -159,11 +164,13 @@ class Sensor:
             put(host, self._checker, Call(call.batch, call.feed, call.number), lambda _: None)
 
     def _on_outcome(self, feed: _Feed, number: int, outcome: Outcome | None) -> None:
-        """No reply means the same as `pending`."""
+        """No reply means the same as `pending`. Only many bad disks can lose a predecessor."""
         state, leaves = outcome.state if outcome else State.PENDING, False
         if state in (State.PENDING, State.REFUSED):
             leaves = state == State.PENDING and not self.is_loyal
             self._request(feed, number, _RETRY_S)
+            if outcome == OUT_OF_TURN and self._checker.bad_disks > SURVIVED:
+                self._replay(Call(feed.sent[number - 1], feed.id, number - 1))
         else:
             del self._attempts[batch := feed.waiting.pop(number)]
             leaves = state != State.SAVED or self._random.random() < self.feed_churn

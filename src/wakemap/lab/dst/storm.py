@@ -148,7 +148,8 @@ class Storm:
             fleet.boot(host)
         fleet.announce_roster(random.choice(fleet.serving))
         fleet.settle()
-        fleet.save(*fleet.serving, within_s=_FRESH_SAVE_S)
+        may_follow_a_mend = fleet.network.in_range and fleet.checker.bad_disks > SURVIVED
+        fleet.save(*fleet.serving, within_s=_ANSWER_S if may_follow_a_mend else _FRESH_SAVE_S)
         fleet.settle(finely=True)
         self._check_tokens()
         for host in fleet.serving:

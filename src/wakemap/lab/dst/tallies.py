@@ -12,7 +12,7 @@ from wakemap.lab.dst.answers import Answer
 from wakemap.lab.dst.checker import Call, Checker
 from wakemap.lab.dst.fleet import Fleet
 from wakemap.lab.dst.hosts import Host
-from wakemap.lab.dst.world import Clock, InRange, Network
+from wakemap.lab.dst.world import Clock, Network
 from wakemap.replication import Craft, Fold, Folded, Outcome, State
 
 _TALLY = struct.Struct("<QQ184x")
@@ -64,5 +64,5 @@ class _Checker(Checker):
         return "" if found == due else f"lost or doubled: {found} in place of {due}"
 
 
-def tallying(size: int, seed: int = 0, in_range: InRange | None = None) -> Fleet:
-    return Fleet(size, seed, in_range=in_range, checker=_Checker, kind=_Host, codec=_CODEC)
+def tallying(size: int, seed: int = 0, window: int = _CODEC.window) -> Fleet:
+    return Fleet(size, seed, checker=_Checker, kind=_Host, codec=replace(_CODEC, window=window))

@@ -11,14 +11,14 @@ from wakemap.lab.dst.checker import Violation
 from wakemap.lab.dst.fleet import CONVERGE_S
 from wakemap.lab.dst.footprint import footprint_bytes
 from wakemap.lab.dst.tallies import tallying
-from wakemap.lab.dst.world import InRange
+from wakemap.lab.dst.toy import CODEC
 
 BOOTS_A_DAY = 18
 
 
 class Year:
-    def __init__(self, size: int, seed: int, in_range: InRange | None = None) -> None:
-        self.fleet = fleet = tallying(size + 1, seed, in_range)
+    def __init__(self, size: int, seed: int, window: int = CODEC.window) -> None:
+        self.fleet = fleet = tallying(size + 1, seed, window)
         fleet.seeds = size
         fleet.save(*fleet.hosts, within_s=CONVERGE_S)
         fleet.settle()
