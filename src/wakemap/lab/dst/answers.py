@@ -25,6 +25,11 @@ class Answer:
     digest: tuple[tuple[int, int, int], ...] = ()
 
 
+def set_aside(craft: Craft) -> list[bytes]:
+    """The bodies of the heads that it cannot compare with the others, and so does not count."""
+    return [head.body for heads in craft.replica.aside.values() for head in heads]
+
+
 def answer(craft: Craft) -> Answer:
     read = Answer()
     for origin, reading in sorted(craft.face.readings.items()):

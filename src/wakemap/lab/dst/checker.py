@@ -11,7 +11,7 @@ from functools import reduce
 from operator import or_
 
 from wakemap.lab.dst import toy
-from wakemap.lab.dst.answers import Answer, answer
+from wakemap.lab.dst.answers import Answer, answer, set_aside
 from wakemap.lab.dst.hosts import Disk, Host
 from wakemap.lab.dst.world import Clock, Network
 from wakemap.replication import Craft, FeedId, Outcome, State, owner, round_of, stream_name
@@ -248,6 +248,8 @@ class Checker:
         is_whole = self.bad_disks <= SURVIVED
         if not is_whole:
             owed &= reduce(or_, (host.disk.held for host in back), 0)
+            for body in (body for host in back if host.craft for body in set_aside(host.craft)):
+                owed &= ~toy.batches(body)
         if lost := owed & ~counted(read):
             return f"lost: batches {toy.listed(lost)}"
         kept = reduce(or_, (host.disk.kept for host in back), 0)

@@ -12,7 +12,7 @@ from math import inf
 from random import Random
 
 from wakemap.lab.dst import toy
-from wakemap.lab.dst.answers import answer
+from wakemap.lab.dst.answers import answer, set_aside
 from wakemap.lab.dst.checker import SURVIVED, Violation, counted, mapped
 from wakemap.lab.dst.clients import Reader
 from wakemap.lab.dst.faults import RECHARGE_S, Faults
@@ -204,4 +204,5 @@ def attempt(seed: int) -> tuple[str | None, Counter[str]]:
     counts.update(seeds_with_the_one_exception=checker.excused_reads > 0)
     if not failure and (craft := fleet.serving[0].craft):
         counts.update(seeds_with_rows_off_the_map=mapped(read := answer(craft)) != counted(read))
+        counts.update(seeds_with_a_head_set_aside=bool(set_aside(craft)))
     return failure, counts

@@ -1,6 +1,6 @@
 """Days of 18 boots a craft, with a third off, one craft gone for good, and a daily partition.
 
-A flight lasts a few simulated seconds, since nothing that a craft keeps depends on the time.
+A flight lasts only the few simulated seconds in which a craft writes a checkpoint and tidies up.
 What the fleet keeps must level off.
 """
 
@@ -14,12 +14,15 @@ from wakemap.lab.dst.tallies import tallying
 from wakemap.lab.dst.toy import CODEC
 
 BOOTS_A_DAY = 18
+_SHIFT_S = 2.5
 
 
 class Year:
     def __init__(self, size: int, seed: int, window: int = CODEC.window) -> None:
         self.fleet = fleet = tallying(size + 1, seed, window)
         fleet.seeds = size
+        for host in fleet.hosts:
+            host.checkpoint_every_s = 1.0
         fleet.save(*fleet.hosts, within_s=CONVERGE_S)
         fleet.settle()
         fleet.destroy(fleet.hosts[-1])  # It is never retired.
@@ -43,6 +46,7 @@ class Year:
                 fleet.save(*side, within_s=CONVERGE_S)
                 fleet.mend()
             fleet.save(*flying[-third:], within_s=CONVERGE_S)
+            fleet.clock.run(_SHIFT_S)
 
     def sizes(self) -> dict[str, int]:
         """Each at the craft where it is greatest, once all have been up together."""
@@ -50,6 +54,7 @@ class Year:
         for host in fleet.hosts:
             fleet.boot(host)
         fleet.settle()
+        fleet.clock.run(2 * _SHIFT_S)
         crafts = [host.craft for host in fleet.hosts if host.craft]
         if len(crafts) < len(fleet.hosts):
             raise Violation("a craft has died")
