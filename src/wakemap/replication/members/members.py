@@ -200,12 +200,12 @@ class Members:
             before, self._listening_since = {}, now
         self._back_at = {c: before.get(c, now) for c in self.others.difference(self.silent())}
         self._looked_at = now
-        if not before or len(self._back_at) < len(self.others) or self.roster.handing_over:
+        if not before or len(self._back_at) < len(self.others):
             self._unheard_at = now
 
     @property
     def all_heard_s(self) -> float:
-        """For how long it has heard every craft whose disk may still bring anything."""
+        """For how long it has heard every craft that is not retired."""
         return self._looked_at - self._unheard_at
 
     def show(self, epoch: int, presence: Presence) -> Card | None:

@@ -3,7 +3,7 @@
 It begins whenever it hears of its retirement, be that a year late, and goes on through any boots.
 It sends each of three *heirs* (see `estate`) the roster, its items, and last the word that this was
 all. It is told only how many bytes have come, so it sends them a datagram at a time, and at the end
-where more heirs are. It goes on asking after the last, and starts again with an heir that has lost it.
+where more heirs are. It keeps asking, and starts again with an heir that has lost it all.
 """
 
 import zlib

@@ -82,7 +82,7 @@ class Fetching(Part):
 
     def _review_wants(self) -> None:
         now, cold, missing = self._io.now, self._ledger.cold, self._replica.missing
-        if any(name in cold.items for name in chain(*missing.values())):
+        if any(name in cold.items for name in chain(self._replica.lost, *missing.values())):
             self._replica.compare_again()
         cold.looked_for = {n: at for n, at in cold.looked_for.items() if now - at < _LOOKED_FOR_S}
         wanted = sorted(chain(cold.looked_for, *missing.values(), *self._mending.wanted.values()))

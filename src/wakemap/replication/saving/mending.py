@@ -23,7 +23,7 @@ from wakemap.replication.saving.saves import Saves
 from wakemap.replication.state import heads
 from wakemap.replication.state.cold import Missing, guest_name, head_name, own_name
 from wakemap.replication.state.links import Calls, Chain, Link, union
-from wakemap.replication.state.registers import Summary, Whole
+from wakemap.replication.state.registers import HandedOver, Summary, Whole
 from wakemap.replication.state.streams import epoch_of, home
 
 _QUIET_S = 2.0
@@ -57,12 +57,14 @@ class Mending(Part):
         """By craft, the pieces and pages that might make the whole."""
         self._tried: dict[int, tuple[float, object]] = {}
         """By craft: when, and with what."""
-        self._tick_at = -inf
+        self._tick_at = self._handing_at = -inf
 
     def tick(self) -> None:
         now = self._io.now
         if now < self._tick_at:
             return
+        if self._awaits_a_hand_over():
+            self._handing_at = now
         self._tick_at = now + _TRY_EVERY_S / 2
         due = filter(self._is_due, self._replica.head_keys)
         mine = {craft for craft in due if self._is_its_turn(craft)}
@@ -82,7 +84,14 @@ class Mending(Part):
         return self._with_fine(head).exact is None and self._is_lost(head)
 
     def _is_lost(self, head: Summary) -> bool:
-        return min(self._quiet_s(head), self._members.all_heard_s) > _ALL_HEARD_FOR_S
+        heard_s = min(self._members.all_heard_s, self._io.now - self._handing_at)
+        return min(self._quiet_s(head), heard_s) > _ALL_HEARD_FOR_S
+
+    def _awaits_a_hand_over(self) -> bool:
+        members = self._members
+        notes = (note for craft in members.cards for note in members.notes(craft))
+        done = (note.crafts for note in notes if isinstance(note, HandedOver))
+        return bool(members.roster.handing_over and members.roster.handing_over.difference(*done))
 
     def _is_its_turn(self, craft: int) -> bool:
         """One that is heard may yet be unable to save. Streams of format 5 share no call, so

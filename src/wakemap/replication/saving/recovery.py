@@ -205,7 +205,8 @@ class Recovery(Part):
             return ["a full exchange with another craft"]
         if awaited := self.awaited():
             return [*map(self._members.roster.name, awaited)]
-        if withheld := self._replica.withheld or {*map(craft_of, self._ledger.cold.looked_for)}:
+        own = {self._members.me}.intersection(map(craft_of, self._ledger.cold.looked_for))
+        if withheld := self._replica.withheld or own:
             names = map(self._members.roster.name, sorted(withheld))
             return [f"any craft that has the earlier boots of {name}" for name in names]
         return ["the answers of craft that are running"]

@@ -32,7 +32,8 @@ class _Tail:
     due_at: float = inf
     """Of the next try. There is none before this disk has it."""
     tries: int = 0
-    asked: set[int] = field(default_factory=set)
+    asked: dict[int, str | None] = field(default_factory=dict)
+    """Each keeper, and at which address."""
 
 
 class Saves(Part):
@@ -87,7 +88,7 @@ class Saves(Part):
             return
         keepers = {*self._placement.keepers()} - tail.holders
         if now < tail.due_at:
-            keepers -= tail.asked
+            keepers = {k for k in keepers if tail.asked.get(k) != self._peers.address(k)}
         elif keepers:
             timeouts_s = sorted(map(self._peers.timeout_for, keepers))
             retry_s = timeouts_s[len(keepers) // 2] * (1 + tail.tries / 4)
@@ -102,7 +103,7 @@ class Saves(Part):
         """
         parcels, key = self._peers.parcels, (tail.held.head.stream, keeper)
         is_awaited = parcels.is_going if tail.tries > 1 else parcels.is_held
-        tail.asked.add(keeper)
+        tail.asked[keeper] = self._peers.address(keeper)
         if not is_awaited(self._peers.address(keeper), self._parcels.get(key)):
             parcel = self._peers.ask(keeper, self._message(tail, keeper))
             remember(self._parcels, key, parcel, _MOST_REMEMBERED)

@@ -122,7 +122,8 @@ class Replica:
         """By craft: the pages for want of which its heads could not all be compared."""
         self.withheld: set[int] = set()
         """The craft of which a read would show less than an earlier one, until those come."""
-        self._lost: set[bytes] = set()
+        self.lost: set[bytes] = set()
+        """The pages that it has given up."""
         self._readings: dict[int, Reading] = {}
         self.slots: list[Entry[Any]] = []
         """Slot 0 stands for "not held", so this lacks it. A vacant slot has its last entry."""
@@ -250,17 +251,23 @@ class Replica:
 
     def compare_again(self) -> None:
         """Once more pages have come."""
-        for craft in [*self.missing]:
+        self.lost -= self.cold.items.keys()
+        for craft in sorted({*self.missing, *self.aside}):
             self._arrange(craft, None, None)
 
     def give_up(self, pages: Iterable[bytes]) -> None:
         """No craft has them. What waits for them stays aside, and holds up nothing."""
-        if pages := {*pages} - self._lost:
-            self._lost |= pages
+        if pages := {*pages} - self.lost:
+            self.lost |= pages
             self.compare_again()
 
     def is_given_up(self, tip: Tip) -> bool:
         aside = self.aside.get(craft := owner(tip.stream), ())
+        for head in self.heads(craft):
+            try:
+                heads.link_of(self.cold, head, tip.stream)
+            except Missing as missing:
+                return missing.name in self.lost
         return craft not in self.missing and any(tip in head.tips for head in aside)
 
     def _place(self, new: Summary, came: tuple[Summary, bytes] | None = None) -> None:
@@ -278,7 +285,7 @@ class Replica:
         shown = self.heads(craft)
         found = [*shown, *self.aside.pop(craft, ()), *filter(None, [new])]
         result = heads.sort_out(self.cold, found)
-        result.missing -= self._lost
+        result.missing -= self.lost
         self._note_aside(craft, result, shown, new)
         keys = [head.stream for head in result.placed]
         if not result.placed[0].is_of_format_5:
