@@ -19,7 +19,7 @@ from msgspec.structs import replace
 from wakemap.replication.effects import Effects
 from wakemap.replication.saving.ledger import Held, Ledger, Standing
 from wakemap.replication.state import heard
-from wakemap.replication.state.links import LAST_TERM, Chain, FeedId, Link
+from wakemap.replication.state.links import FIRST_OLD_SERIAL, LAST_TERM, Chain, FeedId, Link
 from wakemap.replication.state.registers import ROSTER_KEY, Codec, Presence, Summary, Whole
 
 _FEED_TABLE_SIZE = 64
@@ -66,7 +66,8 @@ def records(old: Mapping[str, bytes], redo: Redo) -> dict[str, bytes]:
 
 def feed(stream: int, epoch: int, serial: int) -> FeedId:
     """A feed had its writer's epoch. The new serials keep their order."""
-    return FeedId(stream, (epoch >> 32) << 40 | (epoch >> 16 & 0xFFFF) << 24 | serial & 0xFFFFFF)
+    writer = (epoch >> 32) << 16 | epoch >> 16 & 0xFFFF
+    return FeedId(stream, FIRST_OLD_SERIAL | writer << 24 | serial & 0xFFFFFF)
 
 
 class _Feed(Struct, frozen=True, array_like=True):

@@ -46,7 +46,7 @@ class Estate(Part):
             self.show()
         elif item.whole:
             head = self._codec.read_summary(item.whole)
-            holders = frozenset({craft, *(item.holders or ())})
+            holders = frozenset(item.holders or ())
             self._keeper.take(
                 Held(head, unpacked(self._codec, item.piece), (), holders), item.pieces
             )

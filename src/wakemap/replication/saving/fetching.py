@@ -6,6 +6,7 @@ random time first. A page that no craft shows, though all are heard, is given up
 """
 
 from collections.abc import Iterable, Iterator
+from contextlib import suppress
 from itertools import chain, takewhile
 from math import inf
 
@@ -46,10 +47,11 @@ class Fetching(Part):
         cold, has_pages = self._ledger.cold, False
         found = {note.name: note.data for note in notes if isinstance(note, Found)}
         for name in sorted(found.keys() & self._since.keys() - cold.items.keys()):
-            cold.put(name, found[name])
-            has_pages |= is_page(name)
-            for earlier in takewhile(found.__contains__, cold.earlier(name)):
-                cold.put(earlier, found[earlier])
+            with suppress(ValueError):  # A false page is ignored, since its card stays.
+                cold.put(name, found[name])
+                has_pages |= is_page(name)
+                for earlier in takewhile(found.__contains__, cold.earlier(name)):
+                    cold.put(earlier, found[earlier])
         if has_pages:
             self._replica.compare_again()
             self._review_at = self._ask_at = -inf

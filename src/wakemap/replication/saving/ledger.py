@@ -49,7 +49,7 @@ class Held:
     pieces: tuple[bytes, ...] = ()
     """The names of the others that are new with this save."""
     holders: frozenset[int] = frozenset()
-    """Craft that had it before this one."""
+    """Craft whose disks had it before this one."""
     base: Summary | None = None
     """The published head from which the last advance leads here."""
     advances: tuple[wire.Advance, ...] = ()

@@ -21,8 +21,9 @@ from wakemap.replication.state.registers import Summary
 from wakemap.replication.state.streams import owner
 
 _MOST_REMEMBERED = 256  # Of streams and keepers. One that is forgotten costs a round trip.
-_AFRESH, _WHOLE = 1, 2
-"""What a keeper is sent after so many misfits."""
+_WHOLE = 2
+"""After so many misfits a keeper is sent the whole head, and after one the last save afresh."""
+_BEATS_OF_A_TRY = 3
 
 
 @dataclass(slots=True)
@@ -91,7 +92,10 @@ class Saves(Part):
             keepers = {k for k in keepers if tail.asked.get(k) != self._peers.address(k)}
         elif keepers:
             timeouts_s = sorted(map(self._peers.timeout_for, keepers))
-            retry_s = timeouts_s[len(keepers) // 2] * (1 + tail.tries / 4)
+            retry_s = timeouts_s[len(keepers) // 2]
+            if self._reach.short_range:  # Its round trips are timed seldom, and may be stale.
+                retry_s = min(retry_s, _BEATS_OF_A_TRY * self._peers.least_timeout_s)
+            retry_s *= 1 + tail.tries / 4
             tail.due_at, tail.tries = now + min(retry_s, self._reach.patience_s), tail.tries + 1
         for keeper in sorted(keepers):
             self._ask(tail, keeper)

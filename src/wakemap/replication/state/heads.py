@@ -21,6 +21,7 @@ from wakemap.replication.state.links import (
     Tip,
     depth_of,
     is_ended,
+    is_forgotten,
     union,
 )
 from wakemap.replication.state.registers import Summary
@@ -80,13 +81,13 @@ def contains(cold: Cold, head: Summary, other: Summary) -> bool:
 
 def find(cold: Cold, head: Summary, call: Call) -> Link | None:
     """The link that holds a call."""
-    is_known = round_of(call.stream) >= head.chain.ended[0]
+    origin = None
     for link in links_since(cold, head.counts, round_of(call.stream)):
         if link.has(call):
             return link
         if link.stream == call.stream:
-            is_known = call.serial >= link.known_from
-    if not is_known:
+            origin = link
+    if is_forgotten(call, origin, head.chain.ended):
         raise Forgotten
     return None
 

@@ -10,7 +10,8 @@ for every boot that it holds.
 3. A chain's oldest links are sealed into *pages*, which `cold` keeps. A head stays small.
 
 A stream of format 5 is a link with a `term`. Among those alone, a later term wins whatever its
-count, and `ended` stands for all of the earlier rounds.
+count, and `ended` stands for all of the earlier rounds. It may have forgotten a feed, and is then
+taken to hold every call of that.
 """
 
 from collections.abc import Iterable, Iterator, Sequence
@@ -30,6 +31,8 @@ WINDOW = 432
 REPEAT = -1
 """In place of the rows of a guest that another link of its chain counts."""
 LAST_TERM = 1 << 62
+FIRST_OLD_SERIAL = 1 << 62
+"""Of the feeds of format 5."""
 Number = Annotated[int, Meta(ge=0, le=(1 << 63) - 1)]
 Name = Annotated[bytes, Meta(min_length=14, max_length=14)]
 """Of what `cold` keeps: its kind, its craft, a page's depth, and a hash."""
@@ -237,8 +240,7 @@ class Calls:
         return own + sum(max(rows, 0) for rows in self.guests.values())
 
     def has(self, call: Call) -> bool:
-        link = self.links.get(call.stream)
-        return call in self.guests or (link is not None and link.has(call))
+        return call in self.guests or _is_own(call, self.links.get(call.stream), self.ended)
 
     def overlaps(self, other: "Calls") -> bool:
         if (self.page and other.page) or (self.ended[1] and other.ended[1]):
@@ -253,6 +255,18 @@ class Calls:
         return any(map(other.has, self.guests))
 
 
+def is_forgotten(call: Call, link: Link | None, ended: tuple[int, int]) -> bool:
+    """`link` is that of its feed's boot."""
+    if call.serial < FIRST_OLD_SERIAL:
+        return False
+    return call.serial < link.known_from if link else round_of(call.stream) < ended[0]
+
+
+def _is_own(call: Call, link: Link | None, ended: tuple[int, int]) -> bool:
+    is_listed = link is not None and call.number <= link.reached(call.serial)
+    return is_listed or is_forgotten(call, link, ended)
+
+
 def is_ended(tip: Tip, ended: tuple[int, int]) -> bool:
     return bool(tip.term) and round_of(tip.stream) < ended[0]
 
@@ -264,8 +278,7 @@ def union(parts: Sequence[Calls]) -> Calls:
     counted = set[Call]()
 
     def counts(call: Call, rows: int) -> bool:
-        origin = links.get(call.stream)
-        is_first = call not in counted and not (origin and call[2] <= origin.reached(call[1]))
+        is_first = call not in counted and not _is_own(call, links.get(call.stream), ended)
         if rows != REPEAT:
             counted.add(call)
         return is_first

@@ -1,0 +1,213 @@
+"""Links and pages, against sets of calls; and scenarios that reach beyond a head's window."""
+
+from dataclasses import replace
+from itertools import count
+from random import Random
+
+import pytest
+from msgspec import structs
+from replication.script import LINKS, Script
+
+from wakemap.lab.dst import toy
+from wakemap.replication import Effects, Summary, round_of
+from wakemap.replication.saving import keeper, origin
+from wakemap.replication.state import cold as cold_module
+from wakemap.replication.state import heads
+from wakemap.replication.state.cold import Cold
+from wakemap.replication.state.links import Call
+from wakemap.replication.state.streams import new_stream
+
+
+class Histories:
+    """Boots of one craft, each of which goes on from any earlier head."""
+
+    def __init__(self, seed, window):
+        self.random, self.codec = Random(seed), replace(toy.CODEC, window=window)
+        self.cold = Cold({}, Effects(0.0, self.random), window)
+        self.batch_of, self._batches = {}, count()
+        self.heads = {Summary.nothing(7): (frozenset(), frozenset())}
+        """Each with its calls, and its places."""
+
+    def boot(self):
+        random, codec = self.random, self.codec
+        head = random.choice([*self.heads][-3:] if random.random() < 0.8 else [*self.heads])
+        stream = new_stream(7, round_of(head.stream) + random.choice((0, 0, 0, 40)), random)
+        for place in range(random.randint(1, 6)):
+            calls, places = self.heads[head]
+            call = self._next_call(stream, calls)
+            batch = self.batch_of.setdefault(call, next(self._batches))
+            body = head.body + toy.word(batch)
+            if place:
+                step = codec.batch_step(head, call, body)
+            else:
+                step = codec.link_step(head, stream, random.random() < 0.8, call, body)
+            old, head = head, codec.after(head, step)
+            assert codec.read(codec.whole(head)) == head
+            self.cold.derive(old.chain, head.chain)
+            self.heads[head] = calls | {call}, places | {(stream, place)}
+
+    def _next_call(self, stream, calls):
+        """Of its own feeds; or one that another history has; or one after such."""
+        random = self.random
+        others = [call for call in self.batch_of if call.stream != stream]
+        if others and random.random() < 0.4:
+            call = random.choice(others[-12:] if random.random() < 0.8 else others)
+        else:
+            call = Call(stream, random.randint(1, 3), 1)
+        while call in calls:
+            call = call._replace(number=call.number + 1)
+        return call
+
+
+@pytest.mark.parametrize("window", [20, 60, 432])
+@pytest.mark.parametrize("seed", range(4))
+def test_any_heads_are_compared_and_counted_as_their_sets_of_calls_are(seed, window):
+    past = Histories(seed, window)
+    for _ in range(70):
+        past.boot()
+    made = [*past.heads][1:]
+    for _ in range(150):
+        some = past.random.sample(made, past.random.randint(2, 4))
+        calls, places = (frozenset().union(*(past.heads[h][i] for h in some)) for i in (0, 1))
+        is_within = past.heads[some[1]][1] <= past.heads[some[0]][1]
+        assert heads.contains(past.cold, *some[:2]) == is_within
+        result = heads.sort_out(past.cold, some)
+        assert not result.aside
+        read = heads.reading(past.cold, tuple(result.placed), past.codec.rows)
+        assert (read.batches, read.repeats) == (len(calls), len(places) - len(calls))
+        assert sum(read.version.values()) + read.finished == len(places)
+        mapped = b"".join(head.body for head in read.mapped)
+        assert toy.size(mapped) == toy.batches(mapped).bit_count()
+        rows = toy.rows_in(sum(1 << past.batch_of[call] for call in calls))
+        assert past.codec.rows(mapped) + read.unmapped_rows == rows
+        call = past.random.choice([*past.batch_of])
+        assert bool(heads.find(past.cold, some[0], call)) == (call in past.heads[some[0]][0])
+
+
+def test_a_boot_costs_gossip_under_20_bytes_more_than_a_batch():
+    codec, random, head, sizes = toy.CODEC, Random(1), Summary.nothing(299), []
+    for batch in range(200):
+        stream, body = new_stream(299, batch, random), head.body + toy.word(batch)
+        step = codec.link_step(head, stream, True, Call(stream, 1, 1), body)
+        sizes.append(len(step) - len(codec.diff(head.body, body)))
+        head = codec.after(head, step)
+    assert max(sizes) < 20
+    assert len(codec.whole(structs.replace(head, body=b"")).data) < 1000
+
+
+def with_short_window(size, in_range=None):
+    """A head then carries three boots, and a page has two."""
+    return Script(size, in_range, codec=replace(toy.CODEC, window=27))
+
+
+@LINKS
+def test_a_craft_that_was_off_for_many_pages_fetches_them_before_it_answers(in_range):
+    s = with_short_window(5, in_range)
+    reader, late = s.read(s.others[0]), s.others[0]
+    s.stop(late)
+    s.fly(12, 1)
+    s.start(late)
+    assert s.ready(late, 20)
+    assert s.read(late, reader)
+    s.end(batches=13)
+
+
+def test_a_fork_that_lies_before_the_pages_of_most_craft_is_counted_and_mended(monkeypatch):
+    monkeypatch.setattr(cold_module, "NEWEST_PAGES", 2)
+    monkeypatch.setattr(keeper, "NEWEST_PAGES", 2)
+    monkeypatch.setattr(keeper, "_WARDS", 2)
+    s = with_short_window(8)
+    s.fly(4, 1)
+    image, side = s.backup(s.origin), s.hosts[1:4]
+    s.on_island(side, 2)
+    s.wait(8)
+    reader = s.read(side[0])
+    s.partition(side)
+    s.put_back({s.origin: image}, as_images=True)
+    s.fly(16, 1)
+    s.end(batches=23)
+    assert s.read(s.hosts[5], reader)
+
+
+def test_a_craft_refuses_reads_while_it_cannot_tell_whether_a_head_holds_what_it_has_shown():
+    s = with_short_window(7)
+    image, side, rest = s.backup(s.origin), s.hosts[1:3], s.hosts[3:6]
+    s.stop(messenger := s.hosts[6])
+    s.on_island(side, 2)
+    s.wait(2)
+    reader = s.read(side[0])
+    s.partition(side)
+    s.put_back({s.origin: image}, as_images=True)
+    s.fly(8, 1)
+    s.start(messenger)
+    s.wait(10)
+    messenger.write_checkpoint()
+    s.stop(messenger, s.origin, *rest)
+    messenger.disk.records = {k: v for k, v in messenger.disk.records.items() if "cold" not in k}
+    s.mend()
+    s.start(messenger)
+    s.wait(60)
+    assert side[0].craft.face.waiting_for() == ["any craft that has the earlier boots of craft-000"]
+    assert not s.read(side[0])
+    s.start(*rest)
+    s.end(batches=11)
+    assert s.read(side[0], reader)
+
+
+def test_a_boot_that_goes_on_after_a_mend_has_taken_its_first_batches_is_mended_again():
+    """Neither head can then be the start, and the pieces of the first boots are long gone."""
+    s = Script(9)
+    s.fly(1, 1)
+    for host in s.hosts:
+        s.stop(host)
+        host.disk.records = {k: v for k, v in host.disk.records.items() if "cold" not in k}
+    s.start(*s.hosts)
+    first, second, third = s.hosts[1:4], s.hosts[4:7], s.hosts[7:]
+    feed = s.fresh(1)
+    image = s.backup(s.origin)
+    s.partition([s.origin, *first])
+    assert s.decide(feed, 2) == "saved"
+    s.partition(first)
+    s.put_back({s.origin: image}, as_images=True)
+    s.partition(first, [s.origin, *second])
+    feed = s.fresh(1)
+    s.partition([s.origin, *third])
+    assert s.decide(feed, 2) == "saved"
+    s.sink(s.origin)
+    s.partition(third)
+    s.wait(40)
+    assert [len(host.craft.face.readings[0].heads) for host in first] == [1] * 3
+    s.end(batches=6)
+
+
+def test_a_sensor_that_opens_a_feed_for_each_batch_leaves_its_head_small():
+    s = Script(4)
+    first = s.fresh()
+    for _ in range(700):
+        s.fresh()
+    head = s.origin.craft.face.readings[0].heads[0]
+    assert len(toy.CODEC.whole(structs.replace(head, body=b"")).data) < 4000
+    assert s.put(first, 1) == s.put(s.feed, 1) == "saved"
+    s.end(batches=702)
+
+
+def test_a_sensor_that_stays_on_an_old_feed_leaves_its_head_small_and_waits_only_once():
+    s = Script(4)
+    s.restart(s.origin)
+    assert s.decide(s.feed, 2) == "saved"
+    assert {s.put(s.feed, number) for number in range(3, 1500)} == {"saved"}
+    head = s.origin.craft.face.readings[0].heads[0]
+    assert len(toy.CODEC.whole(structs.replace(head, body=b"")).data) < 4000
+    assert s.put(s.feed, 5) == "saved"
+    s.end(batches=1499)
+
+
+def test_disks_in_doubt_do_not_use_up_the_rounds(monkeypatch):
+    monkeypatch.setattr(origin, "_LAST_SKIP", 2000)
+    s = Script(4)
+    for _ in range(4):
+        s.move_folders(s.origin)
+        feed = s.fresh()
+        s.settle()
+    assert 2000 < round_of(feed.stream) < 2100
+    s.end(batches=5)
