@@ -20,8 +20,14 @@ class Answer:
     unmapped: list[bytes] = field(default_factory=list)
     """Those whose batches are only counted. They may share batches with any other."""
     unmapped_rows: int = 0
+    holding_back: int = 0
     token: dict[int, int] = field(default_factory=dict)
     digest: tuple[tuple[int, int, int], ...] = ()
+
+
+def set_aside(craft: Craft) -> list[bytes]:
+    """The bodies of the heads that it cannot compare with the others, and so does not count."""
+    return [head.body for heads in craft.replica.aside.values() for head in heads]
 
 
 def answer(craft: Craft) -> Answer:
@@ -34,6 +40,7 @@ def answer(craft: Craft) -> Answer:
         read.mapped += [head.body for head in reading.mapped]
         read.unmapped += [head.body for head in reading.heads if head not in reading.mapped]
         read.unmapped_rows += reading.unmapped_rows
+        read.holding_back += sum(not head.settled for head in reading.heads)
         read.token |= reading.token
         read.digest += tuple((head.stream, head.epoch, head.mark) for head in reading.heads)
     return read

@@ -12,7 +12,7 @@ from math import inf
 from random import Random
 
 from wakemap.lab.dst import toy
-from wakemap.lab.dst.answers import answer
+from wakemap.lab.dst.answers import answer, set_aside
 from wakemap.lab.dst.checker import SURVIVED, Violation, counted, mapped
 from wakemap.lab.dst.clients import Reader
 from wakemap.lab.dst.faults import RECHARGE_S, Faults
@@ -20,6 +20,7 @@ from wakemap.lab.dst.fleet import CONVERGE_S, Fleet
 from wakemap.lab.dst.footprint import footprint_bytes
 from wakemap.lab.dst.hosts import Host
 from wakemap.lab.dst.world import InRange, Trace
+from wakemap.replication import MOST_IN_FLIGHT
 
 _FRESH_SAVE_S = 5.0
 _ANSWER_S = 10.0
@@ -80,11 +81,12 @@ class Storm:
         faults.end()
         for sensor in fleet.sensors:
             sensor.mishaps = 0.0
+            sensor.in_flight = MOST_IN_FLIGHT  # On radios, a backlog takes a beat for each save.
 
     def _load(self, host: Host) -> None:
         choose, sensor = self._random.choice, self.fleet.sensors[host.me]
         sensor.parallel_feeds = choose((1, 1, 3))
-        sensor.in_flight = choose((1, 4, 32))
+        sensor.in_flight = choose((1, 4, MOST_IN_FLIGHT))
         sensor.is_loyal = choose((False, False, True))
         sensor.feed_churn = choose((0.0, 0.0, 0.1, 1.0))
         sensor.mishaps = choose((0.0, 0.03, 0.2))
@@ -146,7 +148,8 @@ class Storm:
             fleet.boot(host)
         fleet.announce_roster(random.choice(fleet.serving))
         fleet.settle()
-        fleet.save(*fleet.serving, within_s=_FRESH_SAVE_S)
+        may_follow_a_mend = fleet.network.in_range and fleet.checker.bad_disks > SURVIVED
+        fleet.save(*fleet.serving, within_s=_ANSWER_S if may_follow_a_mend else _FRESH_SAVE_S)
         fleet.settle(finely=True)
         self._check_tokens()
         for host in fleet.serving:
@@ -158,14 +161,21 @@ class Storm:
 
     def _check_tokens(self) -> None:
         """Every earlier token still works, unless it stands for a history that has been lost."""
+        patience_s = CONVERGE_S if self.fleet.checker.bad_disks <= SURVIVED else 1.0
         for reader in self._readers:
-            answers = reader.answers
-            reader.read(host := self._random.choice(self.fleet.serving))
-            self._clock.run(0.5)
-            if reader.answers == answers:
-                if self.fleet.checker.bad_disks <= SURVIVED:
-                    raise Violation(f"no progress: {host} does not answer an earlier token")
-                reader.token, reader.due = {}, 0
+            host = self._random.choice(self.fleet.serving)
+            if self._is_answered(reader, host, patience_s):
+                continue
+            if self.fleet.checker.bad_disks <= SURVIVED:
+                raise Violation(f"no progress: {host} does not answer an earlier token")
+            reader.token, reader.due = {}, 0
+
+    def _is_answered(self, reader: Reader, host: Host, within_s: float) -> bool:
+        answers, end = reader.answers, self._clock.now + within_s
+        while reader.answers == answers and self._clock.now < end:
+            reader.read(host)
+            self._clock.run(0.25)
+        return reader.answers > answers
 
 
 def _accusals(group: Collection[Host]) -> list[str]:
@@ -194,4 +204,5 @@ def attempt(seed: int) -> tuple[str | None, Counter[str]]:
     counts.update(seeds_with_the_one_exception=checker.excused_reads > 0)
     if not failure and (craft := fleet.serving[0].craft):
         counts.update(seeds_with_rows_off_the_map=mapped(read := answer(craft)) != counted(read))
+        counts.update(seeds_with_a_head_set_aside=bool(set_aside(craft)))
     return failure, counts

@@ -2,10 +2,11 @@
 
 It asks neighbours first, and then the whole fleet by its card. Whoever has one shows it on its own
 card for as long as it is wanted, with the pages before it. Many have the same page, so each waits a
-random time first.
+random time first. A page that no craft shows, though all are heard, is given up.
 """
 
 from collections.abc import Iterable, Iterator
+from contextlib import suppress
 from itertools import chain, takewhile
 from math import inf
 
@@ -20,6 +21,7 @@ _MOST_NAMES = 32  # Of one question to a neighbour.
 _MOST_NAMES_SHOWN = 512
 _MOST_BYTES = 16_000  # Of one reply, or one card. The first always goes.
 _LOOKED_FOR_S = 30.0  # A reader that got 503 has asked again by then.
+_ALL_HEARD_FOR_S = 15.0  # For a want to reach every craft, and a page to come back.
 _TURN_S = 0.05  # For each craft of the fleet.
 
 
@@ -45,10 +47,11 @@ class Fetching(Part):
         cold, has_pages = self._ledger.cold, False
         found = {note.name: note.data for note in notes if isinstance(note, Found)}
         for name in sorted(found.keys() & self._since.keys() - cold.items.keys()):
-            cold.put(name, found[name])
-            has_pages |= is_page(name)
-            for earlier in takewhile(found.__contains__, cold.earlier(name)):
-                cold.put(earlier, found[earlier])
+            with suppress(ValueError):  # A false page is ignored, since its card stays.
+                cold.put(name, found[name])
+                has_pages |= is_page(name)
+                for earlier in takewhile(found.__contains__, cold.earlier(name)):
+                    cold.put(earlier, found[earlier])
         if has_pages:
             self._replica.compare_again()
             self._review_at = self._ask_at = -inf
@@ -81,7 +84,7 @@ class Fetching(Part):
 
     def _review_wants(self) -> None:
         now, cold, missing = self._io.now, self._ledger.cold, self._replica.missing
-        if any(name in cold.items for name in chain(*missing.values())):
+        if any(name in cold.items for name in chain(self._replica.lost, *missing.values())):
             self._replica.compare_again()
         cold.looked_for = {n: at for n, at in cold.looked_for.items() if now - at < _LOOKED_FOR_S}
         wanted = sorted(chain(cold.looked_for, *missing.values(), *self._mending.wanted.values()))
@@ -90,6 +93,10 @@ class Fetching(Part):
         if self._since.keys() - before.keys():
             for card in [*self._members.cards.values()]:
                 self.on_found(card.presence.notes)
+        lost_after_s = _ALL_HEARD_FOR_S + _TURN_S * len(self._members.others)
+        if self._members.all_heard_s > lost_after_s:
+            late = (name for name, at in self._since.items() if now - at > lost_after_s)
+            self._replica.give_up(filter(is_page, late))
 
     def _turn(self, name: bytes) -> float:
         is_rare = not is_page(name) or craft_of(name) == self._members.me
