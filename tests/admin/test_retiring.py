@@ -50,7 +50,7 @@ def counts_without_the_island(fleet):
             disk.commit({CHECKPOINTED: b""})
         fleet.start(craft)
     eventually(lambda: Caller(fleet.running, 5).status()["measurements"] == 5)
-    return Caller(fleet.running, 5).status()["totals"]["cells"][0] > 0
+    return eventually(lambda: Caller(fleet.running, 5).status()["totals"], 10)["cells"][0] > 0
 
 
 def test_the_command_carries_what_craft_in_its_reach_cannot_send(split):

@@ -57,17 +57,17 @@ def honest():
     return {
         "start": Start(record.FORMAT, {"A": 1}, 1000),
         "a1": Offer("a1", "a", 10, 1),
+        "a1 silent": write("a1", "f/1", 0.9, ""),
         "a1 saved": write("a1", "f/1", 1, "saved", "A", 2),
         "early": read("b", 1.5, {"A": 1}, 1000, session="op"),
         "event": Event("b", 1, 1.6, {"A": 2}),
         "middle": read("b", 2, {"A": 2}, 1010, session="op"),
         "a2": Offer("a2", "a", 20, 3),
-        "a2 silent": write("a2", "f/2", 3, ""),
+        "a2 refused": write("a2", "f/2", 3, "refused"),
         "restart": Mark("restart", 3.5, ["a"]),
-        "a2 pending": write("a2", "f/2", 4, "pending"),
         "own": read("a", 4.2, {"A": 2}, 1010),
-        "a2 saved": write("a2", "f/2", 5, "saved", "A", 3),
-        "a2 again": write("a2", "f/2", 5.5, "saved", "A", 3),
+        "a2 saved": write("a2", "g/1", 5, "saved", "A", 3),
+        "a2 again": write("a2", "g/1", 5.5, "saved", "A", 3),
         "b1": Offer("b1", "b", 7, 6),
         "b1 refused": write("b1", "h/1", 6, "refused"),
         "b1 saved": write("b1", "h/1", 6.5, "saved", "B", 1),
@@ -103,8 +103,8 @@ IMAGE = {"image": Mark("image", 3, ["a", "craft-A"], "", 9.2)}
 
 HARMLESS = {
     "two histories hold one call": REPEATED,
-    "and both were named": REPEATED | {"x": write("a2", "f/2", 9, "saved", "C", 1)},
-    "a read has only the other history": REPEATED | {"x": read("c", 9, {"A": 2, "C": 1}, 1030)},
+    "and both were named": REPEATED | {"x": write("a1", "f/1", 9, "saved", "C", 1)},
+    "a read has only the other history": REPEATED | {"x": read("c", 9, {"A": 1, "C": 1}, 1010)},
     "an image lacks its own batch": OWN_MISSING | IMAGE,
     "an image calls a stream finished early": EARLY | IMAGE,
     "as it is": {},
@@ -125,10 +125,10 @@ HARMLESS = {
 DOCTORED = [
     ("never lost", ending({"A": 2, "B": 1}, ROWS - 20)),
     ("never lost", IN_DOUBT | {"x": read("a", 9, END | {"C": 1}, ROWS + 33)}),
-    ("saved once", {"x": write("a2", "f/2", 9, "saved", "A", 4)}),  # With no `repeats`.
-    ("saved once", {"x": write("a2", "g/1", 9, "saved", "A", 4)} | REPEATED),
+    ("saved once", {"x": write("a2", "g/1", 9, "saved", "A", 4)}),  # With no `repeats`.
+    ("saved once", {"x": write("a2", "f/2", 9, "saved", "A", 4)} | REPEATED),
     ("saved once", {"x": write("b2", "h/2", 9, "absent")}),
-    ("exact counts", ending(END | {"C": 1}, ROWS + 20, repeats=1)),
+    ("exact counts", ending(END | {"C": 1}, ROWS + 10, repeats=1)),
     ("exact counts", ending(END, ROWS, repeats=1)),
     ("never backwards", EARLY),
     ("saved once", {"x": write("a1", "f/1", 9, "absent")}),
@@ -138,7 +138,7 @@ DOCTORED = [
     ("saved once", {"b1": Offer("b1", "b", 7, 6, valid=False)}),
     ("exact counts", ending(END, ROWS + 1)),
     ("exact counts", ending(END, ROWS - 20 + 10)),  # One lost and another doubled.
-    ("exact counts", ending({"A": 4, "B": 1}, ROWS + 20)),  # The repeated one counted twice.
+    ("exact counts", ending({"A": 4, "B": 1}, ROWS + 20)),  # One counted twice.
     ("exact counts", ending({"A": 3, "B": 2}, ROWS + 50)),  # The refused one counted.
     ("exact counts", IN_DOUBT | ending({"A": 4, "B": 1}, ROWS + 20)),  # A double behind a doubt.
     ("exact counts", {"middle": read("b", 2, {"A": 2}, 1020)}),  # Wrong only for a moment.

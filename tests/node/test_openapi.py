@@ -16,12 +16,17 @@ import msgspec
 import numpy as np
 from jsonschema import Draft202012Validator
 from openapi_spec_validator import validate
+from released.test_released import HERE, unpacked
 from straight_lanes import crossing_lanes
 
 from wakemap.admin.authority import Authority
 from wakemap.client import session
+from wakemap.credentials import Bundle
+from wakemap.lab.launcher import LocalFleet
 from wakemap.node.api.openapi import document
+from wakemap.node.api.tokens import Tokens
 from wakemap.node.run import assemble
+from wakemap.replication import FeedId, joined
 
 
 async def unserved():
@@ -200,26 +205,16 @@ async def a_full_disk(call):
 
 
 async def a_forgotten_feed(call):
-    """Only its craft's disk remembers a feed beyond the newest 64."""
-    feed = await call.feed(2)
-    for _ in range(70):
-        await call(*PUT_BATCH, BATCH, 2, feed=await call.feed(2))
-    await call.eventually(409, *PUT_BATCH, BATCH, 2, feed=feed)
-    call.fleet.kill(2)
-    shutil.rmtree(call.fleet.running.craft[2].data)
-    call.fleet.start(2)
-    async with asyncio.timeout(60):
-        while True:
-            try:
-                await call.eventually(200, "GET", "/healthz", craft=2)
-                break
-            except OSError:
-                await asyncio.sleep(0.1)
-    await call.eventually(410, *PUT_BATCH, BATCH, 2, feed=feed)
+    """An earlier release kept no record of the feeds of its finished streams."""
+    finished = (await call.eventually(200, "GET", "/v1/status"))["finished"]
+    craft = int(min(finished))
+    secret = Bundle.load(call.fleet.folder / "bundles/craft-000").token_secret
+    feed = Tokens(secret).feed_name(FeedId(joined(craft, 0, 7), 1))
+    await call.eventually(410, *PUT_BATCH, BATCH, craft, feed=feed)
 
 
 async def a_craft_alone(call):
-    """Of a crowd of batches, one is left pending, some find no room, and the others' feeds end."""
+    """Of a crowd of batches, some are left pending, and the others find no room."""
     feeds = [await call.feed() for _ in range(150)]
     call.fleet.partition([[0], [1, 2, 3]])
     call.fleet.kill(1, signal.SIGSTOP)
@@ -277,24 +272,18 @@ def test_the_document_is_valid_and_has_exactly_the_servers_routes():
 
 
 def test_the_server_gives_every_documented_reply_and_no_other(tmp_path):
-    async def tour(fleet):
+    async def tour(fleet, *parts):
         async with session() as http:
             call = Caller(http, fleet)
-            for part in (
-                good_calls,
-                bad_calls,
-                settling,
-                rosters,
-                a_full_disk,
-                a_forgotten_feed,
-                a_craft_alone,
-                a_lost_disk_and_no_coastline,
-            ):
+            for part in parts:
                 await part(call)
         return call.seen
 
-    with crossing_lanes(tmp_path, craft=4, cuttable=True) as fleet:
-        seen = asyncio.run(tour(fleet))
+    parts = good_calls, bad_calls, settling, rosters, a_full_disk, a_craft_alone
+    with crossing_lanes(tmp_path / "new", craft=4, cuttable=True) as fleet:
+        seen = asyncio.run(tour(fleet, *parts, a_lost_disk_and_no_coastline))
+    with LocalFleet(unpacked(HERE / "doubts/0.6.0.tar.xz", tmp_path / "old")) as fleet:
+        seen |= asyncio.run(tour(fleet, a_forgotten_feed))
     assert seen == {
         (*key, int(status))
         for key, operation in OPERATIONS.items()

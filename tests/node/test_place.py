@@ -207,10 +207,19 @@ def test_the_marks_of_an_earlier_release_tell_a_copy_once_more_and_then_go(tmp_p
 def test_a_ledger_that_is_migrated_as_it_opens_is_no_copy(tmp_path, monkeypatch):
     with monkeypatch.context() as earlier:
         earlier.setattr("wakemap.node.storage.store.FORMAT", 1)
-        earlier.setattr("wakemap.node.storage.store.upgrade.records", lambda records, _: records)
         with Store(tmp_path, "fleet/0") as store:
-            store.commit({"state": b"used", "floor/1": msgpack.encode(None)})
+            store.commit({"state": msgpack.encode({}), "last": msgpack.encode(0)})
     assert not any(boot(tmp_path) for _ in range(2))
+
+
+def test_a_copy_that_is_killed_as_soon_as_it_is_migrated_stays_one(tmp_path, monkeypatch):
+    with monkeypatch.context() as earlier:
+        earlier.setattr("wakemap.node.storage.store.FORMAT", 5)
+        with Store(tmp_path / "data", "fleet/0") as store:
+            store.commit({"state": msgpack.encode({}), "last": msgpack.encode(0)})
+    time.sleep(0.02)
+    copy = shutil.copytree(tmp_path / "data", tmp_path / "copy")
+    assert [boot(copy, commits=commits) for commits in (0, 1, 1)] == [True, True, False]
 
 
 def test_an_installed_ledger_of_which_only_sqlites_log_was_written_is_no_copy(tmp_path):

@@ -1,5 +1,6 @@
 """What a sensor is told of a batch is true, whatever else is wrong with its call."""
 
+from admin.test_fleet_life import run
 from calls import Caller, eventually, rows
 
 from wakemap.lab.launcher import LocalFleet
@@ -15,7 +16,22 @@ def test_a_counted_batch_is_not_called_invalid(fleet):
     assert craft.put(feed, 3, rows(201))[1]["state"] == "invalid"
     other = Caller(fleet.running, 1)
     other.status(first[1]["token"])
-    assert other.put(feed, 1, rows()) == first
+    assert other.write("PUT", f"/v1/feeds/{feed}/batches/1", b"{")[1]["state"] == "pending"
+
+
+def test_another_craft_repeats_a_call_of_an_earlier_boot_and_takes_a_retired_crafts(make_fleet):
+    fleet = make_fleet(4)
+    craft, other = Caller(fleet.running), Caller(fleet.running, 1)
+    first = craft.put(feed := craft.feed(), 1, rows(5))[1]
+    fleet.kill(0)
+    fleet.start(0)
+    other.status(craft.save(rows(7))["token"])
+    assert other.put(feed, 1, rows(5))[1]["token"] == first["token"]
+    fleet.kill(0)
+    assert run("retire", fleet.folder, "craft-000", "--stolen").exit_code == 0
+    tokens = [Caller(fleet.running, index).put(feed, 2, rows(11))[1]["token"] for index in (1, 2)]
+    eventually(lambda: other.status(",".join(tokens))["totals"])
+    assert (other.status()["batches"], other.status()["measurements"]) == (3, 5 + 7 + 11)
 
 
 def test_another_craft_does_not_call_a_pending_batch_invalid(tmp_path):

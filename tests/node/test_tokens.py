@@ -33,8 +33,7 @@ def write_as_0_3_0(version):
 
 def test_a_token_of_300_craft_with_two_streams_and_ten_years_each_fits_8_kb():
     random = Random(0)
-    last = [joined(craft, random.randrange(3000), 0) for craft in range(300) for _ in range(2)]
-    streams = [new_stream(owner(stream), stream, random) for stream in last]
+    streams = [new_stream(c, random.randrange(3000), random) for c in range(300) for _ in range(2)]
     version = {stream: random.randrange(10 * YEAR_OF_BATCHES * 2 // 3) for stream in streams}
     token = write(version)
     assert len(token) < 7200
@@ -43,7 +42,7 @@ def test_a_token_of_300_craft_with_two_streams_and_ten_years_each_fits_8_kb():
 
 def test_a_token_of_three_streams_a_craft_is_within_a_tenth_of_what_whole_names_need():
     random, most = Random(0), 10 * YEAR_OF_BATCHES * 2 // 3
-    streams = [new_stream(c, joined(c, r, 0), random) for c in range(300) for r in range(3)]
+    streams = [new_stream(c, r, random) for c in range(300) for r in range(3)]
     version = {stream: random.randrange(most) for stream in streams}
     token = write(version)
     assert len(token) < 1.1 * len(streams) * (24 + log2(most)) / 6
