@@ -1,6 +1,7 @@
 """The checker passes an honest record, and names the promise that each doctored one breaks."""
 
 import gzip
+from copy import copy
 
 import msgspec
 import pytest
@@ -81,7 +82,7 @@ def honest():
 
 
 def history(changes):
-    return History(line for line in (honest() | changes).values() if line)
+    return History(copy(line) for line in (honest() | changes).values() if line)
 
 
 IN_DOUBT = {"c1": Offer("c1", "c", 33, 2), "c1 silent": write("c1", "k/1", 2, "")}

@@ -21,12 +21,9 @@ from straight_lanes import crossing_lanes
 
 from wakemap.admin.authority import Authority
 from wakemap.client import session
-from wakemap.credentials import Bundle
 from wakemap.lab.launcher import LocalFleet
 from wakemap.node.api.openapi import document
-from wakemap.node.api.tokens import Tokens
 from wakemap.node.run import assemble
-from wakemap.replication import FeedId, joined
 
 
 async def unserved():
@@ -205,12 +202,9 @@ async def a_full_disk(call):
 
 
 async def a_forgotten_feed(call):
-    """An earlier release kept no record of the feeds of its finished streams."""
-    finished = (await call.eventually(200, "GET", "/v1/status"))["finished"]
-    craft = int(min(finished))
-    secret = Bundle.load(call.fleet.folder / "bundles/craft-000").token_secret
-    feed = Tokens(secret).feed_name(FeedId(joined(craft, 0, 7), 1))
-    await call.eventually(410, *PUT_BATCH, BATCH, craft, feed=feed)
+    """A summary of an earlier release listed only the newest 64."""
+    feed = json.loads((call.fleet.folder / "said.json").read_text())["feeds"][0]
+    await call.eventually(410, *PUT_BATCH, BATCH, 4, feed=feed)
 
 
 async def a_craft_alone(call):
@@ -280,7 +274,7 @@ def test_the_server_gives_every_documented_reply_and_no_other(tmp_path):
         return call.seen
 
     parts = good_calls, bad_calls, settling, rosters, a_full_disk, a_craft_alone
-    with crossing_lanes(tmp_path / "new", craft=4, cuttable=True) as fleet:
+    with crossing_lanes(tmp_path, craft=4, cuttable=True) as fleet:
         seen = asyncio.run(tour(fleet, *parts, a_lost_disk_and_no_coastline))
     with LocalFleet(unpacked(HERE / "doubts/0.6.0.tar.xz", tmp_path / "old")) as fleet:
         seen |= asyncio.run(tour(fleet, a_forgotten_feed))

@@ -6,7 +6,7 @@ Run it with that release installed. Each batch has a size of its own, so a count
     craft-001  has saved on both sides of a partition, and was discarded before that
     craft-002  lost its disk while craft-004 was off, has saved since, and still doubts its disk
     craft-003  was put back from a copy that lacks its last batch, and is still unsure of that copy
-    craft-004  is off
+    craft-004  is off. It has had so many feeds, of one row each, that the others forget the first
 """
 
 import json
@@ -46,6 +46,9 @@ class Sensors:
 def record(folder):
     with LocalFleet(folder, 5, cuttable=True) as fleet:
         sensors, data = Sensors(fleet.running), [Path(its.data) for its in fleet.running.craft]
+        feeds = [sensors.craft[4].feed() for _ in range(66)]
+        for feed in feeds:
+            assert sensors.craft[4].put(feed, 1, rows(1))[0] == 200
         for craft in range(5):
             sensors.save(craft)
         subprocess.run(
@@ -80,7 +83,8 @@ def record(folder):
         assert sensors.put(0, feed, 3) == "pending"
         fleet.kill(0)
     (folder / "sides.json").unlink()
-    (folder / "said.json").write_text(json.dumps({"calls": sensors.calls, "token": token}))
+    said = {"calls": sensors.calls, "token": token, "feeds": feeds}
+    (folder / "said.json").write_text(json.dumps(said))
 
 
 if __name__ == "__main__":

@@ -73,7 +73,11 @@ def test_a_fleet_with_a_batch_and_disks_in_doubt_counts_each_call_once(archive, 
             status, reply = sensor.put(call["feed"], call["number"], batch)
             assert (status, reply["state"]) == (200, "saved")
             tokens += [reply["token"], call.get("token", "")]
+        states = [craft[4].put(feed, 1, rows(1))[1]["state"] for feed in said["feeds"]]
+        assert set(states[:5]) <= {"unknown", "saved"} and set(states[5:]) == {"saved"}
         for reader in craft:
             status = reader.status(",".join(tokens))
-            assert status["batches"] == len(said["calls"])
-            assert status["measurements"] == sum(call["rows"] for call in said["calls"])
+            assert status["batches"] == len(said["feeds"]) + len(said["calls"])
+            assert status["measurements"] == len(said["feeds"]) + sum(
+                c["rows"] for c in said["calls"]
+            )
