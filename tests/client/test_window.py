@@ -108,22 +108,24 @@ def test_calls_in_doubt_behind_a_gap_are_freed_also_in_another_process():
     assert craft.rows() == [1, 2, 3]
 
 
-def test_only_the_first_call_tries_a_craft_that_is_down_and_the_rest_then_take_a_new_feed():
+def test_only_one_call_tries_a_craft_that_is_down_and_later_batches_take_a_new_feed():
     craft = OrderingCraft()
 
     async def play(sensor):
         await sensor.submit(batch(0))
         await craft.stop()
         craft.reboot()
-        receipts = [sensor.submit(batch(t)) for t in range(1, 50)]
+        receipts = [sensor.submit(batch(t)) for t in (1, 2, 3)]
+        await until(lambda: sensor.replies["unreachable"] > 5)
+        receipts += [sensor.submit(batch(t)) for t in range(4, 50)]
         await asyncio.sleep(1)
-        assert sensor.replies.total() < 32 + 20
+        assert sensor.replies.total() < 20
         await craft.start()
         await asyncio.gather(*receipts)
 
     scenario(craft, play)
     assert craft.rows() == [*range(50)]
-    assert sum(feed == "f0" for feed, _ in craft.held) < 10
+    assert sum(feed == "f0" for feed, _ in craft.held) == 4
 
 
 @pytest.mark.parametrize("seed", range(5))

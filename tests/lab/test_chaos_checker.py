@@ -98,11 +98,13 @@ def finishing(batches=3, version={"B": 1}, measurements=ROWS, before=1, at_s=9):
 
 OWN_MISSING = {"own": read("a", 4.2, {"A": 1}, 1000)}
 
+UNPLACED = {"a2 saved": write("a2", "g/1", 5, "saved", "A", 0), "a2 again": None}
 REPEATED = ending(END | {"C": 1}, ROWS, repeats=1)
 EARLY = finishing(2, measurements=ROWS - 20)
 IMAGE = {"image": Mark("image", 3, ["a", "craft-A"], "", 9.2)}
 
 HARMLESS = {
+    "a call is never told its place": UNPLACED,
     "two histories hold one call": REPEATED,
     "and both were named": REPEATED | {"x": write("a1", "f/1", 9, "saved", "C", 1)},
     "a read has only the other history": REPEATED | {"x": read("c", 9, {"A": 1, "C": 1}, 1010)},
@@ -131,6 +133,7 @@ DOCTORED = [
     ("saved once", {"x": write("b2", "h/2", 9, "absent")}),
     ("exact counts", ending(END | {"C": 1}, ROWS + 10, repeats=1)),
     ("exact counts", ending(END, ROWS, repeats=1)),
+    ("exact counts", UNPLACED | ending({"A": 2, "B": 1}, ROWS - 20)),
     ("never backwards", EARLY),
     ("saved once", {"x": write("a1", "f/1", 9, "absent")}),
     ("saved once", {"x": write("a1", "f/1", 9, "saved", "A", 3)}),  # Another batch's place.

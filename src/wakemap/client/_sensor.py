@@ -4,9 +4,9 @@
    craft says what became of it. So it is never counted twice.
 2. A feed has as many calls in flight as its craft allows. The craft folds them in order.
 3. A batch in doubt (`pending`, or no reply) keeps its call, and is settled in the background. That
-   ends its feed: fresh batches go on a new one, and so do those that were only refused.
+   ends its feed: fresh batches go on a new one.
 4. A refusal, or a craft that takes no connection, costs no feed. The first call is tried again, and
-   the others follow once it has ended.
+   all others wait until it has ended.
 5. An invalid batch with calls behind it leaves a *gap*, which nobody fills. Once the craft has
    refused one of those calls for that, it goes on a new feed, even if it was in doubt.
 6. A craft judges the number before the rows, so 413 and 422 end a doubt. A 400 does not: that
@@ -69,6 +69,8 @@ class _Job:
     number: int = 0
     """Of the one call that may count this batch."""
     in_doubt: bool = False
+    is_refused: bool = False
+    """Its last attempt changed nothing."""
     has_moved: bool = False
     """It has left a feed that its craft did not know."""
     aging: Mapping[str, Any] | None = None
@@ -221,11 +223,13 @@ class AsyncSensor:
             self._sending = False
 
     def _has_room(self) -> bool:
-        """Calls that may yet leave an ended feed go first."""
-        calls = self._feed.calls if self._feed else set()
-        if self._feed and self._feed.is_open:
-            return len(calls) < min(self._window, self._feed.window)
-        return len(self._doubted) < MAX_IN_DOUBT and calls <= self._doubted
+        """Calls behind a gap go first, to keep the order."""
+        feed = self._feed
+        if feed and feed.is_open:
+            is_stalled = any(job.is_refused for job in feed.calls)
+            return len(feed.calls) < min(self._window, feed.window) and not is_stalled
+        behind = {job for job in feed.calls if job.number > feed.gap} if feed else set()
+        return len(self._doubted) < MAX_IN_DOUBT and behind <= self._doubted
 
     async def _open_feed(self) -> bool:
         for pause_s in pauses_s(0.25):
@@ -257,20 +261,19 @@ class AsyncSensor:
         """None if the call is not counted, and never will be."""
         pauses, path = pauses_s(), _path(feed.name, job.number)
 
-        def must_move() -> bool:
-            return not (feed.is_open or job.in_doubt)
-
         def has_turn() -> bool:
-            return must_move() or feed.is_first(job) or feed.finals > finals
+            return feed.is_first(job) or feed.finals > finals
 
-        while not must_move():
+        while True:
             is_stranded, finals = job.number > feed.gap or feed.is_first(job), feed.finals
             doubted, job.in_doubt = job.in_doubt, True
             attempt = await self._call("PUT", path, job.body_now(), job.tag)
             self.replies[state := _state(attempt)] += 1
+            is_stranded |= job.number > feed.gap and not doubted
             if state == "absent" or (is_stranded and attempt.reply.get("gap")):
                 return None
-            if state in ("refused", "unreachable"):
+            job.is_refused = state in ("refused", "unreachable")
+            if job.is_refused:
                 job.in_doubt = doubted
             elif state in ("pending", "no reply"):
                 feed.is_open = False
@@ -280,7 +283,6 @@ class AsyncSensor:
                 return _receipt(attempt, doubted)
             await asyncio.sleep(next(pauses))
             await self._until(has_turn)
-        return None
 
     def _follow(self, job: _Job, feed: _Feed, receipt: Receipt | None) -> None:
         """Acts on the end of a call."""
@@ -298,7 +300,7 @@ class AsyncSensor:
             self.settled_s = time.monotonic()
             self._settle(job, receipt)
         else:
-            job.in_doubt = False
+            job.in_doubt = job.is_refused = False
             insort(self._queue, job, key=attrgetter("serial"))
             self._start_sending()
 

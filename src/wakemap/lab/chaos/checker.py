@@ -35,7 +35,7 @@ def _never_lost(history: History) -> Breaches:
 
 
 def _once(history: History) -> Breaches:
-    places = Counter((save.stream, save.n) for save in history.saves)
+    places = Counter((save.stream, save.n) for save in history.saves if save.n)
     for (stream, n), count in places.items():
         if count > 1 or n <= history.start.version.get(stream, 0):
             yield f"two batches were saved as number {n} of stream {stream}"
@@ -109,9 +109,11 @@ def _measurements(answer: Answer) -> int | None:
 
 def _exact_counts(history: History) -> Breaches:
     """Every count is the sum of the calls that its version names, each once. A gap holds a repeat,
-    a call that is still open, or one whose named place is in another history of its craft."""
+    a call that is still open, or one whose place was forgotten or is in another history."""
     ledger, repeated = _Ledger(history), _Repeated(history)
     doubtful = [offer.rows for offer, call in history.all_calls() if call.open and offer.valid]
+    final = {answer.read.digest for answer in history.last_answers.values()}
+    unplaced = [save.offer.rows for save in history.saves if not save.n]
     rows_in_gaps: dict[bytes, int] = {}
     for answer in history.answers:
         if answer.read.call == "status":
@@ -128,6 +130,10 @@ def _exact_counts(history: History) -> Breaches:
             doubtful + elsewhere,
         )
         unnamed = int(gaps.sum()) + twice - answer.read.repeats + history.start.repeats
+        if answer.read.digest in final:
+            unnamed, extra = unnamed - len(unplaced), extra - sum(unplaced)
+        else:
+            sizes, elsewhere = sizes + unplaced, elsewhere + unplaced
         if not 0 <= unnamed <= len(sizes):
             yield f"{answer} has {unnamed} batches never told saved; {len(sizes)} are in doubt"
         elif not sum(sorted(sizes)[:unnamed]) <= extra <= sum(sorted(sizes)[::-1][:unnamed]):

@@ -43,7 +43,8 @@ class Call:
     @property
     def open(self) -> bool:
         """It may have been counted, and no reply has said whether."""
-        return self.was_doubted and not self.told("saved", "absent")
+        is_settled = self.told("saved", "absent") or self.attempts[-1].gap
+        return self.was_doubted and not is_settled
 
 
 @dataclass(frozen=True, slots=True)

@@ -54,8 +54,8 @@ class Witness:
         reply, craft = attempt.reply, self._name(attempt.api)
         state = reply.get("state", "pending") if attempt.status else ""
         times_s = self.clock(attempt.started_s), self.clock(attempt.ended_s)
-        stream, n = reply.get("stream", ""), reply.get("n") or 0
-        self.add(Write(str(attempt.tag), craft, attempt.path, *times_s, state, stream, n))
+        stream, n, gap = reply.get("stream", ""), reply.get("n") or 0, "gap" in reply
+        self.add(Write(str(attempt.tag), craft, attempt.path, *times_s, state, stream, n, gap))
         if state == "saved":
             self.saved[stream] = max(n, self.saved.get(stream, 0))
         if repeat:
