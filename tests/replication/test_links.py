@@ -158,6 +158,7 @@ def test_a_boot_that_goes_on_after_a_mend_has_taken_its_first_batches_is_mended_
     """Neither head can then be the start, and the pieces of the first boots are long gone."""
     s = Script(9)
     s.fly(1, 1)
+    s.wait(40)  # Until all have let the first head go.
     for host in s.hosts:
         s.stop(host)
         host.disk.records = {k: v for k, v in host.disk.records.items() if "cold" not in k}
@@ -211,3 +212,63 @@ def test_disks_in_doubt_do_not_use_up_the_rounds(monkeypatch):
         s.settle()
     assert 2000 < round_of(feed.stream) < 2100
     s.end(batches=5)
+
+
+def test_a_mend_waits_for_the_fine_body_of_keepers_that_are_off():
+    s = Script(8)
+    holders, witness = s.hosts[1:4], s.hosts[4]
+    s.on_island(holders)
+    s.stop(s.origin)
+    s.partition([*holders, witness])
+    assert s.clock.run_until(lambda: s.counted(witness) == 2, 5)
+    s.stop(*holders)
+    s.mend()
+    s.lose_disks(s.origin)
+    s.fresh()
+    s.wait(60)
+    s.start(*holders)
+    s.settle(finely=True)
+
+
+def test_a_disk_in_doubt_finishes_no_round_and_writes_in_none_that_is_finished():
+    s = Script(7)
+    copy, island, rest = s.backup(s.origin), s.hosts[1:4], s.hosts[4:]
+    s.partition([s.origin, *island])
+    s.fly(3, 1)
+    unheard = s.fresh()
+    s.partition(island)
+    s.put_back({s.origin: copy})
+    new = s.fresh()
+    s.wait(2)
+    assert rest[0].craft.face.readings[0].before <= round_of(unheard.stream)
+    assert island[0].craft.face.readings[0].before <= round_of(new.stream)
+    s.end(batches=6)
+
+
+def test_a_keeper_that_has_only_heard_of_a_later_head_still_has_its_own_after_a_crash():
+    s = Script(8)
+    s.restart(keeper_ := s.hosts[1])
+    keeper_.checkpoint_every_s = 1000.0
+    s.wait(25)
+    s.on_island(s.hosts[1:3])
+    s.on_island(s.hosts[3:6])
+    s.partition(s.hosts[:6])
+    assert s.clock.run_until(lambda: s.counted(keeper_) == 3, 20)
+    s.wait(6)
+    s.stop(*s.hosts)
+    s.lose_disks(*(host for host in s.hosts if host is not keeper_))
+    s.start(keeper_)
+    s.end(batches=2)
+
+
+def test_a_lost_disk_awaits_a_saved_batch_that_its_keepers_have_yet_to_publish_again():
+    s = Script(6)
+    s.partition([s.origin, *s.keepers])
+    assert s.put(s.feed, 2) == "saved"
+    s.stop(*s.keepers)
+    s.lose_disks(s.origin)
+    s.mend()
+    s.wait(5)
+    s.start(*s.keepers)
+    assert s.ready(s.origin, 15)
+    assert s.counted(s.origin) == 2

@@ -116,7 +116,7 @@ def _next_to_open(pages: list[Page | None], links: list[tuple[Link, ...]]) -> Pa
 
 @dataclass(slots=True)
 class Sorted:
-    """The heads that no other contains, the greatest first."""
+    """The greatest come first. A head that is aside takes the place of none that is placed."""
 
     placed: list[Summary] = field(default_factory=list)
     aside: list[Summary] = field(default_factory=list)
@@ -127,24 +127,30 @@ class Sorted:
 def sort_out(cold: Cold, found: Sequence[Summary]) -> Sorted:
     result = Sorted()
     for head in sorted(found, key=attrgetter("rank"), reverse=True):
-        missing, is_contained = set[bytes](), False
-        for other in (*result.placed, *result.aside):
-            try:
-                is_contained |= contains(cold, other, head)
-            except Missing as page:
-                missing.add(page.name)
-        if is_contained:
+        missing = set[bytes]()
+        if _is_within(cold, head, result.placed, missing):
             continue
         try:
             opened(cold, [each.chain for each in (*result.placed, head)])
         except Missing as page:
             missing.add(page.name)
-            result.aside.append(head)
+            if not _is_within(cold, head, result.aside, missing):
+                result.aside.append(head)
         else:
             result.placed.append(head)
         if depth_of(result.placed[0].chain.page) - depth_of(head.chain.page) <= MOST_PAGES:
             result.missing |= missing
     return result
+
+
+def _is_within(cold: Cold, head: Summary, others: list[Summary], missing: set[bytes]) -> bool:
+    for other in others:
+        try:
+            if contains(cold, other, head):
+                return True
+        except Missing as page:
+            missing.add(page.name)
+    return False
 
 
 def reflects(cold: Cold, head: Summary, tip: Tip) -> bool:

@@ -273,11 +273,11 @@ class Replica:
     def _place(self, new: Summary, came: tuple[Summary, bytes] | None = None) -> None:
         """`came`: the head and the step that led to it."""
         craft = owner(new.key)
-        held = *self.heads(craft), *self.aside.get(craft, ())
+        placed, aside = self.heads(craft), self.aside.get(craft, ())
         if new.key != home(craft):
             self._note_dropped(new)
-        if not any(self.contains(head, new) for head in held):
-            for head in held:
+        if not any(self.contains(head, new) for head in placed) and new not in aside:
+            for head in (*placed, *aside):
                 self.cold.derive(head.chain, new.chain)
             self._arrange(craft, new, came)
 
@@ -305,7 +305,9 @@ class Replica:
     def _note_aside(
         self, craft: int, result: Sorted, shown: Sequence[Summary], new: Summary | None
     ) -> None:
-        was_shown = craft in self.withheld or any(head in shown for head in result.aside)
+        was_shown = craft in self.withheld or not all(
+            any(self.contains(other, head) for other in result.placed) for head in shown
+        )
         self.missing.pop(craft, None)
         self.withheld.discard(craft)
         if result.missing:

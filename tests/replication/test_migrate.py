@@ -1,0 +1,91 @@
+"""Fleets of release 0.6.0 are upgraded in the middle of a storm, and all calls are repeated."""
+
+import lzma
+from collections import defaultdict
+from dataclasses import replace
+from pathlib import Path
+
+import numpy as np
+import pytest
+from msgspec import msgpack
+
+from wakemap.lab.dst import toy
+from wakemap.lab.dst.hosts import Disk, Host
+from wakemap.lab.dst.world import Clock, Network
+from wakemap.replication import Folded, Settings, Whole, migrate, owner
+
+STORMS = msgpack.decode(lzma.decompress((Path(__file__).parent / "format5/storms.xz").read_bytes()))
+AMENDED = 1 << 29
+
+
+def attempts_in(body):
+    """That release's stand-in for a body has four bytes for each attempt that was folded."""
+    words = np.frombuffer(body, np.uint32)
+    return (words[words & AMENDED == 0] % AMENDED).tolist()
+
+
+def patch(old, delta):
+    dropped, added = msgpack.decode(delta)
+    return old[: len(old) - dropped] + added
+
+
+CODEC = replace(toy.CODEC, patch=patch, rows=lambda body: len(attempts_in(body)))
+
+
+class Unchecked:
+    """In place of the checker, which knows only today's bodies."""
+
+    on_boot = on_step = on_durable = staticmethod(lambda *_: None)
+
+
+class Upgraded(Host):
+    def _fold(self, fold):
+        word = np.uint32(fold.rows).tobytes()
+        return Folded(fold.body + word, fold.fine + word, (fold.piece or b"") + word)
+
+
+def upgraded(storm, clock):
+    """The craft that serve."""
+    network, hosts = Network(clock, None), {}
+    addresses = {craft: f"10.0.0.{craft}:1" for craft in storm["disks"]}
+    for craft, (records, checkpoint, copied) in storm["disks"].items():
+        disk = Disk(
+            migrate.chained(records, [Whole(*its) for its in checkpoint], CODEC), [], copied
+        )
+        settings = Settings(craft, addresses[craft], craft, storm["roster"], [*addresses.values()])
+        hosts[craft] = Upgraded(settings, disk, CODEC, clock, network, Unchecked())
+        hosts[craft].boot()
+    return {craft: host for craft, host in hosts.items() if not host.craft.face.retired}
+
+
+@pytest.mark.parametrize("seed", STORMS)
+def test_an_upgrade_loses_and_doubles_nothing(seed):
+    storm, clock = STORMS[seed], Clock(seed)
+    hosts, batch_of = upgraded(storm, clock), [call[0] for call in storm["calls"]]
+    attempts, told, outcomes = {}, defaultdict(set), {}
+    for attempt, (_, *feed, number, state) in enumerate(storm["calls"]):
+        attempts[call := (migrate.feed(*feed), number)] = attempt
+        told[call].add(state)
+
+    def repeat(call):
+        def answer(outcome):
+            outcomes[call] = outcome.state
+            if outcome.state in ("pending", "refused"):
+                clock.after(0.5, lambda: repeat(call))
+
+        host = hosts.get(owner(call[0].stream)) or hosts[min(hosts)]
+        host.step(lambda craft: craft.submit(*call, attempts[call], answer))
+
+    for call, states in told.items():
+        if "saved" in states or not states & {"absent", "unknown", "invalid"}:
+            clock.after(3 * clock.random.random(), lambda call=call: repeat(call))
+    clock.run(50)
+    assert "saved" in outcomes.values()
+    assert {*outcomes.values()} <= {"saved", "unknown"}
+    saved = {batch_of[attempts[c]] for c in told if "saved" in {outcomes.get(c), *told[c]}}
+    for host in hosts.values():
+        readings = host.craft.face.readings.values()
+        mapped = [batch_of[i] for its in readings for h in its.mapped for i in attempts_in(h.body)]
+        assert host.craft.ready
+        assert len(mapped) == len({*mapped}) == sum(its.batches for its in readings)
+        assert saved <= {*mapped}
