@@ -27,7 +27,7 @@ def test_a_logged_batch_keeps_all_that_it_said(batch):
 
 
 def test_a_log_replays_batches_without_rows():
-    log, learner, fine = BatchLog(1, {}, lambda key, value: None), model.Learner(), b""
+    log, learner, fine = BatchLog({}, lambda key, value: None), model.Learner(), b""
     log.checkpoint(learner, fine)
     for batch in reversed(BATCHES):
         log.append(fine, Packed.of(batch), model.Hint())
