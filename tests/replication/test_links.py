@@ -272,3 +272,17 @@ def test_a_lost_disk_awaits_a_saved_batch_that_its_keepers_have_yet_to_publish_a
     s.start(*s.keepers)
     assert s.ready(s.origin, 15)
     assert s.counted(s.origin) == 2
+
+
+def test_calls_in_doubt_are_told_their_places_after_a_crash():
+    s = Script(4)
+    other = s.open()
+    for feed, number in (other, 1), (s.feed, 2), (other, 2):
+        s.send(feed, number)
+    assert s.clock.run_to(lambda: s.counted(s.origin) == 4, 1)
+    s.restart(s.origin)
+    s.wait(2)
+    calls = [s.send(feed, number) for feed, number in ((other, 1), (s.feed, 2), (other, 2))]
+    assert [(call.outcome.placed, call.outcome.n) for call in calls] == [
+        (True, n) for n in (2, 3, 4)
+    ]

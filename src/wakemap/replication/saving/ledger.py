@@ -22,6 +22,7 @@ from msgspec import Struct, msgpack
 from wakemap.replication import wire
 from wakemap.replication.effects import Effects
 from wakemap.replication.state.cold import Cold, own_name
+from wakemap.replication.state.links import Call
 from wakemap.replication.state.registers import Codec, SignedRoster, Summary, Version, Whole
 from wakemap.replication.state.streams import owner
 
@@ -53,6 +54,8 @@ class Held:
     base: Summary | None = None
     """The published head from which the last advance leads here."""
     advances: tuple[wire.Advance, ...] = ()
+    calls: tuple[Call, ...] = ()
+    """Of this save, in the order of folding. Only its writer knows them."""
 
     def after(self, codec: Codec, advance: wire.Advance) -> "Held | None":
         """None if it starts from something that this copy lacks."""
@@ -80,6 +83,7 @@ class Held:
 class _Record(Struct, array_like=True):
     pieces: tuple[bytes, ...]
     holders: frozenset[int]
+    calls: tuple[Call, ...]
 
 
 class _Whole(_Record, tag=0):
@@ -117,6 +121,8 @@ class Ledger:
         self.held: dict[int, Held] = {}
         self.published: dict[int, Summary] = {}
         """By stream, the newest head that a boot from this disk would know to be."""
+        self.places: dict[Call, tuple[int, int]] = {}
+        """The stream and count of each of the last calls that were folded here."""
         self._advances = Counter[int]()
         for key, value in sorted(records.items()):
             match key.split("/"):
@@ -143,6 +149,8 @@ class Ledger:
         else:
             raise ValueError(f"a save that does not follow held/{stream}")
         self.held[stream] = replace(held, pieces=record.pieces, holders=record.holders)
+        first = held.head.tips[0].batches + 1 - len(record.calls)
+        self.places |= {call: (stream, n) for n, call in enumerate(record.calls, first)}
 
     def of(self, craft: int) -> list[Held]:
         return [held for stream, held in self.held.items() if owner(stream) == craft]
@@ -175,14 +183,15 @@ class Ledger:
             return
         if self._advances[stream] == _MOST_ADVANCES:
             self._write_whole(old)
-        record = _Advance(new.pieces, new.holders, new.advances[-1])
+        record = _Advance(new.pieces, new.holders, new.calls, new.advances[-1])
         self._io.write(f"held/{stream}/{self._advances[stream]:02}", msgpack.encode(record))
         self._advances[stream] += 1
 
     def _write_whole(self, held: Held) -> None:
         whole, piece = self._codec.whole(held.head), packed(self._codec, held.piece)
         self._write(
-            held.head.stream, msgpack.encode(_Whole(held.pieces, held.holders, whole, piece))
+            held.head.stream,
+            msgpack.encode(_Whole(held.pieces, held.holders, held.calls, whole, piece)),
         )
 
     def _write(self, stream: int, value: bytes) -> None:

@@ -48,6 +48,7 @@ class _Round:
     base: Held
     head: Summary
     piece: bytes
+    calls: list[Call] = field(default_factory=list)
     steps: list[bytes] = field(default_factory=list)
     pieces: list[bytes] = field(default_factory=list)
 
@@ -73,7 +74,6 @@ class Writer(Part):
         self._queue: list[Submission] = []
         self._awaiting: list[Submission] = []
         """Those that some head here has."""
-        self._places: dict[Call, tuple[int, int]] = {}
         self._moved: dict[tuple[int, int], None] = {}
         """The feeds of other boots whose sensors have been told so."""
 
@@ -115,7 +115,7 @@ class Writer(Part):
         if self._craft == self._members.me:
             published = [h for s, h in self._ledger.floors.items() if owner(s) == self._craft]
         if link := self._find(published, call):
-            return saved(link, call, self._places.get(call))
+            return saved(link, call, self._ledger.places.get(call))
         try:
             for head in self._heads():
                 heads.find(self._ledger.cold, head, call)
@@ -220,9 +220,10 @@ class Writer(Part):
         else:
             step = codec.link_step(old, self._stream, self._is_whole(old), call, folded.body)
         round_.head = head = replace(codec.after(old, step), fine=folded.fine)
+        round_.calls.append(call)
         round_.steps.append(step)
         self._ledger.cold.derive(old.chain, head.chain)
-        remember(self._places, call, (head.stream, head.tips[0].batches), _MOST_PLACES)
+        remember(self._ledger.places, call, (head.stream, head.tips[0].batches), _MOST_PLACES)
         if call.stream == self._stream or call[:2] in self._moved:
             self._await(batch)
         else:
@@ -245,8 +246,14 @@ class Writer(Part):
             fine = diff(old.exact or b"", head.fine or b"")
             advance = wire.Advance(tuple(round_.steps), fine, piece, old.settled, follows)
             advances = *earlier[1 - wire.MAX_ADVANCES :], advance
-        pieces, public = tuple(round_.pieces), old.public() if advances else None
-        self._tip = held = Held(head, round_.piece, pieces, frozenset(), public, advances)
+        self._tip = held = Held(
+            head,
+            round_.piece,
+            tuple(round_.pieces),
+            base=old.public() if advances else None,
+            advances=advances,
+            calls=tuple(round_.calls),
+        )
         self._ledger.hold(held)
         self._saves.start(held)
 
