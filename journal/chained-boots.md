@@ -74,10 +74,12 @@ There are no terms, so keepers are whoever answers now. A keeper holds a head, a
 
 The model sent all unsaved pieces along with each save. Here a writer just folds nothing while its disk has an unpublished head. That costs one round trip after a crash.
 
-### A mend keeps the heads that it uses up
+### The last head of each boot is kept as a piece
 
 The model fell back on "pieces alone", from the first boot on. With a cap on pieces that fails in any old fleet, and it is needed after one image and one
-partition: a keeper mends with the first 3 batches of a boot that has gone on to 7. Neither head can then be the start. So a mend saves the heads that it added as pieces.
+partition: a keeper mends with the first 3 batches of a boot that has gone on to 7. Neither head can then be the start. So at first a mend saved the heads
+that it added as pieces. A storm without any bad disk showed that this was too little: a head with a guest could not be the start, since the guest was in another boot's own piece,
+and that other boot had begun from nothing. What both cases need is an earlier head. The three disks of a boot's last save have it anyway, so they now keep it, at no cost on the air.
 
 A mend waits for fine bodies, or the detail that gossip held back would be lost. But a backup of a running fleet can hold a coarse head whose fine body is on no disk,
 which the scenarios of restores found. So the coarse body is taken once all craft have been heard for 20 s, or after an hour.

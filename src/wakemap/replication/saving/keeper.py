@@ -3,7 +3,7 @@
 1. It takes any head of any craft, and says so once its disk has that and its pieces.
 2. What stays unpublished it finishes itself: see `saves`.
 3. It lets a head go only once its disk has a published one that goes beyond it. It keeps the piece,
-   unless that boot has gone on.
+   and the head as another, unless that boot has gone on.
 4. It fetches the newest pages of what it holds, and more of its own: without them, a head could
    not be compared with another history.
 """
@@ -156,4 +156,4 @@ class Keeper(Part):
             link = None
             with suppress(Missing):
                 link = heads.link_of(self._ledger.cold, beyond, last.stream)
-            self._ledger.release(stream, keep_piece=not link or link.own == last.own)
+            self._ledger.release(stream, keep_pieces=not link or link.own == last.own)

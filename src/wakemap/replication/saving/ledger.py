@@ -13,7 +13,7 @@ disk. Heads that it does not hold are in the checkpoint instead.
 """
 
 from collections import Counter
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 from dataclasses import dataclass, replace
 from functools import partial
 
@@ -21,7 +21,7 @@ from msgspec import Struct, msgpack
 
 from wakemap.replication import wire
 from wakemap.replication.effects import Effects
-from wakemap.replication.state.cold import Cold, own_name
+from wakemap.replication.state.cold import Cold, craft_of, head_name, own_name
 from wakemap.replication.state.links import Call
 from wakemap.replication.state.registers import Codec, SignedRoster, Summary, Version, Whole
 from wakemap.replication.state.streams import owner
@@ -156,14 +156,21 @@ class Ledger:
         return [held for stream, held in self.held.items() if owner(stream) == craft]
 
     def piece(self, name: bytes) -> bytes | None:
-        """As `cold` keeps it. That of a head which is held has no record of its own."""
-        pieces = (its for its in self.held.values() if its.piece and self._name(its) == name)
-        return self.cold.items.get(name) or next(
-            (packed(self._codec, h.piece) for h in pieces), None
-        )
+        """As `cold` keeps it. Those of a head that is held have no records of their own."""
+        if name in self.cold.items:
+            return self.cold.items[name]
+        found = (self._pieces(held).get(name) for held in self.of(craft_of(name)))
+        return next((pack() for pack in found if pack), None)
 
-    def _name(self, held: Held) -> bytes:
-        return own_name(held.head.counts.links[-1])
+    def _pieces(self, held: Held) -> dict[bytes, Callable[[], bytes]]:
+        """The boot's own, and the head itself, which may serve a mend as its start."""
+        head, last, codec = held.head, held.head.counts.links[-1], self._codec
+        pieces: dict[bytes, Callable[[], bytes]] = {}
+        if held.piece:
+            pieces[own_name(last)] = partial(codec.diff, b"", held.piece)
+        if head.exact is not None and last.stream == head.stream:
+            pieces[head_name(last.tip)] = lambda: msgpack.encode(codec.whole(head.settle()))
+        return pieces
 
     def put_state(self, state: Standing) -> None:
         self.state = state
@@ -216,11 +223,12 @@ class Ledger:
         else:
             self.floors.pop(stream, None)
 
-    def release(self, stream: int, keep_piece: bool) -> None:
+    def release(self, stream: int, keep_pieces: bool) -> None:
         """Once this disk has a published head that contains it."""
         held = self.held.pop(stream)
-        if keep_piece and (piece := packed(self._codec, held.piece)):
-            self.cold.put(self._name(held), piece)
+        if keep_pieces:
+            for name, pack in self._pieces(held).items():
+                self.cold.put(name, pack())
         self._write(stream, b"")
         self.published.pop(stream, None)
         self._io.write(f"saved/{stream}", b"")

@@ -1,9 +1,9 @@
 """Makes one head of a craft's several, which a bad disk or a second copy leaves.
 
 1. A mend adds parts that share no call and make the whole: heads whose fine bodies are at hand, and
-   pieces. It tries each head as the start, and then pieces alone. Else it waits, perhaps for ever.
-2. It is saved like any head, under a new name. The heads that it has used go along as pieces, in
-   case that one of its boots turns out to have gone on.
+   pieces. It tries each head as the start, also the last of an earlier boot, and then pieces
+   alone. Else it waits, perhaps for ever.
+2. It is saved like any head, under a new name.
 3. Anybody may mend, and rivals are harmless. To spare the work, the craft itself does, and then
    the next two that are heard. It waits for all other writers to be quiet.
 4. If no craft settles a head though all are heard, its fine body is lost. The coarse one then takes
@@ -41,7 +41,6 @@ class _Sum:
 
     calls: list[Calls] = field(default_factory=list)
     bodies: list[bytes] = field(default_factory=list)
-    heads: list[Summary] = field(default_factory=list)
     lacking: set[bytes] = field(default_factory=set)
     """The names of pieces that it could use."""
 
@@ -110,7 +109,11 @@ class Mending(Part):
         if not self._is_due(craft) or now - tried_at < _TRY_EVERY_S or self._saves.is_busy(craft):
             return
         usable = [head for head in map(self._with_fine, found) if self._is_usable(head)]
-        state = [head.rank for head in (*found, *usable)], self._ledger.cold.serial
+        state = (
+            [head.rank for head in (*found, *usable)],
+            self._ledger.cold.serial,
+            self._has_waited(found),
+        )
         if min(map(self._quiet_s, found)) < _QUIET_S or state == tried:
             return
         self._tried[craft], self.wanted[craft] = (now, state), set()
@@ -138,13 +141,14 @@ class Mending(Part):
         cold, chains = self._ledger.cold, [*map(self._codec.chain, found)]
         whole = union(parts := heads.opened(cold, chains))
         used = {
-            name: cold.items.get(name) for name in (head_name(k.tip) for k in whole.links.values())
+            name: self._ledger.piece(name)
+            for name in (head_name(k.tip) for k in whole.links.values())
         }
         wholes = (msgpack.decode(data, type=Whole) for data in used.values() if data)
         usable = sorted(
             [*fine, *map(self._codec.read_summary, wholes)], key=lambda h: -h.counts.batches
         )
-        wanted = {name for name, data in used.items() if not data}
+        wanted = set[bytes]()
         for start in (*usable, None):
             try:
                 total = self._sum(chains, [start, *usable] if start else [])
@@ -157,7 +161,12 @@ class Mending(Part):
                 self._save(craft, found, whole, heads.totals(chains, parts, whole), total)
                 return
             wanted |= total.lacking
+        if not wanted or self._has_waited(found):  # These are large, and seldom needed.
+            wanted |= {name for name, data in used.items() if not data}
         self.wanted[craft] = wanted
+
+    def _has_waited(self, found: tuple[Summary, ...]) -> bool:
+        return min(map(self._quiet_s, found)) > _TURN_S
 
     def _sum(self, chains: list[Chain], usable: list[Summary]) -> _Sum | None:
         """From the first head on. None if no piece could make it whole."""
@@ -169,10 +178,9 @@ class Mending(Part):
                 link.own in (0, whole.links.get(stream, link).own)
                 for stream, link in part.links.items()
             )
-            if is_within and (is_complete or not total.heads) and total.fits(part):
+            if is_within and (is_complete or not total.calls) and total.fits(part):
                 total.calls.append(part)
                 total.bodies.append(head.body)
-                total.heads.append(head)
         for link in whole.links.values():
             part = Calls({link.stream: Link(link.stream, link.own, link.rows, link.feeds)})
             if link.own and not link.term and total.fits(part):
@@ -205,12 +213,9 @@ class Mending(Part):
         before, stream = max(head.chain.before for head in found), self._new_stream(craft)
         chain = Chain(stream, (*whole.links.values(),), n, codec.rows(body), *counts, before)
         chain = structs.replace(chain, page=whole.page, tips=(*tips.values(),), ended=whole.ended)
-        chain, pieces = chain.sealed(codec.window)
-        for head in total.heads:
-            if len(head.tips) == 1:  # Else it is a mend, whose own parts are kept.
-                pieces[head_name(head.tips[0])] = msgpack.encode(codec.whole(head))
-        for name, data in pieces.items():
+        chain, pages = chain.sealed(codec.window)
+        for name, data in pages.items():
             self._ledger.cold.put(name, data)
         head = Summary(home(craft), epoch_of(stream), n, chain, body, settled=True)
-        self._ledger.hold(held := Held(head, b"", (*pieces,)))
+        self._ledger.hold(held := Held(head, b"", (*pages,)))
         self._saves.start(held)

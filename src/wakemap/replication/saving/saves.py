@@ -87,7 +87,9 @@ class Saves(Part):
         if self._placement.are_enough(tail.holders, origin):
             self._publish(tail)
             return
-        keepers = {*self._placement.keepers()} - tail.holders
+        keepers = {*self._placement.keepers()}
+        if not (tail.tries and self._needs_relay(tail)):  # Else one may have lost it since.
+            keepers -= tail.holders
         if now < tail.due_at:
             keepers = {k for k in keepers if tail.asked.get(k) != self._peers.address(k)}
         elif keepers:
@@ -99,6 +101,10 @@ class Saves(Part):
             tail.due_at, tail.tries = now + min(retry_s, self._reach.patience_s), tail.tries + 1
         for keeper in sorted(keepers):
             self._ask(tail, keeper)
+
+    def _needs_relay(self, tail: _Tail) -> bool:
+        in_reach = {*tail.holders, *self._placement.keepers()}
+        return not self._placement.are_enough(in_reach, owner(tail.held.head.key))
 
     def _ask(self, tail: _Tail, keeper: int) -> None:
         """One parcel at a time. Else a keeper that is behind would be sent one with each save.
@@ -113,11 +119,10 @@ class Saves(Part):
             remember(self._parcels, key, parcel, _MOST_REMEMBERED)
 
     def _message(self, tail: _Tail, keeper: int) -> wire.Message:
-        held, codec, placement = tail.held, self._codec, self._placement
+        held, codec = tail.held, self._codec
         head, key = held.head, (held.head.stream, keeper)
-        relay = not placement.are_enough({*tail.holders, *placement.keepers()}, owner(head.key))
         pieces = self._ledger.cold.named(held.pieces)
-        rest = pieces, tuple(sorted(held.holders - {self._members.me})), relay
+        rest = pieces, tuple(sorted(held.holders - {self._members.me})), self._needs_relay(tail)
         missed, misfits = self._missed(held, self._acknowledged.get(key)), self._misfits[key]
         if not misfits and (missed or (self._reach.short_range and not held.advances)):
             return wire.Append(*head.name, missed, *rest)

@@ -1,7 +1,7 @@
 """What is needed only when two histories of a craft meet. It is kept by name, and never changes.
 
     page    sealed links: see `links`
-    piece   the sum of one boot's own feeds, or of one guest; or a head that a mend has used up
+    piece   the sum of one boot's own feeds, or of one guest; or a boot's last head
 
 A craft keeps the newest pages of every craft, and the earlier ones of itself and a few others. It
 keeps the newest pieces that it has made or been given. `saving.fetching` finds the rest.
@@ -17,7 +17,7 @@ from wakemap.replication.effects import Effects
 from wakemap.replication.state.links import Call, Chain, Leaves, Link, Page, Tip, depth_of, name_of
 from wakemap.replication.state.streams import owner
 
-MOST_PIECES = 1024  # Some 4 MB, and two weeks of a craft that boots 18 times a day.
+MOST_PIECES = 1024  # Some 5 MB, and a week of a craft that boots 18 times a day.
 NEWEST_PAGES = 16  # A month of such a craft.
 MOST_PAGES = 512  # Over two years.
 _RECORD = "cold/"
