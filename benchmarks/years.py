@@ -58,7 +58,7 @@ def is_found(fleet_map: model.FleetMap, arc: Arc) -> bool:
 
 
 def boot_for(days: int, seed: int) -> None:
-    """Replication alone: six craft that boot 18 times a day, and a seventh that is gone for good."""
+    """Replication alone: six craft that boot 18 times a day, and a seventh gone for good."""
     life = Year(6, seed)
     for day in range(1, days + 1):
         life.day()

@@ -21,7 +21,7 @@ LINKS = pytest.mark.parametrize("in_range", [None, all_in_range], ids=["links", 
 class Script(Fleet):
     """A settled fleet, in which `origin` has saved batch 1 of `feed`.
 
-    `keepers` are three craft, first those that had the batch when it was saved. The rest are `others`.
+    `keepers` are three craft, first those that had it when it was saved. The rest are `others`.
     """
 
     def __init__(self, size=4, in_range=None, **options):

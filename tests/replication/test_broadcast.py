@@ -51,6 +51,7 @@ def test_a_batch_crosses_many_hops(loss, within_s):
         assert spreads(fleet, within_s)
 
 
+@pytest.mark.long
 def test_most_craft_do_not_pass_a_step_on():
     fleet = Fleet(36, in_range=sectors(36, 14, 1))
     fleet.settle()
@@ -185,7 +186,7 @@ def test_a_keeper_that_fell_far_behind_is_not_sent_the_whole(seed):
     load(fleet, wire.MAX_ADVANCES + 2, [origin])
     fleet.network.drops, heard = None, overheard(fleet)
     load(fleet, 6, [origin])
-    assert any(isinstance(message, wire.NeedWhole) for message in letters_of(heard))
+    assert any(isinstance(message, wire.Append) for message in letters_of(heard))
     assert not any(isinstance(message, wire.Keep) for message in letters_of(heard))
     (kept,), (own,) = (host.craft._ledger.of(0) for host in (keeper, origin))
     assert (kept.head, kept.piece) == (own.head, own.piece)

@@ -51,8 +51,11 @@ def catching_up(fleet):
     assert spreads(fleet, 12)
     parts = [part for _, frame in heard for part in frames.decode(frame)[3]]
     wholes = [p for p in parts if isinstance(p, frames.Entire) and p.whole.n > 2 * EVERY]
-    wholes = [p for p in wholes if p.whole.key >= FIRST_STREAM_KEY]
-    return {type(p) for p in parts if p in wholes or isinstance(p, frames.Leap | frames.Piece)}
+    kinds = {frames.Entire for p in wholes if p.whole.key >= FIRST_STREAM_KEY}
+    kinds |= {frames.Leap for p in parts if isinstance(p, frames.Leap)}
+    assembly = frames.Assembly()
+    joined = (assembly.add("any", p) for p in parts if isinstance(p, frames.Piece))
+    return kinds | {type(p) for p in joined if isinstance(p, frames.Entire | frames.Leap)}
 
 
 def test_craft_that_went_off_at_different_times_catch_up_without_a_whole():
@@ -85,7 +88,7 @@ def test_a_craft_without_its_helpers_landmarks_still_catches_up(kept):
             first = entry.landmarks.at(toy.CODEC, earlier[-1][0])
             entry.landmarks = Landmarks(first).after(toy.CODEC, newest)
     fleet.mend()
-    assert catching_up(fleet) & {frames.Entire, frames.Piece}
+    assert frames.Entire in catching_up(fleet)
 
 
 def test_after_a_power_cut_one_keeper_shows_all_but_the_last_batch():

@@ -160,22 +160,23 @@ def test_a_few_long_links_are_all_pulled_at_once_from_the_start():
 
 
 def test_a_keeper_that_is_behind_is_not_sent_a_whole_with_every_batch():
-    fleet, unheard, parcels = Tangle("dddd", whole_bytes=11_000), {wire.Pull, wire.Append}, set()
+    fleet, parcels = Tangle("dddd", whole_bytes=11_000), set()
+    unheard = {wire.Pull, wire.Append, wire.Fragment}
     fleet.pour(80, [0])
 
     def drops(source, target, message):
         if fleet.hosts[3].address not in (source, target):
             return False
-        if isinstance(message, wire.Fragment):
+        if isinstance(message, wire.Fragment) and wire.Fragment not in unheard:
             parcels.add(message.parcel)
         return type(message) in unheard
 
     fleet.network.drops = drops
     fleet.pour(30, [0])
     fleet.join(clique(range(3), 0.2) | dict.fromkeys([(0, 3), (3, 0)], Weather(kbit=128)))
-    unheard.remove(wire.Append)
+    unheard -= {wire.Append, wire.Fragment}
     fleet.pour(100, [0])
-    assert len(parcels) == 1
+    assert len(parcels) == 2  # What gossip lacks, and then the whole, since it lacks gossip too.
 
 
 def test_fragments_that_a_long_bridge_loses_cost_no_round_trip():

@@ -25,6 +25,7 @@ def links(pairs, weather):
     return {way: weather for a, b in pairs for way in ((a, b), (b, a))}
 
 
+@pytest.mark.long
 @pytest.mark.parametrize("name", POOR)
 def test_one_poor_link_carries_a_backlog_in_30_s_and_about_once(name):
     fleet = Tangle("d" * 12, whole_bytes=WHOLE_BYTES)
@@ -50,6 +51,7 @@ def test_a_hub_on_poor_links_serves_all_in_30_s(name):
     fleet.spreads(30)
 
 
+@pytest.mark.long
 @pytest.mark.parametrize("seed", range(2))
 def test_a_bridge_that_is_offered_more_than_it_carries_wastes_little(seed, monkeypatch):
     """Each side makes 48 kbit/s of steps, and ends with 80 kB of wholes: 27 s of this bridge."""

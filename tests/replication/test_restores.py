@@ -13,7 +13,7 @@ IMAGES = pytest.mark.parametrize("as_images", [False, True], ids=["files", "imag
 
 
 def a_week(size=7, in_range=None):
-    """All have Monday's copy, with one batch, and Tuesday's, with eight. `late` is its last feed."""
+    """Monday's copies have one batch, and Tuesday's eight. The last was on the feed `late`."""
     s = Script(size, in_range)
     s.monday = s.copies()
     s.fly()

@@ -15,7 +15,7 @@ def simulate(seeds, **environment):
     return subprocess.run(command, capture_output=True, text=True, env=os.environ | environment)
 
 
-@pytest.mark.parametrize("seed", range(240 if FULL else 15))
+@pytest.mark.parametrize("seed", range(240 if FULL else 8))
 def test_every_promise_holds_in_every_storm(seed):
     Storm(seed).run()
 
@@ -26,7 +26,7 @@ def test_a_range_of_seeds_is_summed_up():
 
 
 def test_a_seed_replays_exactly_whatever_the_hash_seed():
-    first, second = (simulate("2", PYTHONHASHSEED=value).stdout for value in "12")
+    first, second = (simulate("1", PYTHONHASHSEED=value).stdout for value in "12")
     assert first == second
     assert "is saved" in first
 

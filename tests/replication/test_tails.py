@@ -1,4 +1,4 @@
-"""A fault strikes at each moment of a save: once one, two or three disks have it, or at its reply."""
+"""A fault strikes in a save: once one, two or three disks have the batch, or at its reply."""
 
 import pytest
 from replication.script import LINKS, Script
@@ -8,7 +8,7 @@ SAVED = pytest.mark.parametrize("moment", [3, "saved"])
 
 
 def interrupted(moment, in_range=None, size=7):
-    """Only the origin and two keepers could get batch 2. They are now off, and the cut is mended."""
+    """Only the origin and two keepers could get batch 2. They are now off, and the cut is over."""
     s = Script(size, in_range)
     s.image = s.backup(s.origin)
     s.three = [s.origin, *s.keepers[:2]]

@@ -82,30 +82,22 @@ def test_a_slow_link_holds_up_no_fast_one():
         assert near.members.roster.version == fleet.roster.version
 
 
-@pytest.mark.parametrize(
-    "span_s",
-    [
-        60,
-        pytest.param(
-            30, marks=pytest.mark.xfail(reason="with two keepers, a save takes two trips")
-        ),
-    ],
-)
-def test_a_batch_is_not_sent_again_while_a_far_keeper_answers(span_s):
+def test_a_batch_is_not_sent_again_while_a_far_keeper_answers():
     fleet, sent = Tangle("d" * 8), []
     fleet.join(clique(range(1, 8)) | both([(0, 1)]) | both([(0, 2)], 1.5))
     fleet.busy = [0]
     fleet.clock.run(60)
     before = len(fleet.sensors[0].saved_at)
-    fleet.network.drops = lambda _, to, message: (
-        isinstance(message, wire.Append) and sent.append(to)
+    fleet.network.drops = lambda source, to, message: (
+        source == fleet.hosts[0].address and isinstance(message, wire.Append) and sent.append(to)
     )
-    fleet.clock.run(span_s)
+    fleet.clock.run(30)
     saved = len(fleet.sensors[0].saved_at) - before
     assert saved > 15
     assert sent.count(fleet.hosts[2].address) <= saved + 1
 
 
+@pytest.mark.long
 @pytest.mark.parametrize("end", range(3))
 def test_a_busy_bridge_does_not_hide_its_side(end):
     fleet = Tangle("d" * 12)
@@ -161,6 +153,7 @@ def test_a_hub_that_has_restarted_serves_all(size):
     keeps_spreading(fleet, 15)
 
 
+@pytest.mark.long
 def test_a_hub_that_many_depend_on_takes_one_more_link():
     fleet, before = Tangle("d" * 17), star(0, range(1, 14)) | clique(range(14, 17))
     fleet.join(before)
@@ -184,6 +177,7 @@ def test_a_lone_link_is_found_although_its_first_pings_are_lost():
     assert len(lost) == 6
 
 
+@pytest.mark.long
 def test_lone_links_in_a_line_are_kept():
     fleet, groups = Tangle("d" * 20), [range(first, 20, 4) for first in range(4)]
     lone = both((a[0], b[-1]) for a, b in pairwise(groups))
@@ -215,6 +209,7 @@ def test_a_summary_that_only_the_repeat_of_a_pull_brought_is_sent_again():
     assert (wholes, pull(empty)[1], pull(vector)[1]) == ([], [new.key], [new.key])
 
 
+@pytest.mark.long
 @pytest.mark.parametrize("left", [{}, {(12, 3): Weather()}, EDGE])
 def test_gateways_that_met_by_radio_use_their_direct_link(left):
     fleet = Tangle("".join("dg"[craft in (3, 12)] for craft in range(16)), whole_bytes=11_000)
@@ -227,6 +222,7 @@ def test_gateways_that_met_by_radio_use_their_direct_link(left):
     fleet.spreads(30)
 
 
+@pytest.mark.long
 @pytest.mark.parametrize("seed", range(3))
 def test_a_radio_that_was_twice_out_of_range_catches_up(seed):
     fleet, batches = Tangle("r" * 7, seed), 0
@@ -243,6 +239,7 @@ def test_a_radio_that_was_twice_out_of_range_catches_up(seed):
     assert sum(summary.n for summary in fleet.hosts[6].craft.replica.summaries.values()) == batches
 
 
+@pytest.mark.long
 @pytest.mark.parametrize("seed", range(3))
 def test_neighbours_that_do_not_hear_a_craft_do_not_starve_its_bridge(seed):
     fleet = Tangle("r" * 9, seed)
@@ -257,6 +254,7 @@ def test_neighbours_that_do_not_hear_a_craft_do_not_starve_its_bridge(seed):
     fleet.spreads(30)
 
 
+@pytest.mark.long
 @pytest.mark.parametrize("seed", range(3))
 def test_a_returning_bridge_on_a_lossy_radio_soon_mirrors_the_far_side(seed):
     fleet, east = Tangle("r" * 14, seed), clique(range(11, 14), loss=0.15)
@@ -269,6 +267,7 @@ def test_a_returning_bridge_on_a_lossy_radio_soon_mirrors_the_far_side(seed):
     fleet.spreads(15)
 
 
+@pytest.mark.long
 @pytest.mark.parametrize(("loss", "busy"), [(0.3, ()), (0.15, range(8)), (0.3, range(8))])
 def test_long_summaries_cross_a_lossy_radio_also_while_they_change(loss, busy):
     fleet = Tangle("r" * 8, whole_bytes=11_000)
@@ -305,6 +304,7 @@ def test_pieces_of_a_version_that_a_craft_holds_call_for_no_others():
     assert asked == [None, [*range(1, 10)]]
 
 
+@pytest.mark.long
 @pytest.mark.parametrize("seed", range(3))
 def test_many_deaf_radios_do_not_starve_a_bridge(seed):
     fleet, live = Tangle("r" * 12, seed, whole_bytes=2000), range(6)

@@ -66,7 +66,7 @@ class Sensor:
         self.feed_churn = 0.0
         """The chance that a feed is dropped after a save."""
         self.mishaps = 0.0
-        """The chance that a call is late, that its reply is lost, and that an old one is replayed."""
+        """The chance of each: a call is late, its reply is lost, an old one is replayed."""
         self._clock, self._random = clock, clock.random
         self._checker, self._hosts, self._batches = checker, hosts, batches
         self._queue: deque[int] = deque()

@@ -56,7 +56,7 @@ def batches(body: bytes) -> int:
 
 
 def rows_in(some: int) -> int:
-    """Of a set of batches. They are uneven, so that no count of rows follows from one of batches."""
+    """Of a set of batches. They are uneven, so that rows cannot be told from batches."""
     odd = int.from_bytes(b"\xaa" * (some.bit_length() // 8 + 1))
     return 3 * some.bit_count() + 4 * (some & odd).bit_count()
 
