@@ -1,6 +1,7 @@
 """Calls and their replies, while no disk goes bad."""
 
 from dataclasses import replace
+from functools import partial
 from itertools import pairwise, permutations
 from random import Random
 
@@ -9,7 +10,7 @@ from replication.script import LINKS, Script, all_in_range
 
 from wakemap.lab.dst.fleet import Fleet
 from wakemap.lab.dst.world import Weather
-from wakemap.replication import Effects
+from wakemap.replication import Craft, Effects, Outcome, State
 
 
 def test_a_save_waits_for_every_disk_that_it_counts():
@@ -71,6 +72,16 @@ def test_a_call_whose_predecessor_never_comes_is_refused_and_its_number_stays_fr
     assert s.put(s.feed, 3) == "refused"
     assert s.put(s.feed, 2) == s.put(s.feed, 3) == "saved"
     s.end(batches=3)
+
+
+def test_an_invalid_batch_leaves_its_number_free_and_a_saved_number_stays_saved():
+    s, told = Script(), []
+    for number in 1, 2:
+        invalid = partial(Craft.submit, feed=s.feed, number=number, rows=None, done=told.append)
+        s.origin.step(partial(invalid, instead=Outcome(State.INVALID)))
+    assert [outcome.state for outcome in told] == ["saved", "invalid"]
+    assert s.put(s.feed, 2) == "saved"
+    s.end(batches=2)
 
 
 @LINKS

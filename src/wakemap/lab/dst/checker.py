@@ -105,6 +105,8 @@ class Checker:
         call.outcome, bit = outcome, 1 << call.batch
         if outcome.state == State.SAVED:
             self._on_saved(host, call, outcome)
+        elif outcome.state == State.UNKNOWN and self.bad_disks <= SURVIVED:
+            raise Violation(f"unknown, although its feed is recent: {call}")
         elif outcome.state in (State.REFUSED, State.INVALID):
             self._attempts[call.batch] -= 1
             if not self._attempts[call.batch]:

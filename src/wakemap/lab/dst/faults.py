@@ -31,12 +31,12 @@ class Faults:
         kinds = [
             *(self.crash, self.crash_mid_step, self.power_cut, self.pause, self.move),
             *(self.partition, self.partition, self.flap, self.weather, self.disk_trouble),
-            *(self.burst, self.censor, self.censor, self.recharge),
+            *(self.burst, self.censor, self.censor, self.recharge, self.model_trouble),
             *(self.retire, self.retire_an_island, self.add, self.move_folders),
         ]
         bad = [
             *(self.wipe, self.image, self.image, self.copy, self.clone, self.sink),
-            *(self.restore_all, self.fork, self.fork, self.fork),
+            *(self.restore_all, self.fork, self.fork, self.fork, self.damage),
         ]
         chosen = self._random.sample(kinds, self._random.randint(2, len(kinds)))
         return chosen + self._random.sample(bad, self._random.randint(1, 4))
@@ -47,7 +47,7 @@ class Faults:
         self.fleet.mend()
         for host in self.fleet.hosts:
             self._mend_disk(host)
-            host.steps_to_live = inf
+            host.steps_to_live, host.fold_failures = inf, 0.0
             host.end_pause()
 
     def after(self, delay_s: float, event: Callable[[], object]) -> None:
@@ -173,6 +173,9 @@ class Faults:
     def _mend_disk(self, host: Host) -> None:
         host.disk_full, host.fsync_s = False, 0.002
 
+    def model_trouble(self, host: Host) -> None:
+        host.fold_failures = self._random.choice((0.0, 0.1, 0.5))
+
     def burst(self, host: Host) -> None:
         """A backlog, on one feed or on many."""
         sensor = self.fleet.sensors[host.me]
@@ -206,6 +209,14 @@ class Faults:
     def copy(self, host: Host) -> None:
         if self._may_spoil():
             self.fleet.restore_files(host, self._old_disk(host))
+            self.crash(host)
+
+    def damage(self, host: Host) -> None:
+        """Its ledger or its checkpoint is gone, or is of another age than the other."""
+        if self._may_spoil():
+            other = self._random.choice((Disk(), self._old_disk(host)))
+            ledger, rest = self._random.sample((host.disk, other), 2)
+            self.fleet.restore_files(host, Disk(dict(ledger.records), rest.checkpoint))
             self.crash(host)
 
     def fork(self, host: Host) -> None:

@@ -60,6 +60,8 @@ class Host:
         self.booted_at = self.paused_until = 0.0
         self.fsync_s = 0.002
         self.disk_full = False
+        self.fold_failures = 0.0
+        """The chance that the model fails on a batch."""
         self.checkpoint_every_s = 15.0
         self.steps_to_live = inf
         """It dies in the middle of the step that takes this to zero."""
@@ -155,8 +157,10 @@ class Host:
         if self.steps_to_live <= 0:
             self.crash()
 
-    def _fold(self, fold: Fold) -> Folded:
+    def _fold(self, fold: Fold) -> Folded | None:
         """Here a batch's rows are its number."""
+        if self.fold_failures and self._clock.random.random() < self.fold_failures:
+            return None
         return toy.fold(fold.body, fold.fine, fold.piece, fold.rows)
 
     def read(self, token: Token, done: Callable[[Answer], None]) -> None:

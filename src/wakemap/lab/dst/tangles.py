@@ -2,7 +2,7 @@
 
 Storms demand agreement only once all links are perfect and the sensors quiet. Here the demand is
 the rule of spreading itself: whatever one craft holds at any moment reaches every craft that a
-chain of two-way links joins to it, within 30 s.
+chain of two-way links joins to it, within 30 s. In the end every craft must save.
 
 `python -m wakemap.lab.dst.tangles 7` replays one; `0 999` searches many.
 """
@@ -193,6 +193,7 @@ def weather_one(seed: int, trace: Trace | None = None, within_s: float = CONVERG
         took_s += [fleet.spreads(within_s), fleet.spreads(within_s)]
     fleet.clock.run(random.choice([0, 70]))  # Whatever was found must also be kept.
     took_s.append(fleet.spreads(within_s))
+    fleet.save(*fleet.hosts, within_s=within_s)
     return max(took_s)
 
 
