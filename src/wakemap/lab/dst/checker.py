@@ -260,7 +260,7 @@ class Checker:
             return f"off the map: batches {toy.listed(off)}"
         if finely and is_whole and any(map(toy.is_rough, read.mapped)):
             return "coarse"
-        if finely and read.holding_back and not self.retired:
+        if finely and read.holding_back and not (self.retired or read.unmapped):
             return "not settled"
         return ""
 
