@@ -254,9 +254,9 @@ class _Judge:
                     self.fail(read, f"patterns and other sum to {sum(counts)}")
 
     def _places_of_doubted(self):
-        """By batch, of those that a craft may have folded without saying where."""
-        unclear = (p for p in self.of["put"] if p["reply"].get("state") in (None, "pending"))
-        found = {put["batch"]: set() for put in unclear if put["batch"]}
+        """By batch, of those that are in doubt or were sent more than once."""
+        sent = Counter(put["batch"] for put in self.of["put"] if put["batch"])
+        found = {batch: set() for batch in sent if sent[batch] > 1 or batch in self.in_doubt}
         for at, batch in self.at_place.items():
             found.get(batch, set()).add(at)
         return {batch: its for batch, its in found.items() if its or batch in self.in_doubt}

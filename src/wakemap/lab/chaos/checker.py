@@ -44,7 +44,7 @@ def _once(history: History) -> Breaches:
             yield f"batch {batch} was saved by {count} calls"
     calls_made = [call for _, call in history.all_calls()]
     named = sum(len(call.places[1:]) for call in calls_made)
-    most = sum(len(call.told("", "pending", "unknown")) for call in calls_made)
+    most = sum(len(call.attempts) - 1 for call in calls_made)
     if not named <= (repeats := _repeats(history)) <= most:
         yield f"reads have {repeats} repeats, and replies named {named} second places"
     for offer, call in history.all_calls():
@@ -84,11 +84,11 @@ class _Ledger:
 
 
 class _Repeated:
-    """The saved calls that may have a second place."""
+    """The saved calls that were made more than once, and so may have a second place."""
 
     def __init__(self, history: History) -> None:
         calls = history.all_calls() if _repeats(history) else ()
-        found = [(offer, call.places) for offer, call in calls if call.was_doubted and call.places]
+        found = [(offer, call.places) for offer, call in calls if call.attempts[1:] and call.places]
         self._rows = np.array([offer.rows for offer, _ in found], int)
         places = [(i, history.streams[s], n) for i, (_, its) in enumerate(found) for s, n in its]
         self._call, self._stream, self._n = np.array(places, int).reshape(-1, 3).T

@@ -36,15 +36,10 @@ class Call:
         return list(dict.fromkeys((each.stream, each.n) for each in self.told("saved") if each.n))
 
     @property
-    def was_doubted(self) -> bool:
-        """Only then can it have been folded at a place that no reply named."""
-        return bool(self.told("", "pending", "unknown"))
-
-    @property
     def open(self) -> bool:
         """It may have been counted, and no reply has said whether."""
         is_settled = self.told("saved", "absent") or self.attempts[-1].gap
-        return self.was_doubted and not is_settled
+        return bool(self.told("", "pending", "unknown")) and not is_settled
 
 
 @dataclass(frozen=True, slots=True)
