@@ -45,6 +45,8 @@ class Call:
 @dataclass(frozen=True, slots=True)
 class Save:
     offer: Offer
+    craft: str
+    """The one that said so."""
     stream: str
     n: int
     sent_s: float
@@ -183,7 +185,7 @@ class History:
                 sent_s = min(attempt.started_s for attempt in call.attempts)
                 for place in call.places or [(told[0].stream, 0)]:
                     first = next(each for each in told if (each.stream, each.n) == place)
-                    saves.append(Save(offer, *place, sent_s, first.ended_s))
+                    saves.append(Save(offer, first.craft, *place, sent_s, first.ended_s))
         return sorted(saves, key=lambda save: save.saved_s)
 
     def saved_by(self, at_s: float) -> Vector:
@@ -197,7 +199,7 @@ class History:
     def saves_at(self) -> defaultdict[str, list[Save]]:
         saves = defaultdict(list)
         for save in self.saves:
-            saves[save.offer.craft].append(save)
+            saves[save.craft].append(save)
         return saves
 
     @cached_property
