@@ -1,50 +1,61 @@
-"""Each rule of the protocol, the edit that removes it, and the scenario that must then fail.
+"""Each rule of the protocol, a change that removes it, and the scenario that must then fail.
 
-An edit replaces one piece of one function's source, in memory. If the piece is no longer there,
-applying it fails, so this list cannot fall out of step with the code unnoticed.
+A `Swap` puts another function or constant in place of one. A `Mutant` edits one function's source
+in memory, for a rule that lies in the middle of it. Either fails to apply once its target is gone.
 """
 
 import inspect
 import sys
 import textwrap
 from collections.abc import Callable
+from dataclasses import replace
 from functools import partial
+from math import inf
+from random import Random
 from typing import NamedTuple
 
+from msgspec import structs
 from replication import test_admission as admission
-from replication import test_bad_disks as bad_disks
-from replication import test_claims as claims
-from replication import test_eras as eras
-from replication import test_finishing as finishing
+from replication import test_copies as copies
 from replication import test_hand_over as hand_over
+from replication import test_links as links
 from replication import test_reads as reads
 from replication import test_restores as restores
 from replication import test_saves as saves
+from replication import test_tails as tails
 from replication import test_tangles as tangles
-from replication import test_terms as terms
-from replication import test_waits as waits
+from replication.script import all_in_range
 
 from wakemap.replication.members.members import Members
 from wakemap.replication.members.peers import Peers
+from wakemap.replication.saving import mending, origin, placement
 from wakemap.replication.saving.bequest import Bequeathing
-from wakemap.replication.saving.claims import Claims
-from wakemap.replication.saving.estate import Estate
-from wakemap.replication.saving.finishing import Finishing
-from wakemap.replication.saving.history import History
 from wakemap.replication.saving.keeper import Keeper
 from wakemap.replication.saving.ledger import Ledger
-from wakemap.replication.saving.lives import Lineage, may_follow
-from wakemap.replication.saving.origin import Origin
-from wakemap.replication.saving.placement import Placement, could_go_on, is_quorum
+from wakemap.replication.saving.mending import Mending
+from wakemap.replication.saving.placement import Placement
 from wakemap.replication.saving.recovery import Recovery
 from wakemap.replication.saving.roll import Roll
 from wakemap.replication.saving.saves import Saves
 from wakemap.replication.saving.settling import Settling
-from wakemap.replication.saving.trial import Trial
 from wakemap.replication.saving.writer import Writer
 from wakemap.replication.spread.pull import Pulling
 from wakemap.replication.spread.relay import Relay
-from wakemap.replication.state.registers import Summary
+from wakemap.replication.state import heads
+from wakemap.replication.state.cold import is_page
+from wakemap.replication.state.links import Calls
+from wakemap.replication.state.replica import Replica
+
+
+class Swap(NamedTuple):
+    owner: object
+    name: str
+    wrap: Callable
+    """From what is there to what takes its place."""
+    scenario: Callable
+
+    def apply(self, monkeypatch):
+        monkeypatch.setattr(self.owner, self.name, self.wrap(getattr(self.owner, self.name)))
 
 
 class Mutant(NamedTuple):
@@ -64,566 +75,402 @@ class Mutant(NamedTuple):
         monkeypatch.setattr(self.function, "__code__", mutated.__code__)
 
 
-def old_disk(sign):
-    test = reads.test_a_disk_that_is_shown_to_be_old_awaits_every_craft_even_after_a_restart
-    return partial(test, sign)
+def value(constant):
+    return lambda _: constant
 
 
-left_history = restores.test_nor_does_an_image_once_an_era_has_begun
-other_restore = partial(restores.test_a_copy_from_after_another_restore_is_set_aside, "last", True)
-forgotten_call = restores.test_folders_that_forgot_their_witnesses_last_roll_call_are_not_set_aside
-replaced_craft = eras.test_craft_that_replace_retired_ones_beside_a_lost_disk_drop_no_history
-lone_holder = partial(
-    waits.test_a_saved_batch_is_counted_while_only_one_of_its_holders_runs, None, 2
-)
-unaware_witnesses = restores.test_witnesses_that_were_retired_unawares_do_not_get_new_batches_erased
+def always(result):
+    return lambda _: lambda *_, **__: result
+
+
+def before_the_disk(method):
+    """Whatever it leaves to follow an fsync is done at once."""
+
+    def hasty(self, *args, **options):
+        self._io.when_durable = lambda then: then()
+        try:
+            return method(self, *args, **options)
+        finally:
+            del self._io.when_durable
+
+    return hasty
+
+
+def on_taking(change):
+    return lambda take: lambda self, held, pieces: take(self, *change(held, pieces))
+
+
+def unmarked(union):
+    """No guest is found to be a repeat."""
+
+    def add_up(parts):
+        whole = union(parts)
+        found = sorted((k for part in parts for k in part.links.values()), key=lambda k: k.tip)
+        return replace(whole, links={link.stream: link for link in found})
+
+    return add_up
+
+
+def without_heads(pieces):
+    return lambda self, held: {n: its for n, its in pieces(self, held).items() if n[:1] != b"h"}
+
+
+def without_guests(held, pieces):
+    return held, tuple(piece for piece in pieces if is_page(piece[0]))
+
+
+def without_tails(own_items):
+    def published_only(self):
+        held = self._ledger.held
+        self._ledger.held = {s: its for s, its in held.items() if self._replica.knows(its.head)}
+        items = [*own_items(self)]
+        self._ledger.held = held
+        return items
+
+    return published_only
+
+
+def only_published(answer):
+    def named(self, craft, call):
+        tips = tuple(tip for head in self._replica.heads(craft) for tip in head.tips)
+        return structs.replace(answer(self, craft, call), tips=tips)
+
+    return named
+
+
+def by_round(_):
+    return lambda cold, head, other: head.rank >= other.rank
+
+
+def by_count(_):
+    return lambda self, tip: any(h.n >= tip.batches for h in self.heads(tip.stream & 0xFFFF))
+
 
 MUTANTS = {
-    "the origin fsyncs before it sends": Mutant(
-        Writer._save,
-        "self._io.when_durable(start)",
-        "start()",
+    "a boot has a random name": Swap(
+        origin,
+        "new_stream",
+        lambda new: lambda craft, above, _: new(craft, above, Random(0)),
+        partial(
+            restores.test_a_copy_from_a_history_that_the_fleet_has_left_brings_it_back,
+            whose="origin",
+            batches=1,
+            as_images=False,
+        ),
+    ),
+    "a boot goes on from its disk's head": Swap(
+        Writer,
+        "_exact",
+        always(None),
+        partial(
+            links.test_a_craft_that_was_off_for_many_pages_fetches_them_before_it_answers,
+            in_range=all_in_range,
+        ),
+    ),
+    "a call that a head has is not folded": Swap(
+        Writer,
+        "_is_held",
+        lambda held: lambda self, call: call.stream == self._stream and held(self, call),
+        partial(tails.test_so_is_one_that_a_restarted_origin_calls_saved, moment=1),
+    ),
+    "a guest has a piece of its own": Swap(
+        Writer,
+        "_is_next",
+        always(True),
+        partial(
+            tails.test_a_repeat_counts_once_although_the_origin_and_a_keeper_have_forgotten_it,
+            disk="empty",
+            moment=3,
+        ),
+    ),
+    "nothing is folded onto a tail": Swap(
+        Saves,
+        "is_busy",
+        always(False),
+        partial(
+            saves.test_32_calls_that_come_in_any_order_take_about_one_round_trip, in_range=None
+        ),
+    ),
+    "a save takes three disks": Swap(
+        placement, "QUORUM", value(1), saves.test_a_save_waits_for_every_disk_that_it_counts
+    ),
+    "the origin's disk comes first": Swap(
+        Saves,
+        "start",
+        before_the_disk,
         saves.test_a_batch_lost_with_its_fsync_was_not_marked_as_seen,
     ),
-    "a keeper fsyncs before it answers": Mutant(
-        Keeper._reply,
-        "self._io.when_durable(partial(self._peers.parcels.send, address, message))",
-        "self._peers.parcels.send(address, message)",
-        saves.test_a_save_waits_for_every_disk_that_it_counts,
+    "a keeper's disk comes before its word": Swap(
+        Keeper, "on_save", before_the_disk, saves.test_a_save_waits_for_every_disk_that_it_counts
     ),
-    "a save needs two keepers": Mutant(
-        Saves._publish, "< QUORUM", "< 1", saves.test_one_keeper_is_not_enough
+    "saved is said once a boot would count it": Swap(
+        Ledger,
+        "put_published",
+        before_the_disk,
+        partial(reads.test_a_batch_is_called_saved_only_once_a_boot_would_count_it, fsync_s=0.3),
     ),
-    "a saved number is not folded again": Mutant(
-        Writer._outcome_without_folding,
-        "batch.number <= counted.batches",
-        "batch.number < counted.batches",
-        saves.test_a_repeated_call_is_folded_once,
+    "keepers have the boot's piece": Swap(
+        Keeper,
+        "take",
+        on_taking(lambda held, pieces: (replace(held, piece=b"", base=None, advances=()), pieces)),
+        links.test_a_craft_refuses_reads_while_it_cannot_tell_whether_a_head_holds_what_it_has_shown,
     ),
-    "a keeper finishes an unpublished save": Mutant(
-        Keeper.tick,
-        "waited_s > _TAIL_AFTER_S",
-        "False",
-        saves.test_a_saved_batch_outlives_its_origin_and_a_keeper,
+    "keepers have the guests' pieces": Swap(
+        Keeper,
+        "take",
+        on_taking(without_guests),
+        partial(copies.test_both_save_on_their_own_sides_and_then_beside_each_other, survivor=None),
     ),
-    "a tail needs two keepers too": Mutant(
-        Keeper._finish,
-        "self._saves.start, held",
-        "self._replica.offer, held",
-        saves.test_a_keeper_does_not_publish_on_its_own_word,
+    "a piece outlives its head": Swap(
+        Ledger,
+        "release",
+        lambda release: lambda self, stream, keep_pieces: release(self, stream, False),
+        links.test_the_pieces_of_earlier_boots_are_handed_over,
     ),
-    "a feed that was told absent has ended": Mutant(
-        Writer._outcome_without_folding,
-        "self._open_feeds.remove(batch.serial)",
-        "pass",
-        saves.test_an_absent_batch_stays_absent_when_its_stream_recovers,
+    "a keeper finishes a tail": Swap(
+        Keeper,
+        "_wait_s",
+        value(inf),
+        partial(
+            tails.test_a_batch_is_counted_and_settled_while_only_one_keeper_runs,
+            holder=1,
+            moment=3,
+            in_range=None,
+        ),
     ),
-    "an old feed is absent only after a later claim": Mutant(
-        Origin._verdict,
-        "published.since == feed.epoch",
-        "False",
-        saves.test_a_tail_that_only_the_origin_holds_is_not_called_absent,
+    "a boot finishes the tails on its disk": Swap(
+        Keeper,
+        "start",
+        always(None),
+        partial(tails.test_the_origin_finishes_its_save_among_strangers, moment=1, in_range=None),
     ),
-    "feeds leave the table by rank, not by recency": Mutant(
-        Summary.advanced,
-        "min(table, key=_rank)",
-        "table[0]",
-        saves.test_a_feed_that_left_the_table_is_unknown_not_absent_after_a_lost_disk,
+    "a lone neighbour relays": Swap(
+        Saves,
+        "hurry",
+        always(None),
+        partial(
+            saves.test_craft_in_a_line_save_through_their_one_neighbour,
+            then="nothing",
+            in_range=all_in_range,
+        ),
     ),
-    "a feed's end is remembered only if no batch was missed": Mutant(
-        History.note,
-        "old and new.n == old.n + 1",
-        "old",
-        saves.test_a_feed_that_left_the_table_while_a_disk_missed_it_is_not_called_absent,
+    "a keeper lets go only once its disk has more": Swap(
+        Keeper,
+        "tick",
+        lambda tick: lambda self: (setattr(self, "_passed", (-1, self._passed[1])), tick(self)),
+        links.test_a_keeper_that_has_only_heard_of_a_later_head_still_has_its_own_after_a_crash,
     ),
-    "the search for a writer outlasts a call": Mutant(
-        Origin._serve,
-        "bool(wanted) and writer is None",
-        "False",
-        saves.test_a_sensor_that_asks_seldom_gets_a_feed_on_a_slow_link,
+    "three disks are not on one machine": Swap(
+        Placement,
+        "are_enough",
+        lambda _: lambda self, holders, origin: len(holders) > 2,
+        partial(
+            saves.test_no_batch_is_saved_on_one_machine_while_another_is_in_reach,
+            fsync_s=0.002,
+            seed=0,
+        ),
     ),
-    "below a full table is unknown": Mutant(
-        Summary.feed,
-        "len(table) == FEED_TABLE_SIZE",
-        "False",
-        saves.test_a_feed_that_left_the_table_is_unknown_not_absent_after_a_lost_disk,
+    "a craft that was never heard may be elsewhere": Swap(
+        Members,
+        "unplaced",
+        always(frozenset()),
+        partial(
+            saves.test_no_batch_is_saved_on_one_machine_while_another_is_in_reach,
+            fsync_s=0.002,
+            seed=0,
+        ),
     ),
-    "a boot claims a stream before it writes": Mutant(
-        Origin._find_writer,
-        "self._claims.begin(greatest)",
-        "return self._open(old)",
-        claims.test_a_restored_disk_does_not_reuse_numbers,
+    "a head is dropped only for one that contains it": Swap(
+        heads, "contains", by_round, restores.test_a_fork_is_mended_although_its_craft_is_gone
     ),
-    "a claim needs every keeper": Mutant(
-        Claims._advance,
-        "self._unresigned(claim)",
-        "u if len(u := self._unresigned(claim)) > 1 else {}",
-        claims.test_a_claim_awaits_the_one_keeper_that_still_has_the_batch,
+    "a head that cannot be compared waits": Swap(
+        heads,
+        "sort_out",
+        lambda sort: lambda *args: heads.Sorted(sort(*args).placed),
+        links.test_a_craft_refuses_reads_while_it_cannot_tell_whether_a_head_holds_what_it_has_shown,
     ),
-    "a claim adopts the greatest summary": Mutant(
-        Claims._take,
-        "if reply.has <= self._has(claim):",
-        "claim.best = self._replica.summaries.get(claim.stream)\n        if True:",
-        claims.test_a_claim_awaits_the_one_keeper_that_still_has_the_batch,
+    "a repeat is counted once": Swap(
+        heads,
+        "union",
+        unmarked,
+        partial(
+            links.test_any_heads_are_compared_and_counted_as_their_sets_of_calls_are,
+            seed=0,
+            window=20,
+        ),
     ),
-    "a resignation counts only for its own terms": Mutant(
-        Claims._unresigned,
-        "claim.resigned.get(keeper, -1) < term.epoch",
-        "keeper not in claim.resigned",
-        claims.test_a_late_resignation_does_not_count_for_a_later_term,
+    "only sums that share no call are added": Swap(
+        Calls, "overlaps", always(False), restores.test_a_fork_is_mended_although_its_craft_is_gone
     ),
-    "a keeper that has resigned takes nothing": Mutant(
-        Keeper._is_new,
-        "if epoch < (lowest := self._lowest_epoch(stream)):",
-        "if False:",
-        claims.test_a_promise_shuts_out_the_old_copy_even_after_the_keepers_restart,
+    "a token is checked by names": Swap(
+        Replica, "reflects", by_count, reads.test_the_one_exception_loses_nothing_and_fools_no_token
     ),
-    "a resignation is on disk": Mutant(
-        Ledger.put_kept,
-        "_Kept(lowest,",
-        "_Kept(0,",
-        claims.test_a_resignation_outlasts_a_restart,
+    "heads are mended": Swap(
+        Mending, "try_for", always(None), restores.test_a_fork_is_mended_although_its_craft_is_gone
     ),
-    "epochs carry random bits": Mutant(
-        Claims._bid,
-        "self._io.random",
-        "type(self._io.random)(0)",
-        claims.test_two_copies_that_claim_at_once_get_different_epochs,
+    "another craft mends for one that is gone": Swap(
+        Mending,
+        "_is_its_turn",
+        lambda _: lambda self, craft: craft == self._members.me,
+        restores.test_a_fork_is_mended_although_its_craft_is_gone,
     ),
-    "a craft votes only after catching up": Mutant(
-        Recovery.__init__,
-        "self.caught_up = False",
-        "self.caught_up = origin._started = True",
-        claims.test_keepers_that_lost_their_disks_vote_only_after_catching_up,
+    "a mend makes the whole": Swap(
+        Mending,
+        "_add_piece",
+        lambda add: lambda self, total, name: (add(self, total, name), total.lacking.clear()),
+        links.test_a_craft_refuses_reads_while_it_cannot_tell_whether_a_head_holds_what_it_has_shown,
     ),
-    "a keeper always acknowledges what it holds": Mutant(
-        Keeper._is_new,
-        "self._reply(address, wire.Kept(stream, epoch, n))",
-        "pass",
-        saves.test_lost_acknowledgements_are_repeated,
+    "a boot's last head is kept": Swap(
+        Ledger,
+        "_pieces",
+        without_heads,
+        links.test_a_boot_that_goes_on_after_a_mend_has_taken_its_first_batches_is_mended_again,
     ),
-    "a keeper claims a retired craft's stream": Mutant(
-        Keeper.tick,
-        "waited_s > _INHERIT_AFTER_S",
-        "False",
-        claims.test_a_keeper_claims_a_retired_crafts_stream_for_a_tail_that_it_alone_holds,
+    "a mend waits for fine bodies": Swap(
+        Mending,
+        "_is_usable",
+        always(True),
+        links.test_a_mend_waits_for_the_fine_body_of_keepers_that_are_off,
     ),
-    "two copies share streams before they make many": Mutant(
-        Origin._find_writer,
-        "contested and made_lately > 0",
-        "False",
-        claims.test_a_sensor_that_talks_to_two_copies_does_not_make_streams_without_end,
+    "a lost fine body is given up": Swap(
+        mending,
+        "_ALL_HEARD_FOR_S",
+        value(inf),
+        partial(
+            restores.test_a_fleet_saves_after_a_restore_while_the_newest_copy_is_off,
+            empty=False,
+            in_range=None,
+        ),
     ),
-    "reads await an older release's tails": Mutant(
-        Recovery._take_stock,
-        "ledger.floors.get(own.key, own) is None",
-        "False",
-        reads.test_reads_await_a_tail_that_an_older_release_may_have_called_saved,
+    "pieces are fetched": Swap(
+        Ledger,
+        "piece",
+        lambda piece: lambda self, name: piece(self, name) if is_page(name) else None,
+        links.test_a_craft_refuses_reads_while_it_cannot_tell_whether_a_head_holds_what_it_has_shown,
     ),
-    "reads await the last stream's keepers": Mutant(
-        Recovery._inquire,
-        "self._unheard_keepers(), self._unheard_others()",
-        "[], []",
-        reads.test_an_old_disk_learns_from_its_keepers_what_nobody_has_published,
+    "a disk in doubt skips rounds": Swap(
+        origin,
+        "_UNHEARD_ROUNDS",
+        value(0),
+        links.test_a_disk_in_doubt_finishes_no_round_and_writes_in_none_that_is_finished,
     ),
-    "the floor is on disk before a writer says saved": Mutant(
-        Writer._on_published,
-        "self._io.when_durable(partial(self._on_saved, summary))",
-        "self._on_saved(summary)",
-        partial(reads.test_a_batch_is_called_saved_only_once_a_boot_would_count_it, 0.3),
+    "rounds are finished only by a writer that is sure": Swap(
+        Writer,
+        "_is_whole",
+        always(True),
+        links.test_a_disk_in_doubt_finishes_no_round_and_writes_in_none_that_is_finished,
     ),
-    "a boot publishes its floors": Mutant(
-        Origin.start,
-        "self._replica.offer(floor)",
-        "pass",
-        terms.test_a_batch_that_was_saved_just_before_a_power_cut_is_counted_without_two_keepers,
-    ),
-    "an old disk holds a batch before it says saved": Mutant(
-        Ledger.may_say_saved,
-        "self._synced.get(stream, 0) >= n",
-        "True",
-        reads.test_an_old_disk_calls_a_batch_saved_only_once_it_holds_it,
-    ),
-    "a lost disk calls the roll": Mutant(
-        Ledger.__init__,
-        "Standing(in_doubt=True)",
-        "Standing()",
+    "a bad disk calls the roll": Swap(
+        Roll,
+        "call",
+        always(None),
         reads.test_a_lost_disk_awaits_every_craft_although_none_in_reach_has_heard_of_it,
     ),
-    "only answers to this roll call count": Mutant(
-        Roll._on_card,
-        "(a.caller, a.nonce) == call",
-        "a.caller == call[0]",
-        reads.test_answers_to_an_earlier_roll_call_do_not_count,
+    "a head shows a disk to be old": Swap(
+        Recovery,
+        "on_own_tips",
+        always(None),
+        reads.test_after_a_power_cut_an_image_fools_no_token_while_its_keepers_are_slow_to_boot,
+    ),
+    "a card shows a disk to be old": Swap(
+        Recovery,
+        "on_own_card",
+        always(None),
+        partial(
+            reads.test_an_image_that_is_shown_to_be_old_awaits_every_craft_even_after_a_restart,
+            sign="boots",
+        ),
+    ),
+    "a token shows a disk to be old": Swap(
+        Recovery,
+        "on_token",
+        always(None),
+        reads.test_after_a_power_cut_an_image_fools_no_token_while_its_keepers_are_slow_to_boot,
+    ),
+    "witnesses are heard": Swap(
+        Recovery,
+        "on_answer",
+        lambda _: lambda self, craft, answer: self._testified.add(craft),
+        partial(reads.test_an_image_asks_craft_in_reach_that_gossip_does_not_lead_to, size=9),
+    ),
+    "an answer names tails": Swap(
+        Roll,
+        "answer",
+        only_published,
+        links.test_a_lost_disk_awaits_a_saved_batch_that_its_keepers_have_yet_to_publish_again,
+    ),
+    "a roll call awaits silent craft": Swap(
+        Roll,
+        "_is_heard",
+        lambda heard: lambda self, craft: self._members.is_silent(craft) or heard(self, craft),
+        reads.test_a_lost_disk_awaits_every_craft_although_none_in_reach_has_heard_of_it,
+    ),
+    "reads are withheld for a head that is set aside": Swap(
+        Replica,
+        "_note_aside",
+        lambda note: lambda self, *args: (note(self, *args), self.withheld.clear()),
+        links.test_a_craft_refuses_reads_while_it_cannot_tell_whether_a_head_holds_what_it_has_shown,
+    ),
+    "a retired craft hands over": Swap(
+        Bequeathing,
+        "tick",
+        always(None),
+        partial(
+            hand_over.test_an_island_that_is_retired_hands_over_when_it_returns,
+            apart_s=20,
+            restart=False,
+            in_range=None,
+        ),
+    ),
+    "it hands over its pieces": Swap(
+        Bequeathing, "_bundles", always(()), links.test_the_pieces_of_earlier_boots_are_handed_over
+    ),
+    "it hands over its tails": Swap(
+        Bequeathing,
+        "_own_items",
+        without_tails,
+        partial(
+            hand_over.test_craft_that_are_retired_in_the_middle_of_a_save_lose_nothing,
+            returning="origin",
+            moment=1,
+        ),
+    ),
+    "a keeper settles": Swap(
+        Settling,
+        "_is_due",
+        lambda due: (
+            lambda self, head, quiet, as_keeper: not as_keeper and due(self, head, quiet, as_keeper)
+        ),
+        partial(
+            tails.test_a_batch_is_counted_and_settled_while_only_one_keeper_runs,
+            holder=1,
+            moment=3,
+            in_range=None,
+        ),
     ),
     "a keeper is known to three older craft": Mutant(
         Members._first_unadmitted,
         "roster.founders or len(roster.names)",
         "len(roster.names)",
-        partial(admission.test_no_batch_is_kept_by_craft_that_a_roll_call_would_miss, 0),
+        partial(admission.test_no_batch_is_kept_by_craft_that_a_lost_disk_would_not_await, 0),
     ),
     "two sponsors are too few": Mutant(
         Members._first_unadmitted,
         "[-_SPONSORS]",
         "[-2]",
-        partial(admission.test_no_batch_is_kept_by_craft_that_a_roll_call_would_miss, 1),
+        partial(admission.test_no_batch_is_kept_by_craft_that_a_lost_disk_would_not_await, 1),
     ),
     "sponsors are admitted themselves": Mutant(
         Members._first_unadmitted,
         " if c < known]",
         "]",
-        partial(admission.test_no_batch_is_kept_by_craft_that_a_roll_call_would_miss, 0),
+        partial(admission.test_no_batch_is_kept_by_craft_that_a_lost_disk_would_not_await, 0),
     ),
-    "a sponsor has the roster on disk": Mutant(
-        Members.on_roster,
-        'self._io.when_durable(partial(setattr, self, "_listed", len(self.roster.names)))',
-        "self._listed = len(self.roster.names)",
+    "a sponsor has the roster on disk": Swap(
+        Members,
+        "on_roster",
+        before_the_disk,
         admission.test_a_roster_that_is_not_on_disk_admits_nobody,
-    ),
-    "a roll call awaits the roster that an answer tells of": Mutant(
-        Roll._on_card,
-        " or card.presence.listed > len(members.roster.names)",
-        "",
-        admission.test_a_roll_call_awaits_the_roster_that_an_answer_tells_of,
-    ),
-    "doubt is on disk": Mutant(
-        Ledger.put_state,
-        "msgpack.encode(state)",
-        "msgpack.encode(Standing(state.card_epoch))",
-        old_disk("token"),
-    ),
-    "a token shows an old disk": Mutant(
-        Recovery.on_token, "self._doubt_once(stream)", "pass", old_disk("token")
-    ),
-    "a feed shows an old disk": Mutant(
-        Recovery.on_feed, "own = self._ledger.own.get(feed.stream)", "return", old_disk("feed")
-    ),
-    "a card shows an old disk": Mutant(
-        Recovery.on_own_card, "self._call_roll()", "pass", old_disk("card")
-    ),
-    "a summary shows an old disk": Mutant(
-        Recovery.on_own_summary, "self._doubt(summary.key)", "pass", old_disk("summary")
-    ),
-    "a roll call outlasts a boot": Mutant(
-        Recovery.__init__,
-        " and ledger.state.call is None",
-        "",
-        terms.test_a_roll_call_ends_once_each_craft_has_been_up_once,
-    ),
-    "keepers out of reach are not awaited": Mutant(
-        Recovery._unheard_keepers,
-        "waited or enough",
-        "enough",
-        terms.test_a_craft_answers_within_3_s_with_all_its_keepers_off,
-    ),
-    "keepers resign when their craft is off": Mutant(
-        Keeper._is_left,
-        "self._members.silent_s(owner(stream))",
-        "0",
-        terms.test_a_craft_that_was_off_goes_on_with_its_stream_although_its_keepers_are_off,
-    ),
-    "a keeper resigns from what it has lost": Mutant(
-        Keeper._resignations,
-        "{*kept, *named}",
-        "kept",
-        terms.test_a_keeper_that_lost_its_disk_resigns_again,
-    ),
-    "keepers are awaited longer after a power cut": Mutant(
-        Recovery.on_pulled,
-        "extent == wire.Extent.ALL_OF_A_NEWCOMER",
-        "False",
-        reads.test_after_a_power_cut_an_old_disk_awaits_keepers_that_are_slow_to_boot,
-    ),
-    "a claim is not given up for lack of keepers": Mutant(
-        Claims._bid,
-        "claim.hopeless_at = self._io.now",
-        "pass",
-        terms.test_a_craft_that_long_had_one_neighbour_goes_on_with_its_stream,
-    ),
-    "a resignation acknowledges what it held": Mutant(
-        Saves.on_resignation,
-        "resignation.has[:2] == save.summary.version != EMPTY",
-        "False",
-        terms.test_keepers_out_of_each_others_reach_finish_a_tail,
-    ),
-    "a resignation outlasts its craft's retirement": Mutant(
-        Keeper._lowest_epoch,
-        "max([lowest, ",
-        "max([lowest * (owner(stream) not in self._members.roster.retired), ",
-        terms.test_a_retired_craft_and_a_keeper_that_forgot_its_resignation_lose_nothing,
-    ),
-    "only a term's own writer may vouch for it": Mutant(
-        Claims._unresigned,
-        "term.epoch != self._written.get(claim.stream)",
-        "False",
-        claims.test_a_restored_disk_does_not_reuse_numbers,
-    ),
-    "a writer needs no keeper to move on": Mutant(
-        Claims._unresigned,
-        "term.epoch != self._written.get(claim.stream)",
-        "True",
-        terms.test_a_batch_in_flight_is_saved_with_new_keepers,
-    ),
-    "feeds go on in a writer's next term": Mutant(
-        Writer.move,
-        "same_writer=True",
-        "same_writer=False",
-        terms.test_a_feed_goes_on_while_its_keepers_go_off_one_by_one,
-    ),
-    "a claim gets past the terms that voters tell of": Mutant(
-        Claims._take,
-        "if t.fits(claim.stream)",
-        "if False",
-        terms.test_an_old_disk_hears_of_a_later_term_from_the_voters,
-    ),
-    "bids are on disk": Mutant(
-        Ledger.put_bids,
-        "msgpack.encode(terms)",
-        "msgpack.encode(())",
-        terms.test_a_voter_remembers_bids_through_a_restart,
-    ),
-    "two quorums share two voters": Mutant(
-        is_quorum,
-        "votes_needed(len(term.voters))",
-        "len(term.voters) // 2 + 1",
-        terms.test_a_bare_majority_of_voters_is_too_few,
-    ),
-    "a claim yields to a later bid": Mutant(
-        Claims._advance,
-        "claim.bid and last >= claim.bid.term.epoch",
-        "False",
-        terms.test_a_claim_yields_to_a_later_bid,
-    ),
-    "questions go on cards": Mutant(
-        Claims.tick,
-        "self._members.pin(self, notes)",
-        "pass",
-        terms.test_keepers_that_are_out_of_reach_resign_and_vote_on_their_cards,
-    ),
-    "voters widen": Mutant(
-        Placement.voters,
-        "self._io.now - self._unsure_at > SILENT_AFTER_S + 1",
-        "False",
-        terms.test_a_stream_that_began_on_an_island_gets_the_fleet_as_voters,
-    ),
-    "another machine is awaited": Mutant(
-        Placement.keepers,
-        "not self._may_share_machine(present)",
-        "False",
-        partial(terms.test_no_quorum_lies_on_one_machine_while_another_is_in_reach, 0, 1.5),
-    ),
-    "a craft that was never heard may be elsewhere": Mutant(
-        Placement._may_share_machine,
-        "not members.unplaced()",
-        "True",
-        partial(terms.test_saves_await_a_machine_that_boots_a_minute_late, 6, False),
-    ),
-    "a keeper's own word places it": Mutant(
-        Members.machine,
-        " or said == self.my_machine",
-        "",
-        terms.test_a_card_of_an_earlier_boot_does_not_place_a_keeper_elsewhere,
-    ),
-    "reads await craft that gossip does not lead to": Mutant(
-        Recovery._inquire,
-        "self._unheard_others()",
-        "[]",
-        partial(reads.test_an_old_disk_asks_craft_in_reach_that_gossip_does_not_lead_to, 9),
-    ),
-    "a sensor that is ahead holds up reads": Mutant(
-        Recovery.on_feed,
-        "number > counted.batches + 1",
-        "False",
-        reads.test_a_sensor_that_is_rightly_ahead_of_the_disk_holds_up_reads,
-    ),
-    "a keeper settles": Mutant(
-        Settling.tick,
-        "if published and",
-        "if published and not as_keeper and",
-        terms.test_a_keeper_settles_for_an_origin_that_is_gone,
-    ),
-    "only its heir absorbs a stream": Mutant(
-        Finishing._absorbing,
-        "closed.heir in (summary.key, *dict(summary.absorbed.listed))",
-        "closed.heir",
-        finishing.test_two_copies_do_not_both_absorb_a_stream,
-    ),
-    "a stream is closed before it is absorbed": Mutant(
-        Finishing._absorbing,
-        "closed.heir in (summary.key, *dict(summary.absorbed.listed))",
-        "closed.key < summary.key",
-        finishing.test_a_stream_that_another_copy_still_writes_is_not_absorbed,
-    ),
-    "an heir's heir absorbs what that left": Mutant(
-        Finishing._absorbing,
-        ", *dict(summary.absorbed.listed)",
-        ",",
-        finishing.test_a_stream_whose_heir_never_absorbed_it_goes_to_the_next,
-    ),
-    "an heir takes the feeds over": Mutant(
-        Summary.absorbing,
-        "feeds=feeds, ",
-        "",
-        finishing.test_feeds_of_a_finished_stream_are_still_answered_truly,
-    ),
-    "a round is finished only by every card": Mutant(
-        Finishing._before,
-        "min(",
-        "max(",
-        finishing.test_a_round_is_not_finished_without_a_stream_that_only_an_island_knows,
-    ),
-    "only a craft's last open stream finishes rounds": Mutant(
-        Finishing.absorb,
-        " and own.keys() - fines.keys() == {summary.key}",
-        "",
-        finishing.test_a_round_is_not_finished_while_a_stream_of_it_is_open,
-    ),
-    "a card's fence is on disk": Mutant(
-        Ledger.raise_fences,
-        "msgpack.encode(self.fences)",
-        "msgpack.encode({})",
-        finishing.test_no_stream_appears_in_a_round_that_is_finished,
-    ),
-    "what is forgotten is on disk": Mutant(
-        Ledger.__init__,
-        "msgpack.decode(value, type=Absorbed)",
-        "Absorbed()",
-        finishing.test_craft_that_forgot_a_stream_let_no_old_copy_write_to_it,
-    ),
-    "a witness that has forgotten a stream shows an old disk": Mutant(
-        Recovery.on_answer,
-        "self._check_absorbed(answer.absorbed)",
-        "pass",
-        finishing.test_an_old_disk_believes_keepers_that_have_forgotten_its_stream,
-    ),
-    "an answer says what was forgotten": Mutant(
-        Roll.answer,
-        "ledger.absorbed[craft]",
-        "ledger.absorbed[-1]",
-        finishing.test_an_old_disk_believes_keepers_that_have_forgotten_its_stream,
-    ),
-    "a tombstone is on disk with its heir": Mutant(
-        Ledger.forget,
-        "had | absorbed != had",
-        "False",
-        finishing.test_an_heir_outlives_its_origin_its_keepers_and_every_checkpoint,
-    ),
-    "an empty stream is claimed only to be closed": Mutant(
-        Origin._find_writer,
-        "old.version > EMPTY and ",
-        "",
-        finishing.test_an_empty_stream_that_nobody_kept_never_takes_a_batch,
-    ),
-    "a settled stream stays quiet through an amendment": Mutant(
-        Settling.tick,
-        "not summary.n or",
-        "not summary.n or self._replica.summaries.get(summary.key, summary).settled or",
-        terms.test_a_stream_that_had_settled_does_not_wait_again_after_an_amendment,
-    ),
-    "an idle craft claims its stream to amend it": Mutant(
-        Origin._claim_to_amend,
-        "self._claims.begin(stream)",
-        "pass",
-        terms.test_a_craft_that_is_idle_since_its_boot_claims_its_stream_to_amend_it,
-    ),
-    "a retired craft hands over": Mutant(
-        Bequeathing.tick,
-        "self._seek(",
-        "(",
-        partial(hand_over.test_an_island_that_is_retired_hands_over_when_it_returns, None, False),
-    ),
-    "a retired craft hands over what its floor has": Mutant(
-        Bequeathing.items,
-        "self._replica.offer(floor)",
-        "pass",
-        hand_over.test_the_origin_alone_hands_over_after_a_power_cut,
-    ),
-    "a retired craft hands over fine bodies": Mutant(
-        Bequeathing.items,
-        "copy.settle() if copy.n else copy",
-        "copy",
-        hand_over.test_the_origin_alone_hands_over_after_a_power_cut,
-    ),
-    "every ledger has a stream whose holders are retired": Mutant(
-        Estate.review,
-        "summary != self._written.get(stream)",
-        "False",
-        partial(hand_over.test_a_stream_outlives_all_its_holders_and_every_checkpoint, True),
-    ),
-    "every ledger has a stream whose keepers are retired": Mutant(
-        Estate._is_left,
-        ", *summary.keepers)",
-        ",)",
-        partial(hand_over.test_a_stream_outlives_all_its_holders_and_every_checkpoint, False),
-    ),
-    "a longer history goes on in a keeper's term": Mutant(
-        Estate._longest,
-        "earlier.n > later.n",
-        "False",
-        partial(hand_over.test_a_hand_over_makes_up_for_the_lost_disk_of_a_keeper_that_stays, True),
-    ),
-    "a tail is handed over by two keepers": Mutant(
-        Estate.take,
-        "< QUORUM",
-        "< 1",
-        partial(hand_over.test_a_tail_counts_only_if_two_keepers_hand_it_over, 1),
-    ),
-    "a tail that is published after all settles it": Mutant(
-        Bequeathing.items,
-        "tail.settle()",
-        "tail",
-        hand_over.test_a_keeper_that_takes_a_published_batch_for_a_tail_still_settles_it,
-    ),
-    "retired keepers bar a term": Mutant(
-        could_go_on,
-        ">= QUORUM",
-        "> 3",
-        hand_over.test_a_keeper_publishes_its_tail_and_opens_no_term_before_an_island_returns,
-    ),
-    "so do keepers whose disks were replaced": Mutant(
-        Claims.is_barred,
-        "retired |= claim.may_lack",
-        "pass",
-        partial(
-            hand_over.test_keepers_with_replaced_disks_call_nothing_absent_that_the_origin_may_hand_over,
-            "has ended",
-        ),
-    ),
-    "retired voters bar a term": Mutant(
-        could_go_on,
-        " or is_quorum(term, crafts)",
-        "",
-        hand_over.test_a_term_that_retired_voters_elected_hides_no_batch,
-    ),
-    "a barred claim publishes its best copy": Mutant(
-        Claims._advance,
-        "self._replica.offer(claim.best)",
-        "pass",
-        hand_over.test_an_origin_that_lost_its_disk_publishes_the_tail_of_its_one_keeper_that_stays,
-    ),
-    "a lost disk remembers whom its roll call skipped": Mutant(
-        Roll._conclude,
-        "unasked=self.unasked,",
-        "",
-        partial(hand_over.test_keepers_that_return_late_make_up_for_the_origins_lost_disk, "later"),
-    ),
-    "a retired keeper hands over a living craft's stream": Mutant(
-        Bequeathing.items,
-        "key in needed or ",
-        "",
-        partial(hand_over.test_keepers_that_are_retired_before_a_sunk_origin_lose_nothing, 2),
-    ),
-    "a tail is handed over only from the disk": Mutant(
-        Bequeathing.items,
-        "carried or self._on_disk",
-        "True",
-        hand_over.test_a_tail_that_is_not_on_a_keepers_disk_saves_no_batch,
-    ),
-    "an heir's card waits for its disk": Mutant(
-        Estate.review,
-        "self._io.when_durable(partial(self._show, frozenset(self._finished)))",
-        "self._show(frozenset(self._finished))",
-        hand_over.test_no_card_shows_a_hand_over_that_is_not_on_disk,
     ),
     "a retired sponsor still counts": Mutant(
         Members._first_unadmitted,
@@ -631,23 +478,11 @@ MUTANTS = {
         "for c in self.serving(cards)",
         admission.test_retiring_a_sponsor_takes_no_admission_back,
     ),
-    "a new stream needs two keepers": Mutant(
-        Saves._publish,
-        " or summary.version == EMPTY",
+    "a keeper's own word places it": Mutant(
+        Members.machine,
+        " or said == self.my_machine",
         "",
-        finishing.test_a_new_stream_takes_no_batch_before_two_keepers_hold_it,
-    ),
-    "a writer reads its keepers' cards": Mutant(
-        Origin._resigned,
-        "self._post.has_resigned(k, tip.key, tip.epoch)",
-        "False",
-        finishing.test_no_batch_is_folded_for_keepers_that_have_resigned,
-    ),
-    "a claim fetches the fine body": Mutant(
-        Claims._has,
-        "claim.best.worth",
-        "(*claim.best.version, True)",
-        terms.test_a_claim_fetches_the_fine_body,
+        saves.test_what_an_earlier_boot_said_does_not_place_a_craft_on_another_machine,
     ),
     "an asker that is ahead is pulled from": Mutant(
         Pulling.tick,
@@ -655,10 +490,10 @@ MUTANTS = {
         "pass",
         tangles.test_a_craft_that_is_only_pulled_by_its_neighbour_pulls_back,
     ),
-    "a craft that pushes is checked": Mutant(
-        Peers.pushed,
-        "self.pushed_at[craft] = self._io.now",
-        "pass",
+    "a craft that pushes is checked": Swap(
+        Peers,
+        "pushed",
+        always(None),
         partial(tangles.test_gateways_that_met_by_radio_use_their_direct_link, tangles.EDGE),
     ),
     "an ask that has not moved stands": Mutant(
@@ -666,284 +501,5 @@ MUTANTS = {
         "item.shown[asker.bit]",
         "(-1, 0)",
         lambda: [*map(tangles.test_a_radio_that_was_twice_out_of_range_catches_up, range(5))],
-    ),
-    "a copy calls the roll": Mutant(
-        Recovery.__init__,
-        "copied or ",
-        "",
-        restores.test_a_copy_answers_no_read_without_the_batches_that_it_lacks,
-    ),
-    "a claim awaits the roll, or intact disks": Mutant(
-        Claims._is_past,
-        "not self._roll.is_open or ",
-        "True or ",
-        partial(restores.test_nothing_is_written_before_the_newest_copy_has_been_up, True, True),
-    ),
-    "intact disks will do for a claim": Mutant(
-        Roll.trusted,
-        "after and after < (stream, epoch)",
-        "False",
-        restores.test_a_lost_disk_ends_its_old_feed_while_a_craft_is_off,
-    ),
-    "disks that were replaced since a term began will not": Mutant(
-        Roll.trusted,
-        " and after < (stream, epoch)",
-        "",
-        waits.test_a_lost_disks_old_feed_awaits_all_if_its_keepers_lost_theirs_in_its_term,
-    ),
-    "a new stream awaits a craft that is not in doubt": Mutant(
-        Roll.least_round,
-        "self.is_open and ",
-        "False and ",
-        partial(restores.test_nothing_is_written_before_the_newest_copy_has_been_up, True, False),
-    ),
-    "an added craft is a witness only once it has asked one": Mutant(
-        Roll.answer, " or self._is_new", "", restores.test_a_spare_that_has_never_run_is_no_witness
-    ),
-    "no claim ends below an answer": Mutant(
-        Claims._is_newest,
-        "self._has(claim)[:2] >= named and ",
-        "",
-        partial(restores.test_an_answer_that_comes_before_its_summary_is_heeded, False),
-    ),
-    "no claim ends for a stream that an answer calls absorbed": Mutant(
-        Claims._is_newest,
-        " and not self._roll.is_absorbed(claim.stream)",
-        "",
-        partial(restores.test_an_answer_that_comes_before_its_summary_is_heeded, True),
-    ),
-    "reads await what an answer names": Mutant(
-        Recovery._take_stock,
-        "named > version(s)",
-        "False",
-        partial(restores.test_an_answer_that_comes_before_its_summary_is_heeded, False),
-    ),
-    "an era begins when most were in doubt": Mutant(
-        Roll._conclude, "doubting > max(len(answers) / 2, 1)", "False", left_history
-    ),
-    "a stream from before an era takes no batch": Mutant(
-        Origin._may_go_on, " and round_of(summary.key) >= self._ledger.state.era", "", left_history
-    ),
-    "an era finishes its streams at once": Mutant(
-        Finishing.absorb,
-        "finished < state.era <=",
-        "False and 0 <=",
-        restores.test_an_era_does_not_wait_for_a_craft_that_is_off,
-    ),
-    "an era is finished only by the holder of all its batches": Mutant(
-        Finishing.absorb,
-        "other.first_round",
-        "round_of(other.key)",
-        eras.test_an_era_is_not_finished_while_another_stream_holds_its_old_batches,
-    ),
-    "a stream whose heir is in no copy is closed again": Mutant(
-        Origin._has_heir,
-        "may_exist or",
-        "True or",
-        eras.test_a_stream_whose_heir_is_in_no_copy_is_absorbed_once,
-    ),
-    "what a retired craft may bring to a restored fleet is not absent": Mutant(
-        Origin.verdict,
-        "said is ABSENT",
-        "False",
-        partial(eras.test_a_batch_that_a_retired_keeper_brings_beyond_a_cut_was_not_absent, False),
-    ),
-    "an heir takes nothing from before an era": Mutant(
-        Estate.take,
-        "craft in self._left_out(summary.key)",
-        "False",
-        partial(eras.test_a_retired_keeper_brings_nothing_of_the_history_that_was_left, True),
-    ),
-    "but for a stream that is barred": Mutant(
-        Estate._may_be_theirs_alone,
-        "could_go_on(t, self._left_out(stream))",
-        "False",
-        partial(eras.test_so_they_do_for_a_stream_that_only_they_know, 0, False),
-    ),
-    "a stream whose fine body is in no copy is claimed": Mutant(
-        Origin._claim_coarse,
-        "if is_coarse",
-        "if False",
-        eras.test_an_idle_stream_whose_fine_body_is_in_no_copy_is_settled,
-    ),
-    "nor one that has finished rounds which the fleet has not": Mutant(
-        Estate._may_be_theirs_alone,
-        "bool(fits)",
-        "True",
-        partial(
-            eras.test_retired_keepers_bring_nothing_of_an_era_that_began_after_the_copies, 2, 2
-        ),
-    ),
-    "an era awaits two retired craft": Mutant(
-        Finishing.absorb,
-        " or len(self._roll.unasked) >= QUORUM",
-        "",
-        partial(eras.test_so_they_do_for_a_stream_that_only_they_know, 25, False),
-    ),
-    "what only a barred claim has published is not called saved": Mutant(
-        Origin._verdict,
-        "if is_last and",
-        "if False and",
-        partial(hand_over.test_the_tail_of_a_barred_stream_is_not_called_saved, True),
-    ),
-    "it publishes no tail that only the origin has": Mutant(
-        Claims._advance,
-        "claim.kept >= claim.best.version",
-        "True",
-        partial(hand_over.test_the_tail_of_a_barred_stream_is_not_called_saved, False),
-    ),
-    "a lost disk leaves nobody out": Mutant(
-        Roll._conclude, "state.is_copy and ", "", partial(replaced_craft, 2, False)
-    ),
-    "nor does a later copy of it": Mutant(
-        Roll._conclude,
-        " - state.unasked",
-        "",
-        partial(eras.test_a_lost_disk_takes_a_hand_over_whenever_the_folders_were_moved, "after"),
-    ),
-    "nothing is taken once the era is finished": Mutant(
-        Estate._may_be_theirs_alone,
-        "finished.before + 1",
-        "0",
-        partial(
-            eras.test_retired_keepers_bring_nothing_of_an_era_that_began_after_the_copies, 2, 1
-        ),
-    ),
-    "an empty disk is no heir until it knows the lives": Mutant(
-        Estate._knows_no_lives,
-        "self._ledger.state.in_doubt",
-        "False",
-        eras.test_nor_to_an_heir_with_an_empty_disk,
-    ),
-    "a boot renews no copy's allowance of streams": Mutant(
-        Origin.start,
-        "* 3",
-        "* 0",
-        restores.test_a_copy_with_many_open_streams_makes_no_other_straight_after_its_boot,
-    ),
-    "an era that knows of no round skips many": Mutant(
-        Roll._conclude, "_UNHEARD_ERAS", "2", partial(replaced_craft, 1, True)
-    ),
-    "an era from nothing awaits the retired": Mutant(
-        Finishing.absorb, " or self._roll.heeded", "", partial(replaced_craft, 2, False)
-    ),
-    "no round is finished before a skipped craft is shut out": Mutant(
-        Roll.finishable,
-        "self.unasked",
-        "False",
-        partial(
-            hand_over.test_keepers_that_return_late_bring_a_stream_that_its_origin_has_forgotten,
-            False,
-        ),
-    ),
-    "fewer rounds are finished without a retired craft than a lost disk skips": Mutant(
-        Roll.finishable,
-        "min(before, last)",
-        "before",
-        restores.test_nor_do_they_after_more_partitions_than_a_lost_disk_skips_rounds,
-    ),
-    "a digest from before a hand-over finishes nothing": Mutant(
-        Finishing.tick,
-        "streams + shut_out",
-        "streams",
-        hand_over.test_an_origin_that_hears_of_their_shutting_out_first_awaits_their_heirs,
-    ),
-    "a call that a copy has forgotten proves nothing": Mutant(
-        Trial._fits,
-        "may_follow(own, fleets)",
-        "own.follows(fleets)",
-        partial(forgotten_call, 2),
-    ),
-    "a copy with more lives is set aside if they came of another": Mutant(
-        may_follow,
-        " and ended in (0, fleets.ended)",
-        "",
-        restores.test_so_is_one_that_has_had_more_lives_since,
-    ),
-    "a copy from a life that the fleet has left is set aside": Mutant(
-        Trial._fits, "return may_follow(own, fleets)", "return True", other_restore
-    ),
-    "a copy asks a craft whose call may have ended": Mutant(
-        Trial._fits,
-        " and not fleets.is_open",
-        "",
-        restores.test_a_copy_asks_a_craft_whose_roll_call_may_have_ended,
-    ),
-    "a copy serves a call that is open": Mutant(
-        Trial._fits,
-        "None if own.follows(fleets) or own.count > fleets.count else False",
-        "False",
-        restores.test_a_moved_folder_gives_what_it_alone_has_to_a_roll_call_that_is_open,
-    ),
-    "a copy's checkpoint stays set aside": Mutant(
-        Trial.usable, "self._left_out = state.aside", "pass", other_restore
-    ),
-    "calls are remembered on disk": Mutant(
-        Ledger.put_memory,
-        "msgpack.encode(memory)",
-        "msgpack.encode(Memory(memory.sure))",
-        restores.test_a_copy_asks_a_craft_whose_roll_call_may_have_ended,
-    ),
-    "a craft among copies settles on the latest of its lives": Mutant(
-        Lineage._settle,
-        "[running, *later]",
-        "[running]",
-        partial(restores.test_of_copies_from_two_restores_only_one_history_is_used, 3),
-    ),
-    "a stream that is made in doubt skips rounds": Mutant(
-        Roll.skip_rounds,
-        "_UNHEARD_ROUNDS",
-        "0",
-        partial(unaware_witnesses, False),
-    ),
-    "a claim in doubt awaits most craft": Mutant(
-        Roll.trusted,
-        "2 * len(heard) <= len(self._members.others)",
-        "False",
-        partial(restores.test_voters_that_were_retired_unawares_do_not_fork_a_stream, 2),
-    ),
-    "a batch with two keepers is announced before it is called saved": Mutant(
-        Saves._publish, "not self._outlasts_two(save)", "False", lone_holder
-    ),
-    "an announcement is on disk": Mutant(
-        Ledger.put_published, "msgpack.encode(held.version)", 'b""', lone_holder
-    ),
-    "a life whose call was never heard is disputed": Mutant(
-        Lineage.on_card,
-        "self.is_sure and not life.follows(shown)",
-        "False",
-        restores.test_a_craft_that_the_copies_did_not_list_is_no_witness_against_their_history,
-    ),
-    "one unwritten reply at most": Mutant(
-        Claims._takes_its_word,
-        "claim.unwritten is None and ",
-        "",
-        partial(bad_disks.test_the_word_of_a_full_disk_is_not_taken_beside_another_bad_one, "full"),
-    ),
-    "no unwritten reply for a disk in doubt": Mutant(
-        Claims._takes_its_word,
-        " or self._ledger.state.in_doubt",
-        "",
-        partial(
-            bad_disks.test_the_word_of_a_full_disk_is_not_taken_beside_another_bad_one, "origin"
-        ),
-    ),
-    "an unwritten resignation keeps nothing": Mutant(
-        Saves.on_resignation,
-        "resignation.written and ",
-        "",
-        bad_disks.test_what_a_full_disk_holds_only_in_memory_saves_nothing,
-    ),
-    "a hopeless bid names no new keepers": Mutant(
-        Claims._bid,
-        " or not self._may_bid(claim, keepers)",
-        "",
-        waits.test_the_keepers_of_a_bid_that_could_not_win_are_not_awaited,
-    ),
-    "what may be handed over is not absent": Mutant(
-        Claims._advance,
-        "if self.is_barred(claim.stream):",
-        "if False:",
-        waits.test_a_batch_that_retired_craft_may_still_hand_over_stays_pending,
     ),
 }

@@ -286,3 +286,19 @@ def test_calls_in_doubt_are_told_their_places_after_a_crash():
     assert [(call.outcome.placed, call.outcome.n) for call in calls] == [
         (True, n) for n in (2, 3, 4)
     ]
+
+
+def test_the_pieces_of_earlier_boots_are_handed_over():
+    s = Script(9)
+    image, first, second = s.backup(s.origin), s.hosts[1:3], s.hosts[3:5]
+    for island, apart in (first, second), (second, first):
+        s.partition([s.origin, *island], apart)
+        s.put_back({s.origin: image}, as_images=island is second)
+        s.fly(2, 1)
+        s.wait(40)  # Until its keepers have let the first of those heads go.
+    s.sink(s.origin)
+    s.retire_all(first + second)
+    s.mend()
+    s.wait(10)
+    s.sink(*first, *second)
+    s.end(batches=5)

@@ -17,7 +17,7 @@ from msgspec import Raw, Struct, msgpack
 from msgspec.structs import replace
 
 from wakemap.replication.effects import Effects
-from wakemap.replication.saving.ledger import Held, Ledger, Standing
+from wakemap.replication.saving.ledger import Held, Ledger, OldFeed, Standing
 from wakemap.replication.state import heard
 from wakemap.replication.state.links import FIRST_OLD_SERIAL, LAST_TERM, Chain, FeedId, Link
 from wakemap.replication.state.registers import ROSTER_KEY, Codec, Presence, Summary, Whole
@@ -207,6 +207,8 @@ def chained(
     others = (_card(its) if its.key < ROSTER_KEY else its for its in wholes.values())
     replica = heard.record([*(its for its in others if its.key <= ROSTER_KEY), *heads])
     kept = {key: value for key, value in old.items() if key.partition("/")[0] not in _KINDS}
+    if ended := [*_ended(old)]:
+        kept["feeds"] = msgpack.encode(ended)
     return kept | (io.take_commit() or {}) | replica
 
 
@@ -231,6 +233,15 @@ def _held(old: Mapping[str, bytes], codec: Codec) -> tuple[list[_Old], list[_Old
         copies.values(), key=lambda o: (o.epoch, o.n, o.settled, o.data.fine is not None)
     )
     return [its for its in {its.key: its for its in ranked}.values() if its.n], published
+
+
+def _ended(old: Mapping[str, bytes]) -> Iterator[OldFeed]:
+    """The feeds that had left their summary's table, as their own craft remembered them."""
+    for key, value in sorted(old.items()):
+        if key.startswith("ended/"):
+            for stream, (epoch, serial, batches, n, *_), until in msgpack.decode(value).values():
+                last = min(feed(stream, *until).serial, _ALL_FEEDS)
+                yield OldFeed(stream, feed(stream, epoch, serial).serial, last, batches, n)
 
 
 def _heard(old: Mapping[str, bytes], wholes: Mapping[int, Whole], codec: Codec) -> Iterator[_Old]:

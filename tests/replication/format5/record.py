@@ -1,7 +1,7 @@
 """Records `storms.xz`: the disks and calls of simulated fleets, stopped in the middle of a storm.
 
-Run it with release 0.6.0 installed: `python record.py OUT SEED...`. An odd seed first lets the fleet
-absorb and finish its streams.
+Run it with release 0.6.0 installed: `python record.py OUT SEED...`. An odd seed first lets the
+fleet absorb and finish its streams.
 """
 
 import lzma

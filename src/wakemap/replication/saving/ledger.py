@@ -5,6 +5,7 @@
     held/S      a head of stream S, as its origin or a keeper, with that boot's piece
     held/S/I    the I-th save after it. Each shows that the one before is published
     saved/S     the version of an own head that is published, which no read here may lack
+    feeds       own feeds of format 5 that its heads have forgotten
     cold/N      pages, and all other pieces: see `cold`
     heard/I     the replica's steps since the checkpoint: see `heard`
 
@@ -16,6 +17,7 @@ from collections import Counter
 from collections.abc import Callable, Mapping
 from dataclasses import dataclass, replace
 from functools import partial
+from typing import NamedTuple
 
 from msgspec import Struct, msgpack
 
@@ -80,6 +82,16 @@ class Held:
         return Held(head, piece, base=base.public(), advances=(*earlier, advance))
 
 
+class OldFeed(NamedTuple):
+    """It ended with so many batches, the last at `n`. The serials up to `until` had none."""
+
+    stream: int
+    serial: int
+    until: int
+    batches: int
+    n: int
+
+
 class _Record(Struct, array_like=True):
     pieces: tuple[bytes, ...]
     holders: frozenset[int]
@@ -123,6 +135,7 @@ class Ledger:
         """By stream, the newest head that a boot from this disk would know to be."""
         self.places: dict[Call, tuple[int, int]] = {}
         """The stream and count of each of the last calls that were folded here."""
+        self.old_feeds: list[OldFeed] = []
         self._advances = Counter[int]()
         for key, value in sorted(records.items()):
             match key.split("/"):
@@ -130,6 +143,8 @@ class Ledger:
                     self.state = msgpack.decode(value, type=Standing)
                 case ["roster"]:
                     self.roster = codec.read_roster(value)
+                case ["feeds"]:
+                    self.old_feeds = msgpack.decode(value, type=list[OldFeed])
                 case ["held", stream, *_]:
                     self._read(int(stream), msgpack.decode(value, type=_Whole | _Advance))
                 case ["saved", stream]:

@@ -15,14 +15,14 @@ from msgspec.structs import replace
 
 from wakemap.replication.effects import Fold
 from wakemap.replication.part import Part, Shared
-from wakemap.replication.saving.calls import Outcome, Submission
+from wakemap.replication.saving.calls import UNKNOWN, Outcome, State, Submission
 from wakemap.replication.saving.mending import Mending
 from wakemap.replication.saving.placement import Placement
 from wakemap.replication.saving.saves import Saves
 from wakemap.replication.saving.writer import Writer, saved
 from wakemap.replication.state import heads
 from wakemap.replication.state.cold import Missing
-from wakemap.replication.state.links import Call, FeedId
+from wakemap.replication.state.links import FIRST_OLD_SERIAL, Call, FeedId
 from wakemap.replication.state.streams import new_stream, owner, round_of
 
 _MOMENT_S = 1.0
@@ -83,13 +83,34 @@ class Origin(Part):
             self._opening.pop(0)[1](self._writer(me).open_feed() if can_save else None)
 
     def submit(self, batch: Submission) -> None:
-        self._writer(owner(batch.call.stream)).submit(batch)
+        found = self._recalled(batch.call)
+        if isinstance(found, Outcome):
+            batch.done(found)
+        else:
+            batch.call = found
+            self._writer(owner(found.stream)).submit(batch)
+
+    def _recalled(self, call: Call) -> Call | Outcome:
+        """Only this disk may know how a feed of format 5 ended. A call past its end goes by
+        another serial, since any other craft would take it for a repeat."""
+        if (
+            call.serial < FIRST_OLD_SERIAL
+            or self._writer(owner(call.stream)).verdict(call) != UNKNOWN
+        ):
+            return call
+        for old in self._ledger.old_feeds:
+            if old.stream == call.stream and old.serial <= call.serial < old.until:
+                if old.serial == call.serial and call.number <= old.batches:
+                    return Outcome(State.SAVED, "", old.stream, old.n, call.number == old.batches)
+                return call._replace(serial=call.serial - FIRST_OLD_SERIAL)
+        return call
 
     def verdict(self, call: Call) -> Outcome | None:
         """Another craft's reads must have its call. That is sure once a later boot has it."""
         craft = owner(call.stream)
         if craft == self._members.me or craft in self._members.roster.retired:
-            return self._writer(craft).verdict(call)
+            found = self._recalled(call)
+            return found if isinstance(found, Outcome) else self._writer(craft).verdict(found)
         for head in self._replica.heads(craft):
             with suppress(Missing, heads.Forgotten):
                 link = heads.find(self._ledger.cold, head, call)

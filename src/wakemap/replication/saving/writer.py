@@ -28,8 +28,8 @@ from wakemap.replication.saving.ledger import Held
 from wakemap.replication.saving.placement import Placement
 from wakemap.replication.saving.saves import Saves
 from wakemap.replication.state import heads
-from wakemap.replication.state.cold import Missing, guest_name
-from wakemap.replication.state.links import Call, FeedId, Link
+from wakemap.replication.state.cold import MOST_PAGES, Missing, guest_name
+from wakemap.replication.state.links import Call, FeedId, Link, depth_of
 from wakemap.replication.state.registers import Summary
 from wakemap.replication.state.streams import owner, round_of
 
@@ -116,11 +116,23 @@ class Writer(Part):
             published = [h for s, h in self._ledger.floors.items() if owner(s) == self._craft]
         if link := self._find(published, call):
             return saved(link, call, self._ledger.places.get(call))
+        doubts = [doubt for head in self._heads() if (doubt := self._doubt(head, call))]
+        if not doubts or self._is_held(call):
+            return None
+        return calls.PENDING if calls.PENDING in doubts else calls.UNKNOWN
+
+    def _doubt(self, head: Summary, call: Call) -> Outcome | None:
+        """What to say if it cannot tell whether that head has the call."""
         try:
-            for head in self._heads():
-                heads.find(self._ledger.cold, head, call)
-        except (Missing, heads.Forgotten):
-            return None if self._is_held(call) else calls.UNKNOWN
+            heads.find(self._ledger.cold, head, call)
+        except heads.Forgotten:
+            return calls.UNKNOWN
+        except Missing as missing:
+            is_too_old = depth_of(head.chain.page) - depth_of(missing.page) >= MOST_PAGES
+            if is_too_old or missing.name in self._replica.lost:
+                return calls.UNKNOWN
+            self._ledger.cold.looked_for[missing.name] = self._io.now
+            return calls.PENDING
         return None
 
     def _heads(self) -> list[Summary]:

@@ -64,7 +64,7 @@ class Cold:
         self.serial = found[-1][0] if found else 0
         """Rises with each that is added."""
         self.looked_for: dict[bytes, float] = {}
-        """Pages that a token or an answer has needed, and when it last did."""
+        """Pages that a call, a token or an answer has needed, and when it last did."""
         self._trimmed = 0
 
     def put(self, name: bytes, data: bytes) -> None:
