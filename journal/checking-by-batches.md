@@ -1,0 +1,91 @@
+# A checker that goes by batches
+
+## The problem
+
+About 20,000 storms passed on 0.6.0, and yet its README listed six ways to lose or double a saved batch. All six were
+found by reading, and none by a storm. Two things hid them.
+
+- **The storms were told what the protocol could survive.** A budget allowed two bad disks among each stream's keepers, and fewer
+  than any two quorums share. To spend it, the storm read terms and voters.
+- **The checker followed the protocol's own names.** It went by streams, epochs and positions. So each scenario beyond the budget
+  needed a subclass that forgave something: there were six, such as `RoundsMayBeFinishedEarly`.
+
+A checker of that kind also dies with the protocol. [Chained boots](chained-boots.md) needed one first, that could fail the old core
+and judge the new.
+
+## What it sees
+
+| Question | Options | Chosen |
+|---|---|---|
+| What does a sum hold? | A count and a checksum; or the list of its batches | The list. A double shows in the step that makes it, and the message names the batch. Only a year of boots uses a count and a sum, since lists would grow |
+| Which disk has a batch? | Decode the ledger; or search the committed bytes | Search. A batch is eight bytes with a fixed prefix, which no format hides unless it compresses. The log of what was heard does, so an answer that went out also counts as on that disk |
+| Does a disk that erased a batch still "have" it? | Search at the end; or remember all that it was ever given | Remember. Else a rule that drops a history would excuse itself |
+| When is a craft read? | By readers; or after every step | Both. Readers alone miss states that last milliseconds. But a real read makes the craft write, so reading at every step would hide a missing write |
+| When must rows be on the map? | With at most two bad disks; or whenever every piece returns | Both. A batch's pieces are taken to be on the first three disks that had it |
+
+Sets of batches are integers, so the checks after every step take about 5% of a storm's time. The core takes the rest: a storm is about 2 s of one core.
+
+The checker looks inside the core in one place. It excuses the batches of a head that is set aside for want of a page, after three
+or more bad disks. That is a stated limit.
+
+## On the core of 0.6.0
+
+Seeds 0 to 399, at 842c746 with the fault `fork` added, and without lulls. A sensor answers `absent` as it then had to.
+
+| Bad disks | Storms | A batch lost, or named and lacking | A token's read went backwards | No progress in 30 s |
+|---|---|---|---|---|
+| None | 100 | 0 | 0 | 12 |
+| At most two | 100 | 0 | 0 | 11 |
+| Any number | 200 | 5 | 2 | 33 |
+
+So 0.6.0 kept its promise of safety for two bad disks, and broke the new one in 3.5% of storms, with as few as five. No storm made it double a batch.
+Of the 56 stalls, 31 name "the keepers of stream" among what is awaited, also without any bad disk. The new storms retire craft
+and move folders together, and shut nobody out, which the old ones did not dare.
+
+With lulls, seeds 0 to 119, 47 failed, 31 of them in a lull: some batch stayed pending, or craft differed, among craft that links joined.
+
+A wrong guess: I expected a fault that forks a history on purpose to raise the share of losses. It did not: 7 of about 215 storms before, and 7 of
+200 after. 0.6.0 survives a plain fork by making a new stream. Its losses need a restore of most craft as well.
+
+## On chained boots
+
+The first twelve storms passed. These came later, in this order.
+
+| Found by | Bad disks | What went wrong |
+|---|---|---|
+| Scenarios | All | A backup of a running fleet has coarse heads. With every fine body gone, they never settled, and a fork stayed in `other` for an hour |
+| 7 of 180 storms | Any | A head that had been counted was set aside for want of a page, and reads went backwards |
+| Seed 646 | 42 | A read raised an exception for a missing page |
+| Seed 686 | 22 | A keeper never fetched the pages of a head that it held, so a roll call waited for ever |
+| Seed 612 | 0 | `finished` named the boot of a craft that had stood in for a retired one, without its batch |
+| Seed 622 | 52 | A retired craft never asked an heir again. An heir that only rebooted no longer showed the hand-over |
+| Seed 1121 | 2 | **Saved on two disks:** a retired craft handed over a head that it had only in memory, and counted as a disk |
+| Seed 1243 | 25 | A lost page was never given up while a retired craft had not been shut out |
+| Seed 1244 | 0 | On calm radios a save took over 5 s, since its retry went by round trips that were 30 s old |
+| Seed 1673 | 2 | **A read went backwards:** a head was dropped for one that contained it, but was itself set aside |
+| Seed 2086 | 19 | A craft with one neighbour never asked it again, once it had acknowledged and lost its disk |
+| Seed 1960 | 0 | Rows stayed off the map: each of two heads had guests of the other, and one had a page |
+| Seed 2369 | 0 | `unknown` was said for a page that had only not been fetched yet, so a sensor dropped its batch |
+
+Seeds move with every change, so these name the finding and replay nothing today. Seven of the thirteen came from pages, which the prototype's model
+had left out. The first 200 storms, with the real window of 48 boots, found none of them. Two thirds of storms now have a window of 8 or 3 boots.
+
+Three alarms were the checker's own:
+
+- It demanded that a craft's count never fall, even while the craft refused reads.
+- It took a settled head with coarse parts for an unsettled one. After three bad disks that is the best that exists.
+- A sensor with one call in flight and 100 batches waiting missed the 30 s on radios. A save there now takes a beat, by design, so such a sensor
+  saves about four batches a second, where 0.6.0 hurried to 25. When the faults end, sensors now open their window of 32 calls.
+
+## A year of boots
+
+The first version flew for 1.4 simulated seconds at a time. After twelve days a ledger held 900 heads, and a day took 18 s of CPU in place of 1.
+A keeper lets a head go only after a checkpoint, and no flight was long enough. Real flights are, and a craft that only ever crashes
+frees all at its first longer run. Flights now last 5 s.
+
+YEAR
+
+## The scenarios
+
+The old ones named keepers by their term, and lost messages by kind. The new ones choose the keepers by a partition, and strike at the moment when
+one, two or three disks have a batch, or at its reply. That covers every window that a lost kind of message held open, and names no message.
