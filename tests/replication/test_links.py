@@ -302,3 +302,28 @@ def test_the_pieces_of_earlier_boots_are_handed_over():
     s.wait(10)
     s.sink(*first, *second)
     s.end(batches=5)
+
+
+def test_an_image_that_keeps_writing_hears_of_its_greater_head_and_leaves_the_finished_round():
+    """Those who bring that head got it whole, and so have no steps that lead to it."""
+    s = Script(9)
+    image, first, second, late = s.backup(s.origin), s.hosts[1:3], s.hosts[3:5], s.hosts[5:]
+    s.partition([s.origin, *first], second)
+    s.fly(3, 1)
+    s.stop(s.origin)
+    s.partition(first + late)
+    assert s.clock.run_until(lambda: all(s.counted(host) == 4 for host in late), 20)
+    s.stop(*first)
+    for host in late:
+        host.write_checkpoint()
+        s.restart(host)
+    s.put_back({s.origin: image}, as_images=True)
+    s.partition(late)
+    feed = s.fresh()
+    s.mend()
+    for number in range(2, 150):
+        assert s.decide(feed, number) == "saved"
+        s.wait(0.1)
+    reading = s.origin.craft.face.readings[0]
+    assert reading.batches == 153
+    assert feed.stream not in {head.stream for head in reading.heads}

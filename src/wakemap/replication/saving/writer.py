@@ -3,7 +3,7 @@
     fold all that wait -> this disk -> two keepers' disks -> publish -> this disk again -> "saved"
 
 1. Its boot has a fresh random name, and goes on from a published head whose fine body it has, or
-   else from nothing. It takes another name whenever it changes to another head.
+   else from nothing. It takes another name if it changes to another head, or its round is finished.
 2. A call is folded unless a head here has it. Once folded it is never withdrawn.
 3. The next call of one of the boot's own feeds goes into the boot's piece. Any other is a guest,
    and gets a piece of its own.
@@ -158,7 +158,9 @@ class Writer(Part):
         if tip:
             beyond = [its for its in found if replica.contains(its.head, tip.head)]
             is_light = tip.head.chain.links[-1].weight < _HEAVIEST_LINK
-            if is_light and all(map(replica.reflects, tip.head.tips)):
+            before = max((head.chain.before for head in replica.heads(self._craft)), default=0)
+            is_finished = round_of(self._stream) < before
+            if is_light and not is_finished and all(map(replica.reflects, tip.head.tips)):
                 if not beyond:
                     return tip
                 if beyond[0].head.stream == self._stream:

@@ -198,7 +198,8 @@ def _others_have_steps(entry: Entry, vector: Vector, slot: int, apart_s: float) 
     """An asker that is close behind and still advancing gets the steps from another neighbour.
 
     Sent whole, the summary would leave it without steps to pass on, and so on through the fleet.
+    In another epoch it may be advancing along a fork, from which no steps lead here.
     """
     quiet = vector.quiet[slot]
     stuck = quiet >= _STUCK_AFTER_PULLS or quiet * apart_s >= _STUCK_AFTER_S
-    return entry.is_stream and not stuck
+    return entry.is_stream and entry.epoch == vector.epochs[slot] and not stuck
