@@ -3,7 +3,7 @@
     fold all that wait -> this disk -> two keepers' disks -> publish -> this disk again -> "saved"
 
 1. Its boot has a fresh random name, and goes on from a published head whose fine body it has, or
-   else from nothing. It takes another name whenever it changes to another head.
+   else from nothing. It takes another name if it changes to another head, or its round is finished.
 2. A call is folded unless a head here has it. Once folded it is never withdrawn.
 3. The next call of one of the boot's own feeds goes into the boot's piece. Any other is a guest,
    and gets a piece of its own.
@@ -28,8 +28,8 @@ from wakemap.replication.saving.ledger import Held
 from wakemap.replication.saving.placement import Placement
 from wakemap.replication.saving.saves import Saves
 from wakemap.replication.state import heads
-from wakemap.replication.state.cold import Missing, guest_name
-from wakemap.replication.state.links import Call, FeedId, Link
+from wakemap.replication.state.cold import MOST_PAGES, Missing, guest_name
+from wakemap.replication.state.links import Call, FeedId, Link, depth_of
 from wakemap.replication.state.registers import Summary
 from wakemap.replication.state.streams import owner, round_of
 
@@ -116,11 +116,23 @@ class Writer(Part):
             published = [h for s, h in self._ledger.floors.items() if owner(s) == self._craft]
         if link := self._find(published, call):
             return saved(link, call, self._ledger.places.get(call))
+        doubts = [doubt for head in self._heads() if (doubt := self._doubt(head, call))]
+        if not doubts or self._is_held(call):
+            return None
+        return calls.PENDING if calls.PENDING in doubts else calls.UNKNOWN
+
+    def _doubt(self, head: Summary, call: Call) -> Outcome | None:
+        """What to say if it cannot tell whether that head has the call."""
         try:
-            for head in self._heads():
-                heads.find(self._ledger.cold, head, call)
-        except (Missing, heads.Forgotten):
-            return None if self._is_held(call) else calls.UNKNOWN
+            heads.find(self._ledger.cold, head, call)
+        except heads.Forgotten:
+            return calls.UNKNOWN
+        except Missing as missing:
+            is_too_old = depth_of(head.chain.page) - depth_of(missing.page) >= MOST_PAGES
+            if is_too_old or missing.name in self._replica.lost:
+                return calls.UNKNOWN
+            self._ledger.cold.looked_for[missing.name] = self._io.now
+            return calls.PENDING
         return None
 
     def _heads(self) -> list[Summary]:
@@ -146,7 +158,9 @@ class Writer(Part):
         if tip:
             beyond = [its for its in found if replica.contains(its.head, tip.head)]
             is_light = tip.head.chain.links[-1].weight < _HEAVIEST_LINK
-            if is_light and all(map(replica.reflects, tip.head.tips)):
+            before = max((head.chain.before for head in replica.heads(self._craft)), default=0)
+            is_finished = round_of(self._stream) < before
+            if is_light and not is_finished and all(map(replica.reflects, tip.head.tips)):
                 if not beyond:
                     return tip
                 if beyond[0].head.stream == self._stream:
