@@ -37,8 +37,8 @@ class OrderingCraft(ScriptedCraft):
         if call not in self.held and fate != "cut-early":
             if rows["t"][0] in self.invalid or fate == "refused":
                 return self._answer("refused" if fate == "refused" else "invalid")
-            if not await self._has_turn(feed, number):
-                return reply(429, state="refused", error="out of turn", gap=True)
+            if not ("skip" in request.query or await self._has_turn(feed, number)):
+                return reply(429, state="refused", error="out of turn")
             if call not in self.held:
                 await self._fold(call, rows)
                 fate = "pending" if feed in self.earlier else fate
@@ -96,7 +96,7 @@ def test_the_batches_behind_an_invalid_one_are_saved_in_their_order(invalid):
     assert craft.order() == [t for t in range(60) if t not in invalid]
 
 
-def test_calls_in_doubt_behind_a_gap_are_freed_also_in_another_process():
+def test_calls_in_doubt_behind_a_gap_are_saved_also_in_another_process():
     craft = OrderingCraft({0})
 
     async def play(sensor):
@@ -136,3 +136,5 @@ def test_any_mix_of_faults_counts_each_batch_once(seed):
     outcome = scenario(craft, lambda sensor: states(sensor, 150))
     assert outcome == ["invalid" if t in invalid else "saved" for t in range(150)]
     assert craft.rows() == [t for t in range(150) if t not in invalid]
+    calls = {(feed, number, t) for feed, number, t in craft.calls if t not in invalid}
+    assert len(calls) == 150 - 8  # So no late duplicate can count one twice.

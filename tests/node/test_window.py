@@ -29,11 +29,20 @@ def test_a_call_whose_predecessor_never_comes_is_refused_and_changes_nothing(fle
     craft = Caller(fleet.running, 2)
     feed, began_s = craft.feed(), time.monotonic()
     status, reply = put(craft, feed, 2)
-    assert (status, reply["state"], reply["gap"]) == (429, "refused", True)
+    assert (status, reply["state"]) == (429, "refused")
     assert time.monotonic() - began_s > 1.5
     assert craft.write("PUT", f"/v1/feeds/{feed}/batches/2", {})[0] == 422
     first, second = (craft.put(feed, number, rows())[1] for number in (1, 2))
     assert second["n"] == first["n"] + 1
+
+
+def test_a_call_that_skips_a_gap_counts_once_even_if_the_gap_is_filled_later(make_fleet):
+    craft = Caller(make_fleet(3).running)
+    feed = craft.feed()
+    for number, size in ("2?skip=true", 2), (3, 3), (1, 1), (2, 2), (4, 4):
+        token = craft.put(feed, number, rows(size))[1]["token"]
+    status = craft.status(token)
+    assert (status["batches"], status["repeats"], status["measurements"]) == (4, 0, 10)
 
 
 def test_the_client_saves_all_around_an_invalid_batch(make_fleet):

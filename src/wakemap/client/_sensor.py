@@ -7,8 +7,8 @@
    ends its feed: fresh batches go on a new one.
 4. A refusal, or a craft that takes no connection, costs no feed. The first call is tried again, and
    all others wait until it has ended.
-5. An invalid batch with calls behind it leaves a *gap*, which nobody fills. Once the craft has
-   refused one of those calls for that, it goes on a new feed, even if it was in doubt.
+5. An invalid batch with calls behind it leaves a gap, and ends its feed. Those calls keep their
+   numbers too. The first of an ended feed tells the craft to skip any gap before it.
 6. A craft judges the number before the rows, so 413 and 422 end a doubt. A 400 does not: that
    craft may not know the feed. Without a doubt, such a batch tries one more feed.
 """
@@ -90,8 +90,7 @@ class _Feed:
     is_open: bool = True
     """It takes fresh batches."""
     last: int = 0
-    gap: float = math.inf
-    """The first number that no batch will have."""
+    has_gap: bool = False
     calls: set[_Job] = field(default_factory=set)
     finals: int = 0
     """How many of its calls have ended."""
@@ -228,8 +227,9 @@ class AsyncSensor:
         if feed and feed.is_open:
             is_stalled = any(job.is_refused for job in feed.calls)
             return len(feed.calls) < min(self._window, feed.window) and not is_stalled
-        behind = {job for job in feed.calls if job.number > feed.gap} if feed else set()
-        return len(self._doubted) < MAX_IN_DOUBT and behind <= self._doubted
+        if feed and feed.has_gap and not feed.calls <= self._doubted:
+            return False
+        return len(self._doubted) < MAX_IN_DOUBT
 
     async def _open_feed(self) -> bool:
         for pause_s in pauses_s(0.25):
@@ -259,18 +259,18 @@ class AsyncSensor:
 
     async def _until_final(self, job: _Job, feed: _Feed) -> Receipt | None:
         """None if the call is not counted, and never will be."""
-        pauses, path = pauses_s(), _path(feed.name, job.number)
+        pauses = pauses_s()
 
         def has_turn() -> bool:
             return feed.is_first(job) or feed.finals > finals
 
         while True:
-            is_stranded, finals = job.number > feed.gap or feed.is_first(job), feed.finals
+            path = _path(feed.name, job.number, skips=not feed.is_open and feed.is_first(job))
+            finals = feed.finals
             doubted, job.in_doubt = job.in_doubt, True
             attempt = await self._call("PUT", path, job.body_now(), job.tag)
             self.replies[state := _state(attempt)] += 1
-            is_stranded |= job.number > feed.gap and not doubted
-            if state == "absent" or (is_stranded and attempt.reply.get("gap")):
+            if state == "absent":  # Only a craft of an earlier release says so.
                 return None
             job.is_refused = state in ("refused", "unreachable")
             if job.is_refused:
@@ -294,8 +294,7 @@ class AsyncSensor:
             feed.last -= 1
         elif state != "saved":
             feed.is_open = False
-            if state in (None, "invalid"):
-                feed.gap = min(feed.gap, number)
+            feed.has_gap |= state == "invalid"
         if receipt:
             self.settled_s = time.monotonic()
             self._settle(job, receipt)
@@ -362,10 +361,12 @@ async def repeat(
 ) -> Receipt:
     """Repeats a call in doubt once, at any craft. The batch may be sent anew if it is `refused`.
 
-    Repeat the calls of a feed in order, each once those before it are settled.
+    It is folded without waiting for earlier calls, so repeat those of a feed in order.
     """
-    attempt = await endpoint.call("PUT", _path(feed, number), timeout_s, encode(columns))
-    if _state(attempt) == "absent" or attempt.reply.get("gap"):
+    attempt = await endpoint.call(
+        "PUT", _path(feed, number, skips=True), timeout_s, encode(columns)
+    )
+    if _state(attempt) == "absent":
         return Receipt("refused", error=attempt.error)
     return _receipt(attempt, after_doubt=True)
 
@@ -380,8 +381,9 @@ def _receipt(attempt: Attempt, after_doubt: bool) -> Receipt:
     return Receipt(state, error=attempt.error, status=attempt.status * (state == "invalid"))
 
 
-def _path(feed: str, number: int) -> str:
-    return f"/v1/feeds/{feed}/batches/{number}"
+def _path(feed: str, number: int, skips: bool) -> str:
+    path = f"/v1/feeds/{feed}/batches/{number}"
+    return f"{path}?skip=true" if skips else path
 
 
 def _state(attempt: Attempt) -> str:

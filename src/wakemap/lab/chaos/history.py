@@ -38,7 +38,7 @@ class Call:
     @property
     def open(self) -> bool:
         """It may have been counted, and no reply has said whether."""
-        is_settled = self.told("saved", "absent") or self.attempts[-1].gap
+        is_settled = self.told("saved", "absent")
         return bool(self.told("", "pending", "unknown")) and not is_settled
 
 

@@ -78,8 +78,6 @@ class Write(_Line):
     state: str
     stream: str = ""
     n: int = 0
-    gap: bool = False
-    """It was refused by its feed's own boot, which had therefore not folded it."""
 
 
 class Read(_Line):

@@ -54,15 +54,16 @@ class Witness:
         reply, craft = attempt.reply, self._name(attempt.api)
         state = reply.get("state", "pending") if attempt.status else ""
         times_s = self.clock(attempt.started_s), self.clock(attempt.ended_s)
-        stream, n, gap = reply.get("stream", ""), reply.get("n") or 0, "gap" in reply
-        self.add(Write(str(attempt.tag), craft, attempt.path, *times_s, state, stream, n, gap))
+        stream, n = reply.get("stream", ""), reply.get("n") or 0
+        call = attempt.path.partition("?")[0]
+        self.add(Write(str(attempt.tag), craft, call, *times_s, state, stream, n))
         if state == "saved":
             self.saved[stream] = max(n, self.saved.get(stream, 0))
         if repeat:
             return
-        sent_s = self._first_sent_s.setdefault(attempt.path, times_s[0])
+        sent_s = self._first_sent_s.setdefault(call, times_s[0])
         if state not in ("", "pending", "refused"):
-            del self._first_sent_s[attempt.path]
+            del self._first_sent_s[call]
         if state == "saved":
             self.fresh_s[craft] = max(sent_s, self.fresh_s.get(craft, 0.0))
 

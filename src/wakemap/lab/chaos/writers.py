@@ -91,8 +91,6 @@ class ExtraSensor:
             self.sums.doubt(batch)
 
     async def _remember(self, tag: str, feed: str, number: int) -> None:
-        for call in [call for call in self._calls if call[2] == tag]:  # It lay behind a gap.
-            self._calls.remove(call)
         if body := self._bodies[tag]:
             self._calls.append((f"/v1/feeds/{feed}/batches/{number}", body, tag))
 

@@ -19,7 +19,6 @@ from wakemap.node.last_discard import LastDiscard
 from wakemap.node.learners import Learners
 from wakemap.replication import (
     MOST_IN_FLIGHT,
-    OUT_OF_TURN,
     OVERLOADED,
     Craft,
     FeedId,
@@ -107,7 +106,10 @@ class Writes:
         raise Refusal(503, why, state=State.REFUSED)
 
     async def put_batch(self, request: web.Request) -> web.Response:
-        """Save a feed's batch 1, 2, 3 and so on. Repeating a call counts nothing twice."""
+        """Save a feed's batch 1, 2, 3 and so on. Repeating a call counts nothing twice.
+
+        With `?skip=true` it does not wait for earlier numbers that have not come.
+        """
         feed, number = self._place(request.match_info["feed"], request.match_info["number"])
         remarks: dict[str, Any] = {}
         craft, maker = self._driver.craft, owner(feed.stream)
@@ -118,8 +120,7 @@ class Writes:
         if outcome.state != State.SAVED:
             waits = outcome.state in (State.PENDING, State.REFUSED)
             why = outcome.why + self._monitor.trouble * waits
-            gap = {"gap": True} if outcome == OUT_OF_TURN else {}
-            raise Refusal(_STATUS[outcome.state], why, state=outcome.state, **gap)
+            raise Refusal(_STATUS[outcome.state], why, state=outcome.state)
         place = {"stream": stream_name(outcome.stream), "n": outcome.n if outcome.placed else None}
         token = self._tokens.token({outcome.stream: outcome.n})
         return reply(request, {"state": outcome.state, **place, "token": token, **remarks})
@@ -150,7 +151,10 @@ class Writes:
                 return outcome
             refusal.fields["state"] = State.INVALID
             raise
-        outcome = await self._ask(lambda craft, done: craft.submit(feed, number, batch, done))
+        skips = request.query.get("skip") == "true"
+        outcome = await self._ask(
+            lambda craft, done: craft.submit(feed, number, batch, done, skips=skips)
+        )
         if outcome.state == State.SAVED:
             self._saved_at = time.monotonic()
             asyncio.get_running_loop().call_soon(self._after_save, batch)
