@@ -150,9 +150,10 @@ async def images_of_most(stage: Stage) -> None:
     stage.kill(stage.living)
     since_s = min(each() for each in put_back)
     stage.trial.hold_inputs(())
-    await stage.restart(most)
+    await stage.restart(most, "cut")  # A reader's token may show one to be old, and stop its reads.
     await sleep(3)
-    await stage.restart(intact)
+    stage.start(intact)
+    await stage.expect("recover", stage.living)
     await stage.expect("heal", stage.living)
     stage.mark("image", most, since_s=since_s)
 
