@@ -34,8 +34,6 @@ class Behind(Error):
 
 class Unsaved(Error):
     state: Literal["pending", "refused", "unknown", "invalid"]
-    gap: Literal[True] | UnsetType = UNSET
-    """It is refused because the call before it has not come."""
 
 
 class Saved(Struct):
