@@ -1,0 +1,32 @@
+# Chained boots on real craft
+
+The core's rules are checked in the simulation. This page is about what the node adds, and what only real craft showed.
+
+## Two learners
+
+The head's learner goes on from boot to boot by its log, so a reboot changes no answer: `test_kill_9_at_any_moment_leaves_the_state_of_no_crash` compares
+its state byte for byte. The piece's learner starts from nothing and is never stored, since its boot ends with the process. While a head holds nothing but
+its piece, one fold serves both.
+
+The node makes fine pieces. The prototype mended from coarse ones, and one world in six then had a wrong set of patterns.
+
+Bodies are given to the fuser under their head's stream, and not under its gossip key. I first used the key. An id that no craft has adopted yet hashes that name, so an upgrade
+changed it. `tests/released` caught that, and also that mending the heads of an old release at once changes such ids. They now wait for their craft's next batch.
+
+## Migration
+
+One transaction replaces all records and takes in the old checkpoint, which is then ignored. The folder is judged before that, and a copy gets the file
+`restored` first: a copy of 0.5.0 is known only by its files' times, which the migration overwrites. The learner goes on from its fine body.
+
+## What the fault runs found
+
+| Found by | Fault | Mended in |
+|---|---|---|
+| `kill`, `disks-in-turn` | [The client doubled batches in two ways](calls-in-flight.md#two-doubles-that-were-my-own) | The client |
+| `crash-loop` | A call in doubt got its first `saved` with no `n`, whenever its boot had had two feeds | The core keeps the places of its last saves |
+| `old-disk`, `twins` | A craft that was restored twice from one copy took the same round again. While it wrote, its own greater head never reached it, so its roll call stayed open and readers called its new batches finished | The core |
+
+The checkers were wrong too, each time by being too strict. A call can have a second place without ever having been in doubt, as only the first call on
+an old feed is answered `pending`. And a save belongs to the copy that answered it, not to the one whose sensor made it.
+
+An image cannot be made of a folder, so the scenarios rename the real folder aside, run the craft on a copy, and then put the real one back.
