@@ -210,7 +210,8 @@ class Air:
         self.publish = lru_cache(1 << 14)(model.publish)
         roster = Roster(1, tuple(map(str, range(size))))
         diff, patch, rows = map(lru_cache(1 << 14), (model.diff, model.patch, model.measurements))
-        self.codec = Codec(diff, patch, lambda _: roster, rows, itemgetter(0))  # Stays on its tape.
+        add = itemgetter(0)  # So that a mended head stays on its tape.
+        self.codec = Codec(diff, patch, lambda _: roster, rows, add, self.publish)
         self.seen, self.saved, self.seconds = defaultdict(list), [], []
         self.sent = defaultdict(lambda: [0] * size)
         self.sensing, self.changed_at, self.refused_at = False, 0, 0

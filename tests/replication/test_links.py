@@ -6,7 +6,7 @@ from random import Random
 
 import pytest
 from msgspec import structs
-from replication.script import LINKS, Script
+from replication.script import LINKS, Script, all_in_range
 
 from wakemap.lab.dst import toy
 from wakemap.replication import Effects, Summary, round_of
@@ -327,3 +327,20 @@ def test_an_image_that_keeps_writing_hears_of_its_greater_head_and_leaves_the_fi
     reading = s.origin.craft.face.readings[0]
     assert reading.batches == 153
     assert feed.stream not in {head.stream for head in reading.heads}
+
+
+def test_on_radios_keepers_get_coarse_pieces_and_the_origin_mends_from_its_fine_ones():
+    def coarsen(_, fine):
+        return b"".join(
+            toy.fold(b"", b"", b"", batch).body for batch in toy.listed(toy.batches(fine))
+        )
+
+    s = Script(7, all_in_range, codec=replace(toy.CODEC, coarsen=coarsen))
+    image, first = s.backup(s.origin), s.hosts[1:4]
+    s.on_island(first)
+    s.partition(first)
+    s.put_back({s.origin: image}, as_images=True)
+    s.fly(2, 3)
+    s.restart(s.origin)
+    s.end(batches=8)
+    s.settle(finely=True)

@@ -69,6 +69,8 @@ class Keeper(Part):
             self._saves.hurry(name[0])
         reply = wire.Kept(*name) if is_held else wire.NeedWhole(*name)
         self._io.when_durable(partial(self._peers.parcels.send, address, reply))
+        if is_held and not new and name[0] not in self._saves.tails:
+            self._peers.parcels.send(address, wire.Published(*name))
 
     def _holds(self, name: tuple[int, int, int]) -> bool:
         held = self._ledger.held.get(name[0])

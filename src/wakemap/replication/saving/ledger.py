@@ -58,6 +58,8 @@ class Held:
     advances: tuple[wire.Advance, ...] = ()
     calls: tuple[Call, ...] = ()
     """Of this save, in the order of folding. Only its writer knows them."""
+    fine_piece: bytes = b""
+    """Likewise, where `piece` is a coarse one."""
 
     def after(self, codec: Codec, advance: wire.Advance) -> "Held | None":
         """None if it starts from something that this copy lacks."""
@@ -96,6 +98,8 @@ class _Record(Struct, array_like=True):
     pieces: tuple[bytes, ...]
     holders: frozenset[int]
     calls: tuple[Call, ...]
+    fine_piece: bytes
+    """A difference, or empty."""
 
 
 class _Whole(_Record, tag=0):
@@ -156,6 +160,7 @@ class Ledger:
 
     def _read(self, stream: int, record: _Whole | _Advance) -> None:
         held: Held | None
+        before = b"" if isinstance(record, _Whole) else self.held[stream].fine_piece
         if isinstance(record, _Whole):
             held = Held(self._codec.read_summary(record.whole), unpacked(self._codec, record.piece))
         elif (held := self.held[stream].after(self._codec, record.advance)) and held.base:
@@ -163,7 +168,9 @@ class Ledger:
             self._advances[stream] += 1
         else:
             raise ValueError(f"a save that does not follow held/{stream}")
-        self.held[stream] = replace(held, pieces=record.pieces, holders=record.holders)
+        fine_piece = record.fine_piece and self._codec.patch(before, record.fine_piece)
+        held = replace(held, pieces=record.pieces, holders=record.holders, fine_piece=fine_piece)
+        self.held[stream] = held
         first = held.head.tips[0].batches + 1 - len(record.calls)
         self.places |= {call: (stream, n) for n, call in enumerate(record.calls, first)}
 
@@ -182,7 +189,7 @@ class Ledger:
         head, last, codec = held.head, held.head.counts.links[-1], self._codec
         pieces: dict[bytes, Callable[[], bytes]] = {}
         if held.piece:
-            pieces[own_name(last)] = partial(codec.diff, b"", held.piece)
+            pieces[own_name(last)] = partial(codec.diff, b"", held.fine_piece or held.piece)
         if head.exact is not None and last.stream == head.stream:
             pieces[head_name(last.tip)] = lambda: msgpack.encode(codec.whole(head.settle()))
         return pieces
@@ -205,16 +212,19 @@ class Ledger:
             return
         if self._advances[stream] == _MOST_ADVANCES:
             self._write_whole(old)
-        record = _Advance(new.pieces, new.holders, new.calls, new.advances[-1])
+        fine_piece = self._change(old.fine_piece, new.fine_piece)
+        record = _Advance(new.pieces, new.holders, new.calls, fine_piece, new.advances[-1])
         self._io.write(f"held/{stream}/{self._advances[stream]:02}", msgpack.encode(record))
         self._advances[stream] += 1
 
     def _write_whole(self, held: Held) -> None:
         whole, piece = self._codec.whole(held.head), packed(self._codec, held.piece)
-        self._write(
-            held.head.stream,
-            msgpack.encode(_Whole(held.pieces, held.holders, held.calls, whole, piece)),
-        )
+        fine_piece = self._change(b"", held.fine_piece)
+        record = _Whole(held.pieces, held.holders, held.calls, fine_piece, whole, piece)
+        self._write(held.head.stream, msgpack.encode(record))
+
+    def _change(self, old: bytes, new: bytes) -> bytes:
+        return new and self._codec.diff(old, new)
 
     def _write(self, stream: int, value: bytes) -> None:
         self._io.write(f"held/{stream}", value)

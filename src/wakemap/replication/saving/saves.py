@@ -24,6 +24,7 @@ _MOST_REMEMBERED = 256  # Of streams and keepers. One that is forgotten costs a 
 _WHOLE = 2
 """After so many misfits a keeper is sent the whole head, and after one the last save afresh."""
 _BEATS_OF_A_TRY = 3
+_TRIES_WITH_ONE = 2
 
 
 @dataclass(slots=True)
@@ -46,8 +47,9 @@ class Saves(Part):
         """Of the last own head that this boot has published."""
         self._acknowledged: dict[tuple[int, int], int] = {}
         self._misfits = Counter[tuple[int, int]]()
-        self._parcels: dict[tuple[int, int], int | None] = {}
-        """These three are by stream and keeper."""
+        """These two are by stream and keeper."""
+        self._parcels: dict[int, tuple[int, int]] = {}
+        """By keeper: the stream and parcel of its last long message, until it answers."""
 
     def start(self, held: Held, after_s: float = 0.0) -> None:
         """The ledger has been given it."""
@@ -90,6 +92,8 @@ class Saves(Part):
         keepers = {*self._placement.keepers()}
         if not (tail.tries and self._needs_relay(tail)):  # Else one may have lost it since.
             keepers -= tail.holders
+        if tail.held.holders and tail.tries < _TRIES_WITH_ONE:
+            keepers = self._likeliest(tail, keepers)
         if now < tail.due_at:
             keepers = {k for k in keepers if tail.asked.get(k) != self._peers.address(k)}
         elif keepers:
@@ -102,21 +106,36 @@ class Saves(Part):
         for keeper in sorted(keepers):
             self._ask(tail, keeper)
 
+    def _likeliest(self, tail: _Tail, keepers: set[int]) -> set[int]:
+        """One, if that makes enough. A craft that relays for many would fill its link otherwise."""
+        stream = tail.held.head.stream
+        enough = (
+            k for k in keepers if self._placement.are_enough({*tail.holders, k}, owner(stream))
+        )
+        ranked = sorted(enough, key=lambda k: (-self._acknowledged.get((stream, k), 0), k))
+        return {*ranked[:1]} or keepers
+
     def _needs_relay(self, tail: _Tail) -> bool:
         in_reach = {*tail.holders, *self._placement.keepers()}
         return not self._placement.are_enough(in_reach, owner(tail.held.head.key))
 
     def _ask(self, tail: _Tail, keeper: int) -> None:
-        """One parcel at a time. Else a keeper that is behind would be sent one with each save.
+        """One long message at a time. Else a keeper that is behind would get one with each save.
 
         Only a save that has had to try again takes a parcel that stands still for lost.
         """
-        parcels, key = self._peers.parcels, (tail.held.head.stream, keeper)
+        parcels, stream = self._peers.parcels, tail.held.head.stream
         is_awaited = parcels.is_going if tail.tries > 1 else parcels.is_held
-        tail.asked[keeper] = self._peers.address(keeper)
-        if not is_awaited(self._peers.address(keeper), self._parcels.get(key)):
-            parcel = self._peers.ask(keeper, self._message(tail, keeper))
-            remember(self._parcels, key, parcel, _MOST_REMEMBERED)
+        tail.asked[keeper] = address = self._peers.address(keeper)
+        its_stream, parcel = self._parcels.get(keeper, (0, None))
+        if is_awaited(address, parcel) and (its_stream == stream or self._misfits[stream, keeper]):
+            return
+        if (parcel := self._peers.ask(keeper, self._message(tail, keeper))) is not None:
+            remember(self._parcels, keeper, (stream, parcel), _MOST_REMEMBERED)
+
+    def _on_answered(self, keeper: int, stream: int) -> None:
+        if self._parcels.get(keeper, (0, None))[0] == stream:
+            del self._parcels[keeper]
 
     def _message(self, tail: _Tail, keeper: int) -> wire.Message:
         held, codec = tail.held, self._codec
@@ -143,7 +162,7 @@ class Saves(Part):
 
     def on_kept(self, craft: int, kept: wire.Kept) -> None:
         key = kept.stream, craft
-        self._parcels.pop(key, None)
+        self._on_answered(craft, kept.stream)
         self._misfits.pop(key, None)
         remember(self._acknowledged, key, kept.n, _MOST_REMEMBERED)
         if tail := self._current(kept):
@@ -156,7 +175,7 @@ class Saves(Part):
         if (misfits := self._misfits[key]) < _WHOLE:
             misfits = misfits + 1 if self._reach.short_range and (tail or not misfits) else _WHOLE
             remember(self._misfits, key, misfits, _MOST_REMEMBERED)
-            self._parcels.pop(key, None)
+            self._on_answered(craft, need.stream)
             if tail:
                 self._ask(tail, craft)
 

@@ -11,6 +11,7 @@
    before a head that builds on it.
 """
 
+import dataclasses
 from collections.abc import Callable, Iterable
 from contextlib import suppress
 from dataclasses import dataclass, field
@@ -164,7 +165,7 @@ class Writer(Part):
                 if not beyond:
                     return tip
                 if beyond[0].head.stream == self._stream:
-                    return Held(beyond[0].head, tip.piece, advances=tip.advances)
+                    return dataclasses.replace(tip, head=beyond[0].head)
         greatest = max((head.stream for head in replica.heads(self._craft)), default=0)
         if tip or round_of(self._stream) <= round_of(greatest):
             self._stream, self._tip = self._new_stream(self._craft), None
@@ -201,7 +202,7 @@ class Writer(Part):
         if self._saves.is_busy(self._craft) or not self._placement.can_save(self._craft):
             return False
         base = self._base()
-        piece = base.piece if base.head.stream == self._stream else b""
+        piece = (base.fine_piece or base.piece) if base.head.stream == self._stream else b""
         self._round = _Round(base, base.head, piece or b"")
         return True
 
@@ -215,8 +216,7 @@ class Writer(Part):
         for batch in sorted(self._queue, key=lambda batch: batch.call.number):
             stream, serial, number = batch.call
             is_guest = stream != self._stream and self._io.now - batch.since > _GUESTS_TURN_S
-            is_first = number == 1 or batch.skips
-            if is_guest or is_first or self._is_held(Call(stream, serial, number - 1)):
+            if is_guest or number == 1 or self._is_held(Call(stream, serial, number - 1)):
                 return batch
         return None
 
@@ -254,20 +254,24 @@ class Writer(Part):
     def _save(self, round_: _Round) -> None:
         base, head, diff = round_.base, round_.head, self._codec.diff
         old, advances = base.head, tuple[wire.Advance, ...]()
+        follows = None if old.stream == head.stream else (old.stream, old.epoch)
+        before, earlier = (b"", ()) if follows else (base.piece or b"", base.advances)
+        piece = round_.piece
+        if piece and self._reach.short_range:  # A young fine body changes by 100 bytes a batch.
+            piece = self._codec.coarsen(before, piece)
         if old.chain.links:
-            follows = None if old.stream == head.stream else (old.stream, old.epoch)
-            before, earlier = (b"", ()) if follows else (base.piece or b"", base.advances)
-            piece = b"" if round_.piece == before else diff(before, round_.piece)
+            change = b"" if piece == before else diff(before, piece)
             fine = diff(old.exact or b"", head.fine or b"")
-            advance = wire.Advance(tuple(round_.steps), fine, piece, old.settled, follows)
+            advance = wire.Advance(tuple(round_.steps), fine, change, old.settled, follows)
             advances = *earlier[1 - wire.MAX_ADVANCES :], advance
         self._tip = held = Held(
             head,
-            round_.piece,
+            piece,
             tuple(round_.pieces),
             base=old.public() if advances else None,
             advances=advances,
             calls=tuple(round_.calls),
+            fine_piece=b"" if piece == round_.piece else round_.piece,
         )
         self._ledger.hold(held)
         self._saves.start(held)
