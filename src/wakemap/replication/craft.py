@@ -164,13 +164,15 @@ class Craft:
         rows: object,
         done: Callable[[Outcome], None],
         instead: Outcome | None = None,
+        skips: bool = False,
     ) -> None:
         """`feed` is this craft's, of any boot, or a retired craft's. `done` is called once.
 
         With `instead`, it folds nothing, and answers that if the number is still free.
+        One that `skips` does not wait for the call before it.
         """
-        call = Call(*feed, number)
-        self._origin.submit(Submission(call, rows, self._waiting(done), self.io.now, instead))
+        call, answer = Call(*feed, number), self._waiting(done)
+        self._origin.submit(Submission(call, rows, answer, self.io.now, instead, skips))
 
     def verdict(self, feed: FeedId, number: int) -> Outcome | None:
         """What is known of a call without asking anybody, on any craft's feed."""

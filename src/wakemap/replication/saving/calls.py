@@ -51,3 +51,5 @@ class Submission:
     since: float
     instead: Outcome | None = None
     """What to answer in place of folding it, since its rows are invalid."""
+    skips: bool = False
+    """The calls before it that have not come never will."""

@@ -216,7 +216,8 @@ class Writer(Part):
         for batch in sorted(self._queue, key=lambda batch: batch.call.number):
             stream, serial, number = batch.call
             is_guest = stream != self._stream and self._io.now - batch.since > _GUESTS_TURN_S
-            if is_guest or number == 1 or self._is_held(Call(stream, serial, number - 1)):
+            is_first = number == 1 or batch.skips
+            if is_guest or is_first or self._is_held(Call(stream, serial, number - 1)):
                 return batch
         return None
 
