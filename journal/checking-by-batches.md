@@ -2,13 +2,13 @@
 
 ## The problem
 
-About 20,000 storms passed on 0.6.0, and yet its README listed six ways to lose or double a saved batch. All six were
+Thousands of storms passed on 0.6.0, and yet its README listed six ways to lose or double a saved batch. All six were
 found by reading, and none by a storm. Two things hid them.
 
 - **The storms were told what the protocol could survive.** A budget allowed two bad disks among each stream's keepers, and fewer
   than any two quorums share. To spend it, the storm read terms and voters.
 - **The checker followed the protocol's own names.** It went by streams, epochs and positions. So each scenario beyond the budget
-  needed a subclass that forgave something: there were six, such as `RoundsMayBeFinishedEarly`.
+  needed a subclass that forgave something: there were five, such as `RoundsMayBeFinishedEarly`.
 
 A checker of that kind also dies with the protocol. [Chained boots](chained-boots.md) needed one first, that could fail the old core
 and judge the new.
@@ -45,7 +45,7 @@ and move folders together, and shut nobody out, which the old ones did not dare.
 With lulls, seeds 0 to 119, 47 failed, 31 of them in a lull: some batch stayed pending, or craft differed, among craft that links joined.
 
 A wrong guess: I expected a fault that forks a history on purpose to raise the share of losses. It did not: 7 of about 215 storms before, and 7 of
-200 after. 0.6.0 survives a plain fork by making a new stream. Its losses need a restore of most craft as well.
+200 after. 0.6.0 survives a plain fork by making a new stream.
 
 ## On chained boots
 
@@ -54,7 +54,6 @@ The first twelve storms passed. These came later, in this order.
 | Found by | Bad disks | What went wrong |
 |---|---|---|
 | Scenarios | All | A backup of a running fleet has coarse heads. With every fine body gone, they never settled, and a fork stayed in `other` for an hour |
-| 7 of 180 storms | Any | A head that had been counted was set aside for want of a page, and reads went backwards |
 | Seed 646 | 42 | A read raised an exception for a missing page |
 | Seed 686 | 22 | A keeper never fetched the pages of a head that it held, so a roll call waited for ever |
 | Seed 612 | 0 | `finished` named the boot of a craft that had stood in for a retired one, without its batch |
@@ -67,7 +66,7 @@ The first twelve storms passed. These came later, in this order.
 | Seed 1960 | 0 | Rows stayed off the map: each of two heads had guests of the other, and one had a page |
 | Seed 2369 | 0 | `unknown` was said for a page that had only not been fetched yet, so a sensor dropped its batch |
 
-Seeds move with every change, so these name the finding and replay nothing today. Seven of the thirteen came from pages, which the prototype's model
+Seeds move with every change, so these name the finding and replay nothing today. Six of the twelve came from pages, which the prototype's model
 had left out. The first 200 storms, with the real window of 48 boots, found none of them. Two thirds of storms now have a window of 8 or 3 boots.
 
 Three alarms were the checker's own:
@@ -75,7 +74,7 @@ Three alarms were the checker's own:
 - It demanded that a craft's count never fall, even while the craft refused reads.
 - It took a settled head with coarse parts for an unsettled one. After three bad disks that is the best that exists.
 - A sensor with one call in flight and 100 batches waiting missed the 30 s on radios. A save there now takes a beat, by design, so such a sensor
-  saves about four batches a second, where 0.6.0 hurried to 25. When the faults end, sensors now open their window of 32 calls.
+  saves about four batches a second, where 0.6.0 hurried to 25 or more. When the faults end, sensors now open their window of 32 calls.
 
 ## A year of boots
 
