@@ -173,6 +173,12 @@ MUTANTS = {
         lambda held: lambda self, call: call.stream == self._stream and held(self, call),
         partial(tails.test_so_is_one_that_a_restarted_origin_calls_saved, moment=1),
     ),
+    "a call that may be in a missing page is not folded": Swap(
+        Writer,
+        "_doubt",
+        always(None),
+        links.test_a_repeat_that_waits_for_a_lost_disk_to_catch_up_is_looked_for_in_the_pages,
+    ),
     "a guest has a piece of its own": Swap(
         Writer,
         "_is_next",

@@ -344,3 +344,12 @@ def test_on_radios_keepers_get_coarse_pieces_and_the_origin_mends_from_its_fine_
     s.restart(s.origin)
     s.end(batches=8)
     s.settle(finely=True)
+
+
+def test_a_repeat_that_waits_for_a_lost_disk_to_catch_up_is_looked_for_in_the_pages():
+    s = with_short_window(4)
+    s.fly(6, 1)
+    s.settle(finely=True)
+    s.lose_disks(s.origin)
+    assert s.decide(s.feed, 1) == "saved"
+    s.end(batches=7)

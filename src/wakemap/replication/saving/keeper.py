@@ -46,9 +46,8 @@ class Keeper(Part):
     @property
     def _wait_s(self) -> float:
         """By then a living origin has published it, also on a full channel."""
-        return (
-            self._reach.patience_s * (1 if self._reach.short_range else 0.5) + 4 * self._peers.rtt_s
-        )
+        patience_s = self._reach.patience_s
+        return (patience_s if self._reach.short_range else patience_s / 2) + 4 * self._peers.rtt_s
 
     def start(self) -> None:
         for stream, held in [*self._ledger.held.items()]:

@@ -79,12 +79,10 @@ class Writer(Part):
         """The feeds of other boots whose sensors have been told so."""
 
     def open_feed(self) -> FeedId:
-        if not self._saves.is_busy(self._craft):
+        if not (self._round or self._saves.is_busy(self._craft)):
             self._base()
-        self._stream, self._serials = (
-            self._stream or self._new_stream(self._craft),
-            self._serials + 1,
-        )
+        self._stream = self._stream or self._new_stream(self._craft)
+        self._serials += 1
         return FeedId(self._stream, self._serials)
 
     def submit(self, batch: Submission) -> None:
@@ -184,7 +182,7 @@ class Writer(Part):
         round_ = self._round
         while round_ and (batch := self._next(round_)):
             self._queue.remove(batch)
-            if self._is_held(batch.call):
+            if self._is_held(batch.call) or self.verdict(batch.call):  # A head has come since.
                 self.submit(batch)
                 continue
             head, is_own = round_.head, self._is_next(round_, batch.call)
