@@ -46,9 +46,8 @@ class Keeper(Part):
     @property
     def _wait_s(self) -> float:
         """By then a living origin has published it, also on a full channel."""
-        return (
-            self._reach.patience_s * (1 if self._reach.short_range else 0.5) + 4 * self._peers.rtt_s
-        )
+        patience_s = self._reach.patience_s
+        return (patience_s if self._reach.short_range else patience_s / 2) + 4 * self._peers.rtt_s
 
     def start(self) -> None:
         for stream, held in [*self._ledger.held.items()]:
@@ -69,6 +68,8 @@ class Keeper(Part):
             self._saves.hurry(name[0])
         reply = wire.Kept(*name) if is_held else wire.NeedWhole(*name)
         self._io.when_durable(partial(self._peers.parcels.send, address, reply))
+        if is_held and not new and name[0] not in self._saves.tails:
+            self._peers.parcels.send(address, wire.Published(*name))
 
     def _holds(self, name: tuple[int, int, int]) -> bool:
         held = self._ledger.held.get(name[0])

@@ -11,6 +11,7 @@
    before a head that builds on it.
 """
 
+import dataclasses
 from collections.abc import Callable, Iterable
 from contextlib import suppress
 from dataclasses import dataclass, field
@@ -78,12 +79,10 @@ class Writer(Part):
         """The feeds of other boots whose sensors have been told so."""
 
     def open_feed(self) -> FeedId:
-        if not self._saves.is_busy(self._craft):
+        if not (self._round or self._saves.is_busy(self._craft)):
             self._base()
-        self._stream, self._serials = (
-            self._stream or self._new_stream(self._craft),
-            self._serials + 1,
-        )
+        self._stream = self._stream or self._new_stream(self._craft)
+        self._serials += 1
         return FeedId(self._stream, self._serials)
 
     def submit(self, batch: Submission) -> None:
@@ -164,7 +163,7 @@ class Writer(Part):
                 if not beyond:
                     return tip
                 if beyond[0].head.stream == self._stream:
-                    return Held(beyond[0].head, tip.piece, advances=tip.advances)
+                    return dataclasses.replace(tip, head=beyond[0].head)
         greatest = max((head.stream for head in replica.heads(self._craft)), default=0)
         if tip or round_of(self._stream) <= round_of(greatest):
             self._stream, self._tip = self._new_stream(self._craft), None
@@ -183,7 +182,7 @@ class Writer(Part):
         round_ = self._round
         while round_ and (batch := self._next(round_)):
             self._queue.remove(batch)
-            if self._is_held(batch.call):
+            if self._is_held(batch.call) or self.verdict(batch.call):  # A head has come since.
                 self.submit(batch)
                 continue
             head, is_own = round_.head, self._is_next(round_, batch.call)
@@ -201,7 +200,7 @@ class Writer(Part):
         if self._saves.is_busy(self._craft) or not self._placement.can_save(self._craft):
             return False
         base = self._base()
-        piece = base.piece if base.head.stream == self._stream else b""
+        piece = (base.fine_piece or base.piece) if base.head.stream == self._stream else b""
         self._round = _Round(base, base.head, piece or b"")
         return True
 
@@ -254,20 +253,24 @@ class Writer(Part):
     def _save(self, round_: _Round) -> None:
         base, head, diff = round_.base, round_.head, self._codec.diff
         old, advances = base.head, tuple[wire.Advance, ...]()
+        follows = None if old.stream == head.stream else (old.stream, old.epoch)
+        before, earlier = (b"", ()) if follows else (base.piece or b"", base.advances)
+        piece = round_.piece
+        if piece and self._reach.short_range:  # A young fine body changes by 100 bytes a batch.
+            piece = self._codec.coarsen(before, piece)
         if old.chain.links:
-            follows = None if old.stream == head.stream else (old.stream, old.epoch)
-            before, earlier = (b"", ()) if follows else (base.piece or b"", base.advances)
-            piece = b"" if round_.piece == before else diff(before, round_.piece)
+            change = b"" if piece == before else diff(before, piece)
             fine = diff(old.exact or b"", head.fine or b"")
-            advance = wire.Advance(tuple(round_.steps), fine, piece, old.settled, follows)
+            advance = wire.Advance(tuple(round_.steps), fine, change, old.settled, follows)
             advances = *earlier[1 - wire.MAX_ADVANCES :], advance
         self._tip = held = Held(
             head,
-            round_.piece,
+            piece,
             tuple(round_.pieces),
             base=old.public() if advances else None,
             advances=advances,
             calls=tuple(round_.calls),
+            fine_piece=b"" if piece == round_.piece else round_.piece,
         )
         self._ledger.hold(held)
         self._saves.start(held)
