@@ -8,7 +8,7 @@ The head's learner goes on from boot to boot by its log, so a reboot changes no 
 its state byte for byte. The piece's learner starts from nothing and is never stored, since its boot ends with the process. While a head holds nothing but
 its piece, one fold serves both.
 
-The node makes fine pieces. The prototype mended from coarse ones, and one world in six then had a wrong set of patterns.
+The node makes fine pieces, and only on radios does the core coarsen them. The prototype mended from coarse ones, and one world in six then had a wrong set of patterns.
 
 Bodies are given to the fuser under their head's stream, and not under its gossip key. I first used the key. An id that no craft has adopted yet hashes that name, so an upgrade
 changed it. `tests/released` caught that, and also that mending the heads of an old release at once changes such ids. They now wait for their craft's next batch.
