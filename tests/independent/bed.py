@@ -196,7 +196,14 @@ class Bed:
         said = done.stdout + done.stderr
         if word == "retire" and not done.returncode:
             self.retired |= set(craft)
-        fields = {"word": word, "craft": list(craft), "sent": sent, "cut_off": cut_off}
+        away = [c for c in craft if c not in self.up or (apis and self.api(c) not in apis)]
+        fields = {
+            "away": away,
+            "word": word,
+            "craft": list(craft),
+            "sent": sent,
+            "cut_off": cut_off,
+        }
         self._record.note("command", status=done.returncode, said=said, **fields)
 
     def _note_deaths(self, craft):

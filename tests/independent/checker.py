@@ -528,7 +528,7 @@ class _Judge:
         least = max([command["sent"] - 1, *unheard])
         if craft in self.retired:
             return least, math.inf
-        if f"craft-{craft:03d}" not in command["said"].rpartition("So all that")[0]:
+        if craft not in command["away"]:
             return least, command["at"] + 1
         return least, min(c["at"] for c in self.of["calm"] if c["whole"] and c["sent"] > least)
 

@@ -99,7 +99,7 @@ def finishing(batches=3, version={"B": 1}, measurements=ROWS, before=1, at_s=9):
 OWN_MISSING = {"own": read("a", 4.2, {"A": 1}, 1000)}
 
 UNPLACED = {"a2 saved": write("a2", "g/1", 5, "saved", "A", 0), "a2 again": None}
-REPEATED = ending(END | {"C": 1}, ROWS, repeats=1)
+REPEATED = ending(END | {"C": 1}, ROWS, repeats=1) | {"fork": Mark("fork", 1, ["a"])}
 EARLY = finishing(2, measurements=ROWS - 20)
 IMAGE = {"image": Mark("image", 3, ["a", "craft-A"], "", 9.2)}
 
@@ -134,6 +134,7 @@ DOCTORED = [
     ("exact counts", ending(END | {"C": 1}, ROWS + 10, repeats=1)),
     ("exact counts", ending(END, ROWS, repeats=1)),
     ("exact counts", UNPLACED | ending({"A": 2, "B": 1}, ROWS - 20)),
+    ("saved once", REPEATED | {"fork": None}),
     ("never backwards", EARLY),
     ("saved once", {"x": write("a1", "f/1", 9, "absent")}),
     ("saved once", {"x": write("a1", "f/1", 9, "saved", "A", 3)}),  # Another batch's place.

@@ -16,6 +16,7 @@ from calls import Caller, eventually
 
 from wakemap import model
 from wakemap.area import Area
+from wakemap.batch import Batch
 from wakemap.credentials import Bundle
 from wakemap.lab.worlds import make_world
 from wakemap.node import bodies, learners
@@ -40,13 +41,13 @@ class Origin:
 
     def __init__(self):
         self.disk, self.bodies, self.summaries = {}, (b"", b""), {}
+        roster = Roster(1, ("a",))
+        self.craft = SimpleNamespace(me=0, summaries=self.summaries, real_now=0.0, roster=roster)
         self.boot()
 
     def boot(self):
-        roster = Roster(1, ("a",))
-        craft = SimpleNamespace(me=0, summaries=self.summaries, real_now=0.0, roster=roster)
         alone = SimpleNamespace(news=lambda *_: (), after_save=lambda *_: None)
-        self.learners = Learners(craft, dict(self.disk), self.disk.__setitem__, alone)
+        self.learners = Learners(self.craft, dict(self.disk), self.disk.__setitem__, alone)
         self.piece = b""
 
     def save(self, batch, replies=True, is_guest=False, stream=STREAM):
@@ -155,6 +156,27 @@ def test_a_head_that_is_mended_from_pieces_has_the_map_of_all_and_goes_on(fate):
     for body in origin.bodies:
         assert model.measurements(body) == sum(map(len, traffic))
         assert len(model.Fuser().fuse({"a": body}).patterns) == 4
+
+
+@pytest.mark.parametrize("seed", range(5))
+def test_no_order_of_discards_boots_and_mends_keeps_an_old_row_or_takes_a_later_one(seed):
+    origin, chance, pieces, generation = Origin(), random.Random(seed), [b""], 0
+    saved = taken = 0
+    for number in range(24):
+        event = chance.choice(["", "boot", "mend", "discard"]) if number < 16 else ""
+        if event == "discard" or number == 8:
+            generation, taken = generation + 1, saved
+            origin.craft.roster = Roster(2, ("a",), discards={"a": generation})
+        elif event and pieces[-1]:
+            if event == "mend":
+                origin.bodies = (bodies.add(chance.sample(pieces, len(pieces))),) * 2
+            origin.boot()
+            pieces.append(b"")
+        pieces[-1] = origin.save(Batch(**{k: np.array(v) for k, v in lane(number, 5.0).items()}))
+        saved += 200
+    for fine in origin.bodies[1], bodies.add(chance.sample(pieces, len(pieces))):
+        fleet_map = model.Fuser().fuse({"a": fine}, {"a": generation}).during("all")
+        assert (fleet_map.other, model.measurements(fine)) == (taken, saved)
 
 
 def test_bodies_that_the_model_fails_to_add_stay_apart(monkeypatch):

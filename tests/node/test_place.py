@@ -140,6 +140,20 @@ def test_a_copy_is_noticed_that_was_written_in_place_and_removed_newer_files(tmp
     assert not boot(data)
 
 
+@pytest.mark.xfail(reason="the power cut has brought the copy's canary back", strict=True)
+def test_a_copy_from_just_before_a_power_cut_is_noticed_in_place(tmp_path, monkeypatch):
+    data, backup = tmp_path / "data", tmp_path / "backup"
+
+    def copy_and_keep_no_more_renames():
+        shutil.copytree(data, backup)
+        monkeypatch.setattr(PlacedStore, "_replace", lambda *_, **__: None)
+
+    boot(data, copy_and_keep_no_more_renames)
+    monkeypatch.undo()
+    sh("cp -a backup/. data", tmp_path)
+    assert boot(data)
+
+
 @pytest.fixture
 def card(tmp_path):
     """Gives a function that formats a card, and returns one that mounts it afresh at `card`."""

@@ -44,7 +44,7 @@ def _once(history: History) -> Breaches:
             yield f"batch {batch} was saved by {count} calls"
     calls_made = [call for _, call in history.all_calls()]
     named = sum(len(call.places[1:]) for call in calls_made)
-    most = sum(len(call.attempts) - 1 for call in calls_made)
+    most = sum(len(call.attempts) - 1 for call in calls_made) if history.marked("fork") else 0
     if not named <= (repeats := _repeats(history)) <= most:
         yield f"reads have {repeats} repeats, and replies named {named} second places"
     for offer, call in history.all_calls():

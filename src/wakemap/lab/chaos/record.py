@@ -28,6 +28,7 @@ MarkKind = Literal[
     "relief",  # The overload ended.
     "hidden",  # Only in records of earlier releases. It excuses nothing.
     "stranded",  # Likewise.
+    "fork",  # These craft may have two histories from now on, which can hold one call.
     "image",  # Over this span, these craft ran from a rollback that left nothing to tell.
     "retired",  # Every other craft knows these to be retired.
     "lost",  # These craft are gone but not retired, so what they held back may never be published.

@@ -121,6 +121,7 @@ def observe(
         sized = replace(plan, craft=len(running.craft))
         async with recorded(running, sized, USUAL_PACE, path) as trial:
             trial.resumes.update(range(sized.craft))  # Any disk may be lost meanwhile.
+            trial.witness.mark("fork", range(sized.craft))
             on_load()
             with suppress(TimeoutError):
                 await asyncio.wait_for(enough.wait(), plan.seconds)

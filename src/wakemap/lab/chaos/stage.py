@@ -66,6 +66,8 @@ class Stage:
         command = "-m", "wakemap", verb, str(self.fleet.folder), *arguments
         api = self.fleet.running.craft[self.living[-1]].api
         self.mark("fault", [], " ".join([verb, *arguments]))
+        if verb == "retire":  # Others take its calls in doubt.
+            self.mark("fork", [])
         process = await asyncio.create_subprocess_exec(
             sys.executable, *command, "--api", api, stdout=PIPE, stderr=STDOUT
         )
@@ -162,6 +164,11 @@ class Stage:
     def data(self, craft: int) -> Path:
         return Path(self.fleet.running.craft[craft].data)
 
+    def note_fork(self, craft: int, cause: str, resumes: int = 1) -> float:
+        self.trial.resumes[craft] += resumes
+        self.mark("fork", [craft])
+        return self.mark("fault", [craft], cause)
+
     def copy_disk(self, craft: int) -> Path:
         copy = self.fleet.folder / "copies" / str(next(self._copies))
         self.fleet.kill(craft, signal.SIGSTOP)
@@ -173,8 +180,7 @@ class Stage:
         return copy
 
     def replace_disk(self, craft: int, copy: Path | None = None) -> None:
-        self.mark("fault", [craft], "an old disk" if copy else "an empty disk")
-        self.trial.resumes[craft] += 1
+        self.note_fork(craft, "an old disk" if copy else "an empty disk")
         for file in self.data(craft).iterdir():
             file.unlink()
         if copy:
@@ -185,18 +191,17 @@ class Stage:
         folder itself waits untouched, so that nothing can tell."""
         data, image = self.data(craft), self.fleet.folder / f"image-{next(self._copies)}"
         shutil.copytree(data.rename(image), data)
+        self.note_fork(craft, "a copy")
 
         def put_back() -> float:
             shutil.rmtree(data)
             image.rename(data)
-            self.trial.resumes[craft] += 1
-            return self.mark("fault", [craft], "an image")
+            return self.note_fork(craft, "an image")
 
         return put_back
 
     def damage(self, craft: int, how: str) -> None:
-        self.mark("fault", [craft], f"files {how}")
-        self.trial.resumes[craft] += 1
+        self.note_fork(craft, f"files {how}")
         for file in sorted(self.data(craft).iterdir()):
             content = bytearray(file.read_bytes())
             if how == "cut short":

@@ -130,8 +130,10 @@ async def image(stage: Stage) -> None:
     await stage.split(island[1:], stage.others(island[1:]))
     await stage.restart(craft)
     await sleep(5)
-    await stage.heal()
+    await stage.cut([], "heal")
+    await stage.expect("heal", stage.living)
     stage.mark("image", craft, since_s=since_s)
+    await stage.expect("recover", stage.living)
 
 
 @scenario()
@@ -153,9 +155,9 @@ async def images_of_most(stage: Stage) -> None:
     await stage.restart(most, "cut")  # A reader's token may show one to be old, and stop its reads.
     await sleep(3)
     stage.start(intact)
-    await stage.expect("recover", stage.living)
     await stage.expect("heal", stage.living)
     stage.mark("image", most, since_s=since_s)
+    await stage.expect("recover", stage.living)
 
 
 @scenario()

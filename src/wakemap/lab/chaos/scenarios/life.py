@@ -116,7 +116,7 @@ def _twin(stage: Stage, craft: int) -> int:
     host, original = _spare_host(stage, 1), stage.fleet.running.craft[craft]
     addresses = {"api": f"{host}:{API_PORT}", "peer": f"{host}:{PEER_PORT}"}
     twin = _with(original, data=str(stage.copy_disk(craft)), **addresses)
-    stage.trial.resumes[craft] += _MOST_TURNS
+    stage.note_fork(craft, "a second copy", _MOST_TURNS)
     return _enlist(stage, replace(twin, name=f"{original.name}-twin"))
 
 
