@@ -90,6 +90,15 @@ The model answered `pending` to every call on an earlier boot's feed. A sensor t
 We tried to let the later ones join the boot's own piece, and could not: a feed that is sent again after a restore overlaps its first history anywhere, and an exact count of rows needs
 each call's own. They are kept as runs, at about two bytes a call.
 
+Each guest's piece then pushed an older one off the disks. An independent test on real craft showed that after 17 minutes of such a sensor, one image left half of all rows in `other` for good.
+So guests that follow each other are also added up in aligned blocks of 8, 64 and so on, and those that a block holds go first. A running sum for each run was the other choice, but a mender
+could not have known its name. A feed's first 32 guests stay single, since another history may hold those.
+
+### Pieces on radios
+
+A boot's piece is a young learner, whose fine body changes by about 100 bytes a batch. Sent to the keepers so, it took the busiest channel of 300 modelled craft from 71 to 92 kbit/s
+(saves from 5 to 28). On radios keepers now get it coarse. The origin writes the fine one to its own disk, and as a rule it is the origin that mends. On direct links the fine one costs too little to matter.
+
 ### Format 5
 
 Each stored stream becomes a head under its old key, epoch and count, so craft that migrate apart agree without talking. Among those heads alone the old order and the old

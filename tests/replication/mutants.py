@@ -14,6 +14,7 @@ from math import inf
 from random import Random
 from typing import NamedTuple
 
+import pytest
 from msgspec import structs
 from replication import test_admission as admission
 from replication import test_copies as copies
@@ -28,7 +29,7 @@ from replication.script import all_in_range
 
 from wakemap.replication.members.members import Members
 from wakemap.replication.members.peers import Peers
-from wakemap.replication.saving import mending, origin, placement
+from wakemap.replication.saving import guests, mending, origin, placement
 from wakemap.replication.saving.bequest import Bequeathing
 from wakemap.replication.saving.keeper import Keeper
 from wakemap.replication.saving.ledger import Ledger
@@ -94,6 +95,14 @@ def before_the_disk(method):
             del self._io.when_durable
 
     return hasty
+
+
+def with_patches(scenario):
+    def run():
+        with pytest.MonkeyPatch.context() as monkeypatch:
+            scenario(monkeypatch)
+
+    return run
 
 
 def on_taking(change):
@@ -178,6 +187,14 @@ MUTANTS = {
         "_doubt",
         always(None),
         links.test_a_repeat_that_waits_for_a_lost_disk_to_catch_up_is_looked_for_in_the_pages,
+    ),
+    "guests are added up in blocks": Swap(
+        guests,
+        "BLOCK",
+        value(1 << 40),
+        with_patches(
+            partial(links.test_a_fork_of_more_guests_than_a_disk_keeps_pieces_is_mended, "origin")
+        ),
     ),
     "a guest has a piece of its own": Swap(
         Writer,

@@ -1,45 +1,33 @@
-"""A ledger reads back what was put, whether it wrote wholes or only the batches between them."""
+"""A ledger reads back what was put, whether it wrote wholes or only the saves between them."""
 
 from random import Random
 
+from replication.script import Script
+
 from wakemap.lab.dst import toy
-from wakemap.lab.dst.hosts import read_ledger
-from wakemap.replication.effects import Effects
-from wakemap.replication.saving import history
+from wakemap.replication import Effects
 from wakemap.replication.saving.ledger import Ledger
-from wakemap.replication.state.registers import Summary, Term
-
-STREAM = 7 << 16
 
 
-def test_every_boot_finds_the_last_summaries_and_the_records_stay_few(monkeypatch):
-    monkeypatch.setattr(history, "MOST_RUNS", 50)
-    random, disk, wholes = Random(1), {}, 0
-    summary, ledger = Summary.empty(STREAM, Term(0, (1, 2, 3), (1, 2, 3))), None
-    for call in range(400):
-        if ledger is None or random.random() < 0.05:
-            ledger = Ledger(disk, io := Effects(0.0, random), toy.CODEC)
-        before = summary
-        if random.random() < 0.01:
-            summary = summary.in_term(Term(call + 1, (1, 2, 4), (1, 2, 3)), same_writer=True)
-        else:
-            base = summary.settle() if summary.n and random.random() < 0.1 else summary
-            summary = base.advanced(
-                random.choice((1, 2)), *toy.fold_both(base.body, base.exact, call)
-            )
-        ledger.put_own(summary)
-        ledger.put_floor(summary)
-        ledger.put_kept(STREAM, summary.epoch, summary)
-        records = io.take_commit()
-        io.committed()
-        wholes += f"own/{STREAM}" in records
-        disk = {key: value for key, value in (disk | records).items() if value}
-        found = read_ledger(disk)
-        assert found.own == found.floors == {STREAM: summary}
-        assert found.kept == {STREAM: (summary.epoch, summary)}
-        if call and before.epoch == summary.epoch:
-            assert found.published[STREAM].version == before.version
-        runs = sum(key.startswith("runs/") for key in disk)
-        assert runs <= 3
-        assert len(disk) - runs <= 3 * 33
-    assert wholes < 25
+def test_every_boot_finds_the_last_head_and_piece_and_the_records_stay_few():
+    s, random, batches, wholes = Script(4), Random(1), 1, set()
+    feeds = {s.feed: 1, s.open(): 0}
+    for _ in range(200):
+        feed = random.choice([*feeds])
+        for _ in range(random.randint(1, 3)):
+            feeds[feed], batches = feeds[feed] + 1, batches + 1
+            s.send(feed, feeds[feed])
+        s.wait(8 if random.random() < 0.05 else 0.1)  # It then settles.
+        for host in s.hosts:
+            found = Ledger(host.disk.records, Effects(0.0, random), toy.CODEC)
+            (held,) = found.held.values()
+            assert toy.size(held.head.body) == batches
+            assert held.head.fine == held.piece == b"".join(map(toy.word, folded(held.head)))
+            assert found.published[feed.stream].n >= batches - (0 if host is s.origin else 3)
+            assert sum(key.startswith("held/") for key in host.disk.records) <= 33
+        wholes.add(s.origin.disk.records[f"held/{feed.stream}"])
+    assert len(wholes) < 15
+
+
+def folded(head):
+    return [int.from_bytes(head.body[at + 4 : at + 8]) for at in range(0, len(head.body), 8)]

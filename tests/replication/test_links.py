@@ -353,3 +353,19 @@ def test_a_repeat_that_waits_for_a_lost_disk_to_catch_up_is_looked_for_in_the_pa
     s.lose_disks(s.origin)
     assert s.decide(s.feed, 1) == "saved"
     s.end(batches=7)
+
+
+@pytest.mark.parametrize("mender", ["origin", "another"])
+def test_a_fork_of_more_guests_than_a_disk_keeps_pieces_is_mended(mender, monkeypatch):
+    monkeypatch.setattr(cold_module, "MOST_PIECES", 80)
+    s = Script(9)
+    image, first, second = s.backup(s.origin), s.hosts[2:5], s.hosts[5:8]
+    for island, apart, numbers in (first, second, range(2, 300)), (second, first, range(295, 600)):
+        s.partition([s.origin, *island], apart)
+        s.put_back({s.origin: image}, as_images=True)
+        for number in numbers:
+            assert s.decide(s.feed, number) == "saved"
+        s.wait(8)
+    if mender == "another":
+        s.sink(s.origin)
+    s.end(batches=599)

@@ -18,10 +18,11 @@ from math import inf
 from msgspec import msgpack, structs
 
 from wakemap.replication.part import Part, Shared
+from wakemap.replication.saving.guests import cover
 from wakemap.replication.saving.ledger import Held, unpacked
 from wakemap.replication.saving.saves import Saves
 from wakemap.replication.state import heads
-from wakemap.replication.state.cold import Missing, guest_name, head_name, own_name
+from wakemap.replication.state.cold import Missing, head_name, own_name
 from wakemap.replication.state.links import Calls, Chain, Link, union
 from wakemap.replication.state.registers import HandedOver, Summary, Whole
 from wakemap.replication.state.streams import epoch_of, home
@@ -42,7 +43,9 @@ class _Sum:
     calls: list[Calls] = field(default_factory=list)
     bodies: list[bytes] = field(default_factory=list)
     lacking: set[bytes] = field(default_factory=set)
-    """The names of pieces that it could use."""
+    """The names of pieces that it needs."""
+    blocks: set[bytes] = field(default_factory=set)
+    """Those that could stand for several of them."""
 
     def fits(self, part: Calls) -> bool:
         return not any(map(part.overlaps, self.calls))
@@ -160,7 +163,7 @@ class Mending(Part):
             if not total.lacking:
                 self._save(craft, found, whole, heads.totals(chains, parts, whole), total)
                 return
-            wanted |= total.lacking
+            wanted |= total.lacking | total.blocks
         if not wanted or self._has_waited(found):  # These are large, and seldom needed.
             wanted |= {name for name, data in used.items() if not data}
         self.wanted[craft] = wanted
@@ -186,9 +189,12 @@ class Mending(Part):
             if link.own and not link.term and total.fits(part):
                 total.calls.append(part)
                 self._add_piece(total, own_name(link))
-        guests = [call for call in whole.guests if not any(part.has(call) for part in total.calls)]
-        for call in guests:
-            self._add_piece(total, guest_name(call))
+        guests = {call for call in whole.guests if not any(part.has(call) for part in total.calls)}
+        for name, is_needed in cover(guests, self._ledger.piece):
+            if is_needed:
+                self._add_piece(total, name)
+            else:
+                total.blocks.add(name)
         has_page = not whole.page or any(part.page for part in total.calls)
         is_all = len(guests) + sum(part.batches for part in total.calls) == whole.batches
         return total if has_page and is_all else None

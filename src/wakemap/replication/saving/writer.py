@@ -25,11 +25,12 @@ from wakemap.replication.part import Part, Shared
 from wakemap.replication.recent import remember
 from wakemap.replication.saving import calls
 from wakemap.replication.saving.calls import Outcome, State, Submission
+from wakemap.replication.saving.guests import GuestPieces
 from wakemap.replication.saving.ledger import Held
 from wakemap.replication.saving.placement import Placement
 from wakemap.replication.saving.saves import Saves
 from wakemap.replication.state import heads
-from wakemap.replication.state.cold import MOST_PAGES, Missing, guest_name
+from wakemap.replication.state.cold import MOST_PAGES, Missing
 from wakemap.replication.state.links import Call, FeedId, Link, depth_of
 from wakemap.replication.state.registers import Summary
 from wakemap.replication.state.streams import owner, round_of
@@ -72,6 +73,7 @@ class Writer(Part):
         self._tip: Held | None = None
         """The last save under the name `_stream`."""
         self._round: _Round | None = None
+        self._guests = GuestPieces(shared)
         self._queue: list[Submission] = []
         self._awaiting: list[Submission] = []
         """Those that some head here has."""
@@ -227,8 +229,7 @@ class Writer(Part):
         if self._is_next(round_, call):
             round_.piece = folded.piece
         else:
-            self._ledger.cold.put(guest_name(call), codec.diff(b"", folded.piece))
-            round_.pieces.append(guest_name(call))
+            round_.pieces += self._guests.keep(call, folded.piece)
         if old.stream == self._stream:
             step = codec.batch_step(old, call, folded.body)
         else:

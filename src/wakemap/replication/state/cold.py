@@ -1,7 +1,7 @@
 """What is needed only when two histories of a craft meet. It is kept by name, and never changes.
 
     page    sealed links: see `links`
-    piece   the sum of one boot's own feeds, or of one guest; or a boot's last head
+    piece   the sum of a boot's own feeds, of one guest or of a block of them; a boot's last head
 
 A craft keeps the newest pages of every craft, and the earlier ones of itself and a few others. It
 keeps the newest pieces that it has made or been given. `saving.fetching` finds the rest.
@@ -10,6 +10,7 @@ keeps the newest pieces that it has made or been given. `saving.fetching` finds 
 from collections import Counter
 from collections.abc import Callable, Container, Iterable, Iterator, Mapping
 from functools import lru_cache
+from itertools import islice
 
 from msgspec import msgpack
 
@@ -20,6 +21,8 @@ from wakemap.replication.state.streams import owner
 MOST_PIECES = 1024  # Some 5 MB, and a week of a craft that boots 18 times a day.
 NEWEST_PAGES = 16  # A month of such a craft.
 MOST_PAGES = 512  # Over two years.
+BLOCK, LEVELS = 8, 6
+"""So many blocks of guests make the next, up to three days of them."""
 _RECORD = "cold/"
 _read_page: Callable[[bytes], Leaves] = lru_cache(64)(msgpack.Decoder(Leaves).decode)
 
@@ -28,8 +31,18 @@ def own_name(link: Link) -> bytes:
     return name_of(b"o", owner(link.stream), msgpack.encode((link.stream, link.own)))
 
 
-def guest_name(call: Call) -> bytes:
-    return name_of(b"g", owner(call.stream), msgpack.encode(call))
+def guest_name(call: Call, level: int = 0) -> bytes:
+    """Of its block of `BLOCK ** level` numbers. Larger blocks sort first."""
+    high, index = divmod(call.number - 1, 1 << 32)
+    feed = name_of(b"g", owner(call.stream), msgpack.encode((*call[:2], high)))
+    return feed[:3] + bytes([LEVELS - level]) + (index // BLOCK**level).to_bytes(4) + feed[-6:]
+
+
+def _blocks_around(name: bytes) -> Iterator[bytes]:
+    index = int.from_bytes(name[4:8])
+    for rank in reversed(range(name[3] if name.startswith(b"g") else 0)):
+        index //= BLOCK
+        yield name[:3] + bytes([rank]) + index.to_bytes(4) + name[8:]
 
 
 def head_name(tip: Tip) -> bytes:
@@ -103,8 +116,8 @@ class Cold:
                 self.put(name, data)
 
     def trim(self, in_use: Container[int], is_ward: Callable[[int], bool]) -> None:
-        """Spares the pages of craft whose heads are being compared. A craft with many pieces
-        loses its oldest first, so that it cannot push out the others'."""
+        """Spares the pages of craft whose heads are being compared. Guests go first if a block
+        has them; then the oldest of the craft that has most, so that it pushes out no other's."""
         if self._trimmed == self.serial:
             return
         pages, spared = Counter[int](), False
@@ -116,6 +129,10 @@ class Cold:
                 else:
                     self._drop(name)
         pieces = [name for name in self.items if not is_page(name)]
+        spare = (name for name in pieces if any(map(self.items.__contains__, _blocks_around(name))))
+        for name in [*islice(spare, max(len(pieces) - MOST_PIECES, 0))]:
+            self._drop(name)
+        pieces = [name for name in pieces if name in self.items]
         counts = Counter(map(craft_of, pieces))
         while len(pieces) > MOST_PIECES:
             counts[craft := counts.most_common(1)[0][0]] -= 1
