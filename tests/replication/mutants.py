@@ -178,8 +178,10 @@ MUTANTS = {
     ),
     "a call that a head has is not folded": Swap(
         Writer,
-        "_is_held",
-        lambda held: lambda self, call: call.stream == self._stream and held(self, call),
+        "_find",
+        lambda find: (
+            lambda self, among, call: find(self, among if call.stream == self._stream else (), call)
+        ),
         partial(tails.test_so_is_one_that_a_restarted_origin_calls_saved, moment=1),
     ),
     "a call that may be in a missing page is not folded": Swap(
@@ -505,7 +507,7 @@ MUTANTS = {
         Members.machine,
         " or said == self.my_machine",
         "",
-        saves.test_what_an_earlier_boot_said_does_not_place_a_craft_on_another_machine,
+        links.test_craft_that_have_moved_onto_one_machine_are_not_taken_to_be_where_their_cards_say,
     ),
     "an asker that is ahead is pulled from": Mutant(
         Pulling.tick,

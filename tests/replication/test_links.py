@@ -369,3 +369,15 @@ def test_a_fork_of_more_guests_than_a_disk_keeps_pieces_is_mended(mender, monkey
     if mender == "another":
         s.sink(s.origin)
     s.end(batches=599)
+
+
+def test_craft_that_have_moved_onto_one_machine_are_not_taken_to_be_where_their_cards_say():
+    s = Script(6)
+    three = s.hosts[:3]
+    s.copies()
+    s.partition(three)
+    s.stop(*three)
+    for host in three:
+        host.settings = replace(host.settings, machine=100)
+    s.start(*three)
+    assert {s.put(s.feed, 2) for _ in range(4)} <= {"pending", "refused"}
