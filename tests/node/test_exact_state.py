@@ -17,7 +17,7 @@ from calls import Caller, eventually
 
 from wakemap import model
 from wakemap.area import Area
-from wakemap.batch import Batch
+from wakemap.batch import Batch, Disc, Watch
 from wakemap.credentials import Bundle
 from wakemap.lab.worlds import make_world
 from wakemap.node import bodies, learners
@@ -178,6 +178,27 @@ def test_no_order_of_discards_boots_and_mends_keeps_an_old_row_or_takes_a_later_
     for fine in origin.bodies[1], bodies.add(chance.sample(pieces, len(pieces))):
         fleet_map = model.Fuser().fuse({"a": fine}, {"a": generation}).during("all")
         assert (fleet_map.other, model.measurements(fine)) == (taken, saved)
+
+
+@pytest.mark.parametrize("watched", [False, True])
+def test_guests_weigh_in_a_mend_what_they_did_in_their_head(watched):
+    """Fifty vessels, each reported every ten seconds."""
+    origin, chance, vessel, pieces = Origin(), np.random.default_rng(1), np.arange(50), [b""]
+    for scan in range(80):
+        laps, x = np.divmod(120 * vessel + 40 * scan, 6000)
+        t, y = np.full(50, 1.7e9 + 10 * scan), 3000 + 10.0 * (vessel % 10)
+        vx, vy = chance.normal([[4], [0]], 0.2, (2, 50))
+        watch = Watch(float(t[0]), 10.0, Disc(5000, 3000, 4000)) if watched else None
+        batch = Batch(t, 2000.0 + x, y, vx, vy, vessel + 100 * laps, watch)
+        if scan < 20:
+            pieces[0] = origin.save(batch)
+        else:
+            pieces.append(origin.save(batch, is_guest=True))
+    whole, mended = origin.bodies[1], bodies.add(pieces)
+    assert model.totals(mended).cells[0] == pytest.approx(model.totals(whole).cells[0], rel=0.02)
+    for body in whole, mended:
+        (pattern,) = model.Fuser().fuse({"a": body}).during("all").patterns
+        assert pattern.vessels == pytest.approx(50, rel=0.05)
 
 
 def test_bodies_that_the_model_fails_to_add_stay_apart(monkeypatch):

@@ -9,7 +9,7 @@ import logging
 import time
 from collections.abc import Callable, Mapping
 from contextlib import suppress
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 from msgspec import structs
 
@@ -56,7 +56,7 @@ class Learners:
         """`records` are the ledger's, as this boot found them."""
         self._craft, self._adoption = craft, adoption
         self._log = BatchLog(records, write)
-        self._head, self._piece = _Learning(), _Learning()
+        self._head, self._piece, self._retired = _Learning(), _Learning(), _Learning()
         self._has_folded = False
         self._replay_s = 0.0
         """The processor time of the head's folds since the last checkpoint."""
@@ -96,17 +96,20 @@ class Learners:
 
     def _learn(self, fold: Fold, batch: Batch, piece: bytes) -> Folded:
         if owner(fold.stream) == self._craft.me:
-            hint = self._hint(home(self._craft.me), fold.body)
+            head, hint = self._head, self._hint(home(self._craft.me), fold.body)
             fine = self._fold_own(fold.fine, batch, hint)
         else:  # A retired craft's call in doubt. That craft has heard of no later discard.
-            hint = model.Hint(generation=model.generation(fold.fine))
-            fine = _Learning().fold(fold.fine, batch, hint)
+            head, hint = self._retired, model.Hint(generation=model.generation(fold.fine))
+            fine = head.fold(fold.fine, batch, hint)
         body = model.publish(fold.body, fine)
         check(fold.body, body, model.measurements(fine))
         if piece == fold.fine:  # The head has nothing else.
             return Folded(body, fine, fine)
-        learning = _Learning() if fold.piece is None else self._piece
-        return Folded(body, fine, learning.fold(piece, batch, structs.replace(hint, adopted=())))
+        hint = structs.replace(hint, adopted=())
+        if fold.piece is None and head.learner:  # Alone, it could not tell what its rows weigh.
+            weighed = replace(batch, seconds=head.learner.weights)
+            return Folded(body, fine, _Learning().fold(b"", weighed, hint))
+        return Folded(body, fine, self._piece.fold(piece, batch, hint))
 
     def _fold_own(self, fine: bytes, batch: Batch, hint: model.Hint) -> bytes:
         head = self._head
