@@ -74,6 +74,8 @@ class _Memory(msgspec.Struct):
 class Learner:
     def __init__(self) -> None:
         self._statistics, self._memory = Statistics(), _Memory()
+        self.weights = np.zeros(0)
+        """The vessel time of each row of the last batch, for a learner that has no other."""
 
     def state(self) -> bytes:
         """Exact: after `restore`, the same batches and hints give the same bodies."""
@@ -116,9 +118,10 @@ class Learner:
         """Counts a batch, and returns the new fine body."""
         self._heed(hint)
         statistics, memory = self._statistics, self._memory
+        self.weights, used = np.full(len(batch), LEAST_S), np.arange(len(batch))
         if batch.track is not None and (spare := batch.track == ONLY_COUNTED).any():
             statistics.count(int(spare.sum()))
-            batch = batch[~spare]
+            batch, used = batch[~spare], used[~spare]
         if not batch:
             return statistics.body(self._movable)
         scene = statistics.admit(batch, Outside(hint.fleet_t, hint.clock_error_s))
@@ -128,6 +131,7 @@ class Learner:
             return statistics.body(self._movable)
         rows = memory.tracks.follow(batch)
         seconds, usual_s = self._weigh(scene, rows.seconds)
+        self.weights[used[scene.inside]] = seconds
         t = statistics.cover(batch, seconds, usual_s)
 
         filed = memory.tracks.atoms["component"]

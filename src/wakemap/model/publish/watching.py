@@ -25,6 +25,8 @@ class Scene(NamedTuple):
 
     batch: Batch
     """With dates for its times, and track ids that no other source has."""
+    inside: NDArray[np.bool_]
+    """Which of the batch's rows these are."""
     resumed_t: Floats
     """No row stands for any time before this, since that was not watched."""
     crowd: Floats | float = 1.0
@@ -53,11 +55,11 @@ class Watching(msgspec.Struct):
         if not inside.all():
             batch, resumed_t = batch[inside], resumed_t[inside]
         if watch is None:
-            return Scene(batch, resumed_t)
+            return Scene(batch, inside, resumed_t)
         if batch.track is None:
-            return Scene(batch, resumed_t, 1 + self.stated.others_seeing(watch, batch))
+            return Scene(batch, inside, resumed_t, 1 + self.stated.others_seeing(watch, batch))
         mixed = (stays.source_number(watch.source) * _MIXING & (1 << 62) - 1) * bool(watch.source)
-        return Scene(replace(batch, track=batch.track ^ mixed), resumed_t)
+        return Scene(replace(batch, track=batch.track ^ mixed), inside, resumed_t)
 
     def cover(self, batch: Batch, seconds: Floats, usual_s: float) -> list[Span]:
         """Once a scene's rows are weighed. Returns the times that it adds to those watched."""
