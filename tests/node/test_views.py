@@ -21,13 +21,13 @@ from wakemap.node.api.watch import Watch
 from wakemap.replication import Reading, owner, stream_name
 from wakemap.roster import Roster
 
-A, B = 5 << 16 | 1, 9 << 16 | 1002
+A, B, RETIRED = 5 << 16 | 1, 9 << 16 | 1002, 3
 
 
 class Replica:
     def __init__(self):
         self.readings = {}
-        roster = Roster(1, (), operator_key_hashes=(key_hash("key"),))
+        roster = Roster(1, (), frozenset({RETIRED}), operator_key_hashes=(key_hash("key"),))
         self.craft = SimpleNamespace(
             readings=self.readings, roster=roster, ready=True, me=1, changes=0
         )
@@ -183,10 +183,12 @@ async def read(replica, kind=None):
     return version[stream_name(A)], version[stream_name(B)]
 
 
-@pytest.mark.parametrize("cause", ["own batch", "status", "event", "roster", "token", "a second"])
+@pytest.mark.parametrize(
+    "cause", ["own batch", "stand-in", "status", "event", "roster", "token", "a second"]
+)
 def test_reads_share_a_map_until_they_must_reflect_more(fused, cause):
     async def scenario():
-        replica = Replica()
+        replica, retired = Replica(), 5 << 16 | RETIRED
         replica.publish({A: 1, B: 1})
         assert await read(replica) == (1, 1)
         replica.publish({B: 2})
@@ -194,6 +196,8 @@ def test_reads_share_a_map_until_they_must_reflect_more(fused, cause):
         match cause:
             case "own batch":
                 replica.publish({A: 2})
+            case "stand-in":  # It takes the calls of a retired craft.
+                replica.publish({retired: 1})
             case "status":
                 replica.views.snapshot()
             case "event":

@@ -1,7 +1,7 @@
 """The replica as readers see it: consistent snapshots, the maps fused from them, and changes.
 
 A fuse costs twenty times as much as an answer, so reads share a snapshot until it expires: a second
-after the replica first went beyond it, or at once after the craft's own batch, a new roster, or a
+after the replica first went beyond it, or at once after a batch that this craft may have saved, a new roster, or a
 token from elsewhere. Until then it takes in only the craft that events have named, since a fuse
 costs less the less has changed. While reads keep coming, the next map is fused ahead of them.
 
@@ -159,7 +159,8 @@ class Views:
 
     def on_advanced(self, keys: set[int]) -> None:
         self._unread |= (crafts := set(map(owner, keys)))
-        self.expire(0 if self._craft.me in crafts else _MOST_BEHIND_S)
+        may_be_own = self._craft.me in crafts or crafts & self._craft.roster.retired
+        self.expire(0 if may_be_own else _MOST_BEHIND_S)
         self._tell(crafts)
 
     def _tell(self, crafts: Set[int]) -> None:
