@@ -6,7 +6,8 @@ import pytest
 from replication.script import Script
 
 from wakemap.lab.dst.fleet import Fleet
-from wakemap.replication import wire
+from wakemap.replication import ROSTER_KEY, wire
+from wakemap.replication.state.replica import Replica
 
 
 def add_on_an_island(s, island, count=2):
@@ -57,6 +58,17 @@ def test_admitted_craft_keep_for_an_island_and_are_awaited_after_a_lost_disk():
     s.boot(s.origin)
     assert not s.ready(s.origin, 10)
     assert s.origin.craft.face.waiting_for() == ["craft-006", "craft-007"]
+    s.end(batches=2)
+
+
+def test_a_lost_disk_awaits_a_roster_that_the_others_tell_of():
+    s = Script(6)
+    added = saved_with_admitted_craft_and_wiped(s)
+    late, offer = {ROSTER_KEY, *(host.me for host in added)}, Replica.offer_whole
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setattr(Replica, "offer_whole", lambda r, whole: whole.key in late or offer(r, whole))
+        s.boot(s.origin)
+        assert not s.ready(s.origin, 10)
     s.end(batches=2)
 
 

@@ -1,9 +1,16 @@
-"""What a client would get from a craft. The checker sees no more of the core than this."""
+"""What a client would get from a craft. The checker sees no more of the core than this.
 
-from collections.abc import Mapping
+That includes its one limit: after many bad disks, a page that lists old boots may be gone.
+"""
+
+from collections import ChainMap
+from collections.abc import Collection, Mapping
 from dataclasses import dataclass, field
 
+from msgspec import msgpack
+
 from wakemap.replication import Craft
+from wakemap.replication.state.links import Leaves
 
 Token = Mapping[int, int]
 
@@ -20,14 +27,32 @@ class Answer:
     unmapped: list[bytes] = field(default_factory=list)
     """Those whose batches are only counted. They may share batches with any other."""
     unmapped_rows: int = 0
-    holding_back: int = 0
+    holding_back: set[int] = field(default_factory=set)
+    """The craft that have an unsettled head, and all their heads on the map."""
     token: dict[int, int] = field(default_factory=dict)
     digest: tuple[tuple[int, int, int], ...] = ()
 
 
-def set_aside(craft: Craft) -> list[bytes]:
-    """The bodies of the heads that it cannot compare with the others, and so does not count."""
-    return [head.body for heads in craft.replica.aside.values() for head in heads]
+def beyond_comparing(craft: Craft, fleet: Collection[Craft]) -> list[bytes]:
+    """The bodies of the heads that it has set aside, if a page of their craft is on no disk."""
+    return [
+        head.body
+        for origin, heads in craft.replica.aside.items()
+        if has_lost_a_page(craft, origin, fleet)
+        for head in heads
+    ]
+
+
+def has_lost_a_page(craft: Craft, origin: int, fleet: Collection[Craft]) -> bool:
+    """Of one of the origin's heads at that craft."""
+    pages = ChainMap(*(other.replica.cold.items for other in fleet))
+    for head in (*craft.replica.heads(origin), *craft.replica.aside.get(origin, ())):
+        page = head.chain.page
+        while page and page.name in pages:
+            page = msgpack.decode(pages[page.name], type=Leaves).earlier
+        if page:
+            return True
+    return False
 
 
 def answer(craft: Craft) -> Answer:
@@ -40,7 +65,8 @@ def answer(craft: Craft) -> Answer:
         read.mapped += [head.body for head in reading.mapped]
         read.unmapped += [head.body for head in reading.heads if head not in reading.mapped]
         read.unmapped_rows += reading.unmapped_rows
-        read.holding_back += sum(not head.settled for head in reading.heads)
+        if not reading.unmapped_rows and not all(head.settled for head in reading.heads):
+            read.holding_back.add(origin)
         read.token |= reading.token
         read.digest += tuple((head.stream, head.epoch, head.mark) for head in reading.heads)
     return read

@@ -11,7 +11,7 @@ from functools import reduce
 from operator import or_
 
 from wakemap.lab.dst import toy
-from wakemap.lab.dst.answers import Answer, answer, set_aside
+from wakemap.lab.dst.answers import Answer, answer, beyond_comparing, has_lost_a_page
 from wakemap.lab.dst.hosts import Disk, Host
 from wakemap.lab.dst.world import Clock, Network
 from wakemap.replication import Craft, FeedId, Outcome, State, owner, round_of, stream_name
@@ -70,7 +70,11 @@ class Checker:
         self.retired: set[int] = set()
         self.bad_disks = 0
         """Each loss, restore, second copy and theft so far."""
+        self.has_untold_rollback = False
+        """One of those was an image or a second copy."""
         self.calls: list[Call] = []
+        self.folded = self.refolded = 0
+        """The batches that some history of their craft has summed, and those that several have."""
         self.saved: defaultdict[int, int] = defaultdict(int)
         """By craft: the batches that a reply has called saved."""
         self.shown = 0
@@ -83,6 +87,8 @@ class Checker:
         self._attempts: Counter[int] = Counter()
         """By batch, but for those that were turned down."""
         self._offered = 0
+        self._sent_to: defaultdict[int, int] = defaultdict(int)
+        """By craft: the batches of its feeds."""
         self._on_disks = [0] * _DISKS
         """The batches that at least one, two and three craft have had on a disk."""
         self._places: defaultdict[int, dict[int, int]] = defaultdict(dict)
@@ -97,6 +103,11 @@ class Checker:
         self.calls.append(call)
         self._attempts[call.batch] += 1
         self._offered |= 1 << call.batch
+        self._sent_to[owner(call.feed.stream)] |= 1 << call.batch
+
+    def on_fold(self, batch: int) -> None:
+        self.refolded |= self.folded & 1 << batch
+        self.folded |= 1 << batch
 
     def on_outcome(self, host: Host, call: Call, outcome: Outcome) -> None:
         self._clock.log(f"{call} is {outcome.state} at {host}")
@@ -105,8 +116,8 @@ class Checker:
         call.outcome, bit = outcome, 1 << call.batch
         if outcome.state == State.SAVED:
             self._on_saved(host, call, outcome)
-        elif outcome.state == State.UNKNOWN and self.bad_disks <= SURVIVED:
-            raise Violation(f"unknown, although its feed is recent: {call}")
+        elif outcome.state == State.UNKNOWN:
+            self._on_unknown(host, call)
         elif outcome.state in (State.REFUSED, State.INVALID):
             self._attempts[call.batch] -= 1
             if not self._attempts[call.batch]:
@@ -114,9 +125,16 @@ class Checker:
                 if self.holders(call.batch):
                     raise Violation(f"{outcome.state}, yet written: {call}")
 
+    def _on_unknown(self, host: Host, call: Call) -> None:
+        fleet = [o.craft for o in self._hosts if o.craft and o.me not in self.retired]
+        is_lost = host.craft and has_lost_a_page(host.craft, owner(call.feed.stream), fleet)
+        if self.bad_disks <= SURVIVED or not is_lost:
+            raise Violation(f"unknown, although its feed is on record: {call}")
+
     def _on_saved(self, host: Host, call: Call, outcome: Outcome) -> None:
         origin, bit = owner(call.feed.stream), 1 << call.batch
-        if len(holders := self.holders(call.batch)) < _DISKS:
+        holders = self.holders(call.batch)
+        if len(holders) < _DISKS or (host.me == origin and origin not in holders):
             raise Violation(f"saved on too few disks, {holders}: {call}")
         self.saved[origin] |= bit
         if host.me == origin:
@@ -230,9 +248,11 @@ class Checker:
         now_counted = counted(read)
         if lacking := due & ~now_counted:
             raise Violation(f"backwards: {host} answers a token without {toy.listed(lacking)}")
+        all_can_be_asked = self.bad_disks + len(self.retired) <= SURVIVED
+        is_sure = not self.bad_disks or (all_can_be_asked and not self.has_untold_rollback)
         for stream, places in self._places.items():
             is_finished = round_of(stream) < read.finished.get(owner(stream), (0, 0))[0]
-            if stream in read.version or (is_finished and not self.bad_disks):
+            if stream in read.version or (is_finished and is_sure):
                 last = read.version.get(stream, max(places))
                 named = reduce(or_, (its for n, its in places.items() if n <= last), 0)
                 if lacking := named & ~now_counted:
@@ -250,18 +270,20 @@ class Checker:
         is_whole = self.bad_disks <= SURVIVED
         if not is_whole:
             owed &= reduce(or_, (host.disk.held for host in back), 0)
-            for body in (body for host in back if host.craft for body in set_aside(host.craft)):
+            fleet = [host.craft for host in back if host.craft and host.me not in self.retired]
+            for body in (body for craft in fleet for body in beyond_comparing(craft, fleet)):
                 owed &= ~toy.batches(body)
         if lost := owed & ~counted(read):
             return f"lost: batches {toy.listed(lost)}"
         kept = reduce(or_, (host.disk.kept for host in back), 0)
-        has_all_pieces = not (counted(read) & ~kept or read.repeats)
-        if (is_whole or has_all_pieces) and (off := owed & ~mapped(read)):
-            return f"off the map: batches {toy.listed(off)}"
+        for its in self._sent_to.values():
+            has_all_pieces = not its & counted(read) & (~kept | self.refolded)
+            if (is_whole or has_all_pieces) and (off := its & owed & ~mapped(read)):
+                return f"off the map: batches {toy.listed(off)}"
         if finely and is_whole and any(map(toy.is_rough, read.mapped)):
             return "coarse"
-        if finely and read.holding_back and not (self.retired or read.unmapped):
-            return "not settled"
+        if finely and read.holding_back:
+            return f"not settled: craft {sorted(read.holding_back)}"
         return ""
 
 

@@ -94,6 +94,12 @@ class Sensor:
         self._feeds.clear()
         self._drain()
 
+    def on_boot(self) -> None:
+        """Calls of any age may come again before the craft has caught up."""
+        for _ in range(4 if self.mishaps and self._sent else 0):
+            replay = partial(self._replay, self._random.choice(self._sent))
+            self._clock.after(self._random.expovariate(3.0), replay)
+
     def _drain(self) -> None:
         for feed in self._feeds:
             oldest = next(iter(feed.waiting), feed.next_number)

@@ -71,6 +71,7 @@ class Fleet:
             ]
             host.settings = replace(host.settings, seeds=seeds)
             host.boot()
+            self.sensors[host.me].on_boot()
 
     def is_lost(self, host: Host) -> bool:
         """It and the rest hold no address of each other. Only a start with other seeds helps."""
@@ -102,6 +103,7 @@ class Fleet:
         kind = "a copy" if backup.copied else "an image" if backup.records else "an empty disk"
         self.clock.log(f"{host} gets {kind}")
         self.checker.bad_disks += 1
+        self.checker.has_untold_rollback |= bool(backup.records) and not backup.copied
         host.disk = backup.copy()
 
     def restore_files(self, host: Host, backup: Disk) -> None:
@@ -127,6 +129,7 @@ class Fleet:
         settings = replace(host.settings, address=next(self._addresses))
         copy = self._new_host(settings, backup.copy())
         self.checker.bad_disks += 1
+        self.checker.has_untold_rollback = True
         self.clock.log(f"{copy} is a second copy")
         self.boot(copy)
         return copy

@@ -38,6 +38,7 @@ class Disk:
 
 class Observer(Protocol):
     def on_boot(self, host: "Host") -> None: ...
+    def on_fold(self, batch: int) -> None: ...
     def on_step(self, host: "Host", craft: Craft) -> None: ...
     def on_durable(self, host: "Host", stored: list[bytes]) -> None: ...
 
@@ -161,6 +162,7 @@ class Host:
         """Here a batch's rows are its number."""
         if self.fold_failures and self._clock.random.random() < self.fold_failures:
             return None
+        self._observer.on_fold(fold.rows)
         return toy.fold(fold.body, fold.fine, fold.piece, fold.rows)
 
     def read(self, token: Token, done: Callable[[Answer], None]) -> None:

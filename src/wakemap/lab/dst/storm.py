@@ -12,7 +12,7 @@ from math import inf
 from random import Random
 
 from wakemap.lab.dst import toy
-from wakemap.lab.dst.answers import answer, set_aside
+from wakemap.lab.dst.answers import answer
 from wakemap.lab.dst.checker import SURVIVED, Violation, counted, mapped
 from wakemap.lab.dst.clients import Reader
 from wakemap.lab.dst.faults import RECHARGE_S, Faults
@@ -23,7 +23,7 @@ from wakemap.lab.dst.world import InRange, Trace
 from wakemap.replication import MOST_IN_FLIGHT
 
 _FRESH_SAVE_S = 5.0
-_ANSWER_S = 10.0
+_ANSWER_S, _ANSWER_ON_AIR_S = 2.5, 10.0
 _BASE_BYTES = 400_000
 _BYTES_PER_CRAFT = 120_000
 _FLEETS: list[tuple[int, InRange | None]] = [
@@ -149,24 +149,29 @@ class Storm:
         fleet.announce_roster(random.choice(fleet.serving))
         fleet.settle()
         may_follow_a_mend = fleet.network.in_range and fleet.checker.bad_disks > SURVIVED
-        fleet.save(*fleet.serving, within_s=_ANSWER_S if may_follow_a_mend else _FRESH_SAVE_S)
+        fleet.save(
+            *fleet.serving, within_s=_ANSWER_ON_AIR_S if may_follow_a_mend else _FRESH_SAVE_S
+        )
         fleet.settle(finely=True)
         self._check_tokens()
+        answer_s = _ANSWER_ON_AIR_S if fleet.network.in_range else _ANSWER_S
         for host in fleet.serving:
             if craft := host.craft:
-                fleet.checker.check_all_answered(craft, self._clock.now - _ANSWER_S)
+                fleet.checker.check_all_answered(craft, self._clock.now - answer_s)
                 size = footprint_bytes(craft)
                 if size > _BASE_BYTES + _BYTES_PER_CRAFT * len(fleet.sensors):
                     raise Violation(f"unbounded: {host} holds {size} bytes")
 
     def _check_tokens(self) -> None:
         """Every earlier token still works, unless it stands for a history that has been lost."""
-        patience_s = CONVERGE_S if self.fleet.checker.bad_disks <= SURVIVED else 1.0
+        checker = self.fleet.checker
         for reader in self._readers:
             host = self._random.choice(self.fleet.serving)
-            if self._is_answered(reader, host, patience_s):
+            there = counted(answer(host.craft)) & ~checker.refolded if host.craft else 0
+            may_be_lost = checker.bad_disks > SURVIVED and reader.due & ~there
+            if self._is_answered(reader, host, 1.0 if may_be_lost else CONVERGE_S):
                 continue
-            if self.fleet.checker.bad_disks <= SURVIVED:
+            if not may_be_lost:
                 raise Violation(f"no progress: {host} does not answer an earlier token")
             reader.token, reader.due = {}, 0
 
@@ -204,5 +209,5 @@ def attempt(seed: int) -> tuple[str | None, Counter[str]]:
     counts.update(seeds_with_the_one_exception=checker.excused_reads > 0)
     if not failure and (craft := fleet.serving[0].craft):
         counts.update(seeds_with_rows_off_the_map=mapped(read := answer(craft)) != counted(read))
-        counts.update(seeds_with_a_head_set_aside=bool(set_aside(craft)))
+        counts.update(seeds_with_a_head_set_aside=bool(craft.replica.aside))
     return failure, counts
