@@ -1,9 +1,10 @@
 """The replica as readers see it: consistent snapshots, the maps fused from them, and changes.
 
 A fuse costs twenty times as much as an answer, so reads share a snapshot until it expires: a second
-after the replica first went beyond it, or at once after a batch that this craft may have saved, a new roster, or a
-token from elsewhere. Until then it takes in only the craft that events have named, since a fuse
-costs less the less has changed. While reads keep coming, the next map is fused ahead of them.
+after the replica first went beyond it, or at once after a batch that this craft may have saved, a
+new roster, or a token from elsewhere. Until then it takes in only the craft that events have named,
+since a fuse costs less the less has changed. While reads keep coming, the next map is fused ahead
+of them.
 
 An event binds every later read. So where a fuse is too slow for each read, events wait for the
 next snapshot, and are then as fresh as the answers.
