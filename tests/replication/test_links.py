@@ -381,3 +381,13 @@ def test_craft_that_have_moved_onto_one_machine_are_not_taken_to_be_where_their_
         host.settings = replace(host.settings, machine=100)
     s.start(*three)
     assert {s.put(s.feed, 2) for _ in range(4)} <= {"pending", "refused"}
+
+
+@pytest.mark.xfail(strict=True, reason="a sealed link can leave `version` only for `finished`")
+def test_a_disk_that_stays_in_doubt_for_a_whole_window_finishes_no_round():
+    s = with_short_window(7)
+    unheard = s.on_island(s.hosts[1:4])
+    s.partition(s.hosts[1:4])
+    s.lose_disks(s.origin)
+    s.fly(6, 1)
+    assert s.hosts[5].craft.face.readings[0].before <= round_of(unheard.stream)

@@ -112,7 +112,8 @@ class _Old(Struct, frozen=True):
     def read(cls, codec: Codec, old: Whole) -> "_Old":
         data = msgpack.decode(old.data, type=_Data)
         body = codec.patch(b"", data.body)
-        data = replace(data, body=body, fine=data.fine and codec.patch(body, data.fine))
+        fine = None if data.fine is None else codec.patch(body, data.fine)
+        data = replace(data, body=body, fine=fine)
         return cls(old.key, old.epoch, old.n, old.settled, data)
 
     @property

@@ -116,8 +116,8 @@ class Advance(Struct, frozen=True, array_like=True, omit_defaults=True):
     steps: Annotated[tuple[Step, ...], Meta(min_length=1)]
     """Those that gossip will carry, one for each batch."""
     fine: bytes
-    piece: bytes
-    """One difference each. That of the piece is empty if it has not changed."""
+    piece: bytes | None
+    """One difference each, which may be empty. None if the piece has not changed."""
     settled: bool = False
     """Whether it starts from the settled head."""
     follows: tuple[Stream, Epoch] | None = None

@@ -62,7 +62,7 @@ class Fetching(Part):
     def _found(self, names: Iterable[bytes]) -> Iterator[Found]:
         room = _MOST_BYTES // (4 if self._reach.short_range else 1)
         for name in names:
-            if room > 0 and (data := self._ledger.piece(name)):
+            if room > 0 and (data := self._ledger.piece(name)) is not None:
                 room -= len(data)
                 yield Found(name, data)
 

@@ -46,7 +46,7 @@ class GuestPieces(Part):
         return names
 
 
-def cover(calls: Set[Call], is_at_hand: Callable[[bytes], object]) -> Iterator[tuple[bytes, bool]]:
+def cover(calls: Set[Call], find: Callable[[bytes], bytes | None]) -> Iterator[tuple[bytes, bool]]:
     """The names of pieces for exactly these, the largest at hand. With each, whether it is needed:
     the others are blocks that are not at hand, and would serve too."""
     done = Call(0, 0, 0)
@@ -59,7 +59,7 @@ def cover(calls: Set[Call], is_at_hand: Callable[[bytes], object]) -> Iterator[t
             if last.number % BLOCK**level or last not in calls or not calls >= {*block}:
                 continue
             name = guest_name(call, level)
-            is_needed = not level or bool(is_at_hand(name))
+            is_needed = not level or find(name) is not None
             yield name, is_needed
             if is_needed:
                 done = last

@@ -80,7 +80,7 @@ class Held:
             head.key, *head.version, head.chain, head.body, codec.patch(start, advance.fine)
         )
         earlier = () if advance.follows else self.advances[1 - wire.MAX_ADVANCES :]
-        piece = codec.patch(piece, advance.piece) if advance.piece else piece
+        piece = piece if advance.piece is None else codec.patch(piece, advance.piece)
         return Held(head, piece, base=base.public(), advances=(*earlier, advance))
 
 
@@ -98,8 +98,8 @@ class _Record(Struct, array_like=True):
     pieces: tuple[bytes, ...]
     holders: frozenset[int]
     calls: tuple[Call, ...]
-    fine_piece: bytes
-    """A difference, or empty."""
+    fine_piece: bytes | None
+    """A difference."""
 
 
 class _Whole(_Record, tag=0):
@@ -117,11 +117,11 @@ def provisioned() -> dict[str, bytes]:
 
 
 def packed(codec: Codec, piece: bytes | None) -> bytes | None:
-    return piece and codec.diff(b"", piece)
+    return None if piece is None else codec.diff(b"", piece)
 
 
 def unpacked(codec: Codec, data: bytes | None) -> bytes | None:
-    return data and codec.patch(b"", data)
+    return None if data is None else codec.patch(b"", data)
 
 
 class Ledger:
@@ -168,7 +168,8 @@ class Ledger:
             self._advances[stream] += 1
         else:
             raise ValueError(f"a save that does not follow held/{stream}")
-        fine_piece = record.fine_piece and self._codec.patch(before, record.fine_piece)
+        change = record.fine_piece
+        fine_piece = b"" if change is None else self._codec.patch(before, change)
         held = replace(held, pieces=record.pieces, holders=record.holders, fine_piece=fine_piece)
         self.held[stream] = held
         first = held.head.tips[0].batches + 1 - len(record.calls)
@@ -223,8 +224,8 @@ class Ledger:
         record = _Whole(held.pieces, held.holders, held.calls, fine_piece, whole, piece)
         self._write(held.head.stream, msgpack.encode(record))
 
-    def _change(self, old: bytes, new: bytes) -> bytes:
-        return new and self._codec.diff(old, new)
+    def _change(self, old: bytes, new: bytes) -> bytes | None:
+        return self._codec.diff(old, new) if new else None
 
     def _write(self, stream: int, value: bytes) -> None:
         self._io.write(f"held/{stream}", value)

@@ -146,7 +146,7 @@ class Saves(Part):
         if not misfits and (missed or (self._reach.short_range and not held.advances)):
             return wire.Append(*head.name, missed, *rest)
         if misfits < _WHOLE and held.advances and head.fine is not None:
-            fine, piece = codec.diff(head.body, head.fine), packed(codec, held.piece) or b""
+            fine, piece = codec.diff(head.body, head.fine), packed(codec, held.piece)
             afresh = replace(held.advances[-1], fine=fine, piece=piece, afresh=True)
             return wire.Append(*head.name, [afresh], *rest)
         return wire.Keep(codec.whole(head), packed(codec, held.piece), *rest)

@@ -260,7 +260,7 @@ class Writer(Part):
         if piece and self._reach.short_range:  # A young fine body changes by 100 bytes a batch.
             piece = self._codec.coarsen(before, piece)
         if old.chain.links:
-            change = b"" if piece == before else diff(before, piece)
+            change = None if piece == before else diff(before, piece)
             fine = diff(old.exact or b"", head.fine or b"")
             advance = wire.Advance(tuple(round_.steps), fine, change, old.settled, follows)
             advances = *earlier[1 - wire.MAX_ADVANCES :], advance

@@ -142,12 +142,13 @@ class Letters:
     def _shortened(self, append: wire.Append, keepers: list[int]) -> frames.Batch | None:
         (stream, epoch, n), advances = _version(append), append.advances
         bases = [(stream, epoch, n := n - len(advance.steps)) for advance in reversed(advances)]
-        parts = [part for its in advances for part in (*its.steps, b"", its.fine, its.piece)]
+        parts = [part for its in advances for part in (*its.steps, b"", its.fine, its.piece or b"")]
         if (
             not self.is_first(append)
             or append != wire.Append(*_version(append), advances)
             or len(bases) > _SHARED_ADVANCES
             or any(self._acknowledged.get(keeper) not in bases for keeper in keepers)
+            or any(its.piece is None for its in advances)
             or any(its != wire.Advance(its.steps, its.fine, its.piece) for its in advances)
             or max(map(len, parts)) > 255
             or sum(map(len, parts)) + len(parts) > frames.ROOM_BYTES // 2
