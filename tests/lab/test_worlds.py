@@ -135,3 +135,14 @@ def test_every_sector_has_water(layout, count):
 def test_bad_settings_are_named(kind, knobs, cause):
     with pytest.raises(WakemapError, match=cause):
         make_world(kind, 0, **knobs)
+
+
+@pytest.mark.xfail(strict=True, reason="a spike of `density` beside the lane takes its entries")
+def test_vessels_enter_on_their_lane():
+    side_m = 40_000 * 0.1**0.5
+    flows = make_world("roam", 7102, Area(width_m=side_m, height_m=side_m), 30).flows
+    for pattern, entries in enumerate(flows.entries):
+        usual = np.median(
+            flows.density(pattern, flows.sample(pattern, 99, np.random.default_rng(0)))
+        )
+        assert np.median(flows.density(pattern, entries)) < 20 * usual

@@ -14,6 +14,7 @@ from math import inf
 from random import Random
 from typing import NamedTuple
 
+import pytest
 from msgspec import structs
 from replication import test_admission as admission
 from replication import test_copies as copies
@@ -28,7 +29,7 @@ from replication.script import all_in_range
 
 from wakemap.replication.members.members import Members
 from wakemap.replication.members.peers import Peers
-from wakemap.replication.saving import mending, origin, placement
+from wakemap.replication.saving import guests, mending, origin, placement
 from wakemap.replication.saving.bequest import Bequeathing
 from wakemap.replication.saving.keeper import Keeper
 from wakemap.replication.saving.ledger import Ledger
@@ -94,6 +95,14 @@ def before_the_disk(method):
             del self._io.when_durable
 
     return hasty
+
+
+def with_patches(scenario):
+    def run():
+        with pytest.MonkeyPatch.context() as monkeypatch:
+            scenario(monkeypatch)
+
+    return run
 
 
 def on_taking(change):
@@ -169,8 +178,10 @@ MUTANTS = {
     ),
     "a call that a head has is not folded": Swap(
         Writer,
-        "_is_held",
-        lambda held: lambda self, call: call.stream == self._stream and held(self, call),
+        "_find",
+        lambda find: (
+            lambda self, among, call: find(self, among if call.stream == self._stream else (), call)
+        ),
         partial(tails.test_so_is_one_that_a_restarted_origin_calls_saved, moment=1),
     ),
     "a call that may be in a missing page is not folded": Swap(
@@ -178,6 +189,14 @@ MUTANTS = {
         "_doubt",
         always(None),
         links.test_a_repeat_that_waits_for_a_lost_disk_to_catch_up_is_looked_for_in_the_pages,
+    ),
+    "guests are added up in blocks": Swap(
+        guests,
+        "BLOCK",
+        value(1 << 40),
+        with_patches(
+            partial(links.test_a_fork_of_more_guests_than_a_disk_keeps_pieces_is_mended, "origin")
+        ),
     ),
     "a guest has a piece of its own": Swap(
         Writer,
@@ -488,7 +507,7 @@ MUTANTS = {
         Members.machine,
         " or said == self.my_machine",
         "",
-        saves.test_what_an_earlier_boot_said_does_not_place_a_craft_on_another_machine,
+        links.test_craft_that_have_moved_onto_one_machine_are_not_taken_to_be_where_their_cards_say,
     ),
     "an asker that is ahead is pulled from": Mutant(
         Pulling.tick,
