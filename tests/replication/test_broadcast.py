@@ -66,7 +66,7 @@ def test_most_craft_do_not_pass_a_step_on():
 def test_a_newcomer_gets_long_summaries_in_pieces_through_loss():
     fleet = chain(7)
     fleet.hosts[6].crash()
-    heads.plant(fleet, fleet.hosts[0], [long := heads.first(999, 6000)])
+    heads.plant(fleet, fleet.hosts[0], [long := heads.first(999, 6000).settle()])
     fleet.clock.run(20)
     fleet.network.set_weather(Weather(loss=0.15))
     fleet.boot(fleet.hosts[6])
@@ -78,7 +78,7 @@ def test_a_newcomer_gets_long_summaries_in_pieces_through_loss():
 def with_backlog():
     fleet = chain(10, reach=4)
     fleet.clock.run(25)
-    heads.plant(fleet, fleet.hosts[0], [heads.first(craft, 1000) for craft in range(100, 500)])
+    heads.plant(fleet, fleet.hosts[0], [heads.first(c, 1000).settle() for c in range(100, 500)])
     return fleet
 
 

@@ -258,3 +258,17 @@ def test_an_idle_craft_whose_fine_body_is_in_no_copy_is_settled():
     assert [(head.settled, s.counted(other)) for head in other.craft.face.summaries.values()] == [
         (True, 2)
     ]
+
+
+@LINKS
+def test_the_pieces_that_keepers_have_mend_a_fork_of_many_batches(in_range):
+    s = Script(6, in_range)
+    image = s.backup(s.origin)
+    s.partition([s.origin, *s.keepers])
+    assert [s.put(s.feed, number) for number in range(2, 9)] == ["saved"] * 7
+    s.partition(s.keepers)
+    s.put_back({s.origin: image}, as_images=True)
+    assert s.decide(s.feed, 5) == "saved"
+    s.fresh(9)
+    s.sink(s.origin)
+    s.end(batches=17)
