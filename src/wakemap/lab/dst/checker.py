@@ -167,8 +167,12 @@ class Checker:
             self._witnesses[host.disk] = [
                 (other, other.disk, other.disk.held & self.saved[host.me])
                 for other in self._hosts
-                if sum(twin.me == other.me for twin in self._hosts) == 1
+                if self._runs_once(other)
             ]
+
+    def _runs_once(self, host: Host) -> bool:
+        """Else another copy may answer in its name."""
+        return sum(other.me == host.me for other in self._hosts) == 1
 
     def on_step(self, host: Host, craft: Craft) -> None:
         process = self._processes.get(host)
@@ -232,6 +236,8 @@ class Checker:
         for other, process in self._processes.items():
             if other.craft is not process.craft or other.me in (host.me, *self.retired):
                 continue
+            if not self._runs_once(other):
+                continue
             clear_since = self._network.clear_since(host.address, other.address)
             if clear_since is None or max(clear_since, other.paused_until) > since:
                 continue
@@ -282,7 +288,8 @@ class Checker:
                 return f"off the map: batches {toy.listed(off)}"
         if finely and is_whole and any(map(toy.is_rough, read.mapped)):
             return "coarse"
-        if finely and read.holding_back:
+        may_yet_be_handed_over = not is_whole and self.retired - {host.me for host in back}
+        if finely and read.holding_back and not may_yet_be_handed_over:
             return f"not settled: craft {sorted(read.holding_back)}"
         return ""
 
