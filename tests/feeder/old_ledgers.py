@@ -1,6 +1,6 @@
 """Stores the ledger that a release leaves, with all that its craft had counted.
 
-cd tests; python -m sensors.old_ledgers 0.5.0 PATH/OF/ITS/wakemap
+cd tests; python -m feeder.old_ledgers 0.5.0 PATH/OF/ITS/wakemap
 """
 
 import json
@@ -15,7 +15,7 @@ from pathlib import Path
 from client.scripted import ScriptedCraft, reply, serving
 from msgspec import msgpack
 from readers.eight_rows import until
-from sensors.feeding import boat_log, broadcast, report, write_table
+from feeder.feeding import boat_log, broadcast, report, write_table
 
 FOLDER = Path(__file__).with_name("ledgers")
 ADDRESS = "127.0.0.1", 10119

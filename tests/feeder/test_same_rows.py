@@ -16,8 +16,8 @@ from client.scripted import ScriptedCraft, serving
 from msgspec import structs, to_builtins
 from readers.eight_rows import until
 from readers.sentences import T, framed, vdm
-from sensors import old_ledgers
-from sensors.feeding import boat_log, broadcast, finish, listening, report, write_table
+from feeder import old_ledgers
+from feeder.feeding import boat_log, broadcast, finish, listening, report, write_table
 
 from wakemap import WakemapError
 from wakemap.feeder import _old_runs

@@ -12,7 +12,7 @@ from calls import Caller
 from client.scripted import ScriptedCraft, serving
 from readers.eight_rows import WAKEMAP, until
 from readers.sentences import T, framed
-from sensors.feeding import broadcast, finish, listening, report, write_table
+from feeder.feeding import broadcast, finish, listening, report, write_table
 
 from wakemap.feeder.backlog import ECHOES, Backlog, Label
 from wakemap.readers import live

@@ -13,7 +13,7 @@ from client.scripted import ScriptedCraft, serving
 from msgspec import msgpack, structs, to_builtins
 from readers.eight_rows import until
 from readers.sentences import T
-from sensors.feeding import boat_log, finish, write_table
+from feeder.feeding import boat_log, finish, write_table
 
 from wakemap import WakemapError
 from wakemap.feeder.file_marks import new_mark, saved_elsewhere

@@ -20,7 +20,7 @@ from client.scripted import ScriptedCraft, serving
 from msgspec import to_builtins
 from readers.eight_rows import WAKEMAP, until
 from readers.sentences import T, tagged, vdm
-from sensors.feeding import broadcast, finish, listening, report, write_table
+from feeder.feeding import broadcast, finish, listening, report, write_table
 
 from wakemap import Operator
 from wakemap.cli import patterns, status, velocity

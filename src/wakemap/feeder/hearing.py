@@ -1,0 +1,151 @@
+"""Which squares of water an AIS receiver hears, and how well. It needs no stated range.
+
+1. A square is *heard* if a report came from it while the craft was about where it is now. Its grade
+   rises with the share of its vessels' reports that arrive, which the gaps between them show.
+2. Any other square within the receiver's reach is *assumed*. The reach on each bearing is how far
+   it has followed vessels there. Without the craft's position, it is one square from a heard one.
+   So water is watched before a vessel enters it, and not only because one has.
+3. A report stands for the time since its vessel's last, wherever that was heard.
+"""
+
+import math
+from dataclasses import dataclass
+
+import numpy as np
+
+from wakemap.area import Floats
+from wakemap.batch import SQUARE_M, Batch, Squares
+from wakemap.readers.reports import Ids
+
+ASSUMED, HEARD = 1, 2
+"""Grades. Those above `HEARD` are for better reception."""
+Grades = dict[int, int]
+
+_SHARES = np.array([0.45, 0.7, 0.85])
+"""Of the reports that arrive, from which each better grade begins."""
+_HYSTERESIS = 0.05
+_FADING, _FADING_M = 0.99, 2000.0
+"""Of a square's evidence: with each report, and by e as the craft goes so far."""
+_PRIOR_REPORTS = 10
+_HERE_M, _NEAR_M = 300.0, 3000.0
+"""From how far off a report shows a square to be heard: beyond the reach, and within it."""
+_BEARINGS, _RING_M, _RINGS = 16, 256.0, 400
+_FOLLOWED, _WITHIN_REACH, _LEAST_FOLLOWED = 2.5, 0.97, 3
+_LEAST_S, _USUAL_S, _MOST_S, _LOST_S = 0.02, 10.0, 120.0, 600.0
+_MOST_VESSELS = 50_000
+_MISSED, _POOL, _CAP = 6, 0, 0
+_SIDE = 1 << 16
+_AROUND = [_SIDE * column + row for column in (-1, 0, 1) for row in (-1, 0, 1)]
+
+
+def numbers(column: Floats | Ids, row: Floats | Ids) -> Ids:
+    """One for each square."""
+    return ((column + _SIDE // 2) * _SIDE + row + _SIDE // 2).astype(np.int64)
+
+
+def squares_of(rows: Batch) -> Ids:
+    return numbers(rows.x // SQUARE_M, rows.y // SQUARE_M)
+
+
+def water(squares: list[int]) -> Squares:
+    places = np.array(np.divmod(np.array(squares, np.int64), _SIDE)) - _SIDE // 2
+    return Squares(*map(tuple, places.tolist()))
+
+
+@dataclass(slots=True)
+class _Evidence:
+    from_xy: complex
+    arrived: float = 0.0
+    sent: float = 0.0
+    grade: int = 0
+
+
+class Hearing:
+    def __init__(self) -> None:
+        self._at: complex | None = None
+        self._squares: dict[int, _Evidence] = {}
+        self._vessels: dict[int, tuple[float, float]] = {}
+        """When each was last heard, and the interval at which it seems to report."""
+        self._followed = np.zeros((_BEARINGS, _RINGS))
+        self._overall = _Evidence(0, 1.0, 2.0)
+        self._usual_s = _USUAL_S
+        self._due, self._t, self._home, self._moves = {}, 0, None, False
+        self.grades: Grades = {}
+
+    def hear(self, rows: Batch, at: complex | None, listened_s: float) -> Floats:
+        """The seconds that each row stands for. `at` is the craft's position, as x + iy."""
+        if at is not None and self._at is None:
+            for evidence in self._squares.values():
+                evidence.from_xy = at
+        self._at = self._at if at is None else at
+        if len(self._vessels) > _MOST_VESSELS:
+            self._vessels = dict(list(self._vessels.items())[-_MOST_VESSELS // 2 :])
+        columns = rows.t, np.asarray(rows.track), squares_of(rows)
+        found = map(self._report, *(column.tolist() for column in columns))
+        seconds, sent = np.array(list(found)).reshape(-1, 2).T
+        if self._at is not None:
+            away = (rows.x + 1j * rows.y - self._at)[(sent > 0) & (sent < _FOLLOWED)]
+            rings = np.minimum(abs(away) // _RING_M, _RINGS - 1).astype(int)
+            np.add.at(self._followed, (_bearings(away), rings), 1)
+        return np.minimum(seconds, listened_s).clip(_LEAST_S)
+
+    def _report(self, t: float, vessel: int, square: int) -> tuple[float, float]:
+        """Its seconds; and how many reports its vessel sent in them, or 0 if that is not known."""
+        here = self._at or 0j
+        evidence = self._squares.get(square) or self._squares.setdefault(square, _Evidence(here))
+        last_t, interval_s = self._vessels.pop(vessel, (-math.inf, math.inf))
+        gap_s, sent = t - last_t, 0.0
+        if 1 <= gap_s <= _LOST_S:
+            sent = max(gap_s / interval_s, 1.0) * (interval_s < math.inf)
+            interval_s = min(gap_s, 1.05 * interval_s)
+            self._usual_s += 0.02 * (min(gap_s, _MOST_S) - self._usual_s)
+        self._vessels[vessel] = t, interval_s
+        self._due[vessel], self._t = (t + 6 * min(interval_s, _MOST_S), square), t
+        moved = math.exp(-abs(here - evidence.from_xy) / _FADING_M)
+        for its, kept in (evidence, _FADING * moved), (self._overall, _FADING**0.1):
+            its.arrived, its.sent = kept * its.arrived + bool(sent), kept * its.sent + min(sent, 10)
+        evidence.from_xy = here
+        if self.grades.get(square, 0) < HEARD:
+            self.grades = self.grades | {square: self._grade(evidence)}
+        return min(gap_s, _MOST_S) if 0 <= gap_s <= _LOST_S else self._usual_s, sent
+
+    def revise(self) -> None:
+        """Grades all squares anew. Between revisions, only those that are newly heard change."""
+        here = self._at or 0j
+        if self._home is None: self._home = self._at
+        self._moves |= self._at is not None and abs(self._at - self._home) > 1000
+        for vessel, (due_t, square) in list(self._due.items()):
+            if due_t < self._t:
+                self._squares[square].sent += _MISSED
+                del self._due[vessel]
+        grades = dict.fromkeys(self._in_reach(), ASSUMED)
+        for square, evidence in self._squares.items():
+            if abs(here - evidence.from_xy) < (_NEAR_M if square in grades else _HERE_M):
+                grades[square] = self._grade(evidence)
+        self.grades = grades
+
+    def _grade(self, evidence: _Evidence) -> int:
+        usual = self._overall.arrived / max(self._overall.sent, 1e-9)
+        share = (evidence.arrived + _PRIOR_REPORTS * usual) / (evidence.sent + _PRIOR_REPORTS)
+        low, high = HEARD + _SHARES.searchsorted([share - _HYSTERESIS, share + _HYSTERESIS])
+        evidence.grade = int(min(max(evidence.grade, low), high))
+        return evidence.grade
+
+    def _in_reach(self) -> list[int]:
+        if self._at is None:
+            return [square + step for square in self._squares for step in _AROUND]
+        within = self._followed.cumsum(axis=1)
+        if self._moves and _POOL == 1:
+            within[:] = within.sum(axis=0)
+        if self._moves and _POOL == 2 and within[:, -1].sum() < 1500:
+            within[:] = within.sum(axis=0)
+        rings = (within < _WITHIN_REACH * within[:, -1:]).sum(axis=1) + 1
+        reach_m = _RING_M * rings * (within[:, -1] >= _LEAST_FOLLOWED)
+        steps = np.arange(-(most := int(reach_m.max() // SQUARE_M) + 1), most + 1)
+        column, row = np.meshgrid(*(m // SQUARE_M + steps for m in (self._at.real, self._at.imag)))
+        away = (column + 0.5 + 1j * (row + 0.5)) * SQUARE_M - self._at
+        return list(numbers(column, row)[abs(away) < reach_m[_bearings(away)]].tolist())
+
+
+def _bearings(away: np.ndarray) -> Ids:
+    return (np.angle(away) * _BEARINGS // (2 * np.pi)).astype(np.int64) % _BEARINGS

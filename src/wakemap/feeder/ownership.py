@@ -1,0 +1,142 @@
+"""Which of the feeds that hear the same AIS sends each square's reports (journal/owned-water.md).
+
+A feed sends the reports of the squares that it owns, together with the time for which it watched
+them. Two owners of one square double both, which changes no density. So nothing is agreed: each
+feed follows these rules by what it knows of the others, and a partition needs no rule.
+
+1. A feed takes at once a square that nobody has claimed. It takes one whose owner is silent, or
+   hears it less well, after a wait of its own, so that few take it together.
+2. It gives a square up to an owner that hears it better, or as well with a shorter wait.
+3. It keeps what it hears in other water until an owner has *vouched* for it: one that has heard
+   that square itself, was listening then, and is still known to run a minute later.
+4. On taking a square, it sends what it has kept of it. It takes one for which nobody vouches.
+"""
+
+import math
+import zlib
+from collections.abc import Sequence
+from dataclasses import dataclass, replace
+from typing import NamedTuple
+
+import numpy as np
+
+from wakemap.batch import Batch
+from wakemap.feeder.hearing import HEARD, Grades, squares_of
+
+SILENT_S = 30.0
+"""An owner sends a batch every 10 s, and one takes up to 10 s to reach every craft."""
+VOUCHES_S = 60.0
+"""Until then, the batches of an owner's craft may hide that its receiver or feed has stopped."""
+_NEWS_S = 20.0
+"""For a change of owned water to reach the others."""
+_HELD_S = 30.0
+"""A square that it has taken is not given up sooner, so that the others see it taken."""
+_CLAIMED_S = 300.0
+
+
+class Owner(NamedTuple):
+    """Another feed, with the last moments at which it is known to have listened."""
+
+    name: str
+    grades: Grades
+    from_s: float
+    until_s: float
+
+
+@dataclass(slots=True, eq=False)
+class Span:
+    """What a receiver heard in these squares between two moments."""
+
+    from_s: float
+    until_s: float
+    squares: set[int]
+    rows: Batch
+
+    def split_off(self, squares: set[int]) -> "Span":
+        theirs = np.array([square in squares for square in squares_of(self.rows).tolist()], bool)
+        part = replace(self, squares=squares, rows=self.rows[theirs])
+        self.squares, self.rows = self.squares - squares, self.rows[~theirs]
+        return part
+
+
+def _turn(name: str) -> float:
+    return zlib.crc32(name.encode()) / 2**32
+
+
+class Ownership:
+    def __init__(self) -> None:
+        self.owned: Grades = {}
+        self.kept: list[Span] = []
+        self.left = 0
+        """Reports for which an owner has vouched."""
+        self._taken_s: dict[int, float] = {}
+        self._wanted_s: dict[int, float] = {}
+        self._turn = self._wait_s = 0.0
+
+    def join(self, name: str, craft: int) -> None:
+        """The waits are spread so that the number of feeds whose wait is over grows by e in the
+        time that news takes. Then about e take a square, however many hear it."""
+        self._turn = _turn(name)
+        self._wait_s = _NEWS_S * math.log1p((craft - 1) * self._turn)
+
+    def step(self, now_s: float, grades: Grades, owners: Sequence[Owner]) -> list[Span]:
+        """What is to be sent now, of all that is kept."""
+        living = [owner for owner in owners if now_s - owner.until_s < SILENT_S]
+        self._choose(now_s, grades, owners, living)
+        for owner in living:
+            self._leave_to(owner, owner.until_s - VOUCHES_S)
+        due_s, sent = now_s - VOUCHES_S - SILENT_S - self._wait_s, []
+        for span in self.kept:
+            if span.until_s < due_s:
+                self._take(now_s, {square: grades.get(square, 0) for square in span.squares})
+        for span in self.kept:
+            if mine := span.squares if span.until_s < due_s else span.squares & self.owned.keys():
+                sent.append(span.split_off(mine))
+        self.kept = [span for span in self.kept if span.squares]
+        return sent
+
+    def stop(self, now_s: float, owners: Sequence[Owner]) -> list[Span]:
+        """It cannot wait, so it trusts those that have run until lately, and sends the rest."""
+        for owner in owners:
+            if now_s - owner.until_s < SILENT_S / 2:
+                self._leave_to(owner, now_s)
+        sent, self.kept, self.owned = [span for span in self.kept if span.squares], [], {}
+        return sent
+
+    def _choose(
+        self, now_s: float, grades: Grades, owners: Sequence[Owner], living: Sequence[Owner]
+    ) -> None:
+        best: dict[int, tuple[int, float]] = {}
+        for owner in living:
+            turn = _turn(owner.name)
+            for square in owner.grades.keys() & grades.keys():
+                best[square] = max(best.get(square, (0, 0.0)), (owner.grades[square], -turn))
+        self.owned = {
+            square: grades[square]
+            for square in self.owned.keys() & grades.keys()
+            if best.get(square, (0, 0.0)) <= (grades[square], -self._turn)
+            or now_s - self._taken_s[square] < _HELD_S
+        }
+        self._wanted_s = {
+            square: self._wanted_s.get(square, now_s)
+            for square in grades.keys() - self.owned.keys()
+            if grades[square] > best.get(square, (0,))[0]
+        }
+        claims = [owner.grades for owner in owners if now_s - owner.until_s < _CLAIMED_S]
+        for square, since_s in self._wanted_s.items():
+            wait_s = self._wait_s + _NEWS_S * (square in best)
+            if now_s - since_s >= wait_s or not any(square in claim for claim in claims):
+                self._take(now_s, {square: grades[square]})
+
+    def _take(self, now_s: float, grades: Grades) -> None:
+        taken = {square: grade for square, grade in grades.items() if grade}
+        self.owned |= taken
+        self._taken_s |= dict.fromkeys(taken, now_s)
+
+    def _leave_to(self, owner: Owner, until_s: float) -> None:
+        for span in self.kept:
+            if owner.from_s <= span.from_s and span.until_s <= until_s:
+                theirs = (span.squares & owner.grades.keys()) - self.owned.keys()
+                busy = theirs.intersection(squares_of(span.rows).tolist())
+                theirs -= {square for square in busy if owner.grades[square] < HEARD}
+                self.left += len(span.split_off(theirs).rows) if theirs else 0
