@@ -7,29 +7,26 @@
 
 import asyncio
 import time
-from collections import Counter, deque
-from collections.abc import Coroutine, Iterable, Sequence
+from collections import Counter, defaultdict, deque
+from collections.abc import Coroutine, Iterable
 from dataclasses import dataclass, field
 from functools import partial
-from itertools import count
 from typing import Self
 
 import aiohttp
 
 from wakemap.area import Area
-from wakemap.batch import MAX_ROWS, Batch
+from wakemap.batch import MAX_ROWS
 from wakemap.client import AsyncSensor, ClientError, Endpoint, Receipt, Target, repeat
-from wakemap.feeder.outbox import Outbox, Parcel
-from wakemap.node.ages import Stamp
-from wakemap.readers._mixing import Keys
-from wakemap.readers.sectors import Rows, batches
+from wakemap.feeder.outbox import Outbox
+from wakemap.feeder.parcel import Parcel
 
 _ENCODED_AHEAD = 32
 """Batches, for each craft."""
-_TIMEOUT_S = 10.0
-"""A full batch crosses a link of 10 kbit/s in this time."""
-_STUCK_S = 12.0
-"""An overloaded craft still takes a batch every 10 s."""
+_TIMEOUT_S = 15.0
+"""A save may take 10 s, and an overloaded craft still takes a batch as often."""
+_MOST_FEEDS = 8
+"""At one craft, for batches that need not keep their order."""
 _PROBE_EVERY_S = 3.0
 
 
@@ -53,25 +50,6 @@ class Fleet:
             reached = await _can_save(http, target.only(reached)) or reached
         return cls(fleet_id, area, target, reached)
 
-    def parcels(
-        self,
-        rows: Batch,
-        shares: Sequence[Rows],
-        keys: Sequence[Keys] = (),
-        heard: Sequence[Stamp] = (),
-    ) -> list[Parcel]:
-        """`shares` has the rows of each craft's sector; `keys` a file's fingerprints and places."""
-        names = ("t", "x", "y", "vx", "vy") + (() if rows.track is None else ("track",))
-        parcels = []
-        for craft, share in zip(self.target.craft, shares, strict=True):
-            for chosen in batches(share):
-                prints, places = [its[chosen] for its in keys] or (None, None)
-                columns = {name: getattr(rows, name)[chosen] for name in names}
-                if heard:
-                    columns["heard"] = [heard[row] for row in chosen]
-                parcels.append(Parcel(craft, columns, prints, places))
-        return parcels
-
 
 async def _can_save(http: aiohttp.ClientSession, target: Target) -> list[str]:
     opened = await target.renewed().poll(http, "/v1/feeds", timeout_s=5, method="POST")
@@ -88,12 +66,13 @@ class Tally:
     outside: int = 0
     """Beyond the area's edge, though near enough to count."""
     outcomes: Counter[str] = field(default_factory=Counter)
-    """By the state of their receipt, or `left` to another craft that hears the same vessels."""
+    """By the state of their receipt, or `left` to the feed that owns their water."""
     errors: dict[str, str] = field(default_factory=dict)
     """The first explanation of each state."""
     craft: set[str] = field(default_factory=set)
     trouble: str = ""
     """Why the delivery is held up now."""
+    gave_up: bool = False
 
     @property
     def waiting(self) -> int:
@@ -107,7 +86,7 @@ _Load = tuple[Outbox, Parcel]
 class _Lane:
     """The batches on their way to one craft."""
 
-    sensor: AsyncSensor
+    sensors: list[AsyncSensor] = field(default_factory=list)
     queue: deque[_Load] = field(default_factory=deque)
     moved_s: float = field(default_factory=time.monotonic)
     """When a batch was last settled, or came to find no other before it."""
@@ -115,38 +94,56 @@ class _Lane:
     """Of calls, for no fault of their rows. It then rests until the next look."""
 
     @property
+    def unsettled(self) -> int:
+        return sum(sensor.unsettled for sensor in self.sensors)
+
+    @property
     def busy(self) -> bool:
-        return bool(self.queue or self.sensor.unsettled)
+        return bool(self.queue or self.unsettled)
 
     @property
     def sending(self) -> bool:
         """A batch in doubt holds up no other."""
-        return bool(self.queue) or self.sensor.unsettled > self.sensor.in_doubt
+        return bool(self.queue) or self.unsettled > sum(one.in_doubt for one in self.sensors)
 
     @property
     def stuck(self) -> bool:
-        return self.busy and time.monotonic() - self.moved_s > _STUCK_S
+        return self.busy and time.monotonic() - self.moved_s > _TIMEOUT_S
+
+    @property
+    def trouble(self) -> str:
+        troubles = (sensor.trouble for sensor in self.sensors if sensor.unsettled)
+        return self.rejection or next(filter(None, troubles), "")
+
+    async def close(self) -> None:
+        await asyncio.gather(*(sensor.close() for sensor in self.sensors))
 
 
 class Courier:
-    def __init__(self, http: aiohttp.ClientSession, fleet: Fleet, tally: Tally) -> None:
+    def __init__(
+        self, http: aiohttp.ClientSession, fleet: Fleet, tally: Tally, in_order: bool = True
+    ) -> None:
+        self._most_feeds = 1 if in_order else _MOST_FEEDS
         self._http, self._target, self._tally = http, fleet.target, tally
         self._order = {name: place for place, name in enumerate(fleet.target.craft)}
         self._able = list(fleet.reached)
         self._lanes: dict[str, _Lane] = {}
         self._doubts: dict[Parcel, str] = {}
         """With what the last call said."""
+        self._turns: defaultdict[str, asyncio.Lock] = defaultdict(asyncio.Lock)
+        """A feed's calls are repeated one at a time."""
         self._unwritten: set[Outbox] = set()
         self._most_rows = MAX_ROWS
         self._rejected: set[Parcel] = set()
         self._tasks: set[asyncio.Task[None]] = set()
         self._failure: BaseException | None = None
         self._closed = False
-        self.rows = 0
-        """In batches that are not settled."""
+        self.batches = 0
+        """Those that are not settled."""
 
     async def __aenter__(self) -> Self:
-        self._spawn(self._watch())
+        self.spawn(self._watch())
+        self.spawn(self._record())
         return self
 
     async def __aexit__(self, *_: object) -> None:
@@ -154,29 +151,28 @@ class Courier:
         for task in self._tasks:
             task.cancel()
         await asyncio.gather(*self._tasks, return_exceptions=True)
-        await asyncio.gather(*(lane.sensor.close() for lane in self._lanes.values()))
+        await asyncio.gather(*(lane.close() for lane in self._lanes.values()))
         await asyncio.sleep(0)  # The last receipts' callbacks.
-        self._flush()
 
     @property
     def able(self) -> list[str]:
         """The craft that save, as far as is known."""
         blocked = {craft for craft, lane in self._lanes.items() if lane.stuck and lane.sending}
-        return [craft for craft in self._able if craft not in blocked]
+        return [craft for craft in self._able if craft not in blocked] or self._able
 
     def send(self, outbox: Outbox, parcels: Iterable[Parcel]) -> None:
         """They are planned there. Each craft's go in order, and hold up no other's."""
-        for parcel in sorted(parcels, key=lambda parcel: parcel.columns["t"][0]):
-            self.rows += len(parcel)
+        self._unwritten.add(outbox)
+        for parcel in sorted(parcels, key=lambda p: (not p.feed, p.feed and p.number, p.hours)):
+            self.batches += 1
             self._route(outbox, parcel)
 
     def check(self) -> None:
-        """Raises what no retry can mend, records the receipts, and notes what holds things up."""
+        """Raises what no retry can mend, and notes what holds things up."""
         if self._failure:
             raise self._failure
-        self._flush()
         lanes = (lane for lane in self._lanes.values() if lane.busy)
-        held = [why for lane in lanes if (why := lane.rejection or lane.sensor.trouble)]
+        held = [why for lane in lanes if (why := lane.trouble)]
         others = f" (and {len(held) - 1} more craft)" if len(held) > 1 else ""
         doubt = next(filter(None, self._doubts.values()), "")
         self._tally.trouble = held[0] + others if held else doubt
@@ -188,21 +184,11 @@ class Courier:
             return
         if parcel.feed:
             self._doubts[parcel] = ""
-            self._spawn(self._inquire(outbox, parcel))
+            self.spawn(self._inquire(outbox, parcel))
             return
         home = self._order.get(parcel.craft, 0)
         craft = min(self._able, key=lambda name: abs(self._order[name] - home))
-        if (lane := self._lanes.get(craft)) is None:
-            target = self._target.renewed()
-            sensor = AsyncSensor(
-                self._http,
-                target.craft[craft],
-                target.key,
-                before_send=partial(self._sending, craft),
-                reread_key=target.reread_key,
-                timeout_s=_TIMEOUT_S,
-            )
-            lane = self._lanes[craft] = _Lane(sensor)
+        lane = self._lanes.setdefault(craft, _Lane())
         if not (lane.sending or first):
             lane.moved_s = time.monotonic()
         (lane.queue.appendleft if first else lane.queue.append)((outbox, parcel))
@@ -212,17 +198,36 @@ class Courier:
         if self._closed or (lane := self._lanes.get(craft)) is None:
             return
         room = int(rested) if lane.rejection else _ENCODED_AHEAD
-        while lane.queue and lane.sensor.unsettled < room:
+        while lane.queue and lane.unsettled < room:
             outbox, parcel = load = lane.queue.popleft()
             if len(parcel) > self._most_rows:
                 self._divide(lane, load, self._most_rows)
             else:
-                receipt = lane.sensor.submit(parcel.to_send(), load)
+                receipt = self._sensor(craft, lane).submit(parcel.to_send(), load)
                 receipt.add_done_callback(partial(self._on_receipt, craft, outbox, parcel))
+
+    def _sensor(self, craft: str, lane: _Lane) -> AsyncSensor:
+        """A feed's calls follow each other, so a backlog on a slow link needs several feeds."""
+        idlest = min(lane.sensors, key=lambda sensor: sensor.unsettled // 2, default=None)
+        if idlest and (idlest.unsettled < 2 or len(lane.sensors) >= self._most_feeds):
+            return idlest
+        target = self._target.renewed()
+        lane.sensors.append(
+            AsyncSensor(
+                self._http,
+                target.craft[craft],
+                target.key,
+                before_send=partial(self._sending, craft),
+                reread_key=target.reread_key,
+                timeout_s=_TIMEOUT_S,
+            )
+        )
+        return lane.sensors[-1]
 
     def _divide(self, lane: _Lane, load: _Load, most_rows: int) -> None:
         outbox, parcel = load
         outbox.divide(parcel, parts := parcel.cut(most_rows))
+        self.batches += len(parts) - 1
         lane.queue.extendleft((outbox, part) for part in reversed(parts))
 
     async def _sending(self, craft: str, load: _Load, feed: str, number: int) -> None:
@@ -231,14 +236,15 @@ class Courier:
         parcel.craft, parcel.api = craft, self._target.craft[craft]
         parcel.feed, parcel.number = feed, number
         outbox.sending(parcel)
-        self._unwritten.add(outbox)
-        await asyncio.sleep(0)
-        self._flush()
+        await outbox.flush()
 
-    def _flush(self) -> None:
-        for outbox in self._unwritten:
-            outbox.flush()
-        self._unwritten.clear()
+    async def _record(self) -> None:
+        """Receipts mostly share the commit of the next call."""
+        while True:
+            await asyncio.sleep(1)
+            while self._unwritten:
+                await self._unwritten.pop().flush()
+                await asyncio.sleep(0.5)
 
     def _on_receipt(
         self, craft: str, outbox: Outbox, parcel: Parcel, future: asyncio.Future[Receipt]
@@ -256,7 +262,7 @@ class Courier:
         if state in ("saved", "unknown") or (bad_rows and parcel in self._rejected):
             self._rejected.discard(parcel)
             outbox.settled(parcel, state)
-            self.rows -= len(parcel)
+            self.batches -= 1
             tally.outcomes[state] += len(parcel)
             tally.errors.setdefault(state, receipt.error)
             tally.craft.add(parcel.craft)
@@ -266,7 +272,7 @@ class Courier:
         if state != "pending":
             outbox.not_counted(parcel)
         if lane and bad_rows:
-            if len(parcel) == 1:  # Once more, since the sensor then tries it on a new feed.
+            if len(parcel) <= 1:  # Once more, since the sensor then tries it on a new feed.
                 self._rejected.add(parcel)
                 lane.queue.appendleft((outbox, parcel))
                 return
@@ -281,22 +287,27 @@ class Courier:
         self._route(outbox, parcel, first=lane is not None)
 
     async def _inquire(self, outbox: Outbox, parcel: Parcel) -> None:
-        own = self._target.craft.get(parcel.craft, parcel.api)
-        for turn in count():
+        async with self._turns[parcel.feed or ""]:
+            receipt = await self._repeat(parcel)
+        del self._doubts[parcel]
+        self._settle(outbox, parcel, receipt, None)
+
+    async def _repeat(self, parcel: Parcel) -> Receipt:
+        own, turn = self._target.craft.get(parcel.craft, parcel.api), 0
+        while True:
             api = self._target.craft[self._able[turn // 2 % len(self._able)]] if turn % 2 else own
             target = self._target.renewed()
             endpoint = Endpoint(self._http, api, target.key, target.reread_key)
             call = parcel.feed or "", parcel.number
-            receipt = await repeat(endpoint, parcel.to_send(), *call, 3 * _TIMEOUT_S)
+            receipt = await repeat(endpoint, parcel.to_send(), *call, 2 * _TIMEOUT_S)
             if receipt.state != "pending":
-                del self._doubts[parcel]
-                self._settle(outbox, parcel, receipt, None)
-                return
+                return receipt
             if api == own:
                 self._doubts[parcel] = (
                     f"a batch is in doubt until its craft answers or is retired. {receipt.error}"
                 )
             await asyncio.sleep(min(0.05 * turn, 1.0))
+            turn += 1
 
     async def _watch(self) -> None:
         """Finds who can stand in for a stuck craft, and when that is back."""
@@ -311,12 +322,12 @@ class Courier:
             self._able = [craft for craft in self._order if craft in able] or self._able
             for craft in stuck.difference(self._able):
                 lane = self._lanes.pop(craft)
-                await lane.sensor.close()
+                await lane.close()
                 await asyncio.sleep(0)  # Its receipts route its batches anew.
                 for load in lane.queue:
                     self._route(*load)
 
-    def _spawn(self, work: Coroutine[None, None, None]) -> None:
+    def spawn(self, work: Coroutine[None, None, None]) -> None:
         self._tasks.add(task := asyncio.create_task(work))
         task.add_done_callback(self._reap)
 

@@ -1,36 +1,43 @@
-"""Takes a file to a fleet. No row goes out before most craft have a claim to it on disk."""
+"""Takes a file to a fleet.
+
+1. The ledger knows which rows it has sent, and sends only the rest.
+2. A batch that a restore has taken is sent again under its old call.
+3. Rows in the hours and the water of another ledger's file refuse the file. Where the fleet does
+   not know of that yet, they count twice, and so does the time watched, which keeps densities right.
+"""
 
 import asyncio
 import time
-from collections.abc import Awaitable, Callable, Iterable
-from contextlib import suppress
+from collections.abc import Awaitable, Callable, Iterator
 from dataclasses import dataclass
 from functools import partial
-from itertools import filterfalse
+from itertools import count
 from pathlib import Path
 from typing import Any, TypeVar
 
 import aiohttp
-import msgspec
 import numpy as np
-from msgspec.structs import replace
+import shapely
 
-from wakemap.client import ClientError, Target, Unavailable
+from wakemap.batch import Batch, Disc, Watch
+from wakemap.client import ClientError, Target, Unavailable, body_of
 from wakemap.errors import WakemapError
-from wakemap.feeder import file_marks
-from wakemap.feeder.audit import Audit, audit
+from wakemap.feeder import ledger as ledgers
+from wakemap.feeder import watches
+from wakemap.feeder.audit import audit
 from wakemap.feeder.courier import Courier, Fleet, Tally
 from wakemap.feeder.ledger import History, Ledger
-from wakemap.feeder.outbox import Parcel
-from wakemap.node.api.files import ASKING_S, Marks
-from wakemap.node.fed.marks import Mark, joined
+from wakemap.feeder.parcel import Parcel
+from wakemap.feeder.watches import Stated, Stretch
 from wakemap.readers.files import Reading
-from wakemap.readers.sectors import Sectors
+from wakemap.readers.reports import Mask
+from wakemap.readers.sectors import Rows, Sectors
 
 _T = TypeVar("_T")
 _AUDITS = 5
-_LAST_WORD_S = 30.0
-"""How long it tries to tell the fleet that a claim has ended."""
+_SAMPLED, _ASKED_CRAFT = 1000, 8
+_SAME_WATCH = 0.1
+"""With this share of its hours and water stated by other files, a radar is another sensor."""
 
 
 @dataclass(frozen=True, slots=True)
@@ -44,54 +51,44 @@ class FileDelivery:
     on_tick: Callable[[], Any] = lambda: None
     as_new: bool = False
     """Send every row that is not known to be saved, though another ledger may have sent it."""
+    range_m: float | None = None
 
     async def find(self, http: aiohttp.ClientSession, target: Target) -> Fleet:
-        return await self._patiently(partial(Fleet.find, http, target), self.patience_s)
+        return await self._patiently(partial(Fleet.find, http, target))
 
     async def run(self, http: aiohttp.ClientSession, fleet: Fleet, reading: Reading) -> None:
         """Returns when nothing is waiting, or nothing has settled for `patience_s`."""
+        rows, tally = reading.with_own_targets().in_area(fleet.area), self.tally
+        tally.outside = int(np.count_nonzero(fleet.area.distance_m(rows.x, rows.y)))
         with Ledger(self.state_dir, fleet.id, self.source) as ledger:
-            post, mark = _Post(http, fleet), file_marks.new_mark(reading, ledger.sender, ledger.id)
-            mark = replace(mark, anyway=self.again or self.as_new)
-            marks = await post.look(mark)
-            try:
-                found = await self._audit(http, fleet, ledger, reading, marks)
-                with ledger.transaction():  # Most refusals come here, and leave no claim behind.
-                    past = self._history(ledger, reading, marks)
-                doubted = found.lost or self._are_forgotten(past.runs, marks)
-                if self.again or past.fresh.any() or doubted or self._unknown(past.runs, marks):
-                    ledger.claim(mark, self.again)
-                    marks = await self._patiently(partial(post.leave, mark), self.patience_s)
-                else:
-                    ledger.claim(mark, again=False)
-                earlier = [other for other in marks if not ledger.is_idle(other) or other.rank > 1]
-                self._take_back(ledger, reading, found, past.runs, earlier)
-                if post.agreed:  # Craft of earlier releases may know nothing of any run.
-                    ledger.drop_notes(self._unknown(past.runs, marks))
-                parcels = self._plan(ledger, fleet, reading, marks)
-            except Unavailable:
-                await post.tell(replace(mark, withdrawn=True))
-                raise
-            except WakemapError:
-                for idle in filter(ledger.is_idle, marks):
-                    if not idle.rank:
-                        await self._end(post, replace(idle, withdrawn=True))
-                raise
-            await self._send(http, fleet, ledger, parcels)
-            if not self.tally.waiting:
-                unsure = self.tally.outcomes["unknown"] + self.tally.outcomes["invalid"]
-                others = [other for other in marks if other.claim != mark.claim]
-                replaces = file_marks.earlier_versions(reading, others)
-                mark = replace(mark, saved=not unsure, unsure=unsure, replaces=replaces)
-                if parcels or others != marks or _outcome(mark) not in map(_outcome, marks):
-                    await self._end(post, mark)
-                if _outcome(mark) in map(_outcome, post.agreed):
-                    ledger.note_end(mark)
+            with ledger.transaction():
+                past = ledger.history(reading, self.again, self.as_new)
+            await self._audit(http, fleet, ledger, reading, past)
+            if past.fresh.any() and not (self.again or self.as_new):
+                own = {"sources": ledger.sources(), "own_past": ledger.has_unsaid_past(reading)}
+                await self._patiently(
+                    partial(_refuse_if_covered, http, fleet, rows[past.fresh], own)
+                )
+            with ledger.transaction():
+                past = ledger.history(reading, self.again, self.as_new)
+                parcels = [
+                    *_lost(reading, rows, past),
+                    *self._new(fleet, ledger, reading, rows, past),
+                ]
+                ledger.begin(reading, self.again, parcels)
+            tally.earlier, tally.outcomes["unknown"] = (
+                int(past.saved.sum()),
+                int(past.unknown.sum()),
+            )
+            parcels += past.parcels
+            tally.total = tally.earlier + tally.outcomes["unknown"] + sum(map(len, parcels))
+            if await self._send(http, fleet, ledger, parcels):
+                await ledger.flush()
+                is_whole = not (tally.outcomes["unknown"] or tally.outcomes["invalid"])
+                ledger.finish(reading, self.again, is_whole)
             if parcels:
-                working = sorted(fleet.reached, key=lambda craft: craft not in self.tally.craft)
+                working = sorted(fleet.reached, key=lambda craft: craft not in tally.craft)
                 await fleet.target.renewed().order_settling(http, working)
-            if self.again and not self.tally.waiting:
-                ledger.finish_again(reading)
 
     async def _audit(
         self,
@@ -99,100 +96,77 @@ class FileDelivery:
         fleet: Fleet,
         ledger: Ledger,
         reading: Reading,
-        marks: list[Mark],
-    ) -> Audit:
-        with ledger.transaction():
-            past = ledger.history(reading, self.again, as_new=True)
-        sound = list(filterfalse(ledger.has_disproved, marks))
-        doubted = {
-            run.claim
-            for run in past.runs
-            if not file_marks.has_ended(run, marks if run.rank else sound)
-        }
+        past: History,
+    ) -> None:
         for _ in range(_AUDITS):
-            found = await audit(http, fleet, past.calls, doubted)
-            if found.pending.isdisjoint(fleet.reached):  # Just after a restore, they soon decide.
+            found = await audit(http, fleet, ledger, past.calls)
+            if found.untold.isdisjoint(fleet.reached):  # Just after a restore, they soon decide.
                 break
             await asyncio.sleep(1)
-        return found
-
-    def _take_back(
-        self, ledger: Ledger, reading: Reading, found: Audit, runs: list[Mark], marks: list[Mark]
-    ) -> None:
-        """At any sign of a restore, a call is saved only if a craft says so."""
-        cut_short = found.unheard_of and any(not run.rank for run in runs)
-        restored = found.lost or cut_short or self._are_forgotten(runs, marks)
-        if restored and (found.pending or found.unknown):
-            raise WakemapError(found.refusal())
+        notes, silent = reading.skipped.notes, min(found.untold, default="")
+        if found.is_restored and silent:
+            raise WakemapError(
+                "this ledger has saved some of these rows, but the fleet does not know of that, as "
+                f"after a restore from older copies. {silent} has yet to tell which are lost: run "
+                "this again with every craft up, and give all that the earlier runs had"
+            )
+        if silent:
+            notes["untold"] = f"{silent} did not confirm its last batch of an earlier run."
         if found.lost:
-            ledger.forget(found.lost)
-            reading.skipped.notes["restored"] = (
+            ledger.note_lost(found.lost)
+            notes["restored"] = (
                 "The fleet has lost rows of this file that it had saved, as in a restore from "
                 "older copies. They are sent again."
             )
 
-    def _history(self, ledger: Ledger, reading: Reading, marks: Iterable[Mark]) -> History:
-        past = ledger.history(reading, self.again, self.as_new)
-        if not self.again:
-            marks = filterfalse(ledger.has_disproved, marks)
-            past.saved |= file_marks.saved_elsewhere(
-                reading, marks, past.fresh, lambda mark: self.as_new or ledger.made(mark)
-            )
-        return past
-
-    def _are_forgotten(self, runs: list[Mark], marks: list[Mark]) -> bool:
-        return not (self.again or self.as_new) and file_marks.are_forgotten(runs, marks)
-
-    def _unknown(self, runs: list[Mark], marks: list[Mark]) -> list[Mark]:
-        """Those that the craft know nothing of. What they took on trust may be lost with them."""
-        claims = {mark.claim for mark in marks}
-        unknown = (
-            run for run in runs if run.claim not in claims and not (self.again or self.as_new)
-        )
-        return [run for run in unknown if not file_marks.has_ended(run, marks)]
-
-    def _plan(
-        self, ledger: Ledger, fleet: Fleet, reading: Reading, marks: list[Mark]
-    ) -> list[Parcel]:
-        rows, tally = reading.with_own_targets().in_area(fleet.area), self.tally
-        tally.outside = int(np.count_nonzero(fleet.area.distance_m(rows.x, rows.y)))
+    def _new(
+        self, fleet: Fleet, ledger: Ledger, reading: Reading, rows: Batch, past: History
+    ) -> Iterator[Parcel]:
         # Cut on all the rows, so that a second run gives each craft the same water.
-        sectors = Sectors.balanced(rows, len(fleet.target.craft))
-        with ledger.transaction():
-            past = self._history(ledger, reading, marks)
-            if self._are_forgotten([run for run in past.runs if run.rank], marks):
-                raise WakemapError(Audit().refusal())
-            ledger.note_saved(reading, past.saved & ~past.keyed)
-            shares = sectors.share(rows.x, rows.y, np.flatnonzero(past.fresh))
-            ledger.plan(
-                parcels := fleet.parcels(rows, shares, (reading.fingerprints, reading.keys))
-            )
-        tally.earlier = int(past.saved.sum())
-        tally.outcomes["unknown"] = int(past.unknown.sum())
-        parcels = past.parcels + parcels
-        tally.total = tally.earlier + tally.outcomes["unknown"] + sum(map(len, parcels))
-        return parcels
+        craft, sectors = list(fleet.target.craft), Sectors.balanced(rows, len(fleet.target.craft))
+        t, lon, lat = reading.positions.T
+        fixes, kinds = np.c_[t, *fleet.area.to_xy(lon, lat)], np.asarray(reading.reports.ais)
+        for is_ais in np.unique(kinds).tolist():
+            its = rows[among := np.flatnonzero(kinds == is_ais)]
+            watched = watches.stretches(its, fixes, None if is_ais else self.range_m, fleet.area)
+            source = self._source(ledger, past, watched, is_ais)
+            before = ledgers.stated([*past.during, *past.calls], source)
+            stated = Stated(before + _unsaid(its, past.unsaid[among], sectors))
+            watch = Watch(0, 0, Disc(0, 0, 1), source, is_ais)
+            made = watches.batches(its, past.fresh[among], watched, sectors, stated, watch)
+            for sector, chosen, batch in made:
+                yield _parcel(craft[sector], reading, among[chosen], body_of(batch))
+
+    def _source(self, ledger: Ledger, past: History, watched: list[Stretch], is_ais: bool) -> str:
+        """A ledger's AIS files are one sensor's, each with some of the vessels. A radar of the same
+        hours and water as another sees the same vessels anew, and so does a file fed `again`."""
+        own, sample = {call.id for call in past.calls}, watched[:: len(watched) // 50 + 1]
+        others, seconds = [c for c in past.during if c.id not in own], [s[1] - s[0] for s in sample]
+        for layer in count():
+            source = f"file {ledger.id:x} {'ais' if is_ais else 'radar'} {layer}"
+            stated = Stated(ledgers.stated(others, source))
+            shares = [stated.share(its.water, (its.from_t + its.until_t) / 2) for its in sample]
+            if (is_ais and not self.again) or np.average(shares, weights=seconds) < _SAME_WATCH:
+                break
+        return source
 
     async def _send(
         self, http: aiohttp.ClientSession, fleet: Fleet, ledger: Ledger, parcels: list[Parcel]
-    ) -> None:
+    ) -> bool:
         async with Courier(http, fleet, self.tally) as courier:
             courier.send(ledger, parcels)
-            waiting, moved_s = self.tally.waiting, time.monotonic()
+            waiting, moved_s = courier.batches, time.monotonic()
             while waiting and time.monotonic() - moved_s < self.patience_s:
                 await asyncio.sleep(0.05)
                 courier.check()
                 self.on_tick()
-                if self.tally.waiting != waiting:
-                    waiting, moved_s = self.tally.waiting, time.monotonic()
+                if courier.batches != waiting:
+                    waiting, moved_s = courier.batches, time.monotonic()
+            self.tally.gave_up = bool(waiting)
+        return not waiting
 
-    async def _end(self, post: "_Post", mark: Mark) -> None:
-        """If it fails, other ledgers are refused until this one is run again."""
-        with suppress(ClientError):
-            await self._patiently(partial(post.leave, mark), min(self.patience_s, _LAST_WORD_S))
-
-    async def _patiently(self, attempt: Callable[[], Awaitable[_T]], patience_s: float) -> _T:
-        deadline_s = time.monotonic() + patience_s
+    async def _patiently(self, attempt: Callable[[], Awaitable[_T]]) -> _T:
+        deadline_s = time.monotonic() + self.patience_s
         while True:
             try:
                 result, self.tally.trouble = await attempt(), ""
@@ -206,45 +180,60 @@ class FileDelivery:
             await asyncio.sleep(0.25)
 
 
-def _outcome(mark: Mark) -> tuple[object, ...]:
-    return mark.digest, mark.ending, mark.rank
+def _parcel(craft: str, reading: Reading, chosen: Rows, body: dict[str, Any]) -> Parcel:
+    return Parcel(craft, body, reading.fingerprints[chosen], reading.keys[chosen])
 
 
-class _Post:
-    """The calls of `POST /v1/files`. Each gives the marks that may concern the file."""
-
-    def __init__(self, http: aiohttp.ClientSession, fleet: Fleet) -> None:
-        self._http, self._target, self._reached = http, fleet.target, list(fleet.reached)
-        self.agreed: list[Mark] = []
-        """Those that most craft were last said to have."""
-
-    async def look(self, mark: Mark) -> list[Mark]:
-        """At whatever answers, and without leaving it. It proves nothing to be new."""
-        return await self.tell(replace(mark, rows=0))
-
-    async def leave(self, mark: Mark) -> list[Mark]:
-        """Raises `Unavailable` unless enough craft have it, and have said what else they have."""
-        endpoint = self._target.renewed().endpoint(self._http, self._reached[0])
-        body = msgspec.msgpack.encode(replace(mark, witnessed=True))
-        attempt = await endpoint.call("POST", "/v1/files", ASKING_S + 5, body)
-        if attempt.status not in (200, 404):  # Craft of 0.2.0 have no marks.
-            self._reached += [craft for craft in self._target.craft if craft not in self._reached]
-            self._reached.append(self._reached.pop(0))
-            failure = ClientError if attempt.denied and len(self._reached) == 1 else Unavailable
-            raise failure(f"cannot learn whether this file was fed before. {attempt.error}")
-        if attempt.reply.get("witnessed"):
-            marks = _marks(attempt.reply)
-            self.agreed = marks if attempt.reply.get("agreed") else []
-            return marks
-        return await self.tell(mark, len(self._reached))  # Up to 0.5.0, each craft kept its own.
-
-    async def tell(self, mark: Mark, craft: int = 3) -> list[Mark]:
-        target = self._target.renewed().only(self._reached[:craft])
-        body = msgspec.to_builtins(mark, builtin_types=[bytes])
-        polled = await target.poll(self._http, "/v1/files", 5, "POST", body)
-        self._reached.sort(key=lambda craft: craft in polled and polled[craft].status != 200)
-        return joined(mark for attempt in polled.values() for mark in _marks(attempt.reply))
+def _lost(reading: Reading, rows: Batch, past: History) -> Iterator[Parcel]:
+    """Rows of such a batch that this file lacks are fresh from now on."""
+    for call, chosen in past.lost:
+        body = body_of(rows[chosen]) | ({"watch": call.said} if call.watch else {})
+        parcel = _parcel(call.craft, reading, chosen, body)
+        parcel.id, parcel.api, parcel.feed, parcel.number = (
+            call.id,
+            call.api,
+            call.feed,
+            call.number,
+        )
+        yield parcel
 
 
-def _marks(reply: dict[str, Any]) -> list[Mark]:
-    return msgspec.convert({"files": reply.get("files", [])}, Marks).files
+def _unsaid(rows: Batch, unsaid: Mask, sectors: Sectors) -> list[Stretch]:
+    """The craft took batches without a watch to have watched their sector meanwhile."""
+    shares = sectors.share(rows.x, rows.y, np.flatnonzero(unsaid))
+    return [
+        Stretch(rows.t[unsaid][0], rows.t[share[-1]], shapely.box(*box))
+        for share, box in zip(shares, sectors.boxes(), strict=True)
+        if len(share)
+    ]
+
+
+async def _refuse_if_covered(
+    http: aiohttp.ClientSession, fleet: Fleet, rows: Batch, own: dict[str, Any]
+) -> None:
+    """It asks about rows that are evenly spread in number and in time, and those at both ends."""
+    evenly = np.linspace(0, len(rows) - 1, _SAMPLED).astype(int)
+    in_time = rows.t.searchsorted(np.linspace(rows.t[0], rows.t[-1], _SAMPLED))
+    ends = np.geomspace(1, len(rows), _SAMPLED // 4).astype(int)
+    rows = rows[
+        np.unique(np.r_[evenly, in_time, ends - 1, len(rows) - ends].clip(0, len(rows) - 1))
+    ]
+    target = fleet.target.renewed()
+    asked = fleet.reached[:: len(fleet.reached) // _ASKED_CRAFT + 1]
+    body = {"t": rows.t, "x": rows.x, "y": rows.y} | own
+    for craft in asked, target.craft:
+        polled = list(
+            (await target.only(craft).poll(http, "/v1/covered", 15, "POST", body)).values()
+        )
+        if answers := [attempt.reply["rows"] for attempt in polled if attempt.status == 200]:
+            break
+    else:
+        failure = ClientError if all(a.status in (403, 404) for a in polled) else Unavailable
+        raise failure(f"cannot learn whether this file was fed before. {polled[0].error}")
+    if covered := sorted({row for answer in answers for row in answer}):
+        first, last = np.rint(rows.t[[covered[0], covered[-1]]]).astype("datetime64[s]")
+        raise WakemapError(
+            f"another account or machine has fed a file of the same water, from {first} to {last} "
+            "UTC, so these rows may count twice: feed this file there, or give --as-new if they "
+            "are other rows"
+        )

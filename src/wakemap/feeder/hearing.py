@@ -13,7 +13,7 @@ from dataclasses import dataclass
 
 import numpy as np
 
-from wakemap.area import Floats
+from wakemap.area import Area, Floats
 from wakemap.batch import SQUARE_M, Batch, Squares
 from wakemap.readers.reports import Ids
 
@@ -29,11 +29,16 @@ _FADING, _FADING_M = 0.99, 2000.0
 _PRIOR_REPORTS = 10
 _HERE_M, _NEAR_M = 300.0, 3000.0
 """From how far off a report shows a square to be heard: beyond the reach, and within it."""
-_BEARINGS, _RING_M, _RINGS = 16, 256.0, 400
-_FOLLOWED, _WITHIN_REACH, _LEAST_FOLLOWED = 2.5, 0.97, 3
+_BEARINGS, _RING_M, _RINGS = 16, 256.0, 240
+_FOLLOWED, _WITHIN_REACH, _LEAST_FOLLOWED = 2.5, 0.98, 3
+"""A report shows reach if it ends a gap of under so many intervals. This share of those is within."""
+_MOVES_M, _TO_TELL_BEARINGS = 1000.0, 1500
+"""A craft that has moved so far has one reach on all bearings, until it has so many such reports."""
+_BEYOND_AREA_M = 5000.0
 _LEAST_S, _USUAL_S, _MOST_S, _LOST_S = 0.02, 10.0, 120.0, 600.0
 _MOST_VESSELS = 50_000
-_MISSED, _POOL, _CAP = 6, 0, 0
+_OVERDUE = 6
+"""A vessel that misses so many reports has gone out of hearing, which counts against its square."""
 _SIDE = 1 << 16
 _AROUND = [_SIDE * column + row for column in (-1, 0, 1) for row in (-1, 0, 1)]
 
@@ -48,8 +53,12 @@ def squares_of(rows: Batch) -> Ids:
 
 
 def water(squares: list[int]) -> Squares:
-    places = np.array(np.divmod(np.array(squares, np.int64), _SIDE)) - _SIDE // 2
-    return Squares(*map(tuple, places.tolist()))
+    column, row = _places(np.array(squares, np.int64)).tolist()
+    return Squares(tuple(column), tuple(row))
+
+
+def _places(squares: Ids) -> Ids:
+    return np.array(np.divmod(squares, _SIDE)) - _SIDE // 2
 
 
 @dataclass(slots=True)
@@ -61,23 +70,25 @@ class _Evidence:
 
 
 class Hearing:
-    def __init__(self) -> None:
+    def __init__(self, area: Area) -> None:
+        self._area = area
         self._at: complex | None = None
+        self._first_at, self._has_moved = 0j, False
         self._squares: dict[int, _Evidence] = {}
         self._vessels: dict[int, tuple[float, float]] = {}
         """When each was last heard, and the interval at which it seems to report."""
         self._followed = np.zeros((_BEARINGS, _RINGS))
         self._overall = _Evidence(0, 1.0, 2.0)
         self._usual_s = _USUAL_S
-        self._due, self._t, self._home, self._moves = {}, 0, None, False
+        self._due: dict[int, tuple[float, int]] = {}
+        """By when each vessel that is in hearing must report again, and its square."""
+        self._t = 0.0
         self.grades: Grades = {}
 
     def hear(self, rows: Batch, at: complex | None, listened_s: float) -> Floats:
         """The seconds that each row stands for. `at` is the craft's position, as x + iy."""
-        if at is not None and self._at is None:
-            for evidence in self._squares.values():
-                evidence.from_xy = at
-        self._at = self._at if at is None else at
+        if at is not None:
+            self._move(at)
         if len(self._vessels) > _MOST_VESSELS:
             self._vessels = dict(list(self._vessels.items())[-_MOST_VESSELS // 2 :])
         columns = rows.t, np.asarray(rows.track), squares_of(rows)
@@ -88,6 +99,13 @@ class Hearing:
             rings = np.minimum(abs(away) // _RING_M, _RINGS - 1).astype(int)
             np.add.at(self._followed, (_bearings(away), rings), 1)
         return np.minimum(seconds, listened_s).clip(_LEAST_S)
+
+    def _move(self, to: complex) -> None:
+        if self._at is None:
+            self._first_at = to
+            for evidence in self._squares.values():
+                evidence.from_xy = to
+        self._at, self._has_moved = to, self._has_moved or abs(to - self._first_at) > _MOVES_M
 
     def _report(self, t: float, vessel: int, square: int) -> tuple[float, float]:
         """Its seconds; and how many reports its vessel sent in them, or 0 if that is not known."""
@@ -100,7 +118,7 @@ class Hearing:
             interval_s = min(gap_s, 1.05 * interval_s)
             self._usual_s += 0.02 * (min(gap_s, _MOST_S) - self._usual_s)
         self._vessels[vessel] = t, interval_s
-        self._due[vessel], self._t = (t + 6 * min(interval_s, _MOST_S), square), t
+        self._due[vessel], self._t = (t + _OVERDUE * min(interval_s, _MOST_S), square), t
         moved = math.exp(-abs(here - evidence.from_xy) / _FADING_M)
         for its, kept in (evidence, _FADING * moved), (self._overall, _FADING**0.1):
             its.arrived, its.sent = kept * its.arrived + bool(sent), kept * its.sent + min(sent, 10)
@@ -112,13 +130,13 @@ class Hearing:
     def revise(self) -> None:
         """Grades all squares anew. Between revisions, only those that are newly heard change."""
         here = self._at or 0j
-        if self._home is None: self._home = self._at
-        self._moves |= self._at is not None and abs(self._at - self._home) > 1000
         for vessel, (due_t, square) in list(self._due.items()):
             if due_t < self._t:
-                self._squares[square].sent += _MISSED
+                self._squares[square].sent += _OVERDUE
                 del self._due[vessel]
-        grades = dict.fromkeys(self._in_reach(), ASSUMED)
+        near = np.array(self._in_reach(), np.int64)
+        outside_m = self._area.distance_m(*(_places(near) + 0.5) * SQUARE_M)
+        grades = dict.fromkeys(near[outside_m < _BEYOND_AREA_M].tolist(), ASSUMED)
         for square, evidence in self._squares.items():
             if abs(here - evidence.from_xy) < (_NEAR_M if square in grades else _HERE_M):
                 grades[square] = self._grade(evidence)
@@ -135,9 +153,7 @@ class Hearing:
         if self._at is None:
             return [square + step for square in self._squares for step in _AROUND]
         within = self._followed.cumsum(axis=1)
-        if self._moves and _POOL == 1:
-            within[:] = within.sum(axis=0)
-        if self._moves and _POOL == 2 and within[:, -1].sum() < 1500:
+        if self._has_moved and within[:, -1].sum() < _TO_TELL_BEARINGS:
             within[:] = within.sum(axis=0)
         rings = (within < _WITHIN_REACH * within[:, -1:]).sum(axis=1) + 1
         reach_m = _RING_M * rings * (within[:, -1] >= _LEAST_FOLLOWED)

@@ -2,53 +2,72 @@
 
 A row is known by its fingerprint and by its key (see `_lines`). So it does not matter whether the
 file has since been renamed, packed, saved anew or added to, nor how its times are now read. Each
-run's batches belong to a *claim*: the mark that it leaves with the craft.
+run's batches belong to the *version* of the file that it read. Once all of a version is saved, so
+are the rows of any file that begins with its text, whichever runs sent them.
 """
 
 import fcntl
 import os
 import secrets
-import socket
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 from dataclasses import dataclass
+from functools import cache
 from pathlib import Path
-from typing import NamedTuple, Self
+from typing import Any, NamedTuple, Self
 
 import msgspec
 import numpy as np
+import shapely
 
 from wakemap.errors import WakemapError
-from wakemap.feeder import _old_runs
-from wakemap.feeder.audit import Call
-from wakemap.feeder.outbox import OPEN, Outbox, Parcel, has_ended, lock_path, packed
-from wakemap.node.fed.marks import Mark
+from wakemap.feeder import locks, migrate
+from wakemap.feeder.outbox import Outbox
+from wakemap.feeder.parcel import Parcel
+from wakemap.feeder.watches import Stretch
 from wakemap.readers._lines import Ending
-from wakemap.readers._mixing import Keys
+from wakemap.readers._mixing import Keys, mix
 from wakemap.readers.files import Reading
-from wakemap.readers.reports import Mask
+from wakemap.readers.reports import ROWS_IN_LINE, Mask
 from wakemap.readers.sectors import Rows
 
-_CLAIMS = """CREATE TABLE IF NOT EXISTS claims (
-    id INTEGER PRIMARY KEY, run TEXT NOT NULL, mark BLOB NOT NULL, again INTEGER NOT NULL)"""
-"""`again` is set until a run with --again has finished the file."""
+_OPEN = "state IN ('planned', 'sent')"
 _OF_FILES = "fingerprints IS NOT NULL"
 _DURING = "last_t >= ? AND first_t <= ?"
 _DAY_S = 86_400
 
 
-class _Batch(NamedTuple):
+class Call(NamedTuple):
+    """One batch's record. A `lost` one was saved, and then taken by a restore."""
+
     id: int
     run: str
     state: str
     claim: int | None
+    """Its version. The oldest batches have none, and no keys."""
     fingerprints: bytes
     places: bytes | None
     source: str
     first_t: float
     last_t: float
     craft: str
+    api: str
     feed: str | None
     number: int
+    watch: bytes | None
+
+    @property
+    def said(self) -> dict[str, Any] | None:
+        return msgspec.msgpack.decode(self.watch) if self.watch else None
+
+
+class _Version(NamedTuple):
+    id: int
+    head: int
+    """Stands for the text up to its first row, as `ending` does up to its last."""
+    ending: Ending
+    placed: int
+    """Stands for where in that text rows were found, which other options may change."""
+    saved: bool
 
 
 @dataclass(slots=True)
@@ -57,23 +76,37 @@ class History:
 
     saved: Mask
     unknown: Mask
-    in_doubt: Mask
-    keyed: Mask
-    """The ledger has its key, and not only its fingerprint."""
+    open: Mask
+    """In a call that is to be repeated."""
+    unsaid: Mask
+    """In a batch that said nothing of its watch."""
     parcels: list[Parcel]
-    """The batches of the rows in doubt."""
+    """Those in doubt."""
+    lost: list[tuple[Call, Rows]]
+    """With those of its rows that this file has."""
     calls: list[Call]
-    """Those that saved some of these rows."""
-    runs: list[Mark]
-    """Those that saved some of these rows. One has ended if most craft have noted that."""
+    """All that hold any of these rows."""
+    during: list[Call]
+    """All of these hours."""
 
     @property
     def fresh(self) -> Mask:
-        return ~(self.saved | self.unknown | self.in_doubt)
+        return ~(self.saved | self.unknown | self.open)
 
 
 def default_folder() -> Path:
     return Path(os.environ.get("XDG_STATE_HOME") or Path.home() / ".local/state") / "wakemap"
+
+
+def stated(calls: Iterable[Call], source: str) -> list[Stretch]:
+    water = cache(lambda x, y: shapely.Polygon(zip(x, y, strict=True)))
+    return [
+        Stretch(
+            said["t"] - said["seconds"], said["t"], water(*map(tuple, said["polygon"].values()))
+        )
+        for said in (call.said for call in calls)
+        if said and said["source"] == source and said["seconds"]
+    ]
 
 
 class Ledger(Outbox):
@@ -81,15 +114,10 @@ class Ledger(Outbox):
 
     def __init__(self, folder: Path, fleet_id: str, source: str) -> None:
         super().__init__(folder / f"feed-{fleet_id}.sqlite", secrets.token_hex(8), source)
-        self.sender = f"{socket.gethostname()}:{folder.resolve()}"[-300:]
-        """For people to find it by. Clones share it, and a container's changes."""
         with self.transaction():
-            self._db.execute(_CLAIMS)
-            self._db.execute("CREATE TABLE IF NOT EXISTS disproved (claim INTEGER PRIMARY KEY)")
-            self._db.execute("CREATE TABLE IF NOT EXISTS own AS SELECT abs(random() / 2) + 1 AS id")
             self.id: int = self._db.execute("SELECT id FROM own").fetchone()[0]
             # Within a transaction, so that no other run sees the file before it is locked.
-            self._lock = lock_path(self.path, self._run).open("w")
+            self._lock = locks.of_run(self.path, self._run).open("w")
             fcntl.flock(self._lock, fcntl.LOCK_EX)
 
     def __enter__(self) -> Self:
@@ -97,185 +125,165 @@ class Ledger(Outbox):
 
     def __exit__(self, *_: object) -> None:
         try:
-            self.flush()
+            self.close()
         finally:
-            self._db.close()
-            lock_path(self.path, self._run).unlink(missing_ok=True)
+            locks.of_run(self.path, self._run).unlink(missing_ok=True)
             self._lock.close()
 
-    def claim(self, mark: Mark, again: bool) -> None:
-        """Before any craft hears of it."""
+    def sources(self) -> list[str]:
+        """All that its batches have named."""
+        return [name for (name,) in self._db.execute("SELECT name FROM sources")]
+
+    def has_unsaid_past(self, reading: Reading) -> bool:
+        """Whether it fed a file of about these hours before batches named a source."""
+        first_t, last_t = reading.reports.t[[0, -1]] + (-_DAY_S, _DAY_S)
+        query = f"SELECT 1 FROM batches WHERE {_OF_FILES} AND watch IS NULL AND {_DURING} LIMIT 1"
+        return bool(self._db.execute(query, (first_t, last_t)).fetchone())
+
+    def saved_calls(self, feed: str) -> list[tuple[int, int]]:
+        """Each one's id and number, the last first."""
+        query = "SELECT id, number FROM batches WHERE feed = ? AND state = 'saved'"
+        return self._db.execute(f"{query} AND {_OF_FILES} ORDER BY number DESC", (feed,)).fetchall()
+
+    def note_lost(self, ids: Sequence[int]) -> None:
         with self.transaction():
-            self._claim = mark.claim
-            values = mark.claim, self._run, _brief(mark), again
-            self._db.execute("INSERT INTO claims VALUES (?, ?, ?, ?)", values)
+            self._db.executemany("UPDATE batches SET state = 'lost' WHERE id = ?", zip(ids))
+            self._db.execute("UPDATE versions SET saved = 0")
 
-    def note_end(self, mark: Mark) -> None:
-        """Once most craft have."""
+    def begin(self, reading: Reading, again: bool, parcels: Sequence[Parcel]) -> None:
+        """Within a transaction. A parcel with an id takes the place of that lost batch."""
+        lines, self._claim = reading.places // ROWS_IN_LINE, secrets.randbits(62)
+        head, ending = (
+            reading.lines.digest(int(lines.min())),
+            reading.lines.ending(int(lines.max())),
+        )
+        version = self._claim, head, *ending, _placed(reading, ending.line), again
+        self._db.execute("INSERT INTO versions VALUES (?, ?, ?, ?, ?, ?, ?, 0)", version)
+        self._db.executemany("DELETE FROM batches WHERE id = ?", ((p.id,) for p in parcels if p.id))
+        self._insert(parcels)
+        for parcel in parcels:
+            if parcel.feed:
+                self._sent(parcel)()
+        names = {parcel.body["watch"]["source"] for parcel in parcels if "watch" in parcel.body}
+        self._db.executemany("INSERT OR IGNORE INTO sources VALUES (?)", zip(names))
+
+    def finish(self, reading: Reading, again: bool, all_saved: bool) -> None:
         with self.transaction():
-            self._db.execute("UPDATE claims SET mark = ? WHERE id = ?", (_brief(mark), mark.claim))
-
-    def forget(self, lost: list[Call]) -> None:
-        """Their rows are fresh again, and their runs have not ended. No earlier mark of this
-        ledger proves a row saved any more: copies of different ages may have kept only that."""
-        with self.transaction():
-            earlier = "SELECT id FROM claims WHERE run != ?"
-            self._db.execute(f"INSERT OR IGNORE INTO disproved {earlier}", (self._run,))
-            its = "id = ? AND craft = ? AND feed = ? AND number = ?"
-            self._db.executemany(f"DELETE FROM batches WHERE {its}", (call[:4] for call in lost))
-            claims = {call.claim for call in lost}
-            for mark in (mark for mark in self._marks(again=False) if mark.claim in claims):
-                begun = _brief(msgspec.structs.replace(mark, saved=False, unsure=0)), mark.claim
-                self._db.execute("UPDATE claims SET mark = ? WHERE id = ?", begun)
-
-    def made(self, mark: Mark) -> bool:
-        """Up to 0.5.0, a mark had only its sender's name, which is no proof by itself."""
-        if mark.folded:
-            return mark.ledger == self.id
-        if mark.claim:
-            return self._has("claims WHERE id = ?", mark.claim)
-        own = (its for its in self._marks(again=False) if its.sender == mark.sender)
-        if any(its.digest == mark.digest for its in own):  # As a craft of 0.5.0 has kept it.
-            return True
-        old = f"batches WHERE claim IS NULL AND {_OF_FILES} AND {_DURING}"
-        if mark.sender != self.sender:  # Perhaps from before the host was renamed.
-            if mark.sender.partition(":")[2] != self.sender.partition(":")[2]:
-                return False
-            old += f" AND {OPEN}"
-        return self._has(old, mark.first_t, mark.last_t)
-
-    def has_disproved(self, mark: Mark) -> bool:
-        return self._has("disproved WHERE claim = ?", mark.claim)
-
-    def is_idle(self, mark: Mark) -> bool:
-        """Whether it is a claim of this ledger under which nothing was sent, or ever will be."""
-        found = self._db.execute("SELECT run FROM claims WHERE id = ?", (mark.claim,)).fetchone()
-        over = found and (found[0] == self._run or has_ended(self.path, found[0]))
-        return bool(over) and not self._has("batches WHERE claim = ?", mark.claim)
+            self._db.execute("UPDATE versions SET saved = ? WHERE id = ?", (all_saved, self._claim))
+            ended = [(its.id,) for its, whole in self._kindred(reading, True) if whole and again]
+            self._db.executemany("UPDATE versions SET again = 0 WHERE id = ?", ended)
 
     def history(self, reading: Reading, again: bool, as_new: bool = False) -> History:
         """Within a transaction, which keeps another run from planning the same rows. It takes over
         the batches in doubt that hold any. `again`, only unfinished runs of that kind count."""
         self._bury_dead_runs()
-        claims, every = self._kindred(reading, again), np.arange(len(reading.keys))
-        batches = self._batches(f"claim IN ({', '.join(map(str, claims))})")
-        keyed = np.isin(reading.keys, _joined(batch.places for batch in batches))
+        kindred, every = self._kindred(reading, again), np.arange(len(reading.keys))
+        calls = self._calls(f"claim IN ({', '.join(str(its.id) for its, _ in kindred)})")
+        whole = [its for its, is_held in kindred if is_held]
         names = [(every, reading.keys), (every, reading.fingerprints)]
-        names.append(reading.lines.keys_when_cut(reading.places, filter(None, claims.values())))
+        names.append(reading.lines.keys_when_cut(reading.places, [its.ending for its in whole]))
+        # Fingerprints round the time, so an equal row's may differ a little.
+        first_t, last_t = reading.reports.t[[0, -1]]
+        during = self._calls(_DURING, first_t - 1, last_t + 1)
+        proved = _saved_in(reading, [its for its in whole if its.saved and not again])
         if not again:
-            # Fingerprints round the time, so an equal row's may differ a little.
-            first_t, last_t = reading.reports.t[[0, -1]]
-            batches += self._batches(_DURING, first_t - 1, last_t + 1)
+            keyed = proved | np.isin(reading.keys, _joined(call.places for call in calls))
             old, name = "claim IS NULL AND state != 'planned'", Path(self._source).name
-            batches += self._batches(f"{old} AND {_DURING}", first_t - _DAY_S, last_t + _DAY_S)
-            batches += self._batches(f"{old} AND substr(source, ?) = ?", -len(name), name)
-            batches = list({batch.id: batch for batch in batches}.values())
-            _old_runs.check(reading, [] if as_new else _runs_without_keys(batches, name), keyed)
-        return self._history(batches, names, keyed)
+            calls += during + self._calls(f"{old} AND {_DURING}", first_t - _DAY_S, last_t + _DAY_S)
+            calls += self._calls(f"{old} AND substr(source, ?) = ?", -len(name), name)
+            calls = list({call.id: call for call in calls}.values())
+            migrate.check_old_runs(reading, [] if as_new else _old_runs(calls, name), keyed)
+        past = self._history(calls, names, during)
+        past.saved |= proved & past.fresh
+        return past
 
-    def note_saved(self, reading: Reading, rows: Mask) -> None:
-        """Within a transaction. These were saved by others, or before rows had keys."""
-        if rows.any():
-            t, names = reading.reports.t[rows], (reading.fingerprints[rows], reading.keys[rows])
-            self._db.execute(
-                "INSERT INTO batches (run, source, state, craft, api, claim, first_t, last_t, "
-                "fingerprints, places) VALUES ('', ?, 'saved', '', '', ?, ?, ?, ?, ?)",
-                (self._source, self._claim, t[0], t[-1], *map(packed, names)),
-            )
-
-    def drop_notes(self, runs: Iterable[Mark]) -> None:
-        """Their rows are then looked up anew."""
-        with self.transaction():
-            notes = "DELETE FROM batches WHERE claim = ? AND craft = '' AND feed IS NULL"
-            self._db.executemany(notes, ((run.claim,) for run in runs))
-
-    def finish_again(self, reading: Reading) -> None:
-        with self.transaction():
-            claims = [(claim,) for claim, ending in self._kindred(reading, True).items() if ending]
-            self._db.executemany("UPDATE claims SET again = 0 WHERE id = ?", claims)
-
-    def _kindred(self, reading: Reading, again: bool) -> dict[int, Ending | None]:
-        """The claims of files that begin as this does, with their ending if it holds them whole."""
-        marks = self._marks(again)
-        shared = reading.lines.has_digests([mark.head for mark in marks])
-        whole = reading.lines.held(Ending(*mark.ending) for mark in marks)
-        return {
-            mark.claim: Ending(*mark.ending) if mark.ending in whole else None
-            for mark, begins in zip(marks, shared, strict=True)
-            if begins or mark.ending in whole
-        }
+    def _kindred(self, reading: Reading, again: bool) -> list[tuple[_Version, bool]]:
+        """The versions that begin as this file does, and whether it holds each whole."""
+        found = self._db.execute("SELECT * FROM versions WHERE again >= ?", (again,))
+        versions = [_Version(*row[:2], Ending(*row[2:5]), row[5], row[7]) for row in found]
+        shared = reading.lines.has_digests([its.head for its in versions])
+        whole = reading.lines.held(its.ending for its in versions)
+        pairs = zip(versions, shared, strict=True)
+        return [
+            (its, its.ending in whole) for its, begins in pairs if begins or its.ending in whole
+        ]
 
     def _history(
-        self, batches: list[_Batch], keys: list[tuple[Rows, Keys]], keyed: Mask
+        self, calls: list[Call], names: list[tuple[Rows, Keys]], during: list[Call]
     ) -> History:
-        """`keys` are all the names by which some rows may be known."""
-        ours = np.unique(np.concatenate([names for _, names in keys]))
+        """`names` are all those by which some rows may be known."""
+        rows, keys = map(np.concatenate, zip(*names, strict=True))
+        rows, keys = rows[order := keys.argsort()], keys[order]
 
-        def are_ours(names: Keys) -> Mask:
-            return ours[np.searchsorted(ours, names) % len(ours)] == names
+        def rows_of(wanted: Keys) -> Rows:
+            """-1 for any that this file lacks."""
+            at = np.searchsorted(keys, wanted) % len(keys)
+            return np.where(keys[at] == wanted, rows[at], -1)
 
-        found: dict[str, list[Keys]] = {"saved": [], "unknown": [], "sent": [], "planned": []}
-        parcels, calls, claims = [], [], set()
-        for batch, run, state, claim, prints, places, *_, craft, feed, number in batches:
-            held = _joined([prints])
-            if places:  # Once dated anew, a row's old fingerprint may be a moored vessel's next.
-                held = np.where(are_ours(by_key := _joined([places])), by_key, held)
-            if len(held := held[are_ours(held)]):
-                if run not in ("", self._run) and state in ("planned", "sent"):
-                    raise WakemapError(
-                        "another `wakemap feed` is sending these rows: let it finish"
-                    )
-                found[state].append(held)
-                if state == "saved":
-                    claims.add(claim)
-                    calls += [Call(batch, craft, feed, number, run, claim)] if feed else []
-                if state == "sent":
-                    self._db.execute("UPDATE batches SET run = ? WHERE id = ?", (self._run, batch))
-                    parcels += self._parcels("id = ?", batch)
-        saved, unknown, in_doubt = masks = np.zeros((3, len(keyed)), bool)
-        for mask, parts in zip(masks, found.values(), strict=False):
-            for rows, names in keys if parts else ():
-                mask[rows] |= np.isin(names, np.concatenate(parts))
-        runs = [mark for mark in self._marks(False) if mark.claim in claims]
-        unknown &= ~saved & ~in_doubt
-        return History(saved, unknown, in_doubt & ~saved, keyed, parcels, calls, runs)
+        saved, unknown, is_open, unsaid = np.zeros((4, len(names[0][0])), bool)
+        past = History(saved, unknown, is_open, unsaid, [], [], [], during)
+        for call in calls:
+            held = rows_of(_joined([call.fingerprints]))
+            if (
+                call.places
+            ):  # Once dated anew, a row's old fingerprint may be a moored vessel's next.
+                held = np.where((by_key := rows_of(_joined([call.places]))) >= 0, by_key, held)
+            is_ours = call.run in ("", self._run) or call.state not in ("planned", "sent")
+            if not len(held := held[held >= 0]) and (call.fingerprints or not is_ours):
+                continue
+            if not is_ours:
+                raise WakemapError("another `wakemap feed` is sending these rows: let it finish")
+            if call.state == "planned":
+                continue
+            past.calls.append(call)
+            {"saved": saved, "unknown": unknown}.get(call.state, is_open)[held] = True
+            unsaid[held] |= not call.watch
+            if call.state == "lost":
+                past.lost.append((call, held))
+            elif call.state == "sent":
+                self._db.execute("UPDATE batches SET run = ? WHERE id = ?", (self._run, call.id))
+                past.parcels += self._parcels("id = ?", call.id)
+        is_open &= ~saved
+        unknown &= ~saved & ~is_open
+        return past
 
     def _bury_dead_runs(self) -> None:
-        """Leaves their open batches without an owner, and drops those that were only plans. Those
-        of 0.5.0 stay, as the only sign that this ledger made its mark."""
-        query = f"SELECT DISTINCT run FROM batches WHERE {OPEN} AND {_OF_FILES} AND run != ''"
+        """Leaves their calls in doubt without an owner, and drops what they only planned. The plans
+        of the oldest runs stay, as the only sign that this ledger began their file."""
+        query = f"SELECT DISTINCT run FROM batches WHERE {_OPEN} AND {_OF_FILES} AND run != ''"
         for (run,) in self._db.execute(query).fetchall():
-            if has_ended(self.path, run):
-                its = f"{OPEN} AND run = ?"
+            if locks.has_ended(self.path, run):
+                its = f"{_OPEN} AND run = ?"
                 plans = f"{its} AND state = 'planned' AND claim IS NOT NULL"
                 self._db.execute(f"DELETE FROM batches WHERE {plans}", (run,))
                 self._db.execute(f"UPDATE batches SET run = '' WHERE {its}", (run,))
-                lock_path(self.path, run).unlink(missing_ok=True)
+                locks.of_run(self.path, run).unlink(missing_ok=True)
 
-    def _marks(self, again: bool) -> list[Mark]:
-        found = self._db.execute("SELECT mark FROM claims WHERE again >= ?", (again,))
-        return [msgspec.msgpack.decode(data, type=Mark) for (data,) in found]
-
-    def _batches(self, where: str, *values: object) -> list[_Batch]:
-        query = f"SELECT {', '.join(_Batch._fields)} FROM batches WHERE {_OF_FILES} AND {where}"
-        return list(map(_Batch._make, self._db.execute(query, values)))
-
-    def _has(self, rows: str, *values: object) -> bool:
-        return bool(self._db.execute(f"SELECT 1 FROM {rows} LIMIT 1", values).fetchone())
+    def _calls(self, where: str, *values: object) -> list[Call]:
+        query = f"SELECT {', '.join(Call._fields)} FROM batches WHERE {_OF_FILES} AND {where}"
+        return list(map(Call._make, self._db.execute(query, values)))
 
 
-def _runs_without_keys(batches: list[_Batch], name: str) -> list[_old_runs.Run]:
-    runs: dict[str, _old_runs.Run] = {}
-    for batch in batches:
-        if batch.claim is None and batch.state != "planned":
-            run = runs.setdefault(batch.run, _old_runs.Run(Path(batch.source).name == name, []))
-            run.batches.append((_joined([batch.fingerprints]), batch.first_t, batch.last_t))
+def _saved_in(reading: Reading, versions: list[_Version]) -> Mask:
+    for version in sorted(versions, key=lambda its: -its.ending.line):
+        if version.placed == _placed(reading, version.ending.line):
+            return reading.places // ROWS_IN_LINE <= version.ending.line
+    return np.zeros(len(reading.places), bool)
+
+
+def _placed(reading: Reading, last_line: int) -> int:
+    """The last line may have been cut, and had fewer rows."""
+    places = reading.places[reading.places // ROWS_IN_LINE < last_line]
+    return int(mix(places.astype(np.uint64)).sum()) >> 11
+
+
+def _old_runs(calls: list[Call], name: str) -> list[migrate.Run]:
+    runs: dict[str, migrate.Run] = {}
+    for call in calls:
+        if call.claim is None and call.state != "planned":
+            run = runs.setdefault(call.run, migrate.Run(Path(call.source).name == name, []))
+            run.batches.append((_joined([call.fingerprints]), call.first_t, call.last_t))
     return list(runs.values())
-
-
-def _brief(mark: Mark) -> bytes:
-    mark = msgspec.structs.replace(mark, hours=(), water=b"", vessels=b"", edges=b"")
-    return msgspec.msgpack.encode(mark)
 
 
 def _joined(blobs: Iterable[bytes | None]) -> Keys:

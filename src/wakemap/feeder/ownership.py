@@ -45,12 +45,15 @@ class Owner(NamedTuple):
 
 @dataclass(slots=True, eq=False)
 class Span:
-    """What a receiver heard in these squares between two moments."""
+    """What a receiver heard in these squares between two uptimes: `seconds`, up to `t` by its own
+    clock. The rows' ages are as of its end."""
 
     from_s: float
     until_s: float
     squares: set[int]
     rows: Batch
+    seconds: float
+    t: float
 
     def split_off(self, squares: set[int]) -> "Span":
         theirs = np.array([square in squares for square in squares_of(self.rows).tolist()], bool)

@@ -10,6 +10,9 @@ from wakemap.area import KNOT_M_S, Area, Floats
 from wakemap.batch import MAX_ROWS, Batch
 
 Rows = NDArray[np.intp]
+Box = tuple[float, ...]
+"""The least x and y, and the greatest."""
+_FAR_M = 1e7
 
 _AT_REST_WEIGHT = 0.1
 """Moored vessels make half of all reports. At full weight, single berths would get a craft each."""
@@ -59,6 +62,13 @@ class Sectors:
             return [rows] + [rows[:0]] * (self.count - 1)
         below = (x, y)[self.axis][rows] <= self.cut_m
         return self.sides[0].share(x, y, rows[below]) + self.sides[1].share(x, y, rows[~below])
+
+    def boxes(self, box: Box = (-_FAR_M, -_FAR_M, _FAR_M, _FAR_M)) -> list[Box]:
+        if not self.sides:
+            return [box] + [(0.0, 0.0, 0.0, 0.0)] * (self.count - 1)
+        below, above = list(box), list(box)
+        below[2 + self.axis] = above[self.axis] = self.cut_m
+        return self.sides[0].boxes(tuple(below)) + self.sides[1].boxes(tuple(above))
 
 
 def batches(rows: Rows) -> Iterator[Rows]:

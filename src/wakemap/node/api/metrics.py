@@ -23,8 +23,8 @@ from prometheus_client.registry import Collector
 from wakemap import model
 from wakemap.area import Area
 from wakemap.node.api.answers import Describer
-from wakemap.node.api.vessels import Vessels
 from wakemap.node.api.views import Snapshot, Views
+from wakemap.node.api.water import Water
 from wakemap.node.driver import Driver
 from wakemap.node.health import Monitor
 from wakemap.node.learners import Learners
@@ -49,7 +49,7 @@ class Metrics(Collector):
         driver: Driver,
         monitor: Monitor,
         views: Views,
-        vessels: Vessels,
+        water: Water,
         learners: Learners,
         area: Area | None,
     ) -> None:
@@ -60,7 +60,7 @@ class Metrics(Collector):
         """The rendering that has yet to begin. All who have asked by then share it."""
         self._learners = learners
         self._views = views
-        self._vessels = vessels
+        self._water = water
         self._registry = registry = CollectorRegistry()
         ProcessCollector(registry=registry)
         self._calls = Counter("wakemap_calls", "HTTP calls", ["route", "status"], registry=registry)
@@ -103,8 +103,8 @@ class Metrics(Collector):
         yield radio
         meaning = "Since a feed whose rows wait had any settled"
         stalled = GaugeMetricFamily("wakemap_feed_stalled_seconds", meaning, labels=["awaits"])
-        for awaits, seconds in self._vessels.stalled_s.items():
-            stalled.add_metric([awaits], seconds)
+        feeds = self._water.feeds
+        stalled.add_metric(["saving"], max((feed.stalled_s for feed in feeds), default=0.0))
         yield stalled
         yield from self._patterns
         rejected = sum(port.rejected for port in driver.ports)
@@ -115,7 +115,7 @@ class Metrics(Collector):
             ("fuse_seconds", "Time spent fusing", self._views.fuse_s),
         ):
             yield CounterMetricFamily(f"wakemap_{name}", meaning, count)
-        silent_s = time.monotonic() - max(self._saved_at, self._vessels.reported_at)
+        silent_s = time.monotonic() - max(self._saved_at, self._water.reported_at)
         neighbours, summaries = craft.neighbours, craft.summaries.values()
         for name, meaning, value in (
             ("ready", "1 while the craft answers reads", craft.ready),
@@ -132,7 +132,11 @@ class Metrics(Collector):
             ("link_loss_ratio", "Packets lost on its median link", self._monitor.loss),
             ("behind_seconds", "Since it held all that a neighbour did", self._monitor.behind_s),
             ("round_trip_seconds", "Typical round trip to a neighbour", craft.rtt_s),
-            ("feed_backlog_rows", "Rows that feeds have yet to save", self._vessels.backlog_rows),
+            (
+                "feed_backlog_rows",
+                "Rows that feeds have yet to save",
+                sum(f.backlog for f in feeds),
+            ),
             ("loop_lag_seconds", "How late the event loop runs", driver.clock.lag_s),
         ):
             yield GaugeMetricFamily(f"wakemap_{name}", meaning, value)

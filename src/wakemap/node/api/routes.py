@@ -7,14 +7,13 @@ from aiohttp import web
 
 from wakemap.credentials import Bundle
 from wakemap.node.api import http, inputs, openapi, shapes
-from wakemap.node.api.files import Files, Mark, Marks
 from wakemap.node.api.http import OPERATOR, SENSOR, Handler
 from wakemap.node.api.inputs import Decree, MapQuery, PointQuery, Query, Rows
 from wakemap.node.api.metrics import Metrics
 from wakemap.node.api.openapi import Call
 from wakemap.node.api.reads import Reads
 from wakemap.node.api.rosters import Rosters
-from wakemap.node.api.vessels import Heard, Verdicts, Vessels
+from wakemap.node.api.water import Covered, Listener, Owners, Sample, Water
 from wakemap.node.api.writes import Writes
 from wakemap.replication import Face
 
@@ -89,8 +88,7 @@ def application(
     writes: Writes,
     reads: Reads,
     rosters: Rosters,
-    vessels: Vessels,
-    files: Files,
+    water: Water,
     metrics: Metrics,
 ) -> web.Application:
     fleet, patterns, flows = map(_compressed, (reads.fleet, reads.patterns, reads.flows))
@@ -98,8 +96,8 @@ def application(
     calls = [
         Call(f"PUT {batch}", "putBatch", writes.put_batch, _WRITE, shapes.Saved, body=Rows),
         Call("POST /v1/feeds", "openFeed", writes.open_feed, _WRITE),
-        Call("POST /v1/vessels", "judgeVessels", vessels.judge, _WRITE, Verdicts, body=Heard),
-        Call("POST /v1/files", "markFile", files.mark, _WRITE, Marks, body=Mark),
+        Call("POST /v1/water", "getOwners", water.owners, _WRITE, Owners, body=Listener),
+        Call("POST /v1/covered", "getCovered", water.covered, _WRITE, Covered, body=Sample),
         Call("POST /v1/settle", "settle", writes.settle, _WRITE),
         Call("GET /v1/settle", "holdingBack", reads.holding_back, _EITHER, shapes.HeldBack),
         Call("GET /v1/area", "getArea", writes.area, _EITHER, shapes.Place),
@@ -145,5 +143,4 @@ def application(
     app.router.add_get("/static/{file:.+}", static := _static_files())
     app[openapi.CALLS] = [*calls, Call("GET /static/{file}", "getStatic", static, (), "*/*")]
     app.on_response_prepare.append(_add_headers)
-    app.on_startup.append(vessels.start)
     return app

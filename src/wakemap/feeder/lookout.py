@@ -1,0 +1,180 @@
+"""Turns what a live source gave into batches that say what was watched.
+
+AIS watches the squares that its feed owns. A radar or a camera watches a disc about the craft, of
+the stated range or else as far as its targets show; without a position, the hull of its targets.
+"""
+
+from collections import Counter
+from collections.abc import Iterator, Sequence
+from dataclasses import replace
+from itertools import groupby
+
+import numpy as np
+import shapely
+from msgspec import structs
+
+from wakemap.area import MARGIN_M, Area, Floats
+from wakemap.batch import MAX_ROWS, Batch, Disc, Watch, Water
+from wakemap.client import body_of
+from wakemap.feeder import hearing, shapes
+from wakemap.feeder.ages import stamp, uptime_s
+from wakemap.feeder.ownership import Owner, Ownership, Span
+from wakemap.feeder.parcel import Parcel
+from wakemap.feeder.spool import Entry
+from wakemap.feeder.vigil import Vigil
+from wakemap.readers import Skipped, nmea
+from wakemap.readers.tracks import Tracker
+
+_STEP_S = 10.0
+"""The most time that one position of the craft stands for, and that a watch goes unsaid."""
+_REVISE_S = 30.0
+_DOUBTED_S = 35.0
+"""A receiver that has heard no vessel for so long may be dead, so it only assumes its water."""
+_MOST_SQUARES, _MOST_LISTENED_S, _LONGEST_S = 16_384, 255, 86_400.0
+_RING_M = 50.0
+
+
+class Lookout:
+    def __init__(self, area: Area, source: str, range_m: float | None, skipped: Skipped) -> None:
+        self._area, self._source, self._range_m, self._skipped = area, source, range_m, skipped
+        self.tracker, self.ownership = Tracker(), Ownership()
+        self.rejected = 0
+        """Rows that no craft would take."""
+        self._hearing, self._ais, self._radar = hearing.Hearing(area), Vigil(), Vigil()
+        self._revised_s = -np.inf
+        self._unsent: list[Span] = []
+        self._last = Entry((0, 0.0, 0.0))
+        """The last tick."""
+        self._has_been_placed = False
+        self._rings: Counter[int] = Counter()
+        self._hull = shapely.Polygon()
+
+    def take(self, entries: Sequence[tuple[float, Entry]], owners: Sequence[Owner]) -> list[Parcel]:
+        """The entries go on from the last ones, each with its uptime."""
+        parcels = []
+        for _, step in groupby(entries, lambda entry: entry[0] // _STEP_S):
+            parcels += self._step(list(step), owners)
+        if not entries:
+            self._unsent += self.ownership.step(uptime_s(), self._grades(), owners)
+        return parcels + self._due(ending=False)
+
+    def stop(self, owners: Sequence[Owner]) -> list[Parcel]:
+        self._unsent += self.ownership.stop(uptime_s(), owners)
+        return self._due(ending=True)
+
+    def _step(self, entries: list[tuple[float, Entry]], owners: Sequence[Owner]) -> list[Parcel]:
+        heard = [(at_s, row) for at_s, entry in entries for row in entry.rows]
+        heard.sort(key=lambda one: one[1][0])
+        reports = replace(nmea.to_reports([row for _, row in heard]), place=np.arange(len(heard)))
+        reports = self.tracker.follow(reports.acceptable(self._area, self._skipped))
+        self.rejected += len(heard) - len(reports)
+        rows, is_ais = reports.in_area(self._area), np.asarray(reports.ais, bool)
+        heard_s = np.array([at_s for at_s, _ in heard])[np.asarray(reports.place)]
+        rows = replace(rows, age_s=entries[-1][0] - heard_s)
+        self._last = next((entry for _, entry in entries[::-1] if not entry.rows), self._last)
+        during = entries[0][0], entries[-1][0], 0.0 if heard else self._last.silent_s
+        at = self._position()
+        self._hear(rows[is_ais], heard_s[is_ais], during, at)
+        self._unsent += self.ownership.step(uptime_s(), self._grades(), owners)
+        return self._look(rows[~is_ais], heard_s[~is_ais], during, at)
+
+    def _position(self) -> complex | None:
+        if self._last.position is None:
+            return None
+        x, y = self._area.to_xy(*self._last.position)
+        return complex(x, y) if self._area.distance_m(x, y) < MARGIN_M else None
+
+    def _hear(
+        self, rows: Batch, heard_s: Floats, during: tuple[float, float, float], at: complex | None
+    ) -> None:
+        vigil = self._ais
+        if (watched := vigil.watch(rows, heard_s, *during, runs=False)) is None:
+            return
+        seconds = self._hearing.hear(rows, at, vigil.until_s - vigil.began_s)
+        if vigil.until_s - self._revised_s >= _REVISE_S:
+            self._hearing.revise()
+            self._revised_s = vigil.until_s
+        rows = replace(rows, seconds=seconds, age_s=rows.age_s if vigil.is_live else None)
+        squares = set(self._hearing.grades)
+        self.ownership.kept.append(
+            Span(watched[0], vigil.until_s, squares, rows, watched[1], vigil.t)
+        )
+
+    def _grades(self) -> hearing.Grades:
+        if self._ais.until_s - self._ais.row_s > _DOUBTED_S:
+            return dict.fromkeys(self._hearing.grades, hearing.ASSUMED)
+        return self._hearing.grades
+
+    def _due(self, ending: bool) -> list[Parcel]:
+        spans, self._unsent = list(_joined(self._unsent)), []
+        if spans and not (ending or len(spans[-1].rows) or spans[-1].seconds >= _STEP_S):
+            self._unsent.append(spans.pop())
+        parcels, owned = [], self.ownership.owned
+        for span in spans:
+            squares = sorted(span.squares)[:_MOST_SQUARES]
+            water = hearing.water(squares)
+            if span.until_s == self._ais.until_s and span.squares == owned.keys():
+                listened_s = min(int(span.until_s - self._ais.unbroken_s), _MOST_LISTENED_S)
+                grades = tuple(owned[square] for square in squares)
+                water = structs.replace(water, grades=grades, listened_s=listened_s)
+            parcels += self._parcels(span, water, is_ais=True)
+        return parcels
+
+    def _look(
+        self, rows: Batch, heard_s: Floats, during: tuple[float, float, float], at: complex | None
+    ) -> list[Parcel]:
+        vigil, self._has_been_placed = self._radar, self._has_been_placed or at is not None
+        is_early = during[1] - vigil.until_s < _STEP_S
+        if not len(rows) and (is_early or (at is None and self._has_been_placed)):
+            return []
+        runs = self._last.radar_runs or (self._range_m is not None and vigil.row_s == -np.inf)
+        watched = vigil.watch(rows, heard_s, *during, runs=runs)
+        if watched is None or (water := self._radar_water(rows, at)) is None:
+            return []
+        rows = rows if vigil.is_live else replace(rows, age_s=None)
+        span = Span(watched[0], vigil.until_s, set(), rows, watched[1], vigil.t)
+        return self._parcels(span, water, is_ais=False)
+
+    def _radar_water(self, rows: Batch, at: complex | None) -> Water | None:
+        if at is None:
+            known = shapely.Polygon() if self._has_been_placed else self._hull
+            self._hull = shapes.hull(rows.x, rows.y, known)
+            return shapes.polygon(shapes.around(self._hull, self._area))
+        away_m = abs(rows.x + 1j * rows.y - at)
+        self._rings.update((away_m // _RING_M + 1).tolist())
+        rings, counts = np.array([(0, 0), *sorted(self._rings.items())]).T
+        usual_m = _RING_M * rings[counts.cumsum().searchsorted(shapes.IN_RANGE * counts.sum())]
+        range_m = self._range_m or float(max(usual_m, away_m.max(initial=0)))
+        return (
+            Disc(at.real, at.imag, min(max(range_m, 1.0), MARGIN_M))
+            if range_m or len(rows)
+            else None
+        )
+
+    def _parcels(self, span: Span, water: Water, is_ais: bool) -> list[Parcel]:
+        age_s = None if span.rows.age_s is None else 0.0
+        source = f"{'ais' if is_ais else 'radar'} {self._source}"
+        watch = Watch(span.t, min(span.seconds, _LONGEST_S), water, source, is_ais, age_s)
+        body = body_of(replace(span.rows, watch=watch))
+        return Parcel("", body | {"heard": stamp(uptime_s() - span.until_s)}).cut(MAX_ROWS)
+
+
+def _joined(spans: list[Span]) -> Iterator[Span]:
+    """In order of time. Those of one water that follow each other become one."""
+    runs: list[list[Span]] = []
+    for span in sorted(spans, key=lambda span: span.until_s):
+        for run in runs:
+            last, alike = run[-1], (run[-1].rows.age_s is None) == (span.rows.age_s is None)
+            if alike and last.until_s == span.from_s and last.squares == span.squares:
+                run.append(span)
+                break
+        else:
+            runs.append([span])
+    for run in sorted(runs, key=lambda run: run[-1].until_s):
+        last, parts = run[-1], [span.rows.columns() for span in run]
+        for span, part in zip(run, parts, strict=True):
+            if "age_s" in part:
+                part["age_s"] = part["age_s"] + last.until_s - span.until_s
+        rows = Batch(**{name: np.concatenate([part[name] for part in parts]) for name in parts[0]})
+        seconds = sum(span.seconds for span in run)
+        yield replace(last, from_s=run[0].from_s, rows=rows, seconds=seconds)

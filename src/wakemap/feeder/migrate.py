@@ -1,0 +1,272 @@
+"""Opens the ledgers and backlogs of every earlier release.
+
+Format 1  Up to 0.5.0. Batches have only fingerprints, and live feeds keep their rows in the ledger.
+Format 2  0.6.0. Each run has a claim. A live feed has a database of its own, with its rows in it.
+Format 3  Batches keep their watch, and live rows are in a spool.
+"""
+
+import fcntl
+import sqlite3
+import struct
+import zlib
+from collections import defaultdict
+from collections.abc import Iterable, Iterator, Sequence
+from contextlib import closing
+from itertools import groupby
+from pathlib import Path
+from typing import Any, NamedTuple
+
+import msgspec
+import numpy as np
+
+from wakemap.area import KNOT_M_S
+from wakemap.errors import WakemapError
+from wakemap.feeder.ages import Stamp, age_s, stamp
+from wakemap.feeder.parcel import encoded
+from wakemap.feeder.locks import has_ended, turn
+from wakemap.feeder.spool import Entry, Spool
+from wakemap.readers._mixing import Keys
+from wakemap.readers.files import Reading
+from wakemap.readers.reports import NAMED_TRACKS, Mask, Reports
+
+VERSION = 3
+_STEPS = (
+    """CREATE TABLE batches (
+        id INTEGER PRIMARY KEY, run TEXT NOT NULL, source TEXT NOT NULL, state TEXT NOT NULL,
+        craft TEXT NOT NULL, api TEXT NOT NULL, first_t REAL, last_t REAL,
+        feed TEXT, number INTEGER, fingerprints BLOB, columns BLOB);
+    CREATE INDEX open ON batches (run) WHERE state IN ('planned', 'sent');
+    CREATE INDEX by_time ON batches (last_t, first_t)""",
+    """ALTER TABLE batches ADD COLUMN claim INTEGER;
+    ALTER TABLE batches ADD COLUMN places BLOB;
+    CREATE INDEX by_claim ON batches (claim)""",
+    """ALTER TABLE batches ADD COLUMN watch BLOB;
+    CREATE INDEX by_feed ON batches (feed) WHERE fingerprints IS NOT NULL;
+    CREATE TABLE versions (id INTEGER PRIMARY KEY, head, line, before, last, placed, again, saved);
+    CREATE TABLE sources (name TEXT PRIMARY KEY);
+    CREATE TABLE IF NOT EXISTS own AS SELECT abs(random() / 2) + 1 AS id;
+    CREATE TABLE IF NOT EXISTS label (label BLOB);
+    CREATE TABLE kept (id INTEGER PRIMARY KEY, span BLOB);
+    CREATE TABLE planned AS SELECT 0 AS file, 0 AS offset""",
+)
+_SPOOLED_1, _SPOOLED_2 = struct.Struct("<q5d2q"), struct.Struct("<2q7d2q")
+_LIVE = "fingerprints IS NULL AND state IN ('planned', 'sent')"
+_MMSIS = 1 << 30
+_WORK = 100_000_000
+"""Rows times tries: a few seconds."""
+_LEAST_TRIES, _MOST_TRIES = 100, 5000
+_LOG_TRIES, _TABLE_SHIFTS, _NEARLY_ALL = 40, 3, 0.99
+_TO_DECIDE = 3
+"""Fingerprints that are found under way, or that are not found."""
+
+
+def upgrade(db: sqlite3.Connection, path: Path) -> None:
+    """Within a transaction."""
+    if (version := db.execute("PRAGMA user_version").fetchone()[0]) > VERSION:
+        raise WakemapError(f"{path} has format {version}: upgrade wakemap")
+    for step in _STEPS[version:]:
+        for statement in step.split(";"):
+            db.execute(statement)
+    db.execute(f"PRAGMA user_version = {VERSION}")
+    if _has(db, "claims"):
+        _claims_to_versions(db)
+    if version == 2 and path.name.startswith("live-") and _has(db, "heard"):
+        _heard_to_spool(db, path)
+
+
+def _has(db: sqlite3.Connection, table: str) -> bool:
+    return bool(db.execute("SELECT 1 FROM sqlite_master WHERE name = ?", (table,)).fetchone())
+
+
+def _claims_to_versions(db: sqlite3.Connection) -> None:
+    restored = _has(db, "disproved") and db.execute("SELECT 1 FROM disproved").fetchone()
+    for claim, data, again in db.execute("SELECT id, mark, again FROM claims").fetchall():
+        mark = defaultdict[str, Any](int, msgspec.msgpack.decode(data))
+        version = (
+            mark["head"],
+            *mark["ending"],
+            mark["placed"],
+            again,
+            mark["saved"] > bool(restored),
+        )
+        db.execute("INSERT INTO versions VALUES (?, ?, ?, ?, ?, ?, ?, ?)", (claim, *version))
+    db.execute("DROP TABLE claims")
+    db.execute("DROP TABLE IF EXISTS disproved")
+
+
+def _heard_to_spool(db: sqlite3.Connection, path: Path) -> None:
+    """Its own spool may also have zeros, or rows that were committed and may since have gone."""
+    last = db.execute("SELECT max(seq, 0) FROM sqlite_sequence WHERE name = 'heard'").fetchone()
+    spooled = _unpacked(path.with_suffix(".spool"), _SPOOLED_2)
+    rows = db.execute("SELECT * FROM heard ORDER BY id").fetchall()
+    rows += [row for row in spooled if row[0] > (last or [0])[0]]
+    _fill(Spool(path), [(row[1:4], row[4:]) for row in rows])
+    db.execute("DROP TABLE heard")
+    for number, data in db.execute("SELECT id, columns FROM batches").fetchall():
+        if heard := (body := msgspec.msgpack.decode(data)).pop("heard", None):
+            body |= {"age_s": _ages_s(heard), "heard": stamp()}
+            db.execute("UPDATE batches SET columns = ? WHERE id = ?", (encoded(body), number))
+
+
+def _unpacked(spool: Path, form: struct.Struct) -> Iterator[tuple[Any, ...]]:
+    data = spool.read_bytes()
+    return form.iter_unpack(data[: len(data) - len(data) % form.size])
+
+
+def _ages_s(stamps: Sequence[Stamp]) -> list[float]:
+    """Those of one boot stay as far apart, whatever the wall clock has done."""
+    now, last = stamp(), {then[0]: then for then in sorted(stamps)}
+    return [age_s(last[boot], now) + last[boot][1] - at_s for boot, at_s, _ in stamps]
+
+
+def _fill(spool: Spool, heard: Sequence[tuple[Stamp, Any]]) -> None:
+    (boot, now_s, now_t), ages_s = stamp(), _ages_s([then for then, _ in heard])
+    aged = sorted(zip(ages_s, (row for _, row in heard), strict=True), key=lambda one: -one[0])
+    spool.drop()
+    for ago_s, rows in groupby(aged, lambda one: float(int(one[0]))):
+        spool.append(Entry((boot, now_s - ago_s, now_t - ago_s), [row for _, row in rows]))
+    spool.sync()
+
+
+def move_backlogs(folder: Path, url: str, apis: Iterable[str], fleet: str) -> None:
+    """Out of ledgers of format 1, into a backlog that any feed of the fleet may inherit. After a
+    kill, the next feed makes the same backlog anew, before any is drained."""
+    own = " ".join([url, *sorted(apis)])
+    for name in fleet, "unmet":
+        if (path := folder / f"feed-{name}.sqlite").exists():
+            with closing(sqlite3.connect(path, 60, isolation_level=None)) as db:
+                if any(_left(db, path, own)):  # Only then does it wait for the ledger.
+                    with turn(path), db:
+                        db.execute("BEGIN IMMEDIATE")
+                        _move(db, path, fleet, *_left(db, path, own))
+
+
+def _left(db: sqlite3.Connection, path: Path, own: str) -> tuple[list[str], list[Path], list[Any]]:
+    """What ended runs have left: those with reports, their spools, and batches."""
+    met = path.stem != "feed-unmet"
+    found = db.execute("SELECT DISTINCT run, source FROM heard") if _has(db, "heard") else ()
+    runs = {run: source for run, source in found if met or {*source.split()} & {*own.split()}}
+    endings = tuple(f".{zlib.crc32(source.encode()):x}.spool" for source in (own, *runs.values()))
+    spools = [
+        spool
+        for spool in sorted(path.parent.glob(f"{path.stem}.*.spool"))
+        if (met or spool.name.endswith(endings)) and has_ended(path, spool.name.split(".")[1])
+    ]
+    query = f"SELECT id, run, state, craft, api, feed, number, columns FROM batches WHERE {_LIVE}"
+    batches = [batch for batch in db.execute(query) if has_ended(path, batch[1])]
+    return sorted(run for run in runs if has_ended(path, run)), spools, batches
+
+
+def _move(
+    db: sqlite3.Connection,
+    path: Path,
+    fleet: str,
+    runs: list[str],
+    spools: list[Path],
+    batches: list[Any],
+) -> None:
+    columns = {name for _, name, *_ in db.execute("PRAGMA table_info(heard)")}
+    mark = "mark" if "mark" in columns else f"track < {_MMSIS}"
+    rows = [row for spool in spools for row in _unpacked(spool, _SPOOLED_1) if row[0]]
+    for run in runs:
+        query = f"SELECT at_ns, t, lon, lat, vx, vy, track, {mark} FROM heard WHERE run = ?"
+        rows += db.execute(query, (run,))
+    once = {(row[0], row[6]): row for row in rows}  # A kill may have left a row in both.
+    name = zlib.crc32(str([runs, spools, [batch[:2] for batch in batches]]).encode())
+    backlog = path.with_name(f"live-{name:x}.sqlite")
+    with (
+        backlog.with_suffix(".spool").open("a") as lock,
+        closing(sqlite3.connect(backlog, 60)) as to,
+    ):
+        fcntl.flock(lock, fcntl.LOCK_EX)
+        to.execute("PRAGMA journal_mode = WAL")
+        _fill(Spool(backlog), [((0, row[0] / 1e9, row[0] / 1e9), row[1:]) for row in once.values()])
+        with to:
+            to.execute("BEGIN IMMEDIATE")
+            upgrade(to, backlog)
+            label = msgspec.json.encode({"url": "", "apis": [], "fleet": fleet})
+            to.execute("INSERT INTO label VALUES (?)", (label,))
+            fields = "id, run, state, craft, api, feed, number, columns, source"
+            to.executemany(f"REPLACE INTO batches ({fields}) VALUES ({'?, ' * 8}'')", batches)
+    for run in runs:
+        db.execute("DELETE FROM heard WHERE run = ?", (run,))
+    db.executemany("DELETE FROM batches WHERE id = ?", (batch[:1] for batch in batches))
+    for spool in spools:
+        spool.unlink()
+
+
+class Run(NamedTuple):
+    same_name: bool
+    batches: list[tuple[Keys, float, float]]
+    """Each one's fingerprints, and its first and last time."""
+
+    @property
+    def held(self) -> Keys:
+        return np.concatenate([prints for prints, _, _ in self.batches])
+
+
+def check_old_runs(reading: Reading, runs: Sequence[Run], keyed: Mask) -> None:
+    """Refuses a file whose rows a run of 0.5.0 or before may hold as they were read then.
+
+    Such a run has only fingerprints, and later lines or a later release may date or place a row
+    anew. A row is passed over only on an exact match, so any of these signs refuses the file:
+
+    1. A run's rows are here at other times. A fingerprint can be undone: with the right row's vessel
+       and position, what is left is a time. Moored vessels and ferries repeat their positions, so
+       most of a log's rows must be found, or nearly all of a table's, moved together.
+    2. Unknown rows lie in the seconds of rows that a run has and this file lacks; and the file has
+       that run's name, or they are radar targets, or it lacks just one row, perhaps half written.
+
+    The likeliest of `runs` come first. `keyed` rows are known by their text.
+    """
+    prints, held = reading.fingerprints, [run.held for run in runs]
+    if not runs or not (unknown := ~keyed & ~np.isin(prints, np.concatenate(held))).any():
+        return
+    rows = reading.reports[unknown]
+    tries = iter(range(int(np.clip(_WORK / len(rows), _LEAST_TRIES, _MOST_TRIES))))
+    for run, its in zip(runs, held, strict=True):
+        if len(lost := np.setdiff1d(its, prints)) and (
+            _are_in_its_place(reading, run, lost, unknown, keyed)
+            or (_has_moved(rows, lost, tries) and _are_found(rows, lost, reading.is_log))
+        ):
+            raise WakemapError(
+                "an earlier release may have sent some of these rows, and read them otherwise. "
+                "Put the lines added since in a file of their own, or give --as-new if they are "
+                "other rows"
+            )
+
+
+def _are_in_its_place(reading: Reading, run: Run, lost: Keys, unknown: Mask, keyed: Mask) -> bool:
+    t, track = reading.reports.t, reading.reports.track
+    during, ends_are_here = np.zeros(len(t), bool), True
+    for prints, first_t, last_t in run.batches:
+        if (lost[np.searchsorted(lost, prints) % len(lost)] == prints).any():
+            start, end = np.searchsorted(t, first_t), np.searchsorted(t, last_t, "right")
+            during[start:end] = True
+            ends_are_here &= bool(start < end) and (t[start], t[end - 1]) == (first_t, last_t)
+    if (keyed & during).any() or not (gaps := during & unknown).any():
+        return False
+    in_part = len(lost) < len(run.held)
+    targets = reading.is_log and track is not None and track[gaps].max() >= NAMED_TRACKS
+    return run.same_name or (in_part and len(lost) == 1) or (targets and (in_part or ends_are_here))
+
+
+def _has_moved(rows: Reports, lost: Keys, tries: Iterator[int]) -> bool:
+    """`lost` is sorted by hash, and so in no order of time."""
+    under_way, found, absent = np.hypot(rows.vx, rows.vy) >= KNOT_M_S, 0, 0
+    for fingerprint, _ in zip(lost.tolist(), tries, strict=False):
+        fits = np.isfinite(rows.shifts_ms(fingerprint))
+        found, absent = found + bool((fits & under_way).any()), absent + (not fits.any())
+        if _TO_DECIDE in (found, absent):
+            return found > absent
+    return found > 0 == absent
+
+
+def _are_found(rows: Reports, lost: Keys, is_log: bool) -> bool:
+    tried = lost[: _LOG_TRIES if is_log else 4 * _TABLE_SHIFTS].tolist()
+    shifts_ms = [its[np.isfinite(its)] for its in map(rows.shifts_ms, tried)]
+    if is_log:
+        return 2 * sum(len(its) > 0 for its in shifts_ms) > len(shifts_ms)
+    values, counts = np.unique(np.concatenate(shifts_ms), return_counts=True)
+    moved = [rows.fingerprints(by_ms) for by_ms in values[np.argsort(-counts)[:_TABLE_SHIFTS]]]
+    return bool(np.isin(lost, np.concatenate([lost[:0], *moved])).mean() >= _NEARLY_ALL)

@@ -1,0 +1,69 @@
+"""One batch on its way to a fleet."""
+
+import math
+from dataclasses import dataclass, replace
+from typing import Any
+
+import msgspec
+import numpy as np
+
+from wakemap.client import older
+from wakemap.feeder.ages import age_s, stamp
+from wakemap.readers._mixing import Keys
+
+_OWNS_S = 30.0
+"""An older batch no longer says which water its feed owns."""
+
+
+@dataclass(slots=True, eq=False)
+class Parcel:
+    """`feed` and `number` are set while a call to `craft` may have counted it. Otherwise `craft`
+    is only where it would best go. `body` is that of the call; a live one's ages are as of its
+    stamp `heard`. A file's has the `fingerprints` and `keys` of its rows."""
+
+    craft: str
+    body: dict[str, Any]
+    fingerprints: Keys | None = None
+    keys: Keys | None = None
+    id: int = 0
+    api: str = ""
+    feed: str | None = None
+    number: int = 0
+
+    def __len__(self) -> int:
+        return len(self.body["t"])
+
+    @property
+    def hours(self) -> tuple[float, float]:
+        """The first and last time of its rows and its watch."""
+        t = np.asarray(self.body["t"], float)
+        if watch := self.body.get("watch"):
+            t = np.r_[t, watch["t"] - watch["seconds"], watch["t"]]
+        return float(t.min()), float(t.max())
+
+    def to_send(self) -> dict[str, Any]:
+        body = dict(self.body)
+        waited_s = age_s(body.pop("heard"), stamp()) if "heard" in body else 0.0
+        if waited_s > _OWNS_S and (squares := body.get("watch", {}).get("squares")):
+            unowned = {name: squares[name] for name in ("column", "row")}
+            body["watch"] = body["watch"] | {"squares": unowned}
+        return older(body, waited_s) if waited_s else body
+
+    def cut(self, most_rows: int) -> list["Parcel"]:
+        """Its parts share the watched time, one after another."""
+        count, parts = max(math.ceil(len(self) / most_rows), 1), []
+        for index in range(count):
+            rows, body = slice(index * most_rows, (index + 1) * most_rows), dict(self.body)
+            body |= {name: body[name][rows] for name in body.keys() - {"watch", "heard"}}
+            if watch := body.get("watch"):
+                seconds = watch["seconds"] / count
+                early_s = seconds * (count - 1 - index)
+                body["watch"] = watch | {"seconds": seconds, "t": max(watch["t"] - early_s, 0)}
+                body["watch"] |= {"age_s": watch["age_s"] + early_s} if "age_s" in watch else {}
+            prints, keys = (k if k is None else k[rows] for k in (self.fingerprints, self.keys))
+            parts.append(replace(self, body=body, fingerprints=prints, keys=keys))
+        return parts
+
+
+def encoded(value: object) -> bytes:
+    return msgspec.msgpack.encode(value, enc_hook=np.ndarray.tolist)

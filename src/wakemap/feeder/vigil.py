@@ -1,0 +1,93 @@
+"""When a live sensor was watching, by what its source gave.
+
+1. It watches from its first row, or from when it is known to run, and on through empty water for
+   as long as its source gives any line.
+2. If three vessels under way fall silent together, it is the sensor that has. The silence counts as
+   watched only if rows come again within two minutes, since they then stand for it.
+3. Time is by the machine's uptime, which no setting of a clock moves. But a source whose own times
+   run far ahead of that is a replay: it is watched for its own time, and its rows keep theirs.
+"""
+
+import math
+import time
+
+import numpy as np
+
+from wakemap.area import KNOT_M_S, Floats
+from wakemap.batch import LATEST_T, Batch
+
+BUSY_VESSELS, EMPTY_S = 3, 12 * 3600.0
+_LATELY_S, _BRIDGED_S = 30.0, 120.0
+_LINES_S = 400.0
+"""A vessel at rest reports every three minutes."""
+_REPLAY_S = 10.0
+
+
+class Vigil:
+    def __init__(self) -> None:
+        self.began_s = self.until_s = self.row_s = -math.inf
+        """Since when it has watched, up to when, and when its last row came."""
+        self.unbroken_s = -math.inf
+        """Since when it has watched with no silence of rule 2."""
+        self._under_way_s: dict[int, float] = {}
+        self._newest_t, self._offset_s = -math.inf, None
+        self._lead_s = self._ahead_s = 0.0
+        """How much longer it has watched than its source's times show; and lately, the reverse."""
+
+    @property
+    def is_live(self) -> bool:
+        return self._ahead_s < _REPLAY_S
+
+    @property
+    def t(self) -> float:
+        """The end of its watch, by the source's clock."""
+        t = time.time() if self._offset_s is None else self.until_s + self._offset_s
+        return min(max(t, 0.0), LATEST_T)
+
+    def watch(
+        self,
+        rows: Batch,
+        heard_s: Floats,
+        from_s: float,
+        until_s: float,
+        silent_s: float,
+        runs: bool,
+    ) -> tuple[float, float] | None:
+        """Goes on through a few seconds. Gives the start of what is newly watched, and its length."""
+        is_busy = len(self._under_way_s) >= BUSY_VESSELS
+        if len(rows):
+            from_s = float(heard_s.min())
+        elif is_busy or silent_s > _LINES_S or not (runs or until_s - self.row_s < EMPTY_S):
+            if until_s - self.row_s > EMPTY_S or (runs and until_s - self.row_s > _BRIDGED_S):
+                self._under_way_s = {}
+            return None
+        if from_s - self.until_s > _BRIDGED_S:
+            self.began_s = self.until_s = from_s - 1
+        if from_s - self.until_s > _LATELY_S / 2 or self.unbroken_s < self.began_s:
+            self.unbroken_s = from_s - 1
+        start_s, self.until_s = self.until_s, until_s
+        if len(rows):
+            self._follow(rows, heard_s)
+        self._lead_s += until_s - start_s - self._advance_s(rows.t)
+        more_s, self._lead_s = max(-self._lead_s, 0), min(max(self._lead_s, 0), _BRIDGED_S)
+        self._ahead_s = min(
+            max(self._ahead_s + more_s - (until_s - start_s) / 10, 0), 3 * _REPLAY_S
+        )
+        self.began_s -= more_s
+        return start_s, until_s - start_s + more_s
+
+    def _follow(self, rows: Batch, heard_s: Floats) -> None:
+        self.row_s = float(heard_s.max())
+        self._offset_s = float(rows.t.max()) - self.row_s
+        moving = np.asarray(rows.track)[np.hypot(rows.vx, rows.vy) >= KNOT_M_S]
+        known = self._under_way_s | dict.fromkeys(moving.tolist(), self.row_s)
+        self._under_way_s = {key: s for key, s in known.items() if self.row_s - s < _LATELY_S}
+
+    def _advance_s(self, t: Floats) -> float:
+        """A step of the source's clock is none."""
+        if not len(t):
+            return 0.0
+        newest_t = self._newest_t if t.max() > self._newest_t - 5 * _BRIDGED_S else -math.inf
+        gaps_s = np.diff(np.sort(t[t > newest_t]), prepend=newest_t)
+        self._newest_t = max(newest_t, float(t.max()))
+        return float(gaps_s[gaps_s <= _BRIDGED_S].sum())

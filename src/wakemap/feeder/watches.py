@@ -1,0 +1,156 @@
+"""Cuts a file into batches that say what its sensor watched.
+
+1. It watched from its first row to its last, but for *outages*: silences of five minutes after
+   three vessels were under way, and any of twelve hours.
+2. It watched the hull of its rows. If the log's own positions show that its craft moved, it watched
+   a disc about each, of the stated range or else as far as its rows show.
+3. Hours and water that the ledger has already stated are not stated again.
+"""
+
+from collections.abc import Iterator, Sequence
+from dataclasses import replace
+from functools import cache
+from itertools import pairwise
+from typing import NamedTuple
+
+import numpy as np
+import shapely
+from msgspec import structs
+
+from wakemap.area import KNOT_M_S, Area, Floats
+from wakemap.batch import LATEST_T, MAX_ROWS, Batch, Watch
+from wakemap.feeder import shapes
+from wakemap.feeder.vigil import BUSY_VESSELS, EMPTY_S
+from wakemap.readers.reports import Mask
+from wakemap.readers.sectors import Rows, Sectors
+
+_OUTAGE_S, _LATELY_S, _FIX_S = 300.0, 180.0, 60.0
+_LONGEST_S = 6 * 3600.0
+_MOVES, _STEP = 0.25, 0.1
+"""Of the range: how far a craft goes that moves, and that one disc stands for."""
+_SOON_S = 1e-3
+
+
+class Stretch(NamedTuple):
+    """Some water from one time until just before another, or only the rows that lie there."""
+
+    from_t: float
+    until_t: float
+    water: shapely.Geometry
+    is_watched: bool = True
+
+
+def stretches(rows: Batch, fixes: Floats, range_m: float | None, area: Area) -> list[Stretch]:
+    """Of one sensor. `fixes` are the craft's own t, x and y."""
+    hull, at = shapes.hull(rows.x, rows.y), fixes[:, 1] + 1j * fixes[:, 2]
+    t, moves = rows.t, False
+    if len(fixes):
+        away_m = abs(rows.x + 1j * rows.y - np.interp(rows.t, fixes[:, 0], at))
+        hull = hull.union(_disc(at[0], range_m)).convex_hull if range_m else hull
+        range_m = range_m or max(float(np.quantile(away_m, shapes.IN_RANGE, method="higher")), 100)
+        moves = bool(np.quantile(abs(at - at[len(at) // 2]), 0.95) > _MOVES * range_m)
+    unwatched = _silences(t, _are_outages(rows, EMPTY_S))
+    edges = [t[0], t[-1] + _SOON_S]
+    if moves and range_m:
+        t = np.union1d(t, fixes[:, 0])
+        unwatched = np.r_[
+            _silences(rows.t, _are_outages(rows, np.inf)), _silences(t, np.diff(t) > _FIX_S)
+        ]
+        sailed = np.cumsum(abs(np.diff(at, prepend=at[0]))) // (_STEP * range_m)
+        edges = [t[0], t[-1] + _SOON_S, *fixes[1:, 0][np.diff(sailed) > 0]]
+    found, still = [], shapes.around(hull, area)
+    for from_t, until_t in pairwise(np.unique([*edges, *unwatched.ravel()]).tolist()):
+        is_watched, water = (
+            not ((unwatched[:, 0] <= from_t) & (from_t < unwatched[:, 1])).any(),
+            still,
+        )
+        if moves and range_m:
+            middle = np.interp((from_t + until_t) / 2, fixes[:, 0], at)
+            water = shapes.around(_disc(middle, range_m), area, 0)
+        cuts = [*np.arange(from_t, until_t, _LONGEST_S if is_watched else np.inf).tolist(), until_t]
+        found += [Stretch(*times, water, is_watched) for times in pairwise(cuts)]
+    return found
+
+
+def _disc(at: complex, range_m: float) -> shapely.Geometry:
+    return shapely.Point(at.real, at.imag).buffer(range_m, quad_segs=6)
+
+
+def _are_outages(rows: Batch, longest_s: float) -> Mask:
+    """For each gap between rows. A sensor that scans only now and then has none between scans."""
+    gaps_s = np.diff(rows.t)
+    usual_s = np.median(gaps_s[gaps_s > 0]) if (gaps_s > 0).sum() > 2 else 0
+    found = gaps_s > longest_s
+    for gap in np.flatnonzero(gaps_s > max(_OUTAGE_S, 3 * usual_s)):
+        lately_s = 0 if rows.track is None else _LATELY_S
+        last = rows[rows.t.searchsorted(rows.t[gap] - lately_s) : gap + 1]
+        last = last[np.hypot(last.vx, last.vy) >= KNOT_M_S]
+        found[gap] |= len(last if last.track is None else set(last.track)) >= BUSY_VESSELS
+    return found
+
+
+def _silences(t: Floats, gaps: Mask) -> Floats:
+    return np.c_[t[:-1][gaps] + _SOON_S, t[1:][gaps]]
+
+
+class Stated:
+    """Hours and water, as a ledger's batches have them."""
+
+    def __init__(self, watches: Sequence[Stretch]) -> None:
+        joined: dict[shapely.Geometry, list[list[float]]] = {}
+        for from_t, until_t, water, _ in sorted(watches, key=lambda watch: watch.from_t):
+            spans = joined.setdefault(water, [])
+            if spans and from_t <= spans[-1][1] + _SOON_S:
+                spans[-1][1] = max(spans[-1][1], until_t)
+            else:
+                spans.append([from_t, until_t])
+        self._waters = [water for water, spans in joined.items() for _ in spans]
+        self._spans = np.reshape([span for spans in joined.values() for span in spans], (-1, 2))
+        self.edges = np.unique(self._spans.round(3))
+        self._union = cache(lambda *some: shapely.union_all([self._waters[at] for at in some]))
+
+    def share(self, water: shapely.Geometry, t: float) -> float:
+        during = np.flatnonzero((self._spans[:, 0] <= t) & (t < self._spans[:, 1])).tolist()
+        share = self._union(*during).intersection(water).area / water.area if during else 0
+        return 1.0 if share > 0.98 else 0.0 if share < 0.02 else float(share)
+
+
+def batches(
+    rows: Batch,
+    fresh: Mask,
+    watched: Sequence[Stretch],
+    sectors: Sectors,
+    stated: Stated,
+    its: Watch,
+) -> Iterator[tuple[int, Rows, Batch]]:
+    """Each with its sector, and the indices of its rows. `its` names the sensor."""
+    shares = sectors.share(rows.x, rows.y, np.flatnonzero(fresh))
+    for sector, (share, box) in enumerate(zip(shares, sectors.boxes(), strict=True)):
+        t, cut = rows.t[share], cache(shapely.box(*box).intersection)
+        for stretch in watched:
+            polygon = shapes.polygon(water := cut(stretch.water))
+            inner = stated.edges[
+                slice(*stated.edges.searchsorted(np.add(stretch[:2], (0.01, -0.01))))
+            ]
+            for from_t, until_t in pairwise([stretch.from_t, *inner.tolist(), stretch.until_t]):
+                some = share[slice(*t.searchsorted([from_t, until_t]))]
+                new = 0.0
+                if polygon and stretch.is_watched:
+                    new = 1 - stated.share(water, (from_t + until_t) / 2)
+                if len(some) or (new > 0.5 and until_t - from_t >= 1):
+                    watch = structs.replace(
+                        its, water=polygon or shapes.polygon(stretch.water) or its.water
+                    )
+                    for chosen, batch in _cut(rows, some, from_t, until_t, new, watch):
+                        yield sector, chosen, batch
+
+
+def _cut(
+    rows: Batch, some: Rows, from_t: float, until_t: float, new: float, watch: Watch
+) -> Iterator[tuple[Rows, Batch]]:
+    for start in range(0, max(len(some), 1), MAX_ROWS):
+        chosen, is_last = some[start : start + MAX_ROWS], start + MAX_ROWS >= len(some)
+        t = min(until_t, LATEST_T) if is_last else float(rows.t[chosen[-1]])
+        said = structs.replace(watch, t=t, seconds=new * (t - from_t))
+        yield chosen, replace(rows[chosen], watch=said)
+        from_t = t
