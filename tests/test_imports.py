@@ -59,3 +59,14 @@ def test_only_the_lab_reaches_behind_the_faces_of_the_cores():
         if name[3:] or name[2] not in FACES[name[1]]
     ]
     assert not reached
+
+
+def test_what_runs_beside_a_sensor_imports_nothing_of_a_craft():
+    used = {
+        name[1]
+        for _, part, name in imports()
+        if part in ("feeder", "readers")
+        if name[1:] and name[0] == "wakemap"
+    }
+    assert "client" in used
+    assert used.isdisjoint({"node", "replication", "model"})

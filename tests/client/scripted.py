@@ -46,9 +46,9 @@ class ScriptedCraft:
         """Of the feeds that it makes."""
         self.foreign = "another craft's"
         """What it says of any other feed: 400, or else this state."""
-        self.max_rows, self.verdict, self.key = 200, "send", "key"
-        self.most_held = 10_000
-        """A call that names more reports takes longer than any feed waits."""
+        self.max_rows, self.key = 200, "key"
+        self.owners, self.covered = lambda: [], []
+        """What it says of other feeds' water, and of the rows that other files have covered."""
         self.news, self.more_routes = {}, []
         self.awake = asyncio.Event()
         self.awake.set()
@@ -68,7 +68,8 @@ class ScriptedCraft:
         app = web.Application(middlewares=[check_key])
         app.router.add_post("/v1/feeds", self._open)
         app.router.add_put("/v1/feeds/{feed}/batches/{number}", self._put)
-        app.router.add_post("/v1/vessels", self._vessels)
+        app.router.add_post("/v1/water", self._water)
+        app.router.add_post("/v1/covered", self._covered)
         app.router.add_routes(self.more_routes)
         app.router.add_get("/v1/area", self._area)
         app.router.add_get("/v1/status", self._read)
@@ -103,13 +104,13 @@ class ScriptedCraft:
     async def _area(self, _):
         return reply(200, fleet="scripted", area=msgspec.to_builtins(self.area))
 
-    async def _vessels(self, request):
+    async def _water(self, request):
         self.news = msgspec.msgpack.decode(await request.read())
-        held = self.news.get("held", ())
-        if not self.verdict:
-            return reply(503, error="cut off")
-        await asyncio.sleep(3 * (len(held) > self.most_held))
-        return reply(200, verdicts=[self.verdict] * len(held))
+        return reply(200, name="0 7", craft=1, owners=self.owners())
+
+    async def _covered(self, request):
+        self.sample = msgspec.msgpack.decode(await request.read())
+        return reply(200, rows=self.covered)
 
     async def _open(self, _):
         if not self.can_save:
@@ -124,7 +125,7 @@ class ScriptedCraft:
         if not batch:  # It only asks.
             counted = number <= self.feeds.get(feed, number)
             return self._answer("saved" if counted else self.ended.get(feed, "invalid"))
-        self.calls.append((feed, number, batch["t"][0]))
+        self.calls.append((feed, number, next(iter(batch["t"]), None)))
         if feed not in self.feeds:
             known = self.foreign in STATUS
             return self._answer(self.foreign) if known else reply(400, error=self.foreign)

@@ -6,6 +6,8 @@ import time
 
 from readers.sentences import T, framed, tagged, vdm
 
+from wakemap.feeder.spool import Spool
+
 
 def write_table(path, rows, first=0):
     """Vessels that sail east at 5 m/s. Row i has the time T + i."""
@@ -59,3 +61,9 @@ def broadcast(lines, *addresses):
     with socket.socket(type=socket.SOCK_DGRAM) as air:
         for address in addresses:
             air.sendto(datagram, address)
+
+
+def spooled(folder):
+    """The rows that live feeds have written."""
+    spools = map(Spool, folder.glob("wakemap/live-*.sqlite"))
+    return sum(len(entry.rows) for spool in spools for entry, _ in spool.read((0, 0)))

@@ -12,10 +12,11 @@ import tempfile
 import time
 from pathlib import Path
 
+from aiohttp import web
 from client.scripted import ScriptedCraft, reply, serving
+from feeder.feeding import boat_log, broadcast, report, write_table
 from msgspec import msgpack
 from readers.eight_rows import until
-from feeder.feeding import boat_log, broadcast, report, write_table
 
 FOLDER = Path(__file__).with_name("ledgers")
 ADDRESS = "127.0.0.1", 10119
@@ -23,7 +24,21 @@ URL = "udp://{}:{}".format(*ADDRESS)
 
 
 class OldCraft(ScriptedCraft):
-    """It gives 0.3.0's feed no verdicts, and 0.4.0's the boot that it expects."""
+    """It gives 0.3.0's feed no verdicts, 0.4.0's the boot that it expects, and 0.6.0's its marks."""
+
+    def __init__(self):
+        super().__init__()
+        self.verdict, self.marks = "send", {}
+        self.more_routes = [
+            web.post("/v1/vessels", self._vessels),
+            web.post("/v1/files", self._files),
+        ]
+
+    async def _files(self, request):
+        if (mark := msgpack.decode(await request.read())).get("rows") and "claim" in mark:
+            self.marks[mark["claim"]] = mark
+        said = {"files": list(self.marks.values()), "witnessed": True, "agreed": True}
+        return web.Response(body=msgpack.encode(said), content_type="application/msgpack")
 
     async def _vessels(self, request):
         held = msgpack.decode(await request.read()).get("held")

@@ -5,6 +5,7 @@ from dataclasses import replace
 
 import numpy as np
 
+from wakemap.area import Area
 from wakemap.batch import Batch
 from wakemap.feeder.hearing import Hearing, squares_of
 from wakemap.feeder.ownership import Owner, Ownership, Span
@@ -65,7 +66,7 @@ class Feed:
     NEWS_S = 15
 
     def __init__(self, name, craft, now_s=0):
-        self.name, self.hearing, self.ownership = name, Hearing(), Ownership()
+        self.name, self.hearing, self.ownership = name, Hearing(Area()), Ownership()
         self.ownership.join(name, craft)
         self.began_s = self.now_s = now_s
         self.news, self.known = deque(), {}
@@ -75,7 +76,9 @@ class Feed:
         if now_s // 30 != self.now_s // 30:
             self.hearing.revise()
         grades, rows = self.hearing.grades, replace(rows, seconds=seconds)
-        self.ownership.kept.append(Span(self.now_s, now_s, set(grades), rows))
+        self.ownership.kept.append(
+            Span(self.now_s, now_s, set(grades), rows, now_s - self.now_s, now_s)
+        )
         sent, self.now_s = self.ownership.step(now_s, grades, list(self.known.values())), now_s
         self.news.append(Owner(self.name, dict(self.ownership.owned), self.began_s, now_s))
         while len(self.news) > 1 and self.news[1].until_s <= now_s - self.NEWS_S:
@@ -101,7 +104,9 @@ class Totals:
             self.seconds[square] += seconds
 
     def vessels(self):
-        return {square: seconds / self.watched_s[square] for square, seconds in self.seconds.items()}
+        return {
+            square: seconds / self.watched_s[square] for square, seconds in self.seconds.items()
+        }
 
 
 def run(rows, receivers, step_s=10, faults=False, placed=True):

@@ -7,26 +7,20 @@ import os
 import re
 import signal
 import socket
-import sqlite3
 import subprocess
 import sys
 import time
-from contextlib import closing
 
 import pytest
 from calls import Caller
 from click.testing import CliRunner
 from client.scripted import ScriptedCraft, serving
-from msgspec import to_builtins
+from feeder.feeding import broadcast, finish, listening, report, spooled, write_table
 from readers.eight_rows import WAKEMAP, until
 from readers.sentences import T, tagged, vdm
-from feeder.feeding import broadcast, finish, listening, report, write_table
 
 from wakemap import Operator
 from wakemap.cli import patterns, status, velocity
-from wakemap.feeder.file_marks import new_mark
-from wakemap.feeder.ledger import Ledger
-from wakemap.readers import read_file
 
 
 def test_a_feed_killed_with_batches_in_doubt_counts_every_row_once(feed, tmp_path):
@@ -222,9 +216,7 @@ def test_reports_heard_before_any_craft_answers_survive_a_kill(feed, tmp_path):
         process, address = listening(feed, craft)
         broadcast(map(report, range(5)), address)
         assert "no craft answers" in process.stderr.readline()
-        (ledger,) = tmp_path.glob("wakemap/live-*.sqlite")
-        with closing(sqlite3.connect(ledger)) as db:
-            until(lambda: db.execute("SELECT count(*) FROM heard").fetchone() == (5,))
+        until(lambda: spooled(tmp_path) == 5)
         process.kill()
         process.wait()
         craft.run(craft.start())
@@ -256,159 +248,6 @@ def test_a_live_feed_outlasts_a_rotation_of_its_key(feed, make_fleet, tmp_path):
 
 
 @pytest.mark.long
-def test_another_account_is_told_that_a_file_was_fed(feed, make_fleet, tmp_path):
-    fleet, table = make_fleet(3), tmp_path / "a.csv"
-
-    def as_account(name, rows, *options):
-        process = feed(
-            write_table(table, rows), fleet.folder, "--state-dir", tmp_path / name, *options
-        )
-        summary = finish(process)
-        return summary["saved_earlier"], summary["saved"]
-
-    assert as_account("ann", 250) == (0, 250)
-    fleet.kill(0)
-    fleet.start(0)
-    fleet.wait_ready()
-    assert as_account("bob", 250, "--craft", "craft-000") == (250, 0)
-    assert as_account("cat", 300) == (250, 50)
-    assert as_account("dan", 300, "--again") == (0, 300)
-
-    mark = new_mark(read_file(write_table(table, 320)), "boat-a:/home/eve")
-    assert Caller(fleet.running).write("POST", "/v1/files", to_builtins(mark))[0] == 200
-    assert "boat-a:/home/eve" in finish(feed(table, fleet.folder), code=1)["stderr"]
-
-
-@pytest.mark.long
-def test_craft_that_hear_the_same_ais_count_it_once_and_take_over_from_a_dead_one(feed, make_fleet):
-    fleet = make_fleet(4)
-    caller = Caller(fleet.running, 3)
-    feeds, addresses = zip(
-        *(listening(feed, fleet.folder, "--craft", f"craft-00{i}") for i in range(3)), strict=True
-    )
-
-    def hear(vessels, second, addresses):
-        lines = [tagged(vdm(mmsi=367000000 + v, second=second), T + second) for v in vessels]
-        broadcast(map(str.encode, lines), *addresses)
-
-    hear(range(10), 0, addresses)
-    hear([77], 0, addresses[2:])
-    until(lambda: caller.status()["measurements"] >= 11)
-    time.sleep(3)  # Rows of a craft's last moments are counted again, rather than lost.
-    fleet.kill(0)
-    time.sleep(1)
-    hear(range(10), 20, addresses)
-    until(lambda: caller.status()["measurements"] >= 21)
-    assert b"wakemap_feed_backlog_rows" in caller.get("/metrics")[1]
-    fleet.start(0)
-    fleet.wait_ready()
-    for process in feeds:
-        process.terminate()
-    summaries = [finish(process) for process in feeds]
-    assert [(s["saved"], s["left_to_other_craft"]) for s in summaries] == [
-        (10, 10),
-        (10, 10),
-        (1, 20),
-    ]
-    assert caller.status()["measurements"] == 21
-
-
-@pytest.mark.long
-@pytest.mark.parametrize(
-    "fault",
-    [
-        "deaf receiver",
-        "feed",
-        "craft",
-        "backlog",
-        "power cut",
-        "backlog and power cut",
-        "backlog, and its counter stays off after a power cut",
-    ],
-)
-def test_shared_ais_loses_no_row_and_doubles_at_most_3_s(fault, feed, make_fleet):
-    """Two vessels are heard by both craft. Three more are heard by only one, so their loss in
-    the fault would outweigh what may be doubled."""
-    fleet = make_fleet(4)
-    caller, sent, began_s = Caller(fleet.running, 3), 0, time.monotonic()
-    started = [listening(feed, fleet.folder, "--craft", f"craft-00{i}") for i in range(2)]
-    feeds, addresses = map(list, zip(*started, strict=True))
-
-    def hear(seconds, both, alone):
-        nonlocal sent
-        for _ in range(seconds):
-            second = int(time.monotonic() - began_s)
-            for vessel in range(5):
-                line = vdm(mmsi=367000000 + vessel, lat=53.8 + sent * 1e-5, second=second % 60)
-                hearers = both if vessel < 2 else alone
-                broadcast([tagged(line, T + second).encode()], *(addresses[i] for i in hearers))
-                sent += 1
-                time.sleep(0.2)
-
-    def restart_feed(i):
-        feeds[i], _ = listening(feed, fleet.folder, "--craft", f"craft-00{i}", address=addresses[i])
-
-    hear(10, [0, 1], [0])
-    if fault == "deaf receiver":
-        hear(6, [1], [1])
-    elif fault == "feed":
-        feeds[0].kill()
-        hear(3, [1], [1])
-        restart_feed(0)
-    elif fault.endswith("power cut"):
-        if "backlog" in fault:
-            fleet.kill(1)
-            hear(20, [0, 1], [1])
-        for i in range(4):
-            fleet.kill(i)
-        for i in range(2):
-            feeds[i].kill()
-        for i in range("stays off" in fault, 4):
-            fleet.start(i)
-        if "stays off" in fault:
-            restart_feed(1)
-            hear(30, [1], [1])
-            fleet.start(0)
-        for i in (0,) if "stays off" in fault else (1, 0) if "backlog" in fault else (0, 1):
-            restart_feed(i)
-    else:
-        away = 0 if fault == "craft" else 1
-        fleet.kill(away, signal.SIGTERM)
-        hear(12, [0, 1], [1])
-        fleet.start(away)
-    hear(4, [0, 1], [0])
-    fleet.wait_ready()
-    until(lambda: caller.status()["measurements"] >= sent)
-    for process in feeds:
-        process.terminate()
-    summaries = [finish(process) for process in feeds]
-    assert [summary["waiting"] for summary in summaries] == [0, 0]
-    time.sleep(2)
-    assert caller.status()["measurements"] - sent <= (0 if fault == "deaf receiver" else 3 * 2)
-
-
-@pytest.mark.long
-def test_what_one_receiver_misses_is_counted_but_does_not_double_its_vessels(feed, make_fleet):
-    fleet = make_fleet(3)
-    started = [listening(feed, fleet.folder, "--craft", f"craft-00{i}") for i in range(2)]
-    feeds, addresses = zip(*started, strict=True)
-    for step in range(24):
-        for vessel in range(12):
-            place = {"lon": -4 + (vessel * 200 + step * 15.4) / 65_700, "second": step * 3 % 60}
-            line = tagged(vdm(mmsi=367000000 + vessel, **place), T + 3 * step)
-            broadcast([line.encode()], *addresses[(step + vessel) % 4 == 0 :])
-        time.sleep(0.5)
-    for process in feeds:
-        process.terminate()
-    assert [finish(process)["saved"] for process in feeds] == [216, 72]
-    with Operator.of_fleet(fleet.folder) as operator:
-        until(lambda: operator.status()["measurements"] == 288)
-        until(lambda: operator.patterns()["patterns"])
-        assert sum(pattern["vessels"] for pattern in operator.patterns()["patterns"]) < 15
-        assert operator.patterns()["other"] >= 70
-
-
-@pytest.mark.long
 def test_a_report_that_comes_again_at_once_is_not_taken_for_its_own_copy(feed, make_fleet):
     fleet = make_fleet(3)
     process, address = listening(feed, fleet.folder, "--craft", "craft-000")
@@ -434,18 +273,3 @@ def test_a_large_file_is_read_in_bounded_memory_and_an_endless_line_is_refused(t
     endless = dry_run(tmp_path / "line.csv")
     assert (small[0], large[0], endless[0]) == (0, 0, 1)
     assert max(large[1], endless[1]) < small[1] + 15
-
-
-def test_the_backlog_of_release_0_3_0_is_sent(feed, tmp_path):
-    url = "udp://127.0.0.1:10119"
-    with Ledger(tmp_path / "wakemap", "scripted", url) as old, sqlite3.connect(old.path) as db:
-        db.execute(
-            """CREATE TABLE heard (at_ns INTEGER, run TEXT, source TEXT, t, lon, lat, vx, vy,
-            track INTEGER, PRIMARY KEY (track, at_ns)) WITHOUT ROWID"""
-        )
-        db.execute(
-            "INSERT INTO heard VALUES (1, 'dead', ?, ?, -4, 53.8, 5, 0, 367000001)", (url, T)
-        )
-    with serving(ScriptedCraft()) as craft:
-        feed(url, craft)
-        until(lambda: craft.rows() == [T])

@@ -6,15 +6,18 @@ import sqlite3
 import subprocess
 import time
 from contextlib import closing
+from itertools import count
 
 import pytest
 from calls import Caller
 from client.scripted import ScriptedCraft, serving
-from readers.eight_rows import WAKEMAP, until
-from readers.sentences import T, framed
 from feeder.feeding import broadcast, finish, listening, report, write_table
+from readers.eight_rows import WAKEMAP, until
+from readers.sentences import T, framed, vdm
 
-from wakemap.feeder.backlog import ECHOES, Backlog, Label
+from wakemap.feeder.ages import stamp
+from wakemap.feeder.backlog import Backlog, Label
+from wakemap.feeder.spool import Entry, Spool
 from wakemap.readers import live
 from wakemap.readers.files import FileOptions
 
@@ -70,7 +73,7 @@ def test_a_neighbour_takes_a_sunk_crafts_share_and_says_what_became_of_its_last_
 @pytest.mark.parametrize("met", [True, False])
 def test_a_backlog_goes_out_whatever_source_and_craft_the_next_run_names(feed, met):
     with serving(ScriptedCraft()) as craft, serving(ScriptedCraft()) as neighbour:
-        craft.verdict = None
+        craft.can_save = False
         if not met:
             craft.run(craft.stop())
         process, address = listening(feed, craft)
@@ -88,20 +91,6 @@ def test_another_fleets_backlog_stays_where_it_is():
     assert not ours.inherits(Label("udp://:2", frozenset({"http://b"})))
 
 
-def test_a_spool_that_a_power_cut_brings_back_is_not_heard_again(tmp_path):
-    label, row = Label("udp://:1", frozenset()), (T, -4.0, 53.8, 1.0, 0.0, 7, 0)
-    with closing(Backlog.own(tmp_path, label)) as backlog:
-        backlog.hear([row, row])
-        spool = backlog.path.with_suffix(".spool")
-        spooled = spool.read_bytes()
-        backlog.hold()
-        with backlog.transaction():
-            backlog.remove(backlog.oldest(1, ECHOES))
-    spool.write_bytes(spooled)
-    with closing(Backlog.own(tmp_path, label)) as backlog:
-        assert backlog.count() == 1
-
-
 def test_a_live_feed_saves_while_a_files_feed_is_paused_in_a_commit(feed, tmp_path):
     with serving(ScriptedCraft()) as craft:
         finish(feed(write_table(tmp_path / "a.csv", 1, first=9), craft))
@@ -110,36 +99,6 @@ def test_a_live_feed_saves_while_a_files_feed_is_paused_in_a_commit(feed, tmp_pa
             _, address = listening(feed, craft)
             broadcast([report(0)], address)
             until(lambda: counted(craft) == [0, 9])
-
-
-def test_a_live_feed_asks_another_craft_if_one_cannot_say_what_to_count(feed):
-    with serving(ScriptedCraft()) as cut_off, serving(ScriptedCraft()) as well:
-        cut_off.verdict = None
-        _, address = listening(feed, cut_off, "--api", well.api)
-        broadcast([report(0)], address)
-        until(lambda: counted(cut_off, well) == [0])
-
-
-@pytest.mark.long
-def test_a_backlog_is_named_in_calls_that_the_link_can_carry(feed):
-    with serving(ScriptedCraft()) as craft:
-        craft.verdict, craft.most_held = None, 300
-        _, address = listening(feed, craft)
-        for start in range(0, 1000, 100):
-            broadcast(map(report, range(start, start + 100)), address)
-        until(lambda: craft.news.get("backlog") == 1000)
-        craft.verdict = "send"
-        until(lambda: counted(craft) == list(range(1000)))
-
-
-@pytest.mark.long
-def test_a_feed_that_is_only_told_to_wait_says_so_in_its_log_and_to_the_craft(feed):
-    with serving(ScriptedCraft()) as craft:
-        craft.verdict = "wait"
-        process, address = listening(feed, craft)
-        broadcast([report(0)], address)
-        assert "other feeds may count" in says(process, "Waiting")
-        assert (craft.news["awaits"], 45 < craft.news["stalled_s"] < 60) == ("verdicts", True)
 
 
 def test_a_source_without_reports_says_what_it_gives(monkeypatch):
@@ -280,42 +239,6 @@ def test_a_live_feed_saves_every_sector_after_its_first_craft_is_retired(feed, m
     assert finish(process)["saved"] == 8
 
 
-def test_a_radars_row_does_not_overtake_its_vessels_report(feed):
-    with serving(ScriptedCraft()) as craft:
-        craft.verdict = "wait"
-        _, address = listening(feed, craft, "--radar-at", "-4,53.8")
-        on_the_vessel = framed("RATTM,01,0.0,0.0,T,10.0,90.0,T,,,N,,T,,,A").encode()
-        broadcast([report(0), on_the_vessel, target(2)], address)
-        until(craft.rows)
-        assert 367000000 not in craft.rows("track")
-        craft.verdict = "send"
-        until(lambda: craft.rows("track").count(367000000) == 2)
-
-
-def test_radar_rows_that_wait_for_ais_hold_up_no_other_target(feed, tmp_path):
-    backlog = Backlog.own(tmp_path / "wakemap", Label("udp://:1", frozenset(), "scripted"))
-    row = T, -4.0, 53.8, 1.0, 0.0
-    backlog.hear([(*row, 367000000, 9), *[(*row, 367000000, 0)] * 6000, (*row, 1 << 48, 0)])
-    backlog.close()
-    with serving(ScriptedCraft()) as craft:
-        craft.verdict = "wait"
-        listening(feed, craft)
-        until(lambda: craft.rows("track") == [1 << 48])
-
-
-def test_a_new_fleet_at_the_same_addresses_gets_only_what_was_heard_for_it(tmp_path):
-    label, row = Label("udp://:1", frozenset({"http://a"})), (T, -4.0, 53.8, 1.0, 0.0, 7, 0)
-    for fleet, heard in ("old", 3), ("new", 1):
-        backlog = Backlog.own(tmp_path, label)
-        backlog.hear([row] * heard)
-        backlog.meet(Label(label.url, label.apis, fleet)).close()
-    counts = {}
-    for backlog in Backlog.abandoned(tmp_path, pytest.fail):
-        counts[backlog.label.fleet] = backlog.count()
-        backlog.close()
-    assert counts == {"old": 3, "new": 1}
-
-
 def test_a_damaged_backlog_is_named_and_stops_no_feed(feed, tmp_path):
     (tmp_path / "wakemap").mkdir()
     (tmp_path / "wakemap/live-0.sqlite").write_bytes(b"noise" * 1000)
@@ -337,18 +260,87 @@ def test_a_stream_without_line_ends_loses_no_sentence(feed):
             until(lambda: counted(craft) == list(range(100)))
 
 
-def test_a_batch_says_how_long_a_live_feed_has_held_its_rows_and_a_files_does_not(feed, tmp_path):
+def test_a_spool_is_read_past_the_end_that_a_power_cut_tore(tmp_path):
+    spool, row = Spool(tmp_path / "live-0.sqlite"), (T, -4.0, 53.8, 1.0, 0.0, 7, 0)
+    for _ in range(60):
+        spool.append(Entry(stamp(), [row] * 100))
+    first = tmp_path / "live-0.0.heard"
+    first.write_bytes(first.read_bytes()[:-9] + bytes(4096))
+    places = [place for _, place in spool.read((0, 0))]
+    assert (len(places), places[-1][0]) == (59, 1)
+    assert [place for _, place in spool.read(places[9])] == places[10:]
+
+
+def test_a_new_fleet_at_the_same_addresses_gets_only_what_was_heard_for_it(feed, tmp_path):
     with serving(ScriptedCraft()) as craft:
-        craft.verdict = "wait"
+        label = Label("udp://127.0.0.1:10119", frozenset({craft.api}), "old")
+        with closing(Backlog.new(tmp_path / "wakemap", label)) as backlog:
+            backlog.spool.append(Entry(stamp(), [(T + 9, -4.0, 53.8, 1.0, 0.0, 7, 0)]))
+        process, address = listening(feed, craft, address=("127.0.0.1", 10119))
+        broadcast([report(0)], address)
+        process.terminate()
+        assert (finish(process)["saved"], counted(craft)) == (1, [0])
+    assert list(tmp_path.glob("wakemap/live-*.sqlite")) == [backlog.path]
+
+
+def test_a_batch_says_how_long_a_live_feed_has_held_its_rows_and_a_files_does_not(feed, tmp_path):
+    with serving(ScriptedCraft(chance=lambda: "refused")) as craft:
         _, address = listening(feed, craft)
         began_s = time.monotonic()
         broadcast([report(0)], address)
-        until(lambda: craft.news.get("held"))
-        craft.chance, craft.verdict = lambda: "refused", "send"
         until(lambda: craft.calls)
         time.sleep(3)
         craft.chance = lambda: "saved"
         until(lambda: craft.folded)
-        assert 3 <= craft.folded[0]["age_s"][0] <= time.monotonic() - began_s
+        live = craft.folded[0]
+        assert 3 <= live["watch"]["age_s"] <= live["age_s"][0] <= time.monotonic() - began_s
         finish(feed(write_table(tmp_path / "a.csv", 9), craft))
-    assert craft.folded[1].keys() == craft.folded[0].keys() - {"age_s"}
+    assert "age_s" not in {*craft.folded[-1], *craft.folded[-1]["watch"]}
+
+
+def owner_of_all(craft):
+    """Another feed that runs, and hears the water of `report` well."""
+    batches, water = count(), {"column": [19], "row": [19], "grades": [7], "tag": 1}
+    said = {"name": "1 1", "stream": "s", "listened_s": 255} | water
+    craft.owners = lambda: [said | {"batches": next(batches)}]
+
+
+@pytest.mark.parametrize("ending", ["stops", "is killed, and the owner is gone"])
+def test_reports_in_anothers_water_are_kept_on_disk_until_they_are_left_to_it(feed, ending):
+    with serving(ScriptedCraft()) as craft:
+        owner_of_all(craft)
+        process, address = listening(feed, craft)
+        broadcast([report(0), report(1, lon=-4.1)], address)
+        until(lambda: counted(craft) == [1])
+        time.sleep(3)
+        if ending == "stops":
+            process.terminate()
+            assert finish(process)["skipped"] == {"in water that another feed owns": 1}
+            assert counted(craft) == [1]
+        else:
+            process.kill()
+            process.wait()
+            craft.owners = list
+            process, _ = listening(feed, craft, address=address)
+            time.sleep(2)
+            process.terminate()
+            assert (finish(process)["waiting"], counted(craft)) == (0, [0, 1])
+
+
+class SlowCraft(ScriptedCraft):
+    async def _put(self, request):
+        await asyncio.sleep(3)
+        return await super()._put(request)
+
+
+@pytest.mark.long
+def test_a_backlog_drains_though_a_feed_saves_fewer_rows_than_arrive(feed):
+    with serving(SlowCraft()) as craft:
+        _, address = listening(feed, craft)
+        for sent in range(0, 3000, 100):
+            lines = (vdm(mmsi=367000000 + sent + vessel).encode() for vessel in range(100))
+            broadcast(lines, address)
+            time.sleep(0.5)
+        until(lambda: len(craft.rows()) == 3000)
+    assert 2 < len(craft.feeds) <= 8
+    assert len(craft.folded) < 30

@@ -1,29 +1,24 @@
-"""The same bytes are the same rows: in a file that grows, and from any ledger."""
+"""The same bytes are the same rows: in a file that grows, however it is read."""
 
 import json
 import random
 import sqlite3
-import subprocess
 import tarfile
 import time
-from contextlib import closing, suppress
+from contextlib import closing
 from dataclasses import replace
 
 import numpy as np
 import pytest
-from calls import Caller
 from client.scripted import ScriptedCraft, serving
-from msgspec import structs, to_builtins
+from feeder import old_ledgers
+from feeder.feeding import boat_log, broadcast, finish, listening, report, spooled, write_table
 from readers.eight_rows import until
 from readers.sentences import T, framed, vdm
-from feeder import old_ledgers
-from feeder.feeding import boat_log, broadcast, finish, listening, report, write_table
 
 from wakemap import WakemapError
-from wakemap.feeder import _old_runs
-from wakemap.feeder.file_marks import earlier_versions, new_mark, saved_elsewhere
+from wakemap.feeder import migrate
 from wakemap.feeder.ledger import Ledger
-from wakemap.node.fed.marks import Mark, joined
 from wakemap.readers import FileOptions, TableOptions, read_file
 
 HEADER = "BaseDateTime,LAT,LON,SOG,COG,MMSI\n"
@@ -46,16 +41,6 @@ def read(tmp_path):
     return read
 
 
-def saved_mark(reading, release="now"):
-    mark = structs.replace(new_mark(reading, "boat-a:/home/ann"), saved=True)
-    return mark if release == "now" else Mark(*structs.astuple(mark)[:6])
-
-
-def known(reading, *marks):
-    fresh = np.ones(len(reading.reports), bool)
-    return saved_elsewhere(reading, marks, fresh, lambda mark: False).sum()
-
-
 FIRST = HEADER + ais_rows(range(20))
 GROWN = {
     "a late row": (FIRST, FIRST + ais_rows([21]) + ais_rows([18], 6).splitlines()[-1], 100),
@@ -68,11 +53,8 @@ GROWN = {
 
 
 @pytest.mark.parametrize("case", GROWN)
-def test_a_grown_file_adds_only_its_new_rows_with_this_ledger_or_another(
-    case, feed, read, tmp_path
-):
+def test_a_grown_file_adds_only_its_new_rows(case, feed, tmp_path):
     before, after, rows = GROWN[case]
-    assert known(read(after), saved_mark(read(before))) == rows
     with serving(ScriptedCraft()) as craft:
         for text in before, after:
             (tmp_path / "log").write_text(text)
@@ -80,9 +62,8 @@ def test_a_grown_file_adds_only_its_new_rows_with_this_ledger_or_another(
     assert (summary["saved_earlier"], len(craft.rows())) == (rows, summary["measurements"])
 
 
-def test_other_options_do_not_make_other_rows(feed, read, tmp_path):
-    (path := tmp_path / "a.csv").write_text(text := FIRST.replace("MMSI", "Boat"))
-    assert known(read(text, columns={"track": "Boat"}), saved_mark(read(text))) == 100
+def test_other_options_do_not_make_other_rows(feed, tmp_path):
+    (path := tmp_path / "a.csv").write_text(FIRST.replace("MMSI", "Boat"))
     with serving(ScriptedCraft()) as craft:
         finish(feed(path, craft))
         assert finish(feed(path, craft, "--column", "track=Boat"))["saved"] == 0
@@ -102,26 +83,6 @@ def test_a_last_row_that_is_replaced_by_another_is_not_taken_for_it(feed, tmp_pa
             (tmp_path / "a.csv").write_text(FIRST + ais_rows([second], 1).strip())
             finish(feed(tmp_path / "a.csv", craft))
     assert len(craft.rows()) == 102
-
-
-@pytest.mark.parametrize(
-    "seconds", [range(10), range(15, 40), range(-9, 2), range(5, 15), [*range(19), 30]]
-)
-def test_a_file_that_overlaps_another_ledgers_is_refused(read, seconds):
-    with pytest.raises(WakemapError, match="boat-a:/home/ann"):
-        known(read(HEADER + ais_rows(seconds)), saved_mark(read(FIRST)))
-
-
-def test_other_vessels_of_the_same_hours_are_new(read):
-    assert known(read(FIRST.replace(",3670", ",3680")), saved_mark(read(FIRST))) == 0
-
-
-def test_a_mark_of_0_5_0_is_found_past_a_late_row_and_refuses_a_mended_line(read):
-    before, after, rows = GROWN["a late row"]
-    assert known(read(after), saved_mark(read(before), "0.5.0")) == rows
-    for before, after, _ in GROWN["half a line"], GROWN["a clock that starts late"]:
-        with pytest.raises(WakemapError):
-            known(read(after), saved_mark(read(before), "0.5.0"))
 
 
 def test_an_interrupted_again_goes_on_where_it_was(feed, tmp_path):
@@ -161,7 +122,8 @@ def test_an_earlier_releases_files_are_not_counted_again_and_its_backlog_goes_ou
         assert finish(feed(write_table(tmp_path / "whole.csv", 310), craft))["saved"] == 10
         finish(feed(write_table(tmp_path / "part.csv", 1000, first=10_000), craft))
         (log := tmp_path / "boat.log").write_text(boat_log(200, first_s=20_000))  # Dated anew.
-        assert "an earlier release may have" in finish(feed(log, craft), code=1)["stderr"]
+        if archive.name < "0.6":
+            assert "an earlier release may have" in finish(feed(log, craft), code=1)["stderr"]
         for seconds, saved in (80, 60), (200, 360):  # Its old rows now have keys.
             log.write_text(boat_log(seconds, first_s=20_000))
             assert finish(feed(log, craft))["saved"] == saved
@@ -171,12 +133,6 @@ def test_an_earlier_releases_files_are_not_counted_again_and_its_backlog_goes_ou
         *range(10_000, 11_000),
         *range(30_000, 30_015),
     ]
-
-
-def heard(backlog):
-    with suppress(sqlite3.Error), closing(sqlite3.connect(backlog)) as db:
-        return db.execute("SELECT count(*) FROM heard").fetchone()[0]
-    return 0
 
 
 def test_a_feed_goes_on_reading_while_it_moves_an_old_backlog(feed, tmp_path):
@@ -191,7 +147,7 @@ def test_a_feed_goes_on_reading_while_it_moves_an_old_backlog(feed, tmp_path):
             time.sleep(3)
             for i in 1, 2:
                 broadcast([report(i)], address)
-                until(lambda i=i: sum(map(heard, folder.glob("live-*.sqlite"))) == i)
+                until(lambda i=i: spooled(tmp_path) == i)
             process.kill()
             process.wait()
         listening(feed, craft, address=address)
@@ -199,113 +155,14 @@ def test_a_feed_goes_on_reading_while_it_moves_an_old_backlog(feed, tmp_path):
     assert [round(t) - T for t in craft.rows()] == [1, 2, *range(30_000, 30_015)]
 
 
-@pytest.mark.long
-def test_the_fleet_remembers_a_file_at_other_craft_and_past_a_lost_disk(feed, make_fleet, tmp_path):
-    fleet, table = make_fleet(5), write_table(tmp_path / "a.csv", 250)
-
-    def start(account, craft):
-        return feed(table, fleet.folder, "--state-dir", tmp_path / account, "--craft", craft)
-
-    assert finish(start("ann", "craft-000"))["saved"] == 250
-    assert finish(start("bob", "craft-004"))["saved_earlier"] == 250
-    fleet.kill(0)
-    subprocess.run(["find", fleet.running.craft[0].data, "-mindepth", "1", "-delete"], check=True)
-    process = start("cat", "craft-000")
-    assert "Waiting" in process.stderr.readline()
-    fleet.start(0)
-    assert finish(process)["saved_earlier"] == 250
-
-
-@pytest.mark.long
-def test_an_unfinished_file_belongs_to_its_ledger_wherever_that_is(feed, make_fleet, tmp_path):
-    fleet, rows = make_fleet(3), 40_000
-    caller, table, ledger = Caller(fleet.running), tmp_path / "a.csv", tmp_path / "wakemap"
-    process = feed(write_table(table, rows), fleet.folder)
-    until(lambda: caller.status()["measurements"])
-    process.kill()
-    process.wait()
-    ledger.rename(tmp_path / "moved")
-    write_table(table, rows + 100)
-    assert "finish it there" in finish(feed(table, fleet.folder), code=1)["stderr"]
-    finish(feed(table, fleet.folder, "--state-dir", tmp_path / "moved"))
-    assert finish(feed(table, fleet.folder))["saved_earlier"] == rows + 100
-    until(lambda: caller.status()["measurements"] >= rows + 100)
-    assert caller.status()["measurements"] == rows + 100
-
-
-@pytest.mark.long
-def test_no_row_goes_out_through_a_craft_that_cannot_ask_others(feed, make_fleet, tmp_path):
-    fleet = make_fleet(3)
-    mark = to_builtins(new_mark(read_file(write_table(tmp_path / "a.csv", 9)), "ann"))
-    for wrong in {"digest": 1 << 64}, {"sender": "\ud800"}, {"first_t": float("nan")}:
-        assert Caller(fleet.running).write("POST", "/v1/files", mark | wrong)[0] == 422
-    fleet.kill(1)
-    process = feed(tmp_path / "a.csv", fleet.folder, "--patience", "1")
-    assert "whether this file was fed" in finish(process, code=1)["stderr"]
-
-
-@pytest.mark.long
-@pytest.mark.parametrize("seed", range(3))
-def test_a_growing_file_fed_from_two_ledgers_among_kills_counts_once(
-    seed, feed, make_fleet, tmp_path
-):
-    rng, fleet, path = random.Random(seed), make_fleet(4), tmp_path / "log"
-    seconds = sorted(range(3000), key=lambda s: s + rng.uniform(0, 3))
-    text = boat_log(5000, fix_at_s=2500) if seed % 2 else HEADER + ais_rows(seconds)
-    caller = Caller(fleet.running, 3)
-
-    def start(account):
-        return feed(path, fleet.folder, "--state-dir", tmp_path / account)
-
-    for cut in [*sorted(rng.sample(range(2000, len(text)), 6)), len(text)]:
-        path.write_text(text[:cut])
-        before, processes = caller.status()["measurements"], []
-        for account in rng.sample(["ann", "bob"], rng.choice([1, 1, 2])):
-            processes.append(start(account))
-        if rng.random() < 0.6:
-            until(
-                lambda ps=processes, n=before: (
-                    caller.status()["measurements"] > n or all(p.poll() is not None for p in ps)
-                )
-            )
-        else:
-            time.sleep(rng.uniform(0.5, 4))
-        victim = rng.randrange(5)
-        if victim < 3:
-            fleet.kill(victim)
-            fleet.start(victim)
-        for process in processes:
-            process.kill()
-            process.wait()
-    codes = [start(account).wait(120) for account in ["ann", "bob"] * 3]
-    assert codes[-2:] == [0, 0]
-    until(lambda: caller.status()["measurements"] >= 15_000)
-    time.sleep(2)
-    assert caller.status()["measurements"] == 15_000
-
-
-def test_a_craft_of_0_5_0_does_not_turn_a_ledger_away_with_its_own_mark(read, tmp_path):
-    with Ledger(tmp_path, "fleet", "a.csv") as ledger:
-        mark = new_mark(read(FIRST), ledger.sender)
-        as_kept = Mark(*structs.astuple(mark)[:6])
-        assert not ledger.made(as_kept)
-        ledger.claim(mark, again=False)
-        assert ledger.made(as_kept)
-
-
-def test_a_short_excerpt_of_another_ledgers_file_is_not_taken_for_new(read):
-    with pytest.raises(WakemapError):
-        known(read(HEADER + ais_rows([3])), saved_mark(read(HEADER + ais_rows(range(500)))))
-
-
 def old_run(reports, same_name=False):
     parts = (reports[start : start + 30] for start in range(0, len(reports), 30))
-    return _old_runs.Run(same_name, [(its.fingerprints(), its.t[0], its.t[-1]) for its in parts])
+    return migrate.Run(same_name, [(its.fingerprints(), its.t[0], its.t[-1]) for its in parts])
 
 
 def refuses(run, reading):
     try:
-        _old_runs.check(reading, [run], np.zeros(len(reading.reports), bool))
+        migrate.check_old_runs(reading, [run], np.zeros(len(reading.reports), bool))
     except WakemapError:
         return True
     return False
@@ -348,52 +205,53 @@ def test_a_ferry_at_yesterdays_positions_is_not_taken_for_yesterdays_rows(read):
     assert not refuses(old_run(read(day(0)).reports, same_name=True), read(day(1)))
 
 
-def test_one_vessels_rows_of_another_ledgers_file_are_refused(read):
-    lines = ais_rows(range(310), 10).splitlines(keepends=True)
-    mark = saved_mark(read(HEADER + "".join(lines)))
-    for vessel in range(10):
-        with pytest.raises(WakemapError):
-            known(read(HEADER + "".join(lines[vessel::10])), mark)
-
-
-def test_a_log_of_the_hours_of_a_mark_of_0_5_0_that_it_cannot_match_is_refused(read):
-    with pytest.raises(WakemapError):
-        known(read(boat_log(90)), saved_mark(read(boat_log(60).split("\n", 2)[2]), "0.5.0"))
-
-
-def test_craft_keep_few_versions_from_before_the_last_that_is_saved(read, monkeypatch):
-    monkeypatch.setattr("wakemap.node.fed.marks._VERSIONS", 1)
-    versions = [read(HEADER + ais_rows(range(seconds))) for seconds in range(1, 6)]
-    marks = [*map(saved_mark, versions), saved_mark(read(HEADER + ais_rows([0, 9])))]
-    marks = [structs.replace(mark, serial=serial) for serial, mark in enumerate(marks)]
-    marks[3] = structs.replace(marks[3], replaces=earlier_versions(versions[3], marks))
-    assert set(joined(marks)) == set(marks[2:])
-    marks[3] = structs.replace(marks[3], saved=False)
-    assert set(joined(marks)) == set(marks)
-
-
-@pytest.mark.long
-def test_a_file_that_was_fed_while_the_first_craft_were_off_becomes_known_to_them(
-    feed, make_fleet, tmp_path
-):
-    fleet, table = make_fleet(7), write_table(tmp_path / "a.csv", 250)
-    for craft in range(4):
-        fleet.kill(craft)
-    ann = "--state-dir", tmp_path / "ann", "--craft", "craft-006"
-    finish(feed(table, fleet.folder, *ann, "--as-new"))
-    for craft in range(4):
-        fleet.start(craft)
-    fleet.wait_ready()
-    look = to_builtins(new_mark(read_file(table), "bob")) | {"rows": 0}
-    caller = Caller(fleet.running, 1)
-    until(lambda: any(m.get("saved") for m in caller.write("POST", "/v1/files", look)[1]["files"]))
-    assert finish(feed(table, fleet.folder, "--craft", "craft-000"))["saved_earlier"] == 250
-
-
 def test_two_radars_logs_share_no_track_and_a_grown_one_keeps_its_own(feed, tmp_path):
     with serving(ScriptedCraft()) as craft:
         for seconds, heading in (20, 0), (40, 0), (20, 90):
             (tmp_path / "log").write_text(radar_log(seconds, heading))
             finish(feed(tmp_path / "log", craft))
-    first, grown, other = ({*batch["track"]} for batch in craft.folded)
+    first, grown, other = ({*batch["track"]} for batch in craft.folded if batch["t"])
     assert first == grown != other
+
+
+def test_the_backlog_of_release_0_3_0_is_sent(feed, tmp_path):
+    url = "udp://127.0.0.1:10119"
+    with Ledger(tmp_path / "wakemap", "scripted", url) as old, sqlite3.connect(old.path) as db:
+        db.execute(
+            """CREATE TABLE heard (at_ns INTEGER, run TEXT, source TEXT, t, lon, lat, vx, vy,
+            track INTEGER, PRIMARY KEY (track, at_ns)) WITHOUT ROWID"""
+        )
+        db.execute(
+            "INSERT INTO heard VALUES (1, 'dead', ?, ?, -4, 53.8, 5, 0, 367000001)", (url, T)
+        )
+    with serving(ScriptedCraft()) as craft:
+        feed(url, craft)
+        until(lambda: craft.rows() == [T])
+
+
+def test_other_options_that_find_other_rows_in_the_same_text_send_them(feed, tmp_path):
+    odd = ais_rows(range(20, 26)).replace("T", "_")
+    (table := tmp_path / "a.csv").write_text(HEADER + ais_rows(range(9)) + odd + ais_rows([9]))
+    with serving(ScriptedCraft()) as craft:
+        assert finish(feed(table, craft))["saved"] == 50
+        assert finish(feed(table, craft, "--time-format", "%Y-%m-%d_%H:%M:%S"))["saved"] == 30
+
+
+def test_a_rolling_export_grows_the_ledger_by_its_new_rows_and_states_each_second_once(
+    feed, tmp_path
+):
+    with serving(ScriptedCraft()) as craft:
+        for first in range(0, 400, 100):
+            finish(feed(write_table(tmp_path / "a.csv", 1500, first), craft))
+    with closing(sqlite3.connect(tmp_path / "wakemap/feed-scripted.sqlite")) as db:
+        assert db.execute("SELECT sum(length(places)) / 8 FROM batches").fetchone() == (1800,)
+    assert craft.rows() == list(range(T, T + 1800))
+    assert sum(batch["watch"]["seconds"] for batch in craft.folded) == pytest.approx(1800, rel=0.02)
+
+
+def test_a_rolled_log_is_known_by_its_text_once_later_lines_date_it_anew(feed, tmp_path):
+    with serving(ScriptedCraft()) as craft:
+        for first, seconds in (0, 50), (30, 60), (30, 200):
+            (tmp_path / "log").write_text("".join(boat_log(seconds).splitlines(True)[3 * first :]))
+            finish(feed(tmp_path / "log", craft))
+    assert len(craft.rows()) == 600

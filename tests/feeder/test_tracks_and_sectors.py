@@ -1,12 +1,10 @@
-from itertools import combinations, compress
+from itertools import combinations
 
 import numpy as np
 import pytest
 
 from wakemap.area import Area
-from wakemap.feeder.elsewhere import FollowedElsewhere
-from wakemap.model.learn.weights import Weigher
-from wakemap.readers import Reports, Sectors, share_out
+from wakemap.readers import Reports, share_out
 from wakemap.readers.tracks import Tracker
 
 
@@ -64,31 +62,3 @@ def test_each_row_goes_to_one_craft_in_time_order_and_sectors_do_not_overlap(cra
 def test_more_craft_than_places_loses_no_row():
     rows = eastbound([1, 1], 0, 7).in_area(Area())
     assert sum(len(batch) for share in share_out(rows, 9) for batch in share) == 2
-    shares = Sectors.even(Area(), 9).share(np.array([-9e4, 9e4]), np.array([-9e4, 9e4]))
-    assert [len(share) for share in shares] == [1] + [0] * 7 + [1]
-
-
-def test_a_radars_rows_are_only_counted_while_another_craft_follows_their_vessel():
-    def row(t, mark):
-        return t, -4.0, 53.8, 5.0, 0.0, 367000001, mark
-
-    elsewhere = FollowedElsewhere()
-    assert elsewhere.judge([row(3, 0)], left=[row(0, 1)]).tolist() == [True]
-    assert elsewhere.judge([row(6, 2), row(9, 0)], left=[]).tolist() == [False, False]
-
-
-@pytest.mark.parametrize("share", [0.1, 0.2, 0.5])
-def test_a_vessel_that_a_poor_receiver_follows_weighs_about_once_in_all(share):
-    rng, elsewhere = np.random.default_rng(1), FollowedElsewhere()
-    learned = {"poor": [], "good": []}
-    for t in range(3600):
-        rows = [(float(t), -4.0, 53.8, 5.0, 0.0, vessel, 1) for vessel in range(t % 10, 60, 10)]
-        left = [row for row in rows if rng.random() < share]
-        taken = [row for row in rows if row not in left]
-        learned["poor"] += left
-        learned["good"] += compress(taken, ~elsewhere.judge(taken, left))
-    weights_s = [
-        Weigher().weigh(*np.array([(row[0], row[5]) for row in rows]).reshape(-1, 2).T).sum()
-        for rows in learned.values()
-    ]
-    assert sum(weights_s) / 3600 == pytest.approx(60, rel=0.2)

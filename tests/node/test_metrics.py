@@ -30,19 +30,19 @@ def test_the_example_alerts_use_metrics_that_exist(fleet):
 
 
 def test_a_vessel_that_another_craft_counts_ends_a_sensors_silence(fleet):
-    craft, heard = Caller(fleet.running, 4), {"listener": "ais", "backlog": 0, "held": []}
+    craft, heard = Caller(fleet.running, 4), {"source": "ais"}
     before = scrape(craft)["wakemap_sensor_silent_seconds"].value
-    assert craft.write("POST", "/v1/vessels", heard)[0] == 200  # Lines, but no vessel.
+    assert craft.write("POST", "/v1/water", heard)[0] == 200  # Lines, but no vessel.
     assert scrape(craft)["wakemap_sensor_silent_seconds"].value > before
     began = time.monotonic()
-    assert craft.write("POST", "/v1/vessels", heard | {"held": [[7, 0]]})[0] == 200
+    assert craft.write("POST", "/v1/water", heard | {"report_s": 0})[0] == 200
     assert scrape(craft)["wakemap_sensor_silent_seconds"].value < time.monotonic() - began
 
 
 def test_a_feed_that_saves_nothing_and_has_heard_nothing_shows_as_such(fleet):
     craft = Caller(fleet.running, 2)
-    news = {"listener": "deaf", "backlog": 9, "held": [], "stalled_s": 70, "awaits": "verdicts"}
-    assert craft.write("POST", "/v1/vessels", news | {"has_heard": False})[0] == 200
-    assert b'wakemap_feed_stalled_seconds{awaits="verdicts"} 70' in craft.get("/metrics")[1]
+    news = {"source": "deaf", "backlog": 9, "stalled_s": 70}
+    assert craft.write("POST", "/v1/water", news | {"has_heard": False})[0] == 200
+    assert b'wakemap_feed_stalled_seconds{awaits="saving"} 70' in craft.get("/metrics")[1]
     time.sleep(3)
     assert craft.get("/v1/fleet")[1]["craft"][2].get("receiver_silent_s") is None

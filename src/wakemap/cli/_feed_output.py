@@ -58,7 +58,7 @@ class Summary:
                 f"{count:,} rows may or may not be counted: their feed is too old to tell. "
                 "They are not sent again."
             )
-        if not self.live and (tally.waiting or self.interrupted):
+        if not self.live and (tally.gave_up or self.interrupted):
             cause = "interrupted" if self.interrupted else f"gave up. {tally.trouble}".rstrip(". ")
             problems.append(f"{cause}. Run it again for the rest; no row will count twice.")
         return "\n".join(problems)
@@ -97,8 +97,6 @@ class Summary:
                 lines.append(f"{tally.earlier:,} were saved by an earlier run, and not sent again.")
             if tally.craft:
                 lines.append(f"Saved {tally.outcomes['saved']:,} at {len(tally.craft)} craft.")
-            if left := tally.outcomes["left"]:
-                lines.append(f"Left {left:,} to other craft that hear the same vessels.")
             if tally.waiting:
                 kept = " They are on disk, and go out at the next start." if self.live else ""
                 lines.append(f"{tally.waiting:,} are not saved yet.{kept}")
@@ -149,8 +147,6 @@ class Display:
         tally = self.summary.tally
         if tally:
             figures = f"{tally.outcomes['saved']:,} saved, {tally.waiting:,} waiting"
-            if left := tally.outcomes["left"]:
-                figures += f", {left:,} left to other craft"
             self._show("Live", f"{figures}, {source.skipped.counts.total():,} skipped", None)
         self._watch(source.trouble or (tally.trouble if tally else "") or source.silence)
         if tally and (error := tally.errors.get("unknown") or tally.errors.get("invalid")):

@@ -1,27 +1,33 @@
 """`wakemap feed`: sends a file of reports, or a live NMEA source, to a running fleet."""
 
 import asyncio
+import math
 import signal
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from contextlib import closing
 from datetime import UTC, datetime
+from functools import partial
 from pathlib import Path
 from typing import Any
 
 import click
 
 from wakemap import client
+from wakemap.area import MARGIN_M
 from wakemap.cli import _ask
 from wakemap.cli._feed_output import Display, Summary, print_header, print_reports
 from wakemap.cli._options import FOLDER, POSITIVE, Pair, duration
 from wakemap.feeder.courier import Fleet, Tally
 from wakemap.feeder.delivery import FileDelivery
 from wakemap.feeder.ledger import default_folder
-from wakemap.feeder.relay import Relay, stopped_within
+from wakemap.feeder.relay import Relay, Stop
 from wakemap.readers import FileOptions, Reading, TableOptions, ais, nmea, ports, read_file, table
 from wakemap.readers.live import LiveSource, is_live
 from wakemap.readers.motion import SPEED_UNITS_M_S
 from wakemap.readers.tracks import Tracker
+
+_LAST_BATCHES_S = 8.0
+"""How long a live feed that is told to stop goes on saving."""
 
 
 def _columns(_ctx: Any, _param: Any, pairs: Sequence[str]) -> dict[str, str]:
@@ -45,6 +51,12 @@ def _start_time(_ctx: Any, _param: Any, text: str | None) -> float | None:
     except ValueError:
         raise click.BadParameter("write it as 2024-01-31T12:00:00Z") from None
     return moment.replace(tzinfo=moment.tzinfo or UTC).timestamp()
+
+
+def _finite(_ctx: Any, _param: Any, number: float | None) -> float | None:
+    if number is not None and math.isnan(number):
+        raise click.BadParameter("give a number")
+    return number
 
 
 def _place(_ctx: Any, _param: Any, place: tuple[float, float] | None) -> Any:
@@ -92,6 +104,12 @@ def _place(_ctx: Any, _param: Any, place: tuple[float, float] | None) -> Any:
     help="Where a radar stands that does not move.",
 )
 @click.option(
+    "--range-m",
+    type=click.FloatRange(1, MARGIN_M),
+    callback=_finite,
+    help="How far the craft's radar or camera sees. By default, as far as its targets show.",
+)
+@click.option(
     "--radar-reference",
     type=click.Choice(["true", "relative"]),
     help="Of a radar's bearings and courses, where it does not say.",
@@ -131,6 +149,7 @@ def command(
     start_time: float | None,
     radar_at: tuple[float, float] | None,
     radar_reference: str | None,
+    range_m: float | None,
     baud: int,
     senders: Sequence[str],
     join_senders: bool,
@@ -147,7 +166,7 @@ def command(
     packed. Or it is udp://[HOST]:PORT to listen on, tcp://HOST:PORT to connect to, a serial port,
     or - for standard input.
 
-    Rows are shared out among the craft by position. For a file, it exits 0 once all are saved.
+    A file's rows are shared out among the craft by position, and it exits 0 once all are saved.
     After an interruption, run it again: no row is counted twice.
     """
     if target is None and not dry_run:
@@ -162,11 +181,12 @@ def command(
                 display.say(f"Reading {source}.")
             if is_live(source):
                 live = LiveSource(source, options, senders, join_senders)
-                asyncio.run(_live(live, target, state_dir, display))
+                relay = partial(Relay, folder=state_dir, range_m=range_m, stands_at=radar_at)
+                asyncio.run(_live(live, target, relay, patience_s, display))
             else:
                 tally = summary.tally or Tally()
                 delivery = FileDelivery(
-                    state_dir, source, tally, again, patience_s, display.sending, as_new
+                    state_dir, source, tally, again, patience_s, display.sending, as_new, range_m
                 )
                 signal.signal(signal.SIGTERM, signal.default_int_handler)
                 _file(source, options, target, delivery, display)
@@ -218,27 +238,31 @@ def _file(
 
 
 async def _live(
-    source: LiveSource, target: _ask.Target | None, state_dir: Path, display: Display
+    source: LiveSource,
+    target: _ask.Target | None,
+    relay_of: Callable[..., Relay],
+    patience_s: float,
+    display: Display,
 ) -> None:
-    stop, summary = asyncio.Event(), display.summary
+    stop, summary = Stop(), display.summary
     for number in (signal.SIGINT, signal.SIGTERM):
-        asyncio.get_running_loop().add_signal_handler(number, stop.set)
+        asyncio.get_running_loop().add_signal_handler(number, stop.within, _LAST_BATCHES_S)
     summary.format, summary.skipped, summary.live = "live NMEA", source.skipped, True
-    source.on_end = stop.set
+    source.on_end = partial(stop.within, patience_s)
     apis, key = (target.apis, target.key) if target and summary.tally else ([], "")
     async with source.receiving(apis, key):
         display.say(f"Reading {source.url}. Stop with Ctrl-C.")
         tracker = Tracker()
         if target and summary.tally is not None:
             async with client.session(target.ca) as http:
-                relay = Relay(http, target, source, tracker, summary.tally)
-                await relay.run(state_dir, stop, lambda: display.listening(source))
-            summary.measurements, summary.track_breaks = summary.tally.total, tracker.breaks
+                relay = relay_of(http, target, source, summary.tally)
+                await relay.run(stop, lambda: display.listening(source))
+            summary.measurements, summary.track_breaks = summary.tally.total, relay.track_breaks
         else:
             display.close()
             print_header(in_degrees=True)
             while not stop.is_set():
-                await stopped_within(stop, 0.5)
+                await stop.pause(0.5)
                 heard = nmea.to_reports(source.take()).acceptable(None, source.skipped)
                 print_reports(reports := tracker.follow(heard))
                 summary.note(reports, tracker.breaks)

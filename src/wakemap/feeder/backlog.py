@@ -11,7 +11,7 @@ import secrets
 import zlib
 from collections.abc import Callable, Iterator, Sequence
 from pathlib import Path
-from typing import Self
+from typing import Any, Self
 
 import msgspec
 import numpy as np
@@ -96,7 +96,8 @@ class Backlog(Outbox):
                 rows += len(entry.rows)
                 self._shift_s = now[1] - age_s(entry.heard, now) - entry.heard[1]
             for number, data in self._db.execute("SELECT * FROM kept").fetchall():
-                self._kept[span] = number, len((span := _unpacked(data, now)).squares)
+                span = _unpacked(data, now)
+                self._kept[span] = number, len(span.squares)
             spans = sorted(self._kept, key=lambda span: span.from_s)
             return rows, spans, self._parcels("true")
 
@@ -104,7 +105,8 @@ class Backlog(Outbox):
         """The next of its spool, each with its time as an uptime of this boot."""
         found: list[tuple[float, Entry]] = []
         with explained(self.path):
-            for entry, self._read in self.spool.read(self._read):
+            for entry, place in self.spool.read(self._read):
+                self._read = place
                 found.append((entry.heard[1] + self._shift_s, entry))
                 if (most_rows := most_rows - len(entry.rows)) <= 0 or len(found) >= most_entries:
                     break
@@ -169,7 +171,8 @@ def _packed(span: Span) -> bytes:
 
 def _unpacked(data: bytes, now: Stamp) -> Span:
     ended, lasted_s, squares, columns, *fields = msgspec.msgpack.decode(zlib.decompress(data))
-    until_s, rows = now[1] - age_s(ended, now), {k: np.array(v) for k, v in columns.items()}
+    until_s = now[1] - age_s(ended, now)
+    rows: dict[str, Any] = {name: np.array(column) for name, column in columns.items()}
     return Span(
         until_s - lasted_s, until_s, set(np.cumsum(squares).tolist()), Batch(**rows), *fields
     )

@@ -3,7 +3,7 @@
 1. The ledger knows which rows it has sent, and sends only the rest.
 2. A batch that a restore has taken is sent again under its old call.
 3. Rows in the hours and the water of another ledger's file refuse the file. Where the fleet does
-   not know of that yet, they count twice, and so does the time watched, which keeps densities right.
+   not know of that yet, they count twice, as does the time watched, which keeps densities right.
 """
 
 import asyncio

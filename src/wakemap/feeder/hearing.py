@@ -31,9 +31,9 @@ _HERE_M, _NEAR_M = 300.0, 3000.0
 """From how far off a report shows a square to be heard: beyond the reach, and within it."""
 _BEARINGS, _RING_M, _RINGS = 16, 256.0, 240
 _FOLLOWED, _WITHIN_REACH, _LEAST_FOLLOWED = 2.5, 0.98, 3
-"""A report shows reach if it ends a gap of under so many intervals. This share of those is within."""
+"""A report shows reach if it ends a gap of under so many intervals. This share lies within it."""
 _MOVES_M, _TO_TELL_BEARINGS = 1000.0, 1500
-"""A craft that has moved so far has one reach on all bearings, until it has so many such reports."""
+"""A craft that has moved so far has one reach on all bearings, until it has so many of those."""
 _BEYOND_AREA_M = 5000.0
 _LEAST_S, _USUAL_S, _MOST_S, _LOST_S = 0.02, 10.0, 120.0, 600.0
 _MOST_VESSELS = 50_000

@@ -200,7 +200,7 @@ class Ledger(Outbox):
     def _kindred(self, reading: Reading, again: bool) -> list[tuple[_Version, bool]]:
         """The versions that begin as this file does, and whether it holds each whole."""
         found = self._db.execute("SELECT * FROM versions WHERE again >= ?", (again,))
-        versions = [_Version(*row[:2], Ending(*row[2:5]), row[5], row[7]) for row in found]
+        versions = [_Version(row[0], row[1], Ending(*row[2:5]), row[5], row[7]) for row in found]
         shared = reading.lines.has_digests([its.head for its in versions])
         whole = reading.lines.held(its.ending for its in versions)
         pairs = zip(versions, shared, strict=True)

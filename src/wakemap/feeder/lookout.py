@@ -8,6 +8,7 @@ from collections import Counter
 from collections.abc import Iterator, Sequence
 from dataclasses import replace
 from itertools import groupby
+from typing import Any
 
 import numpy as np
 import shapely
@@ -49,18 +50,18 @@ class Lookout:
         self._rings: Counter[int] = Counter()
         self._hull = shapely.Polygon()
 
-    def take(self, entries: Sequence[tuple[float, Entry]], owners: Sequence[Owner]) -> list[Parcel]:
+    def take(
+        self, entries: Sequence[tuple[float, Entry]], owners: Sequence[Owner], is_ending: bool
+    ) -> list[Parcel]:
         """The entries go on from the last ones, each with its uptime."""
         parcels = []
         for _, step in groupby(entries, lambda entry: entry[0] // _STEP_S):
             parcels += self._step(list(step), owners)
         if not entries:
             self._unsent += self.ownership.step(uptime_s(), self._grades(), owners)
-        return parcels + self._due(ending=False)
-
-    def stop(self, owners: Sequence[Owner]) -> list[Parcel]:
-        self._unsent += self.ownership.stop(uptime_s(), owners)
-        return self._due(ending=True)
+        if is_ending:
+            self._unsent += self.ownership.stop(uptime_s(), owners)
+        return parcels + self._due()
 
     def _step(self, entries: list[tuple[float, Entry]], owners: Sequence[Owner]) -> list[Parcel]:
         heard = [(at_s, row) for at_s, entry in entries for row in entry.rows]
@@ -105,9 +106,9 @@ class Lookout:
             return dict.fromkeys(self._hearing.grades, hearing.ASSUMED)
         return self._hearing.grades
 
-    def _due(self, ending: bool) -> list[Parcel]:
+    def _due(self) -> list[Parcel]:
         spans, self._unsent = list(_joined(self._unsent)), []
-        if spans and not (ending or len(spans[-1].rows) or spans[-1].seconds >= _STEP_S):
+        if spans and not len(spans[-1].rows) and spans[-1].seconds < _STEP_S:
             self._unsent.append(spans.pop())
         parcels, owned = [], self.ownership.owned
         for span in spans:
@@ -175,6 +176,6 @@ def _joined(spans: list[Span]) -> Iterator[Span]:
         for span, part in zip(run, parts, strict=True):
             if "age_s" in part:
                 part["age_s"] = part["age_s"] + last.until_s - span.until_s
-        rows = Batch(**{name: np.concatenate([part[name] for part in parts]) for name in parts[0]})
+        columns: Any = {name: np.concatenate([part[name] for part in parts]) for name in parts[0]}
         seconds = sum(span.seconds for span in run)
-        yield replace(last, from_s=run[0].from_s, rows=rows, seconds=seconds)
+        yield replace(last, from_s=run[0].from_s, rows=Batch(**columns), seconds=seconds)

@@ -22,8 +22,8 @@ import numpy as np
 from wakemap.area import KNOT_M_S
 from wakemap.errors import WakemapError
 from wakemap.feeder.ages import Stamp, age_s, stamp
-from wakemap.feeder.parcel import encoded
 from wakemap.feeder.locks import has_ended, turn
+from wakemap.feeder.parcel import encoded
 from wakemap.feeder.spool import Entry, Spool
 from wakemap.readers._mixing import Keys
 from wakemap.readers.files import Reading
@@ -211,8 +211,8 @@ def check_old_runs(reading: Reading, runs: Sequence[Run], keyed: Mask) -> None:
     Such a run has only fingerprints, and later lines or a later release may date or place a row
     anew. A row is passed over only on an exact match, so any of these signs refuses the file:
 
-    1. A run's rows are here at other times. A fingerprint can be undone: with the right row's vessel
-       and position, what is left is a time. Moored vessels and ferries repeat their positions, so
+    1. A run's rows are here at other times. A fingerprint can be undone: with the right row's
+       vessel and position, what is left is a time. Moored vessels and ferries repeat positions, so
        most of a log's rows must be found, or nearly all of a table's, moved together.
     2. Unknown rows lie in the seconds of rows that a run has and this file lacks; and the file has
        that run's name, or they are radar targets, or it lacks just one row, perhaps half written.

@@ -7,7 +7,7 @@ from typing import Any
 import msgspec
 import numpy as np
 
-from wakemap.client import older
+from wakemap.client._arrays import older
 from wakemap.feeder.ages import age_s, stamp
 from wakemap.readers._mixing import Keys
 

@@ -5,6 +5,7 @@ ones. Every write to the disk is another thread's.
 """
 
 import asyncio
+import math
 import socket
 import time
 from collections.abc import Callable
@@ -26,7 +27,6 @@ from wakemap.feeder.courier import Courier, Fleet, Tally
 from wakemap.feeder.lookout import Lookout
 from wakemap.feeder.outbox import explained
 from wakemap.feeder.owners import Owners
-from wakemap.feeder.parcel import Parcel
 from wakemap.feeder.spool import Entry
 from wakemap.readers.live import LiveSource
 from wakemap.readers.radar import Row
@@ -39,8 +39,21 @@ _FEW_BATCHES, _MOST_BATCHES = 2, 32
 _READ_ROWS, _READ_ENTRIES = 10 * MAX_ROWS, 2500
 _TICK_S, _ASK_EVERY_S, _INHERIT_EVERY_S = 0.5, 2.0, 30.0
 _FIX_S = 10.0
-_LAST_BATCHES_S = 15.0
-"""How long a stop waits for them, while they are being saved."""
+
+
+class Stop(asyncio.Event):
+    """Once it is set, what was heard is still delivered, until `last_s`."""
+
+    last_s = math.inf
+
+    def within(self, seconds: float) -> None:
+        self.last_s = min(self.last_s, time.monotonic() + seconds)
+        self.set()
+
+    async def pause(self, seconds: float) -> None:
+        with suppress(TimeoutError):
+            await asyncio.wait_for(self.wait(), seconds)
+        await asyncio.sleep(0.02)
 
 
 @dataclass(slots=True)
@@ -58,11 +71,14 @@ class Relay:
         target: Target,
         source: LiveSource,
         tally: Tally,
-        range_m: float | None = None,
-        stands_at: tuple[float, float] | None = None,
+        folder: Path,
+        range_m: float | None,
+        stands_at: tuple[float, float] | None,
     ) -> None:
         self._http, self._target, self._source, self._tally = http, target, source, tally
         self._label = Label(source.url, frozenset(target.apis), range_m=range_m)
+        self._folder = folder
+        self._last_fleet = folder / f"live-{self._name(self._label)}.fleet"
         self._stands_at, self._fix = stands_at, (-_FIX_S, stands_at)
         self._lines: list[_Line] = []
         """Inherited ones first, and this run's own last."""
@@ -76,24 +92,20 @@ class Relay:
     def track_breaks(self) -> int:
         return sum(line.lookout.tracker.breaks for line in self._lines)
 
-    async def run(self, folder: Path, stop: asyncio.Event, on_tick: Callable[[], Any]) -> None:
+    async def run(self, stop: Stop, on_tick: Callable[[], Any]) -> None:
         """Delivers until `stop` is set. What is then not saved stays on disk."""
-        self._folder, self._last_fleet = folder, folder / f"live-{self._name(self._label)}.fleet"
         with suppress(OSError, UnicodeError):  # Its craft may be away for long.
             self._source.fleet = await asyncio.to_thread(self._last_fleet.read_text)
-        self._own = await asyncio.to_thread(Backlog.new, folder, self._label)
+        self._own = await asyncio.to_thread(Backlog.new, self._folder, self._label)
         self._tick()
         self._source.on_rows = self._hear
         tasks = [asyncio.create_task(work) for work in (self._deliver(stop), self._sync())]
         try:
-            while not (
-                done := (await asyncio.wait(tasks, timeout=_TICK_S, return_when="FIRST_COMPLETED"))[
-                    0
-                ]
-            ):
+            while not any(task.done() for task in tasks):
+                await asyncio.wait(tasks, timeout=_TICK_S, return_when=asyncio.FIRST_COMPLETED)
                 self._tick()
                 on_tick()
-            done.pop().result()
+            next(task for task in tasks if task.done()).result()
         finally:
             self._source.on_rows = None
             for task in tasks:
@@ -117,7 +129,7 @@ class Relay:
         for _, lon, lat in source.take_positions()[-1:]:
             self._fix = now_s, (lon, lat)
         position = self._fix[1] if now_s - self._fix[0] < _FIX_S else self._stands_at
-        silent_s = now_s - source.heard_s if source.has_heard else float("inf")
+        silent_s = now_s - source.heard_s if source.has_heard else math.inf
         self._write(Entry(stamp(), [], position, silent_s, now_s - source.radar_s < _FIX_S))
         self._hear(source.take())
 
@@ -146,16 +158,16 @@ class Relay:
             with explained(self._own.path):
                 await asyncio.to_thread(self._own.spool.sync)
 
-    async def _find(self, stop: asyncio.Event) -> Fleet | None:
-        while True:
+    async def _find(self, stop: Stop) -> Fleet | None:
+        while time.monotonic() < stop.last_s:
             try:
                 return await Fleet.find(self._http, self._target)
             except Unavailable as error:
                 self._tally.trouble = str(error)
-            if await stopped_within(stop, 0.25):
-                return None
+            await asyncio.sleep(0.25)
+        return None
 
-    async def _deliver(self, stop: asyncio.Event) -> None:
+    async def _deliver(self, stop: Stop) -> None:
         if (fleet := await self._find(stop)) is None:
             return
         self._label, self._source.fleet = structs.replace(self._label, fleet=fleet.id), fleet.id
@@ -166,13 +178,17 @@ class Relay:
             await owners.ask(courier.able[0], self._news())
             courier.spawn(self._keep_asking(courier, owners))
             inherited_s = -_INHERIT_EVERY_S
-            while not stop.is_set():
+            while time.monotonic() < stop.last_s:
                 if time.monotonic() - inherited_s >= _INHERIT_EVERY_S:
                     await self._inherit(fleet, courier)
                     inherited_s = time.monotonic()
-                is_behind = await self._turn(courier, owners)
-                await stopped_within(stop, 0.05 if is_behind else 1.0)
-            await self._finish(courier, owners)
+                if is_ending := stop.is_set():
+                    self._source.on_rows = lambda rows: None
+                await self._turn(courier, owners, is_ending)
+                unread = sum(line.unread for line in self._lines)
+                if is_ending and not (unread or courier.batches):
+                    return
+                await stop.pause(0.05 if unread >= MAX_ROWS else 1.0)
 
     def _meet(self) -> None:
         self._own.relabel(self._label)
@@ -214,48 +230,29 @@ class Relay:
             )
             courier.send(backlog, parcels)
 
-    async def _turn(self, courier: Courier, owners: Owners, ending: bool = False) -> bool:
-        """Whether rows for a full batch are left in a spool."""
-        await asyncio.wrap_future(self._writer.submit(int))  # All that was heard is written.
-        own = self._lines[-1]
-        own.unread, self._heard = own.unread + self._heard, 0
+    async def _turn(self, courier: Courier, owners: Owners, is_ending: bool) -> None:
+        self._lines[-1].unread += self._heard
+        self._heard = 0
+        await asyncio.wrap_future(self._writer.submit(int))  # All of those are written.
         for line in self._lines:
-            room = _MOST_BATCHES if line.unread >= MAX_ROWS or ending else _FEW_BATCHES
-            if courier.batches >= room:
+            lookout, ownership = line.lookout, line.lookout.ownership
+            is_urgent = is_ending or line.unread >= MAX_ROWS
+            if courier.batches >= (_MOST_BATCHES if is_urgent else _FEW_BATCHES):
                 break
             entries = await asyncio.to_thread(line.backlog.read, _READ_ROWS, _READ_ENTRIES)
             line.unread -= sum(len(entry.rows) for _, entry in entries)
-            line.lookout.ownership.join(owners.name, owners.craft)
-            self._send(courier, line, line.lookout.take(entries, owners.all))
-            if line is not own and line.unread > 0:
+            ownership.join(owners.name, owners.craft)
+            parcels = lookout.take(entries, owners.all, is_ending and not line.unread)
+            line.backlog.plan(parcels, ownership.kept)
+            courier.send(line.backlog, parcels)
+            self._tally.total -= lookout.rejected
+            if ownership.left:
+                self._tally.outcomes["left"] += ownership.left
+                self._source.skipped.add(LEFT, count=ownership.left)
+            lookout.rejected = ownership.left = 0
+            if line.unread > 0:
                 break
         courier.check()
-        return any(line.unread >= MAX_ROWS for line in self._lines)
-
-    def _send(self, courier: Courier, line: _Line, parcels: list[Parcel]) -> None:
-        lookout, ownership = line.lookout, line.lookout.ownership
-        line.backlog.plan(parcels, ownership.kept)
-        courier.send(line.backlog, parcels)
-        self._tally.total -= lookout.rejected
-        if ownership.left:
-            self._tally.outcomes["left"] += ownership.left
-            self._source.skipped.add(LEFT, count=ownership.left)
-        lookout.rejected = ownership.left = 0
-
-    async def _finish(self, courier: Courier, owners: Owners) -> None:
-        self._source.on_rows, last_s = None, time.monotonic() + _LAST_BATCHES_S
-        await self._turn(courier, owners, ending=True)
-        while any(line.unread > 0 for line in self._lines) and self._goes_on(last_s):
-            await asyncio.sleep(0.05)
-            await self._turn(courier, owners, ending=True)
-        for line in self._lines:
-            self._send(courier, line, line.lookout.stop(owners.all))
-        while courier.batches and self._goes_on(last_s):
-            await asyncio.sleep(0.02)
-            courier.check()
-
-    def _goes_on(self, last_s: float) -> bool:
-        return time.monotonic() < last_s - 2 / 3 * _LAST_BATCHES_S * bool(self._tally.trouble)
 
     def _news(self) -> dict[str, Any]:
         """For the craft's metrics."""
@@ -271,9 +268,3 @@ class Relay:
             "report_s": None if self._report_s is None else now_s - self._report_s,
             "stalled_s": now_s - self._moved_s,
         }
-
-
-async def stopped_within(stop: asyncio.Event, timeout_s: float) -> bool:
-    with suppress(TimeoutError):
-        await asyncio.wait_for(stop.wait(), timeout_s)
-    return stop.is_set()

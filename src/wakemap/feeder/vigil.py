@@ -30,7 +30,8 @@ class Vigil:
         self.unbroken_s = -math.inf
         """Since when it has watched with no silence of rule 2."""
         self._under_way_s: dict[int, float] = {}
-        self._newest_t, self._offset_s = -math.inf, None
+        self._newest_t = -math.inf
+        self._offset_s: float | None = None
         self._lead_s = self._ahead_s = 0.0
         """How much longer it has watched than its source's times show; and lately, the reverse."""
 
@@ -53,7 +54,7 @@ class Vigil:
         silent_s: float,
         runs: bool,
     ) -> tuple[float, float] | None:
-        """Goes on through a few seconds. Gives the start of what is newly watched, and its length."""
+        """Goes on a few seconds. Gives the start of what is newly watched, and its length."""
         is_busy = len(self._under_way_s) >= BUSY_VESSELS
         if len(rows):
             from_s = float(heard_s.min())

@@ -6,7 +6,7 @@ from dataclasses import dataclass
 import numpy as np
 from numpy.typing import NDArray
 
-from wakemap.area import KNOT_M_S, Area, Floats
+from wakemap.area import KNOT_M_S, Floats
 from wakemap.batch import MAX_ROWS, Batch
 
 Rows = NDArray[np.intp]
@@ -33,12 +33,6 @@ class Sectors:
         weight = np.where(np.hypot(rows.vx, rows.vy) >= KNOT_M_S, 1.0, _AT_REST_WEIGHT)
         step = len(rows) // 200_000 + 1
         return cls._cut(np.stack([rows.x, rows.y])[:, ::step], weight[::step], count)
-
-    @classmethod
-    def even(cls, area: Area, count: int) -> "Sectors":
-        """With about equal shares of the area."""
-        points = np.random.default_rng(0).random((2, 100 * count + 10_000))
-        return cls._cut(points * [[area.width_m], [area.height_m]], np.ones(len(points.T)), count)
 
     @classmethod
     def _cut(cls, points: Floats, weight: Floats, count: int) -> "Sectors":

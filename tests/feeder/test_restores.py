@@ -1,0 +1,122 @@
+"""After a restore of every craft, a ledger sends again what was lost, under its old calls."""
+
+import shutil
+import sqlite3
+from contextlib import closing
+
+import pytest
+from calls import Caller
+from client.scripted import ScriptedCraft, serving
+from feeder.feeding import finish, write_table
+from readers.eight_rows import until
+from readers.sentences import T
+
+
+class Restored(ScriptedCraft):
+    """It counts a call of an earlier boot's feed once, whatever came before it."""
+
+    def restore(self, kept):
+        self.held = {call[:2] for call in self.calls[:kept]}
+        self.old_feeds, self.prefix = set(self.feeds), "g"
+        del self.folded[kept:], self.calls[:]
+
+    old_feeds = ()
+
+    async def _put(self, request):
+        call = request.match_info["feed"], int(request.match_info["number"])
+        if call[0] in self.old_feeds and call[0] not in self.ended:
+            if await request.read() == b"\x80":
+                return self._answer("saved" if call in self.held else "invalid")
+            self.feeds[call[0]] = call[1] - (call not in self.held)
+            self.held.add(call)
+        elif call[0] in self.old_feeds:
+            self.feeds[call[0]] = max((n for feed, n in self.held if feed == call[0]), default=0)
+        return await super()._put(request)
+
+
+def change_ledger(tmp_path, statement):
+    with closing(sqlite3.connect(next(tmp_path.rglob("feed-*.sqlite")))) as db, db:
+        db.execute(statement)
+
+
+@pytest.mark.parametrize("kept", [0, 2])
+@pytest.mark.parametrize("says_absent", [False, True])
+def test_batches_that_a_restore_took_are_sent_again(feed, tmp_path, kept, says_absent):
+    table = write_table(tmp_path / "a.csv", 1000)
+    with serving(Restored()) as craft:
+        finish(feed(table, craft))
+        calls, watches = craft.calls[kept:], [batch["watch"] for batch in craft.folded]
+        craft.restore(kept)
+        craft.ended = dict.fromkeys(craft.feeds, "absent") if says_absent else {}
+        for earlier in 200 * kept, 1000:
+            assert finish(feed(table, craft))["saved_earlier"] == earlier
+    assert craft.rows() == list(range(T, T + 1000))
+    assert [batch["watch"] for batch in craft.folded] == watches
+    assert says_absent or craft.calls == calls
+
+
+def test_after_a_restore_no_call_is_taken_for_saved_that_no_craft_can_tell_of(feed, tmp_path):
+    table = write_table(tmp_path / "a.csv", 1000)
+    with serving(Restored()) as craft:
+        finish(feed(table, craft))
+        change_ledger(tmp_path, "UPDATE batches SET craft = 'off', feed = 'its' WHERE number > 3")
+        craft.feeds["its"], craft.ended["its"] = 0, "pending"
+        craft.restore(0)
+        assert "off has yet to tell" in finish(feed(table, craft), code=1)["stderr"]
+        del craft.ended["its"]
+        assert finish(feed(table, craft))["saved"] == 1000
+    assert craft.rows() == list(range(T, T + 1000))
+
+
+@pytest.mark.parametrize(("known", "code"), [(4, 0), (2, 1)])
+def test_a_craft_that_is_off_is_named_and_refuses_the_file_if_more_than_its_last_call_is_pending(
+    feed, tmp_path, known, code
+):
+    table = write_table(tmp_path / "a.csv", 1000)
+    with serving(ScriptedCraft()) as craft:
+        finish(feed(table, craft))
+        change_ledger(tmp_path, "UPDATE batches SET craft = 'craft-9', feed = 'its'")
+        craft.feeds["its"], craft.ended["its"] = known, "pending"
+        assert "craft-9" in str(finish(feed(table, craft), code))
+
+
+@pytest.mark.parametrize(
+    ("before", "after"),
+    [
+        ([(0, 1000)], [(0, 300), (0, 1000)]),
+        ([(0, 400), (0, 1000)], [(0, 400), (0, 1000)]),
+        ([(0, 600), (400, 600)], [(400, 600), (0, 600)]),
+        ([(0, 1000)], [(600, 400), (0, 600)]),
+    ],
+    ids=["part", "grown", "swapped", "its end first"],
+)
+def test_files_that_share_rows_are_fed_again_after_a_restore(feed, tmp_path, before, after):
+    def send(files):
+        for first, rows in files:
+            finish(feed(write_table(tmp_path / "a.csv", rows, first), craft))
+
+    with serving(Restored()) as craft:
+        send(before)
+        craft.restore(0)
+        send(after)
+    assert craft.rows() == list(range(T, T + 1000))
+
+
+@pytest.mark.long
+def test_a_real_fleet_that_is_restored_counts_the_file_once_more(feed, make_fleet, tmp_path):
+    fleet, table = make_fleet(3), tmp_path / "a.csv"
+
+    def restart(change):
+        for number in range(3):
+            fleet.kill(number)
+        for number, craft in enumerate(fleet.running.craft):
+            change(craft.data, tmp_path / f"copy-{number}")
+            fleet.start(number)
+        fleet.wait_ready()
+
+    finish(feed(write_table(table, 900), fleet.folder))
+    restart(shutil.copytree)
+    assert finish(feed(write_table(table, 3000), fleet.folder))["saved"] == 2100
+    restart(lambda data, copy: shutil.rmtree(data) or shutil.copytree(copy, data))
+    assert [finish(feed(table, fleet.folder))["saved"] for _ in range(2)] == [2100, 0]
+    until(lambda: Caller(fleet.running).status()["measurements"] == 3000)
