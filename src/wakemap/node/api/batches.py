@@ -41,11 +41,13 @@ _Indices = Annotated[
 
 class WatchedSquares(Struct, forbid_unknown_fields=True):
     """Each square's floor(x / 1024) and floor(y / 1024). With `grades`, the sensor owns them now,
-    and hears each so well. Empty lists give up what it owned."""
+    hears each so well, and has listened for at least `listened_s` without a break.
+    Empty lists give up what it owned."""
 
     column: _Indices
     row: _Indices
     grades: list[Annotated[int, Meta(ge=1, le=7)]] | None = None
+    listened_s: Annotated[int, Meta(ge=0, le=255)] = 0
 
 
 class Watched(Struct, forbid_unknown_fields=True):
@@ -211,7 +213,7 @@ def _squares(said: WatchedSquares, area: Area) -> Squares:
     centres = (np.array([said.column, said.row]) + 0.5) * SQUARE_M
     if (area.distance_m(*centres) > MARGIN_M + SQUARE_M).any():
         raise Refusal(422, f"one of the `squares` {_TOO_FAR}")
-    return Squares(tuple(said.column), tuple(said.row), grades)
+    return Squares(tuple(said.column), tuple(said.row), grades, said.listened_s)
 
 
 def _corners(said: Positions, area: Area, what: str, each: str) -> tuple[list[float], list[float]]:
