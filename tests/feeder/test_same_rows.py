@@ -254,4 +254,4 @@ def test_a_rolled_log_is_known_by_its_text_once_later_lines_date_it_anew(feed, t
         for first, seconds in (0, 50), (30, 60), (30, 200):
             (tmp_path / "log").write_text("".join(boat_log(seconds).splitlines(True)[3 * first :]))
             finish(feed(tmp_path / "log", craft))
-    assert len(craft.rows()) == 600
+    assert np.count_nonzero(craft.rows("vx")) == 400

@@ -107,7 +107,7 @@ class Lookout:
         return self._hearing.grades
 
     def _due(self) -> list[Parcel]:
-        spans, self._unsent = list(_joined(self._unsent)), []
+        spans, self._unsent = list(joined(self._unsent)), []
         if spans and not len(spans[-1].rows) and spans[-1].seconds < _STEP_S:
             self._unsent.append(spans.pop())
         parcels, owned = [], self.ownership.owned
@@ -160,7 +160,7 @@ class Lookout:
         return Parcel("", body | {"heard": stamp(uptime_s() - span.until_s)}).cut(MAX_ROWS)
 
 
-def _joined(spans: list[Span]) -> Iterator[Span]:
+def joined(spans: list[Span]) -> Iterator[Span]:
     """In order of time. Those of one water that follow each other become one."""
     runs: list[list[Span]] = []
     for span in sorted(spans, key=lambda span: span.until_s):

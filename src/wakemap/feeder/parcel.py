@@ -66,4 +66,4 @@ class Parcel:
 
 
 def encoded(value: object) -> bytes:
-    return msgspec.msgpack.encode(value, enc_hook=np.ndarray.tolist)
+    return msgspec.msgpack.encode(value, enc_hook=lambda array: array.tolist())

@@ -10,11 +10,12 @@ import zlib
 from collections.abc import Iterable, Iterator
 from itertools import takewhile
 from pathlib import Path
+from typing import Any
 
 import msgspec
 
 from wakemap.feeder.ages import Stamp
-from wakemap.readers.radar import Row
+from wakemap.feeder.parcel import encoded
 
 Place = tuple[int, int]
 """A file's number, and an offset in it."""
@@ -26,7 +27,7 @@ class Entry(msgspec.Struct, array_like=True):
     """Rows as they were heard; or else a *tick*, which says how the source fared."""
 
     heard: Stamp
-    rows: list[Row] = []
+    rows: list[tuple[Any, ...]] = []
     position: tuple[float, float] | None = None
     """The craft's longitude and latitude, if it has a fix."""
     silent_s: float = 0.0
@@ -38,7 +39,7 @@ _decode = msgspec.msgpack.Decoder(Entry).decode
 
 
 def _framed(entries: Iterable[Entry]) -> bytes:
-    parts = map(msgspec.msgpack.encode, entries)
+    parts = map(encoded, entries)
     return b"".join(_HEAD.pack(len(part), zlib.crc32(part)) + part for part in parts)
 
 
