@@ -24,7 +24,7 @@ URL = "udp://{}:{}".format(*ADDRESS)
 
 
 class OldCraft(ScriptedCraft):
-    """It gives 0.3.0's feed no verdicts, 0.4.0's the boot that it expects, and 0.6.0's its marks."""
+    """It gives 0.3.0's feed no verdicts, 0.4.0's the boot that it expects, and 0.6.0's marks."""
 
     def __init__(self):
         super().__init__()

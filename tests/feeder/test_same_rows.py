@@ -237,9 +237,7 @@ def test_other_options_that_find_other_rows_in_the_same_text_send_them(feed, tmp
         assert finish(feed(table, craft, "--time-format", "%Y-%m-%d_%H:%M:%S"))["saved"] == 30
 
 
-def test_a_rolling_export_grows_the_ledger_by_its_new_rows_and_states_each_second_once(
-    feed, tmp_path
-):
+def test_a_rolling_export_stores_each_row_and_states_each_second_once(feed, tmp_path):
     with serving(ScriptedCraft()) as craft:
         for first in range(0, 400, 100):
             finish(feed(write_table(tmp_path / "a.csv", 1500, first), craft))

@@ -3,7 +3,7 @@
 import asyncio
 import math
 import signal
-from collections.abc import Callable, Sequence
+from collections.abc import Sequence
 from contextlib import closing
 from datetime import UTC, datetime
 from functools import partial
@@ -181,8 +181,7 @@ def command(
                 display.say(f"Reading {source}.")
             if is_live(source):
                 live = LiveSource(source, options, senders, join_senders)
-                relay = partial(Relay, folder=state_dir, range_m=range_m, stands_at=radar_at)
-                asyncio.run(_live(live, target, relay, patience_s, display))
+                asyncio.run(_live(live, target, state_dir, range_m, radar_at, patience_s, display))
             else:
                 tally = summary.tally or Tally()
                 delivery = FileDelivery(
@@ -240,7 +239,9 @@ def _file(
 async def _live(
     source: LiveSource,
     target: _ask.Target | None,
-    relay_of: Callable[..., Relay],
+    state_dir: Path,
+    range_m: float | None,
+    radar_at: tuple[float, float] | None,
     patience_s: float,
     display: Display,
 ) -> None:
@@ -255,8 +256,8 @@ async def _live(
         tracker = Tracker()
         if target and summary.tally is not None:
             async with client.session(target.ca) as http:
-                relay = relay_of(http, target, source, summary.tally)
-                await relay.run(stop, lambda: display.listening(source))
+                relay = Relay(http, target, source, summary.tally, state_dir, range_m)
+                await relay.run(stop, radar_at, lambda: display.listening(source))
             summary.measurements, summary.track_breaks = summary.tally.total, relay.track_breaks
         else:
             display.close()

@@ -22,5 +22,5 @@ def age_s(then: Stamp, now: Stamp) -> float:
     """Only the wall clock spans a reboot. If that is plainly wrong, it is the least possible."""
     if then[0] == now[0]:
         return max(now[1] - then[1], 0.0)
-    by_wall_s, least_s = now[2] - then[2], now[1] * bool(then[0])
+    by_wall_s, least_s = now[2] - then[2], now[1] if then[0] else 0.0
     return by_wall_s if least_s <= by_wall_s < _LONGEST_S else least_s

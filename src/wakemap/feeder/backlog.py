@@ -5,11 +5,13 @@ kept while another feed may own their water. Each run has a backlog to itself, s
 process can hold it up. It also drains those that ended runs of its fleet have left.
 """
 
+import asyncio
 import fcntl
 import os
 import secrets
 import zlib
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Iterator, Sequence
+from itertools import islice
 from pathlib import Path
 from typing import Any, Self
 
@@ -23,6 +25,8 @@ from wakemap.feeder.outbox import Outbox, explained
 from wakemap.feeder.ownership import Span
 from wakemap.feeder.parcel import Parcel, encoded
 from wakemap.feeder.spool import Entry, Place, Spool
+
+_READ_ROWS = 2000
 
 
 class Label(msgspec.Struct, frozen=True):
@@ -53,12 +57,14 @@ class Backlog(Outbox):
             super().__init__(path)
             with explained(path):
                 label = self._db.execute("SELECT label FROM label").fetchone()
-                self._stored: Place = self._db.execute("SELECT * FROM planned").fetchone()
+                self._read: Place = self._db.execute("SELECT * FROM planned").fetchone()
         except BaseException:
             self._lock.close()
             raise
         self.label = msgspec.json.decode(label[0], type=Label) if label else None
-        self.spool, self._read = Spool(path), self._stored
+        self.spool, self._planned = Spool(path), self._read
+        self.unread = 0
+        """Rows in its spool that are in no batch or span yet."""
         self._kept: dict[Span, tuple[int, int]] = {}
         """The id of each, and the number of squares that it is stored with."""
         self._shift_s = 0.0
@@ -71,15 +77,23 @@ class Backlog(Outbox):
         return backlog
 
     @classmethod
-    def abandoned(cls, folder: Path, on_damage: Callable[[str], None]) -> Iterator[Self]:
+    def left_to(cls, folder: Path, heir: Label, notes: dict[str, str]) -> Iterator[Self]:
         """One that cannot be read stays where it is, and stops no feed."""
         for path in sorted(folder.glob("live-*.sqlite")):
             try:
-                yield cls(path)
+                backlog = cls(path)
             except BlockingIOError:
                 continue
             except WakemapError as error:
-                on_damage(f"The backlog in {path} cannot be read: {error.__cause__ or error}")
+                notes[path.name] = (
+                    f"The backlog in {path} cannot be read: {error.__cause__ or error}"
+                )
+                continue
+            if backlog.label and heir.inherits(backlog.label):
+                backlog.relabel(msgspec.structs.replace(backlog.label, fleet=heir.fleet))
+                yield backlog
+            else:
+                backlog.close()
 
     def relabel(self, label: Label) -> None:
         if label != self.label:
@@ -88,29 +102,26 @@ class Backlog(Outbox):
                 self._db.execute("INSERT INTO label VALUES (?)", (msgspec.json.encode(label),))
         self.label = label
 
-    def resume(self) -> tuple[int, list[Span], list[Parcel]]:
-        """What an ended run has left: the count of rows in its spool, its spans and its batches."""
-        rows, now = 0, stamp()
+    def resume(self) -> tuple[list[Span], list[Parcel]]:
+        """What an ended run has left, besides its spool."""
+        now = stamp()
         with explained(self.path):
             for entry, _ in self.spool.read(self._read):
-                rows += len(entry.rows)
+                self.unread += len(entry.rows)
                 self._shift_s = now[1] - age_s(entry.heard, now) - entry.heard[1]
             for number, data in self._db.execute("SELECT * FROM kept").fetchall():
                 span = _unpacked(data, now)
                 self._kept[span] = number, len(span.squares)
-            spans = sorted(self._kept, key=lambda span: span.from_s)
-            return rows, spans, self._parcels("true")
+            return list(self._kept), self._parcels("true")
 
-    def read(self, most_rows: int, most_entries: int) -> list[tuple[float, Entry]]:
+    async def read(self) -> list[tuple[float, Entry]]:
         """The next of its spool, each with its time as an uptime of this boot."""
-        found: list[tuple[float, Entry]] = []
         with explained(self.path):
-            for entry, place in self.spool.read(self._read):
-                self._read = place
-                found.append((entry.heard[1] + self._shift_s, entry))
-                if (most_rows := most_rows - len(entry.rows)) <= 0 or len(found) >= most_entries:
-                    break
-        return found
+            found = await asyncio.to_thread(list, _at_most(self.spool.read(self._read)))
+        for entry, place in found:
+            self.unread -= len(entry.rows)
+            self._read = place
+        return [(entry.heard[1] + self._shift_s, entry) for entry, _ in found]
 
     def plan(self, parcels: Sequence[Parcel], kept: Sequence[Span]) -> None:
         """These now hold all that was read of the spool, and all that was kept before."""
@@ -126,25 +137,25 @@ class Backlog(Outbox):
         ]
 
         def store() -> None:
-            self.spool.drop(self._stored)  # As of an earlier commit.
             self._insert(parcels)
             self._db.executemany("DELETE FROM kept WHERE id = ?", gone)
             self._db.executemany("INSERT OR REPLACE INTO kept VALUES (?, ?)", changed)
             self._db.execute("UPDATE planned SET file = ?, offset = ?", read)
 
-        if parcels or gone or changed or read[0] != self._stored[0]:
+        if parcels or gone or changed or read[0] != self._planned[0]:
             self._steps.append(store)
+        self._planned = read
 
     def _commit(self) -> None:
         super()._commit()
         with explained(self.path):
-            self._stored = self._db.execute("SELECT * FROM planned").fetchone()
+            self.spool.drop(self._db.execute("SELECT * FROM planned").fetchone())
 
     def is_empty(self) -> bool:
         self._commit()
         query = "SELECT EXISTS (SELECT 1 FROM kept) OR EXISTS (SELECT 1 FROM batches)"
         with explained(self.path):
-            unread = any(entry.rows for entry, _ in self.spool.read(self._read))
+            unread = any(entry.rows for entry, _ in self.spool.read(self._planned))
             return not (unread or self._db.execute(query).fetchone()[0])
 
     def close(self) -> None:
@@ -160,6 +171,14 @@ class Backlog(Outbox):
                 self.spool.drop()
                 for suffix in ".sqlite", ".lock", ".spool":
                     self.path.with_suffix(suffix).unlink(missing_ok=True)
+
+
+def _at_most(entries: Iterator[tuple[Entry, Place]]) -> Iterator[tuple[Entry, Place]]:
+    rows = 0
+    for entry, place in islice(entries, _READ_ROWS):
+        yield entry, place
+        if (rows := rows + len(entry.rows)) >= _READ_ROWS:
+            return
 
 
 def _packed(span: Span) -> bytes:

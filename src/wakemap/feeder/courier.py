@@ -160,6 +160,12 @@ class Courier:
         blocked = {craft for craft, lane in self._lanes.items() if lane.stuck and lane.sending}
         return [craft for craft in self._able if craft not in blocked] or self._able
 
+    @property
+    def on_their_way(self) -> int:
+        """Batches that are not settled, but for those in doubt, which hold up no other."""
+        sensors = (sensor for lane in self._lanes.values() for sensor in lane.sensors)
+        return self.batches - len(self._doubts) - sum(sensor.in_doubt for sensor in sensors)
+
     def send(self, outbox: Outbox, parcels: Iterable[Parcel]) -> None:
         """They are planned there. Each craft's go in order, and hold up no other's."""
         self._unwritten.add(outbox)

@@ -114,7 +114,7 @@ class Hearing:
         last_t, interval_s = self._vessels.pop(vessel, (-math.inf, math.inf))
         gap_s, sent = t - last_t, 0.0
         if 1 <= gap_s <= _LOST_S:
-            sent = max(gap_s / interval_s, 1.0) * (interval_s < math.inf)
+            sent = max(gap_s / interval_s, 1.0) if interval_s < math.inf else 0.0
             interval_s = min(gap_s, 1.05 * interval_s)
             self._usual_s += 0.02 * (min(gap_s, _MOST_S) - self._usual_s)
         self._vessels[vessel] = t, interval_s
@@ -156,7 +156,7 @@ class Hearing:
         if self._has_moved and within[:, -1].sum() < _TO_TELL_BEARINGS:
             within[:] = within.sum(axis=0)
         rings = (within < _WITHIN_REACH * within[:, -1:]).sum(axis=1) + 1
-        reach_m = _RING_M * rings * (within[:, -1] >= _LEAST_FOLLOWED)
+        reach_m = np.where(within[:, -1] >= _LEAST_FOLLOWED, _RING_M * rings, 0)
         steps = np.arange(-(most := int(reach_m.max() // SQUARE_M) + 1), most + 1)
         column, row = np.meshgrid(*(m // SQUARE_M + steps for m in (self._at.real, self._at.imag)))
         away = (column + 0.5 + 1j * (row + 0.5)) * SQUARE_M - self._at

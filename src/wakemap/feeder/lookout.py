@@ -22,7 +22,7 @@ from wakemap.feeder.ages import stamp, uptime_s
 from wakemap.feeder.ownership import Owner, Ownership, Span
 from wakemap.feeder.parcel import Parcel
 from wakemap.feeder.spool import Entry
-from wakemap.feeder.vigil import Vigil
+from wakemap.feeder.vigil import Step, Vigil
 from wakemap.readers import Skipped, nmea
 from wakemap.readers.tracks import Tracker
 
@@ -44,11 +44,13 @@ class Lookout:
         self._hearing, self._ais, self._radar = hearing.Hearing(area), Vigil(), Vigil()
         self._revised_s = -np.inf
         self._unsent: list[Span] = []
-        self._last = Entry((0, 0.0, 0.0))
-        """The last tick."""
         self._has_been_placed = False
         self._rings: Counter[int] = Counter()
         self._hull = shapely.Polygon()
+
+    @property
+    def kept_rows(self) -> int:
+        return sum(len(span.rows) for span in self.ownership.kept)
 
     def take(
         self, entries: Sequence[tuple[float, Entry]], owners: Sequence[Owner], is_ending: bool
@@ -72,34 +74,28 @@ class Lookout:
         rows, is_ais = reports.in_area(self._area), np.asarray(reports.ais, bool)
         heard_s = np.array([at_s for at_s, _ in heard])[np.asarray(reports.place)]
         rows = replace(rows, age_s=entries[-1][0] - heard_s)
-        self._last = next((entry for _, entry in entries[::-1] if not entry.rows), self._last)
-        during = entries[0][0], entries[-1][0], 0.0 if heard else self._last.silent_s
-        at = self._position()
-        self._hear(rows[is_ais], heard_s[is_ais], during, at)
+        last = entries[-1][1]
+        step = Step(entries[0][0], entries[-1][0], last.silent_s, self._place(last.position))
+        self._hear(rows[is_ais], heard_s[is_ais], step)
         self._unsent += self.ownership.step(uptime_s(), self._grades(), owners)
-        return self._look(rows[~is_ais], heard_s[~is_ais], during, at)
+        return self._look(rows[~is_ais], heard_s[~is_ais], step, last.radar_runs)
 
-    def _position(self) -> complex | None:
-        if self._last.position is None:
+    def _place(self, position: tuple[float, float] | None) -> complex | None:
+        if position is None:
             return None
-        x, y = self._area.to_xy(*self._last.position)
+        x, y = self._area.to_xy(*position)
         return complex(x, y) if self._area.distance_m(x, y) < MARGIN_M else None
 
-    def _hear(
-        self, rows: Batch, heard_s: Floats, during: tuple[float, float, float], at: complex | None
-    ) -> None:
+    def _hear(self, rows: Batch, heard_s: Floats, step: Step) -> None:
         vigil = self._ais
-        if (watched := vigil.watch(rows, heard_s, *during, runs=False)) is None:
+        if (span := vigil.watch(rows, heard_s, step, runs=False)) is None:
             return
-        seconds = self._hearing.hear(rows, at, vigil.until_s - vigil.began_s)
+        seconds = self._hearing.hear(rows, step.at, vigil.until_s - vigil.began_s)
         if vigil.until_s - self._revised_s >= _REVISE_S:
             self._hearing.revise()
             self._revised_s = vigil.until_s
-        rows = replace(rows, seconds=seconds, age_s=rows.age_s if vigil.is_live else None)
-        squares = set(self._hearing.grades)
-        self.ownership.kept.append(
-            Span(watched[0], vigil.until_s, squares, rows, watched[1], vigil.t)
-        )
+        span.squares, span.rows = set(self._hearing.grades), replace(span.rows, seconds=seconds)
+        self.ownership.kept.append(span)
 
     def _grades(self) -> hearing.Grades:
         if self._ais.until_s - self._ais.row_s > _DOUBTED_S:
@@ -121,19 +117,15 @@ class Lookout:
             parcels += self._parcels(span, water, is_ais=True)
         return parcels
 
-    def _look(
-        self, rows: Batch, heard_s: Floats, during: tuple[float, float, float], at: complex | None
-    ) -> list[Parcel]:
-        vigil, self._has_been_placed = self._radar, self._has_been_placed or at is not None
-        is_early = during[1] - vigil.until_s < _STEP_S
-        if not len(rows) and (is_early or (at is None and self._has_been_placed)):
+    def _look(self, rows: Batch, heard_s: Floats, step: Step, radar_runs: bool) -> list[Parcel]:
+        self._has_been_placed |= step.at is not None
+        is_early = step.until_s - self._radar.until_s < _STEP_S
+        if not len(rows) and (is_early or (step.at is None and self._has_been_placed)):
             return []
-        runs = self._last.radar_runs or (self._range_m is not None and vigil.row_s == -np.inf)
-        watched = vigil.watch(rows, heard_s, *during, runs=runs)
-        if watched is None or (water := self._radar_water(rows, at)) is None:
+        is_stated = self._range_m is not None and self._radar.row_s == -np.inf
+        span = self._radar.watch(rows, heard_s, step, runs=radar_runs or is_stated)
+        if span is None or (water := self._radar_water(rows, step.at)) is None:
             return []
-        rows = rows if vigil.is_live else replace(rows, age_s=None)
-        span = Span(watched[0], vigil.until_s, set(), rows, watched[1], vigil.t)
         return self._parcels(span, water, is_ais=False)
 
     def _radar_water(self, rows: Batch, at: complex | None) -> Water | None:
@@ -146,11 +138,7 @@ class Lookout:
         rings, counts = np.array([(0, 0), *sorted(self._rings.items())]).T
         usual_m = _RING_M * rings[counts.cumsum().searchsorted(shapes.IN_RANGE * counts.sum())]
         range_m = self._range_m or float(max(usual_m, away_m.max(initial=0)))
-        return (
-            Disc(at.real, at.imag, min(max(range_m, 1.0), MARGIN_M))
-            if range_m or len(rows)
-            else None
-        )
+        return Disc(at.real, at.imag, min(range_m, MARGIN_M)) if range_m else None
 
     def _parcels(self, span: Span, water: Water, is_ais: bool) -> list[Parcel]:
         age_s = None if span.rows.age_s is None else 0.0

@@ -87,7 +87,7 @@ def _claims_to_versions(db: sqlite3.Connection) -> None:
             *mark["ending"],
             mark["placed"],
             again,
-            mark["saved"] > bool(restored),
+            mark["saved"] and not restored,
         )
         db.execute("INSERT INTO versions VALUES (?, ?, ?, ?, ?, ?, ?, ?)", (claim, *version))
     db.execute("DROP TABLE claims")

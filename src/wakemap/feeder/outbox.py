@@ -27,6 +27,9 @@ from wakemap.feeder.parcel import Parcel, encoded
 from wakemap.readers._mixing import Keys
 
 _T = TypeVar("_T")
+_INSERT = """INSERT INTO batches
+    (state, api, run, source, claim, craft, first_t, last_t, fingerprints, places, columns, watch)
+    VALUES ('planned', '', ?, ?, ?, ?, ?, ?, ?, ?, ?, ?)"""
 
 
 def _packed(keys: Keys | None) -> bytes | None:
@@ -133,16 +136,13 @@ class Outbox:
         for parcel in parcels:
             label = self._run, self._source, self._claim, parcel.craft, *parcel.hours
             rows = _packed(parcel.fingerprints), _packed(parcel.keys)
-            watch = parcel.body.get("watch")
-            body = (None, watch and encoded(watch))
-            parcel.id = (
-                self._db.execute(
-                    "INSERT INTO batches (state, api, run, source, claim, craft, first_t, last_t, "
-                    f"fingerprints, places, columns, watch) VALUES ('planned', ''{', ?' * 10}) ",
-                    (*label, *rows, *((encoded(parcel.body), None) if rows[0] is None else body)),
-                ).lastrowid
-                or 0
-            )
+            body, watch = None, None
+            if parcel.fingerprints is None:
+                body = encoded(parcel.body)
+            elif "watch" in parcel.body:
+                watch = encoded(parcel.body["watch"])
+            inserted = self._db.execute(_INSERT, (*label, *rows, body, watch))
+            parcel.id = inserted.lastrowid or 0
 
     def _parcels(self, where: str, *values: object) -> list[Parcel]:
         fields = "craft, columns, fingerprints, places, id, api, feed, number"

@@ -4,8 +4,9 @@ A feed sends the reports of the squares that it owns, together with the time for
 them. Two owners of one square double both, which changes no density. So nothing is agreed: each
 feed follows these rules by what it knows of the others, and a partition needs no rule.
 
-1. A feed takes at once a square that nobody has claimed. It takes one whose owner is silent, or
-   hears it less well, after a wait of its own, so that few take it together.
+1. A feed takes a square that has no owner, a silent one, or one that hears it less well. It first
+   waits its own time, so that few take it together; but not if it is alone, nor for a report from
+   a square that nobody has claimed.
 2. It gives a square up to an owner that hears it better, or as well with a shorter wait.
 3. It keeps what it hears in other water until an owner has *vouched* for it: one that has heard
    that square itself, was listening then, and is still known to run a minute later.
@@ -13,9 +14,9 @@ feed follows these rules by what it knows of the others, and a partition needs n
 """
 
 import math
-import zlib
 from collections.abc import Sequence
 from dataclasses import dataclass, replace
+from hashlib import blake2b
 from typing import NamedTuple
 
 import numpy as np
@@ -63,7 +64,7 @@ class Span:
 
 
 def _turn(name: str) -> float:
-    return zlib.crc32(name.encode()) / 2**32
+    return int.from_bytes(blake2b(name.encode(), digest_size=4).digest()) / 2**32
 
 
 class Ownership:
@@ -127,8 +128,9 @@ class Ownership:
         }
         claims = [owner.grades for owner in owners if now_s - owner.until_s < _CLAIMED_S]
         for square, since_s in self._wanted_s.items():
-            wait_s = self._wait_s + _NEWS_S * (square in best)
-            if now_s - since_s >= wait_s or not any(square in claim for claim in claims):
+            wait_s = self._wait_s + (_NEWS_S if square in best else 0)
+            is_news = grades[square] >= HEARD and not any(square in claim for claim in claims)
+            if now_s - since_s >= wait_s or is_news or not claims:
                 self._take(now_s, {square: grades[square]})
 
     def _take(self, now_s: float, grades: Grades) -> None:

@@ -7,7 +7,7 @@ is synced. A commit for each report would wear out a card.
 import os
 import struct
 import zlib
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterator
 from itertools import takewhile
 from pathlib import Path
 from typing import Any
@@ -24,7 +24,7 @@ _FILE_BYTES = 1 << 18
 
 
 class Entry(msgspec.Struct, array_like=True):
-    """Rows as they were heard; or else a *tick*, which says how the source fared."""
+    """Rows as they were heard, if any, and how the source fared then."""
 
     heard: Stamp
     rows: list[tuple[Any, ...]] = []
@@ -38,11 +38,6 @@ class Entry(msgspec.Struct, array_like=True):
 _decode = msgspec.msgpack.Decoder(Entry).decode
 
 
-def _framed(entries: Iterable[Entry]) -> bytes:
-    parts = map(encoded, entries)
-    return b"".join(_HEAD.pack(len(part), zlib.crc32(part)) + part for part in parts)
-
-
 class Spool:
     """Only its first run appends to it. All calls block."""
 
@@ -53,12 +48,13 @@ class Spool:
         self._named = 0
         """Files below this number are in the folder for good."""
 
-    def append(self, *entries: Entry) -> None:
+    def append(self, entry: Entry) -> None:
         if self._size >= _FILE_BYTES:
             self._number, self._size = self._number + 1, 0
         with self._path(self._number).open("ab") as file:
-            self._size += file.write(_framed(entries))
-        if any(entry.rows for entry in entries):
+            data = encoded(entry)
+            self._size += file.write(_HEAD.pack(len(data), zlib.crc32(data)) + data)
+        if entry.rows:
             self._unsynced.add(self._number)
 
     def sync(self) -> None:

@@ -10,17 +10,29 @@
 
 import math
 import time
+from dataclasses import replace
+from typing import NamedTuple
 
 import numpy as np
 
 from wakemap.area import KNOT_M_S, Floats
 from wakemap.batch import LATEST_T, Batch
+from wakemap.feeder.ownership import Span
 
 BUSY_VESSELS, EMPTY_S = 3, 12 * 3600.0
 _LATELY_S, _BRIDGED_S = 30.0, 120.0
 _LINES_S = 400.0
 """A vessel at rest reports every three minutes."""
 _REPLAY_S = 10.0
+
+
+class Step(NamedTuple):
+    """A few seconds of uptime, and at their end the source's silence and the craft's x + iy."""
+
+    from_s: float
+    until_s: float
+    silent_s: float
+    at: complex | None
 
 
 class Vigil:
@@ -35,47 +47,36 @@ class Vigil:
         self._lead_s = self._ahead_s = 0.0
         """How much longer it has watched than its source's times show; and lately, the reverse."""
 
-    @property
-    def is_live(self) -> bool:
-        return self._ahead_s < _REPLAY_S
-
-    @property
-    def t(self) -> float:
-        """The end of its watch, by the source's clock."""
-        t = time.time() if self._offset_s is None else self.until_s + self._offset_s
-        return min(max(t, 0.0), LATEST_T)
-
-    def watch(
-        self,
-        rows: Batch,
-        heard_s: Floats,
-        from_s: float,
-        until_s: float,
-        silent_s: float,
-        runs: bool,
-    ) -> tuple[float, float] | None:
-        """Goes on a few seconds. Gives the start of what is newly watched, and its length."""
-        is_busy = len(self._under_way_s) >= BUSY_VESSELS
-        if len(rows):
-            from_s = float(heard_s.min())
-        elif is_busy or silent_s > _LINES_S or not (runs or until_s - self.row_s < EMPTY_S):
-            if until_s - self.row_s > EMPTY_S or (runs and until_s - self.row_s > _BRIDGED_S):
-                self._under_way_s = {}
+    def watch(self, rows: Batch, heard_s: Floats, step: Step, runs: bool) -> Span | None:
+        """What is newly watched, if anything. `runs` if something besides rows shows that."""
+        if not (len(rows) or self._watches_silence(step, runs)):
             return None
+        from_s = float(heard_s.min()) if len(rows) else step.from_s
         if from_s - self.until_s > _BRIDGED_S:
             self.began_s = self.until_s = from_s - 1
         if from_s - self.until_s > _LATELY_S / 2 or self.unbroken_s < self.began_s:
             self.unbroken_s = from_s - 1
-        start_s, self.until_s = self.until_s, until_s
+        start_s, self.until_s = self.until_s, step.until_s
         if len(rows):
             self._follow(rows, heard_s)
-        self._lead_s += until_s - start_s - self._advance_s(rows.t)
-        more_s, self._lead_s = max(-self._lead_s, 0), min(max(self._lead_s, 0), _BRIDGED_S)
-        self._ahead_s = min(
-            max(self._ahead_s + more_s - (until_s - start_s) / 10, 0), 3 * _REPLAY_S
-        )
+        seconds = self._seconds(self.until_s - start_s, self._advance_s(rows.t))
+        rows = rows if self._ahead_s < _REPLAY_S else replace(rows, age_s=None)
+        t = time.time() if self._offset_s is None else self.until_s + self._offset_s
+        return Span(start_s, self.until_s, set(), rows, seconds, min(max(t, 0.0), LATEST_T))
+
+    def _watches_silence(self, step: Step, runs: bool) -> bool:
+        quiet_s = step.until_s - self.row_s
+        if len(self._under_way_s) >= BUSY_VESSELS and not (runs and quiet_s > _BRIDGED_S):
+            return False
+        return step.silent_s <= _LINES_S and (runs or quiet_s < EMPTY_S)
+
+    def _seconds(self, elapsed_s: float, advance_s: float) -> float:
+        """Rows that a stalled link held up make up for the lead, and are no replay."""
+        lead_s = self._lead_s + elapsed_s - advance_s
+        more_s, self._lead_s = max(-lead_s, 0), min(max(lead_s, 0), _BRIDGED_S)
+        self._ahead_s = min(max(self._ahead_s + more_s - elapsed_s / 10, 0), 3 * _REPLAY_S)
         self.began_s -= more_s
-        return start_s, until_s - start_s + more_s
+        return elapsed_s + more_s
 
     def _follow(self, rows: Batch, heard_s: Floats) -> None:
         self.row_s = float(heard_s.max())

@@ -140,10 +140,13 @@ class Water:
 
 
 def _covered(bodies: list[bytes], asked: Sample) -> Covered:
-    own = {*map(model.source_number, asked.sources), *[model.MIGRATED] * asked.own_past}
+    own = set(map(model.source_number, asked.sources))
+    if asked.own_past:
+        own.add(model.MIGRATED)
     t, x, y = (np.array(column, float) for column in (asked.t, asked.x, asked.y))
     found = np.zeros(len(t), bool)
     for body in bodies:
         for source, rows in model.watched_by(body, t, x, y).items():
-            found |= rows & (model.is_file(source) and source not in own)
+            if model.is_file(source) and source not in own:
+                found |= rows
     return Covered(np.flatnonzero(found).tolist())

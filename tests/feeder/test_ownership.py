@@ -1,0 +1,118 @@
+"""The rules by which feeds share AIS out by water, with no network."""
+
+from dataclasses import replace
+
+import numpy as np
+import pytest
+from feeder.receivers import Feed, Receivers, Totals, lanes, run
+
+from wakemap.feeder.hearing import squares_of
+
+ROWS = lanes(0, 900)
+
+
+def together(hearers, off=lambda feed, now_s: False, apart=False):
+    """Feeds that each hear the rows that a function picks. Gives what each sent."""
+    names = [f"feed {k}" for k in range(len(hearers))]
+    feeds, sent = [None] * len(names), [[] for _ in names]
+    for now_s in range(5, 1200, 5):
+        rows = ROWS[(now_s - 5 <= ROWS.t) & (now_s > ROWS.t)]
+        for k, hears in enumerate(hearers):
+            if off(k, now_s):
+                feeds[k] = None
+                continue
+            feeds[k] = feeds[k] or Feed(names[k], len(names), now_s - 5)
+            for other in filter(None, [] if apart else feeds[:k] + feeds[k + 1 :]):
+                feeds[k].learn_of(other)
+            sent[k] += feeds[k].step(now_s, rows[hears(rows)], None)
+    return sent
+
+
+def times(spans):
+    return [t for span in spans for t in span.rows.t.tolist()]
+
+
+def everything(rows):
+    return np.ones(len(rows), bool)
+
+
+def late(seconds):
+    return lambda feed, now_s: feed == 1 and now_s < seconds
+
+
+def vessels(*sent):
+    totals = Totals()
+    for span in (span for spans in sent for span in spans if span.until_s <= 900):
+        totals.add(span)
+    return sum(totals.vessels().values()) / (len(ROWS) * 10 / 900)
+
+
+def test_a_feed_that_is_alone_sends_each_report_at_once():
+    [sent] = together([everything])
+    assert times(sent) == ROWS.t.tolist()
+    assert all((span.until_s - span.rows.t <= 5).all() for span in sent)
+
+
+def test_a_feed_that_hears_no_better_than_the_owner_sends_next_to_nothing():
+    first, second = together([everything] * 2, late(200))
+    assert len(times(first)) + len(times(second)) < 1.05 * len(ROWS)
+    assert sorted({*times(first), *times(second)}) == ROWS.t.tolist()
+
+
+def test_the_water_passes_to_a_receiver_that_hears_it_better():
+    rng = np.random.default_rng(0)
+    poor, good = together([lambda rows: rng.random(len(rows)) < 0.3, everything], late(200))
+    later = [np.count_nonzero(np.array(t) > 400) for t in (times(poor), times(good), ROWS.t)]
+    assert later[0] < 0.01 * later[2] and later[1] > 0.99 * later[2]
+    assert vessels(poor, good) == pytest.approx(1, abs=0.1)
+
+
+@pytest.mark.parametrize("off_s", [5, 25, 50, 100, 1000])
+def test_an_owner_that_is_off_for_any_time_leaves_no_hole(off_s):
+    def off(feed, now_s):
+        return now_s < 100 if feed else 400 < now_s <= 400 + off_s
+
+    sent = together([everything] * 3, off)
+    assert sorted({t for spans in sent for t in times(spans)}) == ROWS.t.tolist()
+    assert vessels(*sent) == pytest.approx(1, abs=0.05)
+
+
+def test_a_report_from_a_square_that_its_owner_has_never_heard_is_never_skipped():
+    """The owner hears every other column of squares, and assumes those between."""
+
+    def in_stripes(rows):
+        return rows.x // 1024 % 2 == 0
+
+    _, second = together([in_stripes, everything], late(200))
+    unheard = ROWS[~in_stripes(ROWS) & (ROWS.t >= 195)]
+    assert len(set(squares_of(unheard))) > 20
+    assert set(unheard.t.tolist()) <= set(times(second))
+
+
+def test_a_partition_doubles_the_rows_and_not_the_vessels():
+    sent = together([everything] * 2, apart=True)
+    assert sum(len(times(spans)) for spans in sent) == 2 * len(ROWS)
+    assert vessels(*sent) == pytest.approx(1, abs=0.05)
+
+
+def test_of_many_that_hear_a_silent_owners_water_few_take_it():
+    rows, feeds = ROWS[ROWS.track // 10_000 % 10 == 0], [Feed(f"{k} 7", 100) for k in range(100)]
+    takers = set()
+    for now_s in range(10, 400, 10):
+        living = feeds[:1] if now_s < 40 else feeds[now_s > 150 :]
+        owners = [feed for feed in living if any(news.grades for news in feed.news)]
+        for feed in living:
+            for owner in (owner for owner in owners if owner is not feed):
+                feed.learn_of(owner)
+            feed.began_s = -300
+            sent = feed.step(
+                now_s, replace(rows[rows.t // 10 == 0], t=rows.t[rows.t < 10] + now_s), None
+            )
+            takers |= {feed.name for span in sent if len(span.rows) and now_s > 150}
+    assert 1 <= len(takers) <= 8
+
+
+@pytest.mark.parametrize(("motion", "faults"), [("stand", True), ("roam", False), ("roam", True)])
+def test_receivers_with_shadows_and_unknown_ranges_give_the_right_vessels(motion, faults):
+    sent = run(ROWS, Receivers(0, 6, motion=motion), faults=faults)
+    assert vessels([span for _, spans, _ in sent for _, span in spans]) == pytest.approx(1, abs=0.1)

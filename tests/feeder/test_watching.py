@@ -1,0 +1,197 @@
+"""What batches say was watched: by a live source, and by a file."""
+
+from dataclasses import replace
+
+import numpy as np
+import pytest
+import shapely
+from client.scripted import ScriptedCraft, serving
+from feeder.feeding import finish, write_table
+from msgspec import msgpack
+from readers.sentences import T
+
+from wakemap.area import Area
+from wakemap.batch import Batch, Disc, Watch
+from wakemap.feeder import ages, watches
+from wakemap.feeder.lookout import Lookout
+from wakemap.feeder.parcel import Parcel, encoded
+from wakemap.feeder.spool import Entry
+from wakemap.node.api import batches
+from wakemap.readers import Skipped
+from wakemap.readers.sectors import Sectors
+
+AREA = Area()
+HERE = -4.0, 53.8
+
+
+def accepted(body):
+    return batches.read(msgpack.decode(encoded(body)), AREA, 200)
+
+
+def live(seconds, rows, position=lambda s: HERE, range_m=None, silent_s=lambda s: 0.0):
+    """The batches of a source whose last second is now, as a craft reads them."""
+    lookout, began_s, parcels = (
+        Lookout(AREA, "x", range_m, Skipped()),
+        ages.uptime_s() - seconds,
+        [],
+    )
+    for s in range(seconds):
+        entry = Entry((0, 0, 0), rows(s), position(s), silent_s(s))
+        parcels += lookout.take([(began_s + s, entry)], [], False)
+    return [accepted(parcel.to_send()) for parcel in parcels]
+
+
+def ships(t, count=5, is_ais=True, east=0.0):
+    return [
+        (T + t, -4 + east, 53.8 + v / 500, 1.0, 0.0, 367000000 + v, is_ais) for v in range(count)
+    ]
+
+
+def watched_s(found):
+    return sum(batch.watch.seconds for batch in found)
+
+
+def vessels(found):
+    return sum(batch.seconds.sum() for batch in found if len(batch)) / watched_s(found)
+
+
+def test_a_radar_watches_its_stated_range_about_the_craft_with_no_target():
+    found = live(100, lambda s: [], lambda s: (-4 + s * 2e-4, 53.8), range_m=1800)
+    assert watched_s(found) == pytest.approx(100, abs=10)
+    assert {(len(batch), batch.watch.water.range_m) for batch in found} == {(0, 1800)}
+    assert np.diff([batch.watch.water.x for batch in found]) == pytest.approx(131.7, rel=0.01)
+
+
+def test_a_radar_without_a_range_watches_as_far_as_its_targets_have_shown():
+    found = live(200, lambda s: ships(s, 2, False, east=0.03) if s < 50 else [])
+    assert watched_s(found) == pytest.approx(200, abs=10)
+    assert found[-1].watch.water.range_m == pytest.approx(2000, abs=50)
+
+
+def test_a_tracker_without_a_position_watches_the_hull_of_its_targets():
+    *_, last = live(30, lambda s: ships(s, 5, False, s * 1e-4), lambda s: None)
+    water = shapely.Polygon(zip(last.watch.water.x, last.watch.water.y, strict=True))
+    assert shapely.contains_xy(water, last.x, last.y).all()
+    assert water.area < 2e6
+
+
+@pytest.mark.parametrize("is_ais", [True, False])
+@pytest.mark.parametrize(
+    ("count", "silent_s", "seconds"), [(2, 0, 900), (5, 0, 100), (2, 500, 100)]
+)
+def test_a_silence_is_empty_water_unless_many_vessels_or_all_lines_stop(
+    is_ais, count, silent_s, seconds
+):
+    found = live(
+        900,
+        lambda s: ships(s, count, is_ais) if s < 100 else [],
+        silent_s=lambda s: silent_s * (s >= 100),
+    )
+    assert watched_s(found) == pytest.approx(seconds, abs=10)
+
+
+def test_a_radar_and_a_receiver_are_two_sources():
+    found = live(20, lambda s: ships(s) + ships(s, 3, False))
+    kinds = {(b.watch.source, b.watch.ais, type(b.watch.water) is Disc, len(b)) for b in found}
+    assert kinds == {("ais x", True, False, 5), ("radar x", False, True, 3)}
+
+
+@pytest.mark.parametrize(
+    "rows",
+    [
+        lambda s: ships(s) if s % 60 == 0 else [],
+        lambda s: ships(s + 3600 * (s > 300)),
+        lambda s: ships(s - 3600 * (s > 300)),
+        lambda s: [] if 200 < s < 500 else ships(s),
+        lambda s: (
+            [row for t in range(201, 261) for row in ships(t)]
+            if s == 260
+            else []
+            if 200 < s < 260
+            else ships(s)
+        ),
+        lambda s: [row for t in range(20 * s, 20 * s + 20, 10) for row in ships(t)],
+    ],
+    ids=["scans", "clock on", "clock back", "outage", "stalled link", "replay"],
+)
+def test_vessel_time_and_watched_time_keep_step(rows):
+    assert vessels(live(601, rows)) == pytest.approx(5, rel=0.03)
+
+
+def test_a_replays_rows_keep_their_own_times():
+    found = live(20, lambda s: ships(60 * s))
+    assert {(batch.age_s, batch.watch.age_s) for batch in found[1:]} == {(None, None)}
+
+
+def test_only_a_fresh_batch_owns_water():
+    found = live(100, ships)
+    assert found[0].watch.water.grades is None
+    assert max(found[-1].watch.water.grades) > 1
+    assert found[-1].watch.water.listened_s == 100
+
+
+def test_the_parts_of_a_batch_share_its_watch():
+    watch = {"t": 100.0, "seconds": 30.0, "age_s": 1.0}
+    parts = Parcel("", {"t": list(range(5)), "watch": watch}).cut(2)
+    assert [(len(part), *part.body["watch"].values()) for part in parts] == [
+        (2, 80, 10, 21),
+        (2, 90, 10, 11),
+        (1, 100, 10, 1),
+    ]
+
+
+@pytest.mark.parametrize(
+    ("now", "age_s"), [((1, 70, 5), 20), ((2, 30, 1100), 100), ((2, 30, 9), 30), ((2, 30, 2e9), 30)]
+)
+def test_an_age_is_by_uptime_and_across_a_reboot_by_a_wall_clock_that_can_be_right(now, age_s):
+    assert ages.age_s((1, 50, 1000), now) == age_s
+
+
+def table(times, count=5):
+    t, track = np.repeat(times, count) + float(T), np.tile(np.arange(count), len(times))
+    return Batch(t, 1000 + t % 5000, 9000.0 + 900 * track, t * 0 + 5, t * 0, track)
+
+
+def filed(rows, fixes=(), craft=1, range_m=None):
+    watched = watches.stretches(rows, np.reshape(fixes, (-1, 3)), range_m, AREA)
+    sectors, its = Sectors.balanced(rows, craft), Watch(0, 0, Disc(0, 0, 1))
+    made = watches.batches(rows, rows.t > 0, watched, sectors, watches.Stated([]), its)
+    return [batch for *_, batch in made]
+
+
+def watched_at(found, x, y):
+    waters = [shapely.Polygon(zip(b.watch.water.x, b.watch.water.y, strict=True)) for b in found]
+    return watched_s(b for b, w in zip(found, waters, strict=True) if shapely.contains_xy(w, x, y))
+
+
+@pytest.mark.parametrize(
+    ("count", "gap_s", "seconds"),
+    [(5, 200, 10_200), (5, 4000, 10_000), (2, 4000, 14_000), (2, 50_000, 10_000)],
+)
+def test_a_file_watches_each_place_of_its_water_once_but_for_its_outages(count, gap_s, seconds):
+    rows = table(np.r_[0:5001:10, 5000 + gap_s : 10_001 + gap_s : 10], count)
+    found = filed(rows, craft=7)
+    assert sorted(np.concatenate([batch.t for batch in found])) == rows.t.tolist()
+    assert [watched_at(found, x, 9400) for x in (1111, 3333, 5555, 7777)] == pytest.approx(
+        [seconds] * 3 + [0], abs=1
+    )
+
+
+@pytest.mark.parametrize("range_m", [None, 1000])
+def test_the_log_of_a_craft_that_moves_watches_each_place_as_it_passes(range_m):
+    rows, t = table(np.arange(0, 2000, 5), 2), np.arange(2000.0)
+    rows = replace(rows, x=10 * (rows.t - T), y=9000 + 990.0 * rows.track)
+    found = filed(rows, np.c_[T + t, 10 * t, 9000 + 0 * t], craft=3, range_m=range_m)
+    assert sum(map(len, found)) == len(rows)
+    assert [watched_at(found, x, 9001) for x in (3000, 12_345)] == pytest.approx([200] * 2, abs=12)
+
+
+def test_a_file_that_is_fed_again_is_another_source_and_a_grown_one_is_not(feed, tmp_path):
+    with serving(ScriptedCraft()) as craft:
+        for rows, options in (100, ()), (150, ()), (150, ["--again"]):
+            finish(feed(write_table(tmp_path / "a.csv", rows), craft, *options))
+    first, grown, again = (accepted(body).watch for body in craft.folded)
+    assert first.source == grown.source != again.source
+    assert [watch.seconds for watch in (first, grown, again)] == pytest.approx(
+        [99, 50, 149], abs=0.1
+    )
