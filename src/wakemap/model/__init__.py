@@ -25,10 +25,11 @@ from wakemap.model.publish.body import (
 )
 from wakemap.model.publish.fleet_time import FleetTime
 from wakemap.model.publish.gossip import only_counted, publish
-from wakemap.model.publish.stays import is_file, source_number
+from wakemap.model.publish.stays import MIGRATED, is_file, source_number
 from wakemap.model.publish.water import is_assumed_to_move, owned_water, watched_by
 
 __all__ = [
+    "MIGRATED",
     "Candidates",
     "FleetMap",
     "FleetTime",
