@@ -20,13 +20,12 @@ import numpy as np
 from feeder.receivers import Receivers, Totals, lanes, run
 
 from wakemap import model
-from wakemap.area import KNOT_M_S
+from wakemap.area import KNOT_M_S, Area
 from wakemap.batch import ONLY_COUNTED, Watch
 from wakemap.feeder import hearing
 from wakemap.feeder.lookout import joined
 from wakemap.lab.accuracy import holdout
 from wakemap.lab.accuracy.answers import from_map
-from wakemap.model.learn.weights import Weigher
 
 START_T, DAY_S, FOLD_S = 1_767_600_000, 86_400, 60
 
@@ -95,7 +94,7 @@ def trial(world, craft, motion, faults, rule, seed):
         sent_bytes += len(model.diff(old, published[name]))
     fused, seconds = model.Fuser().fuse(fine).during("all"), rows.t[-1]
     moving = np.hypot(rows.vx, rows.vy) >= KNOT_M_S
-    weights, true = Weigher().weigh(rows.t, rows.track) * moving / seconds, Counter()
+    weights, true = hearing.Hearing(Area()).hear(rows, None, np.inf) * moving / seconds, Counter()
     for square, weight in zip(hearing.squares_of(rows).tolist(), weights, strict=True):
         true[square] += weight
     test = test[np.hypot(test.vx, test.vy) >= KNOT_M_S]

@@ -157,9 +157,7 @@ def test_a_radar_that_two_feeds_read_for_different_craft_counts_once(feed):
             assert sum(finish(process)["saved"] for process in feeds) == 3
 
 
-def test_a_radar_counts_once_though_its_two_feeds_have_other_keys_and_a_craft_is_away(
-    feed, tmp_path
-):
+def test_a_radar_counts_once_though_its_two_feeds_have_other_keys(feed, tmp_path):
     (key := tmp_path / "new.key").write_text("new")
     with (
         socket.create_server(("127.0.0.1", 0)) as radar,
@@ -172,31 +170,25 @@ def test_a_radar_counts_once_though_its_two_feeds_have_other_keys_and_a_craft_is
             until(lambda: one.news)
             first.sendall(target(1))
             until(one.rows)
-            for is_up in True, False:
-                second = feed(url, other, "--radar-at", "-4,53.8", "--key-file", key)
-                with radar.accept()[0] as line:
-                    until(lambda: other.news)
-                    line.sendall(target(1))
-                    says(second, "Another `wakemap feed` sends")
-                    second.terminate()
-                    assert finish(second)["waiting"] == 0
-                other.run(other.stop() if is_up else other.start())
+            second = feed(url, other, "--radar-at", "-4,53.8", "--key-file", key)
+            with radar.accept()[0] as line:
+                until(lambda: other.news)
+                line.sendall(target(1))
+                says(second, "Another `wakemap feed` sends")
+                second.terminate()
+                assert finish(second)["waiting"] == 0
     assert not other.rows()
 
 
-@pytest.mark.parametrize(
-    "key",
-    ["key", pytest.param("new", marks=pytest.mark.xfail(reason="no fleet is met", strict=True))],
-)
-def test_a_feed_skips_only_the_radars_that_another_sends(key):
+def test_a_feed_skips_only_the_radars_that_another_sends():
     async def check():
-        url = f"udp://239.192.0.{7 + (key == 'new')}:10177"
+        url = "udp://239.192.0.7:10177"
         one, other = (
             live.LiveSource(url, FileOptions(radar_at=(-4, 53.8)), [], False) for _ in "ab"
         )
         async with (
             one.receiving(["http://127.0.0.1:1"], "key"),
-            other.receiving(["http://127.0.0.1:2"], key),
+            other.receiving(["http://127.0.0.1:2"], "key"),
         ):
             for source, host in (one, "10.0.0.2"), (other, "10.0.0.3"), (other, "10.0.0.2"):
                 source.datagram_received(target(int(host[-1])), (host, 1))

@@ -117,10 +117,13 @@ class Lookout:
             parcels += self._parcels(span, water, is_ais=True)
         return parcels
 
-    def _look(self, rows: Batch, heard_s: Floats, step: Step, radar_runs: bool) -> list[Parcel]:
+    def _look(
+        self, rows: Batch, heard_s: Floats, step: Step, radar_runs: bool | None
+    ) -> list[Parcel]:
         self._has_been_placed |= step.at is not None
         is_early = step.until_s - self._radar.until_s < _STEP_S
-        if not len(rows) and (is_early or (step.at is None and self._has_been_placed)):
+        is_lost = step.at is None and self._has_been_placed
+        if not len(rows) and (is_early or is_lost or radar_runs is None):
             return []
         is_stated = self._range_m is not None and self._radar.row_s == -np.inf
         span = self._radar.watch(rows, heard_s, step, runs=radar_runs or is_stated)

@@ -72,5 +72,6 @@ class Recorder:
         self._tally.total += len(rows)
         self._backlog.unread += len(rows)
         silent_s = now_s - source.heard_s if source.has_heard else math.inf
-        entry = Entry(stamp(), rows, self._position, silent_s, now_s - source.radar_s < _FRESH_S)
+        radar_runs = None if source.leaves_radar else now_s - source.radar_s < _FRESH_S
+        entry = Entry(stamp(), rows, self._position, silent_s, radar_runs)
         self._writes.append(self._thread.submit(self._backlog.spool.append, entry))

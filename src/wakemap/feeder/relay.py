@@ -61,7 +61,6 @@ class Relay:
         self._http, self._target, self._source, self._tally = http, target, source, tally
         self._folder = folder
         self._label = Label(source.url, frozenset(target.apis), range_m=range_m)
-        self._last_fleet = folder / f"live-{self._name(self._label)}.fleet"
         self._lookouts: dict[Backlog, Lookout] = {}
         self._moved_s, self._settled = time.monotonic(), 0
         """When a row was last settled, or none was waiting; and how many were settled by then."""
@@ -74,8 +73,6 @@ class Relay:
         self, stop: Stop, stands_at: tuple[float, float] | None, on_tick: Callable[[], Any]
     ) -> None:
         """Delivers until `stop` is set. What is then not saved stays on disk."""
-        with suppress(OSError, UnicodeError):  # Its craft may be away for long.
-            self._source.fleet = await asyncio.to_thread(self._last_fleet.read_text)
         self._own = await asyncio.to_thread(Backlog.new, self._folder, self._label)
         self._recorder = recorder = Recorder(self._source, self._own, self._tally, stands_at)
         tasks = [*map(asyncio.create_task, [self._deliver(stop), recorder.tick(), recorder.sync()])]
@@ -111,7 +108,6 @@ class Relay:
         self._label, self._source.fleet = structs.replace(self._label, fleet=fleet.id), fleet.id
         self._own.relabel(self._label)
         with explained(self._folder):
-            self._last_fleet.write_text(fleet.id)
             migrate.move_backlogs(self._folder, self._label.url, self._label.apis, fleet.id)
 
     async def _deliver(self, stop: Stop) -> None:

@@ -32,7 +32,8 @@ class Entry(msgspec.Struct, array_like=True):
     """The craft's longitude and latitude, if it has a fix."""
     silent_s: float = 0.0
     """Since the source gave any line."""
-    radar_runs: bool = False
+    radar_runs: bool | None = False
+    """None if another feed sends its targets."""
 
 
 _decode = msgspec.msgpack.Decoder(Entry).decode

@@ -35,7 +35,7 @@ class Echoes:
             free = ((_miss(row, r), v) for v, r in self.reports.items() if v not in taken)
             miss, vessel = min(free, default=(math.inf, None))
             self._matches[track] = t, (vessel := vessel if miss < 1 else None)
-        return self._sweep(row if vessel is None else (*row[:5], vessel, 0))
+        return self._sweep(row if vessel is None else (*row[:5], vessel, False))
 
     def _sweep(self, row: Row) -> Row:
         if abs((t := row[0]) - self._swept_t) > _FORGET_S:

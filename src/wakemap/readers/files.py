@@ -57,8 +57,6 @@ class Reading:
 
     def __init__(self, form: str, skipped: Skipped, reports: SortedReports, lines: Lines) -> None:
         self.format, self.skipped, self.lines = form, skipped, lines
-        self.plainly_dated = False
-        """Every release has put its rows in about the same hours."""
         self.positions: Floats = np.zeros((0, 3))
         """The craft's own: time, longitude and latitude, once a second at most, in time order."""
         self._parts, self._prints, tracker = SortedReports(), scratch_file(self), Tracker()
@@ -164,9 +162,7 @@ def _read(blocks: _rows.Blocks, area: Area | None, options: FileOptions) -> Read
                 f"this is not UTF-8 text: save it as CSV in UTF-8, plain or {packings}"
             )
         table = Table(text.blocks, first_lines, options.table)
-        reading = _gather(str(table), table.read, area, Motion(table.speed_unit, table.doubt), text)
-        reading.plainly_dated = table.plainly_dated
-        return reading
+        return _gather(str(table), table.read, area, Motion(table.speed_unit, table.doubt), text)
 
     form, found, own = options.table.time_format, Findings(), set[int]()
     doubt, first_legs, positions = None, dict[str, bool](), list[Floats]()
@@ -213,7 +209,6 @@ def _read(blocks: _rows.Blocks, area: Area | None, options: FileOptions) -> Read
         raise result
     fixes = np.concatenate(positions)
     result.positions = fixes[np.unique(fixes[:, 0], return_index=True)[1]]
-    result.plainly_dated = found.rank <= Rank.GNSS and not found.rolled_s
     return result
 
 

@@ -60,6 +60,8 @@ class LiveSource(asyncio.DatagramProtocol):
         self.url = url
         self.skipped = Skipped()
         self.trouble = ""
+        self.leaves_radar = False
+        """Whether another feed sends its radar's targets."""
         self.on_rows: Callable[[list[Row]], None] | None = None
         self.on_end: Callable[[], None] = lambda: None
         """Called when a pipe ends, or a port or pipe proves unreadable: `receiving` then raises."""
@@ -283,9 +285,10 @@ class LiveSource(asyncio.DatagramProtocol):
 
     def _receive(self, data: bytes, sender: str = "", origin: Any = None) -> None:
         rows = self._streams.rows("" if self._joined else sender, origin, data, self._udp)
-        # Craft tell copies of an AIS report apart, but not those of a radar's target.
+        # Feeds share AIS out by water, but two would both send a radar's targets.
         targets = sum(not row[6] for row in rows)
         if targets and self._key and not self._has_radar(sender):
+            self.leaves_radar = True
             self.skipped.add("radar target that another feed sends", count=targets)
             self.skipped.notes["radar twice"] = "Another `wakemap feed` sends this radar's targets."
             rows = [row for row in rows if row[6]]

@@ -28,7 +28,6 @@ from wakemap.readers.reports import (
     Reports,
     Skip,
     Skipped,
-    track_number,
     velocity,
 )
 
@@ -53,7 +52,6 @@ _JSON = re.compile(r"\{.*")
 _TELLS_TIME = re.compile(r"..VD[MO](,[^,]*){4},[4;]")
 _CUT_SHORT = re.compile(r"[!$][A-Z]{2}")
 _ARMOURED = re.compile(rb"[0-W`-w]+")
-_MARKS = 1 << 40
 _MAX_UNFINISHED = 64
 _PARTS_WITHIN_S = 10.0
 
@@ -249,8 +247,7 @@ class Decoder:
         content = (mmsi, lon, lat, speed_kn, course_deg, second)
         self._heard.check(content, t, second < 60, self._clock, self._station * (speed_kn > 1))
         vx, vy = velocity(speed_kn * KNOT_M_S, course_deg)
-        mark = track_number(str(content)) % _MARKS
-        return self._heard.echoes.report((t, lon, lat, vx, vy, mmsi, mark))
+        return self._heard.echoes.report((t, lon, lat, vx, vy, mmsi, True))
 
     def _base_station(self, its: Any) -> None:
         with suppress(ValueError):  # Each field has a value for "not available".

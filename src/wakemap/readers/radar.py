@@ -11,9 +11,8 @@ from wakemap.readers.reports import NOT_A_VESSEL, Skip, track_number, velocity
 _SWEEP_S = 2.5  # At 24 turns a minute.
 _MAX_TARGETS = 4096
 
-Row = tuple[float, float, float, float, float, int, int]
-"""Time, longitude, latitude, vx, vy, track, and a mark by which other craft know an AIS report.
-A mark of 0 is for a row that they cannot have."""
+Row = tuple[float, float, float, float, float, int, bool]
+"""Time, longitude, latitude, vx, vy, track, and whether it is an AIS report."""
 
 
 class Radar:
@@ -74,4 +73,5 @@ class Radar:
             own = self.craft.at(t, "motion")
             vx, vy = vx + own.real, vy + own.imag
         lon, lat, _ = GEOD.fwd(*(self._at or self.craft.position(t)), bearing, distance * unit_m)
-        return t, lon, lat, vx, vy, track_number(f"{self._name} {key} {self._lives.get(key, 0)}"), 0
+        track = track_number(f"{self._name} {key} {self._lives.get(key, 0)}")
+        return t, lon, lat, vx, vy, track, False

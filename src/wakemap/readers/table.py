@@ -29,7 +29,6 @@ _LABELS |= {"speed": "speed", "course": "course", "vx": "velocity", "vy": "veloc
 
 _WITH_DATE = re.compile(r"(?<![.,\d])\d{8}|\d[/.-]\w+[/.-]\d+[ T]| \d{4}")
 _DANISH = re.compile(r"\s*\d\d/(0\d|1[012])/\d{4} ")
-_PLAIN = re.compile(r"\d{4}-\d\d-\d\d[T ]\d\d:\d\d:\d\d(\.\d+)?Z?")
 _RAW_DEGREE = 600_000
 
 
@@ -90,8 +89,6 @@ class Table:
         text = "".join("".join(sample[name]) for name in small)
         self._thousands = "." if text.count(",") > text.count(".") else ","
         self._time_format = options.time_format or self._find_time_format(self._times(first))
-        plain = self._time_format == "unix" or any(map(_PLAIN.fullmatch, sample["t"][:20]))
-        self.plainly_dated = plain and not options.time_format
         lat = np.abs(_cells.numbers(sample.get("lat", ())))
         if 2 * np.sum((lat > 91 * _RAW_DEGREE) & (lat <= 90e7)) > len(lat):
             raise SourceError(
