@@ -117,16 +117,16 @@ class Lookout:
             parcels += self._parcels(span, water, is_ais=True)
         return parcels
 
-    def _look(
+    def _look(self, rows: Batch, heard_s: Floats, step: Step, runs: bool | None) -> list[Parcel]:
         self, rows: Batch, heard_s: Floats, step: Step, radar_runs: bool | None
     ) -> list[Parcel]:
         self._has_been_placed |= step.at is not None
         is_early = step.until_s - self._radar.until_s < _STEP_S
         is_lost = step.at is None and self._has_been_placed
-        if not len(rows) and (is_early or is_lost or radar_runs is None):
+        if not len(rows) and (is_early or is_lost or runs is None):
             return []
         is_stated = self._range_m is not None and self._radar.row_s == -np.inf
-        span = self._radar.watch(rows, heard_s, step, runs=radar_runs or is_stated)
+        span = self._radar.watch(rows, heard_s, step, runs or is_stated)
         if span is None or (water := self._radar_water(rows, step.at)) is None:
             return []
         return self._parcels(span, water, is_ais=False)
