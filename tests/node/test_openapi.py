@@ -136,10 +136,9 @@ async def good_calls(call):
             points = {"x": [4000] * count, "y": [4000] * count}
             found = await call.expect(200, "POST", "/v1/velocity", points, headers=headers)
             assert len(found["points"]) == len(found["densities"]) == count
-    heard = {"listener": "mast", "backlog": 1, "held": [[367000001, 0.5]]}
-    assert (await call.expect(200, "POST", "/v1/vessels", heard))["verdicts"]
-    mark = {"digest": 7, "first_t": 0, "last_t": 9, "rows": 2, "sender": "me", "saved": True}
-    assert (await call.expect(200, "POST", "/v1/files", mark))["files"] == [mark]
+    assert (await call.expect(200, "POST", "/v1/water", {"source": "mast"}))["owners"] == []
+    sample = {"t": [0], "x": [0], "y": [0], "sources": []}
+    assert (await call.expect(200, "POST", "/v1/covered", sample))["rows"] == []
     assert await call.expect(200, "GET", "/openapi.json") == SPEC
     assert (await call.expect(200, "GET", "/v1/velocity", query="lon=-4&lat=53.8"))["candidates"]
 

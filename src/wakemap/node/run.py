@@ -20,15 +20,14 @@ from wakemap.credentials import API_CERTIFICATE_FILE, API_PORT, Bundle
 from wakemap.errors import WakemapError
 from wakemap.node import kernel, memory, newcomers
 from wakemap.node.adoption import Adoption
-from wakemap.node.api.files import Files
 from wakemap.node.api.metrics import Metrics
 from wakemap.node.api.reads import Reads
 from wakemap.node.api.rosters import Rosters
 from wakemap.node.api.routes import application
 from wakemap.node.api.server import listen, serving
 from wakemap.node.api.tokens import Tokens
-from wakemap.node.api.vessels import Vessels
 from wakemap.node.api.views import Views
+from wakemap.node.api.water import Water
 from wakemap.node.api.writes import Writes
 from wakemap.node.driver import Driver
 from wakemap.node.health import Monitor
@@ -149,10 +148,10 @@ def assemble(
     views = Views(craft, tokens, Land(bundle.coastline, bundle.area))
     learners = Learners(craft, records, driver.write, Adoption(craft, views))
     last_discard = LastDiscard(craft, {} if copied else records, driver.write)
-    vessels = Vessels(driver, records)
+    water = Water(craft, views)
     driver.on_advanced, driver.on_tick = views.on_advanced, last_discard.note
     driver.fold = learners.fold
-    monitor.receiver_silent_s = lambda: vessels.receiver_silent_s
+    monitor.receiver_silent_s = lambda: water.receiver_silent_s
     metered = bundle.area if options.pattern_metrics else None
     return application(
         bundle,
@@ -161,9 +160,8 @@ def assemble(
         writes=Writes(bundle, driver, monitor, tokens, learners, last_discard, options.max_rows),
         reads=Reads(bundle.area, driver, monitor, tokens, views),
         rosters=Rosters(bundle, driver, last_discard),
-        vessels=vessels,
-        files=Files(driver, options.data),
-        metrics=Metrics(driver, monitor, views, vessels, learners, metered),
+        water=water,
+        metrics=Metrics(driver, monitor, views, water, learners, metered),
     )
 
 
