@@ -118,8 +118,6 @@ class Lookout:
         return parcels
 
     def _look(self, rows: Batch, heard_s: Floats, step: Step, runs: bool | None) -> list[Parcel]:
-        self, rows: Batch, heard_s: Floats, step: Step, radar_runs: bool | None
-    ) -> list[Parcel]:
         self._has_been_placed |= step.at is not None
         is_early = step.until_s - self._radar.until_s < _STEP_S
         is_lost = step.at is None and self._has_been_placed
