@@ -191,7 +191,7 @@ class Assumed(msgspec.Struct):
     def published(self) -> Table:
         if self.moves:
             return self.roving.table
-        rows = []
+        rows: list[tuple[float, ...]] = []
         for spell, following in pairwise([*self.spells, None]) if self.spells else ():
             assert spell
             x0, y0, x1, y1 = (SQUARE_M / 2 * edge for edge in spell.box)
@@ -267,7 +267,7 @@ class Assumed(msgspec.Struct):
         return own.end - (own.end - start) * own.duty, own.end
 
     def _merge_oldest(self) -> None:
-        """The two that are in one box and nearest in time, for their age, keep only their seconds."""
+        """The two of one box that are nearest in time, for their age, keep only their seconds."""
         spells = self.spells
 
         def cost(at: int) -> tuple[bool, float]:

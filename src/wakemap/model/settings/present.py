@@ -17,7 +17,7 @@ NOISE_M = 20.0
 """A row so far outside its water is still in it."""
 LEAST_REACH, EDGE_ROWS = 0.65, 10
 """A range is cut to where so many rows lie beyond, unless that leaves less than this share."""
-MISSED_SCANS = 4
+MISSED_SCANS = 7
 """A moving sensor that has missed a vessel so often has had it out of sight."""
 OWNED_S = 30
 """Water is owned for so long after its sensor last said so."""
@@ -72,7 +72,7 @@ MOST_REPEATS = 16
 # Pulses.
 
 MEMORY_S = 300.0, 1800.0
-"""Of the traffic now and recently. Two hours leave 2% of an old flow, and one shows 86% of a new."""
+"""Of traffic now and recently. Two hours leave 2% of an old flow, and one shows 86% of a new."""
 SPEED_S, SPEED_REPORTS = 20.0, 3
 """The memory of the speed now: at least so long, and so many of a vessel's reports."""
 PULSE_S = 32
