@@ -1,0 +1,59 @@
+# Sharing AIS out by water
+
+**Problem.** Every craft in range hears the same AIS. Up to 0.6.0 feeds claimed each report ([how](shared-ais.md)), with witnesses, sides and holds, so that
+it counted once. That cannot be exact in a partition ([why](ais-that-counts-twice.md)), and a doubled report doubled `vessels`. The claims took 180 bytes a second of
+gossip for five lanes. They also put a call to the craft in the path of every row, and four of the five bugs of the last stress test were there: a feed
+saved nothing on a disk with an `fsync` of 1.5 s, and never caught up over a round trip of 0.7 s.
+
+Once batches say what they watched, a doubled report comes with doubled watching, and the density stands. So exactness of counts buys nothing. What is left to solve is
+cost (24 receivers that all send made 152 pieces for 39 in the prototype), and bias (poor receivers thin the traffic: 0.85 to 0.92 of the truth).
+
+The rules are at the top of `feeder/ownership.py`, `hearing.py` and `vigil.py`. The first two are pure, and were tried offline before anything was built on them.
+
+## The choices
+
+**What a receiver hears.** The prototype watched every square that it had ever had a report from. That is wrong for a craft that moves. Forgetting such squares soon is wrong too: water
+is then watched *because* a vessel is in it, and sparse traffic reads high. A plain disc is unbiased, but claims the water behind a headland, and would make a neighbour skip reports that only it
+can hear. So there are two kinds of square. *Assumed* ones, within a reach that is learned for each of 16 bearings, give the watched time. Only *heard* ones make another feed skip a report.
+
+Lanes for an hour, three seeds, `vessels` over the truth. Receivers hear 70 to 95%, fade at an unknown range, and have a shadow of 45 degrees. Roamers go 15 m/s and hear 4 to 8 km.
+Sparse lanes have 4 to 8 vessels an hour. Each line adds one change to the one above, except where it says otherwise.
+
+| | 6 stand | 12 roam | 4 roam | 4 roam, sparse |
+|---|---|---|---|---|
+| Grades from the gaps between reports | 0.93 to 1.02 | | 0.92 to 0.98 | 1.11 to 1.30 |
+| A vessel that goes out of hearing counts against its last square | 0.96 to 1.02 | 0.92 to 0.96 | 0.92 to 0.98 | 1.11 to 1.30 |
+| Not kept: one reach on all bearings for a craft that has moved | the same | 0.90 to 0.94 | 0.89 to 0.93 | 1.01 to 1.14 |
+| That only until it has 1,500 reports | the same | 0.92 to 0.95 | 0.92 to 0.97 | 1.02 to 1.15 |
+| The reach holds 99% of followed reports, not 97%. 98% was kept | the same | 0.91 to 0.94 | 0.91 to 0.96 | 0.99 to 1.06 |
+
+Four grades of hearing against two left the error alone, and raised the share of reports that are learned from 0.78 to 0.93. Evidence that fades over 700 m, not 2 km, changed nothing but
+a tenth more changes of owner. Roamers read some 6% low, and that is not mended. The likely cause is squares at the edge of a reach or a shadow, where a vessel is lost and its last seconds with it.
+
+**No announcement.** The prototype announced a square one step before it took it, or else all receivers took each new square together (1.22 of the truth). Here a feed keeps what it hears, so it can
+wait first and send later. The same wait serves for a silent owner and a poorer one. Waits are spread exponentially, as timers for feedback in multicast are, so about e feeds act before the first one's news arrives.
+Two first tries failed, in a test with 100 feeds. Waits from a CRC of the name came in clumps, since a CRC is linear: 23 feeds took one owner's water. And taking any unclaimed square at once let all 100 take the
+same assumed water when they first revised their reach. Only a report from such a square is urgent.
+
+**Vouching.** "The owner is alive and has the square" does not prove that it covered a report of 40 s ago: it may have rebooted meanwhile. So an owner states for how long it has listened, in one byte. And a craft's
+batches may be its radar's while its AIS feed is dead, so a report is dropped only once the owner has run for a further minute. A kept report for which nobody vouches makes its feed *take* the square, and not merely send
+the report, because that is what tells the other hundred feeds that hold it not to.
+
+**Liveness without clocks.** The craft's call only reads bodies. The feed sees an owner's count of batches rise, by its own uptime.
+
+**One craft for a live source.** Rows used to be shared out by sector. One feed would then be several owners, and see itself as a neighbour; and a radar's disc cannot be cut into sectors.
+
+**Time.** A feed runs on uptime. A first design weighed rows by their arrival too, which is immune to clocks and stalls, but a log that is replayed fast then weighs nothing. Rows are weighed by their own
+times, and the watch gains whatever those run ahead of the uptime.
+
+## The price
+
+PRICE
+
+## Keeping up
+
+The feed used to commit in its event loop, and ask its craft about each row. Now rows go to a spool from one thread, and another commits. Batches are cut only when fewer than two are on their way, or a full one
+is ready, so a slow path gets full batches by itself, with no estimate of its speed: the estimate was the cause of the feed that never caught up. One feed of the API saves one batch at a time, which is
+20 rows a second at saves of 10 s. So a live backlog uses up to eight. Those can go once a feed's calls overlap.
+
+Keeping heard rows in SQLite alone would save 100 lines. A commit for each datagram writes 8 kB to a card, though, and one every half second loses that much in a kill.
