@@ -164,7 +164,7 @@ async def bad_calls(call):
     await call.expect(404, "GET", "/static/{file}", file="never.js")
     await call.expect(422, "GET", "/v1/velocity", query="x=1")
     feed = await call.feed()
-    posts = [("POST", f"/v1/{name}") for name in ("velocity", "vessels", "files")]
+    posts = [("POST", f"/v1/{name}") for name in ("velocity", "water", "covered")]
     for key in PUT_BATCH, *posts, ("PUT", "/v1/roster"):
         for status, body in (400, b"{"), (413, b" " * 2**20 + b"{}"), (422, {"x": "west"}):
             await call.expect(status, *key, body, feed=feed)
@@ -263,6 +263,7 @@ async def a_lost_disk_and_no_coastline(call):
     await call.expect(404, "GET", "/v1/coastline")
     for method in ("GET", "POST"):
         await call.expect(503, method, "/v1/settle")
+    await call.expect(503, "POST", "/v1/covered", {"t": [], "x": [], "y": [], "sources": []})
 
 
 def test_the_document_is_valid_and_has_exactly_the_servers_routes():
