@@ -48,7 +48,15 @@ times, and the watch gains whatever those run ahead of the uptime.
 
 ## The price
 
-PRICE
+`benchmarks/shared_ais_model.py` runs the real rules and learners with no network. New York, six receivers that stand, one day from cold, and the next day's velocities; three days:
+
+| | Nats | Rows, of those that any receiver heard | Bytes a second, whole fleet |
+|---|---|---|---|
+| Claims, without their faults | -4.37, -4.14, -4.17 | 1 | 3.2, and 3.2 for the claims |
+| Owned water | -4.34, -4.14, -4.14 | 0.85, 0.80, 0.76 | 6.8 |
+
+So a fifth of the reports are not learned from, and that costs nothing in velocities, where the prototype lost 0.08 nats. Claims learned from fewer rows than they counted, since a row whose vessel another craft
+followed was only counted. Vessel time by square is 0.88 to 1.01 of the truth in all, and errs by 13 to 19% (17% under claims, and 28% in the prototype).
 
 ## Keeping up
 
