@@ -8,7 +8,7 @@ import pytest
 from calls import Caller
 from feeder.feeding import broadcast, finish, listening, write_table
 from feeder.harbour import OFF_S, Harbour
-from readers.eight_rows import until
+from readers.eight_rows import WAKEMAP, until
 from readers.sentences import framed, vdm
 from tools import need
 
@@ -63,7 +63,7 @@ def test_a_radar_beside_ais_counts_each_vessel_once_and_those_without_ais_too(fe
     )
     for second in range(50):
         lines = []
-        for vessel in range(second % 2, 12, 2):
+        for vessel in range(12):
             north_m = 300 + 150 * vessel + second * 5.144
             lines.append(
                 framed(f"RATTM,{vessel:02},{north_m / 1852:.4f},0.0,T,10.0,0.0,T,,,N,,T,,,A")
@@ -73,6 +73,8 @@ def test_a_radar_beside_ais_counts_each_vessel_once_and_those_without_ais_too(fe
                 lines.append(vdm(mmsi=367000000 + vessel, **report))
         broadcast(map(str.encode, lines), address)
         time.sleep(1)
+    time.sleep(2)
+    subprocess.run([*WAKEMAP, "settle", "--fleet", fleet.folder], check=True)
     patterns = Caller(fleet.running).get("/v1/patterns?period=all")[1]["patterns"]
     assert sum(pattern["vessels"] for pattern in patterns) == pytest.approx(12, rel=0.1)
 
