@@ -138,10 +138,9 @@ async def good_calls(call):
             points = {"x": [4000] * count, "y": [4000] * count}
             found = await call.expect(200, "POST", "/v1/velocity", points, headers=headers)
             assert len(found["points"]) == len(found["densities"]) == count
-    heard = {"listener": "mast", "backlog": 1, "held": [[367000001, 0.5]]}
-    assert (await call.expect(200, "POST", "/v1/vessels", heard))["verdicts"]
-    mark = {"digest": 7, "first_t": 0, "last_t": 9, "rows": 2, "sender": "me", "saved": True}
-    assert (await call.expect(200, "POST", "/v1/files", mark))["files"] == [mark]
+    assert (await call.expect(200, "POST", "/v1/water", {"source": "mast"}))["owners"] == []
+    sample = {"t": [0], "x": [0], "y": [0], "sources": []}
+    assert (await call.expect(200, "POST", "/v1/covered", sample))["rows"] == []
     assert await call.expect(200, "GET", "/openapi.json") == SPEC
     assert (await call.expect(200, "GET", "/v1/velocity", query="lon=-4&lat=53.8"))["candidates"]
 
@@ -167,7 +166,7 @@ async def bad_calls(call):
     await call.expect(404, "GET", "/static/{file}", file="never.js")
     await call.expect(422, "GET", "/v1/velocity", query="x=1")
     feed = await call.feed()
-    posts = [("POST", f"/v1/{name}") for name in ("velocity", "vessels", "files")]
+    posts = [("POST", f"/v1/{name}") for name in ("velocity", "water", "covered")]
     for key in PUT_BATCH, *posts, ("PUT", "/v1/roster"):
         for status, body in (400, b"{"), (413, b" " * 2**20 + b"{}"), (422, {"x": "west"}):
             await call.expect(status, *key, body, feed=feed)
@@ -253,6 +252,7 @@ async def a_lost_disk_and_no_coastline(call):
     await call.expect(404, "GET", "/v1/coastline")
     for method in ("GET", "POST"):
         await call.expect(503, method, "/v1/settle")
+    await call.expect(503, "POST", "/v1/covered", {"t": [], "x": [], "y": [], "sources": []})
 
 
 def test_the_document_is_valid_and_has_exactly_the_servers_routes():

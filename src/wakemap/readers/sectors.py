@@ -6,10 +6,13 @@ from dataclasses import dataclass
 import numpy as np
 from numpy.typing import NDArray
 
-from wakemap.area import KNOT_M_S, Area, Floats
+from wakemap.area import KNOT_M_S, Floats
 from wakemap.batch import MAX_ROWS, Batch
 
 Rows = NDArray[np.intp]
+Box = tuple[float, ...]
+"""The least x and y, and the greatest."""
+_FAR_M = 1e7
 
 _AT_REST_WEIGHT = 0.1
 """Moored vessels make half of all reports. At full weight, single berths would get a craft each."""
@@ -30,12 +33,6 @@ class Sectors:
         weight = np.where(np.hypot(rows.vx, rows.vy) >= KNOT_M_S, 1.0, _AT_REST_WEIGHT)
         step = len(rows) // 200_000 + 1
         return cls._cut(np.stack([rows.x, rows.y])[:, ::step], weight[::step], count)
-
-    @classmethod
-    def even(cls, area: Area, count: int) -> "Sectors":
-        """With about equal shares of the area."""
-        points = np.random.default_rng(0).random((2, 100 * count + 10_000))
-        return cls._cut(points * [[area.width_m], [area.height_m]], np.ones(len(points.T)), count)
 
     @classmethod
     def _cut(cls, points: Floats, weight: Floats, count: int) -> "Sectors":
@@ -59,6 +56,13 @@ class Sectors:
             return [rows] + [rows[:0]] * (self.count - 1)
         below = (x, y)[self.axis][rows] <= self.cut_m
         return self.sides[0].share(x, y, rows[below]) + self.sides[1].share(x, y, rows[~below])
+
+    def boxes(self, box: Box = (-_FAR_M, -_FAR_M, _FAR_M, _FAR_M)) -> list[Box]:
+        if not self.sides:
+            return [box] + [(0.0, 0.0, 0.0, 0.0)] * (self.count - 1)
+        below, above = list(box), list(box)
+        below[2 + self.axis] = above[self.axis] = self.cut_m
+        return self.sides[0].boxes(tuple(below)) + self.sides[1].boxes(tuple(above))
 
 
 def batches(rows: Rows) -> Iterator[Rows]:
