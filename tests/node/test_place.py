@@ -215,7 +215,7 @@ def test_the_marks_of_an_earlier_release_tell_a_copy_once_more_and_then_go(tmp_p
         store.commit({"state": b"used", "place": msgpack.encode(stamps), "place/turn": b"7"})
     sh(restore, tmp_path)
     assert boot(data) == (restore != "true")
-    assert not (boot(data) or migrate.place_files(data))
+    assert not (boot(data) or migrate.outdated_files(data))
 
 
 def test_a_ledger_that_is_migrated_as_it_opens_is_no_copy(tmp_path, monkeypatch):

@@ -14,8 +14,9 @@ from wakemap.replication import migrate as core
 from wakemap.roster import Roster
 
 PLACE_RECORDS = "place", "place/turn", "place/running"
-"""By these and its `place_files`, release 0.6.0 told a copy."""
+"""By these and some empty files, release 0.6.0 told a copy."""
 _SAVED = "ledger.saved-"
+_OUTDATED = "retained/", "marks/", "model/"
 
 
 class File(NamedTuple):
@@ -30,7 +31,7 @@ def records(
     """All of today's, which hold the checkpoint too. The learner goes on from its body."""
     if format_ == 1:
         old = core.records(old, _upgraded)
-    kept = {key: its for key, its in old.items() if not key.startswith(("retained/", "model/"))}
+    kept = {key: its for key, its in old.items() if not key.startswith(_OUTDATED)}
     wholes = [core.whole(whole, _upgraded, checkpoint_format) for whole in checkpoint]
     return core.chained(kept, wholes, codec_of(_opens_no_roster))
 
@@ -43,8 +44,9 @@ def _opens_no_roster(signed: bytes) -> Roster:
     raise ValueError("a migration carries a roster over unread")
 
 
-def place_files(folder: Path) -> list[Path]:
-    return [*folder.glob("ledger.place-*"), *folder.glob(f"{_SAVED}*")]
+def outdated_files(folder: Path) -> list[Path]:
+    patterns = "ledger.place-*", f"{_SAVED}*", "files.db*", "files.msgpack", "files.tried"
+    return [path for pattern in patterns for path in folder.glob(pattern)]
 
 
 def ledger_files(folder: Path, born_ns: Callable[[int], int]) -> dict[str, File]:

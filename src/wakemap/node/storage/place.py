@@ -130,5 +130,5 @@ class PlacedStore(Store):
             self._bound = True
             with suppress(OSError):  # What stays is removed after the next boot.
                 (self._folder / _BOUND).touch(0o600)
-                for path in (self._folder / _RESTORED, *migrate.place_files(self._folder)):
+                for path in (self._folder / _RESTORED, *migrate.outdated_files(self._folder)):
                     path.unlink(missing_ok=True)
