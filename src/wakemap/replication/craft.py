@@ -43,7 +43,6 @@ from wakemap.replication.state.registers import (
     Card,
     Codec,
     Health,
-    Notice,
     Presence,
     Register,
     RollCall,
@@ -204,14 +203,6 @@ class Craft:
 
     def offer_roster(self, signed: bytes) -> None:
         self.replica.offer(self._codec.read_roster(signed))
-
-    def show_notices(self, notices: list[Notice], topic: object = Notice) -> None:
-        """Replaces those of that topic on its card."""
-        self.members.pin(topic, [*notices])
-
-    def beat(self, after_s: float) -> None:
-        """Shows that it lives, if nothing has for so long."""
-        self.members.beat(after_s)
 
     def settle(self) -> None:
         """Has the whole fleet settle all its streams now."""

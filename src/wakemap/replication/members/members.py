@@ -239,11 +239,6 @@ class Members:
         notes_due = self.notes_changed and now - self._card_changed_at > _NOTES_EVERY_S
         if notes_due or card.presence.listed != self._listed:
             self.show(card.epoch, card.presence)
-        else:
-            self.beat(HEARTBEAT_S)
-
-    def beat(self, after_s: float) -> None:
-        card = self._card
-        if card and card is self.cards.get(self.me) and self.silent_s(self.me) > after_s:
+        elif self.silent_s(self.me) > HEARTBEAT_S:
             self._card = replace(card, n=card.n + 1)
             self._replica.offer(self._card)

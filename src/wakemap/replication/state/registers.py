@@ -175,12 +175,6 @@ class Found(_Note, frozen=True, tag=7):
     data: bytes
 
 
-class Notice(_Note, frozen=True, tag=8):
-    """For all craft to read. It means nothing to replication."""
-
-    data: bytes
-
-
 class Order(_Note, frozen=True, tag=15):
     """To every craft: settle all streams now."""
 
@@ -219,7 +213,7 @@ class SlowDisk(_Note, frozen=True, tag=21):
 
 
 Pinned = (
-    Health | Site | HandedOver | RollCall | Answer | Wanted | Found | Order | Notice | Unwritten
+    Health | Site | HandedOver | RollCall | Answer | Wanted | Found | Order | Unwritten
     | SlowDisk
 )  # fmt: skip
 
