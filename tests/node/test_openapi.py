@@ -201,7 +201,7 @@ async def a_full_disk(call):
 
 
 async def a_forgotten_feed(call):
-    """A summary of an earlier release listed only the newest 64."""
+    """In an earlier release, only its craft's disk remembered a feed beyond the newest 64."""
     feed = json.loads((call.fleet.folder / "said.json").read_text())["feeds"][0]
     await call.eventually(410, *PUT_BATCH, BATCH, 4, feed=feed)
 
@@ -276,7 +276,9 @@ def test_the_server_gives_every_documented_reply_and_no_other(tmp_path):
     parts = good_calls, bad_calls, settling, rosters, a_full_disk, a_craft_alone
     with crossing_lanes(tmp_path, craft=4, cuttable=True) as fleet:
         seen = asyncio.run(tour(fleet, *parts, a_lost_disk_and_no_coastline))
-    with LocalFleet(unpacked(HERE / "doubts/0.6.0.tar.xz", tmp_path / "old")) as fleet:
+    old = unpacked(HERE / "doubts/0.6.0.tar.xz", tmp_path / "old")
+    shutil.rmtree(old / "data/craft-004")
+    with LocalFleet(old) as fleet:
         seen |= asyncio.run(tour(fleet, a_forgotten_feed))
     assert seen == {
         (*key, int(status))

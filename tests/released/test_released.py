@@ -74,7 +74,7 @@ def test_a_fleet_with_a_batch_and_disks_in_doubt_counts_each_call_once(archive, 
             assert (status, reply["state"]) == (200, "saved")
             tokens += [reply["token"], call.get("token", "")]
         states = [craft[4].put(feed, 1, rows(1))[1]["state"] for feed in said["feeds"]]
-        assert set(states[:5]) <= {"unknown", "saved"} and set(states[5:]) == {"saved"}
+        assert set(states) == {"saved"}
         for reader in craft:
             status = reader.status(",".join(tokens))
             assert status["batches"] == len(said["feeds"]) + len(said["calls"])
