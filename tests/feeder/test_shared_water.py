@@ -57,14 +57,15 @@ def test_a_neighbour_takes_over_silent_water_from_what_it_has_kept(fault, feed, 
 
 
 def test_a_radar_beside_ais_counts_each_vessel_once_and_those_without_ais_too(feed, make_fleet):
+    """The kinds are compared once both have watched for two minutes."""
     fleet = make_fleet(3)
     _, address = listening(
         feed, fleet.folder, "--craft", "craft-000", "--radar-at", "-4,53.8", "--range-m", "3000"
     )
-    for second in range(50):
-        lines = []
+    for second in range(135):
+        lines = [framed("RATTM,99,1.6,180.0,T,0.0,0.0,T,,,N,,T,,,A")]  # A buoy shows the range.
         for vessel in range(12):
-            north_m = 300 + 150 * vessel + second * 5.144
+            north_m = 300 + 100 * vessel + second * 5.144
             lines.append(
                 framed(f"RATTM,{vessel:02},{north_m / 1852:.4f},0.0,T,10.0,0.0,T,,,N,,T,,,A")
             )
