@@ -237,9 +237,9 @@ class Craft:
         self.heard.tick()
         if self._direct:
             self.overlay.tick()
+        self._fetching.tick()
         if self._recovery.caught_up:
             self._keeper.tick()
-            self._fetching.tick()
             self._recovery.tick()
             self._settling.tick()
             self._speed.tick()

@@ -71,7 +71,7 @@ class Vector:
         """The slots in which it has what the replica lacks. See `Replica.paired`."""
         slots = scans.ahead(self.epochs, self.marks, own_slots, replica.epochs, replica.marks)
         keys, epochs, marks = self.keys, self.epochs, self.marks
-        return [s for s in slots if own_slots[s] or replica.lacks(keys[s], epochs[s], marks[s])]
+        return [s for s in slots if replica.lacks(keys[s], epochs[s], marks[s])]
 
     def next_ranks(self) -> "array[int]":
         """The slots, with those that changed lately first."""

@@ -130,7 +130,7 @@ class Replica:
         self.rekeyed = 0
         """How often a slot has been filled or vacated."""
         self._dropped: dict[int, tuple[int, int]] = {}
-        """By key: a version that has no slot here, and need not come again."""
+        """By key: a version that has come, though no slot may show it."""
         self.keys, self.epochs, self.marks = (array("q", [x]) for x in (-1, -1, 0))
         """By slot."""
         self.heard_at = array("d")
@@ -156,8 +156,8 @@ class Replica:
 
     def lacks(self, key: int, epoch: int, mark: int) -> bool:
         entry = self.entries.get(key)
-        held = (entry.epoch, entry.mark) if entry else self._dropped.get(key, _NO_VERSION)
-        return (epoch, mark) > held
+        held = (entry.epoch, entry.mark) if entry else _NO_VERSION
+        return (epoch, mark) > max(held, self._dropped.get(key, held))
 
     def heads(self, craft: int) -> tuple[Summary, ...]:
         return tuple(self.summaries[key] for key in self.head_keys.get(craft, ()))
