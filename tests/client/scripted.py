@@ -135,8 +135,6 @@ class ScriptedCraft:
             return self._answer("saved")
         elif len(batch["t"]) > self.max_rows:
             return reply(413, state="invalid", error="too many rows")
-        elif number > self.feeds[feed] + 1:
-            fate = "invalid"
         else:
             fate = self.ended.get(feed) or (self.script.popleft() if self.script else self.chance())
         if fate in ("saved", "stall", "cut"):
